@@ -6,8 +6,6 @@
 namespace leasehold::cluster {
 namespace {
 
-using wire::Tally;
-
 class ReadCounts : public OneNode {
  protected:
   static constexpr Version kVersion = first_version(1) + 7;
@@ -82,7 +80,7 @@ class ReadCounts : public OneNode {
     EXPECT_EQ(complete(count), Status::kOk);
   }
 
-  std::optional<Status> hear_count(uint64_t id, Tally tally, Duration hold = {}) {
+  std::optional<Status> hear_count(uint64_t id, const Tally& tally, Duration hold = {}) {
     return write({.kind = Kind::kCount,
                   .origin = Origin::kChain,
                   .id = id,
@@ -101,8 +99,8 @@ class ReadCounts : public OneNode {
     }
   }
 
-  static Tally unmarked(Tally tally) { return {tally.ended, tally.verified, tally.known}; }
-  Tally tally() { return unmarked(replication::tally_of(entry())); }
+  static Tally numbers_of(const Tally& tally) { return {tally.ended, tally.verified, tally.known}; }
+  Tally tally() { return numbers_of(entry().tally()); }
   bool evictable() { return store::is_queue(entry().place()); }
 
   wire::Grant grant_;
@@ -276,46 +274,65 @@ TEST_F(ReadCounts, ACountThatIsRepeatedOrComesAfterItsLeaseIsAddedOnce) {
   EXPECT_EQ(tally(), (Tally{2, 2, 2}));
 }
 
-TEST_F(ReadCounts, ASuccessorAddsOnlyTheCountsThatItsLogLacks) {
+TEST_F(ReadCounts, ASuccessorAddsOnlyTheCountsThatItsTallyLacks) {
   store_as_last_copy({.reads = 3});
-  hear_count(8, {1, 1, 1});
+  hear_count(8, {1, 1, 1, 0, 1, 0, {{8, kVersion + 1}}});
   take_over();
   for (const uint64_t id : {8, 9, 9}) EXPECT_EQ(complete(earlier_count(id, 3)), Status::kOk);
   EXPECT_EQ(tally(), (Tally{2, 2, 2}));
 }
 
-TEST_F(ReadCounts, ACountThatIsOlderThanTheLogIsAddedOnlyIfNoAttemptCanHaveBeenTaken) {
-  store_as_head({.reads = 300});
-  store_->state().partitions[key_.partition()].raise_horizon(first_version(2));
-  wire::Count count = earlier_count(8, 300);
-  for (int i = 0; i < 2; ++i) EXPECT_EQ(complete(count), Status::kOk);
-  EXPECT_EQ(tally(), (Tally{0, 0, 1}));
-  count = earlier_count(9, 299);
+TEST_F(ReadCounts, ACountThatIsOlderThanTheTallysListIsAddedOnlyIfNoAttemptCanHaveBeenTaken) {
+  constexpr uint32_t kAdded = Tally::kMostListed + 1;
+  store_as_head({.reads = 9000});
+  for (uint64_t id = 1; id <= kAdded; ++id) complete(earlier_count(id, 9000));
+  for (const uint64_t id : {1U, 2U, kAdded})
+    EXPECT_EQ(complete(earlier_count(id, 9000)), Status::kOk);
+  EXPECT_EQ(tally(), (Tally{kAdded, kAdded, kAdded}));
+  wire::Count count = earlier_count(kAdded + 1, 9000);
   count.resent = false;
   const auto stale = begin(count);
   ASSERT_EQ(stale->status, Status::kStale);
   count.floor = stale->version;
   EXPECT_EQ(complete(count), Status::kOk);
-  EXPECT_EQ(tally(), (Tally{1, 1, 2}));
+  EXPECT_EQ(tally().verified, kAdded + 1);
 }
 
-TEST_F(ReadCounts, AnObjectWithFewReadsTellsWhichCountsItLacksWithoutTheLog) {
-  store_as_head({.reads = 3});
-  store_->state().partitions[key_.partition()].raise_horizon(first_version(2));
-  for (const uint64_t id : {8, 9, 8, 9}) {
-    EXPECT_EQ(complete(earlier_count(id, 3)), Status::kOk);
-    store::Guard(*store_).lock(store::shard_of(key_.partition())).log().clear();
+// All were granted at once. Each head has only what the one before sent it, and no answer arrives.
+// The version changes so that nothing which this one node remembers can help it.
+TEST_F(ReadCounts, OverlappingReadsCountOnceEachThoughTheObjectMovesAfterEveryOne) {
+  for (const uint32_t reads : {2, 9, 40, 300}) {
+    Tally passed_on;
+    for (uint32_t id = 1; id <= reads; ++id) {
+      adopt({term_ + 1, {in_sync(1), in_sync(2)}});
+      ASSERT_FALSE(entry());
+      const Term since = term_ + 1;
+      adopt({since, {in_sync(1), joining(0, since)}});
+      write({.origin = Origin::kFill,
+             .retention = {.reads = reads},
+             .version = kVersion + id,
+             .tally = passed_on});
+      adopt({term_ + 1, {in_sync(0, since), in_sync(1)}});
+      for (const uint32_t sent : {std::max(id / 2, 1U), std::max(id - 1, 1U), id}) {
+        wire::Count count = earlier_count(sent, reads);
+        count.version += id;
+        ASSERT_EQ(complete(count), Status::kOk);
+      }
+      passed_on = sent_.tally;
+      ASSERT_EQ(static_cast<bool>(entry()), id < reads) << id << " of " << reads;
+    }
   }
-  EXPECT_EQ(tally(), (Tally{2, 2, 2}));
 }
 
-TEST_F(ReadCounts, OverlappingReadsThatAreOlderThanTheLogCountOnceEach) {
-  store_as_head({.reads = 300});
-  store_->state().partitions[key_.partition()].raise_horizon(first_version(2));
-  for (const uint64_t id : {7, 8, 7, 8}) EXPECT_EQ(complete(earlier_count(id, 300)), Status::kOk);
-  EXPECT_EQ(tally(), (Tally{0, 0, 2}));
-  for (uint64_t id = 9; id < 307; ++id) complete(earlier_count(id, 300));
-  EXPECT_FALSE(entry());
+TEST_F(ReadCounts, SpentLeasesOfAGranterThatHasDiedCountOnceEach) {
+  store_as_head({.reads = 3});
+  for (const uint64_t id : {7, 8, 7, 8, 9}) {
+    wire::Count count = earlier_count(id, 3);
+    count.verified = false;
+    count.claim = Claim::kOpen;
+    complete(count);
+    EXPECT_EQ(tally().ended, id == 9 ? 3U : 0U);
+  }
 }
 
 TEST_F(ReadCounts, ALongRunOfOverlappingReadsIsCountedExactly) {
@@ -378,7 +395,7 @@ TEST_F(ReadCounts, ACountIsNotAcknowledgedUntilTheStandInHasTheValue) {
     const auto answer = begin(count);
     next_copy_answers(Status::kNoCopy);
     EXPECT_EQ(sent_.kind, Kind::kPut);
-    EXPECT_EQ(unmarked(sent_.tally), (Tally{1, 1, 1}));
+    EXPECT_EQ(numbers_of(sent_.tally), (Tally{1, 1, 1}));
     next_copy_answers(status);
     EXPECT_EQ(answer->status, status == Status::kOk ? status : Status::kUnsure);
   }

@@ -73,7 +73,9 @@ bool is_in_doubt(const OpenClaims& claims, const Attendance& node) {
 
 // As any node takes it. A lease that it did not grant may have a whole TTL to run.
 Counting counting_of(const Locked& at, const wire::Count& count) {
-  Counting counting{.of = count.version, .ended = count.claim == Claim::kNone ? 1U : 0U};
+  Counting counting{.of = count.version,
+                    .ended = count.claim == Claim::kNone ? 1U : 0U,
+                    .callers = count.claim != Claim::kSpent ? 1U : 0U};
   if (count.verified) {
     counting.verified = 1;
     if (count.reads_left > 0) counting.most_left = count.reads_left - 1;
@@ -120,7 +122,7 @@ bool release_counted(const Locked& at, Object object, uint64_t token) {
 }
 
 // The first attempt to come here spends the lease, and no other node has been the head since its
-// grant. So the usual count needs no search of the log.
+// grant.
 bool take_count(const Locked& at, const Key& key, Object object, uint64_t token,
                 const wire::Count& count, Waiter waiter) {
   Counting counting = counting_of(at, count);
@@ -144,9 +146,6 @@ bool take_count(const Locked& at, const Key& key, Object object, uint64_t token,
     } else if (ends) {
       owe_ended_leases(at, key.text, count.version, 1, now + counting.hold);
     }
-  } else if (!count.verified && count.claim == Claim::kOpen && count.reads_left > 1) {
-    counting.was_last_caller =
-        at.extras.counts.spent_claims.add({at.id, count.version}, count.id, count.reads_left) == 0;
   }
   if (count.verified && !takes_counts(at)) pass_word_on(at, key, counting);
   submit(at, {.op = {.kind = Kind::kCount,

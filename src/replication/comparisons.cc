@@ -22,7 +22,7 @@ bool is_comparable(const Locked& at, Object entry) {
 // Copies that have counted different reads of a value do not match.
 uint64_t fingerprint(Object value) {
   if (!value.counted()) return value.version();
-  return hash_bytes(wire::encode(value.version()) + wire::encode(tally_of(value)));
+  return hash_bytes(wire::encode(value.version()) + wire::encode(value.tally()));
 }
 
 }  // namespace

@@ -6,10 +6,11 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/clock.h"
-#include "replication/roll.h"
 #include "wire/peer_messages.h"
 
 namespace leasehold::replication {
+
+using CountedId = std::pair<PartitionId, Version>;
 
 // The leases on one object whose Claim is kOpen.
 struct OpenClaims {
@@ -42,8 +43,6 @@ struct CountBooks {
   absl::flat_hash_map<CountedId, OpenClaims> claims;
   absl::btree_set<std::pair<Time, CountedId>> lapses;
   Attendance attendance;
-  Roll old_reads;     // Of objects that have had a count which is older than the write log.
-  Roll spent_claims;  // Of leases that this process cannot speak for.
 
   std::vector<OwedCount> owed;
   Time told_at{0};

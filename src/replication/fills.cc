@@ -53,7 +53,7 @@ Verdict begin_fill(const Locked& at, Pending& pending) {
     op.size = entry.size();
   } else {
     pending.result = Status::kAbsent;  // So that the joiner's answer stands.
-    op.tally = tally_of(entry);
+    op.tally = entry.tally();
     op.may_be_declined = predates_old_copies(at, entry);
     op.retention.reads = entry.counted() ? entry.terms().reads : 0;
   }

@@ -30,7 +30,7 @@ void describe_value(Operation& put, Object value, Time now) {
   put.retention = {.keep = value.has(store::kKeep)};
   put.heat = value.slot().heat;
   put.was_if_absent = value.has(store::kIfAbsent);
-  put.tally = tally_of(value);
+  put.tally = value.tally();
   if (!value.has(store::kHasTerms)) return;
   const store::Terms terms = value.terms();
   put.retention.reads = terms.reads;
@@ -123,7 +123,6 @@ Operation operation_of(const wire::CopyRemove& message) {
 
 Operation operation_of(const wire::CopyCount& message) {
   Operation count = opened(Kind::kCount, message.envelope);
-  count.id = message.id;
   count.tally = message.tally;
   count.counting = {.of = message.of,
                     .hold = std::clamp(message.hold, Duration(0), wire::kMaxDuration)};
@@ -167,7 +166,7 @@ void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, At
     case Kind::kCount:
       return links.send(
           peer, Traffic::kUrgent,
-          frame(wire::CopyCount{envelope, op.id, op.counting.of, op.tally, op.counting.hold}));
+          frame(wire::CopyCount{envelope, op.counting.of, op.tally, op.counting.hold}));
     case Kind::kRecordMiss:
       return links.send(peer, Traffic::kLive, frame(wire::RecordMiss{envelope}));
     case Kind::kOffer:

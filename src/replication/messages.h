@@ -48,11 +48,4 @@ absl::InlinedVector<Bytes, 4> slice_of(std::span<const Extent> extents, const st
 absl::InlinedVector<Bytes, 4> bytes_of(const Locked& at, store::Object object, uint64_t from = 0,
                                        uint64_t to = UINT64_MAX);
 
-inline wire::Tally tally_of(store::Object object) {
-  if (!object.counted()) return {};
-  const store::Terms& terms = object.terms();
-  return {terms.ended_leases(), terms.verified_reads(),
-          terms.verified_reads() + static_cast<uint32_t>(terms.unadded), terms.marks()};
-}
-
 }  // namespace leasehold::replication

@@ -20,8 +20,9 @@ enum class Kind : uint8_t { kPut, kRemove, kCount, kRecordMiss, kOffer, kCheck }
 // What a count does to its object's tally.
 struct Counting {
   Version of = 0;
-  uint32_t ended = 0;  // These two are added, unless they have been before.
+  uint32_t ended = 0;  // These three are added, unless they have been before.
   uint32_t verified = 0;
+  uint32_t callers = 0;
   uint32_t most_left = UINT32_MAX;  // Of its reads.
   bool was_last_caller = false;     // All the others had read it before this one's lease.
   bool is_first = false;            // No other attempt can have been taken.
@@ -47,7 +48,7 @@ struct Operation {
   Time ttl_ends{0};
   bool resent = false;
   bool exposed = false;
-  wire::Tally tally;
+  Tally tally;
   Counting counting;
   bool consumes = false;
   uint8_t heat = 0;

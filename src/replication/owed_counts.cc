@@ -45,6 +45,16 @@ struct ReadNote {
   LH_FIELDS(m.hash, m.version, m.lease, m.reads_left, m.verified, m.key, m.padding)
 };
 
+// None of n leases had been counted when the first was granted. So if each found at most m reads
+// left, they leave at most m - n.
+uint32_t most_left_after(std::vector<uint32_t> found_left) {
+  std::ranges::sort(found_left);
+  uint32_t most = UINT32_MAX;
+  uint32_t leases = 0;
+  for (const uint32_t left : found_left) most = std::min(most, left - std::min(left, ++leases));
+  return most;
+}
+
 }  // namespace
 
 void owe_ended_leases(const Locked& at, std::string_view key, Version version, uint32_t leases,

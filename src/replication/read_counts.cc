@@ -9,7 +9,6 @@ namespace leasehold::replication {
 namespace {
 
 using store::Object;
-using wire::Tally;
 
 constexpr Duration kTimeToResend = 500ms;  // A reader tries several times in so long.
 
@@ -18,26 +17,20 @@ Object counted_version(const Locked& at, Object entry, Version version) {
                                                                                    : Object{};
 }
 
-void store_tally(const Locked& at, Object object, Tally tally, Duration hold) {
-  const uint32_t reads = object.terms().reads;
-  const uint32_t verified = std::min(tally.verified, reads);
-  at.shard.set_tally(
-      object, std::min(tally.ended, reads), verified,
-      std::clamp(tally.known, verified, std::min(verified + store::kMostUnadded, reads)),
-      at.shard.now() + hold, tally.marks);
+void store_tally(const Locked& at, Object object, const Tally& tally, Duration hold) {
+  at.shard.set_tally(object, tally, at.shard.now() + hold);
 }
 
 void pass_on_tally(const Locked& at, Operation& count, Object object) {
-  count.version = at.replica.next_version(at);
-  count.tally = tally_of(object);
+  count.tally = object.tally();
   count.counting.hold = object.terms().hold_until() - at.shard.now();
 }
 
 // A holder that has said that it will never release has no read to tell of.
 bool may_have_had_its_reads(const Locked& at, const Key& key, Object object, uint32_t own_leases) {
   const store::Terms& terms = object.terms();
-  const bool all_spent = terms.ended_leases() >= terms.reads &&
-                         object.slot().lease.expiry() <= terms.hold_until() + 1ms;
+  const bool all_spent =
+      terms.ended >= terms.reads && object.slot().lease.expiry() <= terms.hold_until() + 1ms;
   const Pending* pending = at.pending_for(key);
   const uint64_t queued = pending != nullptr ? pending->behind.size() : 0;
   return (all_spent ? 0 : at.shard.holders(object)) + queued >=
@@ -62,39 +55,27 @@ Verdict count_on_nothing(const Locked& at, Pending& pending, Object entry) {
   return Status::kBusy;
 }
 
-uint64_t marks_of(uint64_t id) {
-  const uint64_t hash = hash_bytes(wire::encode(id));
-  uint64_t marks = 0;
-  for (const int part : {0, 16, 32}) marks |= uint64_t{1} << (part + (hash >> part) % 16);
-  return marks;
-}
-
-// Whether no attempt at it has been added to the tally, if that can be told.
-std::optional<bool> is_unadded(const Locked& at, const Operation& count,
-                               const store::Terms& terms) {
+// Whether it still has to be added to the tally, if that can be told.
+std::optional<bool> is_to_be_added(const Operation& count, const Tally& tally, uint32_t reads) {
+  const bool changes_nothing =
+      count.id != 0 && count.counting.verified == 0 && tally.ended >= reads;
+  if (tally.known >= reads || count.counting.was_last_caller || changes_nothing) return false;
   if (count.counting.is_first) return true;
-  if (at.replica.logged(at, count.id) != 0) {
-    LH_PROBE("counts.found_in_the_log");
-    return false;
-  }
-  if (count.floor >= at.state().horizon) return true;
-  // The marks stay with the tally through restarts and repair, which the log does not.
-  if (count.counting.verified > 0 && terms.has_marks() &&
-      (marks_of(count.id) & ~terms.marks()) != 0)
-    return true;
-  LH_PROBE("counts.older_than_the_log");
-  return std::nullopt;
+  const std::optional<bool> was_added = tally.has(count.id, count.floor);
+  if (!was_added) return std::nullopt;
+  if (*was_added) LH_PROBE("counts.added_before");
+  return !*was_added;
 }
 
-// A count that the marks could tell is on the roll too, since the next may have the same marks.
-uint32_t most_left_by_roll(const Locked& at, const Operation& count) {
-  Roll& roll = at.extras.counts.old_reads;
-  const Counting& read = count.counting;
-  const CountedId object(at.id, read.of);
-  const bool is_read = read.verified > 0 && read.most_left != UINT32_MAX;
-  const bool is_older_than_log = !read.is_first && count.floor < at.state().horizon;
-  if (!is_read || !(is_older_than_log || roll.has(object))) return read.most_left;
-  return roll.add(object, count.id, read.most_left + 1);
+// Another node's word of ended leases has no id, and is never sent again.
+void add(const Operation& count, Tally& tally) {
+  const Counting& counting = count.counting;
+  tally.ended += counting.ended;
+  if (count.id == 0) return;
+  ++(counting.verified > 0 ? tally.verified : tally.spent);
+  tally.callers += counting.callers;
+  tally.known = std::max(tally.known, tally.verified);
+  tally.latest.push_back({count.id, count.version});
 }
 
 Verdict count_at_head(const Locked& at, Pending& pending) {
@@ -106,34 +87,24 @@ Verdict count_at_head(const Locked& at, Pending& pending) {
   if (!object) return count_on_nothing(at, pending, entry);
 
   const uint32_t reads = object.terms().reads;
-  Tally tally = tally_of(object);
+  Tally tally = object.tally();
   tally.known = std::max(tally.known, reads - std::min(reads, counting.most_left));
-  const std::optional<bool> adds = tally.known < reads ? is_unadded(at, op, object.terms()) : false;
-  const uint32_t most_left = most_left_by_roll(at, op);
-  tally.known = std::max(tally.known, reads - std::min(reads, most_left));
-  if (!adds.has_value() && !resent && tally.known < reads) {
+  const std::optional<bool> adds = is_to_be_added(op, tally, reads);
+  if (!adds.has_value() && !resent) {
     expect_counts(at.partition, counting.of, at.shard.now());
     op.version = floor_for_counts(at);
     return Status::kStale;
   }
-  if (adds.value_or(false)) {
-    tally.ended += counting.ended;
-    tally.verified += counting.verified;
-    if (counting.verified > 0) tally.marks |= marks_of(op.id);
-    tally.known = std::max(tally.known, tally.verified);
-  }
-  if (counting.was_last_caller) tally.ended = reads;
+  op.version = at.replica.next_version(at);
+  if (adds.value_or(false)) add(op, tally);
+  if (counting.was_last_caller || tally.callers >= reads) tally.ended = reads;
   if (tally.known >= reads) {
-    at.extras.counts.old_reads.forget({at.id, counting.of});
     op.kind = Kind::kRemove;
     op.consumes = true;
     op.id = 0;  // It needs no log, since it cannot happen twice.
-    op.version = at.replica.next_version(at);
     return std::nullopt;
   }
-  if (op.id == 0 && tally == tally_of(object)) return Status::kOk;
-  // The log comes first, so that a kill in between leaves the tally too low.
-  if (adds.value_or(false)) at.shard.log().add(at.id, op.id, at.replica.next_version(at));
+  if (op.id == 0 && tally == object.tally()) return Status::kOk;
   store_tally(at, object, tally, counting.hold);
   pass_on_tally(at, op, object);
   return std::nullopt;
@@ -142,7 +113,7 @@ Verdict count_at_head(const Locked& at, Pending& pending) {
 // Were the copies before it lost, a joiner's lack of the value would leave an old copy's tally.
 void count_at_follower(const Locked& at, Pending& pending) {
   const Operation& op = pending.op;
-  at.shard.log().add(at.id, op.id, op.version);
+  at.state().raise_last_version(op.version);
   if (const Object object = counted_version(at, at.shard.find(pending.key()), op.counting.of)) {
     adopt_tally(at, object, op.tally, op.counting.hold);
   } else if (at.role().joining() && at.role().may_fall_back) {
@@ -202,18 +173,20 @@ bool bring_value_along(const Locked& at, Pending& pending) {
   return true;
 }
 
-// What was added here alone is in no other log, and would be added again.
-void adopt_tally(const Locked& at, Object object, Tally tally, Duration hold) {
-  const uint32_t known = tally_of(object).known;
-  if (known > tally.known) owe_reads(at, object.key(), object.version(), reads_left(object));
-  tally.known = std::max(tally.known, known);
-  store_tally(at, object, tally, hold);
+// What was added here alone is in no other tally, and will be added again.
+void adopt_tally(const Locked& at, Object object, const Tally& tally, Duration hold) {
+  const uint32_t known = object.terms().known();
+  if (known <= tally.known) return store_tally(at, object, tally, hold);
+  owe_reads(at, object.key(), object.version(), reads_left(object));
+  Tally raised = tally;
+  raised.known = known;
+  store_tally(at, object, raised, hold);
 }
 
 bool keep_for_head(const Locked& at, const Key& key, Version version, uint32_t most_left) {
   const Object object = counted_version(at, at.shard.find(key), version);
   if (!object || most_left >= reads_left(object)) return false;
-  Tally tally = tally_of(object);
+  Tally tally = object.tally();
   tally.known = object.terms().reads - most_left;
   store_tally(at, object, tally, {});
   if (reads_left(object) != most_left) return false;  // It would be news each time.
@@ -221,20 +194,24 @@ bool keep_for_head(const Locked& at, const Key& key, Version version, uint32_t m
   return true;
 }
 
-// A restore raises the horizon, so nothing that the layer has added is added again.
+// Every acknowledged count is in the longer of the two lists, and any other is sent again.
 bool merge_tally(const Locked& at, Pending& pending) {
   Operation& op = pending.op;
   const Object object = counted_version(at, at.shard.find(pending.key()), op.version);
   if (!object || op.kind != Kind::kPut) return false;
-  const Tally own = tally_of(object);
-  const Tally higher{std::max(own.ended, op.tally.ended), std::max(own.verified, op.tally.verified),
-                     std::max(own.known, op.tally.known), own.marks | op.tally.marks};
+  const Tally own = object.tally();
+  Tally higher = std::pair(own.verified, own.spent) < std::pair(op.tally.verified, op.tally.spent)
+                     ? op.tally
+                     : own;
+  higher.ended = std::max(own.ended, op.tally.ended);
+  higher.known = std::max(own.known, op.tally.known);
   if (higher == own) return false;
   LH_PROBE("counts.merged");
   store_tally(at, object, higher, at.replica.store().options().timing.span());
   op.kind = Kind::kCount;
   op.counting.of = object.version();
   op.id = op.size = 0;
+  op.version = at.replica.next_version(at);
   pass_on_tally(at, op, object);
   return true;
 }

@@ -3,8 +3,8 @@
 // until it is acknowledged.
 //
 // Invariant: a read is on `copies` machines, or its reader is still sending it. A tally is never
-// too high: the write log has each count that was added, and one that the log cannot speak for only
-// says how few reads are left.
+// too high: it lists the counts that were added, and one that it cannot speak for only says how few
+// reads are left.
 #pragma once
 
 #include "replication/replica.h"
@@ -27,7 +27,7 @@ Verdict apply_count(const Locked& at, Pending& pending);
 bool bring_value_along(const Locked& at, Pending& pending);
 
 // For a value that is here already, and that the copy before has sent word of.
-void adopt_tally(const Locked& at, store::Object object, wire::Tally tally, Duration hold = {});
+void adopt_tally(const Locked& at, store::Object object, const Tally& tally, Duration hold = {});
 // The same for one that a layer restores. Says whether it has turned that put into a count, which
 // the rest of the chain needs.
 bool merge_tally(const Locked& at, Pending& pending);
@@ -38,7 +38,7 @@ bool keep_for_head(const Locked& at, const Key& key, Version version, uint32_t m
 
 inline uint32_t reads_left(store::Object object) {
   const store::Terms& terms = object.terms();
-  return terms.reads - std::min<uint32_t>(terms.verified_reads() + terms.unadded, terms.reads);
+  return terms.reads - std::min<uint32_t>(terms.known(), terms.reads);
 }
 
 }  // namespace leasehold::replication

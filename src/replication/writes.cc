@@ -17,15 +17,9 @@ namespace {
 using store::Object;
 
 store::Terms terms_of(const Operation& put, Time now, const lease::Timing& timing) {
-  const wire::Tally& tally = put.tally;
   store::Terms terms{.reads = put.retention.reads,
-                     .verified = tally.verified,
-                     .ended = tally.ended,
-                     .deadline = put.retention.ttl > 0s ? (now + put.retention.ttl).count() : 0,
-                     .unadded = std::min(tally.known - std::min(tally.known, tally.verified),
-                                         store::kMostUnadded)};
-  terms.set_marks(tally.marks);
-  if (tally.ended > tally.verified) terms.set_hold_until(now + timing.span());
+                     .deadline = put.retention.ttl > 0s ? (now + put.retention.ttl).count() : 0};
+  if (put.tally.ended > put.tally.verified) terms.set_hold_until(now + timing.span());
   if (put.retention.reads == 0) {
     terms.verified = put.deliveries.count;
     terms.ended = put.deliveries.limit;
@@ -46,7 +40,8 @@ store::Description describe(const Operation& put, const Chunker& chunker, Time n
               (put.if_absent || put.was_if_absent ? store::kIfAbsent : 0)),
           .heat = put.heat,
           .terms = terms_of(put, now, timing),
-          .checksums = chunker.checksums()};
+          .checksums = chunker.checksums(),
+          .tally = retention.reads > 0 ? &put.tally : nullptr};
 }
 
 // What a copy knows of a put that is sent again, and that it does not hold.

@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "base/checksum.h"
+#include "base/tally.h"
 #include "lease/folded_lease.h"
 #include "segment/layout.h"
 #include "store/arena.h"
@@ -85,23 +86,15 @@ constexpr uint32_t seal_of(State state) {
 
 // The retention of an object that has `reads` or a `ttl`.
 struct [[gnu::packed, gnu::aligned(4)]] Terms {
-  uint32_t reads = 0;
+  uint32_t reads : 31 = 0;
+  uint32_t has_ledger : 1 = 0;
   uint32_t verified = 0;
-  uint32_t ended = 0;         // For these two, see wire::Tally.
+  uint32_t ended = 0;         // For these two, see Tally.
   int64_t deadline = 0;       // When the ttl ends, or 0.
   uint64_t unadded : 16 = 0;  // Its `known`, less `verified`.
   uint64_t hold : 48 = 0;
 
-  // With under 256 reads, the upper 24 bits of `verified` and `ended` hold wire::Tally::marks.
-  bool has_marks() const { return reads > 0 && reads <= UINT8_MAX; }
-  uint32_t verified_reads() const { return has_marks() ? verified & UINT8_MAX : verified; }
-  uint32_t ended_leases() const { return has_marks() ? ended & UINT8_MAX : ended; }
-  uint64_t marks() const { return has_marks() ? uint64_t{verified >> 8} << 24 | ended >> 8 : 0; }
-  void set_marks(uint64_t marks) {
-    if (!has_marks()) return;
-    verified = verified_reads() | static_cast<uint32_t>(marks >> 24) << 8;
-    ended = ended_leases() | static_cast<uint32_t>(marks) << 8;
-  }
+  uint32_t known() const { return verified + static_cast<uint32_t>(unadded); }
   // When the leases in `ended` that were never released will have expired.
   Time hold_until() const { return Time(uint64_t{hold} << 16); }
   void set_hold_until(Time time) { hold = std::max(time, Time(0)).count() >> 16; }
@@ -115,6 +108,20 @@ struct [[gnu::packed, gnu::aligned(4)]] Terms {
 static_assert(sizeof(Terms) == 28);
 inline constexpr uint32_t kMostUnadded = UINT16_MAX;
 
+// The rest of the Tally of an object with several reads. See object_tally.cc.
+struct [[gnu::packed, gnu::aligned(4)]] Ledger {
+  uint32_t capacity = 0;  // So many AddedCounts follow. One of them is spare.
+  uint32_t spent = 0;
+  uint32_t callers = 0;
+  Version horizon = 0;
+
+  AddedCount& at(uint32_t n) { return reinterpret_cast<AddedCount*>(this + 1)[n % capacity]; }
+  static uint64_t size_for(uint32_t capacity) {
+    return capacity == 0 ? 0 : sizeof(Ledger) + uint64_t{capacity} * sizeof(AddedCount);
+  }
+};
+static_assert(sizeof(Ledger) == 20);
+
 // An extent in 8 bytes: a 37-bit offset within the arena and a 27-bit length, both in granules.
 struct [[gnu::packed, gnu::aligned(4)]] PackedExtent {
   uint64_t bits;
@@ -127,7 +134,9 @@ struct [[gnu::packed, gnu::aligned(4)]] PackedExtent {
   }
 };
 
-// A handle to a slot and its record:  | key, padded to 4 | Terms, if any | checksums | extents |
+// A handle to a slot and its record:
+//
+//  | key, padded to 4 | Terms, if any | checksums | extents | Ledger, if any |
 class Object {
  public:
   Object() = default;
@@ -164,7 +173,11 @@ class Object {
     for (uint64_t covered = 0; covered < size();) covered += first[count++].unpack(0).length;
     return {first, count};
   }
-  uint64_t record_size() const { return extents_at() + extents().size_bytes(); }
+  uint64_t ledger_at() const { return extents_at() + extents().size_bytes(); }
+  bool has_ledger() const { return has(kHasTerms) && terms().has_ledger != 0; }
+  uint32_t ledger_capacity() const { return has_ledger() ? ledger().capacity : 0; }
+  uint64_t record_size() const { return ledger_at() + Ledger::size_for(ledger_capacity()); }
+  Tally tally() const;
 
   // Leaving kFree seals the object as it then is, and as unconfirmed.
   void set_state(State next) const {
@@ -181,6 +194,12 @@ class Object {
   void change_terms(Change change) const {
     amend([&] { change(own_terms()); });
   }
+  void set_tally(const Tally& tally, Time hold_until) const {
+    amend([&] {
+      own_terms().set_hold_until(std::max(terms().hold_until(), hold_until));
+      write_tally(tally);
+    });
+  }
 
   // These three need a record that is known to be within bounds.
   bool matches_seal() const { return seal() == (lasting_seal() ^ changing_sum()); }
@@ -195,7 +214,7 @@ class Object {
   }
   uint32_t fixed_crc() const {
     const std::array<uint64_t, 2> fixed{size(), slot_->flags};
-    const Bytes rest(record() + checksums_at(), record_size() - checksums_at());
+    const Bytes rest(record() + checksums_at(), ledger_at() - checksums_at());
     return crc32c(rest, crc32c(as_bytes(key()), crc32c(std::as_bytes(std::span(fixed)))));
   }
 
@@ -213,8 +232,11 @@ class Object {
   uint32_t lasting_seal() const { return seal_of(state()) ^ fixed_sum() ^ mark(); }
   uint32_t fixed_sum() const { return fixed_crc() & kCheckBits; }
   uint32_t changing_sum() const {
-    const uint32_t crc = crc32c(std::as_bytes(std::span(&slot_->version, 1)));
-    return (has(kHasTerms) ? crc32c(std::as_bytes(std::span(&terms(), 1)), crc) : crc) & kCheckBits;
+    uint32_t crc = crc32c(std::as_bytes(std::span(&slot_->version, 1)));
+    if (has(kHasTerms)) crc = crc32c(std::as_bytes(std::span(&terms(), 1)), crc);
+    if (has_ledger())
+      crc = crc32c({record() + ledger_at(), Ledger::size_for(ledger().capacity)}, crc);
+    return crc & kCheckBits;
   }
   // The seal is adjusted and not made anew, so that earlier damage still shows.
   template <typename Change>
@@ -225,6 +247,8 @@ class Object {
     set_seal(rest ^ changing_sum());
   }
 
+  void write_tally(const Tally& tally) const;
+  Ledger& ledger() const { return *reinterpret_cast<Ledger*>(record() + ledger_at()); }
   Terms& own_terms() const { return *reinterpret_cast<Terms*>(record() + terms_at()); }
   uint64_t terms_at() const { return round_up(slot_->key_size, 4); }
   uint64_t checksums_at() const { return terms_at() + (has(kHasTerms) ? sizeof(Terms) : 0); }
@@ -242,6 +266,17 @@ struct Description {
   uint8_t heat = 0;
   Terms terms;
   std::span<const uint32_t> checksums;
+  const Tally* tally = nullptr;  // Of a copy of an object with `reads`.
+
+  // A few reads have their room from the start, so that a full table cannot cost them their ids.
+  uint32_t ledger_capacity() const {
+    constexpr uint32_t kFewReads = 16;
+    const uint32_t reads = terms.reads;
+    const uint32_t least =
+        reads > 1 && reads <= Tally::kMostListed ? std::min(reads, kFewReads) : 0;
+    if (tally == nullptr || tally->latest.empty()) return least;
+    return std::clamp<size_t>(tally->latest.size() + 1, least, Tally::kMostListed + 1);
+  }
 };
 
 }  // namespace leasehold::store

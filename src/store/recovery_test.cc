@@ -152,7 +152,7 @@ TEST(Recovery, AKillAtAnyInstructionIsNeverTakenForDamage) {
     {
       Guard guard(*store);
       Shard& shard = guard.lock(number);
-      shard.set_tally(shard.find(key), 2, 1, 1, shard.now());
+      shard.set_tally(shard.find(key), {2, 1, 1}, shard.now());
       shard.keep_tombstones(key.partition(), true);
     }
     store.put("key", "second");
@@ -172,6 +172,41 @@ TEST(Recovery, AKillAtAnyInstructionIsNeverTakenForDamage) {
     outcomes.insert(next.read(next.find("key")).value_or("none"));
   });
   EXPECT_EQ(outcomes, (std::set<std::string>{"none", "first", "second"}));
+}
+
+// The sixteenth moves the record.
+TEST(Recovery, AKillAtAnyInstructionLeavesEachCountListedAndAddedOrNeither) {
+  if (kSanitized) GTEST_SKIP() << "too many instructions";
+  TestStore store(std::make_unique<SharedMemory>(kSmallGeometry), {});
+  const Key key("key");
+  const uint32_t number = shard_of(key.partition());
+  const auto counts_up_to = [](uint32_t last) {
+    std::vector<AddedCount> counts;
+    for (uint64_t id = 1; id <= last; ++id) counts.push_back({id, 100 + id});
+    return counts;
+  };
+  const auto count_to = [&](uint32_t last) {
+    Guard guard(*store);
+    Shard& shard = guard.lock(number);
+    shard.set_tally(shard.find(key), {.verified = last, .latest = counts_up_to(last)}, shard.now());
+  };
+  store.put("key", "value", {.reads = 99});
+  count_to(14);
+  std::set<uint32_t> outcomes;
+  const auto work = [&] {
+    for (const uint32_t last : {15, 16, 17}) count_to(last);
+  };
+  kill_at_each_instruction(store.memory(), number, work, [&](const Remains& remains) {
+    TestStore next(std::make_unique<segment::PrivateMemory>(kSmallGeometry), {});
+    remains.copy_to(next.memory());
+    ASSERT_TRUE(next.restart().ok());
+    ASSERT_EQ(next.read(next.find("key")), "value");
+    const Tally tally = Guard(*next).lock(number).find(key).tally();
+    EXPECT_TRUE(tally.latest == counts_up_to(tally.verified));
+    EXPECT_EQ(tally.horizon, 0U);
+    outcomes.insert(tally.verified);
+  });
+  EXPECT_EQ(outcomes, (std::set<uint32_t>{14, 15, 16, 17}));
 }
 
 // A store whose one key has the first slot and record of its shard.

@@ -128,9 +128,8 @@ class Shard {
   }
   // Notes that another copy granted a lease. See wire::Hint.
   void note_remote_lease(Object object);
-  // For an object with `reads`. See Terms.
-  void set_tally(Object object, uint32_t ended, uint32_t verified, uint32_t known, Time hold_until,
-                 uint64_t marks = 0);
+  // For an object with `reads`. It may move the record, and so the key.
+  void set_tally(Object object, const Tally& tally, Time hold_until);
 
   // Evicts the front of a queue, unless it was queued after `newest`.
   std::optional<Victim> evict(Place queue, QueueTime newest = INT64_MAX);

@@ -27,6 +27,11 @@ uint64_t heap_for_pages(const segment::Geometry& geometry) {
                   geometry.heap_bytes / 4);
 }
 
+void clear(Ledger& ledger, uint32_t capacity) {
+  ledger = {.capacity = capacity};
+  std::fill_n(&ledger.at(0), capacity, AddedCount{});
+}
+
 }  // namespace
 
 Table::Table(segment::Memory& memory, uint32_t shard)
@@ -93,7 +98,39 @@ Object Table::create(const Description& description, uint64_t size, std::span<co
   std::copy(description.checksums.begin(), description.checksums.end(), object.checksums().begin());
   auto* packed = reinterpret_cast<PackedExtent*>(object.record() + object.extents_at());
   for (const Extent& extent : extents) *packed++ = PackedExtent::pack(extent, arena_offset_);
+  if (const uint32_t capacity = description.ledger_capacity()) {
+    object.own_terms().has_ledger = 1;
+    clear(object.ledger(), capacity);
+  }
+  if (description.tally != nullptr) object.write_tally(*description.tally);
   return object;
+}
+
+// The new record is made under a slot of its own, and takes effect in one store.
+void Table::grow_ledger(Object object, size_t counts) {
+  const uint32_t had = object.ledger_capacity();
+  if (counts == 0 || counts < had || had > Tally::kMostListed) return;
+  const auto capacity = static_cast<uint32_t>(std::min<size_t>(2 * counts, Tally::kMostListed + 1));
+  const uint64_t size = object.ledger_at() + Ledger::size_for(capacity);
+  const std::optional<uint64_t> record =
+      had == 0 || record_bytes() + size <= records_.reserve_start() / 8 * 7
+          ? records_.allocate(size, false)
+          : std::nullopt;
+  if (!record) return;
+  Slot& slot = object.slot();
+  Slot spare{.record = static_cast<uint32_t>(*record / 4),
+             .size_low = slot.size_low,
+             .key_size = slot.key_size,
+             .flags = slot.flags,
+             .size_high = slot.size_high};
+  const Object moved(object.id(), &spare, heap_);
+  std::memcpy(moved.record(), object.record(), object.ledger_at());
+  moved.own_terms().has_ledger = 1;
+  clear(moved.ledger(), capacity);
+  moved.write_tally(object.tally());
+  const Extent old{uint64_t{slot.record} * 4, object.record_size()};
+  object.amend([&] { slot.record = spare.record; });
+  records_.free(old);
 }
 
 void Table::destroy(Object object) {
@@ -134,7 +171,17 @@ bool Table::within_bounds(Object object) const {
     }
     covered += extent.length;
   }
-  return end <= state_.heap_used && covered == footprint(object.size());
+  return end + apparent_ledger_size(object, end) <= state_.heap_used &&
+         covered == footprint(object.size());
+}
+
+// It is past the heap's end if the ledger, which would be `at` there, cannot be one.
+uint64_t Table::apparent_ledger_size(Object object, uint64_t at) const {
+  if (at > heap_used() || !object.has_ledger()) return 0;
+  const uint32_t capacity =
+      at + sizeof(Ledger) <= heap_used() ? reinterpret_cast<Ledger*>(heap_ + at)->capacity : 0;
+  return capacity == 0 || capacity > Tally::kMostListed + 1 ? heap_used()
+                                                            : Ledger::size_for(capacity);
 }
 
 uint64_t Table::apparent_record_size(Object object) const {
@@ -145,7 +192,9 @@ uint64_t Table::apparent_record_size(Object object) const {
        end += sizeof(PackedExtent)) {
     covered += std::max(reinterpret_cast<PackedExtent*>(heap_ + end)->unpack(0).length, kGranule);
   }
-  return end - start;
+  const uint64_t ledger = apparent_ledger_size(object, end);
+  return std::min(end + (end + ledger <= heap_used() ? ledger : sizeof(Ledger)), heap_used()) -
+         start;
 }
 
 void Table::note_damage() const {

@@ -33,7 +33,7 @@ inline Need need_beside(Object old, Time now) {
 inline uint64_t record_size(const Description& description, uint64_t size, size_t extents) {
   return round_up(description.key.size(), 4) +
          ((description.flags & kHasTerms) != 0 ? sizeof(Terms) : 0) + 4 * chunk_count(size) +
-         extents * sizeof(PackedExtent);
+         extents * sizeof(PackedExtent) + Ledger::size_for(description.ledger_capacity());
 }
 
 class Table {
@@ -74,10 +74,13 @@ class Table {
   // Fills in a slot and its record, and leaves its state kFree. Null if the table has no room.
   Object create(const Description& description, uint64_t size, std::span<const Extent> extents,
                 Need need = Need::kUrgent);
+  // Moves the record to where its ledger can list so many counts, if the table has that to spare.
+  void grow_ledger(Object object, size_t counts);
   void destroy(Object object);
 
  private:
   bool grow_slots();
+  uint64_t apparent_ledger_size(Object object, uint64_t at) const;
   void drop_damaged(Object object) const;
   Result<> check_marks();
   Result<> migrate();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/clock.h"
+#include "base/tally.h"
 #include "wire/messages.h"
 
 namespace leasehold::wire {
@@ -30,18 +31,6 @@ struct Deliveries {
   uint16_t count = 0;
   uint16_t limit = 0;
   LH_FIELDS(m.count, m.limit)
-};
-
-// How often a `reads` object has been read. None of these is ever too high.
-struct Tally {
-  uint32_t ended = 0;     // The leases that a caller had, and read or never released.
-  uint32_t verified = 0;  // The reads that have been added, each once.
-  // The reads that there must have been. Nothing is added to it, since their counts may yet come.
-  uint32_t known = 0;
-  uint64_t marks = 0;  // A filter of 48 bits, with three set for the id of each added read.
-  LH_FIELDS(m.ended, m.verified, m.known, m.marks)
-
-  bool operator==(const Tally&) const = default;
 };
 
 // The frame is followed by `size` bytes and their 4-byte digest.
@@ -93,16 +82,15 @@ struct CopyRemove {
   LH_FIELDS(m.envelope, m.id, m.consumes)
 };
 
-// The head's tally of the key's value `of`, after a client's Count `id`. A joiner that lacks the
-// value answers kNoCopy, and is sent it.
+// The head's tally of the key's value `of`. A joiner that lacks the value answers kNoCopy, and is
+// sent it.
 struct CopyCount {
   static constexpr Type kType = Type::kCopyCount;
   Envelope envelope;
-  uint64_t id = 0;
   Version of = 0;
   Tally tally;
   Duration hold{0};  // Until the last lease in the tally ends.
-  LH_FIELDS(m.envelope, m.id, m.of, m.tally, m.hold)
+  LH_FIELDS(m.envelope, m.of, m.tally, m.hold)
 };
 
 // The head has no value for the key, and the version is for its tombstones. The key may be a page

@@ -193,7 +193,7 @@ class Run {
     std::set<bool> spent;
     for_each_copy(key, [&](const Copy& /*copy*/, const store::Shard& shard, store::Object entry) {
       if (shard.readable(entry) && entry.counted() && !entry.has(store::kKeep))
-        spent.insert(entry.terms().ended_leases() >= entry.terms().reads);
+        spent.insert(entry.terms().ended >= entry.terms().reads);
     });
     return spent;
   }

@@ -1,0 +1,32 @@
+# A tally lists its counts
+
+## The problem
+
+A reader sends its count until it is acknowledged, so a head must tell whether it has added it. The write log told, but a restart or a move cuts that short.
+Two patches covered the rest: a filter of 48 bits in the tally, and a roll of ids in the head's memory. By arithmetic the filter took a new count for an
+added one once in 4,096 for k=2, once in 15 for k=9, and always from k=256. The roll was lost with its head. The object was then delivered once too often.
+
+## Options
+
+All but the last were rejected by reasoning, not by trial.
+
+| Option | Why not |
+|---|---|
+| A count that says "I am read n", with n from the grant | Two heads give out the same n, unless each grant is replicated. That is a write for each lookup |
+| Compare-and-set on the tally | A reader whose answer is lost cannot tell its own step from another's |
+| A receipt key for each count | Repair moves keys one by one, so a copy could have the tally without its receipts |
+| Ids in the head's memory, rebuilt from the log | The log wraps, and the memory is outside the node's budget |
+| One entry for each reading client | Entries change in place, so a kill could list a count without adding it. Forked readers bring a new client each |
+| **The ids in the object's record** | Chosen |
+
+Whoever has the tally has its ids, since they are stored, sent, compared and merged as one value. Counts no longer touch the write log, and a retry no longer searches it.
+A count takes effect in one store, which a test checks by killing after each instruction.
+
+## What it costs
+
+- `reads=1` costs nothing: its one count is a remove. `reads=k` has 20 + 16k bytes more in its record from its put, up to k=16. Beyond that the ledger doubles as reads come.
+- Each count sends the whole list down the chain, at most 64 KiB. Sending only the new entry would need a way to repair a copy that has missed one.
+- No bounded memory is exact for 2^30 reads. The list holds the last 4,096 counts, and stops growing once its table's heap is seven eighths full. It knows what it has
+  dropped, so it never adds a count twice. A read can go uncounted only if an attempt is lost unanswered, and the list turns over between its grant and its retry.
+
+A first design took a count's place in the list from its grant. That fails when a head falls back to a shorter tally, so each entry has the version that added it.
