@@ -58,6 +58,7 @@ bool Repair::step(const Locked& at) {
     const uint64_t before = at.replica.repair_bytes_in_flight;
     if (!may_send(at) || static_cast<double>(before) > 2 * rate_ * kBurstSeconds) return false;
     const bool asks = role.next_returned && job.wanted.empty();
+    if (job.probing && !asks && job.outstanding > 0) return false;
     std::vector<std::string>& keys = job.wanted.empty() ? job.keys : job.wanted;
     Upload upload{.op = {.kind = asks ? Kind::kOffer : Kind::kPut,
                          .origin = *role.repairs,

@@ -47,6 +47,29 @@ TEST_F(Repairs, ASenderKeepsItsOrderAndTellsEachValuesAge) {
   expect_evictions({0, 1, 2, 3, 4, 5, 6, 7});
 }
 
+TEST_F(Repairs, AFullJoinerIsSentOneValueAtATimeUntilItTakesOne) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  for (uint64_t id = 1; id <= 8; ++id) {
+    key_ = Key(keys_in_order_.emplace_back(next_key()));
+    write({.id = id});
+    next_copy_answers(Status::kOk);
+  }
+  const auto in_flight = [&] {
+    Context here = context();
+    return engine_.replica.lock(here, key_).partition.repair.outstanding;
+  };
+  adopt(with_old_copy(2, {in_sync(0), joining(2, 2)}));
+  ASSERT_EQ(in_flight(), 8);
+  for (int i = 0; i < 8; ++i, sent_header_.id -= kPartitions) next_copy_answers(Status::kFull);
+  for (const Status answer : {Status::kFull, Status::kOk}) {
+    pass(1100ms);
+    ASSERT_EQ(in_flight(), 1);
+    next_copy_answers(answer);
+  }
+  pass(20ms);
+  EXPECT_EQ(in_flight(), 7);
+}
+
 TEST_F(Repairs, ARecordBeyondMendingEndsTheNodeBeforeTheFill) {
   adopt({1, {in_sync(1), in_sync(0)}});
   ASSERT_EQ(write({.origin = Origin::kChain, .version = first_version(1) + 1})->status,

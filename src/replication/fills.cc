@@ -78,6 +78,7 @@ void finish_fill(const Locked& at, Pending& pending, Status status) {
     LH_PROBE("repair.no_room");
     job.wait_for_room(at.shard.now());
   } else if (op.kind != Kind::kOffer) {
+    if (at.shard.now() >= job.paused_until) job.probing = false;
     ++at.shard.counters()[store::kRepairObjects];
     at.shard.counters()[store::kRepairBytes] += op.size;
   } else if (status == Status::kAbsent) {

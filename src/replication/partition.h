@@ -64,6 +64,7 @@ struct RepairJob {
   size_t outstanding = 0;
   Time paused_until{0};
   bool no_room = false;
+  bool probing = false;  // Since a refusal, one value goes at a time until one is taken.
   std::optional<Version> newest_when_done;            // Of the writes that were then in flight.
   std::optional<std::vector<RangeTombstone>> ranges;  // On a restore's head, once it has looked.
 
@@ -72,7 +73,7 @@ struct RepairJob {
            checks.empty();
   }
   void wait_for_room(Time now) {
-    no_room = true;
+    no_room = probing = true;
     paused_until = now + 1s;
   }
 };
