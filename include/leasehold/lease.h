@@ -72,7 +72,7 @@ class Lease {
   void hand_over();  // See HandOver. It does not wait, and repeating it is harmless.
 
   Result<> renew();
-  void release();         // Does not wait. Repeating it is harmless.
+  void release();         // Waits only for a read to count. Repeating it is harmless.
   void release_unread();  // forget_read(), then release().
   void abandon();         // Forgets the lease without releasing it, as a crashed reader would.
 

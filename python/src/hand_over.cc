@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <pthread.h>
 
+#include "client/own_reads.h"
 #include "errors.h"
 #include "gil.h"
 #include "returning.h"
@@ -12,6 +13,31 @@ namespace leasehold::python {
 namespace {
 
 thread_local CallScope* worker_scope = nullptr;
+
+thread_local bool awaits_counts = false;
+
+// No signal handler may run meanwhile, since its exception would drop values that have counted.
+void await_counts_without_gil(absl::FunctionRef<void()> wait) {
+  if (Py_IsInitialized() == 0 || Unlocked::inside() || PyGILState_GetThisThreadState() == nullptr ||
+      PyGILState_Check() == 0)
+    return wait();
+  awaits_counts = true;
+  const absl::Cleanup done = [] { awaits_counts = false; };
+  Unlocked::run([&] {
+    wait();
+    return true;
+  });
+}
+
+// It leaves the signal for the interpreter.
+bool is_ctrl_c_pending() {
+  bool pending = false;
+  Unlocked::call_python([&] {
+    pending = PyOS_InterruptOccurred() != 0;
+    if (pending) PyErr_SetInterrupt();
+  });
+  return pending;
+}
 
 void raise_if_interrupted() {
   if (may_run_python(PyErr_CheckSignals) != 0) throw nb::python_error();
@@ -100,10 +126,14 @@ Cancellable::Cancellable() {
   rpc::this_thread.cancelled = worker_scope != nullptr ? worker_scope->cancellation() : nullptr;
 }
 
-bool interrupted() { return Unlocked::inside() && !Unlocked::call_python(raise_if_interrupted); }
+bool interrupted() {
+  if (!Unlocked::inside()) return false;
+  return awaits_counts ? is_ctrl_c_pending() : !Unlocked::call_python(raise_if_interrupted);
+}
 
 void bind_hand_over(nb::module_& module) {
   follow_main_thread();
+  client::around_awaiting_counts = await_counts_without_gil;
   pthread_atfork(nullptr, nullptr, [] { worker_scope = nullptr; });  // Nothing awaits a child.
   nb::class_<Getter>(module, "_Getter", nb::dynamic_attr(), nb::is_weak_referenceable())
       .def("__call__", &Getter::call)

@@ -131,7 +131,7 @@ void bind_lease(nb::module_& module) {
       .def("renew", renew, "Starts the TTL again, on the same version.")
       .def(
           "release", [](PyLease& self) { self.lease().release(); },
-          "Ends the lease without waiting. Repeating it is harmless.")
+          "Ends the lease, and waits only for a read to count. Repeating it is harmless.")
       .def(
           "release_unread", [](PyLease& self) { self.lease().release_unread(); },
           "release(), but what was read does not count towards `reads`.")

@@ -25,8 +25,7 @@ class Core {
 
   bool inherited() const;
   uint64_t next_write_id();
-  // These never wait, and take the unsent counts along. Those that are for one agent leave
-  // together.
+  // These never wait. Those that are for one agent leave together.
   void release(Endpoint& endpoint, std::span<const wire::Release> releases);
   void send_releases(std::span<Endpoint* const> endpoints);
 
@@ -36,8 +35,8 @@ class Core {
   uint32_t own_leases(uint64_t hash, Version version, uint64_t incarnation);
   // Leases of `reads=` objects that have been read in full. Releasing one by its token is a read.
   void note_verified(Holding& holding, bool verified);
-  // Says whether it has added a count, which then stands for the release.
-  bool count_by(const wire::TokenBytes& token);
+  // Gives the count that it has added, if any, which then stands for the release.
+  std::optional<Counts::Ticket> count_by(const wire::TokenBytes& token);
 
   const ClientOptions options;
   const uint64_t salt;  // Spreads clients over the copies of a hot object.

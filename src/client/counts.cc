@@ -2,8 +2,6 @@
 
 #include <map>
 
-#include "rpc/endpoint.h"
-
 namespace leasehold::client {
 namespace {
 
@@ -12,30 +10,28 @@ using wire::Status;
 // A head grants nothing while it takes no counts, so only a hoard of leases can come near this.
 constexpr size_t kMostCounts = 1 << 22;
 constexpr size_t kUsualCapacity = 1 << 14;
-constexpr Duration kAnswerTime = 150ms;
 // A head that cannot tell whether a count was added does not add it, once told that it may have
 // been. An attempt that is unanswered has usually just been refused too.
 constexpr Duration kWaitForRefusals = 300ms;
 
 }  // namespace
 
-bool Counts::add(rpc::Endpoint& granter, uint64_t hash, const wire::Count& count, Time now) {
-  Entry entry{count, std::string(count.key), hash, &granter, now + kAnswerTime};
+std::optional<Counts::Ticket> Counts::add(rpc::Endpoint& granter, Time granted_at, uint64_t hash,
+                                          const wire::Count& count) {
+  Entry entry{count, std::string(count.key), hash, &granter, granted_at};
   entry.count.key = {};
   const Lock lock(mutex_);
-  if (entries_.size() >= kMostCounts) return false;
+  if (entries_.size() >= kMostCounts) return std::nullopt;
   while (entries_.contains(++last_ticket_)) {
   }
   entries_.emplace(last_ticket_, std::move(entry));
   ++per_hash_[hash];
-  unsent_.push_back({last_ticket_, hash, &granter});
   size_.store(entries_.size(), std::memory_order_relaxed);
-  has_unsent_.store(true, std::memory_order_relaxed);
-  return true;
+  return last_ticket_;
 }
 
 void Counts::forget(Ticket ticket, uint64_t hash) {
-  entries_.erase(ticket);
+  in_outage_ -= entries_.extract(ticket).mapped().met_outage ? 1 : 0;
   if (const auto same = per_hash_.find(hash); --same->second == 0) per_hash_.erase(same);
   size_.store(entries_.size(), std::memory_order_relaxed);
   if (!entries_.empty() || entries_.capacity() <= kUsualCapacity) return;
@@ -66,29 +62,14 @@ Counts::Tickets Counts::find(absl::FunctionRef<bool(std::string_view, uint64_t)>
   return tickets;
 }
 
-Counts::UnsentList Counts::take_unsent() {
-  if (!has_unsent()) return {};
-  const Lock lock(mutex_);
-  has_unsent_.store(false, std::memory_order_relaxed);
-  return std::exchange(unsent_, {});
-}
-
-void Counts::hurry(Ticket ticket) {
-  const Lock lock(mutex_);
-  if (const auto found = entries_.find(ticket); found != entries_.end())
-    found->second.due_at = Time(0);
-}
-
-std::vector<Counts::Tickets> Counts::take_overdue(Time now) {
+std::vector<Counts::Tickets> Counts::take_overdue() {
   if (empty()) return {};
   std::map<std::string_view, Tickets> by_granter;
   {
     const Lock lock(mutex_);
     for (auto& [ticket, entry] : entries_) {
-      const bool clock_went_back = entry.due_at > now + 2 * kAnswerTime;
-      if (entry.due_at == kNever || (now < entry.due_at && !clock_went_back)) continue;
-      entry.due_at = kNever;
-      by_granter[entry.granter->address()].push_back(ticket);
+      if (std::exchange(entry.is_due, false))
+        by_granter[entry.granter->address()].push_back(ticket);
     }
   }
   std::vector<Tickets> overdue;
@@ -98,7 +79,30 @@ std::vector<Counts::Tickets> Counts::take_overdue(Time now) {
 }
 
 void Counts::put_back(const Tickets& tickets) {
-  for (const Ticket ticket : tickets) hurry(ticket);
+  const Lock lock(mutex_);
+  for (const Ticket ticket : tickets) {
+    if (const auto found = entries_.find(ticket); found != entries_.end())
+      found->second.is_due = true;
+  }
+}
+
+void Counts::note_outage(const Tickets& tickets, Time now) {
+  const Lock lock(mutex_);
+  outage_at_ = now;
+  for (const Ticket ticket : tickets) {
+    const auto found = entries_.find(ticket);
+    if (found != entries_.end() && !std::exchange(found->second.met_outage, true)) ++in_outage_;
+  }
+}
+
+bool Counts::predate_outage(const Tickets& tickets) const {
+  const Lock lock(mutex_);
+  if (in_outage_ == 0) return false;
+  for (const Ticket ticket : tickets) {
+    const auto found = entries_.find(ticket);
+    if (found != entries_.end() && found->second.granted_at >= outage_at_) return false;
+  }
+  return true;
 }
 
 void Counts::emit(Ticket ticket, const rpc::Endpoint& node, uint32_t id, std::string& out) {

@@ -11,42 +11,36 @@
 #include <atomic>
 
 #include "base/mutex.h"
-#include "rpc/connection.h"
+#include "rpc/endpoint.h"
 
 namespace leasehold::client {
 
-class Counts final : public rpc::Listener {
+class Counts {
  public:
   using Ticket = uint32_t;
   using Tickets = std::vector<Ticket>;
 
-  struct Unsent {
-    Ticket ticket;
-    uint64_t hash;
-    rpc::Endpoint* node;  // Its granter.
-  };
-  using UnsentList = absl::InlinedVector<Unsent, 4>;
-
-  // False if there are too many.
-  bool add(rpc::Endpoint& granter, uint64_t hash, const wire::Count& count, Time now);
+  // Its caller delivers it, or calls put_back(). Nothing if there are too many.
+  std::optional<Ticket> add(rpc::Endpoint& granter, Time granted_at, uint64_t hash,
+                            const wire::Count& count);
   bool empty() const { return size_.load(std::memory_order_relaxed) == 0; }
   bool has_any_for(uint64_t hash) const;
   // Nothing once it has been acknowledged.
   std::optional<uint64_t> hash_of(Ticket ticket) const;
   Tickets find(absl::FunctionRef<bool(std::string_view key, uint64_t hash)> chosen) const;
 
-  // Each is given once, for its first attempt. Call hurry() for one that could not be made.
-  bool has_unsent() const { return has_unsent_.load(std::memory_order_relaxed); }
-  UnsentList take_unsent();
-  void hurry(Ticket ticket);
   // Those that need another attempt, by granter. They are not given again until put_back().
-  std::vector<Tickets> take_overdue(Time now);
+  std::vector<Tickets> take_overdue();
   void put_back(const Tickets& tickets);
+  // For those that have been waited for in vain.
+  void note_outage(const Tickets& tickets, Time now);
+  // Whether all their leases are from before such a wait, whose counts are still here.
+  bool predate_outage(const Tickets& tickets) const;
 
   // Appends an attempt for `node` to `out`, or a no-op if the count has just been acknowledged. If
   // the granter is being passed over, it is left a release.
   void emit(Ticket ticket, const rpc::Endpoint& node, uint32_t id, std::string& out);
-  void on_reply(Ticket ticket, wire::Status status, std::string_view body) override;
+  void on_reply(Ticket ticket, wire::Status status, std::string_view body);
 
  private:
   struct Entry {
@@ -54,7 +48,9 @@ class Counts final : public rpc::Listener {
     std::string key;
     uint64_t hash = 0;
     rpc::Endpoint* granter = nullptr;
-    Time due_at{0};
+    Time granted_at{0};
+    bool is_due = false;  // Nobody is sending it.
+    bool met_outage = false;
     uint32_t unrefused = 0;  // Attempts.
     Time stale_since = kNever;
     bool granter_was_told = false;
@@ -65,10 +61,10 @@ class Counts final : public rpc::Listener {
   mutable Mutex mutex_;
   absl::flat_hash_map<Ticket, Entry> entries_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_map<uint64_t, uint32_t> per_hash_ ABSL_GUARDED_BY(mutex_);
-  UnsentList unsent_ ABSL_GUARDED_BY(mutex_);
+  size_t in_outage_ ABSL_GUARDED_BY(mutex_) = 0;
+  Time outage_at_ ABSL_GUARDED_BY(mutex_){0};
   Ticket last_ticket_ ABSL_GUARDED_BY(mutex_) = 0;
   std::atomic<size_t> size_{0};
-  std::atomic<bool> has_unsent_{false};
 };
 
 }  // namespace leasehold::client

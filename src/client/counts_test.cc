@@ -11,11 +11,6 @@ using wire::Status;
 
 class CountsTest : public testing::Test {
  protected:
-  CountsTest() {
-    counts_.add(granter_, 7, {.key = "key", .floor = 1, .id = 9}, Time(1s));
-    ticket_ = counts_.take_unsent().at(0).ticket;
-  }
-
   wire::Count attempt(const rpc::Endpoint& node) {
     frame_.clear();
     counts_.emit(ticket_, node, 1, frame_);
@@ -31,22 +26,34 @@ class CountsTest : public testing::Test {
   rpc::Endpoint granter_{"127.0.0.1:1", 1, credentials_, Transport::kTcp};
   rpc::Endpoint successor_{"127.0.0.1:2", 2, credentials_, Transport::kTcp};
   Counts counts_;
-  Counts::Ticket ticket_;
+  const Counts::Ticket ticket_ =
+      *counts_.add(granter_, Time(1s), 7, {.key = "key", .floor = 1, .id = 9});
   std::string frame_;
 };
 
 TEST_F(CountsTest, OneStaysUntilItIsAcknowledged) {
-  EXPECT_TRUE(counts_.take_overdue(Time(1s)).empty());
+  EXPECT_TRUE(counts_.take_overdue().empty());
   for (const Status status : {Status::kBusy, Status::kUnsure, Status::kUnknown}) {
     attempt(granter_);
     answer(status);
-    EXPECT_EQ(counts_.take_overdue(Time(1h)).size(), 1U);
-    EXPECT_TRUE(counts_.take_overdue(Time(1h)).empty());
     counts_.put_back({ticket_});
+    EXPECT_EQ(counts_.take_overdue().size(), 1U);
+    EXPECT_TRUE(counts_.take_overdue().empty());
   }
   EXPECT_TRUE(counts_.has_any_for(7));
   answer(Status::kOk);
   EXPECT_TRUE(counts_.empty());
+}
+
+TEST_F(CountsTest, AnOutageExcusesOnlyOlderLeasesAndOnlyWhileItLasts) {
+  const Counts::Ticket older = *counts_.add(granter_, Time(2s), 8, {.key = "older"});
+  EXPECT_FALSE(counts_.predate_outage({older}));
+  counts_.note_outage({ticket_}, Time(3s));
+  const Counts::Ticket newer = *counts_.add(granter_, Time(4s), 9, {.key = "newer"});
+  EXPECT_TRUE(counts_.predate_outage({older}));
+  EXPECT_FALSE(counts_.predate_outage({older, newer}));
+  answer(Status::kOk);
+  EXPECT_FALSE(counts_.predate_outage({older}));
 }
 
 TEST_F(CountsTest, ItsFloorRisesOnlyIfNoAttemptCanHaveBeenTaken) {

@@ -2,23 +2,37 @@
 
 #include "base/error.h"
 #include "base/key.h"
+#include "client/own_reads.h"
 #include "client/round.h"
 
 namespace leasehold::client {
 namespace {
+
+// A granter that is no longer the head is left a release.
+void await_counts_of(Core& core, std::span<Holding* const> holdings,
+                     const Counts::Tickets& counts) {
+  await_counts(core, counts);
+  const auto is_owed = [](const Holding* each) { return each->endpoint.releases.has_unsent(); };
+  if (!core.inherited() && std::ranges::any_of(holdings, is_owed)) core.janitor.wake();
+}
 
 void tell_each_node(Core& core, std::span<Holding* const> holdings,
                     std::optional<wire::Release> (Holding::*step)()) {
   const Time now = boot_time();
   absl::InlinedVector<Endpoint*, 8> nodes;
   rpc::Releases::List run;  // For the last of those.
+  Counts::Tickets counts;
   const auto end_run = [&] {
     if (!run.empty()) nodes.back()->releases.add(std::exchange(run, {}), now);
   };
   for (Holding* holding : holdings) {
     const std::optional<wire::Release> release = (holding->*step)();
-    if (&holding->core != &core) holding->send(release);
-    if (&holding->core != &core || !release) continue;
+    if (&holding->core != &core) {
+      holding->send(release);
+      continue;
+    }
+    if (const auto count = holding->take_count()) counts.push_back(*count);
+    if (!release) continue;
     if (nodes.empty() || nodes.back() != &holding->endpoint) {
       end_run();
       nodes.push_back(&holding->endpoint);
@@ -28,7 +42,8 @@ void tell_each_node(Core& core, std::span<Holding* const> holdings,
   end_run();
   std::ranges::sort(nodes, {}, &Endpoint::id);
   nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
-  if (!nodes.empty() || core.counts.has_unsent()) core.send_releases(nodes);
+  if (!nodes.empty()) core.send_releases(nodes);
+  if (!counts.empty()) await_counts_of(core, holdings, counts);
 }
 
 }  // namespace
@@ -41,6 +56,7 @@ Holding::Holding(Core& core, Endpoint& endpoint, const Stream& stream, wire::Gra
       segment(stream.segment),
       inline_value(std::exchange(granted.value, {})),
       grant(std::move(granted)),
+      granted_at_(asked_at),
       token_(grant.token),
       deadline_((asked_at + grant.ttl).count()) {
   endpoint.note_ttl(grant.ttl);
@@ -138,16 +154,17 @@ bool Holding::spend_if_due() {
 bool Holding::add_count(bool verified) {
   if (key.empty() || read_told_ || (!verified && claim_ == Claim::kSpent)) return false;
   read_told_ = verified;
-  return core.counts.add(endpoint, key_hash,
-                         {.token = token_,
-                          .key = key,
-                          .version = grant.version,
-                          .reads_left = grant.reads_left,
-                          .floor = grant.floor,
-                          .id = core.next_write_id(),
-                          .verified = verified,
-                          .claim = std::exchange(claim_, Claim::kSpent)},
-                         boot_time());
+  if (added_) core.counts.put_back({*added_});
+  added_ = core.counts.add(endpoint, granted_at_, key_hash,
+                           {.token = token_,
+                            .key = key,
+                            .version = grant.version,
+                            .reads_left = grant.reads_left,
+                            .floor = grant.floor,
+                            .id = core.next_write_id(),
+                            .verified = verified,
+                            .claim = std::exchange(claim_, Claim::kSpent)});
+  return added_.has_value();
 }
 
 void Holding::note_read(uint64_t offset, uint64_t size) {
@@ -218,9 +235,15 @@ std::optional<wire::Release> Holding::drop_pin() {
   return release;
 }
 
+std::optional<Counts::Ticket> Holding::take_count() {
+  if (!grant.counted || core.inherited()) return std::nullopt;
+  const Lock lock(mutex_);
+  return std::exchange(added_, std::nullopt);
+}
+
 void Holding::send(const std::optional<wire::Release>& release) {
-  if (release) return core.release(endpoint, {&*release, 1});
-  if (grant.counted && !core.inherited() && core.counts.has_unsent()) core.send_releases({});
+  if (release) core.release(endpoint, {&*release, 1});
+  if (const auto count = take_count()) await_counts_of(core, {{this}}, {*count});
 }
 
 std::optional<wire::Release> Holding::take_release() {

@@ -46,7 +46,9 @@ class Holding : public std::enable_shared_from_this<Holding> {
   std::optional<wire::Release> end();
   // Adds the count of a lease that has been read whole, if that is its token. It does not end it.
   bool count_by(const wire::TokenBytes& token);
-  // Sends what one of the above has given or added.
+  // Each count that one of the above has added is given once, to be awaited.
+  std::optional<Counts::Ticket> take_count();
+  // Sends what one of the above has given, and awaits what it has added.
   void send(const std::optional<wire::Release>& release);
   void release();
   void abandon();
@@ -71,12 +73,14 @@ class Holding : public std::enable_shared_from_this<Holding> {
   std::optional<wire::Release> drop_pin();
   std::optional<wire::Release> arrive();
 
+  const Time granted_at_;
   mutable Mutex mutex_;
   wire::TokenBytes token_ ABSL_GUARDED_BY(mutex_);
   std::atomic<int64_t> deadline_;
   uint64_t verified_to_ ABSL_GUARDED_BY(mutex_) = 0;
   absl::btree_map<uint64_t, uint64_t> read_ahead_ ABSL_GUARDED_BY(mutex_);  // From and to.
   bool read_told_ ABSL_GUARDED_BY(mutex_) = false;  // Under this token, which then stays its last.
+  std::optional<Counts::Ticket> added_ ABSL_GUARDED_BY(mutex_);
   int pins_ ABSL_GUARDED_BY(mutex_) = 0;
   bool whole_read_ ABSL_GUARDED_BY(mutex_) = false;
   bool forgotten_ ABSL_GUARDED_BY(mutex_) = false;

@@ -231,7 +231,7 @@ Duration Janitor::tidy() {
 }
 
 void Janitor::resend_counts() {
-  for (Counts::Tickets& overdue : core_.counts.take_overdue(boot_time())) {
+  for (Counts::Tickets& overdue : core_.counts.take_overdue()) {
     executor_.start([this, tickets = std::move(overdue)] {
       Call call = Call::following_the_map(core_, kLongestChore);
       if (!deliver_counts(call, tickets).ok()) core_.counts.put_back(tickets);

@@ -2,6 +2,7 @@
 #include <cstdlib>
 
 #include "base/error.h"
+#include "client/own_reads.h"
 #include "client/read.h"
 #include "rpc/shared_segments.h"
 
@@ -200,7 +201,7 @@ void Client::release(std::string_view token) const {
   uint64_t incarnation = 0;
   if (!wire::decode(token, release.token)) return;
   wire::Decoder{token}(incarnation);
-  if (core.count_by(release.token)) return core.send_releases({});
+  if (const auto count = core.count_by(release.token)) return client::await_counts(core, {*count});
   client::Call call(core);
   for (int attempt = 0; attempt < 2; ++attempt) {
     const Result<std::shared_ptr<const client::Routes>> routes =

@@ -9,6 +9,8 @@ namespace leasehold::client {
 namespace {
 
 constexpr Duration kLongestClose = 10s;  // It outlasts a failover or a restart.
+// Otherwise each of a thousand leases that are dropped in turn would wait for the same dead node.
+constexpr Duration kTryInOutage = 100ms;
 
 // One attempt at each count, but for those of a partition that has just refused one.
 class Attempts final : public Conversation {
@@ -43,6 +45,7 @@ class Attempts final : public Conversation {
   void on_reply(size_t i, const Reply& reply) override {
     counts_.on_reply(tickets_[i], reply.status, reply.body);
     const std::optional<PartitionId> id = partition_of(i);
+    if (!id && tickets_.size() > kWindow) call_.progressed(reply.now);
     if (!id || reply.status == wire::Status::kStale || refusing_[*id]) return;
     refusing_.set(*id);
     call_.note(reply.error());
@@ -61,38 +64,26 @@ class Attempts final : public Conversation {
   absl::flat_hash_set<const Endpoint*> failed_;
 };
 
+void deliver_new_counts(Core& core, const Counts::Tickets& tickets) {
+  Call callers(core);
+  if (core.counts.predate_outage(tickets)) {
+    Call call = callers.briefly(kTryInOutage);
+    return Attempts(call, *core.router.current(), tickets).run();
+  }
+  Call call = callers.aside();
+  const Result<> delivered = deliver_counts(call, tickets);
+  if (!delivered.ok() && delivered.error().code != Errc::kInterrupted)
+    core.counts.note_outage(tickets, boot_time());
+}
+
 }  // namespace
 
-bool make_first_attempts(Core& core, rpc::Reactor& reactor, Time now) {
-  Counts& counts = core.counts;
-  Counts::UnsentList unsent = counts.take_unsent();
-  if (unsent.empty()) return true;
-  bool made_all = true;
-  const std::shared_ptr<const Routes> routes = core.router.current();
-  for (Counts::Unsent& each : unsent) {
-    Endpoint* const head = routes->head_of(routes->map.partition_of(each.hash));
-    if (head == nullptr || head == each.node) continue;
-    made_all = false;
-    // The map may be older than the grant.
-    head->open_stream(reactor, now) != nullptr ? void(each.node = head) : counts.hurry(each.ticket);
-  }
-  std::ranges::sort(unsent, {}, [](const Counts::Unsent& each) {
-    return std::pair(each.node->id(), each.ticket);
-  });
-  const Endpoint* last = nullptr;
-  Stream* stream = nullptr;
-  for (const auto& [ticket, hash, node] : unsent) {
-    if (std::exchange(last, node) != node) stream = node->open_stream(reactor, now);
-    if (stream == nullptr) {
-      counts.hurry(ticket);
-      made_all = false;
-      continue;
-    }
-    const uint32_t id = stream->connection.begin_unawaited(*stream, counts, ticket);
-    counts.emit(ticket, *node, id, stream->out.text());
-    stream->connection.end_frames();
-  }
-  return made_all;
+void await_counts(Core& core, const Counts::Tickets& tickets) {
+  if (tickets.empty()) return;
+  around_awaiting_counts([&] { deliver_new_counts(core, tickets); });
+  if (core.inherited() || core.counts.empty()) return;
+  core.counts.put_back(tickets);
+  core.janitor.look_later();
 }
 
 Result<> deliver_counts(Call& call, Counts::Tickets tickets) {

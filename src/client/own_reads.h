@@ -1,14 +1,20 @@
-// Brings a client's counts to the heads. A count's first attempt leaves as a release does, and
-// nobody waits for its reply. The janitor makes the rest, as does any later call of the client that
-// touches the key. So a client sees the effect of its own reads at once.
+// Brings a client's counts to the heads.
+//
+// Invariant: whatever makes a read count returns only once the count is acknowledged, unless it is
+// interrupted, or no head takes it for the client's whole timeout. The janitor then goes on sending
+// it, as does any later call of the client that touches the key.
 #pragma once
 
 #include "client/call.h"
 
 namespace leasehold::client {
 
-// It does not flush the reactor. False if it leaves the janitor something to send.
-bool make_first_attempts(Core& core, rpc::Reactor& reactor, Time now);
+// For counts that have just been added.
+void await_counts(Core& core, const Counts::Tickets& tickets);
+// That may be called from any destructor. A binding sets this once, to let go of its interpreter.
+inline void (*around_awaiting_counts)(absl::FunctionRef<void()>) =
+    [](absl::FunctionRef<void()> wait) { wait(); };
+
 // Sends them until each is acknowledged, or the call ends.
 Result<> deliver_counts(Call& call, Counts::Tickets tickets);
 // The same for all counts, as the client closes.

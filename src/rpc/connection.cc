@@ -138,14 +138,6 @@ uint32_t Connection::add_request(const Request& request) {
   return last_id_;
 }
 
-uint32_t Connection::begin_unawaited(Stream& stream, Listener& listener, uint32_t number) {
-  const uint32_t id = requests_.size() < kMostRequests / 2
-                          ? add_request({nullptr, &stream, number, Effect::kNone, false, &listener})
-                          : 0;
-  begin_frames(stream, id);
-  return id;
-}
-
 uint32_t Connection::begin_request(Flow& flow, uint32_t number) {
   Stream& stream = *flow.stream;
   const bool prompt = !flow.parked && !flow.queues;
@@ -218,8 +210,6 @@ bool Connection::dispatch(const wire::Frame& frame, Time now) {
       stream.endpoint->releases.confirm(stream.id, std::exchange(flow->releases, 0));
     flow->on_reply(request.number, frame, now);
     if (flow->finished()) flow->wake();
-  } else if (request.listener != nullptr) {
-    request.listener->on_reply(request.number, frame.header.status, frame.body);
   } else if (request.effect == Effect::kLease && frame.header.status == wire::Status::kOk) {
     wire::Release release;
     wire::Decoder{frame.body}(release.token);
