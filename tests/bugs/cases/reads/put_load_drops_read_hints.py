@@ -9,6 +9,7 @@ read are delivered again seconds later.
 import multiprocessing as mp
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import leasehold as lh
 from tests.bugs import rig
@@ -51,14 +52,14 @@ time.sleep(2)
 epoch = cluster.view()["epoch"]
 leases = cl.lease_many(unread)
 time.sleep(0.5)
+readers, first_reads = ThreadPoolExecutor(20), []  # A get waits for its counts, as long as a put.
 
 
 def act():
     for i in range(0, 400, 20):
         for lease in leases[i : i + 20]:
             lease.release_unread()
-        if not all(cl.get_many(read[i : i + 20])):
-            rig.setup_failed("a first read missed")
+        first_reads.append(readers.submit(cl.get_many, read[i : i + 20]))
         time.sleep(0.1)
 
 
@@ -71,6 +72,8 @@ if not rig.CONTROL:
     act()
 if time.time() - began > TTL - 1:
     rig.missed_moment("too slow: the leases ran out")
+if not all(all(each.result()) for each in first_reads):
+    rig.setup_failed("a first read missed")
 stop.set()
 for p in ps:
     p.join()
