@@ -22,7 +22,7 @@ class CountsTest : public testing::Test {
     counts_.on_reply(ticket_, status, wire::encode(wire::Outcome{version}));
   }
 
-  const wire::Credentials credentials_;
+  const wire::Credentials credentials_{};
   rpc::Endpoint granter_{"127.0.0.1:1", 1, credentials_, Transport::kTcp};
   rpc::Endpoint successor_{"127.0.0.1:2", 2, credentials_, Transport::kTcp};
   Counts counts_;

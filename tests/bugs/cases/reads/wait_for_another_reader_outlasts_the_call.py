@@ -8,12 +8,11 @@ import time
 import leasehold
 from tests.bugs import rig
 
-LOOKUP, TIMEOUT, LEFT = 5, 4.0, 0.95
+TIMEOUT, LEFT = 4.0, 0.95
 
 
 def hold_up(data):
-    if len(data) > 4 and data[4] == LOOKUP and not rig.CONTROL:
-        time.sleep(max(began + TIMEOUT - LEFT - time.monotonic(), 0))
+    return rig.CONTROL or time.monotonic() > began + TIMEOUT - LEFT
 
 
 listen = rig.free_address()
