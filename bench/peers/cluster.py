@@ -43,6 +43,15 @@ def relay(
             yield label, {} if outcome == "none sustained" else figures
 
 
+def variants(context: Context, setup: Setup, run: Options) -> dict[str, Options]:
+    runs = {}
+    if "thin" in context.variants:
+        runs["thin reads"] = run | dict.fromkeys(("readers", "search_readers"), scaled(192))
+    if "reads" in context.variants and setup.store == "leasehold":
+        runs["reads="] = run | {"reads": True}
+    return runs
+
+
 def in_turn(context: Context, run: Options, grouped: Options) -> Lines:
     """Every store with every size of group, as many times over as there are turns."""
     stores = [setup for setup in best() if context.wants(setup)]
@@ -55,7 +64,7 @@ def in_turn(context: Context, run: Options, grouped: Options) -> Lines:
             runs = {"independent keys": run} if 1 in context.groups else {}
             if not setup.program:
                 runs |= {f"groups of {n}": grouped | {"group": n} for n in context.groups if n > 1}
-            for label, figures in relay(context, setup, runs):
+            for label, figures in relay(context, setup, runs | variants(context, setup, run)):
                 again = f", turn {turn + 1}" if context.turns > 1 else ""
                 yield f"{setup.name or setup.store}, {label}{again}", figures
 

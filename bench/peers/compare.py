@@ -30,6 +30,13 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--print-only", action="store_true", help="leave the docs as they are")
     shape = parser.add_argument_group("for the parts `cluster` and `sustained`")
     shape.add_argument("--groups", type=int, nargs="+", default=[1, 16, 64], metavar="SIZE")
+    shape.add_argument(
+        "--variants",
+        nargs="+",
+        default=[],
+        choices=["thin", "reads"],
+        help="more lines: about one key in a read call, and Leasehold with reads=",
+    )
     shape.add_argument("--turns", type=int, default=1, help="times that each store runs, in turn")
     shape.add_argument(
         "--set", action="append", default=[], metavar="NAME=VALUE", help="a setting for Leasehold"
@@ -51,7 +58,7 @@ def conditions(part: str, args: argparse.Namespace) -> str:
     text = (
         f"{len(os.sched_getaffinity(0))} cores, load average {os.getloadavg()[0]:.0f} beforehand."
     )
-    if part in ("cluster", "sustained", "queue", "relay", "loaded", "copies"):
+    if part in ("cluster", "sustained", "queue", "rollouts", "relay", "loaded", "copies"):
         text += f" {args.gib} GiB in all."
     searched = part in ("sustained", "relay") and args.duration != "0"
     return text + (f" Each rate was held for {args.duration}." if searched else "")
@@ -72,6 +79,7 @@ def main() -> None:
         args.only,
         raw,
         args.groups,
+        args.variants,
         args.turns,
         options,
         older,

@@ -23,6 +23,7 @@ class Context:
     raw: Path  # Every report is appended to this file.
     # For the parts in the cluster's shape:
     groups: list[int]
+    variants: list[str]
     turns: int
     options: Options  # More for `leasehold bench`, when it runs Leasehold.
     older: list[tuple[Path, str]]  # Other builds, each with its nodes' options.

@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 
 import cluster
 import queues
+import rollouts
 import setups
 from context import Context, Lines
 from servers import Options, running
@@ -118,6 +119,7 @@ PARTS = {
     "cluster": Part(cluster.closed_loop, {"relayed_per_second": "Relayed/s"} | COSTS),
     "sustained": Part(cluster.sustained, PUTS | COSTS),
     "queue": Part(queues.closed_loop, {"relayed_per_second": "Relayed/s"} | COSTS),
+    "rollouts": Part(rollouts.closed_loop, {"put_gb_per_second": "GB/s"} | COSTS),
     "tune": Part(
         tune,
         {

@@ -1,0 +1,25 @@
+"""`relay` with rollouts of several MiB: six servers, two copies, and clients by TCP."""
+
+from cluster import FLAT_LRU, relay
+from context import Context, Lines
+from servers import Options, Setup
+from setups import clients, scaled
+
+SERVERS = 6
+LOAD: Options = {
+    "sizes": "100% lognormal 4MiB 0.8",
+    "max_size": "64MiB",
+    "batch": 4,
+    "duration": "4s",
+}
+
+
+def closed_loop(context: Context) -> Lines:
+    stores = [
+        Setup(store, False, scaled(4), SERVERS, copies=2, extra=extra, relay=clients(12, 16))
+        for store, extra in (("leasehold", ""), ("memcached", FLAT_LRU))
+    ]
+    for turn in range(context.turns):
+        for setup in filter(context.wants, stores):
+            again = f", turn {turn + 1}" if context.turns > 1 else ""
+            yield from relay(context, setup, {setup.store + again: LOAD})
