@@ -18,6 +18,5 @@ Model testers and fixers noted these while 0.3.0 was made, and since. None is co
 | The map's size | Seen once: after four stops in turn of 60 nodes with three copies, with only 20 started between, the map passed etcd's limit of 1.5 MiB on a request, and every key was `Unavailable`. Nothing bounds a partition's holders until it is whole. Two repeats ran out of time at 1.4 MB |
 | Waits | By reading, a new editor starts an extended `--rejoin-wait` again in full |
 | Repair | Among nodes that are over 90% full of kept objects, a second node that is out for seconds during a repair left 287 partitions with no room. Seen once, on starved cores |
-| New clusters | By reading, a publish's heartbeat can take the one error that tells a client of a new cluster |
 | Drains | By reading, an `--undo` that etcd loses together with its drain is still overridden |
 | etcd | By reading, if `copies` readmitted members are lost together with etcd before anyone else has heard of that edit, 0.6 s of their writes could go uncounted |

@@ -4,7 +4,6 @@ The controller's file names each sample's rows as of one moment. Removals are pa
 that moment, so the copy finds them all.
 """
 
-import contextlib
 import json
 import os
 import zipfile
@@ -13,6 +12,7 @@ from pathlib import Path
 from leasehold import _archive, _old_checkpoints, aio
 from leasehold._errors import Error, Unavailable
 from leasehold._ledger_link import LedgerLink, Refused
+from leasehold._own_steps import own_steps
 from leasehold._pause import Pause
 from leasehold._samples import Job, Namespace, Rows, cells
 
@@ -55,7 +55,7 @@ class _Save:
         self._let_samples_go()
 
     def _let_samples_go(self) -> None:
-        with contextlib.suppress(Error):
+        with own_steps(Error):
             self._namespace.client.remove(self._keeping_key)
 
 
@@ -150,5 +150,5 @@ def _take_over(job: Job, path: Path, recorded: Rows, is_old: bool) -> tuple[Name
 
 
 def _discard(job: Job, namespace: Namespace) -> None:
-    with contextlib.suppress(Error):
+    with own_steps(Error):
         job.leave(namespace)

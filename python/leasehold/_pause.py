@@ -3,7 +3,6 @@
 Removals wait while one key exists. It has a ttl, so a saver that dies holds them up only briefly.
 """
 
-import contextlib
 import math
 import threading
 import time
@@ -11,6 +10,7 @@ from pathlib import Path
 
 from leasehold._errors import Error
 from leasehold._native import Client
+from leasehold._own_steps import own_steps
 
 _POLL_SECONDS = 0.02
 _TTL = 20.0  # It is longer than a failover takes.
@@ -59,7 +59,7 @@ class Pause:
     def _keep(self) -> None:
         while self._goes_on():
             if (sent := _now()) > self._renewed_at + _RENEW_EVERY:
-                with contextlib.suppress(Error):
+                with own_steps(Error):
                     self._client.put(self._key, b"", keep=True, ttl=_TTL)
                     if self.has_held():
                         self._renewed_at = sent
@@ -72,6 +72,6 @@ class Pause:
             if _now() < self._ends_at and (self._folder is None or self._folder.exists()):
                 return True
             self._renewed_at = -math.inf
-        with contextlib.suppress(Error):
+        with own_steps(Error):
             self._client.remove(self._key)
         return False

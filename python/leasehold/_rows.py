@@ -16,6 +16,7 @@ from leasehold._errors import Error, Full, InvalidArgument, LeaseInvalid, Unavai
 from leasehold._leased import Leased
 from leasehold._ledger import Named
 from leasehold._ledger_link import LedgerLink
+from leasehold._own_steps import own_steps
 from leasehold._samples import Cell, Job, Namespace, Rows, cells
 
 _READ_ATTEMPTS = 8
@@ -87,7 +88,7 @@ class Samples:
             if was_refused or not is_written:
                 unused = [Cell(i, put, field) for i, _, _ in batch.samples for field in batch.rows]
                 with contextlib.suppress(Error):
-                    await aio.call(namespace.remove, unused)
+                    await aio.call(own_steps()(namespace.remove), unused)
                     self._ledger.settle([put] if was_refused else [])
             raise
         await self._remove(namespace, removals)
@@ -112,6 +113,7 @@ class Samples:
     async def _remove(self, namespace: Namespace, removals: dict[str, Rows]) -> None:
         """What is out of reach is left to a later clear."""
 
+        @own_steps()
         def attempt() -> bool:
             if namespace.client.contains(self._job.saving_key):
                 return False

@@ -26,6 +26,7 @@ from typing import Any, NamedTuple
 from leasehold import _errors
 from leasehold._errors import Error, InvalidArgument, Unavailable
 from leasehold._native import Client, Heartbeat, Writer
+from leasehold._own_steps import own_steps
 from leasehold._weight_index import Offer, Orders, Written
 
 # A rank that is silent for this long is taken for dead. It is longer than a failover takes.
@@ -89,7 +90,7 @@ class _Rank:
     def _put_error(self, keys: Sequence[str], error: BaseException) -> None:
         kind = type(error).__name__ if isinstance(error, Error) else "Unavailable"
         text = f"rank {self._seat.rank}: {str(error) or type(error).__name__}"
-        with contextlib.suppress(Error):
+        with own_steps(Error):
             self._put(dict.fromkeys(keys, {"error": [kind, text]}))  # noqa: RUF024
 
     def _take(self, key: str, wait: float) -> dict[str, Any] | None:
@@ -157,7 +158,7 @@ class _Rank:
                 yield
         finally:
             if not self._is_inherited():
-                with contextlib.suppress(Unavailable):
+                with own_steps(Unavailable):
                     self._client.remove_many([came, key])
 
 
@@ -212,7 +213,7 @@ class Leader(_Rank):
                 )
         finally:
             if not self._is_inherited():
-                with contextlib.suppress(Unavailable):
+                with own_steps(Unavailable):
                     if (call := self._current_call()) and call.id == self._id:
                         self._client.remove(self._call)
                     self._client.remove_many(joins.values())
@@ -249,7 +250,7 @@ class Leader(_Rank):
 
     def send_version(self, version: int) -> None:
         """The set is published whatever happens here. A rank that is not told is left in doubt."""
-        with contextlib.suppress(Error):
+        with own_steps(Error):
             self._put({key: {"version": version} for key in self._keys("version")})
 
 
@@ -271,7 +272,7 @@ class Follower(_Rank):
                 if self._writer is not None and not self._is_inherited():
                     if not self._reported:
                         self._put_error([self._key(self._id, "written")], error)
-                    with contextlib.suppress(Unavailable):
+                    with own_steps(Unavailable):
                         self._writer.withdraw()
                 raise
 

@@ -83,6 +83,8 @@ async def _in_worker(
         while not job.ended:
             with contextlib.suppress(asyncio.CancelledError):
                 await asyncio.sleep(_POLL_SECONDS)
+        if errors:
+            scope.drop_error()
         results.clear()
         errors.clear()
         raise

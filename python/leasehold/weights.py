@@ -4,7 +4,6 @@ The ranks of a trainer each publish their own shards, and those of a sampler eac
 however differently the two are sharded.
 """
 
-import contextlib
 import json
 import operator
 import sys
@@ -14,6 +13,7 @@ from typing import Any, NamedTuple
 from leasehold import _shards, _targets, _tree
 from leasehold._errors import Error, InvalidArgument
 from leasehold._native import Client, Draft, Writer, remove_weights, this_host
+from leasehold._own_steps import own_steps
 from leasehold._shards import Shard
 from leasehold._targets import Targets
 from leasehold._weight_fetch import AllGather, Fetch, errors_shared
@@ -73,7 +73,7 @@ def publish(
         layout, parts = _shards.split(state)
         outline = _outline_of(metadata)
     except (InvalidArgument, TypeError) as refusal:
-        with contextlib.suppress(Error):
+        with own_steps(Error):
             meshes = _shards.meshes_of_refused(state)
             seat = _seat(name, run, step, rank, world_size, timeout, wait, meshes)
             _tell_other_ranks(client, seat, str(refusal))

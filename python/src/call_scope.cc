@@ -21,6 +21,12 @@ void CallScope::begin_call() {
   if (!is_cleaning_up()) raise_if_cancelled();
 }
 
+void CallScope::note_use_of(const Client& client) {
+  if (std::ranges::none_of(beliefs_, [&](const auto& each) { return each.is_of(client); }))
+    beliefs_.emplace_back(client);
+  if (outer_) outer()->note_use_of(client);
+}
+
 void CallScope::hold(HeldReads reads) {
   raise_if_cancelled();
   if (!holds_reads_) return reads.count();

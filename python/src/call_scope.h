@@ -5,6 +5,7 @@
 // an object that the function itself goes on to remove. So a cancellation uses none.
 #pragma once
 
+#include "client/belief.h"
 #include "inner_call.h"
 #include "read_ledger.h"
 #include "rpc/thread.h"
@@ -27,6 +28,9 @@ class CallScope {
 
   // The first call of each task after a cancellation raises, and later ones may clean up.
   void begin_call();
+  void note_use_of(const Client& client);
+  // The function has raised, and nobody will see what.
+  void drop_error() const { std::ranges::for_each(beliefs_, &client::Belief::restore); }
   void hold(HeldReads reads);
   HeldReads take_reads() { return held_.take_all(); }
 
@@ -61,6 +65,7 @@ class CallScope {
 
   const bool holds_reads_;
   ReadLedger held_;
+  std::vector<client::Belief> beliefs_;  // Of each client that the function has used.
   bool refused_ = false;
   rpc::Cancelled cancelled_{false};
   nanobind::set told_;  // The asyncio tasks that have heard of it. None stands for the thread.

@@ -108,6 +108,7 @@ void begin_call() {
 
 void begin_call(const Client& client, const Discarded& discarded) {
   begin_call();
+  if (worker_scope != nullptr) worker_scope->note_use_of(client);
   if (discarded.replaced) return refuse_if_used_up(client, discarded.keys);
   if (worker_scope != nullptr) worker_scope->count_used_up(client, discarded);
 }
@@ -141,6 +142,13 @@ void bind_hand_over(nb::module_& module) {
       .def("__reduce__", [](nb::handle self) { return nb::getattr(self, "__qualname__"); });
   module.def("_getter", [](nb::handle function) { return make_getter(function, true); })
       .def("_batch_getter", [](nb::handle function) { return make_getter(function, false); });
+  struct Block {
+    std::optional<rpc::OwnSteps> steps;
+  };
+  nb::class_<Block>(module, "_OwnSteps")
+      .def(nb::init<>())
+      .def("__enter__", [](Block& self) { self.steps.emplace(); })
+      .def("__exit__", [](Block& self, const nb::args& /*raised*/) { self.steps.reset(); });
   nb::class_<CallScope>(module, "_CallScope")
       .def(nb::init<bool>())
       .def("begin",
@@ -149,6 +157,7 @@ void bind_hand_over(nb::module_& module) {
            })
       .def("run", run_in)
       .def("cancel", &CallScope::cancel)
+      .def("drop_error", &CallScope::drop_error)
       .def("fail", fail_scope)
       .def("finish", finish_scope);
 }

@@ -61,6 +61,7 @@ PendingCall::~PendingCall() {
     cancel();
     std::unique_lock lock(mutex_);
     has_ended_.wait(lock, [&] { return ended_; });
+    belief_.restore();
   }
 }
 
@@ -124,9 +125,15 @@ void PendingCall::cancel() {
 
 nb::object PendingCall::finish() {
   const std::unique_ptr<Steps> steps = std::move(steps_);
+  if (as_inner_call_.stopped() || raised_) belief_.restore();
   raise_if_stopped(as_inner_call_);
   if (raised_) std::rethrow_exception(std::exchange(raised_, nullptr));
   return steps->finish();
+}
+
+void PendingCall::discard() {
+  steps_.reset();
+  belief_.restore();
 }
 
 void bind_pending_call(nb::module_& module) {

@@ -10,6 +10,7 @@
 #include <mutex>
 
 #include "base/forks.h"
+#include "client/belief.h"
 #include "inner_call.h"
 #include "leasehold/client.h"
 #include "rpc/executor.h"
@@ -54,13 +55,14 @@ class PendingCall {
   void cancel();
   // Once the task has ended, one of these lets go of the arguments.
   nanobind::object finish();
-  void discard() { steps_.reset(); }
+  void discard();
 
  private:
   bool ask_loop(absl::FunctionRef<void()> callback, absl::FunctionRef<void()> wake_loop);
 
   std::shared_ptr<Engine> engine_;
   std::unique_ptr<Steps> steps_;
+  const client::Belief belief_{engine_->client};
   std::shared_ptr<rpc::Task> task_;
   std::exception_ptr raised_;  // By a callback.
   InnerCall as_inner_call_;

@@ -54,6 +54,7 @@ void refuse_if_used_up(const Client& client, Keys keys) {
   std::vector<std::string_view> read(keys.begin(), keys.end());
   std::erase_if(read, [&](std::string_view key) { return !scope->has_read(key); });
   if (read.empty()) return;
+  const rpc::OwnSteps own_steps;
   const std::vector<Maybe<Lease>> leases =
       Unlocked::run([&] { return client.lease_many(read, {}, HandOver::kLater); });
   for (size_t i = 0; i < read.size(); ++i) {

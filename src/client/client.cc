@@ -26,6 +26,8 @@ std::vector<Maybe<Version>> after_own_reads(client::Core& core, std::span<const 
   client::Call call(core);
   const Result<> settled = client::settle_own_reads(call, hashes);
   if (settled.ok()) return write(items);
+  if (const Result<> same = core.router.check_cluster(call); !same.ok())
+    return {items.size(), same.error()};
   std::vector<Maybe<Version>> results(items.size(), settled.error());
   std::vector<PutItem> others;
   std::vector<size_t> places;

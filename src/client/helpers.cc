@@ -13,6 +13,7 @@ Result<> run_helpers(Call& call, size_t count, absl::FunctionRef<bool(Call&)> st
   std::condition_variable ended;
   size_t running = count;
   const auto help = [&] {
+    const rpc::OwnSteps own_steps;
     for (bool more = true; more && !rpc::Task::current()->interrupted();) {
       Call own(call.core());
       more = step(own);
@@ -43,6 +44,7 @@ Sideline::Sideline(Core& core, std::function<void()> work) : core_(core) {
   ended_ = !core.helpers.prepare().ok();
   if (ended_) return;
   task_ = core.helpers.start([this, work = std::move(work)] {
+    const rpc::OwnSteps own_steps;
     work();
     ended_ = true;
   });

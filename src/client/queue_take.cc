@@ -37,6 +37,8 @@ Taking::Taking(std::shared_ptr<Core> core, std::string_view queue, uint16_t max_
 Result<Batch> Taking::run() {
   Result<> going = core_.renewer.start();
   while (next_ != Next::kEnd && going.ok()) {
+    std::optional<rpc::OwnSteps> own_steps;  // With items in hand, the take does not fail.
+    if (!batch_.items_.empty()) own_steps.emplace();
     const Result<std::shared_ptr<const Routes>> routes = core_.router.routes(call_);
     going = routes.ok() ? step(**routes) : routes.error();
   }

@@ -8,6 +8,7 @@
 #include "base/host.h"
 #include "client/core.h"
 #include "client/questions.h"
+#include "rpc/thread.h"
 
 namespace leasehold::client {
 namespace {
@@ -132,8 +133,10 @@ Result<> Router::check_cluster(Call& call) {
   if (call.background()) return {};
   uint64_t announced = announced_;
   const uint64_t now = cluster_;
-  const uint64_t expected = call.bind_to_cluster(announced == 0 ? now : announced);
-  if (announced != now) announced_.compare_exchange_strong(announced, now);
+  const bool tells = !rpc::this_thread.own_steps;
+  const uint64_t expected = call.bind_to_cluster(announced != 0 && tells ? announced : now);
+  if (announced != now && (announced == 0 || tells))
+    announced_.compare_exchange_strong(announced, now);
   if (expected == now) return {};
   return fail(Errc::kUnavailable,
               "a new cluster has taken the place of the one that this client knew. It has none of "

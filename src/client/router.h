@@ -2,7 +2,7 @@
 // retry, never a wrong answer: each node checks its own part.
 //
 // No call spans two clusters, and the program is told when it has moved to another: the calls that
-// are under way fail, or else the next one does.
+// are under way fail, or else the next one does. A failure among rpc::OwnSteps tells nobody.
 #pragma once
 
 #include <map>
@@ -53,8 +53,13 @@ class Router {
   Result<> bring_up_to_date(Call& call);
   void note_epoch(Endpoint& from, uint32_t epoch);
 
-  uint64_t cluster() const { return cluster_; }  // It takes no lock, so a forked child may ask.
-  size_t nodes() const { return nodes_; }        // In the current routes.
+  // The one that the program believes it is using. It takes no lock, so a forked child may ask.
+  uint64_t announced() const { return announced_ != 0 ? announced_ : cluster_; }
+  // The program may have missed whatever it was told since it believed in that one.
+  void announce_again(uint64_t believed) {
+    if (believed != 0) announced_ = believed;
+  }
+  size_t nodes() const { return nodes_; }  // In the current routes.
   // Whether the only cluster that answers is another one, on a few of this one's machines.
   bool met_a_borrower() const { return met_a_borrower_; }
   std::vector<Endpoint*> endpoints() const;
@@ -76,7 +81,7 @@ class Router {
   const Transport transport_;
   std::vector<Endpoint*> seeds_;
   std::atomic<uint64_t> cluster_;
-  std::atomic<uint64_t> announced_;  // The cluster that the program believes it is using.
+  std::atomic<uint64_t> announced_;
   std::atomic<uint32_t> epoch_{0};
   std::atomic<size_t> nodes_{0};
   std::atomic<Endpoint*> has_newer_{nullptr};

@@ -173,7 +173,9 @@ bool Executor::begin_those_in_line() {
 void Executor::resume(Task& task) {
   this_thread.task = &task;
   this_thread.cancelled = &task.interrupted_;
+  std::swap(this_thread.own_steps, task.own_steps_);
   const bool finished = task.fiber_->resume();
+  std::swap(this_thread.own_steps, task.own_steps_);
   this_thread.task = nullptr;
   this_thread.cancelled = nullptr;
   if (!finished) return;

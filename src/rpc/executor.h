@@ -53,6 +53,7 @@ class Task : public std::enable_shared_from_this<Task> {
   std::unique_ptr<Fiber> fiber_;
   bool queued_ = false;
   bool in_line_ = false;
+  bool own_steps_ = false;
 };
 
 class Executor {

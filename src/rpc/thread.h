@@ -5,6 +5,7 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <utility>
 
 #include "wire/spinner.h"
 
@@ -35,12 +36,26 @@ struct ThreadState {
   const Executor* executor = nullptr;
   Reactor* reactor = nullptr;
   wire::Spinner spinner;
+  bool own_steps = false;
 };
 inline constinit thread_local ThreadState this_thread;
 
 inline bool is_cancelled(const Cancelled* flag = this_thread.cancelled) {
   return flag != nullptr && *flag;
 }
+
+// While the library makes calls of its own on this thread or task, whose errors the program may
+// never see. They follow a cluster that is new, and leave it to the program's next call to say so.
+class OwnSteps {
+ public:
+  OwnSteps() = default;
+  OwnSteps(const OwnSteps&) = delete;
+  OwnSteps& operator=(const OwnSteps&) = delete;
+  ~OwnSteps() { this_thread.own_steps = outer_; }
+
+ private:
+  bool outer_ = std::exchange(this_thread.own_steps, true);
+};
 
 // While a plain thread runs its caller's code in the middle of a call. The calls that such code
 // makes, and a child that it forks, must not use the connections of that call.
@@ -51,10 +66,14 @@ class CallersCode {
   }
   CallersCode(const CallersCode&) = delete;
   CallersCode& operator=(const CallersCode&) = delete;
-  ~CallersCode() { this_thread.reactor = own_; }
+  ~CallersCode() {
+    this_thread.reactor = own_;
+    this_thread.own_steps = own_steps_;
+  }
 
  private:
   Reactor* own_ = this_thread.reactor;
+  bool own_steps_ = std::exchange(this_thread.own_steps, false);
 };
 
 }  // namespace leasehold::rpc

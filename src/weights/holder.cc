@@ -160,6 +160,7 @@ Result<bool> Holder::plan_and_lease(const Manifest& manifest, const HoldOptions&
 }
 
 Result<> Holder::read(std::span<const MutableBytes> buffers, size_t first) const {
+  const rpc::OwnSteps own_steps;
   const Result<std::vector<std::vector<Slice>>> slices = plan_->slices(buffers, first);
   LH_TRY(slices);
   std::vector<size_t> shards;

@@ -148,6 +148,7 @@ Result<bool> Publication::win_verdict(const Manifest& manifest) {
 // next publisher.
 Publication::~Publication() {
   heartbeats_.clear();
+  const rpc::OwnSteps own_steps;
   if (!core_->inherited() && state_ != State::kUnlisted && state_ != State::kInDoubt)
     std::ignore = tidy();
 }

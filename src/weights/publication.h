@@ -24,6 +24,7 @@ class Publication {
 
   // Lists the set, stores its index, and tells waiting readers that it is coming.
   Result<> begin(std::span<const Stream> streams, const PublishOptions& options);
+  const Client& client() const { return records_->client(); }
   const Set& set() const { return set_; }
   Result<Version> commit(std::span<const std::string> receipts);
 

@@ -13,6 +13,7 @@ class StreamWriter {
   StreamWriter(Client client, Set set, size_t stream, Duration wait)
       : records_(std::move(client)), set_(std::move(set)), stream_(stream), wait_(wait) {}
 
+  const Client& client() const { return records_.client(); }
   Result<> write(std::span<const Bytes> parts);
   Result<std::string> receipt() const;
   Result<> withdraw();

@@ -11,12 +11,17 @@
 namespace leasehold::weights {
 namespace {
 
-// `work` carries on after calls that are kUnavailable, and one may have told of a new cluster.
+auto as_own_steps(const auto& work) {
+  const rpc::OwnSteps own_steps;
+  return work();
+}
+
+// `work` carries on after calls that are kUnavailable, so it cannot tell of a new cluster itself.
 template <typename Work>
 auto in_one_cluster(const Client& client, Work work) -> decltype(work()) {
   client::Call call(*client::Internals::core(client));
   LH_TRY(call.core().router.check_cluster(call));
-  auto result = work();
+  auto result = as_own_steps(work);
   if (!failed_with(result, Errc::kInterrupted)) LH_TRY(call.core().router.check_cluster(call));
   return result;
 }
@@ -70,7 +75,7 @@ Draft& Draft::operator=(Draft&&) noexcept = default;
 Draft::~Draft() = default;
 std::string Draft::ticket() const { return publication_->set().encode(); }
 Result<Version> Draft::commit(std::span<const std::string> receipts) {
-  return publication_->commit(receipts);
+  return in_one_cluster(publication_->client(), [&] { return publication_->commit(receipts); });
 }
 
 Result<Writer> Writer::open(const Client& client, std::string_view name, std::string_view ticket,
@@ -87,14 +92,20 @@ Writer::Writer(std::unique_ptr<StreamWriter> writer) : writer_(std::move(writer)
 Writer::Writer(Writer&&) noexcept = default;
 Writer& Writer::operator=(Writer&&) noexcept = default;
 Writer::~Writer() = default;
-Result<> Writer::write(std::span<const Bytes> parts) { return writer_->write(parts); }
+Result<> Writer::write(std::span<const Bytes> parts) {
+  return in_one_cluster(writer_->client(), [&] { return writer_->write(parts); });
+}
 Result<std::string> Writer::receipt() const { return writer_->receipt(); }
-Result<> Writer::withdraw() { return writer_->withdraw(); }
+Result<> Writer::withdraw() {
+  return in_one_cluster(writer_->client(), [&] { return writer_->withdraw(); });
+}
 
 Maybe<Snapshot> Snapshot::hold(const Client& client, std::string_view name,
                                const HoldOptions& options) {
   auto holder = std::make_unique<Holder>(std::make_shared<Records>(client), name);
-  const Result<bool> held = holder->hold(options);
+  const auto hold = [&] { return holder->hold(options); };
+  // A reader that waits follows a cluster that is rebuilt, and the program's next call tells of it.
+  const Result<bool> held = options.wait > 0s ? as_own_steps(hold) : in_one_cluster(client, hold);
   LH_TRY(held);
   return *held ? std::optional(Snapshot(std::move(holder))) : std::nullopt;
 }
