@@ -322,7 +322,7 @@ TEST_F(Handovers, ALeaseHoldsThatIsRenewedBeforeASlowMergeBringsItsItem) {
   }
   run(1s, true);
   store::Slot slot{};
-  nodes_[1].add({.queue = "q"}, kItem, {0, &slot, nullptr});
+  nodes_[1].add({.queue = "q"}, kItem, {0, &slot, nullptr, nullptr});
   map_.partitions[0].dormant.clear();
   move_to(1, {1, 2, 3});
   run(28s, true);

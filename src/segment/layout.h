@@ -1,8 +1,8 @@
 // Where everything lies in a segment. docs/segment.md describes the format.
 //
-//   | header | node state | write logs | arena | slot tables | record heaps | notes |
+//   | header | node state | write logs | arena | slot tables | record heaps | notes | seals |
 //
-// The first four are reserved at start. The last three are sparse, and are reserved as they grow.
+// The first four are reserved at start. The others are sparse, and are reserved as they grow.
 #pragma once
 
 #include <pthread.h>
@@ -19,9 +19,10 @@
 namespace leasehold::segment {
 
 inline constexpr std::array<char, 8> kMagic{'L', 'E', 'A', 'S', 'H', 'O', 'L', 'D'};
-inline constexpr uint32_t kFormat = 2;
+inline constexpr uint32_t kFormat = 4;  // Not 3, of which one flipped bit would make 1 or 2.
 inline constexpr uint32_t kShards = LEASEHOLD_SHARDS;
 inline constexpr uint64_t kSlotSize = 64;  // A slot begins with its 32-bit stamp.
+inline constexpr uint64_t kSealSize = 4;
 inline constexpr uint64_t kLogEntrySize = 16;
 inline constexpr uint64_t kStateOffset = 4 * kKiB;
 inline constexpr uint64_t kStateSize = 124 * kKiB;
@@ -49,9 +50,14 @@ struct Geometry {
     return round_up(arena_end(), kHugePage) + shard * slots * kSlotSize;
   }
   uint64_t heap_offset(uint32_t shard) const { return slots_offset(kShards) + shard * heap_bytes; }
-  uint64_t total() const { return heap_offset(kShards); }  // That is mapped.
-  uint64_t notes_offset(uint32_t place) const { return total() + place * kNotesRoom; }
-  uint64_t file_size() const { return notes_offset(2); }
+  uint64_t notes_offset(uint32_t place) const { return heap_offset(kShards) + place * kNotesRoom; }
+  uint64_t seals_offset(uint32_t shard) const {
+    return notes_offset(2) + shard * slots * kSealSize;
+  }
+  // The file's length. Each format has added a part at its end.
+  uint64_t total(uint32_t format = kFormat) const {
+    return format == 1 ? notes_offset(0) : seals_offset(format == 2 ? 0 : kShards);
+  }
 
   bool in_arena(uint64_t offset, uint64_t length) const {
     return offset >= arena_offset() && offset <= arena_end() && length <= arena_end() - offset;

@@ -172,6 +172,7 @@ Result<std::unique_ptr<Segment>> Segment::open(const std::string& path, const Ge
   if (const Result<> attached = segment->attach(with_notes); !attached.ok()) {
     return refusal(path, attached.error());
   }
+  segment->reserve_typical_tables();
   segment->come_alive();
   return segment;
 }
@@ -192,7 +193,7 @@ Result<> Segment::attach(bool with_notes) {
 }
 
 Result<> Segment::set_length() {
-  const uint64_t size = geometry_.file_size();
+  const uint64_t size = geometry_.total();
   if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < size) {
     return fail(Errc::kFull, "it is a file of {}, and the limit on a file's size (ulimit -f) is {}",
                 format_size(size), format_size(limit.rlim_cur));
@@ -204,18 +205,28 @@ Result<> Segment::set_length() {
 
 // Each step may be made again, and the last is one store.
 Result<> Segment::migrate(bool with_notes) {
-  LH_TRY(set_length());
-  if (with_notes && !reserve_notes(0)) {
-    std::ignore = ftruncate(file_.get(), static_cast<off_t>(geometry_.total()));
-    return fail(Errc::kFull,
-                "an upgrade needs {} more of its file system, for the cluster's map; it is "
-                "unchanged, so free that much, or start the earlier release again",
-                format_size(2 * kNotesStep));
-  }
   Header& header = *at<Header>(0);
-  header.boots_in_format_1 = header.boots;
+  LH_TRY(set_length());
+  if (!reserve_seals() || (with_notes && !reserve_notes(0))) {
+    std::ignore = ftruncate(file_.get(), static_cast<off_t>(geometry_.total(header.format)));
+    return fail(Errc::kFull,
+                "an upgrade needs more of its file system: 4 bytes for each object, and up to "
+                "8 MiB. It is unchanged, so free that much, or start the earlier release again");
+  }
+  if (header.format == 1) header.boots_in_format_1 = header.boots;
   std::atomic_ref(header.format).store(kFormat);
   return {};
+}
+
+// For every slot that has been written, which are those before the table's first hole.
+bool Segment::reserve_seals() {
+  for (uint32_t shard = 0; shard < kShards; ++shard) {
+    const auto start = static_cast<off_t>(geometry_.slots_offset(shard));
+    const auto written = static_cast<uint64_t>(lseek(file_.get(), start, SEEK_HOLE) - start);
+    const uint64_t slots = std::clamp<uint64_t>(written / kSlotSize, 1, geometry_.slots);
+    if (!allocate(geometry_.seals_offset(shard), slots * kSealSize)) return false;
+  }
+  return true;
 }
 
 Result<> Segment::format() {
@@ -259,7 +270,6 @@ Result<> Segment::reserve_fixed_parts() {
   if (failed)
     return fail(Errc::kFull, "its file system filled up while {} was being reserved",
                 format_size(size));
-  reserve_typical_tables();
   return {};
 }
 
@@ -277,6 +287,7 @@ void Segment::reserve_typical_tables() {
     }
     const uint64_t length = round_up(typical + 1, kTableStep);
     allocate(geometry_.slots_offset(shard), std::min(length, slot_bytes));
+    allocate(geometry_.seals_offset(shard), std::min(length, slot_bytes) / kSlotSize * kSealSize);
     allocate(geometry_.heap_offset(shard), std::min(length, geometry_.heap_bytes));
   }
 }
@@ -323,7 +334,7 @@ Segment::~Segment() {
 
 void Segment::free_all_but(std::vector<Extent> kept) {
   std::ranges::sort(kept, {}, &Extent::offset);
-  kept.push_back({geometry_.file_size(), 0});
+  kept.push_back({geometry_.total(), 0});
   uint64_t start = kStateOffset;
   for (const Extent& extent : kept) {
     if (const uint64_t end = extent.offset / kPageSize * kPageSize; end > start)

@@ -19,7 +19,7 @@ namespace leasehold::segment {
 class Segment final : public Memory {
  public:
   // Opens or makes the segment at `path`, under a new incarnation. An empty path makes an unnamed
-  // one in /dev/shm. If it is to have notes, an older one is migrated only once they have room.
+  // one in /dev/shm. An older one is migrated only once its new parts have room.
   static Result<std::unique_ptr<Segment>> open(const std::string& path, const Geometry& geometry,
                                                bool with_notes = false);
   // Frees the pages of the segment at `path`, even if clients still map them, and unlinks it.
@@ -46,6 +46,7 @@ class Segment final : public Memory {
   Result<> format();
   Result<> migrate(bool with_notes);
   bool reserve_notes(uint64_t size);
+  bool reserve_seals();
   Result<> set_length();
   Result<> reserve_fixed_parts();
   void reserve_typical_tables();

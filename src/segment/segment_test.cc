@@ -74,16 +74,19 @@ TEST_F(SegmentTest, OneOfAnotherFormatIsRefused) {
 }
 
 // The second start is on what a kill leaves just before the migration's last step.
-TEST_F(SegmentTest, OneOfFormatOneIsMigratedThoughAKillCutThatShort) {
-  for (const uint64_t size : {geometry_.total(), geometry_.file_size()}) {
-    set_byte(offsetof(Header, format), 1);
-    std::filesystem::resize_file(path_, size);
-    const auto segment = *Segment::open(path_, geometry_);
-    EXPECT_EQ(segment->header().format, kFormat);
-    EXPECT_EQ(segment->header().boots_in_format_1, segment->header().boots - 1);
-    EXPECT_EQ(std::filesystem::file_size(path_), geometry_.file_size());
-    EXPECT_EQ(*segment->notes(), "");
-    EXPECT_EQ(byte_at(first_byte_), 'x');
+TEST_F(SegmentTest, OneOfAnEarlierFormatIsMigratedThoughAKillCutThatShort) {
+  for (const int format : {2, 1}) {
+    for (const uint64_t size : {geometry_.total(format), geometry_.total()}) {
+      set_byte(offsetof(Header, format), format);
+      std::filesystem::resize_file(path_, size);
+      const auto segment = *Segment::open(path_, geometry_);
+      const Header& header = segment->header();
+      EXPECT_EQ(header.format, kFormat);
+      EXPECT_EQ(header.boots_in_format_1, format == 1 ? header.boots - 1 : 0);
+      EXPECT_EQ(std::filesystem::file_size(path_), geometry_.total());
+      EXPECT_EQ(*segment->notes(), "");
+      EXPECT_EQ(byte_at(first_byte_), 'x');
+    }
   }
 }
 

@@ -62,21 +62,73 @@ TEST_F(Unmendable, TheTimerOfALeaseIsCheckedBeforeItIsUsed) {
   }
 }
 
-TEST_F(Unmendable, ASlotThatIsOverwrittenWithAnotherIsNeverAMiss) {
-  const Table& table = Guard(*store_).lock(shard_).table();
-  std::vector<Object> entries;
-  const std::vector<std::function<void()>> looks{
-      [&] { store_.find(keys_[1]); },
-      [&] { Guard(*store_).lock(shard_).scan(Key("{a}").partition(), 0, 64, entries); }};
-  for (const uint32_t live_or_free : {0U, table.slots_used() - 1}) {
-    std::copy_n(reinterpret_cast<std::byte*>(&table.at(live_or_free).slot()), sizeof(Slot),
-                reinterpret_cast<std::byte*>(&middle_.slot()));
-    for (const auto& look : looks) {
-      store_->state().set_damaged(shard_, false);
-      ASSERT_EXIT(look(), testing::ExitedWithCode(kDamageExitCode), "MEMORY DAMAGED");
-      EXPECT_TRUE(store_->state().is_damaged(shard_));
+enum class Image : uint8_t { kAnothers, kFree, kZeros, kEarlierState, kEarlierValue };
+
+// The middle key's slot is overwritten with one that would pass its seal, or with zeros.
+class WrongSlot : public Unmendable, public testing::WithParamInterface<Image> {
+ protected:
+  WrongSlot() {
+    const auto bytes_of = [](Object object) {
+      return std::string(reinterpret_cast<char*>(&object.slot()), sizeof(Slot));
+    };
+    std::string image = bytes_of(middle_);
+    switch (GetParam()) {
+      case Image::kAnothers:
+        image = bytes_of(shard().table().at(0));
+        break;
+      case Image::kFree:
+        image = bytes_of(shard().table().at(100));
+        break;
+      case Image::kZeros:
+        image.assign(sizeof(Slot), '\0');
+        break;
+      case Image::kEarlierState:
+        shard().keep_tombstones(partition_, true);
+        store_.remove(keys_[1]);
+        break;
+      case Image::kEarlierValue:  // A longer record lies elsewhere, so the old one stays whole.
+        store_.remove(keys_[1]);
+        store_.put(keys_[1], "newer", {.ttl = 24h});
+        break;
     }
+    image.copy(reinterpret_cast<char*>(&middle_.slot()), sizeof(Slot));
   }
+
+  Shard& shard() { return Guard(*store_).lock(shard_); }
+
+  const PartitionId partition_ = Key("{a}").partition();
+};
+
+INSTANTIATE_TEST_SUITE_P(OfEachKind, WrongSlot,
+                         testing::Values(Image::kAnothers, Image::kFree, Image::kZeros,
+                                         Image::kEarlierState, Image::kEarlierValue));
+
+TEST_P(WrongSlot, EndsTheProcessAtALookupAScanOrAListing) {
+  std::vector<Object> entries;
+  std::vector<std::function<void()>> looks{[&] { store_.find(keys_[1]); },
+                                           [&] { shard().scan(partition_, 0, 64, entries); }};
+  if (GetParam() != Image::kEarlierState) {  // No listing reads a tombstone.
+    looks.emplace_back([&] { shard().partitions_with(keys_[1]); });
+    looks.emplace_back([&] { shard().scan(partition_, keys_[1], 0, 64, entries); });
+  }
+  for (const auto& look : looks) {
+    store_->state().set_damaged(shard_, false);
+    ASSERT_EXIT(look(), testing::ExitedWithCode(kDamageExitCode), "MEMORY DAMAGED");
+    EXPECT_TRUE(store_->state().is_damaged(shard_));
+  }
+}
+
+TEST_P(WrongSlot, IsAllThatARestartDropsAndItMarksTheShard) {
+  ASSERT_TRUE(store_.restart().ok());
+  EXPECT_TRUE(store_->state().is_damaged(shard_));
+  EXPECT_FALSE(store_.find(keys_[1]));
+  for (const char* key : {keys_[0], keys_[2]}) EXPECT_EQ(store_.read(store_.find(key)), key);
+}
+
+TEST_P(WrongSlot, IsNotMadeValidByAChangeToIt) {
+  middle_.confirm();
+  ASSERT_TRUE(store_.restart().ok());
+  EXPECT_TRUE(store_->state().is_damaged(shard_));
 }
 
 TEST_F(Unmendable, ALinkOfAFreeSlotNeverLeadsAPutIntoAnObject) {

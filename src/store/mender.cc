@@ -16,11 +16,13 @@ struct Bit {
 };
 
 // The slot's fields come first, since they say where the record is.
-std::array<std::span<std::byte>, 4> sealed_parts(Object entry, uint64_t record_size) {
+std::array<std::span<std::byte>, 5> sealed_parts(const Table& table, Object entry,
+                                                 uint64_t record_size) {
   auto* slot = reinterpret_cast<std::byte*>(&entry.slot());
   return {std::span(slot + offsetof(Slot, record), slot + offsetof(Slot, lease)),
           std::span(slot + offsetof(Slot, size_low), slot + offsetof(Slot, queued)),
           std::span(slot + offsetof(Slot, queued) + sizeof(Slot::queued), slot + sizeof(Slot)),
+          std::as_writable_bytes(std::span(&table.seal_copy(entry.id()), 1)),
           std::span(entry.record(), record_size)};
 }
 
@@ -39,7 +41,7 @@ bool Mender::mend(Object entry) {
   const uint64_t record_size = table_.apparent_record_size(entry);
   uint64_t tries = std::max<uint64_t>(kMostBytesSummed / (record_size + 1), 8 * sizeof(Slot));
   std::vector<Bit> cures;
-  for (const std::span<std::byte> part : sealed_parts(entry, record_size)) {
+  for (const std::span<std::byte> part : sealed_parts(table_, entry, record_size)) {
     for (uint64_t i = 0; i < 8 * part.size() && tries > 0; ++i, --tries) {
       const Bit bit{&part[i / 8], static_cast<int>(i % 8)};
       bit.flip();

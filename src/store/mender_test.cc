@@ -30,11 +30,14 @@ class Mending : public testing::Test {
   Object entry_;
   std::span<char> slot_;
   std::span<char> record_;
+  std::span<char> seal_copy_{
+      store_.memory().at<char>(store_.memory().geometry().seals_offset(shard_)),
+      segment::kSealSize};
 };
 
 TEST_F(Mending, AScanPutsRightAnyOneBitThatTheSealCovers) {
-  for (const std::span<char> part :
-       {slot_.subspan(4, 12), slot_.subspan(48, 4), slot_.subspan(56, 3), slot_.last(4), record_}) {
+  for (const std::span<char> part : {slot_.subspan(4, 12), slot_.subspan(48, 4),
+                                     slot_.subspan(56, 3), slot_.last(4), record_, seal_copy_}) {
     const std::string good(part.begin(), part.end());
     for (size_t bit = 0; bit < 8 * part.size(); ++bit) {
       part[bit / 8] = static_cast<char>(part[bit / 8] ^ 1 << bit % 8);

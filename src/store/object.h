@@ -3,6 +3,9 @@
 // Invariant: a slot's state and its check are one word, the seal, which is written last and in one
 // store. So a node killed at any instant leaves each object either whole or absent, and with a seal
 // that matches. All that the seal covers is changed through Object, and nowhere else.
+//
+// A seal shows that a slot was valid at some place and time. Its copy, in another part of the
+// segment, shows that it is this slot's, and the latest.
 #pragma once
 
 #include <atomic>
@@ -140,7 +143,8 @@ struct [[gnu::packed, gnu::aligned(4)]] PackedExtent {
 class Object {
  public:
   Object() = default;
-  Object(uint32_t id, Slot* slot, std::byte* heap) : id_(id), slot_(slot), heap_(heap) {}
+  Object(uint32_t id, Slot* slot, std::atomic<uint32_t>* seal_copy, std::byte* heap)
+      : id_(id), slot_(slot), seal_copy_(seal_copy), heap_(heap) {}
 
   explicit operator bool() const { return slot_ != nullptr; }
   uint32_t id() const { return id_; }  // Within its shard.
@@ -154,7 +158,7 @@ class Object {
   bool has(uint8_t flag) const { return (slot_->flags & flag) != 0; }
   bool counted() const { return has(kHasTerms) && terms().reads > 0; }
   // Unlike the state, it is not true of an object with a flipped bit.
-  bool is_vacant() const { return seal() == seal_of(State::kFree); }
+  bool is_vacant() const { return seal() == seal_of(State::kFree) && seal() == seal_copy(); }
   bool is_plain() const { return !has(kKeep) && !counted(); }
   bool holds_bytes() const { return state() != State::kFree && state() != State::kTombstone; }
 
@@ -181,7 +185,7 @@ class Object {
 
   // Leaving kFree seals the object as it then is, and as unconfirmed.
   void set_state(State next) const {
-    if (next == State::kFree) return set_seal(seal_of(next));
+    if (next == State::kFree) return set_seals(seal_of(next), seal_of(next));
     const State last = state();
     set_seal(seal_of(next) ^ (last == State::kFree ? fixed_sum() ^ changing_sum() ^ kUnconfirmed
                                                    : seal() ^ seal_of(last)));
@@ -202,9 +206,12 @@ class Object {
   }
 
   // These three need a record that is known to be within bounds.
-  bool matches_seal() const { return seal() == (lasting_seal() ^ changing_sum()); }
+  bool matches_seal() const {
+    return seal() == seal_copy() && seal() == (lasting_seal() ^ changing_sum());
+  }
   // For a restart. It finishes what a kill has cut short, and takes in an earlier release's mark.
   bool check_seal() const {
+    if (seal() != seal_copy()) return false;
     const uint32_t rest = lasting_seal();
     if (seal() == (rest ^ kAmending)) set_seal(rest ^ changing_sum());
     if (seal() != (rest ^ changing_sum())) return false;
@@ -222,10 +229,14 @@ class Object {
   friend class Table;
 
   uint32_t seal() const { return slot_->seal.load(std::memory_order_relaxed); }
+  uint32_t seal_copy() const { return seal_copy_->load(std::memory_order_relaxed); }
+  // If the copy differed, it still does.
+  void set_seal(uint32_t next) const { set_seals(next, next ^ seal() ^ seal_copy()); }
   // A kill falls between instructions, so only the compiler has to be kept in order.
-  void set_seal(uint32_t seal) const {
-    std::atomic_signal_fence(std::memory_order_seq_cst);
-    slot_->seal.store(seal, std::memory_order_relaxed);
+  void set_seals(uint32_t seal, uint32_t copy) const {
+    seal_copy_->store(kAmending, std::memory_order_release);
+    slot_->seal.store(seal, std::memory_order_release);
+    seal_copy_->store(copy, std::memory_order_release);
     std::atomic_signal_fence(std::memory_order_seq_cst);
   }
   uint32_t mark() const { return confirmed() ? 0 : kUnconfirmed; }
@@ -255,6 +266,7 @@ class Object {
 
   uint32_t id_ = 0;
   Slot* slot_ = nullptr;
+  std::atomic<uint32_t>* seal_copy_ = nullptr;
   std::byte* heap_ = nullptr;
 };
 

@@ -107,11 +107,15 @@ TEST(Recovery, ADamagedSlotOrRecordIsNoticedOrDoesNoHarm) {
   char* record = store.memory().at<char>(store.memory().geometry().heap_offset(found.shard));
   const std::string good_slot(slot, sizeof(Slot));
   const std::string good_record(record, 16);
+  auto& seal_copy =
+      *store.memory().at<uint32_t>(store.memory().geometry().seals_offset(found.shard));
+  const uint32_t good_seal = seal_copy;
   int noticed = 0;
   for (uint64_t bit = 0; bit < 8 * (good_slot.size() + good_record.size()); ++bit) {
     const uint64_t at = bit / 8;
     good_slot.copy(slot, good_slot.size());
     good_record.copy(record, good_record.size());
+    seal_copy = good_seal;
     (at < sizeof(Slot) ? slot[at] : record[at - sizeof(Slot)]) ^= static_cast<char>(1 << bit % 8);
     store->state().set_damaged(found.shard, false);
     ASSERT_TRUE(store.restart().ok()) << "bit " << bit;
@@ -220,7 +224,7 @@ class Damage : public testing::TestWithParam<State> {
     if (GetParam() != State::kLive) store_.remove("key");
     ASSERT_EQ(Guard(*store_).lock(shard_).table().at(0).state(), GetParam());
     expected_ = describe(store_, "key");
-    for (const std::span<char> part : {slot_, record_, marks_})
+    for (const std::span<char> part : {slot_, record_, marks_, seal_copy_})
       good_.emplace_back(part, std::string(part.begin(), part.end()));
   }
 
@@ -243,6 +247,8 @@ class Damage : public testing::TestWithParam<State> {
   std::span<char> slot_{store_.memory().at<char>(kSmallGeometry.slots_offset(shard_)),
                         sizeof(Slot)};
   std::span<char> record_{store_.memory().at<char>(kSmallGeometry.heap_offset(shard_)), 44};
+  std::span<char> seal_copy_{store_.memory().at<char>(kSmallGeometry.seals_offset(shard_)),
+                             segment::kSealSize};
   std::span<char> marks_{reinterpret_cast<char*>(&store_->state().shards[shard_]),
                          sizeof(ShardState)};
   std::vector<std::pair<std::span<char>, std::string>> good_;
@@ -255,7 +261,7 @@ INSTANTIATE_TEST_SUITE_P(InEachState, Damage,
 
 TEST_P(Damage, ToAnyByteOfASlotOrRecordIsNoticedOrChangesNothing) {
   ASSERT_FALSE(noticed_after([] {}));
-  for (const std::span<char> part : {slot_, record_, marks_}) {
+  for (const std::span<char> part : {slot_, record_, marks_, seal_copy_}) {
     for (size_t at = 0; at < part.size(); ++at) {
       for (const int bits : {1, 2, 3, 4, 8, 16, 32, 64, 128, 255, int{part[at]}}) {
         noticed_after([&] { part[at] = static_cast<char>(part[at] ^ bits); });

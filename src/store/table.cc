@@ -42,6 +42,7 @@ Table::Table(segment::Memory& memory, uint32_t shard)
       heap_offset_(memory.geometry().heap_offset(shard)),
       arena_offset_(memory.geometry().arena_offset()),
       slots_(memory.at<Slot>(slots_offset_)),
+      seals_(memory.at<std::atomic<uint32_t>>(memory.geometry().seals_offset(shard))),
       heap_(memory.base() + heap_offset_),
       records_(memory, shard, heap_for_pages(memory.geometry())) {}
 
@@ -123,7 +124,7 @@ void Table::grow_ledger(Object object, size_t counts) {
              .key_size = slot.key_size,
              .flags = slot.flags,
              .size_high = slot.size_high};
-  const Object moved(object.id(), &spare, heap_);
+  const Object moved(object.id(), &spare, nullptr, heap_);
   std::memcpy(moved.record(), object.record(), object.ledger_at());
   moved.own_terms().has_ledger = 1;
   clear(moved.ledger(), capacity);
@@ -142,13 +143,16 @@ void Table::destroy(Object object) {
   slot.links.next = std::exchange(first_free_, object.id() + 1);
 }
 
+bool Table::reserve_slots(uint32_t first, uint64_t count) {
+  return memory_.reserve(stamp_offset(first), count * sizeof(Slot)) &&
+         memory_.reserve(geometry().seals_offset(shard_) + first * segment::kSealSize,
+                         count * segment::kSealSize);
+}
+
 bool Table::grow_slots() {
   const uint32_t used = slots_used();
   if (used != slots_made_) exit_for_damage("the count of slots of shard", shard_);
-  if (used + kSlotStep > memory_.geometry().slots ||
-      !memory_.reserve(stamp_offset(used), kSlotStep * sizeof(Slot))) {
-    return false;
-  }
+  if (used + kSlotStep > memory_.geometry().slots || !reserve_slots(used, kSlotStep)) return false;
   for (uint32_t id = used + kSlotStep; id-- > used;) {
     at(id).set_state(State::kFree);
     slots_[id].links.next = std::exchange(first_free_, id + 1);
@@ -205,7 +209,7 @@ void Table::note_damage() const {
 void Table::drop_damaged(Object object) const {
   note_damage();
   spdlog::debug("the slot at offset {} is damaged, and is dropped", stamp_offset(object.id()));
-  object.slot().stamp.fetch_add(1);
+  object.slot().stamp.fetch_add(1U << 30);  // It may be an earlier one, just below a reader's.
   object.set_state(State::kFree);
 }
 
@@ -220,7 +224,7 @@ Result<> Table::check_marks() {
     return fail(Errc::kInvalidArgument, "a table is larger than its part of the file");
   }
   // A copied segment may have holes where the original had zeros.
-  if ((slots_used() > 0 && !memory_.reserve(slots_offset_, slots_used() * sizeof(Slot))) ||
+  if ((slots_used() > 0 && !reserve_slots(0, slots_used())) ||
       (state_.heap_used > 0 && !memory_.reserve(heap_offset_, state_.heap_used))) {
     return fail(Errc::kFull, "its file system is full");
   }
@@ -238,6 +242,7 @@ Result<> Table::recover() {
   std::vector<std::pair<uint32_t, uint32_t>> records;  // (start, length), in units of 4 bytes.
   for (uint32_t id = slots_used(); id-- > 0;) {
     const Object object = at(id);
+    if (object.seal_copy() == kAmending) seals_[id] = object.seal();
     if (object.state() != State::kFree && within_bounds(object) && object.check_seal()) {
       records.emplace_back(object.slot().record, object.record_size() / 4);
       if (is_page_key(object.key())) ++pages_;

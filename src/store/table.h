@@ -43,13 +43,16 @@ class Table {
   // Migrates an older table, frees each slot that fails its seal, and rebuilds the free lists.
   Result<> recover();
 
-  Object at(uint32_t id) const { return {id, slots_ + id, heap_}; }
+  Object at(uint32_t id) const { return {id, slots_ + id, seals_ + id, heap_}; }
   uint32_t slots_used() const { return state_.slots_used.load(std::memory_order_relaxed); }
   uint64_t stamp_offset(uint32_t id) const { return slots_offset_ + id * sizeof(Slot); }
+  std::atomic<uint32_t>& seal_copy(uint32_t id) const { return seals_[id]; }
   const std::byte* base() const { return memory_.base(); }
   uint64_t arena_offset() const { return arena_offset_; }
   const segment::Geometry& geometry() const { return memory_.geometry(); }
-  uint64_t bytes() const { return slots_used() * sizeof(Slot) + state_.heap_used; }
+  uint64_t bytes() const {
+    return slots_used() * (sizeof(Slot) + segment::kSealSize) + state_.heap_used;
+  }
 
   // These three trust nothing in a slot that is in use, or in its record.
   bool within_bounds(Object object) const;
@@ -79,6 +82,7 @@ class Table {
   void destroy(Object object);
 
  private:
+  bool reserve_slots(uint32_t first, uint64_t count);
   bool grow_slots();
   uint64_t apparent_ledger_size(Object object, uint64_t at) const;
   void drop_damaged(Object object) const;
@@ -94,6 +98,7 @@ class Table {
   uint64_t heap_offset_;
   uint64_t arena_offset_;
   Slot* slots_;
+  std::atomic<uint32_t>* seals_;
   std::byte* heap_;
   // One more than its id. Free slots are chained through `links.next`.
   uint32_t first_free_ = 0;

@@ -1,4 +1,5 @@
-// Brings a table from format 1 to format 2, in place. They differ only in a slot's last 8 bytes.
+// Brings an earlier table to this format, in place. Format 2 changed a slot's last 8 bytes, and
+// format 3 added the copies of the seals.
 //
 // Invariant: each slot changes in one store, and shows its own format, since no state of format 1
 // has kSealedBit. So a start that is killed here leaves the next one to carry on.
@@ -10,7 +11,7 @@
 namespace leasehold::store {
 namespace {
 
-constexpr uint32_t kTableFormat = 2;
+constexpr uint32_t kTableFormat = 3;
 constexpr size_t kTailOffset = 56;
 
 struct TailOfFormat1 {
@@ -29,12 +30,14 @@ static_assert(kTailOffset + sizeof(TailOfFormat1) == sizeof(Slot));
 Result<> Table::migrate() {
   const uint32_t format = state_.table_format;
   if (format == kTableFormat) return {};
-  if (format != 0) {
+  if (format != 0 && format != 2) {
     return fail(Errc::kInvalidArgument, "a table has format {}, and this version reads up to {}",
                 format, kTableFormat);
   }
   for (uint32_t id = 0; id < slots_used(); ++id) {
-    if ((at(id).seal() & kSealedBit) == 0 && !migrate_slot(id)) return invalid_slot(id);
+    if (format == 0 && (at(id).seal() & kSealedBit) == 0 && !migrate_slot(id))
+      return invalid_slot(id);
+    seals_[id].store(at(id).seal(), std::memory_order_relaxed);
   }
   state_.table_format = kTableFormat;
   return {};
@@ -47,7 +50,8 @@ bool Table::migrate_slot(uint32_t id) {
   std::memcpy(&old, tail, sizeof old);
 
   Slot slot{.record = stored.record, .version = stored.version, .size_low = stored.size_low};
-  const Object object(id, &slot, heap_);
+  std::atomic<uint32_t> seal_copy{0};
+  const Object object(id, &slot, &seal_copy, heap_);
   if (old.state != State::kFree) {
     slot.key_size = old.key_size;
     slot.flags = old.flags;

@@ -41,8 +41,8 @@ TEST_F(Migration, DoesNotSealDamageThatTheOldCheckShows) {
 }
 
 TEST_F(Migration, ATableOfALaterFormatIsRefused) {
-  segment_->at<NodeState>(segment::kStateOffset)->shards[0].table_format = 3;
-  EXPECT_PRED_FORMAT2(testing::IsSubstring, "format 3",
+  segment_->at<NodeState>(segment::kStateOffset)->shards[0].table_format = 4;
+  EXPECT_PRED_FORMAT2(testing::IsSubstring, "format 4",
                       Table(*segment_, 0).recover().error().message);
 }
 

@@ -5,12 +5,12 @@
 namespace leasehold::store {
 namespace {
 
-// It gives a table its first step of slots and its first of records, and no more.
+// It gives a table its first step of slots, of seals and of records, and no more.
 class ScantMemory final : public segment::Memory {
  public:
   std::byte* base() const override { return memory_.base(); }
   const segment::Geometry& geometry() const override { return memory_.geometry(); }
-  bool reserve(uint64_t /*offset*/, uint64_t /*length*/) override { return ++steps_ <= 2; }
+  bool reserve(uint64_t /*offset*/, uint64_t /*length*/) override { return ++steps_ <= 3; }
 
  private:
   segment::PrivateMemory memory_{segment::Geometry::for_memory(kMiB, 0)};

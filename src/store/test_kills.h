@@ -25,6 +25,7 @@ class Remains {
                               {segment::kStateOffset + offsetof(NodeState, damaged) + shard, 1},
                               {geometry.arena_offset(), std::min(geometry.memory, 64 * kKiB)},
                               {geometry.slots_offset(shard), 256 * sizeof(Slot)},
+                              {geometry.seals_offset(shard), 256 * segment::kSealSize},
                               {geometry.heap_offset(shard), 16 * kKiB}}) {
       parts_.emplace_back(part.offset, std::string(memory.at<char>(part.offset), part.length));
     }

@@ -36,12 +36,13 @@ void exercise(TestStore& store) {
 
 void damage(const segment::Memory& memory, FuzzedDataProvider& input) {
   const uint64_t state = segment::kStateOffset;
-  const std::array<Extent, 6> parts{
+  const std::array<Extent, 7> parts{
       {{state, offsetof(NodeState, shards) + 2 * sizeof(ShardState)},
        {state + offsetof(NodeState, partitions), sizeof(NodeState::partitions)},
        {kGeometry.log_offset(0), kGeometry.log_entries * segment::kLogEntrySize},
        {kGeometry.slots_offset(0), 16 * sizeof(Slot)},
        {kGeometry.slots_offset(1), 2 * sizeof(Slot)},
+       {kGeometry.seals_offset(0), 16 * segment::kSealSize},
        {kGeometry.heap_offset(0), 768}}};
   const Extent part = input.PickValueInArray(parts);
   const auto within = [&] {

@@ -13,7 +13,7 @@ class Segment final : public segment::Memory {
  public:
   Segment(const segment::Geometry& geometry, uint64_t node_id) : geometry_(geometry) {
     Fd file(memfd_create("simulated", MFD_CLOEXEC));
-    LH_CHECK(ftruncate(file.get(), static_cast<off_t>(geometry.file_size())) == 0);
+    LH_CHECK(ftruncate(file.get(), static_cast<off_t>(geometry.total())) == 0);
     mapping_ = map_memory(geometry.total(), PROT_READ | PROT_WRITE, MAP_SHARED, file.get());
     LH_CHECK(mapping_);
     header().magic = segment::kMagic;

@@ -9,7 +9,7 @@ from pathlib import Path
 from tests.bugs import rig
 from tests.bugs.rig import MiB
 
-FORMAT, ADDED_BY_FORMAT_2 = 8, 208  # In the header.
+FORMAT, SLOTS, ADDED_BY_FORMAT_2 = 8, 24, 208  # In the header.
 NOTES = 32 * MiB
 
 small = rig.folder()
@@ -21,7 +21,8 @@ node.stop()
 with open(node.segment, "r+b", buffering=0) as file:
     os.pwrite(file.fileno(), b"\1", FORMAT)
     os.pwrite(file.fileno(), bytes(16), ADDED_BY_FORMAT_2)
-    length = file.truncate(os.path.getsize(node.segment) - NOTES)
+    seals = 32 * 4 * int.from_bytes(os.pread(file.fileno(), 8, SLOTS), "little")
+    length = file.truncate(os.path.getsize(node.segment) - NOTES - seals)
     if not rig.CONTROL:
         subprocess.call(f"cat /dev/zero > {small}/junk", shell=True, stderr=subprocess.DEVNULL)
     if not node.start(wait=False).is_ready():
