@@ -72,7 +72,8 @@ Duration left_until(Time until) { return std::max<Duration>(until - boot_time(),
 
 }  // namespace
 
-// Taking room evicts, so none is taken until every copy has said whether it has some.
+// Taking room evicts, so none is taken until every copy has promised some, or said that it has
+// none. Promises are not kept through a wait.
 Result<> Reservations::reserve(Call& call, const Put& put, Time until) {
   Members members = members_of(routes_, put.partition);
   for (const uint16_t member : members) {
@@ -84,6 +85,13 @@ Result<> Reservations::reserve(Call& call, const Put& put, Time until) {
     const auto answers =
         ask_for_room(call, routes_, members,
                      {put.id, put.size, left_until(until), true, tentative_ || until == kOnlyTry});
+    for (size_t i = 0; i < members.size(); ++i) {
+      if (answers[i].ok() && *answers[i] != Room::kNotThere) hold(put, members[i]);
+    }
+    // A refusal settles it, whatever the other copies have said.
+    for (const Result<Room>& answer : answers) {
+      if (!answer.ok() && answer.error().code == Errc::kFull) return answer.error();
+    }
     for (const Result<Room>& answer : answers) LH_TRY(answer);
     const auto worst =
         std::ranges::max_element(answers, {}, [](const auto& answer) { return *answer; });
@@ -93,7 +101,15 @@ Result<> Reservations::reserve(Call& call, const Put& put, Time until) {
     if (asking && until == kOnlyTry) return Error{Errc::kFull, "the room is being surveyed"};
     if (asking) call.progressed(boot_time());
   }
+  if (met_full) give_back([&](const Held& each) { return each.put.id == put.id; });
   return reserve_in_turn(call, put, until, members, met_full);
+}
+
+void Reservations::hold(const Put& put, uint16_t member) {
+  const auto is_same = [&](const Held& each) {
+    return each.put.id == put.id && each.member == member;
+  };
+  if (std::ranges::none_of(held_, is_same)) held_.push_back({put, member});
 }
 
 // Room that came at once is given back if another copy then makes it wait. Room that it has waited
@@ -112,10 +128,7 @@ Result<> Reservations::reserve_in_turn(Call& call, const Put& put, Time until, M
     const Result<Room> room = ask_for_room(call, routes_, {&member, 1}, request)[0];
     if (!room.ok() && (may_wait || room.error().code != Errc::kFull || boot_time() >= until))
       return room.error();
-    const auto is_here = [&](const Held& each) {
-      return each.put.id == put.id && each.member == member;
-    };
-    if (room.ok() && std::ranges::none_of(held_, is_here)) held_.push_back({put, member});
+    if (room.ok()) hold(put, member);
     if (room.ok() && *room == Room::kThere) {
       ++i;
       continue;
@@ -124,7 +137,7 @@ Result<> Reservations::reserve_in_turn(Call& call, const Put& put, Time until, M
       call.progressed(boot_time());
     } else if (!met_full || !room.ok()) {
       if (!met_full) met_full = boot_time();
-      give_back([&](const Held& each) { return each.put.id == put.id && !is_here(each); });
+      give_back([&](const Held& each) { return each.put.id == put.id && each.member != member; });
       put_first(members, member);
     }
     const auto now = call.core().router.routes(call);

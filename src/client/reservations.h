@@ -43,6 +43,7 @@ class Reservations {
   Result<> reserve(Call& call, const Put& put, Time until);
   Result<> reserve_in_turn(Call& call, const Put& put, Time until, Members members,
                            std::optional<Time> met_full);
+  void hold(const Put& put, uint16_t member);
   void give_back(absl::FunctionRef<bool(const Held&)> chosen);
 
   Call& call_;

@@ -181,13 +181,20 @@ class Writes final : public Conversation {
     tick_ = wire::tick_of(routes.map);
     Unsent unsent{routes, {call_, *this}, {call_, *this}, {call_, routes, tentative_}};
     const std::vector<size_t> unfenced = fence_abandoned(routes);
-    for (size_t i = 0; i < items_.size(); ++i) {
+    burst_ = 0;
+    turned_back_ = false;
+    for (size_t i = 0; i < items_.size() && !turned_back_; ++i) {
       if (states_[i].done || std::ranges::binary_search(unfenced, i)) continue;
-      states_[i].needs_room ? reserve_and_route(i, unsent) : route(routes, i, unsent.unreserved);
+      states_[i].needs_room ? reserve_and_route(i, unsent) : add_to_burst(i, unsent);
     }
     send_reserved(unsent);
     unsent.unreserved.run();
     if (!too_old_.empty()) ask_second_copies(routes);
+  }
+
+  void add_to_burst(size_t i, Unsent& unsent) {
+    route(unsent.routes, i, unsent.unreserved);
+    if (++burst_ >= most_in_burst_) send_unreserved(unsent);
   }
 
   // The queue's writes have keys of their own, and are made by brief calls or are finishes.
@@ -312,11 +319,11 @@ class Writes final : public Conversation {
     crowded_out_ = unsent.rooms.empty() ? nullptr : &refused;
     ahead_of_reserved(unsent, [&] { unsent.unreserved.run(); });
     crowded_out_ = nullptr;
-    if (refused.empty()) return;
-    send_reserved(unsent);
+    if (!refused.empty()) send_reserved(unsent);
     std::sort(refused.begin(), refused.end());
     for (const size_t i : refused) route(unsent.routes, i, unsent.unreserved);
     unsent.unreserved.run();
+    burst_ = 0;
   }
 
   // If the step is held up, the puts that have room go meanwhile, and do not sit on it.
@@ -437,6 +444,15 @@ class Writes final : public Conversation {
         if (reply.now >= wait_ends(i)) return settle(i, reply.error());
         stuck_ |= std::exchange(state.needs_room, true);
         return;
+      case Status::kReserveFirst:
+        state.first_floor = 0;
+        if (burst_ > 1 && !state.needs_room) {
+          most_in_burst_ = burst_ / 2;
+        } else {
+          stuck_ |= std::exchange(state.needs_room, true);
+        }
+        turned_back_ = true;
+        return;
       case Status::kStale:
         stuck_ |= state.least_floor != 0 && !is_chasing_a_fence(state, outcome, reply.now);
         state.least_floor = outcome.version;
@@ -495,6 +511,11 @@ class Writes final : public Conversation {
   Duration tick_{1};
   size_t left_;
   bool stuck_ = false;
+  // A burst is the unreserved puts that travel together. A node that must evict takes only so many
+  // at once, so it is halved if one is turned back. One that is turned back alone reserves.
+  size_t burst_ = 0;
+  size_t most_in_burst_ = SIZE_MAX;
+  bool turned_back_ = false;
   std::vector<std::pair<size_t, Error>> too_old_;  // For their heads, in this attempt.
   std::vector<size_t>* crowded_out_ = nullptr;  // Set while puts go ahead of some that hold room.
 };

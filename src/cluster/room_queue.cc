@@ -10,6 +10,8 @@ using replication::why_full;
 
 constexpr size_t kMaxWaiting = 65536;
 constexpr int kRenewalsInAHold = 4;
+// Those that a promise holds up are told to try again, so it must end well within their timeout.
+constexpr Duration kLongestPromise = 2s;
 constexpr uint64_t kPlenty = 16;
 constexpr uint64_t kMostEvicted = 4;  // Outside the lock, in times the size asked for.
 
@@ -31,7 +33,8 @@ void RoomQueue::recount() {
 }
 
 std::optional<store::Room> RoomQueue::take(store::Evictor& evictor, uint64_t id, uint64_t size,
-                                           const Retention& retention, bool* was_set_aside) {
+                                           const Retention& retention, bool* was_set_aside,
+                                           Unreserved unreserved) {
   if (holding_ > 0) {
     const Lock lock(mutex_);
     std::optional<Landing> landing =
@@ -48,7 +51,12 @@ std::optional<store::Room> RoomQueue::take(store::Evictor& evictor, uint64_t id,
     const uint64_t more = size - (was_set_aside != nullptr ? std::min(size, set_aside_) : 0);
     if (more > 0 && !may_pass(queue_.end(), more, obstacle_of(retention))) return std::nullopt;
   }
-  std::optional<store::Room> room = store_.reserve(size, evictor);
+  store::Effort effort{.victims = unreserved.may_evict ? UINT64_MAX : 0};
+  const bool unpromised = leaves_promised(size);
+  std::optional<store::Room> room =
+      unpromised ? store_.reserve(size, evictor, effort) : std::nullopt;
+  if (!room && unreserved.must_reserve != nullptr && !(unpromised && unreserved.may_evict))
+    *unreserved.must_reserve = size <= open_room(store_).back();
   if (room) repay(evictor, store::footprint(size));
   if (!room || !shared) return room;
   const Lock lock(mutex_);
@@ -86,7 +94,8 @@ void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, W
   // Evicting for a large put takes milliseconds. Where room is plentiful, no one need wait for it,
   // unless they take most of what it frees. It then joins the queue, which holds them back.
   const bool plenty = waiting_ == 0 && repair_wants_ == 0 &&
-                      request.size < store_.usage().evictable / kPlenty && !holds(request.id);
+                      request.size < store_.usage().evictable / kPlenty && !holds(request.id) &&
+                      leaves_promised(request.size);
   const bool surveyed = surveys_.end(request.id, request.size);
   store::Effort effort{
       .victims = kOwnVictims, .bytes = kMostEvicted * request.size, .few_enough_pieces = surveyed};
@@ -112,6 +121,7 @@ void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, W
     last->held_up_since = last->asked_at - std::min(request.held_up, kLongestSharing);
   recount();
   if (!try_to_serve(evictor, last)) {
+    if (last->stage != Stage::kEvicting) end_promise(request.id);
     if (last->stage == Stage::kWaiting)
       last->held_up_since = std::min(last->held_up_since, last->asked_at);
     if ((request.wait > 0s || last->stage == Stage::kEvicting) && queue_.size() <= kMaxWaiting)
@@ -125,12 +135,31 @@ void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, W
 void RoomQueue::answer_question(const wire::Reserve& request, const Waiter& waiter) {
   const Lock lock(mutex_);
   if (holds_locked(request.id)) return waiter.reply(wire::Status::kOk);
+  end_promise(request.id);
   if (request.size > open_room(store_).back() ||
       !may_pass(queue_.end(), request.size, Obstacle::kKeep))
     return deny_room(store_, request, waiter);
-  if (store_.may_need_too_many_pieces(store::footprint(request.size)))
-    return surveys_.ask(request, waiter);
-  waiter.reply(wire::Status::kOk);
+  if (!leaves_promised(request.size)) {
+    if (request.wait > 0s) return deny_room(store_, request, waiter);
+    return waiter.reply(wire::Status::kBusy, 0, "the room that is left is promised to other puts");
+  }
+  if (request.size > 0 && promises_.size() < kMaxWaiting) {
+    promises_[request.id] = {store::footprint(request.size),
+                             clock_.now() + std::min(hold_, kLongestPromise)};
+    promised_ += store::footprint(request.size);
+  }
+  if (!store_.may_need_too_many_pieces(store::footprint(request.size)))
+    return waiter.reply(wire::Status::kOk);
+  if (!surveys_.ask(request, waiter)) end_promise(request.id);
+}
+
+void RoomQueue::end_promise(uint64_t id) {
+  if (const auto promise = promises_.extract(id)) promised_ -= promise.mapped().bytes;
+}
+
+bool RoomQueue::leaves_promised(uint64_t size) const {
+  const uint64_t promised = promised_;
+  return promised == 0 || store::footprint(size) + promised <= open_room(store_).back();
 }
 
 bool RoomQueue::resume(const wire::Reserve& request, Waiter& waiter) {
@@ -156,6 +185,7 @@ size_t RoomQueue::without_room() {
 }
 
 bool RoomQueue::holds(uint64_t id) {
+  if (holding_ == 0) return false;
   const Lock lock(mutex_);
   return holds_locked(id);
 }
@@ -204,6 +234,7 @@ std::optional<Landing> RoomQueue::take_landed(uint64_t id, uint64_t size, uint64
 }
 
 void RoomQueue::grant(uint64_t id, store::Room room, const std::shared_ptr<Outlet>& outlet) {
+  end_promise(id);
   Reservation& reservation = reserved_[id];
   reservation.landing.emplace(std::move(room));
   reservation.deadline = clock_.now() + hold_;
@@ -214,6 +245,7 @@ void RoomQueue::grant(uint64_t id, store::Room room, const std::shared_ptr<Outle
 void RoomQueue::cancel(uint64_t id) {
   surveys_.end(id);
   const Lock lock(mutex_);
+  end_promise(id);
   reserved_.erase(id);
   if (const auto found = std::ranges::find(queue_, id, &Request::id); found != queue_.end()) {
     if (!found->answered) found->waiter.reply(wire::Status::kFull, 0, "the wait was cancelled");
@@ -250,6 +282,7 @@ bool RoomQueue::may_pass(std::list<Request>::iterator end, uint64_t size, Obstac
 bool RoomQueue::try_to_serve(store::Evictor& evictor, std::list<Request>::iterator request) {
   if (request->stage != Stage::kWaiting || !may_pass(request, request->size, Obstacle::kKeep))
     return false;
+  if (!promises_.contains(request->id) && !leaves_promised(request->size)) return false;
   request->began = clock_.now();
   store::Effort effort{.victims = kLockedVictims,
                        .few_enough_pieces = request->effort.few_enough_pieces};
@@ -280,7 +313,10 @@ bool RoomQueue::conclude(Request& request, std::optional<store::Room> room, stor
 }
 
 void RoomQueue::evict_for_waiter(store::Evictor& evictor) {
-  surveys_.step(kTimerVictims);
+  if (const std::optional<uint64_t> denied = surveys_.step(kTimerVictims)) {
+    const Lock lock(mutex_);
+    end_promise(*denied);
+  }
   if (waiting_ == 0) {
     evicting_for_ = 0;
     return;
@@ -362,9 +398,14 @@ void RoomQueue::serve_locked(store::Evictor& evictor) {
 }
 
 void RoomQueue::expire() {
-  if (waiting_ == 0 && holding_ == 0) return;
+  if (waiting_ == 0 && holding_ == 0 && promised_ == 0) return;
   const Lock lock(mutex_);
   const Time now = clock_.now();
+  absl::erase_if(promises_, [&](const auto& entry) {
+    if (now < entry.second.deadline) return false;
+    promised_ -= entry.second.bytes;
+    return true;
+  });
   for (auto request = queue_.begin(); request != queue_.end();) {
     const Duration silence = now - request->asked_at;
     const bool evicting = request->stage == Stage::kEvicting;

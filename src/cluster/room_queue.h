@@ -2,6 +2,10 @@
 // they have claimed. Repair does not wait here, so what it wants is set aside: a byte for each that
 // goes to a put that had to wait, and to any put for as long again as that one waited. No shard may
 // be locked by the caller.
+//
+// Room is promised before it is reserved. A promise evicts nothing, and no other put may take its
+// bytes. So a put that every copy has promised room can evict on one and not be refused by the
+// next.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -26,6 +30,12 @@ struct Landing {
   Chunker chunker;
 };
 
+// For a put that has no reservation. See UnconfirmedBytes.
+struct Unreserved {
+  bool may_evict = true;
+  bool* must_reserve = nullptr;  // Set if it gets no room, though a reservation might.
+};
+
 class RoomQueue {
  public:
   // A reservation that is neither used nor asked for again within `hold` is taken back. A request
@@ -37,7 +47,8 @@ class RoomQueue {
   // The room reserved for write `id`, or else new room. A repair passes `was_set_aside`. It may use
   // what is set aside, and is told whether that covered it.
   std::optional<store::Room> take(store::Evictor& evictor, uint64_t id, uint64_t size,
-                                  const Retention& retention = {}, bool* was_set_aside = nullptr);
+                                  const Retention& retention = {}, bool* was_set_aside = nullptr,
+                                  Unreserved unreserved = {});
   // No more than this is set aside.
   void set_repair_wants(uint64_t bytes);
   void reserve(store::Evictor& evictor, const wire::Reserve& request, Waiter waiter);
@@ -94,6 +105,13 @@ class RoomQueue {
     std::shared_ptr<Outlet> outlet;
   };
 
+  struct Promise {
+    uint64_t bytes;
+    Time deadline;
+  };
+
+  void end_promise(uint64_t id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool leaves_promised(uint64_t size) const;
   bool holds_locked(uint64_t id) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   std::optional<Landing> borrow(uint64_t id, absl::FunctionRef<bool(const Landing&)> suits)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -133,11 +151,13 @@ class RoomQueue {
   uint64_t requests_ ABSL_GUARDED_BY(mutex_) = 0;
   size_t reach_ ABSL_GUARDED_BY(mutex_) = kClaims;  // How many the next serve() may pass over.
   absl::flat_hash_map<uint64_t, Reservation> reserved_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<uint64_t, Promise> promises_ ABSL_GUARDED_BY(mutex_);
   uint64_t set_aside_ ABSL_GUARDED_BY(mutex_) = 0;
   Time share_until_ ABSL_GUARDED_BY(mutex_){0};
   // The two sizes, so that the usual case takes no lock.
   alignas(kCacheLine) std::atomic<size_t> waiting_{0};
   std::atomic<size_t> holding_{0};
+  std::atomic<uint64_t> promised_{0};  // The bytes of `promises_`.
   std::atomic<uint64_t> repair_wants_{0};
   // The size that the timer evicts for, if any. Other puts must not live on what it frees.
   std::atomic<uint64_t> evicting_for_{0};

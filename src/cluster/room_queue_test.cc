@@ -421,6 +421,7 @@ TEST_F(Dust, APutThatWouldNeedTooManyPiecesEvictsNothing) {
 TEST_F(Dust, AQuestionIsAnsweredByASurveyThatEvictsNothing) {
   const uint64_t evicted = store_.count(store::kEvictions);
   EXPECT_EQ(reserve({.id = 1, .size = kValue, .only_ask = true}), wire::Status::kOk);
+  rooms_.cancel(1);
   EXPECT_EQ(reserve({.id = 2, .size = kLarge, .only_ask = true}), wire::Status::kFull);
   EXPECT_EQ(reserve({.id = 3, .size = kLarge, .wait = 1h, .only_ask = true}),
             wire::Status::kAbsent);
@@ -442,6 +443,29 @@ TEST_F(Rooms, AQuestionEvictsAndHoldsNothing) {
   EXPECT_EQ(answer->status, wire::Status::kOk);
   EXPECT_EQ(store_.count(store::kEvictions), 0);
   EXPECT_FALSE(rooms_.holds(1));
+}
+
+TEST_F(Rooms, WhatIsPromisedToOnePutGoesToNoOther) {
+  const auto ask = [&](uint64_t id) {
+    const auto answer = std::make_shared<Answer>();
+    rooms_.reserve(evictor_, {.id = id, .size = kMemory / 2, .only_ask = true}, {answer});
+    return answer->status;
+  };
+  EXPECT_EQ(ask(1), wire::Status::kOk);
+  EXPECT_EQ(ask(2), wire::Status::kOk);
+  EXPECT_EQ(ask(2), wire::Status::kOk);
+  EXPECT_EQ(ask(3), wire::Status::kBusy);
+  EXPECT_FALSE(rooms_.take(evictor_, 0, kSmall));
+  rooms_.cancel(1);
+  EXPECT_EQ(ask(3), wire::Status::kOk);
+  const auto unpromised = reserve(4, kMemory / 2);
+  EXPECT_EQ(store_.count(store::kEvictions), 0);
+  EXPECT_EQ(reserve(2, kMemory / 2)->status, wire::Status::kOk);
+  EXPECT_FALSE(unpromised->status);
+  clock_.advance(2s);
+  rooms_.expire();
+  rooms_.serve(evictor_);
+  EXPECT_EQ(unpromised->status, wire::Status::kOk);
 }
 
 TEST_F(Rooms, ALargePutIsNotStarvedBySmallOnesThatTakeWhatItEvicts) {

@@ -19,12 +19,14 @@ auto RoomSurveys::find(uint64_t id) -> std::list<Question>::iterator {
   return std::ranges::find(questions_, id, [](const Question& each) { return each.request.id; });
 }
 
-void RoomSurveys::ask(const wire::Reserve& question, Waiter waiter) {
+bool RoomSurveys::ask(const wire::Reserve& question, Waiter waiter) {
   const Lock lock(mutex_);
   auto known = find(question.id);
   if (known == questions_.end()) {
-    if (questions_.size() >= kMostQuestions)
-      return waiter.reply(wire::Status::kBusy, 0, "too many large puts are asking for room");
+    if (questions_.size() >= kMostQuestions) {
+      waiter.reply(wire::Status::kBusy, 0, "too many large puts are asking for room");
+      return false;
+    }
     known = questions_.emplace(known);
   }
   *known = {.request = question,
@@ -32,6 +34,7 @@ void RoomSurveys::ask(const wire::Reserve& question, Waiter waiter) {
             .asked_at = clock_.now(),
             .fits = known->request.size == question.size ? known->fits : std::nullopt};
   answer_if_known(*known);
+  return known->fits.value_or(true);
 }
 
 void RoomSurveys::answer_if_known(Question& question) {
@@ -69,20 +72,21 @@ std::optional<wire::Reserve> RoomSurveys::next() {
   return first;
 }
 
-void RoomSurveys::step(uint64_t victims) {
+std::optional<uint64_t> RoomSurveys::step(uint64_t victims) {
   const std::optional<wire::Reserve> request = next();
   if (!request || request->id != surveyed_.id || request->size != surveyed_.size) effort_ = {};
-  if (!request) return;
+  if (!request) return std::nullopt;
   surveyed_ = *request;
   effort_.victims = victims;
   const bool fits = store_.check_pieces(store::footprint(request->size), effort_);
-  if (effort_.holes) return;
+  if (effort_.holes) return std::nullopt;
   effort_ = {};
   const Lock lock(mutex_);
   const auto question = find(request->id);
-  if (question == questions_.end() || question->request.size != request->size) return;
+  if (question == questions_.end() || question->request.size != request->size) return std::nullopt;
   question->fits = fits;
   answer_if_known(*question);
+  return fits ? std::nullopt : std::optional(request->id);
 }
 
 }  // namespace leasehold::cluster

@@ -20,12 +20,14 @@ class RoomSurveys {
   RoomSurveys(store::Store& store, const Clock& clock, Duration hold)
       : store_(store), clock_(clock), hold_(hold) {}
 
-  // It is told kStale now and then, and keeps its turn if it is sent again.
-  void ask(const wire::Reserve& question, Waiter waiter);
+  // It is told kStale now and then, and keeps its turn if it is sent again. False if it is known
+  // not to fit.
+  bool ask(const wire::Reserve& question, Waiter waiter);
   // Forgets the question of write `id`, and says whether a value of that size was found to fit.
   bool end(uint64_t id, uint64_t size = 0);
-  // Works for as long as evicting so many would take. Only one thread may call it.
-  void step(uint64_t victims);
+  // Works for as long as evicting so many would take. Only one thread may call it. It gives the
+  // write that it has found not to fit, if any.
+  std::optional<uint64_t> step(uint64_t victims);
 
  private:
   struct Question {

@@ -32,6 +32,8 @@ const char* explain(Status status) {
       return "the write could not be confirmed on enough copies";
     case Status::kTooOld:
       return "the node cannot tell what the write did: it was cut off, or a copy is down";
+    case Status::kReserveFirst:
+      return "the put must first reserve its room on every copy";
     case Status::kUnknown:
       return "no complete copy of the key's partition is up";
     default:

@@ -69,7 +69,8 @@ void start(const Locked& at, Upload upload) {
                   .asked_in = at.role().term,
                   .origin = origin,
                   .began = at.role().term,
-                  .repair = upload.repair};
+                  .repair = upload.repair,
+                  .unconfirmed = std::move(upload.unconfirmed)};
   begin_operation(at);
   if (const Verdict verdict = apply(at, upload, pending)) return finish(at, pending, *verdict);
   if (!at.role().next || (origin == Origin::kFill && !pending.repair))

@@ -8,6 +8,7 @@ namespace leasehold::replication {
 namespace {
 
 constexpr Duration kStarvedTime = 1s;
+constexpr uint64_t kSlackShareOfSlots = 64;
 
 // Those of the shard that a sweep or a checkpoint is about to drop.
 uint64_t passing_tombstones(const Locked& at) {
@@ -42,9 +43,19 @@ bool has_evicted_enough(const Locked& at, const Pending& put, store::Need need) 
          passing_tombstones(at) > enough;
 }
 
+// As with UnconfirmedBytes: puts that a later copy may refuse evict for only a few slots.
+bool would_evict_on_trust(const Locked& at, const Pending& put) {
+  const uint64_t slack = at.shard.table().geometry().slots / kSlackShareOfSlots;
+  if (!at.role().next || at.extras.pending.size() <= slack || may_have_been_stored(put.op))
+    return false;
+  const store::Need need = store::need_beside(at.shard.find(put.key()), at.shard.now());
+  return !at.shard.table().has_room(need, put.op.key.size());
+}
+
 }  // namespace
 
 Verdict admit_key(const Locked& at, const Pending& put) {
+  if (would_evict_on_trust(at, put)) return Status::kReserveFirst;
   const bool is_fill = put.origin == Origin::kFill;
   if (at.shard.tombstones() == 0 || (put.op.resent && !is_fill)) return std::nullopt;
   const store::Need need = store::need_beside(at.shard.find(put.key()), at.shard.now());

@@ -6,6 +6,7 @@
 
 #include "base/checksum.h"
 #include "replication/environment.h"
+#include "replication/unconfirmed_bytes.h"
 #include "wire/peer_messages.h"
 
 namespace leasehold::replication {
@@ -66,8 +67,10 @@ struct Upload {
   Waiter waiter;
   std::optional<store::Room> room;  // Empty for a put that found none.
   Chunker chunker;
-  bool repair = false;     // This node's own request to send the key's present state on.
-  bool in_pieces = false;  // Its value was passed on as it arrived.
+  bool repair = false;        // This node's own request to send the key's present state on.
+  bool in_pieces = false;     // Its value was passed on as it arrived.
+  bool must_reserve = false;  // It has no room, though a reservation might get some.
+  UnconfirmedBytes::Share unconfirmed;
 
   Key key() const { return {op.key, hash}; }
 };
@@ -107,6 +110,7 @@ struct Pending {
   Attempt attempt;
   std::optional<Mend> mend;  // While this is set, the attempt is for that.
   std::list<Upload> behind;
+  UnconfirmedBytes::Share unconfirmed;
 
   Key key() const { return {op.key, hash}; }
   // Until it settles, this copy cannot tell which value readers of the last copy see.
@@ -124,7 +128,7 @@ inline bool took_effect(Status status) {
 
 inline bool refused(Status status) {
   return status == Status::kFull || status == Status::kCopyFull || status == Status::kCrowded ||
-         status == Status::kExists;
+         status == Status::kExists || status == Status::kReserveFirst;
 }
 
 // Otherwise its put is still under way.

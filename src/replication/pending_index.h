@@ -27,6 +27,8 @@ class PendingIndex {
   }
   void forget_attempt(Entry entry) { by_attempt_.erase(entry->attempt.id); }
 
+  size_t size() const { return by_key_.size(); }
+
   Pending* find(const Key& key) const {
     const auto found = by_key_.find(key);
     return found == by_key_.end() ? nullptr : &*found->second;

@@ -163,6 +163,7 @@ class Replica {
 
   std::atomic<uint64_t> repair_bytes_in_flight{0};
   std::atomic<uint64_t> requests_shed{0};
+  UnconfirmedBytes unconfirmed;
 
  private:
   using Peers = std::vector<std::shared_ptr<Peer>>;

@@ -124,6 +124,7 @@ Verdict apply_put(const Locked& at, Upload& upload, Pending& pending) {
     if (const Verdict verdict = check_absence(at, pending.key())) return verdict;
   }
   if (const Verdict verdict = admit_key(at, pending)) return verdict;
+  if (upload.must_reserve) return Status::kReserveFirst;
   if (!upload.room) {
     if (may_have_been_stored(op) && !is_evictable(op.retention))
       at.replica.repair_room().ask(op.size, op.origin == Origin::kFill ? at.replica.headroom() : 0);

@@ -83,6 +83,7 @@ class Store {
   std::byte* base() const { return base_; }
   bool out_of_space() const { return memory_.out_of_space(); }
   uint64_t capacity() const { return arena_.capacity(); }
+  uint64_t slack() const { return capacity() / kSlackShare; }
   const Turnover& turnover() const { return turnover_; }
   Newcomers& newcomers() { return newcomers_; }
   NodeState& state() const { return state_; }

@@ -95,10 +95,11 @@ enum class Status : uint8_t {
   kLeaseInvalid = 11,
   kInvalid = 12,
   kUnauthorized = 13,
-  kNoCopy = 14,     // Between nodes: the old value is gone, and there was no room for the new.
-  kCrowded = 15,    // Between nodes: no slot until a checkpoint has dropped some tombstones.
-  kAskHead = 16,    // The object has `reads`, so only the head grants it.
-  kBeingRead = 17,  // Reads that are still to be counted may have used the object up.
+  kNoCopy = 14,        // Between nodes: the old value is gone, and there was no room for the new.
+  kCrowded = 15,       // Between nodes: no slot until a checkpoint has dropped some tombstones.
+  kAskHead = 16,       // The object has `reads`, so only the head grants it.
+  kBeingRead = 17,     // Reads that are still to be counted may have used the object up.
+  kReserveFirst = 18,  // The put was not stored. It may find room if it reserves on every copy.
 };
 
 struct Header {
@@ -373,7 +374,7 @@ struct Reserve {
   uint64_t id = 0;  // Of the write that will use the room.
   uint64_t size = 0;
   Duration wait{0};
-  bool only_ask = false;   // Whether the room is there now. Nothing is evicted, held or queued.
+  bool only_ask = false;   // For a promise of room that is there now. Nothing is evicted or queued.
   bool tentative = false;  // As in a Put.
   Duration held_up{0};     // How long ago it first found no room on some copy, or 0.
   LH_FIELDS(m.id, m.size, m.wait, m.only_ask, m.tentative, m.held_up)

@@ -206,6 +206,34 @@ TEST_F(LargePuts, ThatEitherCopyRefusesEvictNothingOnTheOther) {
   }
 }
 
+// The head has begun every put before any has ended, so none has been refused yet.
+TEST_F(LargePuts, ThatBeginTogetherWithoutReservingEvictNothing) {
+  start(2, {"--memory", "32MiB", "--stall-timeout", "1h"});
+  for (uint64_t i = 0; i < 28; ++i) put(numbered("plain", i), test_value(i, kMiB));
+  const std::string key = key_on({0, 1});
+  std::deque<Raw> writers;
+  while (writers.size() < 64) {
+    const Raw& writer = writers.emplace_back(nodes_[0]->address(), wire::Role::kControl);
+    writer.call(wire::Ping{}, Raw::frame(wire::Put{.key = key, .size = 256 * kKiB}));
+  }
+  EXPECT_EQ(stat(0, "writing_bytes"), 4 * kMiB);
+  EXPECT_EQ(total("evictions"), 0U);
+  put(key, test_value(0, kMiB));
+  EXPECT_TRUE(get(key) == test_value(0, kMiB));
+}
+
+TEST_F(LargePuts, ThatAFullTailRefusesInABatchCostTheHeadOnlyItsSlack) {
+  start(2, {"--memory", "32MiB", "--stall-timeout", "1h"});
+  for (uint64_t i = 0; i < 128; ++i) put(numbered("plain", i), test_value(i, 256 * kKiB));
+  const Raw rival(nodes_[1]->address(), wire::Role::kControl);
+  ASSERT_EQ(rival.call(wire::Reserve{1, 32 * kMiB}).header.status, wire::Status::kOk);
+  for (uint64_t i = 0; i < 100; ++i) add(numbered("new", i), 256 * kKiB);
+  for (const auto& result : client_->put_many(items_)) EXPECT_EQ(error_code(result), Errc::kFull);
+  EXPECT_LE(stat(0, "evictions"), 2U);
+  rival.call(wire::Cancel{1});
+  expect_stored(client_->put_many(items_));
+}
+
 TEST_F(LargePuts, ThatWaitAtACopyWhichLeavesTheChainGoToItsSuccessor) {
   start(3, {"--memory", "32MiB", "--stall-timeout", "1s"});
   const std::string key = key_on({0, 1});

@@ -37,7 +37,7 @@ class Doubt {
   void sent() { ++attempts_; }
   void heard(wire::Status status) {
     using enum wire::Status;
-    if (status == kFull || status == kCopyFull) attempts_ = 0;
+    if (status == kFull || status == kCopyFull || status == kReserveFirst) attempts_ = 0;
     if (status == kBusy || status == kWrongNode || status == kStale || status == kUnknown)
       --attempts_;
   }

@@ -3,8 +3,6 @@ wait. That node evicts its objects, and refuses puts that have nothing to do wit
 --control: the full node is the one that is asked first.
 """
 
-# marks: cores=4
-
 import threading
 import time
 
