@@ -34,7 +34,7 @@ We first judged this unsolvable, since such a dict looks like a staging buffer. 
 | Find the module, and load it | A dict does not name its module. It would take a patched `Module.state_dict`, or a search of the heap and a guess between the policy and its reference |
 | Refuse a dict that only the call refers to | Misses a dict that is made once and filled at each step |
 | Refuse only tensors with FSDP1's `_has_been_cloned` | Misses its sharded dicts, and hooks. It is kept as well, since it survives filtering |
-| **Refuse a module's dict with a tensor that nothing else shares** | `copy.deepcopy` and `torch.load` set their tensors in place, so their version counters exempt them. A hook that changes its copy in place is missed for the same reason |
+| **Refuse a module's dict with a tensor that nothing else shares** | `copy.deepcopy` and `torch.load` set their tensors in place, so their version counters exempt them. A hook that copies every tensor, and writes each in place, is missed for the same reason |
 
 Testing with real FSDP1 showed that `into=model` had a fault of its own: each rank chose a version alone, though loading is a collective call. Its process group is now the default group.
 

@@ -36,23 +36,21 @@ def _unshared(state: dict[Any, Any]) -> list[Any]:
     with torch.inference_mode(False):
         lone, view = {0: torch.empty(1, device="cpu")}, torch.empty(2, device="cpu")[1:]
     names = collections.Counter(map(id, state.values()))
+    plain = [key for key in state if _is_plain(key, state[key])]
     own = [
         key
-        for key in state
-        if _is_plain(key, state[key])
-        and _references(state, key) - names[id(state[key])] < _references(lone, 0)
+        for key in plain
+        if _references(state, key) - names[id(state[key])] < _references(lone, 0)
         and _references_to_base(state[key]) <= _references_to_base(view)
     ]
     holders = {id(each): each for key in own for each in _holders(state[key])}
     inside = collections.Counter(map(_storage, holders.values()))
     alone = _users(_storage(lone[0]))
-
-    def is_copy(tensor: Any) -> bool:
-        # `copy.deepcopy` and `torch.load` make buffers for the caller, and set them in place.
-        is_new = tensor.is_inference() or tensor._version == 0
-        return is_new and _users(_storage(tensor)) - inside[_storage(tensor)] < alone
-
-    return [key for key in own if is_copy(next(_holders(state[key])))]
+    data = {key: next(_holders(state[key])) for key in own}
+    copies = [k for k in own if _users(at := _storage(data[k])) - inside[at] < alone]
+    # `copy.deepcopy` and `torch.load` make buffers for the caller, and set every one in place.
+    set_in_place = sum(not data[key].is_inference() and data[key]._version > 0 for key in copies)
+    return [] if set_in_place == len(plain) else copies
 
 
 def _is_plain(key: Any, value: Any) -> bool:

@@ -101,6 +101,14 @@ def test_a_state_dict_that_shares_the_models_memory_is_filled(client, mode):
         assert sampler.weight.eq(1).all()
 
 
+def test_a_copy_that_a_hook_wrote_in_place_is_refused_beside_true_tensors(client):
+    sampler = saving_its_weight_as(lambda weight: torch.empty(4, 4).copy_(weight))
+    sampler.register_buffer("scale", torch.ones(1))
+    weights.publish(client, "policy", sampler.state_dict())
+    with pytest.raises(InvalidArgument, match="is a copy"):
+        weights.fetch(client, "policy", into=sampler.state_dict())
+
+
 def test_a_copy_that_the_caller_made_is_filled(client, tmp_path):
     trainer, sampler = torch.nn.BatchNorm1d(4), torch.nn.BatchNorm1d(4)
     trainer(torch.rand(8, 4))
