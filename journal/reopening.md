@@ -91,3 +91,8 @@ The edit that ends the wait also notes the head's progress, so from then on a sn
 It now saves again before it confirms. That instant was found by reading, and has no test. `Reopening.AJoinerThatLeftUnknownToItsHeadExposesASnapshot` fails without the rule.
 
 The first fix led seed 379 of the simulator to a crash of the editor: counting the merges that are being turned round read the first holder of a layer that had lost them all.
+
+## A sound layer that was taken for a snapshot
+
+A joiner names its chain by the term in which that stopped. A holder that restarted was marked for comparison with the present term. If a newer chain stopped in the same edit, the holder was compared with that chain's joiners,
+and its layer was declared lost within the fault budget. One seed of the simulator found it, once an unrelated change had shifted its timing. The mark is now a number that is no term.

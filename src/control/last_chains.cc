@@ -20,6 +20,9 @@
 namespace leasehold::control {
 namespace {
 
+// For a holder whose joiners have been heard. Any true term may be that of another layer's chain.
+constexpr Term kNoChain = kMaxTerm + 1;
+
 bool was_joiner_of(const OldCopy& old, const Layer& layer) {
   return old.stopped_in != 0 && std::ranges::count(layer, old.stopped_in, &Copy::stopped_in) > 0;
 }
@@ -113,8 +116,9 @@ void doubt_layers_of(Draft& draft, MemberIndex member) {
   for (PartitionId id = 0; id < kPartitions; ++id) {
     for (Layer& layer : draft.map.partitions[id].dormant) {
       for (Copy& holder : layer) {
-        if (holder.member == member && holder.stopped_in == 0)
-          holder.stopped_in = draft.new_term(id);
+        if (holder.member != member || holder.stopped_in != 0) continue;
+        holder.stopped_in = kNoChain;
+        draft.new_term(id);
       }
     }
   }

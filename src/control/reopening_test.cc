@@ -177,6 +177,23 @@ TEST_F(Reopening, AJoinerThatItsHeadSawLeaveIsNotWaitedFor) {
   EXPECT_TRUE(is_open());
 }
 
+TEST_F(Reopening, HoldersThatReturnAsANewerChainStopsAreNotComparedWithItsJoiner) {
+  const Ids fresh = begin_merge(form(8));
+  const Ids merging = chain();
+  for (const NodeId id : fresh) cluster_.kill(id);
+  for (const NodeId id : merging) {
+    cluster_.versions[id] = first_version(partition().term);
+    cluster_.kill(id);
+  }
+  for (IdealCluster ahead = cluster_; ahead.map().partitions[0].dormant.size() == 1; ahead.step())
+    cluster_ = ahead;
+  cluster_.overfull = {};
+  restart(fresh);
+  restart(merging);
+  EXPECT_FALSE(has_lost_layer(partition()));
+  EXPECT_TRUE(is_open());
+}
+
 TEST_F(Reopening, FreshCopiesComeOnceForEachOutage) {
   for (const uint8_t copies : {1, 2}) {
     const Ids holders = form(10, copies);
