@@ -20,7 +20,7 @@ here=$SLURMD_NODENAME
 work=$(mktemp -d "$PWD/leasehold-$SLURM_JOB_ID-XXXXXX")
 etcd_data=$(mktemp -d)
 services=()
-touch "$work/nodes.log"
+touch "$work/nodes.log" "$work/init.log"
 stop() {
   kill "${services[@]}" 2>/dev/null || true
   wait
@@ -62,7 +62,9 @@ env -C "$etcd_data" etcd --name job --auto-compaction-retention 1h \
 services+=($!)
 reach_etcd=(--etcd "$url" --etcd-ca-file "$work/cert" --etcd-cert-file "$work/cert"
   --etcd-key-file "$work/key")
-leasehold init "${reach_etcd[@]}" --timeout 60s >/dev/null || give_up
+leasehold init "${reach_etcd[@]}" --wait >"$work/init.log" 2>&1 &
+init=$!
+services+=("$init")
 
 export LEASEHOLD_SECRET_FILE=$work/secret
 each=(srun --overlap --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none
@@ -97,7 +99,8 @@ silent_machines() {
 # A node's last words, or those of srun for a task that has ended.
 ended='^leasehold: | Killed| Exited with exit code| Node failure'
 until (($(grep -c '^ready ' "$work/nodes.log") == ${#machines[@]})); do
-  if grep -E "$ended" "$work/nodes.log" || silent_machines | grep . || (($(jobs -pr | wc -l) < 3)); then
+  if grep -hE "$ended" "$work/nodes.log" "$work/init.log" || silent_machines | grep . ||
+    (($(jobs -pr | grep -cvx "$init") < 3)); then
     give_up
   fi >&2
   sleep 0.2

@@ -20,12 +20,26 @@ Three known wrong answers of 0.3.0 had one root: nodes guessed what they could n
 | `init` writes the first map | It would have to wait for the nodes, and know how many are coming |
 | **`init` writes a charter, which the first map's edit uses up** | Chosen. It works before or after the nodes start, and an existing map needs none |
 
-The charter names its etcd, so a snapshot restored under another id founds nothing. One that is restored with the same names and URLs keeps its id, and
-founds again if it predates the first map: `backup_from_before_the_first_map_founds_again` is open. Only an `init` that waits for its nodes, and names them, could end that. A node that remembers a cluster erases any charter that it finds,
+The charter names its etcd and [one process](#a-backup-that-holds-the-charter). A node that remembers a cluster erases any charter that it finds,
 so `init` is undone whether the old members come before it or just after.
 
 An etcd that has just been emptied shows no members, though they run. They redial every 0.1 s, so `init` watches for 1 s first. `up` owns its etcd, and skips that.
 `init` cannot see members that are down. So it is in a Kubernetes Job, which runs once, and not in an init container or the systemd unit, which run at each boot.
+
+## A backup that holds the charter
+
+At first any node could use the charter. A backup from before the first map, restored with the same names and URLs, then founded again, and 100 of 100 kept keys missed
+(`backup_from_before_the_first_map_founds_again`). Empty nodes see the same etcd both times, so the order must live in something that no backup holds. Only the last option was built.
+
+| Option | Result |
+|---|---|
+| A charter under a lease, or with a date | A restored lease starts afresh, and a date only narrows the window |
+| Bind it to etcd's Raft term | A restored snapshot starts at the term of a new etcd, and a plain election would void the order |
+| `init` always waits for its nodes | Sound, but every script that runs it before them would hang |
+| **`init` leaves a process that waits, and names one node's process in the charter** | Chosen. `--wait` does the same in the foreground, for Slurm and Kubernetes |
+
+Naming every registered node would not do: one that was paused before the first map could use the restored charter. The one founder sends one map for each charter, since a map whose answer
+was lost may have served. So the grantor renews the charter each second, and gives up if it has not seen etcd for 4 s after naming a founder.
 
 ## Who may join
 

@@ -29,7 +29,7 @@ spec:
         - name: init
           image: leasehold # A Job cannot be changed, so leave this one as it is in an upgrade.
           imagePullPolicy: IfNotPresent
-          args: [init]
+          args: [init, --wait]
           envFrom: [{configMapRef: {name: leasehold}}]
 ---
 apiVersion: apps/v1

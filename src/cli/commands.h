@@ -19,7 +19,7 @@ struct Session {
 
 void serve(const Settings& settings);
 // `timeout` is 0 for none.
-void init(const Settings& settings, Duration timeout);
+void init(const Settings& settings, Duration timeout, bool wait);
 void run_agent(agent::AgentOptions options, const std::string& secret_file);
 
 struct UpArgs {

@@ -156,11 +156,13 @@ void add_init(CLI::App& app) {
   add_settings(command, flags, [](const Setting& each) {
     return each.name == "name" || each.name.starts_with("etcd");
   });
-  add_time(command, "--timeout", timeout, "How long to wait for etcd. Default: for ever");
+  add_time(command, "--timeout", timeout, "How long the command may take. Default: for ever");
+  auto& wait = lasting<bool>(false);
+  command.add_flag("--wait", wait, "Wait for the nodes, and leave no process to do that");
   command.footer(
       "It reads a node's variables and file too. Run it once, and never from what starts a node:\n"
       "if etcd has lost its data while the members are down, it founds a second cluster.");
-  command.callback([&] { init(read_settings(flags, config), timeout); });
+  command.callback([&] { init(read_settings(flags, config), timeout, wait); });
 }
 
 void add_serve(CLI::App& app) {

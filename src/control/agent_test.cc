@@ -20,7 +20,7 @@
 #include "base/mutex.h"
 #include "control/fake/ideal_cluster.h"
 #include "control/fake/map_rules.h"
-#include "control/founding.h"
+#include "control/fake/standing_order.h"
 
 namespace leasehold::control {
 namespace {
@@ -201,13 +201,10 @@ class AgentTest : public testing::Test {
     });
   }
 
-  void found() const {
-    const auto pause = [end = boot_time() + 60s](const std::string& why) {
-      std::this_thread::sleep_for(10ms);
-      return boot_time() < end ? Result<>() : Error{Errc::kUnavailable, why};
-    };
-    const Result<bool> founded = found_cluster(options_, {.pause = pause});
-    ASSERT_TRUE(founded.ok()) << founded.error().message;
+  void found() {
+    Result<std::jthread> order = give_order(options_, 60s);
+    ASSERT_TRUE(order.ok()) << order.error().message;
+    founding_ = *std::move(order);
   }
 
   void start_cluster() {
@@ -248,6 +245,7 @@ class AgentTest : public testing::Test {
   std::vector<std::unique_ptr<Process>> etcd_;
   std::vector<std::unique_ptr<Node>> nodes_;
   uint64_t starts_ = 0;
+  std::jthread founding_;
 };
 
 void AgentTest::start_secure_etcd() {

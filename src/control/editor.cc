@@ -147,13 +147,17 @@ void Editor::edit(const Reading& reading, const Situation& situation) {
     wake_ = due;
     return;
   }
+  // The map that was sent under that charter may have served, and etcd have gone back since.
+  if (map.epoch == 0 && reading.charter.value == spent_charter_.value &&
+      reading.charter.revision <= spent_charter_.revision)
+    return;
   if (!sending_.start(now)) return;
 
   sign(map, next, situation);
   Transaction transaction = store_map(context_.keys, map, reading.log_bytes, next, reading.etcd);
   transaction.guards = {{.key = context_.keys.head(), .revision = reading.head.revision},
                         reading.seat};
-  if (map.epoch == 0) finished.push_back(reading.charter);
+  if (map.epoch == 0) finished.push_back(spent_charter_ = reading.charter);
   for (const Entry& order : finished) {
     transaction.guards.push_back(order);
     transaction.erases.push_back({order.key});

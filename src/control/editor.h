@@ -73,6 +73,7 @@ class Editor {
   std::optional<Seat> seat_;
   Timers timers_;
   Pacer sending_;
+  Entry spent_charter_;
   EditRun last_sent_;
   Time last_edit_{0};
   Time wake_ = kNever;

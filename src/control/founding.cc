@@ -3,6 +3,7 @@
 #include <future>
 
 #include "base/error.h"
+#include "base/random.h"
 #include "base/units.h"
 #include "control/charter.h"
 #include "control/etcd_client.h"
@@ -24,9 +25,11 @@ Result<T> await(Start start) {
 
 class Founder {
  public:
-  Founder(const ClusterOptions& cluster, Duration roll_call)
+  Founder(const ClusterOptions& cluster, const FoundingOptions& options)
       : keys_(cluster.name),
-        roll_call_(roll_call),
+        options_(options),
+        grantor_(keys_, random_value<uint64_t>() | 1,
+                 options.owns_etcd ? Duration::max() : kLongestLapse),
         etcd_(make_etcd_client(cluster, 0, [](const auto& task) { task(); })) {}
 
   // kUnavailable asks for another attempt.
@@ -43,7 +46,7 @@ class Founder {
         transact({.reads = {{keys_.head()}, {keys_.charter()}, keys_.nodes()}});
     LH_TRY(seen);
     LH_TRY(search);
-    if (search->found || !seen->reads[kHead].empty()) return false;
+    if (search->found || !seen->reads[kHead].empty()) return given_;
     answers_since_ = since.value_or(boot_time());
     const Duration watched = boot_time() - *answers_since_;
 
@@ -54,23 +57,42 @@ class Founder {
                   "replace it, stop its nodes and wipe their segments first",
                   printable(members[0]));
     }
-    const std::vector<Entry>& charter = seen->reads[kCharter];
-    if (!charter.empty() && is_charter_for(charter[0], seen->etcd)) return false;
-    if (watched < roll_call_) return fail(Errc::kUnavailable, "members may yet register");
-    const Result<Outcome> granted = transact(grant_charter(keys_, seen->etcd));
-    LH_TRY(granted);
-    if (granted->etcd != seen->etcd) return fail(Errc::kUnavailable, "the URLs lead to two etcds");
-    return granted->applied;
+    if (!given_ && !options_.owns_etcd && watched < kReregisterTime)
+      return fail(Errc::kUnavailable, "members may yet register");
+    const std::vector<Entry>& entries = seen->reads[kCharter];
+    const Charter stored = entries.empty() ? Charter{} : charter_in(entries[0], seen->etcd);
+    if (given_ && stored.grantor == 0) {
+      return fail(Errc::kInvalidArgument,
+                  "the order has ended: etcd has lost it, or a member of an older cluster has run");
+    }
+    if (given_ && stored.grantor != grantor_.id()) return false;
+    const auto renewal = grantor_.renew(stored, seen->reads[kNodes], seen->etcd, boot_time());
+    LH_TRY(renewal);
+    if (*renewal) LH_TRY(grant(**renewal, entries.empty() ? 0 : entries[0].revision, seen->etcd));
+    given_ = true;
+    options_.standing();
+    return fail(Errc::kUnavailable, "too few of the cluster's nodes have started");
   }
 
  private:
+  Result<> grant(Transaction charter, Revision replaced, uint64_t etcd) {
+    charter.guards.push_back({.key = keys_.charter(), .revision = replaced});
+    const Result<Outcome> granted = transact(std::move(charter));
+    LH_TRY(granted);
+    if (!granted->applied) return fail(Errc::kUnavailable, "etcd has changed meanwhile");
+    if (granted->etcd != etcd) return fail(Errc::kUnavailable, "the URLs lead to two etcds");
+    return {};
+  }
+
   Result<Outcome> transact(Transaction transaction) {
     return await<Outcome>(
         [&](Callback<Outcome> done) { etcd_->transact(std::move(transaction), std::move(done)); });
   }
 
   const Keys keys_;
-  const Duration roll_call_;
+  const FoundingOptions& options_;
+  Grantor grantor_;
+  bool given_ = false;
   const std::unique_ptr<Etcd> etcd_;
   std::optional<Time> answers_since_;  // Without a break.
 };
@@ -79,7 +101,7 @@ class Founder {
 
 Result<bool> found_cluster(const ClusterOptions& cluster, const FoundingOptions& options) {
   LH_TRY(check_options(cluster));
-  Founder founder(cluster, options.roll_call);
+  Founder founder(cluster, options);
   while (true) {
     Result<bool> founded = founder.attempt();
     if (founded.ok() || founded.error().code != Errc::kUnavailable) return founded;

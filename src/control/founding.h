@@ -1,4 +1,4 @@
-// Gives a real etcd its charter (charter.h), as `leasehold init` does.
+// Founds a cluster in a real etcd, as `leasehold init` does. See charter.h.
 #pragma once
 
 #include <functional>
@@ -8,14 +8,16 @@
 namespace leasehold::control {
 
 struct FoundingOptions {
-  // How long etcd must show no member. One that has just been emptied shows none yet.
-  Duration roll_call{0};
+  bool owns_etcd = false;  // So nobody has emptied it, and nobody will restore it.
   // Called between two looks at etcd, with the cause. It should sleep briefly. An error gives up.
   std::function<Result<>(const std::string& why)> pause;
+  // Called after each look that finds the order standing, with only the nodes left to wait for.
+  std::function<void()> standing = [] {};
 };
 
-// Blocks until a real etcd has a charter or a map, and says whether it had to give the charter.
-// Beside members of an older cluster that do not put their map back, it is kInvalidArgument.
+// Blocks until etcd has a map, or a later order has taken this one's place. Says whether it had to
+// give the order. Beside members of an older cluster that do not put their map back, or if the
+// order ends with no cluster, it is kInvalidArgument.
 Result<bool> found_cluster(const ClusterOptions& cluster, const FoundingOptions& options);
 
 }  // namespace leasehold::control

@@ -68,7 +68,7 @@ void Recovery::end(Time sent) {
 
 bool Recovery::may_start_cluster(const Reading& reading) const {
   return vote_.cast && cluster() == 0 && heard_.empty() &&
-         is_charter_for(reading.charter, reading.etcd);
+         charter_in(reading.charter, reading.etcd).founder == context_.self.incarnation;
 }
 
 Result<> Recovery::act(const Head& head, const Reading& reading) {
@@ -174,11 +174,13 @@ void Recovery::await_cluster(const Reading& reading) {
         "etcd has lost the cluster's map. This node waits for the members to put it back; see the "
         "log of the one at {}",
         printable(members[0])));
-  } else if (!is_charter_for(reading.charter, reading.etcd)) {
+  } else if (const Charter charter = charter_in(reading.charter, reading.etcd);
+             charter.grantor == 0 || (charter.founder != context_.self.incarnation &&
+                                      context_.now() - *began_ > kComplaintPeriod)) {
     complain(fmt::format(
         "etcd has no cluster named \"{}\", so this node waits. For a new cluster, run `leasehold "
-        "init` with the same --etcd and --name. If etcd has lost its data, start the nodes that "
-        "have their segments",
+        "init` with the same --etcd and --name, and start --copies nodes. If etcd has lost its "
+        "data, start the nodes that have their segments",
         context_.name));
   }
 }

@@ -329,6 +329,22 @@ TEST_F(ControllerTest, ACharterFromASnapshotFoundsNothing) {
   EXPECT_FALSE(two_serve_alone(sim));
 }
 
+TEST_F(ControllerTest, NoBackupFromBeforeTheFirstMapFoundsAgain) {
+  for (const Duration age : {0ms, 100ms, 300ms, 500ms}) {
+    SimCluster& sim = form(2);
+    lose_two_with_etcd(sim, 2);
+    sim.etcd().init();
+    start_all(sim, 2);
+    sim.run_for(age);
+    const FakeEtcd backup = sim.etcd();
+    ASSERT_TRUE(backup.read({Keys("default").head()}).empty());
+    ASSERT_TRUE(sim.run_until([&] { return sim.serving(0) && sim.serving(1); }, 20s));
+    lose_two_with_etcd(sim, 2);
+    sim.etcd().restore(backup);
+    EXPECT_FALSE(two_serve_alone(sim));
+  }
+}
+
 TEST_F(ControllerTest, OldMembersStayOutOfAClusterThatWasFoundedInTheirPlace) {
   SimCluster& sim = form(5);
   lose_two_with_etcd(sim, 5);

@@ -1,5 +1,6 @@
 """Only `init` founds a cluster."""
 
+import re
 import signal
 import tempfile
 from pathlib import Path
@@ -16,26 +17,43 @@ def url():
         yield started
 
 
-def test_nodes_say_that_they_await_it_and_a_repeat_changes_nothing(serve, url):
+def keeper(init):
+    """The process that `init` has left to wait for the nodes."""
+    return int(re.search(rb"process (\d+)", init.stdout)[1])
+
+
+def has_ended(pid):
+    try:
+        return not Path(f"/proc/{pid}/cmdline").read_bytes()
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+
+
+def test_nodes_say_that_they_await_it_and_a_repeat_changes_nothing(serve, service, url):
     node = serve(f"--etcd={url}", "--copies=1", "--name=mine", "--segment=none", wait=False)
     wait_for(lambda: "run `leasehold init`" in node.log)
-    run("init", f"--etcd={url}", "--name=another")
+    first = keeper(run("init", f"--etcd={url}", "--name=another"))
     assert "epoch" not in node.log
     assert b"is founded" in run("init", f"--etcd={url}", "--name=mine").stdout
     node.wait_until_ready()
     node("put", "key", "--value=kept")
     records = records_in(url)
-    for name in ("mine", "another"):
-        assert b"exists already" in run("init", f"--etcd={url}", f"--name={name}").stdout
+    assert b"exists already" in run("init", f"--etcd={url}", "--name=mine").stdout
     assert records_in(url) == records
+    again = ["init", f"--etcd={url}", "--name=another", "--wait"]
+    waiting = service(*again, wait=False)
+    wait_for(lambda: has_ended(first))
+    serve(f"--etcd={url}", "--copies=1", "--name=another", "--segment=none")
+    assert waiting.process.wait(PATIENCE) == 0
     assert node("get", "key") == b"kept"
 
 
 def test_it_may_come_first_and_reads_a_nodes_file(serve, url, tmp_path):
     config = tmp_path / "node.toml"
     config.write_text(f'etcd = ["{free_url()}", "{url}"]\nname = "mine"\ncopies = 1')
-    run("init", f"--config={config}")
+    left = keeper(run("init", f"--config={config}"))
     serve(f"--config={config}", "--segment=none")
+    wait_for(lambda: has_ended(left))
 
 
 def test_it_waits_for_etcd_until_told_not_to(service):

@@ -10,7 +10,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "control/founding.h"
+#include "control/fake/standing_order.h"
 #include "control/records.h"
 #include "support/raw.h"
 #include "wire/map_changes.h"
@@ -79,12 +79,8 @@ void ClusterTest::start_empty_etcd() {
       scratch_.path("etcd.log"));
 }
 
-void ClusterTest::found(const std::string& name) const {
-  const auto pause = [end = boot_time() + kLongestStart](const std::string& why) {
-    std::this_thread::sleep_for(10ms);
-    return boot_time() < end ? Result<>() : Error{Errc::kUnavailable, why};
-  };
-  must(control::found_cluster({.etcd = {etcd_url_}, .name = name}, {.pause = pause}));
+void ClusterTest::found(const std::string& name) {
+  founding_ = must(control::give_order({.etcd = {etcd_url_}, .name = name}, kLongestStart));
 }
 
 // The first map has all the nodes, however unevenly they start.

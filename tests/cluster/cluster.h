@@ -23,7 +23,7 @@ class ClusterTest : public testing::Test {
   // Starts that many more at once, and waits likewise.
   void add_nodes(size_t nodes, const Arguments& flags = {});
   void start_empty_etcd();
-  void found(const std::string& name = "default") const;
+  void found(const std::string& name = "default");
   std::string segment_of(size_t node) const { return scratch_.path(numbered("segment", node)); }
   bool settled();  // Whether every node has one map, in which the partitions are spread.
   void TearDown() override;
@@ -59,6 +59,7 @@ class ClusterTest : public testing::Test {
   std::vector<std::jthread> parents_;
   PartitionMap map_;
   uint64_t keys_ = 0;
+  std::jthread founding_;
 };
 
 // Stops a node's process for as long as this exists.

@@ -38,6 +38,14 @@ std::vector<Entry> FakeEtcd::read(const KeyRange& range) const {
 }
 
 Result<Outcome> FakeEtcd::transact(const Transaction& transaction) {
+  if (grantor_) {
+    const std::vector<Entry> stored = read({Keys("default").charter()});
+    stored.empty() || charter_in(stored[0], id_).grantor == 0 ? grantor_.reset() : renew_charter();
+  }
+  return apply(transaction);
+}
+
+Result<Outcome> FakeEtcd::apply(const Transaction& transaction) {
   if (full_ && !transaction.writes.empty())
     return fail(Errc::kUnavailable, "database space exceeded");
   for (const Entry& guard : transaction.guards) {
@@ -81,7 +89,18 @@ void FakeEtcd::revoke_leases() {
   revoke_if([](const Lease&) { return true; });
 }
 
-void FakeEtcd::init() { std::ignore = transact(grant_charter(Keys("default"), id_)); }
+void FakeEtcd::init() {
+  grantor_.emplace(Keys("default"), ++grantors_, Duration::max());
+  renew_charter();
+}
+
+void FakeEtcd::renew_charter() {
+  const Keys keys("default");
+  const std::vector<Entry> stored = read({keys.charter()});
+  const auto renewal = grantor_->renew(stored.empty() ? Charter{} : charter_in(stored[0], id_),
+                                       read(keys.nodes()), id_, clock_.now());
+  if (*renewal) std::ignore = apply(**renewal);
+}
 
 void FakeEtcd::wipe() {
   entries_.clear();

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/clock.h"
+#include "control/charter.h"
 #include "control/etcd.h"
 #include "control/records.h"
 
@@ -30,7 +31,7 @@ class FakeEtcd {
   // The watch lasts as long as its owner keeps it.
   void add_watch(const std::shared_ptr<Watch>& watch) { watches_.push_back(watch); }
 
-  // What `leasehold init` does once it has seen no member.
+  // What `leasehold init` does once it has seen no member. It looks again before each request.
   void init();
   // Ends the leases that are overdue. A real etcd does this twice a second.
   void expire_leases();
@@ -59,6 +60,8 @@ class FakeEtcd {
     Time end;
   };
 
+  void renew_charter();
+  Result<Outcome> apply(const Transaction& transaction);
   void revoke_if(const std::function<bool(const Lease&)>& condition);
   void notify(const std::string& key);
 
@@ -67,6 +70,8 @@ class FakeEtcd {
   std::map<LeaseId, Lease> leases_;
   std::vector<std::weak_ptr<Watch>> watches_;
   std::vector<Presence> farewells_;
+  std::optional<Grantor> grantor_;
+  uint64_t grantors_ = 0;
   uint64_t id_ = 1;
   Revision revision_ = 1;
   LeaseId last_lease_ = 0;

@@ -3,8 +3,6 @@ machine comes back empty, and that backup is restored. It repeats the order, so 
 found a second cluster, in which kept keys miss. --control: the backup is of the running cluster.
 """
 
-# marks: open
-
 from tests.bugs import rig
 
 etcd = rig.Etcd()
