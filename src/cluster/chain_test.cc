@@ -168,7 +168,8 @@ TEST_F(OneNode, ASecondCopyRecallsAWriteOnlyInAWholePartitionAndAsFarAsItsLogGoe
   EXPECT_EQ(recall(2, 2).first, Status::kAbsent);
   EXPECT_EQ(recall(2, 1).first, Status::kTooOld);
   adopt(with_old_copy(3, {in_sync(2, 3), in_sync(0, 2)}));
-  EXPECT_EQ(recall(2, 2).first, Status::kTooOld);
+  EXPECT_EQ(recall(1, 2).first, Status::kBusy);
+  EXPECT_EQ(recall(2, 2).first, Status::kBusy);
 }
 
 TEST_F(OneNode, APromotedJoinerCannotRuleOutAnAttemptInTheLayerBelow) {

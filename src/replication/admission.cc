@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "base/probe.h"
-#include "wire/recent_writes.h"
 
 namespace leasehold::replication {
 namespace {
@@ -13,12 +12,6 @@ namespace {
 bool needs_end_of_ttl(const Locked& at, const Operation& op) {
   return op.kind == Kind::kPut && op.retention.ttl > 0s && op.ttl_ends == Time(0) &&
          (may_have_been_stored(op) || (op.origin == Origin::kChain && !at.fresh()));
-}
-
-wire::RecentWrites recent_writes(const Locked& at) {
-  if (at.replica.alone()) return {};
-  const Time from = std::min(at.partition.followed_from, at.shard.now());
-  return {at.role().since, at.shard.now() - from};
 }
 
 const char* explain(Status status) {
@@ -42,6 +35,12 @@ const char* explain(Status status) {
 }
 
 }  // namespace
+
+wire::RecentWrites recent_writes(const Locked& at) {
+  if (at.replica.alone()) return {};
+  const Time from = std::min(at.partition.followed_from, at.shard.now());
+  return {at.role().since, at.shard.now() - from};
+}
 
 Verdict admit(const Locked& at, const Upload& upload) {
   const Operation& op = upload.op;

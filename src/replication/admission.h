@@ -2,11 +2,14 @@
 #pragma once
 
 #include "replication/replica.h"
+#include "wire/recent_writes.h"
 
 namespace leasehold::replication {
 
 // Gives the refusal, if there is one. Nothing has been done then.
 Verdict admit(const Locked& at, const Upload& upload);
+// What goes with kTooOld.
+wire::RecentWrites recent_writes(const Locked& at);
 // `why_copy_is_full` is what a later copy has said.
 void answer(const Locked& at, const Waiter& waiter, const Operation& op, Status status,
             std::string_view why_copy_is_full = {});

@@ -1,6 +1,7 @@
 #include "replication/retries.h"
 
 #include "base/probe.h"
+#include "replication/admission.h"
 #include "replication/checks.h"
 
 namespace leasehold::replication {
@@ -82,14 +83,17 @@ std::pair<Status, Version> recall(const Locked& at, const wire::Recall& write) {
   if (write.first_floor == 0) return {fence_off(at, write), 0};
   if (role.term != write.term || !at.answers_reads()) return {Status::kWrongNode, 0};
   if (at.pending_for(Key(write.key)) != nullptr) return {Status::kBusy, 0};
-  const bool whole = role.enough_copies && role.filled_others == role.others.size() &&
-                     !role.may_fall_back && !role.incomplete();
-  if (!whole || at.replica.logged(at, blind_id(write.id)) != 0) return {Status::kTooOld, 0};
-  if (const Version version = at.replica.logged(at, write.id)) {
+  if (role.incomplete() || at.replica.logged(at, blind_id(write.id)) != 0)
+    return {Status::kTooOld, 0};
+  const Version version = at.replica.logged(at, write.id);
+  if (version == 0 && write.first_floor < at.state().horizon)
+    return {Status::kTooOld, recent_writes(at).encode()};
+  if (!role.enough_copies || role.filled_others != role.others.size() || role.may_fall_back)
+    return {Status::kBusy, 0};  // It will be able to tell.
+  if (version != 0) {
     LH_PROBE("chain.recalled_as_done");
     return {Status::kOk, version};
   }
-  if (write.first_floor < at.state().horizon) return {Status::kTooOld, 0};
   LH_PROBE("chain.recalled_as_undone");
   return {Status::kAbsent, 0};
 }
