@@ -56,6 +56,16 @@ Fd connect_to(const std::string& address) {
 
 }  // namespace
 
+size_t pass_over(std::span<iovec> pieces, size_t sent) {
+  size_t whole = 0;
+  for (; sent > 0 && sent >= pieces[whole].iov_len; ++whole) sent -= pieces[whole].iov_len;
+  if (sent > 0) {
+    iovec& piece = pieces[whole];
+    piece = {static_cast<char*>(piece.iov_base) + sent, piece.iov_len - sent};
+  }
+  return whole;
+}
+
 Listener::Listener() : socket_(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
   sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   auto* generic = reinterpret_cast<sockaddr*>(&address);
@@ -118,13 +128,7 @@ bool Link::send_some() {
     const ssize_t result = sendmsg(socket_.get(), &message, MSG_NOSIGNAL | MSG_DONTWAIT);
     if (result < 0 && errno == EAGAIN) return false;
     if (result < 0) give_up("cannot send to the server: {}", errno_text());
-    for (auto sent = static_cast<size_t>(result); sent > 0;) {
-      iovec& piece = pieces_[pieces_sent_];
-      const size_t part = std::min(sent, piece.iov_len);
-      piece = {static_cast<char*>(piece.iov_base) + part, piece.iov_len - part};
-      sent -= part;
-      if (piece.iov_len == 0) ++pieces_sent_;
-    }
+    pieces_sent_ += pass_over(std::span(pieces_).subspan(pieces_sent_), result);
   }
   pieces_.clear();
   text_.clear();

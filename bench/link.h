@@ -12,6 +12,9 @@
 
 namespace leasehold::bench {
 
+// Cuts `sent` bytes from the front of the pieces, and gives how many pieces that used up.
+size_t pass_over(std::span<iovec> pieces, size_t sent);
+
 // A free port on loopback.
 class Listener {
  public:

@@ -163,6 +163,31 @@ class Workloads(unittest.TestCase):
         self.assertEqual(row["fetched_bytes"], 8 << 20)
         self.assertEqual(row["puts"], sum(self.figures(report)[0]["puts"] for report in reports))
 
+    def model_pair(self, *after):
+        def node(*more):
+            program = Path(PROGRAM).parent / "bench/roofline_node"
+            options = ["--listen=127.0.0.1:0", f"--memory={64 << 20}", "--objects=65536", *more]
+            process = subprocess.Popen([program, *options], stdout=subprocess.PIPE, text=True)
+            self.addCleanup(process.communicate)
+            self.addCleanup(process.kill)
+            return process.stdout.readline().split()[1]
+
+        tail = node(*after)
+        return node(f"--next={tail}"), tail
+
+    def test_the_roofline_models_relay_every_object(self):
+        index = self.model_pair()
+        to_index = f"--next={index[0]}", "--next-is-index"
+        for store, pairs in (
+            ("model", [self.model_pair(), self.model_pair()]),
+            ("indexed-model", [index, self.model_pair(*to_index), self.model_pair(*to_index)]),
+        ):
+            address = ",".join(map("+".join, pairs))
+            (row,) = self.bench(
+                "relay", f"{ROLLOUTS} --store {store} --address {address} --fill none"
+            )
+            self.assertGreater(row["operations"], 2 * row["puts"])
+
     def test_a_store_that_returns_wrong_bytes_fails_the_run(self):
         with socketserver.ThreadingTCPServer(("127.0.0.1", 0), LyingMemcached) as server:
             threading.Thread(target=server.serve_forever).start()

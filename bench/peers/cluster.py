@@ -8,6 +8,7 @@ from servers import Options, Setup, running
 from setups import clients, scaled
 
 SERVERS = 60
+MODELS = ("model", "indexed-model")  # See bench/roofline. They run only if --only names them.
 OPERATIONS_PER_OBJECT = 2.5  # One put, and one read or two.
 FLAT_LRU = "--extended=hashpower=17,no_lru_maintainer,no_lru_crawler,slab_automove=0"
 
@@ -55,6 +56,9 @@ def variants(context: Context, setup: Setup, run: Options) -> dict[str, Options]
 def in_turn(context: Context, run: Options, grouped: Options) -> Lines:
     """Every store with every size of group, as many times over as there are turns."""
     stores = [setup for setup in best() if context.wants(setup)]
+    stores += [
+        shape(name, 1, clients(16, 32)) for name in MODELS if name in context.only.split(",")
+    ]
     stores += [
         replace(best()[0], name=f"older build {n}", program=program, extra=extra)
         for n, (program, extra) in enumerate(context.older, 1)
