@@ -27,6 +27,10 @@ Result<Version> publish(const Client& client, std::string_view name, std::span<c
 // Gives whether there was a set. Readers that hold it still finish.
 Result<bool> remove(const Client& client, std::string_view name);
 
+// For a stream that ends where its writer stops. Its set's index is given to commit() instead, so
+// readers cannot follow the writers.
+inline constexpr uint64_t kOpenSize = ~uint64_t{0};
+
 struct Stream {
   uint64_t size = 0;
   std::string host;  // Its writer's this_host(). A host that sends much is spared other work.
@@ -44,8 +48,8 @@ class Draft {
   ~Draft();
 
   std::string ticket() const;  // Text by which a Writer in any process finds this draft.
-  // Publishes the set, given the receipt of each stream in order.
-  Result<Version> commit(std::span<const std::string> receipts);
+  // Publishes the set, given the receipt of each stream in order. `index` is for kOpenSize.
+  Result<Version> commit(std::span<const std::string> receipts, Bytes index = {});
 
  private:
   explicit Draft(std::unique_ptr<Publication> publication);
@@ -62,7 +66,8 @@ class Writer {
 
   // Adds to the stream. The link idles between calls, so give each as much as there is.
   Result<> write(std::span<const Bytes> parts);
-  Result<std::string> receipt() const;  // Text for commit(), once the stream is whole.
+  Result<> read(uint64_t offset, MutableBytes buffer) const;  // What it has written.
+  Result<std::string> receipt();  // Ends the stream, and gives text for commit().
   // For a writer that gives up on its draft. Frees what it wrote if the draft has been freed
   // already. Otherwise that goes with the draft, or is published with it.
   Result<> withdraw();

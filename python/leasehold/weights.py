@@ -95,7 +95,7 @@ def publish(
             writer = Writer.open(client, name, draft.ticket(), 0, wait)
             written = [_write(writer, placement.orders[0], arrays), *leader.await_written()]
             placement.compare_replicas(written)
-            version = draft.commit([each.receipt for each in written])
+            version = draft.commit([each.receipt for each in written], b"")
             leader.send_version(version)
     return version
 

@@ -58,13 +58,14 @@ struct Buffers {
   std::vector<Span> spans;
 };
 
-Scoped<Draft> begin(const PyClient& client, nb::handle name,
-                    const std::vector<std::pair<uint64_t, std::string>>& sizes_and_hosts,
-                    const nb::bytes& index, std::optional<double> ttl, double wait,
-                    uint64_t shard_bytes) {
+Scoped<Draft> begin(
+    const PyClient& client, nb::handle name,
+    const std::vector<std::pair<std::optional<uint64_t>, std::string>>& sizes_and_hosts,
+    const nb::bytes& index, std::optional<double> ttl, double wait, uint64_t shard_bytes) {
   std::vector<weights::Stream> streams;
   streams.reserve(sizes_and_hosts.size());
-  for (const auto& [size, host] : sizes_and_hosts) streams.push_back({size, host});
+  for (const auto& [size, host] : sizes_and_hosts)
+    streams.push_back({size.value_or(weights::kOpenSize), host});
   const weights::PublishOptions options{contents(index),
                                         ttl ? to_positive_duration(*ttl, "ttl") : Duration(),
                                         to_duration(wait, "wait"), shard_bytes};
@@ -131,8 +132,10 @@ void bind_weights(nb::module_& module) {
       .def_static("begin", begin, "client"_a, "name"_a, "streams"_a, "index"_a, "ttl"_a.none(),
                   "wait"_a, "shard_bytes"_a)
       .def("ticket", [](Scoped<Draft>& self) { return self.open().ticket(); })
-      .def("commit", [](Scoped<Draft>& self, const std::vector<std::string>& receipts) {
-        return self.run([&](Draft& draft) { return draft.commit(receipts); });
+      .def("commit", [](Scoped<Draft>& self, const std::vector<std::string>& receipts,
+                        const nb::bytes& index) {
+        const Bytes bytes = contents(index);
+        return self.run([&](Draft& draft) { return draft.commit(receipts, bytes); });
       });
   Scoped<Writer>::bind(module, "Writer")
       .def_static("open", open_writer)
@@ -141,7 +144,12 @@ void bind_weights(nb::module_& module) {
              const Buffers<Bytes> buffers(parts, Buffer::to_read);
              self.run([&](Writer& writer) { return writer.write(buffers.spans); });
            })
-      .def("receipt", [](Scoped<Writer>& self) { return unwrap(self.open().receipt()); })
+      .def("read",
+           [](Scoped<Writer>& self, uint64_t offset, nb::handle target) {
+             const Buffer buffer = Buffer::to_write(target);
+             self.run([&](const Writer& writer) { return writer.read(offset, buffer.bytes()); });
+           })
+      .def("receipt", [](Scoped<Writer>& self) { return self.run(std::mem_fn(&Writer::receipt)); })
       .def("withdraw", [](Scoped<Writer>& self) { self.run(std::mem_fn(&Writer::withdraw)); });
   Scoped<Snapshot>::bind(module, "Snapshot")
       .def_static("hold", hold)

@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "client/internals.h"
 #include "rpc/executor.h"
+#include "weights/strays.h"
 
 namespace leasehold::weights {
 namespace {
@@ -223,11 +224,10 @@ Result<> Catalog::free(const Entry& entry) {
   const Result<bool> decided = entry.verdict ? Result<bool>(true) : condemn(entry.set);
   LH_TRY(decided);
   if (!*decided) return {};
-  const std::vector<std::string> keys = entry.set.all_keys();
-  Result<bool> removed = records_.remove_many(keys);
+  Result<> freed = free_shards(records_, entry.set);
   // Where every copy is down, the first remove of an unused key is in doubt.
-  if (failed_with(removed, Errc::kUnavailable)) removed = records_.remove_many(keys);
-  LH_TRY(removed);
+  if (failed_with(freed, Errc::kUnavailable)) freed = free_shards(records_, entry.set);
+  LH_TRY(freed);
   LH_TRY(records_.remove(entry.slot));
   LH_TRY(records_.remove(entry.set.verdict()));
   return {};

@@ -25,8 +25,11 @@ Maybe<Contents> read_contents(Records& records, const Manifest& manifest) {
   Contents contents{manifest.set.id, manifest.set.sizes, manifest.index.value_or("")};
   if (!manifest.index) {
     contents.sizes.pop_back();
-    const Result<RecordList> parts =
-        records.get_many(manifest.set.shards(contents.sizes.size()), 0s);
+    const size_t stream = contents.sizes.size();
+    std::vector<std::string> keys = manifest.set.shards(stream);
+    for (size_t part = 0; part < keys.size(); ++part)
+      keys[part] = stored_key(manifest.set, manifest.moves, {stream, part});
+    const Result<RecordList> parts = records.get_many(keys, 0s);
     LH_TRY(parts);
     for (const std::optional<Record>& part : *parts) {
       if (!part) return {};
@@ -108,7 +111,7 @@ Result<> Holder::await_next(Version last, const HoldOptions& options, Time until
     return {};
   }
   const Set& set = coming->set;
-  if (std::exchange(followed_, set.id) != set.id) {
+  if (!set.is_open && std::exchange(followed_, set.id) != set.id) {
     const Result<bool> planned = plan({.set = set}, options);
     if (!failed_with(planned, Errc::kInvalidArgument)) LH_TRY(planned);
     if (planned.ok() && *planned)

@@ -57,6 +57,7 @@ class OrderedPuts {
     const std::string key = key_of(put);
     PutItem own = items_[put.item];
     own.key = key;
+    own.options.wait = own.options.wait / PutSchedule::kTurns * put.turns;
     const Time begun = boot_time();
     const auto entry = tasks_.emplace(put.item, rpc::Task::current());
     const Maybe<Version> stored = write_all(core_, client::WriteKind::kPut, {&own, 1})[0];
@@ -72,8 +73,9 @@ class OrderedPuts {
   void note_failure(Put put, const Error& error, Duration taken) {
     const bool full = error.code == Errc::kFull;
     const bool of_its_nodes = full || error.code == Errc::kUnavailable;
-    const bool waited = full ? items_[put.item].options.wait > 0s : taken >= core_.options.timeout;
-    const bool hope = schedule.note_failed(put, of_its_nodes && !waited);
+    const bool hope =
+        full ? schedule.note_full(put)
+             : schedule.note_failed(put, of_its_nodes && taken < core_.options.timeout);
     if (result.ok() && !schedule.is_stored(put.item) && !(of_its_nodes && hope)) result = error;
   }
 

@@ -1,5 +1,5 @@
 // Puts a few objects at a time, so that the first are stored early and readers can follow. A value
-// whose put is held up goes under a spare key instead, and so to other nodes.
+// whose put is held up or refused goes under a spare key instead, and so to other nodes.
 #pragma once
 
 #include "client/core.h"

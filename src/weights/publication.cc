@@ -8,6 +8,7 @@
 #include "client/internals.h"
 #include "client/lookup.h"
 #include "weights/strays.h"
+#include "weights/stream_writer.h"
 
 namespace leasehold::weights {
 namespace {
@@ -16,11 +17,13 @@ namespace {
 constexpr uint64_t kShards = 2048;
 constexpr uint64_t kLeastShard = 256 * kKiB;
 constexpr uint64_t kMostShard = 32 * kMiB;
+constexpr uint64_t kOpenShard = 2 * kMiB;
 
 uint64_t total(std::span<const uint64_t> sizes) { return std::reduce(sizes.begin(), sizes.end()); }
 
-uint64_t shard_bytes_for(std::span<const uint64_t> sizes) {
-  return std::bit_floor(std::clamp(total(sizes) / kShards, kLeastShard, kMostShard));
+uint64_t shard_bytes_for(const Set& set) {
+  if (set.is_open) return kOpenShard;
+  return std::bit_floor(std::clamp(total(set.sizes) / kShards, kLeastShard, kMostShard));
 }
 
 std::vector<std::string> busy_hosts(std::span<const Stream> streams, uint64_t set_size) {
@@ -31,6 +34,11 @@ std::vector<std::string> busy_hosts(std::span<const Stream> streams, uint64_t se
     if (size > set_size / 3) busy.push_back(host);
   }
   return busy;
+}
+
+Result<> check_shards(const Set& set) {
+  if (Set::decode(set.name, set.encode())) return {};
+  return Error{Errc::kInvalidArgument, "the set would have too many shards"};
 }
 
 }  // namespace
@@ -51,16 +59,18 @@ Result<> Publication::begin(std::span<const Stream> streams, const PublishOption
   LH_TRY(client::check_wait(options.wait));
   if (!client::check_wait(options.ttl).ok())
     return Error{Errc::kInvalidArgument, "ttl must be from 0 to 50 years"};
-  for (const Stream& stream : streams) set_.sizes.push_back(stream.size);
+  set_.is_open = std::ranges::count(streams, kOpenSize, &Stream::size) > 0;
+  if (set_.is_open && !options.index.empty())
+    return Error{Errc::kInvalidArgument, "with kOpenSize, the index is given to commit()"};
+  for (const Stream& stream : streams) set_.sizes.push_back(set_.is_open ? 0 : stream.size);
   set_.sizes.push_back(options.index.size());
-  set_.shard_bytes = options.shard_bytes > 0 ? options.shard_bytes : shard_bytes_for(set_.sizes);
+  set_.shard_bytes = options.shard_bytes > 0 ? options.shard_bytes : shard_bytes_for(set_);
   set_.ttl = options.ttl;
   wait_ = options.wait;
-  if (!Set::decode(set_.name, set_.encode()))
-    return Error{Errc::kInvalidArgument, "the set would have too many shards"};
-  const std::string longest =
-      set_.shard(streams.size(), std::ranges::max(set_.sizes) / set_.shard_bytes);
-  if (spare_key(longest, kSpareKeys).size() > kMaxKeySize)
+  LH_TRY(check_shards(set_));
+  const std::string longest = set_.shard(
+      streams.size(), set_.is_open ? kMostShards : std::ranges::max(set_.sizes) / set_.shard_bytes);
+  if (spare_key(longest, kLastSpareKey).size() > kMaxKeySize)
     return Error{Errc::kInvalidArgument, "the name is too long for the keys of the set's shards"};
   const Result<Version> previous = make_way();
   LH_TRY(previous);
@@ -74,11 +84,7 @@ Result<> Publication::begin(std::span<const Stream> streams, const PublishOption
   const Result<bool> removed = records_->remove(set_.verdict());
   if (failed_with(removed, Errc::kInterrupted)) return removed.error();
   LH_TRY(records_->put(set_.slot(), set_.encode(), {.retention = {.keep = true}, .wait = wait_}));
-  std::string_view index = as_text(options.index);
-  for (const std::string& key : set_.shards(streams.size())) {
-    LH_TRY(records_->put(key, index.substr(0, set_.shard_bytes), set_.put_options(wait_)));
-    index.remove_prefix(std::min(set_.shard_bytes, index.size()));
-  }
+  if (!set_.is_open) LH_TRY(put_index(options.index));
   return keep_alive(Announcement::key(set_.name, *previous),
                     Announcement{set_, busy_hosts(streams, total(set_.sizes))}.encode());
 }
@@ -94,6 +100,16 @@ Result<Version> Publication::make_way() {
   return *last ? (*last)->version : 0;
 }
 
+Result<> Publication::put_index(Bytes index) {
+  const size_t stream = set_.sizes.size() - 1;
+  StreamWriter writer(client(), set_, stream, wait_);
+  LH_TRY(writer.write({&index, 1}));
+  const Result<std::string> receipt = writer.receipt();
+  LH_TRY(receipt);
+  Receipt::decode(*receipt, set_, stream, moves_);
+  return {};
+}
+
 Result<> Publication::keep_alive(const std::string& key, const std::string& value) {
   Result<std::unique_ptr<Heartbeat>> heartbeat =
       Heartbeat::start(*records_, key, value, kSilence, wait_);
@@ -102,17 +118,24 @@ Result<> Publication::keep_alive(const std::string& key, const std::string& valu
   return {};
 }
 
-Result<Version> Publication::commit(std::span<const std::string> receipts) {
+Result<Version> Publication::commit(std::span<const std::string> receipts, Bytes index) {
   if (state_ != State::kWriting) return Error{Errc::kInvalidArgument, "a draft is committed once"};
   if (receipts.size() >= set_.sizes.size())
     return Error{Errc::kInvalidArgument, "there are more receipts than the draft has streams"};
-  Manifest manifest{.set = set_};
+  if (!set_.is_open && !index.empty())
+    return Error{Errc::kInvalidArgument, "without kOpenSize, the index is given to begin()"};
+  Manifest manifest;
   for (size_t stream = 0; stream + 1 < set_.sizes.size(); ++stream) {
     if (stream >= receipts.size() ||
         !Receipt::decode(receipts[stream], set_, stream, manifest.moves))
       return fail(Errc::kInvalidArgument, "stream {} of the draft lacks its receipt", stream);
   }
   state_ = State::kRefused;
+  if (set_.is_open) LH_TRY(put_index(index));
+  set_.is_open = false;
+  LH_TRY(check_shards(set_));
+  manifest.set = set_;
+  manifest.moves.merge(moves_);
   if (set_.ttl > 0s && boot_time() - began_ >= set_.ttl) {
     return fail(Errc::kInvalidArgument, "publishing took longer than the ttl of {}",
                 format_duration(set_.ttl));
@@ -155,7 +178,7 @@ Publication::~Publication() {
 
 Result<> Publication::tidy() {
   // Shards that were put after a stall may have no slot.
-  if (state_ != State::kPublished) LH_TRY(records_->remove_many(set_.all_keys()));
+  if (state_ != State::kPublished) LH_TRY(free_shards(*records_, set_));
   LH_TRY(records_->remove(set_.claim()));
   LH_TRY(catalog_.collect());
   return published_ ? catalog_.pass_on_ttl(*published_) : Result<>();

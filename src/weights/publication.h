@@ -26,12 +26,13 @@ class Publication {
   Result<> begin(std::span<const Stream> streams, const PublishOptions& options);
   const Client& client() const { return records_->client(); }
   const Set& set() const { return set_; }
-  Result<Version> commit(std::span<const std::string> receipts);
+  Result<Version> commit(std::span<const std::string> receipts, Bytes index = {});
 
  private:
   enum class State : uint8_t { kUnlisted, kWriting, kRefused, kInDoubt, kPublished };
 
   Result<Version> make_way();
+  Result<> put_index(Bytes index);
   Result<> keep_alive(const std::string& key, const std::string& value);
   Result<bool> win_verdict(const Manifest& manifest);
   Result<> tidy();
@@ -40,6 +41,7 @@ class Publication {
   std::shared_ptr<client::Core> core_;
   Catalog catalog_;
   Set set_;
+  Moves moves_;  // Of the index.
   Duration wait_{0};
   Time began_{0};
   State state_ = State::kUnlisted;

@@ -19,9 +19,10 @@ constexpr int kAvoidedFor = 10;
 
 std::optional<PutSchedule::Put> PutSchedule::begin_next(Time now) {
   while (!refused_.empty()) {
-    const size_t item = refused_.back();
+    const Choice choice = refused_.back();
     refused_.pop_back();
-    if (has_untried_key(item)) return begin(choose_key(item, now), now);
+    if (!is_stored(choice.put.item))
+      return begin(choose_key(choice.put.item, now).value_or(choice), now);
   }
   const Duration late = std::max(2 * usual_, kLeastLate);
   size_t on_time = 0;
@@ -34,18 +35,23 @@ std::optional<PutSchedule::Put> PutSchedule::begin_next(Time now) {
     Time& until = avoided_until_[attempt.chain];
     until = std::max(until, now + kAvoidedFor * (age - late));
     const bool stuck = age >= (2 + attempt.looks) * late && items_.size() - left_ >= kOnTheirWay;
-    if (!stuck || attempt.hedged || !has_untried_key(attempt.put.item)) continue;
+    if (!stuck || attempt.hedged || is_stored(attempt.put.item)) continue;
     ++attempt.looks;
-    const Choice other = choose_key(attempt.put.item, now);
-    attempt.hedged = other.avoided_until < until;
-    if (attempt.hedged) return begin(other, now);
+    const std::optional<Choice> other = choose_key(attempt.put.item, now);
+    if (!other || other->avoided_until >= until) continue;
+    attempt.hedged = true;
+    return begin(*other, now);
   }
   if (on_time >= kOnTheirWay || next_ == items_.size()) return std::nullopt;
-  return begin(choose_key(next_++, now), now);
+  const size_t item = next_++;
+  std::optional<Choice> choice = choose_key(item, now);
+  if (!choice) choice = choose_wait(item);
+  return begin(choice.value_or(Choice{{item}}), now);
 }
 
 void PutSchedule::note_stored(Put put, Time now) {
   const Attempt attempt = end(put);
+  full_.erase(attempt.chain);
   // Once all have begun, only the slowest are left to end.
   if (!attempt.hedged && next_ < items_.size()) usual_ += (now - attempt.begun - usual_) / 8;
   if (is_stored(put.item)) return;
@@ -55,10 +61,18 @@ void PutSchedule::note_stored(Put put, Time now) {
 
 bool PutSchedule::note_failed(Put put, bool try_again) {
   end(put);
-  if (try_again && has_untried_key(put.item)) refused_.push_back(put.item);
-  const bool waits = has_untried_key(put.item) && std::ranges::count(refused_, put.item) > 0;
-  return waits || is_stored(put.item) ||
-         std::ranges::any_of(attempts_, [&](auto& each) { return each.put.item == put.item; });
+  const auto is_same = [&](const Choice& each) { return each.put.item == put.item; };
+  if (is_stored(put.item) || std::ranges::any_of(refused_, is_same)) return true;
+  std::optional<Choice> next = try_again ? choose_key(put.item, Time(0)) : std::nullopt;
+  if (try_again && !next && !is_on_its_way(put.item)) next = choose_wait(put.item);
+  if (next) refused_.push_back(*next);
+  return next || is_on_its_way(put.item);
+}
+
+bool PutSchedule::note_full(Put put) {
+  full_.insert(chain_of_(put));
+  items_[put.item].tried &= ~(uint64_t{1} << put.spare);
+  return note_failed(put, true);
 }
 
 std::vector<uint8_t> PutSchedule::spares() const {
@@ -68,25 +82,43 @@ std::vector<uint8_t> PutSchedule::spares() const {
   return spares;
 }
 
-bool PutSchedule::has_untried_key(size_t item) const {
-  return !is_stored(item) && std::popcount(items_[item].tried) <= kSpareKeys;
+bool PutSchedule::is_on_its_way(size_t item) const {
+  return std::ranges::any_of(attempts_, [&](auto& each) { return each.put.item == item; });
 }
 
-// The first of the untried keys whose nodes are avoided for the least time.
-PutSchedule::Choice PutSchedule::choose_key(size_t item, Time now) const {
+// Of the first few keys whose nodes have room, the first untried one that is avoided least.
+std::optional<PutSchedule::Choice> PutSchedule::choose_key(size_t item, Time now) const {
   Choice best;
-  for (Put put{item}; put.spare <= kSpareKeys && best.avoided_until > now; ++put.spare) {
-    if ((items_[item].tried >> put.spare & 1) != 0) continue;
+  int with_room = 0;
+  for (Put put{item}; put.spare <= kLastSpareKey && best.avoided_until > now; ++put.spare) {
     const uint64_t chain = chain_of_(put);
+    if (full_.contains(chain)) continue;
+    if (with_room++ > kSpareKeys) break;
+    if ((items_[item].tried >> put.spare & 1) != 0) continue;
     const auto avoided = avoided_until_.find(chain);
     const Time until = avoided != avoided_until_.end() ? avoided->second : now;
     if (until < best.avoided_until) best = {put, chain, until};
   }
-  return best;
+  return best.avoided_until != kNever ? std::optional(best) : std::nullopt;
+}
+
+std::optional<PutSchedule::Choice> PutSchedule::choose_wait(size_t item) const {
+  std::vector<Choice> choices;  // One for each chain.
+  for (Put put{item}; put.spare <= kLastSpareKey && choices.size() < kTurns; ++put.spare) {
+    const uint64_t chain = chain_of_(put);
+    if (full_.contains(chain) && std::ranges::count(choices, chain, &Choice::chain) == 0)
+      choices.push_back({put, chain});
+  }
+  const uint8_t waited = items_[item].turns_waited;
+  if (choices.empty() || waited == kTurns) return std::nullopt;
+  Choice choice = choices[waited % choices.size()];
+  choice.put.turns = choices.size() > 1 ? 1 : kTurns - waited;
+  return choice;
 }
 
 PutSchedule::Put PutSchedule::begin(const Choice& choice, Time now) {
-  items_[choice.put.item].tried |= 1U << choice.put.spare;
+  items_[choice.put.item].tried |= uint64_t{1} << choice.put.spare;
+  items_[choice.put.item].turns_waited += choice.put.turns;
   attempts_.push_back({choice.put, choice.chain, now});
   return choice.put;
 }

@@ -1,9 +1,11 @@
 // Decides which of a stream's values to put next, and under which of its keys. A few are on their
 // way at a time, in order. One that is held up is put under a spare key too, and so on other nodes,
-// and later ones go round those that held it up. No I/O.
+// and later ones go round those that held it up. All go round nodes that are full, and a
+// value waits for room only if it has nowhere else to go. No I/O.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <functional>
 #include <optional>
@@ -15,9 +17,13 @@ namespace leasehold::weights {
 
 class PutSchedule {
  public:
+  // Room may never come at some nodes, so a value's wait for it is spent in turns at several.
+  static constexpr uint8_t kTurns = 4;
+
   struct Put {
     size_t item = 0;
     uint8_t spare = 0;
+    uint8_t turns = 0;  // For which it waits.
 
     bool operator==(const Put&) const = default;
   };
@@ -27,11 +33,12 @@ class PutSchedule {
   PutSchedule(size_t items, ChainOf chain_of)
       : chain_of_(std::move(chain_of)), items_(items), left_(items) {}
 
-  // Each put that this gives must end in one of the next two calls.
+  // Each put that this gives must end in one of the next three calls.
   std::optional<Put> begin_next(Time now);
   void note_stored(Put put, Time now);
   // With `try_again`, another key is used if there is one. False if the item is now given up.
   bool note_failed(Put put, bool try_again);
+  bool note_full(Put put);
 
   size_t left() const { return left_; }
   bool is_stored(size_t item) const { return items_[item].stored_under.has_value(); }
@@ -40,7 +47,8 @@ class PutSchedule {
 
  private:
   struct Item {
-    uint32_t tried = 0;  // A bit for each of its keys.
+    uint64_t tried = 0;  // A bit for each of its keys.
+    uint8_t turns_waited = 0;
     std::optional<uint8_t> stored_under;
   };
   struct Choice {
@@ -56,8 +64,9 @@ class PutSchedule {
     bool hedged = false;
   };
 
-  bool has_untried_key(size_t item) const;
-  Choice choose_key(size_t item, Time now) const;
+  std::optional<Choice> choose_key(size_t item, Time now) const;
+  std::optional<Choice> choose_wait(size_t item) const;
+  bool is_on_its_way(size_t item) const;
   Put begin(const Choice& choice, Time now);
   Attempt end(Put put);
 
@@ -66,9 +75,10 @@ class PutSchedule {
   size_t left_;
   size_t next_ = 0;
   std::vector<Attempt> attempts_;
-  std::vector<size_t> refused_;
+  std::vector<Choice> refused_;  // With a key that each could go under when it was refused.
   Duration usual_ = 200ms;
   absl::flat_hash_map<uint64_t, Time> avoided_until_;  // By chain.
+  absl::flat_hash_set<uint64_t> full_;                 // Chains whose last put found no room.
 };
 
 }  // namespace leasehold::weights

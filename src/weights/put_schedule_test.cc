@@ -94,5 +94,36 @@ TEST(PutSchedule, TriesEachKeyOfARefusedValueOnce) {
   EXPECT_FALSE(schedule.begin_next(Time(0)));
 }
 
+TEST(PutSchedule, GoesRoundFullNodesAfterOneRefusalFromEachChain) {
+  // Two of the three chains are full, so one value in eight has all its usual keys there.
+  const auto chain_of = [](Put put) { return std::mt19937_64(put.item * 64 + put.spare)() % 3; };
+  PutSchedule schedule(kShards, chain_of);
+  int refusals = 0;
+  while (const std::optional<Put> put = schedule.begin_next(Time(0))) {
+    EXPECT_EQ(put->turns, 0);
+    if (chain_of(*put) == 0) {
+      schedule.note_stored(*put, Time(0));
+    } else {
+      ++refusals;
+      ASSERT_TRUE(schedule.note_full(*put));
+    }
+  }
+  EXPECT_EQ(schedule.left(), 0);
+  EXPECT_EQ(refusals, 2);
+}
+
+TEST(PutSchedule, SharesTheWaitAmongChainsOnceAllAreFull) {
+  for (const int chains : {1, 2, 4}) {
+    PutSchedule schedule(1, [&](Put put) { return put.spare % chains; });
+    std::vector<int> turns(chains);
+    for (bool hope = true; hope;) {
+      const Put put = schedule.begin_next(Time(0)).value();
+      turns[put.spare % chains] += put.turns;
+      hope = schedule.note_full(put);
+    }
+    EXPECT_EQ(turns, std::vector<int>(chains, PutSchedule::kTurns / chains));
+  }
+}
+
 }  // namespace
 }  // namespace leasehold::weights

@@ -16,7 +16,6 @@ constexpr std::string_view kFirstFormat = R"(["leasehold.weights/1", )";
 constexpr std::string_view kFormat = R"(["leasehold.weights/2", )";
 // With a ttl, the shards outlast the mark by this much, which is more than clocks may differ.
 constexpr Duration kTtlMargin = 2s;
-constexpr uint64_t kMostShards = 1 << 24;
 
 // Reads the records, which release 0.1 wrote with Python's json.dumps. That allows NaN and lone
 // surrogates, so a JSON parser would refuse some.
@@ -54,6 +53,7 @@ struct Scanner {
     uint64_t ttl = 0;
     if (skip(", ") && !number(ttl)) return false;
     to.ttl = Duration(ttl);
+    to.is_open = skip(", open");
     return skip("]");
   }
   bool moves(Moves& to) {
@@ -96,12 +96,12 @@ std::optional<Set> Set::decode(std::string_view name, std::string_view record) {
 
 // Its key has the name.
 std::string Set::encode() const {
-  return fmt::format(R"(["", "{}", {}, [{}], {}])", id, shard_bytes, absl::StrJoin(sizes, ", "),
-                     ttl.count());
+  return fmt::format(R"(["", "{}", {}, [{}], {}{}])", id, shard_bytes, absl::StrJoin(sizes, ", "),
+                     ttl.count(), is_open ? ", open" : "");
 }
 
 std::string Set::shard(size_t stream, uint64_t part) const {
-  return fmt::format("{}{}/{}.{}", shards_of(name), id, stream, part);
+  return fmt::format("{}{}.{}", prefix(), stream, part);
 }
 
 std::vector<std::string> Set::shards(size_t stream) const {
@@ -119,14 +119,6 @@ std::vector<std::string> Set::shards_and_spares(size_t stream) const {
   return keys;
 }
 
-std::vector<std::string> Set::all_keys() const {
-  std::vector<std::string> keys;
-  for (size_t stream = 0; stream < sizes.size(); ++stream)
-    std::ranges::move(shards_and_spares(stream), std::back_inserter(keys));
-  keys.push_back(mark());
-  return keys;
-}
-
 PutOptions Set::put_options(Duration wait) const {
   return {.retention = {.keep = true, .ttl = ttl > 0s ? ttl + kTtlMargin : 0s}, .wait = wait};
 }
@@ -136,13 +128,16 @@ std::string stored_key(const Set& set, const Moves& moves, Moves::key_type shard
   return spare_key(set.shard(shard.first, shard.second), moved == moves.end() ? 0 : moved->second);
 }
 
-bool Receipt::decode(std::string_view text, const Set& set, size_t stream, Moves& moves) {
+bool Receipt::decode(std::string_view text, Set& set, size_t stream, Moves& moves) {
   Scanner in{text};
-  return in.skip(fmt::format("{} {} ", set.id, stream)) && in.moves(moves);
+  uint64_t size = 0;
+  if (!(in.skip(fmt::format("{} {} ", set.id, stream)) && in.number(size))) return false;
+  if (set.is_open) set.sizes[stream] = size;
+  return in.moves(moves);
 }
 
 std::string Receipt::encode(const Set& set, size_t stream, const Moves& moves) {
-  return fmt::format("{} {} {}", set.id, stream, text_of(moves));
+  return fmt::format("{} {} {}{}", set.id, stream, set.sizes[stream], text_of(moves));
 }
 
 std::optional<Manifest> Manifest::decode(std::string_view name, std::string_view text,
@@ -161,12 +156,14 @@ std::string Manifest::encode() const {
 std::optional<Manifest> Manifest::of_verdict(const Set& set, std::string_view verdict) {
   Manifest manifest{.set = set};
   Scanner in{verdict};
-  const bool read = in.skip("[") && in.number(manifest.version) && in.ending(manifest);
+  const bool read = in.skip("[") && in.number(manifest.version) &&
+                    (!in.skip(" of ") || in.set(set.name, manifest.set = {})) &&
+                    in.ending(manifest);
   return read ? std::optional(std::move(manifest)) : std::nullopt;
 }
 
 std::string Manifest::verdict() const {
-  return fmt::format("[{}, {}]", version, index ? *index : text_of(moves));
+  return fmt::format("[{} of {}, {}]", version, set.encode(), index ? *index : text_of(moves));
 }
 
 std::vector<std::string> Manifest::stored_keys() const {

@@ -3,10 +3,10 @@
 //   NAME                          the manifest that was put last
 //   NAME/.named                   keeps the name, once a manifest with a ttl has lost
 //   NAME/.sets/ID/STREAM.PART     a shard of one writer's stream; the last stream is the index
-//   NAME/.sets/ID/STREAM.PART~N   the same, instead or as well, if a node was slow to take it
+//   NAME/.sets/ID/STREAM.PART~N   the same, instead or as well, if a node was slow or full
 //   NAME/.slots/ID                lists a set's shards, from before they are put until they go
 //   NAME/.exists/ID               the mark, put before the slot; a set exists while it has either
-//   NAME/.verdict/ID              empty if it condemns; else the set's version and moves
+//   NAME/.verdict/ID              empty if it condemns; else the set's version, record and moves
 //   NAME/.writing/ID              the publisher's claim, which runs out if it dies
 //   NAME/.after/VERSION           the set that is being written to follow that version
 //
@@ -30,7 +30,11 @@ namespace leasehold::weights {
 // kSpareKeys, and 0 is the key itself. With two spares, one shard in 500 would have no way
 // round one node of 16.
 inline constexpr uint8_t kSpareKeys = 4;
+// Keys on nodes that are full do not count, so a spare's number may be as high as this.
+inline constexpr uint8_t kLastSpareKey = 63;
 std::string spare_key(std::string_view key, uint8_t number);
+
+inline constexpr uint64_t kMostShards = 1 << 24;
 
 struct Set {
   static std::optional<Set> decode(std::string_view name, std::string_view record);
@@ -39,8 +43,7 @@ struct Set {
   std::string shard(size_t stream, uint64_t part) const;
   std::vector<std::string> shards(size_t stream) const;
   std::vector<std::string> shards_and_spares(size_t stream) const;
-  // Its shards, their spares and its mark.
-  std::vector<std::string> all_keys() const;
+  std::string prefix() const { return shards_of(name) + id + "/"; }  // Of all its shards.
   std::string mark() const { return name + "/.exists/" + id; }
   std::string slot() const { return slots_of(name) + id; }
   std::string verdict() const { return name + "/.verdict/" + id; }
@@ -56,6 +59,7 @@ struct Set {
   uint64_t shard_bytes = 0;
   std::vector<uint64_t> sizes;
   Duration ttl{0};
+  bool is_open = false;  // Its sizes and its index are not known yet.
 };
 
 // The shards that were stored under a spare key, by stream and part. A put under another of their
@@ -66,8 +70,8 @@ std::string stored_key(const Set& set, const Moves& moves, Moves::key_type shard
 
 // A writer's word that its stream is whole.
 struct Receipt {
-  // Adds to `moves`. False unless it is of that stream.
-  static bool decode(std::string_view text, const Set& set, size_t stream, Moves& moves);
+  // Adds to `moves`, and gives an open set the stream's size. False unless it is of that stream.
+  static bool decode(std::string_view text, Set& set, size_t stream, Moves& moves);
   static std::string encode(const Set& set, size_t stream, const Moves& moves);
 };
 

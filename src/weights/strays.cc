@@ -56,4 +56,21 @@ Result<> free_strays(Records& records, const std::string& name) {
   return {};
 }
 
+// A listing misses a put that is on its way, so the keys that are known are removed by name.
+Result<> free_shards(Records& records, const Set& set, std::optional<size_t> stream) {
+  std::vector<std::string> known;
+  for (size_t each = 0; each < set.sizes.size(); ++each) {
+    if (each == stream.value_or(each))
+      std::ranges::move(set.shards_and_spares(each), std::back_inserter(known));
+  }
+  if (!stream) known.push_back(set.mark());
+  if (!known.empty()) LH_TRY(records.remove_many(known));
+  const Result<KeyList> rest =
+      records.list(stream ? fmt::format("{}{}.", set.prefix(), *stream) : set.prefix());
+  if (failed_with(rest, Errc::kUnavailable)) return {};  // They are strays from now on.
+  LH_TRY(rest);
+  if (!rest->keys.empty()) LH_TRY(records.remove_many(rest->keys));
+  return {};
+}
+
 }  // namespace leasehold::weights

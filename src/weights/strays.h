@@ -3,9 +3,13 @@
 #pragma once
 
 #include "weights/records.h"
+#include "weights/set.h"
 
 namespace leasehold::weights {
 
 Result<> free_strays(Records& records, const std::string& name);
+
+// Removes the shards and the mark of a set, or only the shards of one of its streams.
+Result<> free_shards(Records& records, const Set& set, std::optional<size_t> stream = {});
 
 }  // namespace leasehold::weights

@@ -2,64 +2,51 @@
 
 #include "base/error.h"
 #include "client/internals.h"
+#include "leasehold/weights.h"
 #include "weights/ordered_puts.h"
+#include "weights/strays.h"
 
 namespace leasehold::weights {
-namespace {
-
-constexpr uint64_t kMostJoined = 512 * kMiB;
-
-std::string join(std::span<const Bytes> parts) {
-  std::string joined;
-  for (const Bytes part : parts) joined.append(as_text(part));
-  return joined;
-}
-
-}  // namespace
 
 Result<> StreamWriter::write(std::span<const Bytes> parts) {
   if (failed_) return Error{Errc::kInvalidArgument, "an earlier write to this stream failed"};
-  const uint64_t size = set_.sizes[stream_];
+  const uint64_t size = set_.is_open ? kOpenSize : set_.sizes[stream_];
   uint64_t end = taken_;
   for (const Bytes part : parts) end += part.size();
   if (end > size) return fail(Errc::kInvalidArgument, "the stream has {} bytes, not {}", size, end);
 
-  Batch batch;
-  std::vector<Bytes> shard;
-  if (!unsent_.empty()) shard.push_back(as_bytes(unsent_));
+  std::vector<std::vector<Bytes>> shards(1);  // The last is not full.
   for (Bytes part : parts) {
     while (!part.empty()) {
       const uint64_t room = set_.shard_bytes - taken_ % set_.shard_bytes;
-      shard.push_back(part.first(std::min<uint64_t>(room, part.size())));
-      part = part.subspan(shard.back().size());
-      taken_ += shard.back().size();
-      if (taken_ % set_.shard_bytes == 0 || taken_ == size) end_shard(shard, batch);
-      if (batch.joined_bytes >= kMostJoined) LH_TRY(send(batch));
+      const Bytes piece = part.first(std::min<uint64_t>(room, part.size()));
+      shards.back().push_back(piece);
+      part = part.subspan(piece.size());
+      taken_ += piece.size();
+      if (taken_ % set_.shard_bytes == 0 || taken_ == size) shards.emplace_back();
     }
   }
-  LH_TRY(send(batch));
-  unsent_ = join(shard);
+  if (shards.size() > 1) {
+    if (!unsent_.empty()) shards[0].insert(shards[0].begin(), as_bytes(unsent_));
+    LH_TRY(send(std::span(shards).first(shards.size() - 1)));
+  }
+  for (const Bytes piece : shards.back()) unsent_.append(as_text(piece));
   return {};
 }
 
-// A put takes one buffer or two.
-void StreamWriter::end_shard(std::vector<Bytes>& parts, Batch& batch) {
-  if (parts.size() > 2) {
-    parts = {as_bytes(batch.owned.emplace_back(join(parts)))};
-    batch.joined_bytes += parts[0].size();
+Result<> StreamWriter::send(std::span<const std::vector<Bytes>> shards) {
+  std::vector<std::string> keys(shards.size());
+  std::vector<PutItem> items(shards.size());
+  for (size_t i = 0; i < shards.size(); ++i) {
+    keys[i] = set_.shard(stream_, shards_sent_ + i);
+    items[i] = {
+        keys[i], shards[i][0], set_.put_options(wait_), {}, std::span(shards[i]).subspan(1)};
   }
-  batch.items.push_back(
-      {batch.owned.emplace_back(set_.shard(stream_, (taken_ - 1) / set_.shard_bytes)), parts.back(),
-       set_.put_options(wait_), parts.size() == 2 ? parts[0] : Bytes()});
-  parts.clear();
-}
-
-Result<> StreamWriter::send(Batch& batch) {
   const Result<std::vector<uint8_t>> spares =
-      put_in_order(*client::Internals::core(records_.client()), batch.items);
+      put_in_order(*client::Internals::core(client()), items);
   failed_ = !spares.ok();
-  batch = {};
   LH_TRY(spares);
+  unsent_.clear();
   for (const uint8_t spare : *spares) {
     if (spare != 0) moves_[{stream_, shards_sent_}] = spare;
     ++shards_sent_;
@@ -67,7 +54,33 @@ Result<> StreamWriter::send(Batch& batch) {
   return {};
 }
 
-Result<std::string> StreamWriter::receipt() const {
+Result<> StreamWriter::read(uint64_t offset, MutableBytes buffer) const {
+  if (failed_ || offset > taken_ || buffer.size() > taken_ - offset)
+    return Error{Errc::kInvalidArgument, "those bytes have not been written"};
+  while (!buffer.empty()) {
+    const uint64_t part = offset / set_.shard_bytes;
+    const uint64_t at = offset % set_.shard_bytes;
+    const MutableBytes piece = buffer.first(std::min(buffer.size(), set_.shard_bytes - at));
+    if (part == shards_sent_) {
+      std::ranges::copy(as_bytes(unsent_).subspan(at, piece.size()), piece.begin());
+    } else {
+      const auto got = client().get_into(stored_key(set_, moves_, {stream_, part}), piece, at);
+      LH_TRY(got);
+      if (*got != piece.size())
+        return fail(Errc::kUnavailable, "a shard of the draft of '{}' is gone", set_.name);
+    }
+    offset += piece.size();
+    buffer = buffer.subspan(piece.size());
+  }
+  return {};
+}
+
+Result<std::string> StreamWriter::receipt() {
+  if (!failed_ && std::exchange(set_.is_open, false)) {
+    set_.sizes[stream_] = taken_;
+    const std::vector<Bytes> last{as_bytes(unsent_)};
+    if (!unsent_.empty()) LH_TRY(send({&last, 1}));
+  }
   if (failed_ || taken_ < set_.sizes[stream_])
     return fail(Errc::kInvalidArgument, "stream {} is not whole", stream_);
   return Receipt::encode(set_, stream_, moves_);
@@ -80,8 +93,7 @@ Result<> StreamWriter::withdraw() {
   LH_TRY(mark);
   if (*mark) return {};
   failed_ = true;
-  LH_TRY(records_.remove_many(set_.shards_and_spares(stream_)));
-  return {};
+  return free_shards(records_, set_, stream_);
 }
 
 }  // namespace leasehold::weights

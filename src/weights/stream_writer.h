@@ -1,8 +1,6 @@
 // Cuts one stream of a set into shards, and puts them in order.
 #pragma once
 
-#include <deque>
-
 #include "weights/records.h"
 #include "weights/set.h"
 
@@ -15,18 +13,13 @@ class StreamWriter {
 
   const Client& client() const { return records_.client(); }
   Result<> write(std::span<const Bytes> parts);
-  Result<std::string> receipt() const;
+  Result<> read(uint64_t offset, MutableBytes buffer) const;
+  Result<std::string> receipt();
   Result<> withdraw();
 
  private:
-  struct Batch {
-    std::vector<PutItem> items;
-    std::deque<std::string> owned;  // Their keys, and the values that had to be joined.
-    uint64_t joined_bytes = 0;
-  };
-
-  void end_shard(std::vector<Bytes>& parts, Batch& batch);
-  Result<> send(Batch& batch);
+  // Puts the next shards, each of which is some parts end to end.
+  Result<> send(std::span<const std::vector<Bytes>> shards);
 
   Records records_;
   Set set_;

@@ -74,8 +74,9 @@ Draft::Draft(Draft&&) noexcept = default;
 Draft& Draft::operator=(Draft&&) noexcept = default;
 Draft::~Draft() = default;
 std::string Draft::ticket() const { return publication_->set().encode(); }
-Result<Version> Draft::commit(std::span<const std::string> receipts) {
-  return in_one_cluster(publication_->client(), [&] { return publication_->commit(receipts); });
+Result<Version> Draft::commit(std::span<const std::string> receipts, Bytes index) {
+  return in_one_cluster(publication_->client(),
+                        [&] { return publication_->commit(receipts, index); });
 }
 
 Result<Writer> Writer::open(const Client& client, std::string_view name, std::string_view ticket,
@@ -95,7 +96,12 @@ Writer::~Writer() = default;
 Result<> Writer::write(std::span<const Bytes> parts) {
   return in_one_cluster(writer_->client(), [&] { return writer_->write(parts); });
 }
-Result<std::string> Writer::receipt() const { return writer_->receipt(); }
+Result<> Writer::read(uint64_t offset, MutableBytes buffer) const {
+  return writer_->read(offset, buffer);
+}
+Result<std::string> Writer::receipt() {
+  return in_one_cluster(writer_->client(), [&] { return writer_->receipt(); });
+}
 Result<> Writer::withdraw() {
   return in_one_cluster(writer_->client(), [&] { return writer_->withdraw(); });
 }

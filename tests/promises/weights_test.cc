@@ -161,6 +161,30 @@ TEST_F(Weights, SeveralWritersFillASetInPartsOfAnySize) {
     EXPECT_TRUE(read(held, values[i].size(), i) == values[i]);
 }
 
+TEST_F(Weights, AnOpenSetEndsWhereItsWriterStopsAndIsFreedLikeAnyOther) {
+  const std::string state = state_of(2);
+  for (const bool commits : {false, true}) {
+    auto draft = must(
+        weights::Draft::begin(*client_, kName, {{{weights::kOpenSize}}}, {.shard_bytes = kShard}));
+    auto writer = must(weights::Writer::open(*client_, kName, draft.ticket(), 0));
+    for (size_t at = 0; at < state.size(); at += 700)
+      must(writer.write({{as_bytes(state.substr(at, 700))}}));
+    std::string back(state.size() - 5, '\0');
+    must(writer.read(5, std::as_writable_bytes(std::span(back))));
+    EXPECT_EQ(back, state.substr(5));
+    EXPECT_FALSE(writer.read(6, std::as_writable_bytes(std::span(back))).ok());
+    if (commits) must(draft.commit({{must(writer.receipt())}}, as_bytes("late")));
+  }
+  EXPECT_EQ(must(client_->list(kName + "/.sets/")).objects.size(), 10);
+  EXPECT_EQ(must(Snapshot::hold(*client_, kName))->contents().index, "late");
+  // Behind a manifest that has lost, a reader has only the slot and the verdict to go by.
+  const weights::Manifest loser{.set = {kName, "gone", kShard, {0, 0}}};
+  must(client_->put(kName, as_bytes(loser.encode())));
+  EXPECT_EQ(fetch().step, 2);
+  must(weights::remove(*client_, kName));
+  EXPECT_TRUE(must(client_->list(kName + "/.sets/")).objects.empty());
+}
+
 TEST_F(Weights, BadRangesBuffersAndTicketsAreRefused) {
   publish(1);
   const uint64_t size = state_of(1).size();
@@ -311,6 +335,9 @@ TEST_F(Weights, PublishingListsOnlyItsOwnSlotsAndShards) {
       return Result<>();
     }));
   }
+  const std::string shards = kName + "/.sets/";
+  std::erase_if(prefixes,
+                [&](const auto& each) { return each.starts_with(shards) && each != shards; });
   EXPECT_EQ(prefixes, (std::set{kName + "/.sets/", kName + "/.slots/"}));
   EXPECT_EQ(sets(), 1U);
 }
