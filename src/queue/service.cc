@@ -68,6 +68,7 @@ bool Service::screen(const Locked& at, cluster::Upload& write) {
   if (op.origin != cluster::Origin::kClient || !wire::ItemKey::parse(op.key) ||
       !at.partition.ready || !at.role().is_head() || op.term != at.role().term)
     return true;
+  op.return_to = {};  // A take that follows the put must find it at the head.
   if (op.kind == cluster::Kind::kRemove) return screen_remove(at, write);
   const Version first = first_version(op.term);
   const std::optional<uint64_t> height =

@@ -153,7 +153,8 @@ bool take_count(const Locked& at, const Key& key, Object object, uint64_t token,
                      .floor = count.floor,
                      .key = std::string(key.text),
                      .resent = count.resent,
-                     .counting = counting},
+                     .counting = counting,
+                     .return_to = count.return_to},
               .hash = key.hash,
               .waiter = std::move(waiter)});
   return was_last;

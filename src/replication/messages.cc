@@ -18,7 +18,8 @@ Operation opened(Kind kind, const wire::Envelope& envelope) {
           .key = std::string(envelope.key),
           .version = envelope.version,
           .link = envelope.link,
-          .resent = envelope.resent};
+          .resent = envelope.resent,
+          .return_to = envelope.return_to};
 }
 
 Version first_floor_of(const auto& write) {
@@ -84,7 +85,8 @@ Operation operation_of(const wire::Put& message) {
           .size = message.size,
           .retention = message.retention,
           .if_absent = message.if_absent,
-          .deadline = message.deadline};
+          .deadline = message.deadline,
+          .return_to = message.return_to};
 }
 
 Operation operation_of(const wire::Remove& message) {
@@ -158,7 +160,8 @@ void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, At
 
   Links& links = at.context.links;
   const auto frame = [&](const auto& message) { return frame_of(at.context, attempt.id, message); };
-  const wire::Envelope envelope{op.origin, op.term, op.link, op.key, op.version, op.resent};
+  const wire::Envelope envelope{
+      op.origin, op.term, op.link, op.key, op.version, op.resent, std::exchange(op.return_to, {})};
   switch (op.kind) {
     case Kind::kRemove:
       return links.send(peer, op.consumes ? Traffic::kUrgent : Traffic::kLive,

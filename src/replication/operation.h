@@ -6,7 +6,7 @@
 
 #include "base/checksum.h"
 #include "replication/environment.h"
-#include "replication/unconfirmed_bytes.h"
+#include "replication/returns.h"
 #include "wire/peer_messages.h"
 
 namespace leasehold::replication {
@@ -58,6 +58,7 @@ struct Operation {
   bool room_was_set_aside = false;  // For repair, on this node. It is not sent.
   bool may_be_declined = false;
   wire::Deliveries deliveries;
+  wire::ReturnTo return_to;
 };
 
 // An operation whose bytes, if it has any, have arrived.
@@ -111,6 +112,8 @@ struct Pending {
   std::optional<Mend> mend;  // While this is set, the attempt is for that.
   std::list<Upload> behind;
   UnconfirmedBytes::Share unconfirmed;
+  Delegations::Share delegation;
+  bool answered = false;  // The last copy has told the client.
 
   Key key() const { return {op.key, hash}; }
   // Until it settles, this copy cannot tell which value readers of the last copy see.

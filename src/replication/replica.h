@@ -164,6 +164,13 @@ class Replica {
   std::atomic<uint64_t> repair_bytes_in_flight{0};
   std::atomic<uint64_t> requests_shed{0};
   UnconfirmedBytes unconfirmed;
+  ReturnAddresses return_addresses;
+  Delegations delegations;
+  // For so long, it answers its clients itself. Says whether earlier delegations are still open.
+  bool pause_delegations(Duration time) {
+    delegations.pause_until(ticks() + ticks_in(time));
+    return delegations.any();
+  }
 
  private:
   using Peers = std::vector<std::shared_ptr<Peer>>;

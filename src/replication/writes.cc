@@ -1,6 +1,7 @@
 #include "replication/writes.h"
 
 #include "base/probe.h"
+#include "replication/admission.h"
 #include "replication/checkpoints.h"
 #include "replication/checks.h"
 #include "replication/crowding.h"
@@ -222,6 +223,7 @@ Status answer_for_client(const Locked& at, const Pending& pending, Status status
     LH_PROBE("chain.refusal_in_doubt");
     return Status::kUnsure;
   }
+  if (status == Status::kFull && may_soon_have_room(at.replica)) return Status::kBusy;
   return status == Status::kCrowded ? Status::kBusy : status;
 }
 

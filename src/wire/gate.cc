@@ -53,6 +53,7 @@ class Gate::Greeting final : public Connection {
     } else if (!gate_.begin_welcome(hello.role)) {
       refuse(Status::kBusy, "the node has as many connections as --max-connections allows");
     } else {
+      hello.return_address = random_value<uint64_t>();
       Result<Channel> channel = welcome(hello);
       hello.name.resize(std::min(hello.name.size(), kMaxName));
       if (!channel.ok()) refuse(Status::kBusy, channel.error().message);
@@ -80,6 +81,7 @@ class Gate::Greeting final : public Connection {
     // Anyone can hold a port and pass a handshake on. It must then learn and change nothing.
     welcome.encrypted = !local_ && !options.secret.empty() &&
                         hello.route != route_of(channel_.socket(), End::kListener);
+    welcome.return_address = hello.return_address;
     welcome.proof = prove(options.secret, medium_, challenge_, hello, welcome);
     std::string frame;
     append_frame(frame, {}, welcome);

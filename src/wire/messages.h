@@ -100,6 +100,7 @@ enum class Status : uint8_t {
   kAskHead = 16,       // The object has `reads`, so only the head grants it.
   kBeingRead = 17,     // Reads that are still to be counted may have used the object up.
   kReserveFirst = 18,  // The put was not stored. It may find room if it reserves on every copy.
+  kAnswered = 19,      // Between nodes: kOk, and the last copy has told the client.
 };
 
 struct Header {
@@ -141,7 +142,8 @@ struct Hello {
   Nonce nonce{};
   Proof proof{};
   std::string name;
-  std::string route;  // As route_of() gives it to the caller. Empty on a Unix socket.
+  std::string route;            // As route_of() gives it to the caller. Empty on a Unix socket.
+  uint64_t return_address = 0;  // It is not sent. The gate notes here what its Welcome said.
   LH_FIELDS(m.protocol, m.role, m.nonce, m.proof, m.name, m.route)
 };
 
@@ -151,8 +153,17 @@ struct Welcome {
   uint64_t incarnation = 0;
   uint64_t ticks = 0;  // As in an Outcome.
   LocalSocket local_socket;
-  bool encrypted = false;  // All that follows, both ways.
-  LH_FIELDS(m.proof, m.node, m.incarnation, m.ticks, m.local_socket, m.encrypted)
+  bool encrypted = false;       // All that follows, both ways.
+  uint64_t return_address = 0;  // Of this connection. See ReturnTo.
+  LH_FIELDS(m.proof, m.node, m.incarnation, m.ticks, m.local_socket, m.encrypted, m.return_address)
+};
+
+// A client's connection to the last copy of a write's partition, or 0, and a request id there. That
+// copy may then send the kOk, and the head sends nothing. Any other answer comes from the head.
+struct ReturnTo {
+  uint64_t address = 0;
+  uint32_t id = 0;
+  LH_FIELDS(m.address, m.id)
 };
 
 // The body of every reply that has no other, failures included.
@@ -257,7 +268,9 @@ struct Count {
   bool resent = false;   // After kStale: an earlier attempt has never been refused.
   bool verified = true;  // It is a read, and releases the lease. Otherwise the lease is spent.
   Claim claim = Claim::kNone;  // The highest that was made of the lease before.
-  LH_FIELDS(m.token, m.key, m.version, m.reads_left, m.floor, m.id, m.resent, m.verified, m.claim)
+  ReturnTo return_to;
+  LH_FIELDS(m.token, m.key, m.version, m.reads_left, m.floor, m.id, m.resent, m.verified, m.claim,
+            m.return_to)
 };
 
 struct Renew {  // The reply is the new TokenBytes.
@@ -353,8 +366,10 @@ struct Put {
   uint64_t deadline = 0;   // As in a Lookup.
   Term first_term = 0;     // No attempt took effect in an earlier one. See RecentWrites.
   bool tentative = false;  // If there is no room it will ask again, so that is no refusal yet.
+  ReturnTo return_to;
   LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key, m.size, m.retention.keep,
-            m.retention.reads, m.retention.ttl, m.if_absent, m.deadline, m.first_term, m.tentative)
+            m.retention.reads, m.retention.ttl, m.if_absent, m.deadline, m.first_term, m.tentative,
+            m.return_to)
 };
 
 struct Remove {  // Its fields are a Put's.

@@ -23,7 +23,8 @@ struct Envelope {
   std::string_view key;
   Version version = 0;
   bool resent = false;  // It may have been applied, and read, further down the chain.
-  LH_FIELDS(m.origin, m.term, m.link, m.key, m.version, m.resent)
+  ReturnTo return_to;
+  LH_FIELDS(m.origin, m.term, m.link, m.key, m.version, m.resent, m.return_to)
 };
 
 // Of a queue's item.
