@@ -57,14 +57,11 @@ class Crew {
 
   void add(size_t processes, const Job& job);
   size_t size() const { return roles_.size(); }
-  // The workers take turns at these. Without any, they use no agent.
-  void share_agents(std::vector<std::string> names) { agents_ = std::move(names); }
   // Returns the sum of the workers' tallies. They start no sooner than `not_before`.
   Tally run(Time not_before = {}) const;
 
  private:
   std::vector<std::pair<size_t, Job>> roles_;
-  std::vector<std::string> agents_;
 };
 
 // Runs one job in a process of its own.

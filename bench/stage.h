@@ -1,7 +1,6 @@
 // The store under test: an existing one if the settings give an address, otherwise fresh nodes.
 #pragma once
 
-#include <list>
 #include <optional>
 
 #include "bench/local_nodes.h"
@@ -42,12 +41,9 @@ class Stage {
  private:
   // What the servers and helpers on this machine have used so far, and the machine's counters.
   Stats costs() const;
-  // The names of enough agents for that many clients. They are started as needed.
-  std::vector<std::string> agents_for(size_t clients) const;
 
   Settings settings_;
   std::optional<LocalNodes> nodes_;
-  mutable std::list<Service> agents_;
 };
 
 }  // namespace leasehold::bench

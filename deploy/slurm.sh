@@ -69,8 +69,6 @@ services+=("$init")
 export LEASEHOLD_SECRET_FILE=$work/secret
 each=(srun --overlap --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none
   --ntasks="${#machines[@]}" --ntasks-per-node=1 --cpus-per-task="$SLURM_CPUS_ON_NODE")
-"${each[@]}" leasehold agent >"$work/agents.log" 2>&1 &
-services+=($!)
 # A node may take minutes to start, and says nothing if it is killed. So each has a heartbeat.
 # shellcheck disable=SC2016 # Each machine puts in its own name.
 node='(while kill -0 $$ && [[ ! -e $started ]]; do

@@ -68,7 +68,10 @@ def in_turn(context: Context, run: Options, grouped: Options) -> Lines:
             runs = {"independent keys": run} if 1 in context.groups else {}
             if not setup.program:
                 runs |= {f"groups of {n}": grouped | {"group": n} for n in context.groups if n > 1}
-            for label, figures in relay(context, setup, runs | variants(context, setup, run)):
+            # Releases up to 0.3.0 start a host agent by default, which lengthens their tail.
+            direct: Options = {"agent": False} if setup.program and run.get("search") else {}
+            own = replace(context, options=direct | context.options)
+            for label, figures in relay(own, setup, runs | variants(context, setup, run)):
                 again = f", turn {turn + 1}" if context.turns > 1 else ""
                 yield f"{setup.name or setup.store}, {label}{again}", figures
 
@@ -78,9 +81,8 @@ def closed_loop(context: Context) -> Lines:
 
 
 def sustained(context: Context) -> Lines:
-    """Few readers make larger calls, but 8 cannot keep up. The agent's hops lengthen the tail."""
+    """Few readers make larger calls, but 8 cannot keep up."""
     run: Options = {"search": True, "duration": context.duration, "search_writers": scaled(64)}
-    direct = replace(context, options={"agent": False} | context.options)
     return in_turn(
-        direct, run | {"search_readers": scaled(12)}, run | {"search_readers": scaled(16)}
+        context, run | {"search_readers": scaled(12)}, run | {"search_readers": scaled(16)}
     )

@@ -6,18 +6,7 @@ metadata:
 spec:
   nodeSelector: {leasehold/cache: "true"}
   restartPolicy: Never
-  # Clients use only an agent of their own user, or root's, in their own pod.
   securityContext: {runAsUser: 1000, runAsGroup: 1000, fsGroup: 1000}
-  initContainers:
-    - name: agent
-      image: leasehold
-      imagePullPolicy: IfNotPresent
-      restartPolicy: Always
-      args: [agent]
-      env:
-        - {name: LEASEHOLD_SECRET_FILE, value: /etc/leasehold/secret}
-      volumeMounts:
-        - {name: secret, mountPath: /etc/leasehold, readOnly: true}
   containers:
     - name: job
       image: leasehold

@@ -37,9 +37,6 @@ struct ClientOptions {
   std::string secret_file;
   // Names this client in a node's statistics. The default is program:pid@host.
   std::string name;
-  // The name of the host's agent, which is used if it is running. Empty uses none. The default is
-  // $LEASEHOLD_AGENT, or else "default".
-  std::optional<std::string> agent;
   // False makes a client that never releases, so that only expiry ends its leases.
   bool release = true;
   // Polled on the calling thread while a call blocks. True ends the call with kInterrupted.
@@ -114,7 +111,6 @@ struct NodeStats {
 struct NodeTransport {
   std::string address;
   std::optional<Transport> transport;  // kShm or kTcp. Empty if the node was not reached.
-  bool agent = false;                  // Wide batches go through the host's agent.
   std::string reason;                  // Why it is not kShm.
 };
 

@@ -125,7 +125,6 @@ class Client:
         secret_file: str | PathLike[str] | None = None,
         name: str | None = None,
         release: bool = True,
-        agent: str | None = None,
     ) -> None: ...
     def put(
         self,

@@ -37,19 +37,17 @@ std::string to_secret(nb::handle secret) {
 void construct(PyClient* self, const std::string& addresses, const std::string& transport,
                Strict<double> timeout, nb::handle secret,
                const std::optional<std::filesystem::path>& secret_file,
-               const std::optional<std::string>& name, bool release,
-               const std::optional<std::string>& agent) {
+               const std::optional<std::string>& name, bool release) {
   const ClientOptions options{.transport = to_transport(transport),
                               .timeout = to_positive_duration(timeout, "timeout"),
                               .secret = to_secret(secret),
                               .secret_file = secret_file.value_or("").string(),
                               .name = name.value_or(""),
-                              .agent = agent,
                               .release = release,
                               .interrupted = interrupted};
   Client client = unwrap(Unlocked::run([&] { return Client::open(addresses, options); }));
   new (self) PyClient(std::move(client), nb::make_tuple(addresses, transport, timeout, secret,
-                                                        secret_file, name, release, agent));
+                                                        secret_file, name, release));
 }
 
 nb::object json_function(const char* name) { return nb::module_::import_("json").attr(name); }
@@ -70,7 +68,6 @@ nb::list transports(const PyClient& self) {
     entry["address"] = node.address;
     entry["transport"] = nb::none();
     if (node.transport) entry["transport"] = node.transport == Transport::kShm ? "shm" : "tcp";
-    entry["agent"] = node.agent;
     entry["reason"] =
         nb::bytes(node.reason.data(), node.reason.size()).attr("decode")("utf-8", "replace");
     nodes.append(entry);
@@ -152,7 +149,7 @@ ClientClass bind_client(nb::module_& module) {
                      "A client of a node or a cluster. It is safe across threads and fork.")
       .def("__init__", construct, "addresses"_a, "transport"_a = "auto", "timeout"_a = 10.0,
            "secret"_a = nb::none(), "secret_file"_a = nb::none(), "name"_a = nb::none(),
-           "release"_a = true, "agent"_a = nb::none())
+           "release"_a = true)
       .def("stats", stats, "One dict for each node.")
       .def("transports", transports, "How this client reaches each node, and why not by shm.")
       .def("admin", admin, "request"_a, "Sends an operator's request, such as drain or forget.")

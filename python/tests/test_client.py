@@ -260,7 +260,7 @@ assert "torch" not in sys.modules
 
 def test_a_client_says_which_transport_it_has_and_why():
     with local.node("16MiB") as node:
-        (near,) = leasehold.Client(node.addresses, agent="").transports()
+        (near,) = leasehold.Client(node.addresses).transports()
         (far,) = leasehold.Client(node.addresses, transport="tcp").transports()
-    assert near == {"address": node.addresses, "transport": "shm", "agent": False, "reason": ""}
+    assert near == {"address": node.addresses, "transport": "shm", "reason": ""}
     assert (far["transport"], far["reason"]) == ("tcp", "the client's transport is set to tcp")

@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "agent/agent.h"
 #include "cli/settings.h"
 #include "leasehold/weights.h"
 
@@ -20,7 +19,6 @@ struct Session {
 void serve(const Settings& settings);
 // `timeout` is 0 for none.
 void init(const Settings& settings, Duration timeout, bool wait);
-void run_agent(agent::AgentOptions options, const std::string& secret_file);
 
 struct UpArgs {
   unsigned nodes = 3;

@@ -14,7 +14,6 @@
 #include "cli/commands.h"
 #include "cli/failure.h"
 #include "cli/signals.h"
-#include "wire/agent_messages.h"
 
 namespace leasehold::cli {
 namespace {
@@ -174,22 +173,6 @@ void add_serve(CLI::App& app) {
       "Each setting can also be a variable (LEASEHOLD_LEASE_TTL=30s) or a line of the file\n"
       "(lease-ttl = \"30s\"). A flag overrides a variable, which overrides the file.");
   command.callback([&] { serve(load_settings(flags, config)); });
-}
-
-void add_agent(CLI::App& app) {
-  auto& options = lasting<agent::AgentOptions>();
-  auto& secret_file = lasting<std::string>();
-  CLI::App& command =
-      *app.add_subcommand("agent", "Carry this host's clients on one connection to each node");
-  command.add_option("--name", options.name, "What clients know it by")
-      ->envname("LEASEHOLD_AGENT")
-      ->capture_default_str();
-  command.add_option("--secret-file", secret_file, "Holds the cluster's secret")
-      ->envname("LEASEHOLD_SECRET_FILE")
-      ->type_name("PATH");
-  add_count(command, "--threads", options.threads, 1, wire::kMaxAgentThreads,
-            "Default: follows the cores");
-  command.callback([&] { run_agent(options, secret_file); });
 }
 
 void add_up(CLI::App& app) {
@@ -426,9 +409,9 @@ int run(int argc, char** argv) {
   app.set_version_flag("--version", "leasehold " LEASEHOLD_VERSION);
   app.require_subcommand(0, 1);
   app.get_formatter()->column_width(34);
-  for (const auto add : {add_init, add_serve, add_agent, add_up, add_put, add_get, add_exists,
-                         add_rm, add_ls, add_queue, add_weights, add_stat, add_transports, add_top,
-                         add_drain, add_forget, add_recover, add_stop, add_wipe}) {
+  for (const auto add : {add_init, add_serve, add_up, add_put, add_get, add_exists, add_rm, add_ls,
+                         add_queue, add_weights, add_stat, add_transports, add_top, add_drain,
+                         add_forget, add_recover, add_stop, add_wipe}) {
     add(app);
   }
   // Declaring the workloads means parsing their files, which takes longer than a whole small get.

@@ -67,7 +67,7 @@ void show_transports(const Session& session) {
     const char* transport = !node.transport                     ? "none"
                             : node.transport == Transport::kShm ? "shm"
                                                                 : "tcp";
-    print(fmt::format("{} {}{}{}\n", printable(node.address), transport, node.agent ? "+agent" : "",
+    print(fmt::format("{} {}{}\n", printable(node.address), transport,
                       node.reason.empty() ? "" : " (" + node.reason + ")"));
   }
 }

@@ -75,9 +75,7 @@ class TransportRound final : public client::Conversation {
     client::Round round(call, *this);
     for (client::Endpoint* endpoint : routes.endpoints) {
       if (routes.map.members[nodes_.size()].up) round.add(*endpoint, nodes_.size(), kStatsTimeout);
-      nodes_.push_back({.address = endpoint->address(),
-                        .agent = endpoint->reaches_agent(),
-                        .reason = "the node is down"});
+      nodes_.push_back({.address = endpoint->address(), .reason = "the node is down"});
     }
     round.run();
     if (call.interrupted(boot_time())) return Error{Errc::kInterrupted, "interrupted"};

@@ -25,7 +25,7 @@ class Core {
 
   bool inherited() const;
   uint64_t next_write_id();
-  // These never wait. Those that are for one agent leave together.
+  // These never wait.
   void release(Endpoint& endpoint, std::span<const wire::Release> releases);
   void send_releases(std::span<Endpoint* const> endpoints);
 

@@ -109,8 +109,7 @@ void Counts::emit(Ticket ticket, const rpc::Endpoint& node, uint32_t id, std::st
   const Lock lock(mutex_);
   const auto found = entries_.find(ticket);
   if (found == entries_.end()) {
-    id != 0 ? wire::append_request(out, id, wire::Ping{})
-            : wire::append_request(out, 0, wire::NameClient{});
+    wire::append_request(out, id, wire::Ping{});
     return;
   }
   Entry& entry = found->second;

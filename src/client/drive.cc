@@ -62,6 +62,7 @@ void attach_again(rpc::Reactor& reactor, Flow& flow, Time now) {
   flow.stream->connection.detach(flow, now);
   flow.failure.reset();
   flow.endpoint->attach(reactor, flow, now);
+  reactor.probe(now);
 }
 
 void give_up(Flow& flow, Errc code, std::string_view why) {
@@ -134,7 +135,7 @@ void check_silence(Call& call, Flow& flow, Time now) {
   flow.moved_at = connection.moved_at(flow);
   const Duration silence = now - flow.moved_at;
   if (silence < 1ms) return;
-  connection.on_silence(flow.moved_at, now);
+  connection.check_twins(flow, now);
   if (flow.failure) return;
   const bool late = is_open(flow) ? call.out_of_time(now, silence, flow.moved_at - flow.began_at)
                                   : now >= std::max(call.deadline(), flow.began_at + 20ms);
@@ -170,11 +171,13 @@ void Driver::add(std::span<Flow* const> flows) {
   reactor_->note_nodes(call_.core().router.nodes());
   const Time now = boot_time();
   if (flows_.empty()) looked_at_ = now;
+  flows_.reserve(flows_.size() + flows.size());
   for (Flow* flow : flows) {
     flow->signal = &signal_;
     flow->endpoint->attach(*reactor_, *flow, now);
     if (flow->stream != nullptr) flows_.push_back(flow);
   }
+  reactor_->probe(now);
 }
 
 void Driver::run(absl::FunctionRef<bool()> enough) {
@@ -183,6 +186,12 @@ void Driver::run(absl::FunctionRef<bool()> enough) {
     if (until == kNever || enough()) return;
     looked_at_ = reactor_->wait(signal_, until);
   }
+}
+
+void Driver::run() {
+  signal_.needs_all = true;
+  run([] { return false; });
+  signal_.needs_all = false;
 }
 
 bool Driver::sending() const {
@@ -201,7 +210,7 @@ Time Driver::move_flows(bool begun) {
   Time until = kNever;
   for (Flow* flow : flows_) {
     if (forked()) return kNever;
-    if (std::exchange(flow->displaced, false)) attach_again(*reactor_, *flow, now);
+    while (std::exchange(flow->displaced, false)) attach_again(*reactor_, *flow, now);
     if (flow->stream == nullptr) continue;
     if (is_due(*flow, now) && (!interrupted || (!begun && may_be_cleaning_up(*flow))))
       advance(*flow, now);
@@ -230,7 +239,7 @@ Time Driver::move_flows(bool begun) {
 void drive(Call& call, std::span<Flow* const> flows) {
   Driver driver(call);
   driver.add(flows);
-  driver.run([] { return false; });
+  driver.run();
 }
 
 }  // namespace leasehold::client

@@ -23,6 +23,7 @@ class Driver {
   void add(std::span<Flow* const> flows);
   // Returns when each has finished or failed, or it is `enough`.
   void run(absl::FunctionRef<bool()> enough);
+  void run();
   bool sending() const;
   bool idle() const { return flows_.empty(); }
 

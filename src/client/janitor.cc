@@ -13,7 +13,7 @@ namespace {
 constexpr Duration kLookEvery = 100ms;
 constexpr Duration kSoonestLook = 1ms;
 constexpr Duration kIdleLookEvery = 2s;
-// A release has no reply, so nothing else shows that its way is blocked, as by an agent that hangs.
+// A release has no reply, so nothing else shows that its way is blocked.
 constexpr Duration kConfirmAfter = 1s;
 constexpr Duration kShortestChore = 500ms;
 // Giving up on a node costs the connection, and a busy node can least afford to greet all its
@@ -38,7 +38,6 @@ struct Pings final : Conversation {
   void on_reply(size_t /*item*/, const Reply& /*reply*/) override {}
   void on_failure(size_t /*item*/, const Error& /*error*/, bool /*sent*/) override {}
   rpc::Effect effect() const override { return rpc::Effect::kNone; }
-  bool follows_leases() const override { return true; }
 };
 
 }  // namespace
@@ -208,8 +207,7 @@ void Janitor::renew_due() {
 
 Duration Janitor::tidy() {
   const Time now = boot_time();
-  rpc::AgentLink* const agent = core_.router.agent();
-  Duration later = agent != nullptr ? agent->tidy(now) : kNever;
+  Duration later = kNever;
   const std::shared_ptr<const Routes> routes = core_.router.current();
   for (Endpoint* node : core_.router.endpoints()) {
     later = std::min(later, node->tidy(now));

@@ -54,7 +54,6 @@ class Attempts final : public Conversation {
     if (const std::optional<PartitionId> id = partition_of(i)) failed_.insert(routes_.head_of(*id));
   }
   rpc::Effect effect() const override { return rpc::Effect::kNone; }
-  bool suits_agent(size_t /*item*/) const override { return true; }
 
   Call& call_;
   Counts& counts_;

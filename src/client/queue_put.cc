@@ -34,9 +34,7 @@ bool post(Endpoint& head, const wire::Confirm& confirm) {
   const rpc::Reactor::Scope reactor;
   Stream* stream = head.open_stream(*reactor, now);
   if (stream == nullptr) return false;
-  stream->connection.begin_frames(*stream);
   wire::append_request(stream->out.text(), 0, confirm);
-  stream->connection.end_frames();
   reactor->flush(now);
   return stream->out.empty();
 }

@@ -21,7 +21,6 @@ struct Recalls final : Conversation {
     answers[i].status = wire::Status::kBusy;
   }
   rpc::Effect effect() const override { return rpc::Effect::kNone; }
-  bool suits_agent(size_t /*item*/) const override { return true; }
 
   std::vector<wire::Recall> writes;
   std::vector<Recollection> answers;

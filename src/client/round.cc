@@ -5,7 +5,11 @@
 
 namespace leasehold::client {
 
-using rpc::Route;
+namespace {
+
+constexpr size_t kUsualNodes = 64;
+
+}  // namespace
 
 Error Reply::error() const {
   const Error error = wire::error_of(status, body);
@@ -15,17 +19,18 @@ Error Reply::error() const {
 }
 
 void Round::add(Endpoint& endpoint, size_t item, Duration silence_timeout) {
-  const Route route = conversation_.suits_agent(item) ? Route::kOwnIfOpen : Route::kOwn;
-  auto* exchange = std::find_if(exchanges_.begin(), exchanges_.end(), [&](const Exchange& each) {
-    return each.endpoint == &endpoint && each.route == route;
-  });
-  if (exchange == exchanges_.end()) exchange = &exchanges_.emplace_back(*this, endpoint);
-  exchange->route = route;
+  auto* exchange = std::find_if(exchanges_.begin(), exchanges_.end(),
+                                [&](const Exchange& each) { return each.endpoint == &endpoint; });
+  if (exchange == exchanges_.end()) {
+    if (exchanges_.size() == 1)
+      exchanges_.reserve(std::min(call_.core().router.nodes(), kUsualNodes));
+    exchange = &exchanges_.emplace_back(*this, endpoint);
+  }
   exchange->upload |= rpc::Task::current() != nullptr && conversation_.is_upload(item);
   exchange->silence_timeout = exchange->items.empty()
                                   ? silence_timeout
                                   : std::min(exchange->silence_timeout, silence_timeout);
-  exchange->items.push_back({item});
+  exchange->items.push_back({static_cast<uint32_t>(item)});
 }
 
 void Round::run() {
@@ -33,28 +38,17 @@ void Round::run() {
   {
     Driver driver(call_);
     begin(driver);
-    driver.run([] { return false; });
+    driver.run();
   }
   end();
 }
 
 void Round::begin(Driver& driver) {
-  size_t nodes = 0;
-  size_t items = 0;
-  for (const Exchange& exchange : exchanges_) {
-    if (exchange.route == Route::kOwn) continue;
-    ++nodes;
-    items += exchange.items.size();
-  }
-  const bool thin = nodes >= kFewestNodesForAgent && items <= kMostItemsEachForAgent * nodes;
-  absl::InlinedVector<Flow*, 8> flows;
+  absl::InlinedVector<Flow*, kUsualNodes> flows;
   for (Exchange& exchange : exchanges_) {
     exchange.effect = conversation_.effect();
     exchange.parked = conversation_.parked();
     exchange.queues = conversation_.queues();
-    if (conversation_.follows_leases() ? exchange.endpoint->leases_by_agent()
-                                       : thin && exchange.route != Route::kOwn)
-      exchange.route = Route::kAgent;
     flows.push_back(&exchange);
   }
   driver.add(flows);
@@ -89,18 +83,16 @@ std::optional<bool> Round::Exchange::advance(Time now) {
   round_->company_ = items.size();
   round_->now_ = now;
   // Half a request could be given up only by closing the connection under other calls.
-  const bool whole = connection.is_shared() || (signal->task != nullptr && !upload);
+  const bool whole = signal->task != nullptr && !upload;
   while (sending() && !failure && (connection.has_room() || (id_ != 0 && whole))) {
-    if (id_ == 0) id_ = connection.begin_request(*this, emitted_);
+    if (id_ == 0) id_ = connection.submit(*this, emitted_);
     if (!round_->conversation_.emit(items[emitted_].number, id_, *stream)) continue;
-    connection.end_frames();
     id_ = 0;
     ++emitted_;
   }
   queued_to = stream->out.sent() + stream->out.size();
   if (id_ == 0 && !upload) connection.end_turn();
-  // The agent's requests leave together, at the reactor's next turn.
-  if (!connection.is_shared()) connection.flush(now);
+  connection.flush(now);
   return true;
 }
 
@@ -108,17 +100,16 @@ void Round::Exchange::withdraw() {
   for (size_t i = 0; i < items.size(); ++i) {
     const Question* const undo = round_->conversation_.undo(items[i].number);
     if (undo == nullptr || items[i].answered) continue;
-    undo->emit(stream->connection.begin_request(*this, i), *stream);
-    stream->connection.end_frames();
+    undo->emit(stream->connection.submit(*this, i), *stream);
   }
 }
 
-void Round::Exchange::on_reply(uint32_t number, const wire::Frame& frame, Time now) {
+void Round::Exchange::on_reply(uint32_t number, const wire::Frame& frame, Stream& from, Time now) {
   items[number].answered = true;
   ++answered_;
-  round_->call_.core().router.note_epoch(*endpoint, frame.header.epoch);
+  round_->call_.core().router.note_epoch(*from.endpoint, frame.header.epoch);
   round_->conversation_.on_reply(items[number].number,
-                                 {*endpoint, *stream, frame.header.status, frame.body, now});
+                                 {*from.endpoint, from, frame.header.status, frame.body, now});
   if (parked) wake();
 }
 
@@ -147,9 +138,6 @@ Result<std::string> ask(Call& call, Endpoint& endpoint, const Question& question
       if (type == kRenew) return rpc::Effect::kLease;
       const bool harmless = type == kMap || type == kPing || type == kStats || undoing == question;
       return harmless ? rpc::Effect::kNone : rpc::Effect::kLasting;
-    }
-    bool suits_agent(size_t /*item*/) const override {
-      return question->type == wire::Type::kMap || question->type == wire::Type::kPing;
     }
 
     const Question* undo(size_t /*item*/) const override { return undoing; }

@@ -9,11 +9,6 @@ namespace leasehold::client {
 // Batches are cut to this size, which is within what a node lets one connection have waiting.
 inline constexpr size_t kWindow = 1024;
 
-// The agent pays where a batch is spread thinly over many nodes. Otherwise its items share their
-// packets already, and the agent would only add two hops and two copies.
-inline constexpr size_t kFewestNodesForAgent = 4;
-inline constexpr size_t kMostItemsEachForAgent = 4;  // On average.
-
 struct Question;
 
 struct Reply {
@@ -46,10 +41,6 @@ class Conversation {
   virtual const Question* undo(size_t /*item*/) const { return nullptr; }
   // Whether the item is too large to be queued whole.
   virtual bool is_upload(size_t /*item*/) const { return false; }
-  // Whether the item is small, and needs no connection of its own.
-  virtual bool suits_agent(size_t /*item*/) const { return false; }
-  // Whether it goes the way that the node's last lease came, however few its items are.
-  virtual bool follows_leases() const { return false; }
 };
 
 class Round {
@@ -72,7 +63,7 @@ class Round {
    public:
     Exchange(Round& round, Endpoint& endpoint) : Flow(endpoint), round_(&round) {}
     std::optional<bool> advance(Time now) override;
-    void on_reply(uint32_t number, const wire::Frame& frame, Time now) override;
+    void on_reply(uint32_t number, const wire::Frame& frame, Stream& from, Time now) override;
     void withdraw() override;
     // A put may be refused before all of its value has been sent.
     bool finished() const override {
@@ -82,10 +73,10 @@ class Round {
     void report_failure();
 
     struct Item {
-      size_t number;
+      uint32_t number;
       bool answered = false;
     };
-    absl::InlinedVector<Item, 2> items;
+    absl::InlinedVector<Item, 8> items;
 
    private:
     Round* round_;

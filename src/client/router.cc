@@ -88,14 +88,11 @@ bool Routes::lists(const Endpoint& endpoint, uint64_t incarnation) const {
 }
 
 Router::Router(const std::vector<std::string>& seeds, wire::Credentials credentials,
-               Transport transport, const std::string& agent, uint64_t cluster)
+               Transport transport, uint64_t cluster)
     : credentials_(std::move(credentials)),
       transport_(transport),
       cluster_(cluster),
-      announced_(cluster),
-      agent_(agent.empty() || transport == Transport::kShm
-                 ? nullptr
-                 : std::make_unique<rpc::AgentLink>(agent, credentials_)) {
+      announced_(cluster) {
   const Lock lock(mutex_);
   for (const std::string& seed : seeds) seeds_.push_back(&endpoint(seed, 0));
 }
@@ -251,8 +248,6 @@ void Router::install(std::shared_ptr<Routes> routes, Endpoint& from) {
                                                          : &endpoint(member.address, member.id));
     routes->endpoints.back()->adopt_connection(from);
     routes->on_this_host.push_back(transport_ != Transport::kTcp && member.host == host);
-    routes->endpoints.back()->use_agent(routes->on_this_host.back() ? nullptr : agent_.get(),
-                                        routes->endpoints.size() - 1);
   }
   note_heads(*routes);
   for (auto& [name, endpoint] : endpoints_) {

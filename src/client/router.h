@@ -8,7 +8,6 @@
 #include <map>
 #include <mutex>
 
-#include "rpc/agent_link.h"
 #include "rpc/endpoint.h"
 #include "wire/map_changes.h"
 
@@ -36,7 +35,7 @@ class Router {
  public:
   // Where the seeds lead to several clusters, it takes `cluster` if that is among them.
   Router(const std::vector<std::string>& seeds, wire::Credentials credentials, Transport transport,
-         const std::string& agent, uint64_t cluster);
+         uint64_t cluster);
 
   // Null before the first map has been fetched.
   std::shared_ptr<const Routes> current() const;
@@ -63,7 +62,6 @@ class Router {
   // Whether the only cluster that answers is another one, on a few of this one's machines.
   bool met_a_borrower() const { return met_a_borrower_; }
   std::vector<Endpoint*> endpoints() const;
-  rpc::AgentLink* agent() const { return agent_.get(); }  // Null if none is wanted.
 
  private:
   Result<> fetch_first(Call& call);
@@ -97,7 +95,6 @@ class Router {
   mutable Mutex mutex_;
   std::shared_ptr<const Routes> routes_ ABSL_GUARDED_BY(mutex_);
   std::map<std::pair<std::string, NodeId>, Endpoint> endpoints_ ABSL_GUARDED_BY(mutex_);
-  const std::unique_ptr<rpc::AgentLink> agent_;
 };
 
 }  // namespace leasehold::client

@@ -23,8 +23,6 @@ constexpr uint64_t kReserveFirst = LEASEHOLD_RESERVE_FIRST;
 // A slice is checksummed and then sent, while it is still in the cache.
 constexpr uint64_t kSlice = 256 * kKiB;
 
-// A larger value is worth its own packets, and is spared the agent's copies.
-constexpr uint64_t kLargestByAgent = 128 * kKiB;
 constexpr Duration kTakenPastDeadline = 1min;  // Nodes shed a write far sooner.
 // However long its call may take, a write that is on its way for longer is shed, and sent again.
 constexpr Duration kLongestFlight = wire::kLongestDoubt / 2;
@@ -364,10 +362,6 @@ class Writes final : public Conversation {
     const Term term = routes.partition(partition).term;
     if (std::exchange(state.term, term) != term) state.least_floor = state.doubtful_floor = 0;
     round.add(*head, i);
-  }
-
-  bool suits_agent(size_t i) const override {
-    return !states_[i].needs_room && states_[i].size <= kLargestByAgent;
   }
 
   bool is_upload(size_t i) const override { return states_[i].size > kLargestShared; }

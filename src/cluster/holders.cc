@@ -9,8 +9,6 @@ namespace {
 
 constexpr auto kRelaxed = std::memory_order_relaxed;
 constexpr size_t kAccounts = size_t{UINT16_MAX} + 1;
-constexpr size_t kMaxNamed = 4096;  // On one connection.
-constexpr size_t kMaxName = 128;
 
 }  // namespace
 
@@ -105,17 +103,6 @@ std::vector<Holders::Holder> Holders::largest(size_t limit) const {
   });
   holders.resize(std::min(holders.size(), limit));
   return holders;
-}
-
-void Accounts::name(uint16_t client, std::string_view name) {
-  named_.erase(client);
-  if (!name.empty() && named_.size() < kMaxNamed)
-    named_[client] = holders_.open(std::string(name.substr(0, kMaxName)));
-}
-
-uint16_t Accounts::of(uint16_t client) const {
-  const auto found = client == 0 ? named_.end() : named_.find(client);
-  return found == named_.end() ? *own_ : *found->second;
 }
 
 }  // namespace leasehold::cluster

@@ -1,6 +1,6 @@
 // How many bytes each client has under lease, with no record for each lease.
 //
-// Each client of each connection has an account, so that threads seldom share one. It has a sum for
+// Each connection has an account, so that threads seldom share one. It has a sum for
 // each recent period. A grant adds to the present one, and its token names both, so a release takes
 // from the right sum whoever sends it. A period is dropped once all its leases have expired. An
 // account outlives its connection until then.
@@ -66,22 +66,6 @@ class Holders {
   mutable Mutex mutex_;
   std::vector<std::pair<std::string, Account>> accounts_ ABSL_GUARDED_BY(mutex_);
   std::vector<uint16_t> unused_ ABSL_GUARDED_BY(mutex_);
-};
-
-// The accounts of one connection, by Header::client. 0 stands for any that it has not named.
-class Accounts {
- public:
-  Accounts(Holders& holders, const std::string& name)
-      : holders_(holders), own_(holders.open(name)) {}
-
-  // An empty name ends the last.
-  void name(uint16_t client, std::string_view name);
-  uint16_t of(uint16_t client) const;
-
- private:
-  Holders& holders_;
-  Holders::Account own_;
-  absl::flat_hash_map<uint16_t, Holders::Account> named_;
 };
 
 }  // namespace leasehold::cluster

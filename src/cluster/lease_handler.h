@@ -9,8 +9,8 @@ namespace leasehold::cluster {
 
 class LeaseHandler {
  public:
-  LeaseHandler(Engine& engine, Replies& replies, const Accounts& accounts)
-      : engine_(engine), replies_(replies), accounts_(accounts) {}
+  LeaseHandler(Engine& engine, Replies& replies, uint16_t account)
+      : engine_(engine), replies_(replies), account_(account) {}
 
   // These are false if `frame` is malformed. They may take more frames of its type from `rest`.
   bool serve_lookups(Context& context, const wire::Frame& frame, Bytes& rest);
@@ -29,7 +29,7 @@ class LeaseHandler {
 
   Engine& engine_;
   Replies& replies_;
-  const Accounts& accounts_;
+  uint16_t account_;  // See Holders.
   uint64_t drained_ = 0;
 };
 

@@ -63,7 +63,7 @@ void MirrorHandler::on(Context& context, uint32_t id, const wire::FindMirror& re
   const Key key = Mirrors::key_of(request.piece);
   engine_.reads.grant_lease(engine_.replica.lock(context, key), object, grant);
   context.guard.unlock();
-  engine_.reads.sign(grant.token, accounts_.of(0), grant.size);
+  engine_.reads.sign(grant.token, account_, grant.size);
   replies_.send_body(id, grant);
 }
 

@@ -8,8 +8,8 @@ namespace leasehold::cluster {
 
 class MirrorHandler {
  public:
-  MirrorHandler(Engine& engine, Replies& replies, const Accounts& accounts)
-      : engine_(engine), replies_(replies), accounts_(accounts) {}
+  MirrorHandler(Engine& engine, Replies& replies, uint16_t account)
+      : engine_(engine), replies_(replies), account_(account) {}
 
   // False if the frame is malformed, or of another kind.
   bool serve(Context& context, const wire::Frame& frame);
@@ -26,7 +26,7 @@ class MirrorHandler {
 
   Engine& engine_;
   Replies& replies_;
-  const Accounts& accounts_;
+  uint16_t account_;  // See Holders.
 };
 
 }  // namespace leasehold::cluster

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/check.h"
 #include "base/error.h"
 #include "base/per_thread.h"
 #include "rpc/endpoint.h"
@@ -21,6 +22,9 @@ constexpr Duration kResetCutAfter = 1s;
 constexpr Duration kResetSlowAfter = 8s;
 constexpr Duration kSurelyOpenFor = 10ms;
 constexpr Duration kTrimAfter = 1s;
+// A twin's node is pinged after the first of these, and given up if that takes the second.
+constexpr Duration kDoubtTwinAfter = 200ms;
+constexpr Duration kLongestPing = kTwinsPatience - kDoubtTwinAfter;
 
 struct Scratch {
   std::vector<std::byte> bytes = std::vector<std::byte>(256 * kKiB);
@@ -31,36 +35,44 @@ bool worth_resetting(wire::Channel& channel, Duration silence) {
                                         !wire::all_acknowledged(channel.fd()));
 }
 
-}  // namespace
-
-bool Connection::awaits_grants() {
-  bool any = false;
-  for_each_stream([&](Stream& stream) { any |= stream.grants_due > 0; });
-  return any;
+template <typename Chosen>
+void erase_flows(absl::InlinedVector<Flow*, 2>& flows, Chosen chosen) {
+  flows.erase(std::remove_if(flows.begin(), flows.end(), chosen), flows.end());
 }
 
+void fail_flow(Flow& flow, const Endpoint& node, const Error& why, bool was_open) {
+  flow.failure =
+      fail(why.code, "{}{}: {}", was_open ? "" : "cannot connect to ", node.address(), why.message);
+  flow.wake();
+}
+
+Error given_up() { return {Errc::kUnavailable, "another call gave up on the connection"}; }
+
+}  // namespace
+
+Connection::~Connection() { stream_.endpoint->releases.send_again(stream_.id); }
+
 bool Connection::suits(Effect effect) {
-  if (effect == Effect::kLasting) return flows_with(Effect::kLease) == 0 && !awaits_grants();
+  if (effect == Effect::kLasting) return flows_with(Effect::kLease) == 0 && stream_.grants_due == 0;
   return effect == Effect::kNone || flows_with(Effect::kLasting) == 0;
 }
 
 void Connection::attach(Flow& flow, Time now) {
   ++flows_with(flow.effect);
-  flow.stream = stream_to(*flow.endpoint, false);
+  flow.stream = &stream_;
   flow.began_at = flow.moved_at = now;
   flows_.push_back(&flow);
   if (role_ == wire::Role::kFetch || flow.upload) take_turn(flow);
 }
 
 void Connection::detach(Flow& flow, Time now) {
-  Stream& stream = *flow.stream;
-  const bool open = stream.state == Stream::State::kOpen;
-  const bool begun = turn_ == &flow && open && !flow.finished();
+  const bool begun = turn_ == &flow && open() && !flow.finished();
   const bool interrupted = flow.failure && flow.failure->code == Errc::kInterrupted;
-  if (interrupted && open && turn_ == nullptr) flow.withdraw();
+  if (interrupted && open() && turn_ == nullptr) flow.withdraw();
   flow.stream = nullptr;
-  std::erase(flows_, &flow);
-  if (std::exchange(flow.held_up, false)) std::erase(held_up_, &flow);
+  const auto is_it = [&](const Flow* each) { return each == &flow; };
+  erase_flows(flows_, is_it);
+  if (std::exchange(flow.held_up, false)) erase_flows(held_up_, is_it);
   --flows_with(flow.effect);
   if (turn_ == &flow) end_turn();
   // A fetch keeps the turn until it is over, so only the first in line can go on. One that gives up
@@ -70,29 +82,31 @@ void Connection::detach(Flow& flow, Time now) {
     held_up_.front()->wake();
   }
   if (flow.unanswered > 0) {
-    for (auto& [id, request] : requests_) {
-      if (request.flow == &flow) request.flow = nullptr;
-    }
+    requests_.for_each([&](uint32_t /*id*/, Request& request) {
+      if (request.flow != &flow) return;
+      drop_twin(request);
+      request.flow = nullptr;
+    });
   }
   // Only a request with a lasting effect has bytes that are not the connection's own.
   const bool lasting = flow.effect == Effect::kLasting;
   if (begun || (lasting && flow.queued_to > out_.sent())) return close_under_waiters();
-  if (flow.unanswered == 0 || !open) return;
+  if (flow.unanswered == 0 || !open()) return;
   const bool silent =
-      stream.replies_due > 0 && worth_resetting(channel_, now - stream.silent_since);
-  if ((lasting && !interrupted) || (silent && !flow.parked)) reset(stream);
+      stream_.replies_due > 0 && worth_resetting(channel_, now - stream_.silent_since);
+  if ((lasting && !interrupted) || (silent && !flow.parked)) close(given_up(), false);
 }
 
 void Connection::close_under_waiters() {
   for (Flow* flow : flows_) flow->displaced = flow->exclusive() && !flow->failure;
-  close({Errc::kUnavailable, "another call gave up on the connection"}, false);
+  close(given_up(), false);
 }
 
 Time Connection::moved_at(const Flow& flow) const {
   const bool queued =
       dialling() || (turn_ != nullptr && turn_ != &flow) || flow.queued_to > out_.sent();
   const bool receiving = flows_.size() == 1 && frames_.within_frame();
-  return queued || receiving || (flow.sending() && flow.stream->state == Stream::State::kOpen)
+  return queued || receiving || (flow.sending() && open())
              ? std::max({flow.moved_at, moved_at_, turn_ != nullptr ? turn_->moved_at : Time(0)})
              : flow.moved_at;
 }
@@ -127,26 +141,54 @@ void Connection::end_turn() {
   }
 }
 
-bool Connection::has_room() {
-  return out_.size() < (has_rings() && !is_shared() ? kRingWindow : kWindow);
-}
+bool Connection::has_room() { return out_.size() < (has_rings() ? kRingWindow : kWindow); }
 
-uint32_t Connection::add_request(const Request& request) {
-  do {
-    ++last_id_;
-  } while (last_id_ == 0 || !requests_.try_emplace(last_id_, request).second);
-  return last_id_;
-}
-
-uint32_t Connection::begin_request(Flow& flow, uint32_t number) {
-  Stream& stream = *flow.stream;
+uint32_t Connection::submit(Flow& flow, uint32_t number) {
   const bool prompt = !flow.parked && !flow.queues;
-  add_request({&flow, &stream, number, flow.effect, prompt});
   ++flow.unanswered;
-  if (flow.effect == Effect::kLease) ++stream.grants_due;
-  if (prompt && stream.replies_due++ == 0) stream.silent_since = flow.moved_at;
-  begin_frames(stream, last_id_, flow.signal);
-  return last_id_;
+  if (flow.effect == Effect::kLease) ++stream_.grants_due;
+  if (prompt && stream_.replies_due++ == 0) stream_.silent_since = flow.moved_at;
+  return requests_.submit(
+      {.flow = &flow, .number = number, .effect = flow.effect, .prompt = prompt});
+}
+
+bool Connection::takes_twins(Time now) const {
+  return open() && !needs_probe_ &&
+         (stream_.replies_due == 0 || now - stream_.silent_since < kDoubtTwinAfter);
+}
+
+uint32_t Connection::add_twin(uint32_t id, Connection& other) {
+  Request* const request = requests_.find(id);
+  LH_CHECK(request != nullptr && request->twin == nullptr && &other != this);
+  ++other.twins_;
+  request->twin = &other;
+  return request->twin_id = other.requests_.submit({.twin = this, .twin_id = id});
+}
+
+void Connection::drop_twin(Request& request) {
+  Connection* const other = std::exchange(request.twin, nullptr);
+  if (other == nullptr) return;
+  LH_CHECK(other->requests_.complete(request.twin_id));
+  --other->twins_;
+}
+
+void Connection::check_twins(Flow& flow, Time now) {
+  if (now - flow.moved_at < kDoubtTwinAfter || flow.effect != Effect::kLasting || flow.parked)
+    return;
+  requests_.find_if([&](uint32_t /*id*/, const Request& request) {
+    if (request.flow != &flow || request.twin == nullptr) return false;
+    Connection& other = *request.twin;
+    Stream& stream = other.stream_;
+    if (stream.replies_due == 0 && other.turn_ == nullptr) {
+      stream.replies_due = 1;
+      stream.silent_since = now;
+      wire::append_request(other.out_.text(), other.requests_.submit({.prompt = true}),
+                           wire::Ping{});
+    } else if (stream.replies_due > 0 && now - stream.silent_since >= kLongestPing) {
+      fail_flow(flow, *stream.endpoint, {Errc::kUnavailable, "no answer"}, true);
+    }
+    return flow.failure.has_value();
+  });
 }
 
 bool Connection::flush(Time now) {
@@ -162,7 +204,7 @@ bool Connection::flush(Time now) {
     if (flow->queued_to > before) flow->moved_at = now;
     if (!flow->ready && (flow->sending() ? has_room() : flow->finished())) flow->wake();
   }
-  std::erase_if(held_up_, [&](Flow* flow) {
+  erase_flows(held_up_, [&](Flow* flow) {
     flow->held_up = flow->queued_to > out_.sent() || (flow->sending() && !flow->ready);
     return !flow->held_up;
   });
@@ -170,7 +212,7 @@ bool Connection::flush(Time now) {
 }
 
 bool Connection::receive(Time now) {
-  if (closed_ || std::exchange(receiving_, true)) return false;
+  if (closed() || std::exchange(receiving_, true)) return false;
   const absl::Cleanup done = [this] { receiving_ = false; };
   std::array<std::byte, kKiB> spare;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   Scratch* const own = has_rings() ? nullptr : per_thread<Scratch>();
@@ -180,7 +222,7 @@ bool Connection::receive(Time now) {
   const std::optional<Bytes> bytes = channel_.peek(scratch.empty() ? spare : MutableBytes(scratch));
   looked_at_ = now;
   bool sound = bytes.has_value();
-  for (Bytes rest = bytes.value_or(Bytes()); sound && !rest.empty() && !closed_;) {
+  for (Bytes rest = bytes.value_or(Bytes()); sound && !rest.empty() && !closed();) {
     const std::optional<wire::Frame> frame = frames_.next(rest);
     sound = frame ? dispatch(*frame, now) : !frames_.oversized();
   }
@@ -188,40 +230,61 @@ bool Connection::receive(Time now) {
   if (!sound) lose();
   if (!bytes || bytes->empty()) return false;
   channel_.consume(*bytes, bytes->size());
-  moved_at_ = heard_at_ = now;
+  moved_at_ = now;
   return true;
 }
 
+// A reply that nobody awaits is the second of a request that had a twin.
 bool Connection::dispatch(const wire::Frame& frame, Time now) {
-  const auto found = requests_.find(frame.header.id);
-  if (frame.header.type != wire::Type::kReply || found == requests_.end())
-    return on_notice(frame, now);
-  const Request request = found->second;
-  requests_.erase(found);
-  Stream& stream = *request.stream;
-  if (request.prompt) --stream.replies_due;
-  if (request.effect == Effect::kLease) --stream.grants_due;
-  stream.silent_since = now;
+  if (frame.header.type != wire::Type::kReply) {
+    wire::StreamClosed notice;
+    if (frame.header.type != wire::StreamClosed::kType || !wire::decode(frame.body, notice))
+      return false;
+    on_closed_by_node(notice, now);
+    return true;
+  }
+  stream_.silent_since = now;
+  const Request* const request = requests_.find(frame.header.id);
+  if (request == nullptr) return frame.header.id != 0;
+  request->is_twin() ? request->twin->complete(request->twin_id, frame, stream_, now)
+                     : complete(frame.header.id, frame, stream_, now);
+  return true;
+}
+
+void Connection::complete(uint32_t id, const wire::Frame& frame, Stream& from, Time now) {
+  Request request = requests_.complete(id).value();
+  drop_twin(request);
+  if (request.prompt) --stream_.replies_due;
+  if (request.effect == Effect::kLease) --stream_.grants_due;
+  stream_.silent_since = now;
   if (Flow* const flow = request.flow) {
     --flow->unanswered;
     flow->moved_at = now;
-    // The agent may say Busy in the node's stead.
+    // A Busy may stand for a node that has stopped.
     if (flow->releases != 0 && frame.header.status != wire::Status::kBusy)
-      stream.endpoint->releases.confirm(stream.id, std::exchange(flow->releases, 0));
-    flow->on_reply(request.number, frame, now);
+      stream_.endpoint->releases.confirm(stream_.id, std::exchange(flow->releases, 0));
+    flow->on_reply(request.number, frame, from, now);
     if (flow->finished()) flow->wake();
   } else if (request.effect == Effect::kLease && frame.header.status == wire::Status::kOk) {
     wire::Release release;
     wire::Decoder{frame.body}(release.token);
-    stream.endpoint->releases.add({&release, 1}, now);
-    if (turn_ == nullptr) stream.add_releases();
+    stream_.endpoint->releases.add({&release, 1}, now);
+    if (turn_ == nullptr) stream_.add_releases();
   }
-  return true;
+}
+
+std::array<int, 2> Connection::sockets_of_last_reply() {
+  const Request* const last = requests_.find_if(
+      [](uint32_t /*id*/, const Request& each) { return each.flow != nullptr && each.prompt; });
+  if (last == nullptr || has_rings() || (last->twin != nullptr && last->twin->has_rings()))
+    return {-1, -1};
+  return {channel_.fd(), last->twin != nullptr ? last->twin->channel_.fd() : -1};
 }
 
 pollfd Connection::interest() {
+  if (dialling()) return {dial_->fd(), POLLIN};
   // A fetch that has been woken may be a while in coming, if its call is asking for the map.
-  if (closed_ || (role_ == wire::Role::kFetch && turn_ != nullptr && turn_->ready))
+  if (closed() || (role_ == wire::Role::kFetch && turn_ != nullptr && turn_->ready))
     return {.fd = -1};
   const bool sending =
       !has_rings() &&
@@ -230,10 +293,15 @@ pollfd Connection::interest() {
 }
 
 bool Connection::prepare_to_sleep() {
-  return closed_ || !has_rings() || channel_.rings()->prepare_to_sleep(true, !out_.empty());
+  return closed() || !has_rings() || channel_.rings()->prepare_to_sleep(true, !out_.empty());
 }
 
 bool Connection::on_polled(int16_t events, Time now) {
+  if (dialling() && events != 0) {
+    moved_at_ = now;
+    if (const Result<> advanced = advance_dial(now); !advanced.ok()) close(advanced.error(), true);
+    return true;
+  }
   if (has_rings()) {
     channel_.rings()->cancel_sleep();
     const bool there = events == 0 || channel_.answer_doorbell();
@@ -256,14 +324,19 @@ void Connection::rest() {
   if (requests_.empty()) channel_.note_all_received();
   if (out_.empty()) return;
   // The next call to take it will send them, and this has the janitor make one.
-  for_each_stream([](Stream& stream) { stream.endpoint->releases.send_again(stream.id); });
+  stream_.endpoint->releases.send_again(stream_.id);
 }
 
-// A write into a connection that has died cannot be told from one that the node applied.
-bool Connection::still_usable(Time now) {
-  if (std::chrono::abs(now - std::max(moved_at_, looked_at_)) >= kSurelyOpenFor)
-    on_polled(POLLIN, now);
-  return !closed_;
+bool Connection::take_up(Time now) {
+  needs_probe_ =
+      open() && std::chrono::abs(now - std::max(moved_at_, looked_at_)) >= kSurelyOpenFor;
+  return !hopeless(now);
+}
+
+void Connection::on_probed(int16_t events, Time now) {
+  looked_at_ = now;
+  if (events != 0) has_rings() ? on_polled(events, now) : receive(now);
+  needs_probe_ = false;
 }
 
 Duration Connection::idle_for(Time now) const {
@@ -271,74 +344,57 @@ Duration Connection::idle_for(Time now) const {
 }
 
 Duration Connection::tidy(Time now) {
+  if (hopeless(now)) close(given_up(), false);
+  if (!open()) return kNever;
   const Duration idle = now - moved_at_;
-  bool releasing = false;
-  for_each_stream([&](Stream& stream) { releasing |= !stream.endpoint->releases.empty(); });
+  const bool releasing = !stream_.endpoint->releases.empty();
   if (!requests_.empty() || (releasing && now - std::max(moved_at_, looked_at_) > kTrimAfter))
     on_polled(POLLIN, now);
   flush(now);
   if (has_output()) rest();  // No one polls it for room.
-  if (idle > kTrimAfter && !std::exchange(trimmed_, true)) channel_.trim();
+  if (idle > kTrimAfter && !std::exchange(trimmed_, true)) {
+    channel_.trim();
+    requests_.trim();
+  }
   // A late grant holds memory until it has been read.
-  return awaits_grants() ? idle / 4 : idle <= 2 * kTrimAfter ? kTrimAfter / 2 : kNever;
-}
-
-void Connection::begin_opening(Stream& stream) {
-  static std::atomic<uint64_t> streams{0};
-  stream.id = ++streams;
-  stream.state = Stream::State::kOpening;
-}
-
-void Connection::opened(Stream& stream, uint64_t incarnation, uint64_t ticks, Time now) {
-  stream.state = Stream::State::kOpen;
-  stream.incarnation = incarnation;
-  stream.note_ticks(ticks, now);
-  stream.endpoint->note_incarnation(incarnation);
-  for (Flow* flow : flows_) {
-    if (flow->stream != &stream) continue;
-    flow->began_at = flow->moved_at = now;
-    flow->wake();
-  }
-}
-
-void Connection::close_stream(Stream& stream, const Error& why, bool nodes_fault) {
-  const Stream::State was = std::exchange(stream.state, Stream::State::kClosed);
-  if (was == Stream::State::kClosed) return;
-  stream.endpoint->releases.send_again(stream.id);
-  stream.replies_due = stream.grants_due = 0;
-  absl::erase_if(requests_, [&](const auto& entry) { return entry.second.stream == &stream; });
-  for (Flow* flow : flows_) {
-    if (flow->stream != &stream || flow->failure ||
-        (was == Stream::State::kOpen && flow->finished()))
-      continue;
-    flow->failure =
-        fail(why.code, "{}{}: {}", was == Stream::State::kOpen ? "" : "cannot connect to ",
-             stream.endpoint->address(), why.message);
-    flow->unanswered = 0;
-    flow->wake();
-    if (nodes_fault) stream.endpoint->note_failure(boot_time());
-  }
+  return stream_.grants_due > 0 ? idle / 4 : idle <= 2 * kTrimAfter ? kTrimAfter / 2 : kNever;
 }
 
 // Where the node has settled its writes, those that it has not answered are as good as refused.
-void Connection::on_closed_by_far_end(Stream& stream, const wire::StreamClosed& notice, Time now) {
-  std::vector<uint32_t> refused;
-  for (const auto& [id, request] : requests_) {
-    if (notice.settled && request.stream == &stream && request.effect == Effect::kLasting)
-      refused.push_back(id);
-  }
+// That does not hold for one with a twin, which it may have left to that node to answer.
+void Connection::on_closed_by_node(const wire::StreamClosed& notice, Time now) {
   const std::string body = wire::encode(wire::Outcome{.message = notice.why});
-  for (const uint32_t id : refused)
-    dispatch({{.status = wire::Status::kBusy, .id = id}, body}, now);
-  close_stream(stream, {Errc::kUnavailable, notice.why}, true);
+  requests_.for_each([&](uint32_t id, const Request& request) {
+    if (notice.settled && request.effect == Effect::kLasting && request.twin == nullptr)
+      complete(id, {{.status = wire::Status::kBusy, .id = id}, body}, stream_, now);
+  });
+  close({Errc::kUnavailable, notice.why}, true);
 }
 
 void Connection::close(const Error& why, bool nodes_fault) {
-  if (std::exchange(closed_, true)) return;
+  if (closed()) return;
+  const bool was_open = open();
+  stream_.state = Stream::State::kClosed;
+  dial_.reset();
   wire::hang_up(channel_.fd());
-  for_each_stream([&](Stream& stream) { close_stream(stream, why, nodes_fault); });
+  Endpoint& node = *stream_.endpoint;
+  node.releases.send_again(stream_.id);
+  stream_.replies_due = stream_.grants_due = 0;
+  requests_.for_each([&](uint32_t id, Request& request) {
+    Request& asked = request.is_twin() ? *request.twin->requests_.find(request.twin_id) : request;
+    if (&asked != &request && !asked.flow->failure) fail_flow(*asked.flow, node, why, true);
+    drop_twin(asked);
+    requests_.complete(id);
+  });
+  for (Flow* flow : flows_) {
+    if (flow->failure || (was_open && flow->finished())) continue;
+    fail_flow(*flow, node, why, was_open);
+    flow->unanswered = 0;
+    flow->displaced |= needs_probe_;
+    if (nodes_fault && !needs_probe_) node.note_failure(boot_time());
+  }
 }
 
-void Connection::lose() { close({Errc::kUnavailable, "the connection was closed"}, !is_shared()); }
+void Connection::lose() { close({Errc::kUnavailable, "the connection was closed"}, true); }
 
 }  // namespace leasehold::rpc

@@ -11,30 +11,30 @@ namespace {
 constexpr Time kNow = 1h;
 
 // One that is open, over a pair of sockets whose other end the test holds.
-class Paired final : public Connection {
- public:
-  Paired(Endpoint& endpoint, wire::Role role)
-      : Connection(endpoint.pool(role), role, kNow), stream_(*this, endpoint) {
+struct FarEnd {
+  wire::Dialed dial() {
     std::array<int, 2> ends{};
     EXPECT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), 0);
-    channel_ = wire::Channel(Fd(ends[0]));
     node = Fd(ends[1]);
-    begin_opening(stream_);
-    opened(stream_, 1, 1, kNow);
+    return {.socket = Fd(ends[0]), .welcome = {.incarnation = 1, .ticks = 1}};
   }
-
-  Stream* stream_to(Endpoint& /*endpoint*/, bool /*only_open*/) override { return &stream_; }
   void hear(std::string_view bytes) const {
     EXPECT_EQ(send(node.get(), bytes.data(), bytes.size(), 0), std::ssize(bytes));
   }
 
   Fd node;
+};
 
- private:
-  void reset(Stream& /*stream*/) override { ADD_FAILURE(); }
-  void for_each_stream(absl::FunctionRef<void(Stream&)> visit) override { visit(stream_); }
+struct Paired : FarEnd, Connection {
+  Paired(Endpoint& endpoint, wire::Role role) : Connection(endpoint, role, dial(), kNow) {}
 
-  Stream stream_;
+  template <typename Body>
+  void deliver(wire::Header header, const Body& body) {
+    std::string frame;
+    wire::append_frame(frame, header, body);
+    hear(frame);
+    receive(kNow);
+  }
 };
 
 struct Waiting : Flow {
@@ -42,7 +42,13 @@ struct Waiting : Flow {
   std::optional<bool> advance(Time /*now*/) override { return false; }
   bool finished() const override { return false; }
   bool sending() const override { return has_more; }
+  void on_reply(uint32_t number, const wire::Frame& /*frame*/, Stream& /*from*/,
+                Time /*now*/) override {
+    replies.push_back(number);
+  }
+
   bool has_more = false;
+  std::vector<uint32_t> replies;
 };
 
 class Connections : public testing::Test {
@@ -99,7 +105,7 @@ TEST_F(Connections, ALateGrantsReleaseDoesNotStayBehindAFullSocket) {
   Paired connection(endpoint_, wire::Role::kControl);
   flow_.effect = Effect::kLease;
   connection.attach(flow_, kNow);
-  const uint32_t id = connection.begin_request(flow_, 0);
+  const uint32_t id = connection.submit(flow_, 0);
   connection.detach(flow_, kNow);
   connection.rest();
   while (send(connection.channel().fd(), "x", 1, MSG_DONTWAIT) == 1) {
@@ -109,6 +115,76 @@ TEST_F(Connections, ALateGrantsReleaseDoesNotStayBehindAFullSocket) {
   connection.hear(grant);
   connection.tidy(kNow);
   EXPECT_TRUE(endpoint_.releases.has_unsent());
+}
+
+TEST_F(Connections, OneThatDiedWhileIdleDisplacesItsFlowAndBlamesNoNode) {
+  Paired connection(endpoint_, wire::Role::kControl);
+  connection.node = Fd();
+  ASSERT_TRUE(connection.take_up(kNow + 1s));
+  connection.attach(flow_, kNow + 1s);
+  connection.on_probed(POLLIN, kNow + 1s);
+  EXPECT_TRUE(flow_.displaced);
+  EXPECT_FALSE(endpoint_.suspect(boot_time()));
+}
+
+class Twins : public Connections {
+ protected:
+  void SetUp() override {
+    head_.attach(flow_, kNow);
+    id_ = head_.submit(flow_, 7);
+    twin_id_ = head_.add_twin(id_, tail_);
+  }
+
+  Endpoint other_{"node:2", 2, credentials_, Transport::kTcp};
+  Paired head_{endpoint_, wire::Role::kControl};
+  Paired tail_{other_, wire::Role::kControl};
+  uint32_t id_ = 0;
+  uint32_t twin_id_ = 0;
+};
+
+TEST_F(Twins, GiveOneReplyThoughBothNodesAnswer) {
+  EXPECT_TRUE(tail_.in_use());
+  tail_.deliver({.id = twin_id_}, wire::Outcome{});
+  EXPECT_EQ(flow_.replies, std::vector{7U});
+  head_.deliver({.id = id_}, wire::Outcome{});
+  const uint32_t next = head_.submit(flow_, 8);
+  const uint32_t its_twin = head_.add_twin(next, tail_);
+  head_.deliver({.id = next}, wire::Outcome{});
+  tail_.deliver({.id = its_twin}, wire::Outcome{});
+  EXPECT_EQ(flow_.replies, (std::vector{7U, 8U}));
+  EXPECT_TRUE(head_.open() && tail_.open());
+  EXPECT_FALSE(tail_.in_use());
+}
+
+TEST_F(Twins, FailTheirFlowWhenTheOtherConnectionBreaksAndDoNotBlameTheHead) {
+  tail_.node = Fd();
+  tail_.receive(kNow);
+  EXPECT_TRUE(flow_.failure);
+  EXPECT_FALSE(endpoint_.suspect(boot_time()));
+}
+
+TEST_F(Twins, AreNotTakenForRefusedWhenTheHeadStops) {
+  head_.deliver({.type = wire::Type::kStreamClosed}, wire::StreamClosed{.settled = true});
+  EXPECT_TRUE(flow_.failure);
+  EXPECT_TRUE(flow_.replies.empty());
+  EXPECT_FALSE(tail_.in_use());
+}
+
+TEST_F(Twins, EndWithTheirFlow) {
+  head_.detach(flow_, kNow);
+  EXPECT_FALSE(tail_.in_use());
+  tail_.deliver({.id = twin_id_}, wire::Outcome{});
+  EXPECT_TRUE(flow_.replies.empty());
+}
+
+TEST_F(Twins, AreAwaitedOnlyWhileTheirNodeAnswersPings) {
+  head_.check_twins(flow_, kNow + 1s);
+  tail_.deliver({.id = twin_id_ + 1}, wire::Outcome{});
+  head_.check_twins(flow_, kNow + 3s);
+  EXPECT_FALSE(flow_.failure);
+  head_.check_twins(flow_, kNow + 3s + kTwinsPatience);
+  EXPECT_TRUE(flow_.failure);
+  EXPECT_FALSE(tail_.takes_twins(kNow + 3s + kTwinsPatience));
 }
 
 }  // namespace

@@ -1,67 +1,35 @@
 #include "rpc/endpoint.h"
 
 #include "base/error.h"
-#include "rpc/agent_link.h"
-#include "rpc/node_connection.h"
 #include "rpc/shared_segments.h"
 
 namespace leasehold::rpc {
 namespace {
 
 constexpr Duration kGiveUpReleases = 60s;  // After their leases have expired.
-// A node that restarts would otherwise greet all its clients within a second or two, at a cost of
-// several seconds of its work. A client that calls it often is soon back on its own connection.
-constexpr uint32_t kDetoursForARedial = 32;
 
 }  // namespace
-
-void Endpoint::use_agent(AgentLink* agent, size_t place) {
-  place_ = place;
-  agent_ = agent;
-}
-
-Connection* Endpoint::agent_connection(Reactor& reactor, bool may_dial, Time now, Effect effect) {
-  AgentLink* const agent = agent_.load(std::memory_order_relaxed);
-  return agent != nullptr ? agent->connection(reactor, place_, may_dial, now, effect) : nullptr;
-}
 
 void Endpoint::attach(Reactor& reactor, Flow& flow, Time now) {
   Pool& own = flow.upload                                   ? uploads_
               : flow.queues && flow.signal->task != nullptr ? waits_
                                                             : pool(flow.role);
-  Connection* connection =
-      flow.route == Route::kAgent ? agent_connection(reactor, true, now, flow.effect) : nullptr;
-  if (connection == nullptr) connection = reactor.find(own, true, now, flow.effect);
-  if (connection == nullptr && flow.route == Route::kOwnIfOpen && dialled_ &&
-      ++detours_ % kDetoursForARedial != 0)
-    connection = agent_connection(reactor, true, now, flow.effect);
-  const bool by_agent = connection != nullptr && connection->is_shared();
-  if (flow.effect == Effect::kLease && last_by_agent_.load(std::memory_order_relaxed) != by_agent)
-    last_by_agent_ = by_agent;
+  Connection* connection = reactor.find(own, true, now, flow.effect);
   if (connection == nullptr) {
-    if (flow.role == wire::Role::kControl) dialled_ = true;
     auto dial = std::make_unique<Dial>(flow.role, transport_, credentials_);
     if (const Result<> begun = dial->begin(address_, {id_}, now); !begun.ok()) {
       flow.failure =
           fail(begun.error().code, "cannot connect to {}: {}", address_, begun.error().message);
       return note_failure(now);
     }
-    connection = &reactor.adopt(std::make_unique<NodeConnection>(*this, own, std::move(dial), now));
+    connection = &reactor.adopt(std::make_unique<Connection>(*this, own, std::move(dial), now));
   }
   connection->attach(flow, now);
 }
 
 Stream* Endpoint::open_stream(Reactor& reactor, Time now) {
-  Connection* connection = last_by_agent_ ? agent_connection(reactor, false, now) : nullptr;
-  if (Stream* stream = connection != nullptr ? connection->stream_to(*this, true) : nullptr)
-    return stream;
-  connection = reactor.find(control_, false, now);
-  return connection != nullptr ? connection->stream_to(*this, true) : nullptr;
-}
-
-bool Endpoint::reaches_agent() {
-  Reactor::Scope reactor;
-  return agent_connection(*reactor, true, boot_time()) != nullptr;
+  Connection* connection = reactor.find(control_, false, now);
+  return connection != nullptr ? &connection->stream() : nullptr;
 }
 
 std::string Endpoint::why_tcp() const {
@@ -90,7 +58,7 @@ void Endpoint::retire() {
 void Endpoint::adopt_connection(Endpoint& seed) {
   if (id_ == 0 || seed.id_ != 0 || seed.address_ != address_ || seed.answering_node_ != id_) return;
   std::unique_ptr<Connection> connection = seed.control_.take(false, boot_time());
-  const Stream* const stream = connection ? connection->stream_to(seed, true) : nullptr;
+  const Stream* const stream = connection ? &connection->stream() : nullptr;
   // Of several, an older one may be to a node that was there before.
   if (stream == nullptr || stream->incarnation != seed.incarnation_) return;
   answering_node_ = id_;
@@ -100,7 +68,7 @@ void Endpoint::adopt_connection(Endpoint& seed) {
     const Lock lock(mutex_);
     segment_ = stream->segment;
   }
-  static_cast<NodeConnection&>(*connection).move_to(*this);
+  connection->move_to(*this);
   Pool::give_back(std::move(connection));
 }
 

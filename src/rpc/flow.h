@@ -17,22 +17,17 @@ struct Stream;
 struct Signal {
   Task* task = nullptr;  // Null for a plain thread.
   bool raised = false;
+  bool needs_all = false;  // The call can do nothing until every flow is over.
 
   void raise();
 };
 
 // What giving a request up for its node's silence takes. See also Flow::withdraw().
 enum class Effect : uint8_t {
-  kLasting,  // It must not arrive late, or the node holds something for it: the stream is reset.
+  kLasting,  // It must not arrive late, or the node holds something for it: the connection is
+             // closed.
   kLease,    // The reply begins with a token, which is released.
   kNone,
-};
-
-// How a request would best reach its node. Without an agent, all take the client's own connection.
-enum class Route : uint8_t {
-  kOwn,
-  kOwnIfOpen,  // It suits the agent too, and is not worth a handshake.
-  kAgent,
 };
 
 class Flow {
@@ -45,8 +40,10 @@ class Flow {
   // Does what it can without waiting. Gives whether anything moved, or nothing if the stream
   // failed.
   virtual std::optional<bool> advance(Time now) = 0;
-  // It must not wait. `number` is what was given to Connection::begin_request().
-  virtual void on_reply(uint32_t /*number*/, const wire::Frame& /*frame*/, Time /*now*/) {}
+  // It must not wait. `number` is what was given to Connection::submit(). `from` is its own stream,
+  // or a twin's.
+  virtual void on_reply(uint32_t /*number*/, const wire::Frame& /*frame*/, Stream& /*from*/,
+                        Time /*now*/) {}
   // Its call was interrupted. It may queue requests that undo the ones that have no reply yet.
   virtual void withdraw() {}
   virtual bool finished() const = 0;
@@ -65,7 +62,6 @@ class Flow {
   wire::Role role = wire::Role::kControl;  // A fetch reads its connection itself.
   bool upload = false;                     // A task's, with a value too large to queue whole.
   Effect effect = Effect::kLasting;
-  Route route = Route::kOwn;
   bool parked = false;       // The node may well be silent, since it waits for something.
   bool queues = false;       // It may be too, but is not trusted to be.
   uint64_t incarnation = 0;  // If set, only that process will do.
@@ -75,7 +71,7 @@ class Flow {
   Stream* stream = nullptr;  // While it is attached to a connection.
   Signal* signal = nullptr;
   std::optional<Error> failure;
-  bool displaced = false;  // It was only waiting for a connection that another flow has closed.
+  bool displaced = false;  // Its connection has closed before it sent anything.
   bool held_up = false;    // See Connection::await_output().
   bool ready = true;       // advance() may have something to do.
   uint64_t queued_to = 0;  // The place of its last byte in the connection's output.

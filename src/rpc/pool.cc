@@ -12,14 +12,16 @@ constexpr Duration kKeepSparesFor = 10s;
 }  // namespace
 
 Pool::Pool() = default;
-Pool::~Pool() = default;
+Pool::~Pool() { delete last_.load(); }
 
 std::unique_ptr<Connection> Pool::take(bool may_wait, Time now) {
+  if (std::unique_ptr<Connection> last(last_.exchange(nullptr)); last && last->take_up(now))
+    return last;
   const Lock lock(mutex_);
   while (!idle_.empty() && (may_wait || !idle_.back()->dialling())) {
     std::unique_ptr<Connection> connection = std::move(idle_.back());
     idle_.pop_back();
-    if (connection->still_usable(now)) return connection;
+    if (connection->take_up(now)) return connection;
   }
   return nullptr;
 }
@@ -28,13 +30,19 @@ void Pool::give_back(std::unique_ptr<Connection> connection) {
   if (connection->closed()) return;
   connection->rest();
   Pool& pool = connection->pool();
-  const Lock lock(pool.mutex_);
-  const auto place = connection->dialling() ? pool.idle_.begin() : pool.idle_.end();
-  pool.idle_.insert(place, std::move(connection));
+  if (connection->open()) connection.reset(pool.last_.exchange(connection.release()));
+  if (connection) pool.keep(std::move(connection));
+}
+
+void Pool::keep(std::unique_ptr<Connection> connection) {
+  const Lock lock(mutex_);
+  const auto place = connection->dialling() ? idle_.begin() : idle_.end();
+  idle_.insert(place, std::move(connection));
 }
 
 Duration Pool::tidy(Time now) {
   const Lock lock(mutex_);
+  if (Connection* const last = last_.exchange(nullptr)) idle_.emplace_back(last);
   Duration later = kNever;
   for (const std::unique_ptr<Connection>& connection : idle_)
     later = std::min(later, connection->tidy(now));
@@ -48,6 +56,7 @@ Duration Pool::tidy(Time now) {
 
 void Pool::clear() {
   const Lock lock(mutex_);
+  delete last_.exchange(nullptr);
   idle_.clear();
 }
 

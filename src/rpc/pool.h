@@ -1,6 +1,7 @@
 // Connections to one place that no thread is using. Any thread may use it.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -27,6 +28,10 @@ class Pool {
   void clear();
 
  private:
+  void keep(std::unique_ptr<Connection> connection);
+
+  // It owns this one, which is open and was used last. So one thread's calls take no lock.
+  std::atomic<Connection*> last_{nullptr};
   Mutex mutex_;
   std::vector<std::unique_ptr<Connection>> idle_ ABSL_GUARDED_BY(mutex_);
 };

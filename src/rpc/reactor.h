@@ -28,6 +28,8 @@ class Reactor {
 
   // How many nodes the cluster has, which decides how long it polls.
   void note_nodes(size_t nodes) { nodes_ = nodes; }
+  // Looks at the connections that it has taken up after a rest, with one system call for all.
+  void probe(Time now);
   void flush(Time now);
   // Sends and receives what it can. It first sleeps, unless something has set `awake`, until there
   // is something to do, `bell` is readable, or `until`.
@@ -41,7 +43,16 @@ class Reactor {
   void disown();
 
  private:
-  absl::InlinedVector<std::unique_ptr<Connection>, 8> connections_;
+  struct Held {
+    const Pool* pool;  // So that a search touches no other connection.
+    std::unique_ptr<Connection> connection;
+  };
+
+  // Sleeps until one late reply has come, if many are due. Says whether it did.
+  bool sleep_through_replies(Time until);
+
+  absl::InlinedVector<Held, 8> connections_;
+  bool must_probe_ = false;
   Time looked_at_{0};
   size_t nodes_ = 0;
 };

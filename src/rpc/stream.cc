@@ -7,15 +7,16 @@ namespace leasehold::rpc {
 namespace {
 
 constexpr size_t kDirectBytes = 4 * kKiB;
-constexpr size_t kReleasesInARun = 1024;
 // A node's ticks lag its clock, and its clock may be slower than this one.
 constexpr Duration kTicksLag = 1s;
 constexpr int kRateTolerance = 500;
 
+std::atomic<uint64_t> streams{0};
+
 }  // namespace
 
 Stream::Stream(Connection& connection, Endpoint& endpoint)
-    : connection(connection), endpoint(&endpoint), out(connection.out()) {}
+    : connection(connection), endpoint(&endpoint), out(connection.out()), id(++streams) {}
 
 // Into a node's ring, the value goes in one pass with its checksum. It goes past this core's cache,
 // which the node would otherwise have to fetch it from. A last byte is always queued, so that the
@@ -39,17 +40,12 @@ void Stream::add_value(Bytes bytes) {
 uint64_t Stream::add_releases() {
   Releases::List due;
   const uint64_t mark = endpoint->releases.send_on(id, due);
-  for (size_t first = 0; first < due.size(); first += kReleasesInARun) {
-    connection.begin_frames(*this);
-    for (size_t i = first; i < std::min(due.size(), first + kReleasesInARun); ++i)
-      wire::append_request(out.text(), 0, due[i]);
-    connection.end_frames();
-  }
+  for (const wire::Release& release : due) wire::append_request(out.text(), 0, release);
   return mark;
 }
 
 void Stream::note_ticks(uint64_t heard, Time now) {
-  if (heard == 0) return;  // The agent has answered in the node's stead.
+  if (heard == 0) return;  // The connection has answered for a node that has stopped.
   ticks_ = heard;
   ticks_at_ = now;
 }

@@ -1,5 +1,4 @@
-// An ordered stream of requests to one process of one node. A connection to a node has one, and a
-// connection to the host's agent has one for each node.
+// What the requests on a connection know of it: where to queue, and which process will read them.
 #pragma once
 
 #include <memory>
@@ -15,7 +14,7 @@ class Connection;
 class Endpoint;
 
 struct Stream {
-  enum class State : uint8_t { kClosed, kOpening, kOpen };
+  enum class State : uint8_t { kOpening, kOpen, kClosed };
 
   Stream(Connection& connection, Endpoint& endpoint);
 
@@ -33,8 +32,8 @@ struct Stream {
   Connection& connection;
   Endpoint* endpoint;
   wire::OutQueue& out;
-  State state = State::kClosed;
-  uint64_t id = 0;  // New at each opening, and unique in the process.
+  State state = State::kOpening;
+  const uint64_t id;  // Unique in the process.
   uint64_t incarnation = 0;
   std::shared_ptr<const segment::Reader> segment;  // Null over TCP.
   uint32_t replies_due = 0;  // To the requests that the node answers without waiting.

@@ -68,7 +68,7 @@ class Gate::Greeting final : public Connection {
     std::optional<Rings> rings;
     std::vector<int> files;
     if (local_) {
-      Result<Fd> created = Rings::create(options.reply_ring);
+      Result<Fd> created = Rings::create();
       LH_TRY(created);
       rings_file = std::move(*created);
       Result<Rings> mapped = Rings::map(rings_file, Side::kNode);

@@ -20,7 +20,6 @@ class Gate {
     std::string local_name;  // Of the abstract socket. The default is made from the incarnation.
     std::string socket_dir;  // If it is set, the gate has a SocketFile there too.
     int segment_file = -1;   // Read-only. Local clients get a copy after their rings, if it is set.
-    uint64_t reply_ring = Rings::kUsualReplyBytes;
     size_t max_connections = 0;
     std::function<size_t()> connections;
     std::function<size_t()> peers = [] { return 0; };  // Those among the connections.

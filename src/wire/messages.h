@@ -68,12 +68,7 @@ enum class Type : uint8_t {
   kCopyCount = 32,
   kNotice = 34,
   kReadChunk = 35,
-  // Only between a client and its host's agent. See agent_messages.h.
-  kOpenStream = 96,
-  kStreamOpened = 97,
   kStreamClosed = 98,
-  kForward = 99,
-  kNameClient = 100,  // From an agent to a node.
 };
 
 constexpr bool is_for_peers(Type type) {
@@ -107,7 +102,7 @@ struct Header {
   uint32_t size = 0;  // Of the body.
   Type type = Type::kReply;
   Status status = Status::kOk;
-  uint16_t client = 0;  // Whom an agent asks for. See NameClient.
+  uint16_t job = 0;  // Whose request it is. Nodes do not yet tell jobs apart.
   uint32_t id = 0;
   uint32_t epoch = 0;  // In a reply, that of the node's map.
 };
@@ -211,13 +206,12 @@ struct Search {
   bool operator==(const Search&) const = default;
 };
 
-// It has no reply. It tells the statistics who Header::client is, or with no name, that it has
-// gone.
-struct NameClient {
-  static constexpr Type kType = Type::kNameClient;
-  uint16_t client = 0;
-  std::string_view name;
-  LH_FIELDS(m.client, m.name)
+// The last frame from a node that stops cleanly. What is unanswered stays so.
+struct StreamClosed {
+  static constexpr Type kType = Type::kStreamClosed;
+  std::string why;
+  bool settled = false;  // No write that is unanswered has taken effect, or will.
+  LH_FIELDS(m.why, m.settled)
 };
 
 struct Lookup {

@@ -20,11 +20,10 @@ enum class Side : uint8_t { kClient, kNode };
 
 class Rings {
  public:
-  static constexpr uint64_t kUsualReplyBytes = 64 * 1024;
+  static constexpr uint64_t kReplyBytes = 64 * 1024;
 
-  // The file is sealed, so that neither side can shrink it under the other. The reply ring's size
-  // is a power of two.
-  static Result<Fd> create(uint64_t reply_bytes = kUsualReplyBytes);
+  // The file is sealed, so that neither side can shrink it under the other.
+  static Result<Fd> create();
   static Result<Rings> map(const Fd& file, Side side);
 
   // These give nothing if the other side has broken the rules.

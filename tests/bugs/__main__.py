@@ -77,7 +77,7 @@ def command_for(case, flags, cores, listing):
 
 def environment():
     kept = {k: v for k, v in os.environ.items() if not k.startswith(("LEASEHOLD_", "ETCD"))}
-    return kept | {"LEASEHOLD_AGENT": "", "OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo"}
+    return kept | {"OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo"}
 
 
 def judge(case, code, has_marks):

@@ -194,32 +194,6 @@ class Injector:
                     node.wipe()
                 yield
 
-    def _spare_the_nodes(self) -> None:
-        self.fault.harmless = self.fault.loses_messages = True
-
-    def agent_kill(self) -> Injection:
-        """The agents die several times, each time after clients have found them again."""
-        self._spare_the_nodes()
-        for _ in range(3):
-            end_all(self.bed.agents, self.rng.choice((signal.SIGKILL, signal.SIGTERM)))
-            time.sleep(self.rng.choice((0, 0.5)))
-            for agent in self.bed.agents:
-                agent.start_until_ready()
-            time.sleep(self.rng.uniform(2, 2.5))
-        yield
-
-    def agent_pause(self) -> Injection:
-        """What the agents hold reaches the nodes late, well after its clients have retried."""
-        self._spare_the_nodes()
-        return self._pause(self.bed.agents)
-
-    def agent_and_node(self) -> Injection:
-        """The same, with a change of term before it arrives."""
-        for _ in self._pause(self.bed.agents):
-            time.sleep(self.rng.uniform(0, 1))
-            yield from self.kill()
-            self.bed.wait_until_whole()
-
     def _pause(self, programs: Sequence[Program]) -> Injection:
         self._name(programs)
         self.fault.silenced += _ips(programs)
@@ -393,9 +367,6 @@ FAULTS: dict[str, Callable[[Injector], Injection]] = {
     "lose-while-away": Injector.lose_while_away,
     "roll-on-ready": partial(Injector.roll_on_ready, segments=[True]),
     "roll-no-segment": partial(Injector.roll_on_ready, segments=[False, True]),
-    "agent-kill": Injector.agent_kill,
-    "agent-pause": Injector.agent_pause,
-    "agent-and-node": Injector.agent_and_node,
     "stall": Injector.stall,
     "stall-and-lose": partial(Injector.lose_while_away, first="stall", after=3.5),
     "lose-late": partial(Injector.lose_while_away, after=8),
@@ -411,7 +382,6 @@ _BRIEF = (
     "late-bounce",
     "roll-on-ready",
     "roll-no-segment",
-    "agent-kill",
 )
 
 

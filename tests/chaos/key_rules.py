@@ -232,7 +232,7 @@ class KeyCheck:
                     return
 
     def _check_leak(self, put: Op, sightings: list[Op]) -> None:
-        """No fault of nodes, links or agents may lose a read for good."""
+        """No fault of nodes or links may lose a read for good."""
         gets = [op for op in sightings if op.kind == "get" and op.slot != AUDITOR]
         if (
             sightings[-1].slot == AUDITOR

@@ -111,7 +111,6 @@ class Fault:
     loss: bool = False  # It went beyond what P7 covers, and the loss was counted.
     lost: list[int] | None = None  # The partitions that had every copy erased. None is all of them.
     harmless: bool = False  # It may fail no request.
-    loses_messages: bool = False  # Though harmless, it may lose a grant, or delay a release.
     outages: list[Outage] | None = None  # None is one of everything, from `start` to `end`.
 
     def __post_init__(self) -> None:

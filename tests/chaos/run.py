@@ -20,10 +20,7 @@ from .faults import FAULTS, SINGLE_NODE_FAULTS, inject
 from .record import AUDITOR, Lines, Violation
 from .testbed import Stats, StuckError, Testbed, end_all, wait_until
 
-_SHORT = (
-    *("kill", "pause-editor", "cut-cluster", "wipe", "restart-all", "client-crash"),
-    "agent-pause",
-)
+_SHORT = ("kill", "pause-editor", "cut-cluster", "wipe", "restart-all", "client-crash")
 _SHORT_SINGLE = ("bounce", "client-crash")
 _SCRATCH = Path("/dev/shm")
 _FULL = 0.8
@@ -32,7 +29,6 @@ _FILLER_SIZE = 24 << 10
 _LARGEST_MIRROR = 1 << 20
 _RECEIPT_SECONDS = 601
 _AGE_AGAIN_SECONDS = 15
-_AGENT_BYTES = 100_000  # Far more than its handshakes.
 
 
 def run_isolated(nodes: int, seed: int, records: Path) -> None:
@@ -80,11 +76,6 @@ def _fill(bed: Testbed) -> None:
     if bed.etcd and size > 60 * _SLOWEST_FILL:  # The load alone is too slow for these.
         _put_filler(bed, size)
     wait_until("the nodes to be full", full, max(60, size / _SLOWEST_FILL))
-
-
-def _await_agent(bed: Testbed) -> None:
-    if bed.agents and "shared" in bed.args.roles.split(","):
-        wait_until("clients to use the agent", lambda: bed.bytes_through_agent() > _AGENT_BYTES)
 
 
 def _inject_all(bed: Testbed, schedule: list[str]) -> Iterator[Violation]:
@@ -159,7 +150,6 @@ def drive(args: argparse.Namespace) -> None:
     try:
         bed.start()
         _fill(bed)
-        _await_agent(bed)
         for violation in itertools.chain(_inject_all(bed, schedule), _audit_and_empty(bed)):
             violations.add(vars(violation))
     except StuckError as error:

@@ -24,7 +24,7 @@ class Setting:
         return all(fault.harmless for fault in self.during(start, end))
 
     def loses_nothing(self, start: float, end: float) -> bool:
-        return all(f.harmless and not f.loses_messages for f in self.during(start, end))
+        return all(f.harmless for f in self.during(start, end))
 
     def ended_cleanly(self, op: Op) -> bool:
         """Whether the process that made the call lived to send all its releases."""

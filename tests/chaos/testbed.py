@@ -4,7 +4,6 @@ import argparse
 import contextlib
 import itertools
 import json
-import re
 import secrets
 import signal
 import subprocess
@@ -181,13 +180,6 @@ class Testbed:
             self.make_client(f"client{n}", next(hosts), args.roles, awaits=n % 2 == 0)
             for n in range(args.clients)
         ]
-        # Clients on the other hosts go without.
-        with_agents = [self.outside, *(node.host for node in self.nodes[::2])] if self.etcd else []
-        agent = [args.leasehold, "agent", "--secret-file", self.secret, "--threads", 2]
-        self.agents = [
-            Program(f"agent{n}", host, self.records, lambda: agent)
-            for n, host in enumerate(with_agents)
-        ]
         self.prober = self.make_client("probe", self.outside, "probe")
         self.last_stats: list[Stats] = []
         self._markers: list[subprocess.Popen[bytes]] = []
@@ -235,7 +227,7 @@ class Testbed:
             node.evictions.touch()
             command = [sys.executable, "-m", str(__package__), "mark", str(node.evictions)]
             self._markers.append(subprocess.Popen(command))
-        for program in (*self.etcd, *self.nodes, *self.agents):
+        for program in (*self.etcd, *self.nodes):
             program.start()
         if self.etcd:
             found(self.args.leasehold, self.etcd_urls, self.etcd[0].host)
@@ -244,7 +236,7 @@ class Testbed:
             program.start()
 
     def check_processes(self) -> None:
-        for program in (*self.etcd, *self.nodes, *self.agents, *self.clients, self.prober):
+        for program in (*self.etcd, *self.nodes, *self.clients, self.prober):
             program.check()
 
     def stats(self, through: Node | None = None) -> list[Stats]:
@@ -284,13 +276,6 @@ class Testbed:
         wait_until(
             "the cluster to be whole", lambda: sum(map(whole, self.stats())) == len(self.nodes)
         )
-
-    def bytes_through_agent(self) -> int:
-        """What the kernel says that the first agent has sent on the connections that it has now."""
-        command = [*self.outside.enter, "ss", "--tcp", "--info", "--processes", "--oneline"]
-        sockets = subprocess.run(command, capture_output=True, text=True, check=True).stdout
-        sent = re.findall(rf"pid={self.agents[0].pid},.* bytes_acked:(\d+)", sockets)
-        return sum(map(int, sent))
 
     def lost_partitions(self) -> int:
         return int(max(s.get("cluster", {}).get("lost_partitions", 0) for s in self.last_stats))

@@ -1,7 +1,7 @@
 """The load: each role is one thread of a client process, and runs until told to stop.
 
 GROUP/hot/ERA/N      a few keys that every client of the group fights over
-GROUP/thin/ERA/N     the same, in batches so thinly spread that a host's agent carries them
+GROUP/thin/ERA/N     the same, in batches that are thinly spread over the nodes
 GROUP/own/SLOT/...   values that one client consumes, and at once asks for again
 GROUP/listed/...     kept values that one client changes and lists
 GROUP/counter/N      keys that are overwritten without pause, and read meanwhile

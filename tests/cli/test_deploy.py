@@ -83,7 +83,7 @@ def test_a_pod_reaches_the_daemonsets_node_on_its_machine_by_shared_memory(isola
     (node,) = manifest("daemonset.yaml", "DaemonSet")["containers"]
     (init,) = manifest("daemonset.yaml", "Job")["containers"]
     pod = manifest("client.yaml", "Pod")
-    (job,), (agent,) = pod["containers"], pod["initContainers"]
+    (job,) = pod["containers"]
     small = {"LEASEHOLD_MEMORY": "16MiB", "LEASEHOLD_ETCD": "http://m9:2379"}
     first, second = (container(node, n, n, **small) for n in (1, 2))
     output = isolated(f"""
@@ -92,9 +92,8 @@ def test_a_pod_reaches_the_daemonsets_node_on_its_machine_by_shared_memory(isola
           --listen-peer-urls http://127.0.0.1:2380 --advertise-client-urls http://m9:2379 2> etcd &
         {first} > first & first=$!
         {second} > second &
-        {container(agent, 1, 3)} > agent &
         {container(init, 2, 2, LEASEHOLD_ETCD="http://m9:2379")}
-        ready first; ready second; ready agent
+        ready first; ready second
         {container(job, 1, 3)}
         {container(job, 1, 3, mounts=False)}
         {container(job, 1, 3, ["put", "key", "--value", "survived"])}
@@ -105,7 +104,7 @@ def test_a_pod_reaches_the_daemonsets_node_on_its_machine_by_shared_memory(isola
         {container(job, 1, 3, ["stat"])}
     """)
     assert "198.18.0.1:7400 shm\n" in output
-    assert "198.18.0.2:7400 tcp+agent (" in output
+    assert "198.18.0.2:7400 tcp (" in output
     assert re.search(r"0\.1:7400 tcp \(.*another network namespace.*mount its /dev/shm/", output)
     assert "survived beside 1 socket\n" in output
     assert sorted(re.findall(r":7400 +[0-9a-f]{16} +(\w+)", output)) == ["m1", "m2"]

@@ -77,22 +77,17 @@ def test_they_say_why_puts_are_refused_and_who_is_to_blame(serve):
 
 HOLDER = """
 import sys, leasehold
-client = leasehold.Client(sys.argv[1], name="crashes", transport="tcp", agent=sys.argv[2])
+client = leasehold.Client(sys.argv[1], name="crashes", transport="tcp")
 keys = [f"large{i}" for i in range(32)]
-leases = [client.lease_many(half) for half in (keys[:16], keys[16:])]  # Thin enough for the agent.
+leases = client.lease_many(keys)
 print(flush=True)
 sys.stdin.read()
 """
 
 
-@pytest.mark.parametrize("by_agent", [False, True])
-def test_a_crashed_client_is_named_until_its_leases_end(service, by_agent):
+def test_a_crashed_client_is_named_until_its_leases_end(service):
     cluster = service("up", "--nodes=8", "--memory=16MiB", "--lease-ttl=5s")
-    name = os.urandom(8).hex()
-    agent = service("agent", "--threads=1", "--name", name if by_agent else f"not-{name}")
-    files = Path(f"/proc/{agent.process.pid}/fd")
-    idle = len(list(files.iterdir()))
-    tidy = leasehold.Client(cluster.address, name="tidy", agent="")
+    tidy = leasehold.Client(cluster.address, name="tidy")
     tidy.put_many({"small": b"x"} | {f"large{i}": bytes(MIB // 4) for i in range(32)})
 
     def holders():
@@ -101,10 +96,9 @@ def test_a_crashed_client_is_named_until_its_leases_end(service, by_agent):
             leased[client["name"], client["connected"]] += client["leased_bytes"]
         return +leased
 
-    command = [sys.executable, "-c", HOLDER, cluster.address, name]
+    command = [sys.executable, "-c", HOLDER, cluster.address]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
         assert holder.stdout.readline()
-        assert (len(list(files.iterdir())) > idle + 2) == by_agent
         # A slow lookup is sent to the other copy too, and the spare lease is released afterwards.
         wait_for(lambda: holders() == {("crashes", True): 8 * MIB})
         holder.kill()

@@ -60,7 +60,6 @@ def test_every_command_refuses_a_short_secret(node, tmp_path):
     flag = f"--secret-file={tmp_path / 'short'}"
     said = complaint("serve", LISTEN, "--memory=16MiB", flag)
     assert "the secret must be 16 bytes or more" in said
-    assert complaint("agent", f"--name=test-{node.process.pid}", flag) == said
     assert node.complaint("get", "key", flag) == said
 
 

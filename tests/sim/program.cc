@@ -31,8 +31,7 @@ Program::Program(Fleet& fleet, int host, Wiretap& wiretap, Duration timeout, boo
   ClientOptions options{.transport = Transport::kTcp,
                         .timeout = timeout,
                         .secret = std::string(kSecret),
-                        .name = "simulated",
-                        .agent = ""};
+                        .name = "simulated"};
   options.interrupted = [this] { return world_.below(1000) < interrupt_permille_; };
   inside_.reset(new Inside{*Client::open(seeds_of(fleet), options)});
 }

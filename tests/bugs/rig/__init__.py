@@ -5,7 +5,7 @@ from .clocks import Clock, Remote
 from .cluster import FEW_THREADS, LEAN, Cluster
 from .etcd import Etcd
 from .network import Proxy, free_address, nft
-from .nodes import Agent, Node, init, up
+from .nodes import Node, init, up
 from .outcome import (
     CONTROL,
     allow_only,
@@ -37,7 +37,6 @@ __all__ = [
     "CONTROL",
     "FEW_THREADS",
     "LEAN",
-    "Agent",
     "Clock",
     "Cluster",
     "Etcd",

@@ -132,13 +132,6 @@ class Node(_Signalled):
         return own
 
 
-class Agent(_Signalled):
-    def __init__(self, *flags):
-        self.name = f"case{os.getpid()}"
-        self.process = spawn(BINARY, "agent", "--name", self.name, *flags, stdout=subprocess.PIPE)
-        ready(self.process)
-
-
 def up(nodes, mib):
     """Gives the addresses of `leasehold up`."""
     command = [BINARY, "up", f"--nodes={nodes}", f"--memory={mib}MiB"]

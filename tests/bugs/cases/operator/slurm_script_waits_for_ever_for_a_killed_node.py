@@ -18,7 +18,6 @@ tools = {
 while [[ $1 == -* ]]; do shift; done
 trap 'kill $(jobs -p); wait' TERM
 for i in 1 2 3; do
-  if [[ $2 == agent ]]; then "$@" --name agent$i & continue; fi
   SLURMD_NODENAME=127.0.0.$i "${{@/#0.0.0.0:/127.0.0.$i:}}" --threads 1 &
   if ((i == 3 && {int(not rig.CONTROL)})); then
     kill -KILL $! && echo "srun: error: 127.0.0.3: task 2: Killed" >&2

@@ -1,1 +1,0 @@
-leasehold_library(agent USES leasehold_rpc)
