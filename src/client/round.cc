@@ -8,6 +8,8 @@ namespace leasehold::client {
 namespace {
 
 constexpr size_t kUsualNodes = 64;
+// A write's floor and deadline are reckoned from its head's ticks, so that answers now and then.
+constexpr Duration kHearHeadEvery = 10s;
 
 }  // namespace
 
@@ -18,19 +20,22 @@ Error Reply::error() const {
              : error;
 }
 
-void Round::add(Endpoint& endpoint, size_t item, Duration silence_timeout) {
-  auto* exchange = std::find_if(exchanges_.begin(), exchanges_.end(),
-                                [&](const Exchange& each) { return each.endpoint == &endpoint; });
-  if (exchange == exchanges_.end()) {
-    if (exchanges_.size() == 1)
-      exchanges_.reserve(std::min(call_.core().router.nodes(), kUsualNodes));
-    exchange = &exchanges_.emplace_back(*this, endpoint);
-  }
-  exchange->upload |= rpc::Task::current() != nullptr && conversation_.is_upload(item);
-  exchange->silence_timeout = exchange->items.empty()
-                                  ? silence_timeout
-                                  : std::min(exchange->silence_timeout, silence_timeout);
-  exchange->items.push_back({static_cast<uint32_t>(item)});
+Round::Exchange& Round::exchange_with(Endpoint& endpoint) {
+  auto* const known = std::ranges::find(exchanges_, &endpoint, &Exchange::endpoint);
+  if (known != exchanges_.end()) return *known;
+  if (exchanges_.size() == 1)
+    exchanges_.reserve(std::min(call_.core().router.nodes(), kUsualNodes));
+  return exchanges_.emplace_back(*this, endpoint);
+}
+
+void Round::add(Endpoint& endpoint, size_t item, Duration silence_timeout, Endpoint* tail) {
+  Exchange& exchange = exchange_with(endpoint);
+  exchange.upload |= rpc::Task::current() != nullptr && conversation_.is_upload(item);
+  exchange.silence_timeout = std::min(exchange.silence_timeout, silence_timeout);
+  // There must be time to try again, should this client be cut off from the tail alone.
+  const bool patient = !call_.brief() && call_.core().options.timeout >= 2 * rpc::kTwinsPatience;
+  exchange.items.push_back(
+      {.number = static_cast<uint32_t>(item), .tail = patient ? tail : nullptr});
 }
 
 void Round::run() {
@@ -51,7 +56,22 @@ void Round::begin(Driver& driver) {
     exchange.queues = conversation_.queues();
     flows.push_back(&exchange);
   }
+  listen_to_tails();
   driver.add(flows);
+}
+
+void Round::listen_to_tails() {
+  if (call_.core().inherited()) return;
+  const rpc::Reactor::Scope reactor;
+  const Endpoint* last = nullptr;
+  Time now{0};
+  for (const Exchange& exchange : exchanges_) {
+    for (const Exchange::Item& item : exchange.items) {
+      if (item.tail == nullptr || item.tail == last) continue;
+      if (std::exchange(last, item.tail) == nullptr) now = boot_time();
+      item.tail->listen(*reactor, now);
+    }
+  }
 }
 
 bool Round::over() const {
@@ -81,11 +101,11 @@ std::optional<bool> Round::Exchange::advance(Time now) {
   if (!connection.has_room() || !connection.take_turn(*this)) return false;
   if (emitted_ == 0 && id_ == 0) releases = stream->add_releases();
   round_->company_ = items.size();
-  round_->now_ = now;
+  round_->now_ = stream->queued_at = now;
   // Half a request could be given up only by closing the connection under other calls.
   const bool whole = signal->task != nullptr && !upload;
   while (sending() && !failure && (connection.has_room() || (id_ != 0 && whole))) {
-    if (id_ == 0) id_ = connection.submit(*this, emitted_);
+    if (id_ == 0) submit_next(now);
     if (!round_->conversation_.emit(items[emitted_].number, id_, *stream)) continue;
     id_ = 0;
     ++emitted_;
@@ -94,6 +114,16 @@ std::optional<bool> Round::Exchange::advance(Time now) {
   if (id_ == 0 && !upload) connection.end_turn();
   connection.flush(now);
   return true;
+}
+
+void Round::Exchange::submit_next(Time now) {
+  id_ = stream->connection.submit(*this, emitted_);
+  stream->return_to = {};
+  Endpoint* const tail = items[emitted_].tail;
+  if (tail == nullptr || now - stream->ticks_heard_at() >= kHearHeadEvery) return;
+  if (rpc::Connection* const other =
+          rpc::this_thread.reactor->find_for_twin(tail->pool(wire::Role::kControl), now))
+    stream->return_to = {other->stream().return_address, stream->connection.add_twin(id_, *other)};
 }
 
 void Round::Exchange::withdraw() {

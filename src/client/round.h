@@ -47,7 +47,10 @@ class Round {
  public:
   Round(Call& call, Conversation& conversation) : call_(call), conversation_(conversation) {}
 
-  void add(Endpoint& endpoint, size_t item, Duration silence_timeout = kNever);
+  // For a first attempt at a write, `tail` may be the last copy, which can then answer it. emit()
+  // must pass Stream::return_to on.
+  void add(Endpoint& endpoint, size_t item, Duration silence_timeout = kNever,
+           Endpoint* tail = nullptr);
   void run();
   // The same in steps, for a caller that has other work meanwhile. end() reports the failures.
   void begin(Driver& driver);
@@ -75,15 +78,21 @@ class Round {
     struct Item {
       uint32_t number;
       bool answered = false;
+      Endpoint* tail = nullptr;
     };
-    absl::InlinedVector<Item, 8> items;
+    absl::InlinedVector<Item, 6> items;
 
    private:
+    void submit_next(Time now);
+
     Round* round_;
     size_t emitted_ = 0;
     size_t answered_ = 0;
     uint32_t id_ = 0;  // Of the request that is partly queued, if any.
   };
+
+  Exchange& exchange_with(Endpoint& endpoint);
+  void listen_to_tails();
 
   Call& call_;
   Conversation& conversation_;

@@ -71,13 +71,23 @@ void note_heads(const Routes& routes) {
   for (size_t i = 0; i < heads.size(); ++i) routes.endpoints[i]->note_heading(heads[i], now);
 }
 
-}  // namespace
-
-Endpoint* Routes::head_of(PartitionId id) const {
-  const std::vector<Copy>& chain = partition(id).chain;
-  const bool up = !chain.empty() && map.members[chain[0].member].up;
-  return up ? endpoints[chain[0].member] : nullptr;
+std::vector<Routes::Way> ways_of(const Routes& routes) {
+  const auto is_up = [&](const Copy& copy) { return routes.map.members[copy.member].up; };
+  const auto is_sound = [&](const Copy& copy) {
+    return is_up(copy) && copy.state == CopyState::kInSync;
+  };
+  std::vector<Routes::Way> ways(routes.map.cluster == 0 ? 1 : kPartitions);
+  for (PartitionId id = 0; id < ways.size(); ++id) {
+    const std::vector<Copy>& chain = routes.partition(id).chain;
+    ways[id].term = routes.partition(id).term;
+    if (!chain.empty() && is_up(chain[0])) ways[id].head = chain[0].member;
+    if (chain.size() > 1 && std::ranges::all_of(chain, is_sound))
+      ways[id].tail = chain.back().member;
+  }
+  return ways;
 }
+
+}  // namespace
 
 bool Routes::lists(const Endpoint& endpoint, uint64_t incarnation) const {
   for (size_t i = 0; i < endpoints.size(); ++i) {
@@ -238,6 +248,7 @@ Result<> Router::take(wire::MapReply& reply, wire::HeldPartitions partitions, En
 
 void Router::install(std::shared_ptr<Routes> routes, Endpoint& from) {
   const std::string host = host_name();
+  routes->ways = ways_of(*routes);
   const Lock lock(mutex_);
   if (routes_ && routes_->map.cluster == routes->map.cluster &&
       routes_->map.epoch >= routes->map.epoch)

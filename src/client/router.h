@@ -19,14 +19,28 @@ using rpc::Stream;
 class Call;
 
 struct Routes {
+  // All that a write needs of its partition, so that routing a key touches one cache line.
+  struct Way {
+    static constexpr uint16_t kNone = UINT16_MAX;
+    Term term = 0;
+    uint16_t head = kNone;  // If it is up.
+    uint16_t tail = kNone;  // If it is another, and every copy is up and in sync.
+  };
+
   PartitionMap map;  // Without its partitions.
   wire::HeldPartitions partitions;
   std::vector<Endpoint*> endpoints;  // One for each member.
   std::vector<bool> on_this_host;
+  std::vector<Way> ways;
 
   // A lone node's partitions are all alike, so one of them stays in the cache for all.
   const Partition& partition(PartitionId id) const { return partitions[map.cluster == 0 ? 0 : id]; }
-  Endpoint* head_of(PartitionId id) const;  // Null if it is down.
+  const Way& way(PartitionId id) const { return ways[map.cluster == 0 ? 0 : id]; }
+  Endpoint* endpoint(uint16_t member) const {
+    return member == Way::kNone ? nullptr : endpoints[member];
+  }
+  Endpoint* head_of(PartitionId id) const { return endpoint(way(id).head); }
+  Endpoint* tail_of(PartitionId id) const { return endpoint(way(id).tail); }
   // Whether the map lists that process as up.
   bool lists(const Endpoint& endpoint, uint64_t incarnation) const;
 };

@@ -2,13 +2,16 @@
 
 #include <algorithm>
 
+#include "base/key.h"
+
 namespace leasehold::client {
 
 TaskWrites::Listed::Listed(TaskWrites& writes, std::span<const PutItem> items) : writes_(writes) {
   if (writer_ == nullptr || items.empty()) return;
   items_ = items;
   const Lock lock(writes_.mutex_);
-  for (const PutItem& item : items_) writes_.by_key_[std::string(item.key)].insert(writer_);
+  for (const PutItem& item : items_)
+    writes_.by_key_[hash_key(item.key)].push_back({item.key, writer_});
   writes_.empty_ = false;
 }
 
@@ -16,9 +19,11 @@ TaskWrites::Listed::~Listed() {
   if (items_.empty()) return;
   const Lock lock(writes_.mutex_);
   for (const PutItem& item : items_) {
-    const auto found = writes_.by_key_.find(std::string(item.key));
-    if (found == writes_.by_key_.end()) continue;
-    found->second.erase(writer_);
+    const auto found = writes_.by_key_.find(hash_key(item.key));
+    const auto is_own = [&](const Write& each) {
+      return each.writer == writer_ && each.key.data() == item.key.data();
+    };
+    found->second.erase(std::ranges::find_if(found->second, is_own));
     if (found->second.empty()) writes_.by_key_.erase(found);
   }
   writes_.empty_ = writes_.by_key_.empty();
@@ -27,8 +32,9 @@ TaskWrites::Listed::~Listed() {
 void TaskWrites::await_interrupted(std::span<const PutItem> items) const {
   await([&](const ByKey& by_key) {
     return std::ranges::any_of(items, [&](const PutItem& item) {
-      const auto found = by_key.find(std::string(item.key));
-      return found != by_key.end() && std::ranges::any_of(found->second, rpc::is_cancelled);
+      const auto found = by_key.find(hash_key(item.key));
+      return found != by_key.end() &&
+             std::ranges::any_of(found->second, rpc::is_cancelled, &Write::writer);
     });
   });
 }
@@ -36,7 +42,9 @@ void TaskWrites::await_interrupted(std::span<const PutItem> items) const {
 void TaskWrites::await_interrupted(std::string_view prefix) const {
   await([&](const ByKey& by_key) {
     return std::ranges::any_of(by_key, [&](const auto& each) {
-      return each.first.starts_with(prefix) && std::ranges::any_of(each.second, rpc::is_cancelled);
+      return std::ranges::any_of(each.second, [&](const Write& write) {
+        return write.key.starts_with(prefix) && rpc::is_cancelled(write.writer);
+      });
     });
   });
 }

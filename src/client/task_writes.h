@@ -6,7 +6,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <atomic>
@@ -38,7 +38,12 @@ class TaskWrites {
   void await_interrupted(std::string_view prefix) const;
 
  private:
-  using ByKey = absl::flat_hash_map<std::string, absl::flat_hash_set<const rpc::Cancelled*>>;
+  struct Write {
+    std::string_view key;
+    const rpc::Cancelled* writer;
+  };
+  // By the key's hash, so that listing one allocates nothing.
+  using ByKey = absl::flat_hash_map<uint64_t, absl::InlinedVector<Write, 1>>;
 
   void await(absl::FunctionRef<bool(const ByKey&)> has_interrupted) const;
 

@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/error.h"
+#include "base/prefetch.h"
 
 #include "client/lookup.h"
 #include "client/questions.h"
@@ -179,6 +180,8 @@ class Writes final : public Conversation {
     tick_ = wire::tick_of(routes.map);
     Unsent unsent{routes, {call_, *this}, {call_, *this}, {call_, routes, tentative_}};
     const std::vector<size_t> unfenced = fence_abandoned(routes);
+    for (const State& state : states_)
+      prefetch_to_read(&routes.way(routes.map.partition_of(state.hash)));
     burst_ = 0;
     turned_back_ = false;
     for (size_t i = 0; i < items_.size() && !turned_back_; ++i) {
@@ -359,9 +362,10 @@ class Writes final : public Conversation {
       return on_failure(i, {Errc::kUnavailable, "the node that heads the key's partition is down"},
                         false);
     }
-    const Term term = routes.partition(partition).term;
+    const Term term = routes.way(partition).term;
     if (std::exchange(state.term, term) != term) state.least_floor = state.doubtful_floor = 0;
-    round.add(*head, i);
+    const bool plain = kind_ == WriteKind::kPut && state.first_floor == 0 && !state.needs_room;
+    round.add(*head, i, kNever, plain ? routes.tail_of(partition) : nullptr);
   }
 
   bool is_upload(size_t i) const override { return states_[i].size > kLargestShared; }
@@ -371,14 +375,14 @@ class Writes final : public Conversation {
   void choose_floor(State& state, const Stream& stream) const {
     if (std::exchange(state.incarnation, stream.incarnation) != stream.incarnation)
       state.doubtful_floor = 0;
-    state.floor = std::max({first_version(state.term) + stream.ticks(boot_time(), tick_),
+    state.floor = std::max({first_version(state.term) + stream.ticks(stream.queued_at, tick_),
                             state.least_floor, state.doubtful_floor});
   }
 
   // It rests on one reading of the clock. A pause before that shows here, and one after it at the
   // node.
   uint64_t deadline_on(const Stream& stream) const {
-    const Time now = boot_time();
+    const Time now = stream.queued_at;
     // That is before the last ticks that the node has told of. Zero would mean no deadline.
     if (now > send_by_) return std::max<uint64_t>(stream.ticks(Time(0), tick_), 2) - 1;
     return stream.deadline_in_ticks(std::min(call_.deadline(), now + kLongestFlight), now, tick_);
@@ -402,11 +406,11 @@ class Writes final : public Conversation {
     if (kind_ != WriteKind::kPut) return true;
     if (!std::exchange(sending.begun, true)) {
       const bool tentative = tentative_ || may_be_crowded_out(i) ||
-                             (item.options.wait > 0s && boot_time() < wait_ends(i));
+                             (item.options.wait > 0s && stream.queued_at < wait_ends(i));
       wire::append_request(stream.out.text(), id,
                            wire::Put{state.term, state.id, state.floor, state.first_floor, item.key,
                                      state.size, item.options.retention, item.options.if_absent,
-                                     deadline, state.first_term, tentative});
+                                     deadline, state.first_term, tentative, stream.return_to});
     }
     if (sending.bytes < state.size) stream.add_value(next_slice(item, sending));
     if (sending.bytes < state.size) return false;

@@ -8,6 +8,10 @@ target_link_libraries(across_nodes_test test_support leasehold_cli)
 target_compile_definitions(across_nodes_test PRIVATE
                            LEASEHOLD_CALM_TESTS="${CMAKE_CURRENT_SOURCE_DIR}/calm.txt")
 add_dependencies(across_nodes_test leasehold)
+# See client_costs_test.cc.
+foreach(counted _Znwm pthread_mutex_unlock _ZN9leasehold9boot_timeEv sendmsg recv)
+  target_link_options(across_nodes_test PRIVATE LINKER:--wrap=${counted})
+endforeach()
 
 # Most of the time goes in waiting for clusters to form, so the parts can run side by side.
 function(cluster_tests name filter parts)

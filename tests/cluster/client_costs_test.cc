@@ -1,0 +1,123 @@
+// What a call costs its own thread. The linker sends each call of NAME to __wrap_NAME.
+#include <poll.h>
+#include <sys/socket.h>
+
+#include "cluster.h"
+#include "rpc/thread.h"
+
+namespace {
+
+struct Costs {
+  int allocations = 0;
+  int locks = 0;
+  int clock_readings = 0;
+  int sends = 0;
+  int empty_reads = 0;
+  int sent_to = -1;  // The last sockets.
+  int heard_from = -1;
+};
+constinit thread_local Costs costs;
+
+}  // namespace
+
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming,cert-dcl*)
+extern "C" {
+void* __real__Znwm(size_t size);
+void* __wrap__Znwm(size_t size) {
+  ++costs.allocations;
+  return __real__Znwm(size);
+}
+
+int __real_pthread_mutex_unlock(pthread_mutex_t* mutex);
+int __wrap_pthread_mutex_unlock(pthread_mutex_t* mutex) {
+  ++costs.locks;
+  return __real_pthread_mutex_unlock(mutex);
+}
+
+int64_t __real__ZN9leasehold9boot_timeEv();
+int64_t __wrap__ZN9leasehold9boot_timeEv() {
+  ++costs.clock_readings;
+  return __real__ZN9leasehold9boot_timeEv();
+}
+
+ssize_t __real_sendmsg(int fd, const msghdr* message, int flags);
+ssize_t __wrap_sendmsg(int fd, const msghdr* message, int flags) {
+  ++costs.sends;
+  costs.sent_to = fd;
+  return __real_sendmsg(fd, message, flags);
+}
+
+ssize_t __real_recv(int fd, void* bytes, size_t size, int flags);
+ssize_t __wrap_recv(int fd, void* bytes, size_t size, int flags) {
+  const ssize_t received = __real_recv(fd, bytes, size, flags);
+  received > 0 ? costs.heard_from = fd : ++costs.empty_reads;
+  return received;
+}
+}  // extern "C"
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming,cert-dcl*)
+
+namespace leasehold::support {
+namespace {
+
+class ClientCosts : public ClusterTest {
+ protected:
+  static constexpr int kNodes = 4;
+
+  void SetUp() override {
+    start(kNodes);
+    rpc::this_thread.spinner = wire::Spinner::never();  // Each turn reads the clock.
+    client_ = connect({.transport = Transport::kTcp});
+  }
+
+  // The least of many tries, since a dial, a slow node or the janitor may add to any one.
+  Costs of_putting(uint64_t count) const {
+    std::deque<std::string> keys;
+    std::vector<PutItem> items;
+    while (items.size() < count)
+      items.push_back(
+          {keys.emplace_back(numbered("a/key/too/long/for/a/short/string/", items.size())),
+           as_bytes(value_)});
+    Costs least{INT_MAX, INT_MAX, INT_MAX, INT_MAX, INT_MAX};
+    for (int tries = 0; tries < 100; ++tries) {
+      costs = {};
+      const std::vector<Maybe<Version>> results = client_->put_many(items);
+      for (const auto cost : {&Costs::allocations, &Costs::locks, &Costs::clock_readings,
+                              &Costs::sends, &Costs::empty_reads})
+        least.*cost = std::min(least.*cost, costs.*cost);
+      for (const Maybe<Version>& result : results) must(result);
+    }
+    return least;
+  }
+
+  const std::string value_ = test_value(0, 64);
+};
+
+TEST_F(ClientCosts, OfOnePut) {
+  const Costs put = of_putting(1);
+  EXPECT_LE(put.allocations, 1);
+  EXPECT_LE(put.locks, 1);
+  EXPECT_EQ(put.sends, 1);
+  EXPECT_EQ(put.empty_reads, 0);
+}
+
+TEST_F(ClientCosts, OfABatchDoNotGrowWithItsKeys) {
+  constexpr int kKeys = 512;
+  const Costs batch = of_putting(kKeys);
+  EXPECT_LE(batch.allocations, 4 + 6 * kNodes);
+  EXPECT_LE(batch.locks, 1);
+  EXPECT_LT(batch.clock_readings, kKeys / 4);
+  EXPECT_LE(batch.sends, kNodes);
+  EXPECT_EQ(batch.empty_reads, 0);
+}
+
+TEST_F(ClientCosts, APutIsAnsweredByTheTailThoughTheClientHasNeverCalledIt) {
+  const std::string key = "key";
+  EXPECT_TRUE(eventually([&] {
+    put(key, value_);
+    return costs.heard_from != costs.sent_to;
+  }));
+  EXPECT_EQ(get(key), value_);
+}
+
+}  // namespace
+}  // namespace leasehold::support
