@@ -194,7 +194,7 @@ TEST_F(OneNode, AFullJoinerRefusesAKeptPutUnlessItWasExposed) {
     const Operation put{.origin = Origin::kChain,
                         .term = 2,
                         .id = 1,
-                        .key = "key",
+                        .key = key_.text,
                         .retention = {.keep = true},
                         .version = first_version(1),
                         .resent = true,

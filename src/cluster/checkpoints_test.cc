@@ -147,7 +147,7 @@ TEST_F(Checkpoints, APageWaitsForAValueThatOnlyTheHeadMayHave) {
   for (int i = 0; i < 2; ++i) {
     hear(What::kCrowded, 0, 0);
     pass(1s);
-    ASSERT_EQ(sent_.key, "key");
+    ASSERT_EQ(sent_.key.view(), "key");
     next_copy_answers(Status::kNoCopy);
   }
   pass(1s);
@@ -173,7 +173,7 @@ TEST_F(Checkpoints, AMergeTakesAPageOnlyOnceTheWholeChainHasDroppedWhatItCovers)
   next_copy_answers(Status::kOk);
   evict();  // The next copy still has it.
   for (int tries = 0; tries < 2; ++tries) EXPECT_EQ(restore(page(2, kOld)), Status::kBusy);
-  ASSERT_EQ(sent_.key, "key");
+  ASSERT_EQ(sent_.key.view(), "key");
   ASSERT_EQ(sent_.kind, Kind::kRemove);
   next_copy_answers(Status::kOk);
   restore(page(2, kOld));

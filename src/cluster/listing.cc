@@ -41,8 +41,8 @@ void add_pending(const Locked& at, const wire::List& request, wire::Survey& surv
   for (const Pending& pending : at.partition.pending) {
     const uint32_t position = position_of(pending.hash);
     if (pending.hold != Hold::kNothing && position >= request.from &&
-        position < survey.listing.next && pending.op.key.starts_with(request.prefix))
-      survey.unsettled.push_back(pending.op.key);
+        position < survey.listing.next && pending.op.key.view().starts_with(request.prefix))
+      survey.unsettled.emplace_back(pending.op.key);
   }
 }
 

@@ -46,7 +46,7 @@ TEST_F(Marks, AMergeTakesAMarkOnlyOnceTheWholeChainHasDroppedWhatItCovers) {
   next_copy_answers(Status::kOk);
   for (int tries = 0; tries < 2; ++tries)
     EXPECT_EQ(write_mark("", 2, Origin::kRestore)->status, Status::kBusy);
-  ASSERT_EQ(sent_.key, "key");
+  ASSERT_EQ(sent_.key.view(), "key");
   ASSERT_EQ(sent_.kind, Kind::kRemove);
   next_copy_answers(Status::kOk);
   const auto answer = write_mark("", 2, Origin::kRestore);

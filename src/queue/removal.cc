@@ -26,7 +26,7 @@ void submit(const cluster::Locked& at, const wire::Finish& request, std::optiona
                                 .id = request.id,
                                 .floor = request.floor,
                                 .first_floor = request.first_floor,
-                                .key = std::string(request.key)},
+                                .key = request.key},
                          .hash = hash_key(request.key),
                          .waiter = std::move(waiter)};
   if (receipt) {

@@ -19,6 +19,10 @@ using Entry = PendingIndex::Entry;
 
 constexpr size_t kMaxPending = 4096;  // For each partition, and behind each key.
 
+// Entries that have settled are used again, by the thread that has them in its cache.
+constexpr size_t kMostSpares = 512;
+thread_local std::list<Pending> spares;
+
 Verdict apply(const Locked& at, Upload& upload, Pending& pending) {
   if (pending.repair) return begin_fill(at, pending);
   switch (pending.op.kind) {
@@ -79,7 +83,7 @@ void send_on(const Locked& at, Entry pending, bool in_pieces = false) {
   at.extras.pending.note_attempt(pending);
 }
 
-void start(const Locked& at, Upload upload) {
+void start(const Locked& at, Upload&& upload) {
   const Origin origin = upload.op.origin;
   if (Duration& ttl = upload.op.retention.ttl; ttl > 0s && upload.op.ttl_ends > Time(0))
     ttl = std::clamp<Duration>(upload.op.ttl_ends - at.replica.uptime(), 1ns, ttl);
@@ -104,13 +108,16 @@ void start(const Locked& at, Upload upload) {
     if (!pending.delegation) pending.op.return_to = {};
   }
   std::list<Pending>& all = at.partition.pending;
-  const auto entry = all.insert(all.end(), std::move(pending));
-  at.extras.pending.add(entry);
+  if (spares.empty()) spares.emplace_back();
+  const auto entry = spares.begin();
+  all.splice(all.end(), spares, entry);
+  *entry = std::move(pending);
+  at.extras.pending.add(all, entry);
   at.needs_tending();
   send_on(at, entry, upload.in_pieces);
 }
 
-void start_or_queue(const Locked& at, Upload upload) {
+void start_or_queue(const Locked& at, Upload&& upload) {
   if (const char* reason = reason_to_shed(at, upload.op))
     return upload.waiter.reply(Status::kBusy, 0, reason);
   Pending* earlier = at.pending_for(upload.key());
@@ -140,13 +147,14 @@ void start_or_queue(const Locked& at, Upload upload) {
 void settle(const Locked& at, Entry entry, Status status, std::string_view why = {}) {
   at.extras.pending.remove(entry);
   Pending pending = std::move(*entry);
-  at.partition.pending.erase(entry);
+  spares.splice(spares.begin(), at.partition.pending, entry);
+  if (spares.size() > kMostSpares) spares.pop_back();
   if (pending.repair) at.replica.repair_bytes_in_flight -= repair_cost(pending.op.size);
   // A remove found the key if any copy had it, and a put has a copy too few if any copy lacks it.
   if (took_effect(status) && pending.result != Status::kAbsent && status != Status::kNoCopy)
     status = pending.result;
   if (status == Status::kNoCopy && !pending.repair && at.role().repairs)
-    at.partition.repair.keys.push_back(pending.op.key);
+    at.partition.repair.keys.emplace_back(pending.op.key);
   finish(at, pending, status, why);
 
   for (; !pending.behind.empty(); pending.behind.pop_front()) {
@@ -189,7 +197,7 @@ void pump_one(const Locked& at, Entry pending) {
 
 }  // namespace
 
-void submit(const Locked& at, Upload upload) {
+void submit(const Locked& at, Upload&& upload) {
   start_or_queue(at, std::move(upload));
   start_follow_ups(at);
 }
@@ -211,7 +219,7 @@ bool pass_on_piece(const Locked& at, const Upload& upload, uint64_t offset,
 
 void on_reply(const Locked& at, uint32_t id, Status status, Version version,
               std::string_view message) {
-  const std::optional<Entry> found = at.extras.pending.awaiting(id);
+  const std::optional<Entry> found = at.extras.pending.awaiting(at.partition.pending, id);
   if (!found) return on_check_reply(at, id, status, version);
   const auto pending = *found;
   if (pending->op.term != at.role().term) return;

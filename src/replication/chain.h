@@ -15,7 +15,7 @@
 
 namespace leasehold::replication {
 
-void submit(const Locked& at, Upload upload);
+void submit(const Locked& at, Upload&& upload);
 // Passes on some bytes of a put that has not been submitted yet. False if it does not.
 bool pass_on_piece(const Locked& at, const Upload& upload, uint64_t offset,
                    std::span<const Bytes> bytes);

@@ -56,11 +56,9 @@ void on_check_reply(const Locked& at, uint32_t id, Status status, Version held) 
 void confirm(const Locked& at, const Key& key) {
   const Role& role = at.role();
   if (!role.is_head() || !role.enough_copies || at.pending_for(key) != nullptr) return;
-  at.follow_up({.op = {.kind = Kind::kCheck,
-                       .origin = Origin::kRestore,
-                       .term = role.term,
-                       .key = std::string(key.text)},
-                .hash = key.hash});
+  at.follow_up(
+      {.op = {.kind = Kind::kCheck, .origin = Origin::kRestore, .term = role.term, .key = key.text},
+       .hash = key.hash});
 }
 
 // The head answers with its version of the key, or 0. An old copy with a newer one, which was never

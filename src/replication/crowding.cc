@@ -39,7 +39,8 @@ bool is_beyond_checkpoints(const Locked& at) {
 bool has_evicted_enough(const Locked& at, const Pending& put, store::Need need) {
   const uint64_t pages = at.shard.counters()[store::kObjects] / CheckpointPage::kCapacity;
   const uint64_t enough = pages - std::min<uint64_t>(pages, store::kEvictionsForASlot);
-  return at.shard.tombstones() > enough && !at.shard.table().has_room(need, put.op.key.size()) &&
+  return at.shard.tombstones() > enough &&
+         !at.shard.table().has_room(need, put.op.key.view().size()) &&
          passing_tombstones(at) > enough;
 }
 
@@ -49,7 +50,7 @@ bool would_evict_on_trust(const Locked& at, const Pending& put) {
   if (!at.role().next || at.extras.pending.size() <= slack || may_have_been_stored(put.op))
     return false;
   const store::Need need = store::need_beside(at.shard.find(put.key()), at.shard.now());
-  return !at.shard.table().has_room(need, put.op.key.size());
+  return !at.shard.table().has_room(need, put.op.key.view().size());
 }
 
 }  // namespace

@@ -48,6 +48,8 @@ class Links {
   // Sends `frame`, then `value`, then `trailer`. `value` lies in the segment, and may be read late.
   virtual void send(const std::shared_ptr<Peer>& peer, Traffic traffic, std::string_view frame,
                     std::span<const Bytes> value = {}, std::string_view trailer = {}) = 0;
+
+  std::string next_frame;  // Room to make it in.
 };
 
 // Where replies go that may come later, and from any thread. It passes them to Session::reply().
@@ -73,7 +75,6 @@ struct Context {
   store::Guard guard;
   store::Evictor& evictor;
   Links& links;
-  std::string frame;  // Scratch space.
 };
 
 }  // namespace leasehold::replication

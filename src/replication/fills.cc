@@ -73,7 +73,7 @@ void finish_fill(const Locked& at, Pending& pending, Status status) {
   }
   if (op.term != at.role().term) return;
   if (!took_effect(status)) {
-    job.keys.push_back(op.key);
+    job.keys.emplace_back(op.key);
     if (!refused(status)) return;
     LH_PROBE("repair.no_room");
     job.wait_for_room(at.shard.now());
@@ -82,7 +82,7 @@ void finish_fill(const Locked& at, Pending& pending, Status status) {
     ++at.shard.counters()[store::kRepairObjects];
     at.shard.counters()[store::kRepairBytes] += op.size;
   } else if (status == Status::kAbsent) {
-    job.wanted.push_back(op.key);
+    job.wanted.emplace_back(op.key);
   }
 }
 

@@ -88,7 +88,8 @@ void pump_mend(const Locked& at, PendingIndex::Entry put) {
 }
 
 bool on_chunk_reply(const Locked& at, uint32_t id, Status status, std::string_view bytes) {
-  const std::optional<PendingIndex::Entry> found = at.extras.pending.awaiting(id);
+  const std::optional<PendingIndex::Entry> found =
+      at.extras.pending.awaiting(at.partition.pending, id);
   if (!found || !(*found)->mend) return false;
   const auto put = *found;
   end_attempt(at, put);

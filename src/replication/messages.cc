@@ -15,7 +15,7 @@ Operation opened(Kind kind, const wire::Envelope& envelope) {
   return {.kind = kind,
           .origin = envelope.origin,
           .term = envelope.term,
-          .key = std::string(envelope.key),
+          .key = envelope.key,
           .version = envelope.version,
           .link = envelope.link,
           .resent = envelope.resent,
@@ -81,7 +81,7 @@ Operation operation_of(const wire::Put& message) {
           .id = message.id,
           .floor = message.floor,
           .first_floor = first_floor_of(message),
-          .key = std::string(message.key),
+          .key = message.key,
           .size = message.size,
           .retention = message.retention,
           .if_absent = message.if_absent,
@@ -95,7 +95,7 @@ Operation operation_of(const wire::Remove& message) {
           .id = message.id,
           .floor = message.floor,
           .first_floor = first_floor_of(message),
-          .key = std::string(message.key),
+          .key = message.key,
           .deadline = message.deadline};
 }
 
@@ -195,7 +195,7 @@ void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, At
   const bool bulk =
       op.size >= (op.retention.keep ? kKeptBulkSize : kBulkSize) || op.origin != Origin::kChain;
   links.send(peer, bulk ? Traffic::kBulk : Traffic::kLive, frame(copy), bytes_of(at, value),
-             wire::encode(digest));
+             as_text(std::as_bytes(std::span(&digest, 1))));
 }
 
 void send_piece(const Locked& at, const Operation& put, uint64_t offset,

@@ -27,9 +27,10 @@ void send_piece(const Locked& at, const Operation& put, uint64_t offset,
 // It lasts until the context's next.
 template <typename Message>
 std::string_view frame_of(Context& context, uint32_t id, const Message& message) {
-  context.frame.clear();
-  wire::append_request(context.frame, id, message);
-  return context.frame;
+  std::string& frame = context.links.next_frame;
+  frame.clear();
+  wire::append_request(frame, id, message);
+  return frame;
 }
 
 // For a message that has no reply.

@@ -6,6 +6,7 @@
 
 #include "base/checksum.h"
 #include "replication/environment.h"
+#include "replication/key_text.h"
 #include "replication/returns.h"
 #include "wire/peer_messages.h"
 
@@ -38,7 +39,7 @@ struct Operation {
   uint64_t id = 0;
   Version floor = 0;
   Version first_floor = 0;
-  std::string key;
+  KeyText key;
   uint64_t size = 0;
   Retention retention;
   bool if_absent = false;
@@ -114,6 +115,7 @@ struct Pending {
   UnconfirmedBytes::Share unconfirmed;
   Delegations::Share delegation;
   bool answered = false;  // The last copy has told the client.
+  bool indexed = false;   // See PendingIndex.
 
   Key key() const { return {op.key, hash}; }
   // Until it settles, this copy cannot tell which value readers of the last copy see.

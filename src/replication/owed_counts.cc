@@ -87,8 +87,8 @@ void take_count_notice(const Locked& at, const Key& key, const wire::Notice& not
     counting.ended = std::min(notice.number, wire::kMaxReads);
     counting.hold = std::clamp<Duration>(notice.hold, 0s, wire::kMaxDuration);
   }
-  submit(at, {.op = {.kind = Kind::kCount, .key = std::string(key.text), .counting = counting},
-              .hash = key.hash});
+  submit(at,
+         {.op = {.kind = Kind::kCount, .key = key.text, .counting = counting}, .hash = key.hash});
 }
 
 void recover_read_notes(const store::Shard& shard, CountBooks& books) {

@@ -94,25 +94,31 @@ struct AwaitedCounts {
   Time until{0};
 };
 
-struct Partition {
-  Role role;
+struct alignas(kCacheLine) Partition {
+  std::list<Pending> pending;
   bool ready = false;  // It has a part, and holds nothing that is void or pending from before it.
   bool erasing = false;
-  uint64_t sweep_cursor =
-      kEndPosition;     // Of erasing, or else of clearing out tombstones and marks.
-  Term head_since = 0;  // This process has been the head in that term and in each one since.
+  uint32_t attempts = 0;
+  Role role;
+  Term head_since = 0;       // This process has been the head in that term and in each one since.
+  uint64_t newest_link = 0;  // Of the copy before this one, or of the restorer.
+  Fence fence;
+  Continuity continuity;
+
+  // A usual write needs none of the rest.
+  uint64_t sweep_cursor = kEndPosition;  // Of erasing, or of clearing out tombstones and marks.
   // From then on, no head has admitted a write in a term before this copy's `since`.
   Time followed_from = kNever;
   AwaitedCounts awaited_counts;
   std::optional<std::vector<Version>> last_reads;  // From the write log, while it is an old copy.
-  Continuity continuity;
-  Fence fence;
-  uint64_t newest_link = 0;  // Of the copy before this one, or of the restorer.
-  uint32_t attempts = 0;
-  std::list<Pending> pending;
   RepairJob repair;
   Checkpoint checkpoint;
   Version audited = 0;  // The newest when the audit last came by.
+
+  void prefetch() const {
+    prefetch_to_read(
+        this, reinterpret_cast<const char*>(&sweep_cursor) - reinterpret_cast<const char*>(this));
+  }
 };
 
 }  // namespace leasehold::replication

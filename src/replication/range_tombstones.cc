@@ -87,7 +87,7 @@ bool clear_some(const Locked& at, RangeTombstone& range) {
     at.follow_up({.op = {.kind = Kind::kRemove,
                          .origin = Origin::kRestore,
                          .term = at.role().term,
-                         .key = std::string(key.text),
+                         .key = key.text,
                          .version = keep_hidden(at, entry.version(), version),
                          .link = at.partition.newest_link},
                   .hash = key.hash});
@@ -115,7 +115,7 @@ Verdict apply_range_tombstones(const Locked& at, Pending& pending) {
   std::vector<RangeTombstone>& ranges = ranges_of(at);
   if (const auto range = range_in(at, op.key, op.version); range && op.kind == Kind::kRemove) {
     auto known = std::ranges::find_if(ranges, [&](const RangeTombstone& each) {
-      return each.to == range->to && each.key == op.key;
+      return each.to == range->to && each.key == op.key.view();
     });
     if (known == ranges.end()) known = ranges.insert(known, *range);
     return at.role().merging == 0 || clear_some(at, *known) ? Verdict() : Status::kBusy;

@@ -39,9 +39,7 @@ struct Locked {
 
   const Role& role() const { return partition.role; }
   store::PartitionState& state() const;
-  Pending* pending_for(const Key& key) const {
-    return partition.pending.empty() ? nullptr : extras.pending.find(key);
-  }
+  Pending* pending_for(const Key& key) const { return extras.pending.find(partition.pending, key); }
   void needs_tending() const { extras.to_tend.set(id / store::kShards); }
   // Has the chain start another operation of this partition, once the present step is over.
   void follow_up(Upload upload) const { extras.follow_ups.push_back(std::move(upload)); }
@@ -104,6 +102,12 @@ class Replica {
   Locked lock(Context& context, const Key& key) { return lock(context, partition_of(key.hash)); }
 
   PartitionId partition_of(uint64_t hash) const { return store_.partition_of(hash); }
+  // Starts fetching what a write to the partition will use. It needs no lock.
+  void prefetch(PartitionId id) const {
+    partitions_[id].prefetch();
+    prefetch_to_write(&store_.state().partitions[id]);
+    prefetch_to_write(&extras_[store::shard_of(id)], 4 * kCacheLine);
+  }
 
   void adopt(const std::shared_ptr<const PartitionMap>& map);
   void serve_until(Time deadline);

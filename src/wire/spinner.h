@@ -29,6 +29,9 @@ class Spinner {
     return spinner;
   }
 
+  // Whether the next spin() would say to sleep, so that there is no use in polling first.
+  bool rests(Time now) const { return !spinning_ && (skips_ > 0 || is_paused(now)); }
+
   // Call when there was nothing to do. False means sleep.
   bool spin(Time now, size_t peers, Duration budget = kBudget) {
     if (!begin(now)) return false;
@@ -72,9 +75,11 @@ class Spinner {
   static constexpr Duration kLongestPause = 1s;
   static constexpr int kMaxSkips = 63;
 
+  bool is_paused(Time now) const { return now < resumes_at_ && resumes_at_ - now <= kLongestPause; }
+
   bool begin(Time now) {
     if (spinning_) return true;
-    if (now < resumes_at_ && resumes_at_ - now <= kLongestPause) return false;
+    if (is_paused(now)) return false;
     if (skips_ > 0) {
       --skips_;
       return false;
