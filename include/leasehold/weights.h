@@ -11,6 +11,20 @@ namespace leasehold::weights {
 class Holder;
 class Publication;
 class StreamWriter;
+namespace delta {
+class ShadowKeeper;
+}
+
+// A writer's copy of the stream that it last wrote, from which it makes deltas. Keep one for each
+// name and stream, from one publish to the next. Copies of it share the memory.
+class Baseline {
+ public:
+  Baseline();
+
+ private:
+  friend class Writer;
+  std::shared_ptr<delta::ShadowKeeper> keeper_;
+};
 
 struct PublishOptions {
   Bytes index;       // Readers get it before they choose what to read.
@@ -19,11 +33,14 @@ struct PublishOptions {
   // The size of the objects that streams are cut into. Zero chooses one from the size of the set.
   // Hosts do not share objects of 64 KiB or less.
   uint64_t shard_bytes = 0;
+  // Writers that have a Baseline store only what has changed, and a reader that is up to this many
+  // sets behind reads only that. It is at most 256. Sets with a ttl are stored whole.
+  uint64_t deltas = 0;
 };
 
 // Makes the parts, end to end, the one stream of the set called `name`, and frees older sets.
 Result<Version> publish(const Client& client, std::string_view name, std::span<const Bytes> parts,
-                        const PublishOptions& options = {});
+                        const PublishOptions& options = {}, const Baseline* baseline = nullptr);
 // Gives whether there was a set. Readers that hold it still finish.
 Result<bool> remove(const Client& client, std::string_view name);
 
@@ -59,7 +76,7 @@ class Draft {
 class Writer {
  public:
   static Result<Writer> open(const Client& client, std::string_view name, std::string_view ticket,
-                             size_t stream, Duration wait = {});
+                             size_t stream, Duration wait = {}, const Baseline* baseline = nullptr);
   Writer(Writer&&) noexcept;
   Writer& operator=(Writer&&) noexcept;
   ~Writer();
@@ -68,6 +85,9 @@ class Writer {
   Result<> write(std::span<const Bytes> parts);
   Result<> read(uint64_t offset, MutableBytes buffer) const;  // What it has written.
   Result<std::string> receipt();  // Ends the stream, and gives text for commit().
+  // For one with a Baseline, once the set is published. Frees the shards that it has replaced, and
+  // stores a new base if one is due. The set stays published if this fails.
+  Result<> finish();
   // For a writer that gives up on its draft. Frees what it wrote if the draft has been freed
   // already. Otherwise that goes with the draft, or is published with it.
   Result<> withdraw();
@@ -98,6 +118,9 @@ struct HoldOptions {
   // Leases all of the set while `choose` runs, so that it cannot be freed meanwhile. A reader that
   // has been overtaken does so anyway. Readers that must get the same version should all set this.
   bool slow_choice = false;
+  // For a reader that keeps its buffers from one set to the next: the version that they hold, or 0
+  // at first. Only deltas are then read, and each shard whose checksums prove the buffers wrong.
+  std::optional<Version> in_buffers;
 };
 
 // Keeps the chosen ranges of one set readable, though the set is replaced.
@@ -111,6 +134,7 @@ class Snapshot {
 
   Version version() const;
   const Contents& contents() const;
+  bool patches() const;  // Whether read() gains from what the buffers hold.
   // Fills each buffer with a range's runs, end to end, beginning with range number `first`. No two
   // buffers may overlap. After kLeaseInvalid, hold the set again.
   Result<> read(std::span<const MutableBytes> buffers, size_t first = 0) const;

@@ -1,1 +1,1 @@
-leasehold_library(weights USES leasehold_client)
+leasehold_library(weights USES leasehold_client PkgConfig::zstd)

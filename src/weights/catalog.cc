@@ -206,7 +206,7 @@ Result<> Catalog::collect() {
   LH_TRY(entries);
   const Maybe<Manifest> named = last_manifest();
   LH_TRY(named);
-  absl::flat_hash_set<std::string> spared;
+  Ids spared;
   for (size_t i = 0; i < all->size(); ++i) {
     if ((*claims)[i]) spared.insert((*all)[i].set.id);
   }
@@ -214,16 +214,53 @@ Result<> Catalog::collect() {
     if (manifest && *named) spared.insert(manifest->set.id);
   }
   for (const Entry& entry : *entries) {
+    if (entry.verdict || spared.contains(entry.set.id)) continue;
+    const Result<bool> condemned = condemn(entry.set);
+    if (!failed_with(condemned, Errc::kFull)) LH_TRY(condemned);
+    if (!condemned.ok() || !*condemned) spared.insert(entry.set.id);
+  }
+  LH_TRY(spare_needed(*entries, spared));
+  if (*in_use && *named) spared.insert((*in_use)->set.needs.begin(), (*in_use)->set.needs.end());
+  for (const Entry& entry : *entries) {
     const Result<> freed = spared.contains(entry.set.id) ? Result<>() : free(entry);
     if (!failed_with(freed, Errc::kFull)) LH_TRY(freed);
   }
   return {};
 }
 
+// Those of `entries` that are not spared will never be current. A draft that builds on one had its
+// slot before that was so, but perhaps not when they were listed.
+Result<> Catalog::spare_needed(const Entries& entries, Ids& spared) {
+  Ids seen;
+  Ids needed;
+  Ids may_be_needed;
+  for (const Entry& entry : entries) {
+    const std::optional<Manifest> confirmed =
+        entry.verdict ? Manifest::of_verdict(entry.set, entry.verdict->value) : std::nullopt;
+    const Set& set = confirmed ? confirmed->set : entry.set;
+    seen.insert(set.id);
+    if (spared.contains(set.id)) {
+      needed.insert(set.needs.begin(), set.needs.end());
+    } else if (confirmed && set.deltas > 0) {
+      may_be_needed.insert(set.id);
+    }
+  }
+  absl::erase_if(may_be_needed, [&](const std::string& id) { return needed.contains(id); });
+  spared.merge(needed);
+  if (may_be_needed.empty()) return {};
+  const Result<Entries> now = listed(Need::kAll);
+  if (failed_with(now, Errc::kUnavailable)) {
+    spared.merge(may_be_needed);
+    return {};
+  }
+  LH_TRY(now);
+  for (const Entry& entry : *now) {
+    if (!seen.contains(entry.set.id)) spared.insert(entry.set.needs.begin(), entry.set.needs.end());
+  }
+  return {};
+}
+
 Result<> Catalog::free(const Entry& entry) {
-  const Result<bool> decided = entry.verdict ? Result<bool>(true) : condemn(entry.set);
-  LH_TRY(decided);
-  if (!*decided) return {};
   Result<> freed = free_shards(records_, entry.set);
   // Where every copy is down, the first remove of an unused key is in doubt.
   if (failed_with(freed, Errc::kUnavailable)) freed = free_shards(records_, entry.set);

@@ -9,9 +9,14 @@
 // while the name exists. A verdict holds only while its set exists, and goes after it. Once the
 // current set's ttl has ended there are no weights, and no older set takes its place.
 //
+// A set may need older ones, which then stay as long as it does or may yet become current. Its slot
+// names them before its publisher checks that the newest of them is current.
+//
 // The name goes with the ttl of the last manifest. If that one has lost, whoever sees so keeps the
 // name for the winner. Until then its publisher is in doubt, and it might as well have won.
 #pragma once
+
+#include <absl/container/flat_hash_set.h>
 
 #include "weights/records.h"
 #include "weights/set.h"
@@ -58,6 +63,7 @@ class Catalog {
     std::optional<Record> verdict;
   };
   using Entries = std::vector<Entry>;
+  using Ids = absl::flat_hash_set<std::string>;
   enum class Need : uint8_t { kAll, kThoseInReach };
 
   std::string keeper() const { return name_ + "/.named"; }
@@ -68,6 +74,7 @@ class Catalog {
   Maybe<Manifest> survey();
   Result<bool> exists(const Manifest& manifest);
   Result<bool> has_ended(const Set& set);
+  Result<> spare_needed(const Entries& entries, Ids& spared);
   Result<> free(const Entry& entry);
 
   Records& records_;

@@ -3,8 +3,9 @@
 #include "base/error.h"
 #include "client/internals.h"
 #include "client/lookup.h"
-#include "client/mirror.h"
 #include "rpc/executor.h"
+#include "weights/delta/bases.h"
+#include "weights/delta/follow.h"
 
 namespace leasehold::weights {
 namespace {
@@ -15,7 +16,6 @@ constexpr Duration kVerdictPoll = 250ms;
 constexpr Duration kSettledPoll = 25ms;
 // Shards that a reader may not need must not hold it up for longer.
 constexpr Duration kLeaseAllLimit = 2s;
-constexpr uint8_t kMostTurns = 8;  // At the other copies of a shard.
 
 Duration left_of(Time until, Duration most) {
   return std::clamp<Duration>(until - boot_time(), 0s, most);
@@ -25,11 +25,7 @@ Maybe<Contents> read_contents(Records& records, const Manifest& manifest) {
   Contents contents{manifest.set.id, manifest.set.sizes, manifest.index.value_or("")};
   if (!manifest.index) {
     contents.sizes.pop_back();
-    const size_t stream = contents.sizes.size();
-    std::vector<std::string> keys = manifest.set.shards(stream);
-    for (size_t part = 0; part < keys.size(); ++part)
-      keys[part] = stored_key(manifest.set, manifest.moves, {stream, part});
-    const Result<RecordList> parts = records.get_many(keys, 0s);
+    const Result<RecordList> parts = records.get_many(manifest.index_keys(), 0s);
     LH_TRY(parts);
     for (const std::optional<Record>& part : *parts) {
       if (!part) return {};
@@ -115,7 +111,7 @@ Result<> Holder::await_next(Version last, const HoldOptions& options, Time until
     const Result<bool> planned = plan({.set = set}, options);
     if (!failed_with(planned, Errc::kInvalidArgument)) LH_TRY(planned);
     if (planned.ok() && *planned)
-      start_prefetch({left_of(until, options.wait), set.claim(), coming->busy_hosts});
+      start_prefetch(set, {left_of(until, options.wait), set.claim(), coming->busy_hosts});
     return {};
   }
   const Maybe<Record> verdict = records_->get(set.verdict(), left_of(until, kVerdictPoll));
@@ -124,12 +120,13 @@ Result<> Holder::await_next(Version last, const HoldOptions& options, Time until
   return {};
 }
 
-void Holder::start_prefetch(PrefetchOptions options) {
-  std::vector shards(plan_->shards().begin(), plan_->shards().end());
-  prefetch_.emplace(*core_,
-                    [&core = *core_, shards = std::move(shards), options = std::move(options)] {
-                      std::ignore = prefetch(core, shards, options);
-                    });
+void Holder::start_prefetch(const Set& set, PrefetchOptions options) {
+  prefetch_.emplace(*core_, [&core = *core_, set, options = std::move(options),
+                             shards = std::vector(plan_->shards().begin(), plan_->shards().end()),
+                             places = std::vector(plan_->places().begin(), plan_->places().end())] {
+    if (set.follows != 0) return delta::follow(core, set, shards, places, options);
+    std::ignore = prefetch(core, shards, options);
+  });
 }
 
 Result<bool> Holder::plan(const Manifest& manifest, const HoldOptions& options) {
@@ -149,61 +146,46 @@ Result<bool> Holder::plan(const Manifest& manifest, const HoldOptions& options) 
 
 Result<bool> Holder::plan_and_lease(const Manifest& manifest, const HoldOptions& options,
                                     bool all_first) {
-  client::Call call(*core_);
+  Maybe<Histories> histories = delta::read_histories(*records_, manifest);
+  LH_TRY(histories);
+  if (!*histories) return false;
   if (all_first && !(plan_ && plan_->contents().id == manifest.set.id)) {
-    client::Call brief = call.briefly(kLeaseAllLimit);
-    const Result<bool> leased = leases_.add(brief, manifest.stored_keys());
+    const Result<bool> leased = lease_all(manifest, **histories);
     if (failed_with(leased, Errc::kInterrupted)) return leased.error();
   }
   if (Result<bool> planned = plan(manifest, options); !planned.ok() || !*planned) return planned;
-  keys_ = plan_->keys(manifest);
-  leases_.keep_only(keys_);
-  call.progressed(boot_time());
-  return leases_.add(call, keys_);
+  std::optional<Version> in_buffers = manifest.set.deltas > 0 ? options.in_buffers : std::nullopt;
+  // Each stream's new base may be sealed once, and its old one freed.
+  for (size_t seals = manifest.set.needs.empty() ? 0 : (*histories)->size();; --seals) {
+    Result<bool> leased = lease(**std::move(histories), in_buffers);
+    if (!leased.ok() || *leased || seals == 0) return leased;
+    histories = delta::read_histories(*records_, manifest);
+    LH_TRY(histories);
+    if (!*histories) return false;
+    if (in_buffers) in_buffers = 0;
+  }
+}
+
+Result<bool> Holder::lease_all(const Manifest& manifest, const Histories& histories) {
+  std::vector<std::string> keys = manifest.index_keys();
+  for (const delta::History& history : histories)
+    std::ranges::move(history.keys(), std::back_inserter(keys));
+  client::Call call(*core_);
+  client::Call brief = call.briefly(kLeaseAllLimit);
+  return leases_.add(brief, keys);
+}
+
+Result<bool> Holder::lease(Histories histories, std::optional<Version> in_buffers) {
+  const std::vector<std::string> keys =
+      reader_.emplace(*plan_, std::move(histories), in_buffers).keys();
+  leases_.keep_only(keys);
+  client::Call call(*core_);
+  return leases_.add(call, keys);
 }
 
 Result<> Holder::read(std::span<const MutableBytes> buffers, size_t first) const {
   const rpc::OwnSteps own_steps;
-  const Result<std::vector<std::vector<Slice>>> slices = plan_->slices(buffers, first);
-  LH_TRY(slices);
-  std::vector<size_t> shards;
-  for (size_t i = 0; i < keys_.size(); ++i) {
-    if ((*slices)[i].empty()) continue;
-    LH_TRY(leases_.of(keys_[i]).check(boot_time()));
-    shards.push_back(i);
-  }
-  Result<> read = read_shards(leases_, *slices, shards);
-  for (uint8_t turn = 1; turn <= kMostTurns && failed_with(read, Errc::kLeaseInvalid); ++turn) {
-    std::vector<std::string> keys;
-    keys.reserve(shards.size());
-    for (const size_t i : shards) keys.push_back(keys_[i]);
-    ShardLeases others(*core_);
-    client::Call call(*core_);
-    const Result<bool> leased = others.add(call, keys, turn);
-    if (!failed_with(leased, Errc::kUnavailable)) LH_TRY(leased);
-    if (!leased.ok() || !*leased) break;
-    read = read_shards(others, *slices, shards);
-  }
-  return read;
-}
-
-Result<> Holder::read_shards(const ShardLeases& leases, std::span<const std::vector<Slice>> slices,
-                             std::vector<size_t>& shards) const {
-  std::vector<client::Piece> pieces;
-  for (const size_t i : shards) client::Piece::cut(leases.of(keys_[i]), slices[i], pieces);
-  std::erase_if(pieces, [](const client::Piece& piece) { return !piece.has_buffer(); });
-  client::Call call(*core_);
-  client::read_pieces(call, pieces);
-  Result<> result;
-  absl::flat_hash_set<const client::Holding*> failed;
-  for (const client::Piece& piece : pieces) {
-    if (piece.result.ok()) continue;
-    if (!failed_with(piece.result, Errc::kLeaseInvalid)) return piece.result;
-    result = piece.result;
-    failed.insert(&piece.origin());
-  }
-  std::erase_if(shards, [&](size_t i) { return !failed.contains(&leases.of(keys_[i])); });
-  return result;
+  return reader_->read(leases_, buffers, first);
 }
 
 }  // namespace leasehold::weights

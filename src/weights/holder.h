@@ -4,8 +4,7 @@
 
 #include "client/helpers.h"
 #include "weights/catalog.h"
-#include "weights/plan.h"
-#include "weights/shard_leases.h"
+#include "weights/set_reader.h"
 
 namespace leasehold::weights {
 
@@ -21,19 +20,21 @@ class Holder {
   // Once it holds one:
   Version version() const { return version_; }
   const Contents& contents() const { return plan_->contents(); }
+  bool patches() const { return reader_->patches(); }
   Result<> read(std::span<const MutableBytes> buffers, size_t first) const;
 
  private:
+  using Histories = std::vector<delta::History>;
+
   Maybe<Manifest> await_other(const HoldOptions& options, Time until);
   Maybe<Manifest> other_than(Version version, Version& last);
   Result<> await_next(Version last, const HoldOptions& options, Time until);
-  void start_prefetch(PrefetchOptions options);
+  void start_prefetch(const Set& set, PrefetchOptions options);
   // These give false if the set is gone.
   Result<bool> plan(const Manifest& manifest, const HoldOptions& options);
   Result<bool> plan_and_lease(const Manifest& manifest, const HoldOptions& options, bool all_first);
-  // Leaves in `shards` those whose copies were damaged or out of reach.
-  Result<> read_shards(const ShardLeases& leases, std::span<const std::vector<Slice>> slices,
-                       std::vector<size_t>& shards) const;
+  Result<bool> lease_all(const Manifest& manifest, const Histories& histories);
+  Result<bool> lease(Histories histories, std::optional<Version> in_buffers);
 
   std::shared_ptr<Records> records_;
   std::shared_ptr<client::Core> core_;
@@ -43,7 +44,7 @@ class Holder {
   std::string settled_;   // and of the last that was announced and has had its verdict.
   std::optional<Plan> plan_;
   Version version_ = 0;
-  std::vector<std::string> keys_;  // Of the plan's shards.
+  std::optional<SetReader> reader_;
   ShardLeases leases_{*core_};
   // The reader does not wait for it, since its last steps may be held up at a slow node.
   std::optional<client::Sideline> prefetch_;

@@ -13,6 +13,25 @@ uint64_t end_of(const Runs& runs) {
   return runs.offset + (runs.count - 1) * runs.stride + runs.length;
 }
 
+// Calls visit(runs, place among the bytes of `all`) for the parts that lie in `size` bytes `from`
+// there, with offsets that count from there: a run that is cut, whole ones, and another that is
+// cut.
+void clip(const Runs& all, uint64_t from, uint64_t size, const auto& visit) {
+  const uint64_t step = std::max(all.stride, all.length);
+  const auto bytes_before = [&](uint64_t offset) {
+    const uint64_t into = offset - std::min<uint64_t>(offset, all.offset);
+    return std::min(into / step * all.length + std::min(into % step, all.length),
+                    all.count * all.length);
+  };
+  for (uint64_t at = bytes_before(from), end = bytes_before(from + size); at < end;) {
+    const uint64_t length = std::min(all.length - at % all.length, end - at);
+    const uint64_t count = length == all.length ? (end - at) / length : 1;
+    const uint64_t offset = all.offset + at / all.length * step + at % all.length - from;
+    visit(Runs{static_cast<int64_t>(offset), length, count > 1 ? step : 0, count}, at);
+    at += length * count;
+  }
+}
+
 bool any_overlap(std::span<const MutableBytes> buffers) {
   std::vector sorted(buffers.begin(), buffers.end());
   std::erase_if(sorted, [](MutableBytes buffer) { return buffer.empty(); });
@@ -43,24 +62,22 @@ Result<Plan> Plan::make(const Set& set, Contents contents, std::vector<Range> ra
   Plan plan;
   for (auto& [place, sources] : wanted) {
     const auto [share, stream, part] = place;
-    PrefetchItem& shard = plan.shards_.emplace_back(PrefetchItem{set.shard(stream, part)});
-    for (const size_t i : sources)
-      shard.runs.emplace_back(ranges[i].runs).offset -=
-          static_cast<int64_t>(part * set.shard_bytes);
+    PrefetchItem shard{set.shard(stream, part)};
+    std::vector<Source> own;
+    for (const size_t i : sources) {
+      clip(ranges[i].runs, part * set.shard_bytes, set.shard_bytes, [&](Runs runs, uint64_t at) {
+        shard.runs.push_back(runs);
+        own.push_back({i, at});
+      });
+    }
+    if (own.empty()) continue;
+    plan.shards_.push_back(std::move(shard));
     plan.places_.emplace_back(stream, part);
-    plan.sources_.push_back(std::move(sources));
+    plan.sources_.push_back(std::move(own));
   }
   plan.contents_ = std::move(contents);
   plan.ranges_ = std::move(ranges);
   return plan;
-}
-
-std::vector<std::string> Plan::keys(const Manifest& manifest) const {
-  std::vector<std::string> keys;
-  keys.reserve(places_.size());
-  for (const Moves::key_type& place : places_)
-    keys.push_back(stored_key(manifest.set, manifest.moves, place));
-  return keys;
 }
 
 Result<std::vector<std::vector<Slice>>> Plan::slices(std::span<const MutableBytes> buffers,
@@ -75,14 +92,18 @@ Result<std::vector<std::vector<Slice>>> Plan::slices(std::span<const MutableByte
     }
   }
   if (any_overlap(buffers)) return Error{Errc::kInvalidArgument, "two of the buffers overlap"};
-  const auto asked = [&](size_t range) { return range >= first && range - first < buffers.size(); };
+  const auto asked = [&](const Source& source) {
+    return source.range >= first && source.range - first < buffers.size();
+  };
   std::vector<std::vector<Slice>> slices(shards_.size());
   for (size_t shard = 0; shard < shards_.size(); ++shard) {
     if (std::ranges::none_of(sources_[shard], asked)) continue;
     for (size_t i = 0; i < sources_[shard].size(); ++i) {
-      const size_t range = sources_[shard][i];
-      slices[shard].push_back(
-          {shards_[shard].runs[i], asked(range) ? buffers[range - first] : MutableBytes()});
+      const Source& source = sources_[shard][i];
+      Slice& slice = slices[shard].emplace_back(Slice{shards_[shard].runs[i]});
+      if (asked(source))
+        slice.buffer = buffers[source.range - first].subspan(source.offset,
+                                                             slice.runs.length * slice.runs.count);
     }
   }
   return slices;

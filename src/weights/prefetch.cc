@@ -94,17 +94,30 @@ class Prefetch {
   bool step(Call& call) {
     std::optional<Agenda::Task> task = agenda_.take();
     if (!task || given_up_ || boot_time() >= until_) return false;
-    const std::shared_ptr<Holding> holding = await(call, *task);
+    const std::shared_ptr<Holding> holding =
+        is_coming(call, task->item) ? await(call, *task) : nullptr;
     if (!holding) return true;
     call.progressed(boot_time());
     agenda_.note_present(task->item);
     timing_.note_present(task->item * divide_up(holding->grant.size, wire::kPieceWindow));
-    if (!mirror(call, *holding, items_[task->item]).ok() && ++task->failures < kAttempts)
-      agenda_.set_aside(*task);
+    if (!mirror(call, *holding, items_[task->item]).ok()) {
+      if (++task->failures < kAttempts) agenda_.set_aside(*task);
+    } else if (options_.on_mirrored) {
+      options_.on_mirrored(call, task->item, *holding);
+    }
     return true;
   }
 
  private:
+  bool is_coming(Call& call, size_t item) const {
+    if (!options_.is_coming) return true;
+    for (; !call.interrupted(boot_time()); rpc::sleep(10ms)) {
+      call.progressed(boot_time());
+      if (const std::optional<bool> known = options_.is_coming(item)) return *known;
+    }
+    return false;
+  }
+
   bool busy(const std::string& host) const {
     return std::ranges::find(options_.busy_hosts, host) != options_.busy_hosts.end();
   }
@@ -250,12 +263,16 @@ Result<> prefetch(Core& core, std::span<const PrefetchItem> items, const Prefetc
   LH_TRY(routes);
   Endpoint* home = home_node(**routes);
   if (home == nullptr || core.options.transport != Transport::kAuto) return {};
+  const auto run = [&] {
+    Prefetch prefetch(items, options);
+    return run_helpers(call, std::min(items.size(), kHelpers),
+                       [&](Call& own) { return prefetch.step(own); });
+  };
+  if (options.on_mirrored) return run();
   const wire::PieceId id = id_of(items);
   if (consult(call, *home, wire::FindMirror{id, true}, 1s).status != wire::Status::kAbsent)
     return {};
-  Prefetch prefetch(items, options);
-  Result<> ran = run_helpers(call, std::min(items.size(), kHelpers),
-                             [&](Call& own) { return prefetch.step(own); });
+  Result<> ran = run();
   consult(call, *home, wire::FillMirror{.piece = id}, 1s);
   return ran;
 }

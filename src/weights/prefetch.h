@@ -17,6 +17,10 @@ struct PrefetchOptions {
   std::string while_key;
   // Hosts whose links have other work, such as the writer's. They are asked to send little.
   std::vector<std::string> busy_hosts;
+  // Whether an item will be put at all. It is asked until it knows.
+  std::function<std::optional<bool>(size_t item)> is_coming;
+  // With this, the reader goes through the items though another on its host is doing so.
+  std::function<void(client::Call&, size_t item, client::Holding&)> on_mirrored;
 };
 
 Result<> prefetch(client::Core& core, std::span<const PrefetchItem> items,

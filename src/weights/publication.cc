@@ -2,11 +2,13 @@
 
 #include <map>
 #include <numeric>
+#include <set>
 
 #include "base/error.h"
 #include "base/units.h"
 #include "client/internals.h"
 #include "client/lookup.h"
+#include "weights/delta/bases.h"
 #include "weights/strays.h"
 #include "weights/stream_writer.h"
 
@@ -66,13 +68,16 @@ Result<> Publication::begin(std::span<const Stream> streams, const PublishOption
   set_.sizes.push_back(options.index.size());
   set_.shard_bytes = options.shard_bytes > 0 ? options.shard_bytes : shard_bytes_for(set_);
   set_.ttl = options.ttl;
+  if (options.deltas > delta::kMostDeltas)
+    return fail(Errc::kInvalidArgument, "deltas must be from 0 to {}", delta::kMostDeltas);
+  set_.deltas = set_.ttl > 0s ? 0 : options.deltas;
   wait_ = options.wait;
   LH_TRY(check_shards(set_));
   const std::string longest = set_.shard(
       streams.size(), set_.is_open ? kMostShards : std::ranges::max(set_.sizes) / set_.shard_bytes);
-  if (spare_key(longest, kLastSpareKey).size() > kMaxKeySize)
+  if (spare_key(longest, kLastSpareKey).size() + (set_.deltas > 0 ? 1 : 0) > kMaxKeySize)
     return Error{Errc::kInvalidArgument, "the name is too long for the keys of the set's shards"};
-  const Result<Version> previous = make_way();
+  const Maybe<Manifest> previous = make_way();
   LH_TRY(previous);
 
   began_ = boot_time();
@@ -83,21 +88,55 @@ Result<> Publication::begin(std::span<const Stream> streams, const PublishOption
   // Where every copy is down, this is what lets a key that is new be known to be missing.
   const Result<bool> removed = records_->remove(set_.verdict());
   if (failed_with(removed, Errc::kInterrupted)) return removed.error();
-  LH_TRY(records_->put(set_.slot(), set_.encode(), {.retention = {.keep = true}, .wait = wait_}));
+  LH_TRY(list_set(*previous));
   if (!set_.is_open) LH_TRY(put_index(options.index));
-  return keep_alive(Announcement::key(set_.name, *previous),
+  return keep_alive(Announcement::key(set_.name, *previous ? (*previous)->version : 0),
                     Announcement{set_, busy_hosts(streams, total(set_.sizes))}.encode());
 }
 
-// Frees what dead publishers have left, and gives the version that this set is to follow. Older
+// Frees what dead publishers have left, and gives the manifest that this set is to follow. Older
 // sets may be out of reach, or lost.
-Result<Version> Publication::make_way() {
-  const Maybe<Manifest> last = catalog_.last_manifest();
-  if (failed_with(last, Errc::kUnavailable)) return Version{0};
+Maybe<Manifest> Publication::make_way() {
+  Maybe<Manifest> last = catalog_.last_manifest();
+  if (failed_with(last, Errc::kUnavailable)) return {};
   LH_TRY(last);
-  const Result<> collected = free_leftovers(*records_, set_.name);
-  if (!failed_with(collected, Errc::kUnavailable)) LH_TRY(collected);
-  return *last ? (*last)->version : 0;
+  Result<> freed = free_leftovers(*records_, set_.name);
+  if (freed.ok() && *last) freed = delta::refuse_unsealed_bases(*records_, **last);
+  if (!failed_with(freed, Errc::kUnavailable)) LH_TRY(freed);
+  return last;
+}
+
+// A collector sees the slot, or else this sees that the set to build on is no longer current.
+Result<> Publication::list_set(const std::optional<Manifest>& last) {
+  if (set_.deltas > 0 && last && last->set.deltas > 0 &&
+      last->set.shard_bytes == set_.shard_bytes) {
+    set_.needs = last->set.needs;
+    set_.needs.push_back(last->set.id);
+  }
+  LH_TRY(records_->put(set_.slot(), set_.encode(), {.retention = {.keep = true}, .wait = wait_}));
+  if (set_.needs.empty()) return {};
+  Maybe<Manifest> current = catalog_.last_manifest();
+  if (current.ok()) current = catalog_.current(*current);
+  if (!failed_with(current, Errc::kUnavailable)) LH_TRY(current);
+  if (current.ok() && *current && (*current)->set.id == set_.needs.back())
+    set_.follows = (*current)->version;
+  return {};
+}
+
+// Leaves in `needs` only the sets that the writers did build on.
+Result<> Publication::put_histories(std::span<const std::string> receipts) {
+  std::vector<std::string> texts;
+  std::set<std::string> used;
+  for (const std::string& receipt : receipts) {
+    if (texts.emplace_back(Receipt::history_in(receipt)).empty()) continue;
+    const auto history = delta::History::decode(texts.back(), set_, texts.size() - 1);
+    if (!history) return Error{Errc::kInvalidArgument, "a receipt of the draft is malformed"};
+    for (const delta::Link& link : history->links) used.insert(link.set);
+  }
+  std::erase_if(set_.needs, [&](const std::string& id) { return !used.contains(id); });
+  if (!used.empty())
+    LH_TRY(records_->put(delta::history_key(set_), wire::encode(texts), set_.put_options(wait_)));
+  return {};
 }
 
 Result<> Publication::put_index(Bytes index) {
@@ -134,6 +173,7 @@ Result<Version> Publication::commit(std::span<const std::string> receipts, Bytes
   if (set_.is_open) LH_TRY(put_index(index));
   set_.is_open = false;
   LH_TRY(check_shards(set_));
+  LH_TRY(put_histories(receipts));
   manifest.set = set_;
   manifest.moves.merge(moves_);
   if (set_.ttl > 0s && boot_time() - began_ >= set_.ttl) {

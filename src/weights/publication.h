@@ -31,7 +31,9 @@ class Publication {
  private:
   enum class State : uint8_t { kUnlisted, kWriting, kRefused, kInDoubt, kPublished };
 
-  Result<Version> make_way();
+  Maybe<Manifest> make_way();
+  Result<> list_set(const std::optional<Manifest>& last);
+  Result<> put_histories(std::span<const std::string> receipts);
   Result<> put_index(Bytes index);
   Result<> keep_alive(const std::string& key, const std::string& value);
   Result<bool> win_verdict(const Manifest& manifest);

@@ -1,5 +1,6 @@
 #include "weights/set.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
@@ -54,6 +55,11 @@ struct Scanner {
     if (skip(", ") && !number(ttl)) return false;
     to.ttl = Duration(ttl);
     to.is_open = skip(", open");
+    if (skip(", deltas ") && !(number(to.deltas) && skip(" after ") && number(to.follows)))
+      return false;
+    while (skip(" ")) {
+      if (!string(to.needs.emplace_back())) return false;
+    }
     return skip("]");
   }
   bool moves(Moves& to) {
@@ -96,8 +102,10 @@ std::optional<Set> Set::decode(std::string_view name, std::string_view record) {
 
 // Its key has the name.
 std::string Set::encode() const {
-  return fmt::format(R"(["", "{}", {}, [{}], {}{}])", id, shard_bytes, absl::StrJoin(sizes, ", "),
-                     ttl.count(), is_open ? ", open" : "");
+  std::string lineage = deltas > 0 ? fmt::format(", deltas {} after {}", deltas, follows) : "";
+  for (const std::string& other : needs) lineage += fmt::format(R"( "{}")", other);
+  return fmt::format(R"(["", "{}", {}, [{}], {}{}{}])", id, shard_bytes, absl::StrJoin(sizes, ", "),
+                     ttl.count(), is_open ? ", open" : "", lineage);
 }
 
 std::string Set::shard(size_t stream, uint64_t part) const {
@@ -136,8 +144,16 @@ bool Receipt::decode(std::string_view text, Set& set, size_t stream, Moves& move
   return in.moves(moves);
 }
 
-std::string Receipt::encode(const Set& set, size_t stream, const Moves& moves) {
-  return fmt::format("{} {} {}{}", set.id, stream, set.sizes[stream], text_of(moves));
+std::string Receipt::encode(const Set& set, size_t stream, const Moves& moves,
+                            std::string_view history) {
+  return fmt::format("{} {} {}{}{}", set.id, stream, set.sizes[stream], text_of(moves),
+                     absl::Base64Escape(std::string(history)));
+}
+
+std::string Receipt::history_in(std::string_view text) {
+  std::string history;
+  const std::string escaped(text.substr(text.rfind('"') + 1));
+  return absl::Base64Unescape(escaped, &history) ? history : escaped;
 }
 
 std::optional<Manifest> Manifest::decode(std::string_view name, std::string_view text,
@@ -166,12 +182,10 @@ std::string Manifest::verdict() const {
   return fmt::format("[{} of {}, {}]", version, set.encode(), index ? *index : text_of(moves));
 }
 
-std::vector<std::string> Manifest::stored_keys() const {
+std::vector<std::string> Manifest::index_keys() const {
   std::vector<std::string> keys;
-  for (size_t stream = 0; stream < set.sizes.size(); ++stream) {
-    for (uint64_t part = 0; part * set.shard_bytes < set.sizes[stream]; ++part)
-      keys.push_back(stored_key(set, moves, {stream, part}));
-  }
+  for (uint64_t part = 0; !index && part * set.shard_bytes < set.sizes.back(); ++part)
+    keys.push_back(stored_key(set, moves, {set.sizes.size() - 1, part}));
   return keys;
 }
 

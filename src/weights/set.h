@@ -60,6 +60,11 @@ struct Set {
   std::vector<uint64_t> sizes;
   Duration ttl{0};
   bool is_open = false;  // Its sizes and its index are not known yet.
+  uint64_t deltas = 0;   // As in PublishOptions. delta/history.h has the keys that they add.
+  Version follows = 0;   // The version that its writers may build on.
+  // The ids of the sets whose objects it reads. A draft names all that it may, and last the one
+  // that it follows.
+  std::vector<std::string> needs;
 };
 
 // The shards that were stored under a spare key, by stream and part. A put under another of their
@@ -72,7 +77,9 @@ std::string stored_key(const Set& set, const Moves& moves, Moves::key_type shard
 struct Receipt {
   // Adds to `moves`, and gives an open set the stream's size. False unless it is of that stream.
   static bool decode(std::string_view text, Set& set, size_t stream, Moves& moves);
-  static std::string encode(const Set& set, size_t stream, const Moves& moves);
+  static std::string encode(const Set& set, size_t stream, const Moves& moves,
+                            std::string_view history = {});
+  static std::string history_in(std::string_view text);  // Empty if the stream is stored whole.
 };
 
 struct Manifest {
@@ -82,7 +89,7 @@ struct Manifest {
   // Empty if the verdict condemns the set.
   static std::optional<Manifest> of_verdict(const Set& set, std::string_view verdict);
   std::string verdict() const;
-  std::vector<std::string> stored_keys() const;  // One for each shard.
+  std::vector<std::string> index_keys() const;
 
   Version version = 0;
   Set set;

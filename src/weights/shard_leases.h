@@ -19,6 +19,8 @@ class ShardLeases {
   // copy, and 0 with this host's.
   Result<bool> add(client::Call& call, std::span<const std::string> keys, uint8_t turn = 0);
   void keep_only(std::span<const std::string> keys);
+  client::Core& core() const { return core_; }
+  bool has(const std::string& key) const { return held_.contains(key); }
   client::Holding& of(const std::string& key) const { return *held_.at(key)->holding; }
 
  private:

@@ -26,7 +26,8 @@ Result<bool> is_finished(Records& records, Catalog& catalog, const Set& set) {
   if (!confirmed || !*last) return true;
   const Maybe<Manifest> current = catalog.current(*std::move(last));
   LH_TRY(current);
-  return *current && (*current)->version > confirmed->version;
+  return *current && (*current)->version > confirmed->version &&
+         std::ranges::count((*current)->set.needs, set.id) == 0;
 }
 
 }  // namespace

@@ -18,12 +18,12 @@ Result<> StreamWriter::write(std::span<const Bytes> parts) {
   std::vector<std::vector<Bytes>> shards(1);  // The last is not full.
   for (Bytes part : parts) {
     while (!part.empty()) {
-      const uint64_t room = set_.shard_bytes - taken_ % set_.shard_bytes;
+      const uint64_t room = unit_ - taken_ % unit_;
       const Bytes piece = part.first(std::min<uint64_t>(room, part.size()));
       shards.back().push_back(piece);
       part = part.subspan(piece.size());
       taken_ += piece.size();
-      if (taken_ % set_.shard_bytes == 0 || taken_ == size) shards.emplace_back();
+      if (taken_ % unit_ == 0 || taken_ == size) shards.emplace_back();
     }
   }
   if (shards.size() > 1) {
@@ -38,7 +38,7 @@ Result<> StreamWriter::send(std::span<const std::vector<Bytes>> shards) {
   std::vector<std::string> keys(shards.size());
   std::vector<PutItem> items(shards.size());
   for (size_t i = 0; i < shards.size(); ++i) {
-    keys[i] = set_.shard(stream_, shards_sent_ + i);
+    keys[i] = set_.shard(stream_, units_sent_ + i);
     items[i] = {
         keys[i], shards[i][0], set_.put_options(wait_), {}, std::span(shards[i]).subspan(1)};
   }
@@ -48,8 +48,8 @@ Result<> StreamWriter::send(std::span<const std::vector<Bytes>> shards) {
   LH_TRY(spares);
   unsent_.clear();
   for (const uint8_t spare : *spares) {
-    if (spare != 0) moves_[{stream_, shards_sent_}] = spare;
-    ++shards_sent_;
+    if (spare != 0) moves_[{stream_, units_sent_}] = spare;
+    ++units_sent_;
   }
   return {};
 }
@@ -58,21 +58,25 @@ Result<> StreamWriter::read(uint64_t offset, MutableBytes buffer) const {
   if (failed_ || offset > taken_ || buffer.size() > taken_ - offset)
     return Error{Errc::kInvalidArgument, "those bytes have not been written"};
   while (!buffer.empty()) {
-    const uint64_t part = offset / set_.shard_bytes;
-    const uint64_t at = offset % set_.shard_bytes;
-    const MutableBytes piece = buffer.first(std::min(buffer.size(), set_.shard_bytes - at));
-    if (part == shards_sent_) {
+    const uint64_t part = offset / unit_;
+    const uint64_t at = offset % unit_;
+    const MutableBytes piece = buffer.first(std::min(buffer.size(), unit_ - at));
+    if (part == units_sent_) {
       std::ranges::copy(as_bytes(unsent_).subspan(at, piece.size()), piece.begin());
     } else {
-      const auto got = client().get_into(stored_key(set_, moves_, {stream_, part}), piece, at);
-      LH_TRY(got);
-      if (*got != piece.size())
-        return fail(Errc::kUnavailable, "a shard of the draft of '{}' is gone", set_.name);
+      LH_TRY(read_sent(part, at, piece));
     }
     offset += piece.size();
     buffer = buffer.subspan(piece.size());
   }
   return {};
+}
+
+Result<> StreamWriter::read_sent(uint64_t part, uint64_t at, MutableBytes piece) const {
+  const auto got = client().get_into(stored_key(set_, moves_, {stream_, part}), piece, at);
+  LH_TRY(got);
+  if (*got == piece.size()) return {};
+  return fail(Errc::kUnavailable, "a shard of the draft of '{}' is gone", set_.name);
 }
 
 Result<std::string> StreamWriter::receipt() {

@@ -4,6 +4,7 @@
 #include "base/host.h"
 #include "client/internals.h"
 #include "client/lookup.h"
+#include "weights/delta/delta_writer.h"
 #include "weights/holder.h"
 #include "weights/publication.h"
 #include "weights/stream_writer.h"
@@ -42,22 +43,27 @@ Result<bool> remove_all_of(const Client& client, std::string_view name) {
 }  // namespace
 
 Result<Version> publish(const Client& client, std::string_view name, std::span<const Bytes> parts,
-                        const PublishOptions& options) {
+                        const PublishOptions& options, const Baseline* baseline) {
   Stream stream{.host = this_host()};
   for (const Bytes part : parts) stream.size += part.size();
   Result<Draft> draft = Draft::begin(client, name, {&stream, 1}, options);
   LH_TRY(draft);
-  Result<Writer> writer = Writer::open(client, name, draft->ticket(), 0, options.wait);
+  Result<Writer> writer = Writer::open(client, name, draft->ticket(), 0, options.wait, baseline);
   LH_TRY(writer);
   LH_TRY(writer->write(parts));
   const Result<std::string> receipt = writer->receipt();
   LH_TRY(receipt);
-  return draft->commit({&*receipt, 1});
+  Result<Version> version = draft->commit({&*receipt, 1});
+  LH_TRY(version);
+  const Result<> finished = as_own_steps([&] { return writer->finish(); });
+  return failed_with(finished, Errc::kInterrupted) ? finished.error() : version;
 }
 
 Result<bool> remove(const Client& client, std::string_view name) {
   return in_one_cluster(client, [&] { return remove_all_of(client, name); });
 }
+
+Baseline::Baseline() : keeper_(std::make_shared<delta::ShadowKeeper>()) {}
 
 std::string this_host() { return host_name(); }
 
@@ -80,12 +86,16 @@ Result<Version> Draft::commit(std::span<const std::string> receipts, Bytes index
 }
 
 Result<Writer> Writer::open(const Client& client, std::string_view name, std::string_view ticket,
-                            size_t stream, Duration wait) {
+                            size_t stream, Duration wait, const Baseline* baseline) {
   LH_TRY(client::check_wait(wait));
   std::optional<Set> set = Set::decode(name, ticket);
   if (!set || set->sizes.empty()) return Error{Errc::kInvalidArgument, "that is no draft's ticket"};
   if (stream >= set->sizes.size() - 1)
     return fail(Errc::kInvalidArgument, "the draft has no stream {}", stream);
+  if (baseline != nullptr && set->deltas > 0) {
+    return Writer(std::make_unique<delta::DeltaWriter>(
+        std::make_shared<Records>(client), *std::move(set), stream, wait, baseline->keeper_));
+  }
   return Writer(std::make_unique<StreamWriter>(client, *std::move(set), stream, wait));
 }
 
@@ -101,6 +111,9 @@ Result<> Writer::read(uint64_t offset, MutableBytes buffer) const {
 }
 Result<std::string> Writer::receipt() {
   return in_one_cluster(writer_->client(), [&] { return writer_->receipt(); });
+}
+Result<> Writer::finish() {
+  return in_one_cluster(writer_->client(), [&] { return writer_->finish(); });
 }
 Result<> Writer::withdraw() {
   return in_one_cluster(writer_->client(), [&] { return writer_->withdraw(); });
@@ -121,6 +134,7 @@ Snapshot::Snapshot(Snapshot&&) noexcept = default;
 Snapshot& Snapshot::operator=(Snapshot&&) noexcept = default;
 Snapshot::~Snapshot() = default;
 Version Snapshot::version() const { return holder_->version(); }
+bool Snapshot::patches() const { return holder_->patches(); }
 const Contents& Snapshot::contents() const { return holder_->contents(); }
 Result<> Snapshot::read(std::span<const MutableBytes> buffers, size_t first) const {
   return holder_->read(buffers, first);

@@ -1,0 +1,25 @@
+// The whole copies that deltas build on.
+//
+// A stream's history has one heir: the writer that has its baseline. So once that writer's set is
+// published, it may free each copy that the set's history does not use.
+//
+// A new base is stored after its set is published, so that no reader waits for it. The first put of
+// the stream's seal decides it: the writer's, with the new history, or an empty one from whoever
+// needs the room. Until then readers use the older base.
+#pragma once
+
+#include "weights/delta/history.h"
+#include "weights/records.h"
+
+namespace leasehold::weights::delta {
+
+// One for each stream but the index. Gives nothing if the set has been freed.
+Maybe<std::vector<History>> read_histories(Records& records, const Manifest& manifest);
+
+// Frees the whole shards of the history's stream that are in that set, and that it does not use.
+Result<> free_unused(Records& records, const History& history, const std::string& id);
+
+// Refuses each base that the set still awaits, and frees what there is of it.
+Result<> refuse_unsealed_bases(Records& records, const Manifest& manifest);
+
+}  // namespace leasehold::weights::delta

@@ -1,0 +1,63 @@
+// Turns one block of a stream into its next version, bit for bit. No I/O.
+//
+// A block is taken for 16-bit lanes, whatever it holds. Training moves few of them, and most of
+// those to a neighbouring value, so the gaps between them and their differences compress well.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/units.h"
+#include "weights/delta/scan.h"
+#include "wire/codec.h"
+
+struct ZSTD_CCtx_s;
+struct ZSTD_DCtx_s;
+
+namespace leasehold::weights::delta {
+
+inline constexpr uint64_t kBlockBytes = 256 * kKiB;  // It stays in a core's cache.
+
+// The CRC-64 of the bytes that gave `so_far`, followed by `bytes`.
+uint64_t checksum(Bytes bytes, uint64_t so_far = 0);
+
+struct Change {
+  static Change replacing_with(Bytes block);
+  uint64_t size() const { return gaps.size() + low.size() + high.size() + ending.size(); }
+
+  uint64_t result = 0;  // The block's checksum once it has been changed.
+  // Zstandard frames, or empty if no lane has changed. For each that has: how many before it have
+  // not, as a sum of bytes that ends with one under 255; and the two bytes of its difference, whose
+  // sign is in the lowest bit.
+  std::string gaps;
+  std::string low;
+  std::string high;
+  std::string ending;  // It replaces the block's last bytes: an odd one, or all.
+  LH_FIELDS(m.result, m.gaps, m.low, m.high, m.ending)
+};
+
+// One thread's.
+class Codec {
+ public:
+  explicit Codec(Scanner scanner = scanners().front());
+
+  // Makes `old` equal to `fresh`. Gives nothing if so much changed that the block is better sent.
+  std::optional<Change> update(std::byte* old, Bytes fresh);
+  // False if the change is not one of such a block. It does not check the result.
+  bool apply(const Change& change, MutableBytes block);
+
+ private:
+  std::string compress(const uint8_t* bytes, size_t size);
+  std::optional<size_t> expand(const std::string& frame, std::vector<uint8_t>& to);
+
+  Scanner scan_;
+  std::unique_ptr<ZSTD_CCtx_s, size_t (*)(ZSTD_CCtx_s*)> compressor_;
+  std::unique_ptr<ZSTD_DCtx_s, size_t (*)(ZSTD_DCtx_s*)> expander_;
+  std::vector<uint16_t> lanes_;
+  std::vector<uint16_t> steps_;
+  std::vector<uint8_t> gaps_;
+  std::vector<uint8_t> low_;
+  std::vector<uint8_t> high_;
+};
+
+}  // namespace leasehold::weights::delta

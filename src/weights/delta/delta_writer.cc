@@ -1,0 +1,195 @@
+#include "weights/delta/delta_writer.h"
+
+#include "base/error.h"
+#include "client/internals.h"
+#include "weights/delta/bases.h"
+#include "weights/delta/workers.h"
+#include "weights/ordered_puts.h"
+
+namespace leasehold::weights::delta {
+namespace {
+
+// A stream's packs may take this much room before it gets a new base.
+uint64_t room_for_packs(const Shadow& shadow) { return shadow.size / 2; }
+
+}  // namespace
+
+DeltaWriter::DeltaWriter(std::shared_ptr<Records> records, Set set, size_t stream, Duration wait,
+                         std::shared_ptr<ShadowKeeper> keeper)
+    : StreamWriter(records->client(), std::move(set), stream, wait),
+      catalog_records_(std::move(records)),
+      keeper_(std::move(keeper)) {
+  unit_ *= shards_in_a_group(set_.shard_bytes);
+}
+
+Result<> DeltaWriter::take_shadow() {
+  if (shadow_) return {};
+  std::unique_ptr<Shadow> kept = keeper_->exchange(nullptr);
+  const Result<bool> builds = kept ? can_build_on(*kept) : false;
+  LH_TRY(builds);
+  if (*builds) {
+    kept->history.links.back().version = set_.follows;
+  } else {
+    if (!kept || kept->history.shard_bytes != set_.shard_bytes) kept = std::make_unique<Shadow>();
+    *kept = {{set_.name, stream_, set_.shard_bytes}, std::move(kept->groups)};
+  }
+  kept->history.links.push_back({set_.id});
+  old_size_ = std::exchange(kept->size, 0);
+  shadow_ = std::move(kept);
+  return {};
+}
+
+// A history ends once it has lost an object, or its new bases have failed for too long.
+Result<bool> DeltaWriter::can_build_on(const Shadow& shadow) const {
+  const History& history = shadow.history;
+  if (shadow.forks != forks_so_far() || set_.follows == 0 || history.stream != stream_ ||
+      history.links.back().set != set_.needs.back() ||
+      history.is_longer_than(2 * set_.deltas, 2 * room_for_packs(shadow)))
+    return false;
+  for (const Result<bool>& there : client().contains_many(views_of(history.keys()))) {
+    if (!failed_with(there, Errc::kUnavailable)) LH_TRY(there);
+    if (!there.ok() || !*there) return false;
+  }
+  return true;
+}
+
+// The threads run ahead of the puts, so a slow link is given much at a time.
+Result<> DeltaWriter::send(std::span<const std::vector<Bytes>> groups) {
+  failed_ = true;
+  LH_TRY(take_shadow());
+  Shadow& shadow = *shadow_;
+  const uint64_t first = units_sent_;
+  shadow.size = std::min(taken_, (first + groups.size()) * unit_);
+  while (shadow.groups.size() < first + groups.size())
+    shadow.groups.push_back(std::make_unique_for_overwrite<std::byte[]>(unit_));
+  std::vector<Encoded> encoded(groups.size());
+  Workers workers(groups.size(), shadow.size - first * unit_, [&](size_t i, Codec& codec) {
+    const uint64_t at = (first + i) * unit_;
+    const Pack pack =
+        Pack::of_update(codec, {shadow.groups[first + i].get(), std::min(unit_, shadow.size - at)},
+                        old_size_ - std::min(old_size_, at), groups[i], set_.shard_bytes);
+    encoded[i] = {pack.whole, wire::encode(pack)};
+  });
+  for (size_t sent = 0, ready = 0; sent < groups.size(); sent = ready) {
+    ready = workers.await(sent + 1);
+    const std::span some = std::span(encoded).subspan(sent, ready - sent);
+    if (set_.follows != 0) LH_TRY(put_packs(first + sent, some));
+    LH_TRY(put_whole_shards(first + sent, some));
+  }
+  units_sent_ += groups.size();
+  unsent_.clear();
+  failed_ = false;
+  return {};
+}
+
+Result<> DeltaWriter::put_packs(uint64_t first, std::span<Encoded> groups) {
+  Link& link = shadow_->history.links.back();
+  std::vector<std::string> keys(groups.size());
+  std::vector<PutItem> items(groups.size());
+  for (size_t i = 0; i < groups.size(); ++i) {
+    keys[i] = pack_key(set_, stream_, first + i);
+    items[i] = {keys[i], as_bytes(groups[i].pack), set_.put_options(wait_)};
+    link.pack_bytes += groups[i].pack.size();
+  }
+  const Result<std::vector<uint8_t>> spares =
+      put_in_order(*client::Internals::core(client()), items);
+  LH_TRY(spares);
+  link.pack_spares.insert(link.pack_spares.end(), spares->begin(), spares->end());
+  for (Encoded& group : groups) std::string().swap(group.pack);
+  return {};
+}
+
+Result<> DeltaWriter::put_whole_shards(uint64_t first, std::span<const Encoded> groups) {
+  History& history = shadow_->history;
+  const uint64_t each = shards_in_a_group(set_.shard_bytes);
+  std::vector<uint64_t> parts;
+  for (uint64_t i = 0; i < groups.size() * each; ++i) {
+    if ((groups[i / each].whole >> i % each & 1) != 0) parts.push_back(first * each + i);
+  }
+  LH_TRY(put_shards(*shadow_, parts, history));
+  for (const uint64_t part : parts) history.bases[part].since = history.last();
+  return {};
+}
+
+Result<> DeltaWriter::put_shards(const Shadow& shadow, std::span<const uint64_t> parts,
+                                 History& history) {
+  std::vector<std::string> keys(parts.size());
+  std::vector<PutItem> items(parts.size());
+  for (size_t i = 0; i < parts.size(); ++i) {
+    keys[i] = set_.shard(stream_, parts[i]);
+    items[i] = {keys[i], shadow.shard(parts[i]), set_.put_options(wait_)};
+  }
+  const Result<std::vector<uint8_t>> spares =
+      put_in_order(*client::Internals::core(client()), items);
+  LH_TRY(spares);
+  for (size_t i = 0; i < parts.size(); ++i) {
+    const bool is_new = parts[i] == history.bases.size();
+    Base& base = is_new ? history.bases.emplace_back() : history.bases[parts[i]];
+    if (!is_new) replaced_.insert(history.links[base.link].set);
+    base.link = history.last();
+    base.spare = (*spares)[i];
+  }
+  return {};
+}
+
+Result<std::string> DeltaWriter::receipt() {
+  if (!receipt_.empty()) return receipt_;
+  LH_TRY(StreamWriter::receipt());
+  LH_TRY(take_shadow());
+  History& history = shadow_->history;
+  history.bases.resize(divide_up(taken_, set_.shard_bytes));
+  shadow_->groups.resize(units_sent_);
+  history.trim(set_.deltas, room_for_packs(*shadow_));
+  history.awaits_seal = history.is_longer_than(set_.deltas, room_for_packs(*shadow_));
+  const bool is_whole = history.last() == 0;
+  for (uint64_t part = 0; part < history.bases.size() && is_whole; ++part) {
+    if (history.bases[part].spare != 0) moves_[{stream_, part}] = history.bases[part].spare;
+  }
+  receipt_ = Receipt::encode(set_, stream_, moves_, is_whole ? "" : history.encode());
+  keeper_->exchange(std::move(shadow_));
+  return receipt_;
+}
+
+Result<> DeltaWriter::finish() {
+  Records& records = *catalog_records_;
+  std::unique_ptr<Shadow> shadow = keeper_->exchange(nullptr);
+  const bool is_own = shadow && shadow->forks == forks_so_far() &&
+                      shadow->history.links.back().set == set_.id &&
+                      shadow->history.stream == stream_;
+  Result<> result;
+  if (is_own && (shadow->history.awaits_seal || !replaced_.empty())) {
+    const Maybe<Record> verdict = records.get(set_.verdict());
+    LH_TRY(verdict);
+    if (!*verdict || (*verdict)->value.empty()) return {};
+    if (shadow->history.awaits_seal) result = store_base(*shadow);
+    if (!failed_with(result, Errc::kFull)) LH_TRY(result);  // The seal may be in doubt.
+    for (const std::string& id : std::exchange(replaced_, {}))
+      LH_TRY(free_unused(records, shadow->history, id));
+  }
+  keeper_->exchange(std::move(shadow));
+  return result;
+}
+
+Result<> DeltaWriter::store_base(Shadow& shadow) {
+  History sealed = shadow.history;
+  sealed.awaits_seal = false;
+  std::vector<uint64_t> parts;
+  for (uint64_t part = 0; part < sealed.bases.size(); ++part) {
+    if (sealed.bases[part].link != sealed.last()) parts.push_back(part);
+  }
+  const Result<> stored = put_shards(shadow, parts, sealed);
+  const PutOptions options{.retention = {.keep = true}, .if_absent = true, .wait = wait_};
+  const Maybe<Version> won =
+      stored.ok() ? catalog_records_->put(seal_key(set_, stream_), sealed.encode(), options)
+                  : stored.error();
+  if (won.ok() && *won) {
+    shadow.history = std::move(sealed);
+    return withdraw();  // Another publisher may have freed the set meanwhile.
+  }
+  if (won.ok() || !stored.ok() || failed_with(won, Errc::kFull))
+    LH_TRY(free_unused(*catalog_records_, shadow.history, set_.id));
+  LH_TRY(won);
+  return {};
+}
+
+}  // namespace leasehold::weights::delta
