@@ -126,6 +126,16 @@ def to_raw(array: Any) -> Raw:
     return np.frombuffer(array, np.uint8)
 
 
+def byte_ranges(arrays: list[Any], places: list[tuple[int, int, int]]) -> list[Any]:
+    """A buffer for each array number, offset and size. Those arrays must be `is_raw_shared`."""
+    return [
+        to_raw(array)[start : start + size]
+        if isinstance(array := arrays[number], np.ndarray)
+        else _TensorMemory(array.untyped_storage(), array.data_ptr() + start, size)
+        for number, start, size in places
+    ]
+
+
 def _dense(tensor: Any) -> Any:
     if is_raw_shared(tensor):
         return tensor

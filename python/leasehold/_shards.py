@@ -97,7 +97,7 @@ def split(
         check(leaf)
         if not (isinstance(leaf, Shard) or is_dtensor(leaf)):
             return None
-        parts[id(leaf)] = _local(leaf, leaf if isinstance(leaf, Shard) else _shard_of(leaf))
+        parts[id(leaf)] = _local(leaf, leaf if isinstance(leaf, Shard) else shard_of(leaf))
         return parts[id(leaf)].spec
 
     layout, leaves = _tree.split(value, exact=exact, special=describe)
@@ -121,7 +121,7 @@ def _local(given: Any, shard: Shard) -> Local:
     return Local(given, data, whole, Box(shard.offset, tuple(data.shape)))
 
 
-def _shard_of(tensor: Any) -> Shard:
+def shard_of(tensor: Any) -> Shard:
     mesh, placements = tensor.device_mesh, tensor.placements
     data = tensor.detach().to_local()
     if hasattr(data, "wait"):  # The result of a collective that may still be running.

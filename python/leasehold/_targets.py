@@ -1,12 +1,13 @@
 """The caller's arrays that a fetch fills in place."""
 
+import functools
 import sys
-from collections.abc import Iterable
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from leasehold import _arrays, _copies, _shards
+from leasehold import _arrays, _copies, _shards, _signatures
 from leasehold._arrays import Raw, Spec, is_tensor
 from leasehold._errors import InvalidArgument
 from leasehold._overlaps import Footprint
@@ -16,29 +17,78 @@ from leasehold._tree import Layout, Path
 from leasehold._weight_index import name
 
 
-class Targets(NamedTuple):
-    layout: Layout
-    arrays: dict[Path, Local]
-    loaded: frozenset[str]  # The keys of a module's state that are read anew, for it to load.
+class Target(NamedTuple):
+    spec: Spec  # Of the whole array.
+    box: Box
+    is_raw: bool = True  # Its memory is this process's, in C order.
+    identity: Hashable = None
+    footprint: Footprint | None = None  # None if it has nothing to fill.
 
     @classmethod
-    def of(cls, state: Any, *, is_of_module: bool) -> "Targets":
+    def of(cls, path: Path, part: Local) -> "Target":
+        _, data, spec, box = part
+        if spec.kind not in ("numpy", "torch") or box.elements == 0:
+            return cls(spec, box, is_raw=False)
+        if spec.kind == "numpy" and not data.flags.writeable:
+            raise InvalidArgument(f"{[*path]} is read-only")
+        is_raw, footprint = _arrays.is_raw_shared(data), Footprint.of(data)
+        if not is_raw and footprint.overlaps_itself():
+            raise InvalidArgument(f"the elements of {[*path]} share memory, as if expanded")
+        return cls(spec, box, is_raw, part.identity, footprint)
+
+
+class Form:
+    """All that a fetch must know of some targets to plan. It keeps none of them alive."""
+
+    def __init__(self, layout: Layout, parts: dict[Path, Local], loaded: frozenset[str]) -> None:
         """Raises unless each element of each array has writable memory of its own."""
+        self.layout = layout
+        self.loaded = loaded  # The keys of a module's state that are read anew, for it to load.
+        self.arrays = [Target.of(path, part) for path, part in parts.items()]
+
+
+class Targets:
+    """Describing thousands takes longer than filling them, so the last few forms are kept."""
+
+    def __init__(self, state: Any, *, is_of_module: bool) -> None:
         loaded: frozenset[str] = frozenset()
         if is_of_module:
             loaded = frozenset(k for k in state if is_extra_state(k) or not is_tensor(state[k]))
             state = {key: value for key, value in state.items() if key not in loaded}
-            layout, arrays = _shards.split(state, exact=False)
+        check = _accept if is_of_module else _copies.refuse
+        if signed := _signatures.sign(state, check):
+            self.given, self.data = signed.given, signed.data
+            self.form = _recent.get(
+                (loaded, signed.signature), lambda: Form(*_shards.split(state, exact=False), loaded)
+            )
         else:
-            layout, arrays = _shards.split(state, exact=False, check=_copies.refuse)
-        for path, (_, data, spec, box) in arrays.items():
-            if spec.kind not in ("numpy", "torch") or box.elements == 0:
-                continue
-            if spec.kind == "numpy" and not data.flags.writeable:
-                raise InvalidArgument(f"{[*path]} is read-only")
-            if not _arrays.is_raw_shared(data) and Footprint.of(data).overlaps_itself():
-                raise InvalidArgument(f"the elements of {[*path]} share memory, as if expanded")
-        return cls(layout, arrays, loaded)
+            layout, parts = _shards.split(state, exact=False, check=check)
+            self.given = [each.given for each in parts.values()]
+            self.data = [each.data for each in parts.values()]
+            self.form = Form(layout, parts, loaded)
+
+    def note_change(self) -> None:
+        """Tells autograd, which cannot see a write through a buffer, so that a backward raises."""
+        if torch := sys.modules.get("torch"):
+            wrappers = (one for one, part in zip(self.given, self.data, strict=True) if one is not part)
+            tensors = [each for each in (*self.data, *wrappers) if isinstance(each, torch.Tensor)]
+            torch.autograd.graph.increment_version([t for t in tensors if not t.is_inference()])
+
+
+_recent = _signatures.Recent[Form]()
+
+
+def _accept(_: Any) -> None:
+    pass
+
+
+def may_be_distributed(state: Any) -> bool:
+    """Whether it may have DTensors, or be a module whose state dict takes a collective call."""
+    if not ({"torch.distributed.tensor", "torch.distributed.fsdp"} & sys.modules.keys()):
+        return False
+    if not sys.modules["torch.distributed"].is_initialized():
+        return False
+    return not (isinstance(state, dict) and {*map(type, state.values())} <= _signatures.plain_tensors())
 
 
 def is_module(value: object) -> bool:
@@ -83,10 +133,3 @@ def _can_cast(source: Spec, target: Spec) -> bool:
     except (RuntimeError, TypeError):
         return False
     return True
-
-
-def note_change(targets: Iterable[Local]) -> None:
-    """Tells autograd, which cannot see a write through a buffer, so that a backward raises."""
-    for tensor in (each for target in targets for each in (target.given, target.data)):
-        if is_tensor(tensor) and not tensor.is_inference():
-            sys.modules["torch"].autograd.graph.increment_version(tensor)

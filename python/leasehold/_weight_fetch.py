@@ -30,23 +30,23 @@ def errors_shared(all_gather: AllGather) -> Iterator[None]:
 
 class Fetch:
     def __init__(
-        self, client: Client, name: str, targets: Targets | None, all_gather: AllGather
+        self, client: Client, name: str, targets: Callable[[], Targets | None], all_gather: AllGather
     ) -> None:
         self._client = client
         self._name = name
         self._targets = targets
         self._all_gather = all_gather
-        self._reading: Reading | None = None
+        self._chosen: tuple[Index, Reading] | None = None
 
-    def run(self, newer_than: int, deadline: float) -> tuple[int, Any, Index] | None:
+    def run(self, newer_than: int, deadline: float, *, is_in_place: bool) -> tuple[int, Any, Index] | None:
         """The version, the state and the index."""
-        begun = False
+        begun, in_targets = False, newer_than
         for attempt in range(_ATTEMPTS):
             with contextlib.ExitStack() as stack:
                 with errors_shared(self._all_gather):
                     wait = max(deadline - time.monotonic(), 0)
                     held = Snapshot.hold(
-                        self._client, self._name, newer_than, wait, self._choose, attempt > 0
+                        self._client, self._name, newer_than, wait, self._choose, attempt > 0, in_targets if is_in_place else None
                     )
                     if held is not None:
                         stack.enter_context(held)
@@ -58,13 +58,14 @@ class Fetch:
                 newer_than = deadline = 0  # If one rank needs the current set, all read it.
                 if held is None or len(versions) > 1:
                     continue
-                version, reading = held.version(), self._reading
-                assert reading is not None
-                begun, state, whole = True, None, False
+                assert self._chosen is not None
+                version, (index, reading) = held.version(), self._chosen
+                begun, in_targets, state, whole = True, 0, None, False
                 with errors_shared(self._all_gather), contextlib.suppress(LeaseInvalid):
-                    state, whole = reading.read(held), True
+                    state, whole = reading.read(held, self._targets()), True
+                    in_targets = version
             if self._agree(whole) == {True}:
-                return version, state, reading.index
+                return version, state, index
         raise Unavailable(f"the weights {self._name!r} could not be read in {_ATTEMPTS} attempts")
 
     def _agree(self, vote: object) -> set[object]:
@@ -76,7 +77,8 @@ class Fetch:
     def _choose(self, sizes: list[int], index: bytes) -> list[Runs] | str:
         """Touches none of the caller's arrays, since the set may never be published."""
         try:
-            self._reading = Reading(Index.decode(index, sizes), self._targets)
+            targets, decoded = self._targets(), Index.decode(index, sizes)
+            self._chosen = decoded, Reading.of(decoded, targets.form if targets else None)
         except InvalidArgument as error:
             return str(error)
-        return self._reading.ranges
+        return self._chosen[1].ranges

@@ -33,7 +33,9 @@ class Index(NamedTuple):
     metadata: Any = None  # An outline.
 
     def encode(self) -> bytes:
-        return zlib.compress(json.dumps(self).encode(), 1)
+        """What changes with each step is on a line of its own, so the rest is decoded once."""
+        own = json.dumps({"step": self.step, "metadata": self.metadata}).encode()
+        return own + b"\n" + zlib.compress(json.dumps([self.layout, self.blocks]).encode(), 1)
 
     @classmethod
     def decode(cls, stored: bytes, sizes: list[int]) -> "Index":
@@ -43,9 +45,10 @@ class Index(NamedTuple):
         try:
             if stored.startswith(b"["):  # Of release 0.1.
                 return cls._of_whole_streams(Layout.from_json(json.loads(stored)))
-            layout, arrays, *rest = json.loads(zlib.decompress(stored))
-            blocks = [[Block(stream, at, _box(box)) for stream, at, box in each] for each in arrays]
-            return cls(Layout.from_json(layout), blocks, *rest)
+            if not stored.startswith(b"{"):  # Of releases 0.2 and 0.3.
+                return _expand(stored)
+            own, _, rest = stored.partition(b"\n")
+            return _expand(rest)._replace(**json.loads(own))
         except (zlib.error, ValueError, TypeError):
             raise InvalidArgument("these weights have an index that is not Python's") from None
 
@@ -53,6 +56,13 @@ class Index(NamedTuple):
     def _of_whole_streams(cls, layout: Layout) -> "Index":
         specs = enumerate(layout.specs)
         return cls(layout, [[Block(i, 0, Box.whole(spec.shape))] for i, spec in specs])
+
+
+@functools.lru_cache(maxsize=4)
+def _expand(compressed: bytes) -> Index:
+    layout, arrays, *rest = json.loads(zlib.decompress(compressed))
+    blocks = [[Block(stream, at, _box(box)) for stream, at, box in each] for each in arrays]
+    return Index(Layout.from_json(layout), blocks, *rest)
 
 
 def _box(parsed: Any) -> Box:

@@ -5,7 +5,9 @@ values, as for an array that cannot be filled or two that share memory, those ar
 before anything is written.
 """
 
+import itertools
 import math
+import weakref
 from collections.abc import Hashable, Iterable, Iterator
 from typing import Any, NamedTuple
 
@@ -17,8 +19,8 @@ from leasehold._errors import InvalidArgument
 from leasehold._native import Snapshot
 from leasehold._overlaps import Footprint
 from leasehold._pairing import Pair
-from leasehold._shards import Box, Local
-from leasehold._targets import Targets
+from leasehold._shards import Box, Shard
+from leasehold._targets import Form, Target, Targets
 from leasehold._weight_index import Block, Index, name
 
 # Bounds the staging memory for arrays that are cast, strided or on a device.
@@ -50,6 +52,18 @@ def runs_of(box: Box, block: Block, item_size: int) -> Iterator[Runs]:
         yield Runs(block.stream, offset, length, strides[inner - 1] if inner else length, number)
 
 
+class _Part(NamedTuple):
+    """Some of one of the arrays that are filled."""
+
+    array: int
+    box: Box  # Within what this process has of it.
+
+    def of(self, arrays: list[Any]) -> Any:
+        data = arrays[self.array]
+        data = data.detach() if is_tensor(data) else data
+        return self.box.of(_arrays.to_raw(data) if isinstance(data, bytes) else data)
+
+
 class _Copy:
     """Some of one block, which is read once however many arrays it fills."""
 
@@ -57,167 +71,199 @@ class _Copy:
         self.spec = spec
         self.runs = runs
         self.is_checked = False
-        self.in_place: Raw | None = None
-        self.others: list[Any] = []  # Arrays that are assigned from what was read.
+        self.in_place: tuple[int, int] | None = None  # An array, and an offset in its bytes.
+        self.others: list[_Part] = []  # They are assigned from what was read.
+        self.exact: _Part | None = None  # One of those that is not cast.
 
-    def add(self, target: Any, spec: Spec) -> None:
-        if (
-            self.in_place is None
-            and not self.is_checked
-            and spec.dtype == self.spec.dtype
-            and _arrays.is_raw_shared(target)
-        ):
-            self.in_place = _arrays.to_raw(target)
-        else:
-            self.others.append(target)
-
-    def buffers(self, raw: Raw) -> Iterator[Raw]:
-        """The part of `raw` that each of the runs fills."""
-        start = 0
-        for runs in self.runs:
-            yield raw[start : (start := start + runs.length * runs.number)]
+    def add(self, part: _Part, target: Target) -> None:
+        is_exact = target.spec.dtype == self.spec.dtype
+        if is_exact and target.is_raw and self.in_place is None and not self.is_checked:
+            own = Block(0, 0, Box.whole(target.box.shape))
+            first = next(runs_of(part.box, own, _shards.item_size(self.spec)))
+            if first.length == self.spec.size:
+                self.in_place = part.array, first.offset
+                return
+        self.others.append(part)
+        self.exact = part if is_exact else self.exact
 
 
-class _Part(NamedTuple):
-    """Some of one of the caller's arrays, and the copy that has its published value."""
-
+class _Checked(NamedTuple):
     path: _tree.Path
     copy: _Copy
-    data: Any
+    part: _Part
+
+
+class _Batch:
+    """The copies that one call reads."""
+
+    def __init__(self, copies: list[_Copy], arrays: int) -> None:
+        self.staged = [copy for copy in copies if copy.in_place is None]
+        self.assigned = [copy for copy in copies if copy.others]
+        # For each range: an array, an offset and a size. Staging memory is numbered after them.
+        self.places: list[tuple[int, int, int]] = []
+        staging = itertools.count(arrays)
+        for copy in copies:
+            array, start = copy.in_place or (next(staging), 0)
+            for runs in copy.runs:
+                self.places.append((array, start, runs.length * runs.number))
+                start += runs.length * runs.number
 
 
 class Reading:
-    """The reading of one set, into `targets` or else into new arrays."""
+    """How to read sets with one index into targets of one form, or else into new arrays."""
 
-    def __init__(self, index: Index, targets: Targets | None) -> None:
-        self.index = index
-        self._targets = [*targets.arrays.values()] if targets else []
+    def __init__(self, index: Index, form: Form | None) -> None:
+        self._layout, self._blocks = index.layout, index.blocks
+        self._targets = [*form.arrays] if form else []  # The caller's, and then the new ones.
         self._copies: dict[tuple[Block, Box, str], _Copy] = {}
-        self._given: dict[int, Any] = {}
-        self._new: dict[int, Raw] = {}
-        self._fixed: list[_Part] = []
-        self._overlapping: list[list[_Part]] = []
-        if targets is None:
+        self._given: dict[int, int] = {}  # The number of each published array among the targets.
+        self._new: dict[int, int] = {}
+        self._fixed: list[_Checked] = []
+        self._overlapping: list[list[_Checked]] = []
+        if form is None:
             self._plan_new(range(len(index.blocks)))
         else:
-            self._plan_given(_pairing.pairs(targets.layout, index.layout))
-            if targets.loaded:
-                _pairing.check_keys(targets.loaded, index.layout)
-                self._plan_new(_tree.numbers_under(index.layout, targets.loaded))
+            self._plan_given(_pairing.pairs(form.layout, index.layout))
+            if form.loaded:
+                _pairing.check_keys(form.loaded, index.layout)
+                self._plan_new(_tree.numbers_under(index.layout, form.loaded))
         places = sorted(self._copies, key=lambda each: (each[0].start, each[0].stream))
-        copies = [self._copies[place] for place in places]
-        self._checked = [copy for copy in copies if copy.is_checked]
-        self._unchecked = [copy for copy in copies if not copy.is_checked]
-        self.ranges = [runs for copy in self._checked + self._unchecked for runs in copy.runs]
+        copies = [self._copies.pop(place) for place in places]
+        checked = [copy for copy in copies if copy.is_checked]
+        batches = [checked, *_in_batches(copy for copy in copies if not copy.is_checked)]
+        self._batches = [_Batch(batch, len(self._targets)) for batch in batches]
+        self.ranges = [runs for batch in batches for copy in batch for runs in copy.runs]
+
+    @classmethod
+    def of(cls, index: Index, form: Form | None) -> "Reading":
+        """The last one for that form, if the set is laid out as it was then."""
+        last = _last_readings.get(form or cls)
+        if last is None or last._blocks is not index.blocks:
+            last = _last_readings[form or cls] = cls(index, form)
+        return last
 
     def _plan_new(self, numbers: Iterable[int]) -> None:
-        tied: dict[tuple[Block, ...], Raw] = {}
+        tied: dict[tuple[Block, ...], int] = {}
         for number in numbers:
-            spec, blocks = self.index.layout.specs[number], self.index.blocks[number]
-            if tuple(blocks) not in tied:
-                raw = tied[tuple(blocks)] = _arrays.allocate(spec.size)
-                if spec.size > 0:
-                    array = raw.view(f"V{_shards.item_size(spec)}").reshape(spec.shape)
-                    plain = _arrays.describe(array)
-                    target = Local(array, array, plain, Box.whole(spec.shape))
-                    for copy, data in self._cut(plain, blocks, target):
-                        copy.add(data, plain)
-            self._new[number] = tied[tuple(blocks)]
+            spec, blocks = self._layout.specs[number], self._blocks[number]
+            own = self._new[number] = tied.setdefault(tuple(blocks), len(self._targets))
+            if own == len(self._targets):
+                plain = spec._replace(kind="numpy", dtype=f"'|V{_shards.item_size(spec) or 1}'")
+                self._targets.append(Target(plain, Box.whole(spec.shape)))
+                for copy, part in self._cut(plain, blocks, own):
+                    copy.add(part, self._targets[own])
 
     def _plan_given(self, pairs: list[Pair]) -> None:
-        distinct: dict[Hashable, Pair] = {}  # Names that are tied on both sides are filled once.
+        # Names that are tied on both sides are filled once.
+        distinct: dict[Hashable, tuple[Pair, Footprint]] = {}
         for pair in pairs:
-            target, spec = self._targets[pair.own], self.index.layout.specs[pair.published]
-            self._given[pair.published] = target.given if is_tensor(target.given) else target.data
+            target, spec = self._targets[pair.own], self._layout.specs[pair.published]
+            self._given[pair.published] = pair.own
             if pair.is_fixed:
                 if target.spec != spec:
                     raise _pairing.unfillable(pair.path, f"was published as {name(spec)}")
                 self._fixed += self._to_check(pair)
                 continue
             _targets.check_match(target.spec, spec, pair.path)
-            if target.box.elements > 0:
-                distinct[target.identity, tuple(self.index.blocks[pair.published])] = pair
-        filled = [*distinct.values()]
-        for group in _overlaps.groups([Footprint.of(self._targets[p.own].data) for p in filled]):
+            if target.footprint:
+                distinct[target.identity, tuple(self._blocks[pair.published])] = pair, target.footprint
+        filled = [pair for pair, _ in distinct.values()]
+        for group in _overlaps.groups([footprint for _, footprint in distinct.values()]):
             self._overlapping.append([part for i in group for part in self._to_check(filled[i])])
         for pair in filled:
-            for _, copy, data in self._parts(pair):
-                copy.add(data, self._targets[pair.own].spec)
+            for copy, part in self._parts(pair):
+                copy.add(part, self._targets[pair.own])
 
-    def _to_check(self, pair: Pair) -> list[_Part]:
-        parts = self._parts(pair)
+    def _to_check(self, pair: Pair) -> list[_Checked]:
+        parts = [_Checked(pair.path, *each) for each in self._parts(pair)]
         for part in parts:
             part.copy.is_checked = True
         return parts
 
-    def _parts(self, pair: Pair) -> list[_Part]:
-        spec, blocks = self.index.layout.specs[pair.published], self.index.blocks[pair.published]
-        return [
-            _Part(pair.path, *each) for each in self._cut(spec, blocks, self._targets[pair.own])
-        ]
+    def _parts(self, pair: Pair) -> Iterator[tuple[_Copy, _Part]]:
+        return self._cut(self._layout.specs[pair.published], self._blocks[pair.published], pair.own)
 
-    def _cut(self, spec: Spec, blocks: list[Block], target: Local) -> Iterator[tuple[_Copy, Any]]:
-        """Each copy that has some of the target, and that part of it."""
-        item_size = _shards.item_size(spec)
-        data = target.data.detach() if is_tensor(target.data) else target.data
-        data = _arrays.to_raw(data) if isinstance(data, bytes) else data
+    def _cut(self, spec: Spec, blocks: list[Block], own: int) -> Iterator[tuple[_Copy, _Part]]:
+        """Each copy that has some of a target, and that part of it."""
+        item_size, wanted = _shards.item_size(spec), self._targets[own].box
         for block in blocks:
-            box = block.box.overlap(target.box)
+            box = block.box.overlap(wanted)
             if box.elements == 0:
                 continue
             if (place := (block, box, spec.dtype)) not in self._copies:
                 part = spec._replace(shape=[*box.shape], size=box.elements * item_size)
                 self._copies[place] = _Copy(part, [*runs_of(box, block, item_size)])
-            yield self._copies[place], box.within(target.box).of(data)
+            yield self._copies[place], _Part(own, box.within(wanted))
 
-    def read(self, snapshot: Snapshot) -> Any:
+    def read(self, snapshot: Snapshot, targets: Targets | None) -> Any:
         """Fills the arrays and gives the state, or raises `LeaseInvalid` or `InvalidArgument`."""
-        first = 0
-        for batch in [self._checked, *self._batches()]:
-            memory = {
-                copy: _arrays.allocate(copy.spec.size) if copy.in_place is None else copy.in_place
-                for copy in batch
-            }
-            buffers = [buffer for copy in batch for buffer in copy.buffers(memory[copy])]
-            snapshot.read(buffers, first)
-            first += len(buffers)
-            if batch is self._checked:
-                self._check(memory)
-                _targets.note_change(self._targets)
-            for copy in batch:
-                for target in copy.others:
-                    _arrays.assign(target, _arrays.from_raw(copy.spec, memory[copy]))
-            del memory, buffers
-        layout = self.index.layout
-        new = {i: _arrays.from_raw(layout.specs[i], raw) for i, raw in self._new.items()}
-        return layout.build([self._given.get(i, new.get(i)) for i in range(len(layout.specs))])
+        arrays = [*targets.data] if targets else []
+        for new in self._targets[len(arrays) :]:
+            arrays.append(_arrays.from_raw(new.spec, _arrays.allocate(new.spec.size)))
+        first, patches = 0, snapshot.patches()
+        for batch in self._batches:
+            memory = {copy: _staging(copy, arrays, patches) for copy in batch.staged}
+            snapshot.read(_arrays.byte_ranges([*arrays, *memory.values()], batch.places), first)
+            first += len(batch.places)
+            if targets and batch is self._batches[0]:
+                self._check(memory, arrays)
+                targets.note_change()
+            for copy in batch.assigned:
+                if copy.in_place:
+                    array, start = copy.in_place
+                    memory[copy] = _arrays.to_raw(arrays[array])[start : start + copy.spec.size]
+                for part in copy.others:
+                    _arrays.assign(part.of(arrays), _arrays.from_raw(copy.spec, memory[copy]))
+            del memory
+        return self._state(targets, arrays)
 
-    def _check(self, memory: dict[_Copy, Raw]) -> None:
-        for path, copy, data in self._fixed:
-            if not np.array_equal(_arrays.to_raw(data), memory[copy]):
+    def _state(self, targets: Targets | None, arrays: list[Any]) -> Any:
+        specs = self._layout.specs
+        values: list[Any] = [None] * len(specs)
+        for number, own in self._new.items():
+            values[number] = _arrays.from_raw(specs[number], _arrays.to_raw(arrays[own]))
+        given = targets.given if targets else []
+        for number, own in self._given.items():
+            values[number] = arrays[own] if isinstance(given[own], Shard) else given[own]
+        return self._layout.build(values)
+
+    def _check(self, memory: dict[_Copy, Raw], arrays: list[Any]) -> None:
+        for path, copy, part in self._fixed:
+            if not np.array_equal(_arrays.to_raw(part.of(arrays)), memory[copy]):
                 raise _pairing.unfillable(path, "was published with another value")
         for parts in self._overlapping:
-            values = [(data, _arrays.from_raw(copy.spec, memory[copy])) for _, copy, data in parts]
+            values = [(p.of(arrays), _arrays.from_raw(c.spec, memory[c])) for _, c, p in parts]
             writes = [(Footprint.of(to), _targets.bytes_once_assigned(to, v)) for to, v in values]
             if (spoiled := _overlaps.first_spoiled(writes)) is not None:
-                place = writes[spoiled][0]
                 sharing = {
                     part.path: [*part.path]
-                    for part in parts
-                    if place.overlaps(Footprint.of(part.data))
+                    for part, (place, _) in zip(parts, writes, strict=True)
+                    if writes[spoiled][0].overlaps(place)
                 }
                 raise InvalidArgument(
                     f"{' and '.join(map(str, sharing.values()))} share memory, but were "
                     "published with different values"
                 )
 
-    def _batches(self) -> Iterator[list[_Copy]]:
-        batch: list[_Copy] = []
-        staged = 0
-        for copy in self._unchecked:
-            batch.append(copy)
-            staged += copy.spec.size if copy.in_place is None else 0
-            if staged >= BATCH_BYTES:
-                yield batch
-                batch, staged = [], 0
-        yield batch
+
+_last_readings: weakref.WeakKeyDictionary[object, Reading] = weakref.WeakKeyDictionary()  # By form.
+
+
+def _in_batches(copies: Iterable[_Copy]) -> Iterator[list[_Copy]]:
+    batch: list[_Copy] = []
+    staged = 0
+    for copy in copies:
+        batch.append(copy)
+        staged += copy.spec.size if copy.in_place is None else 0
+        if staged >= BATCH_BYTES:
+            yield batch
+            batch, staged = [], 0
+    yield batch
+
+
+def _staging(copy: _Copy, arrays: list[Any], patches: bool) -> Raw:
+    """Where deltas are to be applied, it starts with the caller's values."""
+    raw = _arrays.allocate(copy.spec.size)
+    if patches and copy.exact:
+        _arrays.assign(_arrays.from_raw(copy.spec, raw), copy.exact.of(arrays))
+    return raw

@@ -243,6 +243,12 @@ std::shared_ptr<StoragePin> pin_storage_under(nb::handle buffer) {
   return pin;
 }
 
+std::optional<MutableBytes> bytes_of_tensor_memory(nb::handle object) {
+  if (!nb::inst_check(object) || !nb::isinstance<TensorMemory>(object)) return std::nullopt;
+  const Extent own = nb::inst_ptr<TensorMemory>(object)->own;
+  return MutableBytes(std::bit_cast<std::byte*>(own.offset), own.length);
+}
+
 void bind_tensor_memory(nb::module_& module) {
   nb::class_<TensorMemory>(module, "_TensorMemory")
       .def(nb::init<nb::handle, uint64_t, uint64_t>())

@@ -7,6 +7,9 @@
 #include <nanobind/nanobind.h>
 
 #include <memory>
+#include <optional>
+
+#include "leasehold/types.h"
 
 namespace leasehold::python {
 
@@ -15,6 +18,9 @@ class StoragePin;
 // Null unless `buffer` is a NumPy array or a memoryview that points into a _TensorMemory. Raises
 // InvalidArgument if the storage has been resized since that was made.
 std::shared_ptr<StoragePin> pin_storage_under(nanobind::handle buffer);
+
+// Empty unless it is a _TensorMemory itself. They must be pinned before they are used.
+std::optional<MutableBytes> bytes_of_tensor_memory(nanobind::handle object);
 
 void bind_tensor_memory(nanobind::module_& module);
 

@@ -61,23 +61,23 @@ struct Buffers {
 Scoped<Draft> begin(
     const PyClient& client, nb::handle name,
     const std::vector<std::pair<std::optional<uint64_t>, std::string>>& sizes_and_hosts,
-    const nb::bytes& index, std::optional<double> ttl, double wait, uint64_t shard_bytes) {
+    const nb::bytes& index, std::optional<double> ttl, double wait, uint64_t shard_bytes, uint64_t deltas) {
   std::vector<weights::Stream> streams;
   streams.reserve(sizes_and_hosts.size());
   for (const auto& [size, host] : sizes_and_hosts)
     streams.push_back({size.value_or(weights::kOpenSize), host});
   const weights::PublishOptions options{contents(index),
                                         ttl ? to_positive_duration(*ttl, "ttl") : Duration(),
-                                        to_duration(wait, "wait"), shard_bytes};
+                                        to_duration(wait, "wait"), shard_bytes, deltas};
   const Key key(name);
   return Scoped(unwrap(
       client.run([&](const Client& c) { return Draft::begin(c, key.text(), streams, options); })));
 }
 
 Scoped<Writer> open_writer(const PyClient& client, nb::handle name, const std::string& ticket,
-                           size_t stream, double wait) {
+                           size_t stream, double wait, const weights::Baseline* baseline) {
   return Scoped(unwrap(
-      Writer::open(client.open(), Key(name).text(), ticket, stream, to_duration(wait, "wait"))));
+      Writer::open(client.open(), Key(name).text(), ticket, stream, to_duration(wait, "wait"), baseline)));
 }
 
 // `choose` gives the ranges, or else a str that says why the set is of no use.
@@ -99,10 +99,10 @@ Result<std::vector<weights::Range>> call_choose(nb::handle choose, const weights
 }
 
 std::optional<Scoped<Snapshot>> hold(const PyClient& client, nb::handle name, Version newer_than,
-                                     double wait, nb::handle choose, bool slow_choice) {
+                                     double wait, nb::handle choose, bool slow_choice, std::optional<Version> in_buffers) {
   const weights::HoldOptions options{
       newer_than, to_duration(wait, "wait"),
-      [choose](const weights::Contents& set) { return call_choose(choose, set); }, slow_choice};
+      [choose](const weights::Contents& set) { return call_choose(choose, set); }, slow_choice, in_buffers};
   const Key key(name);
   std::optional<Snapshot> held =
       unwrap(client.run([&](const Client& c) { return Snapshot::hold(c, key.text(), options); }));
@@ -128,9 +128,10 @@ void remove(const PyClient& client, nb::handle name) {
 }  // namespace
 
 void bind_weights(nb::module_& module) {
+  nb::class_<weights::Baseline>(module, "Baseline").def(nb::init<>());
   Scoped<Draft>::bind(module, "Draft")
       .def_static("begin", begin, "client"_a, "name"_a, "streams"_a, "index"_a, "ttl"_a.none(),
-                  "wait"_a, "shard_bytes"_a)
+                  "wait"_a, "shard_bytes"_a, "deltas"_a = 0)
       .def("ticket", [](Scoped<Draft>& self) { return self.open().ticket(); })
       .def("commit", [](Scoped<Draft>& self, const std::vector<std::string>& receipts,
                         const nb::bytes& index) {
@@ -138,7 +139,7 @@ void bind_weights(nb::module_& module) {
         return self.run([&](Draft& draft) { return draft.commit(receipts, bytes); });
       });
   Scoped<Writer>::bind(module, "Writer")
-      .def_static("open", open_writer)
+      .def_static("open", open_writer, "client"_a, "name"_a, "ticket"_a, "stream"_a, "wait"_a, "baseline"_a = nb::none())
       .def("write",
            [](Scoped<Writer>& self, nb::handle parts) {
              const Buffers<Bytes> buffers(parts, Buffer::to_read);
@@ -152,7 +153,8 @@ void bind_weights(nb::module_& module) {
       .def("receipt", [](Scoped<Writer>& self) { return self.run(std::mem_fn(&Writer::receipt)); })
       .def("withdraw", [](Scoped<Writer>& self) { self.run(std::mem_fn(&Writer::withdraw)); });
   Scoped<Snapshot>::bind(module, "Snapshot")
-      .def_static("hold", hold)
+      .def_static("hold", hold, "client"_a, "name"_a, "newer_than"_a, "wait"_a, "choose"_a, "slow_choice"_a, "in_buffers"_a = nb::none())
+.def("patches", [](Scoped<Snapshot>& self) { return self.open().patches(); })
       .def("version", [](Scoped<Snapshot>& self) { return self.open().version(); })
       .def("read", [](Scoped<Snapshot>& self, nb::handle targets, size_t first) {
         const Buffers<MutableBytes> buffers(targets, Buffer::to_write);

@@ -6,6 +6,7 @@
 #include "rpc/executor.h"
 #include "weights/delta/bases.h"
 #include "weights/delta/follow.h"
+#include "weights/object_reads.h"
 
 namespace leasehold::weights {
 namespace {
@@ -21,17 +22,27 @@ Duration left_of(Time until, Duration most) {
   return std::clamp<Duration>(until - boot_time(), 0s, most);
 }
 
-Maybe<Contents> read_contents(Records& records, const Manifest& manifest) {
+// Hosts pass a large index on, as they do the shards.
+Maybe<Contents> read_contents(client::Core& core, const Manifest& manifest) {
   Contents contents{manifest.set.id, manifest.set.sizes, manifest.index.value_or("")};
-  if (!manifest.index) {
-    contents.sizes.pop_back();
-    const Result<RecordList> parts = records.get_many(manifest.index_keys(), 0s);
-    LH_TRY(parts);
-    for (const std::optional<Record>& part : *parts) {
-      if (!part) return {};
-      contents.index += part->value;
-    }
+  if (!manifest.index) contents.sizes.pop_back();
+  const std::vector<std::string> keys = manifest.index_keys();
+  std::vector<std::string> parts(keys.size());
+  std::vector<ObjectRead> reads(keys.size());
+  for (size_t i = 0; i < keys.size(); ++i) reads[i] = {.key = keys[i], .whole = &parts[i]};
+  for (client::Call call(core);;) {
+    ShardLeases leases(core);
+    client::Call lookup(core);
+    const Result<bool> leased = leases.add(lookup, keys);
+    LH_TRY(leased);
+    if (!*leased) return {};
+    const Result<> read = read_objects(leases, reads);
+    if (read.ok()) break;
+    if (!failed_with(read, Errc::kLeaseInvalid)) return read.error();
+    call.note(read.error());
+    LH_TRY(call.pause());
   }
+  for (const std::string& part : parts) contents.index += part;
   return std::optional(std::move(contents));
 }
 
@@ -132,7 +143,7 @@ void Holder::start_prefetch(const Set& set, PrefetchOptions options) {
 Result<bool> Holder::plan(const Manifest& manifest, const HoldOptions& options) {
   if (plan_ && plan_->contents().id == manifest.set.id) return true;
   plan_.reset();
-  Maybe<Contents> contents = read_contents(*records_, manifest);
+  Maybe<Contents> contents = read_contents(*core_, manifest);
   LH_TRY(contents);
   if (!*contents) return false;
   Result<std::vector<Range>> ranges =

@@ -32,7 +32,7 @@ class SetReader {
   };
 
   const delta::History& history_of(size_t shard) const {
-    return histories_[plan_.place(shard).first];
+    return histories_[plan_.places()[shard].first];
   }
   uint64_t size_of(size_t shard) const;
   std::optional<size_t> link_in_buffers(size_t shard) const;

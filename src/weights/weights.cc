@@ -96,6 +96,7 @@ Result<Writer> Writer::open(const Client& client, std::string_view name, std::st
     return Writer(std::make_unique<delta::DeltaWriter>(
         std::make_shared<Records>(client), *std::move(set), stream, wait, baseline->keeper_));
   }
+  if (baseline != nullptr) baseline->keeper_->exchange(nullptr);
   return Writer(std::make_unique<StreamWriter>(client, *std::move(set), stream, wait));
 }
 

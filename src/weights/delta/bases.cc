@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "base/clock.h"
 #include "base/error.h"
 
 namespace leasehold::weights::delta {

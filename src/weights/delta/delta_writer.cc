@@ -82,6 +82,12 @@ Result<> DeltaWriter::send(std::span<const std::vector<Bytes>> groups) {
   return {};
 }
 
+Result<> DeltaWriter::read_sent(uint64_t group, uint64_t offset, MutableBytes buffer) const {
+  if (!shadow_) return Error{Errc::kInvalidArgument, "the stream has ended"};
+  std::copy_n(&shadow_->groups[group][offset], buffer.size(), buffer.data());
+  return {};
+}
+
 Result<> DeltaWriter::put_packs(uint64_t first, std::span<Encoded> groups) {
   Link& link = shadow_->history.links.back();
   std::vector<std::string> keys(groups.size());

@@ -16,7 +16,7 @@ uint32_t read_whole_bits(client::Call& call, client::Holding& pack) {
   client::Piece::cut(pack, {&slice, 1}, pieces);
   client::read_pieces(call, pieces);
   uint32_t bits = 0;
-  if (!pieces.empty() && pieces[0].result.ok()) wire::Decoder(as_text(Bytes(first)))(bits);
+  if (!pieces.empty() && pieces[0].result.ok()) wire::Decoder{as_text(first)}(bits);
   return bits;
 }
 

@@ -29,8 +29,8 @@ Workers::Workers(size_t items, uint64_t bytes, Work work)
 
 Workers::~Workers() {
   next_ = items_;
-  if (forks_ != forks_so_far()) return void(std::ignore = crew_.release());
-  crew_->threads.clear();
+  if (forks_ != forks_so_far()) std::ignore = crew_.release();
+  if (crew_) crew_->threads.clear();
 }
 
 bool Workers::work_on_next(Codec& codec) {
