@@ -128,12 +128,15 @@ def to_raw(array: Any) -> Raw:
 
 def byte_ranges(arrays: list[Any], places: list[tuple[int, int, int]]) -> list[Any]:
     """A buffer for each array number, offset and size. Those arrays must be `is_raw_shared`."""
-    return [
-        to_raw(array)[start : start + size]
-        if isinstance(array := arrays[number], np.ndarray)
-        else _TensorMemory(array.untyped_storage(), array.data_ptr() + start, size)
-        for number, start, size in places
-    ]
+    return [_byte_range(arrays[number], start, size) for number, start, size in places]
+
+
+def _byte_range(array: Any, start: int, size: int) -> Any:
+    if isinstance(array, np.ndarray):
+        return to_raw(array)[start : start + size]
+    if not (array.is_cpu and array.is_contiguous() and start + size <= array.nbytes):
+        raise InvalidArgument("a tensor was moved or resized during the call")
+    return _TensorMemory(array.untyped_storage(), array.data_ptr() + start, size)
 
 
 def _dense(tensor: Any) -> Any:

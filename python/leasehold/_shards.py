@@ -157,7 +157,7 @@ def shard_of(tensor: Any) -> Shard:
 
 def meshes(parts: dict[_tree.Path, Local]) -> list[Any]:
     """Those of the DTensors, in an order that is the same on every rank."""
-    return _meshes_among(part.given for part in parts.values())
+    return meshes_among(part.given for part in parts.values())
 
 
 def meshes_of_refused(value: Any) -> list[Any]:
@@ -165,11 +165,11 @@ def meshes_of_refused(value: Any) -> list[Any]:
     if "torch.distributed.tensor" not in sys.modules:
         return []
     try:
-        return _meshes_among(sys.modules["torch.utils._pytree"].tree_leaves(value))
+        return meshes_among(sys.modules["torch.utils._pytree"].tree_leaves(value))
     except RecursionError:
         return []
 
 
-def _meshes_among(leaves: Iterable[Any]) -> list[Any]:
+def meshes_among(leaves: Iterable[Any]) -> list[Any]:
     found = (leaf.device_mesh for leaf in leaves if is_dtensor(leaf))
     return [*{id(mesh): mesh for mesh in found}.values()]

@@ -1,8 +1,7 @@
 """The caller's arrays that a fetch fills in place."""
 
-import functools
 import sys
-from collections.abc import Callable
+from collections.abc import Hashable
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -12,7 +11,7 @@ from leasehold._arrays import Raw, Spec, is_tensor
 from leasehold._errors import InvalidArgument
 from leasehold._overlaps import Footprint
 from leasehold._pairing import is_extra_state
-from leasehold._shards import Local
+from leasehold._shards import Box, Local
 from leasehold._tree import Layout, Path
 from leasehold._weight_index import name
 
@@ -70,9 +69,31 @@ class Targets:
     def note_change(self) -> None:
         """Tells autograd, which cannot see a write through a buffer, so that a backward raises."""
         if torch := sys.modules.get("torch"):
-            wrappers = (one for one, part in zip(self.given, self.data, strict=True) if one is not part)
+            wrappers = (
+                one for one, part in zip(self.given, self.data, strict=True) if one is not part
+            )
             tensors = [each for each in (*self.data, *wrappers) if isinstance(each, torch.Tensor)]
             torch.autograd.graph.increment_version([t for t in tensors if not t.is_inference()])
+
+
+class Into:
+    """What a fetch was given. It is not looked at until `targets` is called."""
+
+    def __init__(self, given: Any) -> None:
+        self.given = self.state = given
+        self._targets: Targets | None = None
+
+    def targets(self) -> Targets | None:
+        if self._targets is None and self.given is not None:
+            if is_module(self.given):
+                self.state = self.given.state_dict()
+            self._targets = Targets(self.state, is_of_module=is_module(self.given))
+        return self._targets
+
+    def load(self, fetched: Any) -> None:
+        if is_module(self.given):
+            self.state.update({key: fetched[key] for key in self.state})
+            self.given.load_state_dict(self.state)
 
 
 _recent = _signatures.Recent[Form]()
@@ -82,13 +103,17 @@ def _accept(_: Any) -> None:
     pass
 
 
-def may_be_distributed(state: Any) -> bool:
-    """Whether it may have DTensors, or be a module whose state dict takes a collective call."""
+def may_be_distributed(state: Any, *, has_group: bool) -> bool:
+    """Whether it may say which ranks fetch together, or take a collective call to look at."""
+    if has_group and not is_module(state):
+        return False
     if not ({"torch.distributed.tensor", "torch.distributed.fsdp"} & sys.modules.keys()):
         return False
     if not sys.modules["torch.distributed"].is_initialized():
         return False
-    return not (isinstance(state, dict) and {*map(type, state.values())} <= _signatures.plain_tensors())
+    return not (
+        isinstance(state, dict) and {*map(type, state.values())} <= _signatures.plain_tensors()
+    )
 
 
 def is_module(value: object) -> bool:

@@ -18,7 +18,10 @@ def check(deltas: int) -> None:
         raise InvalidArgument(f"deltas must be from 0 to {_MOST}, not {deltas}")
 
 
-def baseline(client: Client, name: str, rank: int) -> Baseline:
+def baseline(client: Client, name: str, rank: int, deltas: int) -> Baseline | None:
+    if not deltas:
+        forget(client, name)
+        return None
     return _baselines.setdefault(client, {}).setdefault(name, {}).setdefault(rank, Baseline())
 
 

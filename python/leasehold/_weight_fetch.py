@@ -8,7 +8,7 @@ from typing import Any
 from leasehold import _errors
 from leasehold._errors import Error, InvalidArgument, LeaseInvalid, Unavailable
 from leasehold._native import Client, Snapshot
-from leasehold._targets import Targets
+from leasehold._targets import Into
 from leasehold._weight_index import Index
 from leasehold._weight_reader import Reading, Runs
 
@@ -29,16 +29,14 @@ def errors_shared(all_gather: AllGather) -> Iterator[None]:
 
 
 class Fetch:
-    def __init__(
-        self, client: Client, name: str, targets: Callable[[], Targets | None], all_gather: AllGather
-    ) -> None:
+    def __init__(self, client: Client, name: str, into: Into, all_gather: AllGather) -> None:
         self._client = client
         self._name = name
-        self._targets = targets
+        self._into = into
         self._all_gather = all_gather
         self._chosen: tuple[Index, Reading] | None = None
 
-    def run(self, newer_than: int, deadline: float, *, is_in_place: bool) -> tuple[int, Any, Index] | None:
+    def run(self, newer_than: int, deadline: float) -> tuple[int, Any, Index] | None:
         """The version, the state and the index."""
         begun, in_targets = False, newer_than
         for attempt in range(_ATTEMPTS):
@@ -46,7 +44,13 @@ class Fetch:
                 with errors_shared(self._all_gather):
                     wait = max(deadline - time.monotonic(), 0)
                     held = Snapshot.hold(
-                        self._client, self._name, newer_than, wait, self._choose, attempt > 0, in_targets if is_in_place else None
+                        self._client,
+                        self._name,
+                        newer_than,
+                        wait,
+                        self._choose,
+                        attempt > 0,
+                        None if self._into.given is None else in_targets,
                     )
                     if held is not None:
                         stack.enter_context(held)
@@ -62,7 +66,7 @@ class Fetch:
                 version, (index, reading) = held.version(), self._chosen
                 begun, in_targets, state, whole = True, 0, None, False
                 with errors_shared(self._all_gather), contextlib.suppress(LeaseInvalid):
-                    state, whole = reading.read(held, self._targets()), True
+                    state, whole = reading.read(held, self._into.targets()), True
                     in_targets = version
             if self._agree(whole) == {True}:
                 return version, state, index
@@ -77,7 +81,7 @@ class Fetch:
     def _choose(self, sizes: list[int], index: bytes) -> list[Runs] | str:
         """Touches none of the caller's arrays, since the set may never be published."""
         try:
-            targets, decoded = self._targets(), Index.decode(index, sizes)
+            targets, decoded = self._into.targets(), Index.decode(index, sizes)
             self._chosen = decoded, Reading.of(decoded, targets.form if targets else None)
         except InvalidArgument as error:
             return str(error)

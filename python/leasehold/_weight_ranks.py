@@ -25,7 +25,7 @@ from typing import Any, NamedTuple
 
 from leasehold import _errors
 from leasehold._errors import Error, InvalidArgument, Unavailable
-from leasehold._native import Client, Heartbeat, Writer
+from leasehold._native import Baseline, Client, Heartbeat, Writer
 from leasehold._own_steps import own_steps
 from leasehold._weight_index import Offer, Orders, Written
 
@@ -276,7 +276,7 @@ class Follower(_Rank):
                         self._writer.withdraw()
                 raise
 
-    def join(self, offer: Offer | str) -> tuple[Writer, Orders]:
+    def join(self, offer: Offer | str, baseline: Baseline | None = None) -> tuple[Writer, Orders]:
         """Answers each call that appears, since the first may be for an earlier step."""
         seat, key = self._seat, self._key(self._id, "orders")
         answered: _Call | None = None
@@ -302,7 +302,9 @@ class Follower(_Rank):
                 answered, self._led_by = None, ""
                 self._check_for_dead([0])
                 time.sleep(_POLL_SECONDS if call else 0)
-        self._writer = Writer.open(self._client, seat.name, message["ticket"], seat.rank, seat.wait)
+        self._writer = Writer.open(
+            self._client, seat.name, message["ticket"], seat.rank, seat.wait, baseline
+        )
         return self._writer, Orders(*message["orders"])
 
     def await_version(self, written: Written) -> int:

@@ -166,7 +166,10 @@ class Reading:
                 continue
             _targets.check_match(target.spec, spec, pair.path)
             if target.footprint:
-                distinct[target.identity, tuple(self._blocks[pair.published])] = pair, target.footprint
+                distinct[target.identity, tuple(self._blocks[pair.published])] = (
+                    pair,
+                    target.footprint,
+                )
         filled = [pair for pair, _ in distinct.values()]
         for group in _overlaps.groups([footprint for _, footprint in distinct.values()]):
             self._overlapping.append([part for i in group for part in self._to_check(filled[i])])

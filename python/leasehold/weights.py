@@ -10,12 +10,12 @@ import sys
 import time
 from typing import Any, NamedTuple
 
-from leasehold import _shards, _targets, _tree
+from leasehold import _shards, _targets, _tree, _weight_deltas
 from leasehold._errors import Error, InvalidArgument
 from leasehold._native import Client, Draft, Writer, remove_weights, this_host
 from leasehold._own_steps import own_steps
 from leasehold._shards import Shard
-from leasehold._targets import Targets
+from leasehold._targets import Into
 from leasehold._weight_fetch import AllGather, Fetch, errors_shared
 from leasehold._weight_index import Offer, Orders, Written, place
 from leasehold._weight_ranks import Follower, Leader, Seat
@@ -53,6 +53,7 @@ def publish(
     world_size: int | None = None,
     run: str | None = None,
     timeout: float = 120.0,
+    deltas: int = 0,
 ) -> int:
     """Makes `state` the weights called `name`, frees older sets, and gives the new version.
 
@@ -62,14 +63,26 @@ def publish(
     Each of `world_size` ranks calls this with the same `step`, and waits up to `timeout` seconds
     for the others to. With DTensors, the ranks are by default those of their meshes. Unless rank 0
     hosts their process group's store, they all give one `run`, which is new each time they start.
+
+    With `deltas`, it keeps a copy of what it wrote, and next time stores only what has changed. A
+    sampler that is up to that many steps behind reads only that.
     """
-    _refuse_true(step=step, ttl=ttl, wait=wait, rank=rank, world_size=world_size, timeout=timeout)
+    _refuse_true(
+        step=step,
+        ttl=ttl,
+        wait=wait,
+        rank=rank,
+        world_size=world_size,
+        timeout=timeout,
+        deltas=deltas,
+    )
     step = None if step is None else operator.index(step)
     if not timeout > 0:
         raise InvalidArgument("timeout must be more than 0 seconds")
     try:
         if not (ttl is None or ttl > 0):
             raise InvalidArgument("ttl must be more than 0 seconds")
+        _weight_deltas.check(deltas)
         layout, parts = _shards.split(state)
         outline = _outline_of(metadata)
     except (InvalidArgument, TypeError) as refusal:
@@ -81,22 +94,27 @@ def publish(
     seat = _seat(name, run, step, rank, world_size, timeout, wait, _shards.meshes(parts))
     offer = Offer.of(this_host(), layout, parts)
     arrays = [part.data for part in parts.values()]
+    baseline = _weight_deltas.baseline(client, seat.name, seat.rank, deltas)
 
     if seat.rank > 0:
         with Follower(client, seat).session() as follower:
-            return follower.await_version(_write(*follower.join(offer), arrays))
+            writer, orders = follower.join(offer, baseline)
+            version = follower.await_version(_write(writer, orders, arrays))
+        _weight_deltas.finish(writer)
+        return version
     with Leader(client, seat).session() as leader:
         offers = leader.gather_offers(offer)
         placement = place(offers, step, outline)
         index = placement.stored.encode()
         streams = [(size, each.host) for size, each in zip(placement.sizes, offers, strict=True)]
-        with Draft.begin(client, name, streams, index, ttl, wait, _SHARD_BYTES) as draft:
+        with Draft.begin(client, name, streams, index, ttl, wait, _SHARD_BYTES, deltas) as draft:
             leader.send_orders(draft.ticket(), placement.orders)
-            writer = Writer.open(client, name, draft.ticket(), 0, wait)
+            writer = Writer.open(client, name, draft.ticket(), 0, wait, baseline)
             written = [_write(writer, placement.orders[0], arrays), *leader.await_written()]
             placement.compare_replicas(written)
             version = draft.commit([each.receipt for each in written], b"")
             leader.send_version(version)
+    _weight_deltas.finish(writer)
     return version
 
 
@@ -120,27 +138,27 @@ def fetch(
     ranks are by default those of their meshes.
     """
 
-    is_module = _targets.is_module(into)
-    own = into.state_dict() if is_module else into
+    own = Into(into)
 
     def share_refusal(vote: Any) -> list[Any]:
-        return _all_gather(group, into, _shards.meshes_of_refused(own))(vote)
+        return _all_gather(group, into, _shards.meshes_of_refused(own.state))(vote)
 
+    is_distributed = _targets.may_be_distributed(into, has_group=group is not None)
     with errors_shared(share_refusal):
         _refuse_true(newer_than=newer_than, wait=wait)
         if not wait >= 0:
             raise InvalidArgument(f"wait must be 0 or more seconds, not {wait}")
         deadline = time.monotonic() + wait
         newer_than = max(operator.index(newer_than or 0), 0)
-        targets = None if into is None else Targets.of(own, is_of_module=is_module)
-    all_gather = _all_gather(group, into, _shards.meshes(targets.arrays if targets else {}))
-    found = Fetch(client, name, targets, all_gather).run(newer_than, deadline)
+        # A poll looks at `into` only once there is a set to read.
+        targets = own.targets() if is_distributed or wait > 0 or not newer_than else None
+    meshes = _shards.meshes_among(targets.given) if targets and is_distributed else []
+    all_gather = _all_gather(group, into if is_distributed else None, meshes)
+    found = Fetch(client, name, own, all_gather).run(newer_than, deadline)
     if found is None:
         return None
     version, state, index = found
-    if is_module:
-        own.update({key: state[key] for key in own})
-        into.load_state_dict(own)
+    own.load(state)
     weights = Weights(version, state)
     weights.step, weights.metadata = index.step, _tree.Layout(index.metadata, []).build([])
     return weights
@@ -149,6 +167,7 @@ def fetch(
 def remove(client: Client, name: str) -> None:
     """Removes the weights called `name`. Readers who have begun still finish."""
     remove_weights(client, name)
+    _weight_deltas.forget(client, name)
 
 
 def _refuse_true(**numbers: Any) -> None:

@@ -61,7 +61,8 @@ struct Buffers {
 Scoped<Draft> begin(
     const PyClient& client, nb::handle name,
     const std::vector<std::pair<std::optional<uint64_t>, std::string>>& sizes_and_hosts,
-    const nb::bytes& index, std::optional<double> ttl, double wait, uint64_t shard_bytes, uint64_t deltas) {
+    const nb::bytes& index, std::optional<double> ttl, double wait, uint64_t shard_bytes,
+    uint64_t deltas) {
   std::vector<weights::Stream> streams;
   streams.reserve(sizes_and_hosts.size());
   for (const auto& [size, host] : sizes_and_hosts)
@@ -76,8 +77,8 @@ Scoped<Draft> begin(
 
 Scoped<Writer> open_writer(const PyClient& client, nb::handle name, const std::string& ticket,
                            size_t stream, double wait, const weights::Baseline* baseline) {
-  return Scoped(unwrap(
-      Writer::open(client.open(), Key(name).text(), ticket, stream, to_duration(wait, "wait"), baseline)));
+  return Scoped(unwrap(Writer::open(client.open(), Key(name).text(), ticket, stream,
+                                    to_duration(wait, "wait"), baseline)));
 }
 
 // `choose` gives the ranges, or else a str that says why the set is of no use.
@@ -99,10 +100,12 @@ Result<std::vector<weights::Range>> call_choose(nb::handle choose, const weights
 }
 
 std::optional<Scoped<Snapshot>> hold(const PyClient& client, nb::handle name, Version newer_than,
-                                     double wait, nb::handle choose, bool slow_choice, std::optional<Version> in_buffers) {
+                                     double wait, nb::handle choose, bool slow_choice,
+                                     std::optional<Version> in_buffers) {
   const weights::HoldOptions options{
       newer_than, to_duration(wait, "wait"),
-      [choose](const weights::Contents& set) { return call_choose(choose, set); }, slow_choice, in_buffers};
+      [choose](const weights::Contents& set) { return call_choose(choose, set); }, slow_choice,
+      in_buffers};
   const Key key(name);
   std::optional<Snapshot> held =
       unwrap(client.run([&](const Client& c) { return Snapshot::hold(c, key.text(), options); }));
@@ -139,7 +142,8 @@ void bind_weights(nb::module_& module) {
         return self.run([&](Draft& draft) { return draft.commit(receipts, bytes); });
       });
   Scoped<Writer>::bind(module, "Writer")
-      .def_static("open", open_writer, "client"_a, "name"_a, "ticket"_a, "stream"_a, "wait"_a, "baseline"_a = nb::none())
+      .def_static("open", open_writer, "client"_a, "name"_a, "ticket"_a, "stream"_a, "wait"_a,
+                  "baseline"_a = nb::none())
       .def("write",
            [](Scoped<Writer>& self, nb::handle parts) {
              const Buffers<Bytes> buffers(parts, Buffer::to_read);
@@ -151,10 +155,12 @@ void bind_weights(nb::module_& module) {
              self.run([&](const Writer& writer) { return writer.read(offset, buffer.bytes()); });
            })
       .def("receipt", [](Scoped<Writer>& self) { return self.run(std::mem_fn(&Writer::receipt)); })
+      .def("finish", [](Scoped<Writer>& self) { self.run(std::mem_fn(&Writer::finish)); })
       .def("withdraw", [](Scoped<Writer>& self) { self.run(std::mem_fn(&Writer::withdraw)); });
   Scoped<Snapshot>::bind(module, "Snapshot")
-      .def_static("hold", hold, "client"_a, "name"_a, "newer_than"_a, "wait"_a, "choose"_a, "slow_choice"_a, "in_buffers"_a = nb::none())
-.def("patches", [](Scoped<Snapshot>& self) { return self.open().patches(); })
+      .def_static("hold", hold, "client"_a, "name"_a, "newer_than"_a, "wait"_a, "choose"_a,
+                  "slow_choice"_a, "in_buffers"_a = nb::none())
+      .def("patches", [](Scoped<Snapshot>& self) { return self.open().patches(); })
       .def("version", [](Scoped<Snapshot>& self) { return self.open().version(); })
       .def("read", [](Scoped<Snapshot>& self, nb::handle targets, size_t first) {
         const Buffers<MutableBytes> buffers(targets, Buffer::to_write);

@@ -62,9 +62,8 @@ std::optional<Change> Codec::update(std::byte* old, Bytes fresh) {
     uint8_t* const low = low_.data() + count;
     uint8_t* const high = high_.data() + count;
     for (size_t i = 0; i < found; ++i) {
-      const auto folded = static_cast<uint16_t>(steps[i] << 1 ^ -(steps[i] >> 15));
-      low[i] = folded;
-      high[i] = folded >> 8;
+      low[i] = steps[i];
+      high[i] = steps[i] >> 8;
     }
     count += found;
   }
@@ -82,17 +81,15 @@ bool Codec::apply(const Change& change, MutableBytes block) {
     return false;
   const uint8_t* const low = low_.data();
   const uint8_t* const high = high_.data();
+  auto* const bytes = reinterpret_cast<uint8_t*>(block.data());
   size_t done = 0;
   size_t at = 0;
   for (const uint8_t gap : std::span(gaps_).first(*gaps)) {
     at += 2 * size_t{gap};
     if (gap == kLongGap) continue;
     if (done == *count || at + 2 > block.size()) return false;
-    const int folded = high[done] << 8 | low[done];
-    uint16_t lane = 0;
-    std::memcpy(&lane, &block[at], 2);
-    lane += folded >> 1 ^ -(folded & 1);
-    std::memcpy(&block[at], &lane, 2);
+    bytes[at] += low[done];
+    bytes[at + 1] += high[done];
     at += 2;
     ++done;
   }

@@ -2,6 +2,7 @@
 //
 // A block is taken for 16-bit lanes, whatever it holds. Training moves few of them, and most of
 // those to a neighbouring value, so the gaps between them and their differences compress well.
+// Nothing carries from one byte to the next, since a reader may have only one of a lane's.
 #pragma once
 
 #include <memory>
@@ -27,8 +28,7 @@ struct Change {
 
   uint64_t result = 0;  // The block's checksum once it has been changed.
   // Zstandard frames, or empty if no lane has changed. For each that has: how many before it have
-  // not, as a sum of bytes that ends with one under 255; and the two bytes of its difference, whose
-  // sign is in the lowest bit.
+  // not, as a sum of bytes that ends with one under 255; and what to add to each of its bytes.
   std::string gaps;
   std::string low;
   std::string high;

@@ -31,7 +31,7 @@ size_t by_masks(std::byte* old, Bytes fresh, uint16_t* lanes, uint16_t* steps) {
     for (; mask != 0; mask &= mask - 1) {
       const size_t i = std::countr_zero(mask);
       lanes[count] = at / 2 + i;
-      steps[count++] = now[i] - was[i];
+      steps[count++] = ((now[i] - was[i]) & 0xff) | ((now[i] & 0xff00) - (was[i] & 0xff00));
       std::memcpy(old + at + 2 * i, &now[i], 2);
     }
   };
@@ -60,7 +60,7 @@ size_t by_masks(std::byte* old, Bytes fresh, uint16_t* lanes, uint16_t* steps) {
     _mm512_mask_storeu_epi16(old + at, differs, now);
     _mm512_storeu_si512(lanes + count, _mm512_maskz_compress_epi16(differs, numbers));
     _mm512_storeu_si512(steps + count,
-                        _mm512_maskz_compress_epi16(differs, _mm512_sub_epi16(now, was)));
+                        _mm512_maskz_compress_epi16(differs, _mm512_sub_epi8(now, was)));
     count += __builtin_popcount(differs);
     numbers = _mm512_add_epi16(numbers, _mm512_set1_epi16(32));
   }
