@@ -8,7 +8,7 @@
 #include "base/units.h"
 #include "client/internals.h"
 #include "client/lookup.h"
-#include "weights/delta/bases.h"
+#include "weights/delta/history.h"
 #include "weights/strays.h"
 #include "weights/stream_writer.h"
 
@@ -100,8 +100,7 @@ Maybe<Manifest> Publication::make_way() {
   Maybe<Manifest> last = catalog_.last_manifest();
   if (failed_with(last, Errc::kUnavailable)) return {};
   LH_TRY(last);
-  Result<> freed = free_leftovers(*records_, set_.name);
-  if (freed.ok() && *last) freed = delta::refuse_unsealed_bases(*records_, **last);
+  const Result<> freed = free_leftovers(*records_, set_.name);
   if (!failed_with(freed, Errc::kUnavailable)) LH_TRY(freed);
   return last;
 }

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "weights/catalog.h"
+#include "weights/delta/bases.h"
 
 namespace leasehold::weights {
 namespace {
@@ -42,8 +43,14 @@ Result<> free_strays(Records& records, const std::string& name) {
     strays[key.substr(prefix.size(), key.find('/', prefix.size()) - prefix.size())].push_back(key);
   if (strays.empty()) return {};
   Catalog catalog(records, name);
+  Maybe<Manifest> current = strays.size() > 1 ? catalog.last_manifest() : Maybe<Manifest>();
+  if (current.ok()) current = catalog.current(*current);
+  LH_TRY(current);
   const Result<std::vector<Set>> sets = catalog.sets();
   LH_TRY(sets);
+  const Result<> freed =
+      *current ? delta::free_leftover_bases(records, **current, *sets, shards->keys) : Result<>();
+  if (!failed_with(freed, Errc::kFull)) LH_TRY(freed);
   for (const Set& set : *sets) strays.erase(set.id);
   for (const auto& [id, keys] : strays) {
     const Set set{.name = name, .id = id, .sizes = {0}};

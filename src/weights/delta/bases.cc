@@ -1,12 +1,36 @@
 #include "weights/delta/bases.h"
 
 #include <charconv>
+#include <set>
 
 #include "base/clock.h"
 #include "base/error.h"
 
 namespace leasehold::weights::delta {
 namespace {
+
+struct WholeShard {
+  static std::optional<WholeShard> of_key(const std::string& name, std::string_view key) {
+    key.remove_prefix(Set::shards_of(name).size());
+    WholeShard shard{key.substr(0, key.find('/'))};
+    const char* at = key.begin() + shard.set.size();
+    for (uint64_t* number : {&shard.stream, &shard.part}) {
+      if (at == key.end()) return std::nullopt;
+      const std::from_chars_result read = std::from_chars(at + 1, key.end(), *number);
+      if (read.ec != std::errc()) return std::nullopt;
+      at = read.ptr;
+    }
+    return shard;
+  }
+
+  bool is_used_by(const History& history) const {
+    return part < history.bases.size() && history.links[history.bases[part].link].set == set;
+  }
+
+  std::string_view set;
+  uint64_t stream = 0;
+  uint64_t part = 0;
+};
 
 Error malformed(const Set& set) {
   return fail(Errc::kInvalidArgument, "the history of the weights '{}' is malformed", set.name);
@@ -54,36 +78,45 @@ Maybe<std::vector<History>> read_histories(Records& records, const Manifest& man
 }
 
 Result<> free_unused(Records& records, const History& history, const std::string& id) {
-  const std::string prefix =
-      fmt::format("{}{}/{}.", Set::shards_of(history.name), id, history.stream);
-  Result<KeyList> listed = records.list(prefix);
+  Result<KeyList> listed =
+      records.list(fmt::format("{}{}.", Set{history.name, id}.prefix(), history.stream));
   LH_TRY(listed);
   std::erase_if(listed->keys, [&](const std::string& key) {
-    uint64_t part = 0;
-    const bool is_shard =
-        std::from_chars(&key[prefix.size()], key.data() + key.size(), part).ec == std::errc();
-    return !is_shard ||
-           (part < history.bases.size() && history.links[history.bases[part].link].set == id);
+    const std::optional<WholeShard> shard = WholeShard::of_key(history.name, key);
+    return !shard || shard->is_used_by(history);
   });
   if (!listed->keys.empty()) LH_TRY(records.remove_many(listed->keys));
   return {};
 }
 
-Result<> refuse_unsealed_bases(Records& records, const Manifest& manifest) {
-  const Set& set = manifest.set;
+Result<> free_leftover_bases(Records& records, const Manifest& current, std::span<const Set> sets,
+                             std::span<const std::string> keys) {
+  const Set& set = current.set;
   if (set.needs.empty()) return {};
-  Maybe<std::vector<History>> histories = read_histories(records, manifest);
-  LH_TRY(histories);
-  for (const History& history : std::move(*histories).value_or(std::vector<History>())) {
-    if (!history.awaits_seal) continue;
-    const std::string key = seal_key(set, history.stream);
-    const Maybe<Version> put =
-        records.put(key, "", {.retention = {.keep = true}, .if_absent = true});
-    if (!failed_with(put, Errc::kFull)) LH_TRY(put);
-    const Maybe<Record> seal = records.get(key);
-    LH_TRY(seal);
-    if (*seal && (*seal)->value.empty()) LH_TRY(free_unused(records, history, set.id));
+  Maybe<std::vector<History>> found = read_histories(records, current);
+  LH_TRY(found);
+  if (!*found) return {};
+  std::vector<History>& histories = **found;
+  for (const History& history : histories) {
+    const PutOptions once{.retention = {.keep = true}, .if_absent = true};
+    if (history.awaits_seal) LH_TRY(records.put(seal_key(set, history.stream), "", once));
   }
+  LH_TRY(follow_seals(records, set, histories));
+  // Another set may have a history of its own in those that it needs.
+  std::set<std::string, std::less<>> own(set.needs.begin(), set.needs.end());
+  for (const Set& other : sets) {
+    if (other.id == set.id || std::ranges::count(set.needs, other.id) > 0) continue;
+    for (const std::string& id : other.needs) own.erase(id);
+  }
+  own.insert(set.id);
+  std::vector<std::string> unused;
+  for (const std::string& key : keys) {
+    const std::optional<WholeShard> shard = WholeShard::of_key(set.name, key);
+    if (shard && own.contains(shard->set) && shard->stream < histories.size() &&
+        !shard->is_used_by(histories[shard->stream]))
+      unused.push_back(key);
+  }
+  if (!unused.empty()) LH_TRY(records.remove_many(unused));
   return {};
 }
 

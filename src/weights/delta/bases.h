@@ -19,7 +19,10 @@ Maybe<std::vector<History>> read_histories(Records& records, const Manifest& man
 // Frees the whole shards of the history's stream that are in that set, and that it does not use.
 Result<> free_unused(Records& records, const History& history, const std::string& id);
 
-// Refuses each base that the set still awaits, and frees what there is of it.
-Result<> refuse_unsealed_bases(Records& records, const Manifest& manifest);
+// For a publisher that may have died: refuses each base that the current set still awaits, and
+// frees the whole shards among `keys` that it does not use. `sets` were listed after it was
+// current.
+Result<> free_leftover_bases(Records& records, const Manifest& current, std::span<const Set> sets,
+                             std::span<const std::string> keys);
 
 }  // namespace leasehold::weights::delta
