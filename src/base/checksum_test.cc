@@ -32,6 +32,11 @@ TEST(Checksum, IsTheStandardCrc32c) {
   EXPECT_EQ(crc32c(as_bytes("6789"), crc32c(as_bytes("12345"))), 0xE3069283);
 }
 
+TEST(Checksum, OfEachShortLengthIsTheStandardOne) {
+  for (size_t size = 0; size < 300; ++size)
+    ASSERT_EQ(crc32c(noise(size)), bitwise_crc32c(noise(size)));
+}
+
 TEST(Checksum, CopyingIsExactAtEverySizeAndAlignment) {
   const std::vector<std::byte> source = noise(kChunkSize + 200);
   for (size_t size = 0; size <= kChunkSize; size += 1 + size / 600 * 97) {

@@ -15,6 +15,7 @@ constexpr auto kRelaxed = std::memory_order_relaxed;
 // large one may evict more, or it would take every free byte, down to the dust.
 constexpr uint64_t kExtraVictims = 32;
 constexpr uint64_t kBytesPerExtraVictim = 32 * kKiB;
+constexpr uint64_t kExtraShare = 8;  // Of the slack, at one time.
 constexpr uint64_t kDustShare = 16;
 
 // The shard that has the oldest object gives one more for each so many in the queue, up to a limit,
@@ -83,21 +84,27 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, Effort& effo
     if (!may_evict) return std::nullopt;
     if (!std::exchange(checked, true) && !could_fit(length, evictor.shard)) return std::nullopt;
     if (!check_pieces(length, effort) || effort.victims == 0) return std::nullopt;
-    const std::optional<uint64_t> freed = evict_one(evictor);
-    if (length >= kManyVictims && freed >= kWorthASurvey) evictor.credit = 0;
-    effort.victims -= freed ? 1 : 0;
-    effort.bytes -= std::min(effort.bytes, freed.value_or(0));
-    effort.owed -= std::min(effort.owed, footprint(freed.value_or(0)));
+    // Victims go together, so that their cache misses overlap: those that it surely needs, or else
+    // some of its extra ones.
+    const bool exact = length >= kManyVictims;
+    const uint64_t wanted = free < length ? length - free : slack() / kExtraShare;
+    const Victims freed =
+        evict_some(evictor, effort.victims, exact ? std::min(wanted, kWorthASurvey) : wanted);
+    if (exact && freed.bytes >= kWorthASurvey) evictor.credit = 0;
+    effort.victims -= freed.count;
+    effort.bytes -= std::min(effort.bytes, freed.bytes);
+    effort.owed -= std::min(effort.owed, freed.bytes);
     may_evict = freed && effort.bytes > 0;
+    if (free >= length && freed) extra += freed.count - 1;
   }
 }
 
 uint64_t Store::evict_bytes(uint64_t wanted, Evictor& evictor) {
   uint64_t evicted = 0;
   while (evicted < wanted) {
-    const std::optional<uint64_t> freed = evict_one(evictor);
+    const Victims freed = evict_some(evictor, UINT64_MAX, wanted - evicted);
     if (!freed) break;
-    evicted += footprint(*freed);
+    evicted += freed.bytes;
   }
   return evicted;
 }
@@ -167,30 +174,30 @@ bool Store::survey(Evictor& evictor) const {
   const QueueTime age = full_queue_time(clock_.now()) - chosen.oldest;
   evictor.queue = takes_unread ? Place::kUnread : Place::kRead;
   evictor.shard = chosen.shard;
-  evictor.credit = std::min(chosen.objects / kObjectsPerCredit, kMaxCredit);
+  evictor.credit = 1 + std::min(chosen.objects / kObjectsPerCredit, kMaxCredit);
   evictor.newest = chosen.oldest + std::max<QueueTime>(age, 0) / kLeeway;
   return chosen.objects > 0;
 }
 
-// Gives the victim's size.
-std::optional<uint64_t> Store::evict_one(Evictor& evictor) {
+Victims Store::evict_some(Evictor& evictor, uint64_t most_victims, uint64_t most_bytes) {
   for (uint32_t tries = 0; tries < kMostLostRaces; ++tries) {
     const QueueTime front =
         occupancy(evictor.shard).oldest[static_cast<size_t>(evictor.queue)].load(kRelaxed);
-    if (evictor.credit > 0 && front <= evictor.newest) {
-      --evictor.credit;
-    } else if (!survey(evictor)) {
-      break;
-    }
-    if (const auto victim = Guard(*this).lock(evictor.shard).evict(evictor.queue, evictor.newest)) {
-      turnover_.add(victim->size, victim->time);
-      if (victim->size > 0) evictor.near = victim->offset;
-      return victim->size;
+    if ((evictor.credit == 0 || front > evictor.newest) && !survey(evictor)) break;
+    const auto count = static_cast<uint32_t>(
+        std::min<uint64_t>({most_victims, evictor.credit, EvictionLimits::kMostVictims}));
+    const Victims victims =
+        Guard(*this).lock(evictor.shard).evict(evictor.queue, {evictor.newest, count, most_bytes});
+    if (victims) {
+      evictor.credit -= victims.count;
+      turnover_.add(victims.bytes, victims.time);
+      if (victims.bytes > 0) evictor.near = victims.offset;
+      return victims;
     }
     LH_PROBE("evictor.lost_race");
     evictor.credit = 0;
   }
-  return std::nullopt;
+  return {};
 }
 
 }  // namespace leasehold::store

@@ -363,8 +363,8 @@ TEST(Eviction, AShardGivesNoVictimThatIsYoungerThanTheOneChosen) {
   ASSERT_TRUE(store.put("young", "value"));
   Guard guard(*store);
   Shard& shard = guard.lock(shard_of(Key("young").partition()));
-  EXPECT_FALSE(shard.evict(Place::kUnread, chosen));
-  EXPECT_TRUE(shard.evict(Place::kUnread, full_queue_time(store.now())));
+  EXPECT_FALSE(shard.evict(Place::kUnread, {chosen}));
+  EXPECT_TRUE(shard.evict(Place::kUnread, {full_queue_time(store.now())}));
 }
 
 TEST(Eviction, NoPutBesideTheZoneOfLargeValuesEvictsFarMoreThanItsSize) {

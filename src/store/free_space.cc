@@ -71,8 +71,15 @@ void FreeSpace::remove(Extent hole, Extent part) {
   const auto found = by_edge_.find(hole.offset);
   LH_CHECK(found != by_edge_.end() && holes_[found->second].extent == hole);
   LH_CHECK(hole.offset <= part.offset && end_of(part) <= end_of(hole));
-  unlink(found->second);
-  discard(found->second);
+  const uint32_t id = found->second;
+  unlink(id);
+  if (hole.offset == part.offset && part.length < hole.length) {  // Only one edge moves.
+    by_edge_.erase(found);
+    by_edge_[end_of(part)] = id;
+    holes_[id].extent = {end_of(part), hole.length - part.length};
+    return link(id);
+  }
+  discard(id);
   if (hole.offset == part.offset) {
     by_edge_.erase(found);
   } else {

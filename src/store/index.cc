@@ -18,7 +18,7 @@ size_t capacity_for(size_t size) { return size * 100 / 68 + 8; }
 }  // namespace
 
 void Index::insert(uint32_t position, uint32_t id) {
-  if (++size_ * 100 > entries_.size() * 85) resize(capacity_for(size_));
+  if (++size_ * size_t{100} > entries_.size() * 85) resize(capacity_for(size_));
   while (!place({position, id + 1})) resize(2 * entries_.size());
   most_since_resize_ = std::max(most_since_resize_, size_);
 }
@@ -53,7 +53,7 @@ void Index::erase(uint32_t position, uint32_t id) {
     gap = i;
   }
   entries_[gap] = {};
-  if (--size_ * 8 + 64 < entries_.size() && size_ * 2 < most_since_resize_)
+  if (--size_ * size_t{8} + 64 < entries_.size() && size_ * 2 < most_since_resize_)
     resize(capacity_for(size_));
 }
 

@@ -12,9 +12,11 @@
 #include <optional>
 #include <vector>
 
+#include "base/prefetch.h"
+
 namespace leasehold::store {
 
-class Index {
+class alignas(32) Index {
  public:
   // Gives the first slot at `position` that `matches`.
   template <typename Matches>
@@ -26,6 +28,9 @@ class Index {
     return std::nullopt;
   }
 
+  void prefetch(uint32_t position) const {
+    prefetch_to_read(offset_by(entries_.data(), home(position) * sizeof(Entry)), kCacheLine + 1);
+  }
   void insert(uint32_t position, uint32_t id);
   void erase(uint32_t position, uint32_t id);
   // Adds the slots of about `count` entries, from position `from`, and gives the next position.
@@ -49,8 +54,8 @@ class Index {
   void add_range(uint64_t from, uint64_t end, std::vector<uint32_t>& ids) const;
 
   std::vector<Entry> entries_;
-  size_t size_ = 0;
-  size_t most_since_resize_ = 0;
+  uint32_t size_ = 0;
+  uint32_t most_since_resize_ = 0;
 };
 
 }  // namespace leasehold::store

@@ -164,6 +164,7 @@ class Object {
 
   std::byte* record(uint32_t at) const { return heap_ + uint64_t{at} * 4; }
   std::byte* record() const { return record(slot_->record); }
+  void prefetch_record() const { prefetch_to_read(record(), kCacheLine + 1); }
   std::string_view key() const { return as_text({record(), slot_->key_size}); }
   const Terms& terms() const { return own_terms(); }
   std::span<uint32_t> checksums() const {

@@ -81,6 +81,7 @@ uint32_t Places::timer_for(Time wake) {
   const uint32_t list = timer->second = new_head();
   const uint32_t last = newest_;
   head(list).rings = rings;
+  none_rings_before_ = std::min(none_rings_before_, rings);
   make_newest(list, rings);
   if (last != 0) drop_timer_if_empty(last);
   return list;
@@ -182,6 +183,7 @@ Object Places::front(Place queue) const {
 }
 
 Object Places::due(Time now) {
+  if (now < none_rings_before_) return {};
   while (!timers_.empty() && timers_.begin()->first <= now) {
     const uint32_t list = timers_.begin()->second;
     if (const uint32_t first = head(list).links.next; first < kHead) {
@@ -191,6 +193,7 @@ Object Places::due(Time now) {
     make_newest(0, Time(0));  // No other timer is ever empty.
     drop_timer_if_empty(list);
   }
+  none_rings_before_ = timers_.empty() ? kNever : timers_.begin()->first;
   return {};
 }
 

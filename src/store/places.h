@@ -50,15 +50,26 @@ class Places {
   // Makes the object at the back of a queue older.
   void backdate(Object object, QueueTime age);
 
-  // Starts fetching the slots that moving it will write.
+  void prefetch_note(uint32_t id) const {
+    prefetch_to_write(offset_by(notes_.data(), id * sizeof(Note)));
+  }
+  void prefetch_back(Place queue) const {
+    const uint32_t link = queues_[static_cast<size_t>(queue)].links.previous;
+    if (link < kHead) prefetch_to_write(&table_.at(link - 1).slot());
+  }
+  // Starts fetching the slots that leaving its list will write.
   void prefetch_neighbours(Object object) const {
-    if (object.id() < notes_.size()) prefetch_to_write(&notes_[object.id()]);
     for (const uint32_t link : {object.slot().links.previous, object.slot().links.next}) {
       if (link - 1 < kHead - 1) prefetch_to_write(&table_.at(link - 1).slot());
     }
   }
 
   Object front(Place queue) const;
+  // The next in its list, if its link is sound. That is checked only once it moves.
+  Object behind(Object object) const {
+    const uint32_t id = object.slot().links.next - 1;
+    return id < notes_.size() ? table_.at(id) : Object{};
+  }
   QueueTime queued_at(Object object) const {
     return QueueTime{notes_[object.id()].wraps} << 32 | object.slot().queued;
   }
@@ -108,6 +119,7 @@ class Places {
   Newcomers* newcomers_;
   uint32_t newest_ = 0;  // That timer's list, or 0.
   Time newest_rings_{0};
+  Time none_rings_before_ = kNever;
   std::vector<Note> notes_;  // For each slot.
   // The rest of each queue: objects that joined it out of order, by their times.
   std::array<absl::btree_set<std::pair<QueueTime, uint32_t>>, kQueues> backdated_;

@@ -2,10 +2,14 @@
 // range has a bucket of up to 64 slots in no order. So a put compares its key with a few bounds and
 // with no stored key, and a search reads stored keys only in the two buckets at its ends.
 //
+// New objects gather in a bucket that has no range, and go to their own once it is full. So the
+// tree is brought into the cache once for many puts, and an object that soon leaves never enters
+// it.
+//
 // So that a restart need not wait for it, it takes in the recovered slots a few at a time. Until it
 // has them all, it rules nothing out.
 //
-// Invariant: the ranges cover every key, and an object is in the bucket of its key's range.
+// Invariant: the ranges cover every key, and an object that is not new is in its range's bucket.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -33,6 +37,15 @@ class PrefixIndex {
   void insert(Object object, size_t partition);
   void erase(Object object);
 
+  // These start fetching what those two will write. The last reads what the first fetches.
+  void prefetch_entry(uint32_t id) const {
+    prefetch_to_write(offset_by(entry_of_.data(), id * sizeof(uint32_t)));
+  }
+  void prefetch_for_insert() const { prefetch_to_write(&buckets_[kNew], sizeof(Bucket)); }
+  void prefetch_for_erase(uint32_t id) const {
+    if (id < entry_of_.size()) prefetch_to_write(&buckets_[entry_of_[id] / kEntries]);
+  }
+
   // Leaves out every slot that has been used, until next_skipped() has given it.
   void skip_all() { skipped_ = table_.slots_used(); }
   // The caller must insert that slot's object, if it has one that belongs here.
@@ -48,9 +61,11 @@ class PrefixIndex {
 
  private:
   static constexpr uint32_t kEntries = 64;
+  static constexpr uint32_t kNew = 0;  // The bucket that has no range.
 
   struct Bucket {
     int size() const { return std::popcount(used); }
+    bool is_full() const { return used == UINT64_MAX; }
 
     uint64_t used = 0;  // A bit for each entry.
     std::array<uint8_t, kEntries> partitions;
@@ -77,6 +92,8 @@ class PrefixIndex {
   std::string_view key_of(uint32_t id) const { return mender_.check(table_.at(id)); }
   void add(uint32_t bucket, uint32_t id, uint8_t partition);
   void move(uint32_t from, int entry, uint32_t to);
+  void prefetch_keys(const Bucket& full) const;
+  void sort_new();
   void split(uint32_t bucket);
   bool merge_with_previous(Ranges::const_iterator range);
 

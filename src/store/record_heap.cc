@@ -11,7 +11,7 @@ constexpr uint64_t kHeapStep = 16 * kKiB;
 
 RecordHeap::RecordHeap(segment::Memory& memory, uint32_t shard, uint64_t reserve)
     : memory_(memory),
-      used_(memory.at<NodeState>(segment::kStateOffset)->shards[shard].heap_used),
+      stored_used_(memory.at<NodeState>(segment::kStateOffset)->shards[shard].heap_used),
       offset_(memory.geometry().heap_offset(shard)),
       reserve_start_((memory.geometry().heap_bytes - reserve) / 4 * 4) {}
 
@@ -23,10 +23,10 @@ std::optional<uint64_t> RecordHeap::allocate(uint64_t size, bool may_use_reserve
     return record * 4;
   }
   // The heap never shrinks, so it must not grow for the sake of sizes that are no longer used.
-  if (space_.largest().length < size) uncache_records(taken_ / 4);
-  std::optional<uint64_t> record = take(space_, size, reserve_start_);
-  while (!record && uncache_records(0)) record = take(space_, size, reserve_start_);
-  if (!record && may_use_reserve) record = take(reserve_, size, memory_.geometry().heap_bytes);
+  if (space_->largest().length < size) uncache_records(taken_ / 4);
+  std::optional<uint64_t> record = take(*space_, size, reserve_start_);
+  while (!record && uncache_records(0)) record = take(*space_, size, reserve_start_);
+  if (!record && may_use_reserve) record = take(*reserve_, size, memory_.geometry().heap_bytes);
   return record;
 }
 
@@ -38,7 +38,7 @@ std::optional<uint64_t> RecordHeap::take(FreeSpace& space, uint64_t size, uint64
     const Extent more{used,
                       std::min(round_up(size, kHeapStep), memory_.geometry().heap_bytes - used)};
     if (used + size > end || !memory_.reserve(offset_ + used, more.length)) return std::nullopt;
-    used_ += more.length;
+    stored_used_ = used_ += more.length;
     add_hole(more);
   }
   space.remove(*hole, {hole->offset, size});
@@ -65,8 +65,8 @@ void RecordHeap::recover(Extent record, uint64_t end_of_last) {
 void RecordHeap::add_hole(Extent hole) {
   const uint64_t end = hole.offset + hole.length;
   const uint64_t cut = std::clamp(reserve_start_, hole.offset, end);
-  if (cut > hole.offset) space_.add({hole.offset, cut - hole.offset});
-  if (cut < end) reserve_.add({cut, end - cut});
+  if (cut > hole.offset) space_->add({hole.offset, cut - hole.offset});
+  if (cut < end) reserve_->add({cut, end - cut});
 }
 
 // If more than `allowed` bytes are cached, frees the size that has the most, and gives true.
@@ -79,7 +79,7 @@ bool RecordHeap::uncache_records(uint64_t allowed) {
     if (bytes(size) > bytes(fullest)) fullest = size;
   }
   if (total <= allowed) return false;
-  for (const uint64_t record : cached_records_[fullest]) space_.add({record * 4, fullest * 4});
+  for (const uint64_t record : cached_records_[fullest]) space_->add({record * 4, fullest * 4});
   cached_records_[fullest].clear();
   return true;
 }

@@ -3,6 +3,7 @@
 // Its last part is a reserve, with holes of its own, so that small records never cut it up.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -23,6 +24,11 @@ class RecordHeap {
   // A restart names each record that is in use, in order, and then an empty one at the heap's end.
   void recover(Extent record, uint64_t end_of_last);
 
+  void prefetch(uint64_t size) const {
+    if (size / 4 < kCachedSizes) prefetch_to_write(&cached_records_[size / 4]);
+  }
+
+  uint64_t used() const { return used_; }
   uint64_t taken() const { return taken_; }
   uint64_t reserve_start() const { return reserve_start_; }
 
@@ -37,13 +43,15 @@ class RecordHeap {
   bool uncache_records(uint64_t allowed);
 
   segment::Memory& memory_;
-  std::atomic<uint64_t>& used_;
+  std::atomic<uint64_t>& stored_used_;
+  uint64_t used_ = stored_used_;
   uint64_t offset_;
   uint64_t reserve_start_;
   uint64_t taken_ = 0;
-  FreeSpace space_;
-  FreeSpace reserve_;
-  std::array<std::vector<uint32_t>, kCachedSizes> cached_records_;
+  // These are large, and lie apart from what every call on the shard reads.
+  std::unique_ptr<FreeSpace> space_ = std::make_unique<FreeSpace>();
+  std::unique_ptr<FreeSpace> reserve_ = std::make_unique<FreeSpace>();
+  std::vector<std::vector<uint32_t>> cached_records_{kCachedSizes};
 };
 
 }  // namespace leasehold::store

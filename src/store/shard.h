@@ -35,13 +35,25 @@ struct Options {
   Duration tick() const { return std::min<Duration>(timing.skew / 16, 20ms); }
 };
 
-struct Victim {
-  uint64_t offset = 0;  // Where its bytes began.
-  uint64_t size = 0;
-  QueueTime time = 0;  // Of its eviction.
+struct Victims {
+  explicit operator bool() const { return count > 0; }
+
+  uint32_t count = 0;
+  uint64_t bytes = 0;   // Their footprints.
+  uint64_t offset = 0;  // Where the last one's began, if any had some.
+  QueueTime time = 0;   // Of their eviction.
 };
 
-class Shard {
+// How far one eviction may go. Its first victim may be of any size.
+struct EvictionLimits {
+  static constexpr uint32_t kMostVictims = 16;
+
+  QueueTime newest = INT64_MAX;  // The latest that a victim may have been queued.
+  uint32_t victims = 1;
+  uint64_t bytes = 0;
+};
+
+class alignas(kCacheLine) Shard {
  public:
   Shard(segment::Memory& memory, uint32_t number, Arena& arena, const Clock& clock,
         const Options& options);
@@ -131,8 +143,8 @@ class Shard {
   // For an object with `reads`. It may move the record, and so the key.
   void set_tally(Object object, const Tally& tally, Time hold_until);
 
-  // Evicts the front of a queue, unless it was queued after `newest`.
-  std::optional<Victim> evict(Place queue, QueueTime newest = INT64_MAX);
+  // Evicts from the front of a queue.
+  Victims evict(Place queue, const EvictionLimits& limits = {});
   void report_eviction(std::string_view key, Version version) const;
   // Handles a bounded number of timers, and says whether more are due.
   bool expire();
@@ -144,6 +156,16 @@ class Shard {
   size_t index_of(uint64_t hash, bool mirror) const {
     return mirror ? kOwnPartitions : partition_of(hash) / kShards;
   }
+  // A node wakes with cold caches, and each miss would wait for the last. So these start all the
+  // misses whose addresses are known, before the first is needed.
+  void prefetch_members() const {
+    const auto* first = reinterpret_cast<const char*>(&number_);
+    prefetch_to_read(first, reinterpret_cast<const char*>(&recovered_ages_) - first);
+  }
+  Object fetch(uint32_t id) const;
+  void prefetch_for_publish(uint64_t hash, uint32_t id) const;
+  void prefetch_victims(Place queue, const EvictionLimits& limits) const;
+
   bool is_indexed(Object entry) const;
   void add_to_index(const Key& key, Object entry);
   Object create(const Description& description, uint64_t size, std::span<const Extent> extents,
@@ -167,32 +189,34 @@ class Shard {
   uint64_t add_holders(Object object, uint32_t count);
   lease::Released drop_holder(Object object, uint64_t sequence);
 
+  mutable Mutex mutex_;
+  Time now_{0};
+  ForwardTime clock_;
   uint32_t number_;
   Arena& arena_;
   const Options& options_;
   std::atomic<Hashing> hashing_;
-  std::atomic<uint32_t>& terms_format_;
   std::atomic<bool> had_grouped_key_{false};  // One that the other Hashing would put elsewhere.
+  std::atomic<uint32_t>& terms_format_;
   Table table_;
   WriteLog log_;
-  alignas(kCacheLine) mutable Mutex mutex_;
-  ForwardTime clock_;
-  Time now_{0};
-  Counters counters_{};
   std::atomic<uint64_t> until_removed_{0};
   mutable Mender mender_{table_, [this](Object entry) { return is_indexed(entry); }};
   lease::LeaseBook leases_;
   Places places_;
-  absl::btree_set<std::pair<Time, uint32_t>> deadlines_;       // Of the live objects with a ttl.
-  std::vector<std::pair<uint32_t, uint32_t>> recovered_ages_;  // (age in its queue, slot)
+  PrefixIndex by_prefix_{table_, mender_};
+  absl::btree_set<std::pair<Time, uint32_t>> deadlines_;  // Of the live objects with a ttl.
   std::bitset<kOwnPartitions + 1> tombstones_;
-  std::array<Version, kOwnPartitions + 1> traceless_below_{};
   std::bitset<kOwnPartitions + 1> spared_;
-  std::array<uint32_t, kOwnPartitions> tombstone_counts_{};
   uint64_t all_tombstones_ = 0;
   uint64_t pages_ = 0;
-  std::array<Index, kOwnPartitions + 1> indexes_;  // The last is for mirrors.
-  PrefixIndex by_prefix_{table_, mender_};
+  Counters counters_{};
+
+  // prefetch_members() ends here.
+  std::vector<std::pair<uint32_t, uint32_t>> recovered_ages_;  // (age in its queue, slot)
+  std::array<Index, kOwnPartitions + 1> indexes_;              // The last is for mirrors.
+  std::array<Version, kOwnPartitions + 1> traceless_below_{};
+  std::array<uint32_t, kOwnPartitions> tombstone_counts_{};
 };
 
 }  // namespace leasehold::store

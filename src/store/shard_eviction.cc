@@ -103,15 +103,38 @@ void Shard::backdate(Object object, Duration idle) {
   if (idle > 0s && is_queue(object.place())) places_.backdate(object, full_queue_time(idle));
 }
 
-std::optional<Victim> Shard::evict(Place queue, QueueTime newest) {
-  ++counters_[kEvictionCandidates];
-  const Object front = places_.front(queue);
-  if (!front || places_.queued_at(front) > newest) return std::nullopt;
-  places_.prefetch_neighbours(front);
-  mender_.check(front);
-  const Victim victim{start_of(front), front.size(), full_queue_time(now_)};
-  evict(front);
-  return victim;
+// Each pass reads what the one before has fetched. Nothing is acted on here.
+void Shard::prefetch_victims(Place queue, const EvictionLimits& limits) const {
+  absl::InlinedVector<std::pair<Object, uint64_t>, EvictionLimits::kMostVictims> victims;
+  for (Object next = places_.front(queue); next; next = places_.behind(next)) {
+    fetch(next.id());
+    if (victims.size() == limits.victims || places_.queued_at(next) > limits.newest) break;
+    by_prefix_.prefetch_entry(next.id());
+    victims.emplace_back(next, 0);
+  }
+  for (auto& [victim, hash] : victims) {
+    if (table_.within_bounds(victim)) hash = hash_key(victim.key());
+    prefetch_to_read(&indexes_[index_of(hash, false)]);
+    by_prefix_.prefetch_for_erase(victim.id());
+  }
+  for (const auto& [victim, hash] : victims)
+    indexes_[index_of(hash, false)].prefetch(position_of(hash));
+}
+
+Victims Shard::evict(Place queue, const EvictionLimits& limits) {
+  prefetch_victims(queue, limits);
+  Victims victims{.time = full_queue_time(now_)};
+  for (; victims.count < limits.victims; ++victims.count) {
+    const Object front = places_.front(queue);
+    if (!front || places_.queued_at(front) > limits.newest) break;
+    mender_.check(front);
+    if (victims.count > 0 && victims.bytes + footprint(front.size()) > limits.bytes) break;
+    victims.bytes += footprint(front.size());
+    if (front.size() > 0) victims.offset = start_of(front);
+    evict(front);
+  }
+  counters_[kEvictionCandidates] += std::max(victims.count, 1U);
+  return victims;
 }
 
 }  // namespace leasehold::store

@@ -71,6 +71,11 @@ class Store {
   void keep_room_for_pages();  // See Table.
 
   PartitionId partition_of(uint64_t hash) const { return leasehold::partition_of(hash, hashing_); }
+  // Starts fetching what a call for that key first reads. It needs no lock.
+  void prefetch(uint64_t hash) const {
+    const PartitionId partition = partition_of(hash);
+    prefetch_to_read(&shards_[shard_of(partition)]->indexes_[partition / kShards]);
+  }
   // Whether it has held a key, since it was opened, whose partition depends on the Hashing.
   bool had_grouped_keys() const;
   // Whether the last process on this segment was of an earlier release.
@@ -99,7 +104,7 @@ class Store {
   const Occupancy& occupancy(uint32_t shard) const { return shards_[shard]->places_.occupancy(); }
   bool could_fit(uint64_t length, uint32_t first_shard) const;
   bool survey(Evictor& evictor) const;
-  std::optional<uint64_t> evict_one(Evictor& evictor);
+  Victims evict_some(Evictor& evictor, uint64_t most_victims, uint64_t most_bytes);
 
   const segment::Memory& memory_;
   std::byte* base_;
@@ -130,6 +135,7 @@ class Guard {
     if (wanted != held_) {
       unlock();
       wanted->mutex_.lock();
+      wanted->prefetch_members();
       wanted->now_ = wanted->clock_.now();
       held_ = wanted;
     }

@@ -151,13 +151,12 @@ bool Table::reserve_slots(uint32_t first, uint64_t count) {
 
 bool Table::grow_slots() {
   const uint32_t used = slots_used();
-  if (used != slots_made_) exit_for_damage("the count of slots of shard", shard_);
   if (used + kSlotStep > memory_.geometry().slots || !reserve_slots(used, kSlotStep)) return false;
   for (uint32_t id = used + kSlotStep; id-- > used;) {
     at(id).set_state(State::kFree);
     slots_[id].links.next = std::exchange(first_free_, id + 1);
   }
-  state_.slots_used = slots_made_ = used + kSlotStep;
+  state_.slots_used = slots_used_ = used + kSlotStep;
   return true;
 }
 
@@ -168,14 +167,14 @@ bool Table::within_bounds(Object object) const {
   uint64_t end = uint64_t{slot.record} * 4 + object.extents_at();
   uint64_t covered = 0;
   for (; covered < object.size(); end += sizeof(PackedExtent)) {
-    if (end + sizeof(PackedExtent) > state_.heap_used) return false;
+    if (end + sizeof(PackedExtent) > heap_used()) return false;
     const Extent extent = reinterpret_cast<PackedExtent*>(heap_ + end)->unpack(arena_offset_);
-    if (extent.length == 0 || !memory_.geometry().in_arena(extent.offset, extent.length)) {
+    if (extent.length == 0 || !geometry_.in_arena(extent.offset, extent.length)) {
       return false;
     }
     covered += extent.length;
   }
-  return end + apparent_ledger_size(object, end) <= state_.heap_used &&
+  return end + apparent_ledger_size(object, end) <= heap_used() &&
          covered == footprint(object.size());
 }
 

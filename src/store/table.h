@@ -44,14 +44,18 @@ class Table {
   Result<> recover();
 
   Object at(uint32_t id) const { return {id, slots_ + id, seals_ + id, heap_}; }
-  uint32_t slots_used() const { return state_.slots_used.load(std::memory_order_relaxed); }
+  void prefetch(uint32_t id) const {
+    prefetch_to_write(slots_ + id);
+    prefetch_to_read(seals_ + id);
+  }
+  uint32_t slots_used() const { return slots_used_; }
   uint64_t stamp_offset(uint32_t id) const { return slots_offset_ + id * sizeof(Slot); }
   std::atomic<uint32_t>& seal_copy(uint32_t id) const { return seals_[id]; }
   const std::byte* base() const { return memory_.base(); }
   uint64_t arena_offset() const { return arena_offset_; }
-  const segment::Geometry& geometry() const { return memory_.geometry(); }
+  const segment::Geometry& geometry() const { return geometry_; }
   uint64_t bytes() const {
-    return slots_used() * (sizeof(Slot) + segment::kSealSize) + state_.heap_used;
+    return slots_used() * (sizeof(Slot) + segment::kSealSize) + heap_used();
   }
 
   // These three trust nothing in a slot that is in use, or in its record.
@@ -61,7 +65,7 @@ class Table {
   void note_damage() const;  // See NodeState::is_damaged().
 
   uint64_t free_slots() const { return geometry().slots - slots_taken_; }
-  uint64_t heap_used() const { return state_.heap_used; }
+  uint64_t heap_used() const { return records_.used(); }
   uint64_t record_bytes() const { return records_.taken(); }  // Of those that are in use.
   // Only urgent entries have records beyond this.
   uint64_t end_of_open_heap() const { return std::min(heap_used(), records_.reserve_start()); }
@@ -74,6 +78,13 @@ class Table {
   // What so many entries of the usual size take of the room for new keys.
   double share_of(uint64_t entries) const;
 
+  // Starts fetching what create() will write, and gives the slot that it is likely to take.
+  uint32_t prefetch_for_create(uint64_t record) const {
+    const uint32_t id = std::max(first_free_, 1U) - 1;
+    prefetch(id);
+    records_.prefetch(record);
+    return id;
+  }
   // Fills in a slot and its record, and leaves its state kFree. Null if the table has no room.
   Object create(const Description& description, uint64_t size, std::span<const Extent> extents,
                 Need need = Need::kUrgent);
@@ -92,6 +103,7 @@ class Table {
   Error invalid_slot(uint32_t id) const;
 
   segment::Memory& memory_;
+  segment::Geometry geometry_ = memory_.geometry();
   uint32_t shard_;
   ShardState& state_;
   uint64_t slots_offset_;
@@ -103,8 +115,7 @@ class Table {
   // One more than its id. Free slots are chained through `links.next`.
   uint32_t first_free_ = 0;
   uint32_t slots_taken_ = 0;
-  uint32_t slots_made_ =
-      slots_used();  // Were the segment's count to fall, growth would erase objects.
+  uint32_t slots_used_ = state_.slots_used;  // The segment's count is read only at a start.
   uint64_t pages_ = 0;
   bool keeps_room_for_pages_ = false;
   RecordHeap records_;

@@ -50,6 +50,7 @@ void WriteLog::add(PartitionId partition, uint64_t id, Version version, Object o
   if (id == 0) return;
   const uint64_t next = state_.log_next.load(std::memory_order_relaxed);
   Entry& entry = entries_[next % entries_.size()];
+  likely_next_ = &entry + 1;
   if (const uint64_t old = entry.tag.load(std::memory_order_relaxed); old != 0) {
     node_.partitions[old % kPartitions].raise_horizon(entry.version);
     erase(entry);

@@ -20,6 +20,12 @@ class WriteLog {
   // Logs a write. If it changes the state of `object`, call end() once it has: a restart in between
   // keeps the entry only if the state had changed. An `id` of 0 is not logged.
   void add(PartitionId partition, uint64_t id, Version version, Object object = {});
+  // Starts fetching what add() will write.
+  void prefetch(PartitionId partition) const {
+    prefetch_to_write(&state_);
+    prefetch_to_write(&node_.partitions[partition]);
+    prefetch_to_write(likely_next_);
+  }
   void end() { state_.intent.store(0, std::memory_order_release); }
   // Takes back the write that staged `object`, and marks its slot free, as one step.
   void take_back(PartitionId partition, uint64_t id, Object object);
@@ -63,6 +69,7 @@ class WriteLog {
   NodeState& node_;
   ShardState& state_;
   std::span<Entry> entries_;
+  const Entry* likely_next_ = nullptr;
   uint32_t sum_ = 0;  // The exclusive or of those of the entries that are in use.
 };
 
