@@ -40,9 +40,9 @@ class RoomClaim {
   void update(const OpenRoom& open, Time now);
   // Whether a later put may take that much.
   bool allows(uint64_t size, Obstacle becomes, Time now);
+  size_t obstacle() const;  // The most lasting one that is in its way.
 
  private:
-  size_t obstacle() const;
   // Takes a lock that kept puts share, and a step for each claim before this one.
   OpenRoom open_but_for_newcomers() const;
 

@@ -28,6 +28,12 @@ constexpr Duration kLongestSharing = 1min;
 }  // namespace
 
 void RoomQueue::recount() {
+  size_t least = 0;
+  auto request = queue_.begin();
+  for (size_t asked = 0; request != queue_.end() && asked < kClaims; ++request, ++asked)
+    least = std::max(least, request->claim.obstacle());
+  for (const auto other : smaller_) least = std::max(least, other->claim.obstacle());
+  least_obstacle_ = static_cast<Obstacle>(least);
   waiting_ = queue_.size();
   holding_ = reserved_.size();
 }
@@ -35,7 +41,7 @@ void RoomQueue::recount() {
 std::optional<store::Room> RoomQueue::take(store::Evictor& evictor, uint64_t id, uint64_t size,
                                            const Retention& retention, bool* was_set_aside,
                                            Unreserved unreserved) {
-  if (holding_ > 0) {
+  if (may_hold(id)) {
     const Lock lock(mutex_);
     std::optional<Landing> landing =
         borrow(id, [&](const Landing& it) { return it.room.size() == size; });
@@ -45,7 +51,7 @@ std::optional<store::Room> RoomQueue::take(store::Evictor& evictor, uint64_t id,
   }
   // Outside the lock, `waiting_` also counts a request that is about to be served.
   const bool shared = repair_wants_ > 0;
-  if (waiting_ > 0 || shared) {
+  if ((waiting_ > 0 && obstacle_of(retention) <= least_obstacle_) || shared) {
     const Lock lock(mutex_);
     serve_locked(evictor);
     const uint64_t more = size - (was_set_aside != nullptr ? std::min(size, set_aside_) : 0);
@@ -185,7 +191,7 @@ size_t RoomQueue::without_room() {
 }
 
 bool RoomQueue::holds(uint64_t id) {
-  if (holding_ == 0) return false;
+  if (!may_hold(id)) return false;
   const Lock lock(mutex_);
   return holds_locked(id);
 }
@@ -236,6 +242,8 @@ std::optional<Landing> RoomQueue::take_landed(uint64_t id, uint64_t size, uint64
 void RoomQueue::grant(uint64_t id, store::Room room, const std::shared_ptr<Outlet>& outlet) {
   end_promise(id);
   Reservation& reservation = reserved_[id];
+  ++reservations_like(id);
+  reservation.counted_in.reset(&reservations_like(id));
   reservation.landing.emplace(std::move(room));
   reservation.deadline = clock_.now() + hold_;
   reservation.outlet = outlet;
@@ -255,8 +263,9 @@ void RoomQueue::cancel(uint64_t id) {
 }
 
 void RoomQueue::serve(store::Evictor& evictor) {
-  if (waiting_ == 0) return;
+  if (waiting_ == 0 || about_to_serve_.exchange(true)) return;
   const Lock lock(mutex_);
+  about_to_serve_.exchange(false);  // So it sees all that those who have left it to this one freed.
   serve_locked(evictor);
 }
 

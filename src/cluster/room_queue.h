@@ -63,7 +63,7 @@ class RoomQueue {
   // Ends the reservation only if it holds the whole of that value.
   std::optional<Landing> take_landed(uint64_t id, uint64_t size, uint64_t digest);
 
-  // Call after anything that may have made room.
+  // Call after anything that may have made room. Only one thread at a time waits here for the lock.
   void serve(store::Evictor& evictor);
   // Drops what is overdue, or belongs to a closed connection. The next serve() looks down the
   // whole queue.
@@ -77,6 +77,7 @@ class RoomQueue {
 
  private:
   static constexpr size_t kClaims = 64;  // Only so many at the front of the queue have a say.
+  static constexpr int kIdBits = 10;
 
   // Only evict_for_waiter() serves the last two.
   enum class Stage : uint8_t {
@@ -99,7 +100,11 @@ class RoomQueue {
     Time try_at{0};
     Time held_up_since = kNever;  // When it found no room, here or on another copy.
   };
+  struct Uncount {
+    void operator()(std::atomic<uint32_t>* count) const { --*count; }
+  };
   struct Reservation {
+    std::unique_ptr<std::atomic<uint32_t>, Uncount> counted_in;
     std::optional<Landing> landing;  // Empty while it is lent.
     Time deadline;
     std::shared_ptr<Outlet> outlet;
@@ -110,6 +115,10 @@ class RoomQueue {
     Time deadline;
   };
 
+  std::atomic<uint32_t>& reservations_like(uint64_t id) {
+    return reservations_by_id_[id * 0x9e3779b97f4a7c15 >> (64 - kIdBits)];
+  }
+  bool may_hold(uint64_t id) { return holding_ > 0 && reservations_like(id) > 0; }
   void end_promise(uint64_t id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool leaves_promised(uint64_t size) const;
   bool holds_locked(uint64_t id) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -143,6 +152,8 @@ class RoomQueue {
   ForwardTime clock_ ABSL_GUARDED_BY(mutex_);
   Duration hold_;
   RoomSurveys surveys_;
+  // So that a put which has no reservation seldom takes the lock to find that out.
+  std::array<std::atomic<uint32_t>, 1U << kIdBits> reservations_by_id_{};
   std::list<Request> queue_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_map<uint64_t, std::list<Request>::iterator> answered_ ABSL_GUARDED_BY(mutex_);
   // Those behind the first kClaims that are smaller than all before them. They have a say too,
@@ -157,7 +168,10 @@ class RoomQueue {
   // The two sizes, so that the usual case takes no lock.
   alignas(kCacheLine) std::atomic<size_t> waiting_{0};
   std::atomic<size_t> holding_{0};
-  std::atomic<uint64_t> promised_{0};  // The bytes of `promises_`.
+  std::atomic<Obstacle> least_obstacle_{
+      Obstacle::kKeep};                      // No claim holds back a less lasting put.
+  std::atomic<bool> about_to_serve_{false};  // A thread waits for the lock, to do that.
+  std::atomic<uint64_t> promised_{0};        // The bytes of `promises_`.
   std::atomic<uint64_t> repair_wants_{0};
   // The size that the timer evicts for, if any. Other puts must not live on what it frees.
   std::atomic<uint64_t> evicting_for_{0};

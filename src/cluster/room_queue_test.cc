@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <latch>
+#include <thread>
+
 #include "base/probe.h"
 #include "cluster/test_outlet.h"
 #include "store/test_store.h"
@@ -268,6 +271,38 @@ TEST_F(Waiters, OneBehindManyHopelessOnesIsNotStarvedByASteadyFlow) {
     put(std::to_string(kFlow + i), {.reads = 1});
   }
   EXPECT_EQ(medium->status, wire::Status::kOk);
+}
+
+// Were the lock needed, it would hang.
+TEST_F(Waiters, HoldUpNoPlainPutAndAtMostOneThreadThatHasFreedRoom) {
+  fill(kAll * 8 / 10, {.keep = true});
+  for (uint64_t i = 0; i < kAll / 10; ++i) ASSERT_TRUE(put("plain" + std::to_string(i)));
+  reserve(1, kMemory / 2);
+  ASSERT_EQ(reserve(2, kSmall)->status, wire::Status::kOk);
+  struct WhileLocked : Answer {
+    bool closed() const override {
+      if (work) std::exchange(work, {})();
+      return false;
+    }
+    mutable std::function<void()> work;
+  };
+  const auto waiter = std::make_shared<WhileLocked>();
+  rooms_.reserve(evictor_, {3, kMemory / 2, 1h}, {waiter});
+  std::latch all_but_one(3);
+  std::vector<std::jthread> threads;
+  waiter->work = [&] {
+    while (threads.size() < 4) {
+      threads.emplace_back([&] {
+        store::Evictor own;
+        EXPECT_TRUE(rooms_.take(own, 4, kSmall));
+        rooms_.serve(own);
+        if (!all_but_one.try_wait()) all_but_one.count_down();
+      });
+    }
+    all_but_one.wait();
+  };
+  rooms_.serve(evictor_);
+  EXPECT_EQ(threads.size(), 4);
 }
 
 TEST(TinyObjects, AreEvictedForALargePutInStepsThatHoldNoLock) {
