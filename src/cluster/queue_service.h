@@ -10,7 +10,7 @@ namespace leasehold::cluster {
 // What stands under the key of an item that is done. Clients neither list nor remove it.
 inline bool is_receipt(store::Object object) {
   return object.has(store::kKeep) && object.counted() && object.size() == 0 &&
-         wire::ItemKey::parse(object.key());
+         object.kind() == KeyKind::kItem;
 }
 
 class QueueService {

@@ -5,7 +5,7 @@
 
 namespace leasehold::cluster {
 
-struct Answer final : Outlet {
+struct Answer : Outlet {
   void reply(uint32_t /*id*/, wire::Status given, Version with, std::string /*message*/) override {
     status = given;
     version = with;

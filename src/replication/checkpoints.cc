@@ -151,7 +151,7 @@ void drop_tombstones(const Locked& at, const CheckpointPage& page, std::string_v
   std::vector<std::string>& marks = at.partition.checkpoint.marks;
   for (const Object entry : entries_under(at, page, false)) {
     if (entry.key() == text) continue;
-    if (wire::PrefixMark::in(entry.key())) {
+    if (entry.kind() == KeyKind::kMark) {
       marks.emplace_back(entry.key());
     } else if (replaces(at, page, entry)) {
       LH_PROBE("checkpoint.tombstone_dropped");

@@ -1,7 +1,6 @@
 #include "replication/repair_room.h"
 
 #include "base/probe.h"
-#include "wire/item_key.h"
 
 namespace leasehold::replication {
 namespace {
@@ -14,7 +13,7 @@ constexpr Duration kShortTtl = 1min;
 // A long ttl is a precaution. The job removes such objects itself, perhaps only after its next put.
 bool goes_by_itself(store::Object object, Time now) {
   if (!object.has(store::kHasTerms)) return false;
-  if (object.counted() || wire::ItemKey::parse(object.key())) return true;
+  if (object.counted() || object.kind() == KeyKind::kItem) return true;
   return Time(int64_t{object.terms().deadline}) <= now + kShortTtl;
 }
 

@@ -349,7 +349,7 @@ bool Replica::has_room_for_miss(const Locked& at) const {
 
 bool Replica::has_room_for_mark(const Locked& at) const {
   return at.extras.marks < tombstone_limit(at) / 2 &&
-         at.shard.table().has_room(store::Need::kTombstone, wire::PrefixMark::kKeySize);
+         at.shard.table().has_room(store::Need::kTombstone, kMarkKeySize);
 }
 
 bool Replica::has_room_for_lone_page(const Locked& at) const {

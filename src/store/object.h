@@ -13,6 +13,7 @@
 #include <string_view>
 
 #include "base/checksum.h"
+#include "base/key_kind.h"
 #include "base/tally.h"
 #include "lease/folded_lease.h"
 #include "segment/layout.h"
@@ -45,6 +46,7 @@ inline constexpr uint8_t kKeep = 1;
 inline constexpr uint8_t kHasTerms = 2;
 inline constexpr uint8_t kMirror = 4;    // Another node's object, held for readers on this host.
 inline constexpr uint8_t kIfAbsent = 8;  // It was put on that condition.
+inline constexpr uint8_t kHasJob = 16;
 inline constexpr uint8_t kMaxHeat = 3;
 inline constexpr uint64_t kMaxValue = (uint64_t{1} << 40) - 1;
 
@@ -72,7 +74,7 @@ struct Slot {
 };
 static_assert(sizeof(Slot) == segment::kSlotSize && offsetof(Slot, seal) == 60);
 
-// A seal's second byte has the state and two bits, and its other three are the check.
+// A seal's second byte is | state:3 kind:3 unconfirmed:1 sealed:1 |, and the others are the check.
 inline constexpr uint32_t kCheckBits = 0xffff00ff;
 inline constexpr uint32_t kSealedBit = 0x8000;
 inline constexpr uint32_t kUnconfirmedBit = 0x4000;
@@ -85,6 +87,12 @@ inline constexpr uint32_t kAmending =
 constexpr uint32_t seal_of(State state) {
   const auto number = static_cast<uint32_t>(state);
   return ((number + 1) * 0x9e3779b1 & kCheckBits) | kSealedBit | number << 8;
+}
+
+// The kind's share in a seal.
+constexpr uint32_t seal_of(KeyKind kind) {
+  const auto number = static_cast<uint32_t>(kind);
+  return (number * 0x85ebca6b & kCheckBits) | number << 11;
 }
 
 // The retention of an object that has `reads` or a `ttl`.
@@ -139,7 +147,7 @@ struct [[gnu::packed, gnu::aligned(4)]] PackedExtent {
 
 // A handle to a slot and its record:
 //
-//  | key, padded to 4 | Terms, if any | checksums | extents | Ledger, if any |
+//  | key, padded to 4 | job, if any | Terms, if any | checksums | extents | Ledger, if any |
 class Object {
  public:
   Object() = default;
@@ -149,7 +157,8 @@ class Object {
   explicit operator bool() const { return slot_ != nullptr; }
   uint32_t id() const { return id_; }  // Within its shard.
   Slot& slot() const { return *slot_; }
-  State state() const { return static_cast<State>(seal() >> 8 & 0x3f); }
+  State state() const { return static_cast<State>(seal() >> 8 & 7); }
+  KeyKind kind() const { return static_cast<KeyKind>(seal() >> 11 & 7); }
   // Whether it is known to have reached `copies` nodes.
   bool confirmed() const { return (seal() & kUnconfirmedBit) == 0; }
   Place place() const { return static_cast<Place>(slot_->place); }
@@ -166,6 +175,7 @@ class Object {
   std::byte* record() const { return record(slot_->record); }
   void prefetch_record() const { prefetch_to_read(record(), kCacheLine + 1); }
   std::string_view key() const { return as_text({record(), slot_->key_size}); }
+  uint32_t job() const { return has(kHasJob) ? own_job() : 0; }
   const Terms& terms() const { return own_terms(); }
   std::span<uint32_t> checksums() const {
     return {reinterpret_cast<uint32_t*>(record() + checksums_at()), chunk_count(size())};
@@ -188,7 +198,8 @@ class Object {
   void set_state(State next) const {
     if (next == State::kFree) return set_seals(seal_of(next), seal_of(next));
     const State last = state();
-    set_seal(seal_of(next) ^ (last == State::kFree ? fixed_sum() ^ changing_sum() ^ kUnconfirmed
+    set_seal(seal_of(next) ^ (last == State::kFree ? seal_of(kind_of(key())) ^ fixed_sum() ^
+                                                         changing_sum() ^ kUnconfirmed
                                                    : seal() ^ seal_of(last)));
   }
   void confirm() const { set_seal(seal() ^ mark()); }
@@ -221,7 +232,7 @@ class Object {
     return true;
   }
   uint32_t fixed_crc() const {
-    const std::array<uint64_t, 2> fixed{size(), slot_->flags};
+    const std::array<uint64_t, 2> fixed{size(), slot_->flags | uint64_t{job()} << 32};
     const Bytes rest(record() + checksums_at(), ledger_at() - checksums_at());
     return crc32c(rest, crc32c(as_bytes(key()), crc32c(std::as_bytes(std::span(fixed)))));
   }
@@ -241,7 +252,9 @@ class Object {
     std::atomic_signal_fence(std::memory_order_seq_cst);
   }
   uint32_t mark() const { return confirmed() ? 0 : kUnconfirmed; }
-  uint32_t lasting_seal() const { return seal_of(state()) ^ fixed_sum() ^ mark(); }
+  uint32_t lasting_seal() const {
+    return seal_of(state()) ^ seal_of(kind()) ^ fixed_sum() ^ mark();
+  }
   uint32_t fixed_sum() const { return fixed_crc() & kCheckBits; }
   uint32_t changing_sum() const {
     uint32_t crc = crc32c(std::as_bytes(std::span(&slot_->version, 1)));
@@ -262,7 +275,9 @@ class Object {
   void write_tally(const Tally& tally) const;
   Ledger& ledger() const { return *reinterpret_cast<Ledger*>(record() + ledger_at()); }
   Terms& own_terms() const { return *reinterpret_cast<Terms*>(record() + terms_at()); }
-  uint64_t terms_at() const { return round_up(slot_->key_size, 4); }
+  uint32_t& own_job() const { return *reinterpret_cast<uint32_t*>(record() + job_at()); }
+  uint64_t job_at() const { return round_up(slot_->key_size, 4); }
+  uint64_t terms_at() const { return job_at() + (has(kHasJob) ? sizeof(uint32_t) : 0); }
   uint64_t checksums_at() const { return terms_at() + (has(kHasTerms) ? sizeof(Terms) : 0); }
 
   uint32_t id_ = 0;
@@ -280,6 +295,7 @@ struct Description {
   Terms terms;
   std::span<const uint32_t> checksums;
   const Tally* tally = nullptr;  // Of a copy of an object with `reads`.
+  uint32_t job = 0;              // 0 is none, and takes no room.
 
   // A few reads have their room from the start, so that a full table cannot cost them their ids.
   uint32_t ledger_capacity() const {

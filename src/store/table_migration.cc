@@ -1,5 +1,5 @@
 // Brings an earlier table to this format, in place. Format 2 changed a slot's last 8 bytes, and
-// format 3 added the copies of the seals.
+// format 3 added the kind and the copies of the seals.
 //
 // Invariant: each slot changes in one store, and shows its own format, since no state of format 1
 // has kSealedBit. So a start that is killed here leaves the next one to carry on.
@@ -37,7 +37,11 @@ Result<> Table::migrate() {
   for (uint32_t id = 0; id < slots_used(); ++id) {
     if (format == 0 && (at(id).seal() & kSealedBit) == 0 && !migrate_slot(id))
       return invalid_slot(id);
-    seals_[id].store(at(id).seal(), std::memory_order_relaxed);
+    const Object object = at(id);
+    const bool lacks_kind =
+        object.state() != State::kFree && object.kind() == KeyKind::kValue && within_bounds(object);
+    const uint32_t seal = object.seal() ^ (lacks_kind ? seal_of(kind_of(object.key())) : 0);
+    object.set_seals(seal, seal);
   }
   state_.table_format = kTableFormat;
   return {};

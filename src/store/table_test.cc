@@ -32,6 +32,46 @@ TEST(Table, RecordsOfOneSizeMakeRoomForAnotherWhenItCannotGrow) {
   EXPECT_EQ(fill_and_empty(256), smaller / 2);
 }
 
+TEST(Table, EachKindOutlastsARestartAndATableOfFormatTwoGetsThem) {
+  segment::PrivateMemory memory(segment::Geometry::for_memory(kMiB, 0));
+  const std::vector<std::string> keys{"value", "q/~queue/{abcd}" + std::string(kItemDigits, '0'),
+                                      std::string(kMarkTag) + std::string(20, 'm'),
+                                      std::string(kPageKeySize, 'p'),
+                                      std::string(kNoteTag) + "its hash"};
+  Table first(memory, 0);
+  for (const std::string& key : keys)
+    first.create({.key = key}, 0, {}).set_state(State::kTombstone);
+  ShardState& state = memory.at<NodeState>(segment::kStateOffset)->shards[0];
+  for (const uint32_t format : {3, 2}) {
+    state.table_format = format;
+    for (uint32_t id = 0; id < keys.size() && format == 2; ++id) {
+      first.at(id).slot().seal ^= seal_of(first.at(id).kind());
+      first.seal_copy(id) = 0;
+    }
+    Table table(memory, 0);
+    ASSERT_TRUE(table.recover().ok());
+    for (uint32_t id = 0; id < keys.size(); ++id) {
+      EXPECT_TRUE(table.intact(table.at(id)));
+      EXPECT_EQ(table.at(id).kind(), static_cast<KeyKind>(id));
+    }
+  }
+}
+
+TEST(Table, AJobIsSealedBesideTheTerms) {
+  segment::PrivateMemory memory(segment::Geometry::for_memory(kMiB, 0));
+  Table(memory, 0)
+      .create({.key = "key", .flags = kHasTerms, .terms = {.reads = 2}, .job = 65535}, 0, {})
+      .set_state(State::kLive);
+  Table table(memory, 0);
+  ASSERT_TRUE(table.recover().ok());
+  const Object object = table.at(0);
+  ASSERT_TRUE(table.intact(object));
+  EXPECT_EQ(object.job(), 65535);
+  EXPECT_EQ(object.terms().reads, 2);
+  object.record()[4] ^= std::byte{1};
+  EXPECT_FALSE(table.intact(object));
+}
+
 TEST(Table, DoesNotGrowToKeepRecordsOfSizesThatAreNoLongerUsed) {
   constexpr size_t kObjects = 2000;
   constexpr size_t kLongestKey = 200;

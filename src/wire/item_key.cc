@@ -4,22 +4,20 @@
 #include <charconv>
 
 #include "base/error.h"
+#include "base/key_kind.h"
 
 namespace leasehold::wire {
 namespace {
 
-constexpr std::string_view kInfix = "/~queue/";
-constexpr size_t kTagSize = 6;
-constexpr size_t kFieldsSize = 16 + 16 + 2;
-constexpr size_t kItemTail = kTagSize + kFieldsSize;
+constexpr size_t kItemTail = kItemTagSize + kItemDigits;
 
-using Tag = std::array<char, kTagSize>;
+using Tag = std::array<char, kItemTagSize>;
 
 Tag tag_number(uint32_t number, char open, char close) {
   constexpr std::string_view kDigits =
       "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ-_";
   Tag tag{open, 0, 0, 0, 0, close};
-  for (size_t i = 1; i + 1 < kTagSize; ++i, number /= kDigits.size())
+  for (size_t i = 1; i + 1 < kItemTagSize; ++i, number /= kDigits.size())
     tag[i] = kDigits[number % kDigits.size()];
   return tag;
 }
@@ -55,10 +53,10 @@ void append_hex(std::string& out, uint64_t value, int digits) {
   while (digits-- > 0) out += "0123456789abcdef"[value >> (4 * digits) & 15];
 }
 
-template <typename T>
-bool read_hex(std::string_view digits, T& value) {
-  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), value, 16);
-  return error == std::errc() && end == digits.end();
+uint64_t read_hex(std::string_view digits) {
+  uint64_t value = 0;
+  std::from_chars(digits.begin(), digits.end(), value, 16);
+  return value;
 }
 
 }  // namespace
@@ -69,32 +67,29 @@ Result<> check_queue_name(std::string_view name) {
                 name.size());
   }
   if (name.find('{') == std::string_view::npos && name.front() != '\xff' &&
-      queue_prefix(name).find(kInfix) == name.size())
+      queue_prefix(name).find(kItemInfix) == name.size())
     return {};
   return fail(Errc::kInvalidArgument,
               "a queue's name cannot contain '{{' or '/~queue', or begin with byte 0xff");
 }
 
-std::string queue_prefix(std::string_view name) { return std::string(name).append(kInfix); }
+std::string queue_prefix(std::string_view name) { return std::string(name).append(kItemInfix); }
 
 std::optional<ItemKey> ItemKey::parse(std::string_view key) {
-  for (const size_t tail : {kItemTail, kTagSize + kItemTail}) {
-    if (key.size() <= kInfix.size() + tail) break;
-    const size_t name_size = key.size() - kInfix.size() - tail;
-    if (key.substr(name_size, kInfix.size()) != kInfix) continue;
-    ItemKey parsed{.queue = key.substr(0, name_size), .standby = tail != kItemTail};
-    const std::string_view fields = key.substr(key.size() - kFieldsSize);
-    if (read_hex(fields.substr(0, 16), parsed.step) && read_hex(fields.substr(16, 16), parsed.id) &&
-        read_hex(fields.substr(32), parsed.format))
-      return parsed;
-  }
-  return std::nullopt;
+  const std::string_view queue = queue_of(key);
+  if (queue.empty()) return std::nullopt;
+  const std::string_view fields = key.substr(key.size() - kItemDigits);
+  return ItemKey{.queue = queue,
+                 .step = read_hex(fields.substr(0, 16)),
+                 .id = read_hex(fields.substr(16, 16)),
+                 .format = static_cast<uint8_t>(read_hex(fields.substr(32))),
+                 .standby = key.size() != queue.size() + kItemInfix.size() + kItemTail};
 }
 
 std::string ItemKey::in(PartitionId partition, Hashing hashing) const {
   std::string key;
-  key.reserve(queue.size() + kInfix.size() + kItemTail);
-  key.append(queue).append(kInfix).append(kTagSize, ' ');
+  key.reserve(queue.size() + kItemInfix.size() + kItemTail);
+  key.append(queue).append(kItemInfix).append(kItemTagSize, ' ');
   append_hex(key, step, 16);
   append_hex(key, id, 16);
   append_hex(key, format, 2);
@@ -105,13 +100,14 @@ std::string ItemKey::in(PartitionId partition, Hashing hashing) const {
 std::string standby_key(std::string_view item_key, PartitionId partition, Hashing hashing) {
   const size_t tag_at = item_key.size() - kItemTail;
   std::string key(item_key);
-  key.insert(tag_at, kTagSize, ' ');
+  key.insert(tag_at, kItemTagSize, ' ');
   place(key, tag_at, partition, hashing);
   return key;
 }
 
 std::string item_key_of(std::string_view standby_key) {
-  return std::string(standby_key).erase(standby_key.size() - kItemTail - kTagSize, kTagSize);
+  return std::string(standby_key)
+      .erase(standby_key.size() - kItemTail - kItemTagSize, kItemTagSize);
 }
 
 }  // namespace leasehold::wire

@@ -8,16 +8,12 @@
 #include <map>
 #include <set>
 
+#include "base/key_kind.h"
 #include "wire/partition_map.h"
 
 namespace leasehold::wire {
 
 struct PrefixMark {
-  static constexpr std::string_view kTag{"\xff\0leasehold-gone", 16};
-  // Earlier releases have left such marks in their segments. Their hash is hash_bytes().
-  static constexpr std::string_view kUnkeyedTag{"\xff\0leasehold-mark", 16};
-  static constexpr size_t kKeySize = kTag.size() + 20;
-
   uint64_t hash = 0;  // Of the prefix, which may be as long as a key.
   uint32_t size = 0;
   Term term = 0;
@@ -28,9 +24,9 @@ struct PrefixMark {
   }
 
   static std::optional<PrefixMark> in(std::string_view key) {
-    if (!key.starts_with(kTag) && !key.starts_with(kUnkeyedTag)) return std::nullopt;
-    Decoder decoder(key.substr(kTag.size()));
-    PrefixMark mark{.keyed = key.starts_with(kTag)};
+    if (!is_mark_key(key)) return std::nullopt;
+    Decoder decoder(key.substr(kMarkTag.size()));
+    PrefixMark mark{.keyed = key.starts_with(kMarkTag)};
     uint32_t salt = 0;
     decoder(mark, salt);
     return decoder.finished() ? std::optional(mark) : std::nullopt;
@@ -39,7 +35,7 @@ struct PrefixMark {
   // Its key in each of those partitions. The salt is tried until the key's hash falls there.
   std::map<PartitionId, std::string> keys_in(std::set<PartitionId> partitions) const {
     std::map<PartitionId, std::string> keys;
-    std::string key = std::string(kTag) + encode(*this) + encode(uint32_t{0});
+    std::string key = std::string(kMarkTag) + encode(*this) + encode(uint32_t{0});
     for (uint32_t salt = 0; !partitions.empty(); ++salt) {
       std::memcpy(key.data() + key.size() - sizeof salt, &salt, sizeof salt);
       if (const PartitionId id = Key(key).partition(); partitions.erase(id) > 0) keys[id] = key;
