@@ -96,20 +96,19 @@ class Replica {
 
   Locked lock(Context& context, PartitionId id) {
     const uint32_t shard = store::shard_of(id);
-    prefetch_to_read(&partitions_[id], sizeof(Role) + kCacheLine);
-    prefetch_to_read(&extras_[shard], sizeof extras_[shard]);
+    partitions_[id].prefetch();
+    prefetch_to_read(&extras_[shard]);
+    store_.prefetch(id);
     return {*this, context, context.guard.lock(shard), extras_[shard], id, partitions_[id]};
   }
 
-  Locked lock(Context& context, const Key& key) {
-    store_.prefetch(key.hash);
-    return lock(context, partition_of(key.hash));
-  }
+  Locked lock(Context& context, const Key& key) { return lock(context, partition_of(key.hash)); }
 
   PartitionId partition_of(uint64_t hash) const { return store_.partition_of(hash); }
   // Starts fetching what a write to the partition will use. It needs no lock.
   void prefetch(PartitionId id) const {
     partitions_[id].prefetch();
+    store_.prefetch(id);
     prefetch_to_write(&store_.state().partitions[id]);
     prefetch_to_write(&extras_[store::shard_of(id)], 4 * kCacheLine);
   }

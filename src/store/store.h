@@ -71,9 +71,8 @@ class Store {
   void keep_room_for_pages();  // See Table.
 
   PartitionId partition_of(uint64_t hash) const { return leasehold::partition_of(hash, hashing_); }
-  // Starts fetching what a call for that key first reads. It needs no lock.
-  void prefetch(uint64_t hash) const {
-    const PartitionId partition = partition_of(hash);
+  // Starts fetching what a call on that partition first reads. It needs no lock.
+  void prefetch(PartitionId partition) const {
     prefetch_to_read(&shards_[shard_of(partition)]->indexes_[partition / kShards]);
   }
   // Whether it has held a key, since it was opened, whose partition depends on the Hashing.
