@@ -6,11 +6,11 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "client/abandoned_writes.h"
-#include "client/counted_keys.h"
 #include "client/counts.h"
 #include "client/damaged_copies.h"
 #include "client/hedging.h"
 #include "client/janitor.h"
+#include "client/key_kinds.h"
 #include "client/queue_placement.h"
 #include "client/queue_renewer.h"
 #include "client/router.h"
@@ -45,7 +45,8 @@ class Core {
   Hedging hedging;
   AbandonedWrites abandoned_writes;
   TaskWrites task_writes;
-  CountedKeys counted_keys;
+  KeyKinds key_kinds;
+  std::atomic<Time> last_get_at{Time(0)};
   DamagedCopies damaged_copies;
   Placement placement{salt};
 

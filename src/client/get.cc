@@ -34,7 +34,8 @@ void settle_window(Call& call, Keys keys, std::span<const size_t> window, Want w
   for (size_t i = 0; i < todo.size(); ++i) todo[i].index = window[i];
   Result<> going;
   while (!todo.empty() && going.ok()) {
-    client::look_up(call, keys, todo, want);
+    client::CarriedValues values;
+    client::look_up(call, keys, todo, want, &values);
     const size_t unsettled = todo.size() + missing.size();
     const bool waiting = until > call.started() && boot_time() < until;
     for (const Found& item : todo) {
@@ -81,6 +82,7 @@ void for_each_present(Call& call, Keys keys, Want want, Duration wait,
 void place(const BufferSource& buffers, const FoundList& present,
            std::span<client::RangeRead> reads) {
   absl::InlinedVector<BufferRequest, 1> requests;
+  requests.reserve(present.size());
   for (const Found& item : present) requests.push_back({item.index, item.holding->grant.size});
   {
     const rpc::CallersCode callers;
@@ -88,6 +90,7 @@ void place(const BufferSource& buffers, const FoundList& present,
   }
   for (size_t i = 0; i < reads.size(); ++i) {
     reads[i].holding = present[i].holding.get();
+    reads[i].carried = present[i].carried;
     reads[i].offset = requests[i].offset;
     if (requests[i].data != nullptr) {
       reads[i].buffer = {requests[i].data, requests[i].size};
@@ -118,7 +121,6 @@ void get_all(client::Core& core, Keys keys, const BufferSource& buffers, Duratio
     absl::InlinedVector<client::Holding*, 1> left;
     for (size_t i = 0; i < reads.size(); ++i) {
       Found& item = present[i];
-      std::string().swap(item.holding->inline_value);
       if (reads[i].result.ok()) {
         results[item.index] = std::optional(take(item.holding, reads[i].buffer.size()));
       } else if (reads[i].result.error().code != Errc::kLeaseInvalid) {

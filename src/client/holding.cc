@@ -12,7 +12,9 @@ namespace {
 void await_counts_of(Core& core, std::span<Holding* const> holdings,
                      const Counts::Tickets& counts) {
   await_counts(core, counts);
-  const auto is_owed = [](const Holding* each) { return each->endpoint.releases.has_unsent(); };
+  const auto is_owed = [now = boot_time()](const Holding* each) {
+    return each->endpoint.releases.are_due(now);
+  };
   if (!core.inherited() && std::ranges::any_of(holdings, is_owed)) core.janitor.wake();
 }
 
@@ -20,11 +22,7 @@ void tell_each_node(Core& core, std::span<Holding* const> holdings,
                     std::optional<wire::Release> (Holding::*step)()) {
   const Time now = boot_time();
   absl::InlinedVector<Endpoint*, 8> nodes;
-  rpc::Releases::List run;  // For the last of those.
   Counts::Tickets counts;
-  const auto end_run = [&] {
-    if (!run.empty()) nodes.back()->releases.add(std::exchange(run, {}), now);
-  };
   for (Holding* holding : holdings) {
     const std::optional<wire::Release> release = (holding->*step)();
     if (&holding->core != &core) {
@@ -33,13 +31,12 @@ void tell_each_node(Core& core, std::span<Holding* const> holdings,
     }
     if (const auto count = holding->take_count()) counts.push_back(*count);
     if (!release) continue;
-    if (nodes.empty() || nodes.back() != &holding->endpoint) {
-      end_run();
+    const bool rides = now < holding->rides_until;
+    holding->endpoint.releases.add({&*release, 1}, now, rides);
+    if (rides) core.janitor.look_later();
+    if (!rides && (nodes.empty() || nodes.back() != &holding->endpoint))
       nodes.push_back(&holding->endpoint);
-    }
-    run.push_back(*release);
   }
-  end_run();
   std::ranges::sort(nodes, {}, &Endpoint::id);
   nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
   if (!nodes.empty()) core.send_releases(nodes);
@@ -54,7 +51,6 @@ Holding::Holding(Core& core, Endpoint& endpoint, const Stream& stream, wire::Gra
       endpoint(endpoint),
       incarnation(stream.incarnation),
       segment(stream.segment),
-      inline_value(std::exchange(granted.value, {})),
       grant(std::move(granted)),
       granted_at_(asked_at),
       token_(grant.token),
@@ -277,7 +273,9 @@ std::optional<wire::Release> Holding::end() {
   return arrive();
 }
 
-void Holding::release() { send(end()); }
+void Holding::release() {
+  if (deadline_ != 0) release_all(core, {{this}});
+}
 
 void Holding::abandon() {
   if (core.inherited()) return;

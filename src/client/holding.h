@@ -57,13 +57,13 @@ class Holding : public std::enable_shared_from_this<Holding> {
   Endpoint& endpoint;
   const uint64_t incarnation;
   const std::shared_ptr<const segment::Reader> segment;  // Null over TCP.
-  std::string inline_value;  // Until the get that asked for it has read it.
   const wire::Grant grant;
   // Set for a lease that the program holds.
   std::shared_ptr<Core> owner;
   std::atomic<bool> renewal_asked{false};  // By the janitor, which then knows it until its end.
-  uint64_t key_hash = 0;                   // Set if it came from a lookup.
-  std::string key;                         // Set if the object has `reads`, or is worth mirroring.
+  Time rides_until{0};    // What it has to tell its node before then may wait for the next request.
+  uint64_t key_hash = 0;  // Set if it came from a lookup.
+  std::string key;        // Set if the object has `reads`, or is worth mirroring.
 
  private:
   bool add_count(bool verified) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

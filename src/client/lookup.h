@@ -3,6 +3,7 @@
 // wait for the counts of other readers.
 #pragma once
 
+#include "client/carried_values.h"
 #include "client/holding.h"
 #include "client/round.h"
 
@@ -17,6 +18,7 @@ struct Found {
   std::optional<Error> error;
   bool present = false;
   std::shared_ptr<Holding> holding;
+  Bytes carried;  // The value, if it came with the grant.
 
   uint64_t hash = 0;
   Term term = 0;
@@ -44,10 +46,12 @@ enum class Want : uint8_t {
 
 Result<> check_wait(Duration wait);
 
-// Settles each item as present, missing or failed.
-void look_up(Call& call, Keys keys, std::span<Found> items, Want want);
+// Settles each item as present, missing or failed. To want a value, it needs `values`.
+void look_up(Call& call, Keys keys, std::span<Found> items, Want want,
+             CarriedValues* values = nullptr);
 
-// Null if the node's grant makes no sense.
-std::shared_ptr<Holding> hold(Call& call, const Reply& reply, Time asked_at);
+// Null if the node's grant makes no sense. `value` is set to what it carried, within the reply.
+std::shared_ptr<Holding> hold(Call& call, const Reply& reply, Time asked_at,
+                              Bytes* value = nullptr);
 
 }  // namespace leasehold::client

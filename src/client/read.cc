@@ -26,6 +26,28 @@ struct Part {
 };
 using Parts = absl::InlinedVector<Part, 1>;
 
+// Of bytes that have come.
+Result<> result_of(Verdict verdict, const Holding& holding) {
+  if (verdict == Verdict::kGood) return {};
+  const std::string& node = holding.endpoint.address();
+  if (verdict == Verdict::kNodeGone)
+    return fail(Errc::kLeaseInvalid, "the lease's node, {}, has stopped or restarted", node);
+  if (verdict == Verdict::kReused)
+    return fail(Errc::kLeaseInvalid, "the lease has ended, and its memory was freed");
+  holding.core.damaged_copies.note(holding.key_hash, holding.endpoint.id());
+  return fail(Errc::kLeaseInvalid, "the bytes on {} do not match their checksum", node);
+}
+
+// `now` is a time by which it had come.
+Result<> read_carried(RangeRead& read, Time now) {
+  const Holding& holding = *read.holding;
+  LH_TRY(holding.check(now));
+  const Verdict verdict =
+      fetch::read_carried(holding.grant, read.carried, read.offset, read.buffer);
+  read.damaged = verdict == Verdict::kDamaged;
+  return result_of(verdict, holding);
+}
+
 // The parts that come from one process of one node, by one stream.
 class Source final : public Flow {
  public:
@@ -41,8 +63,7 @@ class Source final : public Flow {
     const RangeRead& read = *part.read;
     const Holding& own = *first_->holding;
     return read.holding->incarnation == incarnation && read.holding->segment == own.segment &&
-           read.in_place == first_->in_place && read.holding->inline_value.empty() &&
-           own.inline_value.empty() && part.second_stream == second_stream_;
+           read.in_place == first_->in_place && part.second_stream == second_stream_;
   }
 
   void add(const Part& part) {
@@ -56,12 +77,8 @@ class Source final : public Flow {
   // False if the bytes must be fetched.
   bool copy_locally() {
     const Holding& own = *first_->holding;
-    if (!own.inline_value.empty()) {
-      transfer_.copy_inline(as_bytes(own.inline_value));
-    } else if (own.segment) {
-      transfer_.copy(*own.segment, incarnation, first_->in_place);
-    }
-    return own.segment || !own.inline_value.empty();
+    if (own.segment) transfer_.copy(*own.segment, incarnation, first_->in_place);
+    return own.segment != nullptr;
   }
 
   std::optional<bool> advance(Time now) override {
@@ -97,23 +114,9 @@ class Source final : public Flow {
   Result<> outcome(Verdict verdict, const Holding& holding, Time now) const {
     if (verdict == Verdict::kUnread && failure->code == Errc::kInterrupted) return *failure;
     LH_TRY(holding.check(now));
-    switch (verdict) {
-      case Verdict::kGood:
-        return {};
-      case Verdict::kUnread:
-        return fail(Errc::kLeaseInvalid, "the lease's node is gone or out of reach: {}",
-                    failure->message);
-      case Verdict::kNodeGone:
-        return fail(Errc::kLeaseInvalid, "the lease's node, {}, has stopped or restarted",
-                    endpoint->address());
-      case Verdict::kReused:
-        return fail(Errc::kLeaseInvalid, "the lease has ended, and its memory was freed");
-      case Verdict::kDamaged:
-        break;
-    }
-    holding.core.damaged_copies.note(holding.key_hash, holding.endpoint.id());
-    return fail(Errc::kLeaseInvalid, "the bytes on {} do not match their checksum",
-                endpoint->address());
+    if (verdict != Verdict::kUnread) return result_of(verdict, holding);
+    return fail(Errc::kLeaseInvalid, "the lease's node is gone or out of reach: {}",
+                failure->message);
   }
 
   const RangeRead* first_;
@@ -161,8 +164,7 @@ void transfer(Call& call, Parts& parts, bool may_retry) {
 void add_parts(RangeRead& read, Parts& parts) {
   const Holding& holding = *read.holding;
   const uint64_t size = read.buffer.size();
-  if (size < kWorthTwoStreams || holding.segment || !holding.inline_value.empty() ||
-      holding.endpoint.suspect(boot_time())) {
+  if (size < kWorthTwoStreams || holding.segment || holding.endpoint.suspect(boot_time())) {
     return parts.push_back({&read, 0, size});
   }
   const uint64_t half = round_up(read.offset + size / 2, kChunkSize) - read.offset;
@@ -185,10 +187,16 @@ Result<> prepare(RangeRead& read, Time now) {
 void read_all(Call& call, std::span<RangeRead> reads) {
   absl::InlinedVector<RangeRead*, 1> wanted;
   uint64_t bytes = 0;
+  std::optional<Time> now;
   for (RangeRead& read : reads) {
     if (read.result.ok()) read.result = prepare(read, call.started());
-    if (read.result.ok()) wanted.push_back(&read);
-    bytes += read.buffer.size();
+    if (!read.result.ok()) continue;
+    if (read.carried.empty()) {
+      wanted.push_back(&read);
+      bytes += read.buffer.size();
+    } else {
+      read.result = read_carried(read, now ? *now : now.emplace(boot_time()));
+    }
   }
   std::vector<Pin> pins;
   if (bytes >= kLongRead) {

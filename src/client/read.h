@@ -12,6 +12,7 @@ struct RangeRead {
   Result<> result;
   bool in_place = false;  // The buffer is a mapping of the object, and is only checked.
   bool damaged = false;   // It failed because the bytes do not match their checksum.
+  Bytes carried;          // The whole value, if it came with the grant.
 };
 
 // A read succeeds only if the node's incarnation, the stamp, the checksums and the reader's own

@@ -3,14 +3,15 @@
 #pragma once
 
 #include "cluster/replies.h"
+#include "wire/channel.h"
 #include "wire/frame_reader.h"
 
 namespace leasehold::cluster {
 
 class LeaseHandler {
  public:
-  LeaseHandler(Engine& engine, Replies& replies, uint16_t account)
-      : engine_(engine), replies_(replies), account_(account) {}
+  LeaseHandler(Engine& engine, Replies& replies, uint16_t account, wire::OutQueue* queue)
+      : engine_(engine), replies_(replies), account_(account), queue_(queue) {}
 
   // These are false if `frame` is malformed. They may take more frames of its type from `rest`.
   bool serve_lookups(Context& context, const wire::Frame& frame, Bytes& rest);
@@ -29,7 +30,8 @@ class LeaseHandler {
 
   Engine& engine_;
   Replies& replies_;
-  uint16_t account_;  // See Holders.
+  uint16_t account_;       // See Holders.
+  wire::OutQueue* queue_;  // See Session::Ports.
   uint64_t drained_ = 0;
 };
 

@@ -1,5 +1,6 @@
 // Requests that arrive together must act as if they had come one by one.
 #include <gtest/gtest.h>
+#include <sys/socket.h>
 
 #include <map>
 #include <set>
@@ -195,7 +196,7 @@ TEST_F(Runs, LookupsPastTheBoundOnRepliesAreBusyTakeNoLeaseAndSucceedWhenAskedAg
 
 TEST_F(Runs, EachLookupGetsItsOwnAnswerHoweverTheStreamIsCut) {
   const std::map<std::string_view, std::string> values{{"a", test_value(1, 10)},
-                                                       {"b", test_value(2, 50'000)}};
+                                                       {"b", test_value(2, 8000)}};
   for (const auto& [key, value] : values) ASSERT_TRUE(store_.put(key, value));
   std::vector<wire::Lookup> requests;
   for (uint32_t i = 0; i < 150; ++i) {
@@ -217,6 +218,34 @@ TEST_F(Runs, EachLookupGetsItsOwnAnswerHoweverTheStreamIsCut) {
     EXPECT_EQ(store_.count(store::kReleases), store_.count(store::kGrants));
     EXPECT_EQ(store_.count(store::kDuplicateReleases) + store_.count(store::kStaleReleases), 0U);
   }
+}
+
+TEST_F(Runs, AValueThatIsFreedBeforeItHasLeftIsFollowedByAnotherStamp) {
+  ASSERT_TRUE(store_.put("key", test_value(1, 10'000)));
+  wire::OutQueue queue;
+  Session session(engine_, wire::Role::kControl,
+                  {.out = queue.text(), .congested = [] { return false; }, .queue = &queue});
+  std::string in;
+  wire::append_request(in, 1, wire::Lookup{"key", wire::kMaxInline});
+  Context context{store::Guard(*store_), evictor_, *this};
+  session.feed(context, as_bytes(in));
+  EXPECT_LT(queue.held(), 1000U);
+  wire::Release release;
+  wire::Decoder{std::string_view(queue.text()).substr(sizeof(wire::Header))}(release.token);
+  feed(std::vector{release});
+  store_.remove("key");
+
+  std::array<int, 2> ends{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), 0);
+  wire::Channel node{Fd(ends[0])};
+  wire::Channel reader{Fd(ends[1])};
+  queue.flush(node);
+  std::vector<std::byte> scratch(kMiB);
+  wire::Grant grant;
+  ASSERT_TRUE(
+      wire::decode(as_text(reader.peek(scratch).value().subspan(sizeof(wire::Header))), grant));
+  EXPECT_EQ(grant.value.size(), 10'000U);
+  EXPECT_NE(grant.stamp_after, grant.stamp);
 }
 
 TEST_F(Runs, OnlyDistinctCountsUseUpAnObjectsReads) {

@@ -7,13 +7,6 @@
 
 namespace leasehold::fetch {
 
-// The kernel copies the parts of one call in order, but only some CPUs then read them so.
-#ifdef __x86_64__
-constexpr bool kReadsStayInOrder = true;
-#else
-constexpr bool kReadsStayInOrder = false;
-#endif
-
 class Server::Connection final : public wire::Connection {
  public:
   Connection(Server& server, wire::Channel channel)
@@ -54,9 +47,8 @@ class Server::Connection final : public wire::Connection {
     wire::append_frame(out_.text(), {.id = id}, wire::Empty{});
     for (const Extent& range : fetch.extents) {
       const Bytes bytes{server_.segment_->base() + range.offset, range.length};
-      const bool fenced =
-          !kReadsStayInOrder && !late && range.length > 0 && geometry.is_stamp(range.offset);
-      fenced ? out_.borrow_fenced(bytes) : out_.borrow(bytes, late);
+      const bool is_stamp = !late && range.length > 0 && geometry.is_stamp(range.offset);
+      is_stamp ? out_.borrow_in_order(bytes) : out_.borrow(bytes, late);
     }
     server_.fetched_bytes_.fetch_add(total, std::memory_order_relaxed);
   }

@@ -21,6 +21,20 @@ constexpr size_t kReceiveParts = 256;
 
 }  // namespace
 
+Verdict read_carried(const wire::Grant& grant, Bytes value, uint64_t offset, MutableBytes buffer) {
+  if (grant.stamp_after != grant.stamp) return Verdict::kReused;
+  const bool whole = buffer.size() == value.size();
+  for (uint64_t at = offset / kChunkSize * kChunkSize; at < offset + buffer.size();
+       at += kChunkSize) {
+    const Bytes chunk = value.subspan(at, std::min(kChunkSize, value.size() - at));
+    const uint32_t crc =
+        whole ? copy_and_crc32c(&buffer[at], chunk, 0, Reuse::kSoon) : crc32c(chunk);
+    if (crc != grant.checksums[at / kChunkSize]) return Verdict::kDamaged;
+  }
+  if (!whole) std::ranges::copy(value.subspan(offset, buffer.size()), buffer.begin());
+  return Verdict::kGood;
+}
+
 void Transfer::add(const wire::Grant& grant, uint64_t offset, MutableBytes buffer) {
   const auto read = static_cast<uint32_t>(reads_.size());
   reads_.emplace_back();
@@ -94,18 +108,6 @@ void Transfer::copy(const segment::Reader& segment, uint64_t incarnation, bool i
   }
   if (segment.alive(incarnation)) return;
   for (Read& read : reads_) read.verdict = Verdict::kNodeGone;
-}
-
-void Transfer::copy_inline(Bytes value) {
-  for (const Piece& piece : pieces_) {
-    if (piece.kind == Kind::kStamp) {
-      reads_[piece.read].stamp = piece.expected;
-    } else {
-      crc_ = copy_and_crc32c(piece.to, value.first(piece.length), crc_, Reuse::kSoon);
-      value = value.subspan(piece.length);
-    }
-    accept(piece);
-  }
 }
 
 // A large read asks for its bytes late, which spares the node a copy, and then for the stamps. Each

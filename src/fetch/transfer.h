@@ -15,6 +15,9 @@ namespace leasehold::fetch {
 
 enum class Verdict : uint8_t { kUnread, kGood, kReused, kNodeGone, kDamaged };
 
+// Fills `buffer` from `offset` in the `value` that came with the grant.
+Verdict read_carried(const wire::Grant& grant, Bytes value, uint64_t offset, MutableBytes buffer);
+
 class Transfer {
  public:
   // Plans to fill `buffer` from `offset` in the granted object. The range must lie within it.
@@ -25,8 +28,6 @@ class Transfer {
   // Reads through a mapping of the segment of the process with that incarnation. With `in_place`,
   // the buffers are mappings of the objects themselves, and are only checked.
   void copy(const segment::Reader& segment, uint64_t incarnation, bool in_place);
-  // Reads the only object from a grant that carried it. The node checked the stamp.
-  void copy_inline(Bytes value);
 
   // Reads through a fetch connection, as far as that goes without blocking. Gives whether anything
   // moved, or nothing if the connection failed.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <sys/socket.h>
 
+#include "base/checksum.h"
 #include "wire/frame_reader.h"
 
 namespace leasehold::fetch {
@@ -31,6 +32,29 @@ TEST(Transfer, SaysThatItHasCaughtUpOnlyInTheFirstOfItsRequests) {
     words.push_back(fetch.caught_up);
   }
   EXPECT_EQ(words, (std::vector<bool>{true, false}));
+}
+
+TEST(CarriedValue, IsCheckedByItsStampAndByEachChunkThatIsRead) {
+  std::string value = std::string(kChunkSize, 'a') + std::string(kChunkSize, 'b') + "c";
+  Chunker chunker;
+  chunker.add(as_bytes(value));
+  wire::Grant grant{.size = value.size(), .stamp = 7, .stamp_after = 7};
+  grant.checksums.assign(chunker.checksums().begin(), chunker.checksums().end());
+  const auto read = [&](uint64_t offset, uint64_t size) {
+    std::string got(size, '\0');
+    const Verdict verdict =
+        read_carried(grant, as_bytes(value), offset, std::as_writable_bytes(std::span(got)));
+    EXPECT_TRUE(verdict != Verdict::kGood || got == value.substr(offset, size));
+    return verdict;
+  };
+  EXPECT_EQ(read(0, value.size()), Verdict::kGood);
+  EXPECT_EQ(read(kChunkSize - 1, 2), Verdict::kGood);
+  value[2 * kChunkSize - 1] = 'x';
+  EXPECT_EQ(read(0, value.size()), Verdict::kDamaged);
+  EXPECT_EQ(read(kChunkSize - 1, 2), Verdict::kDamaged);
+  EXPECT_EQ(read(2 * kChunkSize, 1), Verdict::kGood);
+  ++grant.stamp_after;
+  EXPECT_EQ(read(0, 1), Verdict::kReused);
 }
 
 }  // namespace

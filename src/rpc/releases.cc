@@ -7,11 +7,15 @@ constexpr size_t kMostRemembered = 1 << 20;  // Of each kind. Expiry ends the le
 
 }  // namespace
 
-void Releases::recount() { size_.store(unsent_.size() + sent_.size(), std::memory_order_relaxed); }
+void Releases::recount() {
+  size_.store(unsent_.size() + sent_.size(), std::memory_order_relaxed);
+  if (unsent_.empty()) due_at_.store(kNever, std::memory_order_relaxed);
+}
 
-void Releases::add(std::span<const wire::Release> releases, Time now) {
+void Releases::add(std::span<const wire::Release> releases, Time now, bool may_ride) {
   const Lock lock(mutex_);
-  if (unsent_.size() >= kMostRemembered) return;
+  if (releases.empty() || unsent_.size() >= kMostRemembered) return;
+  due_at_ = std::min(due_at_.load(), may_ride ? now + kLongestRide : Time(0));
   for (const wire::Release& release : releases) unsent_.push_back({release, now});
   recount();
 }
@@ -41,7 +45,7 @@ template <typename Chosen>
 void Releases::unsend(Chosen chosen) {
   const Lock lock(mutex_);
   std::copy_if(sent_.begin(), sent_.end(), std::back_inserter(unsent_), chosen);
-  std::erase_if(sent_, chosen);
+  if (std::erase_if(sent_, chosen) > 0) due_at_ = Time(0);
 }
 
 void Releases::send_again(uint64_t stream) {
@@ -67,10 +71,10 @@ void Releases::forget(Time cutoff) {
   recount();
 }
 
-bool Releases::has_unsent() const {
-  if (empty()) return false;
-  const Lock lock(mutex_);
-  return !unsent_.empty();
+// The clock may have gone back.
+bool Releases::are_due(Time now) const {
+  const Time due_at = due_at_.load(std::memory_order_relaxed);
+  return due_at != kNever && (now >= due_at || now < due_at - 2 * kLongestRide);
 }
 
 }  // namespace leasehold::rpc

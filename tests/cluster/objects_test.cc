@@ -2,6 +2,7 @@
 #include <future>
 #include <set>
 
+#include "client/internals.h"
 #include "cluster.h"
 #include "support/raw.h"
 
@@ -46,31 +47,58 @@ TEST_F(AcrossNodes, EvictionSparesBothCopiesOfKeptAndHotObjects) {
   }
 }
 
-TEST_F(AcrossNodes, AWideBatchKeepsToTheNodesThatItAsksAnyway) {
-  start(5);
+TEST_F(AcrossNodes, RolloutsAreReadAtTheTailAndHotKeysAtEveryCopy) {
+  start(2);
   const Client client = connect({.transport = Transport::kTcp});
-  const auto asks_last_node = [&](const std::vector<std::string>& names) {
-    const uint64_t before = stat(4, "grants");
+  const client::Core& core = *client::Internals::core(client);
+  std::vector<std::string> names;
+  const auto grants_by_heads = [&] {
     const std::vector<std::string_view> keys(names.begin(), names.end());
-    for (Maybe<std::string>& value : client.get_many(keys))
-      EXPECT_EQ(must(std::move(value)), "value");
-    return stat(4, "grants") > before;
-  };
-  // Alone, some keys go to each copy. A late reply can turn one to the other, and spoil a try.
-  EXPECT_TRUE(eventually([&] {
-    std::vector<std::string> names;
-    for (const bool to_last : {false, true}) {
-      for (size_t node = 0; node < 4; ++node) {
-        EXPECT_TRUE(eventually([&] {
-          const std::string key = key_on({node, 4});
-          put(key, "value");
-          if (asks_last_node({key}) != to_last) return false;
-          names.push_back(key);
-          return true;
-        }));
-      }
+    const std::vector<Maybe<Lease>> leases = client.lease_many(keys);
+    const auto routes = core.router.current();
+    size_t grants = 0;
+    for (size_t i = 0; i < keys.size(); ++i) {
+      const rpc::Endpoint* head = routes->head_of(routes->map.partition_of(hash_key(keys[i])));
+      grants += leases[i]->value().node() == head->address() ? 1 : 0;
     }
-    return !asks_last_node(names) && asks_last_node({names.back()});
+    return grants;
+  };
+  // A late reply turns lookups to the other copy, and spoils a try.
+  size_t made = 0;
+  EXPECT_TRUE(eventually([&] {
+    names.clear();
+    while (names.size() < 64) put(names.emplace_back(numbered("rollout", made++)), "value");
+    return grants_by_heads() == 0;
+  }));
+  EXPECT_TRUE(eventually([&] {
+    const size_t grants = grants_by_heads();
+    return grants > 8 && grants < 56;
+  }));
+}
+
+TEST_F(AcrossNodes, ReleasesRideOnlyWhileTheNodeHasRoomToSpareAndLeaveThoughTheClientGoesIdle) {
+  start(2);
+  const std::string value = test_value(1, 100 * kKiB);
+  put("key", value, {{.keep = true}});
+  const Client client = connect({.transport = Transport::kTcp});
+  std::string got(value.size(), '\0');
+  const auto release_may_ride = [&] {
+    const std::vector<Maybe<Lease>> leases =
+        client.get_leased({{"key"}}, [&](std::span<BufferRequest> requests) {
+          requests[0].data = reinterpret_cast<std::byte*>(got.data());
+        });
+    EXPECT_TRUE(got == value);
+    return client::Internals::holding(leases[0]->value()).rides_until > Time(0);
+  };
+  EXPECT_FALSE(release_may_ride());  // The client is not busy yet.
+  EXPECT_TRUE(eventually([&] { return release_may_ride() || release_may_ride(); }));
+  EXPECT_TRUE(eventually([&] { return total("leased_bytes") == 0; }));
+
+  for (int i = 0; client_->put(numbered("kept", i), as_bytes(value), {{.keep = true}}).ok();) ++i;
+  EXPECT_TRUE(eventually([&] {
+    bool any = false;
+    for (int i = 0; i < 100; ++i) any |= release_may_ride();
+    return !any;
   }));
 }
 

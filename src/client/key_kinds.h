@@ -1,0 +1,52 @@
+// Guesses which copy a key's lookup had best begin with. Jobs name each kind of object alike, so
+// the guess is from the last grant of a key that began with the same word. A wrong one costs a
+// round trip at most. Any thread may use it.
+#pragma once
+
+#include <absl/strings/ascii.h>
+
+#include <array>
+#include <atomic>
+
+#include "wire/messages.h"
+
+namespace leasehold::client {
+
+enum class KeyKind : uint8_t {
+  kHeavy,    // Hot or large, so clients spread over its copies. It is the first guess.
+  kLight,    // It is read at the tail, so that a batch wakes fewer nodes.
+  kCounted,  // Only the head grants it.
+};
+
+inline KeyKind kind_of(const wire::Grant& grant) {
+  if (grant.counted) return KeyKind::kCounted;
+  return grant.hot || grant.size > wire::kMaxInline ? KeyKind::kHeavy : KeyKind::kLight;
+}
+
+class KeyKinds {
+ public:
+  KeyKind guess(std::string_view key) const {
+    return kinds_[place_of(key)].load(std::memory_order_relaxed);
+  }
+  void note(std::string_view key, KeyKind kind) {
+    std::atomic<KeyKind>& guess = kinds_[place_of(key)];
+    if (guess.load(std::memory_order_relaxed) != kind) guess.store(kind, std::memory_order_relaxed);
+  }
+
+ private:
+  static constexpr size_t kPlaces = 251;
+  static constexpr size_t kLongestWord = 32;
+
+  static size_t place_of(std::string_view key) {
+    size_t hash = 0;
+    for (const unsigned char each : key.substr(0, kLongestWord)) {
+      if (absl::ascii_isdigit(each)) break;
+      hash = hash * 31 + each;
+    }
+    return hash % kPlaces;
+  }
+
+  std::array<std::atomic<KeyKind>, kPlaces> kinds_{};
+};
+
+}  // namespace leasehold::client
