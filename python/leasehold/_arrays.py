@@ -19,6 +19,7 @@ from leasehold._native import _TensorMemory
 
 Raw = NDArray[np.uint8]
 
+MOVED = "a tensor was moved or resized during the call"
 _USER_DEFINED = 2  # The `isbuiltin` of a dtype that a package has registered, such as bfloat16.
 
 
@@ -48,7 +49,7 @@ def describe(array: Any) -> Spec:
     """Raises TypeError, with the cause, unless plain bytes can stand for `array`."""
     if is_tensor(array):
         _check_tensor(array)
-        return Spec("torch", str(array.dtype).removeprefix("torch."), [*array.shape], array.nbytes)
+        return Spec("torch", dtype_name(array.dtype), [*array.shape], array.nbytes)
     if not isinstance(array, np.ndarray | np.generic):
         return Spec("bytes", "", [len(array)], len(array))
     if isinstance(array, MaskedArray):
@@ -56,8 +57,14 @@ def describe(array: Any) -> Spec:
     if array.dtype.metadata:
         raise TypeError("the metadata of a dtype would be lost")
     kind = "numpy" if isinstance(array, np.ndarray) else "scalar"
-    dtype: Any = array.dtype
-    return Spec(kind, _dtype_text(dtype, dtype.type), [*array.shape], array.nbytes)
+    return Spec(kind, dtype_name(array.dtype), [*array.shape], array.nbytes)
+
+
+def dtype_name(dtype: Any) -> str:
+    if isinstance(dtype, np.dtype):
+        scalar_type: Any = dtype.type
+        return _dtype_text(dtype, scalar_type)
+    return str(dtype).removeprefix("torch.")
 
 
 def _check_tensor(tensor: Any) -> None:
@@ -119,7 +126,7 @@ def to_raw(array: Any) -> Raw:
         _check_tensor(array)
         if array.numel() == 0:
             return allocate(0)
-        dense = _dense(array)
+        dense = (array if is_dense(array) else _dense_copy(array)).cpu()
         return np.asarray(_TensorMemory(dense.untyped_storage(), dense.data_ptr(), dense.nbytes))
     if isinstance(array, np.ndarray | np.generic):
         return np.ascontiguousarray(array).reshape(-1).view(np.uint8)
@@ -135,25 +142,32 @@ def _byte_range(array: Any, start: int, size: int) -> Any:
     if isinstance(array, np.ndarray):
         return to_raw(array)[start : start + size]
     if not (array.is_cpu and array.is_contiguous() and start + size <= array.nbytes):
-        raise InvalidArgument("a tensor was moved or resized during the call")
+        raise InvalidArgument(MOVED)
     return _TensorMemory(array.untyped_storage(), array.data_ptr() + start, size)
 
 
-def _dense(tensor: Any) -> Any:
-    if is_raw_shared(tensor):
-        return tensor
-    tensor = tensor.detach().resolve_conj().resolve_neg()
-    if tensor.element_size() == 1:  # The dtypes of under a byte cannot be copied as themselves.
-        tensor = tensor.view(sys.modules["torch"].uint8)
-    return tensor.cpu().contiguous() if tensor.data_ptr() else tensor.clone().cpu().contiguous()
+def _dense_copy(tensor: Any) -> Any:
+    copy = tensor.new_empty(tensor.shape)
+    assign(copy, tensor.detach())
+    return copy
+
+
+def is_dense(array: Any) -> bool:
+    """Whether its memory holds its elements, end to end and in C order."""
+    if is_tensor(array):
+        lazy = array.is_conj() or array.is_neg() or (array.data_ptr() == 0 and array.numel() > 0)
+        return array.is_contiguous() and not lazy
+    return bool(array.flags.c_contiguous)
 
 
 def is_raw_shared(array: Any) -> bool:
     """Whether writing to `to_raw(array)` writes to the array."""
-    if is_tensor(array):
-        lazy = array.is_conj() or array.is_neg() or (array.data_ptr() == 0 and array.numel() > 0)
-        return array.is_cpu and array.is_contiguous() and not lazy
-    return bool(array.flags.c_contiguous)
+    return getattr(array, "is_cpu", True) and is_dense(array)
+
+
+def bytes_of(dense: Any) -> Any:
+    """The memory of a dense tensor, as a flat tensor on the same device."""
+    return dense.detach().as_strided([dense.numel()], [1]).view(sys.modules["torch"].uint8)
 
 
 def to_writable_raw(tensor: Any) -> Raw:
@@ -167,7 +181,7 @@ def to_writable_raw(tensor: Any) -> Raw:
 
 
 def from_raw(spec: Spec, raw: Raw) -> Any:
-    """An array over the memory of `raw`."""
+    """An array over the memory of `raw`, which for a tensor may be as from `bytes_of`."""
     if len(raw) != spec.size:
         raise InvalidArgument(f"an array of {spec.size} bytes is cut short at {len(raw)}")
     if spec.kind == "bytes":
@@ -176,14 +190,22 @@ def from_raw(spec: Spec, raw: Raw) -> Any:
         torch = _imports.load("torch")
         dtype = getattr(torch, spec.dtype)
         if spec.size == 0:
-            return torch.empty(spec.shape, dtype=dtype, device="cpu")
-        return torch.from_numpy(raw).view(dtype).reshape(spec.shape)
+            return torch.empty(spec.shape, dtype=dtype, device=getattr(raw, "device", "cpu"))
+        flat: Any = raw if is_tensor(raw) else torch.from_numpy(raw)
+        return flat.view(dtype).reshape(spec.shape)
     array = np.frombuffer(raw, _parse_dtype(spec.dtype)).reshape(spec.shape)
     return array[()] if spec.kind == "scalar" else array
 
 
 def assign(target: Any, source: Any) -> None:
-    if is_tensor(target):
-        target.detach().copy_(source)
-    else:
+    if not is_tensor(target):
         target[...] = source
+    elif (
+        target.itemsize == 1
+        and target.dtype == source.dtype
+        and not (target.is_neg() or source.is_neg())
+    ):
+        byte = sys.modules["torch"].uint8  # The dtypes of under a byte cannot be copied.
+        target.detach().view(byte).copy_(source.view(byte))
+    else:
+        target.detach().copy_(source)

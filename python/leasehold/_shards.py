@@ -3,7 +3,7 @@
 import math
 import operator
 import sys
-from collections.abc import Callable, Hashable, Iterable, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -49,6 +49,19 @@ class Box(NamedTuple):
 
     def within(self, outer: "Box") -> "Box":
         return Box(tuple(map(operator.sub, self.offset, outer.offset)), self.shape)
+
+    def pieces(self, most: int) -> Iterator["Box"]:
+        """Boxes of at most that many elements, which follow each other in C order."""
+        if self.elements <= most:
+            yield self
+            return
+        dim = next(d for d, size in enumerate(self.shape) if size > 1)
+        step = max(most // math.prod(self.shape[dim + 1 :]), 1)
+        for at in range(0, self.shape[dim], step):
+            offset, shape = [*self.offset], [*self.shape]
+            offset[dim] += at
+            shape[dim] = min(step, shape[dim] - at)
+            yield from Box(tuple(offset), tuple(shape)).pieces(most)
 
     def of(self, array: Any) -> Any:
         if self.shape == tuple(array.shape):

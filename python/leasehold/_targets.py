@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from leasehold import _arrays, _copies, _shards, _signatures
+from leasehold import _arrays, _copies, _gpus, _shards, _signatures
 from leasehold._arrays import Raw, Spec, is_tensor
 from leasehold._errors import InvalidArgument
 from leasehold._overlaps import Footprint
@@ -19,9 +19,10 @@ from leasehold._weight_index import name
 class Target(NamedTuple):
     spec: Spec  # Of the whole array.
     box: Box
-    is_raw: bool = True  # Its memory is this process's, in C order.
+    is_raw: bool = True  # Its bytes can be written in C order, on the host or on `gpu`.
     identity: Hashable = None
     footprint: Footprint | None = None  # None if it has nothing to fill.
+    gpu: Any = None
 
     @classmethod
     def of(cls, path: Path, part: Local) -> "Target":
@@ -30,10 +31,10 @@ class Target(NamedTuple):
             return cls(spec, box, is_raw=False)
         if spec.kind == "numpy" and not data.flags.writeable:
             raise InvalidArgument(f"{[*path]} is read-only")
-        is_raw, footprint = _arrays.is_raw_shared(data), Footprint.of(data)
+        is_raw, footprint = _gpus.is_in_reach(data), Footprint.of(data)
         if not is_raw and footprint.overlaps_itself():
             raise InvalidArgument(f"the elements of {[*path]} share memory, as if expanded")
-        return cls(spec, box, is_raw, part.identity, footprint)
+        return cls(spec, box, is_raw, part.identity, footprint, _gpus.of(data))
 
 
 class Form:

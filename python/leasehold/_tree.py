@@ -9,7 +9,7 @@ scalar, or one of these:
     {CODEC: [CONTENT, EXTRA]}         see `_codecs`; the content has the same path as the value
 """
 
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -168,6 +168,33 @@ def holds_array(outline: Any) -> bool:
 def numbers_under(layout: Layout, keys: Collection[Any]) -> set[int]:
     """The arrays in those items of a dict."""
     return {number for number, path in _walk(layout.outline, ()) if path[0] in keys}
+
+
+def numbers_in(outline: Any) -> list[int]:
+    return [number for number, _ in _walk(outline, ())]
+
+
+def items(layout: Layout, only: Callable[[Any], bool] | None) -> list[Any]:
+    """The outline of each (name, value) that `only` accepts, of a mapping or a list of pairs."""
+    outline, pairs = layout.outline, None
+    while isinstance(outline, dict) and "array" not in outline and pairs is None:
+        ((kind, content),) = outline.items()
+        if kind == "dict":
+            pairs = content
+        elif kind in ("list", "tuple"):
+            pairs = [each.get("tuple", []) if isinstance(each, dict) else [] for each in content]
+        else:
+            outline = content[0]
+    if pairs is None or any(len(pair) != 2 or holds_array(pair[0]) for pair in pairs):
+        raise InvalidArgument("these weights are neither a dict nor pairs, so they must be fetched")
+    return [{"tuple": pair} for pair in pairs if only is None or only(_build(pair[0], []))]
+
+
+def join_dicts(layouts: Iterable[Layout]) -> Layout:
+    """That of one dict, with the items of several that share no key."""
+    specs: list[Spec] = []
+    parts = [_renumbered(each.outline["dict"], each.specs, specs) for each in layouts]
+    return Layout({"dict": [item for part in parts for item in part]}, specs)
 
 
 def _walk(outline: Any, path: Path) -> Iterator[tuple[int, Path]]:

@@ -69,6 +69,10 @@ def _box(parsed: Any) -> Box:
     return Box(*map(tuple, parsed))
 
 
+def is_statistic(path: Path, part: Local) -> bool:
+    return part.given is part.data and bool(path) and str(path[-1]).split(".")[-1] in _STATISTICS
+
+
 class Held(NamedTuple):
     """One rank's block of one array."""
 
@@ -90,8 +94,7 @@ class Offer(NamedTuple):
         first: dict[Any, int] = {}
         held = []
         for i, (path, part) in enumerate(parts.items()):
-            plain = beside_dtensors and part.given is part.data
-            may_differ = plain and bool(path) and str(path[-1]).split(".")[-1] in _STATISTICS
+            may_differ = beside_dtensors and is_statistic(path, part)
             held.append(Held(part.box, first.setdefault(part.identity, i), may_differ))
         return cls(host, layout, held)
 
@@ -111,6 +114,7 @@ class Orders(NamedTuple):
 class Written(NamedTuple):
     receipt: str
     checksums: list[int]  # Of the arrays to compare.
+    contents: Any = None  # Of an iterator: the offer, and where each array starts.
 
 
 class Placement(NamedTuple):
@@ -133,14 +137,19 @@ class Placement(NamedTuple):
                     )
 
 
-def place(offers: Sequence[Offer], step: int | None, metadata: Any) -> Placement:
+def place(
+    offers: Sequence[Offer],
+    step: int | None,
+    metadata: Any,
+    stored: dict[tuple[int, int], Block] | None = None,
+) -> Placement:
     """Raises InvalidArgument, naming the array, unless the ranks have all of each between them."""
     _pairing.check_positions([offer.layout for offer in offers])
     layout = _tree.merge([offer.layout for offer in offers])
     numbers = [{path: i for i, path in enumerate(_tree.paths(offer.layout))} for offer in offers]
     streams: list[list[int]] = [[] for _ in offers]
     sizes = [0] * len(offers)
-    placed: dict[tuple[int, int], Block] = {}
+    placed = dict(stored or {})  # By rank and array.
     blocks: list[list[Block]] = []
     replicas = []
     compared: list[set[int]] = [set() for _ in offers]

@@ -13,18 +13,19 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from leasehold import _arrays, _overlaps, _pairing, _shards, _targets, _tree
+from leasehold import _arrays, _gpus, _overlaps, _pairing, _shards, _targets, _tree
 from leasehold._arrays import Raw, Spec, is_tensor
 from leasehold._errors import InvalidArgument
-from leasehold._native import Snapshot
+from leasehold._native import MOST_GPU_RANGE, Snapshot
 from leasehold._overlaps import Footprint
 from leasehold._pairing import Pair
 from leasehold._shards import Box, Shard
 from leasehold._targets import Form, Target, Targets
 from leasehold._weight_index import Block, Index, name
 
-# Bounds the staging memory for arrays that are cast, strided or on a device.
-BATCH_BYTES = 256 << 20
+PIECE_BYTES = MOST_GPU_RANGE  # Of a copy that is staged, or goes to a GPU.
+# Bounds the staging memory for arrays that are cast or strided, which is on their own device.
+BATCH_BYTES = 64 << 20
 
 
 class Runs(NamedTuple):
@@ -64,6 +65,13 @@ class _Part(NamedTuple):
         return self.box.of(_arrays.to_raw(data) if isinstance(data, bytes) else data)
 
 
+def _offset_in(target: Target, box: Box) -> int | None:
+    """Where a part of it begins in its memory, if that part lies end to end."""
+    item_size = _shards.item_size(target.spec)
+    first = next(runs_of(box, Block(0, 0, Box.whole(target.box.shape)), item_size))
+    return first.offset if target.is_raw and first.length == box.elements * item_size else None
+
+
 class _Copy:
     """Some of one block, which is read once however many arrays it fills."""
 
@@ -71,17 +79,17 @@ class _Copy:
         self.spec = spec
         self.runs = runs
         self.is_checked = False
+        self.gpu: Any = None
         self.in_place: tuple[int, int] | None = None  # An array, and an offset in its bytes.
         self.others: list[_Part] = []  # They are assigned from what was read.
         self.exact: _Part | None = None  # One of those that is not cast.
 
     def add(self, part: _Part, target: Target) -> None:
         is_exact = target.spec.dtype == self.spec.dtype
-        if is_exact and target.is_raw and self.in_place is None and not self.is_checked:
-            own = Block(0, 0, Box.whole(target.box.shape))
-            first = next(runs_of(part.box, own, _shards.item_size(self.spec)))
-            if first.length == self.spec.size:
-                self.in_place = part.array, first.offset
+        if self.in_place is None and not self.is_checked:
+            self.gpu = target.gpu
+            if is_exact and (offset := _offset_in(target, part.box)) is not None:
+                self.in_place = part.array, offset
                 return
         self.others.append(part)
         self.exact = part if is_exact else self.exact
@@ -97,6 +105,7 @@ class _Batch:
     """The copies that one call reads."""
 
     def __init__(self, copies: list[_Copy], arrays: int) -> None:
+        self.gpu = copies[0].gpu if copies else None
         self.staged = [copy for copy in copies if copy.in_place is None]
         self.assigned = [copy for copy in copies if copy.others]
         # For each range: an array, an offset and a size. Staging memory is numbered after them.
@@ -112,7 +121,8 @@ class _Batch:
 class Reading:
     """How to read sets with one index into targets of one form, or else into new arrays."""
 
-    def __init__(self, index: Index, form: Form | None) -> None:
+    def __init__(self, index: Index, form: Form | None, gpu: Any = None) -> None:
+        self._gpu = gpu  # For new tensors.
         self._layout, self._blocks = index.layout, index.blocks
         self._targets = [*form.arrays] if form else []  # The caller's, and then the new ones.
         self._copies: dict[tuple[Block, Box, str], _Copy] = {}
@@ -121,7 +131,7 @@ class Reading:
         self._fixed: list[_Checked] = []
         self._overlapping: list[list[_Checked]] = []
         if form is None:
-            self._plan_new(range(len(index.blocks)))
+            self._plan_new(_tree.numbers_in(index.layout.outline))
         else:
             self._plan_given(_pairing.pairs(form.layout, index.layout))
             if form.loaded:
@@ -143,14 +153,15 @@ class Reading:
         return last
 
     def _plan_new(self, numbers: Iterable[int]) -> None:
-        tied: dict[tuple[Block, ...], int] = {}
+        tied: dict[Hashable, int] = {}
         for number in numbers:
             spec, blocks = self._layout.specs[number], self._blocks[number]
-            own = self._new[number] = tied.setdefault(tuple(blocks), len(self._targets))
+            own = self._new[number] = tied.setdefault(tuple(blocks) or number, len(self._targets))
             if own == len(self._targets):
                 plain = spec._replace(kind="numpy", dtype=f"'|V{_shards.item_size(spec) or 1}'")
-                self._targets.append(Target(plain, Box.whole(spec.shape)))
-                for copy, part in self._cut(plain, blocks, own):
+                gpu = self._gpu if spec.kind == "torch" else None
+                self._targets.append(Target(spec if gpu else plain, Box.whole(spec.shape), gpu=gpu))
+                for copy, part in self._cut(self._targets[own].spec, blocks, own):
                     copy.add(part, self._targets[own])
 
     def _plan_given(self, pairs: list[Pair]) -> None:
@@ -188,25 +199,23 @@ class Reading:
 
     def _cut(self, spec: Spec, blocks: list[Block], own: int) -> Iterator[tuple[_Copy, _Part]]:
         """Each copy that has some of a target, and that part of it."""
-        item_size, wanted = _shards.item_size(spec), self._targets[own].box
+        item_size, target = _shards.item_size(spec), self._targets[own]
         for block in blocks:
-            box = block.box.overlap(wanted)
-            if box.elements == 0:
-                continue
-            if (place := (block, box, spec.dtype)) not in self._copies:
-                part = spec._replace(shape=[*box.shape], size=box.elements * item_size)
-                self._copies[place] = _Copy(part, [*runs_of(box, block, item_size)])
-            yield self._copies[place], _Part(own, box.within(wanted))
+            for box in _pieces(block.box.overlap(target.box), spec, target):
+                if (place := (block, box, spec.dtype)) not in self._copies:
+                    part = spec._replace(shape=[*box.shape], size=box.elements * item_size)
+                    self._copies[place] = _Copy(part, [*runs_of(box, block, item_size)])
+                yield self._copies[place], _Part(own, box.within(target.box))
 
-    def read(self, snapshot: Snapshot, targets: Targets | None) -> Any:
+    def read(self, snapshot: Snapshot, targets: Targets | None, first: int = 0) -> Any:
         """Fills the arrays and gives the state, or raises `LeaseInvalid` or `InvalidArgument`."""
         arrays = [*targets.data] if targets else []
         for new in self._targets[len(arrays) :]:
-            arrays.append(_arrays.from_raw(new.spec, _arrays.allocate(new.spec.size)))
-        first, patches = 0, snapshot.patches()
+            arrays.append(_arrays.from_raw(new.spec, _gpus.allocate(new.spec.size, new.gpu)))
+        patches = snapshot.patches()
         for batch in self._batches:
             memory = {copy: _staging(copy, arrays, patches) for copy in batch.staged}
-            snapshot.read(_arrays.byte_ranges([*arrays, *memory.values()], batch.places), first)
+            _gpus.read(snapshot, batch.gpu, [*arrays, *memory.values()], batch.places, first)
             first += len(batch.places)
             if targets and batch is self._batches[0]:
                 self._check(memory, arrays)
@@ -214,7 +223,8 @@ class Reading:
             for copy in batch.assigned:
                 if copy.in_place:
                     array, start = copy.in_place
-                    memory[copy] = _arrays.to_raw(arrays[array])[start : start + copy.spec.size]
+                    whole = (_arrays.bytes_of if batch.gpu else _arrays.to_raw)(arrays[array])
+                    memory[copy] = whole[start : start + copy.spec.size]
                 for part in copy.others:
                     _arrays.assign(part.of(arrays), _arrays.from_raw(copy.spec, memory[copy]))
             del memory
@@ -224,7 +234,9 @@ class Reading:
         specs = self._layout.specs
         values: list[Any] = [None] * len(specs)
         for number, own in self._new.items():
-            values[number] = _arrays.from_raw(specs[number], _arrays.to_raw(arrays[own]))
+            values[number] = new = arrays[own]
+            if not is_tensor(new):
+                values[number] = _arrays.from_raw(specs[number], _arrays.to_raw(new))
         given = targets.given if targets else []
         for number, own in self._given.items():
             values[number] = arrays[own] if isinstance(given[own], Shard) else given[own]
@@ -252,21 +264,31 @@ class Reading:
 _last_readings: weakref.WeakKeyDictionary[object, Reading] = weakref.WeakKeyDictionary()  # By form.
 
 
+def _pieces(box: Box, spec: Spec, target: Target) -> Iterable[Box]:
+    if box.elements == 0:
+        return []
+    most = max(PIECE_BYTES // _shards.item_size(spec), 1)
+    is_direct = box.elements > most and spec.dtype == target.spec.dtype and not target.gpu
+    if is_direct and _offset_in(target, box.within(target.box)) is not None:
+        return [box]
+    return box.pieces(most)
+
+
 def _in_batches(copies: Iterable[_Copy]) -> Iterator[list[_Copy]]:
     batch: list[_Copy] = []
     staged = 0
     for copy in copies:
-        batch.append(copy)
-        staged += copy.spec.size if copy.in_place is None else 0
-        if staged >= BATCH_BYTES:
+        if batch and (staged >= BATCH_BYTES or copy.gpu != batch[0].gpu):
             yield batch
             batch, staged = [], 0
+        batch.append(copy)
+        staged += copy.spec.size if copy.in_place is None else 0
     yield batch
 
 
 def _staging(copy: _Copy, arrays: list[Any], patches: bool) -> Raw:
     """Where deltas are to be applied, it starts with the caller's values."""
-    raw = _arrays.allocate(copy.spec.size)
+    raw: Raw = _gpus.allocate(copy.spec.size, copy.gpu)
     if patches and copy.exact:
         _arrays.assign(_arrays.from_raw(copy.spec, raw), copy.exact.of(arrays))
     return raw

@@ -8,9 +8,10 @@ import json
 import operator
 import sys
 import time
+from collections.abc import Callable, ItemsView, Iterator
 from typing import Any, NamedTuple
 
-from leasehold import _shards, _targets, _tree, _weight_deltas
+from leasehold import _imports, _shards, _targets, _tree, _weight_deltas, _weight_pairs
 from leasehold._errors import Error, InvalidArgument
 from leasehold._native import Client, Draft, Writer, remove_weights, this_host
 from leasehold._own_steps import own_steps
@@ -20,9 +21,10 @@ from leasehold._weight_fetch import AllGather, Fetch, errors_shared
 from leasehold._weight_index import Offer, Orders, Written, place
 from leasehold._weight_ranks import Follower, Leader, Seat
 from leasehold._weight_runs import identify
-from leasehold._weight_writer import checksum, write_stream
+from leasehold._weight_stream import Stream
+from leasehold._weight_writer import cast, check_dtype, checksum, write_stream
 
-__all__ = ["Shard", "Weights", "fetch", "publish", "remove"]
+__all__ = ["Shard", "Stream", "Weights", "fetch", "publish", "remove", "stream"]
 
 _MOST_METADATA = 64 << 10
 _SHARD_BYTES = 0  # Follows the size of the set.
@@ -47,6 +49,7 @@ def publish(
     *,
     step: int | None = None,
     metadata: Any = None,
+    dtype: Any = None,
     ttl: float | None = None,
     wait: float = 0.0,
     rank: int | None = None,
@@ -58,7 +61,8 @@ def publish(
     """Makes `state` the weights called `name`, frees older sets, and gives the new version.
 
     `state` is a state dict or any other value that `leasehold.tensors` takes, and may hold DTensors
-    and `Shard`s. The cluster needs room for two sets, and each put waits `wait` seconds for it.
+    and `Shard`s. It may be an iterator of (name, tensor). `dtype` casts the floating-point tensors.
+    The cluster needs room for two sets, and each put waits `wait` seconds for it.
 
     Each of `world_size` ranks calls this with the same `step`, and waits up to `timeout` seconds
     for the others to. With DTensors, the ranks are by default those of their meshes. Unless rank 0
@@ -83,7 +87,11 @@ def publish(
         if not (ttl is None or ttl > 0):
             raise InvalidArgument("ttl must be more than 0 seconds")
         _weight_deltas.check(deltas)
-        layout, parts = _shards.split(state)
+        dtype = check_dtype(dtype)
+        state = dict(state) if isinstance(state, ItemsView) else state
+        is_iterator = isinstance(state, Iterator)
+        layout, parts = (_weight_pairs.TO_COME, {}) if is_iterator else _shards.split(state)
+        layout, arrays = cast(layout, parts, dtype)
         outline = _outline_of(metadata)
     except (InvalidArgument, TypeError) as refusal:
         with own_steps(Error):
@@ -91,31 +99,54 @@ def publish(
             seat = _seat(name, run, step, rank, world_size, timeout, wait, meshes)
             _tell_other_ranks(client, seat, str(refusal))
         raise
-    seat = _seat(name, run, step, rank, world_size, timeout, wait, _shards.meshes(parts))
+    meshes = _shards.meshes(parts)
+    if is_iterator and rank is None:
+        meshes, state = _weight_pairs.peek_meshes(state)
+    seat = _seat(name, run, step, rank, world_size, timeout, wait, meshes)
     offer = Offer.of(this_host(), layout, parts)
-    arrays = [part.data for part in parts.values()]
-    baseline = _weight_deltas.baseline(client, seat.name, seat.rank, deltas)
 
+    def write(writer: Writer, orders: Orders) -> Written:
+        if is_iterator:
+            return _weight_pairs.PairWriter(writer, dtype, seat.world_size).write(state)
+        write_stream(writer, (arrays[i] for i in orders.to_write))
+        return Written(writer.receipt(), [checksum(arrays[i]) for i in orders.to_compare])
+
+    baseline = _weight_deltas.baseline(client, seat.name, seat.rank, deltas)
     if seat.rank > 0:
         with Follower(client, seat).session() as follower:
-            writer, orders = follower.join(offer, baseline)
-            version = follower.await_version(_write(writer, orders, arrays))
+            writer, own = follower.join(offer, baseline)
+            version = follower.await_version(write(writer, own))
         _weight_deltas.finish(writer)
         return version
     with Leader(client, seat).session() as leader:
         offers = leader.gather_offers(offer)
-        placement = place(offers, step, outline)
-        index = placement.stored.encode()
-        streams = [(size, each.host) for size, each in zip(placement.sizes, offers, strict=True)]
-        with Draft.begin(client, name, streams, index, ttl, wait, _SHARD_BYTES, deltas) as draft:
-            leader.send_orders(draft.ticket(), placement.orders)
+        plan = (_weight_pairs.LatePlan if _weight_pairs.are_to_come(offers) else _Plan)(
+            offers, step, outline
+        )
+        streams = [(size, each.host) for size, each in zip(plan.sizes, offers, strict=True)]
+        with Draft.begin(
+            client, name, streams, plan.index, ttl, wait, _SHARD_BYTES, deltas
+        ) as draft:
+            leader.send_orders(draft.ticket(), plan.orders)
             writer = Writer.open(client, name, draft.ticket(), 0, wait, baseline)
-            written = [_write(writer, placement.orders[0], arrays), *leader.await_written()]
-            placement.compare_replicas(written)
-            version = draft.commit([each.receipt for each in written], b"")
+            written = [write(writer, plan.orders[0]), *leader.await_written()]
+            version = plan.commit(draft, written)
             leader.send_version(version)
     _weight_deltas.finish(writer)
     return version
+
+
+class _Plan:
+    """What each rank is to write of states that are known whole."""
+
+    def __init__(self, offers: list[Offer], step: int | None, metadata: Any) -> None:
+        self._placement = place(offers, step, metadata)
+        self.index = self._placement.stored.encode()
+        self.orders, self.sizes = self._placement.orders, self._placement.sizes
+
+    def commit(self, draft: Draft, written: list[Written]) -> int:
+        self._placement.compare_replicas(written)
+        return draft.commit([each.receipt for each in written], b"")
 
 
 def fetch(
@@ -145,11 +176,8 @@ def fetch(
 
     is_distributed = _targets.may_be_distributed(into, has_group=group is not None)
     with errors_shared(share_refusal):
-        _refuse_true(newer_than=newer_than, wait=wait)
-        if not wait >= 0:
-            raise InvalidArgument(f"wait must be 0 or more seconds, not {wait}")
+        newer_than = _check_waiting(newer_than, wait)
         deadline = time.monotonic() + wait
-        newer_than = max(operator.index(newer_than or 0), 0)
         # A poll looks at `into` only once there is a set to read.
         targets = own.targets() if is_distributed or wait > 0 or not newer_than else None
     meshes = _shards.meshes_among(targets.given) if targets and is_distributed else []
@@ -164,10 +192,38 @@ def fetch(
     return weights
 
 
+def stream(
+    client: Client,
+    name: str,
+    *,
+    newer_than: int = 0,
+    wait: float = 0.0,
+    device: Any = "cpu",
+    only: Callable[[Any], bool] | None = None,
+) -> Stream | None:
+    """An iterator over the newest set's (name, tensor), or None just when `fetch` gives that.
+
+    Each tensor is new, whole and on `device`. Only the names that `only` accepts are read. All are
+    of one version: if the rest of that is lost, the iterator raises `Unavailable`.
+    """
+    newer_than = _check_waiting(newer_than, wait)
+    if device != "cpu":
+        device = _imports.load("torch").empty(0, device=device).device
+    opened = Stream(client, name, device, only)
+    return opened if opened._open(newer_than, wait) else None
+
+
 def remove(client: Client, name: str) -> None:
     """Removes the weights called `name`. Readers who have begun still finish."""
     remove_weights(client, name)
     _weight_deltas.forget(client, name)
+
+
+def _check_waiting(newer_than: int, wait: float) -> int:
+    _refuse_true(newer_than=newer_than, wait=wait)
+    if not wait >= 0:
+        raise InvalidArgument(f"wait must be 0 or more seconds, not {wait}")
+    return max(operator.index(newer_than or 0), 0)
 
 
 def _refuse_true(**numbers: Any) -> None:
@@ -193,11 +249,6 @@ def _seat(
     name = name.decode(errors="surrogateescape") if isinstance(name, bytes) else name
     run = identify(run, world_size, mesh_ranks, timeout)
     return Seat(name, run, step, rank, world_size, timeout, wait)
-
-
-def _write(writer: Writer, orders: Orders, arrays: list[Any]) -> Written:
-    write_stream(writer, (arrays[i] for i in orders.to_write))
-    return Written(writer.receipt(), [checksum(arrays[i]) for i in orders.to_compare])
 
 
 def _tell_other_ranks(client: Client, seat: Seat, refusal: str) -> None:

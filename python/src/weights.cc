@@ -10,6 +10,7 @@
 #include "arguments.h"
 #include "client.h"
 #include "errors.h"
+#include "weights/device/ring.h"
 #include "weights/heartbeat.h"
 
 namespace leasehold::python {
@@ -18,8 +19,11 @@ namespace {
 using namespace nb::literals;
 using weights::Draft;
 using weights::Heartbeat;
-using weights::Snapshot;
 using weights::Writer;
+
+struct Snapshot : weights::Snapshot {
+  Client client;
+};
 
 // A context manager for a value whose destructor may wait for nodes.
 template <typename T>
@@ -107,9 +111,31 @@ std::optional<Scoped<Snapshot>> hold(const PyClient& client, nb::handle name, Ve
       [choose](const weights::Contents& set) { return call_choose(choose, set); }, slow_choice,
       in_buffers};
   const Key key(name);
-  std::optional<Snapshot> held =
+  std::optional<weights::Snapshot> held =
       unwrap(client.run([&](const Client& c) { return Snapshot::hold(c, key.text(), options); }));
-  return held ? std::optional(Scoped(std::move(*held))) : std::nullopt;
+  return held ? std::optional(Scoped(Snapshot{std::move(*held), client.open()})) : std::nullopt;
+}
+
+using GpuPlaces = std::vector<std::pair<uint64_t, uint64_t>>;
+
+std::vector<weights::DeviceBytes> device_bytes(const GpuPlaces& places) {
+  std::vector<weights::DeviceBytes> all;
+  all.reserve(places.size());
+  for (const auto& [address, size] : places) all.push_back({address, size});
+  return all;
+}
+
+void write_from_gpu(Scoped<Writer>& self, int ordinal, uint64_t stream, const GpuPlaces& parts) {
+  const weights::Device device = unwrap(weights::Device::open(ordinal, stream));
+  self.run([&](Writer& writer) { return write_from_device(writer, device, device_bytes(parts)); });
+}
+
+void read_to_gpu(Scoped<Snapshot>& self, int ordinal, uint64_t stream, const GpuPlaces& buffers,
+                 size_t first) {
+  const weights::Device device = unwrap(weights::Device::open(ordinal, stream));
+  self.run([&](const Snapshot& held) {
+    return read_to_device(held.client, held, device, device_bytes(buffers), first);
+  });
 }
 
 Scoped<std::unique_ptr<Heartbeat>> start_heartbeat(const PyClient& client, nb::handle name,
@@ -144,6 +170,7 @@ void bind_weights(nb::module_& module) {
   Scoped<Writer>::bind(module, "Writer")
       .def_static("open", open_writer, "client"_a, "name"_a, "ticket"_a, "stream"_a, "wait"_a,
                   "baseline"_a = nb::none())
+      .def("write_from_gpu", write_from_gpu)
       .def("write",
            [](Scoped<Writer>& self, nb::handle parts) {
              const Buffers<Bytes> buffers(parts, Buffer::to_read);
@@ -161,6 +188,7 @@ void bind_weights(nb::module_& module) {
       .def_static("hold", hold, "client"_a, "name"_a, "newer_than"_a, "wait"_a, "choose"_a,
                   "slow_choice"_a, "in_buffers"_a = nb::none())
       .def("patches", [](Scoped<Snapshot>& self) { return self.open().patches(); })
+      .def("read_to_gpu", read_to_gpu)
       .def("version", [](Scoped<Snapshot>& self) { return self.open().version(); })
       .def("read", [](Scoped<Snapshot>& self, nb::handle targets, size_t first) {
         const Buffers<MutableBytes> buffers(targets, Buffer::to_write);
@@ -168,6 +196,7 @@ void bind_weights(nb::module_& module) {
       });
   Scoped<std::unique_ptr<Heartbeat>>::bind(module, "Heartbeat")
       .def_static("start", start_heartbeat);
+  module.attr("MOST_GPU_RANGE") = weights::kMostDeviceRange;
   module.def("remove_weights", remove).def("this_host", weights::this_host);
 }
 

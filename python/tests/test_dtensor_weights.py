@@ -29,6 +29,10 @@ def every_placement_to_every_other(client, mesh, steps):
         whole = [torch.randn(shape) for shape in SHAPES]
         state = [distribute_tensor(each, mesh, source) for each in whole]
         into = [distribute_tensor(torch.zeros_like(w).bfloat16(), mesh, target) for w in whole]
+        if source == target:
+            publish(client, "policy", enumerate(state), step=next(steps), dtype=torch.half)
+            streamed = [each for _, each in weights.stream(client, "policy")]
+            torch.testing.assert_close(streamed, [each.half() for each in whole], rtol=0, atol=0)
         version = publish(client, "policy", state, step=next(steps))
         assert weights.fetch(client, "policy", into=into).version == version
         for got, expected in zip(into, whole, strict=True):

@@ -62,6 +62,7 @@ class Core {
   Janitor janitor{*this};
   Renewer renewer{*this};
   rpc::Executor helpers;
+  std::array<rpc::Executor, 8> copiers;  // Each starts its thread at first use.
 };
 
 class PerProcess {

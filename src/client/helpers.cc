@@ -6,8 +6,12 @@
 
 namespace leasehold::client {
 
-Result<> run_helpers(Call& call, size_t count, absl::FunctionRef<bool(Call&)> step) {
-  LH_TRY(call.core().helpers.prepare());
+Result<> run_helpers(Call& call, size_t count, absl::FunctionRef<bool(Call&)> step,
+                     size_t copiers) {
+  const std::span<rpc::Executor> threads = copiers > 0
+                                               ? std::span(call.core().copiers).first(copiers)
+                                               : std::span(&call.core().helpers, 1);
+  for (rpc::Executor& thread : threads) LH_TRY(thread.prepare());
   rpc::Task* const caller = rpc::Task::current();
   std::mutex mutex;
   std::condition_variable ended;
@@ -22,7 +26,7 @@ Result<> run_helpers(Call& call, size_t count, absl::FunctionRef<bool(Call&)> st
     if (--running == 0) caller != nullptr ? caller->unpark() : ended.notify_one();
   };
   std::vector<std::shared_ptr<rpc::Task>> helpers(count);
-  for (auto& helper : helpers) helper = call.core().helpers.start(help);
+  for (size_t i = 0; i < count; ++i) helpers[i] = threads[i % threads.size()].start(help);
   const auto await_end = [&] {
     if (caller != nullptr) rpc::sleep(20ms);
     std::unique_lock lock(mutex);

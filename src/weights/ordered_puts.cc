@@ -1,6 +1,7 @@
 #include "weights/ordered_puts.h"
 
 #include <map>
+#include <mutex>
 
 #include "base/error.h"
 #include "client/helpers.h"
@@ -17,6 +18,8 @@ using client::Routes;
 using Put = PutSchedule::Put;
 
 constexpr size_t kMostAtOnce = 96;
+constexpr size_t kIdle = ~size_t{0};
+constexpr uint64_t kBytesPerThread = 8 * kMiB;
 
 class OrderedPuts {
  public:
@@ -28,12 +31,17 @@ class OrderedPuts {
   bool finished() const { return schedule.left() == 0 || !result.ok(); }
 
   bool step() {
+    std::unique_lock lock(mutex_);
     if (finished()) return false;
-    if (const std::optional<Put> put = schedule.begin_next(boot_time())) {
-      make(*put);
-    } else {
-      rpc::sleep(5ms);
-    }
+    const std::optional<Put> put = schedule.begin_next(boot_time());
+    const auto entry = tasks_.emplace(put ? put->item : kIdle, rpc::Task::current());
+    lock.unlock();
+    const Time begun = boot_time();
+    Maybe<Version> stored;
+    put ? void(stored = make(*put)) : rpc::sleep(5ms);
+    lock.lock();
+    tasks_.erase(entry);
+    if (put) note(*put, stored, boot_time() - begun);
     return true;
   }
 
@@ -53,19 +61,18 @@ class OrderedPuts {
     return chain;
   }
 
-  void make(Put put) {
+  Maybe<Version> make(Put put) const {
     const std::string key = key_of(put);
     PutItem own = items_[put.item];
     own.key = key;
     own.options.wait = own.options.wait / PutSchedule::kTurns * put.turns;
-    const Time begun = boot_time();
-    const auto entry = tasks_.emplace(put.item, rpc::Task::current());
-    const Maybe<Version> stored = write_all(core_, client::WriteKind::kPut, {&own, 1})[0];
-    tasks_.erase(entry);
-    stored.ok() ? schedule.note_stored(put, boot_time())
-                : note_failure(put, stored.error(), boot_time() - begun);
+    return write_all(core_, client::WriteKind::kPut, {&own, 1})[0];
+  }
+
+  void note(Put put, const Maybe<Version>& stored, Duration taken) {
+    stored.ok() ? schedule.note_stored(put, boot_time()) : note_failure(put, stored.error(), taken);
     for (const auto& [item, task] : tasks_) {
-      if (schedule.is_stored(item) || !result.ok()) task->interrupt();
+      if (finished() || (item != kIdle && schedule.is_stored(item))) task->interrupt();
     }
   }
 
@@ -81,6 +88,7 @@ class OrderedPuts {
 
   Core& core_;
   std::span<const PutItem> items_;
+  std::mutex mutex_;
   std::multimap<size_t, rpc::Task*> tasks_;  // By the item that each is putting.
 };
 
@@ -93,10 +101,14 @@ Result<std::vector<uint8_t>> put_in_order(Core& core, std::span<const PutItem> i
   };
   const std::unique_ptr<OrderedPuts, decltype(drop)> owner(new OrderedPuts(core, items), drop);
   OrderedPuts& puts = *owner;
+  uint64_t bytes = 0;
+  for (const PutItem& item : items) bytes += item.size();
+  const size_t threads = std::min<size_t>(bytes / kBytesPerThread, client::kCopiers);
   // A helper whose put is overtaken ends there, so they can run out.
   while (!puts.finished()) {
-    LH_TRY(run_helpers(call, std::min(items.size(), kMostAtOnce),
-                       [&](Call& /*own*/) { return puts.step(); }));
+    LH_TRY(run_helpers(
+        call, std::min(items.size(), kMostAtOnce), [&](Call& /*own*/) { return puts.step(); },
+        threads));
   }
   LH_TRY(puts.result);
   return puts.schedule.spares();

@@ -4,7 +4,8 @@ endif()
 
 file(GLOB tests CONFIGURE_DEPENDS *_test.cc)
 add_executable(promises_test ${tests})
-target_link_libraries(promises_test test_support leasehold_node GTest::gtest_main)
+target_link_libraries(promises_test test_support leasehold_node leasehold_device GTest::gtest_main
+                      -Wl,--no-as-needed fake_cuda)
 add_dependencies(promises_test leasehold)
 
 # Most of the time goes in waiting for leases to expire, so the parts can run side by side.

@@ -1,0 +1,113 @@
+"""Gives the items of one version of a set in turn, and reads only a few ahead of its caller."""
+
+import collections
+import contextlib
+from collections.abc import Callable
+from typing import Any
+
+from leasehold import _gpus, _imports, _tree
+from leasehold._arrays import is_tensor
+from leasehold._errors import InvalidArgument, LeaseInvalid, Unavailable
+from leasehold._native import Client, Snapshot
+from leasehold._weight_index import Index
+from leasehold._weight_reader import Reading, Runs
+
+AHEAD_BYTES = 32 << 20
+_ATTEMPTS = 8
+
+
+class Stream:
+    """The items of one published set. The cluster keeps the set until this ends or is closed."""
+
+    version: int
+    step: int | None
+    metadata: Any
+
+    def __init__(
+        self, client: Client, name: str, device: Any, only: Callable[[Any], bool] | None
+    ) -> None:
+        self._client = client
+        self._name = name
+        probe = None if device == "cpu" else _imports.load("torch").empty(0, device=device)
+        self._device, self._gpu = getattr(probe, "device", device), _gpus.of(probe)
+        self._only = only
+        self._held: Snapshot | None = None
+        # Items that are read together, and the number of their first range.
+        self._groups: collections.deque[tuple[Reading, int]] = collections.deque()
+        self._ready: collections.deque[Any] = collections.deque()
+
+    def _open(self, newer_than: int, wait: float) -> bool:
+        self._held = Snapshot.hold(self._client, self._name, newer_than, wait, self._choose, False)
+        if self._held is not None:
+            self.version, self.step = self._held.version(), self._index.step
+            self.metadata = _tree.Layout(self._index.metadata, []).build([])
+        return self._held is not None
+
+    def _choose(self, sizes: list[int], stored: bytes) -> list[Runs] | str:
+        try:
+            self._index = Index.decode(stored, sizes)
+            outlines = _tree.items(self._index.layout, self._only)
+        except InvalidArgument as error:
+            return str(error)
+        self._groups.clear()
+        self._ranges: list[Runs] = []
+        for layout in _in_groups(outlines, self._index.layout):
+            reading = Reading(self._index._replace(layout=layout), None, self._gpu)
+            self._groups.append((reading, len(self._ranges)))
+            self._ranges += reading.ranges
+        return self._ranges
+
+    def __iter__(self) -> "Stream":
+        return self
+
+    def __next__(self) -> Any:
+        if not self._ready and self._groups:
+            self._ready += self._read(*self._groups[0])
+            self._groups.popleft()
+        if not self._groups:
+            self.close()
+        if not self._ready:
+            raise StopIteration
+        name, value = self._ready.popleft()
+        return name, value.to(self._device) if is_tensor(value) else value
+
+    def __enter__(self) -> "Stream":
+        return self
+
+    def __exit__(self, *raised: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        held, self._held = self._held, None
+        if held is not None:
+            held.__exit__()
+
+    def _read(self, reading: Reading, first: int) -> Any:
+        if self._held is None:
+            raise InvalidArgument("the stream is closed")
+        for _ in range(_ATTEMPTS):
+            with contextlib.suppress(LeaseInvalid):
+                return reading.read(self._held, None, first)
+            self.close()
+            with contextlib.suppress(InvalidArgument):  # Another set may lack these ranges.
+                self._held = Snapshot.hold(
+                    self._client, self._name, 0, 0, lambda *_: self._ranges, False
+                )
+            if self._held is None or self._held.version() != self.version:
+                break
+        self.close()
+        raise Unavailable(f"the rest of this version of {self._name!r} is gone; stream it again")
+
+
+def _in_groups(outlines: list[Any], whole: _tree.Layout) -> list[_tree.Layout]:
+    """Lists of one item, or of several that have at most AHEAD_BYTES."""
+    groups: list[list[Any]] = []
+    room = -1
+    for outline in outlines:
+        size = sum(whole.specs[number].size for number in _tree.numbers_in(outline))
+        if size > room:
+            groups.append([])
+            room = AHEAD_BYTES
+        groups[-1].append(outline)
+        room -= size
+    return [whole._replace(outline={"list": group}) for group in groups]
