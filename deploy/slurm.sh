@@ -98,7 +98,7 @@ silent_machines() {
 ended='^leasehold: | Killed| Exited with exit code| Node failure'
 until (($(grep -c '^ready ' "$work/nodes.log") == ${#machines[@]})); do
   if grep -hE "$ended" "$work/nodes.log" "$work/init.log" || silent_machines | grep . ||
-    (($(jobs -pr | grep -cvx "$init") < 3)); then
+    (($(jobs -pr | grep -cvx "$init") < 2)); then
     give_up
   fi >&2
   sleep 0.2
