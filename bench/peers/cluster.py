@@ -86,3 +86,11 @@ def sustained(context: Context) -> Lines:
     return in_turn(
         context, run | {"search_readers": scaled(12)}, run | {"search_readers": scaled(16)}
     )
+
+
+def fixed_rates(context: Context) -> Lines:
+    """The clients of `sustained`. One unlucky trial can mislead a search, but not these."""
+    for rate in (scaled(thousands * 1000) for thousands in (40, 80, 120)):
+        run = clients(64, 12) | {"rate": rate, "duration": "5s"}
+        for label, figures in in_turn(context, run, run | clients(64, 16)):
+            yield f"{rate}/s, {label}", figures

@@ -28,7 +28,7 @@ def arguments() -> argparse.Namespace:
         "--duration", default="60s", help="of the run that confirms a relay rate; 0 for no search"
     )
     parser.add_argument("--print-only", action="store_true", help="leave the docs as they are")
-    shape = parser.add_argument_group("for the parts `cluster` and `sustained`")
+    shape = parser.add_argument_group("for the parts `cluster`, `sustained` and `rates`")
     shape.add_argument("--groups", type=int, nargs="+", default=[1, 16, 64], metavar="SIZE")
     shape.add_argument(
         "--variants",
@@ -58,7 +58,7 @@ def conditions(part: str, args: argparse.Namespace) -> str:
     text = (
         f"{len(os.sched_getaffinity(0))} cores, load average {os.getloadavg()[0]:.0f} beforehand."
     )
-    if part in ("cluster", "sustained", "queue", "rollouts", "relay", "loaded", "copies"):
+    if part in ("cluster", "sustained", "rates", "queue", "rollouts", "relay", "loaded", "copies"):
         text += f" {args.gib} GiB in all."
     searched = part in ("sustained", "relay") and args.duration != "0"
     return text + (f" Each rate was held for {args.duration}." if searched else "")

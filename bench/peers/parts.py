@@ -118,6 +118,7 @@ COSTS = {
 PARTS = {
     "cluster": Part(cluster.closed_loop, {"relayed_per_second": "Relayed/s"} | COSTS),
     "sustained": Part(cluster.sustained, PUTS | COSTS),
+    "rates": Part(cluster.fixed_rates, PUTS | {"read_wait_p99_us": "Read p99 µs"} | COSTS),
     "queue": Part(queues.closed_loop, {"relayed_per_second": "Relayed/s"} | COSTS),
     "rollouts": Part(rollouts.closed_loop, {"put_gb_per_second": "GB/s"} | COSTS),
     "tune": Part(
