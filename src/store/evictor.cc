@@ -87,7 +87,9 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, Effort& effo
     // Victims go together, so that their cache misses overlap: those that it surely needs, or else
     // some of its extra ones.
     const bool exact = length >= kManyVictims;
-    const uint64_t wanted = free < length ? length - free : slack() / kExtraShare;
+    const uint64_t unused_slack = length + slack() - std::min(free, length + slack());
+    const uint64_t wanted = std::max(
+        effort.owed, free < length ? length - free : std::min(unused_slack, slack() / kExtraShare));
     const Victims freed =
         evict_some(evictor, effort.victims, exact ? std::min(wanted, kWorthASurvey) : wanted);
     if (exact && freed.bytes >= kWorthASurvey) evictor.credit = 0;

@@ -68,6 +68,7 @@ void FreeSpace::add(Extent range) {
 }
 
 void FreeSpace::remove(Extent hole, Extent part) {
+  for (const uint64_t edge : {part.offset, end_of(part)}) by_edge_.prefetch(edge);
   const auto found = by_edge_.find(hole.offset);
   LH_CHECK(found != by_edge_.end() && holes_[found->second].extent == hole);
   LH_CHECK(hole.offset <= part.offset && end_of(part) <= end_of(hole));

@@ -108,6 +108,20 @@ TEST(PrefixIndex, StaysUnder24BytesAnObjectWhileKeysComeAndGo) {
   }
 }
 
+TEST(PrefixIndex, KeysThatComeInOrderFillTheirBuckets) {
+  constexpr uint32_t kKeys = 20'000;
+  segment::PrivateMemory memory(segment::Geometry::for_memory(kGiB, 0));
+  Table table(memory, 0);
+  Mender mender(table, {});
+  PrefixIndex index(table, mender);
+  for (uint32_t i = 0; i < kKeys; ++i) {
+    const Object object = table.create({.key = fmt::format("rollout/{:08}", i)}, 0, {});
+    object.set_state(State::kLive);
+    index.insert(object, 0);
+  }
+  EXPECT_LE(index.bytes(), 12 * kKeys);
+}
+
 // The figures in journal/prefixes.md. Run them with --gtest_also_run_disabled_tests.
 TEST(PrefixIndex, DISABLED_FillAndRestart) {
   constexpr uint64_t kCount = 15'000'000;

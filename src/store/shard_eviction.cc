@@ -106,9 +106,12 @@ void Shard::backdate(Object object, Duration idle) {
 // Each pass reads what the one before has fetched. Nothing is acted on here.
 void Shard::prefetch_victims(Place queue, const EvictionLimits& limits) const {
   absl::InlinedVector<std::pair<Object, uint64_t>, EvictionLimits::kMostVictims> victims;
+  uint64_t bytes = 0;
   for (Object next = places_.front(queue); next; next = places_.behind(next)) {
     fetch(next.id());
     if (victims.size() == limits.victims || places_.queued_at(next) > limits.newest) break;
+    bytes += footprint(next.size());
+    if (!victims.empty() && bytes > limits.bytes) break;
     by_prefix_.prefetch_entry(next.id());
     victims.emplace_back(next, 0);
   }
