@@ -13,6 +13,7 @@
 #include "cli/arguments.h"
 #include "cli/commands.h"
 #include "cli/failure.h"
+#include "cli/log.h"
 #include "cli/signals.h"
 
 namespace leasehold::cli {
@@ -440,12 +441,17 @@ void hold_standard_descriptors() {
 }  // namespace
 }  // namespace leasehold::cli
 
+// gRPC starts a thread for each core of the machine, and has no setting for that. A node makes a
+// few small calls a second, so these take the place of its own two functions.
+extern "C" unsigned gpr_cpu_num_cores() { return 1; }
+extern "C" unsigned gpr_cpu_current_cpu() { return 0; }
+
 int main(int argc, char** argv) {
   using namespace leasehold::cli;
   hold_standard_descriptors();
   std::signal(SIGPIPE, SIG_IGN);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("leasehold"));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e%z %P %l: %v");
+  spdlog::set_pattern(kLogPattern);
   Failure failure;
   try {
     return run(argc, argv);

@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "cli/failure.h"
 #include "cli/file_limit.h"
+#include "cli/log.h"
 #include "cli/output.h"
 #include "cli/signals.h"
 #include "metrics/server.h"
@@ -32,6 +33,7 @@ void serve(const Settings& settings) {
   raise_file_limit();
   // gRPC's own resolver knows only DNS and /etc/hosts. No other thread runs yet.
   setenv("GRPC_DNS_RESOLVER", "native", 0);
+  log_without_blocking();
   const node::NodeOptions options = with_secrets(settings);
 
   // Reserving a large segment takes minutes. Probes are answered meanwhile, and a signal ends the

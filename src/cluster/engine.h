@@ -41,6 +41,7 @@ class Engine final : public control::DataPlane {
 
   void adopt(std::shared_ptr<const PartitionMap> map) override;
   void serve_until(Time deadline) override { replica.serve_until(deadline); }
+  void depart() override { replica.depart(); }
   control::Report report() override;
   Version last_version(PartitionId partition) override;
   control::Damage damage() override;

@@ -10,35 +10,46 @@
 #include <string_view>
 
 #include "control/data_plane.h"
+#include "control/etcd.h"
 #include "control/options.h"
 #include "control/storage.h"
 #include "leasehold/result.h"
 
 namespace leasehold::control {
 
-// Delivers `json` to Agent::handle in that very process. It blocks, for `timeout` at most, and
-// several threads call it at once.
-using PeerCall = std::function<Result<std::string>(const Member& member, std::string_view json,
-                                                   Duration timeout)>;
+// Each is for that very process, and blocks for `timeout` at most. Several threads call at once.
+struct PeerCalls {
+  // Delivers `json` to Agent::handle.
+  std::function<Result<std::string>(const Member&, std::string_view json, Duration timeout)> call;
+  std::function<Result<std::shared_ptr<Lifeline>>(const Member&, Duration timeout)> tie;
+};
 
 class Agent {
  public:
   // Fails on bad options, but not because etcd is down. `data` must outlive the agent, which calls
   // it from one thread of its own, possibly before this returns.
   static Result<std::unique_ptr<Agent>> start(const ClusterOptions& options, Member self,
-                                              DataPlane& data, PeerCall call_peer,
+                                              DataPlane& data, PeerCalls peers,
                                               Storage storage = {});
 
-  // Stops the node's service, then ends its membership, so that the others take over at once.
-  virtual ~Agent() = default;
+  virtual ~Agent() = default;  // Stops it.
+
+  // Lets the others take the node's place while it still takes writes, if they can within a second.
+  virtual void depart() = 0;
+  // Ends the node's service, then its membership. Afterwards `data` is not used, and no request is
+  // answered.
+  virtual void stop() = 0;
 
   // Answers an operator's {"op": "drain"|"undrain"|"forget", "node": ADDRESS_OR_ID}, which waits a
   // few seconds at most for etcd, or a peer's {"op": "vouch", ...}, which does not wait for it.
-  // An id is 16 hexadecimal digits.
-  virtual Result<std::string> handle(std::string_view json) = 0;
+  // An id is 16 hexadecimal digits. It does not block.
+  virtual void handle(std::string json, Callback<std::string> done) = 0;
 
   // The "cluster" object of a node's statistics.
   virtual nlohmann::json status() const = 0;
+
+  // See Readiness.
+  virtual bool caught_up() const = 0;
 
   // An error that retrying will not cure, such as a wrong password.
   virtual Result<> health() const = 0;

@@ -11,6 +11,7 @@
 #include <csignal>
 #include <filesystem>
 #include <fstream>
+#include <future>
 #include <nlohmann/json.hpp>
 #include <shared_mutex>
 #include <thread>
@@ -24,6 +25,15 @@
 
 namespace leasehold::control {
 namespace {
+
+Result<std::string> ask(Agent& agent, std::string_view json) {
+  const auto promise = std::make_shared<std::promise<Result<std::string>>>();
+  auto answer = promise->get_future();
+  agent.handle(std::string(json),
+               [promise](Result<std::string> each) { promise->set_value(std::move(each)); });
+  if (answer.wait_for(2 * kOrderTimeout) == std::future_status::ready) return answer.get();
+  return fail(Errc::kUnavailable, "no answer");
+}
 
 bool eventually(const std::function<bool()>& condition) {
   for (const Time end = boot_time() + 60s; boot_time() < end; std::this_thread::sleep_for(10ms)) {
@@ -99,6 +109,7 @@ class InstantDataPlane final : public DataPlane {
     report_ = finished_work(*map, id_);
     map_ = std::move(map);
   }
+  void depart() override {}
   void serve_until(Time deadline) override { deadline_ = deadline; }
   Version last_version(PartitionId /*partition*/) override { return 0; }
   Report report() override {
@@ -171,11 +182,12 @@ class AgentTest : public testing::Test {
     const auto call = [this](const Member& member, std::string_view json, Duration) {
       Node& peer = *nodes_.at(member.id);
       const std::shared_lock lock(peer.calls);
-      return peer.agent ? peer.agent->handle(json) : fail(Errc::kUnavailable, "refused");
+      return peer.agent ? ask(*peer.agent, json) : fail(Errc::kUnavailable, "refused");
     };
+    const auto tie = [](const Member&, Duration) { return std::shared_ptr<Lifeline>(); };
     ++starts_;
     Result<std::unique_ptr<Agent>> agent = Agent::start(
-        options_, {id, starts_, starts_, std::to_string(id), "", 1}, nodes_[id]->data, call);
+        options_, {id, starts_, starts_, std::to_string(id), "", 1}, nodes_[id]->data, {call, tie});
     ASSERT_TRUE(agent.ok()) << agent.error().message;
     const std::unique_lock lock(nodes_[id]->calls);
     nodes_[id]->agent = *std::move(agent);
@@ -216,7 +228,7 @@ class AgentTest : public testing::Test {
   Agent& agent(NodeId id) { return *nodes_[id]->agent; }
 
   Result<std::string> order(const char* op, const char* node) {
-    return agent(1).handle(nlohmann::json{{"op", op}, {"node", node}}.dump());
+    return ask(agent(1), nlohmann::json{{"op", op}, {"node", node}}.dump());
   }
 
   std::string fatal_error_with(const ClusterOptions& options) {
@@ -273,7 +285,7 @@ TEST_F(AgentTest, NodesThatStartBeforeEtcdFormAClusterAndFollowOrders) {
   EXPECT_EQ(order("forget", "3").error().code, Errc::kInvalidArgument);
   EXPECT_EQ(order("drain", "nobody").error().code, Errc::kInvalidArgument);
   for (const char* bad : {"", "[]", "{}", R"({"op":7,"node":"3"})", R"({"op":"vouch"})"}) {
-    EXPECT_EQ(agent(1).handle(bad).error().code, Errc::kInvalidArgument) << bad;
+    EXPECT_EQ(ask(agent(1), bad).error().code, Errc::kInvalidArgument) << bad;
   }
   ASSERT_TRUE(order("drain", "3").ok());
   const size_t third = nodes_[1]->data.map()->find(3).value();

@@ -70,14 +70,32 @@ void apply_report(Draft& draft, MemberIndex from, const Report& report) {
   }
 }
 
-// Whether a member that is down can no longer be answering under an older map.
+// Whether a member is down, and can no longer be answering under an older map.
 bool is_fenced(const Draft& draft, const Member& member) {
-  if (member.changed == draft.map.epoch) return false;
+  const Duration suspected = draft.time_suspected(member);  // Its timer must be read in each round.
+  if (member.up || member.changed == draft.map.epoch) return false;
   const Presence* node = draft.presence(member);
   // One that is back as it was keeps its copies.
   if (node != nullptr && node == draft.running(member.id) && !member.shunned) return false;
-  return draft.time_in_state(member) >= kFenceWait || draft.has_adopted(member, member.changed) ||
+  return draft.time_in_state(member) >= kFenceWait || suspected >= kFenceWait ||
+         draft.ended.contains(member.incarnation) || draft.has_adopted(member, member.changed) ||
          (node != nullptr && node->stopped);
+}
+
+// A node that departs answers no reads, and has just heard from the copies that stay. Any one of
+// those keeps it from having a write acknowledged in its old term.
+bool loses_only_departing(const Draft& draft, const std::vector<Copy>& chain) {
+  if (draft.situation.editor_is_new ||
+      std::ranges::all_of(chain, std::bind_front(&Draft::is_up, &draft)))
+    return false;
+  bool one_serves = false;
+  for (const Copy& copy : chain) {
+    const Presence* node = draft.presence(draft.map.members[copy.member]);
+    if (node == nullptr || !(draft.is_up(copy) || (node->evidence.departing && !node->stopped)))
+      return false;
+    one_serves |= draft.is_up(copy) && !is_joining(copy);
+  }
+  return one_serves;
 }
 
 // The dead are dropped only in favour of a copy that is known to have outlived them. Otherwise, of
@@ -154,13 +172,13 @@ void apply_reports(Draft& draft) {
 void drop_down_copies(Draft& draft) {
   std::vector<bool> fenced;
   for (const Member& member : draft.map.members) {
-    fenced.push_back(!member.up && is_fenced(draft, member));
+    fenced.push_back(is_fenced(draft, member));
   }
   const bool fresh_copies = allows_fresh_copies(draft.map);
   const auto serves = [&](const Copy& copy) { return draft.is_up(copy) && !is_joining(copy); };
   for (PartitionId id = 0; id < kPartitions; ++id) {
     const std::vector<Copy>& chain = draft.map.partitions[id].chain;
-    if (!may_drop(draft, chain, fenced)) continue;
+    if (!loses_only_departing(draft, chain) && !may_drop(draft, chain, fenced)) continue;
     std::ranges::any_of(chain, serves) ? drop_from(draft, id) : stop_chain(draft, id, fresh_copies);
   }
 }

@@ -14,11 +14,12 @@ namespace leasehold::control {
 namespace {
 
 constexpr size_t kMaxPendingOrders = 64;
+constexpr int kMostSlowPolls = 7;  // Each doubles the longest wait.
 constexpr Duration kWarningPeriod = 10s;
 constexpr Duration kEtcdSilence = 1s;  // After which it counts as out of reach.
 
 // The ranges of a poll.
-enum Read : uint8_t { kHead, kLog, kSeat, kSelf, kNodes, kOrders, kCharter };
+enum Read : uint8_t { kHead, kLog, kSeat, kSelf, kCharter, kNodes, kOrders };
 
 Entry only(std::vector<Entry>& entries) {
   return entries.empty() ? Entry{} : std::move(entries[0]);
@@ -64,6 +65,7 @@ bool Controller::survives(Result<> result) {
 void Controller::tick(Duration overslept) {
   for (auto pending = orders_.begin(); pending != orders_.end(); ++pending) submit(pending);
   extend_service();
+  advance_departure();
   if (!active()) return;
   const Time now = context_.now();
   if (now - last_read_ > kEtcdSilence) etcd_reachable_ = false;
@@ -99,34 +101,49 @@ void Controller::poll_soon() {
   poll();
 }
 
+// A node that restarts reads only what it has missed, and each entry of the log once.
+std::shared_ptr<const PartitionMap> Controller::newest_known() const {
+  if (freshness_.held_back()) return freshness_.held_back();
+  return context_.map->epoch == 0 && trusts_saved_map_ ? saved_.shared_map() : context_.map;
+}
+
 void Controller::poll() {
   const Time sent = context_.now();
   if (!active() || !polling_.start(sent)) return;
   const Keys& keys = context_.keys;
-  Transaction transaction{.reads = {{keys.head()},
-                                    keys.log_after(context_.map->epoch),
-                                    {keys.seat()},
-                                    {keys.node(context_.self)}}};
-  if (editor_.seated() || recovery_.under_way()) {
-    transaction.reads.insert(transaction.reads.end(),
-                             {keys.nodes(), keys.orders(), {keys.charter()}});
-  }
-  context_.etcd.transact(std::move(transaction),
-                         [this, sent, held = context_.map](Result<Outcome> outcome) {
-                           if (held != context_.map)
-                             return polling_.finish(sent);  // A peer's map has overtaken this one.
-                           if (!outcome.ok()) {
-                             note_failure(outcome.error());
-                             return polling_.finish(sent + kRetryPeriod);
-                           }
-                           if (active()) survives(digest(sent, *std::move(outcome)));
-                           // Changes that came meanwhile wait for the next tick, which bounds the
-                           // rate of polls.
-                           polling_.finish(sent + kPollPeriod);
+  const std::shared_ptr<const PartitionMap> base = newest_known();
+  std::vector<KeyRange> reads{
+      {keys.head()}, keys.log_after(base->epoch), {keys.seat()}, {keys.node(context_.self)}};
+  if (editor_.seated() || recovery_.under_way()) reads.push_back({keys.charter()});
+  if (editor_.seated() || recovery_.needs_everyone())
+    reads.insert(reads.end(), {keys.nodes(), keys.orders()});
+  context_.etcd.transact({.reads = std::move(reads)},
+                         [this, sent, base, held = context_.map](Result<Outcome> outcome) {
+                           if (held == context_.map)
+                             return take_reading(sent, *base, std::move(outcome));
+                           polling_.finish(sent);  // Another map has overtaken this one.
                          });
 }
 
-Result<> Controller::digest(Time sent, Outcome outcome) {
+void Controller::take_reading(Time sent, const PartitionMap& base, Result<Outcome> outcome) {
+  // Nodes that start together, and ask again at once, could keep etcd's link too full for any.
+  const bool too_slow = !outcome.ok() && !contacted_ && context_.now() - sent >= kPeerTimeout / 2;
+  slow_polls_ = too_slow ? std::min(slow_polls_ + 1, kMostSlowPolls) : 0;
+  if (!outcome.ok()) {
+    note_failure(outcome.error());
+    const Duration spread = kRetryPeriod * (1 << slow_polls_);
+    const Duration share = spread * static_cast<int64_t>(context_.self.incarnation % 64) / 64;
+    return polling_.finish(too_slow ? context_.now() + share : sent + kRetryPeriod);
+  }
+  const bool was_urgent = editor_.is_urgent();
+  if (active()) survives(digest(sent, base, *std::move(outcome)));
+  polling_.finish(sent + kPollPeriod);
+  // Changes that came meanwhile wait for the next tick, which bounds the rate of polls, unless
+  // calls are waiting for them.
+  if (was_urgent || awaits_edit_) poll();
+}
+
+Result<> Controller::digest(Time sent, const PartitionMap& base, Outcome outcome) {
   if (contacted_ && !etcd_reachable_) spdlog::info("etcd answers again");
   const Time now = context_.now();
   if (now - last_read_ > kEtcdSilence && now >= freshness_.serve_until() &&
@@ -144,8 +161,8 @@ Result<> Controller::digest(Time sent, Outcome outcome) {
   if (reading.complete) {
     reading.nodes = std::move(outcome.reads[kNodes]);
     reading.orders = std::move(outcome.reads[kOrders]);
-    reading.charter = only(outcome.reads[kCharter]);
   }
+  if (outcome.reads.size() > kCharter) reading.charter = only(outcome.reads[kCharter]);
   const std::optional<Head> head = decode_head(reading.head.value);
   if (!head) {
     return fail(Errc::kInvalidArgument, "etcd's key {} is not in this version's format",
@@ -159,7 +176,7 @@ Result<> Controller::digest(Time sent, Outcome outcome) {
   recovery_.note_objects_of(data_.report().objects_of);
   if (recovery_.judge(*head, outcome.etcd, sent) == Recovery::Verdict::kGood) {
     recovery_.end(sent);
-    LH_TRY(follow(*head, outcome.reads[kLog]));
+    LH_TRY(follow(*head, base, outcome.reads[kLog]));
     if (head->epoch > context_.map->epoch) return {};  // The map is being held back.
     if (peers_ == PeerCheck::kDue) check_peers(head->format);
     if (peers_ != PeerCheck::kPassed) return {};
@@ -176,7 +193,9 @@ Result<> Controller::digest(Time sent, Outcome outcome) {
   extend_service();
   watch();
   publish();
-  if (const auto age = registration_.age(); age && !is_ordered_to_stop())
+  advance_departure();
+  if (const auto age = registration_.age();
+      age && !is_ordered_to_stop() && !(departure_ && departure_->is_over()))
     editor_.act(reading, registration_.lease(), *age);
   return {};
 }
@@ -194,9 +213,18 @@ Result<> Controller::recover(const Head& head, const Reading& reading) {
   return {};
 }
 
-Result<> Controller::follow(const Head& head, const std::vector<Entry>& log) {
-  if (head.epoch == context_.map->epoch) return {};
-  Result<PartitionMap> map = replay(*context_.map, log);
+Result<> Controller::follow(const Head& head, const PartitionMap& base,
+                            const std::vector<Entry>& log) {
+  if (head.epoch == context_.map->epoch ||
+      (freshness_.held_back() && head.epoch == freshness_.held_back()->epoch))
+    return {};
+  if (base.epoch != context_.map->epoch &&
+      (head.cluster != base.cluster || !surely_includes(head.lineage, base.lineage))) {
+    trusts_saved_map_ = false;
+    polling_.hurry();
+    return {};
+  }
+  Result<PartitionMap> map = replay(base, log);
   LH_TRY(map);
   if (map->epoch != head.epoch) return fail(Errc::kInvalidArgument, "the map in etcd is cut short");
   LH_TRY(context_.check_copies(*map));
@@ -211,7 +239,7 @@ Result<> Controller::follow(const Head& head, const std::vector<Entry>& log) {
 // back. And as the editor, it would write records that stop every node of an earlier release.
 void Controller::check_peers(uint32_t record_format) {
   peers_ = PeerCheck::kUnderWay;
-  ping_all(context_, [this, record_format](const std::vector<Pong>& pongs) {
+  ping_enough(context_, [this, record_format](const std::vector<Pong>& pongs) {
     contact_.note_answers(pongs);
     peers_ = PeerCheck::kPassed;
     for (const Pong& pong : pongs) {
@@ -244,7 +272,11 @@ void Controller::adopt(PartitionMap map) {
   const PartitionMap& adopted = *context_.map;
   const Member* self = context_.listed();
   presence_.leaving.clear();
-  repairing_ = false;
+  repairing_ = awaits_edit_ = false;
+  next_report_ = {};
+  latest_service_ = self != nullptr && self->suspected != 0
+                        ? std::min(latest_service_, freshness_.serve_until())
+                        : kNever;
   if (self == nullptr) return;
   presence_.adopted = std::max(presence_.adopted, adopted.cold_since);
   if (!presence_.last_versions.empty())
@@ -264,6 +296,7 @@ void Controller::adopt(PartitionMap map) {
     for (const Copy& copy : partition.chain) {
       const Member& member = adopted.members[copy.member];
       repairing_ |= is_joining(copy);
+      awaits_edit_ |= partition.handover || !member.up;
       if (!member.up) presence_.adopted = std::max(presence_.adopted, member.changed);
       if (copy.member == index && copy.state != CopyState::kInSync) {
         presence_.leaving.push_back({id, partition.term});
@@ -326,6 +359,8 @@ void Controller::publish() {
   presence_.reconnected = freshness_.reconnected();
   presence_.refusing = detector_.refusing();
   presence_.suspects = detector_.suspects();
+  presence_.evidence.ended = detector_.ended();
+  presence_.evidence.silent = detector_.silent();
   presence_.unreached = reach_.unreached();
   registration_.maintain(presence_);
   joined_ |= registration_.age().has_value();
@@ -334,7 +369,7 @@ void Controller::publish() {
 // Worked out afresh from the data plane's clock each time, in case that clock has stepped back.
 void Controller::extend_service() {
   const Time reading = clock_.now();
-  const Duration left = freshness_.serve_until() - context_.now();
+  const Duration left = std::min(freshness_.serve_until(), latest_service_) - context_.now();
   const Member* self = context_.listed();
   const bool may_serve = active() && self != nullptr && self->up;
   const Time deadline = may_serve && left > 0s ? reading + left : Time{0};
@@ -359,7 +394,9 @@ void Controller::handle(std::string_view json, Callback<std::string> done) {
   if (op == "ping" || op == "vouch") contact_.note_call(request.contains("own"));
   if (op == "call_back") return done(contact_.call_back(request));
   if (op == "vouch") return done(freshness_.answer(request));
-  if (op == "ping") return done(pong_text(data_.report().kept_bytes, context_.map->lineage));
+  if (op == "ping")
+    return done(
+        pong_text(data_.report().kept_bytes, context_.map->lineage, departure_.has_value()));
   if (op == "unreached") return done(reach_.take_complaint(request));
   if (op == "map") return done(freshness_.share_map());
   if (op == "placement") return done(describe_placement(*context_.map).dump());
@@ -384,6 +421,23 @@ void Controller::submit(std::list<PendingOrder>::iterator pending) {
                  orders_.erase(pending);
                  done(recorded.ok() ? Result<std::string>("{}") : recorded.error());
                });
+}
+
+void Controller::depart(const std::function<void()>& done) {
+  const auto announce = [this] {
+    if (!active()) return;
+    data_.depart();
+    presence_.evidence.departing = true;
+    // As for a farewell, its progress lets the map tell an earlier copy of the segment.
+    if (survives(saved_.save())) publish();
+  };
+  if (departure_) return done();
+  departure_.emplace(context_, announce, done);
+  advance_departure();
+}
+
+void Controller::advance_departure() {
+  if (departure_) departure_->advance(active() && etcd_reachable_ && !recovery_.under_way());
 }
 
 void Controller::stop(const std::function<void()>& done) {

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "control/contact.h"
+#include "control/departure.h"
 #include "control/editor.h"
 #include "control/failure_detector.h"
 #include "control/freshness.h"
@@ -33,6 +34,8 @@ class Controller {
   void tick(Duration overslept);
   // See Agent::handle. A peer's request is answered before this returns.
   void handle(std::string_view json, Callback<std::string> done);
+  // See Departure. Call `stop` after `done`.
+  void depart(const std::function<void()>& done);
   // Stops serving for good, and tells the editor. `done` follows even if that fails.
   void stop(const std::function<void()>& done);
   Status status() const;
@@ -55,11 +58,13 @@ class Controller {
     });
   }
   void note_pace(Duration overslept);
+  std::shared_ptr<const PartitionMap> newest_known() const;
   void poll();
+  void take_reading(Time sent, const PartitionMap& base, Result<Outcome> outcome);
   void poll_soon();
-  Result<> digest(Time sent, Outcome outcome);
+  Result<> digest(Time sent, const PartitionMap& base, Outcome outcome);
   Result<> recover(const Head& head, const Reading& reading);
-  Result<> follow(const Head& head, const std::vector<Entry>& log);
+  Result<> follow(const Head& head, const PartitionMap& base, const std::vector<Entry>& log);
   void check_peers(uint32_t record_format);
   void adopt(PartitionMap map);
   void note_last_versions();
@@ -67,6 +72,7 @@ class Controller {
   void watch();
   void publish();
   void extend_service();
+  void advance_departure();
   void submit(std::list<PendingOrder>::iterator pending);
   void note_failure(const Error& error);
   bool survives(Result<> result);
@@ -85,6 +91,7 @@ class Controller {
   Succession succession_{context_};
   Reach reach_{context_};
   Contact contact_{context_};
+  std::optional<Departure> departure_;
   Stalls stalls_;
   Pacer polling_;
   Presence presence_;
@@ -93,10 +100,14 @@ class Controller {
   std::optional<bool> watching_all_;
   Time next_report_{0};
   Time deadline_{0};
+  Time latest_service_ = kNever;  // While the map has this node as suspected.
+  int slow_polls_ = 0;            // That have timed out in a row.
+  bool trusts_saved_map_ = true;  // To be one that etcd's log goes on from.
   Time next_warning_{0};
   Time last_read_{0};
-  uint32_t resumed_ = 0;    // The last epoch that was waived.
-  bool repairing_ = false;  // Whether the map gives this node something to report on.
+  uint32_t resumed_ = 0;      // The last epoch that was waived.
+  bool repairing_ = false;    // Whether the map gives this node something to report on.
+  bool awaits_edit_ = false;  // Whether it holds up the writes of one of its chains.
   PeerCheck peers_ = PeerCheck::kDue;
   Time peers_checked_{0};
   bool may_register_ = false;

@@ -18,6 +18,7 @@ TEST_F(ControllerTest, AnIdleClusterWritesNothingToEtcd) {
 
 TEST_F(ControllerTest, WritesResumeWithinASecondOfAKillEvenOfTheEditor) {
   SimCluster& sim = form(4);
+  sim.relayed = true;
   for (size_t round = 0; round < 6; ++round) {
     const size_t victim = follower(round % 2);
     sim.run_for(1ms * sim.draw(1000));

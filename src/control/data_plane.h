@@ -35,6 +35,12 @@ struct Report {
             m.objects_of)
 };
 
+// Whether a record is being decoded, and has no more fields.
+bool is_at_end(auto& coder) {
+  if constexpr (requires { coder.finished(); }) return coder.finished();
+  return false;
+}
+
 // The partitions of which a node's segment may have lost an entry.
 struct Damage {
   std::vector<PartitionId> partitions;
@@ -43,10 +49,7 @@ struct Damage {
   using IsMessage = void;
   template <typename Self, typename Coder>
   static void fields(Self& m, Coder& coder) {
-    if constexpr (requires { coder.finished(); }) {
-      if (coder.finished()) return;
-    }
-    coder(m.partitions);
+    if (!is_at_end(coder)) coder(m.partitions);
   }
 };
 
@@ -61,6 +64,10 @@ class DataPlane {
 
   // The node answers clients only while its clock reads less than `deadline`.
   virtual void serve_until(Time deadline) = 0;
+
+  // From now on it answers nothing by itself. It still heads and passes on writes, since the rest
+  // of a chain refuses those once the node has left it.
+  virtual void depart() = 0;
 
   virtual Report report() = 0;
 

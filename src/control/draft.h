@@ -44,6 +44,8 @@ struct Draft {
   }
   // For how long the stored map has shown the member as up, or as down.
   Duration time_in_state(const Member& member) const;
+  // Likewise as suspected, or 0.
+  Duration time_suspected(const Member& member) const;
   // Moving while nodes come and go would move the same data twice.
   bool membership_has_settled() const;
   bool is_up(const Copy& copy) const { return map.members[copy.member].up; }
@@ -66,6 +68,8 @@ struct Draft {
   std::map<NodeId, const Presence*> newest;
   std::map<std::pair<NodeId, uint64_t>, const Presence*> by_incarnation;
   std::set<std::tuple<uint64_t, PartitionId, Term>> agreed;
+  std::set<uint64_t> ended;  // Incarnations. For these two, see Evidence.
+  std::set<uint64_t> silent;
   std::vector<PartitionId> stuck;  // Their first joiner has no room.
 };
 
@@ -147,6 +151,8 @@ bool awaits_first_heads(const PartitionMap& map, MemberIndex member);  // heads.
 // How many members may be left out for stalling at one time, and how many for clients' complaints.
 size_t most_outcasts(const PartitionMap& map);  // outcasts.cc
 void shun_worst(Draft& draft);                  // outcasts.cc
+// Whether every key can be read and written without the member.
+bool can_be_spared(const PartitionMap& map, MemberIndex member);  // outcasts.cc
 // For a shunned member whose process is registered.
 bool may_end_shunning(const Draft& draft, MemberIndex index);  // outcasts.cc
 

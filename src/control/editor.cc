@@ -42,6 +42,12 @@ bool is_spent(const Entry& entry, const PartitionMap& map) {
   return !map.members[*index].up;
 }
 
+bool holds_up_calls(const PartitionMap& map) {
+  return is_failing_over(map) || std::ranges::any_of(map.members, [](const Member& member) {
+           return member.up && member.suspected != 0;
+         });
+}
+
 }  // namespace
 
 Editor::Standing Editor::standing_of(const Member& node) const {
@@ -58,6 +64,7 @@ Editor::Standing Editor::standing_of(const Member& node) const {
 
 void Editor::observe(const Reading& reading) {
   wake_ = kNever;
+  urgent_ = false;
   if (context_.attempt && (context_.attempt->epoch != context_.map->epoch ||
                            context_.attempt->seat != reading.seat.revision)) {
     context_.attempt.reset();
@@ -127,10 +134,12 @@ void Editor::edit(const Reading& reading, const Situation& situation) {
   timers_.begin_round(now);
   PartitionMap next = plan(map, situation, timers_);
   next.author = context_.self.id;
-  const bool urgent =
-      next.epoch == 0 || is_handing_over(map) || is_failing_over(map) || is_failing_over(next);
-  if (urgent || timers_.is_running(Timers::Kind::kAbsence)) wake_ = now + kTick;
+  const bool urgent = next.epoch == 0 || holds_up_calls(map) || holds_up_calls(next) ||
+                      is_handing_over(map) || count_up(next) < count_up(map);
+  if (urgent || timers_.is_running(Timers::Kind::kAbsence))
+    wake_ = next.epoch == 0 ? now + kTick : now;
   if (next.epoch == 0) return;
+  urgent_ = urgent;
 
   std::vector<Entry> finished;
   for (const Entry& order : reading.orders) {

@@ -51,6 +51,8 @@ class Editor {
   void resign(Transaction& transaction) const;
   // When a reading is needed for an edit that was put off.
   Time wake_time() const { return wake_; }
+  // Whether calls are waiting for its next edit.
+  bool is_urgent() const { return urgent_; }
 
  private:
   enum class Standing : uint8_t { kOutsider, kSuccessor, kMember };
@@ -77,6 +79,7 @@ class Editor {
   EditRun last_sent_;
   Time last_edit_{0};
   Time wake_ = kNever;
+  bool urgent_ = false;
 };
 
 }  // namespace leasehold::control

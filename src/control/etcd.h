@@ -4,9 +4,11 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <string>
 #include <vector>
 
+#include "control/lifeline.h"
 #include "leasehold/result.h"
 #include "leasehold/types.h"
 #include "wire/partition_map.h"
@@ -82,6 +84,8 @@ class Peers {
   // Delivers `json` to Controller::handle in that very process, and fails after kPeerTimeout. If
   // someone else is at its address, the error is wire::another_is_there().
   virtual void call(const Member& member, std::string json, Callback<std::string> done) = 0;
+  // Gives null if the way to that member allows of no lifeline.
+  virtual void tie(const Member& member, Callback<std::shared_ptr<Lifeline>> done) = 0;
 };
 
 }  // namespace leasehold::control

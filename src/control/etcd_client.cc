@@ -1,9 +1,11 @@
 #include "control/etcd_client.h"
 
 #include <etcd.grpc.pb.h>
-#include <httplib.h>
 #include <spdlog/spdlog.h>
 
+#include <set>
+
+#include "base/blocking_pool.h"
 #include "base/error.h"
 #include "control/etcd_endpoints.h"
 #include "control/timing.h"
@@ -71,7 +73,7 @@ class EtcdClient final : public Etcd {
     closing_ = true;
     endpoints_.close();
     watcher_.join();
-    workers_.shutdown();
+    workers_.stop();
   }
 
   void grant(Duration ttl, Callback<LeaseId> done) override {
@@ -117,7 +119,7 @@ class EtcdClient final : public Etcd {
   // A full etcd is an outage like any other: it is not this node that is set up wrongly.
   template <typename Work, typename T>
   void run(Work work, Callback<T> done) {
-    workers_.enqueue([this, work = std::move(work), done = std::move(done)] {
+    workers_.run([this, work = std::move(work), done = std::move(done)] {
       Result<T> result = work();
       if (!result.ok() && result.error().code == Errc::kFull)
         result = Error{Errc::kUnavailable, result.error().message};
@@ -255,7 +257,7 @@ class EtcdClient final : public Etcd {
       for (const Entry& entry : entries) leases.insert(entry.lease);
     }
     leases.erase(0);
-    workers_.enqueue([this, leases = std::move(leases)] {
+    workers_.run([this, leases = std::move(leases)] {
       for (const LeaseId lease : leases) {
         Failures none = 0;
         const auto left = call(&pb::Lease::Stub::LeaseTimeToLive, request_for(lease), none);
@@ -310,7 +312,7 @@ class EtcdClient final : public Etcd {
   std::shared_ptr<std::atomic<bool>> ringing_ = std::make_shared<std::atomic<bool>>(false);
   Mutex mutex_;
   Watch watch_ ABSL_GUARDED_BY(mutex_);
-  httplib::ThreadPool workers_{kWorkers};
+  BlockingPool workers_{"etcd", kWorkers};
   std::thread watcher_{[this] { run_watch(); }};
 };
 

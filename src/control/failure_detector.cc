@@ -14,6 +14,9 @@ constexpr int kFadingPings = 200;
 
 // Past a suspect, the member after it is watched too, since nobody else does.
 void FailureDetector::tick() {
+  std::erase_if(ended_, [this](uint64_t incarnation) {
+    return std::ranges::count(context_.map->members, incarnation, &Member::incarnation) == 0;
+  });
   auto before = std::exchange(watches_, {});
   const Member* self = context_.listed();
   if (self == nullptr || !self->up) return;
@@ -36,11 +39,53 @@ void FailureDetector::tend(const std::shared_ptr<Watch>& watch) {
     if (!watch->asked_at) watch->asked_at = now;
     ping(context_, watch->member, [this, watch](const Pong& pong) { take(watch, pong); });
   }
-  const Duration limit = std::max(context_.suspect_after, kSlowAnswers * watch->slowest);
+  tend_lifeline(watch);
+  const Duration limit =
+      watch->is_silent()
+          ? std::max(context_.suspect_after - kPingTimeout, kSlowAnswers / 2 * watch->slowest)
+          : std::max(context_.suspect_after, kSlowAnswers * watch->slowest);
   const bool overdue = watch->asked_at && now - *watch->asked_at >= limit;
-  if (watch->state == State::kTrusted && (overdue || watch->is_refusing()))
+  if (watch->state == State::kTrusted && (overdue || watch->is_refusing() || has_ended(*watch)))
     watch->state = State::kSuspected;
   if (watch->state == State::kSuspected && watch->challenging.start(now)) challenge(watch);
+}
+
+void FailureDetector::tend_lifeline(const std::shared_ptr<Watch>& watch) {
+  if (!watch->lifeline) {
+    if (!watch->has_answered || watch->state != State::kTrusted ||
+        !watch->tying.start(context_.now()))
+      return;
+    return context_.peers.tie(watch->member, [this, watch](Result<std::shared_ptr<Lifeline>> tied) {
+      watch->tying.finish(tied.ok() && !*tied ? kNever : context_.now() + kPeerTimeout);
+      if (tied.ok()) watch->lifeline = *std::move(tied);
+    });
+  }
+  const Lifeline::State state = watch->lifeline->state();
+  if (state == Lifeline::State::kHolds) return knock(*watch);
+  watch->lifeline.reset();
+  watch->knocks.clear();
+  if (state == Lifeline::State::kBroken) return;
+  LH_PROBE("control.seen_to_end");
+  ended_.push_back(watch->member.incarnation);
+}
+
+// Only while a ping is late.
+void FailureDetector::knock(Watch& watch) {
+  const Time now = context_.now();
+  if (std::ranges::any_of(watch.knocks,
+                          [](const Lifeline::Knock& answered) { return answered(); })) {
+    watch.knocks.clear();
+    watch.next_knock = now + kPingPeriod;
+  }
+  if (!watch.asked_at || now < std::max(*watch.asked_at + kTick / 2, watch.next_knock)) return;
+  if (watch.is_silent())
+    watch.knocks.erase(watch.knocks.begin() + 1);  // The first has had longest.
+  watch.knocks.push_back(watch.lifeline->knock());
+  watch.next_knock = now + kTick / 2;
+}
+
+bool FailureDetector::has_ended(const Watch& watch) const {
+  return std::ranges::count(ended_, watch.member.incarnation) > 0;
 }
 
 // One refusal may only be a connection that broke, so it is tried again at once.
@@ -53,6 +98,7 @@ void FailureDetector::take(const std::shared_ptr<Watch>& watch, const Pong& pong
     watch->slowest = std::max(watch->slowest - watch->slowest / kFadingPings,
                               std::min<Duration>(took, kLeaseTtl));
     heard_(pong);
+    watch->knocks.clear();
     watch->has_answered = true;
     watch->state = State::kTrusted;
   } else if (watches_.contains(watch->member.incarnation)) {
@@ -92,6 +138,14 @@ std::vector<uint64_t> FailureDetector::refusing() const {
   std::vector<uint64_t> incarnations;
   for (const auto& [incarnation, watch] : watches_) {
     if (watch->is_refusing()) incarnations.push_back(incarnation);
+  }
+  return incarnations;
+}
+
+std::vector<uint64_t> FailureDetector::silent() const {
+  std::vector<uint64_t> incarnations;
+  for (const auto& [incarnation, watch] : watches_) {
+    if (watch->is_silent() && watch->state != State::kTrusted) incarnations.push_back(incarnation);
   }
   return incarnations;
 }

@@ -15,6 +15,7 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kReconnectPeriod = 500ms;
+constexpr size_t kFullPackets = 20'000;  // Over two jumbo frames.
 
 std::string view_text(const PartitionMap& map, const Member& member) {
   const uint64_t run = map.lineage.empty() ? 0 : map.lineage.back().id;
@@ -45,10 +46,10 @@ void Freshness::offer(PartitionMap map) {
   if (is_large_enough_to_leave_one_out(map) &&
       std::any_of(map.members.begin(), map.members.end(), is_predecessor))
     promised_until_ = std::max(promised_until_, started_ + kFenceWait);
-  if (held_back_ && held_back_->epoch > map.epoch) map = *std::move(held_back_);
+  if (held_back_ && held_back_->epoch > map.epoch) map = *held_back_;
   held_back_.reset();
   if (context_.now() < promised_until_) {
-    held_back_ = std::move(map);
+    held_back_ = std::make_shared<const PartitionMap>(std::move(map));
     return;
   }
   left_out_.reset();
@@ -68,7 +69,7 @@ Time Freshness::serve_until() const {
 
 void Freshness::tick() {
   const Time now = context_.now();
-  if (held_back_ && now >= promised_until_) offer(*std::exchange(held_back_, std::nullopt));
+  if (held_back_ && now >= promised_until_) offer(*std::exchange(held_back_, nullptr));
   if (held_back_) return;
   const bool late = read_ && now - *confirmed() >= kVouchAfter;
   if (late) catch_up();
@@ -159,8 +160,12 @@ std::string Freshness::share_map() const {
   return json{{"map", absl::Base64Escape(pack_map(*context_.map))}}.dump();
 }
 
+// A path may pass small packets and lose full ones, as behind a port with too small an MTU.
 json Freshness::request_for(const Member& peer) const {
+  const bool tests_path =
+      peer.shunned || (context_.listed() != nullptr && context_.listed()->shunned);
   return json{{"op", "vouch"},
+              {"padding", std::string(tests_path ? kFullPackets : 0, ' ')},
               {"view", view_text(*context_.map, peer)},
               {"from", absl::Base64Escape(wire::encode(context_.self))},
               {"epoch", context_.map->epoch},

@@ -37,6 +37,7 @@ class Freshness {
   Result<std::string> answer(const nlohmann::json& request);
   std::string share_map() const;
 
+  const std::shared_ptr<const PartitionMap>& held_back() const { return held_back_; }
   Time serve_until() const;
   uint32_t reconnected() const { return reconnected_; }
 
@@ -65,7 +66,7 @@ class Freshness {
   std::optional<NodeId> left_out_;  // Of the next round, since it did not answer.
   Time started_;
   Time promised_until_{0};
-  std::optional<PartitionMap> held_back_;
+  std::shared_ptr<const PartitionMap> held_back_;
   std::optional<Member> ahead_;  // A peer that has a newer map.
   std::optional<Time> read_;
   std::optional<Time> vouched_;

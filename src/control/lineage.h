@@ -31,6 +31,12 @@ inline bool includes(const Lineage& newer, const Lineage& older) {
          });
 }
 
+// Likewise, but not merely because that map is too old to be remembered.
+inline bool surely_includes(Lineage newer, const Lineage& older) {
+  std::erase_if(newer, [](const EditRun& run) { return run.id == 0; });
+  return includes(newer, older);
+}
+
 // A map that is put back is a run of its own, with an even id.
 inline uint64_t put_back_id(uint64_t run) { return run << 1; }
 

@@ -35,6 +35,19 @@ bool is_refusing(const Draft& draft, const Member& member) {
   });
 }
 
+// The wait for a member whose machine is silent runs side by side with its fence.
+bool may_yet_register(Draft& draft, Member& member, bool etcd_is_suspect) {
+  if (draft.ended.contains(member.incarnation) || is_refusing(draft, member)) return false;
+  const bool silent = draft.silent.contains(member.incarnation);
+  if (silent && member.suspected == 0) {
+    LH_PROBE("control.suspected");
+    member.suspected = draft.map.epoch;
+  }
+  return draft.timers.age(Timers::Kind::kAbsence, member.id) < (etcd_is_suspect ? kReregisterTime
+                                                                : silent        ? kSilenceWait
+                                                                                : kAbsenceWait);
+}
+
 void update_notes(Draft& draft, Member& member) {
   obey(member, draft.situation.orders);
   if (draft.time_in_state(member) >= kShunMemory && member.up) member.shuns = 0;
@@ -177,6 +190,7 @@ void readmit(Draft& draft, MemberIndex index, const Presence& node, bool in_chai
     LH_PROBE("control.returned_before_drop");
   }
   member.rejoin_wait = node.rejoin_wait;
+  member.suspected = 0;
   draft.set_up(member, true);
   for (PartitionId id = 0; id < kPartitions; ++id) {
     if (holds(draft.map.partitions[id], index)) draft.new_term(id);
@@ -197,11 +211,12 @@ void mark_departures(Draft& draft) {
     update_notes(draft, member);
     const Presence* listed = draft.presence(member);
     const Presence* running = draft.running(member.id);
-    if (!member.up || (running != nullptr && running == listed)) continue;
-    if (is_absent(member) && !is_refusing(draft, member) &&
-        draft.timers.age(Timers::Kind::kAbsence, member.id) <
-            (suspicious ? kReregisterTime : kAbsenceWait))
+    if (!member.up) continue;
+    if (running != nullptr && running == listed) {
+      member.suspected = 0;
       continue;
+    }
+    if (is_absent(member) && may_yet_register(draft, member, suspicious)) continue;
     if (running == nullptr && has_been_replaced(draft)) member.rejoin_wait = 0s;
     draft.set_up(member, false);
   }

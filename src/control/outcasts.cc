@@ -96,21 +96,8 @@ bool leaves_enough(const PartitionMap& map, MemberIndex member) {
   }) >= map.copies;
 }
 
-// Whether every key can be read and written without the member.
-bool can_be_spared(const Draft& draft, MemberIndex member) {
-  const PartitionMap& map = draft.map;
-  const auto serves = [&](const Copy& copy) {
-    return copy.member != member && draft.is_up(copy) && copy.state == CopyState::kInSync;
-  };
-  return leaves_enough(map, member) &&
-         std::ranges::all_of(map.partitions, [&](const Partition& partition) {
-           return !holds(partition, member) ||
-                  (partition.dormant.empty() && std::ranges::any_of(partition.chain, serves));
-         });
-}
-
 bool is_better_left_out(const Draft& draft, MemberIndex member) {
-  return stands_out_as_slow(draft, draft.map.members[member]) && can_be_spared(draft, member);
+  return stands_out_as_slow(draft, draft.map.members[member]) && can_be_spared(draft.map, member);
 }
 
 std::optional<MemberIndex> find_staller(const Draft& draft) {
@@ -128,6 +115,17 @@ std::optional<MemberIndex> find_staller(const Draft& draft) {
 }
 
 }  // namespace
+
+bool can_be_spared(const PartitionMap& map, MemberIndex member) {
+  const auto serves = [&](const Copy& copy) {
+    return copy.member != member && map.members[copy.member].up && copy.state == CopyState::kInSync;
+  };
+  return leaves_enough(map, member) &&
+         std::ranges::all_of(map.partitions, [&](const Partition& partition) {
+           return !holds(partition, member) ||
+                  (partition.dormant.empty() && std::ranges::any_of(partition.chain, serves));
+         });
+}
 
 size_t most_outcasts(const PartitionMap& map) {
   return std::max<size_t>(map.members.size() / kMembersForEachOutcast, 1);

@@ -4,11 +4,25 @@
 
 namespace leasehold::control {
 
+namespace {
+
 using nlohmann::json;
 
-std::string pong_text(uint64_t kept_bytes, const Lineage& lineage) {
+constexpr size_t kSample = 8;
+
+std::vector<Member> others_up(const Context& context) {
+  std::vector<Member> others = context.map->members;
+  std::erase_if(others, [&](const Member& each) { return !each.up || each.id == context.self.id; });
+  return others;
+}
+
+}  // namespace
+
+std::string pong_text(uint64_t kept_bytes, const Lineage& lineage, bool stopping) {
   const EditRun tip = lineage.empty() ? EditRun{} : lineage.back();
-  return json{{"kept_bytes", kept_bytes}, {"epoch", tip.last}, {"run", tip.id}}.dump();
+  return json{
+      {"kept_bytes", kept_bytes}, {"epoch", tip.last}, {"run", tip.id}, {"stopping", stopping}}
+      .dump();
 }
 
 void ping(Context& context, const Member& member, std::function<void(const Pong&)> done) {
@@ -17,13 +31,16 @@ void ping(Context& context, const Member& member, std::function<void(const Pong&
     using enum Pong::Kind;
     if (!reply.ok())
       return done({context.now() - sent < kPeerTimeout / 2 ? kRefused : kSilent, 0, reply.error()});
-    const json kept = reply_field(reply, "kept_bytes");
-    const json epoch = reply_field(reply, "epoch");
-    const json run = reply_field(reply, "run");
+    json fields = json::parse(*reply, nullptr, false);
+    if (!fields.is_object()) return done({kSilent});
+    const json kept = fields["kept_bytes"];
+    const json epoch = fields["epoch"];
+    const json run = fields["run"];
     // Otherwise it is too busy, or is stopping.
     const bool running =
         kept.is_number_unsigned() && epoch.is_number_unsigned() && run.is_number_unsigned();
-    done(running ? Pong{kRunning, kept, std::nullopt, {run, epoch}} : Pong{kSilent});
+    done(running ? Pong{kRunning, kept, std::nullopt, {run, epoch}, fields["stopping"] == true}
+                 : Pong{kSilent});
   };
   // That a node reaches itself does not show that others can.
   const bool own = member.incarnation == context.self.incarnation;
@@ -42,10 +59,18 @@ void ping_each(Context& context, const std::vector<Member>& members, const Pongs
   }
 }
 
-void ping_all(Context& context, const Pongs& done) {
-  std::vector<Member> others = context.map->members;
-  std::erase_if(others, [&](const Member& each) { return !each.up || each.id == context.self.id; });
-  ping_each(context, others, done);
+void ping_all(Context& context, const Pongs& done) { ping_each(context, others_up(context), done); }
+
+void ping_enough(Context& context, const Pongs& done) {
+  const std::vector<Member> others = others_up(context);
+  if (others.size() <= kSample) return ping_each(context, others, done);
+  std::vector<Member> sample;
+  for (size_t i = 0; i < kSample; ++i)
+    sample.push_back(others[(context.self.id / 2 + i * others.size() / kSample) % others.size()]);
+  ping_each(context, sample, [&context, done](const std::vector<Pong>& pongs) {
+    const size_t running = std::ranges::count(pongs, Pong::Kind::kRunning, &Pong::kind);
+    2 * running >= kSample ? done(pongs) : ping_all(context, done);
+  });
 }
 
 json reply_field(const Result<std::string>& reply, const char* name) {

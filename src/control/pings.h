@@ -17,9 +17,10 @@ struct Pong {
   uint64_t kept_bytes = 0;
   std::optional<Error> error;
   EditRun map;  // The last edit of its map.
+  bool stopping = false;
 };
 
-std::string pong_text(uint64_t kept_bytes, const Lineage& lineage);
+std::string pong_text(uint64_t kept_bytes, const Lineage& lineage, bool stopping = false);
 
 void ping(Context& context, const Member& member, std::function<void(const Pong&)> done);
 // `done` may run before these return.
@@ -27,6 +28,8 @@ using Pongs = std::function<void(const std::vector<Pong>&)>;
 void ping_each(Context& context, const std::vector<Member>& members, const Pongs& done);
 // Pings each other member that is up.
 void ping_all(Context& context, const Pongs& done);
+// Pings a few of those, spread over the list, and all only if most of the few do not answer.
+void ping_enough(Context& context, const Pongs& done);
 
 // A field of a peer's reply. Null if the reply is an error or lacks it.
 nlohmann::json reply_field(const Result<std::string>& reply, const char* name);

@@ -97,14 +97,16 @@ struct PartitionNotes {
 
 // What format 5 adds after those, for each member.
 struct MemberMarks {
-  static MemberMarks of(const Member& member) { return {member.stopped}; }
+  static MemberMarks of(const Member& member) { return {member.suspected, member.stopped}; }
   bool give_to(Member& member) const {
+    member.suspected = suspected;
     member.stopped = stopped;
     return true;
   }
 
+  uint32_t suspected = 0;
   bool stopped = false;
-  LH_FIELDS(m.stopped)
+  LH_FIELDS(m.suspected, m.stopped)
 };
 
 // What format 5 adds after those, for each partition of the edit.
@@ -257,17 +259,24 @@ Transaction store_map(const Keys& keys, const PartitionMap& from, uint64_t log_b
   return transaction;
 }
 
-std::string pack_map(const PartitionMap& map) {
-  std::string packed;
-  wire::Encoder{packed}(map.lineage, encode_edit({}, map));
-  return packed;
+std::string pack_map(const PartitionMap& map) { return MapPacker().pack({}, map); }
+
+std::string MapPacker::pack(const PartitionMap& last, const PartitionMap& map) {
+  const bool afresh =
+      log_.empty() || last.epoch == 0 || log_.size() > whole_bytes_ + whole_bytes_ / 4;
+  if (afresh) log_.clear();
+  wire::Encoder{log_}(afresh ? encode_edit({}, map) : encode_edit(last, map));
+  if (afresh) whole_bytes_ = log_.size();
+  return wire::encode(map.lineage) + log_;
 }
 
 Result<PartitionMap> unpack_map(std::string_view packed) {
   Lineage lineage;
-  Entry whole;
-  wire::Decoder{packed}(lineage, whole.value);
-  Result<PartitionMap> map = replay({}, {std::move(whole)});
+  std::vector<Entry> log;
+  wire::Decoder decoder(packed);
+  decoder(lineage, log.emplace_back().value);
+  while (!decoder.finished() && !log.back().value.empty()) decoder(log.emplace_back().value);
+  Result<PartitionMap> map = replay({}, log);
   if (map.ok()) map->lineage = std::move(lineage);
   return map;
 }

@@ -95,6 +95,19 @@ struct PartitionVersion {
   LH_FIELDS(m.partition, m.version)
 };
 
+// What lets the editor do without a member sooner than its silence would.
+struct Evidence {
+  std::vector<uint64_t> ended;   // Incarnations. See Lifeline.
+  std::vector<uint64_t> silent;  // Those whose machines answer no packet.
+  bool departing = false;        // This node is about to stop. See Departure.
+
+  // The farewells of earlier releases lack it.
+  using IsMessage = void;
+  static void fields(auto& m, auto& coder) {
+    if (!is_at_end(coder)) coder(m.ended, m.silent, m.departing);
+  }
+};
+
 // Each field stays true, or harmless, however late it is read.
 struct Presence {
   Member member;
@@ -117,10 +130,13 @@ struct Presence {
   std::vector<PartitionVersion> last_versions;
   Vote vote;
   Damage damage;
+  Evidence evidence;
+
+  bool goes_on() const { return !stopped && !evidence.departing; }
 
   LH_FIELDS(m.member, m.member.kernel, m.copies, m.cluster, m.stopped, m.adopted, m.reconnected,
             m.leaving, m.report, m.rejoin_wait, m.refusing, m.suspects, m.pace, m.unreached,
-            m.ancestry, m.progress, m.last_versions, m.vote, m.damage)
+            m.ancestry, m.progress, m.last_versions, m.vote, m.damage, m.evidence)
 };
 
 enum class Verb : uint8_t { kDrain, kUndrain, kForget, kStop, kRecover, kRecoverEmpty };
@@ -201,6 +217,17 @@ Transaction store_map(const Keys& keys, const PartitionMap& from, uint64_t log_b
 // A whole map with its lineage, for a peer or for the segment.
 std::string pack_map(const PartitionMap& map);
 Result<PartitionMap> unpack_map(std::string_view packed);
+
+// Packs each of a series of maps as an earlier one and the changes since, which takes less time.
+class MapPacker {
+ public:
+  // `last` must be the map of the last call, or have epoch 0.
+  std::string pack(const PartitionMap& last, const PartitionMap& map);
+
+ private:
+  std::string log_;
+  size_t whole_bytes_ = 0;
+};
 
 // Applies log entries to a map. Its lineage is in the head, and is left empty.
 Result<PartitionMap> replay(PartitionMap map, const std::vector<Entry>& log);

@@ -81,5 +81,20 @@ TEST(Records, StartsOfAnEarlierReleaseDoNotMakeUpForThoseOfThisOne) {
   EXPECT_FALSE(migrated.continues({.incarnation = 1, .boots = 2, .progress = 1}));
 }
 
+TEST(Records, EachOfASeriesOfPackedMapsUnpacksWhole) {
+  IdealCluster cluster = cluster_of(30);
+  MapPacker packer;
+  PartitionMap last;
+  for (NodeId id = 1; id < 12; ++id) {
+    cluster.kill(id);
+    cluster.step(1s);
+    const std::string packed = packer.pack(last, cluster.map());
+    last = cluster.map();
+    ASSERT_TRUE(*unpack_map(packed) == last);
+    EXPECT_FALSE(unpack_map(packed.substr(0, packed.size() - 1)).ok());
+    EXPECT_LT(packed.size(), 2 * pack_map(last).size());
+  }
+}
+
 }  // namespace
 }  // namespace leasehold::control

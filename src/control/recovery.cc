@@ -169,6 +169,7 @@ Result<> Recovery::check_segment(Verdict verdict) {
 }
 
 void Recovery::await_cluster(const Reading& reading) {
+  next_roll_call_ = context_.now() + kComplaintPeriod / 4;
   if (const auto members = members_among(reading.nodes); !members.empty()) {
     complain(fmt::format(
         "etcd has lost the cluster's map. This node waits for the members to put it back; see the "

@@ -43,6 +43,11 @@ class Recovery {
   void end(Time sent);
 
   bool under_way() const { return began_.has_value(); }
+  // Whether its readings must be complete. A node that knows of no cluster needs that only to
+  // complain.
+  bool needs_everyone() const {
+    return under_way() && (cluster() != 0 || context_.now() >= next_roll_call_);
+  }
   // Whether no etcd has a map, this node knows of none, and one is wanted. See charter.h.
   bool may_start_cluster(const Reading& reading) const;
   const Vote& vote() const { return vote_; }
@@ -78,6 +83,7 @@ class Recovery {
   Time quiet_until_{0};  // No absent member has been found running, as far as is known until then.
   Timers timers_;
   Time next_complaint_{0};
+  Time next_roll_call_{0};
 };
 
 }  // namespace leasehold::control

@@ -25,9 +25,10 @@ void Registration::observe(const Entry& stored, Time sent) {
 Transaction Registration::farewell(Presence presence) const {
   presence.stopped = true;
   const Member* listed = context_.listed();
-  return {.erases = {{context_.keys.node(context_.self)}},
-          .writes = {{context_.keys.farewell(context_.self), wire::encode(presence),
-                      listed != nullptr && listed->up ? 0 : lease_}}};
+  return {
+      .erases = {{context_.keys.node(context_.self)}},
+      .writes = {{context_.keys.farewell(context_.self), wire::encode(presence),
+                  listed != nullptr && (listed->up || presence.evidence.departing) ? 0 : lease_}}};
 }
 
 std::optional<Duration> Registration::age() const {

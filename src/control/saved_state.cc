@@ -59,9 +59,9 @@ Result<> SavedState::keep(std::shared_ptr<const PartitionMap> map) {
   const bool ordered = map->epoch >= record_.floor && std::exchange(record_.ordered, false);
   record_.changed = ordered ? tip_of(map->lineage) : last_change(versions);
   record_.versions = versions;
-  map_ = std::move(map);
   record_.name = name_;
-  record_.map = pack_map(*map_);
+  record_.map = packer_.pack(*map_, *map);
+  map_ = std::move(map);
   Ancestry& ancestry = record_.ancestry;
   if (std::ranges::any_of(ancestry.processes, std::bind_front(&SavedState::is_listed, this)))
     ancestry.unrecorded_boots = 0;

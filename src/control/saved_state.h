@@ -32,6 +32,7 @@ class SavedState {
   // The last map under which this node's copies took a write, or were filled or erased.
   Lineage last_change() const { return last_change(sum_of_versions()); }
 
+  const std::shared_ptr<const PartitionMap>& shared_map() const { return map_; }
   const PartitionMap& map() const { return *map_; }                 // Of epoch 0 if there is none.
   const std::string& cluster_name() const { return record_.name; }  // That the map was under.
   uint32_t floor() const { return record_.floor; }
@@ -57,6 +58,7 @@ class SavedState {
   const std::string name_;
   const Member self_;
   Storage storage_;
+  MapPacker packer_;
   DataPlane& data_;
   Record record_;
   Ancestry ancestry_;

@@ -11,6 +11,7 @@ namespace {
 // The first ping times out, and every later one is answered.
 class SuccessionTest : public testing::Test, public Peers {
  protected:
+  void tie(const Member& /*member*/, Callback<std::shared_ptr<Lifeline>> /*done*/) override {}
   void call(const Member& /*member*/, std::string /*json*/, Callback<std::string> done) override {
     if (pings_++ == 0) return done(fail(Errc::kUnavailable, "timed out"));
     done(pong_text(0, {}));

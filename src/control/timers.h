@@ -18,6 +18,7 @@ class Timers {
     kMembership,
     kMemberState,
     kAbsence,
+    kSuspicion,
     kComplaint,
     kFull,
     kNoRoom,

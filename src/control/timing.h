@@ -28,6 +28,8 @@ inline constexpr Duration kPingPeriod = 100ms;
 inline constexpr Duration kPingTimeout = 200ms;  // The least silence that makes a member a suspect.
 // A member whose registration has gone has this long to write it again.
 inline constexpr Duration kAbsenceWait = 700ms;
+// Or this long, if its machine answers no packet. Its time to serve is then about to end.
+inline constexpr Duration kSilenceWait = kFreshness - kPingPeriod;
 // A longer gap between two of the editor's readings may be etcd's, and counts for only this much.
 inline constexpr Duration kLongestRound = 100ms;
 

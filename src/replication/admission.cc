@@ -11,7 +11,7 @@ namespace {
 // has lapsed cannot tell that the put is still waiting for it.
 bool needs_end_of_ttl(const Locked& at, const Operation& op) {
   return op.kind == Kind::kPut && op.retention.ttl > 0s && op.ttl_ends == Time(0) &&
-         (may_have_been_stored(op) || (op.origin == Origin::kChain && !at.fresh()));
+         (may_have_been_stored(op) || (op.origin == Origin::kChain && !at.is_member()));
 }
 
 const char* explain(Status status) {
@@ -71,7 +71,7 @@ Verdict admit(const Locked& at, const Upload& upload) {
   // make. So that goes ahead, though it is not acknowledged.
   const bool makes_room = op.kind == Kind::kRemove && role.incomplete();
   if (op.origin == Origin::kClient &&
-      (!at.fresh() || at.replica.stopping || !(role.enough_copies || makes_room)))
+      (!at.is_member() || at.replica.stopping || !(role.enough_copies || makes_room)))
     return Status::kBusy;
   return std::nullopt;
 }

@@ -158,10 +158,15 @@ void Replica::adopt(const std::shared_ptr<const PartitionMap>& map) {
   const std::optional<uint16_t> self = map->find(self_.id);
   const bool listed = self && map->members[*self].incarnation == self_.incarnation;
   if (listed) note_catching_up(*map, *self);
+  const auto last = published_map();
+  const bool same_peers = listed_up_ && last && last->map()->members == map->members;
   for (uint32_t number = 0; number < store::kShards; ++number) {
     store::Guard guard(store_);
     for (uint32_t id = number; id < kPartitions; id += store::kShards) {
+      if (same_peers && idle_[id] && last->map()->partitions[id].term == map->partitions[id].term)
+        continue;
       Role role = listed ? role_in(*map, id, *self, peers) : Role{};
+      idle_[id] = role.since == 0;
       assume(guard.lock(number), id, std::move(role), listed);
     }
   }
@@ -366,6 +371,15 @@ void Replica::serve_until(Time deadline) {
     extras_[number].serve_until =
         deadline == kNever ? kNever
                            : shard_now + std::min(deadline - clock_.now(), kLongestMembership);
+  }
+}
+
+void Replica::depart() {
+  departing_ = true;
+  for (uint32_t number = 0; number < store::kShards; ++number) {
+    store::Guard guard(store_);
+    guard.lock(number);
+    extras_[number].departing = true;
   }
 }
 

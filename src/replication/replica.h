@@ -15,7 +15,8 @@
 namespace leasehold::replication {
 
 struct ShardExtras {
-  Time serve_until{0};  // On the shard's clock.
+  Time serve_until{0};     // On the shard's clock.
+  bool departing = false;  // See control::DataPlane::depart.
   PendingIndex pending;
   std::list<Upload> follow_ups;  // Empty whenever the shard is unlocked.
   // The partitions that the timer must visit. It clears the bit of one that it finds idle.
@@ -57,7 +58,9 @@ struct Locked {
     shard.backdate(pending.object, pending.op.idle);
   }
 
-  bool fresh() const { return shard.now() < extras.serve_until; }
+  // The first is enough for an answer that the whole chain confirms. Any other needs the second.
+  bool is_member() const { return shard.now() < extras.serve_until; }
+  bool fresh() const { return is_member() && !extras.departing; }
   bool answers_reads() const { return partition.ready && partition.role.reads() && fresh(); }
   // An entry of an old copy says nothing of what the chain has done.
   bool is_old(store::Object entry) const {
@@ -115,6 +118,7 @@ class Replica {
 
   void adopt(const std::shared_ptr<const PartitionMap>& map);
   void serve_until(Time deadline);
+  void depart();
   // Erases some of what the node must not hold, and gives how many entries it looked at.
   size_t sweep(const Locked& at);
   // Whether tombstones take too much memory, or are close to costing the shard's values their
@@ -159,7 +163,7 @@ class Replica {
   static uint64_t ticks_in(Duration time);
   uint32_t epoch() const { return epoch_.load(std::memory_order_relaxed); }
   std::shared_ptr<const wire::PublishedMap> published_map() const;
-  bool serving() const { return listed_up_ && clock_.now().count() < deadline_; }
+  bool serving() const { return listed_up_ && !departing_ && clock_.now().count() < deadline_; }
   // Set if the segment's objects belong to another cluster. The node then takes no part.
   bool foreign() const { return foreign_; }
   size_t watchers();
@@ -208,8 +212,10 @@ class Replica {
   std::atomic<uint64_t> links_{0};
   std::atomic<int64_t> deadline_{0};
   std::atomic<bool> listed_up_{false};
+  std::atomic<bool> departing_{false};
   std::atomic<bool> foreign_{false};
   std::atomic<bool> catching_up_{true};  // It has not had all its copies since it came up.
+  std::bitset<kPartitions> idle_;        // It has no part in these. Only adopt() uses this.
   bool came_for_repair_ = false;
   uint32_t came_up_ = 0;  // In that epoch. Only adopt() uses this.
 

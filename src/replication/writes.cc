@@ -210,7 +210,7 @@ Status answer_for_client(const Locked& at, const Pending& pending, Status status
   const Role& role = at.role();
   // If the head is still a member now, no other chain has taken over this partition.
   if (took_effect(status) &&
-      (status == Status::kNoCopy || !role.is_head() || !role.enough_copies || !at.fresh())) {
+      (status == Status::kNoCopy || !role.is_head() || !role.enough_copies || !at.is_member())) {
     LH_PROBE("chain.write_unconfirmed");
     return Status::kUnsure;
   }

@@ -39,7 +39,7 @@ class Gate::Greeting final : public Connection {
     const Options& options = gate_.options_;
     if (hello.protocol != kProtocol) {
       refuse(Status::kInvalid, other_protocol(kProtocol, hello.protocol));
-    } else if (!decoded || !rest.empty() || hello.role > Role::kPeer ||
+    } else if (!decoded || !rest.empty() || hello.role > Role::kLifeline ||
                (local_ && hello.role != Role::kControl)) {
       refuse(Status::kInvalid,
              "malformed frame: expected a hello, and nothing more until the reply");
@@ -175,7 +175,7 @@ void Gate::accept_one(const Fd& listener, bool local) {
 bool Gate::begin_welcome(Role role) {
   const Lock lock(mutex_);
   const size_t allowance = options_.peer_allowance();
-  const size_t extra = role == Role::kPeer ? allowance : std::min(options_.peers(), allowance);
+  const size_t extra = role >= Role::kPeer ? allowance : std::min(options_.peers(), allowance);
   if (options_.connections() + welcoming_ >= options_.max_connections + extra) return false;
   ++welcoming_;
   return true;

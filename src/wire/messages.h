@@ -130,7 +130,7 @@ struct Challenge {
   LH_FIELDS(m.protocol, m.nonce, m.node, m.incarnation)
 };
 
-enum class Role : uint8_t { kControl, kFetch, kPeer };
+enum class Role : uint8_t { kControl, kFetch, kPeer, kLifeline };
 
 struct Hello {
   static constexpr Type kType = Type::kHello;

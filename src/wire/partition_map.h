@@ -74,6 +74,9 @@ struct Member {
   bool untried = false;   // It came with no data, and every repair since has yet to end.
   uint64_t progress = 0;  // That its process is known to have saved in its segment.
   bool stopped = false;   // Its process was ordered to exit, with the whole cluster.
+  // The epoch since which it may not renew its time to serve, as its machine is silent. Otherwise
+  // 0.
+  uint32_t suspected = 0;
 
   bool awaited() const { return !up && rejoin_wait > Duration{0}; }
 

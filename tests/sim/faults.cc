@@ -86,9 +86,17 @@ void Faults::lose(Machine& machine) {
   }
 }
 
-void Faults::stop(Machine& machine) {
+Task<> Faults::stop(Machine& machine) {
+  if (machine.awake() && !fleet_.setting.lone && world_.percent(70)) {
+    const auto over = std::make_shared<bool>(false);
+    const std::shared_ptr<Life> life = machine.process->life();
+    world_.trace("node {} departs", machine.host);
+    machine.process->controller()->depart([over] { *over = true; });
+    while (!*over && life->alive) co_await Sleep(world_, 10ms);
+  }
   if (machine.awake() && !fleet_.setting.lone) machine.process->controller()->stop([] {});
   fleet_.kill(machine);
+  co_return {};
 }
 
 Task<> Faults::crash() {
@@ -150,8 +158,9 @@ Task<> Faults::lose_survivors() {
 
 Task<> Faults::stop_cleanly() {
   Machine& machine = any();
-  stop(machine);
-  return restart_later(machine);
+  co_await stop(machine);
+  co_await restart_later(machine);
+  co_return {};
 }
 
 // Those that stop last stand in for the others.
@@ -159,7 +168,7 @@ Task<> Faults::stop_in_turn() {
   const size_t count = fleet_.machines.size();
   const size_t first = world_.below(count);
   for (size_t i = 0; i < count; ++i) {
-    stop(fleet_.machines[(first + i) % count]);
+    co_await stop(fleet_.machines[(first + i) % count]);
     co_await Sleep(world_, world_.up_to(1s));
   }
   for (Machine& machine : fleet_.machines) running_.spawn(restart_later(machine));

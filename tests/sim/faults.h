@@ -24,7 +24,7 @@ class Faults {
   Duration a_while() { return world_.up_to(world_.one_of<Duration>({300ms, 3s, 4s, 8s})); }
   std::vector<int> all_hosts() const;
   Task<> cut(Cuts cuts);
-  void stop(Machine& machine);
+  Task<> stop(Machine& machine);
   Task<> restart_later(Machine& machine);
   // Wipes the node and, as a rule, the others of its host. Those come back in their own time.
   void lose(Machine& machine);

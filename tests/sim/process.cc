@@ -1,6 +1,7 @@
 #include "process.h"
 
 #include "base/error.h"
+#include "control/fake/fake_lifeline.h"
 #include "control/fake/fake_storage.h"
 #include "fleet.h"
 #include "wire/dial.h"
@@ -282,6 +283,25 @@ void Process::call(const Member& member, std::string json, control::Callback<std
                             reply(network.delay(), result);
                         });
                       });
+}
+
+void Process::tie(const Member& member,
+                  control::Callback<std::shared_ptr<control::Lifeline>> done) {
+  const Machine& other = fleet_.machines[std::stoul(member.address)];
+  const auto in_reach = [&network = fleet_.network, &other, host = life_->host] {
+    return (other.process || other.refuses) && network.passes(host, other.host) &&
+           network.passes(other.host, host);
+  };
+  const auto ended = [&other, tied = member.incarnation] {
+    return other.refuses && (!other.process || other.process->self().incarnation != tied);
+  };
+  std::shared_ptr<control::Lifeline> lifeline;
+  if (member.incarnation % 4 != 0)  // The rest are behind relays.
+    lifeline = std::make_shared<control::FakeLifeline>(in_reach, ended);
+  call(member, R"({"op": "ping"})",
+       [lifeline, done = std::move(done)](const Result<std::string>& reply) {
+         reply.ok() ? done(lifeline) : done(reply.error());
+       });
 }
 
 void Process::break_links() {

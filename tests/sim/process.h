@@ -23,6 +23,8 @@ class Process final : public control::Peers {
   // Gives the dialer's side of a new connection.
   Socket accept(const std::shared_ptr<Life>& dialer, wire::Role role, uint64_t return_address = 0);
   void call(const Member& member, std::string json, control::Callback<std::string> done) override;
+  void tie(const Member& member,
+           control::Callback<std::shared_ptr<control::Lifeline>> done) override;
   void run_timers();
   void break_links();
 

@@ -47,6 +47,14 @@ class ControllerTest : public testing::Test {
     }
     return std::nullopt;
   }
+  void isolate(size_t node) {
+    sim_->cut_from_etcd(node, true);
+    for (size_t other = 0; other < nodes_; ++other) {
+      if (other == node) continue;
+      sim_->cut(node, other);
+      sim_->cut(other, node);
+    }
+  }
   size_t members_down() const { return nodes_ - count_up(sim_->stored_map()); }
 
   // Any fault but the loss of etcd's data.
@@ -63,6 +71,8 @@ inline void ControllerTest::inject_fault(bool may_lose_data) {
   const std::vector<std::function<void()>> faults = {
       [&] { sim.kill(node); },
       [&] { sim.stop_cleanly(node); },
+      [&] { sim.depart(node); },
+      [&] { isolate(node); },
       [&] { may_lose_data ? sim.wipe(node) : sim.kill(node); },
       [&] { sim.pause(node, 1ms * sim.draw(6000)); },
       [&] { sim.step_clock_back(node, 1ms * sim.draw(20000)); },

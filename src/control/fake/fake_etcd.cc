@@ -68,12 +68,16 @@ Result<Outcome> FakeEtcd::apply(const Transaction& transaction) {
   }
   for (const Entry& write : transaction.writes) {
     entries_[write.key] = {write.key, write.value, write.lease, revision_};
-    if (Presence node; write.key.ends_with("-stopped") && wire::decode(write.value, node))
+    if (Presence node; write.key.find("/nodes/") != std::string::npos &&
+                       wire::decode(write.value, node) && !node.goes_on())
       farewells_.push_back(std::move(node));
     notify(write.key);
   }
   Outcome outcome{.applied = true, .revision = revision_, .etcd = id_};
-  for (const KeyRange& range : transaction.reads) outcome.reads.push_back(read(range));
+  for (const KeyRange& range : transaction.reads) {
+    for (const Entry& entry : outcome.reads.emplace_back(read(range)))
+      log_bytes_read_ += entry.key.find("/map/log/") == std::string::npos ? 0 : entry.value.size();
+  }
   return outcome;
 }
 

@@ -51,7 +51,8 @@ class FakeEtcd {
   void set_full(bool full) { full_ = full; }
 
   Revision revision() const { return revision_; }
-  // All that were ever written.
+  uint64_t log_bytes_read() const { return log_bytes_read_; }
+  // All that were ever written, with the announcements of departures.
   const std::vector<Presence>& farewells() const { return farewells_; }
 
  private:
@@ -72,6 +73,7 @@ class FakeEtcd {
   std::vector<Presence> farewells_;
   std::optional<Grantor> grantor_;
   uint64_t grantors_ = 0;
+  uint64_t log_bytes_read_ = 0;
   uint64_t id_ = 1;
   Revision revision_ = 1;
   LeaseId last_lease_ = 0;

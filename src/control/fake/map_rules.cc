@@ -221,8 +221,11 @@ const char* fault_in_step(const PartitionMap& from, const PartitionMap& to, Part
     const bool stays = std::any_of(after.begin(), after.end(), [&](const Place& place) {
       return place.layer == 0 && place.id == before[i].id && place.since == before[i].since;
     });
+    const auto has_departed = [&](const Presence& node) {
+      return node.evidence.departing && node.member.incarnation == before[i].incarnation;
+    };
     if (!stays && old.chain[i].state == CopyState::kInSync &&
-        from.members[old.chain[i].member].up) {
+        from.members[old.chain[i].member].up && std::ranges::none_of(nodes, has_departed)) {
       return "a copy that was answering reads left the chain";
     }
   }

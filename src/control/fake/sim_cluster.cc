@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/error.h"
 #include "control/draft.h"
+#include "control/fake/fake_lifeline.h"
 #include "control/fake/fake_storage.h"
 #include "control/fake/ideal_cluster.h"
 #include "control/fake/map_rules.h"
@@ -46,6 +47,7 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
 
   Time now() const override { return origin_ + sim_.clock_.now() / 1000 * permille_; }
   void serve_until(Time deadline) override { deadline_ = deadline; }
+  void depart() override { departing_ = true; }
 
   void adopt(std::shared_ptr<const PartitionMap> map) override {
     map_ = std::move(map);
@@ -100,6 +102,21 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
     sim_.call_peer(place_, member, std::move(json), std::move(done));
   }
 
+  void tie(const Member& member, Callback<std::shared_ptr<Lifeline>> done) override {
+    const size_t to = place_of(member);
+    const std::shared_ptr<Lifeline> lifeline = std::make_shared<FakeLifeline>(
+        [this, to] {
+          return !sim_.cuts_.contains({place_, to}) && !sim_.cuts_.contains({to, place_});
+        },
+        [this, to, tied = member.incarnation] {
+          return !sim_.running(to) || sim_.machines_[to].member.incarnation != tied;
+        });
+    call(member, R"({"op": "ping"})",
+         [=, relayed = sim_.relayed](const Result<std::string>& reply) {
+           reply.ok() ? done(relayed ? nullptr : lifeline) : done(reply.error());
+         });
+  }
+
   void tick(Duration overslept) {
     for (const Member& peer : map_->members) {
       if (!peer.up || sim_.connected(place_, place_of(peer))) answered_[peer.id] = now();
@@ -112,6 +129,7 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
 
   void step_clock_back(Duration step) { origin_ -= step; }
   bool serving() const { return now() < deadline_; }
+  bool departing() const { return departing_; }
   const PartitionMap& map() const { return *map_; }
   Controller& controller() { return controller_; }
   bool holding_writes() const { return !work_.quiet.empty(); }
@@ -147,6 +165,7 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
   Time origin_;
   int64_t permille_;
   Time deadline_{0};
+  bool departing_ = false;
   std::shared_ptr<const PartitionMap> map_ = std::make_shared<PartitionMap>();
   Report work_;
   std::map<NodeId, Time> answered_;
@@ -283,7 +302,7 @@ void SimCluster::write_sample() {
 
 void SimCluster::check_reads() {
   for (size_t node = 0; node < machines_.size() && violation_.empty(); ++node) {
-    if (!serving(node)) continue;
+    if (!serving(node) || machines_[node].process->departing()) continue;
     const Machine& machine = machines_[node];
     const PartitionMap& map = machine.process->map();
     if (map.cluster != stored_.cluster) continue;  // It has no clients.
@@ -341,6 +360,14 @@ void SimCluster::kill(size_t node) { machines_[node].process.reset(); }
 void SimCluster::stop_cleanly(size_t node) {
   if (running(node)) machines_[node].process->controller().stop([] {});
   kill(node);
+}
+
+void SimCluster::depart(size_t node) {
+  if (!connected(node, node)) return;
+  machines_[node].process->controller().depart([this, node] {
+    schedule_at_node(node, machines_[node].member.incarnation, 0s,
+                     [this, node] { stop_cleanly(node); });
+  });
 }
 
 void SimCluster::wipe(size_t node) {

@@ -25,7 +25,8 @@ class SimCluster {
   void start(size_t node);
   void kill(size_t node);
   void stop_cleanly(size_t node);
-  void wipe(size_t node);  // Kills it and gives it a new segment.
+  void depart(size_t node);  // It then stops cleanly.
+  void wipe(size_t node);    // Kills it and gives it a new segment.
   // The result kills the node, and puts the copy in the place of its segment.
   std::function<void()> copy_segment(size_t node);
   // Starts another node, on a copy of that one's segment.
@@ -81,6 +82,7 @@ class SimCluster {
 
   static constexpr uint64_t kMemory = 1000;  // Of each node.
   uint64_t kept_bytes = 0;                   // That each node reports.
+  bool relayed = false;                      // No lifeline can be tied from now on.
 
  private:
   static constexpr PartitionId kSample = 24;

@@ -1,0 +1,75 @@
+#include "node/lifelines.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+
+#include "base/error.h"
+
+namespace leasehold::node {
+namespace {
+
+constexpr size_t kMostHeld = 8;
+
+class TcpLifeline final : public control::Lifeline {
+ public:
+  explicit TcpLifeline(Fd socket) : socket_(std::move(socket)) {
+    getpeername(socket_.get(), reinterpret_cast<sockaddr*>(&peer_), &peer_size_);
+  }
+
+  // A reset is reported once, and reads as an orderly close afterwards.
+  State state() override {
+    if (state_ != State::kHolds) return state_;
+    char byte = 0;
+    const ssize_t got = recv(socket_.get(), &byte, 1, 0);
+    if (got >= 0 || errno != EAGAIN) state_ = got == 0 ? State::kEnded : State::kBroken;
+    return state_;
+  }
+
+  // The packet is a SYN, whose answer is never delayed as an acknowledgement may be.
+  Knock knock() override {
+    const auto probe = std::make_shared<Fd>(
+        socket(peer_.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+    const bool sent = connect(probe->get(), reinterpret_cast<sockaddr*>(&peer_), peer_size_) != 0 &&
+                      errno == EINPROGRESS;
+    return [probe, sent] {
+      pollfd watched{probe->get(), POLLOUT};
+      return !sent || poll(&watched, 1, 0) != 0;
+    };
+  }
+
+ private:
+  Fd socket_;
+  sockaddr_storage peer_{};
+  socklen_t peer_size_ = sizeof peer_;
+  State state_ = State::kHolds;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<control::Lifeline>> tie_lifeline(const wire::Credentials& credentials,
+                                                        const Member& peer, Duration timeout) {
+  const Time deadline = boot_time() + timeout;
+  Result<wire::Dialed> dialed =
+      wire::greet(wire::connect_tcp(peer.address, deadline), wire::Role::kLifeline, credentials,
+                  deadline, {peer.id, peer.incarnation});
+  LH_TRY(dialed);
+  std::array<std::byte, 1> direct{};
+  std::vector<Fd> none;
+  LH_TRY(wire::receive_all(dialed->socket, direct, deadline, none));
+  std::shared_ptr<control::Lifeline> lifeline;
+  if (direct[0] != std::byte{0})
+    lifeline = std::make_shared<TcpLifeline>(std::move(dialed->socket));
+  return lifeline;
+}
+
+void HeldLifelines::hold(wire::Channel channel, const wire::Hello& hello) {
+  const bool direct = hello.route == wire::route_of(channel.socket(), wire::End::kListener);
+  if (!wire::send_all(channel.socket(), wire::encode(direct), Time(0)).ok() || !direct) return;
+  held_.push_back(std::move(channel));
+  if (held_.size() <= kMostHeld) return;
+  const linger reset{.l_onoff = 1};
+  if (setsockopt(held_.front().fd(), SOL_SOCKET, SO_LINGER, &reset, sizeof reset) == 0)
+    held_.pop_front();
+}
+
+}  // namespace leasehold::node
