@@ -73,7 +73,7 @@ void Controller::tick(Duration overslept) {
   poll();
   contact_.tick();
   freshness_.tick();
-  detector_.tick();
+  detector_.tick(!presence_.report.unreachable.empty());
   readiness_.update(!reach_.unreached());
   if (Result<> alone = succession_.tick(); !alone.ok()) health_ = std::move(alone);
   note_pace(overslept);

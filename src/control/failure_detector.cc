@@ -13,7 +13,8 @@ constexpr int kFadingPings = 200;
 }  // namespace
 
 // Past a suspect, the member after it is watched too, since nobody else does.
-void FailureDetector::tick() {
+void FailureDetector::tick(bool writes_are_stuck) {
+  full_sized_ = writes_are_stuck;
   std::erase_if(ended_, [this](uint64_t incarnation) {
     return std::ranges::count(context_.map->members, incarnation, &Member::incarnation) == 0;
   });
@@ -37,7 +38,9 @@ void FailureDetector::tend(const std::shared_ptr<Watch>& watch) {
   const Time now = context_.now();
   if (watch->pinging.start(now)) {
     if (!watch->asked_at) watch->asked_at = now;
-    ping(context_, watch->member, [this, watch](const Pong& pong) { take(watch, pong); });
+    ping(
+        context_, watch->member, [this, watch](const Pong& pong) { take(watch, pong); },
+        full_sized_);
   }
   tend_lifeline(watch);
   const Duration limit =

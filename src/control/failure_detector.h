@@ -20,8 +20,9 @@ class FailureDetector {
   FailureDetector(Context& context, std::function<void(const Pong&)> heard)
       : context_(context), heard_(std::move(heard)) {}
 
-  // Call every kTick.
-  void tick();
+  // Call every kTick. While this node's writes go unanswered, its pings are as large as they may
+  // be, so that the editor can tell if the fault is at this end.
+  void tick(bool writes_are_stuck);
   // The incarnations that answered pings, and now refuse them.
   std::vector<uint64_t> refusing() const;
   std::vector<NodeId> suspects() const;  // Those that have been challenged, and are still silent.
@@ -60,7 +61,8 @@ class FailureDetector {
   Context& context_;
   std::function<void(const Pong&)> heard_;
   std::map<uint64_t, std::shared_ptr<Watch>> watches_;  // By incarnation.
-  std::vector<uint64_t> ended_;                         // Of those that the map lists.
+  bool full_sized_ = false;
+  std::vector<uint64_t> ended_;  // Of those that the map lists.
 };
 
 }  // namespace leasehold::control

@@ -15,7 +15,6 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kReconnectPeriod = 500ms;
-constexpr size_t kFullPackets = 20'000;  // Over two jumbo frames.
 
 std::string view_text(const PartitionMap& map, const Member& member) {
   const uint64_t run = map.lineage.empty() ? 0 : map.lineage.back().id;
@@ -160,16 +159,15 @@ std::string Freshness::share_map() const {
   return json{{"map", absl::Base64Escape(pack_map(*context_.map))}}.dump();
 }
 
-// A path may pass small packets and lose full ones, as behind a port with too small an MTU.
 json Freshness::request_for(const Member& peer) const {
-  const bool tests_path =
-      peer.shunned || (context_.listed() != nullptr && context_.listed()->shunned);
-  return json{{"op", "vouch"},
-              {"padding", std::string(tests_path ? kFullPackets : 0, ' ')},
-              {"view", view_text(*context_.map, peer)},
-              {"from", absl::Base64Escape(wire::encode(context_.self))},
-              {"epoch", context_.map->epoch},
-              {"promise", left_out_ && gatherer() == context_.listed()}};
+  const Member* self = context_.listed();
+  json request{{"op", "vouch"},
+               {"view", view_text(*context_.map, peer)},
+               {"from", absl::Base64Escape(wire::encode(context_.self))},
+               {"epoch", context_.map->epoch},
+               {"promise", left_out_ && gatherer() == self}};
+  if (peer.shunned || (self != nullptr && self->shunned)) pad(request);
+  return request;
 }
 
 void Freshness::ask_everyone(std::function<void(Tally)> done) {

@@ -18,6 +18,8 @@ std::vector<Member> others_up(const Context& context) {
 
 }  // namespace
 
+void pad(json& request) { request["padding"] = std::string(20'000, ' '); }
+
 std::string pong_text(uint64_t kept_bytes, const Lineage& lineage, bool stopping) {
   const EditRun tip = lineage.empty() ? EditRun{} : lineage.back();
   return json{
@@ -25,7 +27,8 @@ std::string pong_text(uint64_t kept_bytes, const Lineage& lineage, bool stopping
       .dump();
 }
 
-void ping(Context& context, const Member& member, std::function<void(const Pong&)> done) {
+void ping(Context& context, const Member& member, std::function<void(const Pong&)> done,
+          bool full_sized) {
   auto answered = [&context, done = std::move(done),
                    sent = context.now()](const Result<std::string>& reply) {
     using enum Pong::Kind;
@@ -42,10 +45,11 @@ void ping(Context& context, const Member& member, std::function<void(const Pong&
     done(running ? Pong{kRunning, kept, std::nullopt, {run, epoch}, fields["stopping"] == true}
                  : Pong{kSilent});
   };
+  json request{{"op", "ping"}};
   // That a node reaches itself does not show that others can.
-  const bool own = member.incarnation == context.self.incarnation;
-  context.peers.call(member, own ? R"({"op": "ping", "own": true})" : R"({"op": "ping"})",
-                     std::move(answered));
+  if (member.incarnation == context.self.incarnation) request["own"] = true;
+  if (full_sized) pad(request);
+  context.peers.call(member, request.dump(), std::move(answered));
 }
 
 void ping_each(Context& context, const std::vector<Member>& members, const Pongs& done) {

@@ -20,9 +20,14 @@ struct Pong {
   bool stopping = false;
 };
 
+// A path may pass small packets and lose full ones, as behind a port with too small an MTU. This
+// makes a request take over two jumbo frames.
+void pad(nlohmann::json& request);
+
 std::string pong_text(uint64_t kept_bytes, const Lineage& lineage, bool stopping = false);
 
-void ping(Context& context, const Member& member, std::function<void(const Pong&)> done);
+void ping(Context& context, const Member& member, std::function<void(const Pong&)> done,
+          bool full_sized = false);
 // `done` may run before these return.
 using Pongs = std::function<void(const std::vector<Pong>&)>;
 void ping_each(Context& context, const std::vector<Member>& members, const Pongs& done);

@@ -21,6 +21,7 @@ struct Peer {
   std::atomic<bool> retired{false};  // The map no longer lists it as up.
   std::atomic<uint64_t> link{0};     // See wire::Envelope::link.
   std::atomic<int64_t> heard_at{0};
+  std::atomic<int64_t> broke_at{0};  // Likewise, when a link to it last did.
   // A link has broken, or seems cut, and nothing has been seen to arrive since. Links may set and
   // clear this by what they know of the network.
   std::atomic<bool> out_of_reach{false};

@@ -1,4 +1,4 @@
-"""Whoever reads one node's standard error stops, and the pipe is full. Another node is then stopped.
+"""Whoever reads one node's standard error stops, and the pipe is full. Another node then stops.
 The first blocks on logging that, and drops out too. --control: the pipe has room.
 """
 
