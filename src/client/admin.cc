@@ -9,12 +9,9 @@ using client::Call;
 
 constexpr Duration kStatsTimeout = 2s;
 
-Result<std::string> message_of(const Result<std::string>& body) {
-  LH_TRY(body);
-  wire::Outcome outcome;
-  if (!wire::decode(*body, outcome))
-    return Error{Errc::kUnavailable, "the node sent a malformed reply"};
-  return std::move(outcome.message);
+Result<std::string> message_of(Result<wire::Outcome> outcome) {
+  LH_TRY(outcome);
+  return std::move(outcome->message);
 }
 
 // Runs `attempt` on the current routes until it gives something other than kUnavailable.
@@ -54,8 +51,7 @@ class StatsRound final : public client::Conversation {
     return true;
   }
   void on_reply(size_t member, const client::Reply& reply) override {
-    Result<std::string> json =
-        reply.status == wire::Status::kOk ? message_of(std::string(reply.body)) : reply.error();
+    Result<std::string> json = message_of(reply.as_reply_to<wire::StatsRequest>());
     if (!json.ok()) return on_failure(member, json.error(), true);
     nodes_[member].json = std::move(*json);
     answered_ = true;

@@ -93,14 +93,11 @@ Result<> Holding::renew(Call& call) {
   const Time asked_at = boot_time();
   LH_TRY(check(asked_at));
   const wire::TokenBytes old = token();
-  const Result<std::string> body = ask(call, endpoint, wire::Renew{old});
-  if (!body.ok() && token() != old) return check(boot_time());  // Another renewal came first.
-  LH_TRY(body);
-  wire::TokenBytes fresh;
-  if (!wire::decode(*body, fresh))
-    return Error{Errc::kUnavailable, "the node sent a malformed token"};
+  const Result<wire::TokenBytes> fresh = ask(call, endpoint, wire::Renew{old});
+  if (!fresh.ok() && token() != old) return check(boot_time());  // Another renewal came first.
+  LH_TRY(fresh);
   rpc::Releases::List due;
-  replace(old, fresh, asked_at, due);
+  replace(old, *fresh, asked_at, due);
   if (!due.empty()) core.release(endpoint, due);
   return {};
 }

@@ -92,7 +92,7 @@ Result<> Piece::read_origin(Call& call, MutableBytes bytes) const {
 }
 
 Result<> Piece::gather(Call& call, MutableBytes bytes) const {
-  const wire::Gather request{origin_->token(), id_.from, id_.to, runs_};
+  const Question request(wire::Gather{origin_->token(), id_.from, id_.to, runs_});
   Result<std::string> body = ask(call, origin_->endpoint, request);
   // A connection can break while its node lives.
   if (!body.ok() && body.error().code == Errc::kUnavailable && boot_time() < call.started() + 1s)

@@ -2,6 +2,7 @@
 // exactly one reply or one failure.
 #pragma once
 
+#include "base/error.h"
 #include "client/drive.h"
 
 namespace leasehold::client {
@@ -19,6 +20,11 @@ struct Reply {
   Time now;
 
   Error error() const;
+  template <typename Request>
+  Result<wire::ReplyTo<Request>> as_reply_to() const {
+    if (status != wire::Status::kOk) return error();
+    return wire::reply_to<Request>(status, body);
+  }
 };
 
 class Conversation {
@@ -39,6 +45,8 @@ class Conversation {
   // What makes the node let go of whatever the item's request has won it, or may yet. It is sent
   // behind that request if the call is interrupted.
   virtual const Question* undo(size_t /*item*/) const { return nullptr; }
+  // Of what follows the item's request.
+  virtual uint64_t value_size(size_t /*item*/) const { return 0; }
   // Whether the item is too large to be queued whole.
   virtual bool is_upload(size_t /*item*/) const { return false; }
 };
@@ -81,8 +89,10 @@ class Round {
       Endpoint* tail = nullptr;
     };
     absl::InlinedVector<Item, 6> items;
+    uint64_t bytes = 0;  // Of their values.
 
    private:
+    bool send_some(Time now);
     void submit_next(Time now);
 
     Round* round_;
@@ -118,9 +128,12 @@ Result<std::string> ask(Call& call, Endpoint& endpoint, const Question& question
 // For a request that may be repeated, and must be sent even if the call is interrupted.
 void clean_up(Call& call, Endpoint& endpoint, const Question& request);
 
+// For a reply that does not point into its frame.
 template <typename Request>
-Result<std::string> ask(Call& call, Endpoint& endpoint, const Request& request) {
-  return ask(call, endpoint, Question(request));
+Result<wire::ReplyTo<Request>> ask(Call& call, Endpoint& endpoint, const Request& request) {
+  const Result<std::string> body = ask(call, endpoint, Question(request));
+  LH_TRY(body);
+  return wire::reply_to<Request>(wire::Status::kOk, *body);
 }
 
 }  // namespace leasehold::client

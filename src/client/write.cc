@@ -4,12 +4,12 @@
 #include "base/error.h"
 #include "base/prefetch.h"
 
+#include "client/floors.h"
 #include "client/lookup.h"
 #include "client/questions.h"
 #include "client/recall.h"
 #include "client/reservations.h"
 #include "wire/queue_messages.h"
-#include "wire/recent_writes.h"
 
 namespace leasehold::client {
 namespace {
@@ -59,14 +59,7 @@ struct State {
   uint64_t id = 0;
   uint64_t hash = 0;
   uint64_t size = 0;
-  Term term = 0;
-  Version floor = 0;
-  Version least_floor = 0;  // That a node has asked for, in this term.
-  Version first_floor = 0;
-  Term first_term = 0;
-  // The floor of the last attempt that may still arrive, and the process that it was sent to.
-  Version doubtful_floor = 0;
-  uint64_t incarnation = 0;
+  Floors floors;
   bool unanswered = false;  // In its last attempt.
   bool needs_room = false;
   bool done = false;
@@ -112,7 +105,7 @@ class Writes final : public Conversation {
     note_abandoned();
   }
 
-  bool in_doubt(size_t i) const { return !results_[i].ok() && states_[i].first_floor != 0; }
+  bool in_doubt(size_t i) const { return !results_[i].ok() && states_[i].floors.in_doubt(); }
 
   // A write that has timed out may still land, and must not do so on one of the `later` items.
   void give_way_to(std::span<const PutItem> later) {
@@ -127,44 +120,7 @@ class Writes final : public Conversation {
   }
 
  private:
-  // The others may have had no second attempt while these were waited for, and get a moment more.
-  bool give_up_unanswered(const Routes* routes, const Error& why) {
-    const size_t before = left_;
-    for (size_t i = 0; i < items_.size() && why.code == Errc::kUnavailable; ++i) {
-      if (states_[i].done || !states_[i].unanswered) continue;
-      if (routes != nullptr) call_.give_up_on(path_of(*routes, i));
-      settle(i, why);
-    }
-    if (left_ < before) call_.progressed(boot_time());
-    return left_ < before;
-  }
-
-  // A head is silent too while it waits for a later copy.
-  Path path_of(const Routes& routes, size_t i) const {
-    const PartitionId partition = routes.map.partition_of(states_[i].hash);
-    Path path;
-    if (routes.head_of(partition) == nullptr) return path;
-    for (const Copy& copy : routes.partition(partition).chain)
-      path.push_back(routes.endpoints[copy.member]);
-    return path;
-  }
-
-  void settle_if_given_up(const Routes& routes, size_t i) {
-    const std::optional<Error>& why = call_.gave_up();
-    if (why && call_.has_given_up_on(path_of(routes, i))) settle(i, *why);
-  }
-
-  Time wait_ends(size_t i) const { return call_.started() + items_[i].options.wait; }
-
-  bool may_be_crowded_out(size_t i) const {
-    return crowded_out_ != nullptr && !states_[i].needs_room;
-  }
-
-  void settle(size_t i, Maybe<Version> result) {
-    results_[i] = std::move(result);
-    states_[i].done = true;
-    --left_;
-  }
+  // A plain write, from top to bottom.
 
   // What one attempt has yet to send.
   struct Unsent {
@@ -196,6 +152,164 @@ class Writes final : public Conversation {
   void add_to_burst(size_t i, Unsent& unsent) {
     route(unsent.routes, i, unsent.unreserved);
     if (++burst_ >= most_in_burst_) send_unreserved(unsent);
+  }
+
+  void route(const Routes& routes, size_t i, Round& round) {
+    State& state = states_[i];
+    const PartitionId partition = routes.map.partition_of(state.hash);
+    Endpoint* head = routes.head_of(partition);
+    settle_if_given_up(routes, i);
+    if (state.done) return;
+    if (head == nullptr) {
+      return on_failure(i, {Errc::kUnavailable, "the node that heads the key's partition is down"},
+                        false);
+    }
+    state.floors.enter(routes.way(partition).term);
+    const bool plain = kind_ == WriteKind::kPut && !state.floors.in_doubt() && !state.needs_room;
+    round.add(*head, i, kNever, plain ? routes.tail_of(partition) : nullptr);
+  }
+
+  uint64_t value_size(size_t i) const override { return states_[i].size; }
+  bool is_upload(size_t i) const override { return states_[i].size > kLargestShared; }
+
+  bool emit(size_t i, uint32_t id, Stream& stream) override {
+    const PutItem& item = items_[i];
+    Stream::Sending& sending = stream.sending;
+    State& state = states_[i];
+    if (!sending.begun)
+      state.floors.begin_attempt(stream.incarnation, stream.ticks(stream.queued_at, tick_));
+    const uint64_t deadline = deadline_on(stream);
+    if (kind_ == WriteKind::kRemove) {
+      wire::append_request(
+          stream.out.text(), id,
+          wire::Remove{state.floors.term(), state.id, state.floors.floor(),
+                       state.floors.first_floor(), item.key, deadline, state.floors.first_term()});
+    } else if (kind_ == WriteKind::kFinish) {
+      wire::append_request(stream.out.text(), id,
+                           wire::Finish{state.floors.term(), state.id, state.floors.floor(),
+                                        state.floors.first_floor(), item.key});
+    }
+    if (kind_ != WriteKind::kPut) return true;
+    if (!std::exchange(sending.begun, true)) {
+      const bool tentative = tentative_ || may_be_crowded_out(i) ||
+                             (item.options.wait > 0s && stream.queued_at < wait_ends(i));
+      wire::append_request(
+          stream.out.text(), id,
+          wire::Put{state.floors.term(), state.id, state.floors.floor(), state.floors.first_floor(),
+                    item.key, state.size, item.options.retention, item.options.if_absent, deadline,
+                    state.floors.first_term(), tentative, leasehold::kind_of(item.key),
+                    stream.return_to});
+    }
+    if (sending.bytes < state.size) stream.add_value(next_slice(item, sending));
+    if (sending.bytes < state.size) return false;
+    wire::Encoder{stream.out.text()}(sending.chunker.digest());
+    sending = {};
+    return true;
+  }
+
+  // It rests on one reading of the clock. A pause before that shows here, and one after it at the
+  // node.
+  uint64_t deadline_on(const Stream& stream) const {
+    const Time now = stream.queued_at;
+    // That is before the last ticks that the node has told of. Zero would mean no deadline.
+    if (now > send_by_) return std::max<uint64_t>(stream.ticks(Time(0), tick_), 2) - 1;
+    return stream.deadline_in_ticks(std::min(call_.deadline(), now + kLongestFlight), now, tick_);
+  }
+
+  void on_reply(size_t i, const Reply& reply) override {
+    State& state = states_[i];
+    wire::Outcome outcome;
+    if (!wire::decode(reply.body, outcome)) return on_failure(i, reply.error(), true);
+    reply.stream.note_ticks(outcome.ticks, reply.now);
+    state.unanswered = false;
+    const bool stored = reply.status == Status::kOk;
+    if (!stored && reply.status != Status::kAbsent && reply.status != Status::kExists)
+      return on_setback(i, reply, outcome);
+    call_.progressed(reply.now);
+    settle(i, stored ? std::optional(outcome.version) : std::nullopt);
+  }
+
+  void settle(size_t i, Maybe<Version> result) {
+    results_[i] = std::move(result);
+    states_[i].done = true;
+    --left_;
+  }
+
+  // A write that is refused, unanswered or in doubt.
+
+  void on_setback(size_t i, const Reply& reply, const wire::Outcome& outcome) {
+    State& state = states_[i];
+    switch (reply.status) {
+      case Status::kFull:
+      case Status::kCopyFull:
+        state.floors.none_happened();  // The head has checked that no earlier attempt took effect.
+        // A receipt needs one of the few slots that overwrites share, and those soon come back.
+        if (kind_ == WriteKind::kFinish)
+          return on_failure(i, {Errc::kUnavailable, reply.error().message}, false);
+        if (may_be_crowded_out(i)) return crowded_out_->push_back(i);
+        if (reply.now >= wait_ends(i)) return settle(i, reply.error());
+        stuck_ |= std::exchange(state.needs_room, true);
+        return;
+      case Status::kReserveFirst:
+        state.floors.none_happened();
+        if (burst_ > 1 && !state.needs_room) {
+          most_in_burst_ = burst_ / 2;
+        } else {
+          stuck_ |= std::exchange(state.needs_room, true);
+        }
+        turned_back_ = true;
+        return;
+      case Status::kStale:
+        if (const Version before = state.floors.on_stale(outcome.version); before != 0)
+          stuck_ |= !is_chasing_a_fence(before, outcome, reply.now);
+        return;
+      case Status::kTooOld:
+        if (!state.floors.in_doubt() || kind_ == WriteKind::kFinish)
+          return settle(i, reply.error());
+        if (state.floors.on_too_old(wire::RecentWrites::decode(outcome.version),
+                                    boot_time() - call_.started()))
+          return;
+        return too_old_.push_back({i, reply.error()});
+      default:
+        if (reply.status == Status::kUnsure) state.floors.on_unsure(outcome.version);
+        on_failure(i, reply.error(), reply.status == Status::kUnsure);
+        state.unanswered = false;
+    }
+  }
+
+  void on_failure(size_t i, const Error& error, bool sent) override {
+    State& state = states_[i];
+    if (sent) state.floors.may_have_happened();
+    if (error.code != Errc::kUnavailable) return settle(i, error);
+    call_.note(error);
+    stuck_ = state.unanswered = true;
+  }
+
+  // The others may have had no second attempt while these were waited for, and get a moment more.
+  bool give_up_unanswered(const Routes* routes, const Error& why) {
+    const size_t before = left_;
+    for (size_t i = 0; i < items_.size() && why.code == Errc::kUnavailable; ++i) {
+      if (states_[i].done || !states_[i].unanswered) continue;
+      if (routes != nullptr) call_.give_up_on(path_of(*routes, i));
+      settle(i, why);
+    }
+    if (left_ < before) call_.progressed(boot_time());
+    return left_ < before;
+  }
+
+  // A head is silent too while it waits for a later copy.
+  Path path_of(const Routes& routes, size_t i) const {
+    const PartitionId partition = routes.map.partition_of(states_[i].hash);
+    Path path;
+    if (routes.head_of(partition) == nullptr) return path;
+    for (const Copy& copy : routes.partition(partition).chain)
+      path.push_back(routes.endpoints[copy.member]);
+    return path;
+  }
+
+  void settle_if_given_up(const Routes& routes, size_t i) {
+    const std::optional<Error>& why = call_.gave_up();
+    if (why && call_.has_given_up_on(path_of(routes, i))) settle(i, *why);
   }
 
   // The queue's writes have keys of their own, and are made by brief calls or are finishes.
@@ -246,15 +360,15 @@ class Writes final : public Conversation {
     std::vector<wire::Recall> writes;
     writes.reserve(doubts.size());
     for (const auto& [i, error] : doubts)
-      writes.push_back({items_[i].key, states_[i].term, states_[i].id,
-                        std::max(states_[i].first_floor, first_version(states_[i].first_term))});
+      writes.push_back(
+          {items_[i].key, states_[i].floors.term(), states_[i].id, states_[i].floors.lowest()});
     const std::vector<Recollection> answers = recall(call_, routes, writes);
     for (size_t n = 0; n < doubts.size(); ++n) {
       const auto& [i, error] = doubts[n];
       if (answers[n].status == Status::kOk) {
         settle(i, std::optional(answers[n].version));
       } else if (answers[n].status == Status::kAbsent) {
-        states_[i].first_floor = 0;
+        states_[i].floors.none_happened();
       } else if (answers[n].status == Status::kTooOld) {
         settle(i, error);
       } else {
@@ -263,10 +377,24 @@ class Writes final : public Conversation {
     }
   }
 
+  // A prefix's removal raises its fence again and again. The node is well, so there is no need to
+  // wait for it, or to turn to another.
+  bool is_chasing_a_fence(Version before, const wire::Outcome& stale, Time now) const {
+    return stale.version > before && now - call_.started() < call_.core().options.timeout;
+  }
+
+  // A put that must reserve its room.
+
+  Time wait_ends(size_t i) const { return call_.started() + items_[i].options.wait; }
+
+  bool may_be_crowded_out(size_t i) const {
+    return crowded_out_ != nullptr && !states_[i].needs_room;
+  }
+
   void reserve_and_route(size_t i, Unsent& unsent) {
     send_unreserved(unsent);
     const State& state = states_[i];
-    if (state.first_floor != 0) return retry_without_room(i, unsent);
+    if (state.floors.in_doubt()) return retry_without_room(i, unsent);
     if (items_[i].options.if_absent && !keys_are_new_) {
       ahead_of_reserved(unsent, [&] { settle_if_present(i); });
       if (state.done) return;
@@ -350,152 +478,6 @@ class Writes final : public Conversation {
     stuck_ |= early;
     if (!early) on_failure(put.item, got.error(), false);
     return false;
-  }
-
-  void route(const Routes& routes, size_t i, Round& round) {
-    State& state = states_[i];
-    const PartitionId partition = routes.map.partition_of(state.hash);
-    Endpoint* head = routes.head_of(partition);
-    settle_if_given_up(routes, i);
-    if (state.done) return;
-    if (head == nullptr) {
-      return on_failure(i, {Errc::kUnavailable, "the node that heads the key's partition is down"},
-                        false);
-    }
-    const Term term = routes.way(partition).term;
-    if (std::exchange(state.term, term) != term) state.least_floor = state.doubtful_floor = 0;
-    const bool plain = kind_ == WriteKind::kPut && state.first_floor == 0 && !state.needs_room;
-    round.add(*head, i, kNever, plain ? routes.tail_of(partition) : nullptr);
-  }
-
-  bool is_upload(size_t i) const override { return states_[i].size > kLargestShared; }
-
-  // The ticks are an estimate, and may be ahead. A retry then waits for the node to reach the floor
-  // of the attempt before it, or its fence would not stop that one.
-  void choose_floor(State& state, const Stream& stream) const {
-    if (std::exchange(state.incarnation, stream.incarnation) != stream.incarnation)
-      state.doubtful_floor = 0;
-    state.floor = std::max({first_version(state.term) + stream.ticks(stream.queued_at, tick_),
-                            state.least_floor, state.doubtful_floor});
-  }
-
-  // It rests on one reading of the clock. A pause before that shows here, and one after it at the
-  // node.
-  uint64_t deadline_on(const Stream& stream) const {
-    const Time now = stream.queued_at;
-    // That is before the last ticks that the node has told of. Zero would mean no deadline.
-    if (now > send_by_) return std::max<uint64_t>(stream.ticks(Time(0), tick_), 2) - 1;
-    return stream.deadline_in_ticks(std::min(call_.deadline(), now + kLongestFlight), now, tick_);
-  }
-
-  bool emit(size_t i, uint32_t id, Stream& stream) override {
-    const PutItem& item = items_[i];
-    Stream::Sending& sending = stream.sending;
-    State& state = states_[i];
-    if (!sending.begun) choose_floor(state, stream);
-    const uint64_t deadline = deadline_on(stream);
-    if (kind_ == WriteKind::kRemove) {
-      wire::append_request(stream.out.text(), id,
-                           wire::Remove{state.term, state.id, state.floor, state.first_floor,
-                                        item.key, deadline, state.first_term});
-    } else if (kind_ == WriteKind::kFinish) {
-      wire::append_request(
-          stream.out.text(), id,
-          wire::Finish{state.term, state.id, state.floor, state.first_floor, item.key});
-    }
-    if (kind_ != WriteKind::kPut) return true;
-    if (!std::exchange(sending.begun, true)) {
-      const bool tentative = tentative_ || may_be_crowded_out(i) ||
-                             (item.options.wait > 0s && stream.queued_at < wait_ends(i));
-      wire::append_request(stream.out.text(), id,
-                           wire::Put{state.term, state.id, state.floor, state.first_floor, item.key,
-                                     state.size, item.options.retention, item.options.if_absent,
-                                     deadline, state.first_term, tentative, stream.return_to});
-    }
-    if (sending.bytes < state.size) stream.add_value(next_slice(item, sending));
-    if (sending.bytes < state.size) return false;
-    wire::Encoder{stream.out.text()}(sending.chunker.digest());
-    sending = {};
-    return true;
-  }
-
-  void on_reply(size_t i, const Reply& reply) override {
-    State& state = states_[i];
-    wire::Outcome outcome;
-    if (!wire::decode(reply.body, outcome)) return on_failure(i, reply.error(), true);
-    reply.stream.note_ticks(outcome.ticks, reply.now);
-    state.unanswered = false;
-    switch (reply.status) {
-      case Status::kOk:
-      case Status::kAbsent:
-      case Status::kExists:
-        call_.progressed(reply.now);
-        return settle(i,
-                      reply.status == Status::kOk ? std::optional(outcome.version) : std::nullopt);
-      case Status::kFull:
-      case Status::kCopyFull:
-        state.first_floor = 0;  // The head has checked that no earlier attempt took effect.
-        // A receipt needs one of the few slots that overwrites share, and those soon come back.
-        if (kind_ == WriteKind::kFinish)
-          return on_failure(i, {Errc::kUnavailable, reply.error().message}, false);
-        if (may_be_crowded_out(i)) return crowded_out_->push_back(i);
-        if (reply.now >= wait_ends(i)) return settle(i, reply.error());
-        stuck_ |= std::exchange(state.needs_room, true);
-        return;
-      case Status::kReserveFirst:
-        state.first_floor = 0;
-        if (burst_ > 1 && !state.needs_room) {
-          most_in_burst_ = burst_ / 2;
-        } else {
-          stuck_ |= std::exchange(state.needs_room, true);
-        }
-        turned_back_ = true;
-        return;
-      case Status::kStale:
-        stuck_ |= state.least_floor != 0 && !is_chasing_a_fence(state, outcome, reply.now);
-        state.least_floor = outcome.version;
-        return;
-      case Status::kTooOld:
-        if (state.first_floor == 0 || kind_ == WriteKind::kFinish) return settle(i, reply.error());
-        if (is_newer_than_it_seemed(state, outcome)) return;
-        return too_old_.push_back({i, reply.error()});
-      default:
-        // If no other attempt is in doubt, the write has that version or none. A head may have
-        // given it in a later term than the floor's, which the next head's log may not reach back
-        // to.
-        if (reply.status == Status::kUnsure && state.first_floor == 0)
-          state.first_term = static_cast<Term>(outcome.version >> kTermShift);
-        on_failure(i, reply.error(), reply.status == Status::kUnsure);
-        state.unanswered = false;
-    }
-  }
-
-  // A prefix's removal raises its fence again and again. The node is well, so there is no need to
-  // wait for it, or to turn to another.
-  bool is_chasing_a_fence(const State& state, const wire::Outcome& stale, Time now) const {
-    return stale.version > state.least_floor &&
-           now - call_.started() < call_.core().options.timeout;
-  }
-
-  // Its floors come from the client's map, which may have been long out of date.
-  bool is_newer_than_it_seemed(State& state, const wire::Outcome& too_old) const {
-    const auto recent = wire::RecentWrites::decode(too_old.version);
-    if (recent.term <= state.first_term || first_version(recent.term) <= state.first_floor ||
-        !recent.covers(boot_time() - call_.started()))
-      return false;
-    state.first_term = recent.term;
-    return true;
-  }
-
-  void on_failure(size_t i, const Error& error, bool sent) override {
-    State& state = states_[i];
-    // An estimate for an earlier process may have been above this floor.
-    if (sent && (state.first_floor == 0 || state.floor < state.first_floor))
-      state.first_floor = state.floor;
-    if (sent) state.doubtful_floor = state.floor;
-    if (error.code != Errc::kUnavailable) return settle(i, error);
-    call_.note(error);
-    stuck_ = state.unanswered = true;
   }
 
   Call& call_;

@@ -3,9 +3,7 @@
 
 #include <map>
 
-#include "base/mutex.h"
-#include "wire/dial.h"
-#include "wire/partition_map.h"
+#include "rpc/endpoint.h"
 
 namespace leasehold::node {
 
@@ -17,16 +15,16 @@ class PeerCaller {
   Result<std::string> call(const Member& peer, std::string_view json, Duration timeout);
 
  private:
-  struct Idle {
+  struct Known {
     uint64_t incarnation = 0;
-    wire::Channel channel{Fd()};
+    std::shared_ptr<rpc::Endpoint> endpoint;
   };
 
-  wire::Channel take_idle(const Member& peer);
+  std::shared_ptr<rpc::Endpoint> endpoint_of(const Member& peer);
 
   wire::Credentials credentials_;
   Mutex mutex_;
-  std::map<std::string, Idle> idle_ ABSL_GUARDED_BY(mutex_);  // By address.
+  std::map<std::string, Known> known_ ABSL_GUARDED_BY(mutex_);  // By address.
 };
 
 }  // namespace leasehold::node

@@ -215,7 +215,7 @@ bool Connection::receive(Time now) {
   if (closed() || std::exchange(receiving_, true)) return false;
   const absl::Cleanup done = [this] { receiving_ = false; };
   std::array<std::byte, kKiB> spare;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-  Scratch* const own = has_rings() ? nullptr : per_thread<Scratch>();
+  Scratch* const own = has_rings() || role_ == wire::Role::kPeer ? nullptr : per_thread<Scratch>();
   // A handler may release a lease, and so have this thread look at another connection.
   std::vector<std::byte> scratch =
       own != nullptr ? std::move(own->bytes) : std::vector<std::byte>();

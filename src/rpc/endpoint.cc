@@ -17,8 +17,10 @@ void Endpoint::attach(Reactor& reactor, Flow& flow, Time now) {
                                                             : pool(flow.role);
   Connection* connection = reactor.find(own, true, now, flow.effect);
   if (connection == nullptr) {
+    // A fetch must get through, to learn that its node has restarted.
+    const uint64_t process = flow.role == wire::Role::kPeer ? flow.incarnation : 0;
     auto dial = std::make_unique<Dial>(flow.role, transport_, credentials_);
-    if (const Result<> begun = dial->begin(address_, {id_}, now); !begun.ok()) {
+    if (const Result<> begun = dial->begin(address_, {id_, process}, now); !begun.ok()) {
       flow.failure =
           fail(begun.error().code, "cannot connect to {}: {}", address_, begun.error().message);
       return note_failure(now);

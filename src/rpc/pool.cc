@@ -55,8 +55,12 @@ Duration Pool::tidy(Time now) {
 }
 
 void Pool::clear() {
-  const Lock lock(mutex_);
   delete last_.exchange(nullptr);
+  drop_spares();
+}
+
+void Pool::drop_spares() {
+  const Lock lock(mutex_);
   idle_.clear();
 }
 

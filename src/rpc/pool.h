@@ -25,6 +25,7 @@ class Pool {
   // Drops the dead and the spares that have long been idle, and has the rest do their chores. Gives
   // how long until there may be more.
   Duration tidy(Time now);
+  void drop_spares();
   void clear();
 
  private:

@@ -113,21 +113,4 @@ Result<Dialed> greet(Result<Fd> socket, Role role, const Credentials& credential
   return std::move(handshake.dialed);
 }
 
-Result<std::string> call(Channel& channel, std::string_view frame, Time deadline) {
-  const Error ended{Errc::kUnavailable, "the connection was closed"};
-  OutQueue out;
-  for (out.text() = frame; !out.empty();) {
-    if (!out.flush(channel)) return ended;
-    if (!out.empty()) LH_TRY(await(channel.socket(), POLLOUT, deadline));
-  }
-  const auto some = [&](MutableBytes rest) -> Result<size_t> {
-    const iovec part{rest.data(), rest.size()};
-    if (const std::optional<size_t> size = channel.receive({&part, 1})) return *size;
-    return ended;
-  };
-  Arrival reply(Type::kReply, kMaxReply);
-  LH_TRY(finish(channel.socket(), deadline, [&] { return reply.receive(some); }));
-  return std::move(reply.body);
-}
-
 }  // namespace leasehold::wire

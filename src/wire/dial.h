@@ -86,8 +86,21 @@ Error another_is_there();
 // The error that a reply other than kOk stands for.
 Error error_of(Status status, std::string_view body);
 
-// Sends one request over a TCP channel that has nothing else in flight, and waits for the reply's
-// body.
-Result<std::string> call(Channel& channel, std::string_view frame, Time deadline);
+template <typename Request>
+struct ReplyOf : std::type_identity<Outcome> {};
+template <typename Request>
+requires requires { typename Request::Reply; }
+struct ReplyOf<Request> : std::type_identity<typename Request::Reply> {};
+// The body of a request's kOk. It is an Outcome, unless the request names another.
+template <typename Request>
+using ReplyTo = typename ReplyOf<Request>::type;
+
+template <typename Request>
+Result<ReplyTo<Request>> reply_to(Status status, std::string_view body) {
+  if (status != Status::kOk) return error_of(status, body);
+  ReplyTo<Request> reply{};
+  if (decode(body, reply)) return reply;
+  return Error{Errc::kUnavailable, "the node sent a malformed reply"};
+}
 
 }  // namespace leasehold::wire

@@ -9,6 +9,7 @@
 #include <array>
 
 #include "base/claim.h"
+#include "base/key_kind.h"
 #include "base/units.h"
 #include "wire/codec.h"
 #include "wire/local_socket.h"
@@ -273,8 +274,9 @@ struct Count {
             m.return_to)
 };
 
-struct Renew {  // The reply is the new TokenBytes.
+struct Renew {
   static constexpr Type kType = Type::kRenew;
+  using Reply = TokenBytes;
   TokenBytes token{};
   LH_FIELDS(m.token)
 };
@@ -366,10 +368,11 @@ struct Put {
   uint64_t deadline = 0;   // As in a Lookup.
   Term first_term = 0;     // No attempt took effect in an earlier one. See RecentWrites.
   bool tentative = false;  // If there is no room it will ask again, so that is no refusal yet.
+  KeyKind kind = KeyKind::kValue;  // Nodes still go by the form of the key.
   ReturnTo return_to;
   LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key, m.size, m.retention.keep,
             m.retention.reads, m.retention.ttl, m.if_absent, m.deadline, m.first_term, m.tentative,
-            m.return_to)
+            m.kind, m.return_to)
 };
 
 struct Remove {  // Its fields are a Put's.
