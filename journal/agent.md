@@ -1,5 +1,7 @@
 # Independent keys on 60 nodes
 
+The agent has [since been removed](client-path.md#the-host-agent).
+
 ## The problem
 
 A batch of 64 gives each of 60 nodes about one object. At `dfb6289` a put and its reads cost up to twelve messages, and memcached, written

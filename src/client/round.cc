@@ -8,7 +8,6 @@ namespace leasehold::client {
 namespace {
 
 constexpr size_t kUsualNodes = 64;
-constexpr uint64_t kLongestRun = 4 * kMiB;
 // A write's floor and deadline are reckoned from its head's ticks, so that answers now and then.
 constexpr Duration kHearHeadEvery = 10s;
 
@@ -59,10 +58,10 @@ void Round::begin(Driver& driver) {
     flows.push_back(&exchange);
   }
   // A batch ends with its largest part, which can be copied down its chain while the rest is sent.
-  if (getenv("BIG"))
-    std::ranges::sort(flows, {}, [](const Flow* flow) {
-      return std::pair(~static_cast<const Exchange*>(flow)->bytes, flow);
-    });
+
+  std::ranges::sort(flows, {}, [](const Flow* flow) {
+    return std::pair(~static_cast<const Exchange*>(flow)->bytes, flow);
+  });
   listen_to_tails();
   driver.add(flows);
 }
@@ -101,17 +100,7 @@ void Round::Exchange::report_failure() {
   }
 }
 
-// It goes on while its socket takes everything, so that the parts leave in their order.
 std::optional<bool> Round::Exchange::advance(Time now) {
-  const uint64_t enough = stream->out.sent() + kLongestRun;
-  const bool moved = send_some(now);
-  while (moved && !failure && !stream->segment && stream->out.empty() &&
-         stream->out.sent() < enough && getenv("RUN") && send_some(now)) {
-  }
-  return moved;
-}
-
-bool Round::Exchange::send_some(Time now) {
   rpc::Connection& connection = stream->connection;
   if (!sending()) return false;
   connection.await_output(*this);

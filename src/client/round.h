@@ -92,7 +92,6 @@ class Round {
     uint64_t bytes = 0;  // Of their values.
 
    private:
-    bool send_some(Time now);
     void submit_next(Time now);
 
     Round* round_;
