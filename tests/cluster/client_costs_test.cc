@@ -67,6 +67,10 @@ class ClientCosts : public ClusterTest {
     start(kNodes);
     rpc::this_thread.spinner = wire::Spinner::never();  // Each turn reads the clock.
     client_ = connect({.transport = Transport::kTcp});
+    ASSERT_TRUE(eventually([&] {
+      return std::ranges::count(must(client_->transports()), Transport::kTcp,
+                                &NodeTransport::transport) == kNodes;
+    }));
   }
 
   // The least of many tries, since a dial, a slow node or the janitor may add to any one.
