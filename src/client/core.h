@@ -3,7 +3,6 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_set.h>
 
 #include "client/abandoned_writes.h"
 #include "client/counts.h"
@@ -29,12 +28,11 @@ class Core {
   void release(Endpoint& endpoint, std::span<const wire::Release> releases);
   void send_releases(std::span<Endpoint* const> endpoints);
 
-  // Leases of `reads=` objects that the program has been handed.
-  void note_handed_over(const Holding& holding, bool held);
+  // Leases of `reads=` objects that the program has been handed, or has read.
+  void list_own(Holding& holding, bool held);
   // How many of those are in force on that version, in that process of a node.
   uint32_t own_leases(uint64_t hash, Version version, uint64_t incarnation);
-  // Leases of `reads=` objects that have been read in full. Releasing one by its token is a read.
-  void note_verified(Holding& holding, bool verified);
+  // Releasing one by its token is a read, if it has been read in full.
   // Gives the count that it has added, if any, which then stands for the release.
   std::optional<Counts::Ticket> count_by(const wire::TokenBytes& token);
 
@@ -54,8 +52,7 @@ class Core {
   uint64_t forks_;
   std::atomic<uint64_t> write_ids_;
   Mutex mutex_;
-  absl::flat_hash_set<Holding*> verified_ ABSL_GUARDED_BY(mutex_);
-  absl::btree_set<std::pair<uint64_t, const Holding*>> handed_over_ ABSL_GUARDED_BY(mutex_);
+  absl::btree_set<std::pair<uint64_t, Holding*>> own_ ABSL_GUARDED_BY(mutex_);
 
  public:
   // Last, so that they stop first.

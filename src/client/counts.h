@@ -39,7 +39,8 @@ class Counts {
 
   // Appends an attempt for `node` to `out`, or a no-op if the count has just been acknowledged. If
   // the granter is being passed over, it is left a release.
-  void emit(Ticket ticket, const rpc::Endpoint& node, uint32_t id, std::string& out);
+  void emit(Ticket ticket, const rpc::Endpoint& node, uint32_t id, std::string& out,
+            wire::ReturnTo return_to = {});
   void on_reply(Ticket ticket, wire::Status status, std::string_view body);
 
  private:

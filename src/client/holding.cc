@@ -53,8 +53,8 @@ Holding::Holding(Core& core, Endpoint& endpoint, const Stream& stream, wire::Gra
       segment(stream.segment),
       grant(std::move(granted)),
       granted_at_(asked_at),
-      token_(grant.token),
-      deadline_((asked_at + grant.ttl).count()) {
+      deadline_((asked_at + grant.ttl).count()),
+      token_(grant.token) {
   endpoint.note_ttl(grant.ttl);
 }
 
@@ -62,8 +62,7 @@ Holding::~Holding() {
   if (core.inherited()) return;
   release();
   if (renewal_asked) core.janitor.forget(*this);
-  if (noted_as_own_) core.note_handed_over(*this, false);
-  if (owner && grant.counted) core.note_verified(*this, false);
+  if (listed_) core.list_own(*this, false);
 }
 
 wire::TokenBytes Holding::token() const {
@@ -106,11 +105,11 @@ Result<> Holding::renew(Call& call) {
 void Holding::replace(const wire::TokenBytes& old, const wire::TokenBytes& fresh, Time asked_at,
                       rpc::Releases::List& due) {
   const Lock lock(mutex_);
-  const bool taken = !gone_ && !read_told_ && token_ == old;
+  const bool taken = stage_ != Stage::kGone && !read_.has_counted() && token_ == old;
   if (taken) {
     deadline_ = (asked_at + grant.ttl).count();
     token_ = fresh;
-    if (claim_ == Claim::kOpen) due.push_back({fresh, Claim::kOpen});
+    if (read_.is_claimed()) due.push_back({fresh, Claim::kOpen});
   }
   if (core.options.release) due.push_back({taken ? old : fresh});
 }
@@ -125,28 +124,36 @@ std::optional<wire::Release> Holding::arrive() {
   return on_its_way_.exchange(false) ? drop_pin() : std::nullopt;
 }
 
+void Holding::list_as_own() {
+  if (!listed_.load(std::memory_order_relaxed) && !listed_.exchange(true))
+    core.list_own(*this, true);
+}
+
 std::optional<wire::Release> Holding::hand_over() {
   if (!grant.counted || core.inherited()) return std::nullopt;
   if (const std::optional<wire::Release> release = arrive()) return release;
-  if (!noted_as_own_.exchange(true)) core.note_handed_over(*this, true);
+  list_as_own();
   const Lock lock(mutex_);
-  if (ended_ || !check(boot_time()).ok() || std::exchange(handed_over_, true) || spend_if_due() ||
-      read_told_)
+  if (stage_ != Stage::kHeld || !check(boot_time()).ok() || !read_.hand_over() || spend_if_due() ||
+      !read_.open_claim())
     return std::nullopt;
-  return wire::Release{token_, claim_ = Claim::kOpen};
+  return wire::Release{token_, Claim::kOpen};
 }
 
 // A client that never releases need not wait for the lease's end, which its node may not live to
 // see.
 bool Holding::spend_if_due() {
-  return !core.options.release && handed_over_ && whole_read_ && pins_ == 0 && !gone_ &&
+  return !core.options.release && read_.is_with_caller() && pins_ == 0 && stage_ != Stage::kGone &&
          add_count(false);
 }
 
-// A lease is spent once and read once, in that order. Says whether it has added a count.
+// Says whether it has added a count.
 bool Holding::add_count(bool verified) {
-  if (key.empty() || read_told_ || (!verified && claim_ == Claim::kSpent)) return false;
-  read_told_ = verified;
+  if (key.empty()) return false;
+  std::optional<Claim> claim = read_.count(verified);
+  if (!claim) return false;
+  if (claim == Claim::kOpen && token_ == grant.token && endpoint.releases.take_back(token_))
+    claim = Claim::kNone;
   if (added_) core.counts.put_back({*added_});
   added_ = core.counts.add(endpoint, granted_at_, key_hash,
                            {.token = token_,
@@ -156,7 +163,7 @@ bool Holding::add_count(bool verified) {
                             .floor = grant.floor,
                             .id = core.next_write_id(),
                             .verified = verified,
-                            .claim = std::exchange(claim_, Claim::kSpent)});
+                            .claim = *claim});
   return added_.has_value();
 }
 
@@ -164,42 +171,28 @@ void Holding::note_read(uint64_t offset, uint64_t size) {
   if (!grant.counted) return;
   {
     const Lock lock(mutex_);
-    if (offset <= verified_to_) {
-      verified_to_ = std::max(verified_to_, offset + size);
-    } else {
-      read_ahead_[offset] = std::max(read_ahead_[offset], offset + size);
-    }
-    for (auto next = read_ahead_.begin(); next != read_ahead_.end() && next->first <= verified_to_;
-         next = read_ahead_.erase(next))
-      verified_to_ = std::max(verified_to_, next->second);
-    if (verified_to_ < grant.size || std::exchange(whole_read_, true)) return;
+    if (!read_.add_range(offset, offset + size, grant.size)) return;
     spend_if_due();
   }
-  if (owner) core.note_verified(*this, true);
-  send(std::nullopt);
+  if (owner) list_as_own();
+  if (!core.options.release) send(std::nullopt);
 }
 
 uint64_t Holding::read_up_to() const {
   const Lock lock(mutex_);
-  return verified_to_;
+  return read_.read_to();
 }
 
 bool Holding::whole_read() const {
   if (core.inherited()) return false;
   const Lock lock(mutex_);
-  return whole_read_;
+  return read_.is_whole();
 }
 
 void Holding::forget_read() {
   if (!grant.counted || core.inherited()) return;
-  {
-    const Lock lock(mutex_);
-    verified_to_ = 0;
-    read_ahead_.clear();
-    whole_read_ = false;
-    forgotten_ = true;
-  }
-  core.note_verified(*this, false);
+  const Lock lock(mutex_);
+  read_.forget();
 }
 
 void Holding::pin() {
@@ -240,38 +233,39 @@ void Holding::send(const std::optional<wire::Release>& release) {
 }
 
 std::optional<wire::Release> Holding::take_release() {
-  if (!ended_ || pins_ > 0 || std::exchange(gone_, true)) return std::nullopt;
-  const Time deadline(deadline_.exchange(0));
+  if (stage_ != Stage::kEnding || pins_ > 0) return std::nullopt;
+  stage_ = Stage::kGone;
+  deadline_ = 0;
   if (grant.released) return std::nullopt;
   if (!core.options.release) return last_claim();
-  if (whole_read_ && add_count(true)) return std::nullopt;
+  if (add_count(true)) return std::nullopt;
   return wire::Release{token_};
 }
 
 // For a lease that ends with no release.
 std::optional<wire::Release> Holding::last_claim() {
-  if (whole_read_) add_count(false);
-  if (claim_ == Claim::kOpen && forgotten_) return wire::Release{token_, Claim::kWithdrawn};
+  add_count(false);
+  if (read_.must_withdraw_claim()) return wire::Release{token_, Claim::kWithdrawn};
   return std::nullopt;
 }
 
 bool Holding::count_by(const wire::TokenBytes& token) {
   const Lock lock(mutex_);
-  return token == token_ && whole_read_ && add_count(true);
+  return token == token_ && add_count(true);
 }
 
 std::optional<wire::Release> Holding::end() {
   if (deadline_ == 0 || core.inherited()) return std::nullopt;
   {
     const Lock lock(mutex_);
-    ended_ = true;
+    stage_ = std::max(stage_, Stage::kEnding);
     if (pins_ == 0) return take_release();
   }
   return arrive();
 }
 
 void Holding::release() {
-  if (deadline_ != 0) release_all(core, {{this}});
+  if (deadline_ != 0) rides_until != Time(0) ? release_all(core, {{this}}) : send(end());
 }
 
 void Holding::abandon() {
@@ -279,8 +273,7 @@ void Holding::abandon() {
   std::optional<wire::Release> claim;
   {
     const Lock lock(mutex_);
-    if (!std::exchange(gone_, true)) claim = last_claim();
-    ended_ = true;
+    if (std::exchange(stage_, Stage::kGone) != Stage::kGone) claim = last_claim();
     deadline_ = 0;
   }
   arrive();

@@ -6,9 +6,8 @@
 // is handed to a caller, and only then is it claimed.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include "client/call.h"
+#include "client/counted_read.h"
 
 namespace leasehold::client {
 
@@ -66,6 +65,13 @@ class Holding : public std::enable_shared_from_this<Holding> {
   std::string key;        // Set if the object has `reads`, or is worth mirroring.
 
  private:
+  enum class Stage : uint8_t {
+    kHeld,
+    kEnding,  // It waits for its pins.
+    kGone,    // Released, or abandoned.
+  };
+
+  void list_as_own();
   bool add_count(bool verified) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   std::optional<wire::Release> take_release() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   std::optional<wire::Release> last_claim() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -74,23 +80,16 @@ class Holding : public std::enable_shared_from_this<Holding> {
   std::optional<wire::Release> arrive();
 
   const Time granted_at_;
+  std::atomic<int64_t> deadline_;        // 0 once it has gone.
+  std::atomic<bool> on_its_way_{false};  // To a caller. One of the pins is then for that.
+  std::atomic<bool> listed_{false};      // See Core::list_own().
   mutable Mutex mutex_;
   wire::TokenBytes token_ ABSL_GUARDED_BY(mutex_);
-  std::atomic<int64_t> deadline_;
-  uint64_t verified_to_ ABSL_GUARDED_BY(mutex_) = 0;
-  absl::btree_map<uint64_t, uint64_t> read_ahead_ ABSL_GUARDED_BY(mutex_);  // From and to.
-  bool read_told_ ABSL_GUARDED_BY(mutex_) = false;  // Under this token, which then stays its last.
-  std::optional<Counts::Ticket> added_ ABSL_GUARDED_BY(mutex_);
+  Stage stage_ ABSL_GUARDED_BY(mutex_) = Stage::kHeld;
   int pins_ ABSL_GUARDED_BY(mutex_) = 0;
-  bool whole_read_ ABSL_GUARDED_BY(mutex_) = false;
-  bool forgotten_ ABSL_GUARDED_BY(mutex_) = false;
-  bool handed_over_ ABSL_GUARDED_BY(mutex_) = false;
-  Claim claim_ ABSL_GUARDED_BY(mutex_) = Claim::kNone;  // The highest that its node has been told.
-  std::atomic<bool> on_its_way_{false};  // To a caller. One of the pins is then for that.
-  std::atomic<bool> noted_as_own_{false};
-  bool ended_ ABSL_GUARDED_BY(mutex_) = false;
-  bool gone_ ABSL_GUARDED_BY(mutex_) = false;  // Released, or abandoned.
-  std::mutex pinning_;                         // Keeps the janitor's set in step with pins_.
+  CountedRead read_ ABSL_GUARDED_BY(mutex_);  // It stays unread unless the object has `reads`.
+  std::optional<Counts::Ticket> added_ ABSL_GUARDED_BY(mutex_);
+  std::mutex pinning_;  // Keeps the janitor's set in step with pins_.
 };
 
 // These send one message to each node.

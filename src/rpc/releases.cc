@@ -4,6 +4,7 @@ namespace leasehold::rpc {
 namespace {
 
 constexpr size_t kMostRemembered = 1 << 20;  // Of each kind. Expiry ends the leases of the rest.
+constexpr size_t kMostSearched = 128;
 
 }  // namespace
 
@@ -18,6 +19,16 @@ void Releases::add(std::span<const wire::Release> releases, Time now, bool may_r
   due_at_ = std::min(due_at_.load(), may_ride ? now + kLongestRide : Time(0));
   for (const wire::Release& release : releases) unsent_.push_back({release, now});
   recount();
+}
+
+bool Releases::take_back(const wire::TokenBytes& token) {
+  if (!has_unsent()) return false;
+  const Lock lock(mutex_);
+  if (unsent_.size() > kMostSearched) return false;
+  const size_t dropped = std::erase_if(
+      unsent_, [&](const Entry& each) { return each.mark == 0 && each.release.token == token; });
+  recount();
+  return dropped > 0;
 }
 
 uint64_t Releases::send_on(uint64_t stream, List& due) {

@@ -55,6 +55,16 @@ TEST_F(ReleasesTest, RideUntilTheOldestIsDueOrOneMayNot) {
   EXPECT_TRUE(releases_.are_due(start + 2ms));
 }
 
+TEST_F(ReleasesTest, AreTakenBackOnlyIfTheyHaveNeverLeft) {
+  add('a');
+  send_on(1);
+  releases_.send_again(1);
+  add('b');
+  EXPECT_FALSE(releases_.take_back({'a'}));
+  EXPECT_TRUE(releases_.take_back({'b'}));
+  EXPECT_EQ(send_on(2), "a");
+}
+
 TEST_F(ReleasesTest, AreForgottenWhenOld) {
   add('a', 1s);
   send_on(1);
