@@ -281,7 +281,9 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
                       (was.guarded() && !now.guarded()) || was.void_before != now.void_before;
   if (tidies && !partition.erasing) partition.sweep_cursor = 0;
   shard.keep_tombstones(id, tombstones);
-  if (listed && !alone_) review_continuity(shard, store_.state(), id, partition);
+  // The record of a node that has departed is for its next process, as if this one had stopped.
+  const bool has_departed = departing_ && !now.in_chain() && now.since != 0;
+  if (listed && !alone_ && !has_departed) review_continuity(shard, store_.state(), id, partition);
   // No checkpoint runs during a merge.
   shard.spare_for_slots(id, now.merging != 0);
   if (was.since != 0 || now.since != 0 || partition.sweep_cursor != kEndPosition)
