@@ -201,6 +201,8 @@ std::vector<Setting> describe(Settings& settings) {
       {"copies", kShared, count(cluster.copies), "Copies of each object in the cluster"},
       {"name", kPerNode, text("NAME", cluster.name), "Keeps clusters that share an etcd apart"},
       {"host", kPerNode, text("NAME", cluster.host), "The failure domain. Default: the host name"},
+      {"rack", kPerNode, text("NAME", cluster.rack),
+       "Copies go to different racks, once every node names its own"},
       {"repair-rate", kShared, size(node.repair_rate), "Bytes a second that repair may send"},
       {"rejoin-wait", kShared, time(cluster.rejoin_wait),
        "How long repair waits for this node to return. Default: 75s, or 5s with no segment"},

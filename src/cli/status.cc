@@ -243,6 +243,23 @@ std::string queues_table(const json& nodes) {
   return rows.size() > 1 ? table(rows) : "";
 }
 
+std::string rack_summary(const json& cluster) {
+  const uint64_t racks = number(cluster, "racks");
+  const uint64_t exposed = number(cluster, "partitions_in_one_rack");
+  if (exposed == 0)
+    return racks == 0 ? "" : fmt::format("Racks: {}. Any one of them may be lost.\n", racks);
+  const char* why = "their copies have yet to be repaired or moved apart";
+  if (racks == 0) why = "some nodes have no --rack";
+  if (racks == 1) why = "all nodes are in one rack";
+  if (number(cluster, "copies") == 1) why = "there is one copy";
+  return fmt::format("NOT SAFE from the loss of a rack: {} partitions, since {}.\n", exposed, why);
+}
+
+std::string place_of(const json& member) {
+  const std::string rack = member.value("rack", "");
+  return printable((rack.empty() ? "" : rack + "/") + member.value("host", ""));
+}
+
 std::string cluster_summary(const json& shown, const json& cluster, const json& before) {
   if (cluster.is_null()) return "";
   std::vector<Row> rows{{"MEMBER", "ID", "HOST", "STATE", "PARTITIONS",
@@ -250,7 +267,7 @@ std::string cluster_summary(const json& shown, const json& cluster, const json& 
   for (const json& member : cluster.at("members")) {
     const json& node = matching(shown, member, "id");
     if (node.empty()) continue;
-    rows.push_back({address(member), member.value("id", ""), printable(member.value("host", "")),
+    rows.push_back({address(member), member.value("id", ""), place_of(member),
                     state_of(node, cluster), std::to_string(number(member, "partitions")),
                     format_size(Activity(node, before).shown("repair_bytes"))});
   }
@@ -266,7 +283,7 @@ std::string cluster_summary(const json& shown, const json& cluster, const json& 
              number(cluster, "copies_missing"), number(cluster, "partitions_repairing"),
              number(cluster, "partitions_no_room"), number(cluster, "partitions_unavailable"),
              number(cluster, "lost_partitions")) +
-         describe_closed(cluster);
+         rack_summary(cluster) + describe_closed(cluster);
 }
 
 }  // namespace

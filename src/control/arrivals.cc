@@ -5,17 +5,17 @@
 namespace leasehold::control {
 namespace {
 
-// It has a new host name or kernel. If that puts it beside another holder, they were on one machine
-// all along, and their partition is not as safe as was thought.
+// It has a new host name, kernel or rack. If that puts it beside another holder, they were on one
+// machine all along, and their partition is not as safe as was thought.
 void note_new_neighbours(Draft& draft, MemberIndex index, const Member& before) {
   const std::vector<Member>& members = draft.map.members;
   for (size_t other = 0; other < members.size(); ++other) {
     if (other == index || !same_machine(members[other], members[index]) ||
-        members[other].host == before.host)
+        (members[other].host == before.host && same_machine(members[other], before)))
       continue;
     for (Partition& partition : draft.map.partitions) {
       if (has_data(partition, index) && has_data(partition, other))
-        partition.fallback.per_machine = draft.map.copies;
+        partition.fallback.spread.per_machine = draft.map.copies;
     }
   }
 }
@@ -28,8 +28,13 @@ void note_arrival(Draft& draft, MemberIndex index) {
   if (!listed) return;
   const Member& before = draft.old.members[*listed];
   member.untried |= before.untried;
-  if (before.host != member.host || before.kernel != member.kernel)
+  if (before.host != member.host || before.kernel != member.kernel || before.rack != member.rack)
     note_new_neighbours(draft, index, before);
+  if (before.rack == member.rack) return;
+  // Its writes were not kept apart from that rack's.
+  for (Partition& partition : draft.map.partitions) {
+    if (has_data(partition, index)) partition.fallback.spread.per_rack = Spread().per_rack;
+  }
 }
 
 // Whether the partition's older data is on that member, or is meant to be.

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/probe.h"
 #include "control/draft.h"
+#include "control/machines.h"
 #include "control/orders.h"
 #include "control/witnesses.h"
 
@@ -228,6 +229,7 @@ Result<> Controller::follow(const Head& head, const PartitionMap& base,
   LH_TRY(map);
   if (map->epoch != head.epoch) return fail(Errc::kInvalidArgument, "the map in etcd is cut short");
   LH_TRY(context_.check_copies(*map));
+  LH_TRY(check_rack(*map, context_.self));
   map->lineage = head.lineage;
   if (head.format != kRecordFormat && peers_ == PeerCheck::kPassed) peers_ = PeerCheck::kDue;
   contact_.note_offer(*map);

@@ -44,13 +44,6 @@ bool is_at_end(auto& coder) {
 // The partitions of which a node's segment may have lost an entry.
 struct Damage {
   std::vector<PartitionId> partitions;
-
-  // It ends a record, and the farewells of earlier releases lack it.
-  using IsMessage = void;
-  template <typename Self, typename Coder>
-  static void fields(Self& m, Coder& coder) {
-    if (!is_at_end(coder)) coder(m.partitions);
-  }
 };
 
 class DataPlane {

@@ -29,7 +29,7 @@ MemberIndex next_in_run(const Draft& draft, Ledger& ledger, const Partners& part
     const auto member = static_cast<MemberIndex>(i);
     if (!ledger.fits(id, member, Ledger::Fit::kEvenIfDraining, {})) continue;
     const auto heads = static_cast<float>(ledger.head_excess(member));
-    const std::tuple rank(ledger.crowds_host(id, member, {}),
+    const std::tuple rank(ledger.is_crowded(id, member, {}),
                           static_cast<float>(ledger.excess(member)), chain.empty() ? heads : -heads,
                           chain.empty() ? 0 : partners.shared(chain.back().member, member),
                           ledger.draw(1024), member);

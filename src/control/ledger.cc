@@ -68,15 +68,15 @@ void Ledger::append(PartitionId id, MemberIndex member, CopyState state) {
   });
 }
 
-bool Ledger::crowds_host(PartitionId id, MemberIndex member, std::optional<MemberIndex> without,
-                         Fit fit) const {
-  const std::vector<Copy>& chain = draft_.map.partitions[id].chain;
-  const size_t neighbours = std::count_if(chain.begin(), chain.end(), [&](const Copy& copy) {
-    return !copy.replaced && copy.member != without &&
-           shares_.host[copy.member] == shares_.host[member];
-  });
-  return neighbours >= draft_.map.partitions[id].fallback.per_machine ||
-         (fit < Fit::kEvenOnSameHost && neighbours >= shares_.per_host);
+bool Ledger::is_crowded(PartitionId id, MemberIndex member, std::optional<MemberIndex> without,
+                        Fit fit) const {
+  const Partition& partition = draft_.map.partitions[id];
+  Neighbours neighbours(draft_.map.members[member]);
+  for (const Copy& copy : partition.chain) {
+    if (!copy.replaced && copy.member != without) neighbours.count(draft_.map.members[copy.member]);
+  }
+  return !neighbours.leave_room(partition.fallback.spread) ||
+         (fit < Fit::kEvenIfCrowded && !neighbours.leave_room(shares_.limit));
 }
 
 bool Ledger::suits(PartitionId id, MemberIndex member, Fit fit,
@@ -84,7 +84,7 @@ bool Ledger::suits(PartitionId id, MemberIndex member, Fit fit,
   return draft_.map.members[member].up && !holds(draft_.map.partitions[id], member) &&
          (fit >= Fit::kEvenIfDraining || takes_copies(member)) &&
          (fit >= Fit::kEvenIfFull || !draft_.map.members[member].full) &&
-         !crowds_host(id, member, donor, fit);
+         !is_crowded(id, member, donor, fit);
 }
 
 bool Ledger::fits(PartitionId id, MemberIndex member, Fit fit,

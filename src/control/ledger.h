@@ -18,8 +18,8 @@ class Ledger {
   explicit Ledger(Draft& draft);
 
   // How particular to be about a receiver. Each level gives up one wish of the level before. None
-  // puts more copies on a host than the partition's `per_machine`.
-  enum class Fit : uint8_t { kGood, kEvenIfFull, kEvenOnSameHost, kEvenIfDraining };
+  // puts more copies in one place than the partition's `spread` allows.
+  enum class Fit : uint8_t { kGood, kEvenIfFull, kEvenIfCrowded, kEvenIfDraining };
 
   // Whether `member` could take a new copy of the partition, in place of `donor`'s if that is
   // given.
@@ -40,9 +40,9 @@ class Ledger {
   void append(PartitionId id, MemberIndex member, CopyState state);
 
   bool takes_copies(MemberIndex member) const { return shares_.target[member] > 0; }
-  // Whether the other staying copies already use up the allowance of that member's host.
-  bool crowds_host(PartitionId id, MemberIndex member, std::optional<MemberIndex> without,
-                   Fit fit = Fit::kGood) const;
+  // Whether the other staying copies use up the allowance of that member's machine or rack.
+  bool is_crowded(PartitionId id, MemberIndex member, std::optional<MemberIndex> without,
+                  Fit fit = Fit::kGood) const;
   double excess(MemberIndex member) const { return tallies_[member].load - shares_.target[member]; }
   double lasting_excess(MemberIndex member) const {
     return tallies_[member].lasting - shares_.target[member];

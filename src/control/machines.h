@@ -1,10 +1,12 @@
-// Safety is promised in machines. This says how far apart a cluster's members can put its copies.
+// Safety is promised in machines and in racks. This says how far apart a cluster's members can put
+// its copies.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
 #include <vector>
 
+#include "leasehold/result.h"
 #include "wire/partition_map.h"
 
 namespace leasehold::control {
@@ -15,17 +17,30 @@ class Machines {
 
   explicit Machines(const PartitionMap& map);
 
-  size_t number_of(size_t member) const { return numbers_[member]; }
-  // The most copies of one partition that a machine should have. Members that are down count, so
-  // that an outage is no reason to put copies together.
-  size_t limit() const { return limit_; }
-  // How many copies of one partition those members can hold, with `per_machine` on each machine.
-  size_t places(size_t per_machine, Which which) const;
+  // Each is below the number of members.
+  size_t machine_of(size_t member) const { return machines_[member]; }
+  size_t rack_of(size_t member) const { return racks_[member]; }
+  // How many racks the members are in. It is 0 until each that is up or awaited names its own, or
+  // the first to be given a name would have to hold a copy of everything.
+  size_t racks() const { return rack_count_; }
+  // The most copies of one partition that a machine or a rack should have. Members that are down
+  // count, so that an outage is no reason to put copies together.
+  Spread limit() const { return limit_; }
+  // How many copies of one partition those members can hold.
+  size_t places(Spread spread, Which which) const;
 
  private:
+  void number_racks();
+  void number_machines();
+
   const PartitionMap& map_;
-  std::vector<size_t> numbers_;
-  size_t limit_ = 1;
+  std::vector<size_t> machines_;
+  std::vector<size_t> racks_;
+  size_t rack_count_ = 0;
+  Spread limit_{.per_machine = 1};
 };
+
+// Refuses a node that would end the protection of racks by naming none.
+Result<> check_rack(const PartitionMap& map, const Member& node);
 
 }  // namespace leasehold::control

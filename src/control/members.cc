@@ -108,6 +108,7 @@ bool awaits_slower_nodes(const Draft& draft, const std::vector<Holdings>& holdin
 Member newcomer(const Member& self) {
   Member member{self.id, self.incarnation, self.boots, self.address, self.host, self.memory};
   member.kernel = self.kernel;
+  member.rack = self.rack;
   return member;
 }
 
@@ -115,7 +116,7 @@ Member newcomer(const Member& self) {
 // one's copies. It has none for a second one's, which would go to the other members.
 void stop_awaiting_one(PartitionMap& map, const Member& arrival) {
   const auto likeliest = std::ranges::max_element(map.members, {}, [&](const Member& member) {
-    return std::pair(member.awaited(), same_machine(member, arrival));
+    return std::tuple(member.awaited(), same_machine(member, arrival), member.rack == arrival.rack);
   });
   if (likeliest != map.members.end() && likeliest->awaited()) likeliest->rejoin_wait = 0s;
 }
@@ -178,9 +179,9 @@ void readmit(Draft& draft, MemberIndex index, const Presence& node, bool in_chai
     write_off_damage(draft, index, node.damage);
     doubt_layers_of(draft, index);
     if (member.awaited()) await_companions(draft, member, node.rejoin_wait);
-    const bool draining = member.draining;
-    member = newcomer(node.member);
-    member.draining = draining;
+    const Member before = std::exchange(member, newcomer(node.member));
+    member.draining = before.draining;
+    member.set = before.set;
   } else if (member.stopped) {
     return;
   } else if (member.shunned) {

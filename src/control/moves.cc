@@ -21,7 +21,7 @@ std::optional<MemberIndex> misplaced_copy(const Draft& draft, const Ledger& ledg
   std::optional<MemberIndex> worst;
   for (const Copy& copy : draft.map.partitions[id].chain) {
     if (!ledger.takes_copies(copy.member)) return copy.member;
-    if (ledger.crowds_host(id, copy.member, copy.member) &&
+    if (ledger.is_crowded(id, copy.member, copy.member) &&
         (!worst || ledger.excess(copy.member) > ledger.excess(*worst))) {
       worst = copy.member;
     }

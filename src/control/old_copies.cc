@@ -2,7 +2,7 @@
 //
 // Invariant: each write acknowledged since the partition was whole is on `margin + 1` of its
 // holders, as a value, a tombstone or a checkpoint. So after the loss of one, the newest entry
-// among the rest is right. No more than `per_machine` of those are on one machine, so a machine
+// among the rest is right. No more than `spread` allows are on one machine or in one rack, so one
 // that has cost the margin that much costs it no more. A stand-in that took nothing costs none.
 #include "base/probe.h"
 #include "control/draft.h"
@@ -32,9 +32,9 @@ std::vector<Layer> split_unlike(const std::vector<Layer>& layers) {
 }
 
 bool is_paid_for(const Fallback& fallback, const Member& member) {
-  return std::ranges::count_if(fallback.lost, [&](const Machine& machine) {
-           return same_machine(machine, member);
-         }) >= fallback.per_machine;
+  Neighbours neighbours(member);
+  for (const Machine& machine : fallback.lost) neighbours.count(machine);
+  return !neighbours.leave_room(fallback.spread);
 }
 
 // Counts the loss of a holder, and says whether the others make up for it.
@@ -45,7 +45,7 @@ bool spend_margin(const PartitionMap& map, Fallback& fallback, const Member& gon
       return false;
     }
     --fallback.margin;
-    fallback.lost.push_back({gone.host, gone.kernel});
+    fallback.lost.push_back({gone.host, gone.kernel, gone.rack});
   }
   const auto may_follow = [&](const Member& other) {
     return other.id != gone.id && is_paid_for(fallback, other);
@@ -64,17 +64,21 @@ void clear_notes_on_layers(Partition& partition) {
 }
 
 // All of a whole partition is on the copies that stay, so from now on it is as safe as they are.
-void begin_anew(const PartitionMap& map, Partition& partition, size_t limit) {
+void begin_anew(const PartitionMap& map, Partition& partition, Spread limit) {
   Fallback& fallback = partition.fallback;
   fallback.margin = map.copies - 1;
   fallback.lost.clear();
   fallback.layered_in = 0;
   fallback.heirs.clear();
   const auto stays = [](const Copy& copy) { return !is_joining(copy) && !copy.replaced; };
-  fallback.per_machine = std::min(fallback.per_machine, map.copies);
-  while (fallback.per_machine > limit &&
-         count_apart(map, partition.chain, fallback.per_machine - 1, stays) >= map.copies)
-    --fallback.per_machine;
+  Spread& spread = fallback.spread;
+  spread.per_machine = std::min(spread.per_machine, map.copies);
+  for (const auto most : {&Spread::per_machine, &Spread::per_rack}) {
+    Spread tighter = spread;
+    for (tighter.*most = limit.*most; tighter.*most < spread.*most; ++(tighter.*most)) {
+      if (count_apart(map, partition.chain, tighter, stays) >= map.copies) spread = tighter;
+    }
+  }
 }
 
 }  // namespace
@@ -154,15 +158,15 @@ void write_off(Draft& draft, MemberIndex member) {
 // saves a fill, and is what an operator could go back to. So only stand-ins are released then, and
 // only while the chain has all of the partition.
 void release_old_copies(Draft& draft) {
-  const size_t limit = Machines(draft.map).limit();
+  const Spread limit = Machines(draft.map).limit();
   // Copies come together only once the other machines have left the cluster for good.
-  const size_t least = count_up(draft.map) >= draft.map.copies ? limit : 0;
+  const bool may_loosen = count_up(draft.map) >= draft.map.copies;
   for (PartitionId id = 0; id < kPartitions; ++id) {
     Partition& partition = draft.map.partitions[id];
     std::vector<Copy>& chain = partition.chain;
     if (partition.dormant.empty()) clear_notes_on_layers(partition);
     track_former_joiners(draft, id);
-    partition.fallback.per_machine = std::max<size_t>(partition.fallback.per_machine, least);
+    if (may_loosen) partition.fallback.spread.loosen_to(limit);
     const bool whole = is_whole(draft.map, partition);
     if (whole) begin_anew(draft.map, partition, limit);
     if (!whole && partition.fallback.covers()) continue;

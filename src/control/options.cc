@@ -20,6 +20,12 @@ Result<> check_options(const ClusterOptions& options) {
   if (options.name.empty() || !std::all_of(options.name.begin(), options.name.end(), allowed)) {
     return fail(Errc::kInvalidArgument, "a cluster's name is letters, digits, '.', '-' and '_'");
   }
+  constexpr size_t kLongestRack = 255;
+  if (options.rack.size() > kLongestRack ||
+      !std::ranges::all_of(options.rack, absl::ascii_isgraph)) {
+    return fail(Errc::kInvalidArgument, "--rack must be up to {} ASCII characters, with no space",
+                kLongestRack);
+  }
   return check_etcd_options(options);
 }
 

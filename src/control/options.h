@@ -16,6 +16,7 @@ struct ClusterOptions {
   std::string name = "default";   // Keeps clusters that share an etcd apart.
   int copies = 2;
   std::string host;  // The failure domain. The default is the machine's host name.
+  std::string rack;  // Machines that may be lost together. Empty if that is not known.
   // How long the others wait for this node to come back before they make its copies anew.
   std::optional<Duration> rejoin_wait;
   // The least silence after which this node suspects another. It is never under kPingTimeout.

@@ -128,9 +128,9 @@ void recruit(Draft& draft, Ledger& ledger, PartitionId id, bool fresh_copies) {
   // A copy that was on its way out already has the data, but may be beside its successor.
   ledger.change(id, [&](auto& each) {
     for (Copy& copy : each)
-      copy.replaced &= ledger.crowds_host(id, copy.member, {}, Fit::kEvenOnSameHost);
+      copy.replaced &= ledger.is_crowded(id, copy.member, {}, Fit::kEvenIfCrowded);
   });
-  for (const Fit fit : {Fit::kGood, Fit::kEvenIfFull, Fit::kEvenOnSameHost, Fit::kEvenIfDraining}) {
+  for (const Fit fit : {Fit::kGood, Fit::kEvenIfFull, Fit::kEvenIfCrowded, Fit::kEvenIfDraining}) {
     while (!enough_stay(draft, id)) {
       const auto member = next_recruit(draft, ledger, id, fit);
       if (!member) break;

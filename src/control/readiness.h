@@ -4,8 +4,8 @@
 // data too. So it waits for every repair in the cluster, however often it restarts meanwhile. That
 // includes one that is put off, unless its address shows whom it stands for. Any other waits only
 // for its own copies. Neither needs a node that is down, so a cluster can start one node at a time.
-// Both wait for copies that share a machine to move apart, and to head some chains, or a rolling
-// restart would pile those on a few nodes.
+// Both wait for copies that share a machine or a rack to move apart, and to head some chains, or a
+// rolling restart would pile those on a few nodes.
 #pragma once
 
 #include "control/context.h"

@@ -71,13 +71,13 @@ void for_each_flag(auto& partition, auto visit) {
 struct PartitionNotes {
   static PartitionNotes of(const Partition& partition) {
     const Fallback& fallback = partition.fallback;
-    PartitionNotes notes{fallback.per_machine, fallback.lost, fallback.layered_in};
+    PartitionNotes notes{fallback.spread.per_machine, fallback.lost, fallback.layered_in};
     for_each_flag(partition, [&](bool flag) { notes.flags.push_back(flag ? 1 : 0); });
     return notes;
   }
   bool give_to(Partition& partition) const {
     Fallback& fallback = partition.fallback;
-    fallback.per_machine = per_machine;
+    fallback.spread.per_machine = per_machine;
     fallback.lost = lost;
     if (layered_in != 0) fallback.layered_in = layered_in;  // Format 4 forgot it at a loss.
     size_t count = 0;
@@ -97,21 +97,28 @@ struct PartitionNotes {
 
 // What format 5 adds after those, for each member.
 struct MemberMarks {
-  static MemberMarks of(const Member& member) { return {member.suspected, member.stopped}; }
+  static MemberMarks of(const Member& member) {
+    return {member.suspected, member.stopped, member.rack, member.set};
+  }
   bool give_to(Member& member) const {
     member.suspected = suspected;
     member.stopped = stopped;
+    member.rack = rack;
+    member.set = set;
     return true;
   }
 
   uint32_t suspected = 0;
   bool stopped = false;
-  LH_FIELDS(m.suspected, m.stopped)
+  std::string rack;
+  uint16_t set = 0;
+  LH_FIELDS(m.suspected, m.stopped, m.rack, m.set)
 };
 
 // What format 5 adds after those, for each partition of the edit.
-void code_reopening(auto& coder, auto& partition) {
-  coder(partition.fallback.heirs);
+void code_marks(auto& coder, auto& partition) {
+  coder(partition.fallback.heirs, partition.fallback.spread.per_rack);
+  for (auto& machine : partition.fallback.lost) coder(machine.rack);
   for (auto& old : partition.fallback.old_copies) coder(old.joined_in, old.stopped_in, old.left_in);
   if (partition.dormant.empty()) return;
   coder(partition.fallback.had_fresh_copies, partition.fallback.announced_in);
@@ -167,7 +174,7 @@ bool decode_edit(std::string_view entry, Edit& edit) {
   if (decoder.finished()) return true;
   if (!decode_notes<MemberMarks>(decoder, edit.members)) return false;
   decoder(edit.scalars.cold_since);
-  for (Changed<Partition>& change : edit.partitions) code_reopening(decoder, change.value);
+  for (Changed<Partition>& change : edit.partitions) code_marks(decoder, change.value);
   return decoder.finished();
 }
 
@@ -235,7 +242,7 @@ std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
   encoder(edit, fallbacks, more, notes_of<MemberNotes>(edit.members),
           notes_of<PartitionNotes>(edit.partitions), notes_of<MemberMarks>(edit.members),
           to.cold_since);
-  for (const Changed<Partition>& change : edit.partitions) code_reopening(encoder, change.value);
+  for (const Changed<Partition>& change : edit.partitions) code_marks(encoder, change.value);
   return entry;
 }
 

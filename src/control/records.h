@@ -134,9 +134,14 @@ struct Presence {
 
   bool goes_on() const { return !stopped && !evidence.departing; }
 
-  LH_FIELDS(m.member, m.member.kernel, m.copies, m.cluster, m.stopped, m.adopted, m.reconnected,
-            m.leaving, m.report, m.rejoin_wait, m.refusing, m.suspects, m.pace, m.unreached,
-            m.ancestry, m.progress, m.last_versions, m.vote, m.damage, m.evidence)
+  using IsMessage = void;
+  static void fields(auto& m, auto& coder) {
+    coder(m.member, m.member.kernel, m.copies, m.cluster, m.stopped, m.adopted, m.reconnected,
+          m.leaving, m.report, m.rejoin_wait, m.refusing, m.suspects, m.pace, m.unreached,
+          m.ancestry, m.progress, m.last_versions, m.vote);
+    if (is_at_end(coder)) return;  // The farewells of 0.3.0 end here.
+    coder(m.damage.partitions, m.evidence, m.member.rack);
+  }
 };
 
 enum class Verb : uint8_t { kDrain, kUndrain, kForget, kStop, kRecover, kRecoverEmpty };

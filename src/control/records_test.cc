@@ -28,7 +28,7 @@ TEST(Records, TheEditorsNotesAreStored) {
   map.members[2].untried = true;
   map.partitions[5].fallback = {
       .old_copies = {{.member = 1, .sparse = true}, {.member = 2, .stand_in = true}},
-      .per_machine = 1,
+      .spread = {.per_machine = 1},
       .lost = {{"host", 9}},
       .layered_in = 3};
   EXPECT_EQ(*replay({}, {{"log", encode_edit({}, map)}}), map);

@@ -1,72 +1,64 @@
 #include "control/shares.h"
 
 #include <map>
-#include <numeric>
+#include <tuple>
 
 #include "control/machines.h"
 
 namespace leasehold::control {
 namespace {
 
-struct Claim {
+// The cluster, a rack, a machine or a member.
+struct Place {
   double weight = 0;
-  double cap = 0;
-};
+  size_t most = 0;                // Copies of one partition.
+  std::map<size_t, Place> parts;  // By their numbers. A member has none.
 
-// Splits `total` by weight. What a claim's cap keeps it from taking goes to the others.
-std::vector<double> split(double total, const std::vector<Claim>& claims) {
-  std::vector<size_t> order(claims.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::stable_sort(order.begin(), order.end(), [&](size_t a, size_t b) {
-    return claims[a].cap / claims[a].weight < claims[b].cap / claims[b].weight;
-  });
-  double weight = 0;
-  for (const Claim& claim : claims) weight += claim.weight;
-  std::vector<double> parts(claims.size());
-  for (const size_t i : order) {
-    parts[i] = std::min(claims[i].cap, total * claims[i].weight / weight);
-    total -= parts[i];
-    weight -= claims[i].weight;
+  size_t capacity() const {
+    size_t sum = 0;
+    for (const auto& [number, part] : parts) sum += part.capacity();
+    return parts.empty() ? most : std::min(sum, most);
   }
-  return parts;
-}
-
-struct Host {
-  std::vector<size_t> members;
-  std::vector<Claim> claims;
-  double weight = 0;
 };
+
+// Splits `total` by weight. What a part cannot hold goes to the others.
+void split(const Place& place, double total, std::vector<double>& targets) {
+  std::vector<std::tuple<double, size_t, double>> by_room;
+  for (const auto& [number, part] : place.parts) {
+    const auto cap = static_cast<double>(part.capacity() * kPartitions);
+    by_room.emplace_back(cap / part.weight, number, cap);
+  }
+  std::ranges::sort(by_room);
+  double weight = place.weight;
+  for (const auto& [room, number, cap] : by_room) {
+    const Place& part = place.parts.at(number);
+    const double share = std::min(cap, total * part.weight / weight);
+    total -= share;
+    weight -= part.weight;
+    if (part.parts.empty()) targets[number] = share;
+    split(part, share, targets);
+  }
+}
 
 }  // namespace
 
 Shares shares_of(const PartitionMap& map) {
-  Shares shares{.target = std::vector<double>(map.members.size())};
   const Machines machines(map);
-  std::map<size_t, Host> hosts;
+  Shares shares{.target = std::vector<double>(map.members.size()), .limit = machines.limit()};
+  Place cluster;
   for (size_t i = 0; i < map.members.size(); ++i) {
     const Member& member = map.members[i];
-    shares.host.push_back(machines.number_of(i));
     if (!member.up || member.draining) continue;
-    Host& host = hosts[shares.host.back()];
-    const auto weight = static_cast<double>(std::max<uint64_t>(member.memory, 1));
-    host.members.push_back(i);
-    host.claims.push_back({weight, kPartitions});
-    host.weight += weight;
     ++shares.takers;
+    Place& rack = cluster.parts[machines.rack_of(i)];
+    Place& machine = rack.parts[machines.machine_of(i)];
+    rack.most = shares.limit.per_rack;
+    machine.most = shares.limit.per_machine;
+    machine.parts[i].most = 1;
+    for (Place* place : {&cluster, &rack, &machine, &machine.parts[i]})
+      place->weight += static_cast<double>(std::max<uint64_t>(member.memory, 1));
   }
-  shares.per_host = machines.limit();
-
-  std::vector<Claim> claims;
-  for (const auto& [number, host] : hosts) {
-    const size_t places = std::min(shares.per_host, host.members.size());
-    claims.push_back({host.weight, static_cast<double>(places * kPartitions)});
-  }
-  const std::vector<double> totals = split(map.copies * kPartitions, claims);
-  auto total = totals.begin();
-  for (const auto& [number, host] : hosts) {
-    const std::vector<double> parts = split(*total++, host.claims);
-    for (size_t i = 0; i < parts.size(); ++i) shares.target[host.members[i]] = parts[i];
-  }
+  split(cluster, map.copies * kPartitions, shares.target);
   return shares;
 }
 

@@ -16,6 +16,7 @@ struct Totals {
   uint64_t repairing = 0;
   uint64_t no_room = 0;
   uint64_t unavailable = 0;
+  uint64_t in_one_rack = 0;
   std::vector<uint64_t> held;
 };
 
@@ -47,7 +48,7 @@ void log_closed_partitions(const PartitionMap& from, const PartitionMap& to) {
       to.epoch, lost);
 }
 
-void add(const Status& status, const Partition& partition, size_t per_machine, Totals& totals) {
+void add(const Status& status, const Partition& partition, Spread limit, Totals& totals) {
   const PartitionMap& map = *status.map;
   const auto is_up = [&](const Copy& copy) { return map.members[copy.member].up; };
   const auto is_complete = [&](const Copy& copy) { return is_up(copy) && !is_joining(copy); };
@@ -66,7 +67,7 @@ void add(const Status& status, const Partition& partition, size_t per_machine, T
     totals.held[old.member] += holds(partition.chain, old.member) ? 0 : 1;
   }
   // Until a layer is restored, no copy holds the whole partition.
-  const size_t answering = count_apart(map, partition.chain, per_machine, [&](const Copy& copy) {
+  const size_t answering = count_apart(map, partition.chain, limit, [&](const Copy& copy) {
     return partition.dormant.empty() && is_complete(copy) &&
            !status.silent.contains(map.members[copy.member].id);
   });
@@ -74,6 +75,7 @@ void add(const Status& status, const Partition& partition, size_t per_machine, T
   totals.repairing += changing ? 1 : 0;
   totals.no_room += partition.no_room ? 1 : 0;
   totals.unavailable += all_there ? 0 : 1;
+  totals.in_one_rack += partition.fallback.spread.per_rack > partition.fallback.margin ? 1 : 0;
 }
 
 const char* state_of(const Member& member) {
@@ -88,8 +90,9 @@ const char* state_of(const Member& member) {
 nlohmann::json describe(const Status& status) {
   const PartitionMap& map = *status.map;
   Totals totals{.held = std::vector<uint64_t>(map.members.size())};
-  const size_t per_machine = Machines(map).limit();
-  for (const Partition& partition : map.partitions) add(status, partition, per_machine, totals);
+  const Machines machines(map);
+  for (const Partition& partition : map.partitions)
+    add(status, partition, machines.limit(), totals);
   if (map.partitions.empty()) totals.missing = uint64_t{kPartitions} * status.copies;
   const std::vector<uint64_t> waiting = count_waiting(map);
   nlohmann::json members = nlohmann::json::array();
@@ -98,6 +101,8 @@ nlohmann::json describe(const Status& status) {
     members.push_back({{"id", id_text(member.id)},
                        {"address", member.address},
                        {"host", member.host},
+                       {"rack", member.rack},
+                       {"replica_set", member.set},
                        {"up", member.up},
                        {"draining", member.draining},
                        {"awaited", member.awaited()},
@@ -105,6 +110,8 @@ nlohmann::json describe(const Status& status) {
                        {"partitions", totals.held[i]},
                        {"partitions_waiting", waiting[i]}});
   }
+  const auto names_rack = [](const Member& member) { return !member.rack.empty(); };
+  if (std::ranges::none_of(map.members, names_rack)) totals.in_one_rack = 0;
   return {{"epoch", map.epoch},
           {"copies", status.copies},
           {"groups", map.hashing == Hashing::kByGroup},
@@ -113,6 +120,8 @@ nlohmann::json describe(const Status& status) {
           {"stalling", status.stalling},
           {"etcd_reachable", status.etcd_reachable},
           {"members", std::move(members)},
+          {"racks", machines.racks()},
+          {"partitions_in_one_rack", totals.in_one_rack},
           {"copies_missing", totals.missing},
           {"partitions_repairing", totals.repairing},
           {"partitions_no_room", totals.no_room},

@@ -61,13 +61,12 @@ const Presence* Votes::leader() const {
   return best;
 }
 
-// One machine's nodes count once, unless some partition lets its copies come together.
+// A machine's or a rack's nodes count once, unless some partition lets its copies come together.
 bool Votes::could_take_writes(const std::vector<Member>& members) const {
   const Machines machines(map_);
-  size_t per_machine = machines.limit();
-  for (const Partition& partition : map_.partitions)
-    per_machine = std::max<size_t>(per_machine, partition.fallback.per_machine);
-  return machines.places(per_machine, [&](const Member& member) {
+  Spread loosest = machines.limit();
+  for (const Partition& partition : map_.partitions) loosest.loosen_to(partition.fallback.spread);
+  return machines.places(loosest, [&](const Member& member) {
     return std::ranges::count(members, member.id, &Member::id) > 0;
   }) >= map_.copies;
 }

@@ -12,7 +12,7 @@ Turnout turnout(std::string_view hosts, std::string_view parts, uint8_t per_mach
   PartitionMap map{.cluster = 1,
                    .epoch = 1,
                    .copies = 2,
-                   .partitions = {{.fallback = {.per_machine = per_machine}}},
+                   .partitions = {{.fallback = {.spread = {per_machine}}}},
                    .lineage = {{1, 1}}};
   Situation situation;
   for (uint64_t i = 0; i < hosts.size(); ++i) {

@@ -26,6 +26,7 @@ std::set<NodeId> witnessed_candidates(const Draft& draft) {
 
 bool is_known_through(const PartitionMap& map, MemberIndex predecessor, const Member& node) {
   const Member& before = map.members[predecessor];
+  if (!before.rack.empty() && before.rack != node.rack) return false;
   return same_machine(before, node) || std::ranges::none_of(map.members, [&](const Member& other) {
            return other.id != before.id && same_machine(other, before);
          });

@@ -16,7 +16,8 @@ namespace leasehold::control {
 std::set<NodeId> witnessed_candidates(const Draft& draft);
 
 // Whether those who know that member need not know the node that has taken its address. They count
-// the address as a place where writes may have gone, unless they count its machine once already.
+// the address as a place where writes may have gone, unless they count its machine or rack once
+// already.
 bool is_known_through(const PartitionMap& map, MemberIndex predecessor, const Member& node);
 
 // Whether that node is a candidate, and too few members are up to admit it.

@@ -92,6 +92,8 @@ constexpr Figure kClusterGauges[] = {
     {"editor", "1 on the node that edits the map."},
     {"etcd_reachable", "1 while this node reaches etcd."},
     {"copies_missing", "Copies of partitions that are wanted and not in sync."},
+    {"racks", "Racks that the members are in. 0 until each names its own."},
+    {"partitions_in_one_rack", "Partitions that the loss of one rack could lose, with --rack."},
     {"partitions_repairing", "Partitions being copied to a node."},
     {"partitions_no_room", "Partitions whose repair has no room."},
     {"partitions_unavailable", "Partitions whose older keys wait for a node, or for recover."},

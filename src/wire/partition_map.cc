@@ -1,5 +1,7 @@
 #include "wire/partition_map.h"
 
+#include <absl/container/inlined_vector.h>
+
 namespace leasehold {
 
 PartitionMap lone_map(Member self) {
@@ -9,22 +11,21 @@ PartitionMap lone_map(Member self) {
   return map;
 }
 
-size_t count_apart(const PartitionMap& map, const std::vector<Copy>& chain, size_t per_machine,
+size_t count_apart(const PartitionMap& map, const std::vector<Copy>& chain, Spread spread,
                    absl::FunctionRef<bool(const Copy&)> test) {
-  size_t count = 0;
-  for (auto copy = chain.begin(); copy != chain.end(); ++copy) {
-    if (!test(*copy)) continue;
-    const size_t beside = std::count_if(chain.begin(), copy, [&](const Copy& earlier) {
-      return test(earlier) && same_machine(map.members[earlier.member], map.members[copy->member]);
-    });
-    count += beside < per_machine ? 1 : 0;
+  absl::InlinedVector<uint16_t, 8> counted;
+  for (const Copy& copy : chain) {
+    if (!test(copy)) continue;
+    Neighbours neighbours(map.members[copy.member]);
+    for (const uint16_t other : counted) neighbours.count(map.members[other]);
+    if (neighbours.leave_room(spread)) counted.push_back(copy.member);
   }
-  return count;
+  return counted.size();
 }
 
 bool are_enough(const PartitionMap& map, const Partition& partition,
                 absl::FunctionRef<bool(const Copy&)> test) {
-  return count_apart(map, partition.chain, partition.fallback.per_machine, test) >= map.copies;
+  return count_apart(map, partition.chain, partition.fallback.spread, test) >= map.copies;
 }
 
 std::vector<uint16_t> expected_back(const PartitionMap& map, const Partition& partition) {

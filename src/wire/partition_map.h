@@ -77,6 +77,8 @@ struct Member {
   // The epoch since which it may not renew its time to serve, as its machine is silent. Otherwise
   // 0.
   uint32_t suspected = 0;
+  std::string rack;       // Empty if it was given none.
+  uint16_t set = 0;       // Its replica set, or 0 for none. See control/replica_sets.h.
 
   bool awaited() const { return !up && rejoin_wait > Duration{0}; }
 
@@ -139,28 +141,63 @@ struct OldCopy {
 struct Machine {
   std::string host;
   uint64_t kernel = 0;
+  std::string rack;
 
   bool operator==(const Machine&) const = default;
   LH_FIELDS(m.host, m.kernel)
 };
 
 // Each is a Member or a Machine. Containers on one machine have different names, and one kernel.
+// No machine is in two racks.
 bool same_machine(const auto& a, const auto& b) {
-  return (a.kernel != 0 && a.kernel == b.kernel) || a.host == b.host;
+  return ((a.kernel != 0 && a.kernel == b.kernel) || a.host == b.host) &&
+         (a.rack == b.rack || a.rack.empty() || b.rack.empty());
 }
+
+// How many copies of a partition may be together. Members that name no rack count as one rack.
+struct Spread {
+  uint8_t per_machine = UINT8_MAX;
+  uint8_t per_rack = UINT8_MAX;
+
+  bool is_within(Spread limit) const {
+    return per_machine <= limit.per_machine && per_rack <= limit.per_rack;
+  }
+  void loosen_to(Spread other) {
+    per_machine = std::max(per_machine, other.per_machine);
+    per_rack = std::max(per_rack, other.per_rack);
+  }
+  bool operator==(const Spread&) const = default;
+};
+
+// The spread at `member`'s machine and rack, were it added to the others that are counted here.
+class Neighbours {
+ public:
+  explicit Neighbours(const Member& member) : member_(member) {}
+
+  void count(const auto& other) {
+    with_it_.per_machine += same_machine(other, member_) ? 1 : 0;
+    with_it_.per_rack += other.rack == member_.rack ? 1 : 0;
+  }
+  bool leave_room(Spread limit) const { return with_it_.is_within(limit); }
+
+ private:
+  const Member& member_;
+  Spread with_it_{1, 1};
+};
 
 // What stands in for a layer whose last holder is lost: all the other holders, merged by version.
 struct Fallback {
   // How many more holders may be lost with no loss of data. It is `copies - 1` in a whole
-  // partition. One machine costs `per_machine` of it at most, however many holders it had.
+  // partition. A machine or a rack costs no more of it than `spread` says, however many holders
+  // it had.
   uint8_t margin = 0;
   // While the layers are being merged, the term since which the chain has had every write. Older
   // entries prove nothing.
   Term merging = 0;
   Term void_before = 0;  // What `merging` was when a merge lost a layer. Older entries are void.
   std::vector<OldCopy> old_copies;
-  // Of the holders of a write, no more than this many on one machine count towards `copies`.
-  uint8_t per_machine = UINT8_MAX;
+  // Of the holders of a write, no more than this many in one place count towards `copies`.
+  Spread spread;
   std::vector<Machine> lost;  // One for each loss that the margin has paid for.
   // The oldest layer has no version of this term or a later one. 0 if that is not known.
   Term layered_in = 0;
@@ -243,8 +280,8 @@ struct PartitionMap {
 };
 
 // How many of the chain's copies that pass the test count towards `copies`: no more than
-// `per_machine` on one machine. Every judgement of a partition's safety is this count.
-size_t count_apart(const PartitionMap& map, const std::vector<Copy>& chain, size_t per_machine,
+// `spread` allows in one place. Every judgement of a partition's safety is this count.
+size_t count_apart(const PartitionMap& map, const std::vector<Copy>& chain, Spread spread,
                    absl::FunctionRef<bool(const Copy&)> test);
 
 // Whether the chain's copies that pass the test are enough to acknowledge a write.

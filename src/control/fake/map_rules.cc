@@ -264,10 +264,10 @@ Result<> check_step(const PartitionMap& from, const PartitionMap& to,
 }
 
 bool is_whole(const PartitionMap& map) {
-  const size_t per_machine = Machines(map).limit();
+  const Spread limit = Machines(map).limit();
   const auto whole = [&](const Partition& partition) {
     return partition.dormant.empty() && partition.chain.size() == map.copies &&
-           count_apart(map, partition.chain, per_machine, std::not_fn(is_joining)) == map.copies &&
+           count_apart(map, partition.chain, limit, std::not_fn(is_joining)) == map.copies &&
            std::all_of(partition.chain.begin(), partition.chain.end(), [&](const Copy& copy) {
              return copy.state == CopyState::kInSync && map.members[copy.member].up;
            });
