@@ -246,8 +246,11 @@ std::string queues_table(const json& nodes) {
 std::string rack_summary(const json& cluster) {
   const uint64_t racks = number(cluster, "racks");
   const uint64_t exposed = number(cluster, "partitions_in_one_rack");
-  if (exposed == 0)
-    return racks == 0 ? "" : fmt::format("Racks: {}. Any one of them may be lost.\n", racks);
+  if (exposed == 0 && racks == 0) return "";
+  if (exposed == 0) {
+    return fmt::format("Racks: {}. Any one of them may be lost{}.\n", racks,
+                       number(cluster, "copies_missing") > 0 ? " once no copy is missing" : "");
+  }
   const char* why = "their copies have yet to be repaired or moved apart";
   if (racks == 0) why = "some nodes have no --rack";
   if (racks == 1) why = "all nodes are in one rack";

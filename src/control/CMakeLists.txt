@@ -7,10 +7,11 @@ if(LEASEHOLD_TESTS)
   add_subdirectory(fake)
   # The simulations have one thread and take long under a sanitizer.
   set_tests_properties(control PROPERTIES
-                       ENVIRONMENT "GTEST_FILTER=-ControllerTest.*:*Random*:Planner.*:Merge.*:Reopening.*:Safety.*")
+                       ENVIRONMENT "GTEST_FILTER=-ControllerTest.*:*Random*:Planner.*:Merge.*:Reopening.*:Safety.*:Racks.*:ReplicaSets.*")
   add_test(NAME control_planner COMMAND control_test --gtest_filter=Planner.*:Merge.*:Reopening.*:Safety.*-*Random*)
-  set_tests_properties(control_planner PROPERTIES LABELS no-threads)
-  add_test(NAME control_simulation COMMAND control_test --gtest_filter=ControllerTest.*:*Random*)
+  add_test(NAME control_placement COMMAND control_test --gtest_filter=Racks.*:ReplicaSets.*-*Random*:*Hundreds*)
+  set_tests_properties(control_planner control_placement PROPERTIES LABELS no-threads)
+  add_test(NAME control_simulation COMMAND control_test --gtest_filter=ControllerTest.*:*Random*:*Hundreds*)
   set_tests_properties(control_simulation PROPERTIES LABELS release-only)
 
   add_executable(placement_figures figures/main.cc)

@@ -124,14 +124,17 @@ TEST_F(ControllerTest, ANodeOnANewSegmentHasCaughtUpOnlyOnceNoCopyIsMissing) {
 }
 
 TEST_F(ControllerTest, ARollingRestartPilesHeadsOnNoNode) {
-  SimCluster& sim = form(16, 2, 1, 1min);
-  for (size_t node = 0; node < nodes_; ++node) {
-    sim.stop_cleanly(node);
-    sim.start(node);
-    ASSERT_TRUE(sim.run_until([&] { return sim.status(node).caught_up; }, 5s));
-    std::vector<int> heads(nodes_);
-    for (const Partition& each : sim.stored_map().partitions) ++heads[each.chain[0].member];
-    ASSERT_LT(std::ranges::max(heads), 1.25 * kPartitions / nodes_) << node;
+  // Sixteen are eight replica sets, each with one head.
+  for (const auto& [nodes, heading] : {std::pair(5, 5), {16, 8}}) {
+    SimCluster& sim = form(nodes, 2, 1, 1min);
+    for (size_t node = 0; node < nodes_; ++node) {
+      sim.stop_cleanly(node);
+      sim.start(node);
+      ASSERT_TRUE(sim.run_until([&] { return sim.status(node).caught_up; }, 5s));
+      std::vector<int> heads(nodes_);
+      for (const Partition& each : sim.stored_map().partitions) ++heads[each.chain[0].member];
+      ASSERT_LT(std::ranges::max(heads), 1.25 * kPartitions / heading) << node;
+    }
   }
 }
 

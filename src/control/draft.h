@@ -119,6 +119,9 @@ inline bool is_quiet(const PartitionMap& map, const Partition& partition) {
 inline bool is_quiet(const Draft& draft, PartitionId id) {
   return is_quiet(draft.map, draft.map.partitions[id]);
 }
+inline bool is_at_rest(const PartitionMap& map, const Partition& partition) {
+  return is_quiet(map, partition) && partition.dormant.empty();
+}
 
 // A wait that doubles with each of `count` failures.
 inline Duration back_off(Duration first, uint8_t count) { return first * (1 << count) / 2; }
@@ -141,9 +144,10 @@ void retire_stand_in_chains(Draft& draft);  // stand_ins.cc
 void release_old_copies(Draft& draft);      // old_copies.cc
 void place_copies(Draft& draft);            // placement.cc
 void retire_replaced(Draft& draft);         // chains.cc
-void balance_heads(Draft& draft);           // heads.cc
+void order_chains(Draft& draft);            // heads.cc
 
-void place_first_copies(Draft& draft);  // first_map.cc
+void place_first_copies(Draft& draft);       // first_map.cc
+void order_first_chains(PartitionMap& map);  // heads.cc
 
 // Whether the member heads no chain and is about to be given some, or is being given them.
 bool awaits_first_heads(const PartitionMap& map, MemberIndex member);  // heads.cc

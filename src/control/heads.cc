@@ -1,70 +1,94 @@
-// Evens out who heads the chains, without moving data. New copies join at the end, so a member that
-// has joined or restarted would otherwise head none. A handover holds up a partition's writes for
-// two edits, so it waits until all else is done, and is used only on a marked difference.
-// A member that clients cannot reach is made to head none.
+// Puts chains in order, without moving data. A replica set keeps the order that most of its chains
+// have, so a member that restarts comes back as its tail, and nothing is handed over. In a stray
+// partition, each member of a set keeps to its end. Members with no set share the heading evenly.
+// One that clients cannot reach goes last.
+//
+// A handover holds up a partition's writes for two edits, so it waits until all else is done.
+#include <cmath>
+
 #include "base/probe.h"
 #include "control/alike.h"
+#include "control/replica_sets.h"
 
 namespace leasehold::control {
 namespace {
 
-constexpr size_t kMaxHandovers =
-    256;  // Most batches of puts meet even a few, so few rounds are best.
+// Most batches of puts meet even a few, so few rounds are best.
+constexpr size_t kMaxHandovers = 256;
 constexpr double kTolerance = 0.15;  // As a fraction of a member's fair number of heads.
-constexpr double kUnreachedRatio = 2 * kPartitions;  // Outweighs any other.
 
-class HeadCounts {
+class ChainOrder {
  public:
-  explicit HeadCounts(const PartitionMap& map)
-      : heads_(map.members.size()), fair_(map.members.size()) {
+  explicit ChainOrder(const PartitionMap& map) : members_(map.members.size()) {
+    std::vector<size_t> depth(map.members.size());
     for (const Partition& partition : map.partitions) {
-      if (!partition.chain.empty()) ++heads_[partition.chain[0].member];
-      for (const Copy& copy : partition.chain) fair_[copy.member] += 1.0 / map.copies;
+      for (size_t i = 0; i < partition.chain.size(); ++i) {
+        const MemberIndex member = partition.chain[i].member;
+        members_[member].heads += i == 0 ? 1 : 0;
+        members_[member].fair_heads += 1.0 / map.copies;
+        if (mates_in(map, partition.chain, member) + 1 == map.copies) depth[member] += i;
+      }
+    }
+    const std::vector<std::vector<MemberIndex>> mates = mates_of(map);
+    for (size_t i = 0; i < mates.size(); ++i) {
+      const auto is_ahead = [&](size_t mate) {
+        return std::pair(depth[mate], mate) < std::pair(depth[i], i);
+      };
+      if (!mates[i].empty()) members_[i].place = 2 * std::ranges::count_if(mates[i], is_ahead);
     }
   }
 
-  void spare(MemberIndex member) { spared_.insert(member); }
+  void put_last(MemberIndex member) { members_[member].place = SIZE_MAX; }
 
-  // By how much the head would still be ahead of the best other copy, had they changed places.
+  // How badly the chain is out of order. If that is only a matter of evenness, it is by how much
+  // the head would still be ahead of the best other copy, had they changed places.
   double gap(const std::vector<Copy>& chain) const {
-    return ratio(chain[0].member, -1) - ratio(least_busy(chain)->member, 1);
+    if (!std::ranges::is_sorted(chain, {}, std::bind_front(&ChainOrder::place, this)))
+      return INFINITY;
+    return ratio(chain[0], -1) - ratio(*best_head(chain), 1);
   }
+  bool is_out_of_order(const std::vector<Copy>& chain) const { return gap(chain) > kTolerance; }
 
-  // The place of a copy that should head the chain instead, or 0. Counts it as the head.
-  size_t choose(const std::vector<Copy>& chain) {
-    if (gap(chain) <= kTolerance) return 0;
-    const auto best = least_busy(chain);
-    --heads_[chain[0].member];
-    ++heads_[best->member];
-    return best - chain.begin();
+  // Counts its new head as such.
+  std::vector<Copy> arrange(std::vector<Copy> chain) {
+    --members_[chain[0].member].heads;
+    std::swap(chain[0], chain[best_head(chain) - chain.cbegin()]);
+    std::ranges::stable_sort(chain, {}, std::bind_front(&ChainOrder::place, this));
+    ++members_[chain[0].member].heads;
+    return chain;
   }
 
   bool is_owed(const std::vector<Copy>& chain, MemberIndex member) const {
-    return heads_[member] == 0 && least_busy(chain)->member == member && gap(chain) > kTolerance;
+    return members_[member].heads == 0 && best_head(chain)->member == member &&
+           is_out_of_order(chain);
   }
 
  private:
-  std::vector<Copy>::const_iterator least_busy(const std::vector<Copy>& chain) const {
-    return std::min_element(chain.begin(), chain.end(), [&](const Copy& a, const Copy& b) {
-      return ratio(a.member, 1) < ratio(b.member, 1);
-    });
+  static constexpr size_t kNoSet = 1;  // After the heads of sets, and before their other members.
+
+  struct Standing {
+    size_t place = kNoSet;
+    int heads = 0;
+    double fair_heads = 0;
+  };
+
+  size_t place(const Copy& copy) const { return members_[copy.member].place; }
+
+  double ratio(const Copy& copy, int extra) const {
+    const Standing& member = members_[copy.member];
+    return member.place == kNoSet ? (member.heads + extra) / member.fair_heads : 0;
   }
 
-  double ratio(MemberIndex member, int extra) const {
-    return spared_.contains(member) ? kUnreachedRatio : (heads_[member] + extra) / fair_[member];
+  std::vector<Copy>::const_iterator best_head(const std::vector<Copy>& chain) const {
+    return std::ranges::min_element(
+        chain, {}, [&](const Copy& copy) { return std::pair(place(copy), ratio(copy, 1)); });
   }
 
-  std::vector<int> heads_;
-  std::vector<double> fair_;
-  std::set<MemberIndex> spared_;
+  std::vector<Standing> members_;
 };
 
-bool is_at_rest(const PartitionMap& map, const Partition& partition) {
-  return is_quiet(map, partition) && partition.dormant.empty();
-}
-
 // A handover that the head does not complete is called off, so that writes go on.
-void finish_handover(Draft& draft, HeadCounts& counts, PartitionId id) {
+void finish_handover(Draft& draft, ChainOrder& order, PartitionId id) {
   Partition& partition = draft.map.partitions[id];
   const Presence* head = draft.presence(draft.map.members[partition.chain[0].member]);
   const PartitionTerm claim{id, partition.term};
@@ -72,7 +96,7 @@ void finish_handover(Draft& draft, HeadCounts& counts, PartitionId id) {
   if (!waived && head != nullptr &&
       std::count(head->report.quiet.begin(), head->report.quiet.end(), claim) > 0) {
     LH_PROBE("control.head_handed_over");
-    std::swap(partition.chain[0], partition.chain[counts.choose(partition.chain)]);
+    if (order.is_out_of_order(partition.chain)) partition.chain = order.arrange(partition.chain);
     draft.new_term(id);
   } else if (waived ||
              draft.timers.age(Timers::Kind::kHandover, id, partition.term) >= kHandoverTimeout) {
@@ -81,18 +105,18 @@ void finish_handover(Draft& draft, HeadCounts& counts, PartitionId id) {
   }
 }
 
-// The widest gap goes first. A member that is back thus heads the runs that it did before.
-void start_handovers(PartitionMap& map, HeadCounts& counts) {
-  const auto gap = [&](const Alike& alike) { return counts.gap(map.partitions[alike[0]].chain); };
-  const auto is_uneven = [&](const Partition& each) { return counts.gap(each.chain) > kTolerance; };
-  if (std::ranges::none_of(map.partitions, is_uneven)) return;
+// The widest gap goes first.
+void start_handovers(PartitionMap& map, ChainOrder& order) {
+  const auto gap = [&](const Alike& alike) { return order.gap(map.partitions[alike[0]].chain); };
+  const auto is_due = [&](const Partition& each) { return order.is_out_of_order(each.chain); };
+  if (std::ranges::none_of(map.partitions, is_due)) return;
   // Each batch starts somewhere else, so that one that is called off is not tried again at once.
   std::vector<Alike> uneven = quiet_partitions_by_holders(map, map.epoch * 251);
-  std::erase_if(uneven, [&](const Alike& alike) { return gap(alike) <= kTolerance; });
+  std::erase_if(uneven, [&](const Alike& alike) { return !is_due(map.partitions[alike[0]]); });
   for (size_t started = 0; started < kMaxHandovers && !uneven.empty(); ++started) {
     const auto widest = std::ranges::max_element(uneven, {}, gap);
     Partition& partition = map.partitions[widest->back()];
-    partition.handover = counts.choose(partition.chain) != 0;
+    partition.handover = is_due(partition) && order.arrange(partition.chain) != partition.chain;
     widest->pop_back();
     if (widest->empty()) uneven.erase(widest);
   }
@@ -100,36 +124,43 @@ void start_handovers(PartitionMap& map, HeadCounts& counts) {
 
 }  // namespace
 
+void order_first_chains(PartitionMap& map) {
+  ChainOrder order(map);
+  for (int pass = 0; pass < 2; ++pass) {
+    for (Partition& partition : map.partitions) partition.chain = order.arrange(partition.chain);
+  }
+}
+
 bool awaits_first_heads(const PartitionMap& map, MemberIndex member) {
   const auto at_rest = [&](const Partition& each) { return is_at_rest(map, each); };
   if (!std::ranges::all_of(map.partitions, at_rest)) return false;
-  const HeadCounts counts(map);
+  const ChainOrder order(map);
   return std::ranges::any_of(map.partitions, [&](const Partition& each) {
-    return (each.handover && holds(each.chain, member)) || counts.is_owed(each.chain, member);
+    return (each.handover && holds(each.chain, member)) || order.is_owed(each.chain, member);
   });
 }
 
-void balance_heads(Draft& draft) {
-  HeadCounts counts(draft.map);
+void order_chains(Draft& draft) {
+  ChainOrder order(draft.map);
   size_t left = most_outcasts(draft.map);
   for (size_t i = 0; i < draft.map.members.size() && left > 0; ++i) {
     const Presence* node = draft.presence(draft.map.members[i]);
     if (node == nullptr || !node->unreached || !draft.map.members[i].up) continue;
-    counts.spare(i);
+    order.put_last(i);
     --left;
   }
   bool at_rest = draft.membership_has_settled();
   for (PartitionId id = 0; id < kPartitions; ++id) {
     const Partition& partition = draft.map.partitions[id];
     at_rest &= is_at_rest(draft.map, partition) && !partition.handover;
-    if (partition.handover) finish_handover(draft, counts, id);
+    if (partition.handover) finish_handover(draft, order, id);
   }
   // The pause before each batch keeps the share of writes that are held up small.
   if (!at_rest || differ(draft.old, draft.map) ||
       draft.timers.age(Timers::Kind::kRest, draft.old.epoch) < kHandoverPause) {
     return;
   }
-  start_handovers(draft.map, counts);
+  start_handovers(draft.map, order);
 }
 
 }  // namespace leasehold::control

@@ -57,7 +57,7 @@ class Ledger {
     const double surplus = takes_copies(member) ? excess(member) - shares_.target[member] : 0;
     return tallies_[member].outgoing < std::max<double>(move_limit_, surplus);
   }
-  size_t takers() const { return shares_.takers; }
+  const Shares& shares() const { return shares_; }
   size_t draw(size_t bound) { return random_() % bound; }
 
  private:
@@ -79,7 +79,8 @@ class Ledger {
   std::mt19937_64 random_;
 };
 
-// Starts moves: off draining members and crowded hosts, then from fuller members to emptier ones.
+// Starts moves: off draining members and crowded places, then from fuller members to emptier ones,
+// and then into replica sets.
 void start_moves(Draft& draft, Ledger& ledger);  // moves.cc
 
 }  // namespace leasehold::control

@@ -1,13 +1,11 @@
 // IdealCluster holds every step of these tests against the rules in fake/map_rules.h.
 #include <gtest/gtest.h>
 
-#include <numeric>
 #include <random>
 
 #include "control/draft.h"
 #include "control/fake/ideal_cluster.h"
 #include "control/fake/map_rules.h"
-#include "control/partners.h"
 #include "control/readiness.h"
 #include "control/timing.h"
 
@@ -60,7 +58,6 @@ TEST(Planner, MakesNoMapUntilThereAreEnoughNodes) {
 TEST(Planner, SixtyNodesAreEvenAndAJoinMovesLittle) {
   IdealCluster cluster = cluster_of(60);
   EXPECT_LE(highest(cluster.loads()), 1.01 * 2 * kPartitions / 60);
-  EXPECT_LE(highest(cluster.loads(true)), 1.03 * kPartitions / 60);
   for (int nodes = 61; nodes < 64; ++nodes) {
     cluster.add();
     const IdealCluster::Costs costs = cluster.settle();
@@ -98,20 +95,6 @@ TEST(Planner, AWaivedHandoverChangesNoHeadThoughItWasReportedQuiet) {
   EXPECT_EQ(cluster.loads(true), heads);
 }
 
-TEST(Planner, EachHeadForwardsToFewNodesThroughRestartsAndReplacements) {
-  IdealCluster cluster = cluster_of(60);
-  EXPECT_EQ(cluster.next_copies(), std::vector(60, kNextCopies));
-  cluster.restart(7);
-  cluster.settle();
-  EXPECT_LE(highest(cluster.next_copies()), 2 * kNextCopies);
-  cluster.kill(1);
-  cluster.settle();
-  cluster.add();
-  cluster.settle();
-  const std::vector<int> next = cluster.next_copies();
-  EXPECT_LE(std::accumulate(next.begin(), next.end(), 0), 60 * (kNextCopies + 1));
-}
-
 TEST(Planner, InASmallClusterEveryNodeForwardsToEveryOther) {
   for (int nodes = 2; nodes <= 5; ++nodes) {
     for (uint64_t seed = 1; seed <= 3; ++seed) {
@@ -123,7 +106,7 @@ TEST(Planner, InASmallClusterEveryNodeForwardsToEveryOther) {
   }
 }
 
-TEST(Planner, TheRepairOfOneNodeComesFromAllItsPartnersAndGoesToMany) {
+TEST(Planner, TheRepairOfOneNodeComesFromItsPartnerAndGoesToMany) {
   IdealCluster cluster = cluster_of(60);
   cluster.kill(1);
   while (cluster.load(1) > 0) cluster.step();
@@ -134,7 +117,7 @@ TEST(Planner, TheRepairOfOneNodeComesFromAllItsPartnersAndGoesToMany) {
     sources.insert(partition.chain[0].member);
     receivers.insert(partition.chain[1].member);
   }
-  EXPECT_EQ(sources.size(), 2 * kNextCopies);
+  EXPECT_EQ(sources.size(), 1);
   EXPECT_GE(receivers.size(), 45);
 }
 
@@ -409,7 +392,7 @@ TEST(Planner, ANewNodeTakesTheCopiesOfOneThatIsMarkedDownAfterItCame) {
 
 TEST(Planner, ANewNodeIsNotReadyWhileARepairIsPutOff) {
   IdealCluster cluster = patient_cluster(6, 2);
-  for (const NodeId id : {1, 2}) {
+  for (const NodeId id : {1, 3}) {  // Not one replica set.
     cluster.kill(id);
     cluster.settle();
   }

@@ -26,10 +26,10 @@ TEST_F(ControllerTest, ANodeThatClientsCannotReachHeadsNoChainUntilTheyCan) {
 }
 
 TEST_F(ControllerTest, AClientThatReachesFewNodesDoesNotPileEveryHeadOnThem) {
-  SimCluster& sim = form(6);
-  complain_for(sim, {1, 2, 3, 4, 5}, 10s);
+  SimCluster& sim = form(5);  // With no replica sets, so that each has heads to lose.
+  complain_for(sim, {1, 2, 3, 4}, 10s);
   size_t without_heads = 0;
-  for (size_t node = 0; node < 6; ++node) without_heads += sim.heads(node) == 0 ? 1 : 0;
+  for (size_t node = 0; node < 5; ++node) without_heads += sim.heads(node) == 0 ? 1 : 0;
   EXPECT_EQ(without_heads, 1);
 }
 

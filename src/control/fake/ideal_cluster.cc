@@ -4,6 +4,7 @@
 #include "base/error.h"
 #include "control/draft.h"
 #include "control/fake/map_rules.h"
+#include "control/replica_sets.h"
 
 namespace leasehold::control {
 namespace {
@@ -167,6 +168,12 @@ std::vector<int> IdealCluster::next_copies() const {
     }
   }
   return counts;
+}
+
+int IdealCluster::strays() const {
+  return static_cast<int>(std::ranges::count_if(map_.partitions, [&](const Partition& each) {
+    return mates_in(map_, each.chain, each.chain.at(0).member) + 1 < map_.copies;
+  }));
 }
 
 IdealCluster cluster_of(int nodes, uint8_t copies) {

@@ -40,12 +40,15 @@ class IdealCluster {
   Costs settle();
 
   const PartitionMap& map() const { return map_; }
+  PartitionMap& stored_map() { return map_; }
   const Member& member(NodeId id) const { return map_.members.at(map_.find(id).value()); }
   // For each member, how many chains it is in, or heads.
   std::vector<int> loads(bool heads_only = false) const;
   int load(NodeId id) const { return loads().at(map_.find(id).value()); }
   // For each member, how many others it forwards writes to.
   std::vector<int> next_copies() const;
+  // How many partitions are not held by one replica set.
+  int strays() const;
 
   std::set<NodeId> full;               // These have no room for a fill.
   std::set<NodeId> overfull;           // These have none for a restore.

@@ -112,6 +112,12 @@ bool was_an_unused_stand_in(const PartitionMap& from, const PartitionMap& to, Pa
          });
 }
 
+// Whether the loss of both is one loss, since the partition's writes were never only there.
+bool is_one_loss(const Partition& partition, const Machine& lost, const Member& member) {
+  return same_machine(lost, member) ||
+         (lost.rack == member.rack && partition.fallback.spread.per_rack != Spread().per_rack);
+}
+
 // A holder may lose its data only to the margin, or once enough others have all that it has.
 bool erases_too_soon(const PartitionMap& from, const PartitionMap& to, PartitionId id,
                      std::span<const Presence> nodes) {
@@ -128,7 +134,7 @@ bool erases_too_soon(const PartitionMap& from, const PartitionMap& to, Partition
     const bool kept = after.contains(holder) &&
                       (after.at(holder) == since || old.fallback.find(index) != nullptr);
     const auto had_it = [&](const Machine& lost) {
-      return same_machine(lost, from.members[index]);
+      return is_one_loss(old, lost, from.members[index]);
     };
     const bool lost = !to.find(holder) && std::ranges::any_of(partition.fallback.lost, had_it);
     erased += kept || left || lost || was_an_unused_stand_in(from, to, id, holder, nodes) ? 0 : 1;
@@ -233,7 +239,7 @@ const char* fault_in_step(const PartitionMap& from, const PartitionMap& to, Part
   const bool fell_back =
       partition.fallback.margin < old.fallback.margin || may_be_counted_lost(from, to, id) ||
       std::ranges::any_of(from.members, [&](const Member& member) {
-        const auto had_it = [&](const Machine& lost) { return same_machine(lost, member); };
+        const auto had_it = [&](const Machine& lost) { return is_one_loss(old, lost, member); };
         return (!to.find(member.id) && std::ranges::any_of(old.fallback.lost, had_it)) ||
                was_an_unused_stand_in(from, to, id, member.id, nodes);
       });

@@ -10,8 +10,8 @@ namespace leasehold::control {
 namespace {
 
 // How far the highest count is above the mean of the members that take copies, in percent.
-double overshoot(const IdealCluster& cluster, bool heads_only) {
-  const std::vector<int> counts = cluster.loads(heads_only);
+double overshoot(const IdealCluster& cluster) {
+  const std::vector<int> counts = cluster.loads();
   const std::vector<Member>& members = cluster.map().members;
   const auto takers = std::count_if(members.begin(), members.end(),
                                     [](const Member& each) { return each.up && !each.draining; });
@@ -23,9 +23,8 @@ double overshoot(const IdealCluster& cluster, bool heads_only) {
 void settle_and_print(IdealCluster& cluster, const char* event, double least_moves) {
   const IdealCluster::Costs costs = cluster.settle();
   const std::vector<int> next = cluster.next_copies();
-  fmt::print("| {} | {} | {:.1f}% | {:.1f}% | {:.1f}, {} | {} | {:.1f} | {} | {} | {:.1f} ms |\n",
-             cluster.map().members.size(), event, overshoot(cluster, false),
-             overshoot(cluster, true),
+  fmt::print("| {} | {} | {:.1f}% | {} | {:.1f}, {} | {} | {:.1f} | {} | {} | {:.1f} ms |\n",
+             cluster.map().members.size(), event, overshoot(cluster), cluster.strays(),
              std::accumulate(next.begin(), next.end(), 0.0) / static_cast<double>(next.size()),
              *std::max_element(next.begin(), next.end()), costs.recruits, least_moves, costs.edits,
              format_size(costs.bytes),
@@ -44,8 +43,14 @@ void print_figures(int nodes) {
   settle_and_print(cluster, "replacement", 2.0 * kPartitions / nodes);
   cluster.add();
   settle_and_print(cluster, "join", 2.0 * kPartitions / (nodes + 1));
-  cluster.order(2, Verb::kDrain);
-  settle_and_print(cluster, "drain", cluster.load(2));
+  cluster.add();
+  settle_and_print(cluster, "second join", 2.0 * kPartitions / (nodes + 2));
+  for (const NodeId id : {2, 5}) {
+    cluster.order(id, Verb::kDrain);
+    settle_and_print(cluster, "drain", cluster.load(id));
+  }
+  for (int i = 0; i < 2; ++i) cluster.add();
+  settle_and_print(cluster, "two joins", 4.0 * kPartitions / (nodes + 2));
   fmt::print(stderr, "clients get a map of {} at {} nodes\n",
              format_size(wire::encode(cluster.map()).size()), nodes);
 }
@@ -80,10 +85,10 @@ void print_growth(int nodes, int group) {
 
 int main() {
   fmt::print(
-      "| Members | Event | Fullest over mean | Most heads over mean | Next copies: mean, most "
+      "| Members | Event | Fullest over mean | Strays | Next copies: mean, most "
       "| Copies moved | Least possible | Edits | Map bytes written | Longest plan |\n"
       "|---|---|---|---|---|---|---|---|---|---|\n");
-  for (const int nodes : {6, 60, 600}) leasehold::control::print_figures(nodes);
+  for (const int nodes : {6, 60, 256, 600}) leasehold::control::print_figures(nodes);
   leasehold::control::print_exposure(60);
   for (const int nodes : {6, 60, 600}) leasehold::control::print_growth(nodes, nodes - 2);
   leasehold::control::print_growth(60, 1);
