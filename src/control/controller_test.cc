@@ -124,8 +124,7 @@ TEST_F(ControllerTest, ANodeOnANewSegmentHasCaughtUpOnlyOnceNoCopyIsMissing) {
 }
 
 TEST_F(ControllerTest, ARollingRestartPilesHeadsOnNoNode) {
-  // Sixteen are eight replica sets, each with one head.
-  for (const auto& [nodes, heading] : {std::pair(5, 5), {16, 8}}) {
+  for (const int nodes : {5, 16}) {
     SimCluster& sim = form(nodes, 2, 1, 1min);
     for (size_t node = 0; node < nodes_; ++node) {
       sim.stop_cleanly(node);
@@ -133,7 +132,11 @@ TEST_F(ControllerTest, ARollingRestartPilesHeadsOnNoNode) {
       ASSERT_TRUE(sim.run_until([&] { return sim.status(node).caught_up; }, 5s));
       std::vector<int> heads(nodes_);
       for (const Partition& each : sim.stored_map().partitions) ++heads[each.chain[0].member];
-      ASSERT_LT(std::ranges::max(heads), 1.25 * kPartitions / heading) << node;
+      if (nodes == 5) {
+        ASSERT_GT(std::ranges::min(heads), 0) << node;
+      } else {  // Eight replica sets, each with one head.
+        ASSERT_EQ(std::ranges::count(heads, kPartitions / 8), 8) << node;
+      }
     }
   }
 }

@@ -51,6 +51,7 @@ class Ledger {
     return tallies_[member].heads - shares_.target[member] / draft_.map.copies;
   }
   int incoming(MemberIndex member) const { return tallies_[member].incoming; }
+  int outgoing(MemberIndex member) const { return tallies_[member].outgoing; }
   bool can_receive(MemberIndex member) const { return incoming(member) < move_limit_; }
   // One that holds several shares, because most of the cluster came after it, sheds them faster.
   bool can_give(MemberIndex member) const {

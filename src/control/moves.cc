@@ -4,6 +4,7 @@
 // end.
 #include <cmath>
 
+#include "base/probe.h"
 #include "control/alike.h"
 #include "control/ledger.h"
 #include "control/replica_sets.h"
@@ -180,7 +181,8 @@ class Movable {
 
 // A copy arrives before the one that makes room for it leaves.
 bool can_regroup(const PartitionMap& map, const Ledger& ledger, MemberIndex member) {
-  const double extra = ledger.incoming(member) + std::max(0.0, std::floor(ledger.excess(member)));
+  const double extra = std::max(ledger.incoming(member), ledger.outgoing(member)) +
+                       std::max(0.0, std::floor(ledger.excess(member)));
   return !map.members[member].full &&
          extra + 1 <= std::max(1.0, kRegroupShare * ledger.shares().target[member]);
 }
@@ -257,6 +259,7 @@ class Balancer {
   Draft& draft_;
   Ledger& ledger_;
   Movable& movable_;
+  double floor_;
   std::vector<MemberIndex> donors_;
   std::vector<MemberIndex> receivers_;
 };
@@ -291,6 +294,7 @@ bool start_ring(const PartitionMap& map, Ledger& ledger, Movable& movable, Membe
     ring.pop_back();
   }
   for (const Movable::Move& each : ring) move(ledger, each.id, each.donor, each.receiver);
+  if (!ring.empty()) LH_PROBE("control.regrouped");
   return !ring.empty();
 }
 

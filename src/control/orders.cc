@@ -66,10 +66,11 @@ Result<> check_room(PartitionMap map, const std::vector<Order>& orders, uint64_t
   if (machines.places(machines.limit(), [](const Member& member) {
         return member.up && !member.draining;
       }) < map.copies) {
-    return fail(Errc::kInvalidArgument,
-                "too few machines would be left to keep {} copies apart; add a node on another "
-                "machine first, or stop this node and forget it",
-                map.copies);
+    return fail(
+        Errc::kInvalidArgument,
+        "too few machines or racks would be left to keep {} copies apart; add a node elsewhere "
+        "first, or stop this node and forget it",
+        map.copies);
   }
   const uint64_t room = room_for_kept(map);
   kept_bytes = once_repaired(map, kept_bytes);

@@ -61,6 +61,20 @@ def test_a_drain_that_would_leave_every_copy_on_one_machine_is_refused(join):
     nodes[0]("drain", nodes[1].address)
 
 
+def test_ready_and_stat_say_whether_a_rack_may_be_lost(join):
+    first, second = (join("--rack=A", wait=False) for _ in range(2))
+    for node in first, second:
+        node.wait_until_ready()
+    wait_for(lambda: "the loss of a rack would lose data" in first.log)
+    assert b"NOT SAFE from the loss of a rack: 4096 partitions, since all" in first("stat")
+    other = join("--rack=B")
+    wait_for(lambda: b"Racks: 2. Any one of them may be lost." in other("stat"))
+    assert "too few machines or racks" in first.complaint("drain", other.address)
+    flags = (*join.flags, "--memory=16MiB", "--listen=127.0.0.1:0")
+    assert "has no --rack" in complaint("serve", *flags)
+    assert "with no space" in complaint("serve", *flags, "--rack=a b")
+
+
 def test_drain_waits_for_a_node_that_restarts_at_another_address(join, spawn, segment):
     flags = ("--copies=1", f"--segment={segment}")
     node = join(*flags, "--repair-rate=64KiB")

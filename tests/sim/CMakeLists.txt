@@ -32,6 +32,7 @@ if(NOT LEASEHOLD_SANITIZE)
            COMMAND simulate --seeds 1500 --large-puts --require-probes)
   add_test(NAME simulation_of_merges COMMAND simulate --seeds 500 --merges --require-probes)
   add_test(NAME simulation_of_hosts COMMAND simulate --seeds 500 --hosts --require-probes)
+  add_test(NAME simulation_of_racks COMMAND simulate --seeds 500 --racks --require-probes)
   add_test(NAME simulation_of_damage COMMAND simulate --seeds 500 --damage --require-probes)
   add_test(NAME simulation_of_etcd_losses
            COMMAND simulate --seeds 500 --etcd-losses --require-probes)

@@ -28,7 +28,7 @@ std::string describe(const PartitionMap& map) {
       text +=
           fmt::format(" old {}{}", map.members[old.member].address, old.checked ? " checked" : "");
     text += fmt::format(" m{} l{} per{}{}]", fallback.margin, fallback.lost.size(),
-                        fallback.per_machine, fallback.merging != 0 ? " merging" : "");
+                        fallback.spread.per_machine, fallback.merging != 0 ? " merging" : "");
   }
   return text;
 }
@@ -120,7 +120,8 @@ void Fleet::count_losses() {
   }
   std::set<std::string> hosts;
   for (const Member& member : map_.members) {
-    if (!control::is_candidate(member)) hosts.insert(member.host);
+    if (!control::is_candidate(member))
+      hosts.insert(setting.hosts_are_racks ? member.rack : member.host);
     if (wiped_.contains(member.id)) lost_since_whole_.insert(member.id);
   }
   enough_hosts_ &= std::ssize(hosts) >= setting.copies;

@@ -86,6 +86,7 @@ constexpr std::array kMergeProbes{"chain.range_came_after_its_value",
                                   "chain.value_came_after_its_range",
                                   "checkpoint.page_for_one_key"};
 constexpr std::array kHostProbes{"control.stand_ins_merged", "sim.host_lost_within_budget"};
+constexpr std::array kRackProbes{"control.regrouped", "sim.host_lost_within_budget"};
 constexpr std::array kEtcdProbes{"control.map_put_back"};
 constexpr std::array kDamageProbes{"control.damaged_copy_returned"};
 constexpr std::array kLargePutProbes{"session.pieces_missing", "session.put_of_pieces"};
@@ -113,6 +114,7 @@ struct Options {
   bool large_puts = false;
   bool merges = false;
   bool hosts = false;
+  bool racks = false;
   bool etcd_losses = false;
   bool damage = false;
   bool queues = false;
@@ -125,6 +127,7 @@ Verdict run(const Options& options, uint64_t seed) {
   if (options.queues && options.time_limits) return run_timed_queue_seed(seed, options.trace);
   if (options.queues) return run_queue_seed(seed, options.trace);
   if (options.time_limits) return run_timed_seed(seed, options.trace);
+  if (options.racks) return run_racks_seed(seed, options.trace);
   if (options.hosts) return run_hosts_seed(seed, options.trace);
   if (options.etcd_losses) return run_etcd_seed(seed, options.trace);
   if (options.damage) return run_damage_seed(seed, options.trace);
@@ -165,6 +168,7 @@ int simulate(const Options& options) {
   using Names = std::span<const char* const>;
   for (const char* name : options.queues        ? Names(kQueueProbes)
                           : options.merges      ? Names(kMergeProbes)
+                          : options.racks       ? Names(kRackProbes)
                           : options.hosts       ? Names(kHostProbes)
                           : options.etcd_losses ? Names(kEtcdProbes)
                           : options.damage      ? Names(kDamageProbes)
@@ -191,6 +195,7 @@ int main(int argc, char** argv) {
   app.add_flag("--large-puts", options.large_puts,
                "Have many puts reserve room, and travel in pieces");
   app.add_flag("--merges", options.merges, "Have repairs last, and most of them lose a machine");
+  app.add_flag("--racks", options.racks, "Run replica sets in racks, and lose whole racks");
   app.add_flag("--hosts", options.hosts, "Run several nodes on each host, and lose them together");
   app.add_flag("--etcd-losses", options.etcd_losses, "Have etcd lose its data again and again");
   app.add_flag("--damage", options.damage, "Have nodes restart with damaged slots");

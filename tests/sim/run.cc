@@ -307,6 +307,17 @@ Verdict run_hosts_seed(uint64_t seed, bool tracing) {
   return Run(world, setting).judge();
 }
 
+Verdict run_racks_seed(uint64_t seed, bool tracing) {
+  World world(seed, tracing);
+  Setting setting(world, false);
+  setting.lone = false;
+  setting.hosts_are_racks = true;
+  setting.copies = std::max(setting.copies, 2);
+  setting.nodes_per_host = world.one_of({2, 3});
+  setting.nodes = 6 + world.below(3);
+  return Run(world, setting).judge();
+}
+
 Verdict run_etcd_seed(uint64_t seed, bool tracing) {
   World world(seed, tracing);
   Setting setting(world, false);

@@ -18,6 +18,8 @@ Verdict run_seed(uint64_t seed, bool large_puts, bool tracing);
 Verdict run_merge_seed(uint64_t seed, bool tracing);
 // The same, but each host runs several nodes.
 Verdict run_hosts_seed(uint64_t seed, bool tracing);
+// The same, but with enough nodes for replica sets, in racks.
+Verdict run_racks_seed(uint64_t seed, bool tracing);
 // The same, but etcd loses its data again and again.
 Verdict run_etcd_seed(uint64_t seed, bool tracing);
 // Nodes restart on segments that have damaged slots.
