@@ -232,8 +232,10 @@ class Balancer {
     if (!ledger_.can_receive(receiver) || ledger_.excess(receiver) >= 0 ||
         draft_.map.members[receiver].full)
       return std::nullopt;
-    const double lead = can_regroup(draft_.map, ledger_, receiver) ? 1 - kRounding : 1 + kRounding;
     const auto stray = movable_.take_stray(receiver, [&](MemberIndex donor) {
+      const bool regroups =
+          can_regroup(draft_.map, ledger_, receiver) && can_regroup(draft_.map, ledger_, donor);
+      const double lead = regroups ? 1 - kRounding : 1 + kRounding;
       return may_give(donor, receiver, lead) ? std::optional(ledger_.excess(donor)) : std::nullopt;
     });
     if (stray) return stray;
