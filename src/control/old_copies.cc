@@ -141,7 +141,12 @@ void write_off(Draft& draft, PartitionId id, MemberIndex member, bool keeps_data
   draft.new_term(id);
   if (keeps_data) set_aside(partition, *std::ranges::find_if(*layer, is_member));
   std::erase_if(*layer, is_member);
-  if (!layer->empty() || !covered) return;  // See lost_layers.cc.
+  // Old copies cannot begin a chain but by a merge, and with no margin that is an operator's
+  // choice.
+  const bool strands_old_copies = partition.chain.empty() && partition.dormant.size() == 1 &&
+                                  !partition.fallback.old_copies.empty() && unused &&
+                                  !partition.fallback.covers();
+  if (!layer->empty() || !covered || strands_old_copies) return;  // See lost_layers.cc.
   partition.dormant.erase(layer);
   if (!unused || partition.fallback.covers()) fall_back(partition);
   if (partition.dormant.empty()) partition.fallback.merging = 0;

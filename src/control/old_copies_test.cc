@@ -188,6 +188,27 @@ TEST_F(Merge, TheLossOfStandInsCostsOnlyThePartitionsThatTheyTookAWriteFor) {
   EXPECT_TRUE(is_whole(cluster_.map()));
 }
 
+TEST_F(Merge, AnOldCopyThatOutlivesAnUnusedStandInWithNoMarginWaitsForTheOperator) {
+  cluster_ = cluster_of(4);
+  kill({1});
+  cluster_.restart(1);
+  cluster_.node(1).member = cluster_.member(1);
+  cluster_.node(1).stopped = true;
+  cluster_.deaf = {1};
+  Partition& partition = cluster_.stored_map().partitions[0];
+  partition = {.term = partition.term,
+               .dormant = {{{.member = 0, .since = 1, .sparse = true}}},
+               .fallback = {.merging = 1,
+                            .old_copies = {{.member = 1, .since = 1}},
+                            .had_fresh_copies = true,
+                            .heirs = {1}}};
+  forget({1});
+  EXPECT_TRUE(has_lost_layer(cluster_.map().partitions[0]));
+  cluster_.order(0, Verb::kRecover);
+  cluster_.settle();
+  EXPECT_TRUE(is_whole(cluster_.map()));
+}
+
 TEST_F(Merge, NeedsOnlyOneHolderOfALayerThatCameBeforeAllTheRest) {
   Partition partition{.term = 9,
                       .dormant = {{{.member = 1, .since = 1}, {.member = 2, .since = 2}}},
