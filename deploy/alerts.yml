@@ -65,6 +65,13 @@ groups:
         annotations:
           summary: "Copies of {{ $value }} partitions are missing."
           description: "`leasehold stat` shows the repair."
+      - alert: LeaseholdPartitionsInOneRack
+        expr: max by (job) (leasehold_cluster_partitions_in_one_rack) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss of one rack could lose {{ $value }} partitions."
+          description: "`leasehold stat` says why."
       - alert: LeaseholdRepairHasNoRoom
         expr: max by (job) (leasehold_cluster_partitions_no_room) > 0
         for: 5m

@@ -69,14 +69,26 @@ services+=("$init")
 export LEASEHOLD_SECRET_FILE=$work/secret
 each=(srun --overlap --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none
   --ntasks="${#machines[@]}" --ntasks-per-node=1 --cpus-per-task="$SLURM_CPUS_ON_NODE")
+# A leaf switch stands for a rack. But the machines outside a rack hold half of the copies or more,
+# so racks are used only if none has over half of the machines.
+racks_are_even() {
+  timeout "$start_wait" "${each[@]}" printenv SLURM_TOPOLOGY_ADDR | awk -v all="${#machines[@]}" '
+    { sub(/\.[^.]*$/, ""); if (++size[$0] > most) most = size[$0] }
+    END { exit !(NR == all && 2 * most <= all) }'
+}
+racks=
+if [[ ${SLURM_TOPOLOGY_ADDR_PATTERN-} == *switch.node ]]; then
+  racks_are_even && racks=yes || echo "Most machines share a switch, so racks are not used." >&2
+fi
 # A node may take minutes to start, and says nothing if it is killed. So each has a heartbeat.
 # shellcheck disable=SC2016 # Each machine puts in its own name.
 node='(while kill -0 $$ && [[ ! -e $started ]]; do
     echo "starting $SLURMD_NODENAME"
     sleep 1
   done 2>/dev/null &)
-  exec leasehold serve --advertise "$SLURMD_NODENAME:$0" "$@"'
-started=$work/started "${each[@]}" bash -c "$node" "$port" \
+  exec leasehold serve --advertise "$SLURMD_NODENAME:$0" \
+    ${racks:+--rack "${SLURM_TOPOLOGY_ADDR%.*}"} "$@"'
+racks=$racks started=$work/started "${each[@]}" bash -c "$node" "$port" \
   --listen "0.0.0.0:$port" --memory "$memory" --segment none --socket-dir none \
   --copies $((${#machines[@]} > 1 ? 2 : 1)) "${reach_etcd[@]}" >"$work/nodes.log" 2>&1 &
 services+=($!)

@@ -73,6 +73,8 @@ spec:
             # The machine, not the pod. Otherwise both copies of an object could share one.
             - name: LEASEHOLD_HOST
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
+            # A pod cannot read its machine's labels. So this file, from the machine, has its rack.
+            - {name: LEASEHOLD_CONFIG, value: /etc/leasehold-machine.toml}
             - name: HOST_IP
               valueFrom: {fieldRef: {fieldPath: status.hostIP}}
             - {name: LEASEHOLD_LISTEN, value: "[$(HOST_IP)]:7400"}
@@ -101,9 +103,12 @@ spec:
           volumeMounts:
             - {name: shared, mountPath: /dev/shm/leasehold-pods}
             - {name: secret, mountPath: /etc/leasehold, readOnly: true}
+            - {name: machine, mountPath: /etc/leasehold-machine.toml, readOnly: true}
       volumes:
         # On the machine, so that the objects outlive the pod and other pods can reach them.
         - name: shared
           hostPath: {path: /dev/shm/leasehold-pods, type: DirectoryOrCreate}
+        - name: machine
+          hostPath: {path: /var/lib/leasehold-machine.toml, type: FileOrCreate}
         - name: secret
           secret: {secretName: leasehold, defaultMode: 0440}

@@ -66,6 +66,9 @@ def container(spec, machine, network, args=None, mounts=True, **overrides):
         value = each.get("value") or fields[each["valueFrom"]["fieldRef"]["fieldPath"]]
         env[each["name"]] = re.sub(r"\$\((\w+)\)", lambda match: env[match[1]], value)
     env |= {"LEASEHOLD_SECRET_FILE": "secret", **overrides}
+    if "LEASEHOLD_CONFIG" in env:
+        assert env["LEASEHOLD_CONFIG"] in [mount["mountPath"] for mount in spec["volumeMounts"]]
+        env["LEASEHOLD_CONFIG"] = f"m{machine}.toml"
     script = "hostname pod && mount -t tmpfs tmpfs /dev/shm"
     for mount in spec.get("volumeMounts", []):
         if mounts and mount["name"] == "shared":
@@ -88,6 +91,7 @@ def test_a_pod_reaches_the_daemonsets_node_on_its_machine_by_shared_memory(isola
     first, second = (container(node, n, n, **small) for n in (1, 2))
     output = isolated(f"""
         openssl rand -hex 32 > secret
+        echo 'rack = "r1"' > m1.toml; touch m2.toml
         etcd --data-dir /run/etcd --listen-client-urls http://198.18.0.9:2379 \
           --listen-peer-urls http://127.0.0.1:2380 --advertise-client-urls http://m9:2379 2> etcd &
         {first} > first & first=$!
@@ -107,7 +111,7 @@ def test_a_pod_reaches_the_daemonsets_node_on_its_machine_by_shared_memory(isola
     assert "198.18.0.2:7400 tcp (" in output
     assert re.search(r"0\.1:7400 tcp \(.*another network namespace.*mount its /dev/shm/", output)
     assert "survived beside 1 socket\n" in output
-    assert sorted(re.findall(r":7400 +[0-9a-f]{16} +(\w+)", output)) == ["m1", "m2"]
+    assert sorted(re.findall(r":7400 +[0-9a-f]{16} +(\S+)", output)) == ["m2", "r1/m1"]
 
 
 SRUN = """#!/bin/bash
@@ -149,6 +153,15 @@ def test_a_slurm_job_waits_for_a_machine_that_begins_late(isolated, tmp_path):
     late = "until [[ $name$1 != m2bash ]] || (($(grep -c ^starting */nodes.log) > 60)); do sleep 1"
     job = slurm_job(tmp_path, SRUN.replace("SLURMD", f"{late}; done\n  SLURMD", 1), hurried=True)
     isolated(f"{job} 16MiB leasehold put key --value x")
+
+
+@pytest.mark.parametrize(
+    ("switch", "said"), [("s$name", "Racks: 2. Any one"), ("s", "racks are not used")]
+)
+def test_a_slurm_job_takes_its_racks_from_the_switches(isolated, tmp_path, switch, said):
+    srun = SRUN.replace("SLURMD", f"SLURM_TOPOLOGY_ADDR=top.{switch}.$name SLURMD", 1)
+    job = f"SLURM_TOPOLOGY_ADDR_PATTERN=switch.switch.node {slurm_job(tmp_path, srun)}"
+    assert said in isolated(f"{job} 16MiB leasehold stat 2>&1")
 
 
 def test_a_slurm_jobs_certificate_suits_any_clock(isolated, tmp_path):

@@ -222,6 +222,7 @@ TROUBLE = {
     "LeaseholdMemoryKept": {"leasehold_kept_bytes": "16000000x30"},
     "LeaseholdEvictsUnread": {"leasehold_evicted_unread_total": "0+60x30"},
     "LeaseholdSlowRelease": {'leasehold_release_to_free_seconds_bucket{le="+Inf"}': "0+60x30"},
+    "LeaseholdPartitionsInOneRack": {"leasehold_cluster_partitions_in_one_rack": "7x30"},
     "LeaseholdCopiesMissing": {"leasehold_cluster_copies_missing": "7x30"},
     "LeaseholdRepairHasNoRoom": {"leasehold_cluster_partitions_no_room": "7x30"},
     "LeaseholdPartitionsUnavailable": {"leasehold_cluster_partitions_unavailable": "7x30"},
