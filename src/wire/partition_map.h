@@ -77,8 +77,8 @@ struct Member {
   // The epoch since which it may not renew its time to serve, as its machine is silent. Otherwise
   // 0.
   uint32_t suspected = 0;
-  std::string rack;       // Empty if it was given none.
-  uint16_t set = 0;       // Its replica set, or 0 for none. See control/replica_sets.h.
+  std::string rack;  // Empty if it was given none.
+  uint16_t set = 0;  // Its replica set, or 0 for none. See control/replica_sets.h.
 
   bool awaited() const { return !up && rejoin_wait > Duration{0}; }
 
