@@ -63,7 +63,7 @@ bool Repair::step(const Locked& at) {
     Upload upload{.op = {.kind = asks ? Kind::kOffer : Kind::kPut,
                          .origin = *role.repairs,
                          .term = role.term,
-                         .key = std::move(keys.back())},
+                         .key = keys.back()},
                   .repair = true};
     keys.pop_back();
     upload.hash = hash_key(upload.op.key);

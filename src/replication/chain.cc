@@ -18,6 +18,7 @@ namespace {
 using Entry = PendingIndex::Entry;
 
 constexpr size_t kMaxPending = 4096;  // For each partition, and behind each key.
+constexpr size_t kMostUnhurried = 8;  // For each shard.
 
 // Entries that have settled are used again, by the thread that has them in its cache.
 constexpr size_t kMostSpares = 512;
@@ -47,6 +48,15 @@ bool may_answer_from_the_end(const Locked& at, const Operation& op) {
          !role.has_past_holders && role.filled_others == role.others.size();
 }
 
+// What waits must stay far within what may be unconfirmed, in bytes and in slots.
+bool may_wait_for_acknowledgement(const Locked& at, const Pending& pending) {
+  Replica& replica = at.replica;
+  return pending.origin == Origin::kClient && at.role().others.size() == 1 &&
+         at.extras.watchers.size() == 0 && at.extras.pending.size() < kMostUnhurried &&
+         replica.unconfirmed.total() < replica.store().slack() / 4 &&
+         replica.delegations.allows_delay();
+}
+
 void answer_from_the_end(const Locked& at, Pending& pending) {
   const Operation& op = pending.op;
   if (pending.origin != Origin::kChain || pending.result != Status::kOk || at.replica.stopping ||
@@ -74,6 +84,8 @@ void finish(const Locked& at, Pending& pending, Status status, std::string_view 
     LH_PROBE("chain.outlasted_its_term");
     status = Status::kUnsure;
   }
+  if (pending.answered && pending.op.unhurried && !at.role().next && pending.waiter.outlet)
+    return pending.waiter.outlet->acknowledge(pending.waiter.id);
   answer(at, pending.waiter, pending.op, pending.answered ? Status::kAnswered : status, why);
 }
 
@@ -106,6 +118,8 @@ void start(const Locked& at, Upload&& upload) {
     if (may_answer_from_the_end(at, pending.op))
       pending.delegation = at.replica.delegations.add(at.replica.ticks());
     if (!pending.delegation) pending.op.return_to = {};
+    pending.op.unhurried = pending.delegation && may_wait_for_acknowledgement(at, pending);
+    if (pending.op.unhurried) pending.unhurried_on = &at.context.links;
   }
   std::list<Pending>& all = at.partition.pending;
   if (spares.empty()) spares.emplace_back();

@@ -36,13 +36,13 @@ bool may_send(const Locked& at) {
   return at.partition.ready && at.role().duty == Duty::kHead && at.role().enough_copies;
 }
 
-void send_page(const Locked& at, std::string text) {
+void send_page(const Locked& at, std::string_view text) {
   note_page(at);
   const uint64_t hash = hash_key(text);
   at.follow_up({.op = {.kind = Kind::kRecordMiss,
                        .origin = Origin::kRestore,
                        .term = at.role().term,
-                       .key = std::move(text),
+                       .key = text,
                        .version = at.replica.next_version(at),
                        .link = at.partition.newest_link},
                 .hash = hash});
@@ -251,7 +251,7 @@ bool voids_earlier_attempts(const Locked& at, const Key& key) {
     ask_for_checkpoint(at, key.text);
   } else if (at.pending_for(Key(text)) == nullptr) {
     LH_PROBE("checkpoint.page_for_one_key");
-    send_page(at, std::move(text));
+    send_page(at, text);
   }
   return false;
 }

@@ -54,6 +54,17 @@ Time followed_from(const Role& was, const Role& role, Time before, Time now) {
                   was.joining() && was.filled_others == 1 ? now : now + control::kFenceWait);
 }
 
+bool has_spare_machine(const PartitionMap& map) {
+  absl::flat_hash_set<std::string_view> machines;
+  size_t members = 0;
+  for (const Member& member : map.members) {
+    if (!member.up || member.draining || member.full) continue;
+    machines.insert(member.host);
+    ++members;
+  }
+  return (machines.size() == 1 ? members : machines.size()) > map.copies;
+}
+
 }  // namespace
 
 Replica::Replica(store::Store& store, const Clock& clock, Member self,
@@ -81,6 +92,13 @@ Replica::Replica(store::Store& store, const Clock& clock, Member self,
   if (store.had_grouped_keys()) map->hashing = store.state().hashing;
   adopt(map);
   serve_until(kNever);
+}
+
+void Locked::hurry(Pending& pending) const {
+  LH_PROBE("chain.hurried");
+  Links* links = std::exchange(pending.unhurried_on, nullptr);
+  if (role().next) links->hurry(role().next);
+  replica.delegations.note_hurry();
 }
 
 Time Replica::uptime() {
@@ -155,6 +173,7 @@ void Replica::adopt(const std::shared_ptr<const PartitionMap>& map) {
   if (foreign_) return;
   if (!alone_) tick_origin_ = ticks_in(map->sequence_origin);
   const Peers peers = update_peers(*map);
+  delegations.has_spare_machine = has_spare_machine(*map);
   const std::optional<uint16_t> self = map->find(self_.id);
   const bool listed = self && map->members[*self].incarnation == self_.incarnation;
   if (listed) note_catching_up(*map, *self);

@@ -1,0 +1,253 @@
+// A head and its last copy, with their sessions, and the bytes between them moved by the test.
+#include <gtest/gtest.h>
+
+#include "base/test_allocations.h"
+#include "cluster/session.h"
+#include "replication/ack_window.h"
+
+namespace leasehold::cluster {
+namespace {
+
+using replication::AckWindow;
+using Statuses = std::vector<Status>;
+
+constexpr uint64_t kAddress = 77;
+const Statuses kOk{Status::kOk};
+
+struct Node final : Links {
+  explicit Node(uint16_t number) : engine(*store, clock, {{.id = number, .incarnation = number}}) {}
+
+  void send(const std::shared_ptr<Peer>& to, Traffic /*traffic*/, std::string_view frame,
+            std::span<const Bytes> value, std::string_view trailer) override {
+    peer = to;
+    sent.append(frame);
+    for (const Bytes part : value) sent.append(as_text(part));
+    sent.append(trailer);
+  }
+  Context context() { return {store::Guard(*store), evictor, *this}; }
+  void pass(Duration time) {
+    clock.advance(time);
+    Context here = context();
+    engine.tick(here);
+  }
+
+  ManualClock clock;
+  segment::PrivateMemory memory{segment::Geometry::for_memory(kMiB, 0)};
+  std::unique_ptr<store::Store> store = *store::Store::open(memory, clock, {});
+  Engine engine;
+  store::Evictor evictor;
+  std::shared_ptr<Peer> peer;
+  std::string sent;
+};
+
+struct Connection final : Outlet {
+  explicit Connection(Node& owner) : node(owner) {}
+
+  static std::shared_ptr<Connection> to(Node& node, wire::Role role, uint64_t address = 0) {
+    auto made = std::make_shared<Connection>(node);
+    made->session.emplace(node.engine, role,
+                          Session::Ports{made->out, made, [] { return false; }, {}, "", address});
+    return made;
+  }
+
+  void reply(uint32_t id, Status status, Version version, std::string message) override {
+    session->reply(id, status, version, std::move(message));
+  }
+  void acknowledge(uint32_t id) override {
+    ++unhurried;
+    Outlet::acknowledge(id);
+  }
+  bool closed() const override { return false; }
+
+  void take(std::string& bytes) {
+    Context here = node.context();
+    session->feed(here, as_bytes(bytes));
+    bytes.clear();
+  }
+  void for_each_reply(const auto& visit) {
+    wire::FrameReader frames(wire::kMaxReply);
+    for (Bytes rest = as_bytes(out); const auto frame = frames.next(rest);) visit(*frame);
+    out.clear();
+  }
+  Statuses replies() {
+    Statuses all;
+    for_each_reply([&](const wire::Frame& frame) { all.push_back(frame.header.status); });
+    return all;
+  }
+
+  Node& node;
+  std::string out;
+  std::optional<Session> session;
+  size_t unhurried = 0;
+};
+
+class Pair : public testing::Test {
+ protected:
+  Pair() { adopt(3); }
+
+  void adopt(uint16_t members, const leasehold::Partition& partition = {
+                                   1, {{0, CopyState::kInSync, 1}, {1, CopyState::kInSync, 1}}}) {
+    auto map = std::make_shared<PartitionMap>(PartitionMap{.cluster = 1, .copies = 2});
+    map->epoch = head_.engine.replica.epoch() + 1;
+    for (uint16_t i = 0; i < members; ++i)
+      map->members.push_back({.id = i, .incarnation = i, .up = true});
+    map->partitions.assign(kPartitions, partition);
+    for (Node* node : {&head_, &tail_}) {
+      node->engine.adopt(map);
+      node->engine.serve_until(kNever);
+      node->pass(20ms);
+    }
+  }
+
+  void ask(const auto& request) {
+    wire::append_request(requests_, ++ids_, request);
+    to_head_->take(requests_);
+  }
+  void begin_put(std::string_view key, std::string_view value = "value", Retention retention = {}) {
+    ask(wire::Put{.term = 1,
+                  .id = ids_ + 1U,
+                  .floor = first_version(1),
+                  .key = key,
+                  .size = value.size(),
+                  .retention = retention,
+                  .return_to = {kAddress, 5}});
+    Chunker chunker;
+    chunker.add(as_bytes(value));
+    wire::Encoder{requests_.append(value)}(chunker.digest());
+    to_head_->take(requests_);
+    link_->take(head_.sent);
+  }
+  void head_hears() {
+    Context here = head_.context();
+    link_->for_each_reply([&](const wire::Frame& frame) {
+      EXPECT_TRUE(head_.engine.on_peer_reply(here, *head_.peer, frame.header, frame.body));
+    });
+  }
+  void put(std::string_view key, Retention retention = {}) {
+    begin_put(key, "value", retention);
+    head_hears();
+  }
+
+  Node head_{0};
+  Node tail_{1};
+  std::shared_ptr<Connection> to_head_ = Connection::to(head_, wire::Role::kControl);
+  std::shared_ptr<Connection> to_tail_ = Connection::to(tail_, wire::Role::kControl, kAddress);
+  std::shared_ptr<Connection> link_ = Connection::to(tail_, wire::Role::kPeer);
+  std::string requests_;
+  uint32_t ids_ = 0;
+};
+
+TEST_F(Pair, TheLastCopyAloneAnswersAPutAndEachCountOfIt) {
+  put("key", {.reads = 2});
+  wire::Outcome stored;
+  to_tail_->for_each_reply([&](const wire::Frame& frame) { wire::decode(frame.body, stored); });
+  for (const uint64_t id : {8, 9}) {
+    ask(wire::Count{.key = "key",
+                    .version = stored.version,
+                    .reads_left = 2,
+                    .id = id,
+                    .return_to = {kAddress, 6}});
+    link_->take(head_.sent);
+    EXPECT_EQ(to_tail_->replies(), kOk);
+    head_hears();
+  }
+  EXPECT_EQ(to_head_->replies(), Statuses{});
+  EXPECT_EQ(tail_.store->counters()[store::kConsumed], 1U);
+}
+
+TEST_F(Pair, TheHeadAnswersIfTheLastCopyHasLapsedOrHasNoSuchConnection) {
+  tail_.engine.serve_until(tail_.clock.now());
+  put("first");
+  EXPECT_EQ(to_tail_->replies(), Statuses{});
+  EXPECT_EQ(to_head_->replies(), kOk);
+  tail_.engine.serve_until(kNever);
+  to_tail_.reset();
+  put("second");
+  EXPECT_EQ(to_head_->replies(), kOk);
+}
+
+TEST_F(Pair, AJoinerAnswersNoClient) {
+  adopt(3, {1, {{0, CopyState::kInSync, 1}, {1, CopyState::kJoining, 1}}});
+  put("key");
+  EXPECT_EQ(to_tail_->replies(), Statuses{});
+  EXPECT_EQ(to_head_->replies(), kOk);
+}
+
+TEST_F(Pair, AHeadShowsNoOlderStateAndSendsForTheAcknowledgement) {
+  begin_put("key");
+  ASSERT_EQ(to_tail_->replies(), kOk);
+  ASSERT_EQ(link_->unhurried, 1U);
+  ask(wire::Contains{"key"});
+  EXPECT_EQ(to_head_->replies(), Statuses{Status::kBusy});
+  EXPECT_EQ(head_.sent, replication::request_for_replies());
+  link_->take(head_.sent);
+  head_hears();
+  ask(wire::Contains{"key"});
+  EXPECT_EQ(to_head_->replies(), kOk);
+}
+
+TEST_F(Pair, AProgramThatReadsWhatItHasJustPutSoonHasPromptAcknowledgements) {
+  for (int i = 0; i < 1000; ++i) {
+    begin_put("key");
+    ask(wire::Contains{"key"});
+    head_hears();
+  }
+  EXPECT_LE(link_->unhurried, 10U);
+}
+
+TEST_F(Pair, NoAcknowledgementWaitsWithNoSpareMachineOrRoomOrBesideAWatch) {
+  adopt(2);
+  put("first");
+  adopt(3);
+  ask(wire::Watch{"second", 1s});
+  put("second");
+  begin_put("large", std::string(950 * kKiB, 'v'), {.keep = true});
+  head_hears();
+  head_.pass(20ms);
+  put("third");
+  EXPECT_EQ(to_tail_->replies(), Statuses(4, Status::kOk));
+  EXPECT_EQ(link_->unhurried, 0U);
+}
+
+TEST_F(Pair, AHeadIsNotFullOfAPutThatHasBeenAnswered) {
+  const std::string large(600 * kKiB, 'v');
+  begin_put("first", large);
+  ASSERT_EQ(to_tail_->replies(), kOk);
+  begin_put("second", large);
+  ask(wire::Reserve{.id = 99, .size = large.size()});
+  EXPECT_EQ(to_head_->replies(), Statuses(2, Status::kBusy));
+  head_hears();
+  for (const uint64_t id : {98, 99}) ask(wire::Reserve{.id = id, .size = large.size()});
+  EXPECT_EQ(to_head_->replies(), (Statuses{Status::kOk, Status::kFull}));
+}
+
+// They are overwrites, so that no index grows.
+TEST_F(Pair, APutAllocatesNothingOnEitherNode) {
+  const std::string key(60, 'k');
+  size_t before = 0;
+  for (int i = 0; i < 200; ++i) {
+    if (i == 100) before = allocations;
+    put(key);
+    ASSERT_FALSE(to_tail_->out.empty());
+    to_tail_->out.clear();
+  }
+  EXPECT_EQ(allocations - before, 0U);
+}
+
+TEST(AckWindowTest, HoldsOnlyOnABusyLinkAndNeverForLong) {
+  AckWindow window;
+  Time now = 1h;
+  for (int i = 0; i < 1000; ++i) ASSERT_EQ(window.note_acknowledgement(now += 5ms, true), 0s);
+  int messages = 0;
+  std::optional<Time> held_since;
+  for (int i = 0; i < 10000; ++i) {
+    const Duration wait = window.note_acknowledgement(now += 100us, !held_since);
+    ASSERT_LE(now + wait, held_since.value_or(now) + AckWindow::kLongest);
+    held_since = wait > 0s ? std::optional(held_since.value_or(now)) : std::nullopt;
+    messages += wait > 0s ? 0 : 1;
+  }
+  EXPECT_LT(messages, 400);
+}
+
+}  // namespace
+}  // namespace leasehold::cluster
