@@ -1,5 +1,5 @@
 #!/bin/bash
-# For bench/hosts.sh: runs bench/python/weights_broadcast.py on every host.
+# For bench/hosts.sh: runs bench/python/weights_broadcast.py, or else PROGRAM, on every host.
 #
 #   OPTIONS='--tensors 2' bench/hosts.sh 16 512MiB 500mbit bench/weights_hosts.sh
 #
@@ -8,12 +8,13 @@
 
 read -ra options <<<"${OPTIONS:-}"
 rounds=${ROUNDS:-3}
+program=${PROGRAM:-$(dirname "$0")/python/weights_broadcast.py}
 mbit=$(numfmt --from=si --to-unit=1M "$(tr kmg KMG <<<"${link_rate%bit}")")
 [[ ${FAULT:-} ]] && options+=(--ignore-host $((HOSTS - 1)))
 pids=()
 for host in $(seq "$HOSTS"); do
   GLOO_SOCKET_IFNAME=eth0 OMP_NUM_THREADS=1 nsenter --net="/run/net$host" --uts="/run/uts$host" \
-    setsid "$(dirname "$0")/../.venv/bin/python" "$(dirname "$0")/python/weights_broadcast.py" \
+    setsid "$(dirname "$0")/../.venv/bin/python" "$program" \
     --addresses "198.18.0.$host:7400" --secret-file /run/secret --hosts "$HOSTS" \
     --host $((host - 1)) --link-mbit "$mbit" --rounds "$rounds" "${options[@]}" \
     2>"/run/weights$host.log" &

@@ -27,22 +27,28 @@ LEAD_SECONDS = 0.5  # From the signal until publishing begins.
 PATIENCE = 600.0
 
 
-def parse() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+def parser_of_hosts(description: str) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
     option = parser.add_argument
     option("--addresses", required=True)
     option("--secret-file")
     option("--hosts", type=int, required=True)
     option("--host", type=int, required=True, help="this machine's number, from 0")
     option("--run", default="run", help="a name that no earlier run on this cluster has had")
-    option("--publishers", type=int, default=1)
-    option("--readers", type=int, default=4, help="on each host that does not publish")
-    option("--slices", type=int, default=1, help="each host wants one of this many sets of columns")
     option("--model-mib", type=int, default=256)
     option("--tensors", type=int, default=32)
     option("--rounds", type=int, default=3)
     option("--link-mbit", type=float, help="to give times as multiples of one pass over a link")
     option("--interface", help="whose bytes to count; the default is all but loopback")
+    return parser
+
+
+def parse() -> argparse.Namespace:
+    parser = parser_of_hosts(__doc__)
+    option = parser.add_argument
+    option("--publishers", type=int, default=1)
+    option("--readers", type=int, default=4, help="on each host that does not publish")
+    option("--slices", type=int, default=1, help="each host wants one of this many sets of columns")
     option("--ignore-host", type=int, help="one that is to be killed or slowed, and not waited for")
     option("--late", action="store_true", help="readers begin only once the set is published")
     option("--gloo", metavar="HOST:PORT", help="broadcast with Gloo instead; host 0 listens there")
@@ -57,13 +63,37 @@ def link_bytes(interface: str | None) -> list[int]:
     return [sum(int(each[column]) for each in counts) for column in (0, 8)]
 
 
-class Process:
-    """One publisher or reader."""
-
+class Member:
     def __init__(self, options: argparse.Namespace, number: int) -> None:
         self.options = options
         self.name = f"{options.host}.{number}"
         self.client = leasehold.Client(options.addresses, secret_file=options.secret_file)
+
+    def meet(self, topic: str, report: object = None) -> list[Any]:
+        """Returns once every process has come. Host 0 gets their reports."""
+        options, client = self.options, self.client
+        base = f"weights-bench/{options.run}/{topic}"
+        client.put(f"{base}/{self.name}", json.dumps(report).encode(), keep=True, ttl=PATIENCE)
+        reports: list[Any] = []
+        if options.host == 0:
+            keys = [
+                f"{base}/{host}.{number}"
+                for host in range(options.hosts)
+                for number in range(processes_on(options, host))
+                if host != options.ignore_host or topic == "0/ready"
+            ]
+            reports = [json.loads(each or "") for each in client.get_many(keys, wait=PATIENCE)]
+            client.put(base, b"", keep=True, ttl=PATIENCE)
+        if client.get(base, wait=PATIENCE) is None:
+            sys.exit(f"host 0 did not come to {topic}")
+        return reports
+
+
+class Process(Member):
+    """One publisher or reader."""
+
+    def __init__(self, options: argparse.Namespace, number: int) -> None:
+        super().__init__(options, number)
         self.publishes = options.host < options.publishers
         self.rows = (options.model_mib << 20) // options.tensors // COLUMNS // 4
         parts = options.publishers if self.publishes else options.slices
@@ -91,25 +121,6 @@ class Process:
         )
         salt = np.uint32((step * 1_000_003 + tensor) * 2_654_435_761 % 2**32)
         return (rows[:, None] * np.uint32(COLUMNS) + columns) ^ salt
-
-    def meet(self, topic: str, report: object = None) -> list[Any]:
-        """Returns once every process has come. Host 0 gets their reports."""
-        options, client = self.options, self.client
-        base = f"weights-bench/{options.run}/{topic}"
-        client.put(f"{base}/{self.name}", json.dumps(report).encode(), keep=True, ttl=PATIENCE)
-        reports: list[Any] = []
-        if options.host == 0:
-            keys = [
-                f"{base}/{host}.{number}"
-                for host in range(options.hosts)
-                for number in range(processes_on(options, host))
-                if host != options.ignore_host or topic == "0/ready"
-            ]
-            reports = [json.loads(each or "") for each in client.get_many(keys, wait=PATIENCE)]
-            client.put(base, b"", keep=True, ttl=PATIENCE)
-        if client.get(base, wait=PATIENCE) is None:
-            sys.exit(f"host 0 did not come to {topic}")
-        return reports
 
     def move(self, step: int, start: float) -> None:
         options, name = self.options, f"weights-bench/{self.options.run}/model"
