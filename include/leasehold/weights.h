@@ -22,6 +22,7 @@ class Baseline {
   Baseline();
 
  private:
+  friend class Publication;
   friend class Writer;
   std::shared_ptr<delta::ShadowKeeper> keeper_;
 };
@@ -36,11 +37,12 @@ struct PublishOptions {
   // Writers that have a Baseline store only what has changed, and a reader that is up to this many
   // sets behind reads only that. It is at most 256. Sets with a ttl are stored whole.
   uint64_t deltas = 0;
+  const Baseline* baseline = nullptr;  // That of this process's writer.
 };
 
 // Makes the parts, end to end, the one stream of the set called `name`, and frees older sets.
 Result<Version> publish(const Client& client, std::string_view name, std::span<const Bytes> parts,
-                        const PublishOptions& options = {}, const Baseline* baseline = nullptr);
+                        const PublishOptions& options = {});
 // Gives whether there was a set. Readers that hold it still finish.
 Result<bool> remove(const Client& client, std::string_view name);
 

@@ -125,7 +125,7 @@ def publish(
         )
         streams = [(size, each.host) for size, each in zip(plan.sizes, offers, strict=True)]
         with Draft.begin(
-            client, name, streams, plan.index, ttl, wait, _SHARD_BYTES, deltas
+            client, name, streams, plan.index, ttl, wait, _SHARD_BYTES, deltas, baseline
         ) as draft:
             leader.send_orders(draft.ticket(), plan.orders)
             writer = Writer.open(client, name, draft.ticket(), 0, wait, baseline)

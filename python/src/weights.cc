@@ -66,14 +66,17 @@ Scoped<Draft> begin(
     const PyClient& client, nb::handle name,
     const std::vector<std::pair<std::optional<uint64_t>, std::string>>& sizes_and_hosts,
     const nb::bytes& index, std::optional<double> ttl, double wait, uint64_t shard_bytes,
-    uint64_t deltas) {
+    uint64_t deltas, const weights::Baseline* baseline) {
   std::vector<weights::Stream> streams;
   streams.reserve(sizes_and_hosts.size());
   for (const auto& [size, host] : sizes_and_hosts)
     streams.push_back({size.value_or(weights::kOpenSize), host});
   const weights::PublishOptions options{contents(index),
                                         ttl ? to_positive_duration(*ttl, "ttl") : Duration(),
-                                        to_duration(wait, "wait"), shard_bytes, deltas};
+                                        to_duration(wait, "wait"),
+                                        shard_bytes,
+                                        deltas,
+                                        baseline};
   const Key key(name);
   return Scoped(unwrap(
       client.run([&](const Client& c) { return Draft::begin(c, key.text(), streams, options); })));
@@ -160,7 +163,7 @@ void bind_weights(nb::module_& module) {
   nb::class_<weights::Baseline>(module, "Baseline").def(nb::init<>());
   Scoped<Draft>::bind(module, "Draft")
       .def_static("begin", begin, "client"_a, "name"_a, "streams"_a, "index"_a, "ttl"_a.none(),
-                  "wait"_a, "shard_bytes"_a, "deltas"_a = 0)
+                  "wait"_a, "shard_bytes"_a, "deltas"_a = 0, "baseline"_a = nb::none())
       .def("ticket", [](Scoped<Draft>& self) { return self.open().ticket(); })
       .def("commit", [](Scoped<Draft>& self, const std::vector<std::string>& receipts,
                         const nb::bytes& index) {

@@ -8,7 +8,7 @@
 #include "base/units.h"
 #include "client/internals.h"
 #include "client/lookup.h"
-#include "weights/delta/history.h"
+#include "weights/delta/shadow.h"
 #include "weights/strays.h"
 #include "weights/stream_writer.h"
 
@@ -77,7 +77,7 @@ Result<> Publication::begin(std::span<const Stream> streams, const PublishOption
       streams.size(), set_.is_open ? kMostShards : std::ranges::max(set_.sizes) / set_.shard_bytes);
   if (spare_key(longest, kLastSpareKey).size() + (set_.deltas > 0 ? 1 : 0) > kMaxKeySize)
     return Error{Errc::kInvalidArgument, "the name is too long for the keys of the set's shards"};
-  const Maybe<Manifest> previous = make_way();
+  const Maybe<Manifest> previous = make_way(options.baseline);
   LH_TRY(previous);
 
   began_ = boot_time();
@@ -96,10 +96,13 @@ Result<> Publication::begin(std::span<const Stream> streams, const PublishOption
 
 // Frees what dead publishers have left, and gives the manifest that this set is to follow. Older
 // sets may be out of reach, or lost.
-Maybe<Manifest> Publication::make_way() {
+Maybe<Manifest> Publication::make_way(const Baseline* baseline) {
   Maybe<Manifest> last = catalog_.last_manifest();
   if (failed_with(last, Errc::kUnavailable)) return {};
   LH_TRY(last);
+  // The listings would take longer than a delta does. tidy() still frees any rival that has died.
+  const uint64_t finished = baseline != nullptr ? baseline->keeper_->finished.exchange(0) : 0;
+  if (*last && finished == hash_bytes((*last)->set.id)) return last;
   const Result<> freed = free_leftovers(*records_, set_.name);
   if (!failed_with(freed, Errc::kUnavailable)) LH_TRY(freed);
   return last;

@@ -106,7 +106,8 @@ uint64_t SetReader::prepare(Job& job) const {
   uint64_t packed = 0;
   for (const delta::Link& link : std::span(history.links).last(job.packs.size()))
     packed += link.pack_bytes / history.bases.size();
-  if (job.held || !in_buffers_ || delta::covers(with_buffers(job.slices), 0, size_of(job.shard)))
+  if (job.held || !in_buffers_ ||
+      !delta::tiling(with_buffers(job.slices), 0, size_of(job.shard)).empty())
     return packed;
   uint64_t staged = 0;
   for (const Slice& slice : job.slices) staged += slice.buffer.size();

@@ -43,12 +43,13 @@ Result<bool> remove_all_of(const Client& client, std::string_view name) {
 }  // namespace
 
 Result<Version> publish(const Client& client, std::string_view name, std::span<const Bytes> parts,
-                        const PublishOptions& options, const Baseline* baseline) {
+                        const PublishOptions& options) {
   Stream stream{.host = this_host()};
   for (const Bytes part : parts) stream.size += part.size();
   Result<Draft> draft = Draft::begin(client, name, {&stream, 1}, options);
   LH_TRY(draft);
-  Result<Writer> writer = Writer::open(client, name, draft->ticket(), 0, options.wait, baseline);
+  Result<Writer> writer =
+      Writer::open(client, name, draft->ticket(), 0, options.wait, options.baseline);
   LH_TRY(writer);
   LH_TRY(writer->write(parts));
   const Result<std::string> receipt = writer->receipt();

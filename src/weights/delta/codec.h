@@ -24,16 +24,18 @@ uint64_t checksum(Bytes bytes, uint64_t so_far = 0);
 
 struct Change {
   static Change replacing_with(Bytes block);
-  uint64_t size() const { return gaps.size() + low.size() + high.size() + ending.size(); }
+  uint64_t size() const { return gaps.size() + narrow.size() + wide.size() + ending.size(); }
 
   uint64_t result = 0;  // The block's checksum once it has been changed.
-  // Zstandard frames, or empty if no lane has changed. For each that has: how many before it have
-  // not, as a sum of bytes that ends with one under 255; and what to add to each of its bytes.
+  // For each lane that has changed, how many before it have not: bytes to add up, of which the last
+  // is under 255. They are a Zstandard frame unless that would gain little.
   std::string gaps;
-  std::string low;
-  std::string high;
+  bool gaps_are_plain = false;
+  // Frames of what to add to each such lane's first byte. After a 0, `wide` has it for both bytes.
+  std::string narrow;
+  std::string wide;
   std::string ending;  // It replaces the block's last bytes: an odd one, or all.
-  LH_FIELDS(m.result, m.gaps, m.low, m.high, m.ending)
+  LH_FIELDS(m.result, m.gaps, m.gaps_are_plain, m.narrow, m.wide, m.ending)
 };
 
 // One thread's.
@@ -43,10 +45,11 @@ class Codec {
 
   // Makes `old` equal to `fresh`. Gives nothing if so much changed that the block is better sent.
   std::optional<Change> update(std::byte* old, Bytes fresh);
-  // False if the change is not one of such a block. It does not check the result.
-  bool apply(const Change& change, MutableBytes block);
+  // The block is the parts, end to end. False if the change is malformed. It checks no result.
+  bool apply(const Change& change, std::span<const MutableBytes> block);
 
  private:
+  std::optional<size_t> decode(const Change& change);  // Into that many places and steps.
   std::string compress(const uint8_t* bytes, size_t size);
   std::optional<size_t> expand(const std::string& frame, std::vector<uint8_t>& to);
 
@@ -56,8 +59,9 @@ class Codec {
   std::vector<uint16_t> lanes_;
   std::vector<uint16_t> steps_;
   std::vector<uint8_t> gaps_;
-  std::vector<uint8_t> low_;
-  std::vector<uint8_t> high_;
+  std::vector<uint8_t> narrow_;
+  std::vector<uint8_t> wide_;
+  std::vector<uint32_t> places_;
 };
 
 }  // namespace leasehold::weights::delta

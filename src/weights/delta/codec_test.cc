@@ -30,7 +30,8 @@ TEST(Codec, GivesTheExactBytesAtAnySizeWithEveryScanner) {
         std::optional<Change> change = codec.update(shadow.data(), fresh);
         EXPECT_TRUE(size < kBlockBytes || change.has_value() == (share < 0.13));
         if (!change) change = Change::replacing_with(shadow);
-        ASSERT_TRUE(codec.apply(*change, reader));
+        ASSERT_TRUE(codec.apply(*change, {{MutableBytes(reader).first(size / 3),
+                                           MutableBytes(reader).subspan(size / 3)}}));
         ASSERT_TRUE(shadow == fresh && reader == fresh) << size << " " << share;
         EXPECT_EQ(change->result, checksum(fresh));
       }
@@ -57,13 +58,13 @@ TEST(Codec, ADamagedChangeStaysInItsBlockAndIsNoticed) {
   const Block fresh = changed(old, 0.05, random);
   const Change change = codec.update(Block(old).data(), fresh).value();
   Block shorter(100);
-  EXPECT_FALSE(codec.apply(change, shorter));
+  EXPECT_FALSE(codec.apply(change, {{shorter}}));
   for (int round = 0; round < 3000; ++round) {
     Change damaged = change;
-    std::string& field = *std::array{&damaged.gaps, &damaged.low, &damaged.high}[round % 3];
+    std::string& field = *std::array{&damaged.gaps, &damaged.narrow, &damaged.wide}[round % 3];
     field[random() % field.size()] = static_cast<char>(round / 3);
     Block reader = old;
-    const bool accepted = codec.apply(damaged, reader) && checksum(reader) == change.result;
+    const bool accepted = codec.apply(damaged, {{reader}}) && checksum(reader) == change.result;
     ASSERT_TRUE(!accepted || reader == fresh);
   }
 }

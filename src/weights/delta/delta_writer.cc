@@ -173,6 +173,7 @@ Result<> DeltaWriter::finish() {
       LH_TRY(free_unused(records, shadow->history, id));
   }
   keeper_->exchange(std::move(shadow));
+  if (is_own && result.ok()) keeper_->finished = hash_bytes(set_.id);
   return result;
 }
 

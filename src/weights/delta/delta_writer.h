@@ -21,7 +21,7 @@ class DeltaWriter final : public StreamWriter {
 
  private:
   struct Encoded {
-    uint32_t whole = 0;
+    uint64_t whole = 0;
     std::string pack;
   };
 

@@ -70,7 +70,7 @@ Pack Pack::of_update(Codec& codec, MutableBytes group, uint64_t old_size,
     } else {
       source.copy_to(shard);
     }
-    if (changes.empty()) pack.whole |= 1U << (at / shard_bytes);
+    if (changes.empty()) pack.whole |= uint64_t{1} << (at / shard_bytes);
   }
   return pack;
 }

@@ -9,7 +9,7 @@ namespace leasehold::weights::delta {
 
 // A group is large enough that hosts pass its pack on, and so small that a set has many.
 constexpr uint64_t shards_in_a_group(uint64_t shard_bytes) {
-  return std::clamp<uint64_t>(8 * kMiB / shard_bytes, 1, 32);
+  return std::clamp<uint64_t>(16 * kMiB / shard_bytes, 1, 64);
 }
 
 struct Pack {
@@ -17,8 +17,8 @@ struct Pack {
   static Pack of_update(Codec& codec, MutableBytes group, uint64_t old_size,
                         std::span<const Bytes> parts, uint64_t shard_bytes);
 
-  // A bit for each shard that the set stores whole instead. Followers read just these four bytes.
-  uint32_t whole = 0;
+  // A bit for each shard that the set stores whole instead. Followers read just these eight bytes.
+  uint64_t whole = 0;
   std::vector<std::vector<Change>> shards;  // One for each block of the others.
   LH_FIELDS(m.whole, m.shards)
 };

@@ -17,21 +17,20 @@ class Block {
         to_(std::min(from_ + kBlockBytes, patch.size)) {}
 
   bool update(Codec& codec, std::unique_ptr<std::byte[]>& scratch) const {
-    size_t runs = 0;
-    MutableBytes last;
-    for_each([&](uint64_t /*offset*/, MutableBytes own) { ++runs, last = own; });
-    if (runs == 0) return true;
-    const bool whole = covers(patch_.slices, from_, to_);
-    if (whole && patch_.changes.empty()) return patch_.from.empty();
-    if (whole && runs == 1) return change(codec, last) && is_as_published(last);
+    if (const std::vector<MutableBytes> all = tiling(patch_.slices, from_, to_); !all.empty())
+      return patch_.changes.empty() ? patch_.from.empty()
+                                    : change(codec, all) && is_as_published(all);
+    bool is_wanted = false;
+    for_each([&](uint64_t /*offset*/, Bytes /*own*/) { is_wanted = true; });
+    if (!is_wanted) return true;
 
+    // The caller could write to its own memory between the two checksums.
     if (!scratch) scratch = std::make_unique_for_overwrite<std::byte[]>(kBlockBytes);
     const MutableBytes block(scratch.get(), to_ - from_);
     for_each([&](uint64_t at, Bytes own) { std::memcpy(&block[at], own.data(), own.size()); });
-    if (!whole && !patch_.from.empty() && !take_known_part(fingerprint(patch_.from, block)))
-      return false;
-    if (!change(codec, block) || (whole && !is_as_published(block))) return false;
-    if (!whole && !patch_.to.empty()) add_known_part(fingerprint(patch_.to, block));
+    if (!patch_.from.empty() && !take_known_part(fingerprint(patch_.from, block))) return false;
+    if (!change(codec, {&block, 1})) return false;
+    if (!patch_.to.empty()) add_known_part(fingerprint(patch_.to, block));
     for_each(
         [&](uint64_t at, MutableBytes own) { std::memcpy(own.data(), &block[at], own.size()); });
     return true;
@@ -47,14 +46,16 @@ class Block {
     }
   }
 
-  bool change(Codec& codec, MutableBytes block) const {
+  bool change(Codec& codec, std::span<const MutableBytes> block) const {
     return std::ranges::all_of(patch_.changes, [&](std::span<const Change> blocks) {
       return number_ < blocks.size() && codec.apply(blocks[number_], block);
     });
   }
 
-  bool is_as_published(Bytes block) const {
-    return checksum(block) == patch_.changes.back()[number_].result;
+  bool is_as_published(std::span<const MutableBytes> block) const {
+    uint64_t sum = 0;
+    for (const Bytes part : block) sum = checksum(part, sum);
+    return sum == patch_.changes.back()[number_].result;
   }
 
   Fingerprint fingerprint(const std::string& shard, Bytes block) const {
@@ -75,19 +76,23 @@ class Block {
 
 }  // namespace
 
-bool covers(std::span<const Slice> slices, uint64_t from, uint64_t to) {
-  std::vector<std::pair<uint64_t, uint64_t>> spans;
+std::vector<MutableBytes> tiling(std::span<const Slice> slices, uint64_t from, uint64_t to) {
+  std::vector<std::pair<uint64_t, MutableBytes>> found;
   for (const auto& [runs, buffer] : slices) {
     const uint64_t start = runs.offset;
-    const bool has_gaps = runs.count > 1 && runs.stride > runs.length;
-    if (!has_gaps && start < to && start + buffer.size() > from)
-      spans.emplace_back(start, start + buffer.size());
+    const uint64_t end = start + (runs.count - 1) * runs.stride + runs.length;
+    if (start >= to || end <= from) continue;
+    if (end - start > buffer.size()) return {};
+    const uint64_t first = std::max(start, from);
+    found.emplace_back(first, buffer.subspan(first - start, std::min(end, to) - first));
   }
-  std::ranges::sort(spans);
-  for (const auto& [start, end] : spans) {
-    if (start <= from) from = std::max(from, end);
+  std::ranges::sort(found, {}, [](const auto& each) { return each.first; });
+  std::vector<MutableBytes> tiles;
+  for (const auto& [start, bytes] : found) {
+    if (start != from) return {};
+    from += tiles.emplace_back(bytes).size();
   }
-  return from >= to;
+  return from == to ? tiles : std::vector<MutableBytes>();
 }
 
 bool Patch::apply(Codec& codec) const {

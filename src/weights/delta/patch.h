@@ -10,8 +10,8 @@
 
 namespace leasehold::weights::delta {
 
-// Whether the slices are known to have every byte from `from` to `to`.
-bool covers(std::span<const Slice> slices, uint64_t from, uint64_t to);
+// The slices' memory for the bytes from `from` to `to`, in order, if they have each of those once.
+std::vector<MutableBytes> tiling(std::span<const Slice> slices, uint64_t from, uint64_t to);
 
 struct Patch {
   // False if the buffers did not hold the older shard. They may then hold anything.

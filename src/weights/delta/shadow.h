@@ -36,6 +36,9 @@ class ShadowKeeper {
     return std::unique_ptr<Shadow>(kept_.exchange(other.release()));
   }
 
+  // A hash of the id of the last set whose writer left nothing to tidy. A draft takes it.
+  std::atomic<uint64_t> finished{0};
+
  private:
   std::atomic<Shadow*> kept_{nullptr};
 };
