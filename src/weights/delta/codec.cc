@@ -83,7 +83,7 @@ std::optional<Change> Codec::update(std::byte* old, Bytes fresh) {
                 std::string(as_text(block.subspan(even)))};
 }
 
-std::optional<size_t> Codec::decode(const Change& change) {
+std::optional<size_t> Codec::decode(const Change& change, const std::byte* block) {
   std::span gaps(reinterpret_cast<const uint8_t*>(change.gaps.data()), change.gaps.size());
   if (!change.gaps_are_plain) gaps = {gaps_.data(), expand(change.gaps, gaps_).value_or(0)};
   if (gaps.size() > gaps_.size()) return std::nullopt;
@@ -91,6 +91,7 @@ std::optional<size_t> Codec::decode(const Change& change) {
   size_t count = 0;
   uint32_t at = 0;
   for (const uint8_t gap : gaps) {
+    __builtin_prefetch(block += 64);
     const uint32_t ends = gap != kLongGap ? 1 : 0;
     places[count] = at + 2 * gap;
     count += ends;
@@ -101,6 +102,7 @@ std::optional<size_t> Codec::decode(const Change& change) {
   const uint8_t* wide = wide_.data();
   uint16_t* step = steps_.data();
   for (const uint8_t narrow : std::span(narrow_).first(count)) {
+    __builtin_prefetch(block += 64);
     const size_t is_wide = narrow == 0 ? 1 : 0;
     *step++ = narrow + is_wide * (wide[0] | wide[1] << 8);
     wide += 2 * is_wide;
@@ -111,7 +113,7 @@ std::optional<size_t> Codec::decode(const Change& change) {
 bool Codec::apply(const Change& change, std::span<const MutableBytes> block) {
   size_t size = 0;
   for (const MutableBytes part : block) size += part.size();
-  const std::optional<size_t> count = decode(change);
+  const std::optional<size_t> count = decode(change, block.front().data());
   if (!count || change.ending.size() > size || (*count > 0 && places_[*count - 1] + 2 > size))
     return false;
   std::fill_n(&places_[*count], kAhead, size);

@@ -49,7 +49,8 @@ class Codec {
   bool apply(const Change& change, std::span<const MutableBytes> block);
 
  private:
-  std::optional<size_t> decode(const Change& change);  // Into that many places and steps.
+  // Into that many places and steps. Meanwhile `block` comes to the cache.
+  std::optional<size_t> decode(const Change& change, const std::byte* block);
   std::string compress(const uint8_t* bytes, size_t size);
   std::optional<size_t> expand(const std::string& frame, std::vector<uint8_t>& to);
 
