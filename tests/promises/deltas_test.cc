@@ -168,7 +168,8 @@ TEST_F(Deltas, ThePublicCallsPatchABufferInPlace) {
   Version version = 0;
   for (int i = 0; i < 8; ++i) {
     ++state[i];
-    must(weights::publish(*client_, kName, {{as_bytes(state)}}, {.deltas = kDeltas}, &baseline));
+    must(weights::publish(*client_, kName, {{as_bytes(state)}},
+                          {.deltas = kDeltas, .baseline = &baseline}));
     const auto held = must(weights::Snapshot::hold(*client_, kName, {.in_buffers = version}));
     EXPECT_EQ(held->patches(), i > 0);
     must(held->read({{std::as_writable_bytes(std::span(own))}}));

@@ -1,0 +1,46 @@
+# Lossless deltas
+
+Every publish moved the whole model. In a GRPO run on SmolLM2-135M, one step changed 0.3% to 1.8% of the bf16 elements. With NumPy, a step of 1.3% in 269 MB took
+10.5 MB as indices and values, 4.6 MB as XOR and zstd, and 2.4 MB as gaps, differences and zstd. Skipping equal blocks gains nothing: 96% of 4 KiB blocks change.
+
+## The design
+
+| Question | Chosen | Not chosen, by arithmetic alone |
+|---|---|---|
+| Where do deltas live? | Below the byte streams, so ties, fp8, casts and any sharding need no code | By tensor: the codec would know the width, but every path would need it |
+| Where do the old values come from? | A copy in the writer's memory | Reading them back costs a pass over the link, which is what deltas are to save |
+| When is a new base stored? | After its version is published, so only the trainer waits | Before: one step in nine takes a whole pass, which caps the mean gain at 9. An eighth at each step caps it at 8 |
+| What if most has changed? | Each shard is whole or a delta by itself, and its older copy is freed | One choice for a set must wait for the scan, and then readers cannot follow the writer |
+| How is a part of a block proved? | Its process remembers the checksum of what it made | The publisher does not know how readers are cut. Checksums of rows would outweigh the delta |
+
+## What failed
+
+- **Differences of 16-bit lanes gave a wrong bit.** A reader of `uint8` columns can have one byte of a lane, and the carry came from the byte that it lacked. Its own checksum could not
+  see that, since it proves only the starting point. The test of random blocks found it. Differences are now by byte.
+- **A crash between sealing a base and freeing the old one left two**, so the next trainer needed room for three. The test that stops a publisher at each call found it.
+- **Wrong guess: that the link would be the limit.** With 16 hosts on four cores, the cores are. A step took 0.66 to 1.25 s, of which the link needed 0.06.
+
+## What each change gained
+
+These are from profiles of 16 hosts on four Zen 5 cores of a busy machine, with 2% of 256 MiB changed. The changes went in together, so each figure is its phase of the profile, not a run of its own.
+
+| Change | Phase | Before, ms | After, ms |
+|---|---|--:|--:|
+| No listings ahead of a delta, if this process finished the last set | Until the scan begins | over 250 | 60 |
+| A pack for 16 MiB, not 8 | Scanning, and passing packs on | 450 | 175 |
+| Patching a block where its tensors lie; plain gaps, and one small frame in place of three | 15 readers apply | over 450 | 250 |
+
+[Performance](../docs/performance.md#deltas) has the results.
+
+## Many tensors
+
+Fetching 18,432 tensors took 2.4 s, nearly all of it planning in Python. A plan now holds numbers in place of tensors, and is kept under the targets' signature: keys, addresses, strides,
+shapes and dtypes. The identity of the dict or of its tensors would be cheaper, but `state_dict()` makes new ones, and `t_()` or `.data =` changes one in place.
+The index has its step on a line of its own, so that the rest is the same bytes at each step.
+
+## Left to do
+
+- `publish` still describes and places every tensor at each step.
+- A reader of a few columns gets and decodes the changes of all columns.
+- A new base also stores the shards that have never changed, as with a frozen model under LoRA.
+- A follower applies nothing until the set is published, though it could decode ahead.
