@@ -40,7 +40,7 @@ The index has its step on a line of its own, so that the rest is the same bytes 
 
 ## Left to do
 
-- `publish` still describes and places every tensor at each step.
+- Ranks still send each other the description of every tensor at each step.
 - A reader of a few columns gets and decodes the changes of all columns.
 - A new base also stores the shards that have never changed, as with a frozen model under LoRA.
 - A follower applies nothing until the set is published, though it could decode ahead.

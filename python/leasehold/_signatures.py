@@ -54,6 +54,8 @@ def _add(signed: Signed, value: Any, check: Callable[[Any], None], depth: int) -
         if not {*map(type, keys)} <= {str, int}:
             raise _Unusual
         signed.signature.append((kind, len(items), keys))
+        if attributes := getattr(value, "__dict__", None):  # As a module's state dict has.
+            _add(signed, attributes, check, depth + 1)
         if items and {*map(type, items)} <= plain_tensors():
             _add_arrays(signed, items, items)
         else:

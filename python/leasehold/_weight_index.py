@@ -32,10 +32,13 @@ class Index(NamedTuple):
     step: int | None = None
     metadata: Any = None  # An outline.
 
-    def encode(self) -> bytes:
+    def compress(self) -> bytes:
+        return zlib.compress(json.dumps([self.layout, self.blocks]).encode(), 1)
+
+    def encode(self, compressed: bytes = b"") -> bytes:
         """What changes with each step is on a line of its own, so the rest is decoded once."""
         own = json.dumps({"step": self.step, "metadata": self.metadata}).encode()
-        return own + b"\n" + zlib.compress(json.dumps([self.layout, self.blocks]).encode(), 1)
+        return own + b"\n" + (compressed or self.compress())
 
     @classmethod
     def decode(cls, stored: bytes, sizes: list[int]) -> "Index":

@@ -11,18 +11,18 @@ import time
 from collections.abc import Callable, ItemsView, Iterator
 from typing import Any, NamedTuple
 
-from leasehold import _imports, _shards, _targets, _tree, _weight_deltas, _weight_pairs
+from leasehold import _imports, _shards, _signatures, _targets, _tree, _weight_deltas, _weight_pairs
 from leasehold._errors import Error, InvalidArgument
 from leasehold._native import Client, Draft, Writer, remove_weights, this_host
 from leasehold._own_steps import own_steps
 from leasehold._shards import Shard
 from leasehold._targets import Into
 from leasehold._weight_fetch import AllGather, Fetch, errors_shared
-from leasehold._weight_index import Offer, Orders, Written, place
+from leasehold._weight_index import Offer, Orders, Placement, Written, place
 from leasehold._weight_ranks import Follower, Leader, Seat
 from leasehold._weight_runs import identify
 from leasehold._weight_stream import Stream
-from leasehold._weight_writer import cast, check_dtype, checksum, write_stream
+from leasehold._weight_writer import Cast, cast, check_dtype, checksum, write_stream
 
 __all__ = ["Shard", "Stream", "Weights", "fetch", "publish", "remove", "stream"]
 
@@ -90,8 +90,7 @@ def publish(
         dtype = check_dtype(dtype)
         state = dict(state) if isinstance(state, ItemsView) else state
         is_iterator = isinstance(state, Iterator)
-        layout, parts = (_weight_pairs.TO_COME, {}) if is_iterator else _shards.split(state)
-        layout, arrays = cast(layout, parts, dtype)
+        offer, arrays, meshes = _offer(state, dtype)
         outline = _outline_of(metadata)
     except (InvalidArgument, TypeError) as refusal:
         with own_steps(Error):
@@ -99,11 +98,9 @@ def publish(
             seat = _seat(name, run, step, rank, world_size, timeout, wait, meshes)
             _tell_other_ranks(client, seat, str(refusal))
         raise
-    meshes = _shards.meshes(parts)
     if is_iterator and rank is None:
         meshes, state = _weight_pairs.peek_meshes(state)
     seat = _seat(name, run, step, rank, world_size, timeout, wait, meshes)
-    offer = Offer.of(this_host(), layout, parts)
 
     def write(writer: Writer, orders: Orders) -> Written:
         if is_iterator:
@@ -136,12 +133,45 @@ def publish(
     return version
 
 
+_offers = _signatures.Recent[tuple[Offer, set[int]]]()
+_placements = _signatures.Recent[tuple[Placement, bytes]]()
+
+
+def _offer(state: Any, dtype: Any) -> tuple[Offer, list[Any], list[Any]]:
+    """What this rank has, the arrays to write, and their meshes."""
+    if isinstance(state, Iterator):
+        return Offer.of(this_host(), _weight_pairs.TO_COME, {}), [], []
+
+    def describe() -> tuple[Offer, list[Any], list[Any]]:
+        layout, parts = _shards.split(state)
+        layout, arrays = cast(layout, parts, dtype)
+        return Offer.of(this_host(), layout, parts), arrays, _shards.meshes(parts)
+
+    def without_arrays() -> tuple[Offer, set[int]]:
+        offer, arrays, _ = describe()
+        return offer, {i for i, each in enumerate(arrays) if isinstance(each, Cast)}
+
+    if (signed := _signatures.sign(state)) is None:
+        return describe()
+    offer, casts = _offers.get((this_host(), repr(dtype), signed.signature), without_arrays)
+    arrays = [Cast(each, dtype) if i in casts else each for i, each in enumerate(signed.data)]
+    return offer, arrays, _shards.meshes_among(signed.given)
+
+
 class _Plan:
     """What each rank is to write of states that are known whole."""
 
     def __init__(self, offers: list[Offer], step: int | None, metadata: Any) -> None:
-        self._placement = place(offers, step, metadata)
-        self.index = self._placement.stored.encode()
+        def make() -> tuple[Placement, bytes]:
+            placement = place(offers, None, None)
+            return placement, placement.stored.compress()
+
+        self._placement, compressed = _placements.get(
+            json.dumps(offers), make
+        )  # 1 is not 1.0 there.
+        self.index = self._placement.stored._replace(step=step, metadata=metadata).encode(
+            compressed
+        )
         self.orders, self.sizes = self._placement.orders, self._placement.sizes
 
     def commit(self, draft: Draft, written: list[Written]) -> int:

@@ -269,6 +269,26 @@ def test_a_plan_is_not_used_for_targets_that_have_changed(client, change):
     assert all(torch.equal(each.float(), state[key]) for key, each in own.items())
 
 
+def test_a_publisher_that_keeps_its_plan_stores_each_new_value(client):
+    tensor = torch.arange(4.0).reshape(2, 2)
+    for value in [1, 1.0, True, 0.0, -0.0, "1", None]:
+        for _ in range(3):
+            weights.publish(client, "policy", {"a": tensor.add_(1).t_(), "value": value})
+            got = weights.fetch(client, "policy").state
+            assert repr(got["value"]) == repr(value) and got["a"].equal(tensor)
+
+
+def test_an_iterator_that_is_cast_makes_deltas_and_a_stream_reads_them(client):
+    masters = {f"w{i}": torch.randn(SHAPE) for i in range(4)}
+    sampler = Sampler(client, {key: torch.zeros(SHAPE).bfloat16() for key in masters})
+    for step in range(5):
+        masters["w1"][:, ::50] += 1
+        weights.publish(client, "policy", iter(masters.items()), dtype=torch.bfloat16, deltas=2)
+        wanted = {key: each.bfloat16() for key, each in masters.items()}
+        assert sampler.fetch() < (0.02 if step else 1.01) and same(sampler.state, wanted)
+        assert all(each.equal(wanted[key]) for key, each in weights.stream(client, "policy"))
+
+
 def test_a_plan_keeps_no_tensor_alive(client):
     weights.publish(client, "policy", {"a": torch.ones(3)})
     own = {"a": torch.zeros(3)}
