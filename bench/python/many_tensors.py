@@ -20,6 +20,7 @@ def main() -> None:
     parser.add_argument("--every", type=int, default=1, help="one element in so many changes")
     parser.add_argument("--deltas", type=int, default=0)
     parser.add_argument("--steps", type=int, default=8)
+    parser.add_argument("--polls", type=int, default=3, help="in a row, at each step")
     options = parser.parse_args()
     model = torch.randn(options.tensors, options.elements, dtype=torch.bfloat16)
     state = {f"experts.{i}.weight": row for i, row in enumerate(model)}
@@ -42,7 +43,7 @@ def main() -> None:
             timed("publish", weights.publish, client, "w", state, step=step, **deltas)
             version, _ = timed("fetch", weights.fetch, client, "w", into=own, newer_than=version)
             assert torch.stack([*own.values()]).view(torch.int16).equal(model.view(torch.int16))
-            for _ in range(3):
+            for _ in range(options.polls):
                 assert not timed("poll", weights.fetch, client, "w", into=own, newer_than=version)
             timed("copy", lambda: [own[key].copy_(each) for key, each in state.items()])
     for what, (first, *later) in times.items():
