@@ -9,9 +9,9 @@
 #include "client/damaged_copies.h"
 #include "client/hedging.h"
 #include "client/janitor.h"
-#include "client/key_kinds.h"
 #include "client/queue_placement.h"
 #include "client/queue_renewer.h"
+#include "client/read_patterns.h"
 #include "client/router.h"
 #include "client/task_writes.h"
 
@@ -43,7 +43,7 @@ class Core {
   Hedging hedging;
   AbandonedWrites abandoned_writes;
   TaskWrites task_writes;
-  KeyKinds key_kinds;
+  ReadPatterns read_patterns;
   std::atomic<Time> last_get_at{Time(0)};
   DamagedCopies damaged_copies;
   Placement placement{salt};

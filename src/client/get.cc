@@ -118,7 +118,7 @@ void get_all(client::Core& core, Keys keys, const BufferSource& buffers, Duratio
       call.progressed(now);
     client::read_for_caller(call, reads);
     FoundList again;
-    absl::InlinedVector<client::Holding*, 1> left;
+    absl::InlinedVector<client::Holding*, wire::kLongestRun> left;
     for (size_t i = 0; i < reads.size(); ++i) {
       Found& item = present[i];
       if (reads[i].result.ok()) {

@@ -136,7 +136,8 @@ bool cut_off(const Source& source, std::span<const Source> all, Time now) {
 }
 
 // With `may_retry`, it leaves in `parts` those that were cut off, all for the first stream.
-void transfer(Call& call, Parts& parts, bool may_retry) {
+// `meanwhile` runs once the requests have left.
+void transfer(Call& call, Parts& parts, bool may_retry, absl::FunctionRef<void()> meanwhile) {
   absl::InlinedVector<Source, 1> sources;
   for (const Part& part : parts) {
     auto* source = std::find_if(sources.begin(), sources.end(),
@@ -151,7 +152,11 @@ void transfer(Call& call, Parts& parts, bool may_retry) {
     const std::shared_ptr<const Routes> routes = call.core().router.current();
     for (Flow* flow : remote)
       flow->silence_timeout = routes && routes->map.copies > 1 ? kFetchTimeout : kNever;
-    drive(call, remote);
+    Driver driver(call);
+    driver.add(remote);
+    driver.run([] { return true; });
+    meanwhile();
+    driver.run();
   }
   parts.clear();
   const Time now = boot_time();
@@ -187,28 +192,33 @@ Result<> prepare(RangeRead& read, Time now) {
 void read_all(Call& call, std::span<RangeRead> reads) {
   absl::InlinedVector<RangeRead*, 1> wanted;
   uint64_t bytes = 0;
-  std::optional<Time> now;
   for (RangeRead& read : reads) {
     if (read.result.ok()) read.result = prepare(read, call.started());
-    if (!read.result.ok()) continue;
-    if (read.carried.empty()) {
-      wanted.push_back(&read);
-      bytes += read.buffer.size();
-    } else {
-      read.result = read_carried(read, now ? *now : now.emplace(boot_time()));
-    }
+    if (!read.result.ok() || !read.carried.empty()) continue;
+    wanted.push_back(&read);
+    bytes += read.buffer.size();
   }
+  const auto read_all_carried = [&] {
+    std::optional<Time> now;
+    for (RangeRead& read : std::exchange(reads, {})) {
+      if (read.result.ok() && !read.carried.empty())
+        read.result = read_carried(read, now ? *now : now.emplace(boot_time()));
+    }
+  };
   std::vector<Pin> pins;
   if (bytes >= kLongRead) {
     for (RangeRead* read : wanted) {
       if (!read->holding->grant.released) pins.emplace_back(*read->holding);
     }
+    read_all_carried();
     read_from_mirrors(call, wanted);
   }
   Parts parts;
   parts.reserve(wanted.size());
   for (RangeRead* read : wanted) add_parts(*read, parts);
-  for (int attempt = 1; !parts.empty(); ++attempt) transfer(call, parts, attempt < kFetchAttempts);
+  for (int attempt = 1; !parts.empty(); ++attempt)
+    transfer(call, parts, attempt < kFetchAttempts, read_all_carried);
+  read_all_carried();
 }
 
 void read_for_caller(Call& call, std::span<RangeRead> reads) {

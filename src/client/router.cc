@@ -80,6 +80,7 @@ std::vector<Routes::Way> ways_of(const Routes& routes) {
   for (PartitionId id = 0; id < ways.size(); ++id) {
     const std::vector<Copy>& chain = routes.partition(id).chain;
     ways[id].term = routes.partition(id).term;
+    ways[id].copies = chain.size();
     if (!chain.empty() && is_up(chain[0])) ways[id].head = chain[0].member;
     if (chain.size() > 1 && std::ranges::all_of(chain, is_sound))
       ways[id].tail = chain.back().member;

@@ -19,12 +19,13 @@ using rpc::Stream;
 class Call;
 
 struct Routes {
-  // All that a write needs of its partition, so that routing a key touches one cache line.
+  // All that most calls need of a partition, so that routing a key touches one cache line.
   struct Way {
     static constexpr uint16_t kNone = UINT16_MAX;
     Term term = 0;
     uint16_t head = kNone;  // If it is up.
     uint16_t tail = kNone;  // If it is another, and every copy is up and in sync.
+    uint16_t copies = 0;
   };
 
   PartitionMap map;  // Without its partitions.

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/per_thread.h"
 #include "rpc/endpoint.h"
+#include "rpc/reply_buffer.h"
 #include "wire/socket.h"
 
 namespace leasehold::rpc {
@@ -25,10 +26,6 @@ constexpr Duration kTrimAfter = 1s;
 // A twin's node is pinged after the first of these, and given up if that takes the second.
 constexpr Duration kDoubtTwinAfter = 200ms;
 constexpr Duration kLongestPing = kTwinsPatience - kDoubtTwinAfter;
-
-struct Scratch {
-  std::vector<std::byte> bytes = std::vector<std::byte>(256 * kKiB);
-};
 
 bool worth_resetting(wire::Channel& channel, Duration silence) {
   return silence >= kResetSlowAfter || (silence >= kResetCutAfter && channel.rings() == nullptr &&
@@ -215,18 +212,17 @@ bool Connection::receive(Time now) {
   if (closed() || std::exchange(receiving_, true)) return false;
   const absl::Cleanup done = [this] { receiving_ = false; };
   std::array<std::byte, kKiB> spare;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-  Scratch* const own = has_rings() || role_ == wire::Role::kPeer ? nullptr : per_thread<Scratch>();
-  // A handler may release a lease, and so have this thread look at another connection.
-  std::vector<std::byte> scratch =
-      own != nullptr ? std::move(own->bytes) : std::vector<std::byte>();
-  const std::optional<Bytes> bytes = channel_.peek(scratch.empty() ? spare : MutableBytes(scratch));
+  ReplyBuffer* const own =
+      has_rings() || role_ == wire::Role::kPeer ? nullptr : per_thread<ReplyBuffer>();
+  const MutableBytes scratch = own != nullptr ? own->lend() : MutableBytes();
+  const std::optional<Bytes> bytes = channel_.peek(scratch.empty() ? spare : scratch);
   looked_at_ = now;
   bool sound = bytes.has_value();
   for (Bytes rest = bytes.value_or(Bytes()); sound && !rest.empty() && !closed();) {
     const std::optional<wire::Frame> frame = frames_.next(rest);
     sound = frame ? dispatch(*frame, now) : !frames_.oversized();
   }
-  if (!scratch.empty()) own->bytes = std::move(scratch);
+  if (!scratch.empty()) own->give_back();
   if (!sound) lose();
   if (!bytes || bytes->empty()) return false;
   channel_.consume(*bytes, bytes->size());

@@ -73,7 +73,6 @@ class ClientCosts : public ClusterTest {
     }));
   }
 
-  // The least of many tries, since a dial, a slow node or the janitor may add to any one.
   Costs of_putting(uint64_t count) const {
     std::deque<std::string> keys;
     std::vector<PutItem> items;
@@ -81,14 +80,43 @@ class ClientCosts : public ClusterTest {
       items.push_back(
           {keys.emplace_back(numbered("a/key/too/long/for/a/short/string/", items.size())),
            as_bytes(value_)});
+    return least_of([&] {
+      for (const Maybe<Version>& result : client_->put_many(items)) must(result);
+    });
+  }
+
+  Costs of_reading(uint64_t count, bool leased) const {
+    std::deque<std::string> names;
+    while (names.size() < count)
+      put(names.emplace_back(numbered("a/key/too/long/for/a/short/string/", names.size())), value_);
+    const std::vector<std::string_view> keys(names.begin(), names.end());
+    std::vector<std::byte> buffer(value_.size());
+    const BufferSource buffers = [&](std::span<BufferRequest> requests) {
+      for (BufferRequest& request : requests) request.data = buffer.data();
+    };
+    std::vector<Lease> leases;
+    const auto get = [&] {
+      for (const Maybe<uint64_t>& size : client_->get_many_with(keys, buffers))
+        EXPECT_TRUE(must(size));
+    };
+    const auto lease = [&] {
+      for (Maybe<Lease>& each : client_->get_leased(keys, buffers))
+        leases.push_back(must(std::move(each)).value());
+      client_->release_many(leases);
+      leases.clear();
+    };
+    return leased ? least_of(lease) : least_of(get);
+  }
+
+  // The least of many tries, since a dial, a slow node or the janitor may add to any one.
+  static Costs least_of(absl::FunctionRef<void()> call) {
     Costs least{INT_MAX, INT_MAX, INT_MAX, INT_MAX, INT_MAX};
     for (int tries = 0; tries < 100; ++tries) {
       costs = {};
-      const std::vector<Maybe<Version>> results = client_->put_many(items);
+      call();
       for (const auto cost : {&Costs::allocations, &Costs::locks, &Costs::clock_readings,
                               &Costs::sends, &Costs::empty_reads})
         least.*cost = std::min(least.*cost, costs.*cost);
-      for (const Maybe<Version>& result : results) must(result);
     }
     return least;
   }
@@ -112,6 +140,22 @@ TEST_F(ClientCosts, OfABatchDoNotGrowWithItsKeys) {
   EXPECT_LT(batch.clock_readings, kKeys / 4);
   EXPECT_LE(batch.sends, kNodes);
   EXPECT_EQ(batch.empty_reads, 0);
+}
+
+TEST_F(ClientCosts, OfOneGet) {
+  const Costs get = of_reading(1, false);
+  EXPECT_LE(get.allocations, kSanitized ? 2 : 1);
+  EXPECT_LE(get.locks, 2);
+  EXPECT_EQ(get.sends, 1);
+}
+
+TEST_F(ClientCosts, OfALeasedBatchAreNoAllocationOrClockReadingAndTwoLocksForEachKey) {
+  constexpr int kKeys = 128;
+  const Costs batch = of_reading(kKeys, true);
+  EXPECT_LE(batch.allocations, 12 + 6 * kNodes + (kSanitized ? kKeys : 0));
+  EXPECT_LE(batch.locks, 2 * kKeys + 4 * kNodes);
+  EXPECT_LT(batch.clock_readings, kKeys / 3);
+  EXPECT_TRUE(eventually([&] { return of_reading(16, true).sends <= kNodes; }));
 }
 
 TEST_F(ClientCosts, APutIsAnsweredByTheTailThoughTheClientHasNeverCalledIt) {

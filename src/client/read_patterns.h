@@ -12,25 +12,26 @@
 
 namespace leasehold::client {
 
-enum class KeyKind : uint8_t {
+enum class ReadPattern : uint8_t {
   kHeavy,    // Hot or large, so clients spread over its copies. It is the first guess.
   kLight,    // It is read at the tail, so that a batch wakes fewer nodes.
   kCounted,  // Only the head grants it.
 };
 
-inline KeyKind kind_of(const wire::Grant& grant) {
-  if (grant.counted) return KeyKind::kCounted;
-  return grant.hot || grant.size > wire::kMaxInline ? KeyKind::kHeavy : KeyKind::kLight;
+inline ReadPattern pattern_of(const wire::Grant& grant) {
+  if (grant.counted) return ReadPattern::kCounted;
+  return grant.hot || grant.size > wire::kMaxInline ? ReadPattern::kHeavy : ReadPattern::kLight;
 }
 
-class KeyKinds {
+class ReadPatterns {
  public:
-  KeyKind guess(std::string_view key) const {
-    return kinds_[place_of(key)].load(std::memory_order_relaxed);
+  ReadPattern guess(std::string_view key) const {
+    return patterns_[place_of(key)].load(std::memory_order_relaxed);
   }
-  void note(std::string_view key, KeyKind kind) {
-    std::atomic<KeyKind>& guess = kinds_[place_of(key)];
-    if (guess.load(std::memory_order_relaxed) != kind) guess.store(kind, std::memory_order_relaxed);
+  void note(std::string_view key, ReadPattern pattern) {
+    std::atomic<ReadPattern>& guess = patterns_[place_of(key)];
+    if (guess.load(std::memory_order_relaxed) != pattern)
+      guess.store(pattern, std::memory_order_relaxed);
   }
 
  private:
@@ -46,7 +47,7 @@ class KeyKinds {
     return hash % kPlaces;
   }
 
-  std::array<std::atomic<KeyKind>, kPlaces> kinds_{};
+  std::array<std::atomic<ReadPattern>, kPlaces> patterns_{};
 };
 
 }  // namespace leasehold::client
