@@ -163,16 +163,28 @@ def _cut(raw: _arrays.Raw, sizes: Sequence[int]) -> list[memoryview]:
 
 
 def read(leased: Leased, keys: Mapping[str, Sequence[str]]) -> dict[str, Any]:
-    """Each field's rows, as the built-in backend would give them."""
+    """Each field's column, as the built-in backend would give it."""
+    return {field: _assemble(*stored) for field, stored in _read_stored(leased, keys).items()}
+
+
+def read_rows(leased: Leased, keys: Mapping[str, Sequence[str]]) -> dict[str, Any]:
+    """A list of each field's values."""
+    stored = _read_stored(leased, keys).items()
+    return {field: [*map(_decode, rows, places)] for field, (_, rows, places) in stored}
+
+
+def _read_stored(
+    leased: Leased, keys: Mapping[str, Sequence[str]]
+) -> dict[str, tuple[_arrays.Raw, list[_Row | None], list[memoryview]]]:
     raws, places = {}, {}
     for field, column in keys.items():
         sizes = [leased.leases[key].size - _HEADER.size for key in column]
         raws[field] = _arrays.allocate(sum(sizes))
         places[field] = _cut(raws[field], sizes)
     flatten = itertools.chain.from_iterable
-    headers = iter(_read_rows(leased, [*flatten(keys.values())], [*flatten(places.values())]))
+    headers = iter(_read_into(leased, [*flatten(keys.values())], [*flatten(places.values())]))
     return {
-        field: _assemble(raws[field], [*itertools.islice(headers, len(rows))], rows)
+        field: (raws[field], [*itertools.islice(headers, len(rows))], rows)
         for field, rows in places.items()
     }
 
@@ -180,7 +192,10 @@ def read(leased: Leased, keys: Mapping[str, Sequence[str]]) -> dict[str, Any]:
 def _assemble(raw: _arrays.Raw, rows: list[_Row | None], places: list[memoryview]) -> Any:
     if shapes := _joinable_shapes(rows):
         return _join(raw, shapes)
-    values = [_decode(row, place) for row, place in zip(rows, places, strict=True)]
+    return pack([*map(_decode, rows, places)])
+
+
+def pack(values: list[Any]) -> Any:
     # The built-in backend takes a column of TensorDicts, but cannot give it back.
     if all(isinstance(value, TensorDict) for value in values):
         return maybe_dense_stack(values)
@@ -189,7 +204,7 @@ def _assemble(raw: _arrays.Raw, rows: list[_Row | None], places: list[memoryview
     return AsyncSimpleStorageManager._pack_field_values(values)
 
 
-def _read_rows(leased: Leased, keys: Sequence[str], places: list[memoryview]) -> list[_Row | None]:
+def _read_into(leased: Leased, keys: Sequence[str], places: list[memoryview]) -> list[_Row | None]:
     """Fills `places` with the rows' bytes, and gives their headers.
 
     Any read fetches whole checksum chunks. So each row's first chunk, which has the header, is read

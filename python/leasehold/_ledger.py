@@ -28,12 +28,14 @@ REQUEST, ANSWER = ZMQRequestType.PUT_DATA, ZMQRequestType.PUT_DATA_RESPONSE
 REFUSALS = {each.__name__: each for each in (InvalidArgument, StorageKeyNotFoundError)}
 
 STAMP = "_leasehold"  # Each way of cutting and joining a BatchMeta keeps such a name.
-_SAMPLE = None  # The key of a sample's id in its record, beside the fields.
+_SAMPLE = (
+    "\0id"  # The key of a sample's id, beside its fields. A checkpoint may hold only str keys.
+)
 _REMOVAL_SECONDS = 30.0  # After this, a caller that was to remove rows may have died.
 
 # A sample's index, partition and stamp. One with no stamp is whichever has that index now.
 Named = tuple[int, str, str | None]
-Record = dict[Any, str]
+Record = dict[str, str]
 
 
 class Ledger:
@@ -64,7 +66,7 @@ class Ledger:
             meta.global_indexes, meta.partition_ids, meta._custom_backend_meta, strict=True
         ):
             own.clear()
-            own[STAMP] = self._generation + self._record(index, partition)[_SAMPLE]
+            own[STAMP] = self._name(index, partition)[2]
         return meta
 
     def _record(self, index: int, partition: str) -> Record:
@@ -114,22 +116,42 @@ class Ledger:
     def commit(self, put: str, samples: list[Named], schema: dict[str, Any]) -> dict[str, Rows]:
         """Gives rows to remove. The put counts as earlier than any clear that it overlapped."""
         self._check_generation([put])
-        awaited, rows = self._writing.pop(put, {}), dict.fromkeys(schema, put)
+        awaited, rows = self._writing.get(put, {}), dict.fromkeys(schema, put)
         unused: Rows = {}
         positions: dict[str, dict[int, int]] = {}
         for index, at in {sample[0]: at for at, sample in enumerate(samples)}.items():
-            if index not in awaited or (record := self._find(*samples[at])) is None:
+            if index in awaited and self._find(*samples[at]):
+                positions.setdefault(samples[at][1], {})[index] = at
+            else:
                 unused[index] = rows
-                continue
-            if replaced := {field: record[field] for field in schema if field in record}:
-                unused[index] = replaced
-            record.update(rows)
-            positions.setdefault(samples[at][1], {})[index] = at
         for partition, own in positions.items():
             fields = {field: _of_samples(each, own) for field, each in schema.items()}
-            self._controller.update_production_status(partition, [*own], fields)
+            self._controller.update_production_status(partition, [*own], fields)  # It may raise.
+            for index in own:
+                record = self._record(index, partition)
+                if replaced := {field: record[field] for field in schema if field in record}:
+                    unused[index] = replaced
+                record.update(rows)
+        self._writing.pop(put, None)
         self._count("NOTIFY_DATA_UPDATE", len(samples))
         return self._hand_over(unused)
+
+    def identify(self, indexes: list[int]) -> list[Named]:
+        """The samples that have these indexes now."""
+        partitions = self._controller.index_manager.partition_to_indexes.items()
+        found = {index: name for name, own in partitions for index in own.intersection(indexes)}
+        if len(found) < len(indexes):
+            raise StorageKeyNotFoundError("some of the samples have been cleared")
+        return [self._name(index, found[index]) for index in indexes]
+
+    def _find_keys(self, keys: list[str], name: str) -> list[Named]:
+        """Those samples that exist."""
+        partition = self._controller.partitions.get(name)
+        indexes = partition.kv_retrieve_indexes(keys) if partition else []
+        return [self._name(index, name) for index in indexes if index is not None]
+
+    def _name(self, index: int, partition: str) -> Named:
+        return index, partition, self._generation + self._record(index, partition)[_SAMPLE]
 
     def tag(self, samples: list[Named], tags: list[dict[str, Any]]) -> None:
         self._check_generation(stamp for _, _, stamp in samples)
@@ -145,6 +167,32 @@ class Ledger:
         self._controller.clear_meta([*found], [*found.values()])
         self._count("CLEAR_META", len(samples))
         return self._namespace, removals
+
+    def clear_keys(
+        self, keys: list[str], partition: str, fields: list[str] | None
+    ) -> tuple[str | None, dict[str, Rows]]:
+        samples = self._find_keys(keys, partition)
+        return self.clear(samples) if fields is None else self.clear_fields(samples, fields)
+
+    def clear_fields(
+        self, samples: list[Named], fields: list[str]
+    ) -> tuple[str | None, dict[str, Rows]]:
+        self._check_generation(stamp for _, _, stamp in samples)
+        unused: Rows = {}
+        found: dict[str, list[int]] = {}
+        for index, partition, stamp in samples:
+            if index not in unused and (record := self._find(index, partition, stamp)):
+                unused[index] = {field: record.pop(field) for field in fields if field in record}
+                found.setdefault(partition, []).append(index)
+        for partition, indexes in found.items():
+            self._controller.partitions[partition].clear_fields(indexes, fields)
+        return self._namespace, self._hand_over(unused)
+
+    def clear_unlinked(
+        self, keys: list[str] | None
+    ) -> tuple[str | None, dict[str, Rows], list[str]]:
+        meta, cleared = self._controller.mark_unlinked_public_clearing(keys)
+        return *self.clear(self.identify(meta.global_indexes)), cleared
 
     def clear_partition(self, name: str) -> tuple[str | None, dict[str, Rows]]:
         partition = self._controller.partitions.get(name)
@@ -208,7 +256,7 @@ class Ledger:
 
 
 def _rows_in(record: Record) -> dict[str, str]:
-    return {field: put for field, put in record.items() if field is not _SAMPLE}
+    return {field: put for field, put in record.items() if field != _SAMPLE}
 
 
 def _all_rows(partitions: dict[str, Any]) -> Rows:

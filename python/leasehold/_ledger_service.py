@@ -33,7 +33,7 @@ class _Service:
     def __init__(self, controller: Any) -> None:
         self._controller = controller
         self._ledger = Ledger(controller)
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()  # A call of the ledger may have the controller make a meta.
 
     def handle(self, handle_other: Callable[..., Any], request: Any, *rest: Any) -> Any:
         is_ours = request.request_type == REQUEST

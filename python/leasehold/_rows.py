@@ -7,6 +7,7 @@ has let go of it, and no save is under way, which may have recorded it earlier.
 import asyncio
 import contextlib
 import time
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from transfer_queue.storage.simple_storage import StorageKeyNotFoundError
@@ -23,6 +24,8 @@ _READ_ATTEMPTS = 8
 _READ_TIME = 10.0  # For finding rows that puts keep replacing, beyond their wait for room.
 _POLL_SECONDS = 0.1
 _SHAPES = "per_sample_shapes"
+
+Reader = Callable[[Leased, dict[str, Any]], dict[str, Any]]
 
 
 class _Batch(NamedTuple):
@@ -106,9 +109,11 @@ class Samples:
                 if not await self._await_save(namespace):  # Otherwise the clears were held off.
                     raise
 
-    async def clear(self, how: str, what: Any) -> None:
-        prefix, removals = await self._ledger.call(how, what)
+    async def clear(self, how: str, *what: Any) -> list[Any]:
+        """Gives what else the ledger has answered."""
+        prefix, removals, *more = await self._ledger.call(how, *what)
         await self._remove(self._job.at(prefix), removals)
+        return [*more]
 
     async def _remove(self, namespace: Namespace, removals: dict[str, Rows]) -> None:
         """What is out of reach is left to a later clear."""
@@ -134,9 +139,11 @@ class Samples:
             await asyncio.sleep(_POLL_SECONDS)
         return has_waited
 
-    async def get(self, samples: list[Named], fields: list[str]) -> dict[str, Any]:
+    async def get(
+        self, samples: list[Named], fields: list[str], reader: Reader = _columns.read
+    ) -> dict[str, Any]:
         for _ in range(_READ_ATTEMPTS):
-            read = _Read(self._job, samples, fields)
+            read = _Read(self._job, samples, fields, reader)
             try:
                 with contextlib.suppress(LeaseInvalid):
                     return await self._finish(read)
@@ -156,7 +163,8 @@ class Samples:
 class _Read:
     """Holds each sample's rows as of one moment. A put may remove them before they are leased."""
 
-    def __init__(self, job: Job, samples: list[Named], fields: list[str]) -> None:
+    def __init__(self, job: Job, samples: list[Named], fields: list[str], reader: Reader) -> None:
+        self._reader = reader
         self.wanted = samples
         self.fields = fields
         self._job = job
@@ -183,7 +191,7 @@ class _Read:
             return None
         columns = zip(*(self._keys[index] for index in self._indexes), strict=True)
         try:
-            return _columns.read(self._leased, dict(zip(self.fields, columns, strict=True)))
+            return self._reader(self._leased, dict(zip(self.fields, columns, strict=True)))
         finally:
             self.release()
 

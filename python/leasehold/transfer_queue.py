@@ -13,12 +13,14 @@ from typing import Any
 import ray
 import torch
 from tensordict import TensorDict
+from transfer_queue import interface
 from transfer_queue.client import AsyncTransferQueueClient
 from transfer_queue.metadata import BatchMeta, extract_field_schema
 from transfer_queue.storage.bootstrap import StorageBootstrapProvider
 from transfer_queue.storage.managers.base import StorageManager, StorageManagerFactory
+from transfer_queue.utils import serial_utils
 
-from leasehold import _checkpoints, _columns, _ledger_service, aio
+from leasehold import _checkpoints, _columns, _dumps, _ledger_service, aio
 from leasehold._errors import Error, InvalidArgument
 from leasehold._ledger_link import LedgerLink, samples_of
 from leasehold._native import Client
@@ -60,8 +62,9 @@ def attach(controller: Any) -> Any:
 
 def _start_job(conf: Any) -> _Importer:
     _check(conf.backend.get(_BACKEND) or {})
-    controller = ray.get_actor("TransferQueueController", namespace="transfer_queue")
-    conf.controller.zmq_info = attach(controller)
+    if conf.controller.get("backend", "python") != "python":
+        raise InvalidArgument(f"the {_BACKEND} backend needs controller.backend to be python")
+    conf.controller.zmq_info = attach(interface._TQ_CONTROLLER)
     conf.backend[_BACKEND]["importer"] = importer = _Importer()
     _started.add((conf.controller.zmq_info.id, os.getpid()))
     return importer
@@ -88,20 +91,45 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
 
     async def put_data(
         self, data: TensorDict, metadata: BatchMeta, data_parser: Callable[[Any], Any] | None = None
-    ) -> None:
+    ) -> dict[str, Any]:
+        """Gives the fields' schema."""
         if (given := data.batch_size[0]) != metadata.size:
             raise InvalidArgument(f"{given} samples were given for {metadata.size}")
-        if given > 0:
-            schema, columns = await aio.call(_columns_of, data, data_parser)
-            await self._samples.put(samples_of(metadata), schema, columns)
+        if given == 0:
+            return {}
+        schema, columns = await aio.call(_columns_of, data, data_parser)
+        await self._samples.put(samples_of(metadata), schema, columns)
+        return schema
 
-    async def get_data(self, metadata: BatchMeta) -> TensorDict:
-        fields = metadata.field_names if metadata.size else []
-        columns = await self._samples.get(samples_of(metadata), fields)
-        return TensorDict(columns, batch_size=metadata.size)
+    async def get_data(
+        self,
+        metadata: BatchMeta,
+        data_parser: Callable[[Any, Any], Any] | None = None,
+        parser_args: list[Any] | None = None,
+    ) -> TensorDict:
+        samples, fields = samples_of(metadata), metadata.field_names if metadata.size else []
+        if data_parser is None:
+            return TensorDict(await self._samples.get(samples, fields), batch_size=metadata.size)
+        rows = await self._samples.get(samples, fields, _columns.read_rows)
+        parsed = await aio.call(_parse, data_parser, rows, parser_args)
+        if any(len(values) != metadata.size for values in parsed.values()):
+            raise InvalidArgument("data_parser must return one value for each sample")
+        return TensorDict(
+            {f: _columns.pack([*values]) for f, values in parsed.items()}, metadata.size
+        )
 
-    async def clear_data(self, metadata: BatchMeta) -> None:
-        await self._clear("clear", samples_of(metadata))
+    async def clear_data(self, metadata: BatchMeta, fields: list[str] | None = None) -> None:
+        samples = samples_of(metadata)
+        await (
+            self._clear("clear", samples)
+            if fields is None
+            else self._clear("clear_fields", samples, fields)
+        )
+
+    async def dump_rows_by_index(
+        self, shard_dir: str, fields_by_index: dict[int, list[str]]
+    ) -> dict[str, Any]:
+        return await _dumps.dump(self._samples, self._ledger, Path(shard_dir), fields_by_index)
 
     async def save_checkpoint(self, checkpoint_dir: str) -> None:
         await self._saver.save_copy(Path(checkpoint_dir))
@@ -120,16 +148,29 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
             self._ends_job_in = None
             self._job.end()
 
-    async def _clear(self, how: str, what: Any) -> None:
+    async def _clear(self, how: str, *what: Any) -> list[Any]:
         try:
-            await self._samples.clear(how, what)
+            return await self._samples.clear(how, *what)
         except Error as error:  # As TransferQueue's own client reports it.
             raise RuntimeError(f"the clear failed: {error}") from error
 
     async def _clear_partition(self, partition_id: str) -> None:
         await self._clear("clear_partition", partition_id)
 
-    async def _set_custom_meta(self, metadata: BatchMeta) -> None:
+    async def _clear_keys(
+        self, keys: list[str] | str, partition_id: str, fields: list[str] | None = None
+    ) -> None:
+        keys = [keys] if isinstance(keys, str) else keys
+        if not (isinstance(keys, list) and all(isinstance(key, str) for key in keys)):
+            raise TypeError("keys must be a string or a list of strings")
+        await self._clear("clear_keys", keys, partition_id, fields)
+
+    async def _clear_unlinked(self, stale_keys: list[str] | None = None) -> Any:
+        return (await self._clear("clear_unlinked", stale_keys))[0]
+
+    async def _set_custom_meta(self, metadata: BatchMeta, *, _validate_tags: bool = True) -> None:
+        if _validate_tags and hasattr(serial_utils, "validate_metadata_dicts"):  # Since 0.2.
+            serial_utils.validate_metadata_dicts(metadata.custom_meta, "tags")
         await self._ledger.call("tag", samples_of(metadata), metadata.custom_meta)
 
     async def _save_controller(self, path: str) -> None:
@@ -139,17 +180,17 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
         await _checkpoints.load(self._job, self._ledger, os.fspath(path))
 
 
-def _redirect(name: str, ours: Callable[..., Awaitable[None]]) -> None:
+def _redirect(name: str, ours: Callable[..., Awaitable[Any]]) -> None:
     """The client would send this call straight to the controller, past the backend's ledger."""
-    theirs = getattr(AsyncTransferQueueClient, name)
+    if (theirs := getattr(AsyncTransferQueueClient, name, None)) is None:
+        return  # It came with a later version.
 
     @functools.wraps(theirs)
-    async def method(self: Any, *arguments: Any, **options: Any) -> None:
+    async def method(self: Any, *arguments: Any, **options: Any) -> Any:
         manager = getattr(self, "storage_manager", None)
         if isinstance(manager, LeaseholdStorageManager):
-            await ours(manager, *arguments, **options)
-        else:
-            await theirs(self, *arguments, **options)
+            return await ours(manager, *arguments, **options)
+        return await theirs(self, *arguments, **options)
 
     setattr(AsyncTransferQueueClient, name, method)
 
@@ -160,14 +201,16 @@ def _columns_of(
     """The schema, and the columns."""
     schema = _schema(data)
     columns = {field: _columns.column_of(data, field) for field in schema}
-    return schema, columns if parser is None else _parse(parser, columns)
-
-
-def _parse(parser: Callable[[Any], Any], columns: dict[str, Any]) -> dict[str, Any]:
-    """A parser changes its input in place, so it gets a copy, as in the built-in backend."""
+    if parser is None:
+        return schema, columns
+    # A parser changes its input in place, so it gets a copy, as in the built-in backend.
     inputs = {field: [*c.unbind()] if _is_nested(c) else c for field, c in columns.items()}
-    parsed = parser(_columns.copy(inputs))
-    if not isinstance(parsed, dict) or set(parsed) != set(columns):
+    return schema, _parse(parser, _columns.copy(inputs))
+
+
+def _parse(parser: Callable[..., Any], columns: dict[str, Any], *more: Any) -> dict[str, Any]:
+    fields, parsed = set(columns), parser(columns, *more)
+    if not isinstance(parsed, dict) or set(parsed) != fields:
         raise InvalidArgument("data_parser must return a dict with the fields that it was given")
     return parsed
 
@@ -196,6 +239,9 @@ StorageBootstrapProvider.register_provider(_BACKEND)(_start_job)
 StorageManagerFactory.register(_BACKEND)(LeaseholdStorageManager)
 _redirect("async_clear_samples", LeaseholdStorageManager.clear_data)
 _redirect("async_clear_partition", LeaseholdStorageManager._clear_partition)
+_redirect("async_kv_clear_keys", LeaseholdStorageManager._clear_keys)
+_redirect("async_kv_clear_fields", LeaseholdStorageManager._clear_keys)
+_redirect("async_clear_unlinked_public", LeaseholdStorageManager._clear_unlinked)
 _redirect("async_set_custom_meta", LeaseholdStorageManager._set_custom_meta)
 _redirect("async_save_controller_checkpoint", LeaseholdStorageManager._save_controller)
 _redirect("async_load_controller_checkpoint", LeaseholdStorageManager._load_controller)

@@ -513,3 +513,37 @@ def test_puts_that_wait_for_room_do_not_hold_up_the_clears_that_make_it(cache):
 
     asyncio.run(main())
     assert samples_in(cache) == []
+
+
+since_0_1_12 = pytest.mark.skipif(not hasattr(tq, "kv_exists"), reason="needs TransferQueue 0.1.12")
+
+
+@since_0_1_12
+def test_a_read_may_be_parsed_and_a_field_cleared(cache):
+    rows = torch.arange(12).reshape(3, 4)
+    tq.kv_batch_put(KEYS, "fields", TensorDict({"stays": rows, "goes": rows}, 3))
+
+    def cut(fields, lengths):
+        return {
+            f: [row[:n] for row, n in zip(own, lengths, strict=True)] for f, own in fields.items()
+        }
+
+    tq.kv_clear(KEYS, "fields", fields="goes")
+    assert not [info for info in cache.scan() if info.key.endswith("/goes")]
+    got = tq.kv_batch_get(KEYS, "fields", data_parser=cut, parser_args=[1, 2, 0])
+    assert [*got.keys()] == ["stays"]
+    assert [row.tolist() for row in got["stays"].unbind()] == [[0], [4, 5], []]
+    tq.kv_clear(KEYS, "fields")
+
+
+@since_0_1_12
+def test_the_built_in_backend_loads_a_dump(cache, built_in, tmp_path):
+    rows = torch.arange(12).reshape(3, 4)
+    tq.kv_batch_put(KEYS, "dumped", TensorDict({"x": rows, "text": NonTensorStack(*KEYS)}, 3))
+    tq.dump_data_by_key(tmp_path / "dump", KEYS[1:], "dumped")
+    tq.kv_clear(KEYS, "dumped")
+    with mock.patch.object(tq.interface, "_TQ_CLIENT", built_in):
+        tq.load_data_by_key(tmp_path / "dump")
+        got = tq.kv_batch_get(KEYS[1:], "dumped")
+        tq.kv_clear(KEYS[1:], "dumped")
+    assert torch.equal(torch.stack(got["x"].unbind()), rows[1:]) and [*got["text"]] == KEYS[1:]

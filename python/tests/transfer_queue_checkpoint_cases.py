@@ -233,7 +233,7 @@ def test_a_load_that_fails_leaves_the_job_as_it_was(node, client, tmp_path):
     restart(node, wait=0.1)
     tq.kv_batch_put(KEYS, "train", DATA)
     tq.save_checkpoint(tmp_path / "old", include_storage=False)
-    tq.kv_put("large", "train", {"x": torch.zeros(40 << 20, dtype=torch.uint8)})
+    tq.kv_put("large", "train", {"x": torch.zeros(5 << 20, dtype=torch.int64)})
     tq.save_checkpoint(tmp_path / "large")
     tq.kv_clear("large", "train")
     tq.save_checkpoint(tmp_path / "cut")

@@ -32,8 +32,8 @@ def this_backend():
     with local.node("1GiB") as node, offline.ray_instance():
         backend = {"storage_backend": "Leasehold", "Leasehold": {"addresses": node.addresses}}
 
-        def start_job(config):
-            return init(OmegaConf.create({"controller": config.controller, "backend": backend}))
+        def start_job(config=None):
+            return init(config and OmegaConf.create({**config, "backend": backend}))
 
         with mock.patch.object(tq, "init", start_job):
             yield

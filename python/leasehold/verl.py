@@ -1,0 +1,98 @@
+"""A checkpoint engine for verl, called "leasehold". verl imports this module by its entry point.
+
+Every trainer rank is handed each whole tensor, so the first publishes and the others only take part
+in the gathering. Each sync has an id, and a sampler loads nothing but the set that carries it.
+"""
+
+import collections
+import uuid
+from collections.abc import AsyncIterator, Iterable
+from typing import Any
+
+from verl.checkpoint_engine.base import CheckpointEngine, CheckpointEngineRegistry
+from verl.utils.device import get_device_name, get_torch_device
+
+from leasehold import aio, weights
+from leasehold._errors import Error, Unavailable
+from leasehold._native import Client
+from leasehold._own_steps import own_steps
+
+__all__ = ["LeaseholdCheckpointEngine"]
+
+
+class LeaseholdCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
+    """Its settings are `checkpoint_engine.engine_kwargs.leasehold`. The rest go to `Client`."""
+
+    support_publish_weights = True  # The trainer goes on while the samplers read.
+
+    def __init__(
+        self,
+        bucket_size: int,
+        is_master: bool = False,
+        *,
+        addresses: str,
+        prefix: str = "verl",
+        wait: float = 60.0,
+        sync_timeout: float = 1800.0,
+        **client_settings: Any,
+    ) -> None:
+        self._client = Client(addresses, **client_settings)
+        self._is_master = is_master
+        self._prefix = prefix
+        self._wait = wait
+        self._sync_timeout = sync_timeout
+        self._name = ""
+
+    def prepare(self) -> dict[str, Any]:
+        return {}
+
+    @classmethod
+    def build_topology(
+        cls, actor_wg_world_size: int, rollout_world_size: int, metadata: list[Any]
+    ) -> tuple[dict[str, list[Any]], dict[str, list[Any]]]:
+        sync = uuid.uuid4().hex
+        return {"sync": [sync] * actor_wg_world_size}, {"sync": [sync] * rollout_world_size}
+
+    def init_process_group(self, sync: str) -> None:
+        self.finalize()  # A sync that failed was never finalized.
+        self._name = f"{self._prefix}/{sync}"
+
+    def finalize(self) -> None:
+        name, self._name = self._name, ""
+        if self._is_master and name:
+            with own_steps(Unavailable):  # It has a ttl.
+                weights.remove(self._client, name)
+
+    async def send_weights(self, weights: Iterable[Any], global_steps: int | None = None) -> None:
+        """It runs on the caller's thread, since the iterator makes collective calls."""
+        pairs = iter(weights)
+        try:
+            if self._is_master:
+                self._publish(pairs, step=global_steps)
+        except Exception as error:
+            with own_steps(Error):
+                self._publish({}, metadata=repr(error)[:1000])
+            raise
+        finally:
+            collections.deque(pairs, maxlen=0)
+
+    def _publish(self, state: Any, **options: Any) -> None:
+        weights.publish(
+            self._client, self._name, state, ttl=self._sync_timeout, wait=self._wait, **options
+        )
+
+    async def receive_weights(self, global_steps: int | None = None) -> AsyncIterator[Any]:
+        device = get_device_name() if get_torch_device().is_available() else "cpu"
+        stream = await aio.consume(
+            weights.stream, self._client, self._name, wait=self._sync_timeout, device=device
+        )
+        if stream is None:
+            raise Unavailable(f"the trainer published nothing within {self._sync_timeout:g} s")
+        with stream:
+            if stream.metadata is not None:
+                raise Unavailable(f"the trainer could not publish: {stream.metadata}")
+            for pair in stream:
+                yield pair
+
+
+CheckpointEngineRegistry.register("leasehold")(LeaseholdCheckpointEngine)
