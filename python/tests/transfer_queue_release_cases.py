@@ -39,7 +39,9 @@ def released(request):
             yield node, Path(folder)
 
 
-@pytest.mark.skipif(hasattr(tq.interface, "validate_checkpoint"), reason="0.2 refuses 0.1.11's files")
+@pytest.mark.skipif(
+    hasattr(tq.interface, "validate_checkpoint"), reason="0.2 refuses 0.1.11's files"
+)
 @pytest.mark.parametrize("name", ["copy", "versions"])
 def test_a_checkpoint_of_the_release_loads(released, name):
     node, folder = released
