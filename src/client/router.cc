@@ -77,7 +77,7 @@ std::vector<Routes::Way> ways_of(const Routes& routes) {
     return is_up(copy) && copy.state == CopyState::kInSync;
   };
   std::vector<Routes::Way> ways(routes.map.cluster == 0 ? 1 : kPartitions);
-  for (PartitionId id = 0; id < ways.size(); ++id) {
+  for (size_t id = 0; id < ways.size(); ++id) {
     const std::vector<Copy>& chain = routes.partition(id).chain;
     ways[id].term = routes.partition(id).term;
     ways[id].copies = chain.size();

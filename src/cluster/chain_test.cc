@@ -579,5 +579,21 @@ TEST_F(OneNode, AMergeThatLosesALayerDropsWhatItBroughtAndKeepsNewWrites) {
   EXPECT_EQ(contains(), Status::kOk);
 }
 
+TEST_F(OneNode, AFullTableEvictsForFewPutsThatTheNextCopyMayRefuse) {
+  adopt({.term = 1, .chain = {in_sync(0), in_sync(1)}});
+  const auto evictions = [&] { return store_->counters()[store::kEvictions]; };
+  while (evictions() == 0) ASSERT_EQ(put_another_key(), Status::kOk);
+  const uint64_t objects = store_->counters()[store::kObjects];
+  std::optional<Status> last;
+  for (uint64_t i = 0; i < objects / 2; ++i) {
+    const std::string text = next_key();
+    const Key usual = std::exchange(key_, Key(text));
+    last = write({.id = keys_})->status;
+    key_ = usual;
+  }
+  EXPECT_EQ(last, Status::kReserveFirst);
+  EXPECT_LT(evictions(), objects / 8);
+}
+
 }  // namespace
 }  // namespace leasehold::cluster
