@@ -15,7 +15,7 @@ namespace leasehold::control {
 namespace {
 
 constexpr size_t kMaxPendingOrders = 64;
-constexpr int kMostSlowPolls = 3;  // Each doubles the longest wait.
+constexpr int kMostSlowPolls = 7;  // Each doubles the longest wait.
 constexpr Duration kWarningPeriod = 10s;
 constexpr Duration kEtcdSilence = 1s;  // After which it counts as out of reach.
 
@@ -110,7 +110,7 @@ std::shared_ptr<const PartitionMap> Controller::newest_known() const {
 
 void Controller::poll() {
   const Time sent = context_.now();
-  if (!active() || sent < rest_until_ || !polling_.start(sent)) return;
+  if (!active() || !polling_.start(sent)) return;
   const Keys& keys = context_.keys;
   const std::shared_ptr<const PartitionMap> base = newest_known();
   std::vector<KeyRange> reads{
@@ -128,15 +128,13 @@ void Controller::poll() {
 
 void Controller::take_reading(Time sent, const PartitionMap& base, Result<Outcome> outcome) {
   // Nodes that start together, and ask again at once, could keep etcd's link too full for any.
-  const bool too_slow = !outcome.ok() && !readiness_.caught_up() && !editor_.seated() &&
-                        context_.now() - sent >= kPeerTimeout / 2;
+  const bool too_slow = !outcome.ok() && !contacted_ && context_.now() - sent >= kPeerTimeout / 2;
   slow_polls_ = too_slow ? std::min(slow_polls_ + 1, kMostSlowPolls) : 0;
   if (!outcome.ok()) {
     note_failure(outcome.error());
-    const Duration spread = too_slow ? kPeerTimeout * (1 << slow_polls_) : 0s;
-    rest_until_ =
-        context_.now() + spread * static_cast<int64_t>(context_.self.incarnation % 64) / 64;
-    return polling_.finish(sent + kRetryPeriod);
+    const Duration spread = kRetryPeriod * (1 << slow_polls_);
+    const Duration share = spread * static_cast<int64_t>(context_.self.incarnation % 64) / 64;
+    return polling_.finish(too_slow ? context_.now() + share : sent + kRetryPeriod);
   }
   const bool was_urgent = editor_.is_urgent();
   if (active()) survives(digest(sent, base, *std::move(outcome)));

@@ -103,7 +103,6 @@ class Controller {
   Time latest_service_ = kNever;  // While the map has this node as suspected.
   int slow_polls_ = 0;            // That have timed out in a row.
   bool trusts_saved_map_ = true;  // To be one that etcd's log goes on from.
-  Time rest_until_{0};
   Time next_warning_{0};
   Time last_read_{0};
   uint32_t resumed_ = 0;      // The last epoch that was waived.
