@@ -229,8 +229,8 @@ class Injector:
             undone.set()
             thread.join()
 
-    def cut(self, away: str, directions: str = "both", count: int = 1) -> Injection:
-        """Cuts nodes off from `away`: some of peers, peer, etcd and clients."""
+    def cut(self, away: str, directions: str = "both", count: int = 1, mtu: int = 0) -> Injection:
+        """Cuts nodes off from some of peers, peer, etcd and clients, for packets above `mtu`."""
         nodes, rest = self.order[:count], self.order[count:]
         groups = {
             "peers": [node.host for node in rest],
@@ -245,9 +245,9 @@ class Injector:
             self.fault.silenced += _ips(nodes)
         with self.outages.of_nodes(nodes), self.outages.of_clients(nodes if "peer" in away else ()):
             for host in near if directions != "out" else ():
-                host.ignore(far)
+                host.ignore(far, mtu)
             for host in far if directions != "in" else ():
-                host.ignore(near)
+                host.ignore(near, mtu)
             yield
             for host in near + far:
                 host.heal()
@@ -355,6 +355,7 @@ FAULTS: dict[str, Callable[[Injector], Injection]] = {
     "cut-out": partial(Injector.cut, away="peers etcd", directions="out"),
     "cut-peers": partial(Injector.cut, away="peers"),
     "cut-one-peer": partial(Injector.cut, away="peer", directions="out"),
+    "small-mtu": partial(Injector.cut, away="peers", mtu=1000),
     "cut-etcd": partial(Injector.cut, away="etcd"),
     "split": partial(Injector.cut, away="peers etcd", count=2),
     "etcd-one": partial(Injector.etcd_kill, count=1),

@@ -41,10 +41,11 @@ class Host:
         """Caps what the host receives, for good, behind a short queue."""
         _shell(f"tc qdisc add dev {self.name} root tbf rate {mbit}mbit burst 256kb latency 20ms")
 
-    def ignore(self, others: Iterable["Host"]) -> None:
-        """Drops every packet that comes from `others`."""
+    def ignore(self, others: Iterable["Host"], over: int = 0) -> None:
+        """Drops every packet that comes from `others`, if it has over so many bytes."""
         sources = ",".join(other.ip for other in others)
-        _shell(f"nft add rule ip chaos in ip saddr '{{ {sources} }}' drop", self.enter)
+        rule = f"ip saddr '{{ {sources} }}' meta length gt {over} drop"
+        _shell(f"nft add rule ip chaos in {rule}", self.enter)
 
     def slow(self, mbit: int, loss_percent: int) -> None:
         """Caps what the host sends, behind a long queue, and loses some of what it is sent."""
