@@ -1,5 +1,7 @@
 # Placement
 
+[Replica sets](replica-sets.md) have since replaced the runs and partners described here.
+
 ## The problem
 
 The fullest of 60 nodes must be within 3% of the mean, a join may move at most 1.2x the minimum, shares

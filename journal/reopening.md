@@ -96,3 +96,8 @@ The first fix led seed 379 of the simulator to a crash of the editor: counting t
 
 A joiner names its chain by the term in which that stopped. A holder that restarted was marked for comparison with the present term. If a newer chain stopped in the same edit, the holder was compared with that chain's joiners,
 and its layer was declared lost within the fault budget. One seed of the simulator found it, once an unrelated change had shifted its timing. The mark is now a number that is no term.
+
+## A chain that began on an old copy
+
+The loss of a stand-in that took nothing costs no margin, so its layer simply went. If it was the last layer, and there was no margin for a merge, the old copies were left with no chain, and one was made its head as a joiner.
+One seed of `simulate --hosts` showed it. That layer now counts as lost, so the operator chooses.
