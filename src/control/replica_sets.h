@@ -10,8 +10,9 @@
 
 namespace leasehold::control {
 
-// Fewer members form no sets. Each then heads a part, and shares partitions with all the others,
-// which makes the most of few machines. See journal/replica-sets.md.
+// Fewer members form no sets, and each heads a part. Sets saved them 3% to 35% of their CPU on
+// shared cores, but leave half of the machines heading nothing. Lower this if that costs no rate on
+// machines of their own. See journal/replica-sets.md.
 inline constexpr size_t kFewestForSets = 6;
 
 // Ends the sets that have lost a member or are no longer apart, and matches the members that are in

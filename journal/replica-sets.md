@@ -1,0 +1,60 @@
+# Replica sets
+
+## The problem
+
+At 60 nodes a batch of 64 keys reached about 40 heads, and each forwarded over two links or more. Repairs and joins added links for good: a cluster grown one node at a time had six for each head.
+In a trial on 30 nodes, fixed pairs with one head cut an object's CPU from 316, 323 and 283 µs to 281, 302 and 271, and the put p99 from 6.6, 6.7 and 5.2 ms to 4.6, 4.5 and 4.3. In a model, sharing the head's role cost 19% more CPU.
+
+## The options
+
+Only the last was built. The others' figures are arithmetic.
+
+| For an odd node, or unequal memory | For | Against |
+|---|---|---|
+| Leave the surplus unused | Perfect pairs | Three nodes lose a third of their memory |
+| The odd node forms a triangle with one pair | It has two partners | A join moves 1.5 shares, and a repair has two receivers |
+| Compute a quota for each pair, and a whole layout | Easy to picture | Quotas must be feasible under racks, and their rounding moves data |
+| Balance as before, and prefer moves that bring a set together (**chosen**) | No memory is unused, a join moves one share, and racks need nothing more | The odd node has links to all, for 1/30 of the traffic at 60 nodes |
+
+Each member's set is stored in the map, so that matching cannot oscillate. Strays are regrouped by rings of moves, in which each node gives one copy and gets one. A set's order is not stored. It is what most of its chains have,
+so a restarted head comes back as the tail, with no handover.
+
+## Small clusters
+
+Up to five nodes form no sets, and still even out their heads. So that code stays, though the runs and partner counts have gone.
+
+`relay` in a closed loop by TCP, 2 s a run, taken in turn, with all processes on four Zen 5 cores. The machine's load was over 150, so these only suggest a direction. One pair of runs was cut short.
+
+| Nodes | Thousands a second: no sets | Sets | CPU µs for each object: no sets | Sets |
+|--:|---|---|---|---|
+| 2 | 11, 18, 11 | 20, 22, 14 | 140, 123, 120 | 92, 111, 103 |
+| 5 | 11, 13, 9 | 16, 13, 11 | 154, 142, 189 | 115, 138, 163 |
+| 12 | 9, 11 | 10, 15 | 214, 195 | 184, 159 |
+
+"No sets" has every node beside every other, which at 12 is more links than the runs had. Sets were expected to lose on two nodes, and did not. But shared cores hide a head that is busier than its tail, and queues are served by heads alone.
+So small clusters stay as they were, until that has been measured on machines of their own. `kFewestForSets` is the one line to change.
+
+## What moves
+
+From `placement_figures`: the real planner, against equal nodes that finish each step at once. Copies moved, and the least possible.
+
+| Members | Fullest over the mean | A loss | Its replacement | A join | A second | Two at once | A second drain |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 6 | 0.0% | 1,638 of 1,366 | 1,909 of 1,365 | 1,170 of 1,170 | 1,316 of 1,024 | 2,488 of 2,048 | 2,731 of 1,170 |
+| 60 | 0.3% | 138 of 136 | 139 of 137 | 134 of 134 | 134 of 132 | 326 of 264 | 394 of 134 |
+| 256 | 0.0% | 32 of 32 | 32 of 32 | 31 of 32 | 31 of 32 | 76 of 64 | 98 of 32 |
+| 600 | 2.5% | 13 of 13 | 13 of 14 | 13 of 14 | 13 of 14 | 44 of 27 | 39 of 13 |
+
+These were taken over three drafts of the planner. Each even number of nodes from six ended with no stray. In one run, 600 real controllers on a fake clock and etcd formed in 1.0 s, and were whole 4.5 s after a loss.
+
+## What it costs
+
+A repair has one source, not four, so at the same `--repair-rate` it takes four times as long: about 750 s for 400 GB. Only one node's loss matters meanwhile, not four, so the risk is the same. A faster repair that yields to clients has not been built.
+
+## Wrong guesses
+
+- A second join moved 1.4 shares at 60 nodes and 2.9 at 256, which looked like the price of exact balance. The first join had taken unequal numbers from the pairs. Among equal donors, the one with the largest set now gives, and both move 1.0.
+- Matching in the map's order let an empty replacement choose first, and break up a pair. Six nodes then moved 4,502 copies. Members that share most go first.
+- Moves that only passed on an odd copy held up the rings, and that replacement took 713 edits. It takes about 70.
+- Sets were re-formed while a rack was marked down and still in its chains, so its restart moved data. They now wait for repair.
+- A new rack's nodes were left over together, since old partners chose each other again: 520 strays. A place that must be in every set now goes first.
