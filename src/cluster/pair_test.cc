@@ -15,9 +15,7 @@ constexpr uint64_t kAddress = 77;
 const Statuses kOk{Status::kOk};
 
 struct Node final : Links {
-  explicit Node(uint16_t number)
-      : engine(*store, clock,
-               {.self = {.id = number, .incarnation = number}, .piece_size = 4 * kKiB}) {}
+  explicit Node(uint16_t number) : engine(*store, clock, {{.id = number, .incarnation = number}}) {}
 
   void send(const std::shared_ptr<Peer>& to, Traffic /*traffic*/, std::string_view frame,
             std::span<const Bytes> value, std::string_view trailer) override {
@@ -59,7 +57,7 @@ struct Connection final : Outlet {
     ++unhurried;
     Outlet::acknowledge(id);
   }
-  bool closed() const override { return !session; }
+  bool closed() const override { return false; }
 
   void take(std::string& bytes) {
     Context here = node.context();
@@ -221,20 +219,6 @@ TEST_F(Pair, AHeadIsNotFullOfAPutThatHasBeenAnswered) {
   head_hears();
   for (const uint64_t id : {98, 99}) ask(wire::Reserve{.id = id, .size = large.size()});
   EXPECT_EQ(to_head_->replies(), (Statuses{Status::kOk, Status::kFull}));
-}
-
-TEST_F(Pair, AValueWithNoReservationIsPassedOnAsItArrivesAndItsRoomGoesWithItsClient) {
-  begin_put("whole", std::string(8 * kKiB, 'v'));
-  EXPECT_EQ(link_->replies(), (Statuses{Status::kOk, Status::kAnswered}));
-  EXPECT_EQ(to_tail_->replies(), kOk);
-
-  ask(wire::Put{.term = 1, .id = 9, .key = "half", .size = 4 * kKiB, .return_to = {kAddress, 5}});
-  to_head_->take(requests_.append(2 * kKiB, 'v'));
-  link_->take(head_.sent);
-  EXPECT_TRUE(tail_.engine.rooms.holds(9));
-  to_tail_->session.reset();
-  tail_.pass(20ms);
-  EXPECT_FALSE(tail_.engine.rooms.holds(9));
 }
 
 // They are overwrites, so that no index grows.

@@ -250,14 +250,6 @@ void RoomQueue::grant(uint64_t id, store::Room room, const std::shared_ptr<Outle
   holding_ = reserved_.size();
 }
 
-void RoomQueue::try_to_reserve(store::Evictor& evictor, uint64_t id, uint64_t size,
-                               const std::shared_ptr<Outlet>& client) {
-  if (waiting_ > 0 || holds(id)) return;
-  std::optional<store::Room> room = take(evictor, id, size);
-  const Lock lock(mutex_);
-  if (room) grant(id, std::move(*room), client);
-}
-
 void RoomQueue::cancel(uint64_t id) {
   surveys_.end(id);
   const Lock lock(mutex_);

@@ -52,9 +52,6 @@ class RoomQueue {
   // No more than this is set aside.
   void set_repair_wants(uint64_t bytes);
   void reserve(store::Evictor& evictor, const wire::Reserve& request, Waiter waiter);
-  // Reserves for that client, if there is room now and no one waits for any.
-  void try_to_reserve(store::Evictor& evictor, uint64_t id, uint64_t size,
-                      const std::shared_ptr<Outlet>& client);
   void cancel(uint64_t id);
   bool holds(uint64_t id);
 

@@ -202,7 +202,7 @@ void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, At
 
 void send_piece(const Locked& at, const Operation& put, uint64_t offset,
                 std::span<const Bytes> bytes) {
-  wire::Piece piece{put.term, put.id, put.key, offset, 0, put.size, put.return_to.address};
+  wire::Piece piece{put.term, put.id, put.key, offset};
   for (const Bytes part : bytes) piece.size += part.size();
   at.context.links.send(at.role().next, Traffic::kBulk,
                         frame_of(at.context, next_request_id(at), piece), bytes,

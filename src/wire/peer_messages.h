@@ -65,10 +65,7 @@ struct Piece {
   std::string_view key;
   uint64_t offset = 0;
   uint64_t size = 0;
-  // If the client has reserved nothing, the first piece asks for so much room in its name.
-  uint64_t whole_size = 0;
-  uint64_t return_address = 0;
-  LH_FIELDS(m.term, m.id, m.key, m.offset, m.size, m.whole_size, m.return_address)
+  LH_FIELDS(m.term, m.id, m.key, m.offset, m.size)
 };
 
 // Stores a value that has come in pieces. A node that lacks any of it answers kInvalid.
