@@ -1,7 +1,7 @@
 add_subdirectory(rpc)
 leasehold_library(control USES leasehold_wire leasehold_etcd_rpc nlohmann_json::nlohmann_json
                   OpenSSL::SSL PkgConfig::httplib
-                  TEST_USES leasehold_control_fake)
+                  TEST_USES leasehold_control_fake WITHOUT fake figures)
 
 if(LEASEHOLD_TESTS)
   add_subdirectory(fake)

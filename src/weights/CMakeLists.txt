@@ -1,2 +1,2 @@
-leasehold_library(weights USES leasehold_client PkgConfig::zstd)
+leasehold_library(weights USES leasehold_client PkgConfig::zstd WITHOUT device)
 add_subdirectory(device)

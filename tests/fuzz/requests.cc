@@ -63,7 +63,7 @@ class Run {
   uint64_t size() { return below(256) << below(11); }
   Duration time() { return below(4) * 7s; }
   std::string key() { return {static_cast<char>('a' + below(6))}; }
-  wire::Tally tally() {
+  Tally tally() {
     return {static_cast<uint32_t>(below(4)), static_cast<uint32_t>(below(3)),
             static_cast<uint32_t>(below(4))};
   }

@@ -1,4 +1,4 @@
-leasehold_library(device USES leasehold_weights ${CMAKE_DL_LIBS})
+leasehold_library(device USES leasehold_weights ${CMAKE_DL_LIBS} WITHOUT fake)
 
 if(LEASEHOLD_TESTS)
   add_library(fake_cuda SHARED fake/driver.cc)
