@@ -53,7 +53,10 @@ void Contact::ask(const Member& member, size_t members) {
         const bool answered = reply_field(reply, "calling") == true;
         if (answered) met_ = incarnation;
         untried_ = answered ? members : std::max<size_t>(std::min(untried_, members), 1) - 1;
-        asking_.finish(context_.now() + (answered ? kPingPeriod : 0s));
+        // After a restart of all, none answers until the editor has got to run.
+        asking_.finish(context_.now() + (answered       ? kPingPeriod
+                                         : untried_ > 0 ? 0s
+                                                        : kPeerTimeout));
       });
 }
 

@@ -15,7 +15,7 @@ namespace leasehold::control {
 namespace {
 
 constexpr size_t kMaxPendingOrders = 64;
-constexpr int kMostSlowPolls = 7;  // Each doubles the longest wait.
+constexpr int kMostSlowPolls = 5;  // Each doubles the longest wait.
 constexpr Duration kWarningPeriod = 10s;
 constexpr Duration kEtcdSilence = 1s;  // After which it counts as out of reach.
 
