@@ -37,5 +37,9 @@ Other tests shared those cores, so these are rough. An earlier pair of runs had 
 
 Putting from several threads, by itself, took the dense publish from 9.3, 6.8 and 6.6 to 8.7, 8.9 and 9.7. It did not help the experts (5.1, 5.9, 4.7 against 4.7, 4.6, 4.3).
 
+Our first version chose the threads by size alone. On 16 hosts with links of 100 Mbit/s, their extra connections made puts late, and so repeated: 64 MiB took 9.0, 8.9 and 9.0 s,
+and the busiest link carried 94 to 106 MB. They now start only once 0.5 GB/s has been seen, which gave 6.8, 7.0 and 6.7 s, and 72 to 75 MB; 0.3.0 takes 6.5 s.
+The rates above are from before that change.
+
 **Wrong guess:** that allocating each piece anew would be cheap. Page faults held a dense stream to 1.4 GB/s with `torch.empty`. Casts and small tensors
 made 0.8 to 2.7. NumPy's allocator asks for huge pages, which cured the stream. The writer now has one buffer, but the cast has not been seen to gain, and needs a profile on a quiet machine.

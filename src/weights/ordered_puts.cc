@@ -20,6 +20,8 @@ using Put = PutSchedule::Put;
 constexpr size_t kMostAtOnce = 96;
 constexpr size_t kIdle = ~size_t{0};
 constexpr uint64_t kBytesPerThread = 8 * kMiB;
+// Each thread has connections of its own. On a slow link they would only make each other late.
+constexpr Duration kQuick = 16ms;  // For that many bytes.
 
 class OrderedPuts {
  public:
@@ -29,6 +31,17 @@ class OrderedPuts {
         items_(items) {}
 
   bool finished() const { return schedule.left() == 0 || !result.ok(); }
+
+  // For the helpers on the shared thread. Once the link proves quick, one hands over to the
+  // copiers.
+  bool step_or_spread(Call& own) {
+    if (!is_quick_) return step();
+    if (std::exchange(has_copiers_, true)) return false;
+    const auto work = [this](Call& /*own*/) { return step(); };
+    const bool ran = run_helpers(own, kMostAtOnce, work, client::kCopiers).ok();
+    has_copiers_ = false;
+    return !ran && step();
+  }
 
   bool step() {
     std::unique_lock lock(mutex_);
@@ -71,6 +84,9 @@ class OrderedPuts {
 
   void note(Put put, const Maybe<Version>& stored, Duration taken) {
     stored.ok() ? schedule.note_stored(put, boot_time()) : note_failure(put, stored.error(), taken);
+    if (stored.ok()) stored_bytes_ += items_[put.item].size();
+    const auto loads = static_cast<int64_t>(stored_bytes_ / kBytesPerThread);
+    if (boot_time() - begun_ < loads * kQuick) is_quick_ = true;
     for (const auto& [item, task] : tasks_) {
       if (finished() || (item != kIdle && schedule.is_stored(item))) task->interrupt();
     }
@@ -88,6 +104,10 @@ class OrderedPuts {
 
   Core& core_;
   std::span<const PutItem> items_;
+  Time begun_ = boot_time();
+  uint64_t stored_bytes_ = 0;
+  std::atomic<bool> is_quick_ = false;
+  bool has_copiers_ = false;
   std::mutex mutex_;
   std::multimap<size_t, rpc::Task*> tasks_;  // By the item that each is putting.
 };
@@ -101,14 +121,10 @@ Result<std::vector<uint8_t>> put_in_order(Core& core, std::span<const PutItem> i
   };
   const std::unique_ptr<OrderedPuts, decltype(drop)> owner(new OrderedPuts(core, items), drop);
   OrderedPuts& puts = *owner;
-  uint64_t bytes = 0;
-  for (const PutItem& item : items) bytes += item.size();
-  const size_t threads = std::min<size_t>(bytes / kBytesPerThread, client::kCopiers);
   // A helper whose put is overtaken ends there, so they can run out.
   while (!puts.finished()) {
-    LH_TRY(run_helpers(
-        call, std::min(items.size(), kMostAtOnce), [&](Call& /*own*/) { return puts.step(); },
-        threads));
+    LH_TRY(run_helpers(call, std::min(items.size(), kMostAtOnce),
+                       [&](Call& own) { return puts.step_or_spread(own); }));
   }
   LH_TRY(puts.result);
   return puts.schedule.spares();
