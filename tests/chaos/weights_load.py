@@ -44,6 +44,19 @@ class _Sampler:
         return new
 
 
+def _streamed(client: Client, name: str) -> Any:
+    if (stream := weights.stream(client, name)) is None:
+        return None
+    try:
+        whole = weights.Weights(stream.version, dict(stream))
+    except Unavailable as error:
+        if "stream it again" not in str(error):
+            raise
+        return _streamed(client, name)
+    whole.step, whole.metadata = stream.step, stream.metadata
+    return whole
+
+
 def _joined(fetched: Any) -> Fields:
     if fetched is None:
         return {"status": "miss"}
@@ -61,10 +74,11 @@ def _joined(fetched: Any) -> Fields:
     return values.identify(data) | {"version": fetched.version}
 
 
-def _publish(load: "Load", name: str, size: int, deltas: int) -> None:
+def _publish(load: "Load", name: str, size: int, deltas: int, is_streamed: bool) -> None:
     number = load.writer.next_number()
     parts = np.array_split(np.frombuffer(values.make(number, size), np.uint8), _TENSORS)
-    state = {"matrix": _matrix_of(number)} | {str(n): part for n, part in enumerate(parts)}
+    whole = {"matrix": _matrix_of(number)} | {str(n): part for n, part in enumerate(parts)}
+    state = iter(whole.items()) if is_streamed else whole
     load.writer.record(
         "put",
         [(name, {"value": number, "size": size, "keep": True, "spread": True})],
@@ -79,7 +93,7 @@ def _publish(load: "Load", name: str, size: int, deltas: int) -> None:
 
 def publish_and_fetch(load: "Load", rng: random.Random) -> None:
     name = f"{load.group}/policy"
-    readers: list[Any] = [weights.fetch, _Sampler(1024).fetch, _Sampler(333).fetch]
+    readers: list[Any] = [weights.fetch, _streamed, _Sampler(1024).fetch, _Sampler(333).fetch]
 
     def fetch() -> Sequence[Any]:
         """A set that has lost a shard is a miss, so it needs a counted loss, and must last."""
@@ -94,6 +108,6 @@ def publish_and_fetch(load: "Load", rng: random.Random) -> None:
         if rng.random() < 0.15:
             size, deltas = rng.randint(1 << 20, values.MAX_SIZE), rng.choice([0, 2])
             for step in range(rng.randint(2, 6) if deltas else 1):
-                _publish(load, name, 1000 if step else size, deltas)
+                _publish(load, name, 1000 if step else size, deltas, size % 2 == 0)
         else:
             load.writer.record("get", [(name, {"spread": True})], fetch, _joined)
