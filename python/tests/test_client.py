@@ -236,7 +236,9 @@ def test_calls_leak_no_references(client):
 def test_the_stubs_name_all_that_the_extension_has():
     stubs = ast.parse(Path(leasehold.__file__).with_name("_native.pyi").read_text())
     declared = {
-        item.name: {member.name for member in item.body if not member.name.startswith("_")}
+        item.name: {
+            member.name for member in item.body if not getattr(member, "name", "_").startswith("_")
+        }
         for item in stubs.body
         if isinstance(item, ast.ClassDef) and not item.name.startswith("_")
     }
