@@ -9,10 +9,6 @@
 namespace leasehold::weights::delta {
 namespace {
 
-// The link idles as each batch ends, so shards that are sent whole wait for this much to be
-// scanned.
-constexpr uint64_t kLeastWhole = 256 * kMiB;
-
 // A stream's packs may take this much room before it gets a new base.
 uint64_t room_for_packs(const Shadow& shadow) { return shadow.size / 2; }
 
@@ -76,8 +72,6 @@ Result<> DeltaWriter::send(std::span<const std::vector<Bytes>> groups) {
   });
   for (size_t sent = 0, ready = 0; sent < groups.size(); sent = ready) {
     ready = workers.await(sent + 1);
-    if (encoded[sent].whole != 0)
-      ready = workers.await(std::min(sent + kLeastWhole / unit_, groups.size()));
     const std::span some = std::span(encoded).subspan(sent, ready - sent);
     if (set_.follows != 0) LH_TRY(put_packs(first + sent, some));
     LH_TRY(put_whole_shards(first + sent, some));
