@@ -30,6 +30,12 @@ These are from profiles of 16 hosts on four Zen 5 cores of a busy machine, with 
 | A pack for 16 MiB, not 8 | Scanning, and passing packs on | 450 | 175 |
 | Patching a block where its tensors lie; plain gaps, and one small frame in place of three | 15 readers apply | over 450 | 250 |
 
+On one core, over 512 MiB with 2% changed, finding the changes ran at 1.9 to 5.0 GB/s, and applying and checking them at 3.3 to 11.6. `memcpy` ran at 5 to 18 in the same runs, so
+the machine was too busy to say more than that finding misses half of its rate.
+
+With all changed, a step took 7.0 to 8.1 s against the release's 6.5. The guess was that small batches let the link idle. "Send whole shards of a delta in large batches" gave 7.1 to 8.4, and was
+reverted. The same build took 7.1 to 8.3 s with no deltas at all, so the cause is elsewhere, and has not been found.
+
 [Performance](../docs/performance.md#deltas) has the results.
 
 ## Many tensors
