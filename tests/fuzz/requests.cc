@@ -167,7 +167,7 @@ class Run {
         return frame(wire::RecordMiss{envelope});
       case 5:
         return frame(wire::OfferValue{envelope, tally()}) +
-               frame(wire::CopyCount{envelope, below(4), version_, tally(), time()});
+               frame(wire::CopyCount{envelope, version_, tally(), time()});
       default:
         return frame(wire::CheckValue{envelope});
     }

@@ -1,8 +1,8 @@
 #include "process.h"
 
 #include "base/error.h"
-#include "control/fake/fake_lifeline.h"
 #include "base/probe.h"
+#include "control/fake/fake_lifeline.h"
 #include "control/fake/fake_storage.h"
 #include "fleet.h"
 #include "replication/ack_window.h"
