@@ -18,11 +18,13 @@ constexpr size_t kMaxStates = 2'000'000;
 constexpr size_t kStatesInASparingPass = 50'000;
 constexpr size_t kGuessesBefore = 16;  // So many calls before one that a pass could not place.
 
-// When `version` had been noted `count` times.
+// When `version` had been noted `count` times. A get notes its start once it ends, so out of order.
 Time nth(const Times& times, Version version, size_t count) {
-  auto [each, end] = times.equal_range(version);
-  for (; each != end && count > 1; --count) ++each;
-  return each == end ? kNever : each->second;
+  std::vector<Time> noted;
+  for (auto [each, end] = times.equal_range(version); each != end; ++each)
+    noted.push_back(each->second);
+  std::ranges::sort(noted);
+  return count <= noted.size() ? noted[count - 1] : kNever;
 }
 
 size_t noted_by(const Times& times, Version version, Time limit) {
