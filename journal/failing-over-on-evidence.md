@@ -23,7 +23,7 @@ Only those in bold were built.
 | Kill | Take a refused connection for death | A firewall refuses too, and the node would serve old values |
 | | Read leases of 0.2 s from a partner | Any stall of 0.15 s, of either node, would stop reads |
 | | A second process that says farewell | It dies with its container |
-| | **The kernel's FIN on an idle connection that the node never closes** | No fence is needed. Firewalls send resets, and relays are ruled out by comparing both ends' addresses |
+| | **The kernel's FIN on an idle connection that the node never closes** | No fence is needed. Firewalls send resets, and a relay cannot sign it |
 | Silence | Mark it down once its kernel stops answering | A watcher that is itself cut off would take a sound node out |
 | | Count the fence from the erasure of its registration | It could go on serving on its peers' word |
 | | Count it from the watcher's last ping | About 0.2 s better. But each stall of a watcher would need a write to etcd, and the rules for serving without etcd would change |
@@ -31,8 +31,20 @@ Only those in bold were built.
 | Clean stop | Mark its copies as leaving, and then drop them | Two edits, which every node must adopt |
 | | **It stops answering reads by itself, says so, and goes on with writes** | One edit. The copy that stays refuses its old term |
 
-The lifeline adds an assumption. A relay that keeps both ends' addresses and ports, and closes an idle connection in order, could have a running node replaced at once.
-That node might then answer from old data until it reads the map, for 0.6 s at most.
+### Whose FIN it is
+
+At first, relays were ruled out only by comparing both ends' addresses and ports. A transparent proxy keeps those. Behind one, built with nftables' `tproxy`, a node that was cut off was replaced with no fence.
+It gave an overwritten value in four runs of four. In a fifth it was still shut out 60 s after the cut had ended.
+
+| Option | Result |
+|---|---|
+| Assume that there is no such relay | Sidecars and WAN accelerators can be such, and users may not know of them |
+| Keep the fence after a FIN | Safe, but every kill costs 0.66 s more |
+| Also ask for a refused connection | A proxy that has died gives both |
+| Compare the SYN's timestamp or TTL | A relay may copy them |
+| **Have both kernels sign the lifeline's packets (`TCP_MD5SIG`)** | The watcher's kernel drops a relay's FIN. It needs no privilege and no extra message. Where signatures do not get through, the fence applies |
+
+The key is no secret from a relay that reads the handshake, so this guards against honest relays only.
 
 ## What it gains
 

@@ -1,7 +1,12 @@
 #include "node/lifelines.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
+#include <spdlog/spdlog.h>
 #include <sys/socket.h>
+
+#include <cstring>
 
 #include "base/error.h"
 
@@ -9,6 +14,16 @@ namespace leasehold::node {
 namespace {
 
 constexpr size_t kMostHeld = 8;
+
+// From now on the kernel signs each packet that it sends, and drops any that arrives unsigned
+// (RFC 2385). Those that are dropped until both ends have the key are sent again.
+bool sign_packets(const Fd& socket, uint64_t key) {
+  tcp_md5sig option{.tcpm_keylen = sizeof key};
+  std::memcpy(option.tcpm_key, &key, sizeof key);
+  socklen_t size = sizeof option.tcpm_addr;
+  return getpeername(socket.get(), reinterpret_cast<sockaddr*>(&option.tcpm_addr), &size) == 0 &&
+         setsockopt(socket.get(), IPPROTO_TCP, TCP_MD5SIG, &option, sizeof option) == 0;
+}
 
 class TcpLifeline final : public control::Lifeline {
  public:
@@ -57,14 +72,19 @@ Result<std::shared_ptr<control::Lifeline>> tie_lifeline(const wire::Credentials&
   std::vector<Fd> none;
   LH_TRY(wire::receive_all(dialed->socket, direct, deadline, none));
   std::shared_ptr<control::Lifeline> lifeline;
-  if (direct[0] != std::byte{0})
-    lifeline = std::make_shared<TcpLifeline>(std::move(dialed->socket));
+  if (direct[0] == std::byte{0} || !sign_packets(dialed->socket, dialed->welcome.return_address))
+    return lifeline;
+  lifeline = std::make_shared<TcpLifeline>(std::move(dialed->socket));
+  if (lifeline->state() != control::Lifeline::State::kHolds)
+    return fail(Errc::kUnavailable, "the connection was closed before its packets were signed");
   return lifeline;
 }
 
 void HeldLifelines::hold(wire::Channel channel, const wire::Hello& hello) {
   const bool direct = hello.route == wire::route_of(channel.socket(), wire::End::kListener);
   if (!wire::send_all(channel.socket(), wire::encode(direct), Time(0)).ok() || !direct) return;
+  if (!sign_packets(channel.socket(), hello.return_address))
+    spdlog::debug("cannot sign a lifeline's packets, so its close will go unseen");
   held_.push_back(std::move(channel));
   if (held_.size() <= kMostHeld) return;
   const linger reset{.l_onoff = 1};

@@ -4,7 +4,8 @@
 // may serve. It only resets it. The kernel sends the FIN, after the process's last thread has gone.
 //
 // A firewall can send a reset or refuse a connection, so those prove nothing. A relay can send a
-// FIN, so a node holds one only if both ends see the same addresses and ports.
+// FIN, even from the node's own address and port, so only one that the node's kernel has signed
+// gets through. The signature covers the addresses and ports, so both ends must see the same.
 #pragma once
 
 #include <deque>
@@ -15,7 +16,7 @@
 
 namespace leasehold::node {
 
-// It blocks. The result is null if a relay or a translation of addresses lies between.
+// It blocks. The result is null if the ends see different addresses, or the kernel cannot sign.
 Result<std::shared_ptr<control::Lifeline>> tie_lifeline(const wire::Credentials& credentials,
                                                         const Member& peer, Duration timeout);
 

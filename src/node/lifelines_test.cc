@@ -20,6 +20,7 @@ class Lifelines : public testing::Test {
     address_ = listener->address.text();
     const auto admit = [this](wire::Channel channel, wire::Hello hello) {
       if (relayed_) hello.route += " by a relay";
+      if (forged_) ++hello.return_address;
       held_->hold(std::move(channel), hello);
       admitted_.release();
     };
@@ -49,6 +50,7 @@ class Lifelines : public testing::Test {
 
   std::string address_;
   std::atomic<bool> relayed_ = false;
+  std::atomic<bool> forged_ = false;
   std::counting_semaphore<> admitted_{0};
   std::optional<HeldLifelines> held_{std::in_place};
   std::unique_ptr<wire::Gate> gate_;
@@ -66,6 +68,15 @@ TEST_F(Lifelines, OneThatIsResetToMakeRoomProvesNothing) {
   const auto lifeline = tie();
   for (int i = 0; i < 20; ++i) tie();
   EXPECT_EQ(last_state(*lifeline), Lifeline::State::kBroken);
+}
+
+TEST_F(Lifelines, ACloseThatLacksTheSignatureProvesNothing) {
+  const auto genuine = tie();
+  forged_ = true;
+  const auto forged = tie();
+  held_.reset();
+  EXPECT_EQ(last_state(*genuine), Lifeline::State::kEnded);
+  EXPECT_EQ(forged->state(), Lifeline::State::kHolds);
 }
 
 TEST_F(Lifelines, NoneIsTiedThroughARelay) {
