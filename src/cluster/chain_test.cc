@@ -376,6 +376,12 @@ TEST_F(OneNode, ACopyInSyncServesAValueThatTheHeadRecordsAsMissing) {
   EXPECT_EQ(contains(), Status::kOk);
 }
 
+TEST_F(OneNode, ACopyHasTheVersionOfAMissBeforeTheNextCopyDoes) {
+  adopt(with_old_copy(2, {in_sync(2), in_sync(0), joining(3, 2)}));
+  write({.kind = Kind::kRecordMiss, .origin = Origin::kChain, .version = first_version(2) + 7});
+  EXPECT_EQ(engine_.last_version(key_.partition()), first_version(2) + 7);
+}
+
 TEST_F(OneNode, AJoinerConcedesNothingToAnswersFromBeforeAHolderLeft) {
   adopt(with_old_copy(3, {in_sync(2), joining(0, 3)}));
   EXPECT_EQ(concede(first_version(2) + 9), Status::kBusy);

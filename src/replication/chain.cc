@@ -36,7 +36,9 @@ Verdict apply(const Locked& at, Upload& upload, Pending& pending) {
     case Kind::kCheck:
       return answer_check(at, pending);
     case Kind::kRecordMiss:
-      break;  // It takes effect on the way back.
+      // It takes effect on the way back. But after a crash, a copy whose last version is below a
+      // later copy's is taken for a snapshot.
+      at.state().raise_last_version(pending.op.version);
   }
   return std::nullopt;
 }
