@@ -34,7 +34,15 @@ We first judged this unsolvable, since such a dict looks like a staging buffer. 
 | Find the module, and load it | A dict does not name its module. It would take a patched `Module.state_dict`, or a search of the heap and a guess between the policy and its reference |
 | Refuse a dict that only the call refers to | Misses a dict that is made once and filled at each step |
 | Refuse only tensors with FSDP1's `_has_been_cloned` | Misses its sharded dicts, and hooks. It is kept as well, since it survives filtering |
-| **Refuse a module's dict with a tensor that nothing else shares** | `copy.deepcopy` and `torch.load` set their tensors in place, so their version counters exempt them. A hook that copies every tensor, and writes each in place, is missed for the same reason |
+| **Refuse a module's dict with a tensor that nothing else shares** | Kept |
+
+The caller's own copies look the same: those of `copy.deepcopy` and `torch.load`, and the dict of a model that is gone.
+
+| To exempt them | Verdict |
+|---|---|
+| By version counters, since they were written in place | Our first rule. It missed a hook that writes every copy in place, and refused `Model().state_dict()` if a norm's weight came from `torch.ones` |
+| Not at all | Breaks programs that have no hook anywhere |
+| **If no live module has a hook, an override or a tensor subclass** | The heap is searched once for each such dict, in about 0.2 s on a busy machine, and never for a true state dict. It does not guess which module: in doubt it refuses, and the error says what to pass |
 
 Testing with real FSDP1 showed that `into=model` had a fault of its own: each rank chose a version alone, though loading is a collective call. Its process group is now the default group.
 

@@ -1,11 +1,16 @@
 """Notices a module's state dict whose tensors are copies, so that filling it would do nothing.
 
 A true state dict shares each tensor, or its memory, with the module. One that nothing outside the
-dict refers to was made for that dict, as by FSDP1 or a hook that casts.
+dict refers to was made for that dict: by the module, as with FSDP1 or a hook that casts, or by the
+caller, as with `copy.deepcopy`. The tensors do not say which, so they are taken for the caller's
+only if no module in the process could have made them.
 """
 
 import collections
+import gc
+import itertools
 import sys
+import weakref
 from collections.abc import Iterator
 from typing import Any
 
@@ -13,6 +18,11 @@ from leasehold._arrays import is_tensor
 from leasehold._errors import InvalidArgument
 from leasehold._pairing import is_extra_state
 from leasehold._shards import is_dtensor
+from leasehold._signatures import plain_tensors
+
+_FROZEN_AT_START = 10_000  # Python 3.12 has hundreds of such objects, and PyTorch far more.
+
+_callers: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()  # Dicts, by id.
 
 
 def refuse(value: Any) -> None:
@@ -21,13 +31,50 @@ def refuse(value: Any) -> None:
         return
     copies = [key for key in value if hasattr(value[key], "_has_been_cloned")]
     if hasattr(value, "_metadata"):  # Of `Module.state_dict`.
-        copies += _unshared(value)
+        copies = copies or _made_by_a_module(value)
     if copies:
         raise InvalidArgument(
             f"{copies[0]!r} in this state dict is a copy, as with FSDP1 or a hook that casts, so "
             "filling it would not change the model: pass into=model. To fill the copies and load "
             "them yourself, pass {name: tensor.detach() for name, tensor in state.items()}"
         )
+
+
+def _made_by_a_module(state: dict[Any, Any]) -> list[Any]:
+    if id(state) in _callers or not (copies := _unshared(state)):
+        return []
+    if _some_module_may_copy():
+        gc.collect()  # The answer must not depend on when this last ran.
+        if _some_module_may_copy():
+            return copies
+    _callers[id(state)] = state
+    return []
+
+
+def _some_module_may_copy() -> bool:
+    are_hidden = gc.get_freeze_count() > _FROZEN_AT_START
+    return are_hidden or any(map(_may_copy, _instances(sys.modules["torch"].nn.Module)))
+
+
+def _instances(cls: type) -> list[Any]:
+    # No bytecode runs while all objects are held: another thread could not grow a tuple meanwhile.
+    objects: list[Any] = []
+    fill, empty = map(objects.extend, map(gc.get_objects, [None])), map(list.clear, [objects])
+    found = itertools.compress(objects, map(cls.__subclasscheck__, map(type, objects)))
+    return [*itertools.chain(fill, found, empty)][1:-1]
+
+
+def _may_copy(module: Any) -> bool:
+    base, own = sys.modules["torch"].nn.Module, vars(module)  # It may be half built.
+    tensors = [each for name in ("_parameters", "_buffers") for each in own.get(name, {}).values()]
+    return (
+        bool(own.get("_state_dict_hooks"))
+        or any(not (t is None or type(t) in plain_tensors() or is_dtensor(t)) for t in tensors)
+        or any(
+            name in own or getattr(type(module), name) is not getattr(base, name)
+            for name in ("state_dict", "_save_to_state_dict")
+        )
+    )
 
 
 def _unshared(state: dict[Any, Any]) -> list[Any]:
@@ -47,10 +94,7 @@ def _unshared(state: dict[Any, Any]) -> list[Any]:
     inside = collections.Counter(map(_storage, holders.values()))
     alone = _users(_storage(lone[0]))
     data = {key: next(_holders(state[key])) for key in own}
-    copies = [k for k in own if _users(at := _storage(data[k])) - inside[at] < alone]
-    # `copy.deepcopy` and `torch.load` make buffers for the caller, and set every one in place.
-    set_in_place = sum(not data[key].is_inference() and data[key]._version > 0 for key in copies)
-    return [] if set_in_place == len(plain) else copies
+    return [key for key in own if _users(at := _storage(data[key])) - inside[at] < alone]
 
 
 def _is_plain(key: Any, value: Any) -> bool:
@@ -58,7 +102,7 @@ def _is_plain(key: Any, value: Any) -> bool:
         return False
     torch = sys.modules["torch"]
     data = value._local_tensor if is_dtensor(value) else value
-    return type(data) is torch.Tensor and data.layout == torch.strided and data.numel() > 0
+    return type(data) in plain_tensors() and data.layout == torch.strided and data.numel() > 0
 
 
 def _holders(tensor: Any) -> Iterator[Any]:

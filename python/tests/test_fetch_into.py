@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import copy
+import gc
 
 import numpy as np
 import pytest
@@ -107,6 +108,41 @@ def test_a_copy_that_a_hook_wrote_in_place_is_refused_beside_true_tensors(client
     weights.publish(client, "policy", sampler.state_dict())
     with pytest.raises(InvalidArgument, match="is a copy"):
         weights.fetch(client, "policy", into=sampler.state_dict())
+
+
+class Halved(torch.nn.Linear):
+    def _save_to_state_dict(self, state, prefix, _):
+        state[prefix + "weight"] = torch.empty(4, 4).half().copy_(self.weight.detach())
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda: saving_its_weight_as(lambda weight: torch.empty(4, 4).copy_(weight)),
+        lambda: saving_its_weight_as(copy.deepcopy),
+        lambda: Halved(4, 4, bias=False),
+    ],
+)
+def test_a_state_dict_that_its_module_wrote_in_place_throughout_is_refused(
+    client, request, make, is_frozen
+):
+    sampler = make()
+    if is_frozen:
+        gc.freeze()
+        request.addfinalizer(gc.unfreeze)
+    weights.publish(client, "policy", {"weight": torch.ones(4, 4)})
+    with pytest.raises(InvalidArgument, match="is a copy"):
+        weights.fetch(client, "policy", into=sampler.state_dict())
+    weights.fetch(client, "policy", into=sampler)
+    assert sampler.weight.eq(1).all()
+
+
+def test_the_state_dict_of_a_model_that_is_gone_is_filled(client):
+    weights.publish(client, "policy", {"0": torch.ones(3)})
+    into = torch.nn.ParameterList([torch.zeros(3)]).state_dict()
+    weights.fetch(client, "policy", into=into)
+    assert into["0"].eq(1).all()
 
 
 def test_a_copy_that_the_caller_made_is_filled(client, tmp_path):
