@@ -12,11 +12,10 @@ from typing import Any, Generic, NamedTuple, TypeVar
 
 import numpy as np
 
-from leasehold import _shards
+from leasehold import _codecs, _shards
 from leasehold._shards import Shard
 
 _T = TypeVar("_T")
-_PLAIN = (type(None), bool, int, float, str)
 _DEEPEST = 16
 _KEPT = 8
 
@@ -43,7 +42,7 @@ def sign(state: Any, check: Callable[[Any], None] = lambda _: None) -> Signed | 
 
 def _add(signed: Signed, value: Any, check: Callable[[Any], None], depth: int) -> None:
     kind = type(value)
-    if kind in _PLAIN:
+    if _codecs.is_json(value):
         signed.signature.append(repr(value))
     elif kind in (dict, collections.OrderedDict, list, tuple) and depth < _DEEPEST:
         check(value)
@@ -53,8 +52,9 @@ def _add(signed: Signed, value: Any, check: Callable[[Any], None], depth: int) -
         keys, items = ([*value], [*value.values()]) if is_dict else ([], value)
         if not {*map(type, keys)} <= {str, int}:
             raise _Unusual
-        signed.signature.append((kind, len(items), keys))
-        if attributes := getattr(value, "__dict__", None):  # As a module's state dict has.
+        attributes = getattr(value, "__dict__", None)  # As a module's state dict has.
+        signed.signature.append((kind, len(items), keys, bool(attributes)))
+        if attributes:
             _add(signed, attributes, check, depth + 1)
         if items and {*map(type, items)} <= plain_tensors():
             _add_arrays(signed, items, items)
@@ -72,13 +72,15 @@ def _add(signed: Signed, value: Any, check: Callable[[Any], None], depth: int) -
 def _add_arrays(signed: Signed, given: Any, data: Any) -> None:
     """One NumPy array, or any number of tensors."""
     first = data[0]
-    if type(first) is np.ndarray and first.dtype.names is None and not first.dtype.metadata:
+    if type(first) is np.ndarray:
+        if first.dtype.names is not None or first.dtype.metadata or first.dtype.hasobject:
+            raise _Unusual
         place = first.ctypes.data, first.strides, first.flags.writeable
         signed.signature.append((first.dtype.type, first.dtype.str, first.shape, place))
     elif type(first) in plain_tensors():
         tensor = sys.modules["torch"].Tensor
-        looks = [tensor.data_ptr, tensor.stride, tensor.is_conj, tensor.is_neg]
-        looks += map(operator.attrgetter, ("dtype", "shape", "device"))
+        looks = [type, tensor.data_ptr, tensor.stride, tensor.is_conj, tensor.is_neg]
+        looks += map(operator.attrgetter, ("dtype", "shape", "device", "requires_grad"))
         signed.signature.append([[*map(look, data)] for look in looks])
     else:
         raise _Unusual

@@ -278,6 +278,32 @@ def test_a_publisher_that_keeps_its_plan_stores_each_new_value(client):
             assert repr(got["value"]) == repr(value) and got["a"].equal(tensor)
 
 
+def test_a_publisher_that_keeps_its_plan_tells_parameters_from_tensors(client):
+    data = torch.ones(3)
+    for value in [data, torch.nn.Parameter(data), torch.nn.Parameter(data, False), data]:
+        weights.publish(client, "policy", {"a": value})
+        got = weights.fetch(client, "policy").state["a"]
+        assert (type(got), got.requires_grad) == (type(value), value.requires_grad)
+
+
+@pytest.mark.parametrize("dtype", ["O", "T"] if hasattr(np, "strings") else ["O"])
+def test_a_publisher_keeps_no_plan_of_an_array_of_objects(client, dtype):
+    names = np.array([""], dtype)
+    for name in ["old", "new"]:
+        names[0] = name
+        weights.publish(client, "policy", {"names": names})
+        assert weights.fetch(client, "policy").state["names"] == names
+    weights.publish(client, "policy", [names, np.ones(1)])
+    own = np.zeros(1)
+    weights.fetch(client, "policy", into=[names, own])
+    assert own == 1
+
+
+def test_an_integer_too_long_to_print_is_published(client):
+    weights.publish(client, "policy", {"seed": 1 << 20_000})
+    assert weights.fetch(client, "policy").state == {"seed": 1 << 20_000}
+
+
 def test_an_iterator_that_is_cast_makes_deltas_and_a_stream_reads_them(client):
     masters = {f"w{i}": torch.randn(SHAPE) for i in range(4)}
     sampler = Sampler(client, {key: torch.zeros(SHAPE).bfloat16() for key in masters})
