@@ -246,12 +246,18 @@ def _merged(own: Any, other: Any, others: list[Spec], specs: list[Spec]) -> Any:
 
 def _renumbered(outline: Any, others: list[Spec], specs: list[Spec]) -> Any:
     """The outline, once its arrays have been moved from `others` to the end of `specs`."""
-    if isinstance(outline, list):
-        return [_renumbered(item, others, specs) for item in outline]
-    if not isinstance(outline, dict):
-        return outline
-    ((kind, content),) = outline.items()
-    if kind != "array":
-        return {kind: _renumbered(content, others, specs)}
-    specs.append(others[content])
-    return {kind: len(specs) - 1}
+    numbers: dict[int, int] = {}  # Jagged tensors may share their offsets.
+
+    def moved(part: Any) -> Any:
+        if isinstance(part, list):
+            return [*map(moved, part)]
+        if not isinstance(part, dict):
+            return part
+        ((kind, content),) = part.items()
+        if kind != "array":
+            return {kind: moved(content)}
+        if numbers.setdefault(content, len(specs)) == len(specs):
+            specs.append(others[content])
+        return {kind: numbers[content]}
+
+    return moved(outline)

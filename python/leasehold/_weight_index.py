@@ -98,7 +98,8 @@ class Offer(NamedTuple):
         held = []
         for i, (path, part) in enumerate(parts.items()):
             may_differ = beside_dtensors and is_statistic(path, part)
-            held.append(Held(part.box, first.setdefault(part.identity, i), may_differ))
+            stored = part._replace(spec=layout.specs[i])  # A cast may apply to only one of a tie.
+            held.append(Held(part.box, first.setdefault(stored.identity, i), may_differ))
         return cls(host, layout, held)
 
     @classmethod

@@ -9,7 +9,7 @@ from leasehold import _gpus, _imports, _tree
 from leasehold._arrays import is_tensor
 from leasehold._errors import InvalidArgument, LeaseInvalid, Unavailable
 from leasehold._native import Client, Snapshot
-from leasehold._weight_index import Index
+from leasehold._weight_index import Block, Index
 from leasehold._weight_reader import Reading, Runs
 
 AHEAD_BYTES = 32 << 20
@@ -51,7 +51,7 @@ class Stream:
             return str(error)
         self._groups.clear()
         self._ranges: list[Runs] = []
-        for layout in _in_groups(outlines, self._index.layout):
+        for layout in _in_groups(outlines, self._index):
             reading = Reading(self._index._replace(layout=layout), None, self._gpu)
             self._groups.append((reading, len(self._ranges)))
             self._ranges += reading.ranges
@@ -99,15 +99,21 @@ class Stream:
         raise Unavailable(f"the rest of this version of {self._name!r} is gone; stream it again")
 
 
-def _in_groups(outlines: list[Any], whole: _tree.Layout) -> list[_tree.Layout]:
-    """Lists of one item, or of several that have at most AHEAD_BYTES."""
+def _in_groups(outlines: list[Any], index: Index) -> list[_tree.Layout]:
+    """Lists of one item, or of several that have at most AHEAD_BYTES.
+
+    Tied items are read apart, since the caller may change one before it is given the next.
+    """
     groups: list[list[Any]] = []
-    room = -1
+    room, in_group = -1, set[Block]()
     for outline in outlines:
-        size = sum(whole.specs[number].size for number in _tree.numbers_in(outline))
-        if size > room:
+        numbers = _tree.numbers_in(outline)
+        size = sum(index.layout.specs[number].size for number in numbers)
+        blocks = {block for number in numbers for block in index.blocks[number]}
+        if size > room or blocks & in_group:
             groups.append([])
-            room = AHEAD_BYTES
+            room, in_group = AHEAD_BYTES, set()
         groups[-1].append(outline)
         room -= size
-    return [whole._replace(outline={"list": group}) for group in groups]
+        in_group |= blocks
+    return [index.layout._replace(outline={"list": group}) for group in groups]

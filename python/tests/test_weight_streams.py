@@ -212,3 +212,24 @@ def test_a_publish_goes_round_a_full_node_and_a_stream_needs_no_room_on_its_host
             ] * 18
             weights.remove(client, "policy")
             until(lambda: total(client, "leased_bytes") == 0)
+
+
+@pytest.mark.parametrize("give", [dict, iter])
+@pytest.mark.parametrize("names", [("scale", "_extra_state"), ("_extra_state", "scale")])
+def test_a_tensor_that_is_also_extra_state_is_stored_in_both_dtypes(client, give, names):
+    scale = torch.arange(4.0)
+    weights.publish(client, "policy", give([(name, scale) for name in names]), dtype=torch.half)
+    wanted = {"scale": scale.half(), "_extra_state": scale}
+    torch.testing.assert_close(weights.fetch(client, "policy").state, wanted, rtol=0, atol=0)
+
+
+def test_changing_a_streamed_tensor_leaves_the_one_tied_to_it(client):
+    weights.publish(client, "policy", dict.fromkeys("abc", torch.ones(1)))
+    assert [each.mul_(2).item() for _, each in weights.stream(client, "policy")] == [2, 2, 2]
+
+
+def test_an_iterators_value_may_have_the_same_offsets_twice(client):
+    shared = {"offsets": torch.arange(3)}
+    state = {"both": [shared, shared], "next": torch.ones(3)}
+    weights.publish(client, "policy", iter(state.items()))
+    torch.testing.assert_close(weights.fetch(client, "policy").state, state, rtol=0, atol=0)
