@@ -37,6 +37,15 @@ bool in_chain(const PartitionMap& map, const Partition& partition, NodeId node) 
 
 }  // namespace
 
+std::vector<bool> may_hold_a_share(const Routes& routes) {
+  std::vector<bool> may(routes.map.members.size());
+  for (const Routes::Way& way : routes.ways) {
+    if (way.head != Routes::Way::kNone && !may[way.head])
+      may[way.head] = !routes.map.members[way.head].draining;
+  }
+  return may;
+}
+
 Placement::Placement(uint64_t salt) : salt_(salt), host_(host_name()) {}
 
 void Placement::prefer(const Routes& routes, std::span<uint16_t> members, uint64_t turn) const {
@@ -61,9 +70,9 @@ Placement::Members Placement::homes_within_limit(const Routes& routes, std::stri
                                                  size_t holders, uint64_t turn) const {
   Members members = members_up(routes.map);
   const uint64_t name = hash_bytes(queue);
+  const std::vector<bool> may_hold = may_hold_a_share(routes);
   std::ranges::sort(members, {}, [&](uint16_t index) {
-    const Member& member = routes.map.members[index];
-    return std::pair(!may_hold_a_share(member), mix(name, member.id));
+    return std::pair(!may_hold[index], mix(name, routes.map.members[index].id));
   });
   prefer(routes, std::span(members).first(std::min(holders, members.size())), turn);
   return members;

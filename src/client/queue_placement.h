@@ -11,7 +11,8 @@ namespace leasehold::client {
 
 inline constexpr Duration kAvoidSilent = 4s;
 
-inline bool may_hold_a_share(const Member& member) { return member.up && !member.draining; }
+// For each member, whether it may hold a share of a limit. Only heads are given items.
+std::vector<bool> may_hold_a_share(const Routes& routes);
 
 class Placement {
  public:

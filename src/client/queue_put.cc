@@ -40,10 +40,11 @@ bool post(Endpoint& head, const wire::Confirm& confirm) {
 }
 
 struct Limit {
-  Limit(uint64_t limit, const PartitionMap& map)
-      : holders(std::clamp<uint64_t>(
-            limit / kLeastShare, 1,
-            std::max<size_t>(std::ranges::count_if(map.members, may_hold_a_share), 1))),
+  Limit(uint64_t limit, const Routes& routes)
+      : holders(limit < 2 * kLeastShare
+                    ? 1
+                    : std::clamp<uint64_t>(std::ranges::count(may_hold_a_share(routes), true), 1,
+                                           limit / kLeastShare)),
         share(limit / holders) {}
 
   size_t holders;
@@ -129,7 +130,7 @@ class Run {
   }
 
   Result<> step(const Routes& routes) {
-    const Limit limit(task_.limit, routes.map);
+    const Limit limit(task_.limit, routes);
     const std::optional<Target> target = choose(routes, limit);
     if (!target) {
       call_.note({Errc::kUnavailable, "no partition has all of its copies up"});
