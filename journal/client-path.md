@@ -29,6 +29,7 @@ Sleeping on one socket leaves the others unread for up to 5 ms. So it is done on
 A put has an entry in the completion table of its head's connection, and a twin in the tail's. Either reply ends both.
 
 - Ids rise, and index the table by their low bits. A free list with a few bits of generation would reuse an id within a fraction of a second, and both nodes may answer one request.
+- A call that gives up ends the twin, and the head may then never answer. Its entries once stayed for ever, and made the connection look full and silent. Now one ping replaces them. Merely forgetting them would not do, since an empty table means that the node has received all that was sent.
 - No call waits to dial a tail. The janitor dials one that four calls have gone without.
 - A client that is cut off from the tail alone hears nothing. Retrying after 200 ms of silence would reset connections whenever a cluster is overloaded. It pings the tail instead, and retries only if that takes a second. A client whose timeout is under 2.4 s is always answered by the head.
 

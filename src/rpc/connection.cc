@@ -43,6 +43,11 @@ void fail_flow(Flow& flow, const Endpoint& node, const Error& why, bool was_open
   flow.wake();
 }
 
+void ping(Stream& stream, uint32_t id) {
+  ++stream.replies_due;
+  wire::append_request(stream.out.text(), id, wire::Ping{});
+}
+
 Error given_up() { return {Errc::kUnavailable, "another call gave up on the connection"}; }
 
 }  // namespace
@@ -79,11 +84,16 @@ void Connection::detach(Flow& flow, Time now) {
     held_up_.front()->wake();
   }
   if (flow.unanswered > 0) {
-    requests_.for_each([&](uint32_t /*id*/, Request& request) {
+    // The reply to a request with a twin may never come here. One ping stands in for them all.
+    const size_t awaited = requests_.size();
+    requests_.for_each([&](uint32_t id, Request& request) {
       if (request.flow != &flow) return;
+      const bool replaced = request.twin != nullptr && turn_ == nullptr;
       drop_twin(request);
       request.flow = nullptr;
+      if (replaced && requests_.complete(id)->prompt) --stream_.replies_due;
     });
+    if (requests_.size() < awaited) ping(stream_, requests_.submit({.prompt = true}));
   }
   // Only a request with a lasting effect has bytes that are not the connection's own.
   const bool lasting = flow.effect == Effect::kLasting;
@@ -177,10 +187,8 @@ void Connection::check_twins(Flow& flow, Time now) {
     Connection& other = *request.twin;
     Stream& stream = other.stream_;
     if (stream.replies_due == 0 && other.turn_ == nullptr) {
-      stream.replies_due = 1;
       stream.silent_since = now;
-      wire::append_request(other.out_.text(), other.requests_.submit({.prompt = true}),
-                           wire::Ping{});
+      ping(stream, other.requests_.submit({.prompt = true}));
     } else if (stream.replies_due > 0 && now - stream.silent_since >= kLongestPing) {
       fail_flow(flow, *stream.endpoint, {Errc::kUnavailable, "no answer"}, true);
     }

@@ -177,6 +177,17 @@ TEST_F(Twins, EndWithTheirFlow) {
   EXPECT_TRUE(flow_.replies.empty());
 }
 
+TEST_F(Twins, ThatAreInterruptedLeaveNothingAwaitedThatTheHeadWillNotAnswer) {
+  flow_.failure = Error{Errc::kInterrupted, "interrupted"};
+  head_.detach(flow_, kNow);
+  tail_.deliver({.id = twin_id_}, wire::Outcome{});
+  EXPECT_TRUE(head_.flush(kNow));
+  EXPECT_EQ(head_.idle_for(kNow + 1s), 0s);
+  head_.deliver({.id = id_ + 1}, wire::Outcome{});
+  EXPECT_EQ(head_.idle_for(kNow + 1s), 1s);
+  EXPECT_TRUE(head_.takes_twins(kNow + 1s));
+}
+
 TEST_F(Twins, AreAwaitedOnlyWhileTheirNodeAnswersPings) {
   head_.check_twins(flow_, kNow + 1s);
   tail_.deliver({.id = twin_id_ + 1}, wire::Outcome{});
