@@ -20,4 +20,8 @@ Beyond that it answers `ReserveFirst`. The client halves its burst, and reserves
 
 **Cost.** Two atomic additions for each put. A batch of more than 1/64 of a full node sends some of its bytes again.
 
-**Left.** A reservation names no key, so it promises bytes and no slot. A reserved put that the tail then refuses for want of a slot has evicted its own size.
+**Slots.** A reservation names no key, so it promised bytes and no slot. A reserved put that was then refused for want of a slot had evicted its own size on every copy, and on a lone node too.
+Eight puts that raced for one slot left 16 MiB of 64 free (`store/put_that_finds_no_slot_has_evicted`). So a mere question is not enough, and each copy now promises a slot as well.
+The request travels with the question about bytes. With one copy there was no such question, so there it costs a round trip.
+
+**Left, by reading.** Promises are not kept through a wait, so a copy that fills meanwhile can still refuse a put that has evicted. A promise counts a record of the usual size.

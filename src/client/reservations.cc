@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "client/round.h"
+#include "wire/slot_promise.h"
 
 namespace leasehold::client {
 namespace {
@@ -17,14 +18,17 @@ using Members = Reservations::Members;
 // The last two mean that the request is still in the node's queue, and must be sent again.
 enum class Room : uint8_t { kThere, kNotThere, kAwaited, kBeingMade };
 
-// Asks those members side by side.
+// Asks those members side by side. The answers about a `slot` follow all those about the bytes.
 std::vector<Result<Room>> ask_for_room(Call& call, const Routes& routes,
                                        std::span<const uint16_t> members,
-                                       const wire::Reserve& request) {
+                                       const wire::Reserve& request,
+                                       const wire::PromiseSlot* slot = nullptr) {
   struct Asking final : Conversation {
     explicit Asking(const wire::Reserve& asked) : request(asked), cancel(wire::Cancel{asked.id}) {}
-    bool emit(size_t /*item*/, uint32_t id, Stream& stream) override {
-      wire::append_request(stream.out.text(), id, request);
+    bool emit(size_t item, uint32_t id, Stream& stream) override {
+      slot != nullptr&& item >= answers.size() / 2
+          ? wire::append_request(stream.out.text(), id, *slot)
+          : wire::append_request(stream.out.text(), id, request);
       return true;
     }
     void on_reply(size_t item, const Reply& reply) override {
@@ -45,12 +49,15 @@ std::vector<Result<Room>> ask_for_room(Call& call, const Routes& routes,
     const Question* undo(size_t /*item*/) const override { return &cancel; }
 
     wire::Reserve request;
+    const wire::PromiseSlot* slot = nullptr;
     Question cancel;
     std::vector<Result<Room>> answers;
   } question(request);
-  question.answers.resize(members.size());
+  question.slot = slot;
+  question.answers.resize(members.size() * (slot != nullptr ? 2 : 1));
   Round round(call, question);
-  for (size_t i = 0; i < members.size(); ++i) round.add(*routes.endpoints[members[i]], i);
+  for (size_t i = 0; i < question.answers.size(); ++i)
+    round.add(*routes.endpoints[members[i % members.size()]], i);
   round.run();
   return std::move(question.answers);
 }
@@ -72,27 +79,35 @@ Duration left_until(Time until) { return std::max<Duration>(until - boot_time(),
 
 }  // namespace
 
-// Taking room evicts, so none is taken until every copy has promised some, or said that it has
-// none. Promises are not kept through a wait.
+// Taking room evicts, so none is taken until every copy has promised a slot, and has promised
+// bytes or said that it has none. The other copies' promises are not kept through a wait.
 Result<> Reservations::reserve(Call& call, const Put& put, Time until) {
   Members members = members_of(routes_, put.partition);
   for (const uint16_t member : members) {
     if (!routes_.map.members[member].up)
       return Error{Errc::kUnavailable, "a copy of the key's partition is down"};
   }
+  if (members.size() == 1) LH_TRY(ask_for_slot(call, put, until, members[0]));
   std::optional<Time> met_full;
   for (bool asking = members.size() > 1; asking;) {
-    const auto answers =
-        ask_for_room(call, routes_, members,
-                     {put.id, put.size, left_until(until), true, tentative_ || until == kOnlyTry});
-    for (size_t i = 0; i < members.size(); ++i) {
-      if (answers[i].ok() && *answers[i] != Room::kNotThere) hold(put, members[i]);
+    const Duration wait = left_until(until);
+    const bool tentative = tentative_ || until == kOnlyTry;
+    const wire::PromiseSlot slot{put.id, put.key, put.size, true};
+    auto answers =
+        ask_for_room(call, routes_, members, {put.id, put.size, wait, true, tentative}, &slot);
+    for (size_t i = 0; i < answers.size(); ++i) {
+      if (answers[i].ok() && *answers[i] != Room::kNotThere) hold(put, members[i % members.size()]);
     }
     // A refusal settles it, whatever the other copies have said.
-    for (const Result<Room>& answer : answers) {
-      if (!answer.ok() && answer.error().code == Errc::kFull) return answer.error();
+    for (size_t i = 0; i < answers.size(); ++i) {
+      if (answers[i].ok() || answers[i].error().code != Errc::kFull) continue;
+      if (i < members.size() || tentative || wait > 0s) return answers[i].error();
+      // Only now is the node to count it, or a put that lacks both would be counted twice.
+      LH_TRY(ask_for_slot(call, put, until, members[i % members.size()]));
+      answers[i] = Room::kThere;
     }
     for (const Result<Room>& answer : answers) LH_TRY(answer);
+    answers.resize(members.size());
     const auto worst =
         std::ranges::max_element(answers, {}, [](const auto& answer) { return *answer; });
     if (**worst == Room::kNotThere) met_full = boot_time();
@@ -101,8 +116,18 @@ Result<> Reservations::reserve(Call& call, const Put& put, Time until) {
     if (asking && until == kOnlyTry) return Error{Errc::kFull, "the room is being surveyed"};
     if (asking) call.progressed(boot_time());
   }
-  if (met_full) give_back([&](const Held& each) { return each.put.id == put.id; });
+  if (met_full)
+    give_back([&](const Held& each) { return each.put.id == put.id && each.member != members[0]; });
   return reserve_in_turn(call, put, until, members, met_full);
+}
+
+Result<> Reservations::ask_for_slot(Call& call, const Put& put, Time until, uint16_t member) {
+  const bool tentative = tentative_ || until == kOnlyTry || boot_time() < until;
+  const Question question(wire::PromiseSlot{put.id, put.key, put.size, tentative});
+  const Question cancel(wire::Cancel{put.id});
+  LH_TRY(ask(call, *routes_.endpoints[member], question, &cancel));
+  hold(put, member);
+  return {};
 }
 
 void Reservations::hold(const Put& put, uint16_t member) {

@@ -20,6 +20,7 @@ class Reservations {
     uint64_t id = 0;
     uint64_t size = 0;
     PartitionId partition = 0;
+    std::string_view key;
   };
 
   // If `tentative`, a put that finds no room will be tried again.
@@ -43,6 +44,7 @@ class Reservations {
   Result<> reserve(Call& call, const Put& put, Time until);
   Result<> reserve_in_turn(Call& call, const Put& put, Time until, Members members,
                            std::optional<Time> met_full);
+  Result<> ask_for_slot(Call& call, const Put& put, Time until, uint16_t member);
   void hold(const Put& put, uint16_t member);
   void give_back(absl::FunctionRef<bool(const Held&)> chosen);
 

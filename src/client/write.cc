@@ -399,8 +399,8 @@ class Writes final : public Conversation {
       ahead_of_reserved(unsent, [&] { settle_if_present(i); });
       if (state.done) return;
     }
-    const Reservations::Put put{i, state.id, state.size,
-                                unsent.routes.map.partition_of(state.hash)};
+    const Reservations::Put put{i, state.id, state.size, unsent.routes.map.partition_of(state.hash),
+                                items_[i].key};
     const bool in_cluster = unsent.routes.map.members.size() > 1;
     if (put.size >= kReserveFirst && in_cluster) return queue_beside_others(put, unsent);
     send_alone(put, unsent);

@@ -9,6 +9,7 @@
 #include "cluster/reads.h"
 #include "cluster/repair.h"
 #include "cluster/room_queue.h"
+#include "cluster/slot_promises.h"
 #include "control/data_plane.h"
 
 namespace leasehold::cluster {
@@ -64,6 +65,7 @@ class Engine final : public control::DataPlane {
 
   Reads reads;
   RoomQueue rooms;
+  SlotPromises slots{replica.clock()};
   Mirrors mirrors{replica, rooms};
   Feeders feeders;
   QueueService* queues = nullptr;  // Set before any thread uses the engine.

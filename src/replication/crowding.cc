@@ -24,14 +24,23 @@ uint64_t passing_tombstones(const Locked& at) {
 }
 
 // Above a layer whose holders stay down, every key that is ever put keeps a slot of the shard.
-bool would_crowd_out_others(const Locked& at, const Pending& put) {
-  return put.origin == Origin::kClient && at.role().stranded() &&
+bool would_crowd_out_others(const Locked& at, Origin origin) {
+  return origin == Origin::kClient && at.role().stranded() &&
          at.shard.tombstones() >= at.shard.table().geometry().slots / 4 * 3;
 }
 
 bool is_beyond_checkpoints(const Locked& at) {
   return at.role().missed_writes() && has_many_tombstones(at) && !expects_checkpoint(at) &&
          at.replica.crowded(at);
+}
+
+bool is_full_of_tombstones(const Locked& at, store::Need need, Origin origin) {
+  return at.shard.tombstones() > 0 && need == store::Need::kNewKey && origin != Origin::kFill &&
+         (would_crowd_out_others(at, origin) || is_beyond_checkpoints(at));
+}
+
+store::Need need_of(const Locked& at, const Key& key) {
+  return store::need_beside(at.shard.find(key), at.shard.now());
 }
 
 // A victim may leave a tombstone in its slot. So a full table evicts ahead, but only until the next
@@ -49,19 +58,40 @@ bool would_evict_on_trust(const Locked& at, const Pending& put) {
   const uint64_t slack = at.shard.table().geometry().slots / kSlackShareOfSlots;
   if (!at.role().next || at.extras.pending.size() <= slack || may_have_been_stored(put.op))
     return false;
-  const store::Need need = store::need_beside(at.shard.find(put.key()), at.shard.now());
-  return !at.shard.table().has_room(need, put.op.key.view().size());
+  return !at.shard.table().has_room(need_of(at, put.key()), put.op.key.view().size());
 }
 
 }  // namespace
+
+bool lacks_slot(const Locked& at, const Key& key, uint64_t size) {
+  // The asker's map or this node's is old, and the put will be told so.
+  if (!at.partition.ready || !at.role().in_chain()) return false;
+  const store::Need need = need_of(at, key);
+  if (is_full_of_tombstones(at, need, at.role().is_head() ? Origin::kClient : Origin::kChain))
+    return true;
+  const store::Table& table = at.shard.table();
+  if (table.has_room(need, store::record_size({.key = key.text}, size, 1))) return false;
+  const bool can_evict =
+      at.shard.kept_share_of_table() < table.share_of(at.shard.counters()[store::kObjects]);
+  return !can_evict && !ask_for_slots(at);
+}
+
+bool leaves_slots(const Locked& at, const Key& key, uint64_t count) {
+  if (need_of(at, key) != store::Need::kNewKey) return true;
+  const store::Table& table = at.shard.table();
+  const uint64_t taken = table.geometry().slots - table.free_slots();
+  // Tombstones, puts in flight, and replaced values that are still leased.
+  const uint64_t others =
+      taken - std::min<uint64_t>(taken, at.shard.counters()[store::kObjects] + at.shard.pages());
+  return at.shard.kept_share_of_table() + table.share_of(others + count + 1) <= 1;
+}
 
 Verdict admit_key(const Locked& at, const Pending& put) {
   if (would_evict_on_trust(at, put)) return Status::kReserveFirst;
   const bool is_fill = put.origin == Origin::kFill;
   if (at.shard.tombstones() == 0 || (put.op.resent && !is_fill)) return std::nullopt;
-  const store::Need need = store::need_beside(at.shard.find(put.key()), at.shard.now());
-  if (need == store::Need::kNewKey && !is_fill &&
-      (would_crowd_out_others(at, put) || is_beyond_checkpoints(at))) {
+  const store::Need need = need_of(at, put.key());
+  if (is_full_of_tombstones(at, need, put.origin)) {
     LH_PROBE("chain.full_of_tombstones");
     return Status::kFull;
   }

@@ -6,6 +6,10 @@
 
 namespace leasehold::replication {
 
+// Whether a put of that size would be refused for want of a slot, with none coming.
+bool lacks_slot(const Locked& at, const Key& key, uint64_t size);
+// Whether so many new keys could have a slot after a put of that one.
+bool leaves_slots(const Locked& at, const Key& key, uint64_t count);
 // Call before a put evicts anything for a slot.
 Verdict admit_key(const Locked& at, const Pending& put);
 // For a put that has found none: the answer that has it sent again, if one is coming.
