@@ -1,19 +1,18 @@
-# Tests that changed when reads became writes
+# Tests that changed with the read path
 
-A model that wrote none of 27ad98c judged its changes to tests, by reading. It judged deleted unit tests by their names.
+Each was judged by a reviewer who had not written the design.
 
-| Change | Verdict |
+| Test | Change | Verdict |
+|---|---|---|
+| `reads/put_load_drops_read_hints` | Its gets run on threads, since each now waits for its counts | As strict: the same gets begin at the same times, and all must hit |
+| `CountsTest.OneStaysUntilItIsAcknowledged` | A count is overdue when it is put back, not by a timer | As strict |
+| `AcrossNodes.AWideBatchKeepsToTheNodesThatItAsksAnyway` | Deleted with the gathering of lookups | `RolloutsAreReadAtTheTailAndHotKeysAtEveryCopy` checks the rule that replaced it |
+| `Runs.EachLookupGetsItsOwnAnswerHoweverTheStreamIsCut` | Its value has 8,000 bytes, not 50,000 | As strict: it tests how requests are cut, and the value still comes with its grant |
+| `ProtocolPage`, `rig/raw.py` | New fields | As strict |
+
+The reviewer changed two, when [releases stopped riding](the-read-path.md#why-releases-no-longer-ride):
+
+| Test | Change |
 |---|---|
-| `Reads.AMachineThatIsLostBeforeItHasTold...` no longer hands its leases over | Was **Looser**: two claimed leases that were read and never released left their object kept. Repaired, with the product: it runs both ways |
-| The two tests of `Evidence` went with their code | Was **Looser**: no unit test counted a long run of overlapping reads. Repaired: 1,000 reads, each sent twice |
-| `read_known_only_to_a_lost_machine...` requires every object again | Right. Nothing outside can tell that reader from one that never read |
-| `third_copy_rejoins...` keeps its consumer alive | **Weaker**, with cause: one copy of three grants nothing now, and a read is its reader's until it is replicated. It no longer covers a consumer that has closed |
-| `stand_ins_short_of_room...` is no longer open | Unchanged. It passes because its process lives on, and says nothing of one that exits |
-| `reader_forgets_reads_when_its_only_copy_restarts` leases before the kill | As strict. It has the same faults, checks more keys, and asks from a fresh client |
-| The two `copy_serves_consumed...` hold up more messages; `unequal_lease_ttls...` picks its head; two more cases are no longer open | As strict |
-| `ReadsAddUp...`, `IsGivenUpOnByALink...`, `OnlyDistinctCounts...`, the protocol page and bad frames | The same assertions, with the new messages |
-| Tests of the gossip, of the read log and of verified releases were deleted | Their code is gone. Repeats, late counts, overwrites, stand-ins, merges and moves have counterparts |
-| Chaos: a later get is excused only if it waited | Stricter |
-| Simulator: no get after the k-th acknowledged count, and no count before its read | Stricter |
-| Three mutants were replaced | They follow the code. They were not run |
-| The cases' raw client was not changed | It still had the old `Lookup` and `Grant`. Repaired |
+| `AcrossNodes.ReleasesRideOnlyWhileTheNodeHasRoomToSpareAndLeaveThoughTheClientGoesIdle` | Deleted. `reads/exit_straight_after_gets_leaves_leases` checks that none is held |
+| `ClientCosts.OfALeasedBatchAreNoAllocationOrClockReadingAndTwoLocksForEachKey` | Looser: two sends for each node, not one, since the releases leave at once |

@@ -10,7 +10,7 @@ A value that came with its grant was copied five times, and cost two allocations
 | Change | Rule | Not chosen, by reasoning |
 |---|---|---|
 | Values come with their grants | Up to 512 KiB for each run of lookups, sent from the arena with the stamp behind them. The client checks and copies them from where they were received | More would hold a control thread for a millisecond. By reference, the stamp could be read before the bytes. Receiving into the caller's buffer would run its code, and take the GIL, for each reply |
-| Releases ride | Only those of gets by TCP, within 0.1 s of a grant that found half of a member's memory spare, in a client whose last get was under 50 ms before. The janitor sends what is left after 0.1 to 0.2 s | A hold of 3 ms needs a timer, which cost the model more than it saved with thin reads |
+| Releases ride ([since removed](#why-releases-no-longer-ride)) | Only those of gets by TCP, within 0.1 s of a grant that found half of a member's memory spare, in a client whose last get was under 50 ms before. The janitor sends what is left after 0.1 to 0.2 s | A hold of 3 ms needs a timer, which cost the model more than it saved with thin reads |
 | Reads go to the tail | Unless the last key that began alike had three readers, or was large. A new client spreads, so a broadcast does too | A table of hot keys cannot hold a large hot set |
 | Counts | The tail answers them. A claim that has not left is dropped | They cannot ride, since [their call waits](a-get-waits-for-its-count.md) |
 
@@ -35,6 +35,12 @@ With 24 readers at 5,000 a second, none cost 559 and 455 µs, all but riding 429
 
 On a lone node, `hot` by TCP went from 51,000 and 49,000 reads a second to 104,000 and 86,000, together with the changes to the store and the connections.
 Its `relay` gave 45,000 and 48,000 before, and 49,000 and 29,000 after. A lone node lets no release ride. The p99 of `squeeze` beside a relay was 5.8, 0.9, 6.8, 4.2 and 3.5 ms before, and 4.7, 5.7, 5.8, 0.4 and 1.1 after.
+
+## Why releases no longer ride
+
+Memory must serve a put within 5 ms of its last release. A large put can need the half that was spare at the grant, and a process that ended by `os._exit` left its leases until their TTL (`reads/exit_straight_after_gets_leaves_leases`).
+A hold of 3 ms would mend only the first. Riding saved about one message in five above, and no CPU that those runs could show, though it saved the model a fifth at 100,000 objects a second.
+It is in the commit "Send values with their grants from the arena, let releases ride, and read at the tail".
 
 ## What was missed
 

@@ -31,11 +31,8 @@ void tell_each_node(Core& core, std::span<Holding* const> holdings,
     }
     if (const auto count = holding->take_count()) counts.push_back(*count);
     if (!release) continue;
-    const bool rides = now < holding->rides_until;
-    holding->endpoint.releases.add({&*release, 1}, now, rides);
-    if (rides) core.janitor.look_later();
-    if (!rides && (nodes.empty() || nodes.back() != &holding->endpoint))
-      nodes.push_back(&holding->endpoint);
+    holding->endpoint.releases.add({&*release, 1}, now);
+    if (nodes.empty() || nodes.back() != &holding->endpoint) nodes.push_back(&holding->endpoint);
   }
   std::ranges::sort(nodes, {}, &Endpoint::id);
   nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
@@ -265,7 +262,7 @@ std::optional<wire::Release> Holding::end() {
 }
 
 void Holding::release() {
-  if (deadline_ != 0) rides_until != Time(0) ? release_all(core, {{this}}) : send(end());
+  if (deadline_ != 0) send(end());
 }
 
 void Holding::abandon() {

@@ -155,7 +155,7 @@ TEST_F(ClientCosts, OfALeasedBatchAreNoAllocationOrClockReadingAndTwoLocksForEac
   EXPECT_LE(batch.allocations, 12 + 6 * kNodes + (kSanitized ? kKeys : 0));
   EXPECT_LE(batch.locks, 2 * kKeys + 4 * kNodes);
   EXPECT_LT(batch.clock_readings, kKeys / 3);
-  EXPECT_TRUE(eventually([&] { return of_reading(16, true).sends <= kNodes; }));
+  EXPECT_TRUE(eventually([&] { return of_reading(16, true).sends <= 2 * kNodes; }));
 }
 
 TEST_F(ClientCosts, APutIsAnsweredByTheTailThoughTheClientHasNeverCalledIt) {

@@ -76,32 +76,6 @@ TEST_F(AcrossNodes, RolloutsAreReadAtTheTailAndHotKeysAtEveryCopy) {
   }));
 }
 
-TEST_F(AcrossNodes, ReleasesRideOnlyWhileTheNodeHasRoomToSpareAndLeaveThoughTheClientGoesIdle) {
-  start(2);
-  const std::string value = test_value(1, 100 * kKiB);
-  put("key", value, {{.keep = true}});
-  const Client client = connect({.transport = Transport::kTcp});
-  std::string got(value.size(), '\0');
-  const auto release_may_ride = [&] {
-    const std::vector<Maybe<Lease>> leases =
-        client.get_leased({{"key"}}, [&](std::span<BufferRequest> requests) {
-          requests[0].data = reinterpret_cast<std::byte*>(got.data());
-        });
-    EXPECT_TRUE(got == value);
-    return client::Internals::holding(leases[0]->value()).rides_until > Time(0);
-  };
-  EXPECT_FALSE(release_may_ride());  // The client is not busy yet.
-  EXPECT_TRUE(eventually([&] { return release_may_ride() || release_may_ride(); }));
-  EXPECT_TRUE(eventually([&] { return total("leased_bytes") == 0; }));
-
-  for (int i = 0; client_->put(numbered("kept", i), as_bytes(value), {{.keep = true}}).ok();) ++i;
-  EXPECT_TRUE(eventually([&] {
-    bool any = false;
-    for (int i = 0; i < 100; ++i) any |= release_may_ride();
-    return !any;
-  }));
-}
-
 TEST_F(AcrossNodes, ASmallBatchComesWithItsGrantsAndALargeOneIsFetched) {
   start(2);
   const std::string value = test_value(1, 48 * kKiB);
