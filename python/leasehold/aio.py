@@ -21,8 +21,6 @@ __all__ = ["AsyncBatch", "AsyncClient", "AsyncQueue", "call", "consume"]
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
 
-_POLL_SECONDS = 0.002
-
 
 def call(
     function: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwargs
@@ -56,6 +54,7 @@ async def _in_worker(
     scope.begin()
     context = contextvars.copy_context()
     loop = asyncio.get_running_loop()
+    _pending.waker_of(loop)  # So that its reads count in the background.
     done = _pending.Wait(loop=loop)
     done.call = scope
     # The outcome stays out of futures: a traceback keeps those, and would keep a lease too.
@@ -82,7 +81,7 @@ async def _in_worker(
         # It polls, since a KeyboardInterrupt in the loop may have cut the wake-up off.
         while not job.ended:
             with contextlib.suppress(asyncio.CancelledError):
-                await asyncio.sleep(_POLL_SECONDS)
+                await asyncio.sleep(_pending.POLL_SECONDS)
         if errors:
             scope.drop_error()
         results.clear()

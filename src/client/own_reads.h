@@ -2,7 +2,8 @@
 //
 // Invariant: whatever makes a read count returns only once the count is acknowledged, unless it is
 // interrupted, or no head takes it for the client's whole timeout. The janitor then goes on sending
-// it, as does any later call of the client that touches the key.
+// it, as does any later call of the client that touches the key. An event loop is the exception: a
+// task of the client waits in its place.
 #pragma once
 
 #include "client/call.h"
@@ -14,6 +15,10 @@ void await_counts(Core& core, const Counts::Tickets& tickets);
 // That may be called from any destructor. A binding sets this once, to let go of its interpreter.
 inline void (*around_awaiting_counts)(absl::FunctionRef<void()>) =
     [](absl::FunctionRef<void()> wait) { wait(); };
+// A binding sets this once too. What it gives, if anything, is kept by the task that waits instead.
+inline std::shared_ptr<void> (*event_loop_of_this_thread)() = [] {
+  return std::shared_ptr<void>();
+};
 
 // Sends them until each is acknowledged, or the call ends.
 Result<> deliver_counts(Call& call, Counts::Tickets tickets);
