@@ -67,10 +67,12 @@ Result<> read_header(int fd, Header& header) {
   if (header.check != header_check(header)) {
     return fail(Errc::kInvalidArgument, "it is damaged: the header's checksum is wrong");
   }
-  // One of an earlier format is as long as a new one if its migration was cut short.
+  // One of an earlier format is as long as a later one if its migration was cut short.
   const auto size = static_cast<uint64_t>(status.st_size);
   const uint64_t wanted = header.geometry.total(header.format);
-  if (header.ever_used() && size != wanted && size != header.geometry.total()) {
+  uint32_t format = header.format;
+  while (format < kFormat && size != header.geometry.total(format)) ++format;
+  if (header.ever_used() && size != header.geometry.total(format)) {
     return fail(Errc::kInvalidArgument, "it is damaged: it has {} bytes, and its header says {}",
                 size, wanted);
   }

@@ -82,7 +82,7 @@ Result<> check_existing(const Fd& file, const Geometry& wanted, Header& header) 
                 "it was wiped; start again, and if it is still there, wipe it again first");
   }
   if (!header.ever_used()) return {};
-  if (header.geometry != wanted) {
+  if (header.geometry.memory != wanted.memory || header.geometry.slots != wanted.slots) {
     return fail(Errc::kInvalidArgument,
                 "it was made with --memory {} and --max-objects {}; use those, or wipe it",
                 header.geometry.memory, header.geometry.slots * kShards);
@@ -144,6 +144,14 @@ void keep_to_share_of_cores(size_t share, size_t shares) {
   sched_setaffinity(0, sizeof cores, &cores);
 }
 
+// For every slot that has been written, which are those before the table's first hole.
+uint64_t room_for_seals(const Fd& file, const Geometry& geometry, uint32_t shard) {
+  const auto start = static_cast<off_t>(geometry.slots_offset(shard));
+  const auto written = static_cast<uint64_t>(lseek(file.get(), start, SEEK_HOLE) - start);
+  const uint64_t slots = std::clamp<uint64_t>(written / kSlotSize, 1, geometry.slots);
+  return std::min(round_up(slots * kSealSize, kPageSize), geometry.slots * kSealSize);
+}
+
 std::string name_of(const std::string& path) {
   return path.empty() ? fmt::format("in {}", kDefaultFolder) : path;
 }
@@ -183,6 +191,7 @@ Result<> Segment::attach(bool with_notes) {
   Header header{};
   if (status->st_size > 0) LH_TRY(check_existing(file_, geometry_, header));
   if (header.ever_used()) {
+    geometry_ = header.geometry;  // The size of the heaps differs between releases.
     fchmod(file_.get(), 0600);
     LH_TRY(reserve_fixed_parts());
     return header.format == kFormat ? Result<>() : migrate(with_notes);
@@ -209,22 +218,23 @@ Result<> Segment::migrate(bool with_notes) {
   LH_TRY(set_length());
   if (!reserve_seals() || (with_notes && !reserve_notes(0))) {
     std::ignore = ftruncate(file_.get(), static_cast<off_t>(geometry_.total(header.format)));
+    uint64_t needed = with_notes ? 2 * kNotesStep : 0;
+    for (uint32_t shard = 0; shard < kShards; ++shard)
+      needed += room_for_seals(file_, geometry_, shard);
     return fail(Errc::kFull,
-                "an upgrade needs more of its file system: 4 bytes for each object, and up to "
-                "8 MiB. It is unchanged, so free that much, or start the earlier release again");
+                "an upgrade needs {} free in its file system. It is unchanged, so free that much, "
+                "enlarge the file system, or start the earlier release again",
+                format_size(round_up(needed, kMiB)));
   }
   if (header.format == 1) header.boots_in_format_1 = header.boots;
   std::atomic_ref(header.format).store(kFormat);
   return {};
 }
 
-// For every slot that has been written, which are those before the table's first hole.
 bool Segment::reserve_seals() {
   for (uint32_t shard = 0; shard < kShards; ++shard) {
-    const auto start = static_cast<off_t>(geometry_.slots_offset(shard));
-    const auto written = static_cast<uint64_t>(lseek(file_.get(), start, SEEK_HOLE) - start);
-    const uint64_t slots = std::clamp<uint64_t>(written / kSlotSize, 1, geometry_.slots);
-    if (!allocate(geometry_.seals_offset(shard), slots * kSealSize)) return false;
+    if (!allocate(geometry_.seals_offset(shard), room_for_seals(file_, geometry_, shard)))
+      return false;
   }
   return true;
 }

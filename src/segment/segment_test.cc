@@ -66,6 +66,15 @@ TEST_F(SegmentTest, OneInUseIsNeitherOpenedNorWiped) {
 
 TEST_F(SegmentTest, OneOfAnotherSizeIsRefused) {
   expect_refused("--memory", Geometry::for_memory(2 * kMiB, 0));
+  expect_refused("--max-objects", Geometry::for_memory(kMiB, 1));
+}
+
+TEST_F(SegmentTest, KeepsTheRoomForRecordsThatItWasMadeWith) {
+  Geometry roomier = geometry_;
+  roomier.heap_bytes += kHugePage;
+  const auto segment = Segment::open(path_, roomier);
+  ASSERT_TRUE(segment.ok()) << segment.error().message;
+  EXPECT_EQ((*segment)->geometry(), geometry_);
 }
 
 TEST_F(SegmentTest, OneOfAnotherFormatIsRefused) {
@@ -73,10 +82,10 @@ TEST_F(SegmentTest, OneOfAnotherFormatIsRefused) {
   expect_refused("format 99", geometry_);
 }
 
-// The second start is on what a kill leaves just before the migration's last step.
+// A kill just before a migration's last step leaves the length of that release's format.
 TEST_F(SegmentTest, OneOfAnEarlierFormatIsMigratedThoughAKillCutThatShort) {
   for (const int format : {2, 1}) {
-    for (const uint64_t size : {geometry_.total(format), geometry_.total()}) {
+    for (const uint64_t size : {geometry_.total(format), geometry_.total(2), geometry_.total()}) {
       set_byte(offsetof(Header, format), format);
       std::filesystem::resize_file(path_, size);
       const auto segment = *Segment::open(path_, geometry_);

@@ -67,5 +67,31 @@ TEST_F(Migration, KilledAtAnyInstructionEndsTheSameAtTheNextStart) {
   EXPECT_GT(kills, 256);
 }
 
+TEST_F(Migration, KilledAtAnyInstructionGivesEachEntryItsKindOnce) {
+  if (kSanitized) GTEST_SKIP() << "too many instructions";
+  const auto old = *segment::Segment::open(scratch_.path("of-format-2"), geometry_);
+  Table table(*old, 0);
+  const Object item =
+      table.create({.key = "q/~queue/{abcd}" + std::string(kItemDigits, '0')}, 0, {});
+  item.set_state(State::kLive);
+  item.slot().seal ^= seal_of(KeyKind::kItem);
+  for (uint32_t id = 0; id < table.slots_used(); ++id) table.seal_copy(id) = 0;
+  old->at<NodeState>(segment::kStateOffset)->shards[0].table_format = 2;
+
+  int kills = 0;
+  kill_at_each_instruction(
+      *old, 0, [&] { LH_CHECK(Table(*old, 0).recover().ok()); },
+      [&](const Remains& remains) {
+        segment::PrivateMemory next(geometry_);
+        remains.copy_to(next);
+        Table recovered(next, 0);
+        ASSERT_TRUE(recovered.recover().ok());
+        ASSERT_FALSE(next.at<NodeState>(segment::kStateOffset)->is_damaged(0));
+        ASSERT_EQ(recovered.at(item.id()).kind(), KeyKind::kItem);
+        ++kills;
+      });
+  EXPECT_GT(kills, 256);
+}
+
 }  // namespace
 }  // namespace leasehold::store

@@ -57,6 +57,16 @@ TEST(Table, EachKindOutlastsARestartAndATableOfFormatTwoGetsThem) {
   }
 }
 
+TEST(Table, HoldsAsManyObjectsWithSeveralReadsAsWereAskedFor) {
+  segment::PrivateMemory memory(segment::Geometry::for_memory(kMiB, 1 << 20));
+  Table table(memory, 0);
+  const std::string key(80, 'k');
+  const Description description{.key = key, .flags = kHasTerms, .terms = {.reads = 16}};
+  while (table.create(description, 0, {}, Need::kNewKey)) {
+  }
+  EXPECT_EQ(table.free_slots(), 0);
+}
+
 TEST(Table, AJobIsSealedBesideTheTerms) {
   segment::PrivateMemory memory(segment::Geometry::for_memory(kMiB, 0));
   Table(memory, 0)

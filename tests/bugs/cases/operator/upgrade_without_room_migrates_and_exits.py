@@ -1,8 +1,10 @@
 """A member's segment is of format 1, and its file system is all but full. The node migrates it and
-then exits, so neither this release nor the earlier one can run on it. --control leaves room.
+then exits, so neither this release nor the earlier one can run on it. Or it does not say how much
+room it needs. --control leaves room.
 """
 
 import os
+import re
 import subprocess
 from pathlib import Path
 
@@ -29,7 +31,10 @@ with open(node.segment, "r+b", buffering=0) as file:
         if (os.pread(file.fileno(), 1, FORMAT), os.path.getsize(node.segment)) != (b"\1", length):
             rig.verdict(True, f"it was migrated, and the node exited: {node.tail(1)}")
         rig.say(node.tail(1))
-        Path(small, "junk").unlink()
+        if not (asked := re.search(r"needs (\d+) MiB", node.tail(1))):
+            rig.verdict(True, "it names no amount")
+        junk = Path(small, "junk")
+        os.truncate(junk, junk.stat().st_size - int(asked[1]) * MiB)
         node.start()
 counts = rig.tally(cluster.client(), stored)
 rig.verdict(counts["right"] < len(stored), f"after the upgrade: {dict(counts)}")
