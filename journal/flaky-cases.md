@@ -17,3 +17,6 @@ The leak through the cut was first blamed on such a lookup alone, and then on cl
 
 Left as they are, with their margins: `store/mass_ttl_expiry_delays_lease_expiry` has 0.4 s, and `store/new_unread_object_evicted_first` would fail if
 one writer stood still for 40,000 puts of the others, which is half a second at best. `reads/copy_serves_consumed_objects_as_it_wakes` gives releases 0.12 s.
+
+`ClientCosts.OfABatchDoNotGrowWithItsKeys` counted 3 locks in place of 1 under ThreadSanitizer on busy cores, where a batch took a third of a second. A call that waits does chores
+as time passes. The four counts of costs now run in the optimised build alone, with the same bounds.

@@ -22,8 +22,9 @@ function(cluster_tests name filter parts)
   endforeach()
 endfunction()
 
-# Those that only wait longer, or move more bytes, are left out under a sanitizer.
-set(long "*HoweverLong*:*ASmallPart*:*ALongBatch*:*MadeAnew")
+# Those that only wait longer, or move more bytes, are left out under a sanitizer. So are the
+# counts of a call's costs: there every batch is slow enough to pay for waiting too.
+set(long "ClientCosts.Of*:*HoweverLong*:*ASmallPart*:*ALongBatch*:*MadeAnew")
 set(overload "Overload.*")
 set(restarts "Restart.Of*:LongRepair.*:Reads.LeasesThatAreNeverReleased*")
 cluster_tests(across_nodes_long ${long} 2 PROCESSORS 2 LABELS release-only)
