@@ -14,6 +14,7 @@ namespace {
 
 // By then members that can put their map back have done so, and dead ones' leases have ended.
 constexpr Duration kRefusalWait = 2 * kLeaseTtl;
+constexpr Duration kLastCharterWait = 1min;  // No other can be written, but that one may suffice.
 
 template <typename T, typename Start>
 Result<T> await(Start start) {
@@ -67,6 +68,11 @@ class Founder {
     }
     if (given_ && stored.grantor != grantor_.id()) return false;
     const auto renewal = grantor_.renew(stored, seen->reads[kNodes], seen->etcd, boot_time());
+    if (!renewal.ok()) {
+      give_up_at_ = std::min(give_up_at_, boot_time() + kLastCharterWait);
+      if (stored.grantor == grantor_.id() && boot_time() < give_up_at_)
+        return fail(Errc::kUnavailable, "the first map has yet to be made");
+    }
     LH_TRY(renewal);
     if (*renewal) LH_TRY(grant(**renewal, entries.empty() ? 0 : entries[0].revision, seen->etcd));
     given_ = true;
@@ -93,6 +99,7 @@ class Founder {
   const FoundingOptions& options_;
   Grantor grantor_;
   bool given_ = false;
+  Time give_up_at_ = kNever;
   const std::unique_ptr<Etcd> etcd_;
   std::optional<Time> answers_since_;  // Without a break.
 };
