@@ -126,7 +126,9 @@ std::optional<PartitionMap> FakeEtcd::map_after(const PartitionMap& held) const 
   const Head head = decode_head(entries[0].value).value();
   const bool was_put_back =
       head.log_bytes == 0 && head.epoch > kRecoveryGap && head.cluster == held.cluster;
-  if (head.epoch < held.epoch || head.lineage == held.lineage ||
+  // It may be below an earlier one that no node adopted, if other nodes voted for that.
+  const bool is_a_backup = head.epoch < held.epoch && includes(held.lineage, head.lineage);
+  if (is_a_backup || head.lineage == held.lineage ||
       !(was_put_back || includes(head.lineage, held.lineage)))
     return std::nullopt;
   PartitionMap map = *replay(held, read(keys.log_after(was_put_back ? 0 : held.epoch)));

@@ -179,9 +179,13 @@ const char* fault_in_reopening(const PartitionMap& from, const PartitionMap& to,
     if (old.fallback.had_fresh_copies) return "a second chain of fresh copies was started";
     return is_outnumbered(to) ? "fresh copies were started with most members down" : nullptr;
   }
+  // A joiner of a chain that stopped later had no part in this layer.
   const auto is_absent = [&](const auto& copy) {
     const auto index = to.find(from.members[copy.member].id);
-    return index && !to.members[*index].up && copy.stopped_in != 0;
+    return index && !to.members[*index].up && copy.stopped_in != 0 &&
+           std::ranges::any_of(old.dormant[0], [&](const Copy& holder) {
+             return copy.stopped_in <= holder.stopped_in;
+           });
   };
   const auto awaits = [&](const auto& copies) { return std::ranges::any_of(copies, is_absent); };
   const auto is_uncompared = [](const Layer& layer) {
@@ -224,13 +228,17 @@ const char* fault_in_step(const PartitionMap& from, const PartitionMap& to, Part
     return nullptr;
   }
   for (size_t i = 0; i < old.chain.size(); ++i) {
-    const bool stays = std::any_of(after.begin(), after.end(), [&](const Place& place) {
-      return place.layer == 0 && place.id == before[i].id && place.since == before[i].since;
-    });
-    const auto has_departed = [&](const Presence& node) {
-      return node.evidence.departing && node.member.incarnation == before[i].incarnation;
+    const auto stays = [&](const Place& was) {
+      return was.layer == 0 && std::ranges::any_of(after, [&](const Place& place) {
+               return place.layer == 0 && place.id == was.id && place.since == was.since;
+             });
     };
-    if (!stays && old.chain[i].state == CopyState::kInSync &&
+    // It still takes writes, so a copy that stays must be there to refuse them.
+    const auto has_departed = [&](const Presence& node) {
+      return node.evidence.departing && node.member.incarnation == before[i].incarnation &&
+             std::ranges::any_of(before, stays);
+    };
+    if (!stays(before[i]) && old.chain[i].state == CopyState::kInSync &&
         from.members[old.chain[i].member].up && std::ranges::none_of(nodes, has_departed)) {
       return "a copy that was answering reads left the chain";
     }
@@ -254,7 +262,7 @@ Result<> check_step(const PartitionMap& from, const PartitionMap& to,
                     std::span<const Presence> nodes) {
   // One that was put back lacks the last edits, or the last such map, if no node had adopted them.
   if (well_formed(to) && to.epoch > kRecoveryGap &&
-      (to.epoch == from.epoch || to.epoch > from.epoch + kRecoveryGap / 2))
+      (to.epoch <= from.epoch || to.epoch > from.epoch + kRecoveryGap / 2))
     return {};
   if (!well_formed(to) || to.epoch != from.epoch + 1) {
     return fail(Errc::kInvalidArgument, "epoch {} is malformed", to.epoch);

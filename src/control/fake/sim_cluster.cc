@@ -109,7 +109,8 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
           return !sim_.cuts_.contains({place_, to}) && !sim_.cuts_.contains({to, place_});
         },
         [this, to, tied = member.incarnation] {
-          return !sim_.running(to) || sim_.machines_[to].member.incarnation != tied;
+          return !sim_.relayed &&
+                 (!sim_.running(to) || sim_.machines_[to].member.incarnation != tied);
         });
     call(member, R"({"op": "ping"})",
          [=, relayed = sim_.relayed](const Result<std::string>& reply) {
