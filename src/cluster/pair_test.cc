@@ -195,17 +195,25 @@ TEST_F(Pair, AProgramThatReadsWhatItHasJustPutSoonHasPromptAcknowledgements) {
   EXPECT_LE(link_->unhurried, 10U);
 }
 
-TEST_F(Pair, NoAcknowledgementWaitsWithNoSpareMachineOrRoomOrBesideAWatch) {
+TEST_F(Pair, TheHeadAnswersWithNoSpareMachineOrRoom) {
   adopt(2);
   put("first");
+  EXPECT_EQ(to_head_->replies(), kOk);
   adopt(3);
-  ask(wire::Watch{"second", 1s});
-  put("second");
   begin_put("large", std::string(950 * kKiB, 'v'), {.keep = true});
   head_hears();
+  EXPECT_EQ(to_tail_->replies(), kOk);
   head_.pass(20ms);
   put("third");
-  EXPECT_EQ(to_tail_->replies(), Statuses(4, Status::kOk));
+  EXPECT_EQ(to_head_->replies(), kOk);
+  EXPECT_EQ(to_tail_->replies(), Statuses{});
+  EXPECT_EQ(link_->unhurried, 0U);
+}
+
+TEST_F(Pair, NoAcknowledgementWaitsBesideAWatch) {
+  ask(wire::Watch{"key", 1s});
+  put("key");
+  EXPECT_EQ(to_tail_->replies(), kOk);
   EXPECT_EQ(link_->unhurried, 0U);
 }
 

@@ -50,6 +50,14 @@ bool may_answer_from_the_end(const Locked& at, const Operation& op) {
          !role.has_past_holders && role.filled_others == role.others.size();
 }
 
+// Were the last copy lost with its acknowledgement, the others would serve the write only once a
+// new copy had it. This node's room stands for that of the rest.
+bool may_delegate(const Locked& at, const Operation& op) {
+  const Delegations& delegations = at.replica.delegations;
+  return may_answer_from_the_end(at, op) && delegations.has_spare_machine &&
+         delegations.has_spare_room;
+}
+
 // What waits must stay far within what may be unconfirmed, in bytes and in slots.
 bool may_wait_for_acknowledgement(const Locked& at, const Pending& pending) {
   Replica& replica = at.replica;
@@ -117,7 +125,7 @@ void start(const Locked& at, Upload&& upload) {
     at.replica.repair_bytes_in_flight += repair_cost(pending.op.size);
   } else {
     pending.op.origin = Origin::kChain;
-    if (may_answer_from_the_end(at, pending.op))
+    if (may_delegate(at, pending.op))
       pending.delegation = at.replica.delegations.add(at.replica.ticks());
     if (!pending.delegation) pending.op.return_to = {};
     pending.op.unhurried = pending.delegation && may_wait_for_acknowledgement(at, pending);

@@ -4,7 +4,7 @@ from ...processes import pause
 from .clocks import Clock, Remote
 from .cluster import FEW_THREADS, LEAN, Cluster
 from .etcd import Etcd
-from .network import Proxy, free_address, nft
+from .network import Proxy, drop_replies, free_address, nft
 from .nodes import Node, init, up
 from .outcome import (
     CONTROL,
@@ -48,6 +48,7 @@ __all__ = [
     "allow_only",
     "churn",
     "compile_program",
+    "drop_replies",
     "fill",
     "folder",
     "free_address",

@@ -6,6 +6,8 @@ import socket
 import subprocess
 import threading
 
+from .outcome import setup_failed
+
 # Below the ports that the kernel hands out, so that no connection takes a stopped node's.
 _ports = itertools.count(12000)
 
@@ -16,6 +18,19 @@ def free_address():
 
 def nft(rules):
     subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+
+
+def drop_replies(node, pid):
+    """That process hears no more on its open connections to the node, but can still send."""
+    sockets = subprocess.check_output(["ss", "-Htnp", f"dport = :{node.port}"], text=True)
+    own = [line.split()[3] for line in sockets.splitlines() if f"pid={pid}," in line]
+    if not own:
+        setup_failed("the connection that was to be cut was not found")
+    ports = ", ".join(address.rpartition(":")[2] for address in own)
+    nft(
+        "table inet cut { chain in { type filter hook input priority 0; "
+        f"tcp sport {node.port} tcp dport {{ {ports} }} tcp flags psh drop; }}; }}"
+    )
 
 
 class Proxy:
