@@ -33,8 +33,8 @@ The changes were timed together, and the rows only say where the time went. No c
 | One node, two threads, values of 256 B: its CPU for each call, µs | 4.4, 4.0, 4.5 | 3.1, 3.0, 3.7 |
 | The store alone, cold: room for 2.5 MiB among rollouts, µs | 307, 338, 345 | 226, 205, 204 |
 
-A clock reading was two calls of 24 ns. It is now one, and a reading of the coarse clock, which takes 4 ns and still shows a step back that would hide a pause. Both
-exact clocks are read once in a millisecond, and always once they have disagreed.
+A clock reading was two calls of 24 ns. One, with a reading of the coarse clock at 4 ns, was tried and taken out again ("Read both exact clocks again"). It hardly moved the
+profile, and [a small step back could show through it](test-changes-store.md).
 
 The [copies of the seals](bug-valid-slot-in-the-wrong-place.md) cost 4 bytes for each object. Keys that come in order win that back, since their buckets now split 56 to 8:
 `census` has 102.7 bytes against 103.9, at 1.5 million objects. Random keys do not.

@@ -26,6 +26,7 @@ A model that wrote none of it checked [the copies of the seals](bug-valid-slot-i
 
 - In a model with ticks of 4 ms, steps back that are too small for the coarse clock put the time up to 3.8 ms behind the earlier clock's, and turned it back by up to 1 ms.
   That lasts for at most 1 ms. With ticks of 10 ms it could exceed half of the smallest `--max-clock-skew`. Larger steps, their corrections and suspends added nothing to it.
+  That shortcut has since been taken out.
 - A node that is started while members of the earlier release still run migrates its segment before it is refused. Its objects are whole once all are upgraded.
 
 ## Tried, with nothing lost

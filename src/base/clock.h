@@ -44,35 +44,25 @@ class ManualClock final : public Clock {
 class SteadyTime {
  public:
   // `boot` must be read before `monotonic`, so that a delay between them cannot add to the lead.
-  // `coarse` is the monotonic clock as of the kernel's last tick, which costs far less to read.
-  template <typename Boot, typename Monotonic, typename Coarse>
-  Time now(Boot boot, Monotonic monotonic, Coarse coarse) {
+  template <typename Boot, typename Monotonic>
+  Time now(Boot boot, Monotonic monotonic) {
     const int64_t recent = recent_.load(std::memory_order_acquire);
-    int64_t lead = lead_.load(std::memory_order_relaxed);
-    const bool agreed = agreed_.load(std::memory_order_relaxed);
     const int64_t since_boot = Time(boot()).count();
-    if (agreed && since_boot >= recent && since_boot - recent <= kNoteEvery.count() &&
-        since_boot - Time(coarse()).count() >= lead)
-      return Time(since_boot);
-
     const int64_t running = Time(monotonic()).count();
     const int64_t least = std::max(since_boot, recent) - running;
+    int64_t lead = lead_.load(std::memory_order_relaxed);
     while (lead < least && !lead_.compare_exchange_weak(lead, least, std::memory_order_relaxed)) {
     }
     const int64_t time = running + std::max(lead, least);
-    if (const bool agrees = time - since_boot < kSameReading.count(); agrees != agreed)
-      agreed_.store(agrees, std::memory_order_relaxed);
     if (time - recent > kNoteEvery.count()) recent_.store(time, std::memory_order_release);
     return Time(time);
   }
 
  private:
   static constexpr Duration kNoteEvery = 1ms;  // So that threads seldom write what they share.
-  static constexpr Duration kSameReading = 1us;
 
   std::atomic<int64_t> lead_ = INT64_MIN;
-  std::atomic<int64_t> recent_ = 0;   // A time that has been given out.
-  std::atomic<bool> agreed_ = false;  // The boot clock showed the time, when both were last read.
+  std::atomic<int64_t> recent_ = 0;  // A time that has been given out.
 };
 
 // Takes backward steps out of an injected clock. Clamping to the highest reading would stop time,

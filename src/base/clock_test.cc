@@ -15,35 +15,15 @@ class SteadyTimeTest : public testing::Test {
 
   Time boot_ = 100h;
   Time monotonic_ = 90h;
-  int second_readings_ = 0;
 
  private:
   Time now() {
-    return time_.now([this] { return boot_; },
-                     [this] {
-                       ++second_readings_;
-                       return monotonic_;
-                     },
-                     [this] { return monotonic_ / 4ms * 4ms; });
+    return time_.now([this] { return boot_; }, [this] { return monotonic_; });
   }
 
   SteadyTime time_;
   Time start_ = now();
 };
-
-TEST_F(SteadyTimeTest, ReadsTheSecondClockOnceInAMillisecond) {
-  for (int turn = 1; turn <= 1000; ++turn) {
-    pass(10us);
-    ASSERT_EQ(elapsed(), turn * 10us);
-  }
-  EXPECT_LE(second_readings_, 11);
-}
-
-TEST_F(SteadyTimeTest, TakesOutAStepTooSmallForTheCoarseClockWithinAMillisecond) {
-  boot_ -= 300us;
-  pass(2ms);
-  for (int turn = 0; turn < 1000; ++turn, pass(10us)) ASSERT_EQ(elapsed(), 2ms + turn * 10us);
-}
 
 TEST_F(SteadyTimeTest, CountsASuspend) {
   boot_ += 1h;
