@@ -44,7 +44,6 @@ class Core {
   AbandonedWrites abandoned_writes;
   TaskWrites task_writes;
   ReadPatterns read_patterns;
-  std::atomic<Time> last_get_at{Time(0)};
   DamagedCopies damaged_copies;
   Placement placement{salt};
 

@@ -12,9 +12,7 @@ namespace {
 void await_counts_of(Core& core, std::span<Holding* const> holdings,
                      const Counts::Tickets& counts) {
   await_counts(core, counts);
-  const auto is_owed = [now = boot_time()](const Holding* each) {
-    return each->endpoint.releases.are_due(now);
-  };
+  const auto is_owed = [](const Holding* each) { return each->endpoint.releases.has_unsent(); };
   if (!core.inherited() && std::ranges::any_of(holdings, is_owed)) core.janitor.wake();
 }
 

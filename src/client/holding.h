@@ -60,9 +60,8 @@ class Holding : public std::enable_shared_from_this<Holding> {
   // Set for a lease that the program holds.
   std::shared_ptr<Core> owner;
   std::atomic<bool> renewal_asked{false};  // By the janitor, which then knows it until its end.
-  Time rides_until{0};    // What it has to tell its node before then may wait for the next request.
-  uint64_t key_hash = 0;  // Set if it came from a lookup.
-  std::string key;        // Set if the object has `reads`, or is worth mirroring.
+  uint64_t key_hash = 0;                   // Set if it came from a lookup.
+  std::string key;                         // Set if the object has `reads`, or is worth mirroring.
 
  private:
   enum class Stage : uint8_t {

@@ -211,8 +211,7 @@ Duration Janitor::tidy() {
   const std::shared_ptr<const Routes> routes = core_.router.current();
   for (Endpoint* node : core_.router.endpoints()) {
     later = std::min(later, node->tidy(now));
-    if (node->releases.has_unsent()) later = std::min(later, kLookEvery);
-    if (!node->take_wanted() && !node->releases.are_due(now) &&
+    if (!node->take_wanted() && !node->releases.has_unsent() &&
         !node->releases.has_sent_before(now - kConfirmAfter))
       continue;
     later = std::min(later, kLookEvery);
@@ -224,7 +223,7 @@ Duration Janitor::tidy() {
       confirm_releases(*node, boot_time() - kConfirmAfter);
       if (node->suspect(boot_time())) rpc::sleep(kLookEvery);
       releasing_.erase(node);
-      if (node->releases.are_due(boot_time())) wake();
+      if (node->releases.has_unsent()) wake();
     });
   }
   return core_.counts.empty() ? later : std::min(later, kLookEvery);

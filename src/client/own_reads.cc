@@ -97,9 +97,7 @@ void hand_off(Core& core, const Counts::Tickets& tickets, std::shared_ptr<void> 
     });
     deliver_new_counts(core, tickets);
     leave_rest_to_janitor(core, tickets);
-    const auto is_owed = [now = boot_time()](Endpoint* node) {
-      return node->releases.are_due(now);
-    };
+    const auto is_owed = [](Endpoint* node) { return node->releases.has_unsent(); };
     if (std::ranges::any_of(core.router.endpoints(), is_owed)) core.janitor.wake();
   };
   core.helpers.start(std::move(deliver), rpc::Task::kWaiting);

@@ -24,9 +24,6 @@ class Reads {
         replica_(replica),
         signer_(secret) {}
 
-  // One thread calls it, often.
-  void tick(Time now, bool puts_wait);
-
   // The grant's token is still to be signed.
   Answer lookup(Context& context, const wire::Lookup& request, uint64_t hash, wire::Grant& grant);
   void grant_lease(const Locked& at, store::Object object, wire::Grant& grant) const;
@@ -60,7 +57,6 @@ class Reads {
   Replica& replica_;
 
   lease::TokenSigner signer_;
-  std::atomic<bool> room_to_spare_{false};
   std::atomic<uint64_t> foreign_tokens_{0};
   std::atomic<uint64_t> damaged_tokens_{0};
 };

@@ -10,13 +10,12 @@ constexpr size_t kMostSearched = 128;
 
 void Releases::recount() {
   size_.store(unsent_.size() + sent_.size(), std::memory_order_relaxed);
-  if (unsent_.empty()) due_at_.store(kNever, std::memory_order_relaxed);
+  has_unsent_.store(!unsent_.empty(), std::memory_order_relaxed);
 }
 
-void Releases::add(std::span<const wire::Release> releases, Time now, bool may_ride) {
+void Releases::add(std::span<const wire::Release> releases, Time now) {
   const Lock lock(mutex_);
   if (releases.empty() || unsent_.size() >= kMostRemembered) return;
-  due_at_ = std::min(due_at_.load(), may_ride ? now + kLongestRide : Time(0));
   for (const wire::Release& release : releases) unsent_.push_back({release, now});
   recount();
 }
@@ -56,7 +55,8 @@ template <typename Chosen>
 void Releases::unsend(Chosen chosen) {
   const Lock lock(mutex_);
   std::copy_if(sent_.begin(), sent_.end(), std::back_inserter(unsent_), chosen);
-  if (std::erase_if(sent_, chosen) > 0) due_at_ = Time(0);
+  std::erase_if(sent_, chosen);
+  recount();
 }
 
 void Releases::send_again(uint64_t stream) {
@@ -80,12 +80,6 @@ void Releases::forget(Time cutoff) {
   std::erase_if(unsent_, old);
   std::erase_if(sent_, old);
   recount();
-}
-
-// The clock may have gone back.
-bool Releases::are_due(Time now) const {
-  const Time due_at = due_at_.load(std::memory_order_relaxed);
-  return due_at != kNever && (now >= due_at || now < due_at - 2 * kLongestRide);
 }
 
 }  // namespace leasehold::rpc

@@ -40,21 +40,6 @@ TEST_F(ReleasesTest, AreSentAgainUnlessALaterReplyHasConfirmedThem) {
   EXPECT_TRUE(releases_.empty());
 }
 
-TEST_F(ReleasesTest, RideUntilTheOldestIsDueOrOneMayNot) {
-  const Time start(1h);
-  releases_.add({{wire::Release{{'a'}}}}, start, true);
-  releases_.add({{wire::Release{{'b'}}}}, start + 1ms, true);
-  EXPECT_FALSE(releases_.are_due(start + 2ms));
-  EXPECT_TRUE(releases_.are_due(start + Releases::kLongestRide));
-  EXPECT_TRUE(releases_.are_due(start - 1s));
-  add('c', start);
-  EXPECT_TRUE(releases_.are_due(start + 2ms));
-  EXPECT_EQ(send_on(1), "abc");
-  EXPECT_FALSE(releases_.are_due(start + 1s));
-  releases_.send_again(1);
-  EXPECT_TRUE(releases_.are_due(start + 2ms));
-}
-
 TEST_F(ReleasesTest, AreTakenBackOnlyIfTheyHaveNeverLeft) {
   add('a');
   send_on(1);

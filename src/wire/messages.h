@@ -234,19 +234,17 @@ struct Grant {
   Duration ttl{0};
   uint64_t stamp_offset = 0;
   uint32_t stamp = 0;
-  bool counted = false;        // It was put with `reads`.
-  bool released = false;       // The node has released the lease already.
-  bool hot = false;            // It has had several readers, so the next had better use every copy.
-  bool room_to_spare = false;  // The node can wait a moment for the release.
-  uint32_t reads_left = 0;     // If `counted`: its `reads`, less those that have been counted.
-  Version floor = 0;           // If `counted`: see Count.
+  bool counted = false;     // It was put with `reads`.
+  bool released = false;    // The node has released the lease already.
+  bool hot = false;         // It has had several readers, so the next had better use every copy.
+  uint32_t reads_left = 0;  // If `counted`: its `reads`, less those that have been counted.
+  Version floor = 0;        // If `counted`: see Count.
   absl::InlinedVector<Extent, 2> extents;
   absl::InlinedVector<uint32_t, 4> checksums;
   std::string_view value;    // Empty unless the value came inline.
   uint32_t stamp_after = 0;  // As it was once those bytes had been read.
   LH_FIELDS(m.token, m.version, m.size, m.ttl, m.stamp_offset, m.stamp, m.counted, m.released,
-            m.hot, m.room_to_spare, m.reads_left, m.floor, m.extents, m.checksums, m.value,
-            m.stamp_after)
+            m.hot, m.reads_left, m.floor, m.extents, m.checksums, m.value, m.stamp_after)
 };
 
 struct Release {  // It has no reply.

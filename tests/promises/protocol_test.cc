@@ -176,7 +176,7 @@ TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {
   EXPECT_EQ(Duration(grant.number(64)), 10min);
   const std::string stamp_extent = grant.bytes(8) + pack(uint64_t{4});
   const std::string stamp = grant.bytes(4);
-  EXPECT_EQ(grant.bytes(8), pack(true, false, false, false, 1));  // One of its two reads is left.
+  EXPECT_EQ(grant.bytes(7), pack(true, false, false, 1));  // One of its two reads is left.
   const std::string count_floor = grant.bytes(8);
   const std::string extents = grant.list(16) + stamp_extent;
   EXPECT_EQ(grant.list(4), chunk_checksums(value));
