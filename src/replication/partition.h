@@ -113,7 +113,6 @@ struct alignas(kCacheLine) Partition {
   std::optional<std::vector<Version>> last_reads;  // From the write log, while it is an old copy.
   RepairJob repair;
   Checkpoint checkpoint;
-  Version audited = 0;  // The newest when the audit last came by.
 
   void prefetch() const {
     prefetch_to_read(
