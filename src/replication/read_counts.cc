@@ -11,6 +11,7 @@ namespace {
 using store::Object;
 
 constexpr Duration kTimeToResend = 500ms;  // A reader tries several times in so long.
+constexpr uint32_t kGone = UINT32_MAX;     // As a tally's `known`: the head lacks the object.
 
 Object counted_version(const Locked& at, Object entry, Version version) {
   return at.shard.readable(entry) && entry.version() == version && entry.counted() ? entry
@@ -37,14 +38,21 @@ bool may_have_had_its_reads(const Locked& at, const Key& key, Object object, uin
          uint64_t{reads_left(object)} + own_leases;
 }
 
-// The object has gone from the head, and must not come back from an old copy.
+// The object has gone from the head, and must not stay on a later copy, which evicts by itself, or
+// come back from an old one.
 Verdict count_on_nothing(const Locked& at, Pending& pending, Object entry) {
   Operation& op = pending.op;
   if (!entry && at.role().incomplete()) {
     expect_counts(at.partition, op.counting.of, at.shard.now());
     return Status::kUnknown;
   }
-  if (!at.role().may_fall_back || op.id == 0) return Status::kOk;
+  if (op.id == 0) return Status::kOk;
+  if (!at.role().may_fall_back) {
+    if (at.shard.readable(entry) || op.counting.verified == 0) return Status::kOk;
+    op.tally = {.known = kGone};
+    op.version = at.replica.next_version(at);
+    return std::nullopt;
+  }
   if (!at.shard.readable(entry)) {
     LH_PROBE("counts.absence_passed_on");
     op = {.kind = Kind::kRemove, .key = std::move(op.key), .version = at.replica.next_version(at)};
@@ -115,7 +123,9 @@ void count_at_follower(const Locked& at, Pending& pending) {
   const Operation& op = pending.op;
   at.state().raise_last_version(op.version);
   if (const Object object = counted_version(at, at.shard.find(pending.key()), op.counting.of)) {
-    adopt_tally(at, object, op.tally, op.counting.hold);
+    if (op.tally.known != kGone) return adopt_tally(at, object, op.tally, op.counting.hold);
+    LH_PROBE("counts.outlived_the_heads");
+    at.shard.remove(pending.key(), object.version(), 0);
   } else if (at.role().joining() && at.role().may_fall_back) {
     pending.result = Status::kNoCopy;
   }
