@@ -53,6 +53,26 @@ Passing on early gained nothing, and could hold room for 10 s after a put was gi
 
 ## What it costs
 
-- If the last copy is lost or paused, the head holds up reads of the puts of its last 10 ms until another copy has them, though their clients have had their answers. So a cluster with no machine to spare delays no acknowledgement.
+- If the last copy is lost or paused, the head holds up reads of the puts of its last 10 ms until another copy has them, though their clients have had their answers. See [below](#a-second-look) for a cluster with no machine to spare.
 - A client that is cut off from the last copy alone hears nothing, and must retry.
 - The clock is still read each time that a shard is locked. One reading for a turn would let a process that was paused in that turn serve after its membership had lapsed.
+
+## A second look
+
+A firewall rule dropped the last copy's replies to the node before it, on a link that had just carried 600 puts, so that puts and counts were answered and stayed pending.
+Eighteen probes then ran by shared memory at the head and by TCP, before and after a fault: gets, leases, `contains`, listings, `if_absent`, `remove`, `remove_prefix`, waits, and `reads=k`.
+
+| Cluster | Faults | Outcome |
+|---|---|---|
+| 3 nodes, 2 copies | 12: the head or the tail killed, paused, stopped, restarted, wiped or left cut, and one killed with the other wiped | No older state in 864 probes. 22 were `Unavailable` or partial, all when both failed |
+| 4 nodes, 3 copies | 5 | None in 360. 90 were `Unavailable` or partial, when the head failed while the cut stayed |
+| 6 nodes, no cut, thousands of puts a second on the pair, and queue takes too | None, a killed tail, a killed head | None in 773 |
+| 2 nodes, or 3 whose third was full of kept objects | The tail killed | **Acknowledged puts were `Unavailable`** |
+
+A head serves a pending put only once another copy has it, and there was none to be had. The first design saw that, but only sent acknowledgements promptly, which narrows the window: twelve plain kills under load did not hit it.
+Now the head itself answers when the cluster has no machine to spare, or it has under an eighth of its memory to use. Such clusters pay the fourth hop again. A node that is far fuller than the head can still leave such puts waiting.
+
+### A put that seemed to take effect twice
+
+One simulated seed reported that. A head that was cut off staged a put, and the client's retry was stored by the next head under a new version. Both machines of that chain were then wiped, and `recover` went back to the first head's copy, with the put under its first version.
+That is going back in time, as `recover` says it does. The copy must keep what it has staged, since the last copy may have answered for it. So the checker is at fault: it allows an earlier value after `recover`, but not an earlier attempt's version. It was left as strict as it is.
