@@ -23,6 +23,36 @@ Placement::Members members_up(const PartitionMap& map) {
   return members;
 }
 
+enum class Distance : uint8_t { kNear, kAway, kTail };
+
+// For each member. A replica set's items are put and taken at the member that heads most, which is
+// as near as any of the set. A taker that waited at a tail would get only what others had left.
+absl::InlinedVector<Distance, 64> distances_from(std::string_view host, const Routes& routes) {
+  struct Set {
+    uint16_t most_headed = 0;
+    bool near = false;
+  };
+  const std::vector<Member>& members = routes.map.members;
+  absl::InlinedVector<Set, 32> sets;
+  for (const Member& member : members) sets.resize(std::max<size_t>(sets.size(), member.set + 1));
+  absl::InlinedVector<uint16_t, 64> headed(members.size());
+  for (size_t id = 0; sets.size() > 1 && id < routes.ways.size(); ++id) {
+    if (routes.ways[id].head != Routes::Way::kNone) ++headed[routes.ways[id].head];
+  }
+  for (size_t i = 0; i < members.size(); ++i) {
+    Set& set = sets[members[i].set];
+    if (members[i].set != 0)
+      set = {std::max(set.most_headed, headed[i]), set.near || members[i].host == host};
+  }
+  absl::InlinedVector<Distance, 64> distances(members.size(), Distance::kTail);
+  for (size_t i = 0; i < members.size(); ++i) {
+    const Set& set = sets[members[i].set];
+    if (headed[i] >= set.most_headed)
+      distances[i] = set.near || members[i].host == host ? Distance::kNear : Distance::kAway;
+  }
+  return distances;
+}
+
 bool takes_writes(const PartitionMap& map, const Partition& partition) {
   return partition.chain.size() >= map.copies && partition.dormant.empty() && !partition.handover &&
          partition.chain[0].state == CopyState::kInSync &&
@@ -49,11 +79,12 @@ std::vector<bool> may_hold_a_share(const Routes& routes) {
 Placement::Placement(uint64_t salt) : salt_(salt), host_(host_name()) {}
 
 void Placement::prefer(const Routes& routes, std::span<uint16_t> members, uint64_t turn) const {
-  const auto away = std::partition(members.begin(), members.end(), [&](uint16_t member) {
-    return routes.map.members[member].host == host_;
-  });
-  for (const std::span<uint16_t> part :
-       {std::span(members.begin(), away), std::span(away, members.end())}) {
+  const auto distances = distances_from(host_, routes);
+  for (const Distance distance : {Distance::kNear, Distance::kAway, Distance::kTail}) {
+    const auto is_that_far = [&](uint16_t member) { return distances[member] == distance; };
+    const std::span part(members.begin(),
+                         std::partition(members.begin(), members.end(), is_that_far));
+    members = members.subspan(part.size());
     if (!part.empty())
       std::rotate(part.begin(), part.subspan((salt_ + turn) % part.size()).begin(), part.end());
   }
@@ -163,13 +194,12 @@ std::optional<uint16_t> Placement::where_to_wait(const Routes& routes, NodeId su
   const Members members = homes(routes, 0);
   if (members.empty()) return std::nullopt;
   const auto usable = [&](uint16_t member) { return !avoids(routes.map.members[member].id); };
-  const auto near = [&](uint16_t member) { return routes.map.members[member].host == host_; };
   const auto* best = std::ranges::find_if(members, usable);
   if (best == members.end()) return members[random % members.size()];
   const std::optional<uint16_t> last = routes.map.find(supplier);
-  return last && routes.map.members[*last].up && usable(*last) && near(*last) == near(*best)
-             ? *last
-             : *best;
+  if (!last || last == *best || !routes.map.members[*last].up || !usable(*last)) return *best;
+  const auto distances = distances_from(host_, routes);
+  return distances[*last] == distances[*best] ? *last : *best;
 }
 
 }  // namespace leasehold::client
