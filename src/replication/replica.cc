@@ -54,14 +54,18 @@ Time followed_from(const Role& was, const Role& role, Time before, Time now) {
                   was.joining() && was.filled_others == 1 ? now : now + control::kFenceWait);
 }
 
+// With several racks, it must be in a spare one, since a whole rack may be lost.
 bool has_spare_machine(const PartitionMap& map) {
   absl::flat_hash_set<std::string_view> machines;
+  absl::flat_hash_set<std::string_view> racks;
   size_t members = 0;
   for (const Member& member : map.members) {
     if (!member.up || member.draining || member.full) continue;
     machines.insert(member.host);
+    racks.insert(member.rack);
     ++members;
   }
+  if (racks.size() > 1 && !racks.contains("")) return racks.size() > map.copies;
   return (machines.size() == 1 ? members : machines.size()) > map.copies;
 }
 
