@@ -138,6 +138,9 @@ TEST_F(ControllerTest, ARollingRestartPilesHeadsOnNoNode) {
         ASSERT_EQ(std::ranges::count(heads, kPartitions / 8), 8) << node;
       }
     }
+    sim.run_for(10s);
+    for (size_t node = 0; node < nodes_; ++node)
+      EXPECT_LT(sim.heads(node), 1.25 * kPartitions / (nodes == 5 ? 5 : 8)) << node;
   }
 }
 

@@ -33,6 +33,17 @@ TEST_F(ControllerTest, AClientThatReachesFewNodesDoesNotPileEveryHeadOnThem) {
   EXPECT_EQ(without_heads, 1);
 }
 
+TEST_F(ControllerTest, AClientThatReachesNoHeadTurnsOnlyOneReplicaSetRound) {
+  SimCluster& sim = form(6);
+  std::vector<size_t> heads;
+  for (size_t node = 0; node < nodes_; ++node) {
+    if (sim.heads(node) > 0) heads.push_back(node);
+  }
+  ASSERT_EQ(heads.size(), 3);
+  complain_for(sim, heads, 10s);
+  EXPECT_EQ(std::ranges::count_if(heads, [&](size_t node) { return sim.heads(node) == 0; }), 1);
+}
+
 TEST_F(ControllerTest, ANodeThatClientsCannotReachCatchesUpAfterARestart) {
   SimCluster& sim = form(4, 2, 1, 1min);
   sim.stop_cleanly(2);
