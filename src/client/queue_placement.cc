@@ -9,6 +9,9 @@ constexpr Duration kLeastTimeout = 200ms;
 constexpr uint64_t kSlowestBytesPerMs = 20'000;
 constexpr Duration kPlaceKept = 100ms;
 constexpr uint64_t kBytesInATurn = 64 * kMiB;
+constexpr size_t kFewestWithTails = 6;  // See control/replica_sets.h.
+constexpr int kTailedPerHeaded = 4;     // Or more, on a tail.
+constexpr size_t kHeadsSampled = 9;
 
 uint64_t mix(uint64_t one, uint64_t other) {
   const std::array<uint64_t, 2> parts{one, other};
@@ -25,31 +28,40 @@ Placement::Members members_up(const PartitionMap& map) {
 
 enum class Distance : uint8_t { kNear, kAway, kTail };
 
-// For each member. A replica set's items are put and taken at the member that heads most, which is
-// as near as any of the set. A taker that waited at a tail would get only what others had left.
+// The member that heads most of a sample of that one's partitions.
+std::optional<uint16_t> usual_head(const Routes& routes, uint16_t member) {
+  Placement::Members heads;
+  for (PartitionId id = 0; id < kPartitions && heads.size() < kHeadsSampled; ++id) {
+    const std::vector<Copy>& chain = routes.partition(id).chain;
+    if (std::ranges::count(chain, member, &Copy::member) > 0) heads.push_back(chain[0].member);
+  }
+  if (heads.empty()) return std::nullopt;
+  return std::ranges::max(heads, {},
+                          [&](uint16_t head) { return std::ranges::count(heads, head); });
+}
+
+// For each member. A replica set's items are put and taken at its head, which is as near as any of
+// the set: a taker that waited at a tail would get only what others had left. Clients are not told
+// the sets, so a tail is a member that heads next to nothing.
 absl::InlinedVector<Distance, 64> distances_from(std::string_view host, const Routes& routes) {
-  struct Set {
-    uint16_t most_headed = 0;
-    bool near = false;
-  };
   const std::vector<Member>& members = routes.map.members;
-  absl::InlinedVector<Set, 32> sets;
-  for (const Member& member : members) sets.resize(std::max<size_t>(sets.size(), member.set + 1));
-  absl::InlinedVector<uint16_t, 64> headed(members.size());
-  for (size_t id = 0; sets.size() > 1 && id < routes.ways.size(); ++id) {
-    if (routes.ways[id].head != Routes::Way::kNone) ++headed[routes.ways[id].head];
+  absl::InlinedVector<Distance, 64> distances;
+  for (const Member& member : members)
+    distances.push_back(member.host == host ? Distance::kNear : Distance::kAway);
+  if (members.size() < kFewestWithTails) return distances;
+  absl::InlinedVector<int, 64> lead(members.size());
+  for (const Routes::Way& way : routes.ways) {
+    if (way.head != Routes::Way::kNone) lead[way.head] += kTailedPerHeaded;
+    if (way.tail != Routes::Way::kNone) --lead[way.tail];
   }
+  std::optional<uint16_t> own_tail;
   for (size_t i = 0; i < members.size(); ++i) {
-    Set& set = sets[members[i].set];
-    if (members[i].set != 0)
-      set = {std::max(set.most_headed, headed[i]), set.near || members[i].host == host};
+    if (lead[i] > 0) continue;
+    if (distances[i] == Distance::kNear && members[i].up && !members[i].draining) own_tail = i;
+    distances[i] = Distance::kTail;
   }
-  absl::InlinedVector<Distance, 64> distances(members.size(), Distance::kTail);
-  for (size_t i = 0; i < members.size(); ++i) {
-    const Set& set = sets[members[i].set];
-    if (headed[i] >= set.most_headed)
-      distances[i] = set.near || members[i].host == host ? Distance::kNear : Distance::kAway;
-  }
+  if (!own_tail || std::ranges::count(distances, Distance::kNear) > 0) return distances;
+  if (const auto head = usual_head(routes, *own_tail)) distances[*head] = Distance::kNear;
   return distances;
 }
 
