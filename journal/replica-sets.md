@@ -58,3 +58,12 @@ A repair has one source, not four, so at the same `--repair-rate` it takes four 
 - Moves that only passed on an odd copy held up the rings, and that replacement took 713 edits. It takes about 70.
 - Sets were re-formed while a rack was marked down and still in its chains, so its restart moved data. They now wait for repair.
 - A new rack's nodes were left over together, since old partners chose each other again: 520 strays. A place that must be in every set now goes first.
+
+## Found by a later check
+
+| Fault | Figures | Fix |
+|---|---|---|
+| Nodes that missed the first map could take a minute to settle, though empty. Single odd copies were passed on at every edit, so the map was never at rest, and no ring began | Against ideal nodes, 365 edits from four nodes to six, and 449 from five to seven. Larger rounds were the first guess, and left 381 and 457 | A node under half full has the larger rounds, and takes odd copies only at rest: 37 and 27. Fuller ones still trickle. With the rule for all, an upgrade of 60 nodes with three copies ended with three strays that no move removes. Nothing rules that end out on other paths |
+| A taker on a tail's host waited at the tail | Of eight takers, those four got 5 to 7 items and the others 54 to 171. Before sets, each got 61 to 63 | It waits at its set's head |
+| A writer there put to whichever head came next | Two pairs held three times as much as the other two | It puts to its set's head |
+| With two racks, a second machine in one counted as spare, so the tail answered puts. Had its rack then gone down, the head could have served none that it had yet to hear of | Found by reading. Six kills of a rack did not show it | The spare must be a rack |

@@ -91,6 +91,7 @@ class Pair : public testing::Test {
     map->epoch = head_.engine.replica.epoch() + 1;
     for (uint16_t i = 0; i < members; ++i)
       map->members.push_back({.id = i, .incarnation = i, .up = true});
+    for (size_t i = 0; i < racks_.size(); ++i) map->members[i].rack = {racks_[i]};
     map->partitions.assign(kPartitions, partition);
     for (Node* node : {&head_, &tail_}) {
       node->engine.adopt(map);
@@ -128,6 +129,7 @@ class Pair : public testing::Test {
     head_hears();
   }
 
+  std::string_view racks_;  // A letter for each member, or none.
   Node head_{0};
   Node tail_{1};
   std::shared_ptr<Connection> to_head_ = Connection::to(head_, wire::Role::kControl);
@@ -208,6 +210,17 @@ TEST_F(Pair, TheHeadAnswersWithNoSpareMachineOrRoom) {
   EXPECT_EQ(to_head_->replies(), kOk);
   EXPECT_EQ(to_tail_->replies(), Statuses{});
   EXPECT_EQ(link_->unhurried, 0U);
+}
+
+TEST_F(Pair, TheHeadAnswersWithNoSpareRack) {
+  racks_ = "ABAB";
+  adopt(4);
+  put("first");
+  EXPECT_EQ(to_head_->replies(), kOk);
+  racks_ = "ABAC";
+  adopt(4);
+  put("second");
+  EXPECT_EQ(to_tail_->replies(), kOk);
 }
 
 TEST_F(Pair, NoAcknowledgementWaitsBesideAWatch) {

@@ -81,7 +81,10 @@ void Controller::tick(Duration overslept) {
   resume_writes();
   if (now >= next_report_) {
     next_report_ = now + (repairing_ ? 0s : kRetryPeriod);
+    // A node that hovers about half full must not keep writing to etcd.
+    const bool may_be_roomy = presence_.report.roomy || repairing_;
     presence_.report = data_.report();
+    presence_.report.roomy &= may_be_roomy;
     for (const NodeId peer : presence_.report.unreachable) complained_at_[peer] = now;
     std::erase_if(complained_at_,
                   [&](const auto& entry) { return now - entry.second > kComplaintEcho; });

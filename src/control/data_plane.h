@@ -29,6 +29,7 @@ struct Report {
   // That cannot be evicted, or the share of memory that equals their share of the table, if that is
   // more. It is told to peers, and not to etcd.
   uint64_t kept_bytes = 0;
+  bool roomy = false;  // Over half of its memory and of its table are free. Stored by Presence.
 
   bool operator==(const Report&) const = default;
   LH_FIELDS(m.filled, m.restored, m.no_room, m.unreachable, m.quiet, m.checked, m.can_group,

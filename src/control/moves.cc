@@ -15,6 +15,8 @@ namespace {
 constexpr double kRounding = 1e-6;
 // How much more than its share a member holds while it regroups. A full one evicts that much.
 constexpr double kRegroupShare = 1.0 / 32;
+// Each round takes several edits, however few bytes it moves. So one with room takes fewer.
+constexpr double kRoomyRegroupShare = 1.0 / 2;
 
 void move(Ledger& ledger, PartitionId id, MemberIndex donor, MemberIndex receiver) {
   ledger.change(id, [donor](auto& chain) {
@@ -179,19 +181,26 @@ class Movable {
   std::vector<std::vector<Alike*>> held_;
 };
 
+bool is_roomy(const Draft& draft, MemberIndex member) {
+  const Presence* node = draft.presence(draft.map.members[member]);
+  return node != nullptr && node->report.roomy;
+}
+
 // A copy arrives before the one that makes room for it leaves.
-bool can_regroup(const PartitionMap& map, const Ledger& ledger, MemberIndex member) {
+bool can_regroup(const Draft& draft, const Ledger& ledger, MemberIndex member) {
+  const double most = is_roomy(draft, member) ? kRoomyRegroupShare : kRegroupShare;
   const double extra = std::max(ledger.incoming(member), ledger.outgoing(member)) +
                        std::max(0.0, std::floor(ledger.excess(member)));
-  return !map.members[member].full &&
-         extra + 1 <= std::max(1.0, kRegroupShare * ledger.shares().target[member]);
+  return !draft.map.members[member].full &&
+         extra + 1 <= std::max(1.0, most * ledger.shares().target[member]);
 }
 
 class Balancer {
  public:
-  // A member gives only while its excess is above `floor`.
-  Balancer(Draft& draft, Ledger& ledger, Movable& movable, double floor)
-      : draft_(draft), ledger_(ledger), movable_(movable), floor_(floor) {
+  // A member gives only while its excess is above `floor`. One with room takes an odd copy only if
+  // the map was `at_rest`: a trickle of such moves would hold up its far larger rounds of rings.
+  Balancer(Draft& draft, Ledger& ledger, Movable& movable, double floor, bool at_rest)
+      : draft_(draft), ledger_(ledger), movable_(movable), floor_(floor), at_rest_(at_rest) {
     for (size_t i = 0; i < draft.map.members.size(); ++i) {
       if (!ledger.takes_copies(i)) continue;
       if (ledger.excess(i) < 0) receivers_.push_back(i);
@@ -233,8 +242,9 @@ class Balancer {
         draft_.map.members[receiver].full)
       return std::nullopt;
     const auto stray = movable_.take_stray(receiver, [&](MemberIndex donor) {
-      const bool regroups =
-          can_regroup(draft_.map, ledger_, receiver) && can_regroup(draft_.map, ledger_, donor);
+      const bool regroups = (at_rest_ || !is_roomy(draft_, receiver)) &&
+                            can_regroup(draft_, ledger_, receiver) &&
+                            can_regroup(draft_, ledger_, donor);
       const double lead = regroups ? 1 - kRounding : 1 + kRounding;
       return may_give(donor, receiver, lead) ? std::optional(ledger_.excess(donor)) : std::nullopt;
     });
@@ -262,21 +272,22 @@ class Balancer {
   Ledger& ledger_;
   Movable& movable_;
   double floor_;
+  bool at_rest_;
   std::vector<MemberIndex> donors_;
   std::vector<MemberIndex> receivers_;
 };
 
 // Starts a ring of moves in which each member gives one copy and gets one. Each donor gets a stray
 // of its own set, for as long as there is one, and the last is repaid by `first`.
-bool start_ring(const PartitionMap& map, Ledger& ledger, Movable& movable, MemberIndex first) {
-  if (!can_regroup(map, ledger, first)) return false;
+bool start_ring(const Draft& draft, Ledger& ledger, Movable& movable, MemberIndex first) {
+  if (!can_regroup(draft, ledger, first)) return false;
   std::vector<Movable::Move> ring;
   const auto rank = [&](MemberIndex donor) -> std::optional<double> {
     if (donor == first) return 2;
-    if (!can_regroup(map, ledger, donor) ||
+    if (!can_regroup(draft, ledger, donor) ||
         std::ranges::count(ring, donor, &Movable::Move::donor) > 0)
       return std::nullopt;
-    return map.members[donor].set != 0 ? 1 : 0;
+    return draft.map.members[donor].set != 0 ? 1 : 0;
   };
   const auto last = [&] { return ring.empty() ? first : ring.back().donor; };
   int gain = 0;
@@ -319,11 +330,11 @@ void start_moves(Draft& draft, Ledger& ledger) {
   Movable movable(map, ledger);
   const bool at_rest =
       std::ranges::all_of(map.partitions, std::bind_front(is_at_rest, std::cref(map)));
-  if (!Balancer(draft, ledger, movable, 0).run() || !at_rest) return;
+  if (!Balancer(draft, ledger, movable, 0, at_rest).run() || !at_rest) return;
   // What the emptiest may hold can be on none of the fullest, so that it takes two moves.
-  if (!Balancer(draft, ledger, movable, -INFINITY).run()) return;
+  if (!Balancer(draft, ledger, movable, -INFINITY, at_rest).run()) return;
   for (size_t i = 0; i < map.members.size(); ++i) {
-    while (start_ring(map, ledger, movable, i)) continue;
+    while (start_ring(draft, ledger, movable, i)) continue;
   }
 }
 

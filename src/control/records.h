@@ -140,7 +140,7 @@ struct Presence {
           m.leaving, m.report, m.rejoin_wait, m.refusing, m.suspects, m.pace, m.unreached,
           m.ancestry, m.progress, m.last_versions, m.vote);
     if (is_at_end(coder)) return;  // The farewells of 0.3.0 end here.
-    coder(m.damage.partitions, m.evidence, m.member.rack);
+    coder(m.damage.partitions, m.evidence, m.member.rack, m.report.roomy);
   }
 };
 

@@ -119,6 +119,33 @@ TEST(ReplicaSets, AnUpgradedClusterRegroupsWithLittleRoomToSpare) {
   }
 }
 
+// As when the first map is made before some nodes have registered.
+TEST(ReplicaSets, LateMembersGetTheirSharesInFewEdits) {
+  for (const int nodes : {6, 7}) {
+    for (int first = 2; first < nodes; ++first) {
+      IdealCluster cluster(2);
+      for (int i = 0; i < nodes; ++i) {
+        if (i == first) cluster.settle();
+        cluster.node(cluster.add()).report.roomy = true;
+      }
+      EXPECT_LE(cluster.settle().edits, 80) << first << " of " << nodes;
+      nodes % 2 == 0 ? expect_perfect_sets(cluster) : expect_balance(cluster);
+    }
+  }
+}
+
+TEST(ReplicaSets, AnUpgradedClusterWithRoomRegroupsInFewerEdits) {
+  const auto edits = [](bool roomy) {
+    IdealCluster cluster = cluster_of(8);
+    scatter(cluster);
+    for (NodeId id = 1; id <= 8; ++id) cluster.node(id).report.roomy = roomy;
+    const uint64_t count = cluster.settle().edits;
+    expect_perfect_sets(cluster);
+    return count;
+  };
+  EXPECT_LT(3 * edits(true), 2 * edits(false));
+}
+
 TEST(ReplicaSets, AnUpgradedClusterOfFiveMovesNothing) {
   IdealCluster cluster = cluster_of(5);
   scatter(cluster);

@@ -25,6 +25,8 @@ class Cluster:
         self._mib, self._settings = mib, settings
         for i in range(count):
             self.add(wait=False, **({"host": hosts[i]} if hosts else {}), **each(i))
+        # One that missed the first map would have to be given its share by moves.
+        until(lambda: all("joining" in n.logged() or not n.running for n in self.nodes), 20)
         init(**self.nodes[0].settings).wait(60)
         for node in self.nodes:
             node.await_ready()
