@@ -1,0 +1,118 @@
+# The new path, timed
+
+**With independent keys, the new path sustains 1.34 times the rate of 0.3.0, and 0.80 of memcached's.** It beats memcached only with groups and with large rollouts.
+[The model](roofline-of-the-relay.md) sustained 1.26 times memcached's rate on the real store, so the product falls well short of it.
+
+Every run had an otherwise idle virtual machine of 32 Zen 3 cores (AMD EPYC, family 25), with two copies and clients on loopback. There are 60 nodes, or 6 for rollouts.
+Within a table, builds and stores took turns, and every run is given, in order. Each comparison had a fresh machine, so small differences between them mean little.
+Rates are thousands of objects a second. CPU time and messages are for one object, over clients and servers.
+
+## Against 0.3.0 and memcached
+
+0.3.0 is "Mark six bugs that stay open, and list them". The new path is "Let the last copy answer only where a new copy could be made".
+It has fixed pairs and bulk acknowledgements, and sends every release at once. Later commits were not timed.
+
+```sh
+scripts/install-packages bench/peers/packages.txt && make cli
+# In 0.3.0:
+bench/peers/compare.sh sustained --gib 30 --only leasehold --groups 1 --duration 5s --print-only
+bench/peers/compare.sh cluster --gib 30 --only leasehold --groups 1 64 --print-only
+# In the new path:
+bench/peers/compare.sh sustained --gib 30 --only leasehold,memcached --groups 1 --duration 5s --print-only
+bench/peers/compare.sh cluster rollouts --gib 30 --only leasehold,memcached --groups 1 64 --variants thin reads --print-only
+```
+
+"Sustained" is the highest rate that a search held for 5 s with a put p99 of 10 ms. A longer run may hold less. The other rows are closed loops.
+0.3.0 uses its host agent in the closed loop, and not in the search. Ratios are of medians.
+
+| Rate | 0.3.0 | New path | memcached | New over 0.3.0 | New over memcached |
+|---|---|---|---|--:|--:|
+| Sustained, independent keys | 59.0, 55.7, 64.3 | 79.3, 79.1, 81.3 | 102.4, 91.0, 98.9 | 1.34 | 0.80 |
+| Independent keys | 87.7, 88.7, 95.2 | 117.1, 116.7, 120.7 | 144.0, 146.6, 153.7 | 1.32 | 0.80 |
+| Groups of 64 | 198.4, 198.6, 207.8 | 208.6, 207.5, 212.9 | 183.4, 181.6, 179.7 | 1.05; the ranges overlap | 1.15 |
+| About one key in a read call | | 86.1, 91.7, 100.2 | 121.9, 118.0, 128.9 | | 0.75 |
+| `reads=` | | 88.1, 89.7, 93.6 | | | |
+| Rollouts of about 4 MiB, in GB/s | | 8.07, 8.39, 8.03 | 5.01, 5.19, 5.05 | | 1.60 |
+
+| CPU µs (median messages) | 0.3.0 | New path | memcached |
+|---|---|---|---|
+| Sustained, independent keys | 424, 433, 392 (7.7) | 306, 303, 292 (5.8) | 183, 184, 178 (5.3) |
+| Of that, the clients' | 137, 140, 127 | 112, 111, 108 | 83, 81, 79 |
+| Independent keys | 328, 327, 304 (4.3) | 247, 247, 243 (5.0) | 190, 188, 187 (5.1) |
+| Groups of 64 | 129, 129, 123 (2.2) | 123, 124, 121 (2.2) | 135, 136, 138 (2.4) |
+| About one key in a read call | | 336, 317, 301 (6.2) | 227, 235, 227 (5.9) |
+| `reads=` | | 309, 295, 293 (5.9) | |
+| Rollouts, in ms | | 17.8, 17.3, 17.5 (349) | 28.2, 26.7, 27.2 (311) |
+
+No Leasehold line counted an object as wrong, failed or lost. memcached's rollouts counted 4, 5 and 6, and its other lines none.
+
+At the sustained rates, put p99 was 9.9, 9.7 and 9.9 ms for 0.3.0; 9.0, 8.5 and 8.8 for the new path; and 9.7, 8.3 and 8.4 for memcached.
+Most of the gap in CPU is on the servers' side: about 190 µs against 100.
+
+## Bulk acknowledgements, with fixed pairs
+
+They weaken a promise of availability, and [had shown no gain in CPU without pairs](the-last-copy-answers.md). The hope was that a pair's one busy link would change that.
+"Bulk" is the commit "Describe racks, deltas, streams and the new path in the changelog and the guarantees". "Prompt" is the same, except that `start()` in
+`src/replication/chain.cc` leaves `op.unhurried` false. In both, the last copy answers the client.
+
+```sh
+bench/peers/compare.sh rates cluster --gib 30 --only leasehold --groups 1 --print-only
+```
+
+| Load | Figure | Prompt | Bulk |
+|---|---|---|---|
+| Closed loop | Rate | 127.2, 124.9, 123.0, 123.2 | 118.2, 123.9, 123.3, 120.8 |
+| | CPU µs (messages) | 229, 223, 233, 232 (4.37) | 240, 227, 226, 235 (4.21) |
+| 40,000/s | Put p99, ms | 4.9, 5.0, 5.0, 5.0 | 5.2, 5.3, 5.3, 5.3 |
+| | Read p99, ms | 2.5, 2.6, 2.5, 2.7 | 2.8, 2.7, 2.5, 2.5 |
+| | CPU µs (messages) | 309, 303, 304, 314 (5.73) | 320, 315, 299, 299 (5.43) |
+| 80,000/s | Put p99, ms | 7.7, 9.4, 8.0, 8.4 | 9.0, 9.0, 8.5, 8.3 |
+| | Read p99, ms | 6.4, 9.2, 6.2, 6.7 | 8.8, 6.1, 6.0, 7.2 |
+| | CPU µs (messages) | 280, 277, 269, 273 (5.18) | 279, 262, 262, 267 (4.89) |
+| 120,000/s | Put p99, ms | 14.9, 14.2, 15.1, 15.9 | 14.5, 16.4, 14.8, 17.2 |
+| | Read p99, ms | 205, 277, 438, 654 | 114, 235, 480, 805 |
+| | CPU µs (messages) | 226, 222, 226, 228 (3.98) | 220, 219, 221, 230 (3.78) |
+
+Nothing was wrong, failed or lost. Bulk acknowledgements save 4% to 6% of the messages, and at most 4% of the CPU, with ranges that overlap.
+They gain no rate and no latency, so they do not pay for the weaker promise. At 120,000 a second the 12 readers fall behind either way.
+
+Both builds still let a release ride on a later message, which "Send every release at once again" ended. That is the likely reason why the closed loop takes 4.2 messages here
+and 5.0 in the first comparison, at a median rate of 122 against 117. That change was not timed alone.
+
+## Earlier runs
+
+Before the new path, at "Keep a stand-in that is down until its head has outlived it, and list two races". [The roofline's entry](roofline-of-the-relay.md) has the command, and explains the low runs.
+
+| | Sustained rate |
+|---|---|
+| Leasehold | None held, 48, 45 |
+| memcached | 41, 80, 88 |
+| The model | 81, 115, 50 |
+| The indexed model | 150, 148, 182 |
+
+[After the losses were ended](cost-of-ending-the-losses.md), the closed loop gave 83 to 95, and 55 to 63 with `reads=`, at 7 and 10 messages.
+
+At "Keep the benchmark's other programs out of its library", the last copy answered and values came with their grants, but nodes were not yet in pairs.
+These are the parts `cluster`, `rollouts` and `rates`.
+
+| | Leasehold | memcached |
+|---|---|---|
+| Independent keys (CPU µs; the clients') | 105, 107, 104 (280; 101) | 148, 145, 146 (187; 87) |
+| Groups | 199, 203, 202 | 182, 173, 173 |
+| About one key in a read call | 80, 86, 86 | 121, 124, 124 |
+| `reads=` (messages) | 69, 72, 75 (8.7) | |
+| Rollouts, CPU ms (GB/s) | 16.7, 17.1, 17.3 (8.2) | 29.0, 29.2, 28.0 (4.8) |
+| Put p99 at 40,000/s, ms | 8.8, 5.5, 5.7 | 6.3, 5.8, 5.3 |
+| At 80,000/s (CPU µs) | 16.2, 10.6, 10.3 (315) | 8.6, 7.5, 7.6 (185) |
+| At 120,000/s | 22, 20, 18 | 15, 16, 15 |
+| Read p99 at 80,000/s, ms | 14 to 100 | 4 to 6 |
+| Readers' lag at 120,000/s, ms | 1,600 | 15 |
+
+Four trial builds, also without pairs. The first turn was noisy.
+
+| | Put p99 at 40,000/s, ms | At 85,000/s | CPU µs at 85,000/s |
+|---|---|---|---|
+| Bulk acknowledgements, and large values passed on as they arrive | 9.0, 6.1, 5.8 | 17.6, 12.1, 11.6 | 302, 308, 308 |
+| Bulk acknowledgements alone | 8.1, 6.2, 5.9 | 17.6, 12.0, 11.9 | 302, 304, 305 |
+| Prompt acknowledgements | 7.7, 5.7, 5.5 | 14.3, 12.3, 13.2 | 302, 313, 308 |
+| The heap on huge pages | 6.0, 5.5, 5.5 | 12.9, 11.7, 13.2 | 302, 309, 304 |
