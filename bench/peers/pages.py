@@ -38,7 +38,11 @@ def table(part: str, lines: dict[str, Figures]) -> str:
     turns: dict[str, list[Figures]] = {}
     for label, line in lines.items():
         turns.setdefault(re.sub(r", turn \d+$", "", label), []).append(line)
-    columns = PARTS[part].columns
+    columns = {
+        column: heading
+        for column, heading in PARTS[part].columns.items()
+        if any(line.get(column) is not None for line in lines.values())
+    }
     rows = [["", *columns.values()], ["---", *["--:"] * len(columns)]]
     for label, each in turns.items():
         rows.append([label, *(cell(column, each, n == 0) for n, column in enumerate(columns))])
