@@ -46,3 +46,12 @@ Up to four of each kind were read.
 | 15 puts to a queue took over 1.5 s in a fault | Not traced. Every run under full load has some |
 | Weights had lost a shard | It came after two machines were wiped, and the loss counted |
 | Room came over 5 ms after a release | The cores were all busy, which the promise excludes |
+
+## On quiet cores
+
+Two runs of 35 faults had ten cores each, at "Keep what the fixes of 0.3.0 cost in the changelog". Each caught all 65 lies, and **each has one violation**.
+
+| Seed | Operations | Violation |
+|---|--:|---|
+| 13167 | 1,593,345 | A call took over 1 s after the editor was killed. Not traced |
+| 5496 | 1,582,334 | An item passed `max_deliveries` across a fault, as above |

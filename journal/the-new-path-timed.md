@@ -116,3 +116,29 @@ Four trial builds, also without pairs. The first turn was noisy.
 | Bulk acknowledgements alone | 8.1, 6.2, 5.9 | 17.6, 12.0, 11.9 | 302, 304, 305 |
 | Prompt acknowledgements | 7.7, 5.7, 5.5 | 14.3, 12.3, 13.2 | 302, 313, 308 |
 | The heap on huge pages | 6.0, 5.5, 5.5 | 12.9, 11.7, 13.2 | 302, 309, 304 |
+
+## What should not get worse, and failover
+
+0.3.0 took turns with "List the stall that ends an order to found", on 32 Zen 3 cores. The first turn was noisy. **One node's `relay` by shared memory is probably 7% to 10% slower**,
+and reads beside a killed or paused node wait longer. A repeat settled nothing, since its host kept back a third of the CPU time: 173, 113, 172 and 175 against 185, 124 and 179.
+
+| | 0.3.0 | New path |
+|---|---|---|
+| One node's `relay` by shared memory, thousands a second | 359, 459, 477 | 455, 429, 429 |
+| Large rollouts with 6 writers and 8 readers, GB/s | 5.36, 6.31, 6.05 | 6.34, 6.00, 5.97 |
+| A get of 4 KiB by shared memory, median µs | 5.4, 6.9, 4.8 | 6.6, 4.7, 5.0 |
+| By TCP | 27, 28, 21 | 23, 22, 21 |
+| `squeeze` by shared memory, p99 µs | 289, 319, 244 | 305, 218, 200; the second had 0.03% over 5 ms |
+| By TCP | 532, 602, 485 | 438, 522, 520 |
+| Beside 200,000 puts a second, ms, in under 200 rounds | 16.7, 10.6, 10.4 | 1.6, 2.1, 1.1 |
+| 60 nodes at 80% of each build's peak: slowest single put after a kill, ms | 796, 861, 827 | 51, 95, 75 |
+| A machine that goes silent | 1,684, 1,711, 1,712 | 826, 789, 875 |
+| A clean restart | 115, 101, 46 | 38, 33, 46 |
+| A paused process | 1,621, 1,720, 1,661 | 1,692, 1,652, 1,605 |
+| Worst read p99 after a kill, s | 0.34, 0.26, 0.31 | 0.62, 0.69, 0.13 |
+| Beside a paused process | 1.02, 1.32, 1.28 | 1.81, 1.69, 1.68 |
+
+The faults came from `bench.faults` under a wrapper that was not kept. It added the silent machine and the clean restart.
+
+On 60 simulated hosts with links of 200 Mbit/s, 128 MiB of weights with 2% changed reached the slowest reader in 0.24 to 0.29 s by deltas, and in 6.44 to 6.91 s whole.
+That is two runs, both of the new build. Each ninth step's new base held the trainer for 5.9 s.
