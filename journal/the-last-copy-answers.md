@@ -47,13 +47,13 @@ A quiet machine then ran `relay` on 60 nodes and 32 Zen 3 cores, in three turns,
 | Bulk, passing on early | 9.0, 6.1, 5.8 | 17.6, 12.1, 11.6 | 302, 308, 308 | 5.7 |
 | Bulk alone | 8.1, 6.2, 5.9 | 17.6, 12.0, 11.9 | 302, 304, 305 | |
 
-The guess was that bulk acknowledgements would save a tenth of the CPU. They save 6% of the messages, and no CPU that shows. If fixed pairs do not change that, they should go.
+The guess was that bulk acknowledgements would save a tenth of the CPU. They save 6% of the messages, and no CPU that shows. [Fixed pairs did not change that](the-new-path-timed.md#bulk-acknowledgements-with-fixed-pairs), so they were removed.
 
 Passing on early gained nothing, and could hold room for 10 s after a put was given up. It is the reverted commit "Pass on values of over half a MiB as they arrive, with no reservation". On a real link it would save a whole transfer, which was not measured.
 
 ## What it costs
 
-- If the last copy is lost or paused, the head holds up reads of the puts of its last 10 ms until another copy has them, though their clients have had their answers. See [below](#a-second-look) for a cluster with no machine to spare.
+- With bulk acknowledgements, a last copy that was killed or paused left the puts of its last 10 ms unreadable until another copy had them, though their clients had had their answers. Each acknowledgement now leaves before its answer, also if another thread sends that. Only a network that loses the one and delivers the other still has this effect. See [below](#a-second-look) for a cluster with no machine to spare.
 - A client that is cut off from the last copy alone hears nothing, and must retry.
 - The clock is still read each time that a shard is locked. One reading for a turn would let a process that was paused in that turn serve after its membership had lapsed.
 

@@ -3,12 +3,10 @@
 
 #include "base/test_allocations.h"
 #include "cluster/session.h"
-#include "replication/ack_window.h"
 
 namespace leasehold::cluster {
 namespace {
 
-using replication::AckWindow;
 using Statuses = std::vector<Status>;
 
 constexpr uint64_t kAddress = 77;
@@ -53,10 +51,6 @@ struct Connection final : Outlet {
   void reply(uint32_t id, Status status, Version version, std::string message) override {
     session->reply(id, status, version, std::move(message));
   }
-  void acknowledge(uint32_t id) override {
-    ++unhurried;
-    Outlet::acknowledge(id);
-  }
   bool closed() const override { return false; }
 
   void take(std::string& bytes) {
@@ -78,7 +72,6 @@ struct Connection final : Outlet {
   Node& node;
   std::string out;
   std::optional<Session> session;
-  size_t unhurried = 0;
 };
 
 class Pair : public testing::Test {
@@ -175,26 +168,14 @@ TEST_F(Pair, AJoinerAnswersNoClient) {
   EXPECT_EQ(to_head_->replies(), kOk);
 }
 
-TEST_F(Pair, AHeadShowsNoOlderStateAndSendsForTheAcknowledgement) {
+TEST_F(Pair, AHeadShowsNoOlderStateBeforeTheAcknowledgement) {
   begin_put("key");
   ASSERT_EQ(to_tail_->replies(), kOk);
-  ASSERT_EQ(link_->unhurried, 1U);
   ask(wire::Contains{"key"});
   EXPECT_EQ(to_head_->replies(), Statuses{Status::kBusy});
-  EXPECT_EQ(head_.sent, replication::request_for_replies());
-  link_->take(head_.sent);
   head_hears();
   ask(wire::Contains{"key"});
   EXPECT_EQ(to_head_->replies(), kOk);
-}
-
-TEST_F(Pair, AProgramThatReadsWhatItHasJustPutSoonHasPromptAcknowledgements) {
-  for (int i = 0; i < 1000; ++i) {
-    begin_put("key");
-    ask(wire::Contains{"key"});
-    head_hears();
-  }
-  EXPECT_LE(link_->unhurried, 10U);
 }
 
 TEST_F(Pair, TheHeadAnswersWithNoSpareMachineOrRoom) {
@@ -209,7 +190,6 @@ TEST_F(Pair, TheHeadAnswersWithNoSpareMachineOrRoom) {
   put("third");
   EXPECT_EQ(to_head_->replies(), kOk);
   EXPECT_EQ(to_tail_->replies(), Statuses{});
-  EXPECT_EQ(link_->unhurried, 0U);
 }
 
 TEST_F(Pair, TheHeadAnswersWithNoSpareRack) {
@@ -221,13 +201,6 @@ TEST_F(Pair, TheHeadAnswersWithNoSpareRack) {
   adopt(4);
   put("second");
   EXPECT_EQ(to_tail_->replies(), kOk);
-}
-
-TEST_F(Pair, NoAcknowledgementWaitsBesideAWatch) {
-  ask(wire::Watch{"key", 1s});
-  put("key");
-  EXPECT_EQ(to_tail_->replies(), kOk);
-  EXPECT_EQ(link_->unhurried, 0U);
 }
 
 TEST_F(Pair, AHeadIsNotFullOfAPutThatHasBeenAnswered) {
@@ -253,21 +226,6 @@ TEST_F(Pair, APutAllocatesNothingOnEitherNode) {
     to_tail_->out.clear();
   }
   EXPECT_EQ(allocations - before, 0U);
-}
-
-TEST(AckWindowTest, HoldsOnlyOnABusyLinkAndNeverForLong) {
-  AckWindow window;
-  Time now = 1h;
-  for (int i = 0; i < 1000; ++i) ASSERT_EQ(window.note_acknowledgement(now += 5ms, true), 0s);
-  int messages = 0;
-  std::optional<Time> held_since;
-  for (int i = 0; i < 10000; ++i) {
-    const Duration wait = window.note_acknowledgement(now += 100us, !held_since);
-    ASSERT_LE(now + wait, held_since.value_or(now) + AckWindow::kLongest);
-    held_since = wait > 0s ? std::optional(held_since.value_or(now)) : std::nullopt;
-    messages += wait > 0s ? 0 : 1;
-  }
-  EXPECT_LT(messages, 400);
 }
 
 }  // namespace

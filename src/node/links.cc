@@ -49,12 +49,6 @@ class Links::Link final : public wire::Connection {
     ++unanswered_;
     unanswered_bytes_ += bytes;
   }
-  void hurry() {
-    if (unanswered_ == 0) return;
-    out_.text().append(replication::request_for_replies());
-    expect_reply(0);
-    flush_soon();
-  }
   bool is_backed_up() const { return unanswered_bytes_ > kBacklogToPass; }
 
   void flush_for(cluster::Traffic traffic) {
@@ -128,17 +122,6 @@ class Links::Link final : public wire::Connection {
   LinkMonitor monitor_{lane_ == Lane::kBulk ? kUnheardBulk : kUnheardLink};
   wire::FrameReader frames_{wire::kMaxRequest};
 };
-
-void Links::hurry(const std::shared_ptr<cluster::Peer>& peer) {
-  if (!loop_.is_current()) {
-    loop_.post([this, peer] { hurry(peer); });
-    return;
-  }
-  for (const Lane lane : {Lane::kLive, Lane::kBulk, Lane::kCounts}) {
-    const auto link = links_.find({peer.get(), lane});
-    if (link != links_.end()) link->second->hurry();
-  }
-}
 
 void Links::tick() { watch(); }
 

@@ -18,7 +18,6 @@ namespace {
 using Entry = PendingIndex::Entry;
 
 constexpr size_t kMaxPending = 4096;  // For each partition, and behind each key.
-constexpr size_t kMostUnhurried = 8;  // For each shard.
 
 // Entries that have settled are used again, by the thread that has them in its cache.
 constexpr size_t kMostSpares = 512;
@@ -58,15 +57,6 @@ bool may_delegate(const Locked& at, const Operation& op) {
          delegations.has_spare_room;
 }
 
-// What waits must stay far within what may be unconfirmed, in bytes and in slots.
-bool may_wait_for_acknowledgement(const Locked& at, const Pending& pending) {
-  Replica& replica = at.replica;
-  return pending.origin == Origin::kClient && at.role().others.size() == 1 &&
-         at.extras.watchers.size() == 0 && at.extras.pending.size() < kMostUnhurried &&
-         replica.unconfirmed.total() < replica.store().slack() / 4 &&
-         replica.delegations.allows_delay();
-}
-
 void answer_from_the_end(const Locked& at, Pending& pending) {
   const Operation& op = pending.op;
   if (pending.origin != Origin::kChain || pending.result != Status::kOk || at.replica.stopping ||
@@ -75,7 +65,7 @@ void answer_from_the_end(const Locked& at, Pending& pending) {
   const std::shared_ptr<Outlet> client = at.replica.return_addresses.find(op.return_to.address);
   if (!client) return;
   LH_PROBE("chain.answered_from_the_end");
-  client->reply(op.return_to.id, Status::kOk, op.version, {});
+  client->answer_behind_acknowledgement(op.return_to.id, op.version);
   pending.answered = true;
 }
 
@@ -94,8 +84,6 @@ void finish(const Locked& at, Pending& pending, Status status, std::string_view 
     LH_PROBE("chain.outlasted_its_term");
     status = Status::kUnsure;
   }
-  if (pending.answered && pending.op.unhurried && !at.role().next && pending.waiter.outlet)
-    return pending.waiter.outlet->acknowledge(pending.waiter.id);
   answer(at, pending.waiter, pending.op, pending.answered ? Status::kAnswered : status, why);
 }
 
@@ -128,8 +116,6 @@ void start(const Locked& at, Upload&& upload) {
     if (may_delegate(at, pending.op))
       pending.delegation = at.replica.delegations.add(at.replica.ticks());
     if (!pending.delegation) pending.op.return_to = {};
-    pending.op.unhurried = pending.delegation && may_wait_for_acknowledgement(at, pending);
-    if (pending.op.unhurried) pending.unhurried_on = &at.context.links;
   }
   std::list<Pending>& all = at.partition.pending;
   if (spares.empty()) spares.emplace_back();

@@ -41,13 +41,6 @@ enum class Traffic : uint8_t {
 
 constexpr bool is_answered(Traffic traffic) { return traffic < Traffic::kHint; }
 
-// Its own reply brings the others along, and matches no attempt.
-inline std::string request_for_replies() {
-  std::string frame;
-  wire::append_request(frame, 1, wire::Ping{});
-  return frame;
-}
-
 // One thread's connections to other nodes. Frames may be lost; Engine::link_broke() must then be
 // called. Replies go to Engine::on_peer_reply().
 class Links {
@@ -56,10 +49,6 @@ class Links {
   // Sends `frame`, then `value`, then `trailer`. `value` lies in the segment, and may be read late.
   virtual void send(const std::shared_ptr<Peer>& peer, Traffic traffic, std::string_view frame,
                     std::span<const Bytes> value = {}, std::string_view trailer = {}) = 0;
-  // Has the peer send the replies that it is holding back for this thread. Any thread may call it.
-  virtual void hurry(const std::shared_ptr<Peer>& peer) {
-    send(peer, Traffic::kLive, request_for_replies());
-  }
 
   std::string next_frame;  // Room to make it in.
 };
@@ -69,8 +58,11 @@ class Outlet {
  public:
   virtual ~Outlet() = default;
   virtual void reply(uint32_t id, wire::Status status, Version version, std::string message) = 0;
-  // A kAnswered that may wait some milliseconds for company, but not behind any other reply.
-  virtual void acknowledge(uint32_t id) { reply(id, wire::Status::kAnswered, 0, {}); }
+  // A last copy's kOk. It leaves only after what the calling thread is about to reply to peers, so
+  // that a copy which is killed has acknowledged all that it has answered.
+  virtual void answer_behind_acknowledgement(uint32_t id, Version version) {
+    reply(id, wire::Status::kOk, version, {});
+  }
   virtual bool closed() const = 0;
 };
 

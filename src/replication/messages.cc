@@ -19,8 +19,7 @@ Operation opened(Kind kind, const wire::Envelope& envelope) {
           .version = envelope.version,
           .link = envelope.link,
           .resent = envelope.resent,
-          .return_to = envelope.return_to,
-          .unhurried = envelope.unhurried};
+          .return_to = envelope.return_to};
 }
 
 Version first_floor_of(const auto& write) {
@@ -162,8 +161,7 @@ void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, At
   Links& links = at.context.links;
   const auto frame = [&](const auto& message) { return frame_of(at.context, attempt.id, message); };
   const wire::Envelope envelope{
-      op.origin,   op.term, op.link, op.key, op.version, op.resent, std::exchange(op.return_to, {}),
-      op.unhurried};
+      op.origin, op.term, op.link, op.key, op.version, op.resent, std::exchange(op.return_to, {})};
   switch (op.kind) {
     case Kind::kRemove:
       return links.send(peer, op.consumes ? Traffic::kUrgent : Traffic::kLive,

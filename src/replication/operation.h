@@ -60,7 +60,6 @@ struct Operation {
   bool may_be_declined = false;
   wire::Deliveries deliveries;
   wire::ReturnTo return_to;
-  bool unhurried = false;
 };
 
 // An operation whose bytes, if it has any, have arrived.
@@ -115,9 +114,8 @@ struct Pending {
   std::list<Upload> behind;
   UnconfirmedBytes::Share unconfirmed;
   Delegations::Share delegation;
-  Links* unhurried_on = nullptr;  // Set while the next copy may be holding its reply back.
-  bool answered = false;          // The last copy has told the client.
-  bool indexed = false;           // See PendingIndex.
+  bool answered = false;  // The last copy has told the client.
+  bool indexed = false;   // See PendingIndex.
 
   Key key() const { return {op.key, hash}; }
   // Until it settles, this copy cannot tell which value readers of the last copy see.

@@ -98,13 +98,6 @@ Replica::Replica(store::Store& store, const Clock& clock, Member self,
   serve_until(kNever);
 }
 
-void Locked::hurry(Pending& pending) const {
-  LH_PROBE("chain.hurried");
-  Links* links = std::exchange(pending.unhurried_on, nullptr);
-  if (role().next) links->hurry(role().next);
-  replica.delegations.note_hurry();
-}
-
 Time Replica::uptime() {
   const Lock lock(clock_mutex_);
   return tick_clock_.now() - started_ + 1ns;

@@ -40,13 +40,7 @@ struct Locked {
 
   const Role& role() const { return partition.role; }
   store::PartitionState& state() const;
-  // Whoever asks is held up by it, so its acknowledgement is sent for.
-  Pending* pending_for(const Key& key) const {
-    Pending* pending = extras.pending.find(partition.pending, key);
-    if (pending != nullptr && pending->unhurried_on != nullptr) hurry(*pending);
-    return pending;
-  }
-  void hurry(Pending& pending) const;
+  Pending* pending_for(const Key& key) const { return extras.pending.find(partition.pending, key); }
   void needs_tending() const { extras.to_tend.set(id / store::kShards); }
   // Has the chain start another operation of this partition, once the present step is over.
   void follow_up(Upload upload) const { extras.follow_ups.push_back(std::move(upload)); }
@@ -83,7 +77,7 @@ struct Locked {
   }
   // That value, even if it is staged: the last copy serves one before the others have published it.
   store::Object find_version(const Key& key, Version version) const {
-    const Pending* pending = extras.pending.find(partition.pending, key);
+    const Pending* pending = pending_for(key);
     if (pending != nullptr && pending->hold == Hold::kStaged && pending->op.version == version)
       return pending->object;
     const store::Object entry = shard.find(key);

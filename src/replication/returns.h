@@ -56,30 +56,13 @@ class Delegations {
   bool any() const { return open_.total() > 0; }
   void pause_until(uint64_t ticks) { paused_until_ = std::max(paused_until_.load(), ticks); }
 
-  // A program that reads what it has just written would wait for a round trip each time. So after a
-  // hurry, some writes are acknowledged at once, and twice as many if the next hurry comes soon.
-  bool allows_delay() {
-    return has_spare_machine && has_spare_room &&
-           prompt_left_.fetch_sub(1, std::memory_order_relaxed) <= 0;
-  }
-  void note_hurry() {
-    const int64_t delayed = -prompt_left_;
-    if (delayed < 0) return;
-    prompt_left_ = prompt_run_ = delayed < kSoon ? std::min(2 * prompt_run_, kLongestRun) : 1;
-  }
-
   // Were the last copy lost, the head would serve no unacknowledged put until another had it.
   std::atomic<bool> has_spare_machine{false};
   // Otherwise a put may soon be waiting for the room that an acknowledgement frees.
   std::atomic<bool> has_spare_room{false};
 
  private:
-  static constexpr int64_t kSoon = 32;
-  static constexpr int64_t kLongestRun = 4096;
-
   UnconfirmedBytes open_;
-  std::atomic<int64_t> prompt_left_{0};
-  std::atomic<int64_t> prompt_run_{1};
   std::atomic<uint64_t> paused_until_{0};
 };
 

@@ -24,8 +24,7 @@ struct Envelope {
   Version version = 0;
   bool resent = false;  // It may have been applied, and read, further down the chain.
   ReturnTo return_to;
-  bool unhurried = false;  // If the client has its answer, the sender can wait for its own.
-  LH_FIELDS(m.origin, m.term, m.link, m.key, m.version, m.resent, m.return_to, m.unhurried)
+  LH_FIELDS(m.origin, m.term, m.link, m.key, m.version, m.resent, m.return_to)
 };
 
 // Of a queue's item.

@@ -1,5 +1,6 @@
 // Reads and batches while one node is slow or silent.
 #include "cluster.h"
+#include "support/raw.h"
 
 namespace leasehold::support {
 namespace {
@@ -45,6 +46,22 @@ TEST_F(SlowCopy, HasItsLateGrantsReleasedByAClientThatCloses) {
   client.reset();
   EXPECT_TRUE(eventually([&] { return stat(1, "grants") > 0; }));
   EXPECT_TRUE(eventually([&] { return total("leased_bytes") == 0; }));
+}
+
+// No failover may be needed, so the map stays as it is.
+TEST_F(SlowCopy, LeavesItsHeadAbleToServeEveryPutThatItHasAnswered) {
+  start(3, {"--suspect-after", "1m"});
+  const Raw head(nodes_[0]->address(), wire::Role::kControl);
+  const uint32_t epoch = head.call(wire::Ping{}).header.epoch;
+  for (int round = 0; round < 8; ++round) {
+    const Client client = connect({.transport = Transport::kTcp});
+    std::vector<std::string> keys(300);
+    for (std::string& key : keys) key = key_on({0, 1});
+    for (const std::string& key : keys) must(client.put(key, as_bytes("value")));
+    const Swamped swamped(*nodes_[1]);
+    ASSERT_TRUE(holds(0, keys.back()));
+    ASSERT_EQ(head.call(wire::Ping{}).header.epoch, epoch);
+  }
 }
 
 // A miss takes a second round, and a put on a new connection may too.

@@ -1,11 +1,9 @@
 #include "process.h"
 
 #include "base/error.h"
-#include "base/probe.h"
 #include "control/fake/fake_lifeline.h"
 #include "control/fake/fake_storage.h"
 #include "fleet.h"
-#include "replication/ack_window.h"
 #include "wire/dial.h"
 
 namespace leasehold::sim {
@@ -145,18 +143,8 @@ class Process::Accepted final : public cluster::Outlet,
     world_.after(world_.up_to(50us), process_.life_, [=, self = shared_from_this()] {
       if (self->closed()) return;
       self->session_->reply(id, status, version, message);
-      self->flush();
+      self->socket_->out->send(std::exchange(self->out_, {}));
     });
-  }
-
-  // Any other reply takes it along. No link here is busy, so each may wait.
-  void acknowledge(uint32_t id) override {
-    LH_PROBE("sim.acknowledgement_held");
-    held_.push_back(id);
-    world_.after(world_.up_to(replication::AckWindow::kLongest), process_.life_,
-                 [self = shared_from_this()] {
-                   if (!self->closed()) self->flush();
-                 });
   }
 
   bool closed() const override { return !session_; }
@@ -176,11 +164,6 @@ class Process::Accepted final : public cluster::Outlet,
     session_->feed(context, as_bytes(bytes));
     LH_CHECK(!session_->broken());
     if (whole_frame) process_.fleet_.overhear(process_.machine_, bytes, out_);
-    if (!out_.empty()) flush();
-  }
-
-  void flush() {
-    for (const uint32_t id : std::exchange(held_, {})) session_->reply(id, wire::Status::kAnswered);
     socket_->out->send(std::exchange(out_, {}));
   }
 
@@ -199,7 +182,6 @@ class Process::Accepted final : public cluster::Outlet,
   Worker& worker_;
   std::optional<Socket> socket_;
   std::string out_;
-  std::vector<uint32_t> held_;
   std::optional<cluster::Session> session_;
   Time heard_{0};
 };
