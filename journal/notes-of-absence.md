@@ -22,8 +22,7 @@ Only the last was built.
 | A stopping node hands over the keys that only it has | It must first compare all of its keys, and a crash gains nothing |
 | **The head notes in memory what it has called absent** | Chosen. Merges go by the pages as before, and no format changes |
 
-A note is four bytes for a key whose tombstone a page replaced, or whose miss rested on a page, and a hash for each prefix. A partition has room for 8,192 keys and 1,024
-prefixes, or 56 KiB. Evenly spread, that is 550,000 absent keys a second for a minute. Past that the record breaks, as it used to at once.
+A note is a hash of a key whose tombstone a page replaced, or whose miss rested on a page, or of a prefix.
 
 Two things had to follow. A head that has sent a page must again leave a tombstone for each eviction, since the page may list the value. And a returned copy no longer drops
 a plain, confirmed value because a page lacks it: its check with the head decides.
@@ -31,6 +30,24 @@ a plain, confirmed value because a page lacks it: its check with the head decide
 ## Figures
 
 `cluster/listing_in_a_rolling_restart_drops_plain_objects` lists, removes and misses other keys throughout. It lost 68 of 4,130 objects before, and none after.
+
+## When the notes overflow
+
+At first a partition had room for 8,192 keys and 1,024 prefixes, and past that its record broke. The guess was that keys spread evenly, which would allow 550,000 absent keys a second
+for a minute. But a group's keys share a partition, and every listing is noted in all of them. So one busy group, or 1,025 listings, cost unrelated objects.
+
+No bounded summary is exact. The head does not know which keys only the absent copy has, so any key might be one. Two different sets of absent keys must then be told apart, and that
+takes some bits for each key. At a bound, the head can only drop unrelated objects, let absent ones return, or refuse.
+
+| Design | Verdict |
+|---|---|
+| A Bloom filter | It covers more and more unrelated keys as it fills |
+| Remember what the head has evicted | It adds to every put of a full node, and has no bound either |
+| Refuse for as long as there is an old copy | A repair that cannot end would stop the job for good, for the sake of a lost machine |
+| **Exact sets with one large share for the node, and refusal only while the copy is awaited** | Chosen, and the only one built. A repair discards the old copy anyway |
+
+Keys now have 64 bits of a strong hash: with 32, a million notes would cover one unrelated key in 4,000. A shard keeps each prefix once, with a bit for each partition.
+By arithmetic, 256 MiB holds at least 13 million keys or 140,000 prefixes.
 
 ## What no design saves
 

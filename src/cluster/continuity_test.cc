@@ -1,4 +1,6 @@
 // Values that only one copy has, on one scripted node.
+#include "replication/continuity.h"
+
 #include "cluster/test_node.h"
 
 namespace leasehold::cluster {
@@ -123,13 +125,44 @@ TEST_F(Continuity, NotForOneWhoseTombstoneACheckpointHasReplaced) {
   EXPECT_FALSE(vouches());
 }
 
-TEST_F(Continuity, NotAfterMoreMissesThanItCanNote) {
+TEST_F(Continuity, HoweverManyOtherKeysMiss) {
   evict_what_the_other_copy_has();
   other_copy_leaves();
   take_checkpoint();
-  misses_until_refused(replication::KeyNotes::kMostKeys / 2);
+  EXPECT_GT(misses_until_refused(10'000), 10'000);
   EXPECT_TRUE(vouches());
-  misses_until_refused(replication::KeyNotes::kMostKeys / 2 + 1);
+  EXPECT_EQ(contains(), Status::kAbsent);
+  EXPECT_FALSE(vouches());
+}
+
+TEST_F(Continuity, HoweverManyOtherPrefixesAreListed) {
+  evict_what_the_other_copy_has();
+  other_copy_leaves();
+  for (int i = 0; i < 3000; ++i) survey(false, Status::kOk, "step/" + std::to_string(i));
+  EXPECT_TRUE(vouches());
+  survey(false, Status::kOk, "k");
+  EXPECT_FALSE(vouches());
+  adopt({term_ + 1, {in_sync(0), in_sync(1)}});
+  EXPECT_EQ(engine_.replica.note_bytes, 0);
+}
+
+TEST_F(Continuity, FullNotesRefuseListingsUntilTheOldCopyIsBeingReplaced) {
+  evict_what_the_other_copy_has();
+  adopt(with_old_copy(2, {in_sync(0), joining(2, 2)}));
+  take_checkpoint();
+  survey(false, Status::kOk, "a");
+  const auto await_old_copy = [&](bool awaited) {
+    Context here = context();
+    engine_.replica.lock(here, id()).partition.role.awaits_old_copy = awaited;
+  };
+  await_old_copy(true);
+  engine_.replica.note_bytes += replication::room_for_notes(engine_.replica);
+  survey(false, Status::kOk, "a/b");
+  survey(false, Status::kBusy, "k");
+  EXPECT_GT(misses_until_refused(2), 2);
+  EXPECT_TRUE(vouches());
+  await_old_copy(false);
+  survey(false, Status::kOk, "k");
   EXPECT_FALSE(vouches());
 }
 

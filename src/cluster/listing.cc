@@ -94,8 +94,9 @@ Status take_survey(const Locked& at, const wire::List& request, bool reads_keys,
             .partial = role.incomplete()};
   // What a new joiner is still erasing will never be served.
   if (!at.partition.ready) return role.returned() ? Status::kBusy : Status::kOk;
-  if (role.records_misses && role.is_head() && role.enough_copies)
-    note_absent_under(at, request.prefix);
+  if (role.records_misses && role.is_head() && role.enough_copies &&
+      !note_absent_under(at, request.prefix))
+    return Status::kBusy;
   if (reads_keys) add_stored(at, request, survey);
   if (request.lasting)
     return survey.holders_outside && !survey.partial ? make_lasting(at, request, reads_keys, survey)

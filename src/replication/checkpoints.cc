@@ -105,7 +105,7 @@ std::optional<CheckpointPage> next_page(const Locked& at) {
 void advance(const Locked& at) {
   Checkpoint& checkpoint = at.partition.checkpoint;
   if (checkpoint.version == 0 || !may_send(at) || at.shard.now() < checkpoint.retry_at ||
-      at.pending_for(Key(checkpoint.last_page)) != nullptr)
+      !may_take_notes(at) || at.pending_for(Key(checkpoint.last_page)) != nullptr)
     return;
   checkpoint.retry_at = at.shard.now() + kRetryAfter;
   if (const auto page = next_page(at)) send_page(at, checkpoint.last_page = wire::encode(*page));

@@ -6,6 +6,8 @@ namespace {
 using store::Object;
 
 constexpr double kNearlyFull = 15.0 / 16;
+constexpr uint64_t kLeastForNotes = 256 * kMiB;
+constexpr uint64_t kMemoryPerByteOfNotes = 32;
 
 bool is_intact(const Role& role) {
   return role.in_chain() && !role.joining() && !role.has_past_holders;
@@ -32,8 +34,8 @@ Version needs_no_tombstone_below(const Partition& partition) {
 void save(store::Shard& shard, store::NodeState& state, PartitionId id,
           const Partition& partition) {
   const Continuity& continuity = partition.continuity;
-  state.set_unbroken(id, continuity.unbroken && !continuity.sent_a_page &&
-                             continuity.notes.empty() && partition.pending.empty());
+  state.set_unbroken(id, continuity.unbroken && !continuity.sent_a_page && !continuity.has_notes &&
+                             partition.pending.empty());
   shard.evict_without_trace(id, needs_no_tombstone_below(partition));
 }
 
@@ -46,10 +48,31 @@ bool may_have_written(const Operation& op, Status status) {
                                   : took_effect(status) || status == Status::kUnsure;
 }
 
+void drop_notes(Replica& replica, KeyNotes& notes, PartitionId id, Continuity& continuity) {
+  if (!std::exchange(continuity.has_notes, false)) return;
+  const uint64_t before = notes.bytes();
+  notes.clear(id);
+  replica.note_bytes -= before - notes.bytes();
+}
+
+bool takes_notes(const Locked& at) {
+  return !is_intact(at.role()) && at.partition.continuity.unbroken;
+}
+
+bool are_notes_full(const Replica& replica) {
+  return replica.note_bytes >= room_for_notes(replica);
+}
+
+// What is already under way is noted even if the notes are full.
 void note(const Locked& at, const auto& key_or_prefix) {
-  Continuity& continuity = at.partition.continuity;
-  if (is_intact(at.role()) || !continuity.unbroken) return;
-  continuity.notes.add(key_or_prefix) ? save(at) : break_continuity(at);
+  if (!takes_notes(at)) return;
+  if (are_notes_full(at.replica) && !at.role().awaits_old_copy) return break_continuity(at);
+  KeyNotes& notes = at.extras.notes;
+  const uint64_t before = notes.bytes();
+  notes.add(at.id, key_or_prefix);
+  if (notes.bytes() != before) at.replica.note_bytes += notes.bytes() - before;
+  at.partition.continuity.has_notes = true;
+  save(at);
 }
 
 void account_for(const Locked& at, const Pending& write) {
@@ -66,14 +89,24 @@ void account_for(const Locked& at, const Pending& write) {
 
 }  // namespace
 
-void review_continuity(store::Shard& shard, store::NodeState& state, PartitionId id,
+uint64_t room_for_notes(const Replica& replica) {
+  return std::max(kLeastForNotes, replica.store().capacity() / kMemoryPerByteOfNotes);
+}
+
+bool may_take_notes(const Locked& at) {
+  return !(takes_notes(at) && at.role().awaits_old_copy && are_notes_full(at.replica));
+}
+
+void review_continuity(Replica& replica, store::Shard& shard, ShardExtras& extras, PartitionId id,
                        Partition& partition) {
   Continuity& continuity = partition.continuity;
+  store::NodeState& state = replica.store().state();
+  if (is_intact(partition.role) || !may_continue(partition.role) || partition.role.since == 0)
+    drop_notes(replica, extras.notes, id, continuity);
   if (is_intact(partition.role)) {
     continuity = {.unbroken = true, .was_intact = true};
   } else if (!may_continue(partition.role) && std::exchange(continuity.unbroken, false)) {
     continuity.had_up_to = state.partitions[id].last_version;
-    continuity.notes = {};
   }
   if (partition.role.since == 0) continuity = {};
   save(shard, state, id, partition);
@@ -82,14 +115,20 @@ void review_continuity(store::Shard& shard, store::NodeState& state, PartitionId
 void break_continuity(const Locked& at) {
   if (is_intact(at.role())) return;
   at.partition.continuity.unbroken = false;
-  at.partition.continuity.notes = {};
+  drop_notes(at.replica, at.extras.notes, at.id, at.partition.continuity);
   save(at);
 }
 
-void note_absent(const Locked& at, const Key& key) { note(at, key); }
+bool note_absent(const Locked& at, const Key& key) {
+  if (!may_take_notes(at)) return at.extras.notes.covers(at.id, key);
+  note(at, key);
+  return true;
+}
 
-void note_absent_under(const Locked& at, std::string_view prefix) {
+bool note_absent_under(const Locked& at, std::string_view prefix) {
+  if (!may_take_notes(at)) return at.extras.notes.covers_all_under(at.id, prefix);
   note(at, wire::PrefixMark::of(prefix, at.role().term));
+  return true;
 }
 
 // A page or a mark was accounted for when it came.
@@ -120,7 +159,7 @@ void end_operation(const Locked& at, const Pending& operation, Status status) {
 
 bool was_only_evicted(const Locked& at, const Key& key) {
   const Continuity& continuity = at.partition.continuity;
-  return continuity.unbroken && !at.shard.find(key) && !continuity.notes.covers(key);
+  return continuity.unbroken && !at.shard.find(key) && !at.extras.notes.covers(at.id, key);
 }
 
 bool may_outlast_the_heads(const Locked& at, Object value) {

@@ -10,20 +10,27 @@
 // Notes are in memory, so a record that needs one ends with its process. After a page of a
 // checkpoint, only the head knows what is said to be absent, so the other copies' records end
 // there.
+//
+// No number of notes ends a record that an old copy is expected to need. If they fill their share
+// of memory, the head refuses what would need more, until that copy is back or is being replaced.
 #pragma once
 
 #include "replication/replica.h"
 
 namespace leasehold::replication {
 
+// For all of a node's notes.
+uint64_t room_for_notes(const Replica& replica);
+bool may_take_notes(const Locked& at);
+
 // Call whenever the node is given a role by a map that lists it.
-void review_continuity(store::Shard& shard, store::NodeState& state, PartitionId id,
+void review_continuity(Replica& replica, store::Shard& shard, ShardExtras& extras, PartitionId id,
                        Partition& partition);
 void break_continuity(const Locked& at);
 
-// For keys that are said to be absent, and may get no entry for it.
-void note_absent(const Locked& at, const Key& key);
-void note_absent_under(const Locked& at, std::string_view prefix);
+// For keys that are said to be absent, and may get no entry for it. False if that may not be said.
+[[nodiscard]] bool note_absent(const Locked& at, const Key& key);
+[[nodiscard]] bool note_absent_under(const Locked& at, std::string_view prefix);
 // Call these before a tombstone is erased, and before the head sends a page.
 void note_erasure(const Locked& at, store::Object tombstone);
 void note_page(const Locked& at);

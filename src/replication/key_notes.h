@@ -1,46 +1,37 @@
-// A bounded set of keys and prefixes, in memory.
+// A set of keys and prefixes for each partition of one shard, in memory.
 //
-// Invariant: it covers each key that was added, and each under a prefix that was. It keeps only
-// their hashes, so it may cover another key by chance: at most one in half a million.
+// Invariant: a partition's set covers each key that was added, and each under a prefix that was. It
+// keeps 64 bits of a strong hash for each, and so covers no other.
 #pragma once
 
-#include <algorithm>
-#include <vector>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
+#include <bitset>
+#include <map>
+
+#include "store/store.h"
 #include "wire/prefix_mark.h"
 
 namespace leasehold::replication {
 
 class KeyNotes {
  public:
-  static constexpr size_t kMostKeys = 8192;
-  static constexpr size_t kMostPrefixes = 1024;
+  void add(PartitionId id, const Key& key);
+  void add(PartitionId id, const wire::PrefixMark& prefix);
+  void clear(PartitionId id);
 
-  // These two are false if there is no room.
-  [[nodiscard]] bool add(const Key& key) {
-    const uint32_t position = position_of(key.hash);
-    const auto place = std::ranges::lower_bound(positions_, position);
-    if (place != positions_.end() && *place == position) return true;
-    if (positions_.size() == kMostKeys) return false;
-    positions_.insert(place, position);
-    return true;
-  }
-  [[nodiscard]] bool add(const wire::PrefixMark& prefix) {
-    if (std::ranges::find(prefixes_, prefix) != prefixes_.end()) return true;
-    if (prefixes_.size() == kMostPrefixes) return false;
-    prefixes_.push_back(prefix);
-    return true;
-  }
-
-  bool covers(const Key& key) const {
-    return std::ranges::binary_search(positions_, position_of(key.hash)) ||
-           std::ranges::any_of(prefixes_, [&](const auto& each) { return each.matches(key.text); });
-  }
-  bool empty() const { return positions_.empty() && prefixes_.empty(); }
+  bool covers(PartitionId id, const Key& key) const;
+  bool covers_all_under(PartitionId id, std::string_view prefix) const;
+  uint64_t bytes() const { return bytes_; }
 
  private:
-  std::vector<uint32_t> positions_;  // In order.
-  std::vector<wire::PrefixMark> prefixes_;
+  using Partitions = std::bitset<kPartitions / store::kShards>;
+
+  absl::flat_hash_map<PartitionId, absl::flat_hash_set<uint64_t>> keys_;
+  // By how they are hashed, and then by hash. Most prefixes are added for many partitions.
+  std::map<std::tuple<uint32_t, Term, bool>, absl::flat_hash_map<uint64_t, Partitions>> prefixes_;
+  uint64_t bytes_ = 0;
 };
 
 }  // namespace leasehold::replication

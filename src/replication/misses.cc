@@ -31,10 +31,8 @@ bool may_miss(const Locked& at, const Key& key) {
   if (const Pending* pending = at.pending_for(key); pending && pending->op.kind == Kind::kRemove)
     return pending->miss_was_recorded && pending->began == role.term;
   const Object entry = at.shard.find(key);
-  if (entry ? records_miss(at, entry) : is_checkpointed(at, key)) {
-    if (!entry) note_absent(at, key);
+  if (entry ? records_miss(at, entry) : is_checkpointed(at, key) && note_absent(at, key))
     return true;
-  }
   confirm(at, key);
   return false;
 }

@@ -11,7 +11,6 @@
 
 #include "replication/checkpoint_page.h"
 #include "replication/fence.h"
-#include "replication/key_notes.h"
 #include "replication/operation.h"
 #include "replication/role.h"
 #include "wire/prefix_mark.h"
@@ -85,7 +84,7 @@ struct Continuity {
   Version missed_from = UINT64_MAX;  // The first put that an old copy may lack.
   Version had_up_to = 0;  // When this copy became an old one, if it was whole until then.
   bool sent_a_page = false;
-  KeyNotes notes;
+  bool has_notes = false;  // They are in ShardExtras.
 };
 
 // See expect_counts().

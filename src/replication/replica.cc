@@ -299,7 +299,8 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
   shard.keep_tombstones(id, tombstones);
   // The record of a node that has departed is for its next process, as if this one had stopped.
   const bool has_departed = departing_ && !now.in_chain() && now.since != 0;
-  if (listed && !alone_ && !has_departed) review_continuity(shard, store_.state(), id, partition);
+  if (listed && !alone_ && !has_departed)
+    review_continuity(*this, shard, extras_[shard.number()], id, partition);
   // No checkpoint runs during a merge.
   shard.spare_for_slots(id, now.merging != 0);
   if (was.since != 0 || now.since != 0 || partition.sweep_cursor != kEndPosition)

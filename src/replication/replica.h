@@ -6,6 +6,7 @@
 #include <bitset>
 
 #include "replication/count_books.h"
+#include "replication/key_notes.h"
 #include "replication/partition.h"
 #include "replication/pending_index.h"
 #include "replication/repair_room.h"
@@ -25,6 +26,7 @@ struct ShardExtras {
   CountBooks counts;
   Time starved_until{0};  // A write has lately found no slot.
   uint64_t marks = 0;     // About so many of the tombstones are marks.
+  KeyNotes notes;         // See continuity.h.
 };
 
 class Replica;
@@ -175,6 +177,7 @@ class Replica {
 
   std::atomic<uint64_t> repair_bytes_in_flight{0};
   std::atomic<uint64_t> requests_shed{0};
+  std::atomic<uint64_t> note_bytes{0};  // Of all the shards' KeyNotes.
   UnconfirmedBytes unconfirmed;
   ReturnAddresses return_addresses;
   Delegations delegations;

@@ -70,6 +70,12 @@ void add_chain(Role& role, const PartitionMap& map, const Partition& partition, 
     role.repairs = wire::Origin::kFill;
 }
 
+bool awaits_old_copy(const PartitionMap& map, const Partition& partition) {
+  return std::ranges::any_of(partition.fallback.old_copies, [&](const OldCopy& copy) {
+    return !copy.checked && (map.members[copy.member].up || fill_is_put_off(map, partition));
+  });
+}
+
 void add_holders(Role& role, const Partition& partition, uint16_t self, Peers peers) {
   const auto add = [&](const auto& copies) {
     for (const auto& copy : copies) {
@@ -100,6 +106,7 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self, Peers peers
             .has_past_holders = has_past_holders,
             .may_fall_back = fallback.covers() && has_past_holders,
             .records_misses = fallback.covers() && (!all_up || holders_outside),
+            .awaits_old_copy = awaits_old_copy(map, partition),
             .merging = fallback.merging,
             .void_before = fallback.void_before};
   if (!chain.empty() && chain[0].member != self) role.head = peers[chain[0].member];

@@ -54,6 +54,8 @@ struct Role {
   bool may_fall_back = false;     // They would stand in, were the chain lost.
   // A holder that no miss can ask may have to stand in for this chain. See misses.h.
   bool records_misses = false;
+  // An old copy is back and being checked, or no node has begun to take its place.
+  bool awaits_old_copy = false;
   Layers layers;
   Term merging = 0;  // For these two, see Fallback.
   Term void_before = 0;

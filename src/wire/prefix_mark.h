@@ -43,10 +43,13 @@ struct PrefixMark {
     return keys;
   }
 
-  bool matches(std::string_view key) const {
+  // What `hash` would be, were the prefix that key's.
+  uint64_t hash_for(std::string_view key) const {
     const std::string_view start = key.substr(0, size);
-    return key.size() >= size && (keyed ? strong_hash(start, term) : hash_bytes(start)) == hash &&
-           !in(key);
+    return keyed ? strong_hash(start, term) : hash_bytes(start);
+  }
+  bool matches(std::string_view key) const {
+    return key.size() >= size && hash_for(key) == hash && !in(key);
   }
   // No value has this version, and those that the mark covers have lower ones.
   Version version() const { return first_version(term); }

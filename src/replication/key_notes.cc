@@ -1,0 +1,56 @@
+#include "replication/key_notes.h"
+
+#include <algorithm>
+
+namespace leasehold::replication {
+namespace {
+
+uint64_t hash_of(const Key& key) { return strong_hash(key.text, 0); }
+
+template <typename Table>
+uint64_t bytes_of(const Table& table) {
+  return table.empty() ? 0 : table.capacity() * (sizeof(typename Table::value_type) + 1);
+}
+
+}  // namespace
+
+void KeyNotes::add(PartitionId id, const Key& key) {
+  auto& keys = keys_[id];
+  bytes_ -= bytes_of(keys);
+  keys.insert(hash_of(key));
+  bytes_ += bytes_of(keys);
+}
+
+void KeyNotes::add(PartitionId id, const wire::PrefixMark& prefix) {
+  auto& prefixes = prefixes_[{prefix.size, prefix.term, prefix.keyed}];
+  bytes_ -= bytes_of(prefixes);
+  prefixes[prefix.hash].set(id / store::kShards);
+  bytes_ += bytes_of(prefixes);
+}
+
+void KeyNotes::clear(PartitionId id) {
+  if (const auto keys = keys_.extract(id)) bytes_ -= bytes_of(keys.mapped());
+  for (auto& [hashing, prefixes] : prefixes_) {
+    bytes_ -= bytes_of(prefixes);
+    absl::erase_if(prefixes,
+                   [&](auto& each) { return each.second.reset(id / store::kShards).none(); });
+    bytes_ += bytes_of(prefixes);
+  }
+  std::erase_if(prefixes_, [](const auto& each) { return each.second.empty(); });
+}
+
+bool KeyNotes::covers(PartitionId id, const Key& key) const {
+  const auto keys = keys_.find(id);
+  return (keys != keys_.end() && keys->second.contains(hash_of(key))) ||
+         covers_all_under(id, key.text);
+}
+
+bool KeyNotes::covers_all_under(PartitionId id, std::string_view prefix) const {
+  return std::ranges::any_of(prefixes_, [&](const auto& each) {
+    const auto [size, term, keyed] = each.first;
+    const auto found = each.second.find(wire::PrefixMark{0, size, term, keyed}.hash_for(prefix));
+    return found != each.second.end() && found->second[id / store::kShards];
+  });
+}
+
+}  // namespace leasehold::replication
