@@ -29,4 +29,4 @@ protection for all, so it is refused.
 `src/control/racks_test.cc` loses a rack of 16 among 256 simulated members, and of 40 among 600, and ends 24 random histories with such a loss. Those run the real planner against ideal nodes.
 `simulate --racks` runs real clients and stores on six to eight nodes. `cluster/loss_of_a_rack_loses_keys` has ten processes. No run has had 256 processes.
 
-One seed of 500 failed in an early run of `simulate --racks`: a client with a timeout of 8 ms never delivered a count to a head that had been replaced. Its cause was not found. The client's read path was then rewritten, which changed every seed.
+One seed of 500 failed in an early run of `simulate --racks`: a client with a timeout of 8 ms never delivered a count to a head that had been replaced. The cause was [in the simulator](two-leads-of-the-simulator.md).

@@ -65,9 +65,11 @@ void Grants::on_grant(const Server& server, std::string_view key, wire::Grant gr
   const uint64_t value = *server.segment->at<uint64_t>(grant.extents[0].offset);
   if (!grant.value.empty() && std::exchange(grant.value, {}) != bytes_of(value, grant.size))
     world_.violate("P1: a grant carried the wrong bytes");
-  if (versions_.try_emplace(value, grant.version).first->second != grant.version)
+  KeyHistory& of_key = history_.keys.find(key)->second;
+  const Version last = std::exchange(versions_[value], grant.version);
+  if (last != 0 && last != grant.version && !of_key.went_back(last, grant.version, world_.now()))
     world_.violate("once: a put of {} took effect twice: value {}", key, value);
-  add(grant.token, {server, grant, &history_.keys.find(key)->second, value});
+  add(grant.token, {server, grant, &of_key, value});
 }
 
 void Grants::add(const wire::TokenBytes& token, Entry entry) {

@@ -195,17 +195,24 @@ class KeyCheck {
     for (Step& step : steps_) {
       if (step.kind == Kind::kPut) puts[step.value] = &step;
     }
-    for (const Step& get : steps_) {
-      if (get.kind != Kind::kGet || get.answer != Answer::kYes) continue;
+    std::vector<Call> sightings;
+    for (const Step& step : steps_) {
+      if (step.kind != Kind::kRemove && step.answer == Answer::kYes) sightings.push_back(step);
+    }
+    for (const Call& get : sightings) {
+      if (get.kind != Kind::kGet) continue;
       Step* put = puts[get.value];
       if (put == nullptr) return world_.violate("P1: {} gave bytes that were never put", name_);
       if (put->answer == Answer::kNo || put->answer == Answer::kRefused)
         return world_.violate("P4: {} gave a value that was refused: {}", name_, put->text());
-      if (put->version != 0 && put->version != get.version)
-        return world_.violate("once: a put of {} took effect twice: {}", name_, put->text());
-      put->version = get.version;
+      put->version = std::max(put->version, get.version);
       if (put->answer == Answer::kNone) LH_PROBE("sim.unanswered_put_was_read");
       put->answer = Answer::kYes;
+    }
+    for (const Call& seen : sightings) {
+      const Step& put = *puts[seen.value];
+      if (seen.version != put.version && !key_.went_back(put.version, seen.version, seen.ended))
+        return world_.violate("once: a put of {} took effect twice: {}", name_, put.text());
     }
   }
 
@@ -312,6 +319,12 @@ std::string Call::text() const {
   if (kind != Kind::kPut) return text;
   return fmt::format("{}, keep {}, reads {}, ttl {:.3f}", text, retention.keep, retention.reads,
                      World::seconds(retention.ttl));
+}
+
+bool KeyHistory::went_back(Version lost, Version older, Time by) const {
+  return older < lost && std::ranges::any_of(reversions, [&](const Reversion& reversion) {
+           return reversion.at <= by && lost < reversion.first_after;
+         });
 }
 
 void check(const History& history, World& world) {

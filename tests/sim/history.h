@@ -63,6 +63,10 @@ struct KeyHistory {
   std::map<uint64_t, AcknowledgedRead> acknowledged_reads;  // By the id of the count.
   std::vector<Time> losses;                                 // Counted ones, of the key's partition.
   std::vector<Reversion> reversions;  // Those at which an operator chose the older copies.
+
+  // Whether an operator had by then undone version `lost`, so that `older` may be what is left. The
+  // two may be attempts of one put: a head that is cut off cannot tell if its own was acknowledged.
+  bool went_back(Version lost, Version older, Time by) const;
 };
 
 struct History {

@@ -253,8 +253,9 @@ class Run {
     }
   }
 
-  // Expiry would hide a release that a client has dropped.
+  // Expiry would hide a release that a client has dropped. A count needs the head, and so the map.
   void await_releases() {
+    for (Program* program : programs_) program->stop_refusing_maps();
     for (const Time began = world_.now(); std::ranges::any_of(users_, &User::has_leaked);) {
       patience(began, "a client did not release a lease");
     }

@@ -119,6 +119,7 @@ void Stream::pass_on() {
       front_->fetch(request_.as<wire::Fetch>());
     } else if (header.type == Type::kMap && request_.as<wire::MapRequest>().since != 0 &&
                world_.percent(host_.stale_percent)) {
+      world_.trace("client {} is refused the map", host_.life->host);
       front_->say_busy(header.id);
     } else {
       run.append(frame);
