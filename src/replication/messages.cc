@@ -120,6 +120,8 @@ Operation operation_of(const wire::CopyRemove& message) {
   Operation remove = opened(Kind::kRemove, message.envelope);
   remove.id = message.id;
   remove.consumes = message.consumes;
+  remove.unfound = message.unfound;
+  remove.retried = message.retried;
   return remove;
 }
 
@@ -164,8 +166,9 @@ void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, At
       op.origin, op.term, op.link, op.key, op.version, op.resent, std::exchange(op.return_to, {})};
   switch (op.kind) {
     case Kind::kRemove:
-      return links.send(peer, op.consumes ? Traffic::kUrgent : Traffic::kLive,
-                        frame(wire::CopyRemove{envelope, op.id, op.consumes}));
+      return links.send(
+          peer, op.consumes ? Traffic::kUrgent : Traffic::kLive,
+          frame(wire::CopyRemove{envelope, op.id, op.consumes, op.unfound, op.retried}));
     case Kind::kCount:
       return links.send(
           peer, Traffic::kUrgent,

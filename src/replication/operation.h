@@ -53,6 +53,8 @@ struct Operation {
   Tally tally;
   Counting counting;
   bool consumes = false;
+  bool unfound = false;
+  bool retried = false;
   uint8_t heat = 0;
   Duration idle{0};
   bool damaged = false;

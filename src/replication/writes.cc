@@ -147,8 +147,8 @@ Verdict apply_put(const Locked& at, Upload& upload, Pending& pending) {
   return std::nullopt;
 }
 
-// Only a remove that found its key is logged under its id, since a retry that finds the id says so.
-// One that found nothing has done nothing, and may run again.
+// A copy logs a remove under its id once it knows that some copy has found the key, since a retry
+// that finds the id says so. One that found nothing anywhere has done nothing, and may run again.
 Verdict apply_remove(const Locked& at, Pending& pending) {
   Operation& op = pending.op;
   const Object entry = at.find(pending.key());
@@ -157,13 +157,19 @@ Verdict apply_remove(const Locked& at, Pending& pending) {
   pending.miss_was_recorded = records_miss(at, entry);
   if (pending.origin == Origin::kClient && !existed) {
     const bool blind = !entry && at.role().incomplete() && !wire::PrefixMark::in(op.key);
-    op.id = blind ? blind_id(op.id) : 0;
+    op.unfound = !blind && op.id != 0;
+    op.retried = op.first_floor != 0;
     if (blind) {
       LH_PROBE("chain.blind_remove");
+      op.id = blind_id(op.id);
       pending.result = Status::kTooOld;
     }
+  } else if (op.unfound &&
+             (existed || ((op.resent || op.retried) && at.replica.logged(at, op.id) != 0))) {
+    op.unfound = false;
+    pending.result = Status::kOk;
   }
-  if (!at.shard.remove(pending.key(), op.version, op.id)) {
+  if (!at.shard.remove(pending.key(), op.version, op.unfound ? 0 : op.id)) {
     // A merge moves to another node only if its restorer hears that this one is full.
     return ask_for_slots(at) || pending.origin != Origin::kRestore ? Status::kBusy : Status::kFull;
   }
@@ -245,6 +251,8 @@ Verdict apply_write(const Locked& at, Upload& upload, Pending& pending) {
 
 Status finish_write(const Locked& at, Pending& pending, Status status) {
   const Operation& op = pending.op;
+  // A later copy has found the key.
+  if (op.unfound && status == Status::kOk) at.shard.log().add(at.id, op.id, op.version);
   if (pending.hold != Hold::kNothing && reached_all(at, pending, status)) pending.object.confirm();
   if (pending.hold == Hold::kPinned) {
     at.unpin(pending);

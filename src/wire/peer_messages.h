@@ -80,7 +80,9 @@ struct CopyRemove {
   Envelope envelope;
   uint64_t id = 0;
   bool consumes = false;  // It is for an object's last read.
-  LH_FIELDS(m.envelope, m.id, m.consumes)
+  bool unfound = false;   // No copy before has found the key, so none has logged the id.
+  bool retried = false;   // An earlier attempt may have found it, under another version.
+  LH_FIELDS(m.envelope, m.id, m.consumes, m.unfound, m.retried)
 };
 
 // The head's tally of the key's value `of`. A joiner that lacks the value answers kNoCopy, and is
