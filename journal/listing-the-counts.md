@@ -24,9 +24,28 @@ A count takes effect in one store, which a test checks by killing after each ins
 
 ## What it costs
 
-- `reads=1` costs nothing: its one count is a remove. `reads=k` has 20 + 16k bytes more in its record from its put, up to k=16. Beyond that the ledger doubles as reads come.
+- `reads=1` costs nothing: its one count is a remove. `reads=k` has 20 + 16k bytes more in its record from its put, up to k=4,096. Beyond that the ledger doubles as reads come.
 - Each count sends the whole list down the chain, at most 64 KiB. Sending only the new entry would need a way to repair a copy that has missed one.
 - No bounded memory is exact for 2^30 reads. The list holds the last 4,096 counts, and stops growing once its table's heap is seven eighths full. It knows what it has
   dropped, so it never adds a count twice. A read can go uncounted only if an attempt is lost unanswered, and the list turns over between its grant and its retry.
 
 A first design took a count's place in the list from its grant. That fails when a head falls back to a shorter tally, so each entry has the version that added it.
+
+## What no design can count
+
+At first only 16 counts had their room from the put, and the rest took it as they came. So a full table cut the list of a `reads=20` object at 15.
+Now the put takes the room for up to 4,096, and is `Full` without it. The record is no larger than it grew to before, but is so for its whole life: 16 KB at `reads=1000`.
+
+For any k, no bounded record is exact. Let n readers each send one count, let any subset arrive, and lose every answer. The readers are in the same state whichever subset it was, so they can tell the head nothing.
+Take two subsets of one size, and a reader that is in the first only. If the head's state were the same after both, it would treat that reader's retry alike: it would add one read twice, or leave one out.
+So the head needs about n bits, on every copy, and n can be k, which is up to 2^30. Readers may pause for any time, so no timer may drop those bits.
+
+| Option once the room has run out | Verdict, by reasoning |
+|---|---|
+| Add the doubtful count | It can free an object before its k-th read, which loses data |
+| Drop an id once its reader confirms the answer, and grant nothing while the list is full | One more message for each read, and 4,096 readers that die unconfirmed make the object unreadable for good |
+| Refuse `reads` over 4,096 | It breaks working programs, to spare them one delivery |
+| **Do not add it** | Chosen. The object is delivered once more, as when a reader dies within its call |
+
+The doubt needs a lost attempt, and then a new head or an expired lease: a head that still has the lease knows that its count is new.
+The same default holds where a full table meets a list that its put did not size: that of an object from an earlier release, or one that leases which were never released have lengthened.

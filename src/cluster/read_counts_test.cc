@@ -298,6 +298,16 @@ TEST_F(ReadCounts, ACountThatIsOlderThanTheTallysListIsAddedOnlyIfNoAttemptCanHa
   EXPECT_EQ(tally().verified, kAdded + 1);
 }
 
+TEST_F(ReadCounts, AnObjectNeedsNoMoreOfTheTableToListAllItsReads) {
+  store_as_head({.reads = Tally::kMostListed});
+  const uint64_t size = entry().record_size();
+  for (uint64_t id = 2; id <= Tally::kMostListed; ++id)
+    complete(earlier_count(id, Tally::kMostListed));
+  EXPECT_EQ(entry().record_size(), size);
+  EXPECT_EQ(complete(earlier_count(1, Tally::kMostListed)), Status::kOk);
+  EXPECT_FALSE(entry());
+}
+
 // All were granted at once. Each head has only what the one before sent it, and no answer arrives.
 // The version changes so that nothing which this one node remembers can help it.
 TEST_F(ReadCounts, OverlappingReadsCountOnceEachThoughTheObjectMovesAfterEveryOne) {

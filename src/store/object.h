@@ -297,12 +297,10 @@ struct Description {
   const Tally* tally = nullptr;  // Of a copy of an object with `reads`.
   uint32_t job = 0;              // 0 is none, and takes no room.
 
-  // A few reads have their room from the start, so that a full table cannot cost them their ids.
+  // Reads that can all be listed have their room from the start, so a full table refuses the put.
   uint32_t ledger_capacity() const {
-    constexpr uint32_t kFewReads = 16;
     const uint32_t reads = terms.reads;
-    const uint32_t least =
-        reads > 1 && reads <= Tally::kMostListed ? std::min(reads, kFewReads) : 0;
+    const uint32_t least = reads > 1 && reads <= Tally::kMostListed ? reads : 0;
     if (tally == nullptr || tally->latest.empty()) return least;
     return std::clamp<size_t>(tally->latest.size() + 1, least, Tally::kMostListed + 1);
   }

@@ -194,7 +194,8 @@ TEST(Recovery, AKillAtAnyInstructionLeavesEachCountListedAndAddedOrNeither) {
     Shard& shard = guard.lock(number);
     shard.set_tally(shard.find(key), {.verified = last, .latest = counts_up_to(last)}, shard.now());
   };
-  store.put("key", "value", {.reads = 99});
+  store.put("key", "value", {.reads = 9999});
+  count_to(8);  // That makes room for 15.
   count_to(14);
   std::set<uint32_t> outcomes;
   const auto work = [&] {
