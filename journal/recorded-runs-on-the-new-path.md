@@ -32,7 +32,7 @@ The lie that was missed is "delivered too often, with no fault". Probably it was
 |---|---|---|
 | 50648 | `contains` found a `reads=1` object after its read | Fixed. The release before it waited 4.6 s for a cut chain. Meanwhile its lease expired and the head evicted it, so its count ended there, and the tail kept it. Such a count now goes down the chain, and drops that version. A remove in its place could have dropped a newer value that only the head had evicted. `reads/late_count_leaves_the_other_copy` shows it, and passes on c24f6d1 |
 | 111681 | A `remove` said that a plain object was absent, while one copy had it. etcd was being refilled | [Fixed](a-remove-that-only-a-later-copy-found.md). A remove that found nothing at the head was not logged, so its retry could not know that the tail had the key |
-| 50648, 303662 | Three items had a fifth delivery of four | Open. In 50648 both had their last deliveries while one node was cut off, just before another was wiped. That fits counts which had reached no other copy, but is not proved |
+| 50648, 303662 | Three items had a fifth delivery of four | [Fixed](deliveries-through-a-merge.md). In 50648 both had their last deliveries while one node was cut off, just before another was wiped. That fits counts which had reached no other copy, but is not proved |
 
 ## Late and failed calls
 

@@ -15,6 +15,12 @@ constexpr Duration kLookAgainAfter = 100ms;
 // A reply lists a checksum for each 64 KiB, so this bounds it.
 constexpr uint64_t kMostBytesInATake = 16 * kGiB;
 
+wire::Passed count_of(ItemId id, const Item& item, bool unsure = false) {
+  return {.lease = {.item = id, .deliveries = item.deliveries},
+          .max_deliveries = item.max_deliveries,
+          .unsure = unsure};
+}
+
 }  // namespace
 
 Backlog::Places* Backlog::set_of(const Item& item) {
@@ -90,11 +96,7 @@ void Backlog::save(ItemId id, Item& item) {
 void Backlog::tell(ItemId id, const Item& item) {
   if (!item.led || item.lease == Lease::kUnsent || (item.claim == 0 && item.deliveries == 0))
     return;
-  if (item.closed) {
-    return news_.push_back({.lease = {.item = id, .deliveries = item.deliveries},
-                            .max_deliveries = item.max_deliveries,
-                            .unsure = true});
-  }
+  if (item.closed) return news_.push_back(count_of(id, item, true));
   const Time until = item.claimed() ? item.held_until : Time(0);
   news_.push_back({{id, item.claim, until, item.deliveries},
                    item.max_deliveries,
@@ -190,6 +192,10 @@ Backlog::Picks Backlog::pick(const wire::Take& request, uint32_t count, Time now
       continue;
     }
     if (!request.set_aside) item.max_deliveries = request.max_deliveries;
+    if (!request.set_aside && item.deliveries >= item.max_deliveries) {  // It came with no limit.
+      release(id, item);
+      continue;
+    }
     if (item.deliveries < UINT16_MAX) ++item.deliveries;
     item.counted = true;
     set_lease(id, item, request.claim, Lease::kUnsent);
@@ -324,7 +330,11 @@ void Backlog::inherit(const wire::Passed& passed, Time now) {
     return;
   if (passed.max_deliveries != UINT16_MAX) item->max_deliveries = passed.max_deliveries;
   if (held.claim == 0) {
-    item->deliveries = std::max(item->deliveries, held.deliveries);
+    if (held.deliveries > item->deliveries) {
+      item->deliveries = held.deliveries;
+      item->counted = false;  // The claim that this node knows of was not the last.
+      if (item->led) news_.push_back(count_of(held.item, *item));
+    }
     if (item->state == State::kReady) release(held.item, *item);
     return save(held.item, *item);
   }
@@ -347,6 +357,20 @@ void Backlog::inherit(const wire::Passed& passed, Time now) {
   extend(held.item, *item, now + held.time);
   save(held.item, *item);
   if (is_new) tell(held.item, *item);
+}
+
+std::vector<wire::Passed> Backlog::counts_in(PartitionId partition) {
+  std::vector<wire::Passed> counts;
+  each_in(partition, [&](ItemId id, const Item& item) {
+    if (item.deliveries > 0) counts.push_back(count_of(id, item));
+  });
+  return counts;
+}
+
+void Backlog::raise_counts(ItemId end, uint16_t deliveries, Time now) {
+  each_in(end.partition, [&](ItemId id, const Item& /*item*/) {
+    if (id < end) inherit({{.item = id, .deliveries = deliveries}, UINT16_MAX}, now);
+  });
 }
 
 QueueStats Backlog::stats(Time now) const {

@@ -107,6 +107,11 @@ class Backlog {
   // Takes in the word of the head, or of an earlier one. It may come before the map.
   void inherit(const wire::Passed& passed, Time now);
 
+  // Of the items there that have been delivered.
+  std::vector<wire::Passed> counts_in(PartitionId partition);
+  // The items of its partition that are older than `end` may have been delivered so often.
+  void raise_counts(ItemId end, uint16_t deliveries, Time now);
+
   // For the other copies: the leases and counts that have changed since the last call.
   std::vector<wire::Passed> take_news(Time now);
   bool has_news() const { return !news_.empty(); }

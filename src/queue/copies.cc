@@ -1,6 +1,20 @@
 #include "queue/copies.h"
 
 namespace leasehold::queue {
+namespace {
+
+// If not, no count can outlast the head, and its items are given out all the same.
+bool could_have_enough(const PartitionMap& map, const Partition& partition) {
+  Partition most{.fallback = {.spread = partition.fallback.spread}};
+  for (size_t member = 0; member < map.members.size(); ++member) {
+    if (!map.members[member].up) continue;
+    most.chain.push_back({static_cast<uint16_t>(member)});
+    if (are_enough(map, most, [](const Copy&) { return true; })) return true;
+  }
+  return false;
+}
+
+}  // namespace
 
 PartitionSet Copies::adopt(const PartitionMap& map, const Heads& heads) {
   PartitionSet changed;
@@ -11,11 +25,19 @@ PartitionSet Copies::adopt(const PartitionMap& map, const Heads& heads) {
       chains_.erase(id);
       continue;
     }
+    const auto in_sync = [](const Copy& copy) { return copy.state != CopyState::kJoining; };
+    const bool needs_joiners =
+        partition.fallback.covers() &&
+        (!partition.fallback.old_copies.empty() || !partition.dormant.empty()) &&
+        !are_enough(map, partition, in_sync);
+    too_short_[id] = needs_joiners &&
+                     !are_enough(map, partition, [](const Copy&) { return true; }) &&
+                     could_have_enough(map, partition);
     std::pair<Term, std::vector<Other>> now{partition.term, {}};
     for (const Copy& copy : std::span(partition.chain).subspan(1)) {
       const Member& member = map.members[copy.member];
-      now.second.push_back(
-          {member.id, member.incarnation, member.up, copy.state != CopyState::kJoining});
+      now.second.push_back({member.id, member.incarnation, member.up, in_sync(copy),
+                            in_sync(copy) || needs_joiners});
     }
     changed[id] = std::exchange(chains_[id], now) != now;
   }
@@ -32,9 +54,9 @@ PartitionSet Copies::note_late(std::vector<NodeId> late) {
   if (late_ == late) return {};
   PartitionSet stalled;
   for (const auto& [id, chain] : chains_) {
-    stalled[id] = std::ranges::any_of(chain.second, [&](const Other& copy) {
-      return copy.in_sync && (!copy.up || std::ranges::count(late, copy.node) > 0);
-    });
+    stalled[id] = too_short_[id] || std::ranges::any_of(chain.second, [&](const Other& copy) {
+                    return copy.must_hear && (!copy.up || std::ranges::count(late, copy.node) > 0);
+                  });
   }
   late_ = std::move(late);
   return std::exchange(stalled_, stalled) ^ stalled;

@@ -16,7 +16,9 @@ class Copies {
     NodeId node;
     uint64_t incarnation;
     bool up;
-    bool in_sync;  // It may be the next head, so no item is given out without its knowing.
+    bool in_sync;
+    // No item is given out without its knowing. It may be the next head, or a merge may need it.
+    bool must_hear;
     bool operator==(const Other&) const = default;
   };
 
@@ -27,12 +29,13 @@ class Copies {
 
   // Gives the partitions that have become stalled, or have ceased to be, since the last call.
   PartitionSet note_late(std::vector<NodeId> late);
-  // Whether a copy in sync is down or late.
+  // Whether a copy that must hear is down or late, or one is needed and is yet to join.
   bool stalled(PartitionId partition) const { return stalled_[partition]; }
 
  private:
   std::map<PartitionId, std::pair<Term, std::vector<Other>>> chains_;
   std::optional<std::vector<NodeId>> late_;  // That `stalled_` goes by.
+  PartitionSet too_short_;
   PartitionSet stalled_;
 };
 

@@ -9,6 +9,13 @@ namespace {
 constexpr size_t kMostQueues = 4096;  // With no items. Those with items have no bound.
 constexpr Duration kForgetAfter = 10min;
 
+// Its items will come from holders that may each have missed deliveries, so all tell it theirs.
+bool gathers_counts(const Heads::Head& head) { return head.up && !head.whole && !head.self; }
+
+bool has_lost_a_holder(const PartitionMap& map, PartitionId partition) {
+  return map.partitions[partition].fallback.margin + 1 < map.copies;
+}
+
 }  // namespace
 
 QueueStats Registry::Queue::stats(Time now) const {
@@ -32,17 +39,24 @@ bool Registry::make_room() {
   return !idle.empty();
 }
 
+Registry::Queue* Registry::find(std::string_view name) {
+  const auto known = queues_.find(name);
+  return known == queues_.end() ? nullptr : &known->second;
+}
+
 Registry::Queue* Registry::open(std::string_view name, bool always) {
-  if (const auto known = queues_.find(name); known != queues_.end()) return &known->second;
+  if (Queue* known = find(name)) return known;
   if (!always && queues_.size() >= kMostQueues && !make_room()) return nullptr;
   Queue& queue = queues_[std::string(name)];
   queue.matcher.set_peers(peers_);
   return &queue;
 }
 
-void Registry::attach(Briefings::Flags flags, Duration longest_lease, bool upgraded) {
+void Registry::attach(Briefings::Flags flags, LooseCounts::Highest highest, Duration longest_lease,
+                      bool upgraded) {
   const Lock lock(mutex_);
   briefings_.emplace(flags);
+  loose_counts_.emplace(highest);
   inherited_until_ = started_ + longest_lease;
   for (PartitionId id = 0; id < kPartitions && !upgraded; ++id) {
     if (unrecorded_[id]) briefings_->forget(id);
@@ -75,6 +89,11 @@ void Registry::add(const wire::ItemKey& key, ItemId id, store::Object object) {
   load_record(object, item);
   if (!briefings_ && !has_record(object)) unrecorded_.set(id.partition);
   queue.backlog.add(id, item);
+  if (!loose_counts_) return;
+  if (const std::optional<wire::Passed> count = loose_counts_->take(id)) {
+    queue.backlog.inherit(*count, now);
+    collect_due(key.queue, queue, now);
+  }
 }
 
 void Registry::save(std::string_view queue, ItemId id, const store::Shard& shard) {
@@ -101,6 +120,7 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
   const Time leases_end = std::max(now + succession_.longest_lease(), inherited_until_);
   succession_.adopt(map);
   briefings_->adopt(map, self.id);
+  loose_counts_->adopt(map);
   const std::vector<Heads::Change> changes = heads_.adopt(map, self);
   PartitionSet lost;
   for (const Heads::Change& change : changes) lost[change.partition] = change.was.self;
@@ -125,12 +145,20 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
   }
   for (const Heads::Change& change : changes) {
     if (change.was.self) succession_.lose(change.partition);
+    if (gathers_counts(change.now)) {
+      for (const auto& [name, count] : loose_counts_->in(change.partition))
+        outbox_.add(change.now.node, name, {&count, 1}, now);
+    }
+    const bool merges = !change.now.whole && has_lost_a_holder(map, change.partition);
+    const uint16_t deliveries = merges ? loose_counts_->forgotten(change.partition) : 0;
     if (change.now.self) {
+      raise_counts({change.partition, change.now.term, 0s, deliveries}, now);
       succession_.gain(map, change, leases_end, briefings_->knows(change.partition));
     } else if (change.now.up) {
       const Duration unsure_for =
           std::max<Duration>(succession_.unsure_until(change.partition) - now, 0s);
-      outbox_.add(change.now.node, {change.partition, change.now.term, unsure_for}, now);
+      outbox_.add(change.now.node, {change.partition, change.now.term, unsure_for, deliveries},
+                  now);
     }
   }
   for (PartitionId id = 0; id < kPartitions; ++id) {
@@ -150,6 +178,8 @@ void Registry::follow(const Heads::Change& change, std::string_view name, Queue&
     for (const wire::Passed& each : passed) {
       if (!change.now.whole) succession_.note_unpassed(change.partition, now + each.lease.time);
     }
+  } else if (gathers_counts(change.now)) {
+    outbox_.add(change.now.node, name, queue.backlog.counts_in(change.partition), now);
   }
   if (change.now.self) {
     queue.backlog.lead(change.partition, change.planned ? Time(0) : leases_end,
@@ -218,9 +248,13 @@ uint32_t Registry::inherit(const wire::Handover& handover) {
   last = handover.number;
   const Time now = clock_.now();
   for (const auto& [name, items] : handover.queues) {
-    const auto known = queues_.find(name);
-    if (known == queues_.end()) continue;
-    Queue& queue = known->second;
+    Queue* known = find(name);
+    for (const wire::Passed& passed : items) {
+      if (known == nullptr || known->backlog.find(passed.lease.item) == nullptr)
+        loose_counts_->note(name, passed, handover.epoch);
+    }
+    if (known == nullptr) continue;
+    Queue& queue = *known;
     absl::btree_set<uint64_t> claims;
     for (wire::Passed passed : items) {
       passed.lease.time = std::clamp<Duration>(passed.lease.time, 0s, wire::kMaxDuration);
@@ -233,13 +267,25 @@ uint32_t Registry::inherit(const wire::Handover& handover) {
     }
     collect_due(name, queue, now);
   }
-  for (const wire::Resigned& word : handover.resigned) succession_.hear(handover.node, word, now);
+  for (const wire::Resigned& word : handover.resigned) {
+    raise_counts(word, now);
+    succession_.hear(handover.node, word, now);
+  }
   for (const wire::Briefed& word : handover.briefed) briefings_->hear(word.partition, word.term);
   if (handover.lease_time > 0s)
     succession_.note_lease_time(handover.node, std::min(handover.lease_time, wire::kMaxDuration));
   succession_.witness(handover.epoch);
   tend_handovers(now);
   return epoch_;
+}
+
+void Registry::raise_counts(const wire::Resigned& word, Time now) {
+  if (word.deliveries == 0) return;
+  loose_counts_->note(word);
+  for (auto& [name, queue] : queues_) {
+    queue.backlog.raise_counts({word.partition, first_version(word.term)}, word.deliveries, now);
+    collect_due(name, queue, now);
+  }
 }
 
 void Registry::on_handover_reply(uint32_t id, uint64_t epoch) {
@@ -257,7 +303,7 @@ void Registry::send(Handout handout) {
   for (const wire::Delivered& item : handout.delivery.items) {
     tellable &= heads_.of(item.partition).self && !copies_.stalled(item.partition);
     for (const Copies::Other& copy : copies_.of(item.partition)) {
-      if (copy.in_sync && std::ranges::count(nodes, copy.node) == 0) nodes.push_back(copy.node);
+      if (copy.must_hear && std::ranges::count(nodes, copy.node) == 0) nodes.push_back(copy.node);
     }
   }
   if (!tellable) take_back(handout, now);

@@ -5,6 +5,7 @@
 #include "queue/backlog.h"
 #include "queue/briefings.h"
 #include "queue/copies.h"
+#include "queue/loose_counts.h"
 #include "queue/matcher.h"
 #include "queue/outbox.h"
 #include "queue/quota.h"
@@ -37,7 +38,8 @@ class Registry {
 
   // Call once the store is open. An earlier process's leases last no longer than `longest_lease`.
   // Where it was of an earlier release, their takers can no longer be heard.
-  void attach(Briefings::Flags flags, Duration longest_lease, bool upgraded);
+  void attach(Briefings::Flags flags, LooseCounts::Highest highest, Duration longest_lease,
+              bool upgraded);
   // An item has come into the store, or is leaving it.
   void add(const wire::ItemKey& key, ItemId id, store::Object object);
   void remove(std::string_view name, ItemId id, bool ttl_ended);
@@ -73,6 +75,7 @@ class Registry {
   wire::Inspection inspect(const wire::Inspect& request);
 
  private:
+  Queue* find(std::string_view name) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Queue* open(std::string_view name, bool always) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void collect_due(std::string_view name, Queue& queue, Time now)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -80,6 +83,7 @@ class Registry {
   void settle_handouts(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void follow(const Heads::Change& change, std::string_view name, Queue& queue, Time leases_end,
               Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void raise_counts(const wire::Resigned& word, Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void brief_copies(PartitionId partition) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void tend_stalls(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void tell_copies(std::string_view name, Queue& queue, Time now)
@@ -95,6 +99,7 @@ class Registry {
   std::map<std::string, Queue, std::less<>> queues_ ABSL_GUARDED_BY(mutex_);
   Heads heads_ ABSL_GUARDED_BY(mutex_);
   Copies copies_ ABSL_GUARDED_BY(mutex_);
+  std::optional<LooseCounts> loose_counts_ ABSL_GUARDED_BY(mutex_);
   PartitionSet unrecorded_ ABSL_GUARDED_BY(mutex_);  // They had items with no record at the start.
   std::optional<Briefings> briefings_ ABSL_GUARDED_BY(mutex_);
   Time inherited_until_ ABSL_GUARDED_BY(mutex_){0};

@@ -30,7 +30,7 @@ class Handovers : public testing::Test {
     std::construct_at(&nodes_[node], clock_);
     nodes_[node].with("q",
                       [&](Registry::Queue& queue, Time) { queue.backlog.add(kItem, recorded); });
-    nodes_[node].attach(flags_[node], kLeaseTime, false);
+    nodes_[node].attach(flags_[node], highest_[node], kLeaseTime, false);
   }
   // Its segment has the item as free.
   void restart(size_t node) {
@@ -110,6 +110,7 @@ class Handovers : public testing::Test {
   PartitionMap map_;
   std::deque<Registry> nodes_;
   std::array<std::array<std::atomic<uint8_t>, kPartitions>, 4> flags_{};
+  std::array<std::array<std::atomic<uint8_t>, kPartitions>, 4> highest_{};
   uint64_t claim_ = 0;
   std::optional<size_t> handed_;  // The items in the last reply to a take.
 };
@@ -150,7 +151,7 @@ TEST_F(Handovers, ALeaseHoldsThroughATimeWithNoHead) {
   move_to(0, {});
   map_.partitions[0].dormant = {std::exchange(map_.partitions[0].chain, {})};
   for (const size_t node : {0, 1, 2}) adopt(node);
-  move_to(1, {0, 1, 2});
+  set_chain({1, 2}, {0, 1, 2});
   run(20s, true);
   EXPECT_FALSE(take(1));
   run(11s, true);
@@ -456,6 +457,114 @@ TEST_F(Handovers, ANodeThatAloneHasTheNewMapDeliversNothingThatItTookOver) {
   EXPECT_FALSE(take(1));
   adopt(2);
   run(60ms, true);
+  EXPECT_TRUE(take(1));
+}
+
+// Node 0 is cut off, and is an old copy. Node 1 heads the partition, and node 2 is joining it.
+class Merges : public Handovers {
+ protected:
+  Merges() {
+    set_chain({0, 1}, {0, 1, 2, 3});
+    map_.partitions[0].fallback.old_copies = {{0, 1}};
+    fail_over(0, {1});
+  }
+
+  void add_joiner(bool filled) {
+    if (!filled) nodes_[2].remove("q", kItem, false);
+    join(1, 2, {1, 2, 3});
+    run(100ms, true);
+  }
+  void deliver_once(wire::Return why = wire::Return::kFailed) {
+    ASSERT_TRUE(take(1));
+    hold(1, 0s, why);
+    run(100ms, true);
+  }
+  void lose_the_head(uint16_t next) {
+    map_.members[0].up = true;
+    map_.members[0].changed = map_.epoch + 1;
+    map_.partitions[0].fallback.margin = 0;
+    map_.partitions[0].dormant = {{{2, CopyState::kInSync}}};
+    fail_over(1, {next});
+  }
+  uint16_t count_on(size_t node) {
+    uint16_t count = 0;
+    nodes_[node].with(
+        "q", [&](Registry::Queue& queue, Time) { count = queue.backlog.find(kItem)->deliveries; });
+    return count;
+  }
+};
+
+TEST_F(Merges, TheOldCopyLearnsOfTheDeliveriesThatItMissed) {
+  add_joiner(true);
+  deliver_once();
+  lose_the_head(0);
+  EXPECT_EQ(count_on(0), 1);
+}
+
+TEST_F(Merges, AJoinerKeepsTheCountOfAnItemThatItLacks) {
+  add_joiner(false);
+  deliver_once();
+  deliver_once();
+  deliver_once(wire::Return::kDeclined);
+  lose_the_head(0);
+  EXPECT_EQ(count_on(0), 2);
+}
+
+TEST_F(Merges, AJoinerForgetsSuchCountsOnceThePartitionIsWhole) {
+  add_joiner(false);
+  deliver_once();
+  map_.partitions[0].fallback.old_copies.clear();
+  set_chain({1, 2}, {1, 2, 3});
+  run(100ms, true);
+  lose_the_head(0);
+  EXPECT_EQ(count_on(0), 0);
+}
+
+TEST_F(Merges, ATakerHearsOfItsLeaseOnlyAfterTheJoiner) {
+  add_joiner(false);
+  ASSERT_TRUE(take(1));
+  send(1);
+  run(100ms, false);
+  EXPECT_EQ(handed_, std::nullopt);
+  run(500ms, true);
+  EXPECT_EQ(handed_, 1);
+}
+
+TEST_F(Merges, ACountOutlastsTheProcessOfAJoinerThatLacksTheItem) {
+  add_joiner(false);
+  deliver_once();
+  deliver_once();
+  restart(2);
+  nodes_[2].remove("q", kItem, false);
+  lose_the_head(0);
+  EXPECT_EQ(count_on(0), 2);
+}
+
+TEST_F(Merges, TheHeadWaitsForTheCountsOfAHolderThatIsCutOff) {
+  add_joiner(false);
+  deliver_once();
+  map_.members[1].up = false;
+  map_.members[0].up = true;
+  map_.members[0].changed = map_.epoch + 1;
+  map_.partitions[0].fallback.merging = map_.partitions[0].term + 1;
+  map_.partitions[0].dormant = {{{2, CopyState::kInSync}}};
+  set_chain({0, 3}, {0, 2, 3});
+  run(3 * kLeaseTime, true, 2);
+  EXPECT_FALSE(take(0));
+  run(1s, true);
+  EXPECT_EQ(count_on(0), 1);
+  EXPECT_TRUE(take(0));
+}
+
+TEST_F(Merges, TheLastMachineStillGivesOutItems) {
+  map_.members[2].up = map_.members[3].up = false;
+  set_chain({1}, {1});
+  EXPECT_TRUE(take(1));
+}
+
+TEST_F(Merges, NothingIsGivenOutUntilAJoinerCanCountIt) {
+  EXPECT_FALSE(take(1));
+  add_joiner(false);
   EXPECT_TRUE(take(1));
 }
 

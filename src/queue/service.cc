@@ -32,8 +32,8 @@ void Service::attach(cluster::Engine& engine) {
   engine_ = &engine;
   engine.queues = this;
   store::Store& store = engine.replica.store();
-  registry_.attach(store.state().unbriefed, Duration(store.state().longest_span),
-                   store.follows_an_upgrade());
+  registry_.attach(store.state().unbriefed, store.state().highest_deliveries,
+                   Duration(store.state().longest_span), store.follows_an_upgrade());
   if (!engine.replica.alone()) return;
   PartitionMap map = lone_map(engine.replica.self());
   for (PartitionId id = 0; id < kPartitions; ++id) {
@@ -63,8 +63,19 @@ void Service::shut_out(std::string_view prefix) {
   fence_.raise(prefix, ticks + cluster::Replica::ticks_in(replica.time_since(ticks)));
 }
 
+// The chain takes no notice of a value that it has already, but the layer's count may be higher.
+void Service::merge_count(const Locked& at, const cluster::Operation& restored) {
+  const std::optional<wire::ItemKey> key = wire::ItemKey::parse(restored.key);
+  if (!key) return;
+  const wire::Passed count{
+      .lease = {.item = {at.id, restored.version}, .deliveries = restored.deliveries.count},
+      .max_deliveries = restored.deliveries.limit};
+  registry_.with(key->queue, [&](Queue& queue, Time now) { queue.backlog.inherit(count, now); });
+}
+
 bool Service::screen(const Locked& at, cluster::Upload& write) {
   cluster::Operation& op = write.op;
+  if (op.origin == cluster::Origin::kRestore && op.deliveries.count > 0) merge_count(at, op);
   if (op.origin != cluster::Origin::kClient || !wire::ItemKey::parse(op.key) ||
       !at.partition.ready || !at.role().is_head() || op.term != at.role().term)
     return true;

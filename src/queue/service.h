@@ -58,6 +58,7 @@ class Service final : public cluster::QueueService {
   void remove(Context& context, const wire::Finish& request, Item::Fate fate, Waiter waiter);
   enum class Leave : uint8_t { kNothing, kReceipt, kWhatIsThere };
   std::optional<Leave> what_to_leave(const cluster::Locked& at, const Key& key, Item::Fate fate);
+  void merge_count(const cluster::Locked& at, const cluster::Operation& restored);
   bool screen_remove(const cluster::Locked& at, cluster::Upload& write);
   Receipt new_receipt(Context& context);
   void save(Context& context, std::string_view queue, ItemId id);

@@ -27,7 +27,11 @@ std::vector<Heads::Head> holders_of(const PartitionMap& map, PartitionId partiti
 void Succession::adopt(const PartitionMap& map) {
   for (auto& [partition, closed] : closed_) {
     const Time unsure = unsure_until(partition);
-    const auto is_down = [&](const Heads::Head& each) { return !each.up_in(map); };
+    // A merge waits for its holders to return, and one may have counts of deliveries to tell.
+    closed.merging = map.partitions[partition].fallback.merging != 0;
+    const auto is_down = [&](const Heads::Head& each) {
+      return closed.merging ? !map.find(each.node) : !each.up_in(map);
+    };
     // Only its word would have said which leases it had renewed.
     if (std::erase_if(closed.awaited, is_down) > 0 && closed.planned)
       note_unpassed(partition, unsure);
@@ -53,9 +57,12 @@ void Succession::gain(const PartitionMap& map, const Heads::Change& change, Time
     return each.node == change.now.node || !each.up_in(map);
   });
   // One that is up may go by an older map until its membership lapses.
-  closed_[change.partition] = {std::move(awaited), change.planned, change.was.term,
+  closed_[change.partition] = {std::move(awaited),
+                               change.planned,
+                               change.was.term,
                                leases_end + control::kFenceWait,
-                               control::is_large_enough_to_leave_one_out(map) ? map.epoch : 0};
+                               control::is_large_enough_to_leave_one_out(map) ? map.epoch : 0,
+                               map.partitions[change.partition].fallback.merging != 0};
 }
 
 void Succession::lose(PartitionId partition) {
@@ -83,14 +90,16 @@ void Succession::hear(NodeId from, const wire::Resigned& word, Time now) {
 
 Time Succession::unsure_until(PartitionId partition) const {
   const auto closed = closed_.find(partition);
-  if (closed != closed_.end()) {
-    for (const Heads::Head& each : closed->second.awaited) {
-      const auto word = words_.find({partition, each.node});
-      if (word == words_.end() || word->second <= closed->second.after)
-        return std::max(unsure_until_[partition], closed->second.until);
-    }
-  }
-  return unsure_until_[partition];
+  if (closed == closed_.end() || !lacks_a_word(partition, closed->second))
+    return unsure_until_[partition];
+  return std::max(unsure_until_[partition], closed->second.until);
+}
+
+bool Succession::lacks_a_word(PartitionId partition, const Closed& closed) const {
+  return std::ranges::any_of(closed.awaited, [&](const Heads::Head& each) {
+    const auto word = words_.find({partition, each.node});
+    return word == words_.end() || word->second <= closed.after;
+  });
 }
 
 bool Succession::needs_witness() const {
@@ -100,7 +109,8 @@ bool Succession::needs_witness() const {
 
 std::vector<PartitionId> Succession::open(Time now) {
   std::vector<PartitionId> opened;
-  for (const auto& [partition, closed] : closed_) {
+  for (auto& [partition, closed] : closed_) {
+    if (closed.merging) closed.until = std::max(closed.until, now + longest_lease());
     if (closed.epoch <= witnessed_ && now >= unsure_until(partition)) opened.push_back(partition);
   }
   for (const PartitionId partition : opened) closed_.erase(partition);

@@ -55,7 +55,10 @@ class Succession {
     Term after;  // A word of this term or an earlier one is stale.
     Time until;
     uint32_t epoch;  // That another node must have, or 0.
+    bool merging;
   };
+
+  bool lacks_a_word(PartitionId partition, const Closed& closed) const;
 
   std::map<PartitionId, Closed> closed_;
   std::map<std::pair<PartitionId, NodeId>, Term> words_;  // One may come before its map.

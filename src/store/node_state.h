@@ -89,6 +89,7 @@ struct NodeState {
   alignas(64) std::array<std::array<std::atomic<uint8_t>, kPartitions / kShards>, kShards> unbroken;
   std::array<std::atomic<uint8_t>, kPartitions> unbriefed;  // See queue/briefings.h.
   std::array<std::atomic<uint8_t>, kShards> damaged;
+  std::array<std::atomic<uint8_t>, kPartitions> highest_deliveries;  // See queue/loose_counts.h.
 };
 static_assert(sizeof(NodeState) <= segment::kStateSize);
 

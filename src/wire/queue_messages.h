@@ -124,8 +124,9 @@ struct PassedItems {
 struct Resigned {
   PartitionId partition = 0;
   Term term = 0;
-  Duration unsure_for{0};  // Leases that it cannot pass on last this long.
-  LH_FIELDS(m.partition, m.term, m.unsure_for)
+  Duration unsure_for{0};   // Leases that it cannot pass on last this long.
+  uint16_t deliveries = 0;  // No count that it cannot pass on is higher.
+  LH_FIELDS(m.partition, m.term, m.unsure_for, m.deliveries)
 };
 
 // The sender heads the partition in `term`, and has told the receiver of every lease there.

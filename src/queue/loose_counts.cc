@@ -1,0 +1,68 @@
+#include "queue/loose_counts.h"
+
+namespace leasehold::queue {
+
+void LooseCounts::adopt(const PartitionMap& map) {
+  epoch_ = map.epoch;
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    const Partition& partition = map.partitions[id];
+    has_past_holders_[id] = !partition.fallback.old_copies.empty() || !partition.dormant.empty();
+  }
+  absl::erase_if(for_all_, [&](const auto& each) {
+    const Partition& partition = map.partitions[each.first];
+    return partition.term >= each.second.term && partition.dormant.empty();
+  });
+  absl::erase_if(counts_,
+                 [&](const auto& each) { return is_needless(each.first, each.second.epoch); });
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    if (highest_[id] != 0 && !has_past_holders_[id] && in(id).empty())
+      highest_[id] = forgotten_[id] = 0;
+  }
+}
+
+void LooseCounts::raise_highest(const wire::Held& held) {
+  std::atomic<uint8_t>& highest = highest_[held.item.partition];
+  highest = std::clamp<uint16_t>(held.deliveries, highest, UINT8_MAX);
+}
+
+// Only the newest head's word on a lease can take a delivery back.
+void LooseCounts::note(std::string_view queue, const wire::Passed& word, uint32_t epoch) {
+  const wire::ItemId id = word.lease.item;
+  if (id.partition >= kPartitions || is_needless(id, epoch)) return;
+  raise_highest(word.lease);
+  Count& count = counts_[id];
+  const bool overrules = word.lease.claim != 0 && word.term >= count.word.term;
+  if (!overrules && word.lease.deliveries < count.word.lease.deliveries) return;
+  count = {std::string(queue),
+           {.lease = {.item = id, .deliveries = word.lease.deliveries},
+            .max_deliveries = word.max_deliveries,
+            .term = std::max(word.term, count.word.term)},
+           std::max(epoch, count.epoch)};
+}
+
+std::optional<wire::Passed> LooseCounts::take(wire::ItemId id) {
+  const auto count = counts_.extract(id);
+  const auto all = for_all_.find(id.partition);
+  if (all == for_all_.end() || id.version >= first_version(all->second.term) ||
+      (count && count.mapped().word.lease.deliveries >= all->second.deliveries))
+    return count ? std::optional(count.mapped().word) : std::nullopt;
+  return wire::Passed{{.item = id, .deliveries = all->second.deliveries}, UINT16_MAX};
+}
+
+void LooseCounts::note(const wire::Resigned& word) {
+  if (word.partition >= kPartitions) return;
+  wire::Resigned& all = for_all_[word.partition];
+  all.term = std::max(all.term, word.term);
+  all.deliveries = std::max(all.deliveries, word.deliveries);
+}
+
+std::vector<std::pair<std::string_view, wire::Passed>> LooseCounts::in(
+    PartitionId partition) const {
+  std::vector<std::pair<std::string_view, wire::Passed>> found;
+  for (auto entry = counts_.lower_bound({partition, 0});
+       entry != counts_.end() && entry->first.partition == partition; ++entry)
+    found.emplace_back(entry->second.queue, entry->second.word);
+  return found;
+}
+
+}  // namespace leasehold::queue
