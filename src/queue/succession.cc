@@ -28,9 +28,9 @@ void Succession::adopt(const PartitionMap& map) {
   for (auto& [partition, closed] : closed_) {
     const Time unsure = unsure_until(partition);
     // A merge waits for its holders to return, and one may have counts of deliveries to tell.
-    closed.merging = map.partitions[partition].fallback.merging != 0;
+    const bool merging = closed.merging = map.partitions[partition].fallback.merging != 0;
     const auto is_down = [&](const Heads::Head& each) {
-      return closed.merging ? !map.find(each.node) : !each.up_in(map);
+      return merging ? !map.find(each.node) : !each.up_in(map);
     };
     // Only its word would have said which leases it had renewed.
     if (std::erase_if(closed.awaited, is_down) > 0 && closed.planned)
