@@ -24,4 +24,4 @@ Beyond that it answers `ReserveFirst`. The client halves its burst, and reserves
 Eight puts that raced for one slot left 16 MiB of 64 free (`store/put_that_finds_no_slot_has_evicted`). So a mere question is not enough, and each copy now promises a slot as well.
 The request travels with the question about bytes. With one copy there was no such question, so there it costs a round trip.
 
-**Left, by reading.** Promises are not kept through a wait, so a copy that fills meanwhile can still refuse a put that has evicted. A promise counts a record of the usual size.
+**Left, by reading.** Promises were [not kept through a wait](bug-waiting-put-evicted-and-was-refused.md). A promise counts a record of the usual size.

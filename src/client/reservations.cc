@@ -45,7 +45,9 @@ std::vector<Result<Room>> ask_for_room(Call& call, const Routes& routes,
     void on_failure(size_t item, const Error& error, bool /*sent*/) override {
       answers[item] = error;
     }
-    bool queues() const override { return request.wait > 0s && !request.only_ask; }
+    bool queues() const override {
+      return request.wait > 0s && (!request.only_ask || request.held_up > 0s);
+    }
     const Question* undo(size_t /*item*/) const override { return &cancel; }
 
     wire::Reserve request;
@@ -69,27 +71,64 @@ Members members_of(const Routes& routes, PartitionId partition) {
   return members;
 }
 
-// The others follow in their usual order.
-void put_first(Members& members, uint16_t first) {
-  std::ranges::sort(members, {},
-                    [&](uint16_t member) { return std::pair(member != first, member); });
+Result<> check_members(Call& call, PartitionId partition, const Members& members) {
+  const auto now = call.core().router.routes(call);
+  LH_TRY(now);
+  if (members_of(**now, partition) == members) return {};
+  return Error{Errc::kUnavailable, "the copies of the key's partition have changed"};
+}
+
+Duration time_since(Time then) {
+  return then == kNever ? 0s : std::max<Duration>(boot_time() - then, 1ns);
 }
 
 Duration left_until(Time until) { return std::max<Duration>(until - boot_time(), 0s); }
 
 }  // namespace
 
-// Taking room evicts, so none is taken until every copy has promised a slot, and has promised
-// bytes or said that it has none. The other copies' promises are not kept through a wait.
 Result<> Reservations::reserve(Call& call, const Put& put, Time until) {
-  Members members = members_of(routes_, put.partition);
+  const Members members = members_of(routes_, put.partition);
   for (const uint16_t member : members) {
     if (!routes_.map.members[member].up)
       return Error{Errc::kUnavailable, "a copy of the key's partition is down"};
   }
-  if (members.size() == 1) LH_TRY(ask_for_slot(call, put, until, members[0]));
-  std::optional<Time> met_full;
-  for (bool asking = members.size() > 1; asking;) {
+  Time met_full = kNever;
+  Members awaited;
+  for (;;) {
+    const Result<Promises> promises = ask_for_promises(call, put, until, members);
+    LH_TRY(promises);
+    const auto& [refused, leased] = *promises;
+    if (!refused.empty() || !leased.empty()) met_full = std::min(met_full, boot_time());
+    if (!refused.empty()) {
+      // A promise that it has waited for is kept, or it would never have two where both have
+      // queues.
+      awaited.erase(std::ranges::lower_bound(awaited, refused[0]), awaited.end());
+      awaited.push_back(refused[0]);
+      give_back([&](const Held& each) {
+        return each.put.id == put.id && !std::ranges::binary_search(awaited, each.member);
+      });
+      LH_TRY(await_promise(call, put, until, met_full, awaited));
+    } else if (leased.size() > 1) {
+      LH_TRY(await_promise(call, put, until, met_full, {leased[0]}));
+    } else {
+      const Result<bool> taken = take_room(call, leased.empty() ? members : leased,
+                                           {put.id, put.size, left_until(until), false,
+                                            tentative_ || until == kOnlyTry, time_since(met_full)});
+      LH_TRY(taken);
+      if (*taken && leased.empty()) return {};
+      LH_TRY(check_members(call, put.partition, members));
+    }
+  }
+}
+
+// Asking again renews them. A put's only copy need promise no bytes.
+auto Reservations::ask_for_promises(Call& call, const Put& put, Time until, const Members& members)
+    -> Result<Promises> {
+  if (members.size() == 1) {
+    LH_TRY(ask_for_slot(call, put, until, members[0]));
+    return Promises{};
+  }
+  for (;;) {
     const Duration wait = left_until(until);
     const bool tentative = tentative_ || until == kOnlyTry;
     const wire::PromiseSlot slot{put.id, put.key, put.size, true};
@@ -108,17 +147,17 @@ Result<> Reservations::reserve(Call& call, const Put& put, Time until) {
     }
     for (const Result<Room>& answer : answers) LH_TRY(answer);
     answers.resize(members.size());
-    const auto worst =
-        std::ranges::max_element(answers, {}, [](const auto& answer) { return *answer; });
-    if (**worst == Room::kNotThere) met_full = boot_time();
-    put_first(members, members[worst - answers.begin()]);
-    asking = **worst == Room::kBeingMade;
-    if (asking && until == kOnlyTry) return Error{Errc::kFull, "the room is being surveyed"};
-    if (asking) call.progressed(boot_time());
+    if (std::ranges::none_of(answers, [](const auto& it) { return *it == Room::kBeingMade; })) {
+      Promises promises;
+      for (size_t i = 0; i < members.size(); ++i) {
+        if (*answers[i] == Room::kNotThere) promises.refused.push_back(members[i]);
+        if (*answers[i] == Room::kAwaited) promises.leased.push_back(members[i]);
+      }
+      return promises;
+    }
+    if (until == kOnlyTry) return Error{Errc::kFull, "the room is being surveyed"};
+    call.progressed(boot_time());
   }
-  if (met_full)
-    give_back([&](const Held& each) { return each.put.id == put.id && each.member != members[0]; });
-  return reserve_in_turn(call, put, until, members, met_full);
 }
 
 Result<> Reservations::ask_for_slot(Call& call, const Put& put, Time until, uint16_t member) {
@@ -137,41 +176,34 @@ void Reservations::hold(const Put& put, uint16_t member) {
   if (std::ranges::none_of(held_, is_same)) held_.push_back({put, member});
 }
 
-// Room that came at once is given back if another copy then makes it wait. Room that it has waited
-// for is kept, or it would never have both where both copies have queues.
-Result<> Reservations::reserve_in_turn(Call& call, const Put& put, Time until, Members members,
-                                       std::optional<Time> met_full) {
-  for (size_t i = 0; i < members.size();) {
-    const uint16_t member = members[i];
-    const bool may_wait = member >= members[0];
-    const wire::Reserve request{
-        .id = put.id,
-        .size = put.size,
-        .wait = may_wait ? left_until(until) : 0s,
-        .tentative = tentative_ || until == kOnlyTry || (!may_wait && boot_time() < until),
-        .held_up = met_full ? std::max<Duration>(boot_time() - *met_full, 1ns) : 0s};
-    const Result<Room> room = ask_for_room(call, routes_, {&member, 1}, request)[0];
-    if (!room.ok() && (may_wait || room.error().code != Errc::kFull || boot_time() >= until))
-      return room.error();
-    if (room.ok()) hold(put, member);
-    if (room.ok() && *room == Room::kThere) {
-      ++i;
-      continue;
-    }
-    if (room.ok() && *room == Room::kBeingMade) {
-      call.progressed(boot_time());
-    } else if (!met_full || !room.ok()) {
-      if (!met_full) met_full = boot_time();
-      give_back([&](const Held& each) { return each.put.id == put.id && each.member != member; });
-      put_first(members, member);
-    }
-    const auto now = call.core().router.routes(call);
-    LH_TRY(now);
-    if (!std::ranges::is_permutation(members_of(**now, put.partition), members))
-      return Error{Errc::kUnavailable, "the copies of the key's partition have changed"};
-    i = 0;  // Asking again renews the room that it has.
+// Waits at the last of `awaited`, and renews the promises of the others.
+Result<> Reservations::await_promise(Call& call, const Put& put, Time until, Time met_full,
+                                     const Members& awaited) {
+  hold(put, awaited.back());
+  for (;;) {
+    const Result<Room> room = ask_for_room(
+        call, routes_, {&awaited.back(), 1},
+        {put.id, put.size, left_until(until), true, tentative_, time_since(met_full)})[0];
+    LH_TRY(room);
+    LH_TRY(check_members(call, put.partition, members_of(routes_, put.partition)));
+    if (*room == Room::kThere) return {};
+    const wire::Reserve renewal{put.id, put.size, left_until(until), true, tentative_};
+    for (const auto& answer :
+         ask_for_room(call, routes_, {awaited.data(), awaited.size() - 1}, renewal))
+      LH_TRY(answer);
   }
-  return {};
+}
+
+// False if some of them must be asked again.
+Result<bool> Reservations::take_room(Call& call, const Members& members,
+                                     const wire::Reserve& request) {
+  bool taken = true;
+  for (const Result<Room>& room : ask_for_room(call, routes_, members, request)) {
+    LH_TRY(room);
+    if (*room == Room::kBeingMade) call.progressed(boot_time());
+    taken &= *room == Room::kThere;
+  }
+  return taken;
 }
 
 bool Reservations::add(const Put& put) {

@@ -1,7 +1,10 @@
 // The room that one call holds on nodes, for puts that it has yet to finish.
 //
 // Invariant: a put waits at a copy only while all the room that it holds is on earlier members, and
-// no other put of its call holds any. So two calls cannot block each other.
+// no other put of its call holds any. So two calls cannot block each other. A copy that has
+// promised room makes it wait only for readers, and there it may wait whatever it holds.
+//
+// Taking room evicts. So a put takes none unless every copy has just promised it bytes and a slot.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -41,9 +44,16 @@ class Reservations {
     uint16_t member = 0;
   };
 
+  struct Promises {
+    Members refused;
+    Members leased;  // They have promised room, but readers hold it.
+  };
+
   Result<> reserve(Call& call, const Put& put, Time until);
-  Result<> reserve_in_turn(Call& call, const Put& put, Time until, Members members,
-                           std::optional<Time> met_full);
+  Result<Promises> ask_for_promises(Call& call, const Put& put, Time until, const Members& members);
+  Result<> await_promise(Call& call, const Put& put, Time until, Time met_full,
+                         const Members& awaited);
+  Result<bool> take_room(Call& call, const Members& members, const wire::Reserve& request);
   Result<> ask_for_slot(Call& call, const Put& put, Time until, uint16_t member);
   void hold(const Put& put, uint16_t member);
   void give_back(absl::FunctionRef<bool(const Held&)> chosen);

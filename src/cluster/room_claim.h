@@ -30,10 +30,10 @@ OpenRoom open_room(const store::Store& store);
 
 class RoomClaim {
  public:
-  RoomClaim(uint64_t size, store::Store& store)
+  RoomClaim(uint64_t size, store::Store& store, const OpenRoom& open)
       : size_(size),
         watch_(std::make_unique<store::Newcomers::Watch>(store.newcomers())),
-        open_(open_room(store)),
+        open_(open),
         open_at_first_(open_) {}
 
   // Call whenever room may have been freed, and before allows().

@@ -62,7 +62,7 @@ std::optional<store::Room> RoomQueue::take(store::Evictor& evictor, uint64_t id,
   std::optional<store::Room> room =
       unpromised ? store_.reserve(size, evictor, effort) : std::nullopt;
   if (!room && unreserved.must_reserve != nullptr && !(unpromised && unreserved.may_evict))
-    *unreserved.must_reserve = size <= open_room(store_).back();
+    *unreserved.must_reserve = size <= open_to_others().back();
   if (room) repay(evictor, store::footprint(size));
   if (!room || !shared) return room;
   const Lock lock(mutex_);
@@ -78,6 +78,18 @@ std::optional<store::Room> RoomQueue::take(store::Evictor& evictor, uint64_t id,
 void RoomQueue::share_with_repair(uint64_t size) {
   if (clock_.now() < share_until_)
     set_aside_ = std::min<uint64_t>(set_aside_ + store::footprint(size), repair_wants_);
+}
+
+void RoomQueue::share_with_repair(const Request& served) {
+  const auto promised = promises_.find(served.id);
+  if (promised != promises_.end() && promised->second.awaited_by) return;  // It has done so.
+  if (served.held_up_since != kNever) {
+    const Time now = clock_.now();
+    const Duration waited =
+        std::clamp(now - served.held_up_since, kShortestSharing, kLongestSharing);
+    share_until_ = std::max(share_until_, now + waited);
+  }
+  share_with_repair(served.size);
 }
 
 void RoomQueue::set_repair_wants(uint64_t bytes) {
@@ -96,10 +108,10 @@ void RoomQueue::repay(store::Evictor& evictor, uint64_t taken) {
 }
 
 void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, Waiter waiter) {
-  if (request.only_ask) return answer_question(request, waiter);
+  if (request.only_ask && request.held_up <= 0s) return answer_question(request, waiter);
   // Evicting for a large put takes milliseconds. Where room is plentiful, no one need wait for it,
   // unless they take most of what it frees. It then joins the queue, which holds them back.
-  const bool plenty = waiting_ == 0 && repair_wants_ == 0 &&
+  const bool plenty = !request.only_ask && waiting_ == 0 && repair_wants_ == 0 &&
                       request.size < store_.usage().evictable / kPlenty && !holds(request.id) &&
                       leaves_promised(request.size);
   const bool surveyed = surveys_.end(request.id, request.size);
@@ -119,19 +131,20 @@ void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, W
                                                  request.size,
                                                  clock_.now() + request.wait,
                                                  std::move(waiter),
-                                                 {request.size, store_},
+                                                 {request.size, store_, open_to_others()},
                                                  clock_.now(),
-                                                 ++requests_});
+                                                 ++requests_,
+                                                 request.only_ask});
   last->effort.few_enough_pieces = surveyed;
   if (request.held_up > 0s)
     last->held_up_since = last->asked_at - std::min(request.held_up, kLongestSharing);
   recount();
   if (!try_to_serve(evictor, last)) {
-    if (last->stage != Stage::kEvicting) end_promise(request.id);
     if (last->stage == Stage::kWaiting)
       last->held_up_since = std::min(last->held_up_since, last->asked_at);
     if ((request.wait > 0s || last->stage == Stage::kEvicting) && queue_.size() <= kMaxWaiting)
       return;
+    end_promise(request.id);
     last->waiter.reply(wire::Status::kFull, 0, why_full(store_, request.size));
   }
   queue_.erase(last);
@@ -141,26 +154,54 @@ void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, W
 void RoomQueue::answer_question(const wire::Reserve& request, const Waiter& waiter) {
   const Lock lock(mutex_);
   if (holds_locked(request.id)) return waiter.reply(wire::Status::kOk);
-  end_promise(request.id);
-  if (request.size > open_room(store_).back() ||
-      !may_pass(queue_.end(), request.size, Obstacle::kKeep))
-    return deny_room(store_, request, waiter);
-  if (!leaves_promised(request.size)) {
-    if (request.wait > 0s) return deny_room(store_, request, waiter);
-    return waiter.reply(wire::Status::kBusy, 0, "the room that is left is promised to other puts");
+  if (!is_promised(request.id, request.size)) {
+    end_promise(request.id);
+    if (request.size > open_to_others().back() ||
+        !may_pass(queue_.end(), request.size, Obstacle::kKeep))
+      return deny_room(store_, request, waiter);
+    if (!leaves_promised(request.size)) {
+      if (request.wait > 0s) return deny_room(store_, request, waiter);
+      return waiter.reply(wire::Status::kBusy, 0,
+                          "the room that is left is promised to other puts");
+    }
   }
-  if (request.size > 0 && promises_.size() < kMaxWaiting) {
-    promises_[request.id] = {store::footprint(request.size),
-                             clock_.now() + std::min(hold_, kLongestPromise)};
-    promised_ += store::footprint(request.size);
+  promise(request.id, request.size);
+  if (request.size > open_room(store_).back()) {
+    if (request.wait == 0s) return deny_room(store_, request, waiter);
+    return waiter.reply(wire::Status::kStale, 0, "the room that was promised has been leased");
   }
   if (!store_.may_need_too_many_pieces(store::footprint(request.size)))
     return waiter.reply(wire::Status::kOk);
   if (!surveys_.ask(request, waiter)) end_promise(request.id);
 }
 
+void RoomQueue::promise(uint64_t id, uint64_t size, std::shared_ptr<Outlet> awaited_by) {
+  if (!is_promised(id, size)) {
+    end_promise(id);
+    if (size == 0 || promises_.size() >= kMaxWaiting) return;
+    promised_ += promises_[id].bytes = store::footprint(size);
+  }
+  Promise& made = promises_[id];
+  if (awaited_by && !std::exchange(made.awaited_by, std::move(awaited_by))) awaited_ += made.bytes;
+  made.deadline = clock_.now() + (made.awaited_by ? hold_ : std::min(hold_, kLongestPromise));
+}
+
+bool RoomQueue::is_promised(uint64_t id, uint64_t size) const {
+  const auto found = promises_.find(id);
+  return found != promises_.end() && found->second.bytes == store::footprint(size);
+}
+
 void RoomQueue::end_promise(uint64_t id) {
-  if (const auto promise = promises_.extract(id)) promised_ -= promise.mapped().bytes;
+  const auto ended = promises_.extract(id);
+  if (!ended) return;
+  promised_ -= ended.mapped().bytes;
+  if (ended.mapped().awaited_by) awaited_ -= ended.mapped().bytes;
+}
+
+OpenRoom RoomQueue::open_to_others() const {
+  OpenRoom open = open_room(store_);
+  open.back() -= std::min<uint64_t>(open.back(), awaited_);
+  return open;
 }
 
 bool RoomQueue::leaves_promised(uint64_t size) const {
@@ -175,6 +216,7 @@ bool RoomQueue::resume(const wire::Reserve& request, Waiter& waiter) {
   queued.asked_at = clock_.now();
   queued.deadline = queued.asked_at + request.wait;
   queued.waiter = std::move(waiter);
+  queued.only_ask = request.only_ask;
   queued.answered = false;
   return true;
 }
@@ -289,9 +331,17 @@ bool RoomQueue::may_pass(std::list<Request>::iterator end, uint64_t size, Obstac
 
 // A reservation does not say how long its value will stay.
 bool RoomQueue::try_to_serve(store::Evictor& evictor, std::list<Request>::iterator request) {
-  if (request->stage != Stage::kWaiting || !may_pass(request, request->size, Obstacle::kKeep))
+  if (request->stage != Stage::kWaiting) return false;
+  if (!is_promised(request->id, request->size) &&
+      !(may_pass(request, request->size, Obstacle::kKeep) && leaves_promised(request->size)))
     return false;
-  if (!promises_.contains(request->id) && !leaves_promised(request->size)) return false;
+  if (request->only_ask) {
+    if (request->size > open_room(store_).back()) return false;
+    share_with_repair(*request);
+    promise(request->id, request->size, request->waiter.outlet);
+    if (!request->answered) request->waiter.reply(wire::Status::kOk);
+    return true;
+  }
   request->began = clock_.now();
   store::Effort effort{.victims = kLockedVictims,
                        .few_enough_pieces = request->effort.few_enough_pieces};
@@ -302,12 +352,7 @@ bool RoomQueue::try_to_serve(store::Evictor& evictor, std::list<Request>::iterat
 bool RoomQueue::conclude(Request& request, std::optional<store::Room> room, store::Effort effort) {
   const Time now = clock_.now();
   if (room) {
-    if (request.held_up_since != kNever) {
-      const Duration waited =
-          std::clamp(now - request.held_up_since, kShortestSharing, kLongestSharing);
-      share_until_ = std::max(share_until_, now + waited);
-    }
-    share_with_repair(request.size);
+    share_with_repair(request);
     grant(request.id, std::move(*room), request.waiter.outlet);
     if (!request.answered) request.waiter.reply(wire::Status::kOk);
     return true;
@@ -344,7 +389,8 @@ void RoomQueue::evict_for_waiter(store::Evictor& evictor) {
     evicting_for_ = evicting ? request->size : 0;
     debt_ = 0;
     if (request == queue_.end()) return;
-    if (!may_pass(request, request->size, Obstacle::kKeep)) {
+    if (!is_promised(request->id, request->size) &&
+        !may_pass(request, request->size, Obstacle::kKeep)) {
       request->stage = Stage::kWaiting;
       return;
     }
@@ -377,15 +423,15 @@ void RoomQueue::choose_smaller() {
 void RoomQueue::serve_locked(store::Evictor& evictor) {
   if (queue_.empty()) return;
   const Time now = clock_.now();
-  OpenRoom open = open_room(store_);
+  OpenRoom open = open_to_others();
   const size_t most = std::exchange(reach_, kClaims);
   size_t passed = 0;
   for (auto request = queue_.begin(); request != queue_.end() && passed < most;) {
     if (request->waiter.outlet->closed()) {
       request = dequeue(request);
-    } else if (request->size <= open.back() && try_to_serve(evictor, request)) {
+    } else if (request->size <= open.back() + awaited_ && try_to_serve(evictor, request)) {
       request = dequeue(request);
-      open = open_room(store_);
+      open = open_to_others();
       for (auto earlier = queue_.begin(); earlier != request && passed <= kClaims; ++earlier)
         earlier->claim.update(open, now);
     } else {
@@ -395,9 +441,9 @@ void RoomQueue::serve_locked(store::Evictor& evictor) {
   }
   for (size_t i = 0; i < smaller_.size();) {
     const auto other = smaller_[i];
-    if (other->size <= open.back() && try_to_serve(evictor, other)) {
+    if (other->size <= open.back() + awaited_ && try_to_serve(evictor, other)) {
       dequeue(other);
-      open = open_room(store_);
+      open = open_to_others();
     } else {
       other->claim.update(open, now);
       ++i;
@@ -410,11 +456,10 @@ void RoomQueue::expire() {
   if (waiting_ == 0 && holding_ == 0 && promised_ == 0) return;
   const Lock lock(mutex_);
   const Time now = clock_.now();
-  absl::erase_if(promises_, [&](const auto& entry) {
-    if (now < entry.second.deadline) return false;
-    promised_ -= entry.second.bytes;
-    return true;
-  });
+  for (auto next = promises_.begin(); next != promises_.end();) {
+    const auto& [id, made] = *next++;
+    if (now >= made.deadline || (made.awaited_by && made.awaited_by->closed())) end_promise(id);
+  }
   for (auto request = queue_.begin(); request != queue_.end();) {
     const Duration silence = now - request->asked_at;
     const bool evicting = request->stage == Stage::kEvicting;
@@ -426,7 +471,9 @@ void RoomQueue::expire() {
       request = dequeue(request);
       continue;
     }
-    const Duration renewal = hold_ / kRenewalsInAHold;
+    // One that is about to evict has promises elsewhere that it has not waited for.
+    const Duration renewal =
+        (request->only_ask ? hold_ : std::min(hold_, 2 * kLongestPromise)) / kRenewalsInAHold;
     if (!request->answered &&
         silence >= (evicting ? std::min(renewal, kProgressInterval) : renewal)) {
       LH_PROBE("room.told_to_ask_again");

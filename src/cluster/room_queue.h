@@ -5,7 +5,8 @@
 //
 // Room is promised before it is reserved. A promise evicts nothing, and no other put may take its
 // bytes. So a put that every copy has promised room can evict on one and not be refused by the
-// next.
+// next. A question that has been held up waits its turn like any request, and is served with a
+// promise. To other puts, those bytes are then as good as being written.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -93,6 +94,7 @@ class RoomQueue {
     RoomClaim claim;
     Time asked_at;
     uint64_t number = 0;    // They rise along the queue.
+    bool only_ask = false;  // It waits for a promise.
     bool answered = false;  // With kStale. It is then in `answered_`.
     Stage stage = Stage::kWaiting;
     store::Effort effort;  // What its last step has left for the next.
@@ -113,12 +115,18 @@ class RoomQueue {
   struct Promise {
     uint64_t bytes;
     Time deadline;
+    std::shared_ptr<Outlet> awaited_by;  // If it was waited for.
   };
 
   std::atomic<uint32_t>& reservations_like(uint64_t id) {
     return reservations_by_id_[id * 0x9e3779b97f4a7c15 >> (64 - kIdBits)];
   }
   bool may_hold(uint64_t id) { return holding_ > 0 && reservations_like(id) > 0; }
+  // Makes or renews it.
+  void promise(uint64_t id, uint64_t size, std::shared_ptr<Outlet> awaited_by = nullptr)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool is_promised(uint64_t id, uint64_t size) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  OpenRoom open_to_others() const;  // Without the promises that were waited for.
   void end_promise(uint64_t id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool leaves_promised(uint64_t size) const;
   bool holds_locked(uint64_t id) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -141,6 +149,7 @@ class RoomQueue {
   bool conclude(Request& request, std::optional<store::Room> room, store::Effort effort)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void share_with_repair(uint64_t size) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void share_with_repair(const Request& served) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void repay(store::Evictor& evictor, uint64_t taken);
   void answer_question(const wire::Reserve& request, const Waiter& waiter);
   void choose_smaller() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -172,6 +181,7 @@ class RoomQueue {
       Obstacle::kKeep};                      // No claim holds back a less lasting put.
   std::atomic<bool> about_to_serve_{false};  // A thread waits for the lock, to do that.
   std::atomic<uint64_t> promised_{0};        // The bytes of `promises_`.
+  std::atomic<uint64_t> awaited_{0};         // Of those that were waited for.
   std::atomic<uint64_t> repair_wants_{0};
   // The size that the timer evicts for, if any. Other puts must not live on what it frees.
   std::atomic<uint64_t> evicting_for_{0};

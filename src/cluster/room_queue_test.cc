@@ -500,7 +500,9 @@ TEST_F(Rooms, WhatIsPromisedToOnePutGoesToNoOther) {
   clock_.advance(2s);
   rooms_.expire();
   rooms_.serve(evictor_);
-  EXPECT_EQ(unpromised->status, wire::Status::kOk);
+  EXPECT_TRUE(rooms_.holds(4));
+  EXPECT_EQ(unpromised->status, wire::Status::kStale);  // So that its client renews its slot.
+  EXPECT_EQ(reserve(4, kMemory / 2)->status, wire::Status::kOk);
 }
 
 TEST_F(Rooms, ALargePutIsNotStarvedBySmallOnesThatTakeWhatItEvicts) {

@@ -390,7 +390,7 @@ struct Reserve {
   uint64_t id = 0;  // Of the write that will use the room.
   uint64_t size = 0;
   Duration wait{0};
-  bool only_ask = false;   // For a promise of room that is there now. Nothing is evicted or queued.
+  bool only_ask = false;   // For a promise of room. Nothing is evicted. It queues only if held up.
   bool tentative = false;  // As in a Put.
   Duration held_up{0};     // How long ago it first found no room on some copy, or 0.
   LH_FIELDS(m.id, m.size, m.wait, m.only_ask, m.tentative, m.held_up)

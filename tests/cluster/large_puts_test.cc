@@ -187,7 +187,8 @@ TEST_F(LargePuts, KeepTheRoomThatTheyHaveWaitedForWhileTheyWaitAtTheOtherCopy) {
   ASSERT_TRUE(eventually([&] { return hold_room(second) && stat(second, "room_waiters") == 1; }));
   for (const Time end = boot_time() + 1500ms; boot_time() < end;) {
     ASSERT_TRUE(hold_room(second));
-    ASSERT_EQ(stat(first, "writing_bytes"), kShard);
+    ASSERT_FALSE(hold_room(first));
+    ASSERT_EQ(stat(first, "room_waiters"), 0U);
   }
   rivals[second].call(wire::Cancel{1});
   waiting.get();
@@ -203,6 +204,28 @@ TEST_F(LargePuts, ThatEitherCopyRefusesEvictNothingOnTheOther) {
     EXPECT_EQ(error_code(client_->put("large", as_bytes(test_value(0, 16 * kMiB)))), Errc::kFull);
     EXPECT_EQ(total("evictions"), evictions);
     rival.call(wire::Cancel{1});
+  }
+}
+
+TEST_F(LargePuts, ThatWaitAtOneCopyWhileTheOtherFillsEvictNothing) {
+  start(2, {"--memory", "32MiB", "--stall-timeout", "1h"});
+  for (const size_t first : {0, 1}) {
+    for (uint64_t i = 0; i < 12; ++i) put(numbered("plain", i), test_value(i, kMiB));
+    const Raw early(nodes_[first]->address(), wire::Role::kControl);
+    const Raw late(nodes_[1 - first]->address(), wire::Role::kControl);
+    ASSERT_EQ(early.call(wire::Reserve{1, 16 * kMiB}).header.status, wire::Status::kOk);
+    const uint64_t evictions = total("evictions");
+    auto waiting = std::async([&] { put("large", test_value(0, 24 * kMiB), {.wait = kPatience}); });
+    ASSERT_TRUE(eventually([&] { return stat(first, "room_waiters") == 1; }));
+    ASSERT_TRUE(eventually([&] {
+      return late.call(wire::Reserve{2, 16 * kMiB}).header.status == wire::Status::kOk;
+    }));
+    early.call(wire::Cancel{1});
+    ASSERT_TRUE(eventually([&] { return stat(1 - first, "room_waiters") == 1; }));
+    EXPECT_EQ(total("evictions"), evictions);
+    late.call(wire::Cancel{2});
+    waiting.get();
+    must(client_->remove("large"));
   }
 }
 
