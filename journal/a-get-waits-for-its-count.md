@@ -22,25 +22,37 @@ None of these was built:
 | A process that outlives the reader and sends its counts | It ends with the container |
 
 An earlier entry rejected waiting, because a get that is cancelled during the wait loses its value. So the wait cannot be cancelled. In Python it is made where the
-count was made before, once the value has arrived. It lets go of the GIL and runs no signal handler. Ctrl-C only ends it early.
+count was made before, once the value has arrived. It lets go of the GIL and runs no signal handler. Ctrl-C used to end it early, which handed over a value that had not counted. It now takes effect afterwards.
 
 If no head takes the count for the whole `timeout`, the reader cannot know whether it was taken. Failing the call could lose the object, so the call returns, and the client goes on sending.
 While that lasts, leases from before it get one attempt each. Otherwise a thousand that are dropped in turn would each wait for the same dead node.
 
 ## Event loops
 
-At first an awaited get blocked its loop for that wait, failovers included (`python/a_count_blocks_the_event_loop`). While a count cannot be taken back, only two of these three can hold:
+While a count cannot be taken back, only two of these three can hold:
 
 | Design | The loop is free | A cancellation uses no read | Counted on return |
 |---|---|---|---|
-| Block (commit "Wait for a read to count before its call returns") | No | Yes | Yes |
+| **Block** | No | Yes | Yes |
 | Await the count, and put a cancellation off (not built) | Not in `with lease:` | No: `for task in pending: task.cancel()` drops the value, with no fault at all | Yes |
-| **A task of the client waits, and the loop's end waits for it** | Yes | Yes | Sent on return |
+| A task of the client waits, and the loop's end waits for it (commit "Count an event loop's reads in the background, and wait for them at its end") | Yes | Yes | Sent on return |
 
-The last fails only by delivering twice, and only if the process ends inside its loop while the first attempt fails. `asyncio.run` closes asynchronous generators after its last task, so one of those does the waiting, and no task is added to the program's.
+We blocked at first, then chose the last, and have gone back. A process that ended inside its loop while a node failed had its objects delivered again
+(`python/exit_inside_an_event_loop_forgets_reads`), and a fault may cost time but not an answer. The price is that a node which fails between a read and its count holds the loop until the failover, or for the `timeout`.
+The case that forbade this, `a_count_blocks_the_event_loop`, required a get to return while its only node was paused, which is the fault itself. The new case makes the same pause in the same four ways, and requires the opposite.
 
-The loop does wait for the client's thread to write the count, for at most 50 ms. With 1 ms, 16 of 75 processes that called `os._exit` straight after a get left their object; with 50 ms, none of 75 did, as in the last release.
-The hand-off is slower than that release's direct write. On four busy Zen 5 cores, 64 tasks got 5,600, 16,300 and 10,900 objects a second (with a 60 µs spin, since removed), against 8,700, 15,100 and 12,100 when blocking, and 9,700, 44,400 and 23,100 in the release. A batch shares one hand-off.
+Blocking for 50 ms and then awaiting was not built: a cancellation during a failover would lose the object, which is worse than delivering it twice.
+Nor was a replicated reservation before the hand-over. If it lapses into a count, a cancelled reader that exits loses the object. If it lapses into nothing, it has changed nothing.
+
+The background design was no faster, since the loop had to wait for another thread to write the count. With a wait of 1 ms, 16 of 75 processes that called `os._exit` straight after a get left their object; with 50 ms, none did.
+On four busy Zen 5 cores, 64 tasks got 5,600, 16,300 and 10,900 objects a second with it, against 8,700, 15,100 and 12,100 when blocking, and 9,700, 44,400 and 23,100 in 0.3.0, which did not wait.
+
+## An outage that outlasts the timeout
+
+A reader sends its count and hears nothing. Either the count was lost, or it was taken and the answer was lost, and the two look the same to it.
+If the call fails, the second case has consumed an object that nobody saw. If it returns, the first has handed over a value that has not counted.
+More messages only move the doubt to the last of them. So no call that ends in bounded time can rule out both.
+Waiting for ever would hang any program whose cluster has gone, even in a destructor. The call therefore returns its value, which at worst is delivered again.
 
 ## A lease that failed while etcd had no leader
 

@@ -3,10 +3,9 @@
 import asyncio
 import contextlib
 import weakref
-from collections.abc import AsyncGenerator
 from typing import Any
 
-from leasehold._native import _CallScope, _LoopCounts, _Mailbox, _PendingCall
+from leasehold._native import _CallScope, _Mailbox, _PendingCall
 
 POLL_SECONDS = 0.002
 
@@ -27,17 +26,6 @@ class Wait(asyncio.Future[None]):
             self.set_result(None)
 
 
-async def _count_in_background(loop: asyncio.AbstractEventLoop) -> AsyncGenerator[None, None]:
-    """`asyncio.run` closes it once every task has ended, and so waits for their reads to count."""
-    counts = _LoopCounts(loop)
-    try:
-        yield
-    finally:
-        counts.close()
-        while counts.any():
-            await asyncio.sleep(POLL_SECONDS)
-
-
 class _Waker:
     """Wakes the coroutines of one loop when their calls want them. The loop keeps it alive."""
 
@@ -46,8 +34,6 @@ class _Waker:
         self._loop = loop
         self._waiting: dict[int, Wait] = {}
         loop.add_reader(self.mailbox.fileno(), self._wake)
-        self._counting = _count_in_background(loop)
-        next(anext(self._counting).__await__(), None)
 
     async def until_ended(self, call: _PendingCall) -> None:
         ended = call.poll()
@@ -71,14 +57,14 @@ class _Waker:
 _wakers: weakref.WeakValueDictionary[int, _Waker] = weakref.WeakValueDictionary()  # By loop.
 
 
-def waker_of(loop: asyncio.AbstractEventLoop) -> _Waker:
+def _waker_of(loop: asyncio.AbstractEventLoop) -> _Waker:
     if (waker := _wakers.get(id(loop))) is None:
         waker = _wakers[id(loop)] = _Waker(loop)
     return waker
 
 
 async def result_of(call: _PendingCall, *, waiting: bool) -> Any:
-    waker = waker_of(asyncio.get_running_loop())
+    waker = _waker_of(asyncio.get_running_loop())
     call.start(waker.mailbox, id(call), waiting)
     try:
         await waker.until_ended(call)

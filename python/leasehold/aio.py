@@ -54,7 +54,6 @@ async def _in_worker(
     scope.begin()
     context = contextvars.copy_context()
     loop = asyncio.get_running_loop()
-    _pending.waker_of(loop)  # So that its reads count in the background.
     done = _pending.Wait(loop=loop)
     done.call = scope
     # The outcome stays out of futures: a traceback keeps those, and would keep a lease too.

@@ -14,29 +14,15 @@ namespace {
 
 thread_local CallScope* worker_scope = nullptr;
 
-thread_local bool awaits_counts = false;
-
 // No signal handler may run meanwhile, since its exception would drop values that have counted.
 void await_counts_without_gil(absl::FunctionRef<void()> wait) {
   if (Py_IsInitialized() == 0 || Unlocked::inside() || PyGILState_GetThisThreadState() == nullptr ||
       PyGILState_Check() == 0)
     return wait();
-  awaits_counts = true;
-  const absl::Cleanup done = [] { awaits_counts = false; };
   Unlocked::run([&] {
     wait();
     return true;
   });
-}
-
-// It leaves the signal for the interpreter.
-bool is_ctrl_c_pending() {
-  bool pending = false;
-  Unlocked::call_python([&] {
-    pending = PyOS_InterruptOccurred() != 0;
-    if (pending) PyErr_SetInterrupt();
-  });
-  return pending;
 }
 
 void raise_if_interrupted() {
@@ -128,8 +114,7 @@ Cancellable::Cancellable() {
 }
 
 bool interrupted() {
-  if (!Unlocked::inside()) return false;
-  return awaits_counts ? is_ctrl_c_pending() : !Unlocked::call_python(raise_if_interrupted);
+  return Unlocked::inside() && !Unlocked::call_python(raise_if_interrupted);
 }
 
 void bind_hand_over(nb::module_& module) {

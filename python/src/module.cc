@@ -5,7 +5,6 @@
 #include "client.h"
 #include "hand_over.h"
 #include "lease.h"
-#include "loop_counts.h"
 #include "pending_call.h"
 #include "returned_reads.h"
 #include "tensor_memory.h"
@@ -20,7 +19,6 @@ NB_MODULE(_native, module) {
   module.attr("_MADV_FREE") = MADV_FREE;
   module.attr("_MADV_HUGEPAGE") = MADV_HUGEPAGE;
   bind_hand_over(module);
-  bind_loop_counts(module);
   bind_returned_reads(module);
   bind_pending_call(module);
   bind_tensor_memory(module);

@@ -46,12 +46,6 @@ Call Call::following_the_map(Core& core, Duration limit) {
   return call;
 }
 
-Call Call::aside() {
-  Call call = following_the_map(*core_, remaining());
-  call.parent_ = this;
-  return call;
-}
-
 Call Call::one_attempt(Duration wait, Duration silence_timeout) {
   silence_timeout = std::min(silence_timeout, core_->options.timeout);
   Call call = in_background(*core_, wait + silence_timeout);

@@ -19,8 +19,6 @@ class Call {
   Call briefly(Duration limit);
   // One in the background that does fetch the map.
   static Call following_the_map(Core& core, Duration limit);
-  // The same, with this call's time, and interrupted with it.
-  Call aside();
   // A part of this call that is never retried, for a caller that has somewhere else to go. After
   // `wait`, it gives up on a node that has been silent for `silence_timeout`.
   Call one_attempt(Duration wait, Duration silence_timeout);

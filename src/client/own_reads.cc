@@ -1,7 +1,6 @@
 #include "client/own_reads.h"
 
 #include <bitset>
-#include <future>
 
 #include "base/error.h"
 #include "client/round.h"
@@ -12,8 +11,6 @@ namespace {
 constexpr Duration kLongestClose = 10s;  // It outlasts a failover or a restart.
 // Otherwise each of a thousand leases that are dropped in turn would wait for the same dead node.
 constexpr Duration kTryInOutage = 100ms;
-constexpr Duration kLongestHandOff = 50ms;  // For a thread to get a core.
-constexpr int kBacklog = 64;  // Of one loop's unanswered hand-offs. More are not waited for.
 
 // One attempt at each count, but for those of a partition that has just refused one.
 class Attempts final : public Conversation {
@@ -67,51 +64,24 @@ class Attempts final : public Conversation {
 };
 
 void deliver_new_counts(Core& core, const Counts::Tickets& tickets) {
-  Call callers(core);
+  Call call = Call::following_the_map(core, core.options.timeout);
   if (core.counts.predate_outage(tickets)) {
-    Call call = callers.briefly(kTryInOutage);
-    return Attempts(call, *core.router.current(), tickets).run(false);
+    Call brief = call.briefly(kTryInOutage);
+    return Attempts(brief, *core.router.current(), tickets).run(false);
   }
-  Call call = callers.aside();
   const Result<> delivered = deliver_counts(call, tickets);
   if (!delivered.ok() && delivered.error().code != Errc::kInterrupted)
     core.counts.note_outage(tickets, boot_time());
-}
-
-void leave_rest_to_janitor(Core& core, const Counts::Tickets& tickets) {
-  if (core.inherited() || core.counts.empty()) return;
-  core.counts.put_back(tickets);
-  core.janitor.look_later();
-}
-
-// It waits for no node, but does let the first attempt leave, in case the process ends next.
-void hand_off(Core& core, const Counts::Tickets& tickets, std::shared_ptr<void> loop) {
-  const bool has_backlog = loop.use_count() > kBacklog;
-  const auto left = std::make_shared<std::promise<void>>();
-  const std::future<void> has_left = left->get_future();
-  auto deliver = [&core, tickets, left, loop = std::move(loop)] {
-    core.helpers.start([left] {  // It runs once this task waits.
-      const rpc::Reactor::Scope reactor;
-      reactor->flush(boot_time());
-      left->set_value();
-    });
-    deliver_new_counts(core, tickets);
-    leave_rest_to_janitor(core, tickets);
-    const auto is_owed = [](Endpoint* node) { return node->releases.has_unsent(); };
-    if (std::ranges::any_of(core.router.endpoints(), is_owed)) core.janitor.wake();
-  };
-  core.helpers.start(std::move(deliver), rpc::Task::kWaiting);
-  if (!has_backlog) has_left.wait_for(kLongestHandOff);
 }
 
 }  // namespace
 
 void await_counts(Core& core, const Counts::Tickets& tickets) {
   if (tickets.empty()) return;
-  if (std::shared_ptr<void> loop = event_loop_of_this_thread(); loop && core.helpers.prepare().ok())
-    return hand_off(core, tickets, std::move(loop));
   around_awaiting_counts([&] { deliver_new_counts(core, tickets); });
-  leave_rest_to_janitor(core, tickets);
+  if (core.inherited() || core.counts.empty()) return;
+  core.counts.put_back(tickets);
+  core.janitor.look_later();
 }
 
 Result<> deliver_counts(Call& call, Counts::Tickets tickets) {

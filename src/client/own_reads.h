@@ -1,9 +1,8 @@
 // Brings a client's counts to the heads.
 //
-// Invariant: whatever makes a read count returns only once the count is acknowledged, unless it is
-// interrupted, or no head takes it for the client's whole timeout. The janitor then goes on sending
-// it, as does any later call of the client that touches the key. An event loop is the exception: a
-// task of the client waits in its place.
+// Invariant: whatever makes a read count returns only once the count is acknowledged, on any thread
+// and whatever interrupts it. Only an outage that outlasts the client's timeout ends the wait. The
+// janitor then goes on sending the count, as does any later call that touches the key.
 #pragma once
 
 #include "client/call.h"
@@ -15,10 +14,6 @@ void await_counts(Core& core, const Counts::Tickets& tickets);
 // That may be called from any destructor. A binding sets this once, to let go of its interpreter.
 inline void (*around_awaiting_counts)(absl::FunctionRef<void()>) =
     [](absl::FunctionRef<void()> wait) { wait(); };
-// A binding sets this once too. What it gives, if anything, is kept by the task that waits instead.
-inline std::shared_ptr<void> (*event_loop_of_this_thread)() = [] {
-  return std::shared_ptr<void>();
-};
 
 // Sends them until each is acknowledged, or the call ends.
 Result<> deliver_counts(Call& call, Counts::Tickets tickets);
