@@ -113,9 +113,7 @@ Cancellable::Cancellable() {
   rpc::this_thread.cancelled = worker_scope != nullptr ? worker_scope->cancellation() : nullptr;
 }
 
-bool interrupted() {
-  return Unlocked::inside() && !Unlocked::call_python(raise_if_interrupted);
-}
+bool interrupted() { return Unlocked::inside() && !Unlocked::call_python(raise_if_interrupted); }
 
 void bind_hand_over(nb::module_& module) {
   follow_main_thread();
