@@ -44,6 +44,18 @@ The caller's own copies look the same: those of `copy.deepcopy` and `torch.load`
 | Not at all | Breaks programs that have no hook anywhere |
 | **If no live module has a hook, an override or a tensor subclass** | The heap is searched once for each such dict, in about 0.2 s on a busy machine, and never for a true state dict. It does not guess which module: in doubt it refuses, and the error says what to pass |
 
+That rule refused a deep copy of one model because another had a hook, though 0.3.0 filled it. A dict that is a copy throughout is now refused only if its
+`_metadata` has the paths of a tree that is related to such a module, and that tree could own one of the entries. Renamed or prefixed entries are still in doubt, and refused.
+
+**What looking at the dict cannot settle.** Take a hook that clones. `dict(model.state_dict())`, meant to update the model, and `{k: v.clone() for k, v in ...}`, meant
+as staging buffers, give equal dicts of unshared tensors beside the same model. A copy whose hook was removed and a deep copy are alike in the same way.
+
+| Option, none of them built | Cost |
+|---|---|
+| Refuse both, if the names are a live model's | Breaks staging buffers, which 0.3.0 documents |
+| Load the model too | Overwrites a model that is still sampling, or a reference model |
+| Wrap `Module.state_dict`, to mark copies as they are made | Tells them apart, but changes PyTorch for the whole process, and misses dicts made before the import |
+
 Testing with real FSDP1 showed that `into=model` had a fault of its own: each rank chose a version alone, though loading is a collective call. Its process group is now the default group.
 
 **Cost.** A fetch into 18,432 small tensors took 2.9 and 3.2 s, against 2.2 and 2.6 s in 0.3.0 (medians of five, on a busy machine).

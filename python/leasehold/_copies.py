@@ -3,7 +3,7 @@
 A true state dict shares each tensor, or its memory, with the module. One that nothing outside the
 dict refers to was made for that dict: by the module, as with FSDP1 or a hook that casts, or by the
 caller, as with `copy.deepcopy`. The tensors do not say which, so they are taken for the caller's
-only if no module in the process could have made them.
+only if no module in the process could have made this dict.
 """
 
 import collections
@@ -43,17 +43,40 @@ def refuse(value: Any) -> None:
 def _made_by_a_module(state: dict[Any, Any]) -> list[Any]:
     if id(state) in _callers or not (copies := _unshared(state)):
         return []
-    if _some_module_may_copy():
+    if _some_module_may_have_made(state, copies):
         gc.collect()  # The answer must not depend on when this last ran.
-        if _some_module_may_copy():
+        if _some_module_may_have_made(state, copies):
             return copies
     _callers[id(state)] = state
     return []
 
 
-def _some_module_may_copy() -> bool:
-    are_hidden = gc.get_freeze_count() > _FROZEN_AT_START
-    return are_hidden or any(map(_may_copy, _instances(sys.modules["torch"].nn.Module)))
+def _some_module_may_have_made(state: Any, copies: list[Any]) -> bool:
+    if gc.get_freeze_count() > _FROZEN_AT_START:  # Modules may be hidden.
+        return True
+    modules = _instances(sys.modules["torch"].nn.Module)
+    suspects = {id(each) for each in modules if _may_copy(each)}
+    paths = {*state._metadata}  # Of every module in the tree that made it.
+    is_whole_copy = len(copies) == sum(_is_plain(key, state[key]) for key in state)
+    if not (suspects and is_whole_copy and "" in paths):  # It may have several modules' entries.
+        return bool(suspects)
+    owners = {str(key).rpartition(".")[0] for key in copies}
+    if not owners <= paths:
+        return True
+    trees = {id(m): dict(_tree(m, "", frozenset())) for m in modules}
+    # A child's hook changes its parent's dict, and a parent may pass on a child's dict, changed.
+    related = {i for tree in trees.values() if suspects & {*tree.values()} for i in tree.values()}
+    names = (trees.get(each, {}).keys() for each in related)
+    return any(each <= paths and each & owners for each in names)
+
+
+def _tree(module: Any, path: str, above: frozenset[int]) -> Iterator[tuple[str, int]]:
+    """Paths and ids. Unlike `named_modules`, it bears cycles and half-built modules."""
+    yield path, id(module)
+    above |= {id(module)}
+    for name, child in [*vars(module).get("_modules", {}).items()]:
+        if child is not None and id(child) not in above:
+            yield from _tree(child, f"{path}.{name}" if path else name, above)
 
 
 def _instances(cls: type) -> list[Any]:

@@ -156,6 +156,19 @@ def test_a_copy_that_the_caller_made_is_filled(client, tmp_path):
         assert torch.equal(into["running_mean"], trainer.running_mean)
 
 
+def test_a_deep_copy_is_filled_though_another_model_has_hooks(client):
+    hooked = torch.nn.ModuleDict({"head": saving_its_weight_as(torch.clone)})
+    trainer, sampler = (torch.nn.ModuleDict({"body": torch.nn.Linear(4, 4)}) for _ in range(2))
+    weights.publish(client, "policy", trainer.state_dict() | hooked.state_dict())
+    into = copy.deepcopy(sampler.state_dict())
+    weights.fetch(client, "policy", into=into)
+    assert torch.equal(into["body.weight"], trainer.body.weight)
+    merged = hooked.state_dict(destination=copy.deepcopy(sampler.state_dict()))
+    for state in [hooked.state_dict(), merged]:
+        with pytest.raises(InvalidArgument, match="is a copy"):
+            weights.fetch(client, "policy", into=state)
+
+
 def jagged(*lengths):
     return torch.nested.as_nested_tensor([torch.ones(n) for n in lengths], layout=torch.jagged)
 
