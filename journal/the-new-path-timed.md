@@ -49,6 +49,19 @@ No Leasehold line counted an object as wrong, failed or lost. memcached's rollou
 At the sustained rates, put p99 was 9.9, 9.7 and 9.9 ms for 0.3.0; 9.0, 8.5 and 8.8 for the new path; and 9.7, 8.3 and 8.4 for memcached.
 Most of the gap in CPU is on the servers' side: about 190 µs against 100.
 
+## Against the baseline
+
+`a63d8f8` took turns with "Format hand_over.cc", which acknowledges each put at once. These are closed loops, and nothing was wrong, failed or lost.
+
+```sh
+bench/peers/compare.sh cluster --gib 30 --only leasehold,memcached --groups 1 --variants reads --older "BASELINE=--fetch-threads 1" --print-only
+```
+
+| Rate (CPU µs) | `a63d8f8` | New path | memcached |
+|---|---|---|---|
+| Independent keys | 69.2, 66.0, 66.8 (418, 421, 421) | 119.1, 109.9, 112.3 (244, 252, 250) | 148.0, 138.5, 143.2 (184, 186, 185) |
+| `reads=` | 56.6, 53.4, 55.4 (521, 532, 528) | 90.5, 85.5, 90.8 (296, 302, 299) | |
+
 ## Bulk acknowledgements, with fixed pairs
 
 They weaken a promise of availability, and [had shown no gain in CPU without pairs](the-last-copy-answers.md). The hope was that a pair's one busy link would change that.
