@@ -1,4 +1,5 @@
 #include "base/checksum.h"
+#include "base/trial.h"
 
 #include <isa-l/crc.h>
 
