@@ -1,5 +1,4 @@
 #include "base/checksum.h"
-#include "base/trial.h"
 
 #include <isa-l/crc.h>
 

@@ -1,7 +1,6 @@
 // Copies and checksums in one pass. Each vector is loaded once, stored, and folded into the CRC by
 // carry-less multiplication, so the checksum costs almost nothing beside the copy.
 #include <array>
-#include "base/trial.h"
 #include <cstring>
 
 #include "base/checksum.h"
@@ -72,7 +71,7 @@ template <typename Width>
   // Multiplying the halves of 128 bits by these moves them one stride further along the message.
   constexpr std::array kFactors{power_of_x(8 * kStride + 31), power_of_x(8 * kStride - 33)};
   // Non-temporal prefetches spare the destination's place in the cache. Intel's allow few at once.
-  const bool passing = trial(5, 0) == 0 && __builtin_cpu_is("amd");
+  const bool passing = __builtin_cpu_is("amd");
   const size_t ahead = std::min(kFetchAhead, from.size());
   const size_t lead = -reinterpret_cast<uintptr_t>(to) % kCacheLine;
   const size_t tail = (from.size() - lead) % kStride;

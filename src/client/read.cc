@@ -1,5 +1,4 @@
 #include "client/read.h"
-#include "base/trial.h"
 
 #include "base/checksum.h"
 #include "base/error.h"
@@ -16,7 +15,7 @@ constexpr uint64_t kLongRead = 4 * kMiB;  // From this much on, the leases are r
 constexpr Duration kFetchTimeout = 3s;
 constexpr int kFetchAttempts = 2;  // A connection can break while its node lives.
 // One TCP stream is often slower than its link, so a read of this much is fetched in two halves.
-#define kWorthTwoStreams trial(3, 2 * kMiB)
+constexpr uint64_t kWorthTwoStreams = 2 * kMiB;
 
 // A read, or half of one. Each is checked in full, with the stamp read after its own bytes.
 struct Part {

@@ -1,5 +1,4 @@
 #include "fetch/transfer.h"
-#include "base/trial.h"
 
 #include <algorithm>
 #include <array>
@@ -14,7 +13,7 @@ namespace {
 // A buffer this large will not be in any cache by the time its owner reads it.
 constexpr uint64_t kUncachedBytes = 16 * kMiB;
 // What one receive asks for, so that it is still in the cache when it is checked.
-#define kReceiveBytes trial(4, 512 * kKiB)
+constexpr uint64_t kReceiveBytes = 512 * kKiB;
 constexpr uint32_t kShortPiece = 512;
 constexpr size_t kPiecesAhead = 8;
 constexpr uint64_t kLateBytes = 128 * kKiB;

@@ -1,5 +1,4 @@
 #include "rpc/connection.h"
-#include "base/trial.h"
 
 #include <absl/cleanup/cleanup.h>
 
@@ -14,7 +13,7 @@ namespace leasehold::rpc {
 namespace {
 
 // How much to queue before sending. A node's ring takes less, so that the node starts sooner.
-#define kWindow trial(2, 512 * kKiB)
+constexpr uint64_t kWindow = 512 * kKiB;
 constexpr uint64_t kRingWindow = 32 * kKiB;
 // With a batch on top, this is within what a node lets one connection have waiting.
 constexpr size_t kMostRequests = 2048;

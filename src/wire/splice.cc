@@ -1,8 +1,6 @@
 #include "wire/splice.h"
-#include "base/trial.h"
 
 #include <fcntl.h>
-#include <sys/socket.h>
 
 #include <array>
 #include <csignal>
@@ -33,7 +31,7 @@ class Pipe {
     if (to() < 0 && pipe2(ends_.data(), O_NONBLOCK | O_CLOEXEC) != 0) return false;
     return fcntl(to(), F_SETPIPE_SZ, kPipeBytes) >= 0;
   }
-  bool narrow() const { return trial(7, 0) != 0 || fcntl(to(), F_SETPIPE_SZ, kPageSize) >= 0; }
+  bool narrow() const { return fcntl(to(), F_SETPIPE_SZ, kPageSize) >= 0; }
 
   // A forked child only forgets its parent's pipe, since the numbers may be other files by now.
   void close() {
@@ -107,17 +105,6 @@ ssize_t Splicer::send(int socket, std::span<const iovec> parts, std::span<const 
   Pages pages = lasting_pages(parts, lasting);
   errno = ENOBUFS;
   if (pages.empty() || pipe == nullptr || !pipe->widen()) return -1;
-  if (uint32_t m[9]; trial(8, 0) != 0) {
-    socklen_t l = sizeof m;
-    getsockopt(socket, SOL_SOCKET, SO_MEMINFO, m, &l);
-    size_t room = std::max<int64_t>(int64_t{m[3]} - m[5], 0) / 16 * 15;
-    errno = EAGAIN;
-    if (room == 0) return -1;
-    for (size_t i = 0; i < pages.size(); ++i) {
-      room -= pages[i].iov_len = std::min(pages[i].iov_len, room);
-      if (room == 0) pages.resize(i + 1);
-    }
-  }
   ssize_t total = 0;
   bool drained = true;
   for (std::span<iovec> rest(pages); !rest.empty() && drained;) {
