@@ -26,6 +26,9 @@ void FreeSpace::link(uint32_t hole) {
   holes_[holes_[hole].next].previous = hole;
   used_bins_[bin / 64] |= uint64_t{1} << bin % 64;
   used_words_ |= 1U << bin / 64;
+  if (bin < last_bin_) return;
+  last_bin_ = bin;
+  largest_ = holes_[hole].extent;
 }
 
 void FreeSpace::unlink(uint32_t hole) {
@@ -33,8 +36,10 @@ void FreeSpace::unlink(uint32_t hole) {
   const size_t bin = bin_of(extent.length);
   holes_[next].previous = previous;
   (previous != 0 ? holes_[previous].next : bins_[bin]) = next;
-  if (previous != 0 || next != 0) return;
-  if ((used_bins_[bin / 64] &= ~(uint64_t{1} << bin % 64)) == 0) used_words_ &= ~(1U << bin / 64);
+  if (previous != 0) return;
+  if (next == 0 && (used_bins_[bin / 64] &= ~(uint64_t{1} << bin % 64)) == 0)
+    used_words_ &= ~(1U << bin / 64);
+  if (bin == last_bin_) find_largest();
 }
 
 void FreeSpace::discard(uint32_t hole) { holes_[hole].next = std::exchange(spare_, hole); }
@@ -109,10 +114,13 @@ std::optional<Extent> FreeSpace::best_fit(uint64_t length) const {
   return holes_[bins_[word * 64 + std::countr_zero(longer)]].extent;
 }
 
-Extent FreeSpace::largest() const {
-  if (used_words_ == 0) return {};
+void FreeSpace::find_largest() {
+  largest_ = {};
+  last_bin_ = 0;
+  if (used_words_ == 0) return;
   const size_t word = std::bit_width(used_words_) - 1;
-  return holes_[bins_[word * 64 + std::bit_width(used_bins_[word]) - 1]].extent;
+  last_bin_ = word * 64 + std::bit_width(used_bins_[word]) - 1;
+  largest_ = holes_[bins_[last_bin_]].extent;
 }
 
 }  // namespace leasehold::store

@@ -24,7 +24,7 @@ class FreeSpace {
   // largest() is long enough.
   std::optional<Extent> best_fit(uint64_t length) const;
   // To within a bin. Empty if there are none.
-  Extent largest() const;
+  Extent largest() const { return largest_; }
   size_t holes() const { return by_edge_.size() / 2; }
 
  private:
@@ -39,6 +39,7 @@ class FreeSpace {
   };
 
   static size_t bin_of(uint64_t length);
+  void find_largest();
   void insert(Extent extent);
   void link(uint32_t hole);
   void unlink(uint32_t hole);
@@ -47,6 +48,9 @@ class FreeSpace {
   std::vector<Hole> holes_{1};
   uint32_t spare_ = 0;  // The first of a list.
   absl::flat_hash_map<uint64_t, uint32_t> by_edge_;
+  // The newest hole of the last bin. Few changes touch that bin, so its lines are cold.
+  Extent largest_;
+  uint32_t last_bin_ = 0;
   uint32_t used_words_ = 0;
   std::array<uint64_t, kWords> used_bins_{};
   std::array<uint32_t, kWords * 64> bins_{};  // The newest hole of each.

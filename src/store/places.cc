@@ -62,29 +62,34 @@ uint32_t Places::new_head() {
   }
   const uint32_t list = spare_heads_.back();
   spare_heads_.pop_back();
-  head(list) = {{kHead + list, kHead + list}};
   return list;
 }
 
-void Places::make_newest(uint32_t list, Time rings) {
-  if (newest_ != 0) timer_heads_[newest_ - kQueues] = queues_[kQueues];
-  if (list != 0) queues_[kQueues] = timer_heads_[list - kQueues];
-  newest_ = list;
-  newest_rings_ = rings;
+void Places::file_newest() {
+  const uint32_t list = std::exchange(newest_, 0);
+  if (list == 0) return;
+  const Time rings = (head(list) = queues_[kQueues]).rings;
+  none_filed_after_ = std::max(none_filed_after_, rings);
+  LH_CHECK(timers_.emplace(rings, list).second);
+  drop_timer_if_empty(list);
 }
 
+// Most leases are released before their shard's next one, which then takes over their timer.
 uint32_t Places::timer_for(Time wake) {
-  if (newest_ != 0 && wake <= newest_rings_ && wake > newest_rings_ - tick_) return newest_;
+  Head& newest = queues_[kQueues];
+  if (newest_ != 0 && wake <= newest.rings && wake > newest.rings - tick_) return newest_;
   const Time rings = (wake + tick_ - 1ns) / tick_ * tick_;
-  const auto [timer, added] = timers_.try_emplace(rings);
-  if (!added) return timer->second;
-  const uint32_t list = timer->second = new_head();
-  const uint32_t last = newest_;
-  head(list).rings = rings;
+  if (rings <= none_filed_after_) {
+    if (const auto timer = timers_.find(rings); timer != timers_.end()) return timer->second;
+  }
+  if (newest_ == 0 || (newest.links.next < kHead && newest.rings != rings)) {
+    file_newest();
+    newest_ = new_head();
+    newest = {{kHead + newest_, kHead + newest_}};
+  }
+  newest.rings = rings;
   none_rings_before_ = std::min(none_rings_before_, rings);
-  make_newest(list, rings);
-  if (last != 0) drop_timer_if_empty(last);
-  return list;
+  return newest_;
 }
 
 // The newest stays, since the next lease would only make it again.
@@ -184,25 +189,24 @@ Object Places::front(Place queue) const {
 
 Object Places::due(Time now) {
   if (now < none_rings_before_) return {};
-  while (!timers_.empty() && timers_.begin()->first <= now) {
+  if (queues_[kQueues].rings <= now) file_newest();
+  if (!timers_.empty() && timers_.begin()->first <= now) {
     const uint32_t list = timers_.begin()->second;
-    if (const uint32_t first = head(list).links.next; first < kHead) {
-      if (links(first).previous != kHead + list) exit_for_links(table_.at(first - 1));
-      return table_.at(first - 1);
-    }
-    make_newest(0, Time(0));  // No other timer is ever empty.
-    drop_timer_if_empty(list);
+    const uint32_t first = head(list).links.next;
+    LH_CHECK(first < kHead);
+    if (links(first).previous != kHead + list) exit_for_links(table_.at(first - 1));
+    return table_.at(first - 1);
   }
-  none_rings_before_ = timers_.empty() ? kNever : timers_.begin()->first;
+  none_rings_before_ = std::min(timers_.empty() ? kNever : timers_.begin()->first,
+                                newest_ == 0 ? kNever : queues_[kQueues].rings);
   return {};
 }
 
 uint64_t Places::leased_bytes_waking_before(Time time) const {
-  uint64_t bytes = 0;
-  for (auto timer = timers_.begin(); timer != timers_.end() && timer->first < time; ++timer) {
-    bytes += (timer->second == newest_ ? queues_[kQueues] : timer_heads_[timer->second - kQueues])
-                 .leased_bytes;
-  }
+  const Head& newest = queues_[kQueues];
+  uint64_t bytes = newest_ != 0 && newest.rings < time ? newest.leased_bytes : 0;
+  for (auto timer = timers_.begin(); timer != timers_.end() && timer->first < time; ++timer)
+    bytes += timer_heads_[timer->second - kQueues].leased_bytes;
   return bytes;
 }
 

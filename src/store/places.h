@@ -75,7 +75,7 @@ class Places {
   }
   Object due(Time now);  // An object whose timer has rung. The caller must move it.
   uint64_t leased_bytes_waking_before(Time time) const;
-  size_t timers() const { return timers_.size(); }
+  size_t timers() const { return timers_.size() + (newest_ != 0 ? 1 : 0); }
   const Occupancy& occupancy() const { return occupancy_; }
 
  private:
@@ -104,7 +104,7 @@ class Places {
   [[noreturn]] void exit_for_links(Object object) const;
   Note& note_of(Object object);
   uint32_t new_head();
-  void make_newest(uint32_t list, Time rings);
+  void file_newest();
   uint32_t timer_for(Time wake);
   void drop_timer_if_empty(uint32_t list);
   void set_queued_at(Object object, QueueTime time);
@@ -118,14 +118,14 @@ class Places {
   Duration tick_;
   Newcomers* newcomers_;
   uint32_t newest_ = 0;  // That timer's list, or 0.
-  Time newest_rings_{0};
+  Time none_filed_after_{0};
   Time none_rings_before_ = kNever;
   std::vector<Note> notes_;  // For each slot.
   // The rest of each queue: objects that joined it out of order, by their times.
   std::array<absl::btree_set<std::pair<QueueTime, uint32_t>>, kQueues> backdated_;
   std::vector<Head> timer_heads_;
   std::vector<uint32_t> spare_heads_;
-  absl::btree_map<Time, uint32_t> timers_;
+  absl::btree_map<Time, uint32_t> timers_;  // All but the newest. None is empty.
 };
 
 }  // namespace leasehold::store
