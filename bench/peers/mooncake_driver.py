@@ -11,7 +11,7 @@ import traceback
 from collections.abc import Callable
 from typing import Any
 
-from mooncake.store import MooncakeDistributedStore  # type: ignore[import-not-found]
+from mooncake.store import MooncakeDistributedStore, ReplicateConfig  # type: ignore[import-not-found]
 
 BUFFER_SIZE = 160 << 20
 MISS, FULL, FAILED = -1, -2, -3
@@ -20,6 +20,8 @@ LEASE_EXPIRED = -707
 
 BatchCall = ctypes.CFUNCTYPE(None, ctypes.c_char_p, ctypes.POINTER(ctypes.c_int64))
 store = MooncakeDistributedStore()
+copies = ReplicateConfig()
+copies.replica_num = int(os.environ.get("MOONCAKE_COPIES", 1))
 alive: list[object] = []  # What C++ holds pointers to.
 
 
@@ -33,7 +35,7 @@ class Driver(ctypes.Structure):
 
 
 def put(keys: list[str], addresses: list[int], sizes: list[int], _: list[int]) -> list[int]:
-    return list(store.batch_put_from(keys, addresses, sizes))
+    return list(store.batch_put_from(keys, addresses, sizes, copies))
 
 
 def read(keys: list[str], addresses: list[int], sizes: list[int], deletes: list[int]) -> list[int]:

@@ -1,5 +1,7 @@
 """`relay` with rollouts of several MiB: six servers, two copies, and clients by TCP."""
 
+from dataclasses import replace
+
 from cluster import FLAT_LRU, relay
 from context import Context, Lines
 from servers import Options, Setup
@@ -19,6 +21,8 @@ def closed_loop(context: Context) -> Lines:
         Setup(store, False, scaled(4), SERVERS, copies=2, extra=extra, relay=clients(12, 16))
         for store, extra in (("leasehold", ""), ("memcached", FLAT_LRU))
     ]
+    # It cannot release a lease, so a longer one would soon hold all of its memory.
+    stores.append(replace(stores[0], store="mooncake", lease_ttl="1s"))
     for turn in range(context.turns):
         for setup in filter(context.wants, stores):
             again = f", turn {turn + 1}" if context.turns > 1 else ""
