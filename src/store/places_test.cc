@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "store/test_store.h"
 
 namespace leasehold::store {
@@ -20,6 +22,28 @@ TEST(Places, ATimerGoesWithItsLastObject) {
   }
   EXPECT_LE(places.timers(), 2);
   EXPECT_EQ(places.due(Time(24h)).id(), held.id());
+}
+
+TEST(Places, TimersRingInTheirTickInWhateverOrderTheyAreSet) {
+  segment::PrivateMemory memory(segment::Geometry::for_memory(kMiB, 0));
+  Table table(memory, 0);
+  Places places(table, 1ms);
+  std::array<Time, 3> wakes{kNever, kNever, kNever};
+  std::array<Object, 3> objects;
+  for (Object& object : objects) object = table.create({.key = "key"}, 0, {});
+  std::mt19937 random(1);
+  for (Time now{0}; now < 20s; now += random() % 3 * 1ms) {
+    const size_t chosen = random() % objects.size();
+    const bool leased = random() % 2 == 0;
+    wakes[chosen] = leased ? now + Duration(1 + random() % 8'000'000) : kNever;
+    places.move(objects[chosen], leased ? Place::kLeased : Place::kRead, wakes[chosen], now);
+    while (const Object due = places.due(now)) {
+      Time& wake = wakes[std::ranges::find(objects, due.id(), &Object::id) - objects.begin()];
+      ASSERT_LE(std::exchange(wake, kNever), now);
+      places.move(due, Place::kRead, kNever, now);
+    }
+    ASSERT_GT(std::ranges::min(wakes), now);
+  }
 }
 
 // Each reading takes a millisecond.
