@@ -1,8 +1,6 @@
 #include "wire/splice.h"
 
 #include <fcntl.h>
-#include <linux/sock_diag.h>
-#include <sys/socket.h>
 
 #include <array>
 #include <csignal>
@@ -17,7 +15,6 @@ namespace {
 
 constexpr int kPipeBytes = kMiB;
 constexpr size_t kCopiesBytes = 128 * kKiB;
-constexpr size_t kOverheadShare = 16;  // A socket counts its segments' bookkeeping too.
 
 // Each thread has one, which is empty and narrow between sends. Wide pipes count against a small
 // allowance for each user, and once that is spent, all the user's new pipes are tiny.
@@ -68,24 +65,6 @@ ssize_t quietly_splice(int pipe, int socket, size_t size, bool more) {
   return sent;
 }
 
-// A little under what it will take now. Pages that it refused would be looked up again, and would
-// cost their pipe.
-size_t room_in(int socket) {
-  std::array<uint32_t, SK_MEMINFO_VARS> memory{};
-  socklen_t size = sizeof memory;
-  if (getsockopt(socket, SOL_SOCKET, SO_MEMINFO, memory.data(), &size) != 0) return SIZE_MAX;
-  const uint32_t limit = memory[SK_MEMINFO_SNDBUF];
-  const size_t room = limit - std::min(limit, memory[SK_MEMINFO_WMEM_QUEUED]);
-  return room - room / kOverheadShare;
-}
-
-std::span<iovec> before(std::span<iovec> pages, size_t size) {
-  size_t count = 0;
-  for (; count < pages.size() && size > 0; size -= pages[count++].iov_len)
-    pages[count].iov_len = std::min(pages[count].iov_len, size);
-  return pages.first(count);
-}
-
 std::span<iovec> after(std::span<iovec> pages, size_t size) {
   for (; !pages.empty() && size >= pages[0].iov_len; pages = pages.subspan(1))
     size -= pages[0].iov_len;
@@ -122,16 +101,13 @@ Splicer::Pages Splicer::lasting_pages(std::span<const iovec> parts, std::span<co
 }
 
 ssize_t Splicer::send(int socket, std::span<const iovec> parts, std::span<const bool> lasting) {
-  const size_t room = room_in(socket);
-  errno = EAGAIN;
-  if (room == 0) return -1;
   Pipe* const pipe = per_thread<Pipe>();
   Pages pages = lasting_pages(parts, lasting);
   errno = ENOBUFS;
   if (pages.empty() || pipe == nullptr || !pipe->widen()) return -1;
   ssize_t total = 0;
   bool drained = true;
-  for (std::span<iovec> rest = before(pages, room); !rest.empty() && drained;) {
+  for (std::span<iovec> rest(pages); !rest.empty() && drained;) {
     const ssize_t taken = vmsplice(pipe->to(), rest.data(), rest.size(), SPLICE_F_NONBLOCK);
     if (taken <= 0) break;
     rest = after(rest, taken);
