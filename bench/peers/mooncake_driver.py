@@ -21,7 +21,7 @@ LEASE_EXPIRED = -707
 BatchCall = ctypes.CFUNCTYPE(None, ctypes.c_char_p, ctypes.POINTER(ctypes.c_int64))
 store = MooncakeDistributedStore()
 copies = ReplicateConfig()
-copies.replica_num = int(os.environ.get("MOONCAKE_COPIES", 1))
+copies.replica_num = int(os.environ.get("MOONCAKE_COPIES", "1"))
 alive: list[object] = []  # What C++ holds pointers to.
 
 
