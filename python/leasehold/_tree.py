@@ -17,6 +17,7 @@ import numpy as np
 from leasehold import _arrays, _codecs
 from leasehold._arrays import Spec
 from leasehold._errors import InvalidArgument
+from leasehold._native import _pack
 
 Path = tuple[Any, ...]
 
@@ -52,6 +53,14 @@ def split(
     """
     splitter = _Splitter(exact, special)
     return Layout(splitter.outline(value, ()), splitter.specs), splitter.arrays
+
+
+def pack(value: Any) -> tuple[bytes, Layout | None, Iterable[Any]]:
+    """Its outer containers and their scalars, as bytes. The rest, if any, is split as one list."""
+    splitter, others = _Splitter(True, None), []
+    packed = _pack(value, lambda part, path: others.append(splitter.outline(part, path, len(path))))
+    layout = Layout({"list": others}, splitter.specs) if others else None
+    return packed, layout, splitter.arrays.values()
 
 
 class _Refused(TypeError):

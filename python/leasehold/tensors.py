@@ -1,7 +1,8 @@
 """Stores NumPy arrays, PyTorch tensors and nested dicts of them under one key, without pickle.
 
-An object is the 4 bytes "LHT1", a little-endian uint32 length, that much JSON, and then each
-array's elements in C order, starting at a multiple of 64 bytes.
+An object is the 4 bytes "LHT2", two little-endian uint32 lengths, the packed nest and the JSON of
+`_tree.pack`, and then each array's elements in C order, starting at a multiple of 64 bytes.
+Earlier releases stored "LHT1", with one length, and the whole value's layout as the JSON.
 """
 
 import functools
@@ -14,15 +15,17 @@ import numpy as np
 
 from leasehold import _arrays, _tree
 from leasehold._errors import InvalidArgument
-from leasehold._native import Client, View, _batch_getter, _getter
+from leasehold._native import Client, View, _batch_getter, _getter, _unpack
 
 __all__ = ["decode", "encode", "encode_parts", "get", "get_many", "put", "put_many"]
 
-_MAGIC = b"LHT1"
-_PREFIX = struct.Struct("<4sI")
+_MAGIC = b"LHT2"
+_PREFIX = struct.Struct("<4sII")
+_OLD_MAGIC, _OLD_PREFIX_SIZE = b"LHT1", 8
 _ALIGNMENT = 64
 _SMALL_PART = 8  # An array is small if the mean of its value's arrays is this many times its size.
 _JSON = json.JSONDecoder(parse_constant=float)  # Each NaN is its own object, and so its own key.
+_TO_JSON = json.JSONEncoder(separators=(",", ":"), check_circular=False)
 _ZEROS = np.zeros(_ALIGNMENT, np.uint8)
 
 
@@ -34,15 +37,16 @@ def encode_parts(value: Any) -> tuple[Any, ...]:
     """A tuple of buffers for `Client.put`. They point into the arrays that are contiguous."""
     if value is None:
         raise TypeError("None cannot be stored, since it would look like a miss")
-    layout, arrays = _tree.split(value)
-    text = json.dumps(layout, separators=(",", ":")).encode()
-    header = _PREFIX.pack(_MAGIC, len(text)) + text
+    packed, layout, arrays = _tree.pack(value)
+    text = _TO_JSON.encode(layout).encode() if layout else b""
+    gap = bytes(_padding(_PREFIX.size + len(packed) + len(text)))
+    header = b"".join([_PREFIX.pack(_MAGIC, len(packed), len(text)), packed, text, gap])
     pieces: list[_arrays.Raw] = []
-    for array in arrays.values():
+    for array in arrays:
         if pieces and (padding := _padding(len(pieces[-1]))):
             pieces.append(_ZEROS[:padding])
         pieces.append(_arrays.to_raw(array))
-    return header + bytes(_padding(len(header))), *(pieces or [_arrays.allocate(0)])
+    return header, *(pieces or [_arrays.allocate(0)])
 
 
 def encode(value: Any) -> tuple[bytes, _arrays.Raw]:
@@ -65,13 +69,24 @@ def decode(buffer: Any) -> Any:
         raise
 
 
+def _read_header(raw: _arrays.Raw) -> tuple[bytes | None, int, int]:
+    """The packed nest, and where the JSON starts and ends."""
+    magic, first, second = _PREFIX.unpack_from(raw.data) if len(raw) >= _PREFIX.size else (0, 0, 0)
+    if magic == _OLD_MAGIC:
+        return None, _OLD_PREFIX_SIZE, _OLD_PREFIX_SIZE + first
+    if magic != _MAGIC:
+        raise InvalidArgument("the object was not stored by leasehold.tensors")
+    start = _PREFIX.size + first
+    return raw[_PREFIX.size : start].tobytes(), start, start + second
+
+
 def _decode(buffer: Any) -> Any:
     raw = np.frombuffer(buffer, np.uint8)
-    if len(raw) < _PREFIX.size or raw[: len(_MAGIC)].tobytes() != _MAGIC:
-        raise InvalidArgument("the object was not stored by leasehold.tensors")
-    end = _PREFIX.size + _PREFIX.unpack_from(raw.data)[1]
+    packed, start, end = _read_header(raw)
     try:
-        layout = _tree.Layout.from_json(_JSON.decode(raw[_PREFIX.size : end].tobytes().decode()))
+        if packed is not None and start == end:
+            return _unpack(packed, [])
+        layout = _tree.Layout.from_json(_JSON.decode(raw[start:end].tobytes().decode()))
         arrays = []
         shares_all = isinstance(buffer, View | memoryview)
         for spec in layout.specs:
@@ -81,7 +96,8 @@ def _decode(buffer: Any) -> Any:
             arrays.append(
                 _arrays.from_raw(spec, raw[start:end] if shares else raw[start:end].copy())
             )
-        return layout.build(arrays)
+        built = layout.build(arrays)
+        return built if packed is None else _unpack(packed, built)
     except (AttributeError, LookupError, RuntimeError, SyntaxError, TypeError, ValueError) as error:
         raise InvalidArgument(f"the object cannot be decoded: {error}") from error
 

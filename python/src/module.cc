@@ -5,6 +5,7 @@
 #include "client.h"
 #include "hand_over.h"
 #include "lease.h"
+#include "packing.h"
 #include "pending_call.h"
 #include "returned_reads.h"
 #include "tensor_memory.h"
@@ -20,6 +21,7 @@ NB_MODULE(_native, module) {
   module.attr("_MADV_HUGEPAGE") = MADV_HUGEPAGE;
   bind_hand_over(module);
   bind_returned_reads(module);
+  bind_packing(module);
   bind_pending_call(module);
   bind_tensor_memory(module);
   bind_view(module);
