@@ -1,0 +1,1 @@
+"""Hundreds of small nodes on one machine, and what each step of their life costs."""
