@@ -274,7 +274,7 @@ uint32_t Registry::inherit(const wire::Handover& handover) {
   for (const wire::Briefed& word : handover.briefed) briefings_->hear(word.partition, word.term);
   if (handover.lease_time > 0s)
     succession_.note_lease_time(handover.node, std::min(handover.lease_time, wire::kMaxDuration));
-  succession_.witness(handover.epoch);
+  if (succession_.is_member(handover.node)) succession_.witness(handover.epoch);
   tend_handovers(now);
   return epoch_;
 }

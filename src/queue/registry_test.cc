@@ -460,6 +460,19 @@ TEST_F(Handovers, ANodeThatAloneHasTheNewMapDeliversNothingThatItTookOver) {
   EXPECT_TRUE(take(1));
 }
 
+TEST_F(Handovers, ANodeThatHasYetToJoinDoesNotShowThatTheOldHeadHasStopped) {
+  map_.members[0].up = false;
+  map_.members.push_back({.id = 98});
+  move_to(1, {1});
+  for (const NodeId newcomer : {98, 99})
+    nodes_[1].inherit({.node = newcomer, .incarnation = newcomer, .epoch = map_.epoch});
+  run(2 * kLeaseTime, true);
+  EXPECT_FALSE(take(1));
+  adopt(2);
+  run(60ms, true);
+  EXPECT_TRUE(take(1));
+}
+
 // Node 0 is cut off, and is an old copy. Node 1 heads the partition, and node 2 is joining it.
 class Merges : public Handovers {
  protected:

@@ -38,6 +38,11 @@ void Succession::adopt(const PartitionMap& map) {
     if (!control::is_large_enough_to_leave_one_out(map)) closed.epoch = 0;
   }
   std::erase_if(lease_times_, [&](const auto& each) { return !map.find(each.first); });
+  members_.clear();
+  for (const Member& member : map.members) {
+    if (!control::is_candidate(member)) members_.push_back(member.id);
+  }
+  std::ranges::sort(members_);
 }
 
 Duration Succession::longest_lease() const {

@@ -40,8 +40,10 @@ class Succession {
   Duration longest_lease() const;
 
   void hear(NodeId from, const wire::Resigned& word, Time now);
-  // Another node has a map of that epoch.
+  // Another member has a map of that epoch. A node that has yet to join is no witness, since the
+  // others vouch without it.
   void witness(uint64_t epoch) { witnessed_ = std::max(witnessed_, epoch); }
+  bool is_member(NodeId node) const { return std::ranges::binary_search(members_, node); }
   bool needs_witness() const;
 
   bool closed(PartitionId partition) const { return closed_.contains(partition); }
@@ -64,6 +66,7 @@ class Succession {
   std::map<std::pair<PartitionId, NodeId>, Term> words_;  // One may come before its map.
   std::vector<Time> unsure_until_ = std::vector<Time>(kPartitions);
   std::map<NodeId, Duration> lease_times_;
+  std::vector<NodeId> members_;  // Sorted.
   uint64_t witnessed_ = 0;
 };
 

@@ -20,8 +20,8 @@ class Program {
   // Spawns `step` after each pause, for as long as `going` holds.
   void repeat(const bool& going, Duration longest_pause, const Action& step);
   bool idle() const { return running_ == 0; }
-  // Spawns the end of the client. Call when it is idle.
   void stop_refusing_maps() { host_.stale_percent = 0; }
+  // Spawns the end of the client. Call when it is idle.
   void close();
 
   // For the plot of a run, whose own thread this does not wait for.
