@@ -13,7 +13,7 @@
 namespace leasehold::cli {
 namespace {
 
-constexpr Duration kReadyPoll = 2ms;
+constexpr Duration kReadyPoll = 2ms;  // At first. It grows with the time waited.
 constexpr Duration kHealthPoll = 200ms;
 
 node::NodeOptions with_secrets(const Settings& settings) {
@@ -49,13 +49,15 @@ void serve(const Settings& settings) {
   catch_stop_signals();
 
   bool announced = false;
+  Duration pause = kReadyPoll;
   do {
     must(node->health());
     if (!announced && node->ready()) {
       print("ready " + node->address() + "\n");
       announced = true;
     }
-  } while (!node->stopped() && pause_unless_stopped(announced ? kHealthPoll : kReadyPoll));
+    pause = announced ? kHealthPoll : std::min(pause + pause / 64, kHealthPoll);
+  } while (!node->stopped() && pause_unless_stopped(pause));
   spdlog::info("stopping");
 }
 

@@ -1,6 +1,6 @@
 add_subdirectory(rpc)
 leasehold_library(control USES leasehold_wire leasehold_etcd_rpc nlohmann_json::nlohmann_json
-                  OpenSSL::SSL PkgConfig::httplib
+                  OpenSSL::SSL PkgConfig::httplib PkgConfig::zstd
                   TEST_USES leasehold_control_fake WITHOUT fake figures)
 
 if(LEASEHOLD_TESTS)

@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "base/probe.h"
 #include "base/units.h"
+#include "control/compression.h"
 
 namespace leasehold::control {
 namespace {
@@ -262,7 +263,8 @@ Transaction store_map(const Keys& keys, const PartitionMap& from, uint64_t log_b
                   .log_bytes = log_bytes,
                   .lineage = to.lineage,
                   .etcd = etcd};
-  transaction.writes = {{keys.head(), wire::encode(head)}, {keys.log(to.epoch), std::move(edit)}};
+  transaction.writes = {{keys.head(), wire::encode(head)},
+                        {keys.log(to.epoch), compress_entry(edit)}};
   return transaction;
 }
 
@@ -291,7 +293,7 @@ Result<PartitionMap> unpack_map(std::string_view packed) {
 Result<PartitionMap> replay(PartitionMap map, const std::vector<Entry>& log) {
   for (const Entry& entry : log) {
     Edit edit;
-    if (!decode_edit(entry.value, edit) || !apply(edit, map)) {
+    if (!decode_edit(expand_entry(entry.value), edit) || !apply(edit, map)) {
       return fail(Errc::kInvalidArgument, "etcd's key {} is damaged", printable(entry.key));
     }
   }

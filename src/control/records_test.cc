@@ -22,6 +22,15 @@ TEST(Records, TheLogReplaysFromAnyEpochAndRefusesDamage) {
   EXPECT_FALSE(replay(first, {{change.key, change.value.substr(1)}}).ok());
 }
 
+TEST(Records, AWholeMapTakesAFewBytesForEachPartitionInEtcd) {
+  const PartitionMap map = cluster_of(60).map();
+  Entry entry = store_map(Keys("test"), {}, 0, map).writes[1];
+  EXPECT_LT(entry.value.size(), 5 * kPartitions);
+  EXPECT_EQ(*replay({}, {entry}), map);
+  entry.value.pop_back();
+  EXPECT_FALSE(replay({}, {entry}).ok());
+}
+
 TEST(Records, TheEditorsNotesAreStored) {
   PartitionMap map = cluster_of(3).map();
   map.members[1].kernel = 7;

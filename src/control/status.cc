@@ -11,6 +11,8 @@
 namespace leasehold::control {
 namespace {
 
+constexpr size_t kMostNamed = 8;  // Otherwise every node would log a line for every other.
+
 struct Totals {
   uint64_t missing = 0;
   uint64_t repairing = 0;
@@ -32,9 +34,13 @@ std::vector<uint64_t> count_waiting(const PartitionMap& map) {
 void log_closed_partitions(const PartitionMap& from, const PartitionMap& to) {
   const std::vector<uint64_t> before = count_waiting(from);
   const std::vector<uint64_t> now = count_waiting(to);
-  for (size_t i = 0; i < now.size(); ++i) {
+  for (size_t i = 0, named = 0; i < now.size(); ++i) {
     const auto was = from.find(to.members[i].id);
     if (now[i] == 0 || (was && before[*was] > 0)) continue;
+    if (++named > kMostNamed) {
+      spdlog::warn("epoch {}: older keys wait for more nodes; see `leasehold stat`", to.epoch);
+      break;
+    }
     spdlog::warn(
         "epoch {}: the older keys of {} partitions wait for the node at {}; start it, or run "
         "`leasehold forget {}` if it is gone for good",
@@ -166,14 +172,20 @@ void log_changes(const PartitionMap& from, const PartitionMap& to) {
   if (from.epoch == 0) {
     return spdlog::info("epoch {}: the cluster has {} members", to.epoch, to.members.size());
   }
+  size_t changed = 0;
   for (size_t i = 0; i < to.members.size(); ++i) {
     const Member& member = to.members[i];
     if (i < from.members.size() && member.changed <= from.epoch &&
         (from.members[i].id != member.id || from.members[i].draining == member.draining)) {
       continue;
     }
-    spdlog::info("epoch {}: node {} at {} is {}", to.epoch, id_text(member.id),
-                 printable(member.address), state_of(member));
+    spdlog::log(++changed <= kMostNamed ? spdlog::level::info : spdlog::level::debug,
+                "epoch {}: node {} at {} is {}", to.epoch, id_text(member.id),
+                printable(member.address), state_of(member));
+  }
+  if (changed > kMostNamed) {
+    spdlog::info("epoch {}: {} more nodes have changed, and {} of {} are up", to.epoch,
+                 changed - kMostNamed, count_up(to), to.members.size());
   }
   if (is_failing_over(from) && !is_failing_over(to)) {
     spdlog::info("epoch {}: no chain waits for a node that is down any more", to.epoch);

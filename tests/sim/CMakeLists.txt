@@ -12,7 +12,8 @@ add_library(simulated OBJECT ${logic} ${src}/control/fake/fake_etcd.cc
 target_compile_definitions(simulated PUBLIC LEASEHOLD_PARTITIONS=8 LEASEHOLD_SHARDS=2
                            LEASEHOLD_RESERVE_FIRST=1000 LEASEHOLD_PAGE_VALUES=2)
 target_compile_options(simulated PUBLIC -O1)
-target_link_libraries(simulated PUBLIC leasehold_wire absl::btree nlohmann_json::nlohmann_json)
+target_link_libraries(simulated PUBLIC leasehold_wire absl::btree nlohmann_json::nlohmann_json
+                      PkgConfig::zstd)
 set_target_properties(simulated PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cc)

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "control/charter.h"
+#include "control/compression.h"
 #include "control/options.h"
 #include "control/records.h"
 #include "control/timing.h"
@@ -76,7 +77,8 @@ Result<Outcome> FakeEtcd::apply(const Transaction& transaction) {
   Outcome outcome{.applied = true, .revision = revision_, .etcd = id_};
   for (const KeyRange& range : transaction.reads) {
     for (const Entry& entry : outcome.reads.emplace_back(read(range)))
-      log_bytes_read_ += entry.key.find("/map/log/") == std::string::npos ? 0 : entry.value.size();
+      log_bytes_read_ +=
+          entry.key.find("/map/log/") == std::string::npos ? 0 : expand_entry(entry.value).size();
   }
   return outcome;
 }
