@@ -34,6 +34,7 @@ void KeyNotes::clear(PartitionId id) {
     bytes_ -= bytes_of(prefixes);
     absl::erase_if(prefixes,
                    [&](auto& each) { return each.second.reset(id / store::kShards).none(); });
+    if (prefixes.size() < prefixes.capacity() / 4) prefixes.rehash(0);
     bytes_ += bytes_of(prefixes);
   }
   std::erase_if(prefixes_, [](const auto& each) { return each.second.empty(); });
