@@ -49,6 +49,30 @@ takes some bits for each key. At a bound, the head can only drop unrelated objec
 Keys now have 64 bits of a strong hash: with 32, a million notes would cover one unrelated key in 4,000. A shard keeps each prefix once, with a bit for each partition.
 By arithmetic, 256 MiB holds at least 13 million keys or 140,000 prefixes.
 
+## Full notes during a repair
+
+One case is left. The notes are full, the absent node's `--rejoin-wait` is over, and it returns before its repair ends. It then drops the plain objects that the head had evicted.
+That is an eviction which takes effect late, and bounded memory forces it.
+
+**It is an eviction.** A returning copy drops a value only if the head lacks it. While the record was unbroken, the head lacked a confirmed value only by a write, a miss or its own eviction.
+So the object is plain, and a full node has already chosen it by the usual rule. P4 allows that. Release 0.3.0 says so twice: "a plain object that one copy has evicted may go
+from the other", and a returning copy drops "all of a partition's if the head can no longer tell".
+
+**No caller can tell it from a quicker repair.** A repair copies what the head has, and its end discards the old copy. Take a run in which the head gives up a partition's notes, and another with
+endless notes in which that partition's repair ends at that instant. The same keys are readable in both from then on. So even endless notes would save these objects only from a race that the node may lose anyway.
+
+**It is forced.** Let the head have M bits, and answer every miss, as the promise of service requires. Clients miss a set of n keys out of U. Once there are more than 2^M such sets, two of them leave the
+same bits, and some key is in one and not in the other. The old copy may hold that key. If it stays, a key that missed comes back in the first run, against P6. So it goes, in the second run too, where nobody asked for it.
+Exact notes need log2(U/n) bits a key at least, about 40 of the 72 that a slot here has. A repair has no bound on its length, so n has none.
+
+| Way round the argument | Why not |
+|---|---|
+| Refuse misses for the length of the repair | It stops a job for minutes, or for good where the repair has no room, to save objects that the repair's end discards |
+| The head remembers the keys that it has evicted, until the other copy says that it has too | Prefixes need the keys' whole text, and the other copy may be the larger, so this has no bound within the head either. It also adds a message to every eviction |
+| Both copies evict together | There are then no notes, and the same objects go sooner and always |
+
+`FullNotes` in `src/cluster/continuity_test.cc` pins the edges, with roles taken from real maps. Nothing goes while the node is awaited, or once it is up again. In between no call waits.
+
 ## What no design saves
 
 While the only copy is away, a get of such a key or a listing of its prefix must answer. It can wait or fail, which breaks the promise of service through a restart. It can say

@@ -146,24 +146,48 @@ TEST_F(Continuity, HoweverManyOtherPrefixesAreListed) {
   EXPECT_EQ(engine_.replica.note_bytes, 0);
 }
 
-TEST_F(Continuity, FullNotesRefuseListingsUntilTheOldCopyIsBeingReplaced) {
-  evict_what_the_other_copy_has();
-  adopt(with_old_copy(2, {in_sync(0), joining(2, 2)}));
-  take_checkpoint();
-  survey(false, Status::kOk, "a");
-  const auto await_old_copy = [&](bool awaited) {
-    Context here = context();
-    engine_.replica.lock(here, id()).partition.role.awaits_old_copy = awaited;
-  };
-  await_old_copy(true);
-  engine_.replica.note_bytes += replication::room_for_notes(engine_.replica);
-  survey(false, Status::kOk, "a/b");
-  survey(false, Status::kBusy, "k");
-  EXPECT_GT(misses_until_refused(2), 2);
-  EXPECT_TRUE(vouches());
-  await_old_copy(false);
-  survey(false, Status::kOk, "k");
+class FullNotes : public Continuity {
+ protected:
+  void SetUp() override {
+    evict_what_the_other_copy_has();
+    other_copy_is({.rejoin_wait = 75s});
+    take_checkpoint();
+    survey(false, Status::kOk, "a");
+    engine_.replica.note_bytes += replication::room_for_notes(engine_.replica);
+  }
+  void other_copy_is(const Member& member) {
+    term_ = 2;
+    const auto map = map_with(with_old_copy(2, {in_sync(0), joining(2, 2)}));
+    map->members[1].up = member.up;
+    map->members[1].rejoin_wait = member.rejoin_wait;
+    adopt_map(map);
+  }
+  void expect_refusal() {
+    survey(false, Status::kOk, "a/b");
+    survey(false, Status::kBusy, "other");
+    EXPECT_GT(misses_until_refused(2), 2);
+    EXPECT_TRUE(vouches());
+  }
+};
+
+TEST_F(FullNotes, CostNothingWhileTheCopyIsAwaited) { expect_refusal(); }
+
+TEST_F(FullNotes, NorOnceItIsBackFromPastItsWait) {
+  other_copy_is({});
+  other_copy_is({.up = true});
+  expect_refusal();
+}
+
+TEST_F(FullNotes, HoldUpNoCallOnceItIsBeingReplacedAndCostOnlyWhatTheHeadHasEvicted) {
+  other_copy_is({});
+  survey(false, Status::kOk, "other");
   EXPECT_FALSE(vouches());
+  const std::string held = next_key();
+  key_ = Key(held);
+  store_as_head();
+  const auto answer =
+      write({.kind = Kind::kCheck, .origin = Origin::kRestore, .version = version_});
+  EXPECT_EQ(answer->version, version_);
 }
 
 TEST_F(Continuity, NotForAKeyThatAListingLeftOut) {

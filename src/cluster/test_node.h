@@ -69,7 +69,9 @@ class OneNode : public testing::Test, public Links {
 
   void adopt(const leasehold::Partition& partition, std::optional<uint16_t> down = {}) {
     term_ = partition.term;
-    const std::shared_ptr<PartitionMap> map = map_with(partition, down);
+    adopt_map(map_with(partition, down));
+  }
+  void adopt_map(const std::shared_ptr<PartitionMap>& map) {
     map->epoch = engine_.replica.epoch() + 1;
     engine_.adopt(map);
     engine_.serve_until(kNever);
