@@ -27,5 +27,11 @@ It was seen once, under `--hosts`. Its trace was not kept, so this rests on the 
 | Give it version 20 | No machine that is left has heard of that version |
 | Keep it | The key goes back in time, which is what the operator asked for. The retry's effect is lost, so the put has one effect in what remains |
 
-The checker already allowed a key to go back at `recover`, but not to another attempt of the same put. It now does, only downwards, and only from a version that this `recover` undid.
-`tests/sim/checker` holds it to that.
+The checker already allowed a key to go back at `recover`, but not to another attempt of the same put. The first change excused any step down from a version that was older than the `recover`.
+That was too wide: it would have passed a merge that dropped the newer version though a copy still had it.
+
+So at each `recover` the simulator now reads the key from the segments of the partition's remaining holders. A put may go back only from a version that none has, and only to the newest that one has.
+The same rule now applies to every read after a `recover`, where any earlier value used to pass. `tests/sim/checker` holds it to both.
+
+20,200 seeds of seven loads passed, with 1,351 reads of an older value after a `recover`. None of them had an earlier attempt come back (the probe `sim.earlier_attempt_recovered`),
+so only those tests reach that excuse.

@@ -33,20 +33,21 @@ std::string describe(const PartitionMap& map) {
   return text;
 }
 
+std::set<NodeId> holders_of(const PartitionMap& map, PartitionId id) {
+  std::set<NodeId> ids;
+  for (const Copy& copy : map.partitions[id].chain) ids.insert(map.members[copy.member].id);
+  for (const Layer& layer : map.partitions[id].dormant) {
+    for (const Copy& copy : layer) ids.insert(map.members[copy.member].id);
+  }
+  return ids;
+}
+
 // The map counts losses without naming them. A partition can have lost a layer only if a holder of
 // that layer, or a copy that was about to become one, is no longer among its holders. One that has
 // waited for an operator is counted as it opens.
 bool may_have_lost(const PartitionMap& from, const PartitionMap& to, PartitionId id) {
-  const auto holders = [id](const PartitionMap& map) {
-    std::set<NodeId> ids;
-    for (const Copy& copy : map.partitions[id].chain) ids.insert(map.members[copy.member].id);
-    for (const Layer& layer : map.partitions[id].dormant) {
-      for (const Copy& copy : layer) ids.insert(map.members[copy.member].id);
-    }
-    return ids;
-  };
-  const std::set<NodeId> before = holders(from);
-  const std::set<NodeId> after = holders(to);
+  const std::set<NodeId> before = holders_of(from, id);
+  const std::set<NodeId> after = holders_of(to, id);
   return has_lost_layer(from.partitions[id])
              ? !has_lost_layer(to.partitions[id])
              : !std::includes(after.begin(), after.end(), before.begin(), before.end());
@@ -262,8 +263,30 @@ void Fleet::note_reversions(const PartitionMap& next) {
   for (auto& [name, key] : history.keys) {
     const Term term = next.partitions[partition_of(hash_key(name))].term;
     if (!key.losses.empty() && key.losses.back() == world.now())
-      key.reversions.push_back({world.now(), first_version(term)});
+      key.reversions.push_back({world.now(), first_version(term), survivors_of(name, next)});
   }
+}
+
+// It reads the segments, since a holder may be down.
+std::set<Version> Fleet::survivors_of(std::string_view key, const PartitionMap& map) const {
+  using store::State;
+  const PartitionId id = partition_of(hash_key(key));
+  const std::set<NodeId> holders = holders_of(map, id);
+  std::set<Version> versions;
+  Version published = 0;
+  for (const Machine& machine : machines) {
+    if (!holders.contains(machine.segment->header().node_id)) continue;
+    const store::Table table(*machine.segment, store::shard_of(id));
+    for (uint32_t slot = 0; slot < table.slots_used(); ++slot) {
+      const store::Object entry = table.at(slot);
+      if (entry.state() == State::kFree || entry.state() == State::kHidden ||
+          !table.intact(entry) || entry.key() != key)
+        continue;
+      versions.insert(entry.version());
+      if (entry.state() != State::kStaged) published = std::max(published, entry.version());
+    }
+  }
+  return {versions.lower_bound(published), versions.end()};
 }
 
 void Fleet::overhear(const Machine& machine, std::string_view requests, std::string_view replies) {

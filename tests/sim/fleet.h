@@ -93,6 +93,7 @@ class Fleet {
   void follow_map();
   void note_loss(const std::function<bool(PartitionId)>& lost);
   void note_reversions(const PartitionMap& next);
+  std::set<Version> survivors_of(std::string_view key, const PartitionMap& map) const;
   bool goes_back() const { return (map_.cluster & 2) != 0; }
   void expire_leases();
 

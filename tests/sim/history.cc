@@ -228,6 +228,13 @@ class KeyCheck {
       if (step.kind == Kind::kPut && step.began < time && !is_later) earlier.insert(step.value);
       if (step.answer != Answer::kYes || step.ended < time || step.ended >= next) continue;
       if (step.kind == Kind::kGet && earlier.contains(step.value)) returned = step.value;
+      if (step.kind == Kind::kGet && step.began > time && step.version != 0 &&
+          step.version < reversion.first_after) {
+        LH_PROBE("sim.read_after_recover");
+        if (!reversion.survivors.contains(step.version))
+          world_.violate("recover: {} lost the newest version that remained: {}", name_,
+                         step.text());
+      }
       if (step.kind != Kind::kGet && is_later) again.ended = std::min(again.ended, step.ended);
     }
     for (Step& get : steps_) {
@@ -322,9 +329,13 @@ std::string Call::text() const {
 }
 
 bool KeyHistory::went_back(Version lost, Version older, Time by) const {
-  return older < lost && std::ranges::any_of(reversions, [&](const Reversion& reversion) {
-           return reversion.at <= by && lost < reversion.first_after;
-         });
+  const auto undid_it = [&](const Reversion& reversion) {
+    return reversion.at <= by && lost < reversion.first_after &&
+           !reversion.survivors.contains(lost) && reversion.survivors.contains(older);
+  };
+  if (older >= lost || std::ranges::none_of(reversions, undid_it)) return false;
+  LH_PROBE("sim.earlier_attempt_recovered");
+  return true;
 }
 
 void check(const History& history, World& world) {

@@ -4,11 +4,12 @@
 // A key is linearizable if its calls have an order, within their times, in which a single register
 // would give the same answers. A call with no answer takes effect once, at any later time, or
 // never. A value may read as missing only with an excuse from before the answer, and must then stay
-// missing, unless an operator goes back to older copies. One earlier value may then return.
+// missing, unless an operator goes back to older copies. The newest value on those may then return.
 #pragma once
 
 #include <deque>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "world.h"
@@ -48,6 +49,8 @@ struct AcknowledgedRead {
 struct Reversion {
   Time at;
   Version first_after;  // A put with this version, or a higher one, was stored since.
+  // The key's newest version on the copies that remained, and any newer that one had only staged.
+  std::set<Version> survivors;
 };
 
 struct KeyHistory {
@@ -64,8 +67,9 @@ struct KeyHistory {
   std::vector<Time> losses;                                 // Counted ones, of the key's partition.
   std::vector<Reversion> reversions;  // Those at which an operator chose the older copies.
 
-  // Whether an operator had by then undone version `lost`, so that `older` may be what is left. The
-  // two may be attempts of one put: a head that is cut off cannot tell if its own was acknowledged.
+  // Whether an operator had by then undone version `lost`, which no copy had, and `older` was left.
+  // They may be attempts of one put: a head that is cut off cannot tell if its own was
+  // acknowledged.
   bool went_back(Version lost, Version older, Time by) const;
 };
 

@@ -7,13 +7,14 @@ namespace leasehold::sim {
 namespace {
 
 // A put is acknowledged with version 20, and its copies are lost at 5 s.
-std::string verdict_on_read(Version version, Time at, bool recovered) {
+std::string verdict_on_read(Version version, Time at, bool recovered,
+                            std::set<Version> survivors = {10}) {
   History history;
   KeyHistory& key = history.keys["k"];
   key.calls = {{Call::Kind::kPut, Call::Answer::kYes, 1s, 2s, 7, 20},
                {Call::Kind::kGet, Call::Answer::kYes, at, at + 1s, 7, version}};
   key.losses = {5s};
-  if (recovered) key.reversions = {{5s, 30}};
+  if (recovered) key.reversions = {{5s, 30, std::move(survivors)}};
   World world(1, false);
   check(history, world);
   return world.violation().substr(0, 4);
@@ -26,6 +27,31 @@ TEST(History, NothingElseGivesAPutASecondVersion) {
   EXPECT_EQ(verdict_on_read(10, 3s, true), "once");
   EXPECT_EQ(verdict_on_read(25, 6s, true), "once");
   EXPECT_EQ(verdict_on_read(40, 6s, true), "once");
+}
+
+TEST(History, RecoverUndoesOnlyWhatNoCopyHas) {
+  EXPECT_EQ(verdict_on_read(10, 6s, true, {10, 20}), "once");
+  EXPECT_EQ(verdict_on_read(10, 6s, true, {20}), "once");
+}
+
+TEST(History, RecoverBringsBackOnlyTheNewestVersionThatIsLeft) {
+  EXPECT_EQ(verdict_on_read(10, 6s, true, {15}), "once");
+  EXPECT_EQ(verdict_on_read(10, 6s, true, {}), "once");
+}
+
+TEST(History, AfterRecoverTheNewestVersionThatIsLeftWins) {
+  for (const Version survivor : {10, 20}) {
+    History history;
+    KeyHistory& key = history.keys["k"];
+    key.calls = {{Call::Kind::kPut, Call::Answer::kYes, 1s, 2s, 7, 10},
+                 {Call::Kind::kPut, Call::Answer::kYes, 3s, 4s, 8, 20},
+                 {Call::Kind::kGet, Call::Answer::kYes, 6s, 7s, 7, 10}};
+    key.losses = {5s};
+    key.reversions = {{5s, 30, {survivor}}};
+    World world(1, false);
+    check(history, world);
+    EXPECT_EQ(world.violation().substr(0, 7), survivor == 10 ? "" : "recover");
+  }
 }
 
 }  // namespace
