@@ -38,7 +38,8 @@ def cluster(
 
 def _command() -> str:
     """The command that was installed with this package, even if its environment is not active."""
-    path = os.pathsep.join([sysconfig.get_path("scripts"), *os.get_exec_path()])
+    beside = str(Path(__file__).parents[1] / "bin")  # After `pip install --target`.
+    path = os.pathsep.join([beside, sysconfig.get_path("scripts"), *os.get_exec_path()])
     if (command := shutil.which("leasehold", path=path)) is None:
         raise FileNotFoundError("the leasehold command is not on the PATH")
     return command

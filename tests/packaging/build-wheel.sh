@@ -13,5 +13,8 @@ pip wheel --quiet --no-deps --no-build-isolation --wheel-dir "$work/plain" "$roo
 auditwheel repair --wheel-dir "$work/repaired" "$work"/plain/*.whl
 wheel unpack --dest "$work/unpacked" "$work"/repaired/*.whl
 python "$root/tests/packaging/add_notices.py" "$work"/unpacked/*
+# auditwheel's launcher looks only in site-packages, so it fails after --target or --user.
+launcher=("$work"/unpacked/*/*.data/scripts/leasehold)
+cat <(echo '#!python') "$root/tests/packaging/launcher.py" >"${launcher[0]}"
 mkdir -p "$folder"
 wheel pack --dest-dir "$folder" "$work"/unpacked/*

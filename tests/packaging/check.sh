@@ -1,6 +1,6 @@
 #!/bin/bash
-# Installs Leasehold as a user would, from a wheel and from a git URL (of the last commit), and runs
-# the main job with each, outside the checkout.
+# Installs Leasehold as a user would, from a wheel, also into a folder, and from a git URL (of the last commit),
+# and runs the main job with each, outside the checkout.
 set -euo pipefail
 root=$(realpath "$(dirname "$0")/../..")
 work=$(mktemp -d)
@@ -13,6 +13,14 @@ install_and_run() {
   "$1/bin/pip" install --quiet --disable-pip-version-check "$2"
   "$1/bin/python" -I "$root/tests/packaging/main_job.py"
   "$1/bin/leasehold" bench relay --duration 1s --memory 256MiB --reads true
+}
+
+# Nothing of it is in an environment, or on the PATH.
+install_in_a_folder_and_run() {
+  python3 -m venv --without-pip bare-env
+  wheel-env/bin/pip --python bare-env install --quiet --disable-pip-version-check --target folder "$1"
+  folder/bin/leasehold --version
+  PYTHONPATH=folder bare-env/bin/python "$root/tests/packaging/main_job.py"
 }
 
 # The wheel may ask of the system only what every manylinux system has.
@@ -44,7 +52,8 @@ CCACHE_BASEDIR=$root "$root/tests/packaging/build-wheel.sh" dist
 install_and_run wheel-env dist/*.whl
 check_libraries
 check_notices
+install_in_a_folder_and_run dist/*.whl
 
 # pip clones into TMPDIR. Relative paths there match the checkout's, so the compiler cache serves.
 TMPDIR=$work CCACHE_BASEDIR=$work install_and_run git-env "git+file://$root"
-echo "2 passed, 0 failed"
+echo "3 passed, 0 failed"
