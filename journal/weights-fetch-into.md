@@ -48,13 +48,33 @@ That rule refused a deep copy of one model because another had a hook, though 0.
 `_metadata` has the paths of a tree that is related to such a module, and that tree could own one of the entries. Renamed or prefixed entries are still in doubt, and refused.
 
 **What looking at the dict cannot settle.** Take a hook that clones. `dict(model.state_dict())`, meant to update the model, and `{k: v.clone() for k, v in ...}`, meant
-as staging buffers, give equal dicts of unshared tensors beside the same model. A copy whose hook was removed and a deep copy are alike in the same way.
+as staging buffers, give equal dicts of unshared tensors beside the same model. No test of the process's state separates two equal states, so any rule treats both alike.
+We first filled both, and listed the first as a known wrong answer.
 
-| Option, none of them built | Cost |
+| Option | Verdict |
 |---|---|
-| Refuse both, if the names are a live model's | Breaks staging buffers, which 0.3.0 documents |
+| Fill both | The model stays stale, with no error. An override of `state_dict` that returns a plain dict hits this with no help from its user |
 | Load the model too | Overwrites a model that is still sampling, or a reference model |
-| Wrap `Module.state_dict`, to mark copies as they are made | Tells them apart, but changes PyTorch for the whole process, and misses dicts made before the import |
+| Wrap `Module.state_dict`, to mark copies as they are made | Changes PyTorch for the whole process, and misses dicts made before the import and copies made by an override |
+| Call the model's `state_dict`, to see whether it copies | With FSDP1 that is a collective call, which would hang |
+| Refuse only tensors that have the model's values | `empty_like` may reuse the memory of a freed copy, so the answer would depend on the allocator |
+| **Refuse both, and let `staging=True` say which it is** | Kept. It breaks staging buffers only beside a model whose author wrote a hook or an override, with an error that names the remedy |
+
+Counting references had to go, since `dict(state)` looked shared for as long as `state` lived. Each storage is now looked for among the live modules, once, and a later fetch
+only checks that the same module still has it. Listing what a model can give found more cases. A tensor that no module holds is refused if:
+
+| Case | Sign |
+|---|---|
+| Any container of a hook's or an override's copies, also those that it keeps and reuses | The name and size of a tensor under such a module. PyTorch's own wrappers are exempt: they only rename |
+| The hook was removed | The module's dict of hooks is empty, but larger than a new one |
+| A plain dict that the model made, under other names | The module can return a dict of its own, and the sizes are its tensors', or some entries are |
+| `model.half()` or `.cuda()` after the dict was made | The tensor still shares a parameter's version counter, which a trial increment shows |
+| The model got new parameters after a fetch into the old ones | The module that had the storage is alive, and no longer has it |
+| FSDP1's shards in another dict | An unshared DTensor beside an FSDP1 module |
+
+**What stays the caller's.** Tensors that the caller copied or renamed, and those kept from before `load_state_dict(assign=True)` and never fetched into, have no tie to any
+module: the process is in the state that `torch.load` into new buffers would leave. So is a plain dict whose model `gc.freeze()` hides, or whose model invents both
+names and sizes. They are filled with the right bytes. Refusing them would refuse all buffers, which are the documented use for engines that are not PyTorch modules.
 
 Testing with real FSDP1 showed that `into=model` had a fault of its own: each rank chose a version alone, though loading is a collective call. Its process group is now the default group.
 

@@ -1,9 +1,9 @@
-"""Notices a module's state dict whose tensors are copies, so that filling it would do nothing.
+"""Refuses a tensor that stands for a model's but has other memory: filling it would do nothing.
 
-A true state dict shares each tensor, or its memory, with the module. One that nothing outside the
-dict refers to was made for that dict: by the module, as with FSDP1 or a hook that casts, or by the
-caller, as with `copy.deepcopy`. The tensors do not say which, so they are taken for the caller's
-only if no module in the process could have made this dict.
+Each storage is looked for once among the live modules, since that takes a search of the heap. One
+that no module holds is a stray: the caller's buffer, or a copy that a model gave. The tensor does
+not say which, so it is filled only if no live module could have given it. The journal's
+weights-fetch-into.md has each rule's reason.
 """
 
 import collections
@@ -12,71 +12,176 @@ import itertools
 import sys
 import weakref
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 from leasehold._arrays import is_tensor
 from leasehold._errors import InvalidArgument
 from leasehold._pairing import is_extra_state
-from leasehold._shards import is_dtensor
+from leasehold._shards import Shard, is_dtensor
 from leasehold._signatures import plain_tensors
 
 _FROZEN_AT_START = 10_000  # Python 3.12 has hundreds of such objects, and PyTorch far more.
+_WRAPPERS = {"_checkpoint_wrapped_module", "_fsdp_wrapped_module", "_orig_mod", "module"}
 
-_callers: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()  # Dicts, by id.
+
+class _Slot(NamedTuple):
+    """Where a module had a storage."""
+
+    module: weakref.ref[Any]
+    name: str
+
+    def has(self, storage: Any) -> bool:
+        if (module := self.module()) is None:
+            return False
+        tensor = module._parameters.get(self.name, module._buffers.get(self.name))
+        return tensor is not None and _storage(tensor) is storage
 
 
-def refuse(value: Any) -> None:
-    """Raises if `value` is such a dict, or has one of the tensors that FSDP1 marks as copies."""
-    if not isinstance(value, dict) or "torch" not in sys.modules:
+# The storages that were accepted. The caller's own have no slot.
+_accepted: weakref.WeakKeyDictionary[Any, _Slot | None] = weakref.WeakKeyDictionary()
+
+
+def refuse(state: Any, arrays: list[Any]) -> None:
+    """Raises if `state`, whose local arrays are `arrays`, may have a copy that a model gave."""
+    if "torch" not in sys.modules or all(map(_is_accepted, arrays)):
         return
-    copies = [key for key in value if hasattr(value[key], "_has_been_cloned")]
-    if hasattr(value, "_metadata"):  # Of `Module.state_dict`.
-        copies = copies or _made_by_a_module(value)
-    if copies:
-        raise InvalidArgument(
-            f"{copies[0]!r} in this state dict is a copy, as with FSDP1 or a hook that casts, so "
-            "filling it would not change the model: pass into=model. To fill the copies and load "
-            "them yourself, pass {name: tensor.detach() for name, tensor in state.items()}"
-        )
-
-
-def _made_by_a_module(state: dict[Any, Any]) -> list[Any]:
-    if id(state) in _callers or not (copies := _unshared(state)):
-        return []
-    if _some_module_may_have_made(state, copies):
+    if _search(state, arrays):
         gc.collect()  # The answer must not depend on when this last ran.
-        if _some_module_may_have_made(state, copies):
+        if copies := _search(state, arrays):
+            raise InvalidArgument(
+                f"{copies[0]!r} in this state dict is a copy, as with a hook that casts, FSDP1, "
+                "or a model that has moved since. Filling it would not change the model: pass "
+                "into=model. If these are buffers that you load yourself, pass staging=True"
+            )
+
+
+def _is_accepted(array: Any) -> bool:
+    if not _is_plain(array):
+        return True
+    if (storage := array.untyped_storage()) not in _accepted:
+        return False
+    return (slot := _accepted[storage]) is None or slot.has(storage)
+
+
+def _search(state: Any, arrays: list[Any]) -> list[Any]:
+    """The keys of some copies. If there are none, the state's storages are accepted."""
+    models = _Models(arrays)
+    found: dict[Any, _Slot | None] = {}
+    for container, entries in _groups(state):
+        strays = {k: v for k, v in entries.items() if _storage(v) not in models.slots}
+        if strays and (copies := models.copies_among(strays, entries, container)):
             return copies
-    _callers[id(state)] = state
+        found |= {at: models.slots.get(at) for at in map(_storage, entries.values())}
+    _accepted.update(found)
     return []
 
 
-def _some_module_may_have_made(state: Any, copies: list[Any]) -> bool:
-    if gc.get_freeze_count() > _FROZEN_AT_START:  # Modules may be hidden.
-        return True
-    modules = _instances(sys.modules["torch"].nn.Module)
-    suspects = {id(each) for each in modules if _may_copy(each)}
-    paths = {*state._metadata}  # Of every module in the tree that made it.
-    is_whole_copy = len(copies) == sum(_is_plain(key, state[key]) for key in state)
-    if not (suspects and is_whole_copy and "" in paths):  # It may have several modules' entries.
-        return bool(suspects)
-    owners = {str(key).rpartition(".")[0] for key in copies}
-    if not owners <= paths:
-        return True
-    trees = {id(m): dict(_tree(m, "", frozenset())) for m in modules}
-    # A child's hook changes its parent's dict, and a parent may pass on a child's dict, changed.
-    related = {i for tree in trees.values() if suspects & {*tree.values()} for i in tree.values()}
-    names = (trees.get(each, {}).keys() for each in related)
-    return any(each <= paths and each & owners for each in names)
+def _groups(value: Any) -> Iterator[tuple[Any, dict[Any, Any]]]:
+    """Each container, with its tensors by name or else by position."""
+    if isinstance(value, dict):
+        items = {key: each for key, each in value.items() if not is_extra_state(key)}
+    elif isinstance(value, list | tuple):
+        items = {}
+        for position, each in enumerate(value):
+            is_pair = isinstance(each, list | tuple) and len(each) == 2 and type(each[0]) is str
+            items.update([each if is_pair and each[0] not in items else (position, each)])
+    else:
+        items = {0: value}
+    items = {key: each.data if isinstance(each, Shard) else each for key, each in items.items()}
+    yield value, {key: each for key, each in items.items() if _is_plain(_local(each))}
+    for each in items.values():
+        if isinstance(each, dict | list | tuple):
+            yield from _groups(each)
 
 
-def _tree(module: Any, path: str, above: frozenset[int]) -> Iterator[tuple[str, int]]:
-    """Paths and ids. Unlike `named_modules`, it bears cycles and half-built modules."""
-    yield path, id(module)
-    above |= {id(module)}
-    for name, child in [*vars(module).get("_modules", {}).items()]:
-        if child is not None and id(child) not in above:
-            yield from _tree(child, f"{path}.{name}" if path else name, above)
+class _Models:
+    """The modules that are alive now."""
+
+    def __init__(self, arrays: list[Any]) -> None:
+        self._arrays = [*filter(_is_plain, arrays)]  # The fetch's own views.
+        self._modules = _instances(sys.modules["torch"].nn.Module)
+        self._may_be_hidden = gc.get_freeze_count() > _FROZEN_AT_START
+        self.slots = {
+            _storage(tensor): _Slot(weakref.ref(module), name)
+            for module in self._modules
+            for name, tensor in _tensors(module)
+        }
+
+    def copies_among(
+        self, strays: dict[Any, Any], entries: dict[Any, Any], container: Any
+    ) -> list[Any]:
+        return (
+            [key for key, each in strays.items() if hasattr(each, "_has_been_cloned")]  # By FSDP1.
+            or self._left_behind(strays)
+            or self._named_as_copies(strays)
+            or self._given_whole(strays, entries, container)
+        )
+
+    def _left_behind(self, strays: dict[Any, Any]) -> list[Any]:
+        """Those whose model has since moved, as by `model.half()`."""
+        slots = {key: _accepted.get(_storage(each)) for key, each in strays.items()}
+        if seen := [key for key, slot in slots.items() if slot and slot.module() is not None]:
+            return seen
+        # A parameter keeps its version counter when it moves, and its detached tensors share that.
+        counted: dict[Any, list[Any]] = collections.defaultdict(list)
+        for tensor in (t for module in self._modules for _, t in _tensors(module)):
+            if not tensor.is_inference():
+                counted[tensor.shape, tensor._version].append(tensor)
+        for key, each in strays.items():
+            if not each.is_inference() and (alike := counted.get((each.shape, each._version))):
+                with sys.modules["torch"].autograd._unsafe_preserve_version_counter(each):
+                    sys.modules["torch"].autograd.graph.increment_version(each)
+                    if any(other._version == each._version for other in alike):
+                        return [key]
+        return []
+
+    def _named_as_copies(self, strays: dict[Any, Any]) -> list[Any]:
+        """Those with the name and size of a tensor that is saved by its model's own code."""
+        saving = filter(_has_own_saving, self._modules)
+        saved = {id(part) for module in saving for _, part in _tree(module)}
+        named = {
+            (_words(f"{path}.{name}"), tensor.numel())
+            for root in (self._modules if saved else ())
+            for path, part in _tree(root)
+            if id(part) in saved
+            for name, tensor in _tensors(part)
+        }
+        return [key for key, each in strays.items() if (_words(key), each.numel()) in named]
+
+    def _given_whole(
+        self, strays: dict[Any, Any], entries: dict[Any, Any], container: Any
+    ) -> list[Any]:
+        """Those that share memory with nothing, if a module could have made their very dict."""
+        if not isinstance(container, dict) or not (copies := _unshared(strays, self._arrays)):
+            return []
+        if hasattr(container, "_metadata"):  # Of `Module.state_dict`.
+            return copies if self._may_have_made(container._metadata, copies, entries) else []
+        for module in filter(_may_make_its_own_dict, self._modules):
+            own = [tensor for _, part in _tree(module) for _, tensor in _tensors(part)]
+            is_mixed = {*map(_storage, own)} & {*map(_storage, entries.values())}
+            if is_mixed or {strays[key].numel() for key in copies} <= {t.numel() for t in own}:
+                return copies
+        fsdp = sys.modules.get("torch.distributed.fsdp")
+        if fsdp and any(isinstance(m, fsdp.FullyShardedDataParallel) for m in self._modules):
+            return [key for key in copies if is_dtensor(strays[key])]  # Its shards have no mark.
+        return []
+
+    def _may_have_made(self, metadata: Any, copies: list[Any], entries: dict[Any, Any]) -> bool:
+        if self._may_be_hidden:  # A parameter that is hidden too came by `keep_vars`.
+            parameter = sys.modules["torch"].nn.Parameter
+            given = {id(each) for each in entries.values() if isinstance(each, parameter)}
+            return given <= {*map(id, _instances(parameter))}
+        suspects = {id(each) for each in self._modules if _may_copy(each)}
+        paths = {*metadata}  # Of every module in the tree that made it.
+        owners = {str(key).rpartition(".")[0] for key in copies}
+        if not (suspects and len(copies) == len(entries) and "" in paths and owners <= paths):
+            return bool(suspects)  # It may have several modules' entries.
+        trees = {id(m): {path: id(part) for path, part in _tree(m)} for m in self._modules}
+        # A child's hook changes its parent's dict, and a parent may pass on a child's, changed.
+        members = [{*each.values()} for each in trees.values()]
+        related = {i for each in members if suspects & each for i in each}
+        names = (trees.get(each, {}).keys() for each in related)
+        return any(each <= paths and each & owners for each in names)
 
 
 def _instances(cls: type) -> list[Any]:
@@ -87,66 +192,90 @@ def _instances(cls: type) -> list[Any]:
     return [*itertools.chain(fill, found, empty)][1:-1]
 
 
+def _tree(module: Any, path: str = "", above: Any = ()) -> Iterator[tuple[str, Any]]:
+    """Unlike `named_modules`, it bears cycles and half-built modules."""
+    yield path, module
+    above = (*above, id(module))
+    for name, child in [*vars(module).get("_modules", {}).items()]:
+        if child is not None and id(child) not in above:
+            yield from _tree(child, f"{path}.{name}" if path else name, above)
+
+
+def _words(key: Any) -> tuple[str, ...]:
+    return tuple(word for word in str(key).split(".") if word and word not in _WRAPPERS)
+
+
+def _members(module: Any) -> dict[str, Any]:
+    return {**vars(module).get("_parameters", {}), **vars(module).get("_buffers", {})}
+
+
+def _tensors(module: Any) -> list[tuple[str, Any]]:
+    return [(name, each) for name, each in _members(module).items() if _is_plain(_local(each))]
+
+
+def _own_hooks(module: Any) -> list[Any]:
+    """Those of PyTorch's wrappers only rename, but for FSDP1's, whose copies can be told."""
+    hooks = [*vars(module).get("_state_dict_hooks", {}).values()]
+    homes = [getattr(getattr(hook, "func", hook), "__module__", None) or "" for hook in hooks]
+    return [h for h, home in zip(hooks, homes, strict=True) if not home.startswith("torch.")]
+
+
+def _had_hooks(module: Any) -> bool:
+    """A dict keeps its table when its last item is removed."""
+    hooks = vars(module).get("_state_dict_hooks")
+    return hooks is not None and not hooks and sys.getsizeof(hooks) > sys.getsizeof(type(hooks)())
+
+
+def _overrides(module: Any, name: str) -> bool:
+    base = sys.modules["torch"].nn.Module
+    return name in vars(module) or getattr(type(module), name) is not getattr(base, name)
+
+
+def _may_make_its_own_dict(module: Any) -> bool:
+    """A hook that was registered through the public method cannot return one."""
+    is_public = (getattr(hook, "_from_public_api", False) for hook in _own_hooks(module))
+    return _overrides(module, "state_dict") or not all(is_public)
+
+
+def _has_own_saving(module: Any) -> bool:
+    overridden = _overrides(module, "state_dict") or _overrides(module, "_save_to_state_dict")
+    return overridden or bool(_own_hooks(module)) or _had_hooks(module)
+
+
 def _may_copy(module: Any) -> bool:
-    base, own = sys.modules["torch"].nn.Module, vars(module)  # It may be half built.
-    tensors = [each for name in ("_parameters", "_buffers") for each in own.get(name, {}).values()]
-    return (
-        bool(own.get("_state_dict_hooks"))
-        or any(not (t is None or type(t) in plain_tensors() or is_dtensor(t)) for t in tensors)
-        or any(
-            name in own or getattr(type(module), name) is not getattr(base, name)
-            for name in ("state_dict", "_save_to_state_dict")
-        )
-    )
+    kinds = {type(_local(each)) for each in _members(module).values() if each is not None}
+    has_hooks = bool(vars(module).get("_state_dict_hooks"))
+    return has_hooks or _has_own_saving(module) or not kinds <= plain_tensors()
 
 
-def _unshared(state: dict[Any, Any]) -> list[Any]:
-    # The counts vary with the versions of Python and PyTorch, so they are compared with these.
+def _unshared(tensors: dict[Any, Any], views: list[Any]) -> list[Any]:
+    """The keys of those whose memory no other tensor has, such as a module's plain attribute."""
     torch = sys.modules["torch"]
-    with torch.inference_mode(False):
-        lone, view = {0: torch.empty(1, device="cpu")}, torch.empty(2, device="cpu")[1:]
-    names = collections.Counter(map(id, state.values()))
-    plain = [key for key in state if _is_plain(key, state[key])]
-    own = [
-        key
-        for key in plain
-        if _references(state, key) - names[id(state[key])] < _references(lone, 0)
-        and _references_to_base(state[key]) <= _references_to_base(view)
-    ]
-    holders = {id(each): each for key in own for each in _holders(state[key])}
+    data = [*map(_local, tensors.values()), *views]
+    holders = {id(each): each for each in [*data, *(t._base for t in data if t._base is not None)]}
     inside = collections.Counter(map(_storage, holders.values()))
-    alone = _users(_storage(lone[0]))
-    data = {key: next(_holders(state[key])) for key in own}
-    return [key for key in own if _users(at := _storage(data[key])) - inside[at] < alone]
+    lone = torch.empty(1, device="cpu")  # The count varies with the version of PyTorch.
+    users = {at: torch._C._storage_Use_Count(at._cdata) for at in [*inside, _storage(lone)]}
+    alone = users[_storage(lone)]
+    return [k for k, t in tensors.items() if users[_storage(t)] - inside[_storage(t)] < alone]
 
 
-def _is_plain(key: Any, value: Any) -> bool:
-    if not is_tensor(value) or is_extra_state(key):
-        return False
+def _local(value: Any) -> Any:
+    return value._local_tensor if is_dtensor(value) else value
+
+
+def _is_plain(value: Any) -> bool:
+    """A dense tensor with memory. One of a subclass may have none of its own."""
     torch = sys.modules["torch"]
-    data = value._local_tensor if is_dtensor(value) else value
-    return type(data) in plain_tensors() and data.layout == torch.strided and data.numel() > 0
+    if type(value) is not torch.Tensor and not (
+        is_tensor(value)
+        and type(value).__torch_dispatch__ is torch.Tensor.__torch_dispatch__
+        and not torch.nn.parameter.is_lazy(value)
+    ):
+        return False
+    is_dense = value.layout is torch.strided and not value.is_nested
+    return is_dense and torch._C._has_storage(value) and value.numel() > 0
 
 
-def _holders(tensor: Any) -> Iterator[Any]:
-    """The tensor that has its memory, and the one that it is a view of."""
-    data = tensor._local_tensor if is_dtensor(tensor) else tensor
-    yield data
-    if data._base is not None:
-        yield data._base
-
-
-def _references(state: dict[Any, Any], key: Any) -> int:
-    return sys.getrefcount(state[key])
-
-
-def _references_to_base(tensor: Any) -> int:
-    return 0 if tensor._base is None else sys.getrefcount(tensor._base)
-
-
-def _storage(tensor: Any) -> int:
-    return int(tensor.untyped_storage()._cdata)
-
-
-def _users(storage: int) -> int:
-    return int(sys.modules["torch"]._C._storage_Use_Count(storage))
+def _storage(tensor: Any) -> Any:
+    return _local(tensor).untyped_storage()

@@ -3,7 +3,7 @@
 import math
 import operator
 import sys
-from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from collections.abc import Hashable, Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -100,14 +100,11 @@ def is_dtensor(value: object) -> bool:
     return module is not None and isinstance(value, module.DTensor)
 
 
-def split(
-    value: Any, *, exact: bool = True, check: Callable[[Any], None] = lambda _: None
-) -> tuple[_tree.Layout, dict[_tree.Path, Local]]:
-    """As `_tree.split`, with the whole arrays in the layout. `check` sees each value first."""
+def split(value: Any, *, exact: bool = True) -> tuple[_tree.Layout, dict[_tree.Path, Local]]:
+    """As `_tree.split`, with the whole arrays in the layout."""
     parts: dict[int, Local] = {}
 
     def describe(leaf: Any) -> Spec | None:
-        check(leaf)
         if not (isinstance(leaf, Shard) or is_dtensor(leaf)):
             return None
         parts[id(leaf)] = _local(leaf, leaf if isinstance(leaf, Shard) else shard_of(leaf))

@@ -30,22 +30,21 @@ class _Unusual(Exception):
     pass
 
 
-def sign(state: Any, check: Callable[[Any], None] = lambda _: None) -> Signed | None:
-    """None if it has anything unusual. `check` sees each container before its items are held."""
+def sign(state: Any) -> Signed | None:
+    """None if it has anything unusual."""
     signed = Signed([], [], [])
     try:
-        _add(signed, state, check, 0)
+        _add(signed, state, 0)
     except (_Unusual, RuntimeError, TypeError):  # `_shards.split` says what is wrong.
         return None
     return signed
 
 
-def _add(signed: Signed, value: Any, check: Callable[[Any], None], depth: int) -> None:
+def _add(signed: Signed, value: Any, depth: int) -> None:
     kind = type(value)
     if _codecs.is_json(value):
         signed.signature.append(repr(value))
     elif kind in (dict, collections.OrderedDict, list, tuple) and depth < _DEEPEST:
-        check(value)
         is_dict = isinstance(value, dict)
         if is_dict and ("offsets" in value or "lengths" in value):  # `split` may merge those.
             raise _Unusual
@@ -55,12 +54,12 @@ def _add(signed: Signed, value: Any, check: Callable[[Any], None], depth: int) -
         attributes = getattr(value, "__dict__", None)  # As a module's state dict has.
         signed.signature.append((kind, len(items), keys, bool(attributes)))
         if attributes:
-            _add(signed, attributes, check, depth + 1)
+            _add(signed, attributes, depth + 1)
         if items and {*map(type, items)} <= plain_tensors():
             _add_arrays(signed, items, items)
         else:
             for item in items:
-                _add(signed, item, check, depth + 1)
+                _add(signed, item, depth + 1)
     elif kind is Shard or _shards.is_dtensor(value):
         shard = value if kind is Shard else _shards.shard_of(value)
         signed.signature.append((kind, shard.global_shape, shard.offset))

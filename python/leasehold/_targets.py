@@ -55,14 +55,13 @@ class Targets:
         if is_of_module:
             loaded = frozenset(k for k in state if is_extra_state(k) or not is_tensor(state[k]))
             state = {key: value for key, value in state.items() if key not in loaded}
-        check = _accept if is_of_module else _copies.refuse
-        if signed := _signatures.sign(state, check):
+        if signed := _signatures.sign(state):
             self.given, self.data = signed.given, signed.data
             self.form = _recent.get(
                 (loaded, signed.signature), lambda: Form(*_shards.split(state, exact=False), loaded)
             )
         else:
-            layout, parts = _shards.split(state, exact=False, check=check)
+            layout, parts = _shards.split(state, exact=False)
             self.given = [each.given for each in parts.values()]
             self.data = [each.data for each in parts.values()]
             self.form = Form(layout, parts, loaded)
@@ -80,7 +79,8 @@ class Targets:
 class Into:
     """What a fetch was given. It is not looked at until `targets` is called."""
 
-    def __init__(self, given: Any) -> None:
+    def __init__(self, given: Any, *, is_staging: bool) -> None:
+        self._is_staging = is_staging
         self.given = self.state = given
         self._targets: Targets | None = None
 
@@ -88,7 +88,10 @@ class Into:
         if self._targets is None and self.given is not None:
             if is_module(self.given):
                 self.state = self.given.state_dict()
-            self._targets = Targets(self.state, is_of_module=is_module(self.given))
+            targets = Targets(self.state, is_of_module=is_module(self.given))
+            if not (self._is_staging or is_module(self.given)):
+                _copies.refuse(self.state, targets.data)
+            self._targets = targets
         return self._targets
 
     def load(self, fetched: Any) -> None:
@@ -98,10 +101,6 @@ class Into:
 
 
 _recent = _signatures.Recent[Form]()
-
-
-def _accept(_: Any) -> None:
-    pass
 
 
 def may_be_distributed(state: Any, *, has_group: bool) -> bool:

@@ -187,19 +187,21 @@ def fetch(
     newer_than: int = 0,
     wait: float = 0.0,
     group: Any = None,
+    staging: bool = False,
 ) -> Weights | None:
     """The newest set, or None if that is still version `newer_than` after `wait` seconds.
 
     With `into`, only the arrays that it has are read, in place, and the others come back as None.
     Its other values must be as published. A PyTorch module is filled so too, and then loads the
-    rest of its state. After `Unavailable`, `into` holds no usable weights.
+    rest of its state. After `Unavailable`, `into` holds no usable weights. Tensors that may be
+    copies which a model gave are refused, unless `staging` says that the caller will load them.
 
     All ranks of `group` call this together, and get the same version. It is a process group of
     PyTorch, or a function that takes a value and gives a list of every rank's. With DTensors, the
     ranks are by default those of their meshes.
     """
 
-    own = Into(into)
+    own = Into(into, is_staging=staging)
 
     def share_refusal(vote: Any) -> list[Any]:
         return _all_gather(group, into, _shards.meshes_of_refused(own.state))(vote)

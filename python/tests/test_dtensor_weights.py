@@ -68,8 +68,9 @@ def fsdp1_is_loaded_as_a_module_and_its_copies_are_refused(client, mesh, steps):
         FullyShardedDataParallel.set_state_dict_type(sampler, kind)
         ranks = {"rank": dist.get_rank(), "world_size": 4}
         version = publish(client, "policy", trainer.state_dict(), step=next(steps), **ranks)
-        with pytest.raises(leasehold.InvalidArgument, match="into=model"):
-            weights.fetch(client, "policy", into=sampler.state_dict())
+        for into in [sampler.state_dict(), dict(sampler.state_dict())]:
+            with pytest.raises(leasehold.InvalidArgument, match="into=model"):
+                weights.fetch(client, "policy", into=into)
         # Loading is a collective call, so all must read the set though it is new to one.
         assert weights.fetch(client, "policy", into=sampler, newer_than=ranks["rank"] and version)
         assert torch.equal(sampler(torch.ones(1, 8)), trainer(torch.ones(1, 8)))

@@ -10,6 +10,7 @@ import pytest
 import torch
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
+from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
 
 from leasehold import InvalidArgument, weights
 from leasehold.weights import Shard
@@ -88,7 +89,7 @@ def test_a_state_dict_that_is_a_copy_is_refused(client, mode):
             for into in [state, {"inner": state}]:
                 with pytest.raises(InvalidArgument, match=r"'weight'.* is a copy.*into=model"):
                     weights.fetch(client, "policy", into=into)
-            weights.fetch(client, "policy", into={k: v.detach() for k, v in state.items()})
+            weights.fetch(client, "policy", into=state, staging=True)
         assert state["weight"].eq(1).all()
 
 
@@ -167,6 +168,125 @@ def test_a_deep_copy_is_filled_though_another_model_has_hooks(client):
     for state in [hooked.state_dict(), merged]:
         with pytest.raises(InvalidArgument, match="is a copy"):
             weights.fetch(client, "policy", into=state)
+
+
+class Casting(torch.nn.Linear):
+    def state_dict(self):
+        return {name: each.half() for name, each in super().state_dict().items()}
+
+
+class Renaming(torch.nn.Linear):
+    def state_dict(self):
+        return {"kernel": self.weight.detach().t().clone()}
+
+
+def returning_a_new_dict():
+    layer = torch.nn.Linear(4, 4, bias=False)
+    layer._register_state_dict_hook(lambda _, state, *__: {"kernel": state["weight"].clone()})
+    return layer
+
+
+def keeping_its_copy():
+    kept = torch.zeros(4, 4)
+    return saving_its_weight_as(lambda weight: kept.copy_(weight).detach())
+
+
+COPIERS = [
+    lambda: saving_its_weight_as(torch.clone),
+    lambda: torch.nn.Sequential(saving_its_weight_as(torch.Tensor.half), torch.nn.Linear(4, 4)),
+    lambda: Halved(4, 4, bias=False),
+    lambda: Casting(4, 4),
+    keeping_its_copy,
+]
+REBUILDINGS = {
+    "same": lambda state: state,
+    "dict": dict,
+    "copy": lambda state: state.copy(),
+    "filtered": lambda state: {k: v for k, v in state.items() if "weight" in k},
+    "detached": lambda state: {k: v.detach() for k, v in state.items()},
+    "pairs": lambda state: [*state.items()],
+    "nested": lambda state: {"actor": dict(state)},
+    "shards": lambda state: {k: Shard(v, v.shape, (0,) * v.ndim) for k, v in state.items()},
+}
+
+
+def assert_is_refused_unless_staging(client, into, tensors):
+    for each in tensors:
+        each.detach().fill_(1)
+    weights.publish(client, "policy", into)
+    for each in tensors:
+        each.detach().fill_(0)
+    with pytest.raises(InvalidArgument, match=r"is a copy.*into=model"):
+        weights.fetch(client, "policy", into=into)
+    assert not any(each.any() for each in tensors)
+    weights.fetch(client, "policy", into=into, staging=True)
+    assert tensors[0].eq(1).all()
+
+
+@pytest.mark.parametrize("rebuilding", REBUILDINGS)
+@pytest.mark.parametrize("make", COPIERS)
+def test_a_models_copies_are_refused_in_any_container(client, make, rebuilding):
+    sampler = make()
+    state = sampler.state_dict()
+    assert_is_refused_unless_staging(client, REBUILDINGS[rebuilding](state), [*state.values()])
+
+
+@pytest.mark.parametrize("make", [lambda: Renaming(4, 4), returning_a_new_dict])
+def test_a_plain_dict_that_a_model_made_under_other_names_is_refused(client, make):
+    sampler = make()
+    state = sampler.state_dict()
+    assert_is_refused_unless_staging(client, state, [*state.values()])
+
+
+@pytest.mark.parametrize("rebuilding", REBUILDINGS)
+def test_a_copy_is_refused_after_its_hook_is_removed(client, rebuilding):
+    sampler = torch.nn.Linear(4, 4)
+    with sampler.register_state_dict_post_hook(lambda _, s, *__: s.update(copy.deepcopy(s))):
+        state = sampler.state_dict()
+    assert_is_refused_unless_staging(client, REBUILDINGS[rebuilding](state), [*state.values()])
+
+
+@pytest.mark.parametrize("mode", MODES)
+@pytest.mark.parametrize("rebuilding", REBUILDINGS)
+def test_a_state_dict_is_refused_once_its_model_has_moved(client, rebuilding, mode):
+    sampler = torch.nn.Linear(4, 4)
+    with mode():
+        state = sampler.state_dict()
+    sampler.half()
+    with mode():
+        assert_is_refused_unless_staging(client, REBUILDINGS[rebuilding](state), [*state.values()])
+
+
+@pytest.mark.parametrize("take", [torch.nn.Module.state_dict, lambda m: dict(m.named_parameters())])
+def test_what_was_filled_before_is_refused_once_its_model_has_other_tensors(client, take):
+    sampler = torch.nn.Linear(4, 4)
+    state = take(sampler)
+    weights.publish(client, "policy", state)
+    weights.fetch(client, "policy", into=state)
+    sampler.load_state_dict(torch.nn.Linear(4, 4).state_dict(), assign=True)
+    assert_is_refused_unless_staging(client, state, [*state.values()])
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+@pytest.mark.parametrize("wrap", [lambda model: model, checkpoint_wrapper])
+def test_buffers_and_true_tensors_are_filled_beside_a_model_that_makes_no_copies(
+    client, request, wrap, is_frozen
+):
+    other = torch.nn.ModuleDict({"head": saving_its_weight_as(torch.clone)})
+    sampler = wrap(torch.nn.Sequential(torch.nn.Linear(4, 4), torch.nn.BatchNorm1d(4)))
+    if is_frozen:
+        gc.freeze()
+        request.addfinalizer(gc.unfreeze)
+    ones = {name: torch.ones_like(each) for name, each in sampler.state_dict().items()}
+    weights.publish(client, "policy", ones)
+    for into in [
+        {name: each.clone() for name, each in sampler.state_dict().items()},
+        sampler.state_dict(keep_vars=True),
+        sampler.state_dict(),
+    ]:
+        weights.fetch(client, "policy", into=into)
+        assert all(each.eq(1).all() for each in into.values())
+    assert other.head.weight.eq(7).all()
 
 
 def jagged(*lengths):
