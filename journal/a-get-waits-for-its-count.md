@@ -59,3 +59,16 @@ Waiting for ever would hang any program whose cluster has gone, even in a destru
 It had a `timeout` of 1.5 s, and said that another reader may have had the last read. A lookup waits up to 1 s for such a reader. That wait was cut to three quarters of the `timeout`, but counted from the
 first refusal, so a call that had already lost 0.5 s ended before its wait did. This was found by reading, and `reads/wait_for_another_reader_outlasts_the_call` gives the same error. What held the recorded call up is not known.
 The wait is now cut to three quarters of the time that is left, and is always followed by an attempt. No promise rests on its length any more, since a read that has ended has counted.
+
+## The loop is freed after all
+
+Holding the loop through a failover stalled every other task of a program, heartbeats included, which 0.3.0 never did. The wait now has two parts.
+For 0.1 s the loop's thread waits, as before. A healthy chain answers in that time, so without a fault nothing can come between a count and its caller.
+After that a thread makes the rest of the wait, and the coroutine awaits it. Later counts for the same node skip the first part, or 64 tasks would hold the loop for 6 s.
+
+The table above still holds, and this is its second row, confined to faults. A cancellation that comes in the second part is put off: the call returns its value, and the task is cancelled at its next `await`.
+`wait_for` and `timeout` thus give the value. **A program that cancels a task in that part, and never looks at its result, drops a value that has counted.**
+Only a count that can be withdrawn would end that. It needs a replicated reservation which every lookup, listing and conditional put waits for, and was not built.
+A probe of the chain before a blocking count was rejected: it passes the test, but leaves a window as wide as the one that it closes.
+
+`with lease:` and a dropped lease cannot await, so they block. `async with lease:` is new. `a_count_blocks_the_event_loop` is back: only another task wakes the paused node, and the value may not come before that.

@@ -49,3 +49,14 @@ So the head needs about n bits, on every copy, and n can be k, which is up to 2^
 
 The doubt needs a lost attempt, and then a new head or an expired lease: a head that still has the lease knows that its count is new.
 The same default holds where a full table meets a list that its put did not size: that of an object from an earlier release, or one that leases which were never released have lengthened.
+
+## Readers say that they have heard
+
+The proof above rules out bounded memory only if the head never makes anyone wait. So the second option of that table was built after all, and the doubt is gone.
+A read's id stays in the list until its reader has said that it heard the answer. A reader that is still sending therefore knows that it is either listed or new, and may take any floor that the head offers.
+The floor still stops a stray copy of an old attempt, since nobody answers its `Stale`.
+
+- Only an object whose ledger cannot list all its reads asks for that word: one with over 4,096, or one from 0.3.0. It costs their readers a second round trip. Other objects pay nothing.
+- Leases that are never released no longer push reads out: their entries go first.
+- A copy that cannot list the reads that must stay evicts for the room, and otherwise refuses the count, which waits.
+- If 4,096 readers of one object die between their count and that word, its later counts wait for ever. A timer that drops their ids was rejected: a restart and a fill both lose the time, and it would bring the doubt back for a reader that was only paused.

@@ -14,7 +14,7 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from leasehold import _pending, _torch_state, _workers
 from leasehold._aio_queue import AsyncBatch, AsyncQueue
-from leasehold._native import Client, _CallScope
+from leasehold._native import Client, _CallScope, _LateCounts
 
 __all__ = ["AsyncBatch", "AsyncClient", "AsyncQueue", "call", "consume"]
 
@@ -90,10 +90,16 @@ async def _in_worker(
         scope.cancel()
         job.withdraw()
         raise
+    late = _LateCounts()
     if errors:
-        scope.fail()
+        scope.fail(late)
+        if late.any:
+            await _pending.until_counted(late)
         raise errors.pop()
-    return scope.finish(results)
+    result = scope.finish(results, late)
+    if late.any:
+        await _pending.until_counted(late)
+    return result
 
 
 def _run_with(settings: list[_torch_state.Setting], function: Callable[[], _T]) -> _T:

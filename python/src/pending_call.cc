@@ -123,12 +123,12 @@ void PendingCall::cancel() {
   task_->interrupt();
 }
 
-nb::object PendingCall::finish() {
+nb::object PendingCall::finish(nb::handle late) {
   const std::unique_ptr<Steps> steps = std::move(steps_);
   if (as_inner_call_.stopped() || raised_) belief_.restore();
   raise_if_stopped(as_inner_call_);
   if (raised_) std::rethrow_exception(std::exchange(raised_, nullptr));
-  return steps->finish();
+  return steps->finish(late);
 }
 
 void PendingCall::discard() {

@@ -39,7 +39,7 @@ class PendingCall {
    public:
     virtual ~Steps() = default;
     virtual void run(const Client& client, WithGil with_gil) = 0;
-    virtual nanobind::object finish() = 0;
+    virtual nanobind::object finish(nanobind::handle late) = 0;
   };
 
   PendingCall(std::shared_ptr<Engine> engine, std::unique_ptr<Steps> steps)
@@ -54,7 +54,7 @@ class PendingCall {
   bool poll();
   void cancel();
   // Once the task has ended, one of these lets go of the arguments.
-  nanobind::object finish();
+  nanobind::object finish(nanobind::handle late);
   void discard();
 
  private:

@@ -10,15 +10,16 @@ using wire::Status;
 // A head grants nothing while it takes no counts, so only a hoard of leases can come near this.
 constexpr size_t kMostCounts = 1 << 22;
 constexpr size_t kUsualCapacity = 1 << 14;
-// A head that cannot tell whether a count was added does not add it, once told that it may have
-// been. An attempt that is unanswered has usually just been refused too.
+// A head that cannot tell whether a spent lease was added does not add it, once told that it may
+// have been. An attempt that is unanswered has usually just been refused too.
 constexpr Duration kWaitForRefusals = 300ms;
 
 }  // namespace
 
 std::optional<Counts::Ticket> Counts::add(rpc::Endpoint& granter, Time granted_at, uint64_t hash,
-                                          const wire::Count& count) {
-  Entry entry{count, std::string(count.key), hash, &granter, granted_at};
+                                          const wire::Count& count, bool wants_heard) {
+  Entry entry{count,      std::string(count.key),       hash, &granter,
+              granted_at, wants_heard && count.verified};
   entry.count.key = {};
   const Lock lock(mutex_);
   if (entries_.size() >= kMostCounts) return std::nullopt;
@@ -31,7 +32,9 @@ std::optional<Counts::Ticket> Counts::add(rpc::Endpoint& granter, Time granted_a
 }
 
 void Counts::forget(Ticket ticket, uint64_t hash) {
-  in_outage_ -= entries_.extract(ticket).mapped().met_outage ? 1 : 0;
+  const auto gone = entries_.extract(ticket);
+  in_outage_ -= gone.mapped().met_outage ? 1 : 0;
+  if (gone.mapped().is_late) --late_by_granter_[gone.mapped().granter];
   if (const auto same = per_hash_.find(hash); --same->second == 0) per_hash_.erase(same);
   size_.store(entries_.size(), std::memory_order_relaxed);
   if (!entries_.empty() || entries_.capacity() <= kUsualCapacity) return;
@@ -105,6 +108,30 @@ bool Counts::predate_outage(const Tickets& tickets) const {
   return true;
 }
 
+bool Counts::note_late(const Tickets& tickets) {
+  if (empty()) return false;
+  bool any = false;
+  const Lock lock(mutex_);
+  for (const Ticket ticket : tickets) {
+    const auto found = entries_.find(ticket);
+    if (found == entries_.end()) continue;
+    any = true;
+    if (!std::exchange(found->second.is_late, true)) ++late_by_granter_[found->second.granter];
+  }
+  return any;
+}
+
+bool Counts::follow_a_late_one(const Tickets& tickets) const {
+  const Lock lock(mutex_);
+  for (const Ticket ticket : tickets) {
+    const auto found = entries_.find(ticket);
+    if (found == entries_.end()) continue;
+    const auto late = late_by_granter_.find(found->second.granter);
+    if (late != late_by_granter_.end() && late->second > 0) return true;
+  }
+  return false;
+}
+
 void Counts::emit(Ticket ticket, const rpc::Endpoint& node, uint32_t id, std::string& out,
                   wire::ReturnTo return_to) {
   const Lock lock(mutex_);
@@ -127,20 +154,27 @@ void Counts::emit(Ticket ticket, const rpc::Endpoint& node, uint32_t id, std::st
   entry.granter->releases.add(told, boot_time());
 }
 
-void Counts::on_reply(Ticket ticket, Status status, std::string_view body) {
+bool Counts::on_reply(Ticket ticket, Status status, std::string_view body) {
   const Lock lock(mutex_);
   const auto found = entries_.find(ticket);
-  if (found == entries_.end()) return;
+  if (found == entries_.end()) return false;
   Entry& entry = found->second;
-  if (status == Status::kOk || status == Status::kAbsent) return forget(ticket, entry.hash);
+  if (status == Status::kOk || status == Status::kAbsent) {
+    if (entry.wants_heard && !std::exchange(entry.count.heard, true)) entry.unrefused = 0;
+    if (entry.wants_heard && entry.unrefused == 0) return true;
+    forget(ticket, entry.hash);
+    return false;
+  }
   if (status != Status::kBusy && status != Status::kWrongNode && status != Status::kUnknown &&
       status != Status::kStale)
-    return;
-  --entry.unrefused;
+    return false;
+  entry.unrefused -= std::min(entry.unrefused, 1U);
   wire::Outcome outcome;
-  if (status != Status::kStale || !wire::decode(body, outcome)) return;
-  if (entry.unrefused == 0) entry.count.floor = outcome.version;
-  entry.stale_since = entry.unrefused == 0 ? kNever : std::min(entry.stale_since, boot_time());
+  if (status != Status::kStale || !wire::decode(body, outcome)) return false;
+  const bool is_new = entry.count.verified || entry.unrefused == 0;
+  if (is_new) entry.count.floor = outcome.version;
+  entry.stale_since = is_new ? kNever : std::min(entry.stale_since, boot_time());
+  return false;
 }
 
 }  // namespace leasehold::client

@@ -1,8 +1,9 @@
 // A client's reads of `reads` objects that no head has acknowledged yet. It does no I/O, and any
 // thread may use it.
 //
-// Invariant: a count stays until it is acknowledged. Its floor rises only if every attempt has been
-// refused.
+// Invariant: a count stays until it is acknowledged. Only then does it say that it has heard, if
+// its grant wanted that. Until then a tally that has a read lists it, so a read's floor may always
+// rise. That of a spent lease rises only if every attempt has been refused.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -22,7 +23,7 @@ class Counts {
 
   // Its caller delivers it, or calls put_back(). Nothing if there are too many.
   std::optional<Ticket> add(rpc::Endpoint& granter, Time granted_at, uint64_t hash,
-                            const wire::Count& count);
+                            const wire::Count& count, bool wants_heard = false);
   bool empty() const { return size_.load(std::memory_order_relaxed) == 0; }
   bool has_any_for(uint64_t hash) const;
   // Nothing once it has been acknowledged.
@@ -36,12 +37,17 @@ class Counts {
   void note_outage(const Tickets& tickets, Time now);
   // Whether all their leases are from before such a wait, whose counts are still here.
   bool predate_outage(const Tickets& tickets) const;
+  // For those that have been waited for a moment. Says whether any is still here.
+  bool note_late(const Tickets& tickets);
+  // Whether one of them has the granter of a count that is late.
+  bool follow_a_late_one(const Tickets& tickets) const;
 
   // Appends an attempt for `node` to `out`, or a no-op if the count has just been acknowledged. If
   // the granter is being passed over, it is left a release.
   void emit(Ticket ticket, const rpc::Endpoint& node, uint32_t id, std::string& out,
             wire::ReturnTo return_to = {});
-  void on_reply(Ticket ticket, wire::Status status, std::string_view body);
+  // True if the count has been acknowledged, and has yet to say that it has heard.
+  bool on_reply(Ticket ticket, wire::Status status, std::string_view body);
 
  private:
   struct Entry {
@@ -50,8 +56,10 @@ class Counts {
     uint64_t hash = 0;
     rpc::Endpoint* granter = nullptr;
     Time granted_at{0};
+    bool wants_heard = false;
     bool is_due = false;  // Nobody is sending it.
     bool met_outage = false;
+    bool is_late = false;
     uint32_t unrefused = 0;  // Attempts.
     Time stale_since = kNever;
     bool granter_was_told = false;
@@ -62,6 +70,7 @@ class Counts {
   mutable Mutex mutex_;
   absl::flat_hash_map<Ticket, Entry> entries_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_map<uint64_t, uint32_t> per_hash_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<const rpc::Endpoint*, uint32_t> late_by_granter_ ABSL_GUARDED_BY(mutex_);
   size_t in_outage_ ABSL_GUARDED_BY(mutex_) = 0;
   Time outage_at_ ABSL_GUARDED_BY(mutex_){0};
   Ticket last_ticket_ ABSL_GUARDED_BY(mutex_) = 0;

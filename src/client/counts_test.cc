@@ -21,13 +21,15 @@ class CountsTest : public testing::Test {
   void answer(Status status, Version version = 0) {
     counts_.on_reply(ticket_, status, wire::encode(wire::Outcome{version}));
   }
+  void make_it_a_spent_lease() {
+    ticket_ = *counts_.add(granter_, Time(1s), 8, {.floor = 1, .id = 10, .verified = false});
+  }
 
   const wire::Credentials credentials_{};
   rpc::Endpoint granter_{"127.0.0.1:1", 1, credentials_, Transport::kTcp};
   rpc::Endpoint successor_{"127.0.0.1:2", 2, credentials_, Transport::kTcp};
   Counts counts_;
-  const Counts::Ticket ticket_ =
-      *counts_.add(granter_, Time(1s), 7, {.key = "key", .floor = 1, .id = 9});
+  Counts::Ticket ticket_ = *counts_.add(granter_, Time(1s), 7, {.key = "key", .floor = 1, .id = 9});
   std::string frame_;
 };
 
@@ -56,7 +58,22 @@ TEST_F(CountsTest, AnOutageExcusesOnlyOlderLeasesAndOnlyWhileItLasts) {
   EXPECT_FALSE(counts_.predate_outage({older}));
 }
 
+TEST_F(CountsTest, AReadTakesANewFloorThoughAnAttemptWasLostAndSaysWhenItHasHeard) {
+  ticket_ = *counts_.add(granter_, Time(1s), 8, {.key = "read", .floor = 1, .id = 10}, true);
+  attempt(granter_);
+  attempt(successor_);
+  answer(Status::kStale, 2);
+  const wire::Count next = attempt(successor_);
+  EXPECT_EQ(next.floor, 2U);
+  EXPECT_FALSE(next.resent || next.heard);
+  answer(Status::kOk);
+  EXPECT_TRUE(attempt(successor_).heard);
+  answer(Status::kOk);
+  EXPECT_FALSE(counts_.has_any_for(8));
+}
+
 TEST_F(CountsTest, ItsFloorRisesOnlyIfNoAttemptCanHaveBeenTaken) {
+  make_it_a_spent_lease();
   attempt(granter_);
   answer(Status::kStale, 2);
   attempt(granter_);
@@ -66,6 +83,7 @@ TEST_F(CountsTest, ItsFloorRisesOnlyIfNoAttemptCanHaveBeenTaken) {
 }
 
 TEST_F(CountsTest, AttemptsThatOverlapWaitForEachOthersRefusals) {
+  make_it_a_spent_lease();
   attempt(granter_);
   EXPECT_FALSE(attempt(successor_).resent);
   answer(Status::kWrongNode);
@@ -76,6 +94,7 @@ TEST_F(CountsTest, AttemptsThatOverlapWaitForEachOthersRefusals) {
 }
 
 TEST_F(CountsTest, AnAttemptThatIsNeverAnsweredIsOwnedUpTo) {
+  make_it_a_spent_lease();
   attempt(granter_);
   const Time deadline = boot_time() + 30s;
   while (!attempt(successor_).resent) {

@@ -11,7 +11,9 @@ namespace {
 // A granter that is no longer the head is left a release.
 void await_counts_of(Core& core, std::span<Holding* const> holdings,
                      const Counts::Tickets& counts) {
-  await_counts(core, counts);
+  const auto own =
+      std::ranges::find(holdings, &core, [](Holding* each) { return each->owner.get(); });
+  await_counts(core, counts, own != holdings.end() ? (*own)->owner : nullptr);
   const auto is_owed = [](const Holding* each) { return each->endpoint.releases.has_unsent(); };
   if (!core.inherited() && std::ranges::any_of(holdings, is_owed)) core.janitor.wake();
 }
@@ -158,7 +160,8 @@ bool Holding::add_count(bool verified) {
                             .floor = grant.floor,
                             .id = core.next_write_id(),
                             .verified = verified,
-                            .claim = *claim});
+                            .claim = *claim},
+                           grant.wants_heard);
   return added_.has_value();
 }
 

@@ -74,6 +74,18 @@ class ReadCounts : public OneNode {
     next_copy_answers(Status::kOk);
     return answer->status;
   }
+  // As a reader does, it takes the floor that it is given.
+  std::optional<Status> deliver(wire::Count count) {
+    const auto answer = begin(count);
+    next_copy_answers(Status::kOk);
+    count.floor = answer->version;
+    return answer->status == Status::kStale ? complete(count) : answer->status;
+  }
+  std::optional<Status> say_heard(uint64_t id) {
+    wire::Count count = earlier_count(id, 9000);
+    count.heard = true;
+    return complete(count);
+  }
   void read(const lease::Token& token, Claim claim) {
     wire::Count count = count_of(token);
     count.claim = claim;
@@ -282,19 +294,32 @@ TEST_F(ReadCounts, ASuccessorAddsOnlyTheCountsThatItsTallyLacks) {
   EXPECT_EQ(tally(), (Tally{2, 2, 2}));
 }
 
-TEST_F(ReadCounts, ACountThatIsOlderThanTheTallysListIsAddedOnlyIfNoAttemptCanHaveBeenTaken) {
-  constexpr uint32_t kAdded = Tally::kMostListed + 1;
+// One count is added and its answer is lost. Another is lost itself. A third comes again, late.
+TEST_F(ReadCounts, ReadsCountOnceEachHoweverManyOthersComeBeforeTheyAreSentAgain) {
+  constexpr uint32_t kAdded = Tally::kMostListed + 10;
   store_as_head({.reads = 9000});
-  for (uint64_t id = 1; id <= kAdded; ++id) complete(earlier_count(id, 9000));
-  for (const uint64_t id : {1U, 2U, kAdded})
-    EXPECT_EQ(complete(earlier_count(id, 9000)), Status::kOk);
+  complete(earlier_count(1, 9000));
+  for (uint64_t id = 2; id <= kAdded; ++id) {
+    ASSERT_EQ(deliver(earlier_count(id, 9000)), Status::kOk);
+    ASSERT_EQ(say_heard(id), Status::kOk);
+  }
+  EXPECT_EQ(deliver(earlier_count(1, 9000)), Status::kOk);
+  EXPECT_EQ(complete(earlier_count(2, 9000)), Status::kStale);
   EXPECT_EQ(tally(), (Tally{kAdded, kAdded, kAdded}));
-  wire::Count count = earlier_count(kAdded + 1, 9000);
-  count.resent = false;
-  const auto stale = begin(count);
-  ASSERT_EQ(stale->status, Status::kStale);
-  count.floor = stale->version;
-  EXPECT_EQ(complete(count), Status::kOk);
+  for (int i = 0; i < 2; ++i) EXPECT_EQ(deliver(earlier_count(kAdded + 1, 9000)), Status::kOk);
+  EXPECT_EQ(tally().verified, kAdded + 1);
+}
+
+TEST_F(ReadCounts, AReadWaitsWhileNoListedReaderHasHeard) {
+  constexpr uint32_t kAdded = Tally::kMostListed;
+  store_as_head({.reads = 9000});
+  lease();
+  EXPECT_TRUE(grant_.wants_heard);
+  for (uint64_t id = 1; id <= kAdded; ++id) complete(earlier_count(id, 9000));
+  EXPECT_EQ(deliver(earlier_count(kAdded + 1, 9000)), Status::kBusy);
+  say_heard(77);
+  for (const uint64_t id : {kAdded + 1, 1U, 78U})
+    EXPECT_EQ(deliver(earlier_count(id, 9000)), Status::kOk);
   EXPECT_EQ(tally().verified, kAdded + 1);
 }
 

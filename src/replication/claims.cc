@@ -78,6 +78,7 @@ Counting counting_of(const Locked& at, const wire::Count& count) {
                     .callers = count.claim != Claim::kSpent ? 1U : 0U};
   if (count.verified) {
     counting.verified = 1;
+    counting.heard = count.heard;
     if (count.reads_left > 0) counting.most_left = count.reads_left - 1;
   } else {
     counting.was_last_caller = count.reads_left == 1;

@@ -100,8 +100,8 @@ Status answer_offer(const Locked& at, const Operation& offer, const Key& key) {
   }
   const Object entry = at.shard.find(key);
   LH_PROBE("chain.old_value_kept");
+  if (entry.counted() && !adopt_tally(at, entry, offer.tally)) return Status::kFull;
   if (!offer.resent) entry.confirm();
-  if (entry.counted()) adopt_tally(at, entry, offer.tally);
   return Status::kOk;
 }
 
@@ -115,7 +115,7 @@ Verdict screen_fill(const Locked& at, Pending& pending) {
   }
   if (is_superseded(at, op, at.shard.find(pending.key()))) {
     LH_PROBE("chain.repair_superseded");
-    return merge_tally(at, pending) ? Verdict() : Status::kOk;
+    return merge_tally(at, pending);
   }
   if (needs_no_tombstone(at, pending) && op.kind == Kind::kRemove) return Status::kOk;
   if (op.origin == Origin::kFill && op.kind == Kind::kPut && !is_evictable(op.retention) &&

@@ -18,8 +18,8 @@ Object counted_version(const Locked& at, Object entry, Version version) {
                                                                                    : Object{};
 }
 
-void store_tally(const Locked& at, Object object, const Tally& tally, Duration hold) {
-  at.shard.set_tally(object, tally, at.shard.now() + hold);
+bool store_tally(const Locked& at, Object object, const Tally& tally, Duration hold) {
+  return at.shard.set_tally(object, tally, at.shard.now() + hold);
 }
 
 void pass_on_tally(const Locked& at, Operation& count, Object object) {
@@ -67,7 +67,9 @@ Verdict count_on_nothing(const Locked& at, Pending& pending, Object entry) {
 std::optional<bool> is_to_be_added(const Operation& count, const Tally& tally, uint32_t reads) {
   const bool changes_nothing =
       count.id != 0 && count.counting.verified == 0 && tally.ended >= reads;
-  if (tally.known >= reads || count.counting.was_last_caller || changes_nothing) return false;
+  if (tally.known >= reads || count.counting.was_last_caller || count.counting.heard ||
+      changes_nothing)
+    return false;
   if (count.counting.is_first) return true;
   const std::optional<bool> was_added = tally.has(count.id, count.floor);
   if (!was_added) return std::nullopt;
@@ -83,13 +85,14 @@ void add(const Operation& count, Tally& tally) {
   ++(counting.verified > 0 ? tally.verified : tally.spent);
   tally.callers += counting.callers;
   tally.known = std::max(tally.known, tally.verified);
-  tally.latest.push_back({count.id, count.version});
+  const uint64_t id = count.id & ~AddedCount::kUnheard;
+  tally.latest.push_back({counting.verified > 0 ? id | AddedCount::kUnheard : id, count.version});
 }
 
 Verdict count_at_head(const Locked& at, Pending& pending) {
   Operation& op = pending.op;
   const Counting& counting = op.counting;
-  const bool resent = std::exchange(op.resent, false);
+  const bool resent = std::exchange(op.resent, false) && counting.verified == 0;
   const Object entry = at.find(pending.key());
   const Object object = counted_version(at, entry, counting.of);
   if (!object) return count_on_nothing(at, pending, entry);
@@ -105,6 +108,7 @@ Verdict count_at_head(const Locked& at, Pending& pending) {
   }
   op.version = at.replica.next_version(at);
   if (adds.value_or(false)) add(op, tally);
+  if (counting.heard) tally.note_heard(op.id);
   if (counting.was_last_caller || tally.callers >= reads) tally.ended = reads;
   if (tally.known >= reads) {
     op.kind = Kind::kRemove;
@@ -113,22 +117,24 @@ Verdict count_at_head(const Locked& at, Pending& pending) {
     return std::nullopt;
   }
   if (op.id == 0 && tally == object.tally()) return Status::kOk;
-  store_tally(at, object, tally, counting.hold);
+  if (!store_tally(at, object, tally, counting.hold)) return Status::kBusy;
   pass_on_tally(at, op, object);
   return std::nullopt;
 }
 
 // Were the copies before it lost, a joiner's lack of the value would leave an old copy's tally.
-void count_at_follower(const Locked& at, Pending& pending) {
+Verdict count_at_follower(const Locked& at, Pending& pending) {
   const Operation& op = pending.op;
   at.state().raise_last_version(op.version);
   if (const Object object = counted_version(at, at.shard.find(pending.key()), op.counting.of)) {
-    if (op.tally.known != kGone) return adopt_tally(at, object, op.tally, op.counting.hold);
+    if (op.tally.known != kGone)
+      return adopt_tally(at, object, op.tally, op.counting.hold) ? Verdict{} : Status::kFull;
     LH_PROBE("counts.outlived_the_heads");
     at.shard.remove(pending.key(), object.version(), 0);
   } else if (at.role().joining() && at.role().may_fall_back) {
     pending.result = Status::kNoCopy;
   }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -166,8 +172,7 @@ void expect_counts(Partition& partition, Version up_to, Time now) {
 
 Verdict apply_count(const Locked& at, Pending& pending) {
   if (pending.origin == Origin::kClient) return count_at_head(at, pending);
-  count_at_follower(at, pending);
-  return std::nullopt;
+  return count_at_follower(at, pending);
 }
 
 bool bring_value_along(const Locked& at, Pending& pending) {
@@ -184,13 +189,13 @@ bool bring_value_along(const Locked& at, Pending& pending) {
 }
 
 // What was added here alone is in no other tally, and will be added again.
-void adopt_tally(const Locked& at, Object object, const Tally& tally, Duration hold) {
+bool adopt_tally(const Locked& at, Object object, const Tally& tally, Duration hold) {
   const uint32_t known = object.terms().known();
   if (known <= tally.known) return store_tally(at, object, tally, hold);
   owe_reads(at, object.key(), object.version(), reads_left(object));
   Tally raised = tally;
   raised.known = known;
-  store_tally(at, object, raised, hold);
+  return store_tally(at, object, raised, hold);
 }
 
 bool keep_for_head(const Locked& at, const Key& key, Version version, uint32_t most_left) {
@@ -205,25 +210,26 @@ bool keep_for_head(const Locked& at, const Key& key, Version version, uint32_t m
 }
 
 // Every acknowledged count is in the longer of the two lists, and any other is sent again.
-bool merge_tally(const Locked& at, Pending& pending) {
+Verdict merge_tally(const Locked& at, Pending& pending) {
   Operation& op = pending.op;
   const Object object = counted_version(at, at.shard.find(pending.key()), op.version);
-  if (!object || op.kind != Kind::kPut) return false;
+  if (!object || op.kind != Kind::kPut) return Status::kOk;
   const Tally own = object.tally();
   Tally higher = std::pair(own.verified, own.spent) < std::pair(op.tally.verified, op.tally.spent)
                      ? op.tally
                      : own;
   higher.ended = std::max(own.ended, op.tally.ended);
   higher.known = std::max(own.known, op.tally.known);
-  if (higher == own) return false;
+  if (higher == own) return Status::kOk;
   LH_PROBE("counts.merged");
-  store_tally(at, object, higher, at.replica.store().options().timing.span());
+  if (!store_tally(at, object, higher, at.replica.store().options().timing.span()))
+    return Status::kFull;
   op.kind = Kind::kCount;
   op.counting.of = object.version();
   op.id = op.size = 0;
   op.version = at.replica.next_version(at);
   pass_on_tally(at, op, object);
-  return true;
+  return std::nullopt;
 }
 
 }  // namespace leasehold::replication

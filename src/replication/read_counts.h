@@ -3,8 +3,8 @@
 // until it is acknowledged.
 //
 // Invariant: a read is on `copies` machines, or its reader is still sending it. A tally is never
-// too high: it lists the counts that were added, and one that it cannot speak for only says how few
-// reads are left.
+// too high, and lacks no read that was acknowledged: it lists a read until its reader has heard so.
+// A read that some copy has no room to list waits.
 #pragma once
 
 #include "replication/replica.h"
@@ -26,11 +26,12 @@ Verdict apply_count(const Locked& at, Pending& pending);
 // For a count that a joiner has no value for. Says whether it has turned it into a put of that.
 bool bring_value_along(const Locked& at, Pending& pending);
 
-// For a value that is here already, and that the copy before has sent word of.
-void adopt_tally(const Locked& at, store::Object object, const Tally& tally, Duration hold = {});
-// The same for one that a layer restores. Says whether it has turned that put into a count, which
-// the rest of the chain needs.
-bool merge_tally(const Locked& at, Pending& pending);
+// For a value that is here already, and that the copy before has sent word of. False if it has no
+// room to list the counts.
+bool adopt_tally(const Locked& at, store::Object object, const Tally& tally, Duration hold = {});
+// The same for one that a layer restores. Unless it answers, it has turned that put into a count,
+// which the rest of the chain needs.
+Verdict merge_tally(const Locked& at, Pending& pending);
 
 // For a node that takes no counts now: the reader may exit before any does. It stores what it has
 // heard, and tells the head when it can. Says whether that was news.

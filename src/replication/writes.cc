@@ -107,9 +107,10 @@ Verdict apply_put(const Locked& at, Upload& upload, Pending& pending) {
     const bool present = at.shard.readable(entry);
     if (present && entry.version() == op.version) {
       LH_PROBE("chain.put_held_already");
-      at.pin(pending, entry);
       // An earlier fill may have landed, though its sender gave up on it, and missed some reads.
-      if (pending.origin == Origin::kFill && entry.counted()) adopt_tally(at, entry, op.tally);
+      if (pending.origin == Origin::kFill && entry.counted() && !adopt_tally(at, entry, op.tally))
+        return Status::kFull;
+      at.pin(pending, entry);
       return std::nullopt;
     }
     if (pending.origin == Origin::kChain) {

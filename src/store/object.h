@@ -298,9 +298,11 @@ struct Description {
   uint32_t job = 0;              // 0 is none, and takes no room.
 
   // Reads that can all be listed have their room from the start, so a full table refuses the put.
+  // Any more take turns in a few places, which grow if the table has room.
   uint32_t ledger_capacity() const {
     const uint32_t reads = terms.reads;
-    const uint32_t least = reads > 1 && reads <= Tally::kMostListed ? reads : 0;
+    constexpr uint32_t kFewPlaces = 16;
+    const uint32_t least = reads <= 1 ? 0 : reads <= Tally::kMostListed ? reads : kFewPlaces;
     if (tally == nullptr || tally->latest.empty()) return least;
     return std::clamp<size_t>(tally->latest.size() + 1, least, Tally::kMostListed + 1);
   }

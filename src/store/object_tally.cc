@@ -2,7 +2,8 @@
 //
 // Invariant: the n-th count that was added lies at n modulo the ledger's capacity, and takes effect
 // with the one store that raises `verified` or `spent`. The place of the next count is never read.
-// So a kill at any instant leaves each count both listed and added, or neither.
+// A listed count is overwritten only once the horizon covers it, and only if it need not stay. So a
+// kill at any instant leaves each count both listed and added, or neither.
 #include "store/object.h"
 
 namespace leasehold::store {
@@ -25,15 +26,19 @@ void write_counts(const Tally& tally, Terms& terms, Ledger& ledger) {
   in_order();
   for (uint32_t n = first; n < added; ++n) {
     if (ledger.at(n) == count_at(n)) continue;
-    // All but the very next count would take the place of one that is in effect.
     const uint32_t held = terms.verified + ledger.spent;
-    if (n != held || added != held + 1) {
+    const AddedCount old = ledger.at(n);
+    const bool may_go =
+        n == held || old.is(count_at(n).id) || (!old.must_stay() && old.version <= ledger.horizon);
+    if (!may_go || added - held > 1) {
       ledger.callers = terms.ended = 0;
       in_order();
       terms.verified = ledger.spent = 0;
       in_order();
     }
-    ledger.at(n) = count_at(n);
+    ledger.at(n).version = count_at(n).version;
+    in_order();
+    ledger.at(n).id = count_at(n).id;
   }
   in_order();
   terms.verified = tally.verified;

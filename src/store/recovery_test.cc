@@ -214,6 +214,38 @@ TEST(Recovery, AKillAtAnyInstructionLeavesEachCountListedAndAddedOrNeither) {
   EXPECT_EQ(outcomes, (std::set<uint32_t>{14, 15, 16, 17}));
 }
 
+// Only the seventh reader has heard, so the first takes its place.
+TEST(Recovery, AKillAtAnyInstructionDropsNoCountThatMustStay) {
+  if (kSanitized) GTEST_SKIP() << "too many instructions";
+  TestStore store(std::make_unique<SharedMemory>(kSmallGeometry), {});
+  const Key key("key");
+  const uint32_t number = shard_of(key.partition());
+  store.put("key", "value", {.reads = 16});
+  Tally tally;
+  const auto add = [&] {
+    ++tally.verified;
+    tally.latest.push_back({tally.verified | AddedCount::kUnheard, uint64_t{100} + tally.verified});
+  };
+  const auto write = [&] { Guard(*store).lock(number).find(key).set_tally(tally, {}); };
+  while (tally.verified < 15) add();
+  tally.note_heard(7);
+  write();
+  add();
+  ASSERT_TRUE(tally.shorten_to(15));
+  std::set<uint32_t> outcomes;
+  kill_at_each_instruction(store.memory(), number, write, [&](const Remains& remains) {
+    TestStore next(std::make_unique<segment::PrivateMemory>(kSmallGeometry), {});
+    remains.copy_to(next.memory());
+    ASSERT_TRUE(next.restart().ok());
+    const Tally left = Guard(*next).lock(number).find(key).tally();
+    for (uint64_t id = 1; id <= 16; ++id) {
+      EXPECT_EQ(left.has(id, id == 7 ? 0 : UINT64_MAX).value_or(true), id <= left.verified) << id;
+    }
+    outcomes.insert(left.verified);
+  });
+  EXPECT_EQ(outcomes, (std::set<uint32_t>{15, 16}));
+}
+
 // A store whose one key has the first slot and record of its shard.
 class Damage : public testing::TestWithParam<State> {
  protected:

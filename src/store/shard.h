@@ -140,8 +140,9 @@ class alignas(kCacheLine) Shard {
   }
   // Notes that another copy granted a lease. See wire::Hint.
   void note_remote_lease(Object object);
-  // For an object with `reads`. It may move the record, and so the key.
-  void set_tally(Object object, const Tally& tally, Time hold_until);
+  // For an object with `reads`. It may move the record, and so the key, and evict others to make
+  // room. False if it could not list the counts that must stay, and has changed nothing.
+  bool set_tally(Object object, Tally tally, Time hold_until);
 
   // Evicts from the front of a queue.
   Victims evict(Place queue, const EvictionLimits& limits = {});
@@ -171,6 +172,7 @@ class alignas(kCacheLine) Shard {
   Object create(const Description& description, uint64_t size, std::span<const Extent> extents,
                 Need need);
   Place queue_for_slot() const;
+  bool make_ledger_hold(Object object, Tally& tally);
   bool evict_neighbours(uint64_t record);
   void index_recovered();
   void migrate_terms();

@@ -43,6 +43,20 @@ Object Shard::create(const Description& description, uint64_t size, std::span<co
   return create_if(table_.free_slots() > slots_at_first && evict_neighbours(record));
 }
 
+// It shortens the list rather than take room that the table cannot spare.
+bool Shard::make_ledger_hold(Object object, Tally& tally) {
+  const auto fits = [&] {
+    return object.has_ledger() ? tally.shorten_to(object.ledger_capacity() - 1)
+                               : std::ranges::none_of(tally.latest, &AddedCount::must_stay);
+  };
+  const auto grow = [&] { return table_.grow_ledger(object, tally.latest.size(), true); };
+  table_.grow_ledger(object, tally.latest.size(), false);
+  if (fits()) return true;
+  const uint64_t record = grow();
+  if (record > 0 && !is_queue(object.place()) && evict_neighbours(record)) grow();
+  return fits();
+}
+
 // The policy's choice, in objects and within this shard. Here a turnover is the read queue's wait.
 Place Shard::queue_for_slot() const {
   const Object unread = places_.front(Place::kUnread);

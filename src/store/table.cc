@@ -109,16 +109,16 @@ Object Table::create(const Description& description, uint64_t size, std::span<co
 }
 
 // The new record is made under a slot of its own, and takes effect in one store.
-void Table::grow_ledger(Object object, size_t counts) {
+uint64_t Table::grow_ledger(Object object, size_t counts, bool must) {
   const uint32_t had = object.ledger_capacity();
-  if (counts == 0 || counts < had || had > Tally::kMostListed) return;
+  if (counts == 0 || counts < had || had > Tally::kMostListed) return 0;
   const auto capacity = static_cast<uint32_t>(std::min<size_t>(2 * counts, Tally::kMostListed + 1));
   const uint64_t size = object.ledger_at() + Ledger::size_for(capacity);
   const std::optional<uint64_t> record =
-      had == 0 || record_bytes() + size <= records_.reserve_start() / 8 * 7
+      must || had == 0 || record_bytes() + size <= records_.reserve_start() / 8 * 7
           ? records_.allocate(size, false)
           : std::nullopt;
-  if (!record) return;
+  if (!record) return size;
   Slot& slot = object.slot();
   Slot spare{.record = static_cast<uint32_t>(*record / 4),
              .size_low = slot.size_low,
@@ -133,6 +133,7 @@ void Table::grow_ledger(Object object, size_t counts) {
   const Extent old{uint64_t{slot.record} * 4, object.record_size()};
   object.amend([&] { slot.record = spare.record; });
   records_.free(old);
+  return 0;
 }
 
 void Table::destroy(Object object) {

@@ -88,8 +88,9 @@ class Table {
   // Fills in a slot and its record, and leaves its state kFree. Null if the table has no room.
   Object create(const Description& description, uint64_t size, std::span<const Extent> extents,
                 Need need = Need::kUrgent);
-  // Moves the record to where its ledger can list so many counts, if the table has that to spare.
-  void grow_ledger(Object object, size_t counts);
+  // Moves the record to where its ledger can list so many counts. Gives the size of the record if
+  // it found no room, and otherwise 0. Unless it `must`, it takes only what the table has to spare.
+  uint64_t grow_ledger(Object object, size_t counts, bool must);
   void destroy(Object object);
 
  private:

@@ -234,17 +234,19 @@ struct Grant {
   Duration ttl{0};
   uint64_t stamp_offset = 0;
   uint32_t stamp = 0;
-  bool counted = false;     // It was put with `reads`.
-  bool released = false;    // The node has released the lease already.
-  bool hot = false;         // It has had several readers, so the next had better use every copy.
-  uint32_t reads_left = 0;  // If `counted`: its `reads`, less those that have been counted.
-  Version floor = 0;        // If `counted`: see Count.
+  bool counted = false;      // It was put with `reads`.
+  bool released = false;     // The node has released the lease already.
+  bool hot = false;          // It has had several readers, so the next had better use every copy.
+  bool wants_heard = false;  // If `counted`: it has no room to list all its reads. See Count.
+  uint32_t reads_left = 0;   // If `counted`: its `reads`, less those that have been counted.
+  Version floor = 0;         // If `counted`: see Count.
   absl::InlinedVector<Extent, 2> extents;
   absl::InlinedVector<uint32_t, 4> checksums;
   std::string_view value;    // Empty unless the value came inline.
   uint32_t stamp_after = 0;  // As it was once those bytes had been read.
   LH_FIELDS(m.token, m.version, m.size, m.ttl, m.stamp_offset, m.stamp, m.counted, m.released,
-            m.hot, m.reads_left, m.floor, m.extents, m.checksums, m.value, m.stamp_after)
+            m.hot, m.wants_heard, m.reads_left, m.floor, m.extents, m.checksums, m.value,
+            m.stamp_after)
 };
 
 struct Release {  // It has no reply.
@@ -264,12 +266,13 @@ struct Count {
   uint32_t reads_left = 0;
   Version floor = 0;     // Any attempt that was taken has a higher version. kStale gives a new one.
   uint64_t id = 0;       // The same in each attempt.
-  bool resent = false;   // After kStale: an earlier attempt has never been refused.
+  bool resent = false;   // Not `verified`, after kStale: an attempt was never refused.
   bool verified = true;  // It is a read, and releases the lease. Otherwise the lease is spent.
   Claim claim = Claim::kNone;  // The highest that was made of the lease before.
+  bool heard = false;  // It only says that this read was acknowledged, so its id may be dropped.
   ReturnTo return_to;
   LH_FIELDS(m.token, m.key, m.version, m.reads_left, m.floor, m.id, m.resent, m.verified, m.claim,
-            m.return_to)
+            m.heard, m.return_to)
 };
 
 struct Renew {
