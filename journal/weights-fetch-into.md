@@ -76,6 +76,19 @@ only checks that the same module still has it. Listing what a model can give fou
 module: the process is in the state that `torch.load` into new buffers would leave. So is a plain dict whose model `gc.freeze()` hides, or whose model invents both
 names and sizes. They are filled with the right bytes. Refusing them would refuse all buffers, which are the documented use for engines that are not PyTorch modules.
 
+**A second look** crossed 11 kinds of model with 11 ways to take their tensors, with a forward between fetches, and compared outputs.
+
+| Found | Now |
+|---|---|
+| FSDP2's root stays gathered after a forward, so it ignored a fetch into a state dict that was kept | The owners are resharded, by the hook that `state_dict` runs. Refusing would break programs that reshard after the fetch |
+| Its `named_parameters()` then gives the gathered copies, and the fetch was lost at the next reshard | Refused |
+| A model of DTensors, or one made in inference mode, keeps no version counter when it moves | Its own dict is refused if nothing shares the tensors. So is a deep copy of it. In another dict they stay the caller's, as does `.data` |
+| `into=model` raised after writing, if the model was made in inference mode | It is loaded in that mode |
+| A traced model raised `AttributeError` at its second fetch | Its parameters are not in a dict |
+| 2,000 small dicts of buffers beside 2,000 modules took 41 s, since each dict walked all modules | 3 s on a busy machine, once |
+
+Buffers that are new at each fetch pay for a search of the heap each time: 0.1 s with only PyTorch loaded. `staging=True` skips it.
+
 Testing with real FSDP1 showed that `into=model` had a fault of its own: each rank chose a version alone, though loading is a collective call. Its process group is now the default group.
 
 **Cost.** A fetch into 18,432 small tensors took 2.9 and 3.2 s, against 2.2 and 2.6 s in 0.3.0 (medians of five, on a busy machine).

@@ -7,6 +7,7 @@ weights-fetch-into.md has each rule's reason.
 """
 
 import collections
+import functools
 import gc
 import itertools
 import sys
@@ -21,6 +22,7 @@ from leasehold._shards import Shard, is_dtensor
 from leasehold._signatures import plain_tensors
 
 _FROZEN_AT_START = 10_000  # Python 3.12 has hundreds of such objects, and PyTorch far more.
+_FSDP2 = "torch.distributed.fsdp._fully_shard"
 _WRAPPERS = {"_checkpoint_wrapped_module", "_fsdp_wrapped_module", "_orig_mod", "module"}
 
 
@@ -33,8 +35,11 @@ class _Slot(NamedTuple):
     def has(self, storage: Any) -> bool:
         if (module := self.module()) is None:
             return False
-        tensor = module._parameters.get(self.name, module._buffers.get(self.name))
-        return tensor is not None and _storage(tensor) is storage
+        _reshard(module)
+        for members in (module._parameters, module._buffers):
+            if self.name in members:
+                return (tensor := members[self.name]) is not None and _storage(tensor) is storage
+        return False
 
 
 # The storages that were accepted. The caller's own have no slot.
@@ -73,7 +78,16 @@ def _search(state: Any, arrays: list[Any]) -> list[Any]:
             return copies
         found |= {at: models.slots.get(at) for at in map(_storage, entries.values())}
     _accepted.update(found)
+    for slot in filter(None, found.values()):
+        _reshard(slot.module())
     return []
+
+
+def _reshard(module: Any) -> None:
+    """As `state_dict` does. FSDP2 would go on using what a forward has left gathered."""
+    for hook in vars(module).get("_state_dict_pre_hooks", {}).values():
+        if _home(hook).startswith(_FSDP2):
+            hook(module, "", False)
 
 
 def _groups(value: Any) -> Iterator[tuple[Any, dict[Any, Any]]]:
@@ -106,14 +120,29 @@ class _Models:
             for module in self._modules
             for name, tensor in _tensors(module)
         }
+        self._gathered: set[Any] = set()
+        if fsdp := sys.modules.get(f"{_FSDP2}._fsdp_param"):
+            for parameter in _instances(fsdp.FSDPParam):
+                self._note_shard(parameter._module_info, vars(parameter).get("sharded_param"))
+
+    def _note_shard(self, place: Any, shard: Any) -> None:
+        """After a forward, a module of FSDP2 may have a gathered copy in its shard's place."""
+        if not _is_plain(_local(shard)):
+            return
+        shown = dict(_tensors(place.module)).get(place.param_name, shard)
+        if _storage(shown) is not _storage(shard):
+            self._gathered.add(_storage(shown))
+            self.slots.pop(_storage(shown), None)
+            self.slots[_storage(shard)] = _Slot(weakref.ref(place.module), place.param_name)
 
     def copies_among(
         self, strays: dict[Any, Any], entries: dict[Any, Any], container: Any
     ) -> list[Any]:
         return (
             [key for key, each in strays.items() if hasattr(each, "_has_been_cloned")]  # By FSDP1.
+            or [key for key, each in strays.items() if _storage(each) in self._gathered]
             or self._left_behind(strays)
-            or self._named_as_copies(strays)
+            or [key for key, each in strays.items() if (_words(key), each.numel()) in self._saved]
             or self._given_whole(strays, entries, container)
         )
 
@@ -123,10 +152,7 @@ class _Models:
         if seen := [key for key, slot in slots.items() if slot and slot.module() is not None]:
             return seen
         # A parameter keeps its version counter when it moves, and its detached tensors share that.
-        counted: dict[Any, list[Any]] = collections.defaultdict(list)
-        for tensor in (t for module in self._modules for _, t in _tensors(module)):
-            if not tensor.is_inference():
-                counted[tensor.shape, tensor._version].append(tensor)
+        counted = self._by_shape_and_version
         for key, each in strays.items():
             if not each.is_inference() and (alike := counted.get((each.shape, each._version))):
                 with sys.modules["torch"].autograd._unsafe_preserve_version_counter(each):
@@ -135,18 +161,35 @@ class _Models:
                         return [key]
         return []
 
-    def _named_as_copies(self, strays: dict[Any, Any]) -> list[Any]:
-        """Those with the name and size of a tensor that is saved by its model's own code."""
+    @functools.cached_property
+    def _by_shape_and_version(self) -> dict[Any, list[Any]]:
+        counted: dict[Any, list[Any]] = collections.defaultdict(list)
+        for tensor in (t for module in self._modules for _, t in _tensors(module)):
+            if not tensor.is_inference():
+                counted[tensor.shape, tensor._version].append(tensor)
+        return counted
+
+    @functools.cached_property
+    def _saved(self) -> set[tuple[tuple[str, ...], int]]:
+        """The name and size of each tensor that is saved by its model's own code."""
         saving = filter(_has_own_saving, self._modules)
         saved = {id(part) for module in saving for _, part in _tree(module)}
-        named = {
+        return {
             (_words(f"{path}.{name}"), tensor.numel())
             for root in (self._modules if saved else ())
             for path, part in _tree(root)
             if id(part) in saved
             for name, tensor in _tensors(part)
         }
-        return [key for key, each in strays.items() if (_words(key), each.numel()) in named]
+
+    @functools.cached_property
+    def _dict_makers(self) -> list[Any]:
+        return [*filter(_may_make_its_own_dict, self._modules)]
+
+    @functools.cached_property
+    def _has_fsdp1(self) -> bool:
+        fsdp = sys.modules.get("torch.distributed.fsdp")
+        return any(fsdp and isinstance(m, fsdp.FullyShardedDataParallel) for m in self._modules)
 
     def _given_whole(
         self, strays: dict[Any, Any], entries: dict[Any, Any], container: Any
@@ -156,13 +199,12 @@ class _Models:
             return []
         if hasattr(container, "_metadata"):  # Of `Module.state_dict`.
             return copies if self._may_have_made(container._metadata, copies, entries) else []
-        for module in filter(_may_make_its_own_dict, self._modules):
+        for module in self._dict_makers:
             own = [tensor for _, part in _tree(module) for _, tensor in _tensors(part)]
             is_mixed = {*map(_storage, own)} & {*map(_storage, entries.values())}
             if is_mixed or {strays[key].numel() for key in copies} <= {t.numel() for t in own}:
                 return copies
-        fsdp = sys.modules.get("torch.distributed.fsdp")
-        if fsdp and any(isinstance(m, fsdp.FullyShardedDataParallel) for m in self._modules):
+        if self._has_fsdp1:
             return [key for key in copies if is_dtensor(strays[key])]  # Its shards have no mark.
         return []
 
@@ -172,6 +214,8 @@ class _Models:
             given = {id(each) for each in entries.values() if isinstance(each, parameter)}
             return given <= {*map(id, _instances(parameter))}
         suspects = {id(each) for each in self._modules if _may_copy(each)}
+        if any(_moves_unseen(entries[key]) for key in copies):
+            suspects |= {id(m) for m in self._modules for _, t in _tensors(m) if _moves_unseen(t)}
         paths = {*metadata}  # Of every module in the tree that made it.
         owners = {str(key).rpartition(".")[0] for key in copies}
         if not (suspects and len(copies) == len(entries) and "" in paths and owners <= paths):
@@ -216,8 +260,11 @@ def _tensors(module: Any) -> list[tuple[str, Any]]:
 def _own_hooks(module: Any) -> list[Any]:
     """Those of PyTorch's wrappers only rename, but for FSDP1's, whose copies can be told."""
     hooks = [*vars(module).get("_state_dict_hooks", {}).values()]
-    homes = [getattr(getattr(hook, "func", hook), "__module__", None) or "" for hook in hooks]
-    return [h for h, home in zip(hooks, homes, strict=True) if not home.startswith("torch.")]
+    return [hook for hook in hooks if not _home(hook).startswith("torch.")]
+
+
+def _home(hook: Any) -> str:
+    return getattr(getattr(hook, "func", hook), "__module__", None) or ""
 
 
 def _had_hooks(module: Any) -> bool:
@@ -246,6 +293,11 @@ def _may_copy(module: Any) -> bool:
     kinds = {type(_local(each)) for each in _members(module).values() if each is not None}
     has_hooks = bool(vars(module).get("_state_dict_hooks"))
     return has_hooks or _has_own_saving(module) or not kinds <= plain_tensors()
+
+
+def _moves_unseen(tensor: Any) -> bool:
+    """Whether it keeps no version counter when its module moves."""
+    return is_dtensor(tensor) or bool(tensor.is_inference())
 
 
 def _unshared(tensors: dict[Any, Any], views: list[Any]) -> list[Any]:

@@ -1,5 +1,6 @@
 """The caller's arrays that a fetch fills in place."""
 
+import contextlib
 import sys
 from collections.abc import Hashable
 from typing import Any, NamedTuple
@@ -97,7 +98,10 @@ class Into:
     def load(self, fetched: Any) -> None:
         if is_module(self.given):
             self.state.update({key: fetched[key] for key in self.state})
-            self.given.load_state_dict(self.state)
+            was_made_in_mode = any(each.is_inference() for each in self.given.parameters())
+            mode = sys.modules["torch"].inference_mode
+            with mode() if was_made_in_mode else contextlib.nullcontext():
+                self.given.load_state_dict(self.state)
 
 
 _recent = _signatures.Recent[Form]()

@@ -59,6 +59,26 @@ def fsdp_over_tensor_parallelism(client, mesh, steps):
         sampler.reshard()
 
 
+def fsdp2_does_not_go_on_with_what_a_forward_has_gathered(client, mesh, steps):
+    sampler, batch = fully_shard(torch.nn.Linear(8, 12), mesh=mesh), torch.ones(1, 8)
+    state = sampler.state_dict()
+    for step in itertools.islice(steps, 2):
+        torch.manual_seed(step)
+        trainer = torch.nn.Linear(8, 12)
+        ranks = {"rank": dist.get_rank(), "world_size": 4}
+        publish(client, "policy", trainer.state_dict(), step=step, **ranks)
+        with torch.no_grad():
+            sampler(batch)
+            with pytest.raises(leasehold.InvalidArgument, match="into=model"):
+                weights.fetch(client, "policy", into=dict(sampler.named_parameters()))
+            weights.fetch(client, "policy", into=state)
+            assert torch.equal(sampler(batch), trainer(batch))
+    state = sampler.double().state_dict()
+    sampler.float()
+    with pytest.raises(leasehold.InvalidArgument, match="into=model"):
+        weights.fetch(client, "policy", into=state)
+
+
 def fsdp1_is_loaded_as_a_module_and_its_copies_are_refused(client, mesh, steps):
     for kind in [StateDictType.FULL_STATE_DICT, StateDictType.SHARDED_STATE_DICT]:
         trainer, cpu = torch.nn.Linear(8, 12), torch.device("cpu")
@@ -156,6 +176,7 @@ def test_dtensors_are_published_and_fetched_as_they_are(node, tmp_path):
         2,
         every_placement_to_every_other,
         fsdp_over_tensor_parallelism,
+        fsdp2_does_not_go_on_with_what_a_forward_has_gathered,
         fsdp1_is_loaded_as_a_module_and_its_copies_are_refused,
         replicas_publish_side_by_side,
         only_a_norms_statistics_may_differ,

@@ -289,6 +289,28 @@ def test_buffers_and_true_tensors_are_filled_beside_a_model_that_makes_no_copies
     assert other.head.weight.eq(7).all()
 
 
+def test_a_model_that_was_made_in_inference_mode_is_filled_but_not_what_it_has_left(client):
+    with torch.inference_mode():
+        sampler = torch.nn.Linear(4, 4, bias=False)
+        state = sampler.state_dict()
+        sampler.half()
+    weights.publish(client, "policy", {"weight": torch.ones(4, 4)})
+    with pytest.raises(InvalidArgument, match="is a copy"):
+        weights.fetch(client, "policy", into=state)
+    weights.fetch(client, "policy", into=sampler)
+    assert sampler.weight.eq(1).all()
+
+
+@pytest.mark.filterwarnings("ignore:`torch.jit.trace")
+def test_a_traced_model_is_filled_at_each_step(client):
+    sampler = torch.jit.trace(torch.nn.Linear(4, 4, bias=False), torch.ones(4))
+    gc.collect()
+    for step in range(2):
+        weights.publish(client, "policy", {"weight": torch.full((4, 4), step)})
+        weights.fetch(client, "policy", into=sampler.state_dict())
+        assert sampler.weight.eq(step).all()
+
+
 def jagged(*lengths):
     return torch.nested.as_nested_tensor([torch.ones(n) for n in lengths], layout=torch.jagged)
 
