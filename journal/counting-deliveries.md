@@ -40,3 +40,16 @@ since it may have heard that this delivery was taken back. A trial of such a mer
 
 It counted each removal that was not marked as done or dropped, and any end of a lease erased that mark. Each write that removes an item now names its cause, and nothing else
 changes that. A removal that another head began is not counted here.
+
+## Too few machines
+
+A head gives out an item only once `copies` machines know of it. That rule had one exception: if no chain could be that long, items were given out all the same.
+When the last machine was then lost, and an older copy returned, those deliveries were forgotten, and items that had been set aside were ready again.
+
+| Option | Verdict |
+|---|---|
+| Call it a limit, since delivering again is the safe side | It was one. But an item that crashes its trainer then does so more often than `max_deliveries` says |
+| An old copy that takes over assumes the worst count | Not built. It would set every sound item aside |
+| **No exception** | Chosen. A `done` is a write, so it was `Unavailable` in that state anyway. A trainer could take an item, but never finish it |
+
+`queue/lone_machine_forgets_deliveries` shows it.

@@ -1,20 +1,6 @@
 #include "queue/copies.h"
 
 namespace leasehold::queue {
-namespace {
-
-// If not, no count can outlast the head, and its items are given out all the same.
-bool could_have_enough(const PartitionMap& map, const Partition& partition) {
-  Partition most{.fallback = {.spread = partition.fallback.spread}};
-  for (size_t member = 0; member < map.members.size(); ++member) {
-    if (!map.members[member].up) continue;
-    most.chain.push_back({static_cast<uint16_t>(member)});
-    if (are_enough(map, most, [](const Copy&) { return true; })) return true;
-  }
-  return false;
-}
-
-}  // namespace
 
 PartitionSet Copies::adopt(const PartitionMap& map, const Heads& heads) {
   PartitionSet changed;
@@ -30,9 +16,7 @@ PartitionSet Copies::adopt(const PartitionMap& map, const Heads& heads) {
         partition.fallback.covers() &&
         (!partition.fallback.old_copies.empty() || !partition.dormant.empty()) &&
         !are_enough(map, partition, in_sync);
-    too_short_[id] = needs_joiners &&
-                     !are_enough(map, partition, [](const Copy&) { return true; }) &&
-                     could_have_enough(map, partition);
+    too_short_[id] = needs_joiners && !are_enough(map, partition, [](const Copy&) { return true; });
     std::pair<Term, std::vector<Other>> now{partition.term, {}};
     for (const Copy& copy : std::span(partition.chain).subspan(1)) {
       const Member& member = map.members[copy.member];
