@@ -14,8 +14,21 @@ A promised put could also be held back by the claim of one that began to wait af
 **Fix.** A question can queue. Its promise lasts as a reservation does, and to other puts those bytes are being written. Room is taken only just after every copy has promised bytes and a slot, and on all side by side.
 A promised put passes the queue. On a lone node a put still waits for real room, and renews its slot each second.
 
-A promise does not stop readers from leasing the victims, and a reader in a loop would then starve the put. So where that has happened on one copy, the put waits there for real room, and keeps every promise.
-
 **Cost.** Two more round trips after a wait in a cluster, less one for each further copy. A large put that does not wait saves that one.
 
-**What no order of steps prevents.** Readers may lease the remaining victims while a put is evicting, even on one node. The put then waits for them, or is `Full` if its `wait` is over. The only other way is to refuse those reads.
+## Readers who lease the victims
+
+A promise bound other puts, but no reader. Readers could lease the remaining victims while a put was evicting, even on one node. The put then waited for them, or was `Full` if its `wait` was over, and what it had evicted was gone for nothing.
+No order of steps prevents that.
+
+| Option | Verdict |
+|---|---|
+| The put waits for real room at that copy, and keeps every promise | The first fix. It did nothing for a put whose `wait` was over, and is removed |
+| Evict all victims under all the shards' locks | Not built. Every read would stop while a large put evicts |
+| Mark the victims first, and evict once all are marked | Not built. It needs a second pass and a new state for each object |
+| **Count the bytes that evicting puts still need, and grant no lease that would leave fewer** | Chosen: `Earmarks` |
+
+Such a read is told to try again. It is held back only if nearly all that could be evicted is needed, and for at most 1 s after the put's client was last heard of.
+With no earmark, a lease costs one more load. `Victims` in `room_queue_test.cc` tests it.
+
+**Left, by reading.** A put that has begun to evict still fails if a copy or its own client fails, or the client stalls for over 1 s while readers lease the victims.

@@ -95,27 +95,24 @@ Result<> Reservations::reserve(Call& call, const Put& put, Time until) {
   Time met_full = kNever;
   Members awaited;
   for (;;) {
-    const Result<Promises> promises = ask_for_promises(call, put, until, members);
-    LH_TRY(promises);
-    const auto& [refused, leased] = *promises;
-    if (!refused.empty() || !leased.empty()) met_full = std::min(met_full, boot_time());
-    if (!refused.empty()) {
+    const Result<Members> refused = ask_for_promises(call, put, until, members);
+    LH_TRY(refused);
+    if (!refused->empty()) {
+      met_full = std::min(met_full, boot_time());
       // A promise that it has waited for is kept, or it would never have two where both have
       // queues.
-      awaited.erase(std::ranges::lower_bound(awaited, refused[0]), awaited.end());
-      awaited.push_back(refused[0]);
+      awaited.erase(std::ranges::lower_bound(awaited, refused->front()), awaited.end());
+      awaited.push_back(refused->front());
       give_back([&](const Held& each) {
         return each.put.id == put.id && !std::ranges::binary_search(awaited, each.member);
       });
       LH_TRY(await_promise(call, put, until, met_full, awaited));
-    } else if (leased.size() > 1) {
-      LH_TRY(await_promise(call, put, until, met_full, {leased[0]}));
     } else {
-      const Result<bool> taken = take_room(call, leased.empty() ? members : leased,
+      const Result<bool> taken = take_room(call, members,
                                            {put.id, put.size, left_until(until), false,
                                             tentative_ || until == kOnlyTry, time_since(met_full)});
       LH_TRY(taken);
-      if (*taken && leased.empty()) return {};
+      if (*taken) return {};
       LH_TRY(check_members(call, put.partition, members));
     }
   }
@@ -123,10 +120,10 @@ Result<> Reservations::reserve(Call& call, const Put& put, Time until) {
 
 // Asking again renews them. A put's only copy need promise no bytes.
 auto Reservations::ask_for_promises(Call& call, const Put& put, Time until, const Members& members)
-    -> Result<Promises> {
+    -> Result<Members> {
   if (members.size() == 1) {
     LH_TRY(ask_for_slot(call, put, until, members[0]));
-    return Promises{};
+    return Members{};
   }
   for (;;) {
     const Duration wait = left_until(until);
@@ -148,12 +145,11 @@ auto Reservations::ask_for_promises(Call& call, const Put& put, Time until, cons
     for (const Result<Room>& answer : answers) LH_TRY(answer);
     answers.resize(members.size());
     if (std::ranges::none_of(answers, [](const auto& it) { return *it == Room::kBeingMade; })) {
-      Promises promises;
+      Members refused;
       for (size_t i = 0; i < members.size(); ++i) {
-        if (*answers[i] == Room::kNotThere) promises.refused.push_back(members[i]);
-        if (*answers[i] == Room::kAwaited) promises.leased.push_back(members[i]);
+        if (*answers[i] == Room::kNotThere) refused.push_back(members[i]);
       }
-      return promises;
+      return refused;
     }
     if (until == kOnlyTry) return Error{Errc::kFull, "the room is being surveyed"};
     call.progressed(boot_time());
@@ -187,7 +183,8 @@ Result<> Reservations::await_promise(Call& call, const Put& put, Time until, Tim
     LH_TRY(room);
     LH_TRY(check_members(call, put.partition, members_of(routes_, put.partition)));
     if (*room == Room::kThere) return {};
-    const wire::Reserve renewal{put.id, put.size, left_until(until), true, tentative_};
+    // It names no size, so it holds back no reader.
+    const wire::Reserve renewal{put.id, 0, left_until(until), true, tentative_};
     for (const auto& answer :
          ask_for_room(call, routes_, {awaited.data(), awaited.size() - 1}, renewal))
       LH_TRY(answer);

@@ -1,8 +1,7 @@
 // The room that one call holds on nodes, for puts that it has yet to finish.
 //
 // Invariant: a put waits at a copy only while all the room that it holds is on earlier members, and
-// no other put of its call holds any. So two calls cannot block each other. A copy that has
-// promised room makes it wait only for readers, and there it may wait whatever it holds.
+// no other put of its call holds any. So two calls cannot block each other.
 //
 // Taking room evicts. So a put takes none unless every copy has just promised it bytes and a slot.
 #pragma once
@@ -44,13 +43,9 @@ class Reservations {
     uint16_t member = 0;
   };
 
-  struct Promises {
-    Members refused;
-    Members leased;  // They have promised room, but readers hold it.
-  };
-
   Result<> reserve(Call& call, const Put& put, Time until);
-  Result<Promises> ask_for_promises(Call& call, const Put& put, Time until, const Members& members);
+  // Gives the members that have refused.
+  Result<Members> ask_for_promises(Call& call, const Put& put, Time until, const Members& members);
   Result<> await_promise(Call& call, const Put& put, Time until, Time met_full,
                          const Members& awaited);
   Result<bool> take_room(Call& call, const Members& members, const wire::Reserve& request);

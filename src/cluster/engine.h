@@ -63,8 +63,8 @@ class Engine final : public control::DataPlane {
 
   Replica replica;
 
-  Reads reads;
   RoomQueue rooms;
+  Reads reads;
   SlotPromises slots{replica.clock()};
   Mirrors mirrors{replica, rooms};
   Feeders feeders;

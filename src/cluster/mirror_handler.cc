@@ -61,7 +61,8 @@ void MirrorHandler::on(Context& context, uint32_t id, const wire::FindMirror& re
   if (status != Status::kOk) return replies_.send(id, status);
   wire::Grant grant;
   const Key key = Mirrors::key_of(request.piece);
-  engine_.reads.grant_lease(engine_.replica.lock(context, key), object, grant);
+  if (!engine_.reads.grant_lease(engine_.replica.lock(context, key), object, grant))
+    return replies_.send(id, Status::kBusy);
   context.guard.unlock();
   engine_.reads.sign(grant.token, account_, grant.size);
   replies_.send_body(id, grant);

@@ -2,6 +2,7 @@
 // only as hints, so that they do not take a popular object for an unread one.
 #pragma once
 
+#include "cluster/earmarks.h"
 #include "cluster/holders.h"
 #include "cluster/types.h"
 #include "lease/token.h"
@@ -19,14 +20,16 @@ class Reads {
     Version version = 0;
   };
 
-  Reads(Replica& replica, const lease::TokenSigner::Secret& secret)
+  Reads(Replica& replica, Earmarks& earmarks, const lease::TokenSigner::Secret& secret)
       : holders(replica.store().options().timing.span(), replica.clock().now()),
         replica_(replica),
+        earmarks_(earmarks),
         signer_(secret) {}
 
   // The grant's token is still to be signed.
   Answer lookup(Context& context, const wire::Lookup& request, uint64_t hash, wire::Grant& grant);
-  void grant_lease(const Locked& at, store::Object object, wire::Grant& grant) const;
+  // False while a put needs the object as a victim.
+  bool grant_lease(const Locked& at, store::Object object, wire::Grant& grant) const;
   // Grants `count` more leases like the one just `granted`, with the sequence numbers after its
   // own. The lock must have been held since.
   void grant_more(Context& context, const Key& key, const wire::TokenBytes& granted,
@@ -55,7 +58,7 @@ class Reads {
                              uint64_t sequence) const;
 
   Replica& replica_;
-
+  Earmarks& earmarks_;
   lease::TokenSigner signer_;
   std::atomic<uint64_t> foreign_tokens_{0};
   std::atomic<uint64_t> damaged_tokens_{0};

@@ -12,6 +12,8 @@ constexpr size_t kMaxWaiting = 65536;
 constexpr int kRenewalsInAHold = 4;
 // Those that a promise holds up are told to try again, so it must end well within their timeout.
 constexpr Duration kLongestPromise = 2s;
+// A read may wait so long for a put whose client has stopped.
+constexpr Duration kEarmarkTime = 1s;
 constexpr uint64_t kPlenty = 16;
 constexpr uint64_t kMostEvicted = 4;  // Outside the lock, in times the size asked for.
 
@@ -111,9 +113,12 @@ void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, W
   if (request.only_ask && request.held_up <= 0s) return answer_question(request, waiter);
   // Evicting for a large put takes milliseconds. Where room is plentiful, no one need wait for it,
   // unless they take most of what it frees. It then joins the queue, which holds them back.
-  const bool plenty = !request.only_ask && waiting_ == 0 && repair_wants_ == 0 &&
-                      request.size < store_.usage().evictable / kPlenty && !holds(request.id) &&
-                      leaves_promised(request.size);
+  bool plenty = !request.only_ask && waiting_ == 0 && repair_wants_ == 0 &&
+                request.size < store_.usage().evictable / kPlenty && leaves_promised(request.size);
+  if (plenty) {
+    const Lock lock(mutex_);
+    plenty = !holds_locked(request.id) && earmark(request.id, request.size);
+  }
   const bool surveyed = surveys_.end(request.id, request.size);
   store::Effort effort{
       .victims = kOwnVictims, .bytes = kMostEvicted * request.size, .few_enough_pieces = surveyed};
@@ -142,8 +147,8 @@ void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, W
   if (!try_to_serve(evictor, last)) {
     if (last->stage == Stage::kWaiting)
       last->held_up_since = std::min(last->held_up_since, last->asked_at);
-    if ((request.wait > 0s || last->stage == Stage::kEvicting) && queue_.size() <= kMaxWaiting)
-      return;
+    const bool stays = request.wait > 0s || last->stage == Stage::kEvicting || last->reprieved;
+    if (stays && queue_.size() <= kMaxWaiting) return;
     end_promise(request.id);
     last->waiter.reply(wire::Status::kFull, 0, why_full(store_, request.size));
   }
@@ -154,6 +159,10 @@ void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, W
 void RoomQueue::answer_question(const wire::Reserve& request, const Waiter& waiter) {
   const Lock lock(mutex_);
   if (holds_locked(request.id)) return waiter.reply(wire::Status::kOk);
+  if (const auto made = promises_.find(request.id); request.size == 0 && made != promises_.end()) {
+    promise(request.id, made->second.bytes);
+    return waiter.reply(wire::Status::kOk);
+  }
   if (!is_promised(request.id, request.size)) {
     end_promise(request.id);
     if (request.size > open_to_others().back() ||
@@ -165,11 +174,7 @@ void RoomQueue::answer_question(const wire::Reserve& request, const Waiter& wait
                           "the room that is left is promised to other puts");
     }
   }
-  promise(request.id, request.size);
-  if (request.size > open_room(store_).back()) {
-    if (request.wait == 0s) return deny_room(store_, request, waiter);
-    return waiter.reply(wire::Status::kStale, 0, "the room that was promised has been leased");
-  }
+  if (!earmark(request.id, request.size)) return deny_room(store_, request, waiter);
   if (!store_.may_need_too_many_pieces(store::footprint(request.size)))
     return waiter.reply(wire::Status::kOk);
   if (!surveys_.ask(request, waiter)) end_promise(request.id);
@@ -186,14 +191,32 @@ void RoomQueue::promise(uint64_t id, uint64_t size, std::shared_ptr<Outlet> awai
   made.deadline = clock_.now() + (made.awaited_by ? hold_ : std::min(hold_, kLongestPromise));
 }
 
+bool RoomQueue::earmark(uint64_t id, uint64_t size) {
+  const uint64_t bytes = store::footprint(size);
+  const bool promised = is_promised(id, size);
+  if (bytes == 0) return true;
+  if (!promised || promises_.at(id).earmarked_until == kNever) {
+    if (!promised && promises_.size() >= kMaxWaiting) return false;
+    if (bytes > open_room(store_).back() || !earmarks_.add(bytes)) return false;
+  }
+  promise(id, size);
+  promises_.at(id).earmarked_until = clock_.now() + kEarmarkTime;
+  return true;
+}
+
+void RoomQueue::end_earmark(Promise& made) {
+  if (std::exchange(made.earmarked_until, kNever) != kNever) earmarks_.remove(made.bytes);
+}
+
 bool RoomQueue::is_promised(uint64_t id, uint64_t size) const {
   const auto found = promises_.find(id);
   return found != promises_.end() && found->second.bytes == store::footprint(size);
 }
 
 void RoomQueue::end_promise(uint64_t id) {
-  const auto ended = promises_.extract(id);
+  auto ended = promises_.extract(id);
   if (!ended) return;
+  end_earmark(ended.mapped());
   promised_ -= ended.mapped().bytes;
   if (ended.mapped().awaited_by) awaited_ -= ended.mapped().bytes;
 }
@@ -223,6 +246,7 @@ bool RoomQueue::resume(const wire::Reserve& request, Waiter& waiter) {
 
 auto RoomQueue::dequeue(std::list<Request>::iterator request) -> std::list<Request>::iterator {
   if (request->answered) answered_.erase(request->id);
+  if (!request->only_ask) end_promise(request->id);
   std::erase(smaller_, request);
   return queue_.erase(request);
 }
@@ -335,8 +359,8 @@ bool RoomQueue::try_to_serve(store::Evictor& evictor, std::list<Request>::iterat
   if (!is_promised(request->id, request->size) &&
       !(may_pass(request, request->size, Obstacle::kKeep) && leaves_promised(request->size)))
     return false;
+  if (!earmark(request->id, request->size)) return false;
   if (request->only_ask) {
-    if (request->size > open_room(store_).back()) return false;
     share_with_repair(*request);
     promise(request->id, request->size, request->waiter.outlet);
     if (!request->answered) request->waiter.reply(wire::Status::kOk);
@@ -361,6 +385,10 @@ bool RoomQueue::conclude(Request& request, std::optional<store::Room> room, stor
   request.stage = unfinished        ? Stage::kEvicting
                   : effort.met_dust ? Stage::kScattered
                                     : Stage::kWaiting;
+  if (request.stage == Stage::kScattered) end_promise(request.id);
+  // Its victims were there. Those that are being sent to another copy will soon be back.
+  if (request.stage == Stage::kWaiting && !std::exchange(request.reprieved, true))
+    request.deadline = std::max(request.deadline, now + kEarmarkTime);
   request.effort = unfinished ? std::move(effort) : store::Effort{};
   request.try_at = now + std::max(kScatteredPause, kPauseInTries * (now - request.began));
   return false;
@@ -389,8 +417,9 @@ void RoomQueue::evict_for_waiter(store::Evictor& evictor) {
     evicting_for_ = evicting ? request->size : 0;
     debt_ = 0;
     if (request == queue_.end()) return;
-    if (!is_promised(request->id, request->size) &&
-        !may_pass(request, request->size, Obstacle::kKeep)) {
+    if ((!is_promised(request->id, request->size) &&
+         !may_pass(request, request->size, Obstacle::kKeep)) ||
+        !earmark(request->id, request->size)) {
       request->stage = Stage::kWaiting;
       return;
     }
@@ -456,8 +485,13 @@ void RoomQueue::expire() {
   if (waiting_ == 0 && holding_ == 0 && promised_ == 0) return;
   const Lock lock(mutex_);
   const Time now = clock_.now();
+  // Only the first of those that evict takes steps.
+  for (const Request& request : queue_) {
+    if (request.stage == Stage::kEvicting) earmark(request.id, request.size);
+  }
   for (auto next = promises_.begin(); next != promises_.end();) {
-    const auto& [id, made] = *next++;
+    auto& [id, made] = *next++;
+    if (now >= made.earmarked_until) end_earmark(made);
     if (now >= made.deadline || (made.awaited_by && made.awaited_by->closed())) end_promise(id);
   }
   for (auto request = queue_.begin(); request != queue_.end();) {

@@ -7,6 +7,9 @@
 // bytes. So a put that every copy has promised room can evict on one and not be refused by the
 // next. A question that has been held up waits its turn like any request, and is served with a
 // promise. To other puts, those bytes are then as good as being written.
+//
+// Readers may lease what is only promised. So the bytes are also earmarked for a while after each
+// answer that a put may act on, and for as long as it evicts.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -16,6 +19,7 @@
 
 #include "base/checksum.h"
 #include "base/prefetch.h"
+#include "cluster/earmarks.h"
 #include "cluster/room_claim.h"
 #include "cluster/room_surveys.h"
 #include "cluster/types.h"
@@ -72,6 +76,7 @@ class RoomQueue {
   // Takes one step for the first request that needs many victims, and one of a survey, with no
   // lock held. Only one thread may call it.
   void evict_for_waiter(store::Evictor& evictor);
+  Earmarks& earmarks() { return earmarks_; }
   size_t waiting() const { return waiting_; }
   // Leaves out those whose room is only being evicted.
   size_t without_room();
@@ -93,9 +98,10 @@ class RoomQueue {
     Waiter waiter;
     RoomClaim claim;
     Time asked_at;
-    uint64_t number = 0;    // They rise along the queue.
-    bool only_ask = false;  // It waits for a promise.
-    bool answered = false;  // With kStale. It is then in `answered_`.
+    uint64_t number = 0;     // They rise along the queue.
+    bool only_ask = false;   // It waits for a promise.
+    bool answered = false;   // With kStale. It is then in `answered_`.
+    bool reprieved = false;  // Its deadline has been put off.
     Stage stage = Stage::kWaiting;
     store::Effort effort;  // What its last step has left for the next.
     Time began{0};         // When the first of those steps did.
@@ -116,6 +122,7 @@ class RoomQueue {
     uint64_t bytes;
     Time deadline;
     std::shared_ptr<Outlet> awaited_by;  // If it was waited for.
+    Time earmarked_until = kNever;       // kNever if it is not earmarked.
   };
 
   std::atomic<uint32_t>& reservations_like(uint64_t id) {
@@ -125,6 +132,9 @@ class RoomQueue {
   // Makes or renews it.
   void promise(uint64_t id, uint64_t size, std::shared_ptr<Outlet> awaited_by = nullptr)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Makes or renews its promise too. False if the bytes are not there.
+  bool earmark(uint64_t id, uint64_t size) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void end_earmark(Promise& made);
   bool is_promised(uint64_t id, uint64_t size) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   OpenRoom open_to_others() const;  // Without the promises that were waited for.
   void end_promise(uint64_t id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -161,6 +171,7 @@ class RoomQueue {
   ForwardTime clock_ ABSL_GUARDED_BY(mutex_);
   Duration hold_;
   RoomSurveys surveys_;
+  Earmarks earmarks_{store_};
   // So that a put which has no reservation seldom takes the lock to find that out.
   std::array<std::atomic<uint32_t>, 1U << kIdBits> reservations_by_id_{};
   std::list<Request> queue_ ABSL_GUARDED_BY(mutex_);

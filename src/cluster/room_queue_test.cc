@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/probe.h"
+#include "cluster/engine.h"
 #include "cluster/test_outlet.h"
 #include "store/test_store.h"
 
@@ -515,6 +516,95 @@ TEST_F(Rooms, ALargePutIsNotStarvedBySmallOnesThatTakeWhatItEvicts) {
   EXPECT_EQ(reserve(1, kLarge)->status, wire::Status::kOk);
   EXPECT_FALSE(taken.empty());
   EXPECT_LE(store_.count(store::kEvictedBytes), 6 * kLarge);
+}
+
+// A node that is full of tiny objects, and has larger, newer ones that readers want.
+class Victims : public testing::Test, public Links {
+ protected:
+  static constexpr uint64_t kTiny = 2048 + 32768;
+  static constexpr uint64_t kLarge = 64 * kKiB;
+  static constexpr uint64_t kWanted = 64;
+  static constexpr uint64_t kSpare = 4;  // So many of those, the put does not need.
+  static constexpr uint64_t kPut = kTiny * 16 + (kWanted - kSpare) * kLarge;
+
+  void SetUp() override {
+    for (uint64_t i = 0; i < kTiny; ++i) ASSERT_TRUE(store_.put_size(std::to_string(i), 16));
+    store_.step_clock(1s);
+    for (uint64_t i = 0; i < kWanted; ++i)
+      ASSERT_TRUE(store_.put_size(std::to_string(kTiny + i), kLarge));
+  }
+  void send(const std::shared_ptr<Peer>& /*peer*/, Traffic /*traffic*/, std::string_view /*frame*/,
+            std::span<const Bytes> /*value*/, std::string_view /*trailer*/) override {}
+
+  std::shared_ptr<Answer> ask(const wire::Reserve& request) {
+    auto answer = std::make_shared<Answer>();
+    engine_.rooms.reserve(evictor_, request, {answer});
+    return answer;
+  }
+
+  // Gives how many were granted.
+  uint64_t lease_all() {
+    uint64_t granted = 0;
+    for (uint64_t i = 0; i < kWanted; ++i) {
+      const std::string key = std::to_string(kTiny + i);
+      Context context{store::Guard(*store_), evictor_, *this};
+      wire::Grant grant;
+      const Status status = engine_.reads.lookup(context, {key}, hash_key(key), grant).status;
+      EXPECT_TRUE(status == Status::kOk || status == Status::kBusy);
+      granted += status == Status::kOk ? 1 : 0;
+    }
+    return granted;
+  }
+
+  void pass(Duration time) {
+    clock_.advance(time);
+    engine_.rooms.expire();
+  }
+
+  std::optional<Status> await(const Answer& answer) {
+    for (int ticks = 0; ticks < 10 && !answer.status; ++ticks) {
+      engine_.rooms.evict_for_waiter(evictor_);
+      pass(1ms);
+    }
+    return answer.status;
+  }
+
+  store::TestStore store_{kTiny * 16 + kWanted * kLarge};
+  ManualClock clock_;
+  Engine engine_{*store_, clock_, {.lone_origin = 1s}};
+  store::Evictor evictor_;
+};
+
+TEST_F(Victims, AreNotLeasedOnceAPutHasBegunToEvict) {
+  const auto answer = ask({1, kPut});
+  ASSERT_GT(store_.count(store::kEvictions), 0);
+  EXPECT_EQ(lease_all(), kSpare);
+  EXPECT_EQ(await(*answer), Status::kOk);
+}
+
+// The other copy may be evicting already.
+TEST_F(Victims, AreNotLeasedBetweenAPromiseAndItsReservation) {
+  ASSERT_EQ(ask({.id = 1, .size = kPut, .only_ask = true})->status, Status::kOk);
+  EXPECT_EQ(lease_all(), kSpare);
+  EXPECT_EQ(await(*ask({1, kPut})), Status::kOk);
+}
+
+TEST_F(Victims, AreLeasedAgainOnceThePutIsCancelled) {
+  ask({1, kPut});
+  engine_.rooms.cancel(1);
+  EXPECT_EQ(lease_all(), kWanted);
+}
+
+TEST_F(Victims, AreLeasedWhileAPutWaitsElsewhereAndItThenEvictsNothing) {
+  const wire::Reserve question{.id = 1, .size = kPut, .wait = 1h, .only_ask = true};
+  ASSERT_EQ(ask(question)->status, Status::kOk);
+  pass(900ms);
+  ASSERT_EQ(ask({.id = 1, .wait = 1h, .only_ask = true})->status, Status::kOk);
+  pass(100ms);
+  EXPECT_EQ(lease_all(), kWanted);
+  EXPECT_EQ(ask(question)->status, Status::kAbsent);
+  EXPECT_EQ(ask({1, kPut})->status, Status::kFull);
+  EXPECT_EQ(store_.count(store::kEvictions), 0);
 }
 
 class Pieces : public Rooms {
