@@ -21,6 +21,7 @@ def main() -> None:
     parser.add_argument("--deltas", type=int, default=0)
     parser.add_argument("--steps", type=int, default=8)
     parser.add_argument("--polls", type=int, default=3, help="in a row, at each step")
+    parser.add_argument("--memory", help="of the node; three times the model's by default")
     options = parser.parse_args()
     model = torch.randn(options.tensors, options.elements, dtype=torch.bfloat16)
     state = {f"experts.{i}.weight": row for i, row in enumerate(model)}
@@ -34,7 +35,8 @@ def main() -> None:
         times[what].append(1000 * (time.perf_counter() - began))
         return result
 
-    with local.node(f"{3 * model.nbytes}B") as node, leasehold.Client(node.addresses) as client:
+    memory = options.memory or f"{3 * model.nbytes}B"
+    with local.node(memory) as node, leasehold.Client(node.addresses) as client:
         version = 0
         for step in range(options.steps):
             count = model.numel() // options.every
@@ -42,7 +44,7 @@ def main() -> None:
             model.view(torch.int16).view(-1)[places] += 1
             timed("publish", weights.publish, client, "w", state, step=step, **deltas)
             version, _ = timed("fetch", weights.fetch, client, "w", into=own, newer_than=version)
-            assert torch.stack([*own.values()]).view(torch.int16).equal(model.view(torch.int16))
+            assert all(own[k].view(torch.int16).equal(state[k].view(torch.int16)) for k in state)
             for _ in range(options.polls):
                 assert not timed("poll", weights.fetch, client, "w", into=own, newer_than=version)
             timed("copy", lambda: [own[key].copy_(each) for key, each in state.items()])
