@@ -12,6 +12,17 @@ using Statuses = std::vector<Status>;
 constexpr uint64_t kAddress = 77;
 const Statuses kOk{Status::kOk};
 
+struct CountingClock final : Clock {
+  Time now() const override {
+    ++readings;
+    return time;
+  }
+  void advance(Duration step) { time += step; }
+
+  Time time = 1h;
+  mutable size_t readings = 0;
+};
+
 struct Node final : Links {
   explicit Node(uint16_t number) : engine(*store, clock, {{.id = number, .incarnation = number}}) {}
 
@@ -29,7 +40,7 @@ struct Node final : Links {
     engine.tick(here);
   }
 
-  ManualClock clock;
+  CountingClock clock;
   segment::PrivateMemory memory{segment::Geometry::for_memory(kMiB, 0)};
   std::unique_ptr<store::Store> store = *store::Store::open(memory, clock, {});
   Engine engine;
@@ -104,6 +115,7 @@ class Pair : public testing::Test {
                   .key = key,
                   .size = value.size(),
                   .retention = retention,
+                  .deadline = UINT64_MAX,
                   .return_to = {kAddress, 5}});
     Chunker chunker;
     chunker.add(as_bytes(value));
@@ -213,6 +225,16 @@ TEST_F(Pair, AHeadIsNotFullOfAPutThatHasBeenAnswered) {
   head_hears();
   for (const uint64_t id : {98, 99}) ask(wire::Reserve{.id = id, .size = large.size()});
   EXPECT_EQ(to_head_->replies(), (Statuses{Status::kOk, Status::kFull}));
+}
+
+// One for each call into the engine, and one for each lock of a shard.
+TEST_F(Pair, APutReadsTheClockTwiceForEachMessage) {
+  put("first");
+  head_.clock.readings = tail_.clock.readings = 0;
+  put("second");
+  EXPECT_EQ(to_tail_->replies(), Statuses(2, Status::kOk));
+  EXPECT_LE(head_.clock.readings, 5U);  // The value comes in a call of its own.
+  EXPECT_LE(tail_.clock.readings, 2U);
 }
 
 // They are overwrites, so that no index grows.

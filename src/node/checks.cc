@@ -87,7 +87,7 @@ std::string segment_path(const NodeOptions& options, const std::string& address)
 
 // Each thread has two descriptors, and the rest are for the segment, etcd and a few connections.
 Result<> check_open_files(unsigned threads) {
-  const uint64_t needed = 2 * threads + 64;
+  const uint64_t needed = 3 * threads + 64;
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   if (limit.rlim_cur >= needed) return {};

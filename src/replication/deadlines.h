@@ -12,7 +12,7 @@ inline constexpr const char* kCopyBehind =
     "the key's next copy is overloaded, and would answer too late";
 
 // Whether to refuse a request that will take that much longer. It counts those that it says so of.
-bool sheds(Replica& replica, uint64_t deadline, Duration needed = {});
+bool sheds(Replica& replica, Context& context, uint64_t deadline, Duration needed = {});
 // For a client's write that has all its bytes: why it is refused, or null.
 const char* reason_to_shed(const Locked& at, const Operation& write);
 // Call when the next copy has answered it.

@@ -81,6 +81,7 @@ struct Context {
   store::Guard guard;
   store::Evictor& evictor;
   Links& links;
+  Time began{0};  // See Replica::time_of().
 };
 
 }  // namespace leasehold::replication

@@ -109,10 +109,9 @@ void Replica::advance_ticks() {
 }
 
 // The ticks stand still while the process does.
-Duration Replica::time_since(uint64_t earlier_ticks) const {
-  const uint64_t now =
-      ticks() + ticks_in(std::max(clock_.now() - Time(ticked_at_.load()), Duration(0)));
-  return Duration((now - std::min(now, earlier_ticks)) << wire::kClusterTickShift);
+Duration Replica::time_since(uint64_t earlier_ticks, Time now) const {
+  const uint64_t present = ticks() + ticks_in(std::max(now - Time(ticked_at_.load()), Duration(0)));
+  return Duration((present - std::min(present, earlier_ticks)) << wire::kClusterTickShift);
 }
 
 uint64_t Replica::ticks_in(Duration time) { return time.count() >> wire::kClusterTickShift; }

@@ -153,6 +153,12 @@ class Replica {
 
   store::Store& store() const { return store_; }
   const Clock& clock() const { return clock_; }
+  // One reading of clock() serves a whole call. The process may have been paused since, so leases
+  // and membership go by the shard's time.
+  Time time_of(Context& context) const {
+    if (context.began == Time(0)) context.began = clock_.now();
+    return context.began;
+  }
   const Member& self() const { return self_; }
   bool alone() const { return alone_; }
   uint64_t ticks() const {
@@ -161,7 +167,7 @@ class Replica {
   // It is above 0, and exact, which ticks() is not.
   Time uptime();
   // For a node in a cluster, how long ago it had those ticks.
-  Duration time_since(uint64_t earlier_ticks) const;
+  Duration time_since(uint64_t earlier_ticks, Time now) const;
   static uint64_t ticks_in(Duration time);
   uint32_t epoch() const { return epoch_.load(std::memory_order_relaxed); }
   std::shared_ptr<const wire::PublishedMap> published_map() const;

@@ -1,0 +1,51 @@
+#include "wire/loop.h"
+
+#include <gtest/gtest.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <latch>
+
+
+namespace leasehold::wire {
+namespace {
+
+class LateEcho final : public Connection {
+ public:
+  using Connection::Connection;
+
+ private:
+  size_t on_bytes(Bytes bytes) override {
+    out_.text().append(as_text(bytes));
+    flush_within(2ms);
+    return bytes.size();
+  }
+};
+
+TEST(LoopTest, TicksAgainAndAgainWithNothingToWakeIt) {
+  std::latch ticked(20);
+  int ticks = 0;
+  Loop loop("test", {[&] { ticked.count_down(++ticks <= 20 ? 1 : 0); }, 1ms});
+  loop.start();
+  ticked.wait();
+  loop.stop();
+  EXPECT_GE(ticks, 20);
+}
+
+TEST(LoopTest, SendsOutputThatWaitedInVainForMore) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), 0);
+  const Fd own(ends[0]);
+  Loop loop("test", {.tick = 1h});
+  loop.start();
+  loop.add(std::make_shared<LateEcho>(Channel(Fd(ends[1]))));
+  for (const char sent : {'a', 'b', 'c'}) {
+    char heard = 0;
+    ASSERT_EQ(send(own.get(), &sent, 1, 0), 1);
+    ASSERT_EQ(recv(own.get(), &heard, 1, 0), 1);
+    EXPECT_EQ(heard, sent);
+  }
+}
+
+}  // namespace
+}  // namespace leasehold::wire
