@@ -106,8 +106,6 @@ class Links::Link final : public wire::Connection {
     owner_.links_.erase({peer_.get(), lane_});
   }
 
-  bool is_read_lazily() const override { return lane_ == Lane::kLive; }
-  bool awaits_bytes() const override { return unanswered_ > 0; }
   bool congested() const override { return false; }
   // A write is answered only once the next copy has it.
   bool urgent() const override { return true; }

@@ -6,6 +6,7 @@
 #include <array>
 #include <latch>
 
+
 namespace leasehold::wire {
 namespace {
 
