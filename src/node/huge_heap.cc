@@ -1,5 +1,6 @@
 #include "node/huge_heap.h"
 
+#include <malloc.h>
 #include <sys/mman.h>
 
 #include <array>
@@ -11,7 +12,7 @@ namespace leasehold::node {
 namespace {
 
 constexpr size_t kHugePage = 2 * kMiB;
-constexpr size_t kHeap = 3 * kHugePage;
+constexpr size_t kHeap = 8 * kHugePage;
 constexpr size_t kBlock = 64 * kKiB;  // Too small for malloc to map it apart.
 constexpr int kMadviseCollapse = 25;  // MADV_COLLAPSE, which older C libraries do not name.
 
@@ -23,6 +24,7 @@ uintptr_t address_of(const Block& block) { return reinterpret_cast<uintptr_t>(bl
 
 // The blocks at either end stay, untouched, so that malloc neither starts there nor trims the heap.
 void prepare_huge_heap() {
+  mallopt(M_ARENA_MAX, 1);
   static std::array<Block, (kHeap + kHugePage) / kBlock + 2> blocks;
   for (Block& block : blocks) block = std::make_unique_for_overwrite<Block::element_type>();
   const uintptr_t end = address_of(blocks.back()) / kHugePage * kHugePage;
