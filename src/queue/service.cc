@@ -60,7 +60,8 @@ void Service::tick(Context& context) {
 void Service::shut_out(std::string_view prefix) {
   const cluster::Replica& replica = engine_->replica;
   const uint64_t ticks = replica.ticks();
-  fence_.raise(prefix, ticks + cluster::Replica::ticks_in(replica.time_since(ticks, replica.clock().now())));
+  fence_.raise(
+      prefix, ticks + cluster::Replica::ticks_in(replica.time_since(ticks, replica.clock().now())));
 }
 
 // The chain takes no notice of a value that it has already, but the layer's count may be higher.

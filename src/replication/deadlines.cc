@@ -12,7 +12,8 @@ constexpr Duration kLagScale = 100ms;
 
 bool sheds(Replica& replica, Context& context, uint64_t deadline, Duration needed) {
   const uint64_t latest_start = deadline - std::min(deadline, Replica::ticks_in(needed));
-  if (deadline == 0 || replica.time_since(latest_start, replica.time_of(context)) <= 0s) return false;
+  if (deadline == 0 || replica.time_since(latest_start, replica.time_of(context)) <= 0s)
+    return false;
   ++replica.requests_shed;
   return true;
 }
@@ -21,7 +22,8 @@ const char* reason_to_shed(const Locked& at, const Operation& write) {
   if (write.size > kLargestTimed) return nullptr;
   const Peer* next = at.role().next.get();
   const bool lags = next != nullptr && at.shard.now() < Time(next->lag_holds_until.load());
-  if (!sheds(at.replica, at.context, write.deadline, Duration(lags ? next->lag.load() : 0))) return nullptr;
+  if (!sheds(at.replica, at.context, write.deadline, Duration(lags ? next->lag.load() : 0)))
+    return nullptr;
   return lags ? kCopyBehind : kOverdue;
 }
 

@@ -33,7 +33,6 @@ constexpr uint64_t kArenaStep = 32 * kHugePage;
 constexpr uint64_t kTableStep = 16 * kKiB;
 constexpr uint64_t kNotesStep = kMiB;
 constexpr uint32_t kWiped = UINT32_MAX;  // In Header::formatted, for whoever has the file open.
-constexpr int kMadviseCollapse = 25;     // MADV_COLLAPSE, which older C libraries do not name.
 
 // A killed node keeps its lock until the kernel has torn down its mappings, so this waits a while.
 Result<> lock(const Fd& file) {

@@ -16,6 +16,8 @@
 
 namespace leasehold::segment {
 
+inline constexpr int kMadviseCollapse = 25;  // MADV_COLLAPSE, which older C libraries do not name.
+
 class Segment final : public Memory {
  public:
   // Opens or makes the segment at `path`, under a new incarnation. An empty path makes an unnamed

@@ -6,7 +6,6 @@
 #include <array>
 #include <latch>
 
-
 namespace leasehold::wire {
 namespace {
 
