@@ -85,7 +85,7 @@ std::string segment_path(const NodeOptions& options, const std::string& address)
   return "/dev/shm/" + name;
 }
 
-// Each thread has two descriptors, and the rest are for the segment, etcd and a few connections.
+// Each thread has three descriptors, and the rest are for the segment, etcd and a few connections.
 Result<> check_open_files(unsigned threads) {
   const uint64_t needed = 3 * threads + 64;
   rlimit limit{};
