@@ -88,21 +88,6 @@ std::vector<bool> may_hold_a_share(const Routes& routes) {
   return may;
 }
 
-uint64_t chain_of(const Routes& routes, PartitionId partition) {
-  uint64_t sum = 0;
-  for (const Copy& copy : routes.partition(partition).chain)
-    sum += mix(0, routes.map.members[copy.member].id);
-  return sum;
-}
-
-Chains writable_chains(const Routes& routes) {
-  Chains chains;
-  for (PartitionId id = 0; id < kPartitions; ++id) {
-    if (takes_writes(routes.map, routes.partition(id))) chains.insert(chain_of(routes, id));
-  }
-  return chains;
-}
-
 Placement::Placement(uint64_t salt) : salt_(salt), host_(host_name()) {}
 
 void Placement::prefer(const Routes& routes, std::span<uint16_t> members, uint64_t turn) const {
@@ -138,8 +123,7 @@ Placement::Members Placement::homes_within_limit(const Routes& routes, std::stri
 
 // An odd stride visits every partition, and spreads the second copies over all of the head's peers.
 std::optional<PartitionId> Placement::partition_on(const Routes& routes, uint16_t head,
-                                                   uint64_t random, bool wary,
-                                                   const Chains& skipped) const {
+                                                   uint64_t random, bool wary) const {
   const PartitionMap& map = routes.map;
   if (wary && avoids(map.members[head].id)) return std::nullopt;
   const std::vector<Avoided> pairs = wary ? avoided() : std::vector<Avoided>();
@@ -148,7 +132,7 @@ std::optional<PartitionId> Placement::partition_on(const Routes& routes, uint16_
     const PartitionId id = (random + step * stride) % kPartitions;
     const Partition& partition = routes.partition(id);
     if (partition.chain.empty() || partition.chain[0].member != head ||
-        !takes_writes(map, partition) || skipped.contains(chain_of(routes, id)))
+        !takes_writes(map, partition))
       continue;
     if (std::none_of(pairs.begin(), pairs.end(), [&](const Avoided& pair) {
           return in_chain(map, partition, pair.one) && in_chain(map, partition, pair.other);

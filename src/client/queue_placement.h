@@ -2,7 +2,6 @@
 // a node, and away from what has lately been silent or full.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include "base/mutex.h"
@@ -14,11 +13,6 @@ inline constexpr Duration kAvoidSilent = 4s;
 
 // For each member, whether it may hold a share of a limit. Only heads are given items.
 std::vector<bool> may_hold_a_share(const Routes& routes);
-
-// Chains with the same nodes have the same room. Each is given by a number that stands for those.
-using Chains = absl::flat_hash_set<uint64_t>;
-uint64_t chain_of(const Routes& routes, PartitionId partition);
-Chains writable_chains(const Routes& routes);
 
 class Placement {
  public:
@@ -33,7 +27,7 @@ class Placement {
                              uint64_t turn) const;
   // One that `head` heads and that can take a write now. With `wary`, none that is avoided.
   std::optional<PartitionId> partition_on(const Routes& routes, uint16_t head, uint64_t random,
-                                          bool wary, const Chains& skipped) const;
+                                          bool wary) const;
 
   // Avoids the chains that have both nodes, which may be the same one.
   void avoid(NodeId one, NodeId other, Duration time);

@@ -14,8 +14,7 @@ namespace {
 constexpr uint64_t kLeastShare = 16 * kMiB;
 constexpr uint64_t kRunsInAShare = 8;
 constexpr uint64_t kLongestRun = 16 * kMiB;
-constexpr size_t kFullChains = 32;        // That are tried before the cluster counts as full.
-constexpr size_t kTriesWithinALimit = 6;  // Or one for each holder. Each may have another chain.
+constexpr size_t kFullChains = 6;  // That are tried before the cluster counts as full.
 // A put waits in one place after each pass over them all. It loses its place in line when it
 // leaves, so each wait is twice the last, or a large item would never gather its room.
 constexpr Duration kFirstWait = 500ms;
@@ -123,22 +122,11 @@ class Run {
     std::rotate(homes.begin(), homes.begin() + refusals_ % among, homes.begin() + among);
     for (const bool wary : {true, false}) {
       for (const uint16_t head : homes) {
-        if (const auto partition =
-                placement_.partition_on(routes, head, call_.random(), wary, full_))
+        if (const auto partition = placement_.partition_on(routes, head, call_.random(), wary))
           return Target{head, *partition, wary};
       }
     }
-    full_.clear();
     return std::nullopt;
-  }
-
-  // That a pass tries. Most puts are never refused, and need not count the chains.
-  size_t count_places(const Routes& routes, const Limit& limit) const {
-    const size_t chains = routes.map.members.size() <= routes.map.copies ? 1
-                          : refusals_ == 0                               ? kFullChains
-                                           : writable_chains(routes).size();
-    return limit.share == 0 ? std::clamp<size_t>(chains, 1, kFullChains)
-                            : std::max(std::min(chains, kTriesWithinALimit), limit.holders);
   }
 
   Result<> step(const Routes& routes) {
@@ -148,10 +136,12 @@ class Run {
       call_.note({Errc::kUnavailable, "no partition has all of its copies up"});
       return call_.pause();
     }
-    const size_t places = count_places(routes, limit);
-    if (tried_ == 0) last_pass_ = places == 1 || wait_left() <= 0s;
+    const size_t members = routes.map.members.size();
+    const size_t places = std::max({std::min(members * (members - 1) / 2, kFullChains),
+                                    limit.holders * (limit.share != 0), size_t{1}});
+    if (refusals_ % places == 0) last_pass_ = places == 1 || wait_left() <= 0s;
     if (places == 1) longest_wait_ = wire::kMaxDuration;
-    const bool last_place = tried_ + 1 >= places;
+    const bool last_place = (refusals_ + 1) % places == 0;
     const Duration wait =
         last_place ? std::clamp<Duration>(std::min(wait_left(), doubt_left()), 0s, longest_wait_)
                    : 0s;
@@ -168,9 +158,6 @@ class Run {
 
     if (stored.error().code == Errc::kFull) {
       ++refusals_;
-      tried_ = last_place ? 0 : tried_ + 1;
-      if (limit.share == 0) full_.insert(chain_of(routes, target->partition));
-      if (last_place) full_.clear();
       // The holders of a limit are not avoided for being full, since the next would not be one.
       if (limit.share == 0) avoid_chain(routes, target->partition, kAvoidFull);
       if (last_place) longest_wait_ = std::min(2 * longest_wait_, wire::kMaxDuration);
@@ -292,8 +279,6 @@ class Run {
   std::vector<Entry> left_;
   Time doubt_since_{0};
   size_t refusals_ = 0;
-  size_t tried_ = 0;          // In this pass.
-  Chains full_;               // Likewise.
   bool last_pass_ = false;    // It sees every place as it is at the end of the wait.
   bool last_chance_ = false;  // If this attempt finds no room, the put is refused.
   Duration longest_wait_ = kFirstWait;
