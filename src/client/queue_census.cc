@@ -9,7 +9,7 @@ Census take_census(Call& call, const Routes& routes, const wire::Inspect& questi
                    Duration silence_timeout) {
   Census census;
   Questions questions(call);
-  for (const uint16_t member : call.core().placement.homes(routes, 0)) {
+  for (const uint16_t member : call.core().placement.nearest_first(routes)) {
     census.nodes.push_back({member});
     questions.add(*routes.endpoints[member], question, silence_timeout);
   }

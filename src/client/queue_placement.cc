@@ -9,8 +9,9 @@ constexpr Duration kLeastTimeout = 200ms;
 constexpr uint64_t kSlowestBytesPerMs = 20'000;
 constexpr Duration kPlaceKept = 100ms;
 constexpr uint64_t kBytesInATurn = 64 * kMiB;
-constexpr size_t kFewestWithTails = 6;  // See control/replica_sets.h.
-constexpr int kTailedPerHeaded = 4;     // Or more, on a tail.
+constexpr uint64_t kTurnsToFillANode = 32;  // At least.
+constexpr size_t kFewestWithTails = 6;      // See control/replica_sets.h.
+constexpr int kTailedPerHeaded = 4;         // Or more, on a tail.
 constexpr size_t kHeadsSampled = 9;
 
 uint64_t mix(uint64_t one, uint64_t other) {
@@ -90,8 +91,10 @@ std::vector<bool> may_hold_a_share(const Routes& routes) {
 
 Placement::Placement(uint64_t salt) : salt_(salt), host_(host_name()) {}
 
-void Placement::prefer(const Routes& routes, std::span<uint16_t> members, uint64_t turn) const {
+bool Placement::prefer(const Routes& routes, std::span<uint16_t> members, uint64_t turn) const {
   const auto distances = distances_from(host_, routes);
+  const bool any_near = std::ranges::any_of(
+      members, [&](uint16_t member) { return distances[member] == Distance::kNear; });
   for (const Distance distance : {Distance::kNear, Distance::kAway, Distance::kTail}) {
     const auto is_that_far = [&](uint16_t member) { return distances[member] == distance; };
     const std::span part(members.begin(),
@@ -100,24 +103,36 @@ void Placement::prefer(const Routes& routes, std::span<uint16_t> members, uint64
     if (!part.empty())
       std::rotate(part.begin(), part.subspan((salt_ + turn) % part.size()).begin(), part.end());
   }
+  return any_near;
 }
 
-Placement::Members Placement::homes(const Routes& routes, uint64_t turn) const {
+Placement::Members Placement::nearest_first(const Routes& routes) const {
   Members members = members_up(routes.map);
-  prefer(routes, members, turn);
+  prefer(routes, members, 0);
+  return members;
+}
+
+// Nodes fill together only if all partitions do. Were each head given as much, the small ones would
+// fill each other, and leave the large ones no room for second copies.
+Placement::Members Placement::homes(const Routes& routes) const {
+  Members members = members_up(routes.map);
+  const uint64_t number = turn(routes);
+  if (prefer(routes, members, number)) return members;
+  auto* const head = std::ranges::find(members, routes.way(mix(salt_, number) % kPartitions).head);
+  if (head != members.end()) std::rotate(members.begin(), head, head + 1);
   return members;
 }
 
 // Rendezvous hashing, so that a node's coming or going changes one holder at most.
 Placement::Members Placement::homes_within_limit(const Routes& routes, std::string_view queue,
-                                                 size_t holders, uint64_t turn) const {
+                                                 size_t holders) const {
   Members members = members_up(routes.map);
   const uint64_t name = hash_bytes(queue);
   const std::vector<bool> may_hold = may_hold_a_share(routes);
   std::ranges::sort(members, {}, [&](uint16_t index) {
     return std::pair(!may_hold[index], mix(name, routes.map.members[index].id));
   });
-  prefer(routes, std::span(members).first(std::min(holders, members.size())), turn);
+  prefer(routes, std::span(members).first(std::min(holders, members.size())), turn(routes));
   return members;
 }
 
@@ -183,8 +198,11 @@ void Placement::note_put(uint64_t bytes, Duration took) {
   slow_put_.store(std::max(took, slow - slow / 16), std::memory_order_relaxed);
 }
 
-uint64_t Placement::turn() const {
-  return bytes_put_.load(std::memory_order_relaxed) / kBytesInATurn;
+uint64_t Placement::turn(const Routes& routes) const {
+  uint64_t bytes = kBytesInATurn;
+  for (const Member& member : routes.map.members)
+    bytes = std::min(bytes, std::max(member.memory / kTurnsToFillANode, kMiB));
+  return bytes_put_.load(std::memory_order_relaxed) / bytes;
 }
 
 Placement::Taker Placement::begin_take(std::string_view queue, Time now) const {
@@ -203,7 +221,7 @@ void Placement::end_take(std::string_view queue, Taker taker, bool empty, Time n
 
 std::optional<uint16_t> Placement::where_to_wait(const Routes& routes, NodeId supplier,
                                                  uint64_t random) const {
-  const Members members = homes(routes, 0);
+  const Members members = nearest_first(routes);
   if (members.empty()) return std::nullopt;
   const auto usable = [&](uint16_t member) { return !avoids(routes.map.members[member].id); };
   const auto* best = std::ranges::find_if(members, usable);

@@ -20,11 +20,11 @@ class Placement {
 
   explicit Placement(uint64_t salt);
 
-  // The members that are up, the best first. Each `turn` begins at another one.
-  Members homes(const Routes& routes, uint64_t turn) const;
+  Members nearest_first(const Routes& routes) const;  // Those that are up.
+  // The same, for a writer. The first changes from turn to turn.
+  Members homes(const Routes& routes) const;
   // The same for a queue with a limit, but the first `holders` are the same for every client.
-  Members homes_within_limit(const Routes& routes, std::string_view queue, size_t holders,
-                             uint64_t turn) const;
+  Members homes_within_limit(const Routes& routes, std::string_view queue, size_t holders) const;
   // One that `head` heads and that can take a write now. With `wary`, none that is avoided.
   std::optional<PartitionId> partition_on(const Routes& routes, uint16_t head, uint64_t random,
                                           bool wary) const;
@@ -39,8 +39,6 @@ class Placement {
   // How long a put of that size may go unanswered before it is made elsewhere.
   Duration silence_timeout(uint64_t bytes) const;
   void note_put(uint64_t bytes, Duration took);
-  // It rises with the bytes put, so that a writer with no node of its own fills none.
-  uint64_t turn() const;
 
   // What one take leaves to the next.
   struct Taker {
@@ -67,8 +65,11 @@ class Placement {
     Time place_kept_until{0};
   };
 
+  // It rises with the bytes put, so that a writer with no node of its own fills none.
+  uint64_t turn(const Routes& routes) const;
   std::vector<Avoided> avoided() const;
-  void prefer(const Routes& routes, std::span<uint16_t> members, uint64_t turn) const;
+  // Says whether any is near.
+  bool prefer(const Routes& routes, std::span<uint16_t> members, uint64_t turn) const;
 
   const uint64_t salt_;
   const std::string host_;

@@ -114,9 +114,8 @@ class Run {
   // Each refusal moves it on to the next node. Only a fault takes it past the holders of a limit.
   std::optional<Target> choose(const Routes& routes, const Limit& limit) {
     Placement::Members homes =
-        limit.share == 0
-            ? placement_.homes(routes, placement_.turn())
-            : placement_.homes_within_limit(routes, task_.queue, limit.holders, placement_.turn());
+        limit.share == 0 ? placement_.homes(routes)
+                         : placement_.homes_within_limit(routes, task_.queue, limit.holders);
     if (homes.empty()) return std::nullopt;
     const size_t among = limit.share == 0 ? homes.size() : limit.holders;
     std::rotate(homes.begin(), homes.begin() + refusals_ % among, homes.begin() + among);

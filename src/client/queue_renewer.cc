@@ -164,7 +164,7 @@ std::vector<Renewer::Abandoned> Renewer::for_the_rest(std::span<const Abandoned>
   std::vector<Abandoned> rest;
   for (const Abandoned& each : unheard) {
     const std::shared_ptr<const Routes> routes = core_.router.current();
-    for (const uint16_t member : core_.placement.homes(*routes, 0)) {
+    for (const uint16_t member : core_.placement.nearest_first(*routes)) {
       if (routes->endpoints[member] != each.node)
         rest.push_back({routes->endpoints[member], each.claims});
     }
