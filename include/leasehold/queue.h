@@ -35,6 +35,14 @@ struct QueueItem {
   std::span<const Bytes> rest;   // Stored after `data`.
 };
 
+// Some parts of one item. Other writers may put the others.
+struct QueueParts {
+  std::string_view item;  // Names have 1 to 255 bytes.
+  uint32_t parts = 0;     // That the whole item has, up to 1,024.
+  std::span<const std::string_view> names;
+  std::span<const QueueItem> values;  // One for each name.
+};
+
 struct QueuePutOptions {
   Duration wait{0};  // For room, on a node and within the limit.
   Duration ttl{0};   // The item is removed after this long. Zero means no limit.
@@ -52,6 +60,9 @@ struct TakenItem {
   // For `buffers` to set if it has no memory for this one. The take fails, and the item has had a
   // delivery, so that it is set aside in the end.
   bool too_large = false;
+  // An item that is made of parts has no data of its own. They are in the order of their names.
+  std::string name;
+  std::vector<TakenItem> parts;
 
   Bytes value() const { return {data, size}; }
 };
@@ -62,7 +73,11 @@ struct TakeOptions {
   uint64_t min_step = 0;   // Items below it that the take meets are dropped.
   bool set_aside = false;  // Takes only the items that have been set aside.
   // Sets each item's `data` to `size` bytes of the caller's. Without it, the batch owns the bytes.
+  // It is given parts in place of their item, and they have its `number`.
   std::function<void(std::span<TakenItem>)> buffers;
+  // For ranks that take together: each gets `at_least` items, or none gets any. It is called once,
+  // with whether this rank has that many, and must say whether all have.
+  std::function<bool(bool)> group;
 };
 
 // Items, verified, under leases that renew themselves. It hands back what is not done when it
@@ -109,6 +124,10 @@ class Queue {
   Result<> put(const QueueItem& item, const QueuePutOptions& options = {}) const;
   std::vector<Result<>> put_many(std::span<const QueueItem> items,
                                  const QueuePutOptions& options = {}) const;
+  // The item is ready once it has all its parts. A part that it has already does nothing, and nor
+  // does any for 10 minutes after the item is done, so a put may always be repeated.
+  std::vector<Result<>> put_parts(const QueueParts& parts,
+                                  const QueuePutOptions& options = {}) const;
   // Up to `count` items, roughly the oldest. It is empty if no node that is up had one ready.
   Result<Batch> take(size_t count, const TakeOptions& options = {}) const;
 

@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any
 
 from leasehold import _queue
+from leasehold._queue import Name
 
 if TYPE_CHECKING:
     from leasehold.aio import AsyncClient
@@ -47,9 +48,20 @@ class AsyncQueue:
         self._described = queue._described
 
     async def put(
-        self, value: Any, *, step: int | None = None, wait: float = 0.0, ttl: float | None = None
+        self,
+        value: Any,
+        *,
+        step: int | None = None,
+        wait: float = 0.0,
+        ttl: float | None = None,
+        item: Name | None = None,
+        part: Name | None = None,
+        parts: int | None = None,
     ) -> None:
-        await self.put_many([value], step=step, wait=wait, ttl=ttl)
+        names = None if part is None else [part]
+        await self.put_many(
+            [value], step=step, wait=wait, ttl=ttl, item=item, part=names, parts=parts
+        )
 
     async def put_many(
         self,
@@ -58,11 +70,20 @@ class AsyncQueue:
         step: int | None = None,
         wait: float = 0.0,
         ttl: float | None = None,
+        item: Name | None = None,
+        part: Iterable[Name] | None = None,
+        parts: int | None = None,
         return_exceptions: bool = False,
     ) -> list[Any]:
         items = _queue.encode_all(values)
         return await self.client._queue_put(
-            self._described, items, step, wait=wait, ttl=ttl, return_exceptions=return_exceptions
+            self._described,
+            items,
+            _queue.name_parts(item, part, parts),
+            step,
+            wait=wait,
+            ttl=ttl,
+            return_exceptions=return_exceptions,
         )
 
     async def take(
@@ -73,7 +94,15 @@ class AsyncQueue:
         at_least: int = 1,
         min_step: int = 0,
         set_aside: bool = False,
+        group: Any = None,
     ) -> AsyncBatch:
+        if group is not None:  # The ranks wait for each other, which would hold up all other calls.
+            arguments = count, wait, at_least, min_step, set_aside, _queue.allocate
+            take = self.client.client._queue_take
+            taken = await self.client._in_thread(
+                take, self._described, *arguments, _queue.vote_of(group)
+            )
+            return AsyncBatch(self.client, taken)
         taken = await self.client._queue_take(
             self._described,
             count,
@@ -82,6 +111,7 @@ class AsyncQueue:
             min_step=min_step,
             set_aside=set_aside,
             allocate=_queue.allocate,
+            group=None,
         )
         return AsyncBatch(self.client, taken)
 

@@ -224,6 +224,7 @@ class Client:
         self,
         queue: Described,
         items: builtins.list[tuple[Any, int]],
+        parts: tuple[_Key, int, builtins.list[_Key]] | None,
         step: int | None,
         wait: float,
         ttl: float | None,
@@ -238,6 +239,7 @@ class Client:
         min_step: int,
         set_aside: bool,
         allocate: Callable[[int], Any],
+        group: Callable[[bool], bool] | None,
     ) -> Taken: ...
     def _queue_done(
         self, batch: _Batch, indices: builtins.list[int], return_exceptions: bool

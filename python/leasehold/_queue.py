@@ -4,18 +4,20 @@ import array
 import mmap
 import operator
 import sys
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
 
 from leasehold._errors import InvalidArgument
+from leasehold._groups import all_gather_over
 from leasehold._imports import load
 from leasehold._native import Client, _Batch
 
 # An item's format. The tensors module needs NumPy, so it is imported only for an item of its own.
 _BYTES, _TENSORS = range(2)
 
-Described = tuple[str | bytes, int, int]  # The name, the limit and max_deliveries.
-Taken = tuple[_Batch, list[tuple[Any, int, int | None, bool]]]
+Name = str | bytes
+Described = tuple[Name, int, int]  # The name, the limit and max_deliveries.
+Taken = tuple[_Batch, list[tuple[Any, int, int | None, bool, str | None]]]
 
 
 def encode(value: Any) -> tuple[Any, int]:
@@ -40,11 +42,37 @@ def encode_all(values: Iterable[Any]) -> list[tuple[Any, int]]:
     return [encode(value) for value in values]
 
 
+def name_parts(
+    item: Name | None, names: Iterable[Name] | None, parts: int | None
+) -> tuple[Name, int, list[Name]] | None:
+    if item is None and names is None and parts is None:
+        return None
+    if item is None or names is None or parts is None:
+        raise InvalidArgument("item, part and parts are given together")
+    if _is_one_value(names):
+        raise TypeError("put_many takes a list of names as part, one for each value")
+    if isinstance(parts, bool):
+        raise TypeError("parts is a number, not a bool")
+    return item, min(max(operator.index(parts), 0), sys.maxsize), [*names]
+
+
+def vote_of(group: Any) -> Callable[[bool], bool] | None:
+    """Says whether every rank of the group has said True."""
+    if group is None:
+        return None
+    if not callable(group) and not hasattr(group, "size"):
+        raise TypeError(f"group is a process group or a function, not a {type(group).__name__}")
+    gather = group if callable(group) else all_gather_over([group])
+    return lambda own: all(gather(own))
+
+
 def allocate(size: int) -> Any:
     return load("leasehold._buffers").allocate(size)
 
 
 def _decode(buffer: Any, item_format: int) -> Any:
+    if type(buffer) is dict:
+        return {name: _decode(*part) for name, part in buffer.items()}
     if item_format != _TENSORS:
         return buffer if item_format == _BYTES else bytes(buffer)
     return load("leasehold.tensors").decode(buffer)
@@ -61,20 +89,25 @@ class BatchItems:
 
     @property  # Before 3.12, cached_property has a lock that a forked child may inherit held.
     def values(self) -> list[Any]:
-        """What was put. Arrays are in writable memory on the CPU, and outlive the batch."""
+        """What was put, or a dict of parts. Arrays are writable, on the CPU, and outlive the batch."""
         if self._values is None:
             self._leases.mark_read()
-            self._values = [_decode(buffer, kind) for buffer, kind, _, _ in self._items]
+            self._values = [_decode(buffer, kind) for buffer, kind, _, _, _ in self._items]
         return self._values
 
     @property
     def steps(self) -> list[int | None]:
-        return [step for _, _, step, _ in self._items]
+        return [step for _, _, step, _, _ in self._items]
 
     @property
     def redelivered(self) -> list[bool]:
         """Whether each was delivered before, or may have been by a node that has since failed."""
-        return [again for _, _, _, again in self._items]
+        return [again for _, _, _, again, _ in self._items]
+
+    @property
+    def names(self) -> list[str | None]:
+        """The `item` that each was put as, or None if it has no parts."""
+        return [name for _, _, _, _, name in self._items]
 
     @property
     def keys(self) -> list[str]:
@@ -145,10 +178,22 @@ class Queue:
         self._described = described
 
     def put(
-        self, value: Any, *, step: int | None = None, wait: float = 0.0, ttl: float | None = None
+        self,
+        value: Any,
+        *,
+        step: int | None = None,
+        wait: float = 0.0,
+        ttl: float | None = None,
+        item: Name | None = None,
+        part: Name | None = None,
+        parts: int | None = None,
     ) -> None:
-        """Stores one item, whole or not at all: bytes, or whatever `leasehold.tensors` stores."""
-        self.client._queue_put(self._described, [encode(value)], step, wait, ttl, False)
+        """Stores one item, whole or not at all: bytes, or whatever `leasehold.tensors` stores.
+
+        With `item`, it is the `part` of that name, of an item that is ready once it has `parts`.
+        """
+        named = name_parts(item, None if part is None else [part], parts)
+        self.client._queue_put(self._described, [encode(value)], named, step, wait, ttl, False)
 
     def put_many(
         self,
@@ -157,11 +202,22 @@ class Queue:
         step: int | None = None,
         wait: float = 0.0,
         ttl: float | None = None,
+        item: Name | None = None,
+        part: Iterable[Name] | None = None,
+        parts: int | None = None,
         return_exceptions: bool = False,
     ) -> list[Any]:
         """`put` for each value, in one message. Each result is None, or that item's error."""
         items = encode_all(values)
-        return self.client._queue_put(self._described, items, step, wait, ttl, return_exceptions)
+        return self.client._queue_put(
+            self._described,
+            items,
+            name_parts(item, part, parts),
+            step,
+            wait,
+            ttl,
+            return_exceptions,
+        )
 
     def take(
         self,
@@ -171,10 +227,14 @@ class Queue:
         at_least: int = 1,
         min_step: int = 0,
         set_aside: bool = False,
+        group: Any = None,
     ) -> Batch:
-        """Up to `count` items, roughly the oldest, waiting up to `wait` for `at_least` of them."""
+        """Up to `count` items, roughly the oldest, waiting up to `wait` for `at_least` of them.
+
+        All ranks of `group` call this together. Each gets `at_least` items, or none gets any.
+        """
         taken = self.client._queue_take(
-            self._described, count, wait, at_least, min_step, set_aside, allocate
+            self._described, count, wait, at_least, min_step, set_aside, allocate, vote_of(group)
         )
         return Batch(taken)
 

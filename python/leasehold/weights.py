@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 
 from leasehold import _imports, _shards, _signatures, _targets, _tree, _weight_deltas, _weight_pairs
 from leasehold._errors import Error, InvalidArgument
+from leasehold._groups import all_gather_over
 from leasehold._native import Client, Draft, Writer, remove_weights, this_host
 from leasehold._own_steps import own_steps
 from leasehold._shards import Shard
@@ -321,13 +322,4 @@ def _all_gather(group: Any, into: Any, meshes: list[Any]) -> AllGather:
     groups = [group]
     if group is None:
         groups = [g for m in meshes for g in m.get_all_groups()] + _targets.sharding_groups(into)
-
-    def gather(value: Any) -> list[Any]:
-        values = [value]
-        for each in dict.fromkeys(groups):
-            gathered: list[Any] = [None] * each.size()
-            sys.modules["torch"].distributed.all_gather_object(gathered, values, group=each)
-            values = [item for items in gathered for item in items]
-        return values
-
-    return gather
+    return all_gather_over(groups)

@@ -3,6 +3,8 @@
 #include <nanobind/stl/vector.h>
 
 #include <algorithm>
+#include <deque>
+#include <map>
 
 #include "arguments.h"
 #include "errors.h"
@@ -49,12 +51,18 @@ struct PyBatch {
 
 class QueuePut {
  public:
-  // `items` are (value, format) pairs.
-  QueuePut(nb::handle queue, nb::handle items, std::optional<int64_t> step, double wait,
-           std::optional<double> ttl, bool return_exceptions)
+  // `items` are (value, format) pairs. `parts` is None, or (item, parts, the name of each).
+  QueuePut(nb::handle queue, nb::handle items, nb::handle parts, std::optional<int64_t> step,
+           double wait, std::optional<double> ttl, bool return_exceptions)
       : queue_(queue),
         options_{to_duration(wait, "wait"), ttl ? to_positive_duration(*ttl, "ttl") : Duration(0)},
         return_exceptions_(return_exceptions) {
+    if (!parts.is_none()) {
+      for (const nb::handle name : parts[2]) names_.push_back(keys_.emplace_back(name).text());
+      parts_ = {
+          keys_.emplace_back(parts[0]).text(),
+          static_cast<uint32_t>(std::clamp<int64_t>(nb::cast<int64_t>(parts[1]), 0, INT32_MAX))};
+    }
     const nb::tuple pairs = to_tuple(items);
     values_.reserve(pairs.size());
     for (const nb::handle pair : pairs) {
@@ -77,8 +85,9 @@ class QueuePut {
  private:
   std::vector<Result<>> put(const Client& client, std::span<const QueueItem> items) const {
     const Result<Queue> queue = queue_.open(client);
-    return queue.ok() ? queue->put_many(items, options_)
-                      : std::vector<Result<>>(items.size(), queue.error());
+    if (!queue.ok()) return {items.size(), queue.error()};
+    return parts_ ? queue->put_parts({parts_->item, parts_->parts, names_, items}, options_)
+                  : queue->put_many(items, options_);
   }
 
   QueueName queue_;
@@ -86,6 +95,9 @@ class QueuePut {
   bool return_exceptions_;
   std::vector<Value> values_;
   std::vector<QueueItem> items_;
+  std::deque<Key> keys_;
+  std::vector<std::string_view> names_;
+  std::optional<QueueParts> parts_;
   std::vector<Result<>> results_;
 };
 
@@ -93,12 +105,13 @@ class QueueTake {
  public:
   // An item of any format but 0 is read into what allocate(size) gives.
   QueueTake(nb::handle queue, int64_t count, double wait, int64_t at_least, int64_t min_step,
-            bool set_aside, nb::handle allocate)
+            bool set_aside, nb::handle allocate, nb::handle group)
       : queue_(queue),
         count_(to_unsigned(count, "count")),
         options_{to_duration(wait, "wait"), to_unsigned(at_least, "at_least"),
                  to_unsigned(min_step, "min_step"), set_aside},
-        allocate_(nb::borrow(allocate)) {}
+        allocate_(nb::borrow(allocate)),
+        group_(nb::borrow(group)) {}
 
   void run(const Client& client, WithGil with_gil) {
     TakeOptions options = options_;
@@ -110,26 +123,44 @@ class QueueTake {
         }
       });
     };
+    if (!group_.is_none()) {
+      options.group = [&](bool has_share) {
+        bool all_have = false;
+        with_gil([&] { all_have = nb::cast<bool>(call_back(group_, nb::bool_(has_share))); });
+        return all_have;
+      };
+    }
     const Result<Queue> queue = queue_.open(client);
     Result<Batch> batch = queue.ok() ? queue->take(count_, options) : queue.error();
     batch.ok() ? void(batch_.emplace(*std::move(batch))) : void(failure_ = batch.error());
   }
 
-  // The batch, and a (value, format, step, redelivered) for each item.
+  // The batch, and a (value, format, step, redelivered, name) for each item.
   nb::object finish() {
     if (!batch_) raise(failure_);
     nb::list items;
-    for (const TakenItem& item : batch_->batch.items())
-      items.append(
-          nb::make_tuple(values_[item.number].object, item.format, item.step, item.redelivered));
+    for (const TakenItem& item : batch_->batch.items()) {
+      const nb::object name = item.parts.empty() ? nb::none() : key_text(item.name);
+      items.append(nb::make_tuple(value_of(item), item.format, item.step, item.redelivered, name));
+    }
     return nb::make_tuple(nb::cast(*std::move(batch_)), items);
   }
 
  private:
+  // That of an item of parts is a dict of (value, format) pairs.
+  nb::object value_of(const TakenItem& item) {
+    if (item.parts.empty()) return values_[item.number].object;
+    nb::dict parts;
+    for (const TakenItem& part : item.parts)
+      parts[key_text(part.name)] =
+          nb::make_tuple(parts_[{item.number, part.name}].object, part.format);
+    return parts;
+  }
+
   void give_buffer(TakenItem& item) {
     try {
-      item.data =
-          values_[item.number].allocate(item.size, item.format == 0 ? nb::none() : allocate_);
+      Destination& to = item.name.empty() ? values_[item.number] : parts_[{item.number, item.name}];
+      item.data = to.allocate(item.size, item.format == 0 ? nb::none() : allocate_);
     } catch (const nb::python_error& error) {
       item.too_large = error.matches(PyExc_MemoryError);
       throw;
@@ -140,7 +171,9 @@ class QueueTake {
   size_t count_;
   TakeOptions options_;
   nb::object allocate_;
+  nb::object group_;
   std::vector<Destination> values_;
+  std::map<std::pair<size_t, std::string>, Destination> parts_;
   std::optional<PyBatch> batch_;
   Error failure_{};
 };
@@ -238,12 +271,12 @@ void bind_queue(nb::module_& module, ClientClass& client) {
   client.def("queue", queue, "name"_a.none(), nb::kw_only(), "limit"_a = nb::none(),
              "max_deliveries"_a = QueueOptions().max_deliveries,
              "A handle to the work queue of that name. It sends nothing.");
-  define<QueuePut, handle, handle, optional<int64_t>, double, optional<double>, bool>(
-      client, "_queue_put", "queue"_a, "items"_a, "step"_a.none(), "wait"_a, "ttl"_a.none(),
-      "return_exceptions"_a);
-  define<QueueTake, handle, int64_t, double, int64_t, int64_t, bool, handle>(
+  define<QueuePut, handle, handle, handle, optional<int64_t>, double, optional<double>, bool>(
+      client, "_queue_put", "queue"_a, "items"_a, "parts"_a.none(), "step"_a.none(), "wait"_a,
+      "ttl"_a.none(), "return_exceptions"_a);
+  define<QueueTake, handle, int64_t, double, int64_t, int64_t, bool, handle, handle>(
       client, "_queue_take", "queue"_a, "count"_a, "wait"_a, "at_least"_a, "min_step"_a,
-      "set_aside"_a, "allocate"_a);
+      "set_aside"_a, "allocate"_a, "group"_a.none());
   define<QueueDone, handle, std::vector<size_t>, bool>(client, "_queue_done", "batch"_a,
                                                        "indices"_a, "return_exceptions"_a);
   define<QueueHandBack, handle, bool>(client, "_queue_hand_back", "batch"_a, "failed"_a);

@@ -66,6 +66,9 @@ struct QueueArgs {
   QueueOptions options;
   Source source;
   std::optional<uint64_t> step;
+  std::string item;
+  std::string part;
+  uint32_t parts = 0;
   QueuePutOptions put;
   TakeOptions take;
   std::string output = "-";

@@ -301,6 +301,11 @@ void add_queue(CLI::App& app) {
   add_time(put, "--wait", args.put.wait, "Queue this long for room");
   add_time(put, "--ttl", args.put.ttl, "Remove it after this long");
   add_size(put, "--limit", args.options.limit, "There is no room while the queue holds this much");
+  CLI::Option* parts =
+      add_count(put, "--parts", args.parts, 1, 1024, "How many parts the item has");
+  parts->needs(put.add_option("--item", args.item, "Add it as a part of the item of this name")
+                   ->needs(parts));
+  parts->needs(put.add_option("--part", args.part, "The part's name")->needs(parts));
   CLI::App& take = add("take", "Write one item out, and free it. Exits with 1 if none", queue_take);
   take.add_option("file,-o,--output", args.output, "Default: standard output");
   add_time(take, "--wait", args.take.wait, "Wait this long for an item");

@@ -13,12 +13,26 @@ Queue open(const Session& session, const QueueArgs& args) {
   return must(session.client.queue(args.name, args.options));
 }
 
+// Parts follow each other, after a line of JSON that lists them.
+void write(const TakenItem& item, Output& output) {
+  if (item.parts.empty()) return output.write(item.value());
+  nlohmann::ordered_json index{{"item", printable(item.name)}};
+  for (const TakenItem& part : item.parts)
+    index["parts"].push_back({{"name", printable(part.name)}, {"size", part.size}});
+  output.write(as_bytes(index.dump() + "\n"));
+  for (const TakenItem& part : item.parts) output.write(part.value());
+}
+
 }  // namespace
 
 void queue_put(const Session& session, const QueueArgs& args) {
   const Queue queue = open(session, args);
   store_value(session, args.source, args.put.wait, [&](Bytes value) {
-    must(queue.put({value, args.step}, args.put));
+    const QueueItem item{value, args.step};
+    const std::string_view part = args.part;
+    must(args.parts == 0
+             ? queue.put(item, args.put)
+             : queue.put_parts({args.item, args.parts, {&part, 1}, {&item, 1}}, args.put)[0]);
   });
 }
 
@@ -28,7 +42,7 @@ void queue_take(const Session& session, const QueueArgs& args) {
   Batch batch = must(open(session, args).take(1, args.take));
   if (batch.items().empty()) quit(Exit::kMiss, "'{}' has no item ready", printable(args.name));
   try {
-    output.write(batch.items()[0].value());
+    write(batch.items()[0], output);
     output.commit();
   } catch (const Failure& failure) {
     // Only a reader that has left its pipe may have failed on the item.

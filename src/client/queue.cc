@@ -26,6 +26,11 @@ std::vector<Result<>> Queue::put_many(std::span<const QueueItem> items,
   return client::put_items(*cores_->core(), name_, options_.limit, items, options);
 }
 
+std::vector<Result<>> Queue::put_parts(const QueueParts& parts,
+                                       const QueuePutOptions& options) const {
+  return client::put_parts(*cores_->core(), name_, options_.limit, parts, options);
+}
+
 Result<> Queue::put(const QueueItem& item, const QueuePutOptions& options) const {
   return std::move(put_many({&item, 1}, options)[0]);
 }
@@ -113,11 +118,18 @@ std::vector<Result<bool>> Batch::done(std::span<const size_t> indices) {
   if (keys.empty()) return results;
   const std::vector<Maybe<Version>> finished =
       client::write_all(*core_, client::WriteKind::kFinish, keys);
+  std::vector<PutItem> parts;
   for (size_t i = 0; i < asked.size(); ++i) {
-    if (finished[i].ok()) claims_->mark_done(items_[indices[asked[i]]].number);
+    const TakenItem& item = items_[indices[asked[i]]];
+    if (finished[i].ok()) claims_->mark_done(item.number);
+    if (finished[i].ok() && *finished[i]) {
+      for (const TakenItem& part : item.parts) parts.push_back({part.key});
+    }
     results[asked[i]] =
         finished[i].ok() ? Result(finished[i]->has_value()) : Result<bool>(finished[i].error());
   }
+  // If this fails, their head removes them.
+  if (!parts.empty()) client::write_all(*core_, client::WriteKind::kRemove, parts);
   return results;
 }
 

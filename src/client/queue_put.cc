@@ -39,6 +39,13 @@ bool post(Endpoint& head, const wire::Confirm& confirm) {
   return stream->out.empty();
 }
 
+// If it is lost, the items only leave receipts. An admission must end before the next is asked for.
+void send(Call& call, Endpoint& head, const wire::Confirm& confirm) {
+  if (confirm.admission == 0 && post(head, confirm)) return;
+  Call attempt = call.one_attempt(0s, call.core().placement.silence_timeout(0));
+  clean_up(attempt, head, Question(confirm));
+}
+
 struct Limit {
   Limit(uint64_t limit, const Routes& routes)
       : holders(limit < 2 * kLeastShare
@@ -152,7 +159,7 @@ class Run {
     const bool admitted = stored.ok();
     if (admitted) stored = store(routes, *target, wait, confirm);
     if (!confirm.items.empty() || (admitted && confirm.admission != 0))
-      send(*routes.endpoints[target->head], confirm);
+      send(call_, *routes.endpoints[target->head], confirm);
     if (stored.ok()) return {};
 
     if (stored.error().code == Errc::kFull) {
@@ -240,14 +247,6 @@ class Run {
     return trouble;
   }
 
-  // If it is lost, the items only leave receipts. An admission must end before the next is asked
-  // for.
-  void send(Endpoint& head, const wire::Confirm& confirm) {
-    if (confirm.admission == 0 && post(head, confirm)) return;
-    Call attempt = call_.one_attempt(0s, placement_.silence_timeout(0));
-    clean_up(attempt, head, Question(confirm));
-  }
-
   void avoid_chain(const Routes& routes, PartitionId partition, Duration time) {
     const std::vector<Copy>& chain = routes.partition(partition).chain;
     placement_.avoid(routes.map.members[chain.front().member].id,
@@ -292,7 +291,138 @@ Result<> check_item(const QueueItem& item, uint64_t limit) {
               format_size(size_of(item)), format_size(limit));
 }
 
+Result<> check_parts(const QueueParts& parts) {
+  if (parts.parts == 0 || parts.parts > wire::kMaxParts)
+    return fail(Errc::kInvalidArgument, "parts is from 1 to {}", wire::kMaxParts);
+  if (parts.names.size() != parts.values.size() || parts.names.size() > parts.parts) {
+    return fail(Errc::kInvalidArgument,
+                "{} names were given for {} values, of an item with {} parts", parts.names.size(),
+                parts.values.size(), parts.parts);
+  }
+  const auto is_name = [](std::string_view name) {
+    return !name.empty() && name.size() <= wire::kMaxPartName;
+  };
+  if (!is_name(parts.item) || !std::ranges::all_of(parts.names, is_name))
+    return fail(Errc::kInvalidArgument, "the name of an item or a part has 1 to {} bytes",
+                wire::kMaxPartName);
+  if (std::set(parts.names.begin(), parts.names.end()).size() < parts.names.size())
+    return Error{Errc::kInvalidArgument, "a part's name was given twice"};
+  for (const QueueItem& value : parts.values) LH_TRY(check_item(value, 0));
+  return {};
+}
+
+// Some parts of one item, from the first attempt until each has its result.
+class PartsPut {
+ public:
+  PartsPut(const Run::Task& task, const QueueParts& parts)
+      : task_(task),
+        call_(task.call),
+        parts_(parts),
+        id_(wire::AssemblyId::of(task.queue, parts.item)),
+        results_(parts.values.size()) {
+    for (size_t i = 0; i < parts.values.size(); ++i) {
+      const QueueItem& value = parts.values[i];
+      keys_.push_back(wire::PartKey{task.queue, parts.item, parts.names[i], parts.parts,
+                                    value.step.value_or(wire::kNoStep), value.format}
+                          .text());
+      bytes_ += size_of(value);
+      left_.push_back(i);
+    }
+  }
+
+  std::vector<Result<>> run() {
+    Result<> going;
+    while (!left_.empty() && going.ok()) {
+      const Result<std::shared_ptr<const Routes>> routes = call_.core().router.routes(call_);
+      going = routes.ok() ? step(**routes) : routes.error();
+    }
+    for (const size_t i : left_) results_[i] = going;
+    return std::move(results_);
+  }
+
+ private:
+  Result<> step(const Routes& routes) {
+    if (routes.map.hashing != Hashing::kByGroup)
+      return Error{Errc::kInvalidArgument,
+                   "items of parts need a cluster that has groups of keys turned on"};
+    Endpoint* head = routes.head_of(id_.partition);
+    wire::Confirm confirm{task_.queue};
+    const Result<> admitted =
+        head == nullptr
+            ? Error{Errc::kUnavailable, "the node that heads the item's partition is down"}
+            : admit(routes, *head, confirm);
+    if (!admitted.ok() && admitted.error().code != Errc::kUnavailable) return admitted;
+    if (admitted.ok()) {
+      store();
+      send(call_, *head, confirm);  // It also wakes a taker.
+    } else {
+      call_.note(admitted.error());
+    }
+    return left_.empty() ? Result<>() : call_.pause();
+  }
+
+  // Such items are spread as partitions are, and so is their limit.
+  Result<> admit(const Routes& routes, Endpoint& head, wire::Confirm& confirm) {
+    if (task_.limit == 0 || in_doubt_) return {};
+    const uint64_t headed =
+        std::ranges::count(routes.ways, routes.way(id_.partition).head, &Routes::Way::head);
+    const uint64_t share =
+        task_.limit / kPartitions * headed + task_.limit % kPartitions * headed / kPartitions;
+    const Duration wait =
+        std::max<Duration>(call_.started() + task_.options.wait - boot_time(), 0s);
+    confirm.admission = call_.core().next_write_id();
+    Call attempt = call_.one_attempt(wait, call_.core().placement.silence_timeout(0));
+    const Question request(wire::Admit{task_.queue, confirm.admission,
+                                       bytes_ * parts_.parts / keys_.size(), share, wait, false,
+                                       id_});
+    const Question undo(confirm);
+    LH_TRY(ask(attempt, head, request, &undo));
+    return {};
+  }
+
+  void store() {
+    const PutOptions options{{.keep = true, .ttl = task_.options.ttl}, true, task_.options.wait};
+    std::vector<PutItem> puts;
+    puts.reserve(left_.size());
+    for (const size_t i : left_) puts.push_back(put_of(parts_.values[i], keys_[i], options));
+    const std::vector<Attempted> attempts = put_once(call_, puts, false);
+    const std::vector<size_t> tried = std::exchange(left_, {});
+    for (size_t n = 0; n < tried.size(); ++n) {
+      if (attempts[n].result.ok()) continue;
+      const Error& error = attempts[n].result.error();
+      if (error.code == Errc::kUnavailable) {
+        left_.push_back(tried[n]);
+      } else {
+        results_[tried[n]] = in_doubt_ && error.code == Errc::kFull
+                                 ? Error{Errc::kUnavailable, error.message}
+                                 : error;
+      }
+    }
+    in_doubt_ |= std::ranges::any_of(attempts, &Attempted::in_doubt);
+  }
+
+  const Run::Task& task_;
+  Call& call_;
+  const QueueParts& parts_;
+  const wire::AssemblyId id_;
+  std::vector<std::string> keys_;
+  uint64_t bytes_ = 0;
+  std::vector<size_t> left_;
+  bool in_doubt_ = false;
+  std::vector<Result<>> results_;
+};
+
 }  // namespace
+
+std::vector<Result<>> put_parts(Core& core, std::string_view queue, uint64_t limit,
+                                const QueueParts& parts, const QueuePutOptions& options) {
+  for (const Result<>& valid : {check_wait(options.wait), check_parts(parts)}) {
+    if (!valid.ok()) return {parts.values.size(), valid};
+  }
+  Call call(core, options.wait);
+  const Run::Task task{call, queue, limit, options};
+  return PartsPut(task, parts).run();
+}
 
 // Once a run has failed, the rest would only wait as long again, and fail too.
 std::vector<Result<>> put_items(Core& core, std::string_view queue, uint64_t limit,

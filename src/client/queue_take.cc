@@ -16,6 +16,27 @@ constexpr Duration kSweepTimeout = 250ms;
 constexpr Duration kLongWait = 100ms;
 constexpr uint64_t kAlignment = 64;
 
+std::optional<uint64_t> step_or_none(uint64_t step) {
+  return step == wire::kNoStep ? std::nullopt : std::optional(step);
+}
+
+void add_part(TakenItem& item, wire::DeliveredPart& delivered) {
+  const wire::PartKey key = wire::PartKey::parse(delivered.key).value_or(wire::PartKey{});
+  item.name = key.item;
+  item.step = step_or_none(std::min(item.step.value_or(wire::kNoStep), key.step));
+  item.parts.push_back({.size = delivered.grant.size,
+                        .step = step_or_none(key.step),
+                        .format = key.format,
+                        .number = item.number,
+                        .name = std::string(key.name)});
+  item.parts.back().key = std::move(delivered.key);
+}
+
+// What has the item's bytes.
+std::span<TakenItem> pieces_of(TakenItem& item) {
+  return item.parts.empty() ? std::span(&item, 1) : std::span(item.parts);
+}
+
 }  // namespace
 
 Taking::Taking(std::shared_ptr<Core> core, std::string_view queue, uint16_t max_deliveries,
@@ -35,6 +56,28 @@ Taking::Taking(std::shared_ptr<Core> core, std::string_view queue, uint16_t max_
 }
 
 Result<Batch> Taking::run() {
+  const Result<> going = options_.group ? gather_with_group() : gather();
+  core_.placement.end_take(take_.queue, taker_, batch_.items_.empty(), boot_time());
+  if (going.ok() || (going.error().code == Errc::kUnavailable && !batch_.items_.empty()))
+    return std::move(batch_);
+  return going.error();
+}
+
+// Each rank first takes only its share, or one could have them all.
+Result<> Taking::gather_with_group() {
+  const size_t count = std::exchange(count_, options_.at_least);
+  const Result<> going = gather();
+  if (!options_.group(missing() == 0 && going.ok())) {
+    batch_.hand_back_unread();
+    batch_.items_.clear();
+    return going;
+  }
+  count_ = count;
+  next_ = missing() == 0 ? Next::kEnd : options_.set_aside ? Next::kSweep : Next::kHome;
+  return gather();
+}
+
+Result<> Taking::gather() {
   Result<> going = core_.renewer.start();
   while (next_ != Next::kEnd && going.ok()) {
     std::optional<rpc::OwnSteps> own_steps;  // With items in hand, the take does not fail.
@@ -42,10 +85,7 @@ Result<Batch> Taking::run() {
     const Result<std::shared_ptr<const Routes>> routes = core_.router.routes(call_);
     going = routes.ok() ? step(**routes) : routes.error();
   }
-  core_.placement.end_take(take_.queue, taker_, batch_.items_.empty(), boot_time());
-  if (going.ok() || (going.error().code == Errc::kUnavailable && !batch_.items_.empty()))
-    return std::move(batch_);
-  return going.error();
+  return going;
 }
 
 Result<> Taking::step(const Routes& routes) {
@@ -68,7 +108,7 @@ Result<> Taking::step(const Routes& routes) {
   round.run();
   asked_ = true;
 
-  const bool whole_request = heard_.items.size() >= wire::kMaxTake;
+  const bool whole_request = heard_.pieces >= wire::kMaxTake;
   const bool alone = isolate_suspect();
   LH_TRY(read_items());
   if (batch_.claims_) {
@@ -137,10 +177,10 @@ void Taking::ask_home(const Routes& routes) {
 // take could not read from.
 void Taking::sweep(const Routes& routes) {
   swept_ = true;
-  Census census = take_census(call_, routes, {take_.queue}, kSweepTimeout);
+  Census census = take_census(call_, routes, {take_.queue, take_.min_step}, kSweepTimeout);
   const auto answered = [](const Census::Node& node) { return node.stats.ok(); };
   if (std::ranges::none_of(census.nodes, answered))
-    census = take_census(call_, routes, {take_.queue}, kNever);
+    census = take_census(call_, routes, {take_.queue, take_.min_step}, kNever);
   const auto id_of = [&](const Census::Node& node) { return routes.map.members[node.member].id; };
   std::erase_if(census.nodes, [&](const Census::Node& node) {
     if (answered(node)) return false;
@@ -224,20 +264,28 @@ void Taking::enter(wire::Delivered& delivered, const Request& request, Duration 
     for (Leased& each : heard_.items) each.item.redelivered |= each.item.number == number;
     return;
   }
-  // The item is kept, and the stamp shows if it is freed. So its read needs no lease or deadline.
-  delivered.grant.released = true;
-  delivered.grant.ttl = wire::kMaxDuration;
-  Leased& leased = heard_.items.emplace_back(
-      Leased{{.size = delivered.grant.size,
-              .step = key->step == wire::kNoStep ? std::nullopt : std::optional(key->step),
-              .format = key->format,
-              .redelivered = delivered.redelivered,
-              .number = number},
-             request.id,
-             !options_.set_aside && lease.deliveries > (take_.max_deliveries + 1) / 2});
+  Leased& leased = heard_.items.emplace_back(Leased{
+      {.size = delivered.grant.size,
+       .step = step_or_none(key->step),
+       .format = key->seal ? uint8_t{0} : key->format,
+       .redelivered = delivered.redelivered,
+       .number = number},
+      request.id,
+      !options_.set_aside && !options_.group && lease.deliveries > (take_.max_deliveries + 1) / 2});
   leased.item.key = std::move(delivered.key);
-  leased.holding = std::make_unique<Holding>(core_, reply.endpoint, reply.stream,
-                                             std::move(delivered.grant), reply.now);
+  // It is kept, and the stamp shows if it is freed. So its read needs no lease or deadline.
+  const auto hold = [&](wire::Grant& grant) {
+    grant.released = true;
+    grant.ttl = wire::kMaxDuration;
+    leased.holdings.push_back(std::make_unique<Holding>(core_, reply.endpoint, reply.stream,
+                                                        std::move(grant), reply.now));
+    ++heard_.pieces;
+  };
+  if (delivered.parts.empty()) hold(delivered.grant);
+  for (wire::DeliveredPart& part : delivered.parts) {
+    add_part(leased.item, part);
+    hold(part.grant);
+  }
 }
 
 void Taking::on_failure(size_t item, const Error& error, bool sent) {
@@ -276,25 +324,28 @@ void Taking::give_buffers(std::span<TakenItem> items) {
     item.data = std::exchange(next, next + round_up(item.size, kAlignment));
 }
 
-// An item that cannot be read goes back. That counts as a delivery only if it is damaged.
 Result<> Taking::read_items() {
   std::vector<Leased>& leased = heard_.items;
   if (leased.empty()) return {};
-  std::vector<TakenItem> items;
-  items.reserve(leased.size());
-  for (Leased& each : leased) items.push_back(std::move(each.item));
-  give_buffers(items);
-  if (const auto item = std::ranges::find_if(items, &TakenItem::too_large); item != items.end()) {
-    batch_.claims_->mark_returning(item->number, Return::kFailed);
+  std::vector<TakenItem> pieces;
+  pieces.reserve(heard_.pieces);
+  for (Leased& each : leased) std::ranges::move(pieces_of(each.item), std::back_inserter(pieces));
+  give_buffers(pieces);
+  if (const auto piece = std::ranges::find_if(pieces, &TakenItem::too_large);
+      piece != pieces.end()) {
+    batch_.claims_->mark_returning(piece->number, Return::kFailed);
     return fail(Errc::kInvalidArgument, "there is no memory for an item of {}",
-                format_size(item->size));
+                format_size(piece->size));
   }
   std::vector<RangeRead> reads;
-  for (size_t i = 0; i < leased.size(); ++i) {
-    const TakenItem& item = items[i];
-    if (item.data == nullptr && item.size > 0)
-      return fail(Errc::kInvalidArgument, "no buffer was given for {}", format_size(item.size));
-    reads.push_back({leased[i].holding.get(), {item.data, item.size}});
+  reads.reserve(pieces.size());
+  for (Leased& each : leased) {
+    for (size_t i = 0; i < each.holdings.size(); ++i) {
+      const TakenItem& piece = pieces_of(each.item)[i] = std::move(pieces[reads.size()]);
+      if (piece.data == nullptr && piece.size > 0)
+        return fail(Errc::kInvalidArgument, "no buffer was given for {}", format_size(piece.size));
+      reads.push_back({each.holdings[i].get(), {piece.data, piece.size}});
+    }
   }
   read_all(call_, reads);
   const auto read = [](const RangeRead& each) { return each.result.ok(); };
@@ -303,23 +354,28 @@ Result<> Taking::read_items() {
   } else if (!options_.buffers) {
     batch_.memory_.pop_back();
   }
-
-  for (size_t i = 0; i < leased.size(); ++i) {
-    if (reads[i].result.ok()) {
-      batch_.items_.push_back(std::move(items[i]));
-      continue;
-    }
-    batch_.claims_->mark_returning(items[i].number,
-                                   reads[i].damaged ? Return::kFailed : Return::kUnread);
-    unreadable_.insert(leased[i].from);
-    heard_.unread = true;
-    if (const Error& error = reads[i].result.error(); error.code == Errc::kInterrupted) {
-      heard_.failure = error;
-    } else if (!heard_.failure) {
-      heard_.failure = Error{Errc::kUnavailable, error.message};
-    }
+  std::span<const RangeRead> left = reads;
+  for (Leased& each : leased) {
+    keep_if_read(each, left.first(each.holdings.size()));
+    left = left.subspan(each.holdings.size());
   }
   return {};
+}
+
+// An item that cannot be read goes back. That counts as a delivery only if it is damaged.
+void Taking::keep_if_read(Leased& leased, std::span<const RangeRead> reads) {
+  const auto failed =
+      std::ranges::find_if(reads, [](const RangeRead& each) { return !each.result.ok(); });
+  if (failed == reads.end()) return batch_.items_.push_back(std::move(leased.item));
+  const bool damaged = std::ranges::any_of(reads, &RangeRead::damaged);
+  batch_.claims_->mark_returning(leased.item.number, damaged ? Return::kFailed : Return::kUnread);
+  unreadable_.insert(leased.from);
+  heard_.unread = true;
+  if (const Error& error = failed->result.error(); error.code == Errc::kInterrupted) {
+    heard_.failure = error;
+  } else if (!heard_.failure) {
+    heard_.failure = Error{Errc::kUnavailable, error.message};
+  }
 }
 
 }  // namespace leasehold::client

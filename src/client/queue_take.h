@@ -7,6 +7,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "client/holding.h"
+#include "client/read.h"
 #include "client/round.h"
 
 namespace leasehold::client {
@@ -28,13 +29,14 @@ class Taking final : private Conversation {
   struct Leased {
     TakenItem item;
     NodeId from;
-    bool suspect;  // It has had half of its deliveries.
-    std::unique_ptr<Holding> holding;
+    bool suspect;                                    // It has had half of its deliveries.
+    std::vector<std::unique_ptr<Holding>> holdings;  // Of the item, or of each of its parts.
   };
   // What the replies of one round have said.
   struct Heard {
     std::vector<Leased> items;
     std::vector<wire::Lead> leads;
+    size_t pieces = 0;  // The items, or their parts where they have any.
     bool again = false;
     bool cold = false;
     bool unread = false;       // Some item could not be read.
@@ -46,6 +48,8 @@ class Taking final : private Conversation {
 
   size_t missing() const { return count_ - batch_.items_.size(); }
   Time now() const;  // For the first request, it is when the call began.
+  Result<> gather();
+  Result<> gather_with_group();
   Result<> step(const Routes& routes);
   Next decide(bool whole_round);
   void add_request(const Routes& routes, uint16_t member, wire::Take::Via via, size_t count,
@@ -55,6 +59,7 @@ class Taking final : private Conversation {
   void enter(wire::Delivered& delivered, const Request& request, Duration ttl, const Reply& reply);
   bool isolate_suspect();
   Result<> read_items();
+  void keep_if_read(Leased& leased, std::span<const RangeRead> reads);
   void give_buffers(std::span<TakenItem> items);
 
   bool emit(size_t item, uint32_t id, Stream& stream) override;
@@ -64,7 +69,7 @@ class Taking final : private Conversation {
   bool parked() const override { return requests_[0].take.wait > 0s; }
 
   Core& core_;
-  const size_t count_;
+  size_t count_;
   const TakeOptions& options_;
   Call call_;
   Placement::Taker taker_;

@@ -118,12 +118,14 @@ constexpr Figure kQueueGauges[] = {
     {"taken", "Items under a lease."},
     {"set_aside", "Items that were delivered too often without being done."},
     {"standbys", "Items put during a fault, and still on their way to their partition."},
+    {"unfinished", "Items that lack some of their parts."},
     {"bytes", "Sizes of the queue's items."},
     {"takers", "Takers that wait on this node."},
     {"oldest_seconds", "The age of the oldest ready item."},
 };
 
 constexpr Figure kQueueCounters[] = {
+    {"repeated", "Puts of parts that did nothing, since their item had them or had ended."},
     {"delivered", "Items given to takers."},
     {"redelivered", "The part of those that had been delivered before, or may have been."},
     {"done", "Items freed by their takers."},

@@ -95,7 +95,7 @@ nlohmann::json queue_statistics(queue::Service& service) {
   std::vector<std::pair<std::string, QueueStats>> queues(by_name.begin(), by_name.end());
   const auto items = [](const auto& queue) {
     const QueueStats& stats = queue.second;
-    return stats.ready + stats.taken + stats.set_aside + stats.standbys;
+    return stats.ready + stats.taken + stats.set_aside + stats.standbys + stats.unfinished;
   };
   std::ranges::stable_sort(queues, std::greater(), items);
   uint64_t total = 0;

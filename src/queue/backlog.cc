@@ -145,7 +145,7 @@ void Backlog::add(ItemId id, const Item& item) {
 
 void Backlog::confirm(ItemId id) {
   Item* item = find(id);
-  if (item == nullptr) return;
+  if (item == nullptr || item->parts > 0) return;
   item->confirmed = true;
   if (item->state == State::kArriving) release(id, *item);
 }
@@ -182,8 +182,9 @@ Backlog::Picks Backlog::pick(const wire::Take& request, uint32_t count, Time now
   Picks picks;
   const Places& from = request.set_aside ? aside_ : ready_;
   picks.taken.reserve(std::min<size_t>(count, from.size()));
-  for (uint64_t bytes = 0; !from.empty() && picks.taken.size() < count &&
-                           picks.stale.size() < wire::kMaxTake && bytes < kMostBytesInATake;) {
+  for (uint64_t bytes = 0, parts = 0;
+       !from.empty() && parts < wire::kMaxTake && picks.taken.size() < count &&
+       picks.stale.size() < wire::kMaxTake && bytes < kMostBytesInATake;) {
     const ItemId id = from.begin()->id();
     Item& item = items_.at(id);
     if (item.step < request.min_step) {
@@ -201,7 +202,8 @@ Backlog::Picks Backlog::pick(const wire::Take& request, uint32_t count, Time now
     set_lease(id, item, request.claim, Lease::kUnsent);
     move(id, item, State::kHeld, now + lease);
     picks.taken.push_back({id, item});
-    bytes += item.size;
+    bytes += item.size + item.parts_size;
+    parts += item.parts;
   }
   return picks;
 }

@@ -38,6 +38,8 @@ struct Item {
   uint64_t size = 0;
   uint64_t step = wire::kNoStep;
   Time arrived{0};
+  uint32_t parts = 0;  // Not 0 for a seal, which has their lowest step. See Assembler.
+  uint64_t parts_size = 0;
   bool led = false;        // This node heads its partition.
   bool inherited = false;  // Another process has headed it, and may have delivered it.
   bool closed = false;     // That process may still have a lease on it. See Succession.
@@ -61,7 +63,7 @@ struct Item {
   // A claim in the store stands for one more. See item_record.h.
   uint16_t deliveries_to_save() const { return deliveries - (claimed() && deliveries > 0 ? 1 : 0); }
   bool awaits_confirmation(Time now) const {
-    return !confirmed && !inherited && now - arrived < kConfirmTime;
+    return parts == 0 && !confirmed && !inherited && now - arrived < kConfirmTime;
   }
 };
 

@@ -186,7 +186,8 @@ void Matcher::tell_want(Peer& to, Time now) {
   notices_.push_back({to.id,
                       {.kind = Kind::kWant,
                        .count = capped(wanted_),
-                       .time = to.told ? now - parked_.begin()->first : 0s}});
+                       .time = to.told ? now - parked_.begin()->first : 0s,
+                       .min_step = to.told ? parked_.begin()->second.request.min_step : 0}});
 }
 
 void Matcher::tell_wants(Time now) {

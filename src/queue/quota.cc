@@ -19,9 +19,12 @@ void Quota::refuse(const Request& request, uint64_t stored) {
 }
 
 void Quota::ask(const wire::Admit& request, cluster::Waiter waiter, uint64_t stored, Time now) {
+  if (request.item != wire::AssemblyId{} &&
+      std::ranges::count(admitted_, request.item, &Request::item) > 0)
+    return waiter.reply(wire::Status::kOk);
   const Duration wait = std::clamp<Duration>(request.wait, 0s, wire::kMaxDuration);
   waiting_.push_back({request.id, std::min(request.bytes, store::kMaxValue), request.share,
-                      now + wait, std::move(waiter)});
+                      now + wait, std::move(waiter), request.item});
   serve(stored, now);
   if (waiting_.empty() || (wait > 0s && waiting_.size() <= kMostRequests)) return;
   refuse(waiting_.back(), stored);
@@ -40,10 +43,11 @@ void Quota::end(uint64_t id) {
 void Quota::serve(uint64_t stored, Time now) {
   if (waiting_.empty()) return;
   for (const Request& each : admitted_) stored += each.bytes;
-  for (; !waiting_.empty() && admitted_.size() < kMostRequests; waiting_.pop_front()) {
+  while (!waiting_.empty() && admitted_.size() < kMostRequests) {
     Request& first = waiting_.front();
     if (first.deadline == Time(0) || first.waiter.outlet->closed()) {
       refuse(first, stored);
+      waiting_.pop_front();
       continue;
     }
     if (stored > 0 && stored + first.bytes > first.share) return;
@@ -51,7 +55,17 @@ void Quota::serve(uint64_t stored, Time now) {
     std::exchange(first.waiter, {}).reply(wire::Status::kOk);
     first.deadline = now + kAdmissionLasts;
     admitted_.push_back(std::move(first));
+    waiting_.pop_front();
+    admit_other_parts(admitted_.back().item);
   }
+}
+
+void Quota::admit_other_parts(wire::AssemblyId item) {
+  if (item == wire::AssemblyId{}) return;
+  std::erase_if(waiting_, [&](const Request& each) {
+    if (each.item == item) each.waiter.reply(wire::Status::kOk);
+    return each.item == item;
+  });
 }
 
 void Quota::expire(uint64_t stored, Time now) {

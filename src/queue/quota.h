@@ -26,8 +26,10 @@ class Quota {
     uint64_t share;
     Time deadline;
     cluster::Waiter waiter;
+    wire::AssemblyId item;
   };
 
+  void admit_other_parts(wire::AssemblyId item);
   static void refuse(const Request& request, uint64_t stored);
 
   std::deque<Request> waiting_;

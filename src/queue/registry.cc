@@ -6,7 +6,8 @@
 namespace leasehold::queue {
 namespace {
 
-constexpr size_t kMostQueues = 4096;  // With no items. Those with items have no bound.
+constexpr size_t kMostQueues = 4096;        // With no items. Those with items have no bound.
+constexpr size_t kAssembliesInATick = 256;  // Of each queue.
 constexpr Duration kForgetAfter = 10min;
 
 // Its items will come from holders that may each have missed deliveries, so all tell it theirs.
@@ -21,7 +22,16 @@ bool has_lost_a_holder(const PartitionMap& map, PartitionId partition) {
 QueueStats Registry::Queue::stats(Time now) const {
   QueueStats stats = backlog.stats(now);
   stats.takers = matcher.takers();
-  return stats;
+  return stats += assemblies.stats();
+}
+
+void Registry::Queue::describe_seal(AssemblyId id) {
+  const Assembly& assembly = *assemblies.find(id);
+  Item* seal = assembly.seal == 0 ? nullptr : backlog.find({id.partition, assembly.seal});
+  if (seal == nullptr) return;
+  seal->parts = std::max(assembly.names, 1U);
+  seal->parts_size = assembly.bytes;
+  seal->step = assembly.step;
 }
 
 // Forgets the idle queues that were used longest ago, many at once so that the search is rare.
@@ -29,7 +39,7 @@ bool Registry::make_room() {
   std::vector<std::pair<Time, std::string_view>> idle;
   size_t empty = 0;
   for (const auto& [name, queue] : queues_) {
-    empty += queue.backlog.empty() ? 1 : 0;
+    empty += queue.empty() ? 1 : 0;
     if (queue.idle()) idle.emplace_back(queue.used_at, name);
   }
   if (empty < kMostQueues) return true;
@@ -67,7 +77,7 @@ void Registry::remove(std::string_view name, ItemId id, bool ttl_ended) {
   const Lock lock(mutex_);
   Queue& queue = *open(name, true);
   queue.backlog.remove(id, ttl_ended);
-  queue.quota.serve(queue.backlog.bytes(), queue.used_at);
+  queue.quota.serve(queue.bytes_for_limit(), queue.used_at);
 }
 
 void Registry::add(const wire::ItemKey& key, ItemId id, store::Object object) {
@@ -81,6 +91,7 @@ void Registry::add(const wire::ItemKey& key, ItemId id, store::Object object) {
             .size = object.size(),
             .step = key.step,
             .arrived = has_map_ ? now : started_,
+            .parts = key.seal ? 1U : 0U,
             .led = head.self,
             .inherited = inherited,
             .closed = inherited && succession_.closed(id.partition),
@@ -89,11 +100,45 @@ void Registry::add(const wire::ItemKey& key, ItemId id, store::Object object) {
   load_record(object, item);
   if (!briefings_ && !has_record(object)) unrecorded_.set(id.partition);
   queue.backlog.add(id, item);
+  if (key.seal) {
+    queue.assemblies.add_seal({id.partition, key.id}, head.self, id.version);
+    queue.describe_seal({id.partition, key.id});
+  }
   if (!loose_counts_) return;
   if (const std::optional<wire::Passed> count = loose_counts_->take(id)) {
     queue.backlog.inherit(*count, now);
     collect_due(key.queue, queue, now);
   }
+}
+
+void Registry::add_part(const wire::PartKey& key, PartitionId partition, store::Object object) {
+  const Lock lock(mutex_);
+  Queue& queue = *open(key.queue, true);
+  const AssemblyId id{partition, hash_bytes(key.item)};
+  queue.assemblies.add(id, heads_.of(partition).self, key,
+                       {std::string(object.key()), object.version()}, object.size());
+  queue.describe_seal(id);
+}
+
+void Registry::remove_part(const wire::PartKey& key, PartitionId partition, store::Object object,
+                           bool ttl_ended) {
+  const Lock lock(mutex_);
+  Queue& queue = *open(key.queue, true);
+  const AssemblyId id{partition, hash_bytes(key.item)};
+  if (ttl_ended) queue.assemblies.end(id, Assembly::Ending::kExpired);
+  queue.assemblies.remove(id, key.name, object.version(), object.size());
+  if (queue.assemblies.find(id) != nullptr) queue.describe_seal(id);
+  queue.quota.serve(queue.bytes_for_limit(), queue.used_at);
+}
+
+std::vector<std::pair<std::string, std::vector<AssemblyId>>> Registry::take_changed_assemblies() {
+  const Lock lock(mutex_);
+  std::vector<std::pair<std::string, std::vector<AssemblyId>>> changed;
+  for (auto& [name, queue] : queues_) {
+    std::vector<AssemblyId> ids = queue.assemblies.take_changed(kAssembliesInATick);
+    if (!ids.empty()) changed.emplace_back(name, std::move(ids));
+  }
+  return changed;
 }
 
 void Registry::save(std::string_view queue, ItemId id, const store::Shard& shard) {
@@ -134,6 +179,7 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
   // There may be many queues and many changes, but each queue is in few partitions.
   for (auto& [name, queue] : queues_) {
     queue.matcher.set_peers(peers_);
+    queue.assemblies.set_led([&heads = heads_](PartitionId id) { return heads.of(id).self; });
     for (const PartitionId partition : queue.backlog.partitions()) {
       const auto change =
           std::ranges::lower_bound(changes, partition, {}, &Heads::Change::partition);
@@ -404,7 +450,7 @@ void Registry::tick() {
     auto& [name, queue] = *entry;
     queue.backlog.expire(now);
     queue.matcher.tick(queue.supply(now), now);
-    queue.quota.expire(queue.backlog.bytes(), now);
+    queue.quota.expire(queue.bytes_for_limit(), now);
     collect_due(name, queue, now);
     if (!queue.idle()) queue.used_at = now;
     entry = now - queue.used_at > kForgetAfter ? queues_.erase(entry) : std::next(entry);
@@ -423,6 +469,7 @@ std::map<std::string, QueueStats, std::less<>> Registry::stats() {
 wire::Inspection Registry::inspect(const wire::Inspect& request) {
   const Lock lock(mutex_);
   const auto known = queues_.find(request.queue);
+  if (known != queues_.end()) known->second.assemblies.drop_unfinished(request.min_step);
   return {known == queues_.end() ? QueueStats{} : known->second.stats(clock_.now()),
           heads_.headed_whole()};
 }

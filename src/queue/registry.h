@@ -2,6 +2,7 @@
 // store and the map, and sends nothing itself.
 #pragma once
 
+#include "queue/assemblies.h"
 #include "queue/backlog.h"
 #include "queue/briefings.h"
 #include "queue/copies.h"
@@ -17,13 +18,17 @@ class Registry {
  public:
   struct Queue {
     Backlog backlog;
+    Assemblies assemblies;
     Matcher matcher;
     Quota quota;
     Time used_at{0};
 
     Supply supply(Time now) const { return {backlog.ready(), backlog.oldest(now)}; }
     QueueStats stats(Time now) const;
-    bool idle() const { return backlog.empty() && matcher.takers() == 0 && quota.idle(); }
+    uint64_t bytes_for_limit() const { return backlog.bytes() + assemblies.expected_bytes(); }
+    void describe_seal(AssemblyId id);
+    bool empty() const { return backlog.empty() && assemblies.empty(); }
+    bool idle() const { return empty() && matcher.takers() == 0 && quota.idle(); }
   };
   // What is left to do once the lock has been given up.
   struct Due {
@@ -43,6 +48,10 @@ class Registry {
   // An item has come into the store, or is leaving it.
   void add(const wire::ItemKey& key, ItemId id, store::Object object);
   void remove(std::string_view name, ItemId id, bool ttl_ended);
+  void add_part(const wire::PartKey& key, PartitionId partition, store::Object object);
+  void remove_part(const wire::PartKey& key, PartitionId partition, store::Object object,
+                   bool ttl_ended);
+  std::vector<std::pair<std::string, std::vector<AssemblyId>>> take_changed_assemblies();
   // Writes the item's count of deliveries, and its claim, to the store.
   void save(std::string_view queue, ItemId id, const store::Shard& shard);
   // Gives the heads by that map.

@@ -13,6 +13,17 @@ Retention retention_of(const Receipt& receipt) {
           .reads = wire::kMaxReads - 1 - position_of(receipt.owner) % (wire::kMaxReads / 2)};
 }
 
+cluster::Upload write_of(cluster::Kind kind, const wire::Finish& request, cluster::Waiter waiter) {
+  return {.op = {.kind = kind,
+                 .term = request.term,
+                 .id = request.id,
+                 .floor = request.floor,
+                 .first_floor = request.first_floor,
+                 .key = request.key},
+          .hash = hash_key(request.key),
+          .waiter = std::move(waiter)};
+}
+
 }  // namespace
 
 bool Receipt::is(store::Object entry) const {
@@ -21,20 +32,22 @@ bool Receipt::is(store::Object entry) const {
 
 void submit(const cluster::Locked& at, const wire::Finish& request, std::optional<Receipt> receipt,
             cluster::Waiter waiter) {
-  cluster::Upload upload{.op = {.kind = receipt ? cluster::Kind::kPut : cluster::Kind::kRemove,
-                                .term = request.term,
-                                .id = request.id,
-                                .floor = request.floor,
-                                .first_floor = request.first_floor,
-                                .key = request.key},
-                         .hash = hash_key(request.key),
-                         .waiter = std::move(waiter)};
+  cluster::Upload upload =
+      write_of(receipt ? cluster::Kind::kPut : cluster::Kind::kRemove, request, std::move(waiter));
   if (receipt) {
     LH_PROBE("queue.receipt");
     upload.op.retention = retention_of(*receipt);
     upload.op.if_absent = receipt->if_absent;
     upload.room = std::move(receipt->room);
   }
+  replication::submit(at, std::move(upload));
+}
+
+void put_seal(const cluster::Locked& at, std::string_view key, std::optional<store::Room> room,
+              cluster::Waiter waiter) {
+  cluster::Upload upload = write_of(cluster::Kind::kPut, own_request(at, key), std::move(waiter));
+  upload.op.retention.keep = upload.op.if_absent = true;
+  upload.room = std::move(room);
   replication::submit(at, std::move(upload));
 }
 

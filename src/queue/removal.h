@@ -28,6 +28,10 @@ struct Receipt {
 void submit(const cluster::Locked& at, const wire::Finish& request, std::optional<Receipt> receipt,
             cluster::Waiter waiter);
 
+// Puts an empty item there, unless the key exists. See Assembler.
+void put_seal(const cluster::Locked& at, std::string_view key, std::optional<store::Room> room,
+              cluster::Waiter waiter);
+
 // Has a client's remove leave a receipt where it is, and find nothing. False if it has answered it.
 bool spare_receipt(const cluster::Locked& at, cluster::Upload& remove);
 

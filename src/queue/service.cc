@@ -18,14 +18,28 @@ constexpr const char* kLapsed = "the node's membership has lapsed";
 void Service::observe(store::Options& options) {
   options.on_kept = [this](const store::Shard& shard, store::Object object, bool live) {
     const std::optional<wire::ItemKey> key = wire::ItemKey::parse(object.key());
-    if (!key) return;
+    if (!key) return observe_part(shard, object, live);
     const ItemId id{shard.partition_of(hash_key(object.key())), object.version()};
     if (cluster::is_receipt(object)) receipts_.observe(id, object, live);
     if (!is_item(object)) return;
     live ? registry_.add(*key, id, object)
          : registry_.remove(key->queue, id, !shard.readable(object));
     if (key->standby) standbys_.observe(id, object, live);
+    if (!key->seal || live) return;
+    registry_.with(key->queue, [&](Queue& queue, Time /*now*/) {
+      queue.assemblies.remove_seal({id.partition, key->id}, id.version);
+    });
   };
+}
+
+void Service::observe_part(const store::Shard& shard, store::Object object, bool live) {
+  const std::optional<wire::PartKey> key = wire::PartKey::parse(object.key());
+  if (!key || !is_item(object)) return;
+  const PartitionId partition = shard.partition_of(hash_key(object.key()));
+  if (partition != wire::AssemblyId::of(key->queue, key->item).partition) return;
+  if (live) return registry_.add_part(*key, partition, object);
+  const int64_t deadline = object.has(store::kHasTerms) ? int64_t{object.terms().deadline} : 0;
+  registry_.remove_part(*key, partition, object, deadline != 0 && Time(deadline) <= shard.now());
 }
 
 void Service::attach(cluster::Engine& engine) {
@@ -52,6 +66,7 @@ void Service::tick(Context& context) {
   context.guard.unlock();
   registry_.tick();
   follow_up(context);
+  assembler().tick(context);
   standbys_.tick(*engine_, context, clock_.now());
   receipts_.tick(*engine_, context);
 }
@@ -77,15 +92,17 @@ void Service::merge_count(const Locked& at, const cluster::Operation& restored) 
 bool Service::screen(const Locked& at, cluster::Upload& write) {
   cluster::Operation& op = write.op;
   if (op.origin == cluster::Origin::kRestore && op.deliveries.count > 0) merge_count(at, op);
-  if (op.origin != cluster::Origin::kClient || !wire::ItemKey::parse(op.key) ||
-      !at.partition.ready || !at.role().is_head() || op.term != at.role().term)
+  if (op.origin != cluster::Origin::kClient) return true;
+  const bool puts_part = op.kind == cluster::Kind::kPut && wire::PartKey::parse(op.key);
+  if ((!puts_part && !wire::ItemKey::parse(op.key)) || !at.partition.ready ||
+      !at.role().is_head() || op.term != at.role().term)
     return true;
   op.return_to = {};  // A take that follows the put must find it at the head.
   if (op.kind == cluster::Kind::kRemove) return screen_remove(at, write);
   const Version first = first_version(op.term);
   const std::optional<uint64_t> height =
       fence_.refuses(op.key, op.floor - std::min(op.floor, first));
-  if (!height) return true;
+  if (!height) return !puts_part || assembler().screen(at, write);
   at.state().raise_last_version(first + *height);
   write.waiter.reply(Status::kStale, first + *height);
   return false;
@@ -95,7 +112,9 @@ bool Service::screen_remove(const Locked& at, cluster::Upload& write) {
   if (!spare_receipt(at, write)) return false;
   const store::Object entry = at.find(write.key());
   if (!at.shard.readable(entry) || !is_item(entry)) return true;
-  registry_.with(wire::ItemKey::parse(write.op.key)->queue, [&](Queue& queue, Time /*now*/) {
+  const wire::ItemKey key = *wire::ItemKey::parse(write.op.key);
+  registry_.with(key.queue, [&](Queue& queue, Time /*now*/) {
+    if (key.seal) queue.assemblies.end({at.id, key.id}, Assembly::Ending::kRemoved);
     if (Item* item = queue.backlog.find({at.id, entry.version()}))
       item->fate = Item::Fate::kExpired;
   });
@@ -196,6 +215,7 @@ void Service::on(Context& context, const wire::Take& request, Waiter& waiter) {
   bool parked = false;
   const bool known = with_queue(request.queue, waiter, [&](Queue& queue, Time now) {
     if (queue.matcher.abandoned(request.claim)) return;
+    queue.assemblies.drop_unfinished(request.min_step);
     // A take that does not wait must find a put that has returned, and may overtake its
     // confirmation.
     if (request.wait <= 0s && request.via != wire::Take::Via::kLead)
@@ -240,7 +260,10 @@ void Service::deliver(Context& context, const wire::Take& request, const Backlog
   for (const Backlog::Picked& picked : picks.taken) {
     const Locked at = engine_->replica.lock(context, picked.id.partition);
     const store::Object object = servable(at, picked);
-    if (!object) {
+    std::vector<wire::DeliveredPart> parts;
+    if (!object || (picked.item.parts > 0 &&
+                    (!assembler().describe(at, *wire::ItemKey::parse(object.key()), parts) ||
+                     parts.size() != picked.item.parts))) {
       LH_PROBE("queue.item_withheld");
       withheld.push_back(picked.id);
       continue;
@@ -250,6 +273,7 @@ void Service::deliver(Context& context, const wire::Take& request, const Backlog
         std::string(object.key()), at.id, picked.item.deliveries,
         picked.item.deliveries > 1 || picked.item.declined || picked.item.inherited});
     cluster::describe_for_reader(at.shard, object, item.grant);
+    item.parts = std::move(parts);
   }
   for (const Backlog::Picked& stale : picks.stale) {
     const Locked at = engine_->replica.lock(context, stale.id.partition);
@@ -370,15 +394,18 @@ void Service::on(Context& /*context*/, const wire::Confirm& request, Waiter& wai
     for (const ItemId id : request.items) queue.backlog.confirm(id);
     queue.matcher.note_put(request.took);
     queue.quota.end(request.admission);
-    queue.quota.serve(queue.backlog.bytes(), now);
+    queue.quota.serve(queue.bytes_for_limit(), now);
     queue.matcher.dispatch(queue.supply(now), now);
   });
   if (known) waiter.reply(Status::kOk);
 }
 
-void Service::on(Context& /*context*/, const wire::Admit& request, Waiter& waiter) {
+void Service::on(Context& context, const wire::Admit& request, Waiter& waiter) {
+  if (request.item != AssemblyId{} && assembler().has_ended(context, request.queue, request.item))
+    return waiter.reply(Status::kOk);
   with_queue(request.queue, waiter, [&](Queue& queue, Time now) {
-    queue.quota.ask(request, waiter, queue.backlog.bytes(), now);
+    if (queue.assemblies.find(request.item) != nullptr) return waiter.reply(Status::kOk);
+    queue.quota.ask(request, waiter, queue.bytes_for_limit(), now);
   });
 }
 
@@ -394,6 +421,7 @@ void Service::on(Context& context, const wire::Decided& /*request*/, Waiter& wai
 
 void Service::on(Context& /*context*/, const wire::QueueNotice& notice, Waiter& waiter) {
   with_queue(notice.queue, waiter, [&](Queue& queue, Time now) {
+    queue.assemblies.drop_unfinished(notice.min_step);
     queue.matcher.hear(notice, now);
     queue.matcher.dispatch(queue.supply(now), now);
   });

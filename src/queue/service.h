@@ -5,6 +5,7 @@
 // items are ready, who holds the others, and who waits.
 #pragma once
 
+#include "queue/assembler.h"
 #include "queue/prefix_fence.h"
 #include "queue/receipts.h"
 #include "queue/removal.h"
@@ -58,6 +59,7 @@ class Service final : public cluster::QueueService {
   void remove(Context& context, const wire::Finish& request, Item::Fate fate, Waiter waiter);
   enum class Leave : uint8_t { kNothing, kReceipt, kWhatIsThere };
   std::optional<Leave> what_to_leave(const cluster::Locked& at, const Key& key, Item::Fate fate);
+  void observe_part(const store::Shard& shard, store::Object object, bool live);
   void merge_count(const cluster::Locked& at, const cluster::Operation& restored);
   bool screen_remove(const cluster::Locked& at, cluster::Upload& write);
   Receipt new_receipt(Context& context);
@@ -66,6 +68,8 @@ class Service final : public cluster::QueueService {
   void follow_up(Context& context);
   // Half of the skew bound covers the clocks, and the rest is left for noticing.
   Duration lease_time() const;
+
+  Assembler assembler() { return {*engine_, registry_}; }
 
   Registry registry_;
   Standbys standbys_{registry_};

@@ -10,6 +10,8 @@ namespace leasehold::wire {
 namespace {
 
 constexpr size_t kItemTail = kItemTagSize + kItemDigits;
+constexpr size_t kPartDigits = 16 + 4 + 2 + 2;
+constexpr std::string_view kSealFormat = "FF";
 
 using Tag = std::array<char, kItemTagSize>;
 
@@ -83,7 +85,8 @@ std::optional<ItemKey> ItemKey::parse(std::string_view key) {
                  .step = read_hex(fields.substr(0, 16)),
                  .id = read_hex(fields.substr(16, 16)),
                  .format = static_cast<uint8_t>(read_hex(fields.substr(32))),
-                 .standby = key.size() != queue.size() + kItemInfix.size() + kItemTail};
+                 .standby = key.size() != queue.size() + kItemInfix.size() + kItemTail,
+                 .seal = key.ends_with(kSealFormat)};
 }
 
 std::string ItemKey::in(PartitionId partition, Hashing hashing) const {
@@ -94,6 +97,51 @@ std::string ItemKey::in(PartitionId partition, Hashing hashing) const {
   append_hex(key, id, 16);
   append_hex(key, format, 2);
   place(key, key.size() - kItemTail, partition, hashing);
+  return key;
+}
+
+AssemblyId AssemblyId::of(std::string_view queue, std::string_view item) {
+  return {static_cast<PartitionId>(hash_bytes(item, hash_bytes(queue)) % kPartitions),
+          hash_bytes(item)};
+}
+
+std::optional<PartKey> PartKey::parse(std::string_view key) {
+  if (!key.ends_with('~')) return std::nullopt;
+  const std::string_view queue = key.substr(0, key.find(kItemInfix));
+  const size_t names_at = queue.size() + kItemInfix.size() + kItemTagSize + kPartDigits;
+  if (key.size() <= names_at || queue.empty() || queue.find('{') != std::string_view::npos ||
+      queue.front() == '\xff')
+    return std::nullopt;
+  const std::string_view fields = key.substr(names_at - kPartDigits, kPartDigits);
+  const std::string_view names = key.substr(names_at, key.size() - names_at - 1);
+  const std::string_view item = names.substr(0, read_hex(fields.substr(22)));
+  const PartKey part{queue,
+                     item,
+                     names.substr(item.size()),
+                     static_cast<uint32_t>(read_hex(fields.substr(16, 4))),
+                     read_hex(fields.substr(0, 16)),
+                     static_cast<uint8_t>(read_hex(fields.substr(20, 2)))};
+  const bool placed =
+      std::ranges::equal(hash_tag_of(AssemblyId::of(queue, item).partition),
+                         key.substr(queue.size() + kItemInfix.size(), kItemTagSize));
+  if (!placed || part.parts == 0 || part.parts > kMaxParts) return std::nullopt;
+  return part;
+}
+
+std::string PartKey::text() const {
+  const Tag& tag = hash_tag_of(AssemblyId::of(queue, item).partition);
+  std::string key = queue_prefix(queue).append(tag.begin(), tag.end());
+  append_hex(key, step, 16);
+  append_hex(key, parts, 4);
+  append_hex(key, format, 2);
+  append_hex(key, item.size(), 2);
+  key.append(item).append(name).push_back('~');
+  return key;
+}
+
+std::string seal_key(std::string_view queue, AssemblyId id) {
+  std::string key = ItemKey{.queue = queue, .id = id.hash}.in(id.partition, Hashing::kByGroup);
+  std::ranges::copy(kSealFormat, key.end() - kSealFormat.size());
   return key;
 }
 

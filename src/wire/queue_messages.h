@@ -46,13 +46,20 @@ struct Take {
             m.set_aside, m.wait, m.waited, m.least_age)
 };
 
+struct DeliveredPart {
+  std::string key;
+  Grant grant;
+  LH_FIELDS(m.key, m.grant)
+};
+
 struct Delivered {
   std::string key;
   PartitionId partition = 0;
   uint16_t deliveries = 0;   // That this node knows of, this one included.
   bool redelivered = false;  // It has been delivered before, or may have been.
   Grant grant;               // It has no token. The item is kept, so it needs no read lease.
-  LH_FIELDS(m.key, m.partition, m.deliveries, m.redelivered, m.grant)
+  std::vector<DeliveredPart> parts;  // If it is a seal.
+  LH_FIELDS(m.key, m.partition, m.deliveries, m.redelivered, m.grant, m.parts)
 };
 
 struct Lead {
@@ -183,7 +190,8 @@ struct Admit {
   uint64_t share = 0;
   Duration wait{0};
   bool tentative = false;  // As in a Put.
-  LH_FIELDS(m.queue, m.id, m.bytes, m.share, m.wait, m.tentative)
+  AssemblyId item;         // If it is made of parts. One that has been begun is always admitted.
+  LH_FIELDS(m.queue, m.id, m.bytes, m.share, m.wait, m.tentative, m.item)
 };
 
 // The sum of this over some partitions tells which they are.
@@ -207,7 +215,8 @@ struct Inspection {
 struct Inspect {
   static constexpr Type kType{69};
   std::string_view queue;
-  LH_FIELDS(m.queue)
+  uint64_t min_step = 0;  // Of the take that asks. Unfinished items below it are dropped.
+  LH_FIELDS(m.queue, m.min_step)
 };
 
 // Between nodes, to the head of an item's key: whether that standby counts as the item. kOk says
@@ -244,7 +253,8 @@ struct QueueNotice {
   uint32_t count = 0;
   uint32_t ready = 0;  // In an offer or an advert, with the age of the oldest as `time`.
   Duration time{0};
-  LH_FIELDS(m.queue, m.node, m.kind, m.count, m.ready, m.time)
+  uint64_t min_step = 0;  // In a want: that of the first taker.
+  LH_FIELDS(m.queue, m.node, m.kind, m.count, m.ready, m.time, m.min_step)
 };
 
 }  // namespace leasehold::wire

@@ -1,0 +1,200 @@
+#include "queue/assembler.h"
+
+#include <fmt/core.h>
+
+#include "base/probe.h"
+#include "queue/removal.h"
+#include "replication/chain.h"
+
+namespace leasehold::queue {
+namespace {
+
+using cluster::Locked;
+using wire::Status;
+using Ending = Assembly::Ending;
+using Queue = Registry::Queue;
+
+// Holds the answer to a last part until its seal has had one too, so that a take which follows the
+// put finds the item. A seal that fails is written again later.
+class JointAnswer final : public cluster::Outlet {
+ public:
+  static constexpr uint32_t kPart = 1;
+  static constexpr uint32_t kSeal = 2;
+
+  explicit JointAnswer(cluster::Waiter writer) : writer_(std::move(writer)) {}
+
+  void reply(uint32_t id, Status status, Version version, std::string message) override {
+    if (id == kPart) answer_ = {status, version, std::move(message)};
+    if (--awaited_ == 0) writer_.reply(answer_.status, answer_.version, std::move(answer_.message));
+  }
+  bool closed() const override { return writer_.outlet && writer_.outlet->closed(); }
+
+ private:
+  struct Answer {
+    Status status = Status::kOk;
+    Version version = 0;
+    std::string message;
+  };
+
+  const cluster::Waiter writer_;
+  Answer answer_;
+  std::atomic<int> awaited_{2};
+};
+
+auto pending_in(const Locked& at) {
+  return [&at](std::string_view key) { return at.pending_for(Key(key)) != nullptr; };
+}
+
+bool has_receipt(const Locked& at, const Key& seal) {
+  const store::Object entry = at.find(seal);
+  return at.shard.readable(entry) && cluster::is_receipt(entry);
+}
+
+}  // namespace
+
+bool Assembler::screen(const Locked& at, cluster::Upload& put) {
+  using Kind = Assemblies::Admission::Kind;
+  const wire::PartKey part = *wire::PartKey::parse(put.op.key);
+  const AssemblyId id{at.id, hash_bytes(part.item)};
+  const std::string seal_text = wire::seal_key(part.queue, id);
+  const Key seal(seal_text);
+  Assemblies::Admission admission;
+  if (!at.role().incomplete() && at.pending_for(seal) == nullptr) {
+    registry_.with(part.queue, [&](Queue& queue, Time /*now*/) {
+      admission = has_receipt(at, seal)
+                      ? Assemblies::Admission{.kind = Kind::kRepeated, .stored_as = seal_text}
+                      : queue.assemblies.admit(id, part, put.op.key, pending_in(at));
+      if (admission.kind == Kind::kRepeated) queue.assemblies.count_repeat();
+    });
+  }
+  put.op.if_absent = true;
+  const Key stored(admission.stored_as);
+  if (admission.kind == Kind::kNew) return true;
+  // The chain says that the key exists only once that is so on every copy.
+  if (admission.kind == Kind::kRepeated && at.shard.readable(at.find(stored)) &&
+      at.pending_for(stored) == nullptr) {
+    LH_PROBE("queue.part_repeated");
+    put.op.key = stored.text;
+    put.hash = stored.hash;
+    return true;
+  }
+  if (admission.kind == Kind::kLast) {
+    put_last_part(at, put, seal);
+  } else if (admission.kind == Kind::kOtherCount) {
+    put.waiter.reply(
+        Status::kInvalid, 0,
+        fmt::format("the item was begun with parts={}, not {}", admission.wanted, part.parts));
+  } else if (admission.kind == Kind::kOneTooMany) {
+    put.waiter.reply(
+        Status::kInvalid, 0,
+        fmt::format("the item has all of its {} parts, under other names", admission.wanted));
+  } else {
+    put.waiter.reply(Status::kBusy, 0, "the item's other parts are not settled yet");
+  }
+  return false;
+}
+
+void Assembler::put_last_part(const Locked& at, cluster::Upload& put, const Key& seal) {
+  const auto answer = std::make_shared<JointAnswer>(std::move(put.waiter));
+  put.waiter = {answer, JointAnswer::kPart};
+  replication::submit(at, std::move(put));
+  std::optional<store::Room> room = empty_room(at.context);
+  put_seal(engine_.replica.lock(at.context, seal), seal.text, std::move(room),
+           {answer, JointAnswer::kSeal});
+}
+
+std::optional<store::Room> Assembler::empty_room(cluster::Context& context) {
+  context.guard.unlock();
+  return engine_.replica.store().reserve(0, context.evictor);
+}
+
+bool Assembler::has_ended(cluster::Context& context, std::string_view queue, AssemblyId id) {
+  return id.partition < kPartitions &&
+         has_receipt(engine_.replica.lock(context, id.partition), Key(wire::seal_key(queue, id)));
+}
+
+bool Assembler::is_served(const Locked& at, std::string_view key) {
+  return engine_.reads.contains(at.context, {key}).status == Status::kOk;
+}
+
+bool Assembler::describe(const Locked& at, const wire::ItemKey& seal,
+                         std::vector<wire::DeliveredPart>& parts) {
+  std::vector<std::string> keys;
+  registry_.with(seal.queue, [&](Queue& queue, Time /*now*/) {
+    const Assembly* assembly = queue.assemblies.find({at.id, seal.id});
+    if (assembly != nullptr && assembly->complete()) keys = assembly->newest_keys();
+  });
+  bool all = !keys.empty();
+  parts.reserve(keys.size());
+  for (std::string& key : keys) {  // Each lookup has a part that is in doubt sent on.
+    all &= is_served(at, key);
+    const store::Object object = at.find(Key(key));
+    all &= at.shard.readable(object);
+    if (!all) continue;
+    parts.push_back({std::move(key)});
+    cluster::describe_for_reader(at.shard, object, parts.back().grant);
+  }
+  return all;
+}
+
+Assembler::Step Assembler::next_step(const Locked& at, Queue& queue, AssemblyId id,
+                                     const Key& seal) {
+  using Kind = Step::Kind;
+  const Assembly* assembly = queue.assemblies.settle(id, pending_in(at));
+  if (assembly == nullptr || !assembly->led) return {};
+  if (!at.partition.ready || !at.role().is_head() || at.role().incomplete() ||
+      at.pending_for(seal) != nullptr || !assembly->coming.empty())
+    return {Kind::kWait};
+  const bool ended = has_receipt(at, seal);
+  const bool sealed = !ended && at.shard.readable(at.find(seal));
+  if (ended || (assembly->ending == Ending::kRemoved && !sealed)) {
+    Step step{Kind::kRemove};
+    for (const auto& [name, part] : assembly->parts) step.keys.push_back(part.key);
+    return step;
+  }
+  if (assembly->ending == Ending::kExpired || assembly->ending == Ending::kDropped) {
+    if (Item* item = queue.backlog.find({id.partition, assembly->seal});
+        item != nullptr && assembly->was_sealed)
+      item->fate = Item::Fate::kExpired;
+    return {Kind::kLeaveReceipt};
+  }
+  if (sealed == assembly->complete()) return {};
+  if (sealed) return {Kind::kRemove, {std::string(seal.text)}};
+  const auto is_there = [&](const auto& each) {
+    return at.shard.readable(at.find(Key(each.second.key)));
+  };
+  return {std::ranges::all_of(assembly->parts, is_there) ? Kind::kSeal : Kind::kWait};
+}
+
+bool Assembler::tend(cluster::Context& context, std::string_view queue, AssemblyId id) {
+  using Kind = Step::Kind;
+  const std::string seal_text = wire::seal_key(queue, id);
+  const Key seal(seal_text);
+  std::optional<store::Room> room = empty_room(context);
+  const Locked at = engine_.replica.lock(context, id.partition);
+  Step step;
+  registry_.with(queue, [&](Queue& its, Time /*now*/) { step = next_step(at, its, id, seal); });
+  if (step.kind == Kind::kSeal) {
+    LH_PROBE("queue.sealed_late");
+    put_seal(at, seal.text, std::move(room), {});
+  } else if (step.kind == Kind::kLeaveReceipt) {
+    submit(at, own_request(at, seal.text), Receipt{.room = std::move(room)}, {});
+  } else if (step.kind == Kind::kRemove && (!has_receipt(at, seal) || is_served(at, seal.text))) {
+    for (const std::string& key : step.keys) {
+      if (at.pending_for(Key(key)) == nullptr) submit(at, own_request(at, key), {}, {});
+    }
+  }
+  return step.kind == Kind::kNone;
+}
+
+void Assembler::tick(cluster::Context& context) {
+  for (const auto& [queue, ids] : registry_.take_changed_assemblies()) {
+    for (const AssemblyId id : ids) {
+      if (!tend(context, queue, id))
+        registry_.with(queue, [&](Queue& its, Time /*now*/) { its.assemblies.look_again(id); });
+    }
+  }
+  context.guard.unlock();
+}
+
+}  // namespace leasehold::queue

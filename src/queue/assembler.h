@@ -1,0 +1,46 @@
+// Makes items of their parts. All parts of an item are kept objects in one partition. Once they are
+// there, the head adds an empty item, the seal, which is leased, counted and finished as any other.
+//
+// Invariant: a seal is delivered only with all of its parts. It ends as a receipt, and the parts of
+// an item that no client has removed go only once that is on every copy. Each step follows from
+// what is stored, so a new head takes up where the last one stopped.
+#pragma once
+
+#include "cluster/engine.h"
+#include "queue/registry.h"
+
+namespace leasehold::queue {
+
+class Assembler {
+ public:
+  Assembler(cluster::Engine& engine, Registry& registry) : engine_(engine), registry_(registry) {}
+
+  // For a client's put of a part, at the head. False if it has answered or submitted the put, and
+  // the shard may then be unlocked.
+  bool screen(const cluster::Locked& at, cluster::Upload& put);
+  void tick(cluster::Context& context);
+  bool has_ended(cluster::Context& context, std::string_view queue, AssemblyId id);
+  // Lists the parts for a taker. False unless a lookup would be given each of them now.
+  bool describe(const cluster::Locked& at, const wire::ItemKey& seal,
+                std::vector<wire::DeliveredPart>& parts);
+
+ private:
+  struct Step {
+    enum class Kind : uint8_t { kNone, kWait, kSeal, kLeaveReceipt, kRemove };
+    Kind kind = Kind::kNone;
+    std::vector<std::string> keys;  // To remove.
+  };
+
+  static Step next_step(const cluster::Locked& at, Registry::Queue& queue, AssemblyId id,
+                        const Key& seal);
+  // False if it must be looked at again.
+  bool tend(cluster::Context& context, std::string_view queue, AssemblyId id);
+  void put_last_part(const cluster::Locked& at, cluster::Upload& put, const Key& seal);
+  std::optional<store::Room> empty_room(cluster::Context& context);
+  bool is_served(const cluster::Locked& at, std::string_view key);
+
+  cluster::Engine& engine_;
+  Registry& registry_;
+};
+
+}  // namespace leasehold::queue

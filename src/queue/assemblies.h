@@ -1,0 +1,88 @@
+// The parts of one queue's items on one node. It is an index of the store, in memory only.
+//
+// Invariant: a head admits a part only under a name that is new to its item, and only while the
+// item has fewer than all its writers have said. Whatever changes is listed for the Assembler.
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
+
+#include <map>
+
+#include "wire/queue_messages.h"
+
+namespace leasehold::queue {
+
+using wire::AssemblyId;
+
+struct Assembly {
+  struct Part {
+    std::string key;
+    Version version;
+  };
+  enum class Ending : uint8_t { kNone, kExpired, kDropped, kRemoved };
+
+  // By name. A merge can bring back an attempt that had failed, and then a name comes twice.
+  std::multimap<std::string, Part, std::less<>> parts;
+  std::map<std::string, std::string, std::less<>> coming;  // The keys of admitted puts, by name.
+  uint32_t names = 0;                                      // In `parts`.
+  uint32_t wanted = 0;
+  uint64_t bytes = 0;
+  uint64_t step = wire::kNoStep;
+  Version seal = 0;  // Or 0 if it has none.
+  bool was_sealed = false;
+  bool led = false;  // This node heads its partition.
+  Ending ending = Ending::kNone;
+
+  bool complete() const { return names > 0 && names >= wanted && ending == Ending::kNone; }
+  std::vector<std::string> newest_keys() const;  // One for each name, in their order.
+};
+
+class Assemblies {
+ public:
+  using IsPending = absl::FunctionRef<bool(std::string_view key)>;
+  struct Admission {
+    enum class Kind : uint8_t { kNew, kLast, kRepeated, kNotYet, kOtherCount, kOneTooMany };
+    Kind kind = Kind::kNotYet;
+    uint32_t wanted = 0;
+    std::string stored_as;  // If it is repeated.
+  };
+
+  Admission admit(AssemblyId id, const wire::PartKey& part, std::string_view key,
+                  IsPending pending);
+  void count_repeat() { ++counts_.repeated; }
+  // Gives the assembly, without the puts that have failed. It may then be gone.
+  const Assembly* settle(AssemblyId id, IsPending pending);
+  const Assembly* find(AssemblyId id) const;
+
+  void add(AssemblyId id, bool led, const wire::PartKey& key, Assembly::Part part, uint64_t size);
+  void remove(AssemblyId id, std::string_view name, Version version, uint64_t size);
+  void add_seal(AssemblyId id, bool led, Version version);
+  void remove_seal(AssemblyId id, Version version);
+  void end(AssemblyId id, Assembly::Ending ending);
+  void drop_unfinished(uint64_t min_step);
+  void set_led(absl::FunctionRef<bool(PartitionId)> leads);
+
+  // Some of those that this node heads, and that have changed since they were last given.
+  std::vector<AssemblyId> take_changed(size_t most);
+  void look_again(AssemblyId id) { changed_.insert(id); }
+
+  bool empty() const { return all_.empty(); }
+  // Of those that it heads, were each missing part as large as the others.
+  uint64_t expected_bytes() const { return expected_bytes_; }
+  const QueueStats& stats() const { return counts_; }
+
+ private:
+  // Every change goes through this, which keeps the sums, and forgets an assembly that has nothing.
+  void change(AssemblyId id, absl::FunctionRef<void(Assembly&)> work);
+  void count(AssemblyId id, const Assembly& assembly, bool in);
+
+  std::map<AssemblyId, Assembly> all_;
+  absl::btree_set<std::pair<uint64_t, AssemblyId>> unfinished_;  // That it heads, by step.
+  absl::btree_set<AssemblyId> changed_;
+  AssemblyId cursor_;
+  uint64_t expected_bytes_ = 0;
+  QueueStats counts_;
+};
+
+}  // namespace leasehold::queue
