@@ -89,7 +89,7 @@ class BatchItems:
 
     @property  # Before 3.12, cached_property has a lock that a forked child may inherit held.
     def values(self) -> list[Any]:
-        """What was put, or a dict of parts. Arrays are writable, on the CPU, and outlive the batch."""
+        """What was put, or a dict of parts. Arrays are writable, on the CPU, and outlive this."""
         if self._values is None:
             self._leases.mark_read()
             self._values = [_decode(buffer, kind) for buffer, kind, _, _, _ in self._items]

@@ -1,5 +1,6 @@
 #include "wire/item_key.h"
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 

@@ -38,3 +38,12 @@ def test_stat_and_the_metrics_show_each_queue(serve):
     assert lines[titles + 1].split()[0] == "job/q"
     assert node.figure("queues")[0]["oldest_seconds"] > 0
     assert 'leasehold_queue_ready{queue="job/q"} 1' in node.http("/metrics")[1]
+
+
+def test_an_item_of_parts_comes_out_behind_its_index(node):
+    for part, value in ("b", "second"), ("a", "first"):
+        queue(node, "take", code=MISS)
+        queue(node, "put", "--value", value, "--item", "p", "--part", part, "--parts", "2")
+    index, values = queue(node, "take").split(b"\n")
+    sizes = [{"name": "a", "size": 5}, {"name": "b", "size": 6}]
+    assert (json.loads(index), values) == ({"item": "p", "parts": sizes}, b"firstsecond")

@@ -1,0 +1,110 @@
+"""Items made of parts, and ranks that take together."""
+
+import asyncio
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import leasehold
+from leasehold import aio
+
+
+def await_figures(queue, **wanted):
+    for _ in range(3000):
+        if wanted.items() <= queue.stats().items():
+            return
+        assert not queue.take(wait=0.02)
+    pytest.fail(str(queue.stats()))
+
+
+def test_an_item_is_ready_at_its_last_part_and_repeats_do_nothing(any_client):
+    queue = any_client.queue("q")
+    queue.put(b"tokens", item="p", part="t", parts=2, step=7)
+    queue.put(b"other", item="p", part="t", parts=2, step=1)
+    assert not queue.take() and queue.stats()["unfinished"] == 1
+    queue.put(0.5, item="p", part="r", parts=2, step=9)
+    queue.take().hand_back()
+    with queue.take(5) as batch:
+        assert batch.values == [{"r": 0.5, "t": b"tokens"}]
+        assert (batch.names, batch.steps, batch.redelivered) == (["p"], [7], [True])
+        assert batch.done() == [True]
+    queue.put_many([b"a", b"b"], item="p", part=["t", "r"], parts=2)
+    assert not queue.take()
+    assert {"bytes": 0, "done": 1, "repeated": 3}.items() <= queue.stats().items()
+
+
+@pytest.mark.parametrize(
+    "wrong", [{"parts": 2}, {"part": "b"}, {"parts": 0}, {"item": "x" * 256}, {"part": None}]
+)
+def test_a_part_that_does_not_fit_is_refused(client, wrong):
+    queue, right = client.queue("q"), {"item": "p", "part": "a", "parts": 1}
+    queue.put(b"", **right)
+    with pytest.raises(leasehold.InvalidArgument):
+        queue.put(b"", **right | wrong)
+
+
+def test_a_limit_holds_back_only_new_items(client):
+    queue = client.queue("q", limit=250)
+    queue.put(bytes(100), item="p", part="a", parts=2)
+    with pytest.raises(leasehold.Full):
+        queue.put(bytes(100), item="new", part="a", parts=2)
+    queue.put(bytes(5 << 20), item="p", part="b", parts=2)
+    assert queue.take().done() == [True]
+    queue.put(bytes(100), item="new", part="a", parts=2)
+    queue.put(bytes(100), item="p", part="a", parts=2)
+
+
+def test_items_end_whole_by_step_ttl_or_clear(client):
+    queue = client.queue("q")
+    queue.put_many([b"a", b"b"], item="whole", part=["a", "b"], parts=2, step=1)
+    queue.put(b"a", item="old", part="a", parts=2, step=1)
+    queue.put(b"a", item="brief", part="a", parts=3)
+    queue.put(b"b", item="brief", part="b", parts=3, ttl=0.05)
+    assert not queue.take(min_step=2)
+    await_figures(queue, bytes=0, dropped=2, expired=1)
+    queue.put(b"b", item="old", part="b", parts=2)
+    assert queue.stats()["unfinished"] == 0
+    queue.put(b"before", item="cleared", part="a", parts=1)
+    queue.clear()
+    queue.put(b"after", item="cleared", part="a", parts=1)
+    assert queue.take(5).values == [{"a": b"after"}]
+
+
+def test_writers_that_race_make_each_item_once(client):
+    queue = client.queue("q")
+
+    def write(writer):
+        for n in range(100):
+            queue.put(b"%d" % n, item=str(n), part=str(writer % 3), parts=3, step=writer)
+
+    with ThreadPoolExecutor(6) as pool:
+        list(pool.map(write, range(6)))
+    batch = queue.take(200)
+    assert sorted(zip(map(int, batch.names), batch.values, strict=True)) == [
+        (n, dict.fromkeys("012", b"%d" % n)) for n in range(100)
+    ]
+
+
+def test_every_rank_gets_its_share_or_none_does(node, client):
+    queue, votes, barrier = client.queue("q", max_deliveries=1), [], threading.Barrier(2)
+
+    def group(vote):
+        votes.append(vote)
+        barrier.wait(60)
+        return votes[-2:]
+
+    async def second_rank():
+        async with aio.AsyncClient(node.address) as other:
+            await other.queue("q").put(b"", item="p", part="a", parts=1)
+            return await (await other.queue("q").take(4, at_least=2, group=group)).done()
+
+    def take_together():
+        with ThreadPoolExecutor(1) as pool:
+            first = pool.submit(lambda: queue.take(4, at_least=2, group=group).done())
+            return asyncio.run(second_rank()), first.result()
+
+    queue.put_many([b"1", b"2"])
+    assert take_together() == ([], [])
+    queue.put(b"4")
+    assert take_together() == ([True] * 2, [True] * 2)
