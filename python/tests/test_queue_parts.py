@@ -95,7 +95,7 @@ def test_every_rank_gets_its_share_or_none_does(node, client):
         return votes[-2:]
 
     async def second_rank():
-        async with aio.AsyncClient(node.address) as other:
+        async with aio.AsyncClient(node.addresses) as other:
             await other.queue("q").put(b"", item="p", part="a", parts=1)
             return await (await other.queue("q").take(4, at_least=2, group=group)).done()
 
