@@ -347,10 +347,9 @@ class PartsPut {
                    "items of parts need a cluster that has groups of keys turned on"};
     Endpoint* head = routes.head_of(id_.partition);
     wire::Confirm confirm{task_.queue};
-    const Result<> admitted =
-        head == nullptr
-            ? Error{Errc::kUnavailable, "the node that heads the item's partition is down"}
-            : admit(routes, *head, confirm);
+    Result<> admitted = head == nullptr ? Error{Errc::kUnavailable,
+                                                "the node that heads the item's partition is down"}
+                                        : admit(routes, *head, confirm);
     if (!admitted.ok() && admitted.error().code != Errc::kUnavailable) return admitted;
     if (admitted.ok()) {
       store();

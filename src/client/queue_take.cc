@@ -66,7 +66,7 @@ Result<Batch> Taking::run() {
 // Each rank first takes only its share, or one could have them all.
 Result<> Taking::gather_with_group() {
   const size_t count = std::exchange(count_, options_.at_least);
-  const Result<> going = gather();
+  Result<> going = gather();
   if (!options_.group(missing() == 0 && going.ok())) {
     batch_.hand_back_unread();
     batch_.items_.clear();
