@@ -1,5 +1,6 @@
 """Work queues for asyncio. A take that is cancelled hands back whatever it had been given."""
 
+import functools
 from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any
 
@@ -98,10 +99,8 @@ class AsyncQueue:
     ) -> AsyncBatch:
         if group is not None:  # The ranks wait for each other, which would hold up all other calls.
             arguments = count, wait, at_least, min_step, set_aside, _queue.allocate
-            take = self.client.client._queue_take
-            taken = await self.client._in_thread(
-                take, self._described, *arguments, _queue.vote_of(group)
-            )
+            take = functools.partial(self.client.client._queue_take, self._described, *arguments)
+            taken = await self.client._in_thread(_queue.take_with, group, take)
             return AsyncBatch(self.client, taken)
         taken = await self.client._queue_take(
             self._described,

@@ -1,6 +1,7 @@
 """Work queues: writers put items, and takers get them without knowing their keys."""
 
 import array
+import functools
 import mmap
 import operator
 import sys
@@ -56,14 +57,24 @@ def name_parts(
     return item, min(max(operator.index(parts), 0), sys.maxsize), [*names]
 
 
-def vote_of(group: Any) -> Callable[[bool], bool] | None:
-    """Says whether every rank of the group has said True."""
-    if group is None:
-        return None
+def take_with(group: Any, take: Callable[[Callable[[bool], bool]], Taken]) -> Taken:
+    """Takes together with the other ranks of `group`, which hear from this one even if it fails."""
     if not callable(group) and not hasattr(group, "size"):
         raise TypeError(f"group is a process group or a function, not a {type(group).__name__}")
     gather = group if callable(group) else all_gather_over([group])
-    return lambda own: all(gather(own))
+    voted = False
+
+    def vote(has_share: bool) -> bool:
+        nonlocal voted
+        voted = True
+        return all(gather(has_share))
+
+    try:
+        return take(vote)
+    except Exception:
+        if not voted:
+            vote(False)
+        raise
 
 
 def allocate(size: int) -> Any:
@@ -233,10 +244,9 @@ class Queue:
 
         All ranks of `group` call this together. Each gets `at_least` items, or none gets any.
         """
-        taken = self.client._queue_take(
-            self._described, count, wait, at_least, min_step, set_aside, allocate, vote_of(group)
-        )
-        return Batch(taken)
+        arguments = self._described, count, wait, at_least, min_step, set_aside, allocate
+        take = functools.partial(self.client._queue_take, *arguments)
+        return Batch(take(None) if group is None else take_with(group, take))
 
     def stats(self) -> dict[str, Any]:
         """The queue's figures, over all nodes."""

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import leasehold
-from leasehold import aio
+from leasehold import _queue, aio
 
 
 def await_figures(queue, **wanted):
@@ -108,3 +108,24 @@ def test_every_rank_gets_its_share_or_none_does(node, client):
     assert take_together() == ([], [])
     queue.put(b"4")
     assert take_together() == ([True] * 2, [True] * 2)
+
+
+@pytest.mark.parametrize("wrong", [{"at_least": 0}, {"wait": "long"}, {}])
+def test_a_rank_that_fails_tells_the_others(client, monkeypatch, wrong):
+    def allocate(size):
+        raise MemoryError
+
+    queue, votes = client.queue("q"), []
+    queue.put([0.5])
+    monkeypatch.setattr(_queue, "allocate", allocate)
+    with pytest.raises((leasehold.InvalidArgument, TypeError, MemoryError)):
+        queue.take(group=lambda vote: votes.append(vote) or votes, **wrong)
+    assert votes == [False]
+
+
+@pytest.mark.parametrize("removed", [0, 1, 2])
+def test_an_item_ends_with_any_of_its_keys(client, removed):
+    queue = client.queue("q")
+    queue.put_many([b"a", b"b"], item="p", part=["a", "b"], parts=2)
+    assert client.remove(sorted(client.keys("q/"))[removed])
+    await_figures(queue, bytes=0, ready=0, expired=1)

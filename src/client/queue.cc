@@ -14,6 +14,20 @@ namespace leasehold {
 using client::Claims;
 using wire::Return;
 
+namespace {
+
+Result<> check_take(size_t count, const TakeOptions& options) {
+  LH_TRY(client::check_wait(options.wait));
+  if (count == 0) return Error{Errc::kInvalidArgument, "the count must be at least 1"};
+  if (options.at_least == 0 || options.at_least > count)
+    return fail(Errc::kInvalidArgument, "at_least must be from 1 to the count, which is {}", count);
+  if (options.set_aside && options.wait > 0s)
+    return Error{Errc::kInvalidArgument, "items that are set aside cannot be waited for"};
+  return {};
+}
+
+}  // namespace
+
 Result<Queue> Client::queue(std::string_view name, const QueueOptions& options) const {
   LH_TRY(wire::check_queue_name(name));
   if (options.max_deliveries == 0 || options.max_deliveries >= UINT16_MAX)
@@ -36,12 +50,10 @@ Result<> Queue::put(const QueueItem& item, const QueuePutOptions& options) const
 }
 
 Result<Batch> Queue::take(size_t count, const TakeOptions& options) const {
-  LH_TRY(client::check_wait(options.wait));
-  if (count == 0) return Error{Errc::kInvalidArgument, "the count must be at least 1"};
-  if (options.at_least == 0 || options.at_least > count)
-    return fail(Errc::kInvalidArgument, "at_least must be from 1 to the count, which is {}", count);
-  if (options.set_aside && options.wait > 0s)
-    return Error{Errc::kInvalidArgument, "items that are set aside cannot be waited for"};
+  if (const Result<> valid = check_take(count, options); !valid.ok()) {
+    if (options.group) options.group(false);
+    return valid.error();
+  }
   return client::Taking(cores_->core(), name_, options_.max_deliveries, count, options).run();
 }
 

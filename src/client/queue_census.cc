@@ -23,6 +23,7 @@ Census take_census(Call& call, const Routes& routes, const wire::Inspect& questi
       stats = Error{Errc::kUnavailable, "the node sent a malformed reply"};
     } else {
       stats = inspection.stats;
+      census.nodes[i].bytes_for_limit = inspection.bytes_for_limit;
       headed += inspection.headed;
     }
   }

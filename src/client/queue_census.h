@@ -9,6 +9,7 @@ struct Census {
   struct Node {
     uint16_t member;
     Result<QueueStats> stats;
+    uint64_t bytes_for_limit = 0;
   };
 
   std::vector<Node> nodes;

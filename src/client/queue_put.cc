@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "client/lookup.h"
 #include "client/questions.h"
+#include "client/queue_census.h"
 #include "client/write.h"
 
 namespace leasehold::client {
@@ -18,6 +19,7 @@ constexpr size_t kFullChains = 6;  // That are tried before the cluster counts a
 // A put waits in one place after each pass over them all. It loses its place in line when it
 // leaves, so each wait is twice the last, or a large item would never gather its room.
 constexpr Duration kFirstWait = 500ms;
+constexpr Duration kLongestWaitForAShare = 2s;  // Before other nodes are asked for theirs again.
 constexpr Duration kPingTime = 50ms;
 constexpr Duration kAvoidBusy = 1s;
 constexpr Duration kAvoidFull = 200ms;
@@ -350,6 +352,8 @@ class PartsPut {
     Result<> admitted = head == nullptr ? Error{Errc::kUnavailable,
                                                 "the node that heads the item's partition is down"}
                                         : admit(routes, *head, confirm);
+    if (!admitted.ok() && admitted.error().code == Errc::kFull)
+      return refusals_++ > 0 && wait_left() <= 0s ? admitted : Result<>();
     if (!admitted.ok() && admitted.error().code != Errc::kUnavailable) return admitted;
     if (admitted.ok()) {
       store();
@@ -360,20 +364,33 @@ class PartsPut {
     return left_.empty() ? Result<>() : call_.pause();
   }
 
-  // Such items are spread as partitions are, and so is their limit.
+  Duration wait_left() const { return call_.started() + task_.options.wait - boot_time(); }
+
+  // Such items are spread as partitions are, and so is their limit. But names spread them unevenly,
+  // and they can go nowhere else. So a node that has refused one may use what the others do not.
+  uint64_t share_of_head(const Routes& routes) {
+    const uint16_t head = routes.way(id_.partition).head;
+    const uint64_t headed = std::ranges::count(routes.ways, head, &Routes::Way::head);
+    const uint64_t even =
+        task_.limit / kPartitions * headed + task_.limit % kPartitions * headed / kPartitions;
+    if (refusals_ == 0) return even;
+    uint64_t unused = task_.limit;
+    const Duration timeout = call_.core().placement.silence_timeout(0);
+    for (const Census::Node& node : take_census(call_, routes, {task_.queue}, timeout).nodes)
+      unused -= node.member == head ? 0 : std::min(unused, node.bytes_for_limit);
+    return std::max(even, unused);
+  }
+
   Result<> admit(const Routes& routes, Endpoint& head, wire::Confirm& confirm) {
     if (task_.limit == 0 || in_doubt_) return {};
-    const uint64_t headed =
-        std::ranges::count(routes.ways, routes.way(id_.partition).head, &Routes::Way::head);
-    const uint64_t share =
-        task_.limit / kPartitions * headed + task_.limit % kPartitions * headed / kPartitions;
-    const Duration wait =
-        std::max<Duration>(call_.started() + task_.options.wait - boot_time(), 0s);
+    const uint64_t share = share_of_head(routes);
+    const Duration wait = std::clamp<Duration>(
+        wait_left(), 0s, std::min<Duration>(refusals_ * kFirstWait, kLongestWaitForAShare));
     confirm.admission = call_.core().next_write_id();
     Call attempt = call_.one_attempt(wait, call_.core().placement.silence_timeout(0));
     const Question request(wire::Admit{task_.queue, confirm.admission,
-                                       bytes_ * parts_.parts / keys_.size(), share, wait, false,
-                                       id_});
+                                       bytes_ * parts_.parts / keys_.size(), share, wait,
+                                       refusals_ == 0 || wait < wait_left(), id_});
     const Question undo(confirm);
     LH_TRY(ask(attempt, head, request, &undo));
     return {};
@@ -407,6 +424,7 @@ class PartsPut {
   std::vector<std::string> keys_;
   uint64_t bytes_ = 0;
   std::vector<size_t> left_;
+  int refusals_ = 0;  // For the limit.
   bool in_doubt_ = false;
   std::vector<Result<>> results_;
 };

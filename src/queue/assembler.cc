@@ -94,10 +94,26 @@ bool Assembler::screen(const Locked& at, cluster::Upload& put) {
   return false;
 }
 
+void Assembler::note_remove(const Locked& at, const cluster::Upload& remove) {
+  const store::Object entry = at.find(remove.key());
+  if (!at.shard.readable(entry)) return;
+  const auto note = [&](std::string_view name, uint64_t hash) {
+    registry_.with(name, [&](Queue& queue, Time /*now*/) {
+      queue.assemblies.note_unwanted({at.id, hash}, entry.version());
+    });
+  };
+  if (const auto part = wire::PartKey::parse(entry.key())) note(part->queue, hash_bytes(part->item));
+  if (const auto item = wire::ItemKey::parse(entry.key()); item && item->seal)
+    note(item->queue, item->id);
+}
+
 void Assembler::put_last_part(const Locked& at, cluster::Upload& put, const Key& seal) {
   const auto answer = std::make_shared<JointAnswer>(std::move(put.waiter));
   put.waiter = {answer, JointAnswer::kPart};
+  const std::string key = put.op.key;
   replication::submit(at, std::move(put));
+  if (at.pending_for(Key(key)) == nullptr && !at.shard.readable(at.find(Key(key))))
+    return answer->reply(JointAnswer::kSeal, Status::kAbsent, 0, {});  // The part was refused.
   std::optional<store::Room> room = empty_room(at.context);
   put_seal(engine_.replica.lock(at.context, seal), seal.text, std::move(room),
            {answer, JointAnswer::kSeal});
@@ -152,11 +168,16 @@ Assembler::Step Assembler::next_step(const Locked& at, Queue& queue, AssemblyId 
     for (const auto& [name, part] : assembly->parts) step.keys.push_back(part.key);
     return step;
   }
+  if (Item* item = queue.backlog.find({id.partition, assembly->seal});
+      item != nullptr && assembly->was_sealed && assembly->ending != Ending::kNone)
+    item->fate = Item::Fate::kExpired;
   if (assembly->ending == Ending::kExpired || assembly->ending == Ending::kDropped) {
-    if (Item* item = queue.backlog.find({id.partition, assembly->seal});
-        item != nullptr && assembly->was_sealed)
-      item->fate = Item::Fate::kExpired;
-    return {Kind::kLeaveReceipt};
+    if (sealed || assembly->parts.empty() || queue.assemblies.try_receipt(id))
+      return {Kind::kLeaveReceipt};
+    // Some copy may have no slot for it. Keys order the parts by step, so the item keeps its own.
+    const auto key_of = [](const auto& each) -> const std::string& { return each.second.key; };
+    LH_PROBE("queue.part_made_way_for_a_receipt");
+    return {Kind::kRemove, {key_of(*std::ranges::max_element(assembly->parts, {}, key_of))}};
   }
   if (sealed == assembly->complete()) return {};
   if (sealed) return {Kind::kRemove, {std::string(seal.text)}};

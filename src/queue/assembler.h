@@ -2,8 +2,8 @@
 // there, the head adds an empty item, the seal, which is leased, counted and finished as any other.
 //
 // Invariant: a seal is delivered only with all of its parts. It ends as a receipt, and the parts of
-// an item that no client has removed go only once that is on every copy. Each step follows from
-// what is stored, so a new head takes up where the last one stopped.
+// a sealed item that no client has removed go only once that is on every copy. Each step follows
+// from what is stored, so a new head takes up where the last one stopped.
 #pragma once
 
 #include "cluster/engine.h"
@@ -18,6 +18,8 @@ class Assembler {
   // For a client's put of a part, at the head. False if it has answered or submitted the put, and
   // the shard may then be unlocked.
   bool screen(const cluster::Locked& at, cluster::Upload& put);
+  // For a client's remove, at the head. An item ends with any of its parts, or with its seal.
+  void note_remove(const cluster::Locked& at, const cluster::Upload& remove);
   void tick(cluster::Context& context);
   bool has_ended(cluster::Context& context, std::string_view queue, AssemblyId id);
   // Lists the parts for a taker. False unless a lookup would be given each of them now.

@@ -23,6 +23,11 @@ Kind judge(Assembly& assembly, const wire::PartKey& part, Assemblies::IsPending 
   return had() + 1 == assembly.wanted ? Kind::kLast : Kind::kNew;
 }
 
+void note_gone(Assembly& assembly, Version version) {
+  if (version == assembly.unwanted && assembly.ending == Ending::kNone)
+    assembly.ending = Ending::kRemoved;
+}
+
 }  // namespace
 
 std::vector<std::string> Assembly::newest_keys() const {
@@ -63,7 +68,8 @@ void Assemblies::change(AssemblyId id, absl::FunctionRef<void(Assembly&)> work) 
     return;
   }
   if (assembly.led && !assembly.was_sealed) {  // The Backlog counts the others.
-    counts_.expired += assembly.ending == Ending::kExpired ? 1 : 0;
+    counts_.expired +=
+        assembly.ending == Ending::kExpired || assembly.ending == Ending::kRemoved ? 1 : 0;
     counts_.dropped += assembly.ending == Ending::kDropped ? 1 : 0;
   }
   changed_.erase(id);
@@ -117,6 +123,7 @@ void Assemblies::remove(AssemblyId id, std::string_view name, Version version, u
     assembly.parts.erase(part);
     assembly.names -= assembly.parts.contains(name) ? 0 : 1;
     assembly.bytes -= size;
+    note_gone(assembly, version);
   });
 }
 
@@ -130,6 +137,7 @@ void Assemblies::add_seal(AssemblyId id, bool led, Version version) {
 void Assemblies::remove_seal(AssemblyId id, Version version) {
   change(id, [&](Assembly& assembly) {
     if (assembly.seal == version) assembly.seal = 0;
+    note_gone(assembly, version);
   });
 }
 
@@ -137,6 +145,15 @@ void Assemblies::end(AssemblyId id, Ending ending) {
   change(id, [&](Assembly& assembly) {
     if (assembly.ending == Ending::kNone) assembly.ending = ending;
   });
+}
+
+void Assemblies::note_unwanted(AssemblyId id, Version version) {
+  if (const auto entry = all_.find(id); entry != all_.end()) entry->second.unwanted = version;
+}
+
+bool Assemblies::try_receipt(AssemblyId id) {
+  bool& tried = all_.at(id).receipt_tried;
+  return tried = !tried;
 }
 
 void Assemblies::drop_unfinished(uint64_t min_step) {
@@ -154,7 +171,8 @@ void Assemblies::set_led(absl::FunctionRef<bool(PartitionId)> leads) {
     change(id, [](Assembly& assembly) {
       assembly.led = !assembly.led;
       assembly.coming.clear();
-      assembly.was_sealed = false;
+      assembly.unwanted = 0;
+      assembly.was_sealed = assembly.receipt_tried = false;
       if (assembly.ending != Ending::kExpired) assembly.ending = Ending::kNone;
     });
   }

@@ -30,7 +30,9 @@ struct Assembly {
   uint64_t bytes = 0;
   uint64_t step = wire::kNoStep;
   Version seal = 0;  // Or 0 if it has none.
+  Version unwanted = 0;  // A client has asked to remove it. If it goes, so does the whole item.
   bool was_sealed = false;
+  bool receipt_tried = false;
   bool led = false;  // This node heads its partition.
   Ending ending = Ending::kNone;
 
@@ -60,6 +62,9 @@ class Assemblies {
   void add_seal(AssemblyId id, bool led, Version version);
   void remove_seal(AssemblyId id, Version version);
   void end(AssemblyId id, Assembly::Ending ending);
+  void note_unwanted(AssemblyId id, Version version);
+  // False if the last call said true, so that the receipt which was then tried has failed.
+  bool try_receipt(AssemblyId id);
   void drop_unfinished(uint64_t min_step);
   void set_led(absl::FunctionRef<bool(PartitionId)> leads);
 

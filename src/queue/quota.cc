@@ -22,6 +22,9 @@ void Quota::ask(const wire::Admit& request, cluster::Waiter waiter, uint64_t sto
   if (request.item != wire::AssemblyId{} &&
       std::ranges::count(admitted_, request.item, &Request::item) > 0)
     return waiter.reply(wire::Status::kOk);
+  // Its writer may have found room that other nodes do not use. Those who came before go first.
+  if (request.item != wire::AssemblyId{} && !waiting_.empty())
+    waiting_.front().share = std::max(waiting_.front().share, request.share);
   const Duration wait = std::clamp<Duration>(request.wait, 0s, wire::kMaxDuration);
   waiting_.push_back({request.id, std::min(request.bytes, store::kMaxValue), request.share,
                       now + wait, std::move(waiter), request.item});

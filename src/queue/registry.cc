@@ -470,9 +470,10 @@ std::map<std::string, QueueStats, std::less<>> Registry::stats() {
 wire::Inspection Registry::inspect(const wire::Inspect& request) {
   const Lock lock(mutex_);
   const auto known = queues_.find(request.queue);
-  if (known != queues_.end()) known->second.assemblies.drop_unfinished(request.min_step);
-  return {known == queues_.end() ? QueueStats{} : known->second.stats(clock_.now()),
-          heads_.headed_whole()};
+  if (known == queues_.end()) return {.headed = heads_.headed_whole()};
+  Queue& queue = known->second;
+  queue.assemblies.drop_unfinished(request.min_step);
+  return {queue.stats(clock_.now()), heads_.headed_whole(), queue.bytes_for_limit()};
 }
 
 }  // namespace leasehold::queue

@@ -93,16 +93,19 @@ bool Service::screen(const Locked& at, cluster::Upload& write) {
   cluster::Operation& op = write.op;
   if (op.origin == cluster::Origin::kRestore && op.deliveries.count > 0) merge_count(at, op);
   if (op.origin != cluster::Origin::kClient) return true;
-  const bool puts_part = op.kind == cluster::Kind::kPut && wire::PartKey::parse(op.key);
-  if ((!puts_part && !wire::ItemKey::parse(op.key)) || !at.partition.ready ||
-      !at.role().is_head() || op.term != at.role().term)
+  const bool is_part = wire::PartKey::parse(op.key).has_value();
+  if ((!is_part && !wire::ItemKey::parse(op.key)) || !at.partition.ready || !at.role().is_head() ||
+      op.term != at.role().term)
     return true;
   op.return_to = {};  // A take that follows the put must find it at the head.
-  if (op.kind == cluster::Kind::kRemove) return screen_remove(at, write);
+  if (op.kind == cluster::Kind::kRemove) {
+    assembler().note_remove(at, write);
+    return is_part || screen_remove(at, write);
+  }
   const Version first = first_version(op.term);
   const std::optional<uint64_t> height =
       fence_.refuses(op.key, op.floor - std::min(op.floor, first));
-  if (!height) return !puts_part || assembler().screen(at, write);
+  if (!height) return !is_part || assembler().screen(at, write);
   at.state().raise_last_version(first + *height);
   write.waiter.reply(Status::kStale, first + *height);
   return false;
@@ -112,9 +115,7 @@ bool Service::screen_remove(const Locked& at, cluster::Upload& write) {
   if (!spare_receipt(at, write)) return false;
   const store::Object entry = at.find(write.key());
   if (!at.shard.readable(entry) || !is_item(entry)) return true;
-  const wire::ItemKey key = *wire::ItemKey::parse(write.op.key);
-  registry_.with(key.queue, [&](Queue& queue, Time /*now*/) {
-    if (key.seal) queue.assemblies.end({at.id, key.id}, Assembly::Ending::kRemoved);
+  registry_.with(wire::ItemKey::parse(write.op.key)->queue, [&](Queue& queue, Time /*now*/) {
     if (Item* item = queue.backlog.find({at.id, entry.version()}))
       item->fate = Item::Fate::kExpired;
   });

@@ -208,7 +208,8 @@ inline uint64_t mark_of_all_partitions() {
 struct Inspection {
   QueueStats stats;     // Of the partitions that the node heads.
   uint64_t headed = 0;  // The sum of their marks.
-  LH_FIELDS(m.stats, m.headed)
+  uint64_t bytes_for_limit = 0;
+  LH_FIELDS(m.stats, m.headed, m.bytes_for_limit)
 };
 
 // The reply is an Inspection.

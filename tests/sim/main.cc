@@ -95,6 +95,8 @@ constexpr std::array kQueueProbes{
     "queue.offer_passed",       "queue.receipt",         "queue.standby_became_the_item",
     "queue.standby_not_needed", "queue.offer_withdrawn", "queue.taker_resumed",
     "sim.done_lost_the_race",   "sim.lead_followed"};
+constexpr std::array kPartsProbes{"queue.item_withheld", "queue.part_repeated",
+                                  "queue.sealed_late"};
 
 thread_local uint64_t running_seed = 0;
 
@@ -118,6 +120,7 @@ struct Options {
   bool etcd_losses = false;
   bool damage = false;
   bool queues = false;
+  bool parts = false;
   bool time_limits = false;
   bool trace = false;
   bool require_probes = false;
@@ -126,6 +129,7 @@ struct Options {
 Verdict run(const Options& options, uint64_t seed) {
   if (options.queues && options.time_limits) return run_timed_queue_seed(seed, options.trace);
   if (options.queues) return run_queue_seed(seed, options.trace);
+  if (options.parts) return run_parts_seed(seed, options.trace);
   if (options.time_limits) return run_timed_seed(seed, options.trace);
   if (options.racks) return run_racks_seed(seed, options.trace);
   if (options.hosts) return run_hosts_seed(seed, options.trace);
@@ -167,6 +171,7 @@ int simulate(const Options& options) {
              total.fingerprint, finished, total.calls, total.answered, failures.load());
   using Names = std::span<const char* const>;
   for (const char* name : options.queues        ? Names(kQueueProbes)
+                          : options.parts       ? Names(kPartsProbes)
                           : options.merges      ? Names(kMergeProbes)
                           : options.racks       ? Names(kRackProbes)
                           : options.hosts       ? Names(kHostProbes)
@@ -200,6 +205,7 @@ int main(int argc, char** argv) {
   app.add_flag("--etcd-losses", options.etcd_losses, "Have etcd lose its data again and again");
   app.add_flag("--damage", options.damage, "Have nodes restart with damaged slots");
   app.add_flag("--queues", options.queues, "Run a work queue, in place of calls on keys");
+  app.add_flag("--parts", options.parts, "Run a work queue whose items are made of parts");
   app.add_flag("--time-limits", options.time_limits,
                "Time the calls through one fault or, with --queues, the deliveries");
   app.add_flag("--trace", options.trace, "Print every fault, map, message between nodes and call");

@@ -26,6 +26,8 @@ Verdict run_etcd_seed(uint64_t seed, bool tracing);
 Verdict run_damage_seed(uint64_t seed, bool tracing);
 // The same cluster and faults, under a work queue.
 Verdict run_queue_seed(uint64_t seed, bool tracing);
+// The same, with items that are made of parts.
+Verdict run_parts_seed(uint64_t seed, bool tracing);
 // One node of a calm cluster fails and returns, and calls must keep to their time limits.
 Verdict run_timed_seed(uint64_t seed, bool tracing);
 // A work queue with no faults, whose items must be delivered promptly and in order.
