@@ -11,9 +11,32 @@ could deadlock under a limit, and made a duplicate when a worker died between it
 | **One partition, and an empty item as the seal** | Chosen. Leases, counts and receipts are unchanged, and a new head can tell each next step from what is stored |
 
 Only the last was built. It costs two more writes for each item, one more round trip for each `done`, and a receipt's slot for 10 minutes.
-Its puts wait for a failover, since a part has no standby. Its bytes a second have not been measured.
+Its puts wait for a failover, since a part has no standby.
 
 - A part's step and count are in its key, so the key alone cannot stop a repeat. The head turns a repeat into a conditional put of the key that is stored, and the chain's own rules then say when that may be answered.
 - The seal's key has no step. Otherwise a merge could bring back a second seal, and the receipt could not be found by name.
 - Sealing only on the node's tick would let a take miss a put that had returned. So the last part's answer waits for the seal.
 - Ranks first take only `at_least`, then vote, then take the rest. An item that keeps failing does not come alone there, since no vote could then pass.
+
+## What a second reader found
+
+The simulator (`--parts`) found nothing in the protocol. Reading, and then trials on real nodes, found these.
+
+| Fault | Fix |
+|---|---|
+| The limit was split over the nodes, but names spread items unevenly. A limit of 40 items refused the 24th on four nodes, so a trainer that wanted 40 waited for ever | A refused writer asks every node for its bytes, and the head may use the rest of the limit. That goes to the first in the head's line, so that a borrower neither passes it nor starves behind it. One node could have kept the count instead, but every part would then need a second node, and a failover would lose it |
+| Unfinished items that filled the object table could never be dropped, since a receipt needs a slot first | After a receipt fails, one part is removed, and it is tried again. That frees a slot on whichever copy lacked one |
+| A rank that ran out of memory, or had a wrong argument, raised without voting, and the others hung | It votes no |
+| The removal of one part left the rest in no count, beyond `min_step`'s reach. And a remove that the chain then refused still ended an item | An item ends when a version that a client asked to remove really goes |
+| A last part that was refused still wrote a seal | It does not |
+
+## Speed
+
+`bench/python/queue_parts.py`, with three nodes, two writers and a taker on three Zen 5 cores of a busy machine. Items have 16 parts.
+Each figure is their bytes a second as a share of that of whole items of a part's size, from the medians of three runs in turn.
+
+| Part | One in a call: shared memory, TCP | Eight in a call: shared memory, TCP |
+|---|--:|--:|
+| 4 KiB | 81%, 105% | 63%, 83% |
+| 64 KiB | 98%, 107% | 98%, 98% |
+| 1 MiB | 98%, 85% | 103%, 93% |

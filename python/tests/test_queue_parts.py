@@ -127,5 +127,5 @@ def test_a_rank_that_fails_tells_the_others(client, monkeypatch, wrong):
 def test_an_item_ends_with_any_of_its_keys(client, removed):
     queue = client.queue("q")
     queue.put_many([b"a", b"b"], item="p", part=["a", "b"], parts=2)
-    assert client.remove(sorted(client.keys("q/"))[removed])
+    assert client.remove(sorted(entry.key for entry in client.list("q/").objects)[removed])
     await_figures(queue, bytes=0, ready=0, expired=1)

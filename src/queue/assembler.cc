@@ -110,7 +110,7 @@ void Assembler::note_remove(const Locked& at, const cluster::Upload& remove) {
 void Assembler::put_last_part(const Locked& at, cluster::Upload& put, const Key& seal) {
   const auto answer = std::make_shared<JointAnswer>(std::move(put.waiter));
   put.waiter = {answer, JointAnswer::kPart};
-  const std::string key = put.op.key;
+  const std::string key(put.op.key.view());
   replication::submit(at, std::move(put));
   if (at.pending_for(Key(key)) == nullptr && !at.shard.readable(at.find(Key(key))))
     return answer->reply(JointAnswer::kSeal, Status::kAbsent, 0, {});  // The part was refused.

@@ -1,5 +1,9 @@
-"""Writers and takers of two work queues, one of them with a limit. queue_rules.py checks them."""
+"""Writers and takers of three work queues: one open, one limited, and one of items of parts.
 
+queue_rules.py checks them.
+"""
+
+import contextlib
 import random
 import time
 from collections.abc import Sequence
@@ -15,14 +19,15 @@ from .session import Session
 if TYPE_CHECKING:
     from .workload import Load
 
-_LIMITS = {"open": None, "limited": 2 << 20}
+LIMITS = {"open": None, "limited": 2 << 20, "parts": 8 << 20}
+_PARTS = "abc"
 _LARGEST = 100_000
 _DRAIN_SECONDS = 60
 
 
 def _queue(load: "Load", session: Session, name: str) -> leasehold.Queue:
     # Faults hand items back often, and none of that is the item's doing.
-    return session.client.queue(f"{load.group}/{name}", limit=_LIMITS[name], max_deliveries=1000)
+    return session.client.queue(f"{load.group}/{name}", limit=LIMITS[name], max_deliveries=1000)
 
 
 def _put(session: Session, queue: leasehold.Queue, sizes: Sequence[int], step: int) -> None:
@@ -39,6 +44,40 @@ def _put(session: Session, queue: leasehold.Queue, sizes: Sequence[int], step: i
     )
 
 
+def _put_parts(load: "Load", rng: random.Random, repeats: list[Fields]) -> None:
+    """Records the whole item as one put. Each part has all of its value, and any client puts it.
+
+    Puts that were acknowledged are repeated later, when their item has often been done.
+    """
+    session = load.session(rng)
+    number, size = session.next_number(), min(values.rollout_size(rng), _LARGEST)
+    step = FRESH_STEP - (rng.random() < 0.05)
+    item = {"value": values.make(number, size), "item": str(number), "parts": len(_PARTS)}
+
+    def put(part: Fields) -> None:
+        _queue(load, load.session(rng), "parts").put(**part, wait=1)
+
+    def put_all() -> list[None]:
+        for name in rng.sample(_PARTS, len(_PARTS)):
+            part = item | {"part": name, "step": step if name == "b" else FRESH_STEP}
+            put(part)
+            repeats.append(part)
+        return [None]
+
+    given = [(f"{ITEM_PREFIX}{number}", {"size": size, "step": step})]
+    session.record("enqueue", given, put_all, lambda _: {"status": "ok"})
+    while len(repeats) > rng.randrange(20):
+        with contextlib.suppress(leasehold.Unavailable, leasehold.Full):
+            put(repeats.pop(rng.randrange(len(repeats))))
+
+
+def _identify(value: bytes | dict[str, bytes]) -> Fields:
+    if not isinstance(value, dict):
+        return values.identify(value)
+    whole = value == dict.fromkeys(_PARTS, value.get("a"))
+    return values.identify(value["a"] if whole else b"")
+
+
 def _take(
     session: Session, queue: leasehold.Queue, count: int, hold: float, finish: bool = True
 ) -> None:
@@ -53,7 +92,7 @@ def _take(
     if not batch:
         return
     found = [
-        values.identify(value) | {"stored_as": key, "redelivered": again}
+        _identify(value) | {"stored_as": key, "redelivered": again}
         for value, key, again in zip(batch.values, batch.keys, batch.redelivered, strict=True)
     ]
     items = [(f"{ITEM_PREFIX}{each.get('value')}", asked) for each in found]
@@ -73,7 +112,13 @@ def write(load: "Load", rng: random.Random) -> None:
         session = load.session(rng)
         sizes = [min(values.rollout_size(rng), _LARGEST) for _ in range(rng.choice((1, 1, 8)))]
         step = FRESH_STEP - (rng.random() < 0.05)
-        _put(session, _queue(load, session, rng.choice([*_LIMITS])), sizes, step)
+        _put(session, _queue(load, session, rng.choice(("open", "limited"))), sizes, step)
+
+
+def write_parts(load: "Load", rng: random.Random) -> None:
+    repeats: list[Fields] = []
+    for _ in load.paced(load.rate / 20):
+        _put_parts(load, rng, repeats)
 
 
 def take(name: str, load: "Load", rng: random.Random) -> None:
@@ -88,7 +133,9 @@ def take(name: str, load: "Load", rng: random.Random) -> None:
 def drain(load: "Load", _: random.Random) -> None:
     """Finishes all that is left, and ends."""
     until = time.monotonic() + _DRAIN_SECONDS
-    for name in _LIMITS:
+    for name in LIMITS:
         queue = _queue(load, load.writer, name)
-        while queue.stats()["bytes"] and time.monotonic() < until:
+        while (stats := queue.stats())["bytes"] and time.monotonic() < until:
+            if stats["unfinished"] and not stats["ready"] + stats["taken"]:  # Their puts failed.
+                queue.take(min_step=FRESH_STEP + 1)
             _take(load.writer, queue, 256, 0)

@@ -17,7 +17,7 @@ GROUP/gone/SLOT/...  small values, most of which go or were never put, so that t
 GROUP/claim/N        plain values that are only put with `if_absent`, so only eviction makes way
 GROUP/fading/...     plain values that one client watches until they are evicted
 GROUP/relay/SLOT/... rollouts that one client writes once, reads, audits and sweeps
-GROUP/open, limited  two work queues; see queue_load.py
+GROUP/open, limited, parts  three work queues; see queue_load.py
 GROUP/policy         a set of weights; see weights_load.py
 GROUP/probe/...      see report.py
 """
@@ -601,6 +601,10 @@ ROLES: dict[str, list[Role]] = {
     "tombstones": [tombstones, partial(claim, True), partial(claim, False)],
     "policy": [weights_load.publish_and_fetch],
     "probe": [partial(_probe, True), partial(_probe, False)] * _PROBES,
-    "queue": [queue_load.write, *(partial(queue_load.take, name) for name in ("open", "limited"))],
+    "queue": [
+        queue_load.write,
+        queue_load.write_parts,
+        *(partial(queue_load.take, name) for name in queue_load.LIMITS),
+    ],
     "audit": [audit, queue_load.drain],
 }
