@@ -102,7 +102,8 @@ void Assembler::note_remove(const Locked& at, const cluster::Upload& remove) {
       queue.assemblies.note_unwanted({at.id, hash}, entry.version());
     });
   };
-  if (const auto part = wire::PartKey::parse(entry.key())) note(part->queue, hash_bytes(part->item));
+  if (const auto part = wire::PartKey::parse(entry.key()))
+    note(part->queue, hash_bytes(part->item));
   if (const auto item = wire::ItemKey::parse(entry.key()); item && item->seal)
     note(item->queue, item->id);
 }

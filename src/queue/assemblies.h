@@ -29,7 +29,7 @@ struct Assembly {
   uint32_t wanted = 0;
   uint64_t bytes = 0;
   uint64_t step = wire::kNoStep;
-  Version seal = 0;  // Or 0 if it has none.
+  Version seal = 0;      // Or 0 if it has none.
   Version unwanted = 0;  // A client has asked to remove it. If it goes, so does the whole item.
   bool was_sealed = false;
   bool receipt_tried = false;

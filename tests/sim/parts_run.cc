@@ -86,8 +86,8 @@ class PartsRun final : private Wiretap {
   void heard(const Request& /*request*/, const wire::Frame& /*reply*/) override {}
 
   Queue queue_of(const Program& user) const {
-    return *user.client().queue("q", {.limit = &user == &users_[0] ? 0 : limit_,
-                                      .max_deliveries = 1000});
+    return *user.client().queue(
+        "q", {.limit = &user == &users_[0] ? 0 : limit_, .max_deliveries = 1000});
   }
 
   void put(Program& user, size_t number, size_t index) {
@@ -114,7 +114,8 @@ class PartsRun final : private Wiretap {
     uint64_t lowest = UINT64_MAX;
     for (size_t i = 0; i < kNames.size(); ++i) {
       const std::vector<Attempt>& attempts = item.parts[i].attempts;
-      const auto put = std::ranges::find(attempts, as_text(taken.parts[i].value()), &Attempt::bytes);
+      const auto put =
+          std::ranges::find(attempts, as_text(taken.parts[i].value()), &Attempt::bytes);
       if (taken.parts[i].name != kNames[i] || put == attempts.end())
         return world_.violate("queue: item {} had the wrong bytes", taken.name);
       if (!put->counts && !item.may_expire) item.complaint = "had a part that was a repeat";
