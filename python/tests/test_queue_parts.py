@@ -129,3 +129,42 @@ def test_an_item_ends_with_any_of_its_keys(client, removed):
     queue.put_many([b"a", b"b"], item="p", part=["a", "b"], parts=2)
     assert client.remove(sorted(entry.key for entry in client.list("q/").objects)[removed])
     await_figures(queue, bytes=0, ready=0, expired=1)
+
+
+def test_a_job_that_starts_again_after_a_clear_may_use_the_same_names(client):
+    queue = client.queue("job/q")
+    for run, clear in enumerate([queue.clear, lambda: client.remove_prefix("job/"), queue.clear]):
+        queue.put_many([run, run], item="p", part=["a", "b"], parts=2)
+        with queue.take() as batch:
+            assert batch.values == [{"a": run, "b": run}] and batch.done() == [True]
+        assert not clear()
+
+
+def test_a_late_done_leaves_a_new_item_of_the_same_name(client):
+    queue = client.queue("q")
+    queue.put(b"old", item="p", part="a", parts=1)
+    late = queue.take()
+    queue.clear()
+    queue.put(b"new", item="p", part="a", parts=1)
+    assert late.done() == [False]
+    assert queue.take().values == [{"a": b"new"}]
+
+
+def test_a_part_that_comes_after_all_others_have_expired_does_nothing(client):
+    queue = client.queue("q")
+    queue.put(b"tokens", item="p", part="t", parts=2, ttl=0.05)
+    await_figures(queue, bytes=0, expired=1)
+    queue.put(0.5, item="p", part="r", parts=2)
+    assert {"unfinished": 0, "repeated": 1}.items() <= queue.stats().items()
+
+
+def test_the_largest_items_are_taken_whole(any_client):
+    queue = any_client.queue("q" * 256)
+    parts = {f"{n:0255}": b"%d" % n for n in range(1024)}
+    for item, count in enumerate([1023, 1024, 1024]):
+        names = [*parts][:count]
+        queue.put_many(map(parts.get, names), item=f"{item:0255}", part=names, parts=count)
+    with queue.take(3, at_least=3) as batch:
+        assert sorted(map(len, batch.values)) == [1023, 1024, 1024] and parts in batch.values
+        assert batch.done() == [True] * 3
+    assert queue.stats()["bytes"] == 0

@@ -1,5 +1,6 @@
 // The calls of Queue and Batch.
 #include <exception>
+#include <forward_list>
 #include <numeric>
 
 #include "base/error.h"
@@ -113,6 +114,7 @@ std::vector<Result<bool>> Batch::done(std::span<const size_t> indices) {
   std::vector<Result<bool>> results(indices.size());
   std::vector<PutItem> keys;
   std::vector<size_t> asked;
+  std::forward_list<std::string> seals;
   for (size_t i = 0; i < indices.size(); ++i) {
     if (indices[i] >= items_.size()) {
       results[i] =
@@ -121,7 +123,11 @@ std::vector<Result<bool>> Batch::done(std::span<const size_t> indices) {
       results[i] = Error{Errc::kLeaseInvalid, "the batch belongs to the parent process"};
     } else if (const Claims::State state = claims_->state(items_[indices[i]].number);
                state == Claims::State::kHeld) {
-      keys.push_back({items_[indices[i]].key});
+      const TakenItem& item = items_[indices[i]];
+      keys.push_back({item.key});
+      if (!item.parts.empty())
+        keys.back().data =
+            as_bytes(seals.emplace_front(wire::encode(claims_->version(item.number))));
       asked.push_back(i);
     } else if (state != Claims::State::kDone) {
       results[i] = Error{Errc::kLeaseInvalid, "the item has been handed back"};
@@ -135,13 +141,13 @@ std::vector<Result<bool>> Batch::done(std::span<const size_t> indices) {
     const TakenItem& item = items_[indices[asked[i]]];
     if (finished[i].ok()) claims_->mark_done(item.number);
     if (finished[i].ok() && *finished[i]) {
-      for (const TakenItem& part : item.parts) parts.push_back({part.key});
+      for (const TakenItem& part : item.parts) parts.push_back({part.key, keys[i].data});
     }
     results[asked[i]] =
         finished[i].ok() ? Result(finished[i]->has_value()) : Result<bool>(finished[i].error());
   }
   // If this fails, their head removes them.
-  if (!parts.empty()) client::write_all(*core_, client::WriteKind::kRemove, parts);
+  if (!parts.empty()) client::write_all(*core_, client::WriteKind::kFinish, parts);
   return results;
 }
 

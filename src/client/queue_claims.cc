@@ -83,6 +83,11 @@ Claims::State Claims::state(size_t number) const {
   return claims_[number].state;
 }
 
+Version Claims::version(size_t number) const {
+  const Lock lock(mutex_);
+  return claims_[number].lease.item.version;
+}
+
 void Claims::mark_done(size_t number) {
   const Lock lock(mutex_);
   claims_[number].state = State::kDone;

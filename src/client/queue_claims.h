@@ -39,6 +39,7 @@ class Claims : public std::enable_shared_from_this<Claims> {
   // Has that number stand for a later lease on the same item.
   void replace(size_t number, const wire::Held& lease, Duration ttl, Time since);
   State state(size_t number) const;
+  Version version(size_t number) const;
   void mark_done(size_t number);
   void mark_returning(size_t number, wire::Return why);
   void mark_returning(wire::Return why);  // Every item that is still held.

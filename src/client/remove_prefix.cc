@@ -7,6 +7,7 @@
 #include "client/prefix_walk.h"
 #include "client/survey.h"
 #include "client/vacancy.h"
+#include "wire/item_key.h"
 #include "wire/prefix_mark.h"
 
 namespace leasehold {
@@ -68,13 +69,17 @@ class Removal {
 
   Result<> remove_keys_of(const std::vector<client::Page>& pages) {
     std::vector<std::string_view> keys;
+    std::vector<std::string_view> receipts;  // No listing has shown them, so they do not count.
     for (const client::Page& page : pages) {
       if (page.error) continue;
       partial_ |= page.survey.partial;
       for (const wire::Listed& object : page.survey.listing.objects) keys.emplace_back(object.key);
-      keys.insert(keys.end(), page.survey.unsettled.begin(), page.survey.unsettled.end());
+      for (const std::string_view key : page.survey.unsettled)
+        (wire::is_seal(key) ? receipts : keys).push_back(key);
     }
-    return remove(std::move(keys));
+    LH_TRY(remove(std::move(keys)));
+    for (const Result<bool>& existed : client_.remove_many(receipts)) LH_TRY(existed);
+    return {};
   }
 
   Result<> remove(std::vector<std::string_view> keys) {

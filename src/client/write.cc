@@ -185,9 +185,10 @@ class Writes final : public Conversation {
           wire::Remove{state.floors.term(), state.id, state.floors.floor(),
                        state.floors.first_floor(), item.key, deadline, state.floors.first_term()});
     } else if (kind_ == WriteKind::kFinish) {
-      wire::append_request(stream.out.text(), id,
-                           wire::Finish{state.floors.term(), state.id, state.floors.floor(),
-                                        state.floors.first_floor(), item.key});
+      wire::Finish finish{state.floors.term(), state.id, state.floors.floor(),
+                          state.floors.first_floor(), item.key};
+      if (!item.data.empty()) wire::Decoder(as_text(item.data))(finish.seal);
+      wire::append_request(stream.out.text(), id, finish);
     }
     if (kind_ != WriteKind::kPut) return true;
     if (!std::exchange(sending.begun, true)) {

@@ -7,6 +7,7 @@
 
 namespace leasehold::client {
 
+// The `data` of a finish is its `seal`, encoded, if it has one.
 enum class WriteKind : uint8_t { kPut, kRemove, kFinish };
 
 // A put gives nothing if `if_absent` found the key, and a remove if it did not.

@@ -22,8 +22,13 @@ void add_stored(const Locked& at, const wire::List& request, wire::Survey& surve
   survey.listing.next = at.shard.scan(at.id, request.prefix, request.from, kListPage, entries);
   for (const Object entry : entries) {
     if (entry.state() != store::State::kLive || !entry.key().starts_with(request.prefix) ||
-        at.is_void(entry) || is_receipt(entry))
+        at.is_void(entry))
       continue;
+    if (is_receipt(entry)) {
+      if (!request.lasting && wire::is_seal(entry.key()))
+        survey.unsettled.emplace_back(entry.key());
+      continue;
+    }
     // A ttl that has just ended here may not have on an old copy.
     if (!at.shard.readable(entry) ||
         (role.unchecked() && entry.version() < first_version(role.since))) {

@@ -7,7 +7,7 @@
 
 namespace leasehold::cluster {
 
-// What stands under the key of an item that is done. Clients neither list nor remove it.
+// What stands under the key of an item that is done. Clients do not list it.
 inline bool is_receipt(store::Object object) {
   return object.has(store::kKeep) && object.counted() && object.size() == 0 &&
          object.kind() == KeyKind::kItem;

@@ -130,6 +130,15 @@ bool Assembler::has_ended(cluster::Context& context, std::string_view queue, Ass
          has_receipt(engine_.replica.lock(context, id.partition), Key(wire::seal_key(queue, id)));
 }
 
+bool Assembler::needs_receipt(const Locked& at, const wire::ItemKey& seal) {
+  const AssemblyId id{at.id, seal.id};
+  bool has_parts = false;
+  registry_.with(seal.queue, [&](Queue& queue, Time /*now*/) {
+    has_parts = queue.assemblies.find(id) != nullptr;
+  });
+  return has_parts && has_receipt(at, Key(wire::seal_key(seal.queue, id)));
+}
+
 bool Assembler::is_served(const Locked& at, std::string_view key) {
   return engine_.reads.contains(at.context, {key}).status == Status::kOk;
 }
@@ -164,6 +173,10 @@ Assembler::Step Assembler::next_step(const Locked& at, Queue& queue, AssemblyId 
     return {Kind::kWait};
   const bool ended = has_receipt(at, seal);
   const bool sealed = !ended && at.shard.readable(at.find(seal));
+  if (assembly->parts.empty() && assembly->seal == 0) {
+    queue.assemblies.forget(id);
+    return {ended ? Kind::kNone : Kind::kLeaveReceipt};
+  }
   if (ended || (assembly->ending == Ending::kRemoved && !sealed)) {
     Step step{Kind::kRemove};
     for (const auto& [name, part] : assembly->parts) step.keys.push_back(part.key);

@@ -22,6 +22,8 @@ class Assembler {
   void note_remove(const cluster::Locked& at, const cluster::Upload& remove);
   void tick(cluster::Context& context);
   bool has_ended(cluster::Context& context, std::string_view queue, AssemblyId id);
+  // Whether the item has ended, and would be sealed again if its receipt went now.
+  bool needs_receipt(const cluster::Locked& at, const wire::ItemKey& seal);
   // Lists the parts for a taker. False unless a lookup would be given each of them now.
   bool describe(const cluster::Locked& at, const wire::ItemKey& seal,
                 std::vector<wire::DeliveredPart>& parts);

@@ -63,7 +63,8 @@ void Assemblies::change(AssemblyId id, absl::FunctionRef<void(Assembly&)> work) 
   work(assembly);
   assembly.was_sealed |= assembly.seal != 0 && assembly.complete();
   count(id, assembly, true);
-  if (!assembly.parts.empty() || !assembly.coming.empty() || assembly.seal != 0) {
+  const bool lingers = assembly.led && assembly.ending == Ending::kExpired && !assembly.forgotten;
+  if (!assembly.parts.empty() || !assembly.coming.empty() || assembly.seal != 0 || lingers) {
     if (assembly.led) changed_.insert(id);
     return;
   }
@@ -154,6 +155,10 @@ void Assemblies::note_unwanted(AssemblyId id, Version version) {
 bool Assemblies::try_receipt(AssemblyId id) {
   bool& tried = all_.at(id).receipt_tried;
   return tried = !tried;
+}
+
+void Assemblies::forget(AssemblyId id) {
+  change(id, [](Assembly& assembly) { assembly.forgotten = true; });
 }
 
 void Assemblies::drop_unfinished(uint64_t min_step) {

@@ -33,6 +33,7 @@ struct Assembly {
   Version unwanted = 0;  // A client has asked to remove it. If it goes, so does the whole item.
   bool was_sealed = false;
   bool receipt_tried = false;
+  bool forgotten = false;
   bool led = false;  // This node heads its partition.
   Ending ending = Ending::kNone;
 
@@ -65,6 +66,8 @@ class Assemblies {
   void note_unwanted(AssemblyId id, Version version);
   // False if the last call said true, so that the receipt which was then tried has failed.
   bool try_receipt(AssemblyId id);
+  // One whose last part has expired stays until this, so that it can be given a receipt.
+  void forget(AssemblyId id);
   void drop_unfinished(uint64_t min_step);
   void set_led(absl::FunctionRef<bool(PartitionId)> leads);
 

@@ -52,17 +52,29 @@ void put_seal(const cluster::Locked& at, std::string_view key, std::optional<sto
 }
 
 // As a put if absent, it is answered once the receipt is known to be on every copy.
-bool spare_receipt(const cluster::Locked& at, cluster::Upload& remove) {
-  if (at.pending_for(remove.key()) != nullptr) {
-    remove.waiter.reply(wire::Status::kBusy, 0, "a write of the item is not settled yet");
-    return false;
-  }
+void spare_receipt(const cluster::Locked& at, cluster::Upload& remove) {
   const store::Object entry = at.find(remove.key());
   if (at.shard.readable(entry) && cluster::is_receipt(entry)) {
     remove.op.kind = cluster::Kind::kPut;
     remove.op.if_absent = true;
   }
-  return true;
+}
+
+bool spare_namesake(const cluster::Locked& at, const wire::Finish& request,
+                    const cluster::Waiter& waiter) {
+  if (request.seal == 0 || !at.role().is_head()) return true;
+  const Key key(request.key);
+  if (at.pending_for(key) != nullptr) {
+    waiter.reply(wire::Status::kBusy, 0, kUnsettled);
+    return false;
+  }
+  const store::Object entry = at.find(key);
+  // A head that lacks older keys cannot tell. It removes the parts itself, once it has them.
+  const bool may_be_newer =
+      entry ? at.shard.readable(entry) && is_item(entry) && entry.version() > request.seal
+            : at.role().incomplete() && wire::PartKey::parse(key.text);
+  if (may_be_newer) waiter.reply(wire::Status::kAbsent);
+  return !may_be_newer;
 }
 
 wire::Finish own_request(const cluster::Locked& at, std::string_view key) {

@@ -2,13 +2,16 @@
 //
 // Invariant: every attempt to put an item is conditional on its key being absent. Until the writer
 // has confirmed that no attempt is left, the key therefore stays: the item is replaced by an empty
-// receipt, which only Receipts removes.
+// receipt, which only Receipts removes. That of a seal also goes with its queue's prefix, since the
+// user chose that name and may want it again.
 #pragma once
 
 #include "cluster/types.h"
 #include "wire/queue_messages.h"
 
 namespace leasehold::queue {
+
+inline constexpr const char* kUnsettled = "a write of the item is not settled yet";
 
 // An object under an item's key is the item, or else a receipt.
 inline bool is_item(store::Object object) { return object.has(store::kKeep) && !object.counted(); }
@@ -32,8 +35,11 @@ void submit(const cluster::Locked& at, const wire::Finish& request, std::optiona
 void put_seal(const cluster::Locked& at, std::string_view key, std::optional<store::Room> room,
               cluster::Waiter waiter);
 
-// Has a client's remove leave a receipt where it is, and find nothing. False if it has answered it.
-bool spare_receipt(const cluster::Locked& at, cluster::Upload& remove);
+// Has a client's remove leave a receipt where it is, and find nothing.
+void spare_receipt(const cluster::Locked& at, cluster::Upload& remove);
+// Keeps a late taker from finishing a new item that has its own's name. False if it has answered.
+bool spare_namesake(const cluster::Locked& at, const wire::Finish& request,
+                    const cluster::Waiter& waiter);
 
 // For a write that the head makes by itself.
 wire::Finish own_request(const cluster::Locked& at, std::string_view key);

@@ -112,10 +112,15 @@ bool Service::screen(const Locked& at, cluster::Upload& write) {
 }
 
 bool Service::screen_remove(const Locked& at, cluster::Upload& write) {
-  if (!spare_receipt(at, write)) return false;
+  const wire::ItemKey key = *wire::ItemKey::parse(write.op.key);
+  if (at.pending_for(write.key()) != nullptr || (key.seal && assembler().needs_receipt(at, key))) {
+    write.waiter.reply(Status::kBusy, 0, kUnsettled);
+    return false;
+  }
+  if (!key.seal) spare_receipt(at, write);
   const store::Object entry = at.find(write.key());
   if (!at.shard.readable(entry) || !is_item(entry)) return true;
-  registry_.with(wire::ItemKey::parse(write.op.key)->queue, [&](Queue& queue, Time /*now*/) {
+  registry_.with(key.queue, [&](Queue& queue, Time /*now*/) {
     if (Item* item = queue.backlog.find({at.id, entry.version()}))
       item->fate = Item::Fate::kExpired;
   });
@@ -318,10 +323,12 @@ void Service::on(Context& context, const wire::Handover& request, Waiter& waiter
 }
 
 void Service::on(Context& context, const wire::Finish& request, Waiter& waiter) {
-  const std::optional<wire::ItemKey> key = wire::ItemKey::parse(request.key);
-  if (!key || !check_key(request.key).ok())
+  const bool is_part = wire::PartKey::parse(request.key).has_value();
+  if ((!is_part && !wire::ItemKey::parse(request.key)) || !check_key(request.key).ok())
     return waiter.reply(Status::kInvalid, 0, "that is not the key of an item");
-  remove(context, request, Item::Fate::kDone, std::move(waiter));
+  if (!is_part) return remove(context, request, Item::Fate::kDone, std::move(waiter));
+  const Locked at = engine_->replica.lock(context, Key(request.key));
+  if (spare_namesake(at, request, waiter)) submit(at, request, {}, std::move(waiter));
 }
 
 // Nothing means not yet.
@@ -355,8 +362,9 @@ void Service::remove(Context& context, const wire::Finish& request, Item::Fate f
   const Key key(request.key);
   for (std::optional<Receipt> receipt;; receipt = new_receipt(context)) {
     const Locked at = engine_->replica.lock(context, key);
+    if (!spare_namesake(at, request, waiter)) return;
     const std::optional<Leave> leave = what_to_leave(at, key, fate);
-    if (!leave) return waiter.reply(Status::kBusy, 0, "a write of the item is not settled yet");
+    if (!leave) return waiter.reply(Status::kBusy, 0, kUnsettled);
     // While the item is there, no earlier attempt has taken effect, whatever the log remembers.
     wire::Finish write = request;
     if (const store::Object entry = at.find(key); at.shard.readable(entry) && is_item(entry))

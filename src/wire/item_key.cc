@@ -146,6 +146,8 @@ std::string seal_key(std::string_view queue, AssemblyId id) {
   return key;
 }
 
+bool is_seal(std::string_view key) { return key.ends_with(kSealFormat) && !queue_of(key).empty(); }
+
 std::string standby_key(std::string_view item_key, PartitionId partition, Hashing hashing) {
   const size_t tag_at = item_key.size() - kItemTail;
   std::string key(item_key);

@@ -66,6 +66,7 @@ struct PartKey {
 };
 
 std::string seal_key(std::string_view queue, AssemblyId id);
+bool is_seal(std::string_view key);
 std::string standby_key(std::string_view item_key, PartitionId partition, Hashing hashing);
 std::string item_key_of(std::string_view standby_key);
 

@@ -160,7 +160,8 @@ struct Handover {
   LH_FIELDS(m.node, m.incarnation, m.number, m.epoch, m.lease_time, m.queues, m.resigned, m.briefed)
 };
 
-// Removes an item, and is retried as a write is. Only one is ever answered kOk.
+// Removes an item, or a part of one that is done, and is retried as a write is. Only one is ever
+// answered kOk.
 struct Finish {
   static constexpr Type kType{66};
   Term term = 0;
@@ -168,7 +169,9 @@ struct Finish {
   Version floor = 0;
   Version first_floor = 0;
   std::string_view key;
-  LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key)
+  // For an item of parts, the version of its seal. What is newer is of another with the same name.
+  Version seal = 0;
+  LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key, m.seal)
 };
 
 // The writer of these items has heard that they are stored, and has made no standby for them.
