@@ -30,6 +30,18 @@ The simulator (`--parts`) found nothing in the protocol. Reading, and then trial
 | The removal of one part left the rest in no count, beyond `min_step`'s reach. And a remove that the chain then refused still ended an item | An item ends when a version that a client asked to remove really goes |
 | A last part that was refused still wrote a seal | It does not |
 
+## What a third reader found
+
+A test showed each of these before its fix. Real workers that were killed twice a second, through five kinds of node fault, lost and doubled none of 7,500 items.
+
+| Fault | Fix |
+|---|---|
+| Receipts outlived `clear()`, as those of whole items must. A job that started again within 10 minutes had every put acknowledged and ignored | A prefix's removal takes the receipts of seals, once their parts have gone. The user chose these names, and the chain's log already makes one put happen once. The first design only said so in the manual |
+| A taker that still held an item after a `clear()` finished the new item of that name, which nobody had read | A `done` carries its seal's version, and removes nothing newer |
+| An item whose every part had expired left no receipt. A reward that came later, with no step or `ttl`, stayed for good | The head knows the item until it has a receipt |
+| Any failure of a receipt was taken for a full table, so a part was removed first. With too few copies up, a dropped item's name was then free (seed 440) | Only a refusal for room does that |
+| A rank that waited for the others for longer than its `timeout` got only `at_least` items | The vote's time is not counted |
+
 ## Speed
 
 `bench/python/queue_parts.py`, with three nodes, two writers and a taker on three Zen 5 cores of a busy machine. Items have 16 parts.

@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -168,3 +169,9 @@ def test_the_largest_items_are_taken_whole(any_client):
         assert sorted(map(len, batch.values)) == [1023, 1024, 1024] and parts in batch.values
         assert batch.done() == [True] * 3
     assert queue.stats()["bytes"] == 0
+
+
+def test_the_time_that_other_ranks_take_is_not_part_of_the_timeout(node, client):
+    client.queue("q").put_many([b"1", b"2", b"3"])
+    hasty = leasehold.Client(node.addresses, timeout=2).queue("q")
+    assert len(hasty.take(3, group=lambda vote: time.sleep(2.1) or [vote])) == 3

@@ -72,6 +72,7 @@ Result<> Taking::gather_with_group() {
     batch_.items_.clear();
     return going;
   }
+  call_.progressed(boot_time());  // The other ranks may have been slow.
   count_ = count;
   next_ = missing() == 0 ? Next::kEnd : options_.set_aside ? Next::kSweep : Next::kHome;
   return gather();

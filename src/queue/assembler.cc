@@ -41,6 +41,25 @@ class JointAnswer final : public cluster::Outlet {
   std::atomic<int> awaited_{2};
 };
 
+// Tells an item whose receipt has found no room on some copy.
+class ReceiptAnswer final : public cluster::Outlet {
+ public:
+  ReceiptAnswer(Registry& registry, std::string_view queue, AssemblyId id)
+      : registry_(registry), queue_(queue), id_(id) {}
+
+  void reply(uint32_t /*id*/, Status status, Version /*version*/,
+             std::string /*message*/) override {
+    if (replication::refused(status))
+      registry_.with(queue_, [&](Queue& its, Time /*now*/) { its.assemblies.note_no_slot(id_); });
+  }
+  bool closed() const override { return false; }
+
+ private:
+  Registry& registry_;
+  const std::string queue_;
+  const AssemblyId id_;
+};
+
 auto pending_in(const Locked& at) {
   return [&at](std::string_view key) { return at.pending_for(Key(key)) != nullptr; };
 }
@@ -173,22 +192,19 @@ Assembler::Step Assembler::next_step(const Locked& at, Queue& queue, AssemblyId 
     return {Kind::kWait};
   const bool ended = has_receipt(at, seal);
   const bool sealed = !ended && at.shard.readable(at.find(seal));
-  if (assembly->parts.empty() && assembly->seal == 0) {
-    queue.assemblies.forget(id);
-    return {ended ? Kind::kNone : Kind::kLeaveReceipt};
-  }
   if (ended || (assembly->ending == Ending::kRemoved && !sealed)) {
     Step step{Kind::kRemove};
     for (const auto& [name, part] : assembly->parts) step.keys.push_back(part.key);
+    queue.assemblies.note_receipt(id);
     return step;
   }
   if (Item* item = queue.backlog.find({id.partition, assembly->seal});
       item != nullptr && assembly->was_sealed && assembly->ending != Ending::kNone)
     item->fate = Item::Fate::kExpired;
   if (assembly->ending == Ending::kExpired || assembly->ending == Ending::kDropped) {
-    if (sealed || assembly->parts.empty() || queue.assemblies.try_receipt(id))
+    if (sealed || assembly->parts.empty() || !queue.assemblies.take_no_slot(id))
       return {Kind::kLeaveReceipt};
-    // Some copy may have no slot for it. Keys order the parts by step, so the item keeps its own.
+    // Some copy has no slot for it. Keys order the parts by step, so the item keeps its own.
     const auto key_of = [](const auto& each) -> const std::string& { return each.second.key; };
     LH_PROBE("queue.part_made_way_for_a_receipt");
     return {Kind::kRemove, {key_of(*std::ranges::max_element(assembly->parts, {}, key_of))}};
@@ -213,7 +229,8 @@ bool Assembler::tend(cluster::Context& context, std::string_view queue, Assembly
     LH_PROBE("queue.sealed_late");
     put_seal(at, seal.text, std::move(room), {});
   } else if (step.kind == Kind::kLeaveReceipt) {
-    submit(at, own_request(at, seal.text), Receipt{.room = std::move(room)}, {});
+    submit(at, own_request(at, seal.text), Receipt{.room = std::move(room)},
+           {std::make_shared<ReceiptAnswer>(registry_, queue, id)});
   } else if (step.kind == Kind::kRemove && (!has_receipt(at, seal) || is_served(at, seal.text))) {
     for (const std::string& key : step.keys) {
       if (at.pending_for(Key(key)) == nullptr) submit(at, own_request(at, key), {}, {});

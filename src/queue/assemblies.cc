@@ -24,8 +24,14 @@ Kind judge(Assembly& assembly, const wire::PartKey& part, Assemblies::IsPending 
 }
 
 void note_gone(Assembly& assembly, Version version) {
-  if (version == assembly.unwanted && assembly.ending == Ending::kNone)
-    assembly.ending = Ending::kRemoved;
+  if (version != assembly.unwanted) return;
+  assembly.wants_receipt = false;
+  if (assembly.ending == Ending::kNone) assembly.ending = Ending::kRemoved;
+}
+
+bool awaits_receipt(const Assembly& assembly) {
+  return assembly.led && assembly.wants_receipt &&
+         (assembly.ending == Ending::kExpired || assembly.ending == Ending::kDropped);
 }
 
 }  // namespace
@@ -63,8 +69,8 @@ void Assemblies::change(AssemblyId id, absl::FunctionRef<void(Assembly&)> work) 
   work(assembly);
   assembly.was_sealed |= assembly.seal != 0 && assembly.complete();
   count(id, assembly, true);
-  const bool lingers = assembly.led && assembly.ending == Ending::kExpired && !assembly.forgotten;
-  if (!assembly.parts.empty() || !assembly.coming.empty() || assembly.seal != 0 || lingers) {
+  if (!assembly.parts.empty() || !assembly.coming.empty() || assembly.seal != 0 ||
+      awaits_receipt(assembly)) {
     if (assembly.led) changed_.insert(id);
     return;
   }
@@ -152,13 +158,12 @@ void Assemblies::note_unwanted(AssemblyId id, Version version) {
   if (const auto entry = all_.find(id); entry != all_.end()) entry->second.unwanted = version;
 }
 
-bool Assemblies::try_receipt(AssemblyId id) {
-  bool& tried = all_.at(id).receipt_tried;
-  return tried = !tried;
+void Assemblies::note_no_slot(AssemblyId id) {
+  if (const auto entry = all_.find(id); entry != all_.end()) entry->second.no_slot = true;
 }
 
-void Assemblies::forget(AssemblyId id) {
-  change(id, [](Assembly& assembly) { assembly.forgotten = true; });
+void Assemblies::note_receipt(AssemblyId id) {
+  change(id, [](Assembly& assembly) { assembly.wants_receipt = false; });
 }
 
 void Assemblies::drop_unfinished(uint64_t min_step) {
@@ -177,7 +182,7 @@ void Assemblies::set_led(absl::FunctionRef<bool(PartitionId)> leads) {
       assembly.led = !assembly.led;
       assembly.coming.clear();
       assembly.unwanted = 0;
-      assembly.was_sealed = assembly.receipt_tried = false;
+      assembly.was_sealed = assembly.no_slot = false;
       if (assembly.ending != Ending::kExpired) assembly.ending = Ending::kNone;
     });
   }

@@ -32,9 +32,9 @@ struct Assembly {
   Version seal = 0;      // Or 0 if it has none.
   Version unwanted = 0;  // A client has asked to remove it. If it goes, so does the whole item.
   bool was_sealed = false;
-  bool receipt_tried = false;
-  bool forgotten = false;
-  bool led = false;  // This node heads its partition.
+  bool no_slot = false;       // For the receipt that was last tried.
+  bool wants_receipt = true;  // If it expires or is dropped, it is known until it has one.
+  bool led = false;           // This node heads its partition.
   Ending ending = Ending::kNone;
 
   bool complete() const { return names > 0 && names >= wanted && ending == Ending::kNone; }
@@ -64,10 +64,9 @@ class Assemblies {
   void remove_seal(AssemblyId id, Version version);
   void end(AssemblyId id, Assembly::Ending ending);
   void note_unwanted(AssemblyId id, Version version);
-  // False if the last call said true, so that the receipt which was then tried has failed.
-  bool try_receipt(AssemblyId id);
-  // One whose last part has expired stays until this, so that it can be given a receipt.
-  void forget(AssemblyId id);
+  void note_no_slot(AssemblyId id);
+  bool take_no_slot(AssemblyId id) { return std::exchange(all_.at(id).no_slot, false); }
+  void note_receipt(AssemblyId id);
   void drop_unfinished(uint64_t min_step);
   void set_led(absl::FunctionRef<bool(PartitionId)> leads);
 
