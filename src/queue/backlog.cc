@@ -294,9 +294,9 @@ void Backlog::open(PartitionId partition) {
   });
 }
 
-void Backlog::set_stalled(PartitionId partition, bool stalled) {
+void Backlog::set_stalled(PartitionId partition, Version below) {
   each_in(partition, [&](ItemId id, Item& item) {
-    item.stalled = stalled;
+    item.stalled = id.version < below;
     const bool free = item.state == State::kReady || item.state == State::kAside ||
                       (item.state == State::kHeld && item.held_until == kNever);
     if (free) release(id, item);

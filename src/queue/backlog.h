@@ -43,7 +43,7 @@ struct Item {
   bool led = false;        // This node heads its partition.
   bool inherited = false;  // Another process has headed it, and may have delivered it.
   bool closed = false;     // That process may still have a lease on it. See Succession.
-  bool stalled = false;    // A copy would not hear of its lease. See Copies.
+  bool stalled = false;    // A copy would not hear of its lease, or it awaits a merge.
   bool standby = false;    // And undecided. See Standbys.
   bool confirmed = false;  // See wire::Confirm.
   bool declined = false;   // It has had a delivery that did not count.
@@ -103,7 +103,8 @@ class Backlog {
   // knows of may have been renewed until then. If `stale`, they may have given way to others.
   void lead(PartitionId partition, Time renewed_until = {}, bool stale = false);
   void open(PartitionId partition);
-  void set_stalled(PartitionId partition, bool stalled);
+  // Its items that are older than `below` are stalled, and no others.
+  void set_stalled(PartitionId partition, Version below);
   // It no longer does, after that term. Gives what the next head must know.
   std::vector<wire::Passed> resign(PartitionId partition, Time now, Term term = 0);
   // Takes in the word of the head, or of an earlier one. It may come before the map.

@@ -9,6 +9,7 @@ namespace {
 
 Heads::Head head_in(const PartitionMap& map, const Partition& partition, const Member& self) {
   Heads::Head head{.term = partition.term, .since = partition.term};
+  head.unmerged = first_version(partition.fallback.merging);
   if (partition.chain.empty()) return head;
   const Member& member = map.members[partition.chain[0].member];
   head.node = member.id;

@@ -95,7 +95,7 @@ void Registry::add(const wire::ItemKey& key, ItemId id, store::Object object) {
             .led = head.self,
             .inherited = inherited,
             .closed = inherited && succession_.closed(id.partition),
-            .stalled = copies_.stalled(id.partition),
+            .stalled = id.version < stalled_below(id.partition),
             .standby = key.standby};
   load_record(object, item);
   if (!briefings_ && !has_record(object)) unrecorded_.set(id.partition);
@@ -166,6 +166,10 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
   succession_.adopt(map);
   briefings_->adopt(map, self.id);
   loose_counts_->adopt(map);
+  PartitionSet merges_changed;
+  for (PartitionId id = 0; id < kPartitions; ++id)
+    merges_changed[id] =
+        heads_.of(id).unmerged != first_version(map.partitions[id].fallback.merging);
   const std::vector<Heads::Change> changes = heads_.adopt(map, self);
   PartitionSet lost;
   for (const Heads::Change& change : changes) lost[change.partition] = change.was.self;
@@ -212,6 +216,7 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
     if (new_copies[id] && !succession_.closed(id)) brief_copies(id);
   }
   outbox_.keep_only(peers_);
+  set_stalled(merges_changed);
   tend_handovers(now);
   return heads_;
 }
@@ -254,18 +259,21 @@ void Registry::brief_copies(PartitionId partition) {
   }
 }
 
-void Registry::tend_stalls(Time now) {
-  const PartitionSet changed = copies_.note_late(outbox_.late(now));
+Version Registry::stalled_below(PartitionId partition) const {
+  return copies_.stalled(partition) ? UINT64_MAX : heads_.of(partition).unmerged;
+}
+
+void Registry::set_stalled(const PartitionSet& changed) {
   if (changed.none()) return;
   for (auto& [name, queue] : queues_) {
     for (const PartitionId partition : queue.backlog.partitions()) {
-      if (changed[partition]) queue.backlog.set_stalled(partition, copies_.stalled(partition));
+      if (changed[partition]) queue.backlog.set_stalled(partition, stalled_below(partition));
     }
   }
 }
 
 void Registry::tend_handovers(Time now) {
-  tend_stalls(now);
+  set_stalled(copies_.note_late(outbox_.late(now)));
   settle_handouts(now);
   if (const std::vector<PartitionId> opened = succession_.open(now); !opened.empty()) {
     for (auto& [name, queue] : queues_) {

@@ -94,7 +94,8 @@ class Registry {
               Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void raise_counts(const wire::Resigned& word, Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void brief_copies(PartitionId partition) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void tend_stalls(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Version stalled_below(PartitionId partition) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void set_stalled(const PartitionSet& changed) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void tell_copies(std::string_view name, Queue& queue, Time now)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool make_room() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -54,6 +54,12 @@ class Handovers : public testing::Test {
     for (const size_t node : told) adopt(node);
   }
   void move_to(uint16_t head, const std::vector<size_t>& told) { set_chain({head}, told); }
+  void end_merge() {
+    ++map_.epoch;
+    map_.partitions[0].fallback.merging = 0;
+    map_.partitions[0].dormant.clear();
+    adopt(0);
+  }
   // The head hears nothing of it.
   void fail_over(uint16_t head, const std::vector<uint16_t>& chain) {
     run(40ms, true);
@@ -562,10 +568,29 @@ TEST_F(Merges, TheHeadWaitsForTheCountsOfAHolderThatIsCutOff) {
   map_.partitions[0].fallback.merging = map_.partitions[0].term + 1;
   map_.partitions[0].dormant = {{{2, CopyState::kInSync}}};
   set_chain({0, 3}, {0, 2, 3});
+  const auto closed = [&] {
+    bool is = false;
+    nodes_[0].with("q",
+                   [&](Registry::Queue& queue, Time) { is = queue.backlog.find(kItem)->closed; });
+    return is;
+  };
   run(3 * kLeaseTime, true, 2);
+  EXPECT_TRUE(closed());
   EXPECT_FALSE(take(0));
   run(1s, true);
+  EXPECT_FALSE(closed());
   EXPECT_EQ(count_on(0), 1);
+  end_merge();
+  EXPECT_TRUE(take(0));
+}
+
+TEST_F(Handovers, AnItemIsNotReadyWhileAMergeHidesIt) {
+  map_.partitions[0].fallback.merging = map_.partitions[0].term + 1;
+  map_.partitions[0].dormant = {{{2, CopyState::kInSync}}};
+  set_chain({0, 3}, {0, 1, 2, 3});
+  run(3 * kLeaseTime, true);
+  EXPECT_EQ(nodes_[0].stats()["q"].ready, 0);
+  end_merge();
   EXPECT_TRUE(take(0));
 }
 

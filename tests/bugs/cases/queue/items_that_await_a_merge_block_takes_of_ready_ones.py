@@ -1,9 +1,7 @@
 """A queue has a backlog, two nodes are down for a moment while other keys are put, and the merge is
-slow. Their head goes on picking the items that it cannot serve yet, so a take with a wait of 0.2 s
-goes round until its timeout, though newer items are ready. --control: the merge is quick.
+slow. Looks for a head that picks the items that it cannot serve yet, so that a take goes round
+until its timeout, though newer items are ready. --control: the merge is quick.
 """
-
-# marks: open, racing
 
 import contextlib
 import time
