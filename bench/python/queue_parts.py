@@ -1,4 +1,4 @@
-"""Items of parts beside whole items of a part's size, in MB/s that are put, taken, checked and done.
+"""Items of parts beside whole items of a part's size, in MB/s put, taken, checked and done.
 
 Each writer is a process, and puts its share of every item's parts. One more process takes.
 """
