@@ -8,7 +8,7 @@ import multiprocessing
 import secrets
 import time
 from concurrent.futures import Executor, ProcessPoolExecutor
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import leasehold
 import timing
@@ -19,7 +19,7 @@ WRITERS, PARTS = 2, 16
 
 class Load(NamedTuple):
     addresses: str
-    transport: str
+    transport: Literal["shm", "tcp"]
     size: int
     in_a_call: int
     items: int
