@@ -9,7 +9,7 @@ Every publish moved the whole model. In a GRPO run on SmolLM2-135M, one step cha
 |---|---|---|
 | Where do deltas live? | Below the byte streams, so ties, fp8, casts and any sharding need no code | By tensor: the codec would know the width, but every path would need it |
 | Where do the old values come from? | A copy in the writer's memory | Reading them back costs a pass over the link, which is what deltas are to save |
-| When is a new base stored? | After its version is published, so only the trainer waits | Before: one step in nine takes a whole pass, which caps the mean gain at 9. An eighth at each step caps it at 8 |
+| When is a new base stored? | After its version is published, [beside the trainer](#a-new-base-without-a-stall) | Before: one step in nine takes a whole pass, which caps the mean gain at 9. An eighth at each step caps it at 8 |
 | What if most has changed? | Each shard is whole or a delta by itself, and its older copy is freed | One choice for a set must wait for the scan, and then readers cannot follow the writer |
 | How is a part of a block proved? | Its process remembers the checksum of what it made | The publisher does not know how readers are cut. Checksums of rows would outweigh the delta |
 
@@ -37,6 +37,24 @@ With all changed, a step took 7.0 to 8.1 s against the release's 6.5. The guess 
 reverted. The same build took 7.1 to 8.3 s with no deltas at all, so the cause was elsewhere: puts from eight threads came late, and were repeated.
 
 [Performance](../docs/performance.md#deltas) has the results.
+
+## A new base without a stall
+
+Each ninth `publish` held the trainer for a whole pass: 5.9 s against 0.25 on 60 hosts with limited links, and 6.7 s against 0.19 on 16 at 100 Mbit/s.
+The base comes from the writer's copy, which the next `publish` changes.
+
+| Option; only the last was built | Cost |
+|---|---|
+| A thread with a second copy | Another model's worth of host memory |
+| A thread that the next `publish` waits for | With steps shorter than a pass the stall only moves, and then samplers wait too |
+| A ninth of the shards in each `publish` | The trainer is held as long in all |
+| **A thread that the next `publish` stops** | That `publish` waits for a seal and for old shards to be freed |
+
+Each shard already had a base of its own, so a seal of some shards needed no new format. The oldest go first. A base that meets `Full` is sealed in the same way, so it can now
+proceed in less room than a set. The thread also stops if another publisher refuses its seal, or the set is removed.
+
+On those 16 hosts with 64 MiB, sharing three Zen 5 cores, the longest of 27 steps held the trainer for 0.65 s. The five that stopped a base took 0.43 to 0.65 s, **for their samplers
+too**, and the rest 0.11 to 0.28. That is the price of steps shorter than a pass. The 6.7 s is from an earlier run, on four cores.
 
 ## Many tensors
 

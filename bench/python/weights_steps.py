@@ -30,6 +30,7 @@ def parse() -> argparse.Namespace:
     option = parser.add_argument
     option("--changed", type=float, default=0.02, help="the share of elements, at each step")
     option("--deltas", type=int, default=8)
+    option("--training", type=float, default=0, help="seconds that the trainer adds to each step")
     option("--behind", type=int, help="readers fetch at every so many steps, after the publish")
     option("--new", action="store_true", help="readers have nothing, and fetch after the publish")
     option("--files", type=Path, help="pass deltas by NumPy and zstd through this folder instead")
@@ -133,6 +134,7 @@ class Process(Member):
         for step in range(self.options.rounds):
             if self.options.host == 0:
                 self.train(step)
+                time.sleep(self.options.training)
             if step % (self.options.behind or 1):
                 if self.options.host == 0:
                     self.publish(step)

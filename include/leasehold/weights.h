@@ -12,8 +12,9 @@ class Holder;
 class Publication;
 class StreamWriter;
 namespace delta {
+class Finisher;
 class ShadowKeeper;
-}
+}  // namespace delta
 
 // A writer's copy of the stream that it last wrote, from which it makes deltas. Keep one for each
 // name and stream, from one publish to the next. Copies of it share the memory.
@@ -22,9 +23,11 @@ class Baseline {
   Baseline();
 
  private:
+  friend class Draft;
   friend class Publication;
   friend class Writer;
   std::shared_ptr<delta::ShadowKeeper> keeper_;
+  std::shared_ptr<delta::Finisher> finisher_;
 };
 
 struct PublishOptions {
@@ -88,15 +91,17 @@ class Writer {
   Result<> read(uint64_t offset, MutableBytes buffer) const;  // What it has written.
   Result<std::string> receipt();  // Ends the stream, and gives text for commit().
   // For one with a Baseline, once the set is published. Frees the shards that it has replaced, and
-  // stores a new base if one is due. The set stays published if this fails.
+  // begins a new base if one is due. The Baseline goes on storing that until it is next used, or
+  // freed. The set stays published if this fails.
   Result<> finish();
   // For a writer that gives up on its draft. Frees what it wrote if the draft has been freed
   // already. Otherwise that goes with the draft, or is published with it.
   Result<> withdraw();
 
  private:
-  explicit Writer(std::unique_ptr<StreamWriter> writer);
-  std::unique_ptr<StreamWriter> writer_;
+  Writer(std::shared_ptr<StreamWriter> writer, std::weak_ptr<delta::Finisher> finisher);
+  std::shared_ptr<StreamWriter> writer_;
+  std::weak_ptr<delta::Finisher> finisher_;  // Until finish().
 };
 
 struct Contents {

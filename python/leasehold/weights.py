@@ -248,8 +248,8 @@ def stream(
 
 def remove(client: Client, name: str) -> None:
     """Removes the weights called `name`. Readers who have begun still finish."""
+    _weight_deltas.forget(client, name)  # It may be storing a base.
     remove_weights(client, name)
-    _weight_deltas.forget(client, name)
 
 
 def _check_waiting(newer_than: int, wait: float) -> int:

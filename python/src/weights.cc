@@ -84,8 +84,11 @@ Scoped<Draft> begin(
 
 Scoped<Writer> open_writer(const PyClient& client, nb::handle name, const std::string& ticket,
                            size_t stream, double wait, const weights::Baseline* baseline) {
-  return Scoped(unwrap(Writer::open(client.open(), Key(name).text(), ticket, stream,
-                                    to_duration(wait, "wait"), baseline)));
+  const Key key(name);
+  const Duration waits = to_duration(wait, "wait");
+  return Scoped(unwrap(client.run([&](const Client& c) {
+    return Writer::open(c, key.text(), ticket, stream, waits, baseline);
+  })));
 }
 
 // `choose` gives the ranges, or else a str that says why the set is of no use.

@@ -1,6 +1,7 @@
 """Bytes are counted by the node, which the samplers reach by TCP."""
 
 import gc
+import os
 import weakref
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,7 +12,7 @@ from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
 import leasehold
-from leasehold import _shards, _weight_reader, weights
+from leasehold import _shards, _weight_deltas, _weight_reader, weights
 from leasehold.weights import Shard
 from waiting import total, until
 
@@ -69,6 +70,15 @@ def stored(client):
     return sum(each.size for each in client.scan("policy")) / SET_BYTES
 
 
+def await_base(client, put_before):
+    until(lambda: total(client, "put_bytes") - put_before >= SET_BYTES)
+    until(lambda: stored(client) < 1.25)
+
+
+def leave_room(client, size):
+    client.put("ballast", bytes(total(client, "free_bytes") - size), keep=True)
+
+
 @pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float8_e4m3fn, torch.float32])
 def test_each_step_moves_what_changed_and_a_new_sampler_gets_all(client, dtype):
     trainer = Trainer(client, dtype)
@@ -76,6 +86,8 @@ def test_each_step_moves_what_changed_and_a_new_sampler_gets_all(client, dtype):
     for step in range(13):
         before = total(client, "put_bytes")
         version = trainer.step()
+        if step % 5 == 0:
+            await_base(client, before)
         assert ((total(client, "put_bytes") - before) / SET_BYTES > 0.05) == (step % 5 == 0)
         assert sampler.fetch() < (0.05 if step else 1.01)
         assert sampler.version == version and same(sampler.state, trainer.state)
@@ -177,10 +189,11 @@ def test_a_pack_that_gives_other_bits_is_an_error(client):
         weights.fetch(client, "policy")
 
 
-def test_deltas_go_on_for_a_while_with_no_room_for_a_new_base(client):
+def test_deltas_go_on_for_a_while_with_no_room_for_a_new_base(client, monkeypatch):
+    monkeypatch.setattr(weights, "_SHARD_BYTES", SET_BYTES)  # So no part of one fits.
     trainer = Trainer(client)
     trainer.step(deltas=2)
-    client.put("ballast", bytes(total(client, "free_bytes") - SET_BYTES // 2), keep=True)
+    leave_room(client, SET_BYTES // 2)
     for _ in range(5):
         trainer.step(deltas=2, wait=1)
         assert same(weights.fetch(client, "policy").state, trainer.state) and stored(client) < 1.1
@@ -188,6 +201,47 @@ def test_deltas_go_on_for_a_while_with_no_room_for_a_new_base(client):
     with pytest.raises(leasehold.Full):
         trainer.step(deltas=2)
     assert same(weights.fetch(client, "policy").state, last)
+
+
+def with_a_base_that_waits_for_room(client):
+    trainer = Trainer(client)
+    trainer.step()
+    leave_room(client, SET_BYTES * 3 // 4)
+    for _ in range(5):
+        trainer.step(wait=600)
+    until(lambda: stored(client) > 1.5)
+    return trainer
+
+
+def test_a_trainer_waits_for_no_base_and_keeps_what_was_stored_of_it(client):
+    trainer = with_a_base_that_waits_for_room(client)
+    sampler = Sampler.like(trainer)
+    sampler.fetch()
+    before = total(client, "put_bytes")
+    trainer.step(wait=600)
+    until(lambda: sum(each.key.endswith(".seal") for each in client.scan("policy")) == 2)
+    until(lambda: stored(client) < 1.25)
+    assert total(client, "put_bytes") - before < 0.7 * SET_BYTES
+    assert sampler.fetch() < 0.05 and same(sampler.state, trainer.state)
+    assert same(weights.fetch(client, "policy").state, trainer.state)
+
+
+@pytest.mark.parametrize("is_own", [True, False])
+def test_a_remove_ends_a_base_that_is_on_its_way(node, client, is_own):
+    with_a_base_that_waits_for_room(client)
+    weights.remove(client if is_own else leasehold.Client(node.addresses), "policy")
+    until(lambda: not [*client.scan("policy")])
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+def test_a_child_leaves_its_parents_base_alone(client):
+    trainer = with_a_base_that_waits_for_room(client)
+    if (child := os.fork()) == 0:
+        _weight_deltas.forget(client, "policy")
+        os._exit(0)
+    assert os.waitpid(child, 0)[1] == 0
+    trainer.step(wait=600)
+    assert same(weights.fetch(client, "policy").state, trainer.state)
 
 
 def test_a_set_with_a_ttl_or_no_deltas_needs_no_other(client):

@@ -32,6 +32,15 @@ class OrderedPuts {
 
   bool finished() const { return schedule.left() == 0 || !result.ok(); }
 
+  Result<> run() {
+    // A helper whose put is overtaken ends there, so they can run out.
+    for (Call call(core_); !finished();) {
+      LH_TRY(run_helpers(call, std::min(items_.size(), kMostAtOnce),
+                         [&](Call& own) { return step_or_spread(own); }));
+    }
+    return result;
+  }
+
   // For the helpers on the shared thread. Once the link proves quick, one hands over to the
   // copiers.
   bool step_or_spread(Call& own) {
@@ -115,19 +124,33 @@ class OrderedPuts {
 }  // namespace
 
 Result<std::vector<uint8_t>> put_in_order(Core& core, std::span<const PutItem> items) {
-  Call call(core);
   const auto drop = [&](OrderedPuts* own) {
     if (!core.inherited()) delete own;
   };
   const std::unique_ptr<OrderedPuts, decltype(drop)> owner(new OrderedPuts(core, items), drop);
-  OrderedPuts& puts = *owner;
-  // A helper whose put is overtaken ends there, so they can run out.
-  while (!puts.finished()) {
-    LH_TRY(run_helpers(call, std::min(items.size(), kMostAtOnce),
-                       [&](Call& own) { return puts.step_or_spread(own); }));
+  LH_TRY(owner->run());
+  return owner->schedule.spares();
+}
+
+SomePuts put_until(Core& core, std::span<const PutItem> items,
+                   absl::FunctionRef<bool()> is_enough) {
+  OrderedPuts puts(core, items);
+  SomePuts some{.result = core.helpers.prepare()};
+  if (some.result.ok()) {
+    std::atomic<bool> ended = false;
+    const client::Sideline task(core, [&] {
+      some.result = puts.run();
+      ended = true;
+    });
+    for (Call call(core); !ended && !call.interrupted(boot_time()) && !is_enough();)
+      rpc::sleep(2ms);
   }
-  LH_TRY(puts.result);
-  return puts.schedule.spares();
+  if (!some.result.ok() && some.result.error().code == Errc::kInterrupted) some.result = {};
+  for (const uint8_t spare : puts.schedule.spares()) {
+    const bool is_stored = puts.schedule.is_stored(some.spares.size());
+    some.spares.push_back(is_stored ? std::optional(spare) : std::nullopt);
+  }
+  return some;
 }
 
 }  // namespace leasehold::weights

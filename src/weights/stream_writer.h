@@ -17,6 +17,7 @@ class StreamWriter {
   Result<> read(uint64_t offset, MutableBytes buffer) const;
   virtual Result<std::string> receipt();
   virtual Result<> finish() { return {}; }
+  virtual bool owes_base() const { return false; }  // Whether finish() has much to store.
   Result<> withdraw();
 
  protected:

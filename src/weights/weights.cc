@@ -5,6 +5,7 @@
 #include "client/internals.h"
 #include "client/lookup.h"
 #include "weights/delta/delta_writer.h"
+#include "weights/delta/finisher.h"
 #include "weights/holder.h"
 #include "weights/publication.h"
 #include "weights/stream_writer.h"
@@ -64,12 +65,15 @@ Result<bool> remove(const Client& client, std::string_view name) {
   return in_one_cluster(client, [&] { return remove_all_of(client, name); });
 }
 
-Baseline::Baseline() : keeper_(std::make_shared<delta::ShadowKeeper>()) {}
+Baseline::Baseline()
+    : keeper_(std::make_shared<delta::ShadowKeeper>()),
+      finisher_(std::make_shared<delta::Finisher>(keeper_)) {}
 
 std::string this_host() { return host_name(); }
 
 Result<Draft> Draft::begin(const Client& client, std::string_view name,
                            std::span<const Stream> streams, const PublishOptions& options) {
+  if (options.baseline != nullptr) LH_TRY(options.baseline->finisher_->settle(client));
   auto publication = std::make_unique<Publication>(std::make_shared<Records>(client), name);
   const auto begin = [&] { return publication->begin(streams, options); };
   LH_TRY(in_one_cluster(client, begin));
@@ -93,15 +97,19 @@ Result<Writer> Writer::open(const Client& client, std::string_view name, std::st
   if (!set || set->sizes.empty()) return Error{Errc::kInvalidArgument, "that is no draft's ticket"};
   if (stream >= set->sizes.size() - 1)
     return fail(Errc::kInvalidArgument, "the draft has no stream {}", stream);
+  if (baseline != nullptr) LH_TRY(baseline->finisher_->settle(client));
   if (baseline != nullptr && set->deltas > 0) {
-    return Writer(std::make_unique<delta::DeltaWriter>(
-        std::make_shared<Records>(client), *std::move(set), stream, wait, baseline->keeper_));
+    return Writer(
+        std::make_shared<delta::DeltaWriter>(std::make_shared<Records>(client), *std::move(set),
+                                             stream, wait, baseline->keeper_),
+        baseline->finisher_);
   }
   if (baseline != nullptr) baseline->keeper_->exchange(nullptr);
-  return Writer(std::make_unique<StreamWriter>(client, *std::move(set), stream, wait));
+  return Writer(std::make_shared<StreamWriter>(client, *std::move(set), stream, wait), {});
 }
 
-Writer::Writer(std::unique_ptr<StreamWriter> writer) : writer_(std::move(writer)) {}
+Writer::Writer(std::shared_ptr<StreamWriter> writer, std::weak_ptr<delta::Finisher> finisher)
+    : writer_(std::move(writer)), finisher_(std::move(finisher)) {}
 Writer::Writer(Writer&&) noexcept = default;
 Writer& Writer::operator=(Writer&&) noexcept = default;
 Writer::~Writer() = default;
@@ -115,6 +123,9 @@ Result<std::string> Writer::receipt() {
   return in_one_cluster(writer_->client(), [&] { return writer_->receipt(); });
 }
 Result<> Writer::finish() {
+  const std::shared_ptr<delta::Finisher> finisher = std::exchange(finisher_, {}).lock();
+  if (!finisher) return {};
+  if (writer_->owes_base()) return finisher->start(writer_);
   return in_one_cluster(writer_->client(), [&] { return writer_->finish(); });
 }
 Result<> Writer::withdraw() {

@@ -161,6 +161,18 @@ TEST_F(Deltas, AReaderFindsTheNewBaseIfTheOldOneGoesUnderIt) {
   EXPECT_TRUE(bytes == trainer.state);
 }
 
+TEST_F(Deltas, ABaseThatIsAlwaysCutShortIsStoredBeforeTheHistoryWouldEnd) {
+  Trainer trainer = trained();
+  trainer.keeper->is_wanted = true;
+  for (uint64_t i = 0; i < 8 * kDeltas; ++i) {
+    const Version last = must(weights::Snapshot::hold(*client_, kName))->version();
+    must(step(trainer));
+    EXPECT_TRUE(must(weights::Snapshot::hold(*client_, kName, {.in_buffers = last}))->patches());
+    expect_readable();
+    EXPECT_LE(must(client_->list(kName + "/.slots/")).objects.size(), 2 * kDeltas + 2);
+  }
+}
+
 TEST_F(Deltas, ThePublicCallsPatchABufferInPlace) {
   const weights::Baseline baseline;
   std::string state = test_value(1, kSize);

@@ -5,7 +5,7 @@
 //
 // A new base is stored after its set is published, so that no reader waits for it. The first put of
 // the stream's seal decides it: the writer's, with the new history, or an empty one from whoever
-// needs the room. Until then readers use the older base.
+// needs the room. Until then readers use the older base. A seal may renew only some shards.
 #pragma once
 
 #include "weights/delta/history.h"

@@ -9,8 +9,14 @@
 namespace leasehold::weights::delta {
 namespace {
 
+constexpr Duration kLookForRefusal = 250ms;
+
 // A stream's packs may take this much room before it gets a new base.
 uint64_t room_for_packs(const Shadow& shadow) { return shadow.size / 2; }
+
+bool is_too_long(const Shadow& shadow, uint64_t deltas) {
+  return shadow.history.is_longer_than(2 * deltas, 2 * room_for_packs(shadow));
+}
 
 }  // namespace
 
@@ -43,8 +49,7 @@ Result<> DeltaWriter::take_shadow() {
 Result<bool> DeltaWriter::can_build_on(const Shadow& shadow) const {
   const History& history = shadow.history;
   if (shadow.forks != forks_so_far() || set_.follows == 0 || history.stream != stream_ ||
-      history.links.back().set != set_.needs.back() ||
-      history.is_longer_than(2 * set_.deltas, 2 * room_for_packs(shadow)))
+      history.links.back().set != set_.needs.back() || is_too_long(shadow, set_.deltas))
     return false;
   for (const Result<bool>& there : client().contains_many(views_of(history.keys()))) {
     if (!failed_with(there, Errc::kUnavailable)) LH_TRY(there);
@@ -112,30 +117,34 @@ Result<> DeltaWriter::put_whole_shards(uint64_t first, std::span<const Encoded> 
   for (uint64_t i = 0; i < groups.size() * each; ++i) {
     if ((groups[i / each].whole >> i % each & 1) != 0) parts.push_back(first * each + i);
   }
-  LH_TRY(put_shards(*shadow_, parts, history));
-  for (const uint64_t part : parts) history.bases[part].since = history.last();
+  std::vector<std::string> keys;
+  const Result<std::vector<uint8_t>> spares =
+      put_in_order(*client::Internals::core(client()), items_of(*shadow_, parts, keys));
+  LH_TRY(spares);
+  for (size_t i = 0; i < parts.size(); ++i) {
+    note_base(history, parts[i], (*spares)[i]);
+    history.bases[parts[i]].since = history.last();
+  }
   return {};
 }
 
-Result<> DeltaWriter::put_shards(const Shadow& shadow, std::span<const uint64_t> parts,
-                                 History& history) {
-  std::vector<std::string> keys(parts.size());
+std::vector<PutItem> DeltaWriter::items_of(const Shadow& shadow, std::span<const uint64_t> parts,
+                                           std::vector<std::string>& keys) const {
+  keys.resize(parts.size());
   std::vector<PutItem> items(parts.size());
   for (size_t i = 0; i < parts.size(); ++i) {
     keys[i] = set_.shard(stream_, parts[i]);
     items[i] = {keys[i], shadow.shard(parts[i]), set_.put_options(wait_)};
   }
-  const Result<std::vector<uint8_t>> spares =
-      put_in_order(*client::Internals::core(client()), items);
-  LH_TRY(spares);
-  for (size_t i = 0; i < parts.size(); ++i) {
-    const bool is_new = parts[i] == history.bases.size();
-    Base& base = is_new ? history.bases.emplace_back() : history.bases[parts[i]];
-    if (!is_new) replaced_.insert(history.links[base.link].set);
-    base.link = history.last();
-    base.spare = (*spares)[i];
-  }
-  return {};
+  return items;
+}
+
+void DeltaWriter::note_base(History& history, uint64_t part, uint8_t spare) {
+  const bool is_new = part == history.bases.size();
+  Base& base = is_new ? history.bases.emplace_back() : history.bases[part];
+  if (!is_new) replaced_.insert(history.links[base.link].set);
+  base.link = history.last();
+  base.spare = spare;
 }
 
 Result<std::string> DeltaWriter::receipt() {
@@ -147,6 +156,7 @@ Result<std::string> DeltaWriter::receipt() {
   shadow_->groups.resize(units_sent_);
   history.trim(set_.deltas, room_for_packs(*shadow_));
   history.awaits_seal = history.is_longer_than(set_.deltas, room_for_packs(*shadow_));
+  owes_base_ = history.awaits_seal;
   const bool is_whole = history.last() == 0;
   for (uint64_t part = 0; part < history.bases.size() && is_whole; ++part) {
     if (history.bases[part].spare != 0) moves_[{stream_, part}] = history.bases[part].spare;
@@ -177,23 +187,45 @@ Result<> DeltaWriter::finish() {
   return result;
 }
 
+// By another publisher, who needs the room, or by a remove.
+bool DeltaWriter::is_base_refused() {
+  const Result<RecordList> found =
+      records_.get_many(std::array{set_.mark(), seal_key(set_, stream_)}, 0s);
+  return found.ok() && (!(*found)[0] || (*found)[1]);
+}
+
+// What is left when the shadow is wanted is due again after the next set, unless that could not
+// build on so long a history.
 Result<> DeltaWriter::store_base(Shadow& shadow) {
   History sealed = shadow.history;
   sealed.awaits_seal = false;
-  std::vector<uint64_t> parts;
-  for (uint64_t part = 0; part < sealed.bases.size(); ++part) {
-    if (sealed.bases[part].link != sealed.last()) parts.push_back(part);
+  const std::vector<uint64_t> parts = sealed.parts_longer_than(set_.deltas, room_for_packs(shadow));
+  const bool can_wait = !is_too_long(shadow, set_.deltas);
+  Time looked = boot_time();
+  const auto is_enough = [&] {
+    if (can_wait && keeper_->is_wanted) return true;
+    if (boot_time() < looked + kLookForRefusal) return false;
+    const bool refused = is_base_refused();
+    looked = boot_time();
+    return refused;
+  };
+  std::vector<std::string> keys;
+  const SomePuts puts =
+      put_until(*client::Internals::core(client()), items_of(shadow, parts, keys), is_enough);
+  for (size_t i = 0; i < parts.size(); ++i) {
+    const std::optional<uint8_t> spare = puts.spares[i];
+    spare ? note_base(sealed, parts[i], *spare) : void(replaced_.insert(set_.id));
   }
-  const Result<> stored = put_shards(shadow, parts, sealed);
   const PutOptions options{.retention = {.keep = true}, .if_absent = true, .wait = wait_};
   const Maybe<Version> won =
-      stored.ok() ? catalog_records_->put(seal_key(set_, stream_), sealed.encode(), options)
-                  : stored.error();
+      catalog_records_->put(seal_key(set_, stream_), sealed.encode(), options);
   if (won.ok() && *won) {
     shadow.history = std::move(sealed);
-    return withdraw();  // Another publisher may have freed the set meanwhile.
+    // Another publisher may have freed the set meanwhile.
+    LH_TRY(StreamWriter(client(), set_, stream_, wait_).withdraw());
+    return puts.result;
   }
-  if (won.ok() || !stored.ok() || failed_with(won, Errc::kFull))
+  if (won.ok() || failed_with(won, Errc::kFull))
     LH_TRY(free_unused(*catalog_records_, shadow.history, set_.id));
   LH_TRY(won);
   return {};

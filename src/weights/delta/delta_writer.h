@@ -18,6 +18,7 @@ class DeltaWriter final : public StreamWriter {
 
   Result<std::string> receipt() override;
   Result<> finish() override;
+  bool owes_base() const override { return owes_base_; }
 
  private:
   struct Encoded {
@@ -33,8 +34,11 @@ class DeltaWriter final : public StreamWriter {
   Result<bool> can_build_on(const Shadow& shadow) const;
   Result<> put_packs(uint64_t first, std::span<Encoded> groups);
   Result<> put_whole_shards(uint64_t first, std::span<const Encoded> groups);
-  // Makes this set's copy of each part its base in `history`.
-  Result<> put_shards(const Shadow& shadow, std::span<const uint64_t> parts, History& history);
+  std::vector<PutItem> items_of(const Shadow& shadow, std::span<const uint64_t> parts,
+                                std::vector<std::string>& keys) const;
+  // Makes this set's copy of the part its base in `history`.
+  void note_base(History& history, uint64_t part, uint8_t spare);
+  bool is_base_refused();
   Result<> store_base(Shadow& shadow);
 
   std::shared_ptr<Records> catalog_records_;
@@ -43,6 +47,7 @@ class DeltaWriter final : public StreamWriter {
   uint64_t old_size_ = 0;
   std::set<std::string> replaced_;  // The sets with copies of shards that this one stores anew.
   std::string receipt_;
+  bool owes_base_ = false;
 };
 
 }  // namespace leasehold::weights::delta

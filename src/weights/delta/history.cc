@@ -105,6 +105,16 @@ bool History::is_longer_than(uint64_t deltas, uint64_t bytes) const {
   return exceed(std::span(links).subspan(oldest_base(*this) + 1), deltas, bytes);
 }
 
+std::vector<uint64_t> History::parts_longer_than(uint64_t deltas, uint64_t bytes) const {
+  std::vector<uint64_t> parts;
+  for (size_t link = 0; exceed(std::span(links).subspan(link + 1), deltas, bytes); ++link) {
+    for (uint64_t part = 0; part < bases.size(); ++part) {
+      if (bases[part].link == link) parts.push_back(part);
+    }
+  }
+  return parts;
+}
+
 void History::trim(uint64_t deltas, uint64_t bytes) {
   size_t first = last();
   for (const Base& base : bases) first = std::min<size_t>(first, base.since);

@@ -49,6 +49,8 @@ struct History {
 
   // Whether such a reader would apply over `deltas` packs, or those have over `bytes` in all.
   bool is_longer_than(uint64_t deltas, uint64_t bytes) const;
+  // The shards of which that is true, beginning with those whose base is oldest.
+  std::vector<uint64_t> parts_longer_than(uint64_t deltas, uint64_t bytes) const;
   // Forgets the oldest links that only late readers need, down to those limits.
   void trim(uint64_t deltas, uint64_t bytes);
 

@@ -38,6 +38,8 @@ class ShadowKeeper {
 
   // A hash of the id of the last set whose writer left nothing to tidy. A draft takes it.
   std::atomic<uint64_t> finished{0};
+  // Tells a writer that is storing a new base to make do with what it has stored.
+  std::atomic<bool> is_wanted{false};
 
  private:
   std::atomic<Shadow*> kept_{nullptr};
