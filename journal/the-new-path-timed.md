@@ -51,7 +51,7 @@ Most of the gap in CPU is on the servers' side: about 190 µs against 100.
 
 ## Against the baseline
 
-`a63d8f8` took turns with "Format hand_over.cc", which acknowledges each put at once. These are closed loops, and nothing was wrong, failed or lost.
+`a63d8f8` took turns with "Format hand_over.cc", which acknowledges each put at once. These are closed loops. The new path had nothing wrong, failed or lost. That was not recorded for `a63d8f8`.
 
 ```sh
 bench/peers/compare.sh cluster --gib 30 --only leasehold,memcached --groups 1 --variants reads --older "BASELINE=--fetch-threads 1" --print-only
