@@ -30,6 +30,7 @@ constexpr uint64_t kTypicalObject = 32 * kKiB;
 // Each MADV_COLLAPSE waits until every core of the machine has run a task for it, however long its
 // range is. With a call for each huge page, a few busy cores held up a small node for seconds.
 constexpr uint64_t kArenaStep = 32 * kHugePage;
+constexpr uint64_t kWorthHugePages = 512 * kHugePage;
 constexpr uint64_t kTableStep = 16 * kKiB;
 constexpr uint64_t kNotesStep = kMiB;
 constexpr uint32_t kWiped = UINT32_MAX;  // In Header::formatted, for whoever has the file open.
@@ -266,12 +267,13 @@ Result<> Segment::reserve_fixed_parts() {
 
   std::atomic<uint64_t> next{0};
   std::atomic<bool> failed{false};
+  std::atomic<uint64_t> refused{0};
   std::vector<std::jthread> threads(
       std::min<uint64_t>(Limits().cores(), divide_up(size, 256 * kMiB)));
   const auto work = [&](size_t thread) {
     if (threads.size() > 1) keep_to_share_of_cores(thread, threads.size());
     for (uint64_t offset = 0; !failed && (offset = next.fetch_add(kArenaStep)) < size;) {
-      if (!reserve_huge(offset, std::min(kArenaStep, size - offset))) failed = true;
+      if (!reserve_huge(offset, std::min(kArenaStep, size - offset), &refused)) failed = true;
     }
   };
   for (size_t i = 0; i < threads.size(); ++i) threads[i] = std::jthread(work, i);
@@ -279,6 +281,13 @@ Result<> Segment::reserve_fixed_parts() {
   if (failed)
     return fail(Errc::kFull, "its file system filled up while {} was being reserved",
                 format_size(size));
+  if (refused >= kWorthHugePages) {
+    spdlog::warn(
+        "up to {} of the segment has no huge pages, so each local client may need {} of page "
+        "tables; they take Linux 6.1, unfragmented memory, and transparent_hugepage/shmem_enabled "
+        "other than deny",
+        format_size(refused), format_size(refused / kPageSize * sizeof(uint64_t)));
+  }
   return {};
 }
 
@@ -303,10 +312,12 @@ void Segment::reserve_typical_tables() {
 
 // Huge pages make the first write six times faster, and spare every reader its page faults and most
 // of its page tables. Where the kernel has none to give, the small pages are reserved all the same.
-bool Segment::reserve_huge(uint64_t offset, uint64_t length) {
+bool Segment::reserve_huge(uint64_t offset, uint64_t length, std::atomic<uint64_t>* refused) {
   uint64_t seeded = 0;  // The kernel collapses only what has a page already.
   while (seeded < length && allocate(offset + seeded, kPageSize)) seeded += kHugePage;
-  madvise(base() + offset, std::min(seeded, length), kMadviseCollapse);
+  if (madvise(base() + offset, std::min(seeded, length), kMadviseCollapse) != 0 &&
+      refused != nullptr)
+    *refused += length;
   if (!allocate(offset, length)) return false;
   madvise(base() + offset, length, MADV_POPULATE_WRITE);
   return true;

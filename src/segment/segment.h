@@ -53,7 +53,7 @@ class Segment final : public Memory {
   Result<> reserve_fixed_parts();
   void reserve_typical_tables();
   bool allocate(uint64_t offset, uint64_t length);
-  bool reserve_huge(uint64_t offset, uint64_t length);
+  bool reserve_huge(uint64_t offset, uint64_t length, std::atomic<uint64_t>* refused = nullptr);
   void come_alive();
 
   std::string path_;
