@@ -74,6 +74,7 @@ void WriteLog::take_back(PartitionId partition, uint64_t id, Object object) {
 }
 
 void WriteLog::clear() {
+  chains_ = {};
   change([&] {
     for (Entry& entry : used()) entry.tag = 0;
     state_.log_next = sum_ = 0;
@@ -95,13 +96,35 @@ std::vector<Version> WriteLog::own_ids(PartitionId partition) const {
   return versions;
 }
 
-// Newest first, since that is where a match usually is.
+void WriteLog::link_entries(uint64_t after, uint64_t last) const {
+  constexpr size_t kEntriesInAChain = 16;
+  const size_t size = entries_.size();
+  chains_.newest.resize(size / kEntriesInAChain + 1);
+  chains_.steps.resize(size);
+  for (uint64_t number = std::max(after, chains_.linked) + 1; number <= last; ++number) {
+    const size_t place = (number - 1) % size;
+    uint64_t& newest = chains_.newest_like(entries_[place].tag.load(std::memory_order_relaxed));
+    chains_.steps[place] = std::min<uint64_t>(number - std::exchange(newest, number), size);
+  }
+  chains_.linked = last;
+}
+
+// A put that is taken back is among the last few, and so builds no index.
 WriteLog::Entry* WriteLog::search(uint64_t tag) const {
-  const uint64_t written = state_.log_next.load(std::memory_order_relaxed);
-  size_t i = written % entries_.size();
-  for (uint64_t left = std::min<uint64_t>(written, entries_.size()); left > 0; --left) {
-    i = (i == 0 ? entries_.size() : i) - 1;
-    if (entries_[i].tag.load(std::memory_order_relaxed) == tag) return &entries_[i];
+  constexpr uint64_t kLastFew = 256;
+  const size_t size = entries_.size();
+  const uint64_t last = state_.log_next.load(std::memory_order_relaxed);
+  const uint64_t passed = last - std::min<uint64_t>(last, size);
+  for (uint64_t number = last; last - number < kLastFew; --number) {
+    if (number == passed) return nullptr;
+    Entry& entry = entries_[(number - 1) % size];
+    if (entry.tag.load(std::memory_order_relaxed) == tag) return &entry;
+  }
+  link_entries(passed, last);
+  for (uint64_t number = chains_.newest_like(tag); number > passed;) {
+    const size_t place = (number - 1) % size;
+    if (entries_[place].tag.load(std::memory_order_relaxed) == tag) return &entries_[place];
+    number -= chains_.steps[place];
   }
   return nullptr;
 }

@@ -1,5 +1,5 @@
 // The identities of a shard's recent writes, in a ring in the segment, so that a retry takes effect
-// once even across a restart. Only retries search it.
+// once even across a restart. Only retries search it, so they build its index.
 //
 // Invariant: every write to a partition with a version above its horizon is in the ring.
 #pragma once
@@ -49,7 +49,20 @@ class WriteLog {
   static uint64_t tag_of(PartitionId partition, uint64_t id) {
     return id * kPartitions + partition;
   }
+  // Chains of the entries whose tags hash alike, newest first. Entries are numbered from 1 as they
+  // are added, so one that the ring has passed ends its chain, and nothing is ever unlinked.
+  struct Chains {
+    uint64_t& newest_like(uint64_t tag) {
+      return newest[(tag * 0x9e3779b97f4a7c15 >> 32) * newest.size() >> 32];
+    }
+
+    uint64_t linked = 0;  // Up to this entry.
+    std::vector<uint64_t> newest;
+    std::vector<uint32_t> steps;  // For each place in the ring, how far back the next entry is.
+  };
+
   Entry* search(uint64_t tag) const;
+  void link_entries(uint64_t after, uint64_t last) const;
   static uint32_t sum_of(uint64_t tag, Version version) {
     return tag == 0 ? 0 : Check::sum(0, tag, version);
   }
@@ -71,6 +84,7 @@ class WriteLog {
   std::span<Entry> entries_;
   const Entry* likely_next_ = nullptr;
   uint32_t sum_ = 0;  // The exclusive or of those of the entries that are in use.
+  mutable Chains chains_;
 };
 
 }  // namespace leasehold::store
