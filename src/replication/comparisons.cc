@@ -10,7 +10,7 @@ namespace {
 
 using store::Object;
 
-constexpr size_t kPage = 1024;
+constexpr size_t kPage = 4096;
 // Where the receiver has far more than the sender, it leaves the rest to be asked key by key.
 constexpr size_t kMaxScanned = 4 * kPage;
 
@@ -78,7 +78,7 @@ std::optional<std::string> answer_comparison(const Locked& at, const wire::Compa
   std::vector<Object> entries;
   for (uint64_t from = request.from;
        from < std::min(request.to, kEndPosition) && entries.size() < kMaxScanned;)
-    from = at.shard.scan(at.id, from, kPage / 8, entries);
+    from = at.shard.scan(at.id, from, kPage / 16, entries);
   absl::flat_hash_set<uint64_t> held(entries.size());
   for (const Object entry : entries) {
     if (is_comparable(at, entry)) held.insert(fingerprint(entry));
