@@ -32,6 +32,10 @@ Field keyword(const char* kind, std::string& to) {
   return {kind, to, [&to](const std::string& value) { to = absl::AsciiStrToLower(value); }};
 }
 
+Field size(std::optional<uint64_t>& to) {
+  return {"SIZE", "", [&to](const std::string& value) { to = must(parse_size(value)); }};
+}
+
 Field size(uint64_t& to) {
   return {"SIZE", to == 0 ? "" : format_size(to),
           [&to](const std::string& value) { to = must(parse_size(value)); }};
@@ -203,7 +207,8 @@ std::vector<Setting> describe(Settings& settings) {
       {"host", kPerNode, text("NAME", cluster.host), "The failure domain. Default: the host name"},
       {"rack", kPerNode, text("NAME", cluster.rack),
        "Copies go to different racks, once every node names its own"},
-      {"repair-rate", kShared, size(node.repair_rate), "Bytes a second that repair may send"},
+      {"repair-rate", kShared, size(node.repair_rate),
+       "Bytes a second that repair may send. Default: 512MiB, and up to 8GiB while idle"},
       {"rejoin-wait", kShared, time(cluster.rejoin_wait),
        "How long repair waits for this node to return. Default: 75s, or 5s with no segment"},
       {"suspect-after", kShared, time(cluster.suspect_after),

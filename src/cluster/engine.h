@@ -19,7 +19,7 @@ struct EngineOptions {
   std::optional<Duration> lone_origin;  // See Replica.
   lease::TokenSigner::Secret token_secret{};
   Duration stall_timeout = 10s;
-  uint64_t repair_rate = 512 * kMiB;
+  std::optional<uint64_t> repair_rate;
   uint64_t piece_size = kMiB;   // A larger value with reserved room is passed on as it arrives.
   double checkpoint_at = 0.25;  // See Replica::tombstone_load().
 };

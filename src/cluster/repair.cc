@@ -26,9 +26,30 @@ void scan_page(const Locked& at) {
   }
 }
 
+uint64_t cost_of_all_served(store::Store& store) {
+  uint64_t cost = 0;
+  store::Guard guard(store);
+  for (uint32_t number = 0; number < store::kShards; ++number) {
+    const auto& counters = guard.lock(number).counters();
+    cost += (counters[store::kPuts] + counters[store::kGrants]) * replication::repair_cost(0) +
+            counters[store::kPutBytes];
+  }
+  return cost;
+}
+
 }  // namespace
 
-void Repair::refill(Duration elapsed) {
+void Repair::set_pace(Duration elapsed, Replica& replica) {
+  const bool held_back = allowance_ < 0;
+  if (!held_back && rate_ == RepairPace::kLeast) return served_.reset();
+  const uint64_t served = cost_of_all_served(replica.store());
+  if (served_)
+    rate_ = pace_.after({elapsed, held_back, replica.repair_bytes_in_flight, served - *served_});
+  served_ = served;
+}
+
+void Repair::refill(Duration elapsed, Replica& replica) {
+  if (paced_) set_pace(elapsed, replica);
   const double earned = rate_ * std::chrono::duration<double>(elapsed).count();
   for (double* allowance : {&allowance_, &allowance_of_merges_})
     *allowance = std::min(*allowance + earned, rate_ * kBurstSeconds);

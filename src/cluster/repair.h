@@ -5,26 +5,34 @@
 // are out of date. The copy before it then compares the other way, and sends what the joiner lacks.
 #pragma once
 
+#include "cluster/repair_pace.h"
 #include "cluster/types.h"
 
 namespace leasehold::cluster {
 
 class Repair {
  public:
-  explicit Repair(uint64_t bytes_per_second) : rate_(static_cast<double>(bytes_per_second)) {}
+  // With no rate, it keeps to a RepairPace.
+  explicit Repair(std::optional<uint64_t> bytes_per_second)
+      : paced_(!bytes_per_second),
+        rate_(bytes_per_second ? static_cast<double>(*bytes_per_second) : RepairPace::kLeast) {}
 
-  // Call once in each round, before step().
-  void refill(Duration elapsed);
+  // Call once in each round, before step(), with no shard locked.
+  void refill(Duration elapsed, Replica& replica);
   // Sends a few keys, and says whether it would send more in this round.
   bool step(const Locked& at);
   static bool finished(const Locked& at);
 
  private:
+  void set_pace(Duration elapsed, Replica& replica);
   bool may_send(const Locked& at) const;
   void spend(const Locked& at, double bytes);
   bool check(const Locked& at);
   bool compare(const Locked& at, const std::shared_ptr<Peer>& peer);
 
+  bool paced_;
+  RepairPace pace_;
+  std::optional<uint64_t> served_;  // Up to the last round, if it was counted then.
   double rate_;
   double allowance_ = 0;
   double allowance_of_merges_ = 0;

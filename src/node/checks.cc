@@ -59,7 +59,7 @@ Result<> check(const NodeOptions& options) {
   if (options.threads > kMaxThreads || options.fetch_threads > kMaxThreads) {
     return fail(kInvalid, "--threads and --fetch-threads are at most {}", kMaxThreads);
   }
-  if (options.stall_timeout <= 0s || options.repair_rate == 0 || options.max_connections == 0) {
+  if (options.stall_timeout <= 0s || options.repair_rate == 0U || options.max_connections == 0) {
     return fail(kInvalid,
                 "--stall-timeout, --repair-rate and --max-connections must be above zero");
   }

@@ -28,8 +28,8 @@ struct NodeOptions {
   unsigned threads = 0;      // The defaults follow the number of cores.
   unsigned fetch_threads = 0;
   unsigned max_connections = 65536;
-  Duration stall_timeout = 10s;       // How long a silent writer may hold room.
-  uint64_t repair_rate = 512 * kMiB;  // Bytes a second that repair may send.
+  Duration stall_timeout = 10s;         // How long a silent writer may hold room.
+  std::optional<uint64_t> repair_rate;  // Bytes a second. If empty, it follows the load.
   control::ClusterOptions cluster;
 };
 
