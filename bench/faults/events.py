@@ -148,6 +148,29 @@ def _lose_when_full(scene: Scene) -> str:
     return f"{cluster.view()['copies_missing']:,} copies reported missing, a drain is {drain}"
 
 
+def _repair(scene: Scene) -> str:
+    """The calm time lies between the failover and the end of `--rejoin-wait`."""
+    cluster = scene.cluster
+    end_all([cluster.nodes.pop()])
+    time.sleep(1.5)
+    with repeating(scene.probe.put) as calm:
+        time.sleep(2)
+    before = cluster.stats()
+    sent = sum(each["repair_objects"] for each in before)
+    wait_until("repair to begin", lambda: cluster.total("repair_objects") > sent)
+    began = time.monotonic()
+    with repeating(scene.probe.put) as puts:
+        wait_until("repair to end", lambda: cluster.view()["copies_missing"] == 0, 300)
+    took = time.monotonic() - began
+    pairs = zip(before, cluster.stats(), strict=True)
+    gb = [(new["repair_bytes"] - old["repair_bytes"]) / 1e9 for old, new in pairs]
+    return (
+        f"{cluster.total('repair_objects') - sent:,} objects of {sum(gb):.1f} GB in {took:.1f} s, "
+        f"{max(gb) / sum(gb):.0%} from one node; put p99 {_ms(calm.quantile(0.99))} before and "
+        f"{_ms(puts.quantile(0.99))} meanwhile, {calm.failed + puts.failed} failed"
+    )
+
+
 def _stall(scene: Scene) -> str:
     node, probe = scene.cluster.node(), scene.probe
     with repeating(probe.get_batch, threads=1, pause=0) as before:
@@ -298,11 +321,42 @@ def _list_a_prefix(scene: Scene) -> str:
     return f"scan {scan_time}, remove_prefix {remove_time}"
 
 
+def _rejoin_and_clear(scene: Scene) -> str:
+    cluster, node = scene.cluster, scene.cluster.node()
+    client, calls = cluster.client(timeout=300), Calls()
+
+    def scan() -> None:
+        assert len(list(client.scan("probe/"))) == len(scene.probe.keys)
+
+    def rejoin() -> None:
+        node.start()
+        cluster.wait_until_whole()
+
+    end_all([node], signal.SIGTERM)
+    calls.time(rejoin)
+    cluster.wait_until_still()
+    end_all([node])
+    time.sleep(2)
+    calls.time(scan)
+    rejoin()
+    cluster.wait_until_still()
+    removed: list[int] = []
+    calls.time(lambda: removed.append(client.remove_prefix("kept/")))
+    whole, listed, cleared = calls.times
+    return (
+        f"whole {whole:.1f} s after a restart, first listing with a node down {listed:.1f} s, "
+        f"remove_prefix of {sum(removed):,} keys {cleared:.1f} s, {calls.failed} failed"
+    )
+
+
 def _beside(others: int) -> Event:
     return Event(_list_a_prefix, 5, Shape(small_objects=others // 2))
 
 
 _SIX = Shape(nodes=6)
+_PAIRS = Shape(6, kept=0.6, flags="--rejoin-wait 5s")
+_PAIRS_OF_SMALL = Shape(6, small_objects=2_000_000, flags="--rejoin-wait 5s")
+_IDLE = 0.002
 
 EVENTS = {
     "none": Event(_slowest_calls(lambda _: time.sleep(3)), 5),
@@ -327,6 +381,12 @@ EVENTS = {
     ),
     "lose-when-full": Event(
         _lose_when_full, 12, Shape(6, kept=0.88, flags="--rejoin-wait 1s"), spoils=True
+    ),
+    "repair-idle": Event(_repair, 12, _PAIRS, _IDLE, spoils=True),
+    "repair-busy": Event(_repair, 15, _PAIRS, 0.2, spoils=True),
+    "repair-small": Event(_repair, 12, _PAIRS_OF_SMALL, _IDLE, spoils=True),
+    "rejoin-and-clear": Event(
+        _rejoin_and_clear, 5, Shape(3, small_objects=5_000_000), _IDLE, spoils=True
     ),
     "lose-without-etcd": Event(_lose_without_etcd, 10, _SIX, spoils=True),
     "replace-two": Event(_replace_two, 10, _SIX, spoils=True),
