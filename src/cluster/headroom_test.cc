@@ -12,7 +12,19 @@ class Headroom : public OneNode {
     map->partitions[key_.partition() ^ 1] = {.term = map->epoch, .chain = std::move(chain)};
     map->members[0].untried = true;
     engine_.adopt(map);
-    return engine_.replica.headroom() > 0;
+    return is_kept_in(key_.partition() ^ 1);
+  }
+  bool is_kept_in(PartitionId id) {
+    Context here = context();
+    return engine_.replica.headroom(engine_.replica.lock(here, id).role()) > 0;
+  }
+  // It is back on its segment, and joins a partition that has those old copies.
+  bool is_kept_on_return(Fallback fallback) {
+    adopt({.term = term_ + 9,
+           .chain = {in_sync(1), joining(0, term_ + 9)},
+           .fallback = std::move(fallback)},
+          2);
+    return is_kept_in(key_.partition());
   }
 };
 
@@ -29,6 +41,14 @@ TEST_F(Headroom, ANewNodeKeepsItFromMovesThatFollowItsRepair) {
 
 TEST_F(Headroom, ANodeThatIsOnlyMovedToMayFillUp) {
   EXPECT_FALSE(is_kept_beside({in_sync(1), in_sync(2), joining(0, 1)}));
+}
+
+TEST_F(Headroom, ANodeThatReturnsMayFillUpOnlyWithWhatWasItsOwn) {
+  EXPECT_FALSE(is_kept_on_return({.margin = 1, .old_copies = {{0, 1}}}));
+  EXPECT_FALSE(is_kept_on_return({.margin = 1, .old_copies = {{0, 5}, {2, 7}}}));
+  EXPECT_TRUE(is_kept_on_return({.margin = 1, .old_copies = {{2, 1}}}));
+  EXPECT_TRUE(is_kept_on_return({.margin = 1, .old_copies = {{2, 1}, {0, 5}}}));
+  EXPECT_TRUE(is_kept_on_return({.margin = 0, .old_copies = {{0, 5}}}));
 }
 
 }  // namespace

@@ -241,11 +241,12 @@ uint64_t Replica::kept_bytes() const {
 // Past the ceiling, room that is merely free is what puts go on in. Repair may have only what
 // waiting writers would have taken.
 bool Replica::has_room_for_fill(const Locked& at, const Operation& fill) {
-  if (catching_up_) return true;
+  const uint64_t spare = headroom(at.role());
+  if (spare == 0) return true;
   if (at.shard.kept_share_of_table() >= kRepairCeiling) return false;
-  if (kept_bytes() + fill.size + headroom() <= store_.capacity()) return true;
-  if (fill.room_was_set_aside && repair_room_.beyond(headroom()) > 0) return true;
-  repair_room_.ask(fill.size, headroom());
+  if (kept_bytes() + fill.size + spare <= store_.capacity()) return true;
+  if (fill.room_was_set_aside && repair_room_.beyond(spare) > 0) return true;
+  repair_room_.ask(fill.size, spare);
   return false;
 }
 

@@ -137,9 +137,11 @@ class Replica {
   bool has_room_for_fill(const Locked& at, const Operation& fill);
   // What a fill must leave to puts. A node that is taking its own share back may need all its room,
   // as it did before.
-  uint64_t headroom() const {
+  uint64_t headroom(const Role& role) const {
     const auto memory = static_cast<double>(store_.capacity());
-    return catching_up_ ? 0 : static_cast<uint64_t>((1 - kRepairCeiling) * memory);
+    return catching_up_ && !role.replaces_lost_copy
+               ? 0
+               : static_cast<uint64_t>((1 - kRepairCeiling) * memory);
   }
   RepairRoom& repair_room() { return repair_room_; }
   void advance_ticks();

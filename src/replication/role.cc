@@ -76,6 +76,23 @@ bool awaits_old_copy(const PartitionMap& map, const Partition& partition) {
   });
 }
 
+// The holders from when the partition was last whole are those that came first.
+bool replaces_lost_copy(const PartitionMap& map, const Partition& partition, const Copy& joiner) {
+  const Fallback& fallback = partition.fallback;
+  const auto is_filled = [](const Copy& copy) { return copy.state != CopyState::kJoining; };
+  if (map.members[joiner.member].untried || are_enough(map, partition, is_filled) ||
+      std::ranges::count(fallback.heirs, joiner.member) > 0)
+    return false;
+  const OldCopy* own = fallback.find(joiner.member);
+  if (own == nullptr || !own->has_claim()) return true;
+  int earlier = map.copies - 1 - fallback.margin;  // Those that have been written off.
+  for (const OldCopy& old : fallback.old_copies)
+    earlier += old.has_claim() && old.since < own->since;
+  for (const Copy& copy : partition.chain)
+    earlier += is_filled(copy) && fallback.find(copy.member) == nullptr && copy.since < own->since;
+  return earlier >= map.copies;
+}
+
 void add_holders(Role& role, const Partition& partition, uint16_t self, Peers peers) {
   const auto add = [&](const auto& copies) {
     for (const auto& copy : copies) {
@@ -115,6 +132,7 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self, Peers peers
     if (chain[place].member != self) continue;
     LH_CHECK(role.holding == Holding::kNothing);
     add_chain(role, map, partition, place, peers);
+    role.replaces_lost_copy = role.joining() && replaces_lost_copy(map, partition, chain[place]);
   }
   if (const OldCopy* old = fallback.find(self)) {
     LH_CHECK(role.holding == Holding::kNothing || role.joining());

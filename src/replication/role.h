@@ -56,6 +56,7 @@ struct Role {
   bool records_misses = false;
   // An old copy is back and being checked, or no node has begun to take its place.
   bool awaits_old_copy = false;
+  bool replaces_lost_copy = false;  // On a node that has its own to hold as well.
   Layers layers;
   Term merging = 0;  // For these two, see Fallback.
   Term void_before = 0;

@@ -129,7 +129,8 @@ Verdict apply_put(const Locked& at, Upload& upload, Pending& pending) {
   if (upload.must_reserve) return Status::kReserveFirst;
   if (!upload.room) {
     if (may_have_been_stored(op) && !is_evictable(op.retention))
-      at.replica.repair_room().ask(op.size, op.origin == Origin::kFill ? at.replica.headroom() : 0);
+      at.replica.repair_room().ask(op.size,
+                                   op.origin == Origin::kFill ? at.replica.headroom(at.role()) : 0);
     return without_room(at, pending);
   }
   if (op.damaged) upload.chunker.spoil();

@@ -3,8 +3,6 @@ on. The rest are restarted in turn, on their segments. Each is then filled to 10
 repair, and every put is `Full`. --control: none is restarted.
 """
 
-# marks: open, racing
-
 import time
 
 from tests.bugs import rig
