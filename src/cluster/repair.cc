@@ -12,6 +12,8 @@ using replication::RepairJob;
 
 constexpr size_t kPage = 32;
 constexpr double kBurstSeconds = 0.04;
+constexpr double kTurnSeconds = 0.002;
+constexpr double kLeastTurn = kMiB;
 constexpr size_t kMaxChecks = 256;  // In flight for one partition.
 constexpr double kCheckCost = 512;
 constexpr double kComparisonCost = 32;  // For each value.
@@ -43,16 +45,36 @@ void Repair::set_pace(Duration elapsed, Replica& replica) {
   const bool held_back = allowance_ < 0;
   if (!held_back && rate_ == RepairPace::kLeast) return served_.reset();
   const uint64_t served = cost_of_all_served(replica.store());
-  if (served_)
-    rate_ = pace_.after({elapsed, held_back, replica.repair_bytes_in_flight, served - *served_});
+  const Duration in_use =
+      replica.repair_bytes_in_flight > 0
+          ? elapsed
+          : std::max(round_ended_, replica.repair_answered_at.load()) - round_began_;
+  if (served_) rate_ = pace_.after({elapsed, in_use, held_back, served - *served_});
   served_ = served;
 }
 
-void Repair::refill(Duration elapsed, Replica& replica) {
+void Repair::begin_round(Duration elapsed, Replica& replica) {
   if (paced_) set_pace(elapsed, replica);
+  round_began_ = replica.clock().now();
   const double earned = rate_ * std::chrono::duration<double>(elapsed).count();
   for (double* allowance : {&allowance_, &allowance_of_merges_})
     *allowance = std::min(*allowance + earned, rate_ * kBurstSeconds);
+}
+
+// Lets go of the lock between steps, so that clients come first.
+void Repair::take_turn(Replica& replica, Context& context, PartitionId id) {
+  left_of_turn_ = std::max(rate_ * kTurnSeconds, kLeastTurn);
+  while (step(replica.lock(context, id))) {
+    context.guard.unlock();
+    if (left_of_turn_ <= 0) return want_turns_.push_back(id);
+  }
+}
+
+void Repair::end_round(Replica& replica, Context& context) {
+  while (!want_turns_.empty()) {
+    for (const PartitionId id : std::exchange(want_turns_, {})) take_turn(replica, context, id);
+  }
+  round_ended_ = replica.clock().now();
 }
 
 // Keys are unavailable until a merge ends, so it does not wait for what fills have sent.
@@ -62,6 +84,7 @@ bool Repair::may_send(const Locked& at) const {
 
 void Repair::spend(const Locked& at, double bytes) {
   allowance_ -= bytes;
+  left_of_turn_ -= bytes;
   if (at.role().repairs == Origin::kRestore) allowance_of_merges_ -= bytes;
 }
 

@@ -17,14 +17,17 @@ class Repair {
       : paced_(!bytes_per_second),
         rate_(bytes_per_second ? static_cast<double>(*bytes_per_second) : RepairPace::kLeast) {}
 
-  // Call once in each round, before step(), with no shard locked.
-  void refill(Duration elapsed, Replica& replica);
-  // Sends a few keys, and says whether it would send more in this round.
-  bool step(const Locked& at);
+  // A round gives each partition a turn, and ends with more turns for those that have more to send.
+  // A turn is a small part of the round, so that no one receiver is held up by it, or holds it up.
+  void begin_round(Duration elapsed, Replica& replica);  // No shard may be locked.
+  void take_turn(Replica& replica, Context& context, PartitionId id);
+  void end_round(Replica& replica, Context& context);
   static bool finished(const Locked& at);
 
  private:
   void set_pace(Duration elapsed, Replica& replica);
+  // Sends a few keys, and says whether it would send more in this round.
+  bool step(const Locked& at);
   bool may_send(const Locked& at) const;
   void spend(const Locked& at, double bytes);
   bool check(const Locked& at);
@@ -33,7 +36,11 @@ class Repair {
   bool paced_;
   RepairPace pace_;
   std::optional<uint64_t> served_;  // Up to the last round, if it was counted then.
+  Time round_began_{0};
+  Time round_ended_{0};
+  std::vector<PartitionId> want_turns_;
   double rate_;
+  double left_of_turn_ = 0;
   double allowance_ = 0;
   double allowance_of_merges_ = 0;
 };

@@ -1,7 +1,8 @@
-// Chooses how fast repair sends, where the operator has not.
+// Chooses how fast repair sends, where the operator has not. Repair sends in rounds, and the rate
+// is such that each round's bytes have arrived after a set share of it. The rest of the time is
+// free, whatever the bottleneck is: the link, the sending thread or a receiver.
 //
-// Invariant: the rate is never below kLeast, so repair always ends. It rises only while clients ask
-// little of the node, and while each round's bytes have arrived by the next.
+// Invariant: the rate is never below kLeast, so repair always ends.
 #pragma once
 
 #include <algorithm>
@@ -15,13 +16,13 @@ class RepairPace {
  public:
   static constexpr double kLeast = 512.0 * kMiB;
   static constexpr double kMost = 8192.0 * kMiB;
-  static constexpr double kBusy = 32.0 * kMiB;  // Clients that ask so much a second leave kLeast.
+  static constexpr double kBusy = 32.0 * kMiB;  // Of other traffic, a second.
 
   struct Round {
     Duration length{0};
+    Duration in_use{0};      // Until all that repair had sent was answered.
     bool held_back = false;  // Repair would have sent more.
-    uint64_t in_flight = 0;  // At its end.
-    uint64_t served = 0;     // For clients, counted as repair's own operations are.
+    uint64_t served = 0;     // Other traffic, counted as repair's own operations are.
   };
 
   // Gives the bytes a second for the next round.
@@ -31,10 +32,10 @@ class RepairPace {
     const double seconds = std::chrono::duration<double>(round.length).count();
     load_ =
         (load_ * kMemorySeconds + static_cast<double>(round.served)) / (kMemorySeconds + seconds);
-    const bool keeps_up =
-        round.length < kLate && static_cast<double>(round.in_flight) <= rate_ * seconds / 2;
-    rate_ *= round.held_back && keeps_up ? 1.25 : 0.9;
-    return rate_ = std::max(kLeast, std::min(rate_, kMost * (1 - load_ / kBusy)));
+    const double share = load_ < kBusy ? 0.95 : 0.5;
+    const bool has_time = round.length < kLate && round.in_use < share * round.length;
+    rate_ = round.held_back && has_time ? rate_ * 1.125 : rate_ / 1.125;
+    return rate_ = std::clamp(rate_, kLeast, kMost);
   }
 
  private:

@@ -5,23 +5,23 @@
 namespace leasehold::cluster {
 namespace {
 
-constexpr double kRounds = 50;  // In a second.
-
-struct Second {
+struct PacedSecond {
   double arrived = 0;
   double most_in_flight = 0;
 };
 
 // The second of two seconds. Both arguments are bytes a second.
-Second send(RepairPace& pace, double link, double served) {
-  Second last;
+PacedSecond send_paced(RepairPace& pace, double link, double served) {
+  constexpr int kRounds = 50;
+  PacedSecond last;
   double in_flight = 0;
+  Duration in_use{0};
   for (int round = 0; round < 2 * kRounds; ++round) {
     if (round == kRounds) last = {};
-    in_flight += pace.after({20ms, true, static_cast<uint64_t>(in_flight),
-                             static_cast<uint64_t>(served / kRounds)}) /
-                 kRounds;
+    in_flight +=
+        pace.after({20ms, in_use, true, static_cast<uint64_t>(served / kRounds)}) / kRounds;
     const double arrived = std::min(in_flight, link / kRounds);
+    in_use = std::chrono::duration_cast<Duration>(arrived / link * 1s);
     last = {last.arrived + arrived, std::max(last.most_in_flight, in_flight)};
     in_flight -= arrived;
   }
@@ -31,23 +31,28 @@ Second send(RepairPace& pace, double link, double served) {
 TEST(RepairPace, FillsAnIdleLinkAndQueuesLittle) {
   for (const double link : {1.25e9, 3e9, 6e9}) {
     RepairPace pace;
-    const Second second = send(pace, link, 0);
-    EXPECT_GT(second.arrived, 0.9 * link);
-    EXPECT_LT(second.most_in_flight, 0.06 * link);
+    const PacedSecond second = send_paced(pace, link, 0);
+    EXPECT_GT(second.arrived, 0.88 * link);
+    EXPECT_LT(second.most_in_flight, 0.025 * link);
   }
 }
 
-TEST(RepairPace, YieldsToClientsButNeverStops) {
+TEST(RepairPace, LeavesHalfOfTheLinkToClients) {
   RepairPace pace;
-  send(pace, 6e9, 0);
-  EXPECT_NEAR(send(pace, 6e9, 2 * RepairPace::kBusy).arrived, RepairPace::kLeast, 1);
-  EXPECT_GT(send(pace, 6e9, 0).arrived, 5e9);
+  send_paced(pace, 6e9, 0);
+  EXPECT_NEAR(send_paced(pace, 6e9, 2 * RepairPace::kBusy).arrived, 3e9, 0.2e9);
+  EXPECT_GT(send_paced(pace, 6e9, 0).arrived, 5e9);
+}
+
+TEST(RepairPace, NeverStops) {
+  RepairPace pace;
+  EXPECT_NEAR(send_paced(pace, 0.6e9, 2 * RepairPace::kBusy).arrived, RepairPace::kLeast, 1);
 }
 
 TEST(RepairPace, DoesNotRiseWhileRepairIsIdleOrTimersAreLate) {
   RepairPace pace;
-  EXPECT_EQ(pace.after({20ms, false}), RepairPace::kLeast);
-  EXPECT_EQ(pace.after({100ms, true}), RepairPace::kLeast);
+  EXPECT_EQ(pace.after({20ms, 0ms, false}), RepairPace::kLeast);
+  EXPECT_EQ(pace.after({100ms, 0ms, true}), RepairPace::kLeast);
 }
 
 }  // namespace

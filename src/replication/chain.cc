@@ -159,7 +159,8 @@ void settle(const Locked& at, Entry entry, Status status, std::string_view why =
   Pending pending = std::move(*entry);
   spares.splice(spares.begin(), at.partition.pending, entry);
   if (spares.size() > kMostSpares) spares.pop_back();
-  if (pending.repair) at.replica.repair_bytes_in_flight -= repair_cost(pending.op.size);
+  if (pending.repair && (at.replica.repair_bytes_in_flight -= repair_cost(pending.op.size)) == 0)
+    at.replica.repair_answered_at = at.replica.clock().now();
   // A remove found the key if any copy had it, and a put has a copy too few if any copy lacks it.
   if (took_effect(status) && pending.result != Status::kAbsent && status != Status::kNoCopy)
     status = pending.result;
