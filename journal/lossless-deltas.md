@@ -54,7 +54,7 @@ Each shard already had a base of its own, so a seal of some shards needed no new
 proceed in less room than a set. The thread also stops if another publisher refuses its seal, or the set is removed.
 
 On those 16 hosts with 64 MiB, sharing three Zen 5 cores, the longest of 27 steps held the trainer for 0.65 s. The five that stopped a base took 0.43 to 0.65 s, **for their samplers
-too**, and the rest 0.11 to 0.28. That is the price of steps shorter than a pass. The 6.7 s is from an earlier run, on four cores.
+too**, and the rest 0.11 to 0.28. That is the price of steps shorter than a pass: with `--training 7`, all of 11 steps held it for 0.13 to 0.26 s. The 6.7 s is from an earlier run, on four cores.
 
 ## Many tensors
 
