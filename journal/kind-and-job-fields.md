@@ -10,4 +10,4 @@
 
 Only the last was built. The first version left the job out of the seal's sum, which its test showed.
 
-**Not done.** Requests still say the kind by the key's form, and one function turns that into the field. No caller passes a job yet, and repair does not carry one.
+**Not done.** Requests still say the kind by the key's form, and one function turns that into the field. The job's field was never used, and [went again](job-limits.md).

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "leasehold/jobs.h"
 #include "leasehold/lease.h"
 #include "leasehold/queue.h"
 #include "leasehold/result.h"
@@ -173,6 +174,12 @@ class Client {
 
   // A handle to the work queue of that name. It sends nothing.
   Result<Queue> queue(std::string_view name, const QueueOptions& options = {}) const;
+
+  // Creates a job or changes its settings, and gives its secret.
+  Result<std::string> create_job(std::string_view prefix, const JobOptions& options) const;
+  Result<std::vector<JobInfo>> jobs() const;
+  // Removes its objects too, and says whether it existed.
+  Result<bool> remove_job(std::string_view prefix) const;
 
   // One entry for each member. That of a node which is down has "up": false.
   Result<std::vector<NodeStats>> stats() const;

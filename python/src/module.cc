@@ -28,6 +28,7 @@ NB_MODULE(_native, module) {
   bind_lease(module);
   ClientClass client = bind_client(module);
   bind_gets(client);
+  bind_jobs(client);
   bind_queue(module, client);
   bind_reads(client);
   bind_weights(module);

@@ -90,6 +90,10 @@ void weights_publish(const Session& session, const WeightsArgs& args);
 void weights_fetch(const Session& session, const WeightsArgs& args);
 void weights_remove(const Session& session, const WeightsArgs& args);
 
+void job_create(const Session& session, const std::string& prefix, const JobOptions& options);
+void job_list(const Session& session, bool as_json);
+void job_remove(const Session& session, const std::string& prefix);
+
 void show_stats(const Session& session, bool json);
 void show_transports(const Session& session);
 // `frames` is 0 for no end.

@@ -343,6 +343,33 @@ void add_weights(CLI::App& app) {
   add("rm", "Remove them", weights_remove);
 }
 
+void add_job(CLI::App& app) {
+  auto& prefix = lasting<std::string>();
+  auto& options = lasting<JobOptions>();
+  CLI::App& job = *app.add_subcommand("job", "Give a prefix a limit and a secret of its own");
+  job.require_subcommand(1);
+  auto& create =
+      lasting<ClientCommand>(job, "create", "Create or change one, and print its secret");
+  auto& list = lasting<ClientCommand>(job, "ls", "Show each one's limit and usage");
+  auto& remove = lasting<ClientCommand>(job, "rm", "Remove one, with all of its objects");
+  for (ClientCommand* each : {&create, &remove}) {
+    each->command.add_option("prefix", prefix, "Of its keys, such as job7/")->required();
+    each->takes_keys();
+  }
+  add_size(create.command, "--limit", options.limit, "Each object's bytes count once")->required();
+  CLI::Option* idle_ttl = add_time(create.command, "--idle-ttl", options.idle_ttl,
+                                   "Remove it once it has had no client for this long");
+  create.command.add_flag("--shared-memory", options.shared_memory,
+                          "Its clients may map a node's memory, and so read all of it");
+  create.on_run([&, idle_ttl](const Session& session) {
+    if (*idle_ttl && options.idle_ttl == 0s) quit(Exit::kInvalid, "--idle-ttl must be above zero");
+    job_create(session, create.key(prefix), options);
+  });
+  CLI::Option* json = add_switch(list.command, "--json", "As a JSON object");
+  list.on_run([json](const Session& session) { job_list(session, json->count() > 0); });
+  remove.on_run([&](const Session& session) { job_remove(session, remove.key(prefix)); });
+}
+
 void add_stat(CLI::App& app) {
   auto& client = lasting<ClientCommand>(app, "stat", "Show nodes, their memory, and repair");
   CLI::Option* json =
@@ -416,8 +443,8 @@ int run(int argc, char** argv) {
   app.require_subcommand(0, 1);
   app.get_formatter()->column_width(34);
   for (const auto add : {add_init, add_serve, add_up, add_put, add_get, add_exists, add_rm, add_ls,
-                         add_queue, add_weights, add_stat, add_transports, add_top, add_drain,
-                         add_forget, add_recover, add_stop, add_wipe}) {
+                         add_queue, add_weights, add_job, add_stat, add_transports, add_top,
+                         add_drain, add_forget, add_recover, add_stop, add_wipe}) {
     add(app);
   }
   // Declaring the workloads means parsing their files, which takes longer than a whole small get.

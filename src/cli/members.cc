@@ -52,6 +52,17 @@ void repeat_drain(const Session& session, const std::string& id) {
   quit(sent.error());
 }
 
+// Those that hold the most.
+std::string jobs_part(const Client& client, const json& nodes) {
+  constexpr size_t kJobsShown = 12;
+  const auto has_jobs = [](const json& node) { return !node.value("jobs", json()).empty(); };
+  if (std::none_of(nodes.begin(), nodes.end(), has_jobs)) return "";
+  std::vector<JobInfo> jobs = must(client.jobs());
+  std::ranges::stable_sort(jobs, std::greater(), &JobInfo::used_bytes);
+  jobs.resize(std::min(jobs.size(), kJobsShown));
+  return "\n" + describe_jobs(jobs);
+}
+
 }  // namespace
 
 void show_stats(const Session& session, bool as_json) {
@@ -59,7 +70,8 @@ void show_stats(const Session& session, bool as_json) {
     const Progress progress(session.quiet, "waiting for the nodes to answer");
     return fetch_stats(session.client);
   }();
-  print(as_json ? nodes.dump(2, ' ', /*ensure_ascii=*/true) + "\n" : describe_stats(nodes, {}));
+  print(as_json ? nodes.dump(2, ' ', /*ensure_ascii=*/true) + "\n"
+                : describe_stats(nodes, {}) + jobs_part(session.client, nodes));
 }
 
 void show_transports(const Session& session) {
@@ -80,7 +92,8 @@ void top(const Session& session, Duration interval, unsigned frames) {
     if (!pause_unless_stopped(std::exchange(pause, interval))) return;
     try {
       json nodes = fetch_stats(session.client);
-      print(separator + describe_stats(nodes, before, nodes_that_fit()));
+      print(separator + describe_stats(nodes, before, nodes_that_fit()) +
+            jobs_part(session.client, nodes));
       before = std::move(nodes);
     } catch (const Failure& failure) {
       if (failure.exit != Exit::kUnavailable) throw;

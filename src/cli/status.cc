@@ -334,6 +334,30 @@ std::string describe_closed(const json& cluster) {
   return text;
 }
 
+std::string describe_jobs(const std::vector<JobInfo>& jobs) {
+  if (jobs.empty()) return "";
+  std::vector<Row> rows{{"JOB", "STATE", "LIMIT", "USED", "EVICTABLE", "LEASED", "KEPT", "OBJECTS",
+                         "CONNECTIONS", "REFUSED", "WAITING", "IDLE TTL"}};
+  for (const JobInfo& job : jobs) {
+    const JobOptions& options = job.options;
+    rows.push_back({printable(job.prefix),
+                    job.removing        ? "removing"
+                    : job.overcommitted ? "overcommitted"
+                                        : "open",
+                    format_size(options.limit), format_size(job.used_bytes),
+                    format_size(job.evictable_bytes), format_size(job.leased_bytes),
+                    format_size(job.kept_bytes), std::to_string(job.objects),
+                    std::to_string(job.connections), std::to_string(job.puts_refused),
+                    std::to_string(job.waiting_puts),
+                    options.idle_ttl > Duration(0) ? format_duration(options.idle_ttl) : "-"});
+  }
+  if (std::ranges::none_of(jobs, &JobInfo::overcommitted)) return table(rows);
+  return table(rows) +
+         "The limits add up to over 90% of memory. An overcommitted job may fill a node, and "
+         "others "
+         "may evict\nits objects.\n";
+}
+
 std::string describe_stats(const json& nodes, const json& before, size_t max_nodes) {
   const json cluster = newest_cluster(nodes);
   const json shown = most_troubled(nodes, before, max_nodes);

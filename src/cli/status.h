@@ -16,6 +16,9 @@ nlohmann::json newest_cluster(const nlohmann::json& nodes);
 // What closed partitions wait for, in lines. Empty if there are none.
 std::string describe_closed(const nlohmann::json& cluster);
 
+// Empty if there are none.
+std::string describe_jobs(const std::vector<JobInfo>& jobs);
+
 // With `before`, an earlier fetch, counters are shown as rates. With null they are totals.
 // Beyond `max_nodes`, the healthiest nodes appear only in the sums.
 std::string describe_stats(const nlohmann::json& nodes, const nlohmann::json& before,

@@ -46,6 +46,7 @@ class Core {
   ReadPatterns read_patterns;
   DamagedCopies damaged_copies;
   Placement placement{salt};
+  uint64_t closing_job = 0;  // Only a node's own client sets it. See wire::Remove.
 
  private:
   uint64_t forks_;

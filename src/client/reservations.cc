@@ -108,9 +108,10 @@ Result<> Reservations::reserve(Call& call, const Put& put, Time until) {
       });
       LH_TRY(await_promise(call, put, until, met_full, awaited));
     } else {
-      const Result<bool> taken = take_room(call, members,
-                                           {put.id, put.size, left_until(until), false,
-                                            tentative_ || until == kOnlyTry, time_since(met_full)});
+      const Result<bool> taken =
+          take_room(call, members,
+                    {put.id, put.size, left_until(until), false, tentative_ || until == kOnlyTry,
+                     time_since(met_full), put.key});
       LH_TRY(taken);
       if (*taken) return {};
       LH_TRY(check_members(call, put.partition, members));
@@ -129,8 +130,8 @@ auto Reservations::ask_for_promises(Call& call, const Put& put, Time until, cons
     const Duration wait = left_until(until);
     const bool tentative = tentative_ || until == kOnlyTry;
     const wire::PromiseSlot slot{put.id, put.key, put.size, true};
-    auto answers =
-        ask_for_room(call, routes_, members, {put.id, put.size, wait, true, tentative}, &slot);
+    auto answers = ask_for_room(call, routes_, members,
+                                {put.id, put.size, wait, true, tentative, 0s, put.key}, &slot);
     for (size_t i = 0; i < answers.size(); ++i) {
       if (answers[i].ok() && *answers[i] != Room::kNotThere) hold(put, members[i % members.size()]);
     }
@@ -179,7 +180,7 @@ Result<> Reservations::await_promise(Call& call, const Put& put, Time until, Tim
   for (;;) {
     const Result<Room> room = ask_for_room(
         call, routes_, {&awaited.back(), 1},
-        {put.id, put.size, left_until(until), true, tentative_, time_since(met_full)})[0];
+        {put.id, put.size, left_until(until), true, tentative_, time_since(met_full), put.key})[0];
     LH_TRY(room);
     LH_TRY(check_members(call, put.partition, members_of(routes_, put.partition)));
     if (*room == Room::kThere) return {};

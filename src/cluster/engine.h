@@ -3,6 +3,7 @@
 #pragma once
 
 #include "cluster/feeders.h"
+#include "cluster/job_limits.h"
 #include "cluster/mirrors.h"
 #include "cluster/queries.h"
 #include "cluster/queue_service.h"
@@ -66,6 +67,8 @@ class Engine final : public control::DataPlane {
   RoomQueue rooms;
   Reads reads;
   SlotPromises slots{replica.clock()};
+  Jobs jobs{replica};
+  JobLimits job_limits{replica, rooms};
   Mirrors mirrors{replica, rooms};
   Feeders feeders;
   QueueService* queues = nullptr;  // Set before any thread uses the engine.

@@ -22,6 +22,7 @@ class Replies {
 
   // If that request is told that there is no room, no put has been refused.
   void note_tentative(uint32_t id) { tentative_.insert(id); }
+  bool is_tentative(uint32_t id) const { return tentative_.contains(id); }
 
   // If these fail, the request has been answered.
   bool accept_key(uint32_t id, std::string_view key);

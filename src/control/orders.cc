@@ -14,7 +14,8 @@ namespace leasehold::control {
 namespace {
 
 // `transaction` has whatever else must hold or be written.
-void write_order(Context& context, Order order, Callback<> done, Transaction transaction = {}) {
+void write_order(Context& context, const Order& order, Callback<> done,
+                 Transaction transaction = {}) {
   const Keys& keys = context.keys;
   transaction.writes.push_back(
       {recovers(order.verb) ? keys.recover_order() : keys.order(order.node), wire::encode(order)});
@@ -83,7 +84,7 @@ Result<> check_room(PartitionMap map, const std::vector<Order>& orders, uint64_t
 }
 
 // Or its undoing.
-void record_drain(Context& context, Order order, uint64_t kept_bytes, Callback<> done) {
+void record_drain(Context& context, const Order& order, uint64_t kept_bytes, Callback<> done) {
   enum Read : uint8_t { kLog, kOrders, kLastDrain };
   const Keys& keys = context.keys;
   auto checked = [&context, order, kept_bytes, held = context.map,
@@ -127,8 +128,18 @@ bool is_running(const Entry& entry) {
 
 }  // namespace
 
+Result<JobRecord> job_order_in(const nlohmann::json& request) {
+  const nlohmann::json text = request.value("order", nlohmann::json());
+  return parse_job_order(text.is_string() ? text.get<std::string>() : "");
+}
+
 Result<Order> parse_order(const nlohmann::json& request, const PartitionMap& map) {
   if (request.value("op", nlohmann::json()) == "recover") return parse_recover(request);
+  if (request.value("op", nlohmann::json()) == "job") {
+    const Result<JobRecord> job = job_order_in(request);
+    LH_TRY(job);
+    return Order{.node = hash_bytes(wire::encode(*job)), .verb = Verb::kJob, .job = *job};
+  }
   static const std::map<nlohmann::json, Verb> verbs = {
       {"drain", Verb::kDrain}, {"undrain", Verb::kUndrain}, {"forget", Verb::kForget}};
   const auto verb = verbs.find(request.value("op", nlohmann::json()));
@@ -156,7 +167,7 @@ Result<Order> stop_order(const Context& context) {
   return Order{context.self.incarnation, Verb::kStop};
 }
 
-void record_order(Context& context, Order order, uint64_t kept_here, Callback<> done) {
+void record_order(Context& context, const Order& order, uint64_t kept_here, Callback<> done) {
   if (order.verb == Verb::kDrain) {
     return ping_all(context, [&context, order, kept_here, done](const std::vector<Pong>& pongs) {
       uint64_t kept = kept_here;
@@ -168,6 +179,7 @@ void record_order(Context& context, Order order, uint64_t kept_here, Callback<> 
       record_drain(context, order, kept, done);
     });
   }
+  if (order.verb == Verb::kJob) return write_order(context, order, std::move(done));
   if (order.verb == Verb::kUndrain) return record_drain(context, order, 0, std::move(done));
   auto checked = [&context, order, done = std::move(done)](const Result<Outcome>& outcome) {
     if (!outcome.ok()) return done(outcome.error());

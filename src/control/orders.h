@@ -12,12 +12,13 @@ inline constexpr const char* kDrainUndone = "the drain was undone";
 
 // The order that a request such as {"op": "drain", "node": ADDRESS_OR_ID} stands for.
 Result<Order> parse_order(const nlohmann::json& request, const PartitionMap& map);
+Result<JobRecord> job_order_in(const nlohmann::json& request);
 
 // The order to stop the whole cluster. Only a process that the map lists can take it.
 Result<Order> stop_order(const Context& context);
 
 // Makes one attempt. To forget a node that is running is kInvalidArgument, and so is a drain that
 // would leave fewer than `copies` nodes, or too little room, with the orders that came before it.
-void record_order(Context& context, Order order, uint64_t kept_here, Callback<> done);
+void record_order(Context& context, const Order& order, uint64_t kept_here, Callback<> done);
 
 }  // namespace leasehold::control

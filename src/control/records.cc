@@ -176,12 +176,15 @@ bool decode_edit(std::string_view entry, Edit& edit) {
   if (!decode_notes<MemberMarks>(decoder, edit.members)) return false;
   decoder(edit.scalars.cold_since);
   for (Changed<Partition>& change : edit.partitions) code_marks(decoder, change.value);
+  edit.has_jobs = !decoder.finished();
+  if (edit.has_jobs) decoder(edit.scalars.jobs);
   return decoder.finished();
 }
 
 bool apply(Edit& edit, PartitionMap& map) {
   if (edit.base == 0) map = {};
   if (edit.base != map.epoch) return false;
+  if (!edit.has_jobs) edit.scalars.jobs = std::move(map.jobs);
   edit.scalars.members = std::move(map.members);
   edit.scalars.partitions = std::move(map.partitions);
   map = std::move(edit.scalars);
@@ -219,7 +222,7 @@ std::optional<Head> decode_head(std::string_view value) {
 
 bool differ(const PartitionMap& a, const PartitionMap& b) {
   return a.members != b.members || a.partitions != b.partitions || a.hashing != b.hashing ||
-         a.cold_since != b.cold_since;
+         a.cold_since != b.cold_since || a.jobs != b.jobs;
 }
 
 std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
@@ -244,6 +247,7 @@ std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
           notes_of<PartitionNotes>(edit.partitions), notes_of<MemberMarks>(edit.members),
           to.cold_since);
   for (const Changed<Partition>& change : edit.partitions) code_marks(encoder, change.value);
+  if (from.jobs != to.jobs) encoder(to.jobs);
   return entry;
 }
 

@@ -8,6 +8,7 @@
 //     ...-stopped         Presence  its farewell, until it is down and in no chain
 //   orders/ID             Order     an operator's request, until it is carried out
 //   orders/recover        Order     likewise, for the partitions that have lost a layer
+//   orders/HASH           Order     likewise, for a job
 //   last-drain            ids       whose drains were undone; each drain or undo swaps it
 #pragma once
 
@@ -144,7 +145,7 @@ struct Presence {
   }
 };
 
-enum class Verb : uint8_t { kDrain, kUndrain, kForget, kStop, kRecover, kRecoverEmpty };
+enum class Verb : uint8_t { kDrain, kUndrain, kForget, kStop, kRecover, kRecoverEmpty, kJob };
 
 // Such an order names no node.
 inline bool recovers(Verb verb) { return verb == Verb::kRecover || verb == Verb::kRecoverEmpty; }
@@ -153,7 +154,13 @@ struct Order {
   NodeId node = 0;  // For kStop, the incarnation of the process that took the order.
   Verb verb = Verb::kDrain;
   bool repeats = false;  // A drain that was accepted before, which etcd may have lost. Not stored.
-  LH_FIELDS(m.node, m.verb)
+  JobRecord job;         // For kJob, whose `node` is a hash of this.
+
+  using IsMessage = void;
+  static void fields(auto& m, auto& coder) {
+    coder(m.node, m.verb);
+    if (m.verb == Verb::kJob) coder(m.job);
+  }
 };
 
 // Sets whether a member is draining by the last order that says.
@@ -198,8 +205,9 @@ struct Changed {
 };
 
 struct Edit {
-  uint32_t base = 0;     // The epoch that it applies to. 0 for a whole map.
-  PartitionMap scalars;  // Without members or partitions.
+  uint32_t base = 0;      // The epoch that it applies to. 0 for a whole map.
+  PartitionMap scalars;   // Without members or partitions.
+  bool has_jobs = false;  // Otherwise they stay as they are.
   uint16_t member_count = 0;
   std::vector<Changed<Member>> members;
   std::vector<Changed<Partition>> partitions;

@@ -23,6 +23,12 @@ class SavedState {
   Result<> raise_floor(uint32_t epoch, bool ordered);
   // Each save counts as progress, by which a copy of the segment from before it is known.
   Result<> save();
+  // A node on its own has no map to keep its jobs in.
+  const std::string& lone_jobs() const { return record_.lone_jobs; }
+  Result<> keep_lone_jobs(std::string jobs) {
+    record_.lone_jobs = std::move(jobs);
+    return save();
+  }
   // Lets go of the map, so that another cluster's may be adopted.
   void leave_cluster();
 
@@ -48,7 +54,13 @@ class SavedState {
     uint64_t versions = 0;  // Their sum when that map was saved.
     Lineage changed;        // The last change before then.
     bool ordered = false;
-    LH_FIELDS(m.name, m.floor, m.ancestry, m.map, m.versions, m.changed, m.ordered)
+    std::string lone_jobs;  // 0.3.0 lacks it.
+
+    using IsMessage = void;
+    static void fields(auto& m, auto& coder) {
+      coder(m.name, m.floor, m.ancestry, m.map, m.versions, m.changed, m.ordered);
+      if (!is_at_end(coder)) coder(m.lone_jobs);
+    }
   };
 
   bool is_listed(const Ancestry::Process& process) const;

@@ -113,6 +113,23 @@ constexpr Figure kClientCounters[] = {
     {"releases", "Leases released by each of those clients."},
 };
 
+constexpr Figure kJobGauges[] = {
+    {"limit_bytes", "The job's limit, for the whole cluster."},
+    {"share_bytes", "What the job may hold on this node."},
+    {"used_bytes", "What counts against that share."},
+    {"evictable_bytes", "The part of that which its own puts may evict."},
+    {"leased_bytes", "The part of that which is under a lease."},
+    {"kept_bytes", "The part of that which is held by keep or reads."},
+    {"objects", "Objects that hold those bytes."},
+    {"connections", "Connections of clients that have the job's secret."},
+    {"waiting_puts", "Puts that wait for the job to free room."},
+    {"overcommitted", "1 if the share does not fit beside those of smaller jobs."},
+};
+
+constexpr Figure kJobCounters[] = {
+    {"puts_refused", "Puts refused at the job's share."},
+};
+
 constexpr Figure kQueueGauges[] = {
     {"ready", "Items that wait for a taker."},
     {"taken", "Items under a lease."},
@@ -156,11 +173,13 @@ class Families {
     }
   }
 
-  // A series for each of `sources`, whose name is the value of `label`.
-  void add_each(const std::string& label, std::span<const Figure> figures, MetricType type,
+  // A series for each of `sources`, labelled with its name. Prometheus has a `job` label of its
+  // own.
+  void add_each(const std::string& kind, std::span<const Figure> figures, MetricType type,
                 const json& sources) {
+    const std::string label = kind == "job" ? "prefix" : kind;
     for (const Figure& figure : figures) {
-      MetricFamily& family = add(label + "_" + figure.field, figure.help, type);
+      MetricFamily& family = add(kind + "_" + figure.field, figure.help, type);
       for (const json& source : sources)
         family.metric.push_back(sample(source.at(figure.field), {{label, source.at("name")}}));
     }
@@ -218,6 +237,9 @@ std::string exposition(const json& stats) {
   const json queues = stats.value("queues", json::array());
   families.add_each("queue", kQueueGauges, MetricType::Gauge, queues);
   families.add_each("queue", kQueueCounters, MetricType::Counter, queues);
+  const json jobs = stats.value("jobs", json::array());
+  families.add_each("job", kJobGauges, MetricType::Gauge, jobs);
+  families.add_each("job", kJobCounters, MetricType::Counter, jobs);
   if (stats.contains("cluster")) {
     const json& cluster = stats["cluster"];
     families.add_all("cluster_", kClusterGauges, MetricType::Gauge, cluster);

@@ -90,6 +90,25 @@ nlohmann::json engine_statistics(cluster::Engine& engine, int segment_file) {
   return result;
 }
 
+nlohmann::json job_statistics(cluster::Jobs& jobs) {
+  nlohmann::json listed = nlohmann::json::array();
+  for (const auto& [record, use, idle, overcommitted] : jobs.describe().jobs) {
+    listed.push_back({{"name", printable(record.prefix)},
+                      {"limit_bytes", record.limit},
+                      {"share_bytes", use.share_bytes},
+                      {"used_bytes", use.used_bytes},
+                      {"evictable_bytes", use.evictable_bytes},
+                      {"leased_bytes", use.leased_bytes},
+                      {"kept_bytes", use.kept_bytes},
+                      {"objects", use.objects},
+                      {"connections", use.connections},
+                      {"puts_refused", use.puts_refused},
+                      {"waiting_puts", use.waiting_puts},
+                      {"overcommitted", overcommitted}});
+  }
+  return listed;
+}
+
 nlohmann::json queue_statistics(queue::Service& service) {
   const auto by_name = service.stats();
   std::vector<std::pair<std::string, QueueStats>> queues(by_name.begin(), by_name.end());

@@ -13,5 +13,6 @@ nlohmann::json engine_statistics(cluster::Engine& engine, int segment_file);
 
 // How many items the node heads, and the figures of the queues that have the most.
 nlohmann::json queue_statistics(queue::Service& service);
+nlohmann::json job_statistics(cluster::Jobs& jobs);
 
 }  // namespace leasehold::node

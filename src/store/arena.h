@@ -17,6 +17,7 @@
 #include "base/mutex.h"
 #include "base/prefetch.h"
 #include "base/units.h"
+#include "store/account.h"
 #include "store/free_space.h"
 
 namespace leasehold::store {
@@ -99,13 +100,17 @@ class Room {
   Room(Arena& arena, Extents extents, uint64_t size)
       : arena_(&arena), extents_(std::move(extents)), size_(size) {}
   Room(Room&& other) noexcept
-      : arena_(other.arena_), extents_(std::move(other.extents_)), size_(other.size_) {
+      : arena_(other.arena_),
+        extents_(std::move(other.extents_)),
+        size_(other.size_),
+        charge_(std::move(other.charge_)) {
     other.keep();
   }
   Room& operator=(Room&& other) noexcept {
     std::swap(arena_, other.arena_);
     std::swap(extents_, other.extents_);
     size_ = other.size_;
+    charge_ = std::move(other.charge_);
     return *this;
   }
   ~Room() {
@@ -115,11 +120,13 @@ class Room {
   uint64_t size() const { return size_; }
   const Extents& extents() const { return extents_; }  // They add up to footprint(size()).
   void keep() { extents_.clear(); }
+  Charge& charge() { return charge_; }  // Against the job that it is for, if any.
 
  private:
   Arena* arena_;
   Extents extents_;
   uint64_t size_;
+  Charge charge_;
 };
 
 }  // namespace leasehold::store

@@ -38,6 +38,7 @@ struct QueueSurvey {
     const uint32_t count = occupancy.objects[index].load(kRelaxed);
     if (count == 0) return;
     const QueueTime front = occupancy.oldest[index].load(kRelaxed);
+    if (front == kNoFront) return;  // They are all jobs'.
     if (objects == 0 || front < oldest) {
       shard = number;
       oldest = front;
@@ -181,20 +182,35 @@ bool Store::survey(Evictor& evictor) const {
   return chosen.objects > 0;
 }
 
+Victims Store::noted(Evictor& evictor, const Victims& victims) {
+  if (victims) turnover_.add(victims.bytes, victims.time);
+  if (victims.bytes > 0) evictor.near = victims.offset;
+  return victims;
+}
+
 Victims Store::evict_some(Evictor& evictor, uint64_t most_victims, uint64_t most_bytes) {
   for (uint32_t tries = 0; tries < kMostLostRaces; ++tries) {
     const QueueTime front =
         occupancy(evictor.shard).oldest[static_cast<size_t>(evictor.queue)].load(kRelaxed);
-    if ((evictor.credit == 0 || front > evictor.newest) && !survey(evictor)) break;
+    if (evictor.credit == 0 || front > evictor.newest) {
+      // A job's objects go last. Those of one whose share is not there for it go in their turn.
+      const bool any = survey(evictor);
+      Account* job = any ? accounts_.most_overcommitted() : accounts_.largest();
+      const Victims of_job = job == nullptr ? Victims{}
+                                            : evict_from(*job, any ? evictor.newest : kNoFront,
+                                                         most_victims, most_bytes);
+      if (of_job || !any) {
+        evictor.credit = 0;
+        return noted(evictor, of_job);
+      }
+    }
     const auto count = static_cast<uint32_t>(
         std::min<uint64_t>({most_victims, evictor.credit, EvictionLimits::kMostVictims}));
     const Victims victims =
         Guard(*this).lock(evictor.shard).evict(evictor.queue, {evictor.newest, count, most_bytes});
     if (victims) {
       evictor.credit -= victims.count;
-      turnover_.add(victims.bytes, victims.time);
-      if (victims.bytes > 0) evictor.near = victims.offset;
-      return victims;
+      return noted(evictor, victims);
     }
     LH_PROBE("evictor.lost_race");
     evictor.credit = 0;

@@ -46,7 +46,6 @@ inline constexpr uint8_t kKeep = 1;
 inline constexpr uint8_t kHasTerms = 2;
 inline constexpr uint8_t kMirror = 4;    // Another node's object, held for readers on this host.
 inline constexpr uint8_t kIfAbsent = 8;  // It was put on that condition.
-inline constexpr uint8_t kHasJob = 16;
 inline constexpr uint8_t kMaxHeat = 3;
 inline constexpr uint64_t kMaxValue = (uint64_t{1} << 40) - 1;
 
@@ -147,7 +146,7 @@ struct [[gnu::packed, gnu::aligned(4)]] PackedExtent {
 
 // A handle to a slot and its record:
 //
-//  | key, padded to 4 | job, if any | Terms, if any | checksums | extents | Ledger, if any |
+//  | key, padded to 4 | Terms, if any | checksums | extents | Ledger, if any |
 class Object {
  public:
   Object() = default;
@@ -175,7 +174,6 @@ class Object {
   std::byte* record() const { return record(slot_->record); }
   void prefetch_record() const { prefetch_to_read(record(), kCacheLine + 1); }
   std::string_view key() const { return as_text({record(), slot_->key_size}); }
-  uint32_t job() const { return has(kHasJob) ? own_job() : 0; }
   const Terms& terms() const { return own_terms(); }
   std::span<uint32_t> checksums() const {
     return {reinterpret_cast<uint32_t*>(record() + checksums_at()), chunk_count(size())};
@@ -232,7 +230,7 @@ class Object {
     return true;
   }
   uint32_t fixed_crc() const {
-    const std::array<uint64_t, 2> fixed{size(), slot_->flags | uint64_t{job()} << 32};
+    const std::array<uint64_t, 2> fixed{size(), slot_->flags};
     const Bytes rest(record() + checksums_at(), ledger_at() - checksums_at());
     return crc32c(rest, crc32c(as_bytes(key()), crc32c(std::as_bytes(std::span(fixed)))));
   }
@@ -275,9 +273,7 @@ class Object {
   void write_tally(const Tally& tally) const;
   Ledger& ledger() const { return *reinterpret_cast<Ledger*>(record() + ledger_at()); }
   Terms& own_terms() const { return *reinterpret_cast<Terms*>(record() + terms_at()); }
-  uint32_t& own_job() const { return *reinterpret_cast<uint32_t*>(record() + job_at()); }
-  uint64_t job_at() const { return round_up(slot_->key_size, 4); }
-  uint64_t terms_at() const { return job_at() + (has(kHasJob) ? sizeof(uint32_t) : 0); }
+  uint64_t terms_at() const { return round_up(slot_->key_size, 4); }
   uint64_t checksums_at() const { return terms_at() + (has(kHasTerms) ? sizeof(Terms) : 0); }
 
   uint32_t id_ = 0;
@@ -295,7 +291,6 @@ struct Description {
   Terms terms;
   std::span<const uint32_t> checksums;
   const Tally* tally = nullptr;  // Of a copy of an object with `reads`.
-  uint32_t job = 0;              // 0 is none, and takes no room.
 
   // Reads that can all be listed have their room from the start, so a full table refuses the put.
   // Any more take turns in a few places, which grow if the table has room.

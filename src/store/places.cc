@@ -21,10 +21,12 @@ uint16_t sum_of(Object object) {
 
 }  // namespace
 
-Places::Places(const Table& table, Duration tick, Newcomers* newcomers)
-    : table_(table), tick_(tick), newcomers_(newcomers) {
-  for (uint32_t queue = 0; queue < kQueues; ++queue)
+Places::Places(const Table& table, Duration tick, Newcomers* newcomers, uint32_t shard)
+    : table_(table), tick_(tick), newcomers_(newcomers), shard_(shard) {
+  for (uint32_t queue = 0; queue < kQueues; ++queue) {
     queues_[queue] = {{kHead + queue, kHead + queue}};
+    occupancy_.oldest[queue] = kNoFront;
+  }
 }
 
 Links& Places::links(uint32_t link) {
@@ -109,6 +111,7 @@ void Places::account(Object object, int64_t sign) {
   const int64_t bytes = sign * static_cast<int64_t>(footprint(object.size()));
   const size_t place = object.slot().place;
   add(occupancy_.bytes[place], bytes);
+  if (is_owned(object)) account_to_owner(object, sign);
   if (object.place() == Place::kLeased) head(object.slot().queued).leased_bytes += bytes;
   if (!is_queue(object.place())) return;
   add(occupancy_.objects[place], sign);
@@ -116,10 +119,68 @@ void Places::account(Object object, int64_t sign) {
       object.size() <= kSeldomCut ? sign : sign * std::ssize(object.extents()));
 }
 
-void Places::note_front(Place queue) {
-  if (const Object first = front(queue))
-    occupancy_.oldest[static_cast<size_t>(queue)].store(queued_at(first),
-                                                        std::memory_order_relaxed);
+void Places::account_to_owner(Object object, int64_t sign) {
+  Account& owner = *tenant_of(object)->account;
+  Account::Part& part = owner.parts[shard_];
+  const bool leased = object.place() == Place::kLeased;
+  const bool queued = is_queue(object.place());
+  add(queued   ? part.evictable
+      : leased ? part.leased
+               : part.kept,
+      sign * static_cast<int64_t>(cost_of(object)));
+  if (leased && sign > 0) add(part.uses, 1);
+  if (queued && sign > 0) owner.note_room();
+}
+
+void Places::own(Object object, Account& owner, Charge charge) {
+  if (object.id() >= owned_.size()) owned_.resize(table_.slots_used());
+  if (owner.number >= tenants_.size()) tenants_.resize(owner.number + 1);
+  if (Tenant& tenant = tenants_[owner.number]; tenant.account == nullptr) {
+    tenant.account = &owner;
+    tenant.list = new_head();
+    head(tenant.list) = {{kHead + tenant.list, kHead + tenant.list}};
+  }
+  owned_[object.id()] = {owner.number,
+                         prices_.slots(object.key(), object.counted() ? object.terms().reads : 0)};
+  charge.pay(owner, cost_of(object));
+  add(owner.parts[shard_].objects, 1);
+  add(owner.parts[shard_].uses, 1);
+}
+
+void Places::disown(Object object) {
+  Account& owner = *tenant_of(object)->account;
+  add(owner.parts[shard_].objects, -1);
+  owner.give_back(cost_of(object));
+  owned_[object.id()] = {};
+}
+
+void Places::set_owner(Object object, Account* owner, Charge charge) {
+  if (owner == (is_owned(object) ? tenant_of(object)->account : nullptr)) return;
+  check(object);
+  const bool queued = is_queue(object.place());
+  account(object, -1);
+  if (queued) unlink(object, 0);
+  if (is_owned(object)) disown(object);
+  if (owner != nullptr) own(object, *owner, std::move(charge));
+  if (queued) {
+    append(object, queue_list(object, object.place()));
+    backdate(object, 0);
+  }
+  account(object, 1);
+}
+
+void Places::note_front_of_queue(Object queued) {
+  Tenant* const tenant = tenant_of(queued);
+  const Object first = tenant != nullptr ? front(*tenant->account) : front(queued.place());
+  (tenant != nullptr ? tenant->account->parts[shard_].oldest
+                     : occupancy_.oldest[queued.slot().place])
+      .store(first ? queued_at(first) : kNoFront, std::memory_order_relaxed);
+}
+
+void Places::append(Object object, uint32_t list) {
+  Links& own = object.slot().links = {head(list).links.previous, kHead + list};
+  links(own.previous).next = object.id() + 1;
+  head(list).links.previous = object.id() + 1;
 }
 
 // `next_list` is the one that it is about to join, if any.
@@ -132,24 +193,22 @@ void Places::unlink(Object object, uint32_t next_list) {
     if (from_previous != object.id() + 1 || from_next != object.id() + 1) exit_for_links(object);
     from_previous = own.next;
     from_next = own.previous;
-    if (own.next >= kHead + kQueues && own.next != kHead + next_list)
+    if (own.next >= kHead + kQueues && own.next != kHead + next_list && !is_queue(object.place()))
       drop_timer_if_empty(own.next - kHead);
   } else if (own.previous != 0) {
     exit_for_links(object);
   }
   if (!is_queue(object.place())) return;
-  if (own.next == 0 && backdated_[object.slot().place].erase({queued_at(object), object.id()}) == 0)
+  if (own.next == 0 && backdated_of(object).erase({queued_at(object), object.id()}) == 0)
     exit_for_links(object);
-  if (own.next == 0 || own.previous >= kHead) note_front(object.place());
+  if (own.next == 0 || own.previous >= kHead) note_front_of_queue(object);
 }
 
 void Places::move(Object object, Place place, Time wake, Time now) {
   check(object);
   Slot& slot = object.slot();
   const bool listed = is_queue(place) || wake != kNever;
-  const uint32_t list = !listed           ? 0
-                        : is_queue(place) ? static_cast<uint32_t>(place)
-                                          : timer_for(wake);
+  const uint32_t list = !listed ? 0 : is_queue(place) ? queue_list(object, place) : timer_for(wake);
   if (place == Place::kLeased && object.place() == place && slot.queued == list) return;
 
   account(object, -1);
@@ -158,11 +217,9 @@ void Places::move(Object object, Place place, Time wake, Time now) {
   if (listed) {
     slot.queued = list;
     if (is_queue(place)) set_queued_at(object, full_queue_time(now));
-    slot.links = {head(list).links.previous, kHead + list};
-    links(slot.links.previous).next = object.id() + 1;
-    head(list).links.previous = object.id() + 1;
+    append(object, list);
   }
-  if (is_queue(place) && slot.links.previous >= kHead) note_front(place);
+  if (is_queue(place) && slot.links.previous >= kHead) note_front_of_queue(object);
   note_of(object).sum = sum_of(object);
   account(object, 1);
   if (newcomers_ != nullptr) newcomers_->note_moved(object);
@@ -173,16 +230,37 @@ void Places::backdate(Object object, QueueTime age) {
   const uint32_t previous = object.slot().links.previous;
   if (previous < kHead && queued_at(table_.at(previous - 1)) > time) {
     unlink(object, 0);
-    backdated_[object.slot().place].emplace(time, object.id());
+    backdated_of(object).emplace(time, object.id());
   }
   set_queued_at(object, time);
-  note_front(object.place());
+  note_front_of_queue(object);
 }
 
 Object Places::front(Place queue) const {
-  const uint32_t link = queues_[static_cast<size_t>(queue)].links.next;
-  const Object first = link >= kHead ? Object{} : table_.at(link - 1);
-  const auto& backdated = backdated_[static_cast<size_t>(queue)];
+  const auto index = static_cast<size_t>(queue);
+  return front(queues_[index].links.next, backdated_[index]);
+}
+
+Object Places::front(const Account& owner) const {
+  if (owner.number >= tenants_.size() || tenants_[owner.number].account == nullptr) return {};
+  const Tenant& tenant = tenants_[owner.number];
+  return front(timer_heads_[tenant.list - kQueues].links.next, tenant.backdated);
+}
+
+Object Places::front_of_largest_job() const {
+  Object chosen;
+  uint64_t most = 0;
+  for (const Tenant& tenant : tenants_) {
+    const Object first = tenant.account != nullptr ? front(*tenant.account) : Object{};
+    if (!first || tenant.account->parts[shard_].objects <= most) continue;
+    most = tenant.account->parts[shard_].objects;
+    chosen = first;
+  }
+  return chosen;
+}
+
+Object Places::front(uint32_t first_link, const Backdated& backdated) const {
+  const Object first = first_link >= kHead ? Object{} : table_.at(first_link - 1);
   if (backdated.empty() || (first && queued_at(first) <= backdated.begin()->first)) return first;
   return table_.at(backdated.begin()->second);
 }

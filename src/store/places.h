@@ -3,6 +3,8 @@
 // Invariant: an object is on at most one list, and only an object that can be evicted right now is
 // in a queue. So the evictor never meets a leased or kept object, and never scans.
 //
+// A job's objects have a queue of their own in place of those two, but count in their occupancy.
+//
 // No seal covers a slot's place or links, so each is checked before it is acted on.
 #pragma once
 
@@ -14,6 +16,7 @@
 #include <vector>
 
 #include "base/prefetch.h"
+#include "store/accounts.h"
 #include "store/newcomers.h"
 #include "store/table.h"
 
@@ -38,10 +41,19 @@ static_assert(sizeof(Occupancy) == kCacheLine);
 class Places {
  public:
   // Timers ring up to `tick` late.
-  Places(const Table& table, Duration tick, Newcomers* newcomers = nullptr);
+  Places(const Table& table, Duration tick, Newcomers* newcomers = nullptr, uint32_t shard = 0);
 
   // Moves an object to the back of a queue, or to another place with a timer unless kNever.
   void move(Object object, Place place, Time wake, Time now);
+
+  // Makes an object count against that job, or with null against none. It keeps its age.
+  void set_owner(Object object, Account* owner, Charge charge = {});
+  bool is_owned(Object object) const {
+    return object.id() < owned_.size() && owned_[object.id()].tenant != 0;
+  }
+  uint64_t cost_of(Object owned) const {
+    return prices_.cost(owned.size(), owned_[owned.id()].slots);
+  }
 
   void pin(Object object, bool pinned);
   // Exits unless its place, its pin and the timer of its lease are as they were left.
@@ -52,6 +64,7 @@ class Places {
 
   void prefetch_note(uint32_t id) const {
     prefetch_to_write(offset_by(notes_.data(), id * sizeof(Note)));
+    if (id < owned_.size()) prefetch_to_write(&owned_[id]);
   }
   void prefetch_back(Place queue) const {
     const uint32_t link = queues_[static_cast<size_t>(queue)].links.previous;
@@ -65,6 +78,8 @@ class Places {
   }
 
   Object front(Place queue) const;
+  Object front(const Account& owner) const;
+  Object front_of_largest_job() const;
   // The next in its list, if its link is sound. That is checked only once it moves.
   Object behind(Object object) const {
     const uint32_t id = object.slot().links.next - 1;
@@ -94,6 +109,34 @@ class Places {
     uint16_t sum = 0;
   };
 
+  using Backdated = absl::btree_set<std::pair<QueueTime, uint32_t>>;
+
+  // A job's part of this shard.
+  struct Tenant {
+    Account* account = nullptr;
+    uint32_t list = 0;
+    Backdated backdated;
+  };
+  struct Owned {
+    uint16_t tenant = 0;  // The account's number, or 0.
+    uint16_t slots = 0;   // See Prices.
+  };
+
+  Tenant* tenant_of(Object object) {
+    return is_owned(object) ? &tenants_[owned_[object.id()].tenant] : nullptr;
+  }
+  Backdated& backdated_of(Object queued) {
+    return is_owned(queued) ? tenant_of(queued)->backdated : backdated_[queued.slot().place];
+  }
+  Object front(uint32_t first_link, const Backdated& backdated) const;
+  void own(Object object, Account& owner, Charge charge);
+  void disown(Object object);
+  void account_to_owner(Object object, int64_t sign);
+  void append(Object object, uint32_t list);
+  uint32_t queue_list(Object object, Place queue) {
+    return is_owned(object) ? tenant_of(object)->list : static_cast<uint32_t>(queue);
+  }
+
   Head& head(uint32_t index) {
     return index < kQueues    ? queues_[index]
            : index == newest_ ? queues_[kQueues]
@@ -110,7 +153,7 @@ class Places {
   void set_queued_at(Object object, QueueTime time);
   void account(Object object, int64_t sign);
   void unlink(Object object, uint32_t next_list);
-  void note_front(Place queue);
+  void note_front_of_queue(Object queued);
 
   Occupancy occupancy_;
   std::array<Head, kQueues + 1> queues_;    // The last is that of the timer that most leases join.
@@ -120,12 +163,16 @@ class Places {
   uint32_t newest_ = 0;  // That timer's list, or 0.
   Time none_filed_after_{0};
   Time none_rings_before_ = kNever;
-  std::vector<Note> notes_;  // For each slot.
+  std::vector<Note> notes_;   // For each slot.
+  std::vector<Owned> owned_;  // Likewise, once the shard has held a job's object.
   // The rest of each queue: objects that joined it out of order, by their times.
-  std::array<absl::btree_set<std::pair<QueueTime, uint32_t>>, kQueues> backdated_;
+  std::array<Backdated, kQueues> backdated_;
   std::vector<Head> timer_heads_;
   std::vector<uint32_t> spare_heads_;
   absl::btree_map<Time, uint32_t> timers_;  // All but the newest. None is empty.
+  std::vector<Tenant> tenants_;             // By their accounts' numbers.
+  Prices prices_{table_.geometry()};
+  uint32_t shard_;
 };
 
 }  // namespace leasehold::store

@@ -42,6 +42,7 @@ struct Victims {
   uint64_t bytes = 0;   // Their footprints.
   uint64_t offset = 0;  // Where the last one's began, if any had some.
   QueueTime time = 0;   // Of their eviction.
+  uint64_t cost = 0;    // To their job.
 };
 
 // How far one eviction may go. Its first victim may be of any size.
@@ -146,6 +147,7 @@ class alignas(kCacheLine) Shard {
 
   // Evicts from the front of a queue.
   Victims evict(Place queue, const EvictionLimits& limits = {});
+  Victims evict(const Account& account, const EvictionLimits& limits);
   void report_eviction(std::string_view key, Version version) const;
   // Handles a bounded number of timers, and says whether more are due.
   bool expire();
@@ -172,6 +174,10 @@ class alignas(kCacheLine) Shard {
   Object create(const Description& description, uint64_t size, std::span<const Extent> extents,
                 Need need);
   Place queue_for_slot() const;
+  Object victim_for_slot() const;
+  void add_victim(Victims& victims, Object victim);
+  void find_owner(Object object, Charge charge);
+  void sort_by_owner();  // A step's worth of the slots.
   bool make_ledger_hold(Object object, Tally& tally);
   bool evict_neighbours(uint64_t record);
   void index_recovered();
@@ -212,9 +218,11 @@ class alignas(kCacheLine) Shard {
   std::bitset<kOwnPartitions + 1> spared_;
   uint64_t all_tombstones_ = 0;
   uint64_t pages_ = 0;
+  std::shared_ptr<const Owners> owners_;  // Null if there is no job.
   Counters counters_{};
 
   // prefetch_members() ends here.
+  std::atomic<uint32_t> unsorted_{0};  // The slots below this may be counted under older owners.
   std::vector<std::pair<uint32_t, uint32_t>> recovered_ages_;  // (age in its queue, slot)
   std::array<Index, kOwnPartitions + 1> indexes_;              // The last is for mirrors.
   std::array<Version, kOwnPartitions + 1> traceless_below_{};

@@ -31,13 +31,14 @@ Object Shard::create(const Description& description, uint64_t size, std::span<co
     if (const Object object = create_if(may)) return object;
     LH_PROBE("store.table_full");
     if (may && bytes_at_first - table_.record_bytes() >= kScatteredRecords * record) break;
-    const Place queue = queue_for_slot();
-    const Object oldest = places_.front(queue);
-    if (oldest && spared_.any()) mender_.check(oldest);
-    if (oldest && spared_.any() && spared_[index_of(hash_key(oldest.key()), oldest.has(kMirror))]) {
+    const Object oldest = victim_for_slot();
+    if (!oldest) return {};
+    mender_.check(oldest);
+    if (spared_.any() && spared_[index_of(hash_key(oldest.key()), oldest.has(kMirror))]) {
       refile(oldest);
-    } else if (!evict(queue)) {
-      return {};
+    } else {
+      ++counters_[kEvictionCandidates];
+      evict(oldest);
     }
   }
   return create_if(table_.free_slots() > slots_at_first && evict_neighbours(record));
@@ -68,10 +69,15 @@ Place Shard::queue_for_slot() const {
   return age(unread) <= age(read) * (few ? kYoungTurnovers : 1) ? Place::kRead : Place::kUnread;
 }
 
+Object Shard::victim_for_slot() const {
+  const Object of_no_job = places_.front(queue_for_slot());
+  return of_no_job ? of_no_job : places_.front_of_largest_job();
+}
+
 // A record is one piece, and those of the oldest objects may lie anywhere. So this frees a run of
 // them from the oldest's on. No index leads from a record to its slot, so it reads all the slots.
 bool Shard::evict_neighbours(uint64_t record) {
-  const Object oldest = places_.front(queue_for_slot());
+  const Object oldest = victim_for_slot();
   if (!oldest) return false;
   const auto start = [](Object object) { return uint64_t{object.slot().record} * 4; };
   const uint64_t wanted = record + record / 16;  // Holes are found only to within their bin.
@@ -138,6 +144,12 @@ void Shard::prefetch_victims(Place queue, const EvictionLimits& limits) const {
     indexes_[index_of(hash, false)].prefetch(position_of(hash));
 }
 
+void Shard::add_victim(Victims& victims, Object victim) {
+  victims.bytes += footprint(victim.size());
+  if (victim.size() > 0) victims.offset = start_of(victim);
+  evict(victim);
+}
+
 Victims Shard::evict(Place queue, const EvictionLimits& limits) {
   prefetch_victims(queue, limits);
   Victims victims{.time = full_queue_time(now_)};
@@ -146,9 +158,7 @@ Victims Shard::evict(Place queue, const EvictionLimits& limits) {
     if (!front || places_.queued_at(front) > limits.newest) break;
     mender_.check(front);
     if (victims.count > 0 && victims.bytes + footprint(front.size()) > limits.bytes) break;
-    victims.bytes += footprint(front.size());
-    if (front.size() > 0) victims.offset = start_of(front);
-    evict(front);
+    add_victim(victims, front);
   }
   counters_[kEvictionCandidates] += std::max(victims.count, 1U);
   return victims;

@@ -70,6 +70,18 @@ class Store {
   void expire();
   void keep_room_for_pages();  // See Table.
 
+  // These three lock shards. The first gives each owner its account, and has one caller at a time.
+  void set_owners(Owners& owners);
+  // Takes so much of a job's share, if `spare` more could be had too. It evicts the job's own
+  // objects as needed, and none if it cannot fit.
+  Charge charge(Account& account, uint64_t cost, uint64_t spare, uint64_t most_victims);
+  // Evicts what a job holds beyond its share, up to those bounds. False if it runs out of victims.
+  bool trim(Account& account, uint64_t most_bytes, uint64_t most_victims);
+  // Whether expire() has yet to find the owners of some objects that are older than those.
+  bool is_counting() const;
+  Accounts& accounts() { return accounts_; }
+  const Prices& prices() const { return prices_; }
+
   PartitionId partition_of(uint64_t hash) const { return leasehold::partition_of(hash, hashing_); }
   // Starts fetching what a call on that partition first reads. It needs no lock.
   void prefetch(PartitionId partition) const {
@@ -104,6 +116,9 @@ class Store {
   bool could_fit(uint64_t length, uint32_t first_shard) const;
   bool survey(Evictor& evictor) const;
   Victims evict_some(Evictor& evictor, uint64_t most_victims, uint64_t most_bytes);
+  Victims evict_from(Account& account, QueueTime before, uint64_t most_victims,
+                     uint64_t most_bytes);
+  Victims noted(Evictor& evictor, const Victims& victims);
 
   const segment::Memory& memory_;
   std::byte* base_;
@@ -117,6 +132,8 @@ class Store {
   LargeZone zone_{arena_, arena_.capacity() / kSlackShare};
   Turnover turnover_;
   Newcomers newcomers_;
+  Prices prices_{memory_.geometry()};
+  Accounts accounts_;
   alignas(kCacheLine) std::array<std::unique_ptr<Shard>, kShards> shards_;
 };
 

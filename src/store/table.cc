@@ -78,7 +78,7 @@ Object Table::create(const Description& description, uint64_t size, std::span<co
   slot.size_low = static_cast<uint32_t>(size);
   slot.size_high = static_cast<uint8_t>(size >> 32);
   slot.key_size = static_cast<uint16_t>(description.key.size());
-  slot.flags = description.flags | (description.job != 0 ? kHasJob : 0);
+  slot.flags = description.flags;
   const std::optional<uint64_t> record =
       records_.allocate(record_size(description, size, extents.size()),
                         need == Need::kUrgent || need == Need::kBesideReaders);
@@ -94,7 +94,6 @@ Object Table::create(const Description& description, uint64_t size, std::span<co
   slot.pinned = 0;
   slot.old_mark = 0;
   std::memcpy(object.record(), description.key.data(), description.key.size());
-  if (object.has(kHasJob)) object.own_job() = description.job;
   if (object.has(kHasTerms)) object.own_terms() = description.terms;
   LH_CHECK(description.checksums.size() == object.checksums().size());
   std::copy(description.checksums.begin(), description.checksums.end(), object.checksums().begin());

@@ -31,7 +31,7 @@ inline Need need_beside(Object old, Time now) {
 }
 
 inline uint64_t record_size(const Description& description, uint64_t size, size_t extents) {
-  return round_up(description.key.size(), 4) + (description.job != 0 ? sizeof(uint32_t) : 0) +
+  return round_up(description.key.size(), 4) +
          ((description.flags & kHasTerms) != 0 ? sizeof(Terms) : 0) + 4 * chunk_count(size) +
          extents * sizeof(PackedExtent) + Ledger::size_for(description.ledger_capacity());
 }

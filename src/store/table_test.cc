@@ -67,21 +67,6 @@ TEST(Table, HoldsAsManyObjectsWithSeveralReadsAsWereAskedFor) {
   EXPECT_EQ(table.free_slots(), 0);
 }
 
-TEST(Table, AJobIsSealedBesideTheTerms) {
-  segment::PrivateMemory memory(segment::Geometry::for_memory(kMiB, 0));
-  Table(memory, 0)
-      .create({.key = "key", .flags = kHasTerms, .terms = {.reads = 2}, .job = 65535}, 0, {})
-      .set_state(State::kLive);
-  Table table(memory, 0);
-  ASSERT_TRUE(table.recover().ok());
-  const Object object = table.at(0);
-  ASSERT_TRUE(table.intact(object));
-  EXPECT_EQ(object.job(), 65535);
-  EXPECT_EQ(object.terms().reads, 2);
-  object.record()[4] ^= std::byte{1};
-  EXPECT_FALSE(table.intact(object));
-}
-
 TEST(Table, DoesNotGrowToKeepRecordsOfSizesThatAreNoLongerUsed) {
   constexpr size_t kObjects = 2000;
   constexpr size_t kLongestKey = 200;

@@ -105,7 +105,7 @@ struct Header {
   uint32_t size = 0;  // Of the body.
   Type type = Type::kReply;
   Status status = Status::kOk;
-  uint16_t job = 0;  // Whose request it is. Nodes do not yet tell jobs apart.
+  uint16_t unused = 0;
   uint32_t id = 0;
   uint32_t epoch = 0;  // In a reply, that of the node's map.
 };
@@ -385,7 +385,8 @@ struct Remove {  // Its fields are a Put's.
   std::string_view key;
   uint64_t deadline = 0;
   Term first_term = 0;
-  LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key, m.deadline, m.first_term)
+  uint64_t closing_job = 0;  // If set, it is refused unless the job with this nonce is closing.
+  LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key, m.deadline, m.first_term, m.closing_job)
 };
 
 struct Reserve {
@@ -396,7 +397,8 @@ struct Reserve {
   bool only_ask = false;   // For a promise of room. Nothing is evicted. It queues only if held up.
   bool tentative = false;  // As in a Put.
   Duration held_up{0};     // How long ago it first found no room on some copy, or 0.
-  LH_FIELDS(m.id, m.size, m.wait, m.only_ask, m.tentative, m.held_up)
+  std::string_view key;    // The room counts against its job.
+  LH_FIELDS(m.id, m.size, m.wait, m.only_ask, m.tentative, m.held_up, m.key)
 };
 
 struct Cancel {

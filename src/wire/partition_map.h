@@ -27,6 +27,7 @@
 
 #include "base/key.h"
 #include "wire/codec.h"
+#include "wire/jobs.h"
 
 namespace leasehold {
 
@@ -264,6 +265,7 @@ struct PartitionMap {
   std::vector<EditRun> lineage;  // Likewise.
   // Likewise. The first epoch after a stop of every node, until enough are back. Otherwise 0.
   uint32_t cold_since = 0;
+  std::vector<JobRecord> jobs;  // Likewise.
 
   PartitionId partition_of(uint64_t hash) const { return leasehold::partition_of(hash, hashing); }
 

@@ -1,0 +1,41 @@
+# A job's limit
+
+**The problem.** One program could stop every other. On three nodes of 256 MiB, a queue made 3,720 cycles a second alone and none beside a program that leaked `keep` objects or queue items.
+Beside one that flooded plain puts, all of its 200 cached prompts were evicted. `stat` could not say whose the memory was.
+
+Only the chosen options were built. The others were turned down by argument, and have no numbers.
+
+## Where the limit is enforced
+
+| Option | Verdict |
+|---|---|
+| One counter for the cluster | A round trip in each put, and the job could still fill one node |
+| Nodes borrow credit from each other | It fits uneven keys, but needs a protocol that survives failovers, and a cap for each node anyway |
+| Only the head refuses | Leases are mostly on the last copy, so the head does not see the leaked ones |
+| **Each copy has a share, by the partitions that it holds** | Chosen. No message is needed, and the map moves the shares. A value must fit in a share, and uneven keys are refused early |
+
+## Whose an object is
+
+The record in the segment had a place for a job's number. It has been taken out again. A number would miss the objects put before the job was created, would have to travel in every repair, and could outlive its job.
+The key's prefix says the same with no stored state. Each shard keeps four bytes for each slot in private memory, and fills them in steps whenever the prefixes change.
+
+## Whose object is evicted
+
+| Option | Verdict |
+|---|---|
+| Search the node's queues for the job's objects | A small job in a large node scans for long |
+| Count a job's plain objects as kept | No new code in the evictor, but repair could not evict them, so plain objects would cost kept ones their second copy |
+| **A queue for each job in each shard, on the slots' own links** | Chosen. A lease touches as many cache lines as before. To the rest of the node the objects are still evictable, after all others |
+
+A job has one queue, so the default policy's exception for unread objects does not apply within it.
+
+## Waiting
+
+A refused put could have asked again after a pause, which the client already does. But a large put would starve, and a job that uses its limit as backpressure would run at the rate of the pauses.
+So each job has a line on each node, in front of the node's own. Its puts do not wait in the node's line, where they would claim what other jobs free.
+
+## Removal
+
+A client that removed the objects itself could be paused, and go on after the job had been finished by another and created again. So only nodes do it, and each remove names the job that it is for. A head refuses it unless that job is being removed.
+
+An idle job goes in two steps, since a client may connect between the last look and the edit. The first step turns new connections away, and is undone if any node has seen a client by the time that it takes effect.

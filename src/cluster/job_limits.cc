@@ -1,0 +1,250 @@
+#include "cluster/job_limits.h"
+
+#include <fmt/core.h>
+
+#include "base/probe.h"
+#include "replication/admission.h"
+
+namespace leasehold::cluster {
+namespace {
+
+// For one put. The timer evicts the rest, so the job may be over its share for a moment.
+constexpr uint64_t kVictimsOfAPut = 32768;
+constexpr uint64_t kVictimsInALine = 2048;
+constexpr size_t kLongestLine = 16384;
+constexpr size_t kMostOvertaken = 64;
+// A request that waits is told to ask again, so that its client renews what it has elsewhere.
+constexpr Duration kAskAgainAfter = 500ms;
+constexpr Duration kPlaceIsKept = 2s;
+
+uint64_t unevictable(const store::Account& account) {
+  return account.sum(&store::Account::Part::kept) + account.sum(&store::Account::Part::leased);
+}
+
+std::string why_job_is_full(const JobRecord& job, const store::Account& account, uint64_t size) {
+  if (job.state == JobState::kClosing)
+    return fmt::format("the job '{}' is being removed", printable(job.prefix));
+  return fmt::format(
+      "no room for {} in the job '{}': its limit of {} gives it {} of this node, where {} is "
+      "leased and {} is kept{}",
+      format_size(size), printable(job.prefix), format_size(job.limit), format_size(account.share),
+      format_size(account.sum(&store::Account::Part::leased)),
+      format_size(account.sum(&store::Account::Part::kept)),
+      unevictable(account) + size < account.share
+          ? "; the rest is being written, or is wanted by a put that waits"
+          : "");
+}
+
+void refuse_for_job(const JobRecord& job, store::Account& account, const wire::Reserve& request,
+                    const Waiter& waiter) {
+  LH_PROBE("jobs.refused");
+  if (!request.tentative) ++account.refusals;
+  waiter.reply(Status::kFull, 0, why_job_is_full(job, account, request.size));
+}
+
+// Stands in for a put's outlet, to keep its charge or to explain its refusal.
+class JobOutlet final : public Outlet {
+ public:
+  static void wrap(Waiter& waiter, std::shared_ptr<store::Charge> charge, std::string why_full) {
+    auto outlet = std::make_shared<JobOutlet>();
+    outlet->inner_ = std::move(waiter.outlet);
+    outlet->charge_ = std::move(charge);
+    outlet->why_full_ = std::move(why_full);
+    waiter.outlet = std::move(outlet);
+  }
+
+  void reply(uint32_t id, Status status, Version version, std::string message) override {
+    if (status == Status::kFull && !why_full_.empty()) message = why_full_;
+    if (inner_) inner_->reply(id, status, version, std::move(message));
+  }
+  bool closed() const override { return !inner_ || inner_->closed(); }
+
+ private:
+  std::shared_ptr<Outlet> inner_;
+  std::shared_ptr<store::Charge> charge_;
+  std::string why_full_;
+};
+
+}  // namespace
+
+store::Charge JobLimits::admit(const JobRecord& job, store::Account& account, Upload& put,
+                               bool tentative) {
+  const Operation& op = put.op;
+  if (rooms_.holds(op.id)) {
+    const Lock lock(mutex_);
+    const SharedCharge reserved = charge_of(op.id);
+    if (reserved && *reserved && reserved->bytes() >= op.size) return std::move(*reserved);
+  }
+  store::Store& store = replica_.store();
+  const store::Prices& prices = store.prices();
+  const uint64_t cost = prices.cost(op.size, prices.slots(op.key, op.retention.reads));
+  if (store::Charge charge = store.charge(account, cost, account.claimed, kVictimsOfAPut))
+    return charge;
+  // Only puts in flight are in its way. They may be its own batch's, which then slows down.
+  put.must_reserve = account.claimed == 0 && unevictable(account) + cost <= account.share;
+  if (!put.must_reserve && !tentative) ++account.refusals;
+  JobOutlet::wrap(put.waiter, nullptr, why_job_is_full(job, account, op.size));
+  return {};
+}
+
+void JobLimits::reserve(store::Evictor& evictor, const JobRecord& job, store::Account& account,
+                        const wire::Reserve& asked, Waiter waiter, bool only_copy) {
+  const store::Prices& prices = replica_.store().prices();
+  Request request{asked, prices.cost(asked.size, prices.slots(asked.key, 0)), std::move(waiter)};
+  request.asked.key = {};
+  const bool could_wait = asked.wait > 0s && request.cost <= account.share;
+  bool queued = false;
+  {
+    const Lock lock(mutex_);
+    request.heard_at = clock_.now();
+    request.charge = charge_of(asked.id);
+    if (request.charge && (!*request.charge || request.charge->bytes() != request.cost))
+      request.charge.reset();
+    queued = !request.charge && resume(account, request);
+    if (!queued && !request.charge && !try_to_charge(request, account, false) && could_wait &&
+        (asked.only_ask ? asked.held_up > 0s : only_copy) && account.waiting < kLongestLine) {
+      Line& line = lines_[account.number];
+      line.job = job;
+      line.account = &account;
+      line.requests.push_back(request);
+      ++account.waiting;
+      queued = true;
+    }
+  }
+  if (queued) return serve_lines(evictor);
+  if (request.charge) return pass_on(evictor, request);
+  if (could_wait && asked.only_ask && asked.held_up <= 0s)
+    return request.waiter.reply(Status::kAbsent);
+  if (may_soon_have_room(replica_))
+    return request.waiter.reply(Status::kBusy, 0, "puts that are in flight may free the job room");
+  request.asked.tentative |= asked.wait > 0s;  // Its client asks again until the wait is over.
+  refuse_for_job(job, account, request.asked, request.waiter);
+}
+
+auto JobLimits::charge_of(uint64_t id) -> SharedCharge {
+  const auto found = charges_.find(id);
+  return found == charges_.end() ? nullptr : found->second.lock();
+}
+
+bool JobLimits::try_to_charge(Request& request, store::Account& account, bool is_first) {
+  store::Charge charge = replica_.store().charge(
+      account, request.cost, is_first ? 0 : account.claimed.load(), kVictimsInALine);
+  if (!charge) return false;
+  charges_[request.asked.id] = request.charge = std::make_shared<store::Charge>(std::move(charge));
+  return true;
+}
+
+bool JobLimits::resume(store::Account& account, Request& request) {
+  const auto line = lines_.find(account.number);
+  if (line == lines_.end()) return false;
+  for (Request& earlier : line->second.requests) {
+    if (earlier.asked.id != request.asked.id || earlier.waiter.outlet) continue;
+    earlier = request;
+    return true;
+  }
+  return false;
+}
+
+void JobLimits::pass_on(store::Evictor& evictor, Request& request) {
+  JobOutlet::wrap(request.waiter, std::move(request.charge), {});
+  rooms_.reserve(evictor, request.asked, std::move(request.waiter));
+}
+
+void JobLimits::serve_lines(store::Evictor& evictor) {
+  std::list<Request> served;
+  {
+    const Lock lock(mutex_);
+    for (auto line = lines_.begin(); line != lines_.end();) {
+      advance(line->second, served);
+      line = line->second.requests.empty() ? lines_.erase(line) : std::next(line);
+    }
+  }
+  for (Request& request : served) pass_on(evictor, request);
+}
+
+void JobLimits::advance(Line& line, std::list<Request>& served) {
+  std::list<Request>& requests = line.requests;
+  store::Account& account = *line.account;
+  size_t overtaken = 0;
+  uint64_t too_much = UINT64_MAX;
+  for (auto next = requests.begin(); next != requests.end() && overtaken < kMostOvertaken;) {
+    const auto request = next++;
+    const bool is_first = request == requests.begin();
+    if (request->waiter.outlet && request->cost < too_much &&
+        try_to_charge(*request, account, is_first)) {
+      served.splice(served.end(), requests, request);
+      continue;
+    }
+    if (is_first) update_claim(line);
+    too_much = std::min(too_much, request->cost);
+    ++overtaken;
+  }
+  account.waiting = requests.size();
+  if (requests.empty()) account.claimed = 0;
+}
+
+void JobLimits::update_claim(Line& line) {
+  constexpr int kRestInTrials = 10;
+  const Request& first = line.requests.front();
+  store::Account& account = *line.account;
+  const uint64_t open = account.open();
+  if (!line.trial || line.trial->of != first.asked.id) {
+    line.trial = {first.asked.id, open};
+    account.claimed = 0;
+  }
+  Trial& trial = *line.trial;
+  const Time now = clock_.now();
+  if (open > trial.most_open) {
+    trial.most_open = open;
+    trial.until = now + trial.length;
+    account.claimed = first.cost;
+  } else if (now >= trial.until && account.claimed.exchange(0) > 0) {
+    trial.until = now + kRestInTrials * trial.length;
+    trial.length *= 2;
+  } else if (now >= trial.until) {
+    trial.most_open = open;
+  }
+}
+
+void JobLimits::cancel(uint64_t id) {
+  const Lock lock(mutex_);
+  for (auto& [number, line] : lines_) {
+    std::erase_if(line.requests, [&](const Request& request) {
+      if (request.asked.id != id) return false;
+      request.waiter.reply(Status::kFull, 0, "the wait was cancelled");
+      replica_.store().accounts().stirred = true;
+      return true;
+    });
+  }
+}
+
+void JobLimits::expire(Line& line) {
+  const Time now = clock_.now();
+  line.requests.remove_if([&](Request& request) {
+    const Duration waited = now - request.heard_at;
+    if (!request.waiter.outlet) return waited >= kPlaceIsKept;
+    if (request.waiter.outlet->closed()) return true;
+    if (waited >= request.asked.wait || request.cost > line.account->share) {
+      refuse_for_job(line.job, *line.account, request.asked, request.waiter);
+      return true;
+    }
+    if (waited >= kAskAgainAfter) {
+      std::exchange(request.waiter, {}).reply(Status::kStale, 0, "the job has no room yet");
+      request.heard_at = now;
+    }
+    return false;
+  });
+}
+
+void JobLimits::tick(store::Evictor& evictor) {
+  {
+    const Lock lock(mutex_);
+    if (!charges_.empty())
+      absl::erase_if(charges_, [](const auto& entry) { return entry.second.expired(); });
+    if (lines_.empty()) return;
+    for (auto& [number, line] : lines_) expire(line);
+  }
+  serve_lines(evictor);
+}
+
+}  // namespace leasehold::cluster

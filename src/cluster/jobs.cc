@@ -1,0 +1,147 @@
+#include "cluster/jobs.h"
+
+namespace leasehold::cluster {
+namespace {
+
+using Part = store::Account::Part;
+
+constexpr Duration kTimeToReconnect = 10s;
+constexpr Duration kLongestTickGap = 1s;
+constexpr uint64_t kTrimmedInATick = 4096;
+
+struct Held {
+  uint32_t at_all = 0;
+  uint32_t in_sync = 0;
+};
+
+Held partitions_held(const PartitionMap& map, std::optional<uint16_t> self) {
+  const auto is_own = [&](const auto& copy) { return copy.member == self; };
+  const auto has_own = [&](const auto& copies) { return std::ranges::any_of(copies, is_own); };
+  Held held;
+  for (const leasehold::Partition& partition : map.partitions) {
+    const auto own = std::ranges::find_if(partition.chain, is_own);
+    const bool in_chain = own != partition.chain.end();
+    if (in_chain && own->state != CopyState::kJoining) ++held.in_sync;
+    if (in_chain || has_own(partition.fallback.old_copies) ||
+        std::ranges::any_of(partition.dormant, has_own))
+      ++held.at_all;
+  }
+  return held;
+}
+
+uint64_t share_of(const JobRecord& job, uint32_t partitions) {
+  if (job.state == JobState::kClosing) return 0;
+  return job.limit / kPartitions * partitions + job.limit % kPartitions * partitions / kPartitions;
+}
+
+wire::JobUse use_of(const store::Account& account) {
+  wire::JobUse use{.share_bytes = account.share,
+                   .used_bytes = account.used,
+                   .evictable_bytes = account.sum(&Part::evictable),
+                   .leased_bytes = account.sum(&Part::leased),
+                   .kept_bytes = account.sum(&Part::kept),
+                   .objects = account.sum(&Part::objects),
+                   .puts_refused = account.refusals,
+                   .waiting_puts = account.waiting};
+  const uint64_t placed = use.evictable_bytes + use.leased_bytes + use.kept_bytes;
+  use.writing_bytes = use.used_bytes - std::min(use.used_bytes, placed);
+  return use;
+}
+
+}  // namespace
+
+void Jobs::adopt(const PartitionMap& map) {
+  const auto first = std::ranges::find_if(map.members, &Member::up);
+  auto table = std::make_shared<JobTable>(JobTable{
+      .cluster = map.cluster,
+      .epoch = replica_.alone() ? UINT32_MAX : map.epoch,
+      .records = map.jobs,
+      .is_first = first != map.members.end() && first->incarnation == replica_.self().incarnation});
+  const Held held = map.jobs.empty() ? Held{} : partitions_held(map, map.find(replica_.self().id));
+  store::Owners owners;
+  for (const JobRecord& job : map.jobs) owners.push_back({job.prefix, share_of(job, held.at_all)});
+  replica_.store().set_owners(owners);
+  for (const store::Owner& owner : owners) table->accounts.push_back(owner.account);
+
+  wire::JobReport report{.cluster = map.cluster, .epoch = table->epoch, .partitions = held.in_sync};
+  for (const Member& member : map.members) {
+    report.membership += member.up ? member.incarnation + member.changed : 0;
+    report.members_up += member.up ? 1 : 0;
+  }
+  {
+    const Lock lock(mutex_);
+    members_changed_ = report.membership != blank_report_.membership;
+    member_is_awaited_ = std::ranges::any_of(map.members, &Member::awaited);
+    blank_report_ = report;
+    const bool changed = std::exchange(table_, table)->records != map.jobs;
+    if (changed) {
+      std::erase_if(activities_, [&](const auto& each) { return !table->with_nonce(each.first); });
+      ++changes_;
+    }
+    note_activity();
+    if (!changed) return;
+  }
+  if (on_change) on_change();
+}
+
+void Jobs::note_activity() {
+  const Time now = clock_.now();
+  const bool stalled = now - std::exchange(noted_at_, now) > kLongestTickGap;
+  const bool disturbed = std::exchange(members_changed_, false) || stalled || member_is_awaited_ ||
+                         !replica_.serving();
+  for (const JobRecord& job : table_->records) {
+    Activity& activity = activities_[job.nonce];
+    if (job.idle_ttl == 0s) continue;
+    const uint64_t uses = table_->account_of(job).sum(&Part::uses);
+    const bool used = std::exchange(activity.uses, uses) != uses;
+    const bool renewed =
+        std::exchange(activity.changed, job.changed) != job.changed && job.state == JobState::kOpen;
+    if (disturbed || used || renewed || activity.visits.use_count() > 1)
+      activity.idle_from = std::max(activity.idle_from, now + (disturbed ? kTimeToReconnect : 0s));
+  }
+}
+
+void Jobs::tick() {
+  {
+    const Lock lock(mutex_);
+    note_activity();
+  }
+  store::Store& store = replica_.store();
+  const std::shared_ptr<const JobTable> table = current();
+  for (store::Account* account : table->accounts) store.trim(*account, UINT64_MAX, kTrimmedInATick);
+  store.accounts().review();
+}
+
+std::shared_ptr<const JobTable> Jobs::current() const {
+  const Lock lock(mutex_);
+  return table_;
+}
+
+std::shared_ptr<void> Jobs::visit(uint64_t nonce) {
+  const Lock lock(mutex_);
+  const JobRecord* job = table_->with_nonce(nonce);
+  if (job == nullptr) return nullptr;
+  // One that is turned away counts too, and so ends the job's expiry if that is still possible.
+  Activity& activity = activities_.at(nonce);
+  activity.idle_from = std::max(activity.idle_from, clock_.now());
+  return job->state == JobState::kOpen ? activity.visits : nullptr;
+}
+
+wire::JobReport Jobs::describe(uint64_t nonce) {
+  const Lock lock(mutex_);
+  note_activity();
+  wire::JobReport report = blank_report_;
+  report.counting = replica_.store().is_counting();
+  for (const JobRecord& job : table_->records) {
+    if (nonce != 0 && job.nonce != nonce) continue;
+    const store::Account& account = table_->account_of(job);
+    const Activity& activity = activities_.at(job.nonce);
+    report.jobs.push_back({job, use_of(account),
+                           std::max<Duration>(noted_at_ - activity.idle_from, 0s),
+                           account.overcommitted});
+    report.jobs.back().use.connections = activity.visits.use_count() - 1;
+  }
+  return report;
+}
+
+}  // namespace leasehold::cluster

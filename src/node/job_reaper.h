@@ -1,0 +1,42 @@
+// Removes the jobs that are idle or have been closed, as a client of its own cluster. The first
+// member that is up does this, and it does no harm if several believe that they are.
+//
+// Invariant: an idle job is closed only on a census in which every member was turning its new
+// clients away. Each remove names its job, so one that is late cannot touch a later job's keys.
+#pragma once
+
+#include <condition_variable>
+#include <thread>
+
+#include "client/job_census.h"
+#include "cluster/jobs.h"
+
+namespace leasehold::node {
+
+class JobReaper {
+ public:
+  JobReaper(cluster::Jobs& jobs, std::string address, std::string secret);
+  ~JobReaper() { stop(); }
+
+  // Call when the jobs change. The first call starts its thread.
+  void wake();
+  void stop();
+
+ private:
+  void run();
+  bool has_work() const;
+  Result<> look();
+  Result<> remove_objects(const Client& client, const JobRecord& job) const;
+
+  cluster::Jobs& jobs_;
+  const std::string address_;
+  ClientOptions options_;
+  std::optional<Client> client_;  // While there is work.
+  std::atomic<bool> stopping_{false};
+  std::mutex mutex_;
+  std::condition_variable wake_;
+  bool woken_ = false;
+  std::thread thread_;
+};
+
+}  // namespace leasehold::node

@@ -1,0 +1,71 @@
+// The jobs that share a store. An object is a job's by the prefix of its key, so nothing is stored.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/mutex.h"
+#include "store/object.h"
+
+namespace leasehold::store {
+
+// An object costs its bytes, or its part of the table if that is more. So a job that keeps within
+// its share of memory has no more than that share of the slots and records.
+class Prices {
+ public:
+  explicit Prices(const segment::Geometry& geometry)
+      : of_slot_(divide_up(geometry.memory, geometry.slots * segment::kShards)),
+        record_per_slot_(geometry.heap_bytes / geometry.slots) {}
+
+  uint16_t slots(std::string_view key, uint32_t reads) const {
+    const uint64_t record = key.size() + sizeof(Terms) +
+                            Ledger::size_for(Description{.terms{.reads = reads}}.ledger_capacity());
+    return record <= record_per_slot_ ? 1 : divide_up(record, record_per_slot_);
+  }
+  uint64_t cost(uint64_t size, uint16_t slots) const {
+    return std::max(footprint(size), slots * of_slot_);
+  }
+
+ private:
+  uint64_t of_slot_;
+  uint64_t record_per_slot_;
+};
+
+struct Owner {
+  std::string prefix;
+  uint64_t share = 0;
+  Account* account = nullptr;
+};
+// Sorted by prefix, and no prefix begins with another.
+using Owners = std::vector<Owner>;
+
+Account* account_of(const Owners& owners, std::string_view key);
+
+// An account lasts as long as the store, and may later serve another job.
+class Accounts {
+ public:
+  // Gives each owner its account, and says whether the prefixes have changed. Smaller shares come
+  // first, and those that do not fit in `room` beside them are overcommitted.
+  bool assign(Owners& owners, uint64_t room);
+
+  // The one that holds the most, of those that have something to evict.
+  Account* largest() const { return largest_of(false); }
+  // The same among the overcommitted, as of the last call of review().
+  Account* most_overcommitted() const { return most_overcommitted_.load(); }
+  void review() { most_overcommitted_ = largest_of(true); }
+
+  alignas(kCacheLine) std::atomic<bool> stirred{false};  // See Account.
+
+ private:
+  Account* largest_of(bool only_overcommitted) const;
+
+  alignas(kCacheLine) std::atomic<Account*> most_overcommitted_{nullptr};
+  mutable Mutex mutex_;  // No other is taken under it.
+  Owners owners_ ABSL_GUARDED_BY(mutex_);
+  std::vector<std::unique_ptr<Account>> all_ ABSL_GUARDED_BY(mutex_);
+  std::deque<Account*> spare_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace leasehold::store

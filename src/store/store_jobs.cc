@@ -1,0 +1,133 @@
+// How a store and its shards hold each job to its share.
+#include "store/store.h"
+
+namespace leasehold::store {
+namespace {
+
+// Of the memory, for the jobs whose objects go last. Mirrors and other keys need the rest.
+constexpr double kShelteredShare = 0.9;
+constexpr uint32_t kSlotsInAStep = 2048;
+// Finding a job's oldest object reads every shard's part, so small victims go a few at a time.
+// They may be younger than the oldest by one part in kJobLeeway, and take one in kAheadShare.
+constexpr QueueTime kJobLeeway = 64;
+constexpr uint64_t kAheadShare = 1024;
+constexpr int kMostRaces = 64;
+
+bool can_evict(const Account& account, uint64_t bytes) {
+  for (const Account::Part& part : account.parts) {
+    bytes -= std::min(bytes, part.evictable.load(std::memory_order_relaxed));
+    if (bytes == 0) return true;
+  }
+  return false;
+}
+
+uint64_t excess_of(const Account& account) {
+  const uint64_t share = account.share;
+  return std::max<uint64_t>(account.used, share) - share;
+}
+
+}  // namespace
+
+void Store::set_owners(Owners& owners) {
+  if (!accounts_.assign(owners,
+                        static_cast<uint64_t>(static_cast<double>(capacity()) * kShelteredShare)))
+    return;
+  const auto shared = owners.empty() ? nullptr : std::make_shared<const Owners>(owners);
+  for (uint32_t number = 0; number < kShards; ++number) {
+    Guard guard(*this);
+    Shard& shard = guard.lock(number);
+    shard.owners_ = shared;
+    shard.unsorted_ = shard.table_.slots_used();
+    shard.sort_by_owner();
+  }
+}
+
+bool Store::is_counting() const {
+  return std::ranges::any_of(shards_, [](const auto& shard) { return shard->unsorted_ > 0; });
+}
+
+void Shard::sort_by_owner() {
+  uint32_t id = unsorted_.load(std::memory_order_relaxed);
+  if (id == 0) return;
+  for (const uint32_t end = id - std::min(id, kSlotsInAStep); id > end;) {
+    const Object object = table_.at(--id);
+    if (object.is_vacant()) continue;
+    mender_.check(object);
+    if (object.holds_bytes()) find_owner(object, {});
+  }
+  unsorted_ = id;
+}
+
+void Shard::find_owner(Object object, Charge charge) {
+  Account* owner = owners_ && !object.has(kMirror) ? account_of(*owners_, object.key()) : nullptr;
+  places_.set_owner(object, owner, std::move(charge));
+}
+
+Charge Store::charge(Account& account, uint64_t cost, uint64_t spare, uint64_t most_victims) {
+  uint64_t used = account.used;
+  for (int races = 0;;) {
+    const uint64_t share = account.share;
+    const uint64_t wanted = used + cost + spare;
+    if (wanted <= share || can_evict(account, wanted - share)) {
+      if (account.used.compare_exchange_weak(used, used + cost)) break;
+      continue;
+    }
+    const uint64_t before = std::exchange(used, account.used.load());
+    if (used >= before || ++races == kMostRaces) return {};
+  }
+  Charge charge(account, cost);
+  // Readers may have leased its victims meanwhile.
+  if (!trim(account, cost, most_victims)) return {};
+  return charge;
+}
+
+bool Store::trim(Account& account, uint64_t most_bytes, uint64_t most_victims) {
+  for (;;) {
+    const uint64_t wanted = std::min(excess_of(account), most_bytes);
+    if (wanted == 0 || most_victims == 0) return true;
+    const Victims victims =
+        evict_from(account, kNoFront, most_victims, std::max(wanted, account.share / kAheadShare));
+    if (!victims) return excess_of(account) == 0;
+    most_bytes -= std::min(most_bytes, victims.cost);
+    most_victims -= victims.count;
+  }
+}
+
+Victims Store::evict_from(Account& account, QueueTime before, uint64_t most_victims,
+                          uint64_t most_bytes) {
+  const auto oldest_of = [](const Account::Part& part) {
+    return part.oldest.load(std::memory_order_relaxed);
+  };
+  for (int races = 0; races < kMostRaces; ++races) {
+    const auto* part = std::ranges::min_element(account.parts, {}, oldest_of);
+    const QueueTime oldest = oldest_of(*part);
+    if (oldest == kNoFront && can_evict(account, 1)) continue;
+    if (oldest >= before) break;
+    const QueueTime age = std::max<QueueTime>(full_queue_time(clock_.now()) - oldest, 0);
+    const EvictionLimits limits{
+        oldest + age / kJobLeeway,
+        static_cast<uint32_t>(std::min<uint64_t>(most_victims, EvictionLimits::kMostVictims)),
+        most_bytes};
+    const Victims victims = Guard(*this).lock(part - account.parts.data()).evict(account, limits);
+    if (victims) return victims;
+  }
+  return {};
+}
+
+Victims Shard::evict(const Account& account, const EvictionLimits& limits) {
+  Victims victims{.time = full_queue_time(now_)};
+  for (; victims.count < limits.victims; ++victims.count) {
+    const Object front = places_.front(account);
+    if (!front || places_.queued_at(front) > limits.newest) break;
+    if (const Object next = places_.behind(front)) fetch(next.id());
+    mender_.check(front);
+    const uint64_t cost = places_.cost_of(front);
+    if (victims.count > 0 && victims.cost + cost > limits.bytes) break;
+    victims.cost += cost;
+    add_victim(victims, front);
+  }
+  counters_[kEvictionCandidates] += victims.count;
+  return victims;
+}
+
+}  // namespace leasehold::store

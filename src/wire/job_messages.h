@@ -1,0 +1,43 @@
+// How a node tells of its jobs.
+#pragma once
+
+#include "wire/messages.h"
+
+namespace leasehold::wire {
+
+// On one node.
+struct JobUse {
+  uint64_t share_bytes = 0;
+  uint64_t used_bytes = 0;
+  uint64_t evictable_bytes = 0;
+  uint64_t leased_bytes = 0;
+  uint64_t kept_bytes = 0;
+  uint64_t writing_bytes = 0;
+  uint64_t objects = 0;
+  uint64_t connections = 0;
+  uint64_t puts_refused = 0;
+  uint64_t waiting_puts = 0;
+};
+
+struct ReportedJob {
+  JobRecord record;
+  JobUse use;
+  Duration idle{0};  // For so long it has surely had no client that needed this node.
+  bool overcommitted = false;
+  LH_FIELDS(m.record, m.use, m.idle, m.overcommitted)
+};
+
+struct JobReport {
+  uint64_t cluster = 0;
+  uint32_t epoch = 0;
+  uint64_t membership = 0;  // Stands for the processes that the node's map lists as up.
+  uint32_t members_up = 0;
+  uint32_t partitions = 0;  // In which it is in sync.
+  bool counting = false;    // It has yet to find the jobs of some older objects.
+  std::vector<ReportedJob> jobs;
+  LH_FIELDS(m.cluster, m.epoch, m.membership, m.members_up, m.partitions, m.counting, m.jobs)
+};
+
+using ListJobs = Bare<Type{38}>;  // The reply's message is a JobReport.
+
+}  // namespace leasehold::wire
