@@ -8,6 +8,7 @@
 #include "rpc/endpoint.h"
 #include "rpc/reply_buffer.h"
 #include "wire/socket.h"
+#include "base/trial.h"
 
 namespace leasehold::rpc {
 namespace {
@@ -148,7 +149,7 @@ void Connection::end_turn() {
   }
 }
 
-bool Connection::has_room() { return out_.size() < (has_rings() ? kRingWindow : kWindow); }
+bool Connection::has_room() { return out_.size() < (has_rings() ? kRingWindow : trial<'w'>() ? 4 * kMiB : kWindow); }
 
 uint32_t Connection::submit(Flow& flow, uint32_t number) {
   const bool prompt = !flow.parked && !flow.queues;
@@ -333,7 +334,7 @@ void Connection::rest() {
 
 bool Connection::take_up(Time now) {
   needs_probe_ =
-      open() && std::chrono::abs(now - std::max(moved_at_, looked_at_)) >= kSurelyOpenFor;
+      !trial<'p'>() && open() && std::chrono::abs(now - std::max(moved_at_, looked_at_)) >= kSurelyOpenFor;
   return !hopeless(now);
 }
 
