@@ -1,10 +1,5 @@
 #include "bench/session.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
-#include <array>
-
 #include "bench/failure.h"
 
 namespace leasehold::bench {
@@ -17,18 +12,6 @@ template <typename Op>
 Op& op_at(std::vector<Op>& ops, size_t index) {
   if (index == ops.size()) ops.emplace_back();
   return ops[index];
-}
-
-// Trial: this thread's nanoseconds on a core, and waiting for one.
-std::array<int64_t, 2> schedule_times() {
-  static const int file = open("/proc/thread-self/schedstat", O_RDONLY);
-  std::array<char, 100> text{};
-  std::array<int64_t, 2> times{};
-  if (pread(file, text.data(), 99, 0) > 0) sscanf(text.data(), "%ld %ld", &times[0], &times[1]);
-  timespec cpu{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &cpu);
-  times[0] = cpu.tv_sec * 1000000000 + cpu.tv_nsec;
-  return times;
 }
 
 }  // namespace
@@ -63,19 +46,8 @@ size_t Session::put(Time patience, OnStored stored) {
   while (left > 0) {
     for (size_t i = 0; i < left; ++i)
       puts_[i].header = std::as_bytes(std::span(put_ids_[i].second));
-    static const char* const log = getenv("BATCH_LOG");
-    const auto before = log && left > 1 ? schedule_times() : std::array<int64_t, 2>{};
-    const Time began = boot_time();
     store_->put(std::span(puts_).first(left));
     const Time now = boot_time();
-    if (log && left > 1) {
-      static const int file = open(log, O_WRONLY | O_APPEND | O_CREAT, 0600);
-      const auto after = schedule_times();
-      size_t largest = 0;
-      for (size_t i = 0; i < left; ++i) largest = std::max(largest, puts_[i].body.size());
-      dprintf(file, "%ld %ld %zu %ld %ld\n", began / 1us, (now - began) / 1us, largest >> 10,
-              (after[0] - before[0]) / 1000, (after[1] - before[1]) / 1000);
-    }
     size_t refused = 0;
     Stored run;
     for (size_t i = 0; i < left; ++i) {

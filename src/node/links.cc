@@ -4,7 +4,6 @@
 
 #include "wire/frame_reader.h"
 #include "wire/link_monitor.h"
-#include "base/trial.h"
 
 namespace leasehold::node {
 namespace {
@@ -151,9 +150,7 @@ Links::Lane Links::lane_for(cluster::Peer& peer, cluster::Traffic traffic) const
 
 void Links::send(const std::shared_ptr<cluster::Peer>& peer, cluster::Traffic traffic,
                  std::string_view frame, std::span<const Bytes> value, std::string_view trailer) {
-  size_t size = 0;
-  for (const Bytes part : value) size += part.size();
-  const Lane lane = trial<'l'>() && size > 256 * kKiB ? Lane::kBulk : lane_for(*peer, traffic);
+  const Lane lane = lane_for(*peer, traffic);
   std::shared_ptr<Link>& link = links_[{peer.get(), lane}];
   if (!link) {
     link = std::make_shared<Link>(*this, peer, lane);

@@ -8,7 +8,6 @@
 #include "rpc/endpoint.h"
 #include "rpc/reply_buffer.h"
 #include "wire/socket.h"
-#include "base/trial.h"
 
 namespace leasehold::rpc {
 namespace {
@@ -149,7 +148,7 @@ void Connection::end_turn() {
   }
 }
 
-bool Connection::has_room() { return out_.size() < (has_rings() ? kRingWindow : trial<'w'>() ? 4 * kMiB : kWindow); }
+bool Connection::has_room() { return out_.size() < (has_rings() ? kRingWindow : kWindow); }
 
 uint32_t Connection::submit(Flow& flow, uint32_t number) {
   const bool prompt = !flow.parked && !flow.queues;
@@ -334,7 +333,7 @@ void Connection::rest() {
 
 bool Connection::take_up(Time now) {
   needs_probe_ =
-      !trial<'p'>() && open() && std::chrono::abs(now - std::max(moved_at_, looked_at_)) >= kSurelyOpenFor;
+      open() && std::chrono::abs(now - std::max(moved_at_, looked_at_)) >= kSurelyOpenFor;
   return !hopeless(now);
 }
 
