@@ -594,10 +594,10 @@ TEST_F(Handovers, AnItemIsNotReadyWhileAMergeHidesIt) {
   EXPECT_TRUE(take(0));
 }
 
-TEST_F(Merges, TheLastMachineStillGivesOutItems) {
+TEST_F(Merges, TheLastMachineGivesOutNothing) {
   map_.members[2].up = map_.members[3].up = false;
   set_chain({1}, {1});
-  EXPECT_TRUE(take(1));
+  EXPECT_FALSE(take(1));
 }
 
 TEST_F(Merges, NothingIsGivenOutUntilAJoinerCanCountIt) {
