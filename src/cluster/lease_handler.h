@@ -20,10 +20,19 @@ class LeaseHandler {
   bool count(Context& context, const wire::Frame& frame);
   bool renew(Context& context, const wire::Frame& frame);
 
+  // Ends the leases that the node holds for values within the first `sent` bytes of the output.
+  void release_sent(Context& context, uint64_t sent);
+  bool holds_leases() const { return !leaving_.empty(); }
+
   // How many objects have lost their last holder since the last call.
   uint64_t take_drained() { return std::exchange(drained_, 0); }
 
  private:
+  struct Leaving {
+    uint64_t end;  // Of its value's stamp, in the output.
+    lease::Token token;
+  };
+
   bool look_up(Context& context, uint32_t id, const wire::Lookup& request, uint64_t hash,
                wire::Grant& grant);
   void answer_inline(Context& context, uint32_t id, const wire::Grant& grant);
@@ -32,6 +41,7 @@ class LeaseHandler {
   Replies& replies_;
   uint16_t account_;       // See Holders.
   wire::OutQueue* queue_;  // See Session::Ports.
+  std::vector<Leaving> leaving_;
   uint64_t drained_ = 0;
 };
 

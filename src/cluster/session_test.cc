@@ -220,6 +220,26 @@ TEST_F(Runs, EachLookupGetsItsOwnAnswerHoweverTheStreamIsCut) {
   }
 }
 
+TEST_F(Runs, TheNodeHoldsTheLeaseOfAGetUntilItsValueHasLeft) {
+  ASSERT_TRUE(store_.put("a", test_value(1, 70'000)));
+  ASSERT_TRUE(store_.put("b", test_value(2, 70'000)));
+  wire::OutQueue queue;
+  Session session(engine_, wire::Role::kControl,
+                  {.out = queue.text(), .congested = [] { return false; }, .queue = &queue});
+  std::string in;
+  for (const char* key : {"a", "b", "b"})
+    wire::append_request(in, in.size() + 1, wire::Lookup{key, wire::kMaxInline, true});
+  Context context{store::Guard(*store_), evictor_, *this};
+  session.feed(context, as_bytes(in));
+  EXPECT_LT(queue.held(), 1000U);
+  EXPECT_EQ(store_.count(store::kReleases), 0U);
+  session.note_sent(context, queue.size() - 1);
+  EXPECT_EQ(store_.count(store::kReleases), 2U);
+  session.note_sent(context, queue.size());
+  EXPECT_EQ(store_.count(store::kReleases), 3U);
+  EXPECT_FALSE(leased() || session.holds_leases());
+}
+
 TEST_F(Runs, AValueThatIsFreedBeforeItHasLeftIsFollowedByAnotherStamp) {
   ASSERT_TRUE(store_.put("key", test_value(1, 10'000)));
   wire::OutQueue queue;
