@@ -34,12 +34,13 @@ class _Waker:
 
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self.mailbox = _Mailbox()
+        self.calls = 0  # That are being awaited.
         self._loop = loop
         self._waiting: dict[int, Wait] = {}
         loop.add_reader(self.mailbox.fileno(), self._wake)
 
     async def until_ended(self, call: _PendingCall) -> None:
-        ended = call.poll()
+        ended = call.poll_briefly() if self.calls == 1 else call.poll()
         if ended:  # Other tasks get their turn, and can cancel this one, however quick the call.
             await asyncio.sleep(0)
         while not ended:
@@ -69,6 +70,7 @@ def _waker_of(loop: asyncio.AbstractEventLoop) -> _Waker:
 async def result_of(call: _PendingCall, *, waiting: bool) -> Any:
     waker = _waker_of(asyncio.get_running_loop())
     call.start(waker.mailbox, id(call), waiting)
+    waker.calls += 1
     try:
         await waker.until_ended(call)
     except asyncio.CancelledError:
@@ -81,6 +83,8 @@ async def result_of(call: _PendingCall, *, waiting: bool) -> Any:
     except BaseException:  # The coroutine cannot wait any more.
         call.cancel()
         raise
+    finally:
+        waker.calls -= 1
     late = _LateCounts()
     result = call.finish(late)
     if late.any:

@@ -79,6 +79,7 @@ void PendingCall::start(std::shared_ptr<Mailbox> mailbox, uint64_t number, rpc::
       const std::lock_guard lock(mutex_);
       ended_ = true;
       has_ended_.notify_all();
+      if (watched_.exchange(false)) return;
     }
     wake_loop();
   };
@@ -90,7 +91,7 @@ bool PendingCall::ask_loop(absl::FunctionRef<void()> callback,
   std::unique_lock lock(mutex_);
   if (cancelled_) return false;
   callback_ = &callback;
-  wake_loop();
+  if (!watched_.exchange(false)) wake_loop();
   while (callback_ != nullptr) {
     lock.unlock();
     rpc::Task::current()->park();
@@ -114,6 +115,26 @@ bool PendingCall::poll() {
   callback_ = nullptr;
   task_->unpark();
   return false;
+}
+
+// False if it gave up, and then the task will post its news.
+bool PendingCall::watch_for_news() {
+  static constinit thread_local wire::Spinner spinner;
+  {
+    const std::lock_guard lock(mutex_);
+    if (callback_ != nullptr || ended_) return true;
+    watched_ = true;
+  }
+  while (watched_ && spinner.spin(boot_time(), 1, kTwoWakeUps)) {
+  }
+  if (watched_.exchange(false)) return false;
+  spinner.worked();
+  return true;
+}
+
+// A get asks for its buffers once, and then ends.
+bool PendingCall::poll_briefly() {
+  return watch_for_news() && (poll() || (watch_for_news() && poll()));
 }
 
 void PendingCall::cancel() {
@@ -147,6 +168,7 @@ void bind_pending_call(nb::module_& module) {
              self.start(box.mailbox, number, waiting ? rpc::Task::kWaiting : rpc::Task::kBusy);
            })
       .def("poll", &PendingCall::poll)
+      .def("poll_briefly", &PendingCall::poll_briefly)
       .def("cancel", &PendingCall::cancel)
       .def("finish", &PendingCall::finish)
       .def("discard", &PendingCall::discard);

@@ -20,6 +20,9 @@ namespace leasehold::python {
 // Has a callback run with the GIL. False if it raised, or was not run, which ends the call.
 using WithGil = absl::FunctionRef<bool(absl::FunctionRef<void()>)>;
 
+// About what it takes to wake the executor and then the event loop. Each polls for the other so long.
+inline constexpr Duration kTwoWakeUps = 80us;
+
 // The thread that runs one client's awaited calls, in the process that made it.
 struct Engine {
   static std::shared_ptr<Engine> make(const Client& client);
@@ -27,7 +30,7 @@ struct Engine {
 
   const Client client;  // It outlives the executor, which may be holding its connections.
   const uint64_t forks = forks_so_far();
-  rpc::Executor executor;
+  rpc::Executor executor{kTwoWakeUps};
 };
 
 class Mailbox;
@@ -52,6 +55,8 @@ class PendingCall {
   void start(std::shared_ptr<Mailbox> mailbox, uint64_t number, rpc::Task::Kind kind);
   // Runs the callback that the task is waiting for, if any. True once the task has ended.
   bool poll();
+  // The same, for a loop that awaits no other call. It first gives a quick task time to end.
+  bool poll_briefly();
   void cancel();
   // Once the task has ended, one of these lets go of the arguments.
   nanobind::object finish(nanobind::handle late);
@@ -59,6 +64,7 @@ class PendingCall {
 
  private:
   bool ask_loop(absl::FunctionRef<void()> callback, absl::FunctionRef<void()> wake_loop);
+  bool watch_for_news();
 
   std::shared_ptr<Engine> engine_;
   std::unique_ptr<Steps> steps_;
@@ -70,6 +76,7 @@ class PendingCall {
   std::mutex mutex_;
   std::condition_variable has_ended_;
   const absl::FunctionRef<void()>* callback_ = nullptr;
+  std::atomic<bool> watched_{false};  // By poll_briefly(). The task clears it in place of posting.
   bool cancelled_ = false;
   bool ended_ = false;
 };

@@ -111,6 +111,7 @@ void Executor::run() {
   const Reactor::Scope reactor;
   has_bell();
   while (take_woken()) {
+    if (!runnable_.empty()) between_tasks_.worked();
     for (size_t left = runnable_.size(); left > 0; --left) {
       const std::shared_ptr<Task> task = std::move(runnable_.front());
       runnable_.pop_front();
@@ -124,11 +125,15 @@ void Executor::run() {
     const bool has_stacks = begin_those_in_line();
     Time until = has_bell() && has_stacks ? kNever : boot_time() + kWhileShortOfMeans;
     if (!parked_.empty()) until = std::min(until, parked_.begin()->first);
-    has_work_ = !runnable_.empty();
+    has_work_ = !runnable_.empty() || lingers();
     if (const Lock lock(mutex_); stopping_) has_work_ = true;
     reactor->turn(until, has_work_, bell_);
     reactor->sweep();
   }
+}
+
+bool Executor::lingers() {
+  return linger_ > 0s && parked_.empty() && between_tasks_.spin(boot_time(), 1, linger_);
 }
 
 bool Executor::has_room_for(Task::Kind kind) const {

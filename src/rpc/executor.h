@@ -58,7 +58,8 @@ class Task : public std::enable_shared_from_this<Task> {
 
 class Executor {
  public:
-  Executor() = default;
+  // Once its last task has ended, it polls for another for up to `linger`, while that pays.
+  explicit Executor(Duration linger = {}) : linger_(linger) {}
   ~Executor() { stop(); }
 
   // Interrupts the tasks, and waits for them. No other thread may start one from then on.
@@ -83,7 +84,9 @@ class Executor {
   void get_in_line(const std::shared_ptr<Task>& task);
   bool begin_those_in_line();  // False if no stack could be had.
   void resume(Task& task);
+  bool lingers();
 
+  const Duration linger_;
   Mutex mutex_;
   std::vector<std::shared_ptr<Task>> woken_ ABSL_GUARDED_BY(mutex_);
   bool stopping_ ABSL_GUARDED_BY(mutex_) = false;
@@ -95,6 +98,7 @@ class Executor {
   std::vector<std::unique_ptr<Fiber>> spare_fibers_;
   std::array<std::deque<std::shared_ptr<Task>>, 2> in_line_;  // By kind.
   std::array<size_t, 2> begun_{};
+  wire::Spinner between_tasks_;
   bool has_work_ = false;
 };
 
