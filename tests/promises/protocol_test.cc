@@ -176,7 +176,7 @@ TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {
   EXPECT_EQ(Duration(grant.number(64)), 10min);
   const std::string stamp_extent = grant.bytes(8) + pack(uint64_t{4});
   const std::string stamp = grant.bytes(4);
-  EXPECT_EQ(grant.bytes(7), pack(true, false, false, 1));  // One of its two reads is left.
+  EXPECT_EQ(grant.bytes(8), pack(true, false, false, false, 1));  // One of its two reads is left.
   const std::string count_floor = grant.bytes(8);
   const std::string extents = grant.list(16) + stamp_extent;
   EXPECT_EQ(grant.list(4), chunk_checksums(value));
@@ -186,7 +186,7 @@ TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {
   fetch.call(16, pack<uint32_t>(extents.size() / 16) + extents + pack(false));
   EXPECT_TRUE(fetch.bytes(value.size() + 4) == value + stamp);
   control.call(20, token + str("key") + pack(version, 1) + count_floor +
-                       pack(uint64_t{7}, false, true, uint8_t{0}) + no_return_address);
+                       pack(uint64_t{7}, false, true, uint8_t{0}, false) + no_return_address);
   EXPECT_TRUE(stat_becomes("consumed", 1));
 }
 

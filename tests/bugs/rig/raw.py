@@ -48,8 +48,8 @@ class Connection:
         status, grant = self.call(LOOKUP, text(key) + bytes(struct.calcsize("<I?QQQ??I")))
         if status:
             raise OSError(f"the lookup got status {status}")
-        stamp_offset, *_, count = struct.unpack_from("<QI???IQI", grant, 56)
-        return stamp_offset, [struct.unpack_from("<QQ", grant, 87 + 16 * i) for i in range(count)]
+        stamp_offset, *_, count = struct.unpack_from("<QI????IQI", grant, 56)
+        return stamp_offset, [struct.unpack_from("<QQ", grant, 88 + 16 * i) for i in range(count)]
 
     def fetch(self, extents, kind=FETCH):
         body = (
