@@ -20,7 +20,8 @@ namespace leasehold::python {
 // Has a callback run with the GIL. False if it raised, or was not run, which ends the call.
 using WithGil = absl::FunctionRef<bool(absl::FunctionRef<void()>)>;
 
-// About what it takes to wake the executor and then the event loop. Each polls for the other so long.
+// About what it takes to wake the executor and then the event loop. Each polls for the other so
+// long.
 inline constexpr Duration kTwoWakeUps = 80us;
 
 // The thread that runs one client's awaited calls, in the process that made it.

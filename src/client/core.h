@@ -26,7 +26,7 @@ class Core {
   uint64_t next_write_id();
   // These never wait.
   void release(Endpoint& endpoint, std::span<const wire::Release> releases);
-  void send_releases(std::span<Endpoint* const> endpoints);
+  void send_releases(std::span<Endpoint* const> endpoints, bool counts_follow = false);
 
   // Leases of `reads=` objects that the program has been handed, or has read.
   void list_own(Holding& holding, bool held);

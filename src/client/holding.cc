@@ -8,6 +8,8 @@
 namespace leasehold::client {
 namespace {
 
+constexpr Duration kOutlastsACork = 2s;  // A claim must come while its lease is in force.
+
 // A granter that is no longer the head is left a release.
 void await_counts_of(Core& core, std::span<Holding* const> holdings,
                      const Counts::Tickets& counts) {
@@ -23,6 +25,7 @@ void tell_each_node(Core& core, std::span<Holding* const> holdings,
   const Time now = boot_time();
   absl::InlinedVector<Endpoint*, 8> nodes;
   Counts::Tickets counts;
+  bool counts_follow = true;
   for (Holding* holding : holdings) {
     const std::optional<wire::Release> release = (holding->*step)();
     if (&holding->core != &core) {
@@ -31,12 +34,14 @@ void tell_each_node(Core& core, std::span<Holding* const> holdings,
     }
     if (const auto count = holding->take_count()) counts.push_back(*count);
     if (!release) continue;
+    counts_follow = counts_follow && release->claim == Claim::kOpen && holding->whole_read() &&
+                    holding->check(now + kOutlastsACork).ok();
     holding->endpoint.releases.add({&*release, 1}, now);
     if (nodes.empty() || nodes.back() != &holding->endpoint) nodes.push_back(&holding->endpoint);
   }
   std::ranges::sort(nodes, {}, &Endpoint::id);
   nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
-  if (!nodes.empty()) core.send_releases(nodes);
+  if (!nodes.empty()) core.send_releases(nodes, counts_follow);
   if (!counts.empty()) await_counts_of(core, holdings, counts);
 }
 

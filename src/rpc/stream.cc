@@ -13,6 +13,12 @@ constexpr int kRateTolerance = 500;
 
 std::atomic<uint64_t> streams{0};
 
+uint64_t queue_releases(Stream& stream, Releases::List& due) {
+  const uint64_t mark = stream.endpoint->releases.send_on(stream.id, due);
+  for (const wire::Release& release : due) wire::append_request(stream.out.text(), 0, release);
+  return mark;
+}
+
 }  // namespace
 
 Stream::Stream(Connection& connection, Endpoint& endpoint)
@@ -39,9 +45,18 @@ void Stream::add_value(Bytes bytes) {
 
 uint64_t Stream::add_releases() {
   Releases::List due;
-  const uint64_t mark = endpoint->releases.send_on(id, due);
-  for (const wire::Release& release : due) wire::append_request(out.text(), 0, release);
-  return mark;
+  return queue_releases(*this, due);
+}
+
+void Stream::add_claims_before_counts(Time now) {
+  const bool alone = out.empty();
+  Releases::List due;
+  queue_releases(*this, due);
+  const auto is_claim = [](const wire::Release& each) { return each.claim == Claim::kOpen; };
+  if (!alone || !std::ranges::all_of(due, is_claim)) return;
+  connection.channel().set_corked(true);
+  connection.flush(now);
+  connection.channel().set_corked(false);
 }
 
 void Stream::note_ticks(uint64_t heard, Time now) {

@@ -23,6 +23,9 @@ struct Stream {
   void add_value(Bytes bytes);
   // Queues the endpoint's releases that are due. See Releases::send_on().
   uint64_t add_releases();
+  // The same, when a count is about to follow. If they are all claims, they wait for it in the
+  // kernel, and so wake the node once with it. A release never waits.
+  void add_claims_before_counts(Time now);
 
   void note_ticks(uint64_t heard, Time now);
   Time ticks_heard_at() const { return ticks_at_; }

@@ -11,7 +11,7 @@ struct Costs {
   int allocations = 0;
   int locks = 0;
   int clock_readings = 0;
-  int sends = 0;
+  int sends = 0;  // That are not corked.
   int empty_reads = 0;
   int sent_to = -1;  // The last sockets.
   int heard_from = -1;
@@ -42,7 +42,7 @@ int64_t __wrap__ZN9leasehold9boot_timeEv() {
 
 ssize_t __real_sendmsg(int fd, const msghdr* message, int flags);
 ssize_t __wrap_sendmsg(int fd, const msghdr* message, int flags) {
-  ++costs.sends;
+  costs.sends += (flags & MSG_MORE) == 0 ? 1 : 0;
   costs.sent_to = fd;
   return __real_sendmsg(fd, message, flags);
 }
@@ -85,10 +85,11 @@ class ClientCosts : public ClusterTest {
     });
   }
 
-  Costs of_reading(uint64_t count, bool leased) const {
+  Costs of_reading(uint64_t count, bool leased, uint32_t reads = 0) const {
     std::deque<std::string> names;
     while (names.size() < count)
-      put(names.emplace_back(numbered("a/key/too/long/for/a/short/string/", names.size())), value_);
+      put(names.emplace_back(numbered("a/key/too/long/for/a/short/string/", names.size())), value_,
+          {{.reads = reads}});
     const std::vector<std::string_view> keys(names.begin(), names.end());
     std::vector<std::byte> buffer(value_.size());
     const BufferSource buffers = [&](std::span<BufferRequest> requests) {
@@ -121,7 +122,7 @@ class ClientCosts : public ClusterTest {
     return least;
   }
 
-  const std::string value_ = test_value(0, 64);
+  std::string value_ = test_value(0, 64);
 };
 
 TEST_F(ClientCosts, OfOnePut) {
@@ -156,6 +157,17 @@ TEST_F(ClientCosts, OfALeasedBatchAreNoAllocationOrClockReadingAndTwoLocksForEac
   EXPECT_LE(batch.locks, 2 * kKeys + 4 * kNodes);
   EXPECT_LT(batch.clock_readings, kKeys / 3);
   EXPECT_TRUE(eventually([&] { return of_reading(16, true).sends <= 2 * kNodes; }));
+}
+
+TEST_F(ClientCosts, OfAGetOfALargeRolloutAreOneSend) {
+  value_ = test_value(0, 300'000);
+  EXPECT_EQ(of_reading(1, false).sends, 1);
+  for (int node = 0; node < kNodes; ++node)
+    EXPECT_TRUE(eventually([&] { return stat(node, "leased_bytes") == 0; }));
+}
+
+TEST_F(ClientCosts, OfALeasedReadThatCountsAreTwoSends) {
+  EXPECT_EQ(of_reading(1, true, 100).sends, 2);
 }
 
 TEST_F(ClientCosts, APutIsAnsweredByTheTailThoughTheClientHasNeverCalledIt) {

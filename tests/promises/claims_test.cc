@@ -75,6 +75,19 @@ TEST_P(Claims, AReaderThatDiesUsesAReadOnlyIfItHadItsLease) {
   EXPECT_FALSE(survives("rollout"));
 }
 
+TEST_P(Claims, AClaimThatWaitsForItsCountOutlastsItsReader) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "ThreadSanitizer allows no new thread after a fork";
+#endif
+  start({"--lease-ttl", "3s", "--max-clock-skew", "100ms"});
+  put("rollout", "value", {{.reads = 1}});
+  EXPECT_TRUE(in_child_process([&]() -> bool {
+    const auto held = client_->get_leased(rollout_, buffers());
+    _exit(0);
+  }));
+  EXPECT_FALSE(survives("rollout"));
+}
+
 TEST_P(Claims, AWholeReadByAClientThatNeverReleasesOutlastsItsReaderAndItsNode) {
 #ifdef __SANITIZE_THREAD__
   GTEST_SKIP() << "ThreadSanitizer allows no new thread after a fork";
