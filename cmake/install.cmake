@@ -14,8 +14,8 @@ file(CONFIGURE OUTPUT ${exports} CONTENT [[{
 };]])
 
 add_library(leasehold_shared SHARED $<TARGET_OBJECTS:leasehold_client>
-            $<TARGET_OBJECTS:leasehold_weights>)
-target_link_libraries(leasehold_shared PRIVATE leasehold_weights)
+            $<TARGET_OBJECTS:leasehold_weights> $<TARGET_OBJECTS:leasehold_save>)
+target_link_libraries(leasehold_shared PRIVATE leasehold_save)
 target_link_options(leasehold_shared PRIVATE LINKER:--version-script=${exports},--as-needed)
 target_compile_features(leasehold_shared INTERFACE cxx_std_20)
 set_target_properties(leasehold_shared PROPERTIES

@@ -115,6 +115,15 @@ struct NodeTransport {
   std::string reason;                  // Why it is not kShm.
 };
 
+struct SaveSummary {
+  std::string prefix;
+  uint64_t objects = 0;
+  uint64_t bytes = 0;
+};
+
+// Called often, on the calling thread, with how far a save or a load has come. It must not throw.
+using ProgressReport = std::function<void(double fraction, uint64_t bytes)>;
+
 template <typename T>
 using Maybe = Result<std::optional<T>>;  // Empty on a miss.
 
@@ -180,6 +189,14 @@ class Client {
   Result<std::vector<JobInfo>> jobs() const;
   // Removes its objects too, and says whether it existed.
   Result<bool> remove_job(std::string_view prefix) const;
+
+  // Writes all that is under the prefix, as it was at one instant, and consumes nothing. The
+  // folder's last save is replaced once the new one is whole and on disk.
+  Result<SaveSummary> save(std::string_view prefix, const std::string& folder,
+                           const ProgressReport& progress = {}) const;
+  // Replaces all that is under the save's prefix. A save that is damaged (kInvalidArgument), or
+  // that cannot fit (kFull), is refused before anything changes.
+  Result<SaveSummary> load(const std::string& folder, const ProgressReport& progress = {}) const;
 
   // One entry for each member. That of a node which is down has "up": false.
   Result<std::vector<NodeStats>> stats() const;

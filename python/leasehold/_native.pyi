@@ -220,6 +220,19 @@ class Client:
     ) -> builtins.list[bool | Any]: ...
     def remove_prefix(self, prefix: _Key) -> int: ...
     def remove_all(self) -> int: ...
+    def save(
+        self,
+        prefix: _Key,
+        folder: str | PathLike[str],
+        *,
+        progress: Callable[[float, int], object] | None = None,
+    ) -> dict[str, Any]: ...
+    def load(
+        self,
+        folder: str | PathLike[str],
+        *,
+        progress: Callable[[float, int], object] | None = None,
+    ) -> dict[str, Any]: ...
     def queue(self, name: _Key, *, limit: int | None = None, max_deliveries: int = 10) -> Queue: ...
     def _queue_put(
         self,

@@ -156,6 +156,8 @@ class AsyncClient:
     create_job = _awaitable(Client.create_job)
     jobs = _awaitable(Client.jobs)
     remove_job = _awaitable(Client.remove_job)
+    save = _awaitable(Client.save)
+    load = _awaitable(Client.load)
     stats = _awaitable(Client.stats)
     transports = _awaitable(Client.transports)
     admin = _awaitable(Client.admin)

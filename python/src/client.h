@@ -50,6 +50,7 @@ void bind_gets(ClientClass& client);
 void bind_jobs(ClientClass& client);
 void bind_queue(nanobind::module_& module, ClientClass& client);
 void bind_reads(ClientClass& client);
+void bind_save(ClientClass& client);
 void bind_weights(nanobind::module_& module);
 void bind_writes(ClientClass& client);
 

@@ -31,6 +31,7 @@ NB_MODULE(_native, module) {
   bind_jobs(client);
   bind_queue(module, client);
   bind_reads(client);
+  bind_save(client);
   bind_weights(module);
   bind_writes(client);
 }

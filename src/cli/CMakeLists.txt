@@ -1,5 +1,5 @@
 pkg_check_modules(toml REQUIRED IMPORTED_TARGET tomlplusplus)
-leasehold_library(cli USES leasehold_metrics leasehold_node leasehold_weights
+leasehold_library(cli USES leasehold_metrics leasehold_node leasehold_save
                   nlohmann_json::nlohmann_json PkgConfig::toml)
 
 add_executable(leasehold main.cc)

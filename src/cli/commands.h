@@ -94,6 +94,9 @@ void job_create(const Session& session, const std::string& prefix, const JobOpti
 void job_list(const Session& session, bool as_json);
 void job_remove(const Session& session, const std::string& prefix);
 
+void save(const Session& session, const std::string& prefix, const std::string& folder);
+void load(const Session& session, const std::string& folder);
+
 void show_stats(const Session& session, bool json);
 void show_transports(const Session& session);
 // `frames` is 0 for no end.

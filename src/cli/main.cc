@@ -370,6 +370,19 @@ void add_job(CLI::App& app) {
   remove.on_run([&](const Session& session) { job_remove(session, remove.key(prefix)); });
 }
 
+void add_save_and_load(CLI::App& app) {
+  auto& prefix = lasting<std::string>();
+  auto& folder = lasting<std::string>();
+  auto& saving = lasting<ClientCommand>(app, "save", "Write a prefix to a folder, while it runs");
+  saving.command.add_option("prefix", prefix, "Of the keys, queues and weights")->required();
+  saving.command.add_option("folder", folder, "Its last save is replaced")->required();
+  saving.takes_keys();
+  saving.on_run([&](const Session& session) { save(session, saving.key(prefix), folder); });
+  auto& loading = lasting<ClientCommand>(app, "load", "Replace a prefix with a save of it");
+  loading.command.add_option("folder", folder, "As given to `save`")->required();
+  loading.on_run([&](const Session& session) { load(session, folder); });
+}
+
 void add_stat(CLI::App& app) {
   auto& client = lasting<ClientCommand>(app, "stat", "Show nodes, their memory, and repair");
   CLI::Option* json =
@@ -442,9 +455,11 @@ int run(int argc, char** argv) {
   app.set_version_flag("--version", "leasehold " LEASEHOLD_VERSION);
   app.require_subcommand(0, 1);
   app.get_formatter()->column_width(34);
-  for (const auto add : {add_init, add_serve, add_up, add_put, add_get, add_exists, add_rm, add_ls,
-                         add_queue, add_weights, add_job, add_stat, add_transports, add_top,
-                         add_drain, add_forget, add_recover, add_stop, add_wipe}) {
+  for (const auto add :
+       {add_init, add_serve,      add_up,    add_put,     add_get,    add_exists,
+        add_rm,   add_ls,         add_queue, add_weights, add_job,    add_save_and_load,
+        add_stat, add_transports, add_top,   add_drain,   add_forget, add_recover,
+        add_stop, add_wipe}) {
     add(app);
   }
   // Declaring the workloads means parsing their files, which takes longer than a whole small get.

@@ -6,8 +6,8 @@
 
 namespace leasehold::client {
 
-Result<> run_helpers(Call& call, size_t count, absl::FunctionRef<bool(Call&)> step,
-                     size_t copiers) {
+Result<> run_helpers(Call& call, size_t count, absl::FunctionRef<bool(Call&)> step, size_t copiers,
+                     const std::function<void()>& meanwhile) {
   const std::span<rpc::Executor> threads = copiers > 0
                                                ? std::span(call.core().copiers).first(copiers)
                                                : std::span(&call.core().helpers, 1);
@@ -34,6 +34,7 @@ Result<> run_helpers(Call& call, size_t count, absl::FunctionRef<bool(Call&)> st
   };
   bool interrupted = false;
   while (!await_end()) {
+    if (const rpc::CallersCode callers; meanwhile && !interrupted) meanwhile();
     if (interrupted || !call.interrupted(boot_time())) continue;
     interrupted = true;
     if (call.core().inherited()) break;  // A signal handler has forked, and they are the parent's.

@@ -16,9 +16,10 @@ inline constexpr size_t kCopiers = std::tuple_size_v<decltype(Core::copiers)>;
 // each other only where they wait for a node, so they need no lock. Each has a Call of its own,
 // which is interrupted if `call` is. In a child that is forked meanwhile, it returns at once, and a
 // step may have been half way through anything. Steps that block, or copy more than one core can,
-// are instead spread over that many of the client's `copiers`, and then do need locks.
+// are instead spread over that many of the client's `copiers`, and then do need locks. The caller
+// runs `meanwhile` every 20 ms.
 Result<> run_helpers(Call& call, size_t count, absl::FunctionRef<bool(Call&)> step,
-                     size_t copiers = 0);
+                     size_t copiers = 0, const std::function<void()>& meanwhile = {});
 
 // A task that works beside its caller. Its end interrupts the task, and waits for it. The caller
 // must be able to do without the work, which is left undone if no thread can be started.

@@ -30,6 +30,8 @@ class QueueService {
   virtual bool screen(const Locked& at, Upload& write) = 0;
   // A client is about to look for the keys with that prefix, to remove them.
   virtual void shut_out(std::string_view prefix) = 0;
+  // When the item with that key joined its queue on this node, or 0 if there is none.
+  virtual Time arrival_of(std::string_view key, PartitionId partition, Version version) = 0;
   // The nodes whose answers a take has had to wait for, and since how long ago.
   virtual std::vector<std::pair<NodeId, Duration>> awaited() = 0;
   virtual void on_peer_reply(Context& context, const wire::Header& header,

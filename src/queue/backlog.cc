@@ -235,6 +235,7 @@ void Backlog::hold(const wire::Held& held, Time now) {
     take_up(held.item, *item, held);
   }
   if (item->lease == Lease::kReturned) return;
+  if (held.max_deliveries != 0) item->max_deliveries = held.max_deliveries;
   if (held.time <= 0s) return end_lease(held.item, *item, held.why);
   extend(held.item, *item, now + held.time);
   tell(held.item, *item);

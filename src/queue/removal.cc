@@ -7,10 +7,8 @@
 namespace leasehold::queue {
 namespace {
 
-// It never has that many reads. Their number says what it is for.
 Retention retention_of(const Receipt& receipt) {
-  return {.keep = true,
-          .reads = wire::kMaxReads - 1 - position_of(receipt.owner) % (wire::kMaxReads / 2)};
+  return {.keep = true, .reads = wire::reads_of_receipt(receipt.owner)};
 }
 
 cluster::Upload write_of(cluster::Kind kind, const wire::Finish& request, cluster::Waiter waiter) {

@@ -27,6 +27,7 @@ class Service final : public cluster::QueueService {
              cluster::Waiter waiter) override;
   bool screen(const cluster::Locked& at, cluster::Upload& write) override;
   void shut_out(std::string_view prefix) override;
+  Time arrival_of(std::string_view key, PartitionId partition, Version version) override;
   std::vector<std::pair<NodeId, Duration>> awaited() override { return registry_.awaited(); }
   void on_peer_reply(cluster::Context& context, const wire::Header& header,
                      const wire::Outcome& outcome) override;

@@ -14,11 +14,17 @@ bool needs_end_of_ttl(const Locked& at, const Operation& op) {
          (may_have_been_stored(op) || (op.origin == Origin::kChain && !at.is_member()));
 }
 
+bool is_held_for_snapshot(const Locked& at, const Operation& op) {
+  const store::Snapshots& snapshots = at.shard.snapshots();
+  return !snapshots.empty() && op.origin == Origin::kClient && op.kind <= Kind::kCount &&
+         snapshots.hold(at.id, op.key, at.shard.now());
+}
+
 const char* explain(Status status) {
   switch (status) {
     case Status::kBusy:
       return "the node's membership has lapsed, the partition is changing or has too few copies "
-             "up, or a full object table waits for a checkpoint";
+             "up, a save is beginning, or a full object table waits for a checkpoint";
     case Status::kWrongNode:
       return "the node does not head that partition now";
     case Status::kUnsure:
@@ -66,7 +72,7 @@ Verdict admit(const Locked& at, const Upload& upload) {
     at.partition.newest_link = op.link;
     return std::nullopt;
   }
-  if (role.handing_over()) return Status::kBusy;
+  if (role.handing_over() || is_held_for_snapshot(at, op)) return Status::kBusy;
   // A short chain may be waiting for a layer's holders, and they for room that only a remove can
   // make. So that goes ahead, though it is not acknowledged.
   const bool makes_room = op.kind == Kind::kRemove && role.incomplete();

@@ -17,6 +17,7 @@
 #include "store/places.h"
 #include "store/policy.h"
 #include "store/prefix_index.h"
+#include "store/snapshots.h"
 #include "store/write_log.h"
 
 namespace leasehold::store {
@@ -123,6 +124,12 @@ class alignas(kCacheLine) Shard {
   void backdate(Object object, Duration idle);
   // Of the slots or the records that new keys may have: about how much no eviction would free.
   double kept_share_of_table() const;
+  // The slots, and about the bytes of records, that new keys could have by evicting.
+  std::pair<int64_t, int64_t> room_in_table() const;
+
+  Snapshots& snapshots() { return snapshots_; }
+  // For objects that a snapshot no longer notes.
+  void let_go(std::span<const Object> objects);
 
   // Gives the sequence number of the last of `count` leases in a row.
   uint64_t grant(Object object, uint32_t count = 1);
@@ -219,6 +226,7 @@ class alignas(kCacheLine) Shard {
   uint64_t all_tombstones_ = 0;
   uint64_t pages_ = 0;
   std::shared_ptr<const Owners> owners_;  // Null if there is no job.
+  Snapshots snapshots_;
   Counters counters_{};
 
   // prefetch_members() ends here.

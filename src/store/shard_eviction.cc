@@ -114,6 +114,11 @@ double Shard::kept_share_of_table() const {
   return table_.share_of(kept);
 }
 
+std::pair<int64_t, int64_t> Shard::room_in_table() const {
+  const auto& queued = places_.occupancy().objects;
+  return table_.room_without(queued[0] + queued[1]);
+}
+
 Duration Shard::idle_time(Object object) const {
   if (!is_queue(object.place())) return {};
   return Duration((full_queue_time(now_) - places_.queued_at(object)) << kQueueTimeShift);

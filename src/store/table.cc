@@ -67,6 +67,13 @@ double Table::share_of(uint64_t entries) const {
       static_cast<double>(entries * record) / static_cast<double>(records_.reserve_start()));
 }
 
+std::pair<int64_t, int64_t> Table::room_without(uint64_t entries) const {
+  const uint64_t for_pages = keeps_room_for_pages_ ? slots_for_pages(geometry()) : 0;
+  const uint64_t record = record_bytes() / std::max(slots_taken_, 1U);
+  return {free_slots() + entries - kSlotsForOverwrites - for_pages,
+          records_.reserve_start() + entries * record - record_bytes()};
+}
+
 Object Table::create(const Description& description, uint64_t size, std::span<const Extent> extents,
                      Need need) {
   if (first_free_ == 0 && !grow_slots()) return {};

@@ -77,6 +77,8 @@ class Table {
 
   // What so many entries of the usual size take of the room for new keys.
   double share_of(uint64_t entries) const;
+  // The slots and the bytes of records for new keys, were so many entries of the usual size gone.
+  std::pair<int64_t, int64_t> room_without(uint64_t entries) const;
 
   // Starts fetching what create() will write, and gives the slot that it is likely to take.
   uint32_t prefetch_for_create(uint64_t record) const {

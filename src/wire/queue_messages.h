@@ -13,6 +13,11 @@ inline constexpr Duration kLongestPark = std::chrono::seconds(10);
 // A writer makes no attempt at an item this long after one that may have landed.
 inline constexpr Duration kLongestDoubt = std::chrono::minutes(5);
 
+// A receipt never has that many reads. Their number says what it is for.
+constexpr uint32_t reads_of_receipt(uint64_t owner) {
+  return kMaxReads - 1 - position_of(owner) % (kMaxReads / 2);
+}
+
 // Names an item on every copy of its partition.
 struct ItemId {
   PartitionId partition = 0;
@@ -97,7 +102,8 @@ struct Held {
   Duration time{0};         // Cut to the node's lease TTL. Zero hands the item back.
   uint16_t deliveries = 0;  // As it was delivered, for a head that does not know of the claim.
   Return why = Return::kFailed;
-  LH_FIELDS(m.item, m.claim, m.time, m.deliveries, m.why)
+  uint16_t max_deliveries = 0;  // Only a load sets it. Takers say it in their Take.
+  LH_FIELDS(m.item, m.claim, m.time, m.deliveries, m.why, m.max_deliveries)
 };
 
 // Renews leases on items that the node heads, or ends them on any copy. It does nothing to an item

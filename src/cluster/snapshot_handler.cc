@@ -1,0 +1,163 @@
+#include "cluster/snapshot_handler.h"
+
+namespace leasehold::cluster {
+namespace {
+
+using SnapshotStep = wire::Snapshot::Step;
+
+constexpr size_t kSnapshotPage = 256;
+
+const char* why_no_snapshot(Status status) {
+  switch (status) {
+    case Status::kBusy:
+      return "the node has too many snapshots, or writes of the prefix are still in flight";
+    case Status::kUnknown:
+      return "some keys have no complete copy up";
+    case Status::kWrongNode:
+      return "the partition of some keys has changed";
+    default:
+      return "the snapshot has expired, or its node has restarted";
+  }
+}
+
+Status cut_partition(const Locked& at, store::Snapshot& snapshot) {
+  if (!snapshot.is_held(at.id, at.shard.now())) return Status::kLeaseInvalid;
+  const auto is_in_flight = [&](const Pending& each) {
+    return !each.repair && each.op.kind <= Kind::kCount &&
+           each.op.key.view().starts_with(snapshot.prefix);
+  };
+  if (std::ranges::any_of(at.partition.pending, is_in_flight)) return Status::kBusy;
+  snapshot.cut(at.id, first_version(at.role().void_before), at.state().last_version,
+               at.shard.now());
+  return Status::kOk;
+}
+
+// See queue/item_record.h. A delivery that is under way does not set the item aside.
+wire::Deliveries deliveries_to_save(const store::Terms& terms) {
+  const bool counts = terms.claim() != 0 && terms.verified + 1 != terms.ended;
+  return {static_cast<uint16_t>(terms.verified + (counts ? 1 : 0)),
+          static_cast<uint16_t>(terms.ended)};
+}
+
+wire::SnapshotObject describe_past(const store::Shard& shard, const store::Past& past, Time then) {
+  const store::Object object = past.object;
+  wire::SnapshotObject described{std::string(object.key()),
+                                 {object.has(store::kKeep), past.reads_left}};
+  describe_for_reader(shard, object, described.grant);
+  described.grant.version = past.version;
+  if (!object.has(store::kHasTerms)) return described;
+  const store::Terms terms = object.terms();
+  if (terms.deadline != 0) described.retention.ttl = Time(int64_t{terms.deadline}) - then;
+  if (!object.counted()) described.deliveries = deliveries_to_save(terms);
+  return described;
+}
+
+bool had_ended(const store::Past& past, Time then) {
+  if (!past.object.has(store::kHasTerms)) return false;
+  const Time deadline(int64_t{past.object.terms().deadline});
+  return (deadline != Time(0) && deadline <= then) ||
+         (past.object.counted() && past.reads_left == 0);
+}
+
+void describe_room(Engine& engine, std::string_view prefix, wire::Cut& cut) {
+  store::Store& store = engine.replica.store();
+  const store::Usage usage = store.usage();
+  cut.bytes = static_cast<int64_t>(usage.free + usage.evictable);
+  const std::shared_ptr<const JobTable> jobs = engine.jobs.current();
+  for (const JobRecord& job : jobs->records) {
+    if (prefix.starts_with(job.prefix) || job.prefix.starts_with(prefix))
+      cut.jobs.push_back({job.prefix, static_cast<int64_t>(jobs->account_of(job).open())});
+  }
+  const segment::Geometry geometry = store::Guard(store).lock(0).table().geometry();
+  cut.memory = geometry.memory;
+  cut.slots = geometry.slots;
+  cut.heap_bytes = geometry.heap_bytes;
+}
+
+}  // namespace
+
+bool SnapshotHandler::serve(Context& context, const wire::Frame& frame) {
+  const auto handle = [&](auto request) {
+    if (frame.header.type != decltype(request)::kType || !wire::decode(frame.body, request))
+      return false;
+    on(context, frame.header.id, request);
+    return true;
+  };
+  return handle(wire::Snapshot{}) || handle(wire::ReadSnapshot{});
+}
+
+Status SnapshotHandler::take_step(Context& context, uint32_t shard, const wire::Snapshot& request,
+                                  wire::Cut& cut) {
+  store::Shard& locked = context.guard.lock(shard);
+  const bool begins = request.step == SnapshotStep::kHold;
+  store::Snapshot* snapshot = begins ? locked.snapshots().open(request.id, request.prefix)
+                                     : locked.snapshots().find(request.id, request.prefix);
+  if (snapshot == nullptr) return begins ? Status::kBusy : Status::kLeaseInvalid;
+  if (request.step == SnapshotStep::kEnd) {
+    snapshot->expiry = locked.now();
+    locked.let_go(locked.snapshots().expire_one(locked.now()));
+    return Status::kOk;
+  }
+  snapshot->expiry = locked.now() + wire::kSnapshotTtl;
+  const auto occupied = request.step == SnapshotStep::kCut ? locked.partitions_with(request.prefix)
+                                                           : store::PrefixIndex::Partitions();
+  Status worst = Status::kOk;
+  for (const auto& [id, term] : request.partitions) {
+    if (store::shard_of(id) != shard) continue;
+    const Locked at = engine_.replica.lock(context, id);
+    if (!at.answers_reads() || !at.role().is_head() || at.role().term != term)
+      return Status::kWrongNode;
+    if (at.role().incomplete()) return Status::kUnknown;
+    if (begins) {
+      snapshot->hold(id, locked.now() + wire::kLongestHold);
+    } else if (!snapshot->is_cut(id)) {
+      worst = std::max(worst, cut_partition(at, *snapshot));
+    }
+    if (occupied[id / store::kShards] || snapshot->has_noted(id)) cut.occupied.push_back(id);
+  }
+  const auto [slots, record_bytes] = locked.room_in_table();
+  cut.shards.push_back({slots, record_bytes});
+  return worst;
+}
+
+void SnapshotHandler::on(Context& context, uint32_t id, const wire::Snapshot& request) {
+  const auto exists = [](const auto& asked) { return asked.partition < kPartitions; };
+  if (request.step > SnapshotStep::kEnd || !std::ranges::all_of(request.partitions, exists) ||
+      request.prefix.size() > kMaxKeySize)
+    return replies_.send(id, Status::kInvalid, 0, "a field of the snapshot is out of range");
+  wire::Cut cut{.now = engine_.replica.clock().now()};
+  Status worst = Status::kOk;
+  for (uint32_t shard = 0; shard < store::kShards; ++shard)
+    worst = std::max(worst, take_step(context, shard, request, cut));
+  context.guard.unlock();
+  if (worst != Status::kOk) return replies_.send(id, worst, 0, why_no_snapshot(worst));
+  if (request.step != SnapshotStep::kCut) return replies_.send(id, Status::kOk);
+  describe_room(engine_, request.prefix, cut);
+  replies_.send(id, Status::kOk, 0, wire::encode(cut));
+}
+
+void SnapshotHandler::on(Context& context, uint32_t id, const wire::ReadSnapshot& request) {
+  const PartitionId partition = request.partition;
+  if (partition >= kPartitions || request.from < request.saved_below || request.from > kEndPosition)
+    return replies_.send(id, Status::kInvalid, 0, "a field of the snapshot is out of range");
+  store::Shard& shard = context.guard.lock(store::shard_of(partition));
+  store::Snapshot* snapshot = shard.snapshots().find(request.id, request.prefix);
+  if (snapshot == nullptr || !snapshot->is_cut(partition))
+    return replies_.send(id, Status::kLeaseInvalid, 0, why_no_snapshot(Status::kLeaseInvalid));
+  shard.let_go(snapshot->saved_below(partition, request.saved_below));
+  std::vector<store::Object> entries;
+  wire::SnapshotPage page{kEndPosition};
+  if (request.from < kEndPosition)
+    page.next = shard.scan(partition, request.prefix, request.from, kSnapshotPage, entries);
+  const Time then = snapshot->cut_at(partition);
+  for (const store::Past& past : snapshot->between(partition, request.from, page.next, entries)) {
+    if (had_ended(past, then)) continue;
+    wire::SnapshotObject& object = page.objects.emplace_back(describe_past(shard, past, then));
+    if (engine_.queues != nullptr)
+      object.arrived = engine_.queues->arrival_of(object.key, partition, past.version);
+  }
+  context.guard.unlock();
+  replies_.send(id, Status::kOk, 0, wire::encode(page));
+}
+
+}  // namespace leasehold::cluster

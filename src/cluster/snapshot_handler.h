@@ -1,0 +1,31 @@
+// A head's side of a snapshot. All of its state is in the shards.
+//
+// Invariant: a partition is cut only while it is held, with none of the prefix's writes in flight.
+// So if a client has every partition held before it has any cut, it sees them as at one instant.
+#pragma once
+
+#include "cluster/replies.h"
+#include "wire/frame_reader.h"
+#include "wire/snapshot_messages.h"
+
+namespace leasehold::cluster {
+
+class SnapshotHandler {
+ public:
+  SnapshotHandler(Engine& engine, Replies& replies) : engine_(engine), replies_(replies) {}
+
+  static bool serves(wire::Type type) {
+    return type == wire::Snapshot::kType || type == wire::ReadSnapshot::kType;
+  }
+  bool serve(Context& context, const wire::Frame& frame);  // False if it is malformed.
+
+ private:
+  void on(Context& context, uint32_t id, const wire::Snapshot& request);
+  void on(Context& context, uint32_t id, const wire::ReadSnapshot& request);
+  Status take_step(Context& context, uint32_t shard, const wire::Snapshot& request, wire::Cut& cut);
+
+  Engine& engine_;
+  Replies& replies_;
+};
+
+}  // namespace leasehold::cluster

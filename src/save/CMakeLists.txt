@@ -1,0 +1,2 @@
+# It uses src/store only for the sizes of objects, which are in headers.
+leasehold_library(save USES leasehold_weights)

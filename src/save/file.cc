@@ -1,0 +1,207 @@
+#include "save/file.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include "base/checksum.h"
+#include "base/error.h"
+
+namespace leasehold::save {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kFileName = "leasehold.save";
+constexpr const char* kPartialName = "leasehold.save.partial";
+constexpr std::array<char, 16> kMagic{"leasehold save\n"};
+constexpr uint32_t kFormat = 1;
+constexpr uint64_t kHeaderSize = 44;
+constexpr uint64_t kWorthFlushing = kMiB;
+
+struct Header {
+  std::array<char, 16> magic = kMagic;
+  uint32_t format = kFormat;
+  uint64_t index_offset = 0;
+  uint64_t index_size = 0;
+  uint32_t index_crc = 0;
+  LH_FIELDS(m.magic, m.format, m.index_offset, m.index_size, m.index_crc)
+
+  uint32_t crc() const { return crc32c(as_bytes(wire::encode(*this))); }
+};
+
+Error cannot(std::string_view verb, const fs::path& path, int cause = errno) {
+  const Errc code = cause == ENOSPC || cause == EDQUOT || cause == EFBIG ? Errc::kFull
+                    : cause == EIO || cause == ESTALE || cause == EMFILE ? Errc::kUnavailable
+                                                                         : Errc::kInvalidArgument;
+  return fail(code, "cannot {} '{}': {}", verb, printable(path.native()), errno_text(cause));
+}
+
+Result<> sync_folder(const fs::path& path) {
+  const Fd folder(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!folder || fsync(folder.get()) != 0) return cannot("sync", path);
+  return {};
+}
+
+Result<> make_folders(const fs::path& path) {
+  if (access(path.c_str(), F_OK) == 0) return {};
+  if (errno != ENOENT) return cannot("make", path);
+  LH_TRY(make_folders(path.parent_path()));
+  if (mkdir(path.c_str(), 0777) != 0 && errno != EEXIST) return cannot("make", path);
+  return sync_folder(path.parent_path());
+}
+
+bool is_named(const Fd& file, const fs::path& path) {
+  struct stat opened {};
+  struct stat named {};
+  return fstat(file.get(), &opened) == 0 && stat(path.c_str(), &named) == 0 &&
+         opened.st_ino == named.st_ino;
+}
+
+bool makes_sense(const Entry& entry, std::string_view prefix, uint64_t end) {
+  return check_key(entry.key).ok() && entry.key.starts_with(prefix) && entry.offset <= end &&
+         entry.size <= end - entry.offset && entry.retention.reads <= wire::kMaxReads &&
+         entry.retention.ttl >= 0s && entry.retention.ttl <= wire::kMaxDuration;
+}
+
+}  // namespace
+
+SaveSummary Index::summary() const {
+  uint64_t bytes = 0;
+  for (const Entry& entry : entries) bytes += entry.size;
+  return {prefix, entries.size(), bytes};
+}
+
+FileWriter::~FileWriter() {
+  if (file_) unlink((folder_ / kPartialName).c_str());
+}
+
+Result<> FileWriter::open() {
+  std::error_code error;
+  const fs::path given = std::exchange(folder_, fs::absolute(folder_, error));
+  if (error) return cannot("make", given, error.value());
+  LH_TRY(make_folders(folder_));
+  const fs::path path = folder_ / kPartialName;
+  Fd file(::open(path.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0666));
+  if (!file) return cannot("create", path);
+  const bool locked = flock(file.get(), LOCK_EX | LOCK_NB) == 0;
+  if (!locked && errno != EWOULDBLOCK) return cannot("lock", path);
+  if (!locked || !is_named(file, path)) {
+    return fail(Errc::kInvalidArgument, "another save is writing to '{}'",
+                printable(folder_.native()));
+  }
+  file_ = std::move(file);
+  return {};
+}
+
+Result<> FileWriter::clear() {
+  end_ = kHeaderSize;
+  if (ftruncate(file_.get(), 0) != 0) return cannot("write to", folder_);
+  return {};
+}
+
+// Pages leave the cache as they reach the disk, so a save takes little memory from a node beside
+// it, and the last sync is short.
+Result<> FileWriter::write(uint64_t offset, Bytes bytes) const {
+  const auto start = static_cast<off_t>(offset);
+  const auto size = static_cast<off_t>(bytes.size());
+  for (off_t done = 0; done < size;) {
+    const ssize_t some = pwrite(file_.get(), bytes.data() + done, size - done, start + done);
+    if (some < 0 && errno != EINTR) return cannot("write to", folder_);
+    done += std::max<ssize_t>(some, 0);
+  }
+  if (bytes.size() < kWorthFlushing) return {};
+  if (sync_file_range(file_.get(), start, size,
+                      SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER) != 0)
+    return cannot("write to", folder_);
+  posix_fadvise(file_.get(), start, size, POSIX_FADV_DONTNEED);
+  return {};
+}
+
+Result<> FileWriter::commit(const Index& index) {
+  const std::string listed = wire::encode(index);
+  const Header header{.index_offset = reserve(listed.size()),
+                      .index_size = listed.size(),
+                      .index_crc = crc32c(as_bytes(listed))};
+  LH_TRY(write(header.index_offset, as_bytes(listed)));
+  LH_TRY(write(0, as_bytes(wire::encode(header) + wire::encode(header.crc()))));
+  const fs::path partial = folder_ / kPartialName;
+  const fs::path whole = folder_ / kFileName;
+  if (fsync(file_.get()) != 0) return cannot("sync", partial);
+  if (::rename(partial.c_str(), whole.c_str()) != 0) return cannot("replace", whole);
+  file_ = {};
+  return sync_folder(folder_);
+}
+
+Error FileReader::damaged(std::string_view what) const {
+  return fail(Errc::kInvalidArgument, "the save '{}' is damaged: {}", printable(path_.native()),
+              what);
+}
+
+Result<> FileReader::read_at(uint64_t offset, std::span<char> into) const {
+  for (size_t done = 0; done < into.size();) {
+    const ssize_t some =
+        pread(file_.get(), &into[done], into.size() - done, static_cast<off_t>(offset + done));
+    if (some == 0) return damaged("it is cut short");
+    if (some < 0 && errno != EINTR) return cannot("read", path_);
+    done += std::max<ssize_t>(some, 0);
+  }
+  return {};
+}
+
+Result<Index> FileReader::open(const fs::path& folder) {
+  if (folder.empty()) return Error{Errc::kInvalidArgument, "the folder's name is empty"};
+  path_ = folder / kFileName;
+  file_ = Fd(::open(path_.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat status {};
+  if (!file_ || fstat(file_.get(), &status) != 0) return cannot("open the save", path_);
+  const auto size = static_cast<uint64_t>(status.st_size);
+
+  std::string text(kHeaderSize, '\0');
+  LH_TRY(read_at(0, text));
+  Header header;
+  uint32_t crc = 0;
+  wire::Decoder{text}(header, crc);
+  if (header.magic == kMagic && header.format != kFormat) {
+    return fail(Errc::kInvalidArgument, "the save '{}' has format {}, and this release reads {}",
+                printable(path_.native()), header.format, kFormat);
+  }
+  if (header.magic != kMagic || crc != header.crc()) return damaged("its header is wrong");
+  if (header.index_offset > size || header.index_size != size - header.index_offset)
+    return damaged("its size has changed");
+
+  text.resize(header.index_size);
+  LH_TRY(read_at(header.index_offset, text));
+  Index index;
+  const auto is_sound = [&](const Entry& entry) {
+    return makes_sense(entry, index.prefix, header.index_offset);
+  };
+  if (crc32c(as_bytes(text)) != header.index_crc || !wire::decode(text, index) ||
+      !check_key(index.prefix).ok() || !std::ranges::all_of(index.entries, is_sound))
+    return damaged("its index is wrong");
+  return index;
+}
+
+Result<> FileReader::read(std::span<const Entry* const> entries, std::string& buffer) const {
+  uint64_t total = 0;
+  for (const Entry* entry : entries) total += entry->size;
+  if (buffer.size() < total) buffer.resize(total);
+  for (size_t next = 0, filled = 0; next < entries.size();) {
+    const uint64_t start = entries[next]->offset;
+    uint64_t run = 0;
+    for (; next < entries.size() && entries[next]->offset == start + run; ++next)
+      run += entries[next]->size;
+    LH_TRY(read_at(start, std::span(buffer).subspan(std::exchange(filled, filled + run), run)));
+  }
+  Bytes rest = as_bytes(buffer);
+  for (const Entry* entry : entries) {
+    Chunker chunker;
+    chunker.add(rest.first(entry->size));
+    if (chunker.digest() != entry->digest)
+      return damaged(fmt::format("the value of '{}' is wrong", printable(entry->key)));
+    rest = rest.subspan(entry->size);
+  }
+  return {};
+}
+
+}  // namespace leasehold::save

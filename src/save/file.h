@@ -1,0 +1,74 @@
+// A save on disk. docs/save.md has the format.
+//
+// Invariant: a folder's save is whole and synced before it gets its name. No value is read without
+// being checked.
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+
+#include "base/fd.h"
+#include "leasehold/client.h"
+#include "wire/peer_messages.h"
+
+namespace leasehold::save {
+
+inline constexpr uint64_t kBufferSize = 8 * kMiB;
+
+struct Entry {
+  std::string key;
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  uint32_t digest = 0;
+  Retention retention;
+  wire::Deliveries deliveries;
+  Duration age{0};  // In its queue. It is not stored, but orders the index.
+  LH_FIELDS(m.key, m.offset, m.size, m.digest, m.retention.keep, m.retention.reads, m.retention.ttl,
+            m.deliveries)
+};
+using Entries = std::vector<Entry>;
+
+struct Index {
+  std::string prefix;
+  Entries entries;
+  LH_FIELDS(m.prefix, m.entries)
+
+  SaveSummary summary() const;
+};
+
+// Its end removes what has not been committed.
+class FileWriter {
+ public:
+  explicit FileWriter(std::filesystem::path folder) : folder_(std::move(folder)) {}
+  FileWriter(const FileWriter&) = delete;
+  FileWriter& operator=(const FileWriter&) = delete;
+  ~FileWriter();
+
+  Result<> open();
+  Result<> clear();
+  // Any thread may call these two.
+  uint64_t reserve(uint64_t size) { return end_.fetch_add(size); }
+  Result<> write(uint64_t offset, Bytes bytes) const;
+  Result<> commit(const Index& index);
+
+ private:
+  std::filesystem::path folder_;
+  Fd file_;  // Set while this has the lock.
+  std::atomic<uint64_t> end_{0};
+};
+
+class FileReader {
+ public:
+  Result<Index> open(const std::filesystem::path& folder);
+  // Gives their values, end to end, in `buffer`. Any thread may call it.
+  Result<> read(std::span<const Entry* const> entries, std::string& buffer) const;
+
+ private:
+  Result<> read_at(uint64_t offset, std::span<char> into) const;
+  Error damaged(std::string_view what) const;
+
+  std::filesystem::path path_;
+  Fd file_;
+};
+
+}  // namespace leasehold::save

@@ -1,0 +1,131 @@
+#include "save/loader.h"
+
+#include <numeric>
+
+#include "client/round.h"
+#include "client/write.h"
+#include "save/queues.h"
+
+namespace leasehold::save {
+namespace {
+
+// Larger values are in memory one at a time.
+constexpr uint64_t kLargestAtOnce = 4 * kBufferSize;
+
+struct Batch {
+  std::span<const Entry* const> entries;
+  uint64_t bytes = 0;
+};
+
+std::vector<Batch> batches_of(std::span<const Entry* const> entries) {
+  std::vector<Batch> batches;
+  for (const Entry* const& entry : entries) {
+    if (batches.empty() || batches.back().entries.size() == client::kWindow ||
+        batches.back().bytes + entry->size > kBufferSize)
+      batches.push_back({{&entry, size_t{0}}});
+    Batch& last = batches.back();
+    last = {{last.entries.data(), last.entries.size() + 1}, last.bytes + entry->size};
+  }
+  return batches;
+}
+
+std::vector<const Entry*> pointers_to(const Entries& entries) {
+  std::vector<const Entry*> pointers(entries.size());
+  std::iota(pointers.begin(), pointers.end(), entries.data());
+  return pointers;
+}
+
+}  // namespace
+
+Result<std::vector<Version>> put_all(client::Core& core, std::vector<PutItem> puts) {
+  std::vector<Version> versions(puts.size());
+  std::vector<size_t> numbers(puts.size());
+  std::iota(numbers.begin(), numbers.end(), 0);
+  for (client::Call call(core);;) {
+    const auto results = client::write_all(core, client::WriteKind::kPut, puts);
+    size_t left = 0;
+    for (size_t i = 0; i < results.size(); ++i) {
+      if (results[i].ok()) {
+        versions[numbers[i]] = results[i]->value_or(0);
+        continue;
+      }
+      if (results[i].error().code != Errc::kUnavailable) return results[i].error();
+      call.note(results[i].error());
+      puts[left] = puts[i];
+      numbers[left++] = numbers[i];
+    }
+    if (left == 0) return versions;
+    puts.resize(left);
+    LH_TRY(call.pause());
+  }
+}
+
+Result<> Loader::for_each_batch(Run entries, bool items_in_order, Use use) {
+  const std::vector<Batch> batches = batches_of(entries);
+  std::vector<std::atomic<bool>> used(batches.size());
+  std::atomic<size_t> begun{0};
+  Workers workers(core_, [&] { report_(done_); });
+  return workers.run([&]() -> Result<> {
+    size_t first_unused = 0;
+    const auto await_turn = [&](size_t number) {
+      while (first_unused < number && workers.going())
+        used[first_unused] ? void(++first_unused) : rpc::sleep(100us);
+      return workers.going();
+    };
+    std::string buffer;
+    for (size_t number = 0; workers.going() && (number = begun++) < batches.size();) {
+      const auto& [batch, bytes] = batches[number];
+      if (bytes > kLargestAtOnce && !await_turn(number)) break;
+      LH_TRY(file_.read(batch, buffer));
+      if (items_in_order && is_queued(*batch.back()) && !await_turn(number)) break;
+      LH_TRY(use(batch, as_bytes(buffer)));
+      if (bytes > kLargestAtOnce) std::string().swap(buffer);
+      done_ += bytes;
+      used[number] = true;
+    }
+    return {};
+  });
+}
+
+Result<> Loader::check(const Entries& entries) {
+  std::vector<const Entry*> in_order = pointers_to(entries);
+  std::ranges::sort(in_order, {}, &Entry::offset);
+  return for_each_batch(in_order, false, [](Run, Bytes) { return Result<>(); });
+}
+
+Result<> Loader::store(const Entries& entries) {
+  began_ = boot_time();
+  return for_each_batch(pointers_to(entries), true,
+                        [&](Run batch, Bytes values) { return store_batch(batch, values); });
+}
+
+// Readers may still hold the room of what the load has removed.
+PutItem Loader::put_of(const Entry& entry, Bytes value) const {
+  PutOptions options{entry.retention, is_queued(entry), core_.options.timeout};
+  if (Duration& ttl = options.retention.ttl; ttl > 0s)
+    ttl = std::clamp<Duration>(ttl - (boot_time() - began_), 1ns, ttl);
+  return {entry.key, value, options};
+}
+
+Result<> Loader::store_batch(Run batch, Bytes values) const {
+  std::vector<const Entry*> entries;
+  std::vector<PutItem> puts;
+  for (const Entry* entry : batch) {
+    const Bytes value = std::exchange(values, values.subspan(entry->size)).first(entry->size);
+    if (!is_seal(*entry)) puts.push_back(put_of(*entries.emplace_back(entry), value));
+  }
+  Result<std::vector<Version>> versions = put_all(core_, std::move(puts));
+  LH_TRY(versions);
+  std::ranges::copy_if(batch, std::back_inserter(entries),
+                       [](const Entry* entry) { return is_seal(*entry); });
+  versions->resize(entries.size());
+  return restore_items(core_, entries, *versions);
+}
+
+Result<Version> Loader::store(const Entry& entry, std::string_view value) const {
+  const Result<std::vector<Version>> versions = put_all(core_, {put_of(entry, as_bytes(value))});
+  LH_TRY(versions);
+  return versions->front();
+}
+
+}  // namespace leasehold::save

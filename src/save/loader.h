@@ -1,0 +1,38 @@
+// Reads a save's values in batches, to check them or to store them.
+#pragma once
+
+#include "save/file.h"
+#include "save/workers.h"
+
+namespace leasehold::save {
+
+class Loader {
+ public:
+  // `report` is given the bytes that have been checked and stored, added up.
+  Loader(client::Core& core, const FileReader& file, std::function<void(uint64_t)> report)
+      : core_(core), file_(file), report_(std::move(report)) {}
+
+  Result<> check(const Entries& entries);
+  // Queues' items arrive in their order. Every ttl counts from this call.
+  Result<> store(const Entries& entries);
+  Result<Version> store(const Entry& entry, std::string_view value) const;
+
+ private:
+  using Run = std::span<const Entry* const>;
+  using Use = absl::FunctionRef<Result<>(Run, Bytes values)>;
+
+  Result<> for_each_batch(Run entries, bool items_in_order, Use use);
+  PutItem put_of(const Entry& entry, Bytes value) const;
+  Result<> store_batch(Run batch, Bytes values) const;
+
+  client::Core& core_;
+  const FileReader& file_;
+  std::function<void(uint64_t)> report_;
+  std::atomic<uint64_t> done_{0};
+  Time began_{0};
+};
+
+// Tries again after a fault, so the puts must bear repeating. A version is 0 if the key existed.
+Result<std::vector<Version>> put_all(client::Core& core, std::vector<PutItem> puts);
+
+}  // namespace leasehold::save

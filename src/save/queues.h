@@ -1,0 +1,26 @@
+// What a save must know of queues. wire/item_key.h has their keys.
+#pragma once
+
+#include "client/core.h"
+#include "save/file.h"
+#include "wire/item_key.h"
+
+namespace leasehold::save {
+
+// One that has no parts, and so may be in any partition.
+std::optional<wire::ItemKey> whole_item(const Entry& entry);
+// Its head makes a seal anew, so a load takes only its count of deliveries.
+bool is_seal(const Entry& entry);
+// The receipt of an item of parts, which shuts out repeats.
+bool is_ended_seal(const Entry& entry);
+bool is_queued(const Entry& entry);
+
+// Leaves one entry for each item that has not ended, and moves items to the back, oldest first.
+void settle_queues(Entries& entries);
+
+// For entries that a load has just put, with those versions. It confirms the items among them, and
+// gives them their counts of deliveries.
+Result<> restore_items(client::Core& core, std::span<const Entry* const> entries,
+                       std::span<const Version> versions);
+
+}  // namespace leasehold::save

@@ -1,0 +1,231 @@
+#include "save/snapshot.h"
+
+#include "base/checksum.h"
+#include "client/holding.h"
+#include "client/questions.h"
+
+namespace leasehold::save {
+namespace {
+
+using client::Call;
+using Step = wire::Snapshot::Step;
+
+constexpr Duration kSilence = wire::kLongestHold / 2;
+constexpr Duration kRenewEvery = wire::kSnapshotTtl / 10;
+constexpr int kMostRestarts = 5;
+constexpr size_t kMostCursors = 32;  // For each worker.
+
+bool may_pass(const Error& error) {
+  return error.code == Errc::kUnavailable || error.code == Errc::kLeaseInvalid;
+}
+
+}  // namespace
+
+struct Snapshot::Cursor {
+  PartitionId partition = 0;
+  uint64_t saved_below = 0;
+  uint64_t from = 0;
+  std::optional<uint64_t> next;  // Set once the page has come.
+  std::vector<Sighting> page;
+};
+
+class Snapshot::Pages final : public client::Conversation {
+ public:
+  Pages(const Snapshot& snapshot, std::span<Cursor> cursors)
+      : snapshot_(snapshot), cursors_(cursors) {}
+
+  std::optional<Error> failure;
+
+ private:
+  rpc::Effect effect() const override { return rpc::Effect::kNone; }
+
+  bool emit(size_t i, uint32_t id, client::Stream& stream) override {
+    const Cursor& at = cursors_[i];
+    wire::append_request(stream.out.text(), id,
+                         wire::ReadSnapshot{snapshot_.prefix_, snapshot_.id_, at.partition,
+                                            at.saved_below, at.from});
+    return true;
+  }
+
+  void on_reply(size_t i, const client::Reply& reply) override {
+    const Result<wire::Outcome> outcome = reply.as_reply_to<wire::ReadSnapshot>();
+    if (!outcome.ok()) return on_failure(i, outcome.error(), true);
+    wire::SnapshotPage page;
+    if (!wire::decode(outcome->message, page))
+      return on_failure(i, {Errc::kUnavailable, "the node sent a malformed reply"}, true);
+    Cursor& at = cursors_[i];
+    at.next = page.next;
+    const Time then = snapshot_.cuts_[snapshot_.routes_->way(at.partition).head].now;
+    for (wire::SnapshotObject& object : page.objects) {
+      object.grant.released = true;  // The snapshot keeps it, so it needs no lease or deadline.
+      object.grant.ttl = wire::kMaxDuration;
+      auto holding =
+          std::make_shared<client::Holding>(snapshot_.core_, reply.endpoint, reply.stream,
+                                            std::exchange(object.grant, {}), reply.now);
+      const Duration age = object.arrived == Time(0) ? 0s : then - object.arrived;
+      at.page.push_back({std::move(object), at.partition, age, std::move(holding)});
+    }
+  }
+
+  void on_failure(size_t /*i*/, const Error& error, bool /*sent*/) override {
+    if (!failure || failure->code == Errc::kUnavailable) failure = error;
+  }
+
+  const Snapshot& snapshot_;
+  std::span<Cursor> cursors_;
+};
+
+std::vector<Result<std::string>> Snapshot::tell(Call& call, Step step,
+                                                std::span<const uint16_t> members) const {
+  std::vector<wire::Snapshot> requests(routes_->endpoints.size(), {prefix_, id_, step});
+  for (PartitionId id = 0; id < kPartitions && step <= Step::kCut; ++id)
+    requests[routes_->way(id).head].partitions.push_back({id, routes_->way(id).term});
+  client::Questions questions(call);
+  for (const uint16_t member : members)
+    questions.add(*routes_->endpoints[member], requests[member], kSilence);
+  return questions.ask();
+}
+
+// So that no write is held while a connection is made, or for a node that is down.
+Result<> Snapshot::ping(Call& call) const {
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    if (routes_->head_of(id) == nullptr || !routes_->partition(id).dormant.empty())
+      return Error{Errc::kUnavailable, "some keys have no complete copy up"};
+  }
+  client::Questions pings(call);
+  for (const uint16_t member : members_)
+    pings.add(*routes_->endpoints[member], wire::Ping{}, members_.size() > 1 ? kSilence : kNever);
+  for (const Result<std::string>& answer : pings.ask()) LH_TRY(answer);
+  return {};
+}
+
+Result<> Snapshot::hold_and_cut(Call& call) {
+  LH_TRY(ping(call));
+  id_ = core_.next_write_id();
+  const Time until = boot_time() + kSilence;
+  for (const Result<std::string>& held : tell(call, Step::kHold, members_)) LH_TRY(held);
+  cuts_.assign(routes_->endpoints.size(), {});
+  for (std::vector<uint16_t> left = members_; !left.empty();) {
+    const std::vector<uint16_t> asked = std::exchange(left, {});
+    const std::vector<Result<std::string>> answers = tell(call, Step::kCut, asked);
+    for (size_t i = 0; i < asked.size(); ++i) {
+      if (answers[i].ok() && !wire::decode(*answers[i], cuts_[asked[i]]))
+        return Error{Errc::kUnavailable, "the node sent a malformed reply"};
+      if (answers[i].ok()) continue;
+      if (answers[i].error().code != Errc::kUnavailable || boot_time() >= until)
+        return answers[i].error();
+      left.push_back(asked[i]);
+    }
+    if (!left.empty()) rpc::sleep(1ms);
+  }
+  return {};
+}
+
+Result<> Snapshot::take() {
+  for (Call call(core_);;) {
+    const Result<std::shared_ptr<const client::Routes>> routes = core_.router.routes(call);
+    LH_TRY(routes);
+    routes_ = *routes;
+    members_.clear();
+    for (size_t member = 0; member < routes_->endpoints.size(); ++member) {
+      if (routes_->map.members[member].up) members_.push_back(member);
+    }
+    Result<> cut = hold_and_cut(call);
+    if (cut.ok()) break;
+    end();
+    if (!may_pass(cut.error())) return cut;
+    call.note(cut.error());
+    LH_TRY(call.pause());
+  }
+  for (const wire::Cut& cut : cuts_)
+    occupied_.insert(occupied_.end(), cut.occupied.begin(), cut.occupied.end());
+  std::ranges::sort(occupied_);  // That spreads the work over the nodes.
+  renewals_.emplace(core_, [this] {
+    for (rpc::sleep(kRenewEvery); !rpc::Task::current()->interrupted(); rpc::sleep(kRenewEvery)) {
+      Call call = Call::in_background(core_, kSilence);
+      tell(call, Step::kRenew, members_);
+    }
+  });
+  return {};
+}
+
+// A node that does not hear of it lets the snapshot expire.
+void Snapshot::end() {
+  renewals_.reset();
+  if (id_ == 0 || core_.inherited()) return;
+  Call call = Call::in_background(core_, kSilence / 4);
+  tell(call, Step::kEnd, members_);
+  id_ = 0;
+}
+
+bool Snapshot::is_gone(const client::Endpoint& node) const {
+  const std::shared_ptr<const client::Routes> now = core_.router.current();
+  const size_t member = std::ranges::find(now->endpoints, &node) - now->endpoints.begin();
+  return member == now->endpoints.size() || !now->map.members[member].up;
+}
+
+Result<> Snapshot::fetch(std::span<Cursor> cursors) {
+  for (Call call(core_);;) {
+    Pages pages(*this, cursors);
+    client::Round round(call, pages);
+    for (size_t i = 0; i < cursors.size(); ++i) {
+      if (!cursors[i].next) round.add(*routes_->head_of(cursors[i].partition), i);
+    }
+    round.run();
+    if (!pages.failure) return {};
+    if (pages.failure->code != Errc::kUnavailable) return *pages.failure;
+    for (const Cursor& at : cursors) {
+      if (!at.next && is_gone(*routes_->head_of(at.partition)))
+        return Error{Errc::kLeaseInvalid, pages.failure->message};
+    }
+    call.note(*pages.failure);
+    LH_TRY(call.pause());
+  }
+}
+
+// A partition's last request only lets the node free its last page.
+Result<> Snapshot::walk(const Workers& workers, Visit visit) {
+  const size_t at_once =
+      std::clamp<size_t>(occupied_.size() / (4 * client::kCopiers), 1, kMostCursors);
+  for (std::vector<Cursor> cursors; workers.going();) {
+    for (size_t next = 0; cursors.size() < at_once && (next = begun_++) < occupied_.size();)
+      cursors.push_back({occupied_[next]});
+    if (cursors.empty()) break;
+    LH_TRY(fetch(cursors));
+    std::erase_if(cursors, [](const Cursor& at) { return at.from == kEndPosition; });
+    std::vector<Sighting> seen;
+    uint64_t positions = 0;
+    for (Cursor& at : cursors) {
+      std::ranges::move(at.page, std::back_inserter(seen));
+      const uint64_t next = at.next.value_or(at.from);
+      positions += next - at.from;
+      at = {at.partition, next, next};
+    }
+    LH_TRY(visit(seen));
+    positions_walked_ += positions;
+  }
+  return {};
+}
+
+Result<bool> Snapshot::was_evicted(const Sighting& sighting) {
+  const std::string& key = sighting.object.key;
+  Cursor at{sighting.partition, 0, position_of(hash_key(key))};
+  LH_TRY(fetch({&at, 1}));
+  return std::ranges::none_of(at.page, [&](const auto& each) { return each.object.key == key; });
+}
+
+double Snapshot::fraction_walked() const {
+  return static_cast<double>(positions_walked_) /
+         static_cast<double>(std::max<size_t>(occupied_.size(), 1) * kEndPosition);
+}
+
+Result<> restart_if_lost(absl::FunctionRef<Result<>()> use_a_snapshot) {
+  for (int restarts = 0;; ++restarts) {
+    Result<> result = use_a_snapshot();
+    if (result.ok() || result.error().code != Errc::kLeaseInvalid) return result;
+    if (restarts == kMostRestarts)
+      return fail(Errc::kUnavailable, "a node failed in each attempt: {}", result.error().message);
+  }
+}
+
+}  // namespace leasehold::save

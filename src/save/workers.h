@@ -1,0 +1,24 @@
+// Runs a save's or a load's work on several threads, while the caller's thread reports progress.
+#pragma once
+
+#include "client/helpers.h"
+
+namespace leasehold::save {
+
+class Workers {
+ public:
+  explicit Workers(client::Core& core, std::function<void()> report = {})
+      : core_(core), report_(std::move(report)) {}
+
+  // Runs `work` once on each thread, and gives the first error.
+  Result<> run(absl::FunctionRef<Result<>()> work);
+  // For `work`, which must return soon once this is false.
+  bool going() const;
+
+ private:
+  client::Core& core_;
+  std::function<void()> report_;
+  std::atomic<bool> failed_{false};
+};
+
+}  // namespace leasehold::save

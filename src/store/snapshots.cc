@@ -1,0 +1,123 @@
+#include "store/snapshots.h"
+
+#include <absl/container/flat_hash_set.h>
+
+namespace leasehold::store {
+namespace {
+
+constexpr size_t kMostSnapshots = 64;
+
+}  // namespace
+
+Past Past::of(Object object) {
+  if (!object.counted()) return {object, object.version()};
+  const uint32_t reads = object.terms().reads;
+  return {object, object.version(), reads - std::min(object.terms().known(), reads)};
+}
+
+void Snapshot::hold(PartitionId partition, Time until) {
+  if (!is_cut(partition) && part(partition).held_until == Time(0))
+    part(partition).held_until = until;
+}
+
+void Snapshot::cut(PartitionId partition, Version first, Version last, Time now) {
+  part(partition) = {.cut_at = now, .first = first, .last = last, .saved_below = 0};
+}
+
+std::vector<Object> Snapshot::saved_below(PartitionId partition, uint64_t position) {
+  part(partition).saved_below = std::max(part(partition).saved_below, position);
+  const auto first = order_.lower_bound({partition, 0, 0});
+  const auto end = order_.lower_bound({partition, position, 0});
+  std::vector<Object> saved;
+  for (auto each = first; each != end; ++each)
+    saved.push_back(noted_.extract(std::get<2>(*each)).mapped().object);
+  order_.erase(first, end);
+  return saved;
+}
+
+bool Snapshot::has_noted(PartitionId partition) const {
+  return order_.lower_bound({partition, 0, 0}) != order_.lower_bound({partition, kEndPosition, 0});
+}
+
+bool Snapshot::covers(PartitionId partition, uint64_t position, Object entry) const {
+  const Part& own = part(partition);
+  return position >= own.saved_below && entry.state() == State::kLive && !entry.has(kMirror) &&
+         entry.version() >= own.first && entry.version() <= own.last &&
+         entry.key().starts_with(prefix);
+}
+
+// A partition that has left the node and come back has a value both noted and live.
+std::vector<Past> Snapshot::between(PartitionId partition, uint64_t from, uint64_t to,
+                                    std::span<const Object> entries) const {
+  std::vector<Past> found;
+  absl::flat_hash_set<std::string_view> keys;
+  const auto end = order_.lower_bound({partition, to, 0});
+  for (auto each = order_.lower_bound({partition, from, 0}); each != end; ++each) {
+    const Past& past = noted_.at(std::get<2>(*each));
+    if (keys.insert(past.object.key()).second) found.push_back(past);
+  }
+  for (const Object entry : entries) {
+    if (covers(partition, from, entry) && !keys.contains(entry.key()))
+      found.push_back(Past::of(entry));
+  }
+  return found;
+}
+
+Snapshot* Snapshots::find(uint64_t id, std::string_view prefix) {
+  for (Snapshot& each : all_) {
+    if (each.id == id && each.prefix == prefix) return &each;
+  }
+  return nullptr;
+}
+
+Snapshot* Snapshots::open(uint64_t id, std::string_view prefix) {
+  if (Snapshot* known = find(id, prefix)) return known;
+  return all_.size() < kMostSnapshots ? &all_.emplace_back(id, prefix) : nullptr;
+}
+
+std::vector<Object> Snapshots::expire_one(Time now) {
+  const auto ended =
+      std::ranges::find_if(all_, [&](const Snapshot& each) { return each.expiry <= now; });
+  if (ended == all_.end()) return {};
+  std::vector<Object> noted;
+  for (const auto& [partition, position, slot] : ended->order_)
+    noted.push_back(ended->noted_.at(slot).object);
+  all_.erase(ended);
+  return noted;
+}
+
+bool Snapshots::hold(PartitionId partition, std::string_view key, Time now) const {
+  return std::ranges::any_of(all_, [&](const Snapshot& each) {
+    return each.is_held(partition, now) && key.starts_with(each.prefix);
+  });
+}
+
+bool Snapshots::cover(PartitionId partition, uint64_t position, Object entry) const {
+  return entry && std::ranges::any_of(all_, [&](const Snapshot& each) {
+           return each.covers(partition, position, entry);
+         });
+}
+
+void Snapshots::before_change(PartitionId partition, uint64_t position, Object entry) {
+  for (Snapshot& each : all_) {
+    if (each.covers(partition, position, entry) &&
+        each.noted_.try_emplace(entry.id(), Past::of(entry)).second)
+      each.order_.emplace(partition, position, entry.id());
+  }
+}
+
+bool Snapshots::keep(Object object) const {
+  return std::ranges::any_of(
+      all_, [&](const Snapshot& each) { return each.noted_.contains(object.id()); });
+}
+
+bool Snapshots::forget(PartitionId partition, uint64_t position, uint32_t slot) {
+  bool noted = false;
+  for (Snapshot& each : all_) {
+    noted |= each.noted_.erase(slot) > 0;
+    each.order_.erase({partition, position, slot});
+  }
+  return noted;
+}
+
+}  // namespace leasehold::store

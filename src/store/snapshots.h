@@ -1,0 +1,91 @@
+// What a shard held under some prefixes at one instant. Nothing is copied: an object that changes
+// afterwards is noted as it was, and the shard keeps its bytes.
+//
+// Invariant: each value that a partition had when it was cut, and that is neither saved nor evicted
+// yet, is either live and unchanged, or noted.
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <list>
+
+#include "store/prefix_index.h"
+
+namespace leasehold::store {
+
+// An object, and those of its fields that can change.
+struct Past {
+  static Past of(Object object);
+
+  Object object;
+  Version version = 0;
+  uint32_t reads_left = 0;
+};
+
+class Snapshot {
+ public:
+  Snapshot(uint64_t number, std::string_view start) : id(number), prefix(start) {}
+
+  // A partition goes through these three, in this order.
+  void hold(PartitionId partition, Time until);
+  void cut(PartitionId partition, Version first, Version last, Time now);
+  // Gives the objects that are no longer noted.
+  std::vector<Object> saved_below(PartitionId partition, uint64_t position);
+
+  bool is_held(PartitionId partition, Time now) const { return now < part(partition).held_until; }
+  bool is_cut(PartitionId partition) const { return cut_at(partition) != kNever; }
+  Time cut_at(PartitionId partition) const { return part(partition).cut_at; }
+  bool has_noted(PartitionId partition) const;
+
+  // Given all the entries from `from` up to `to`, gives what the snapshot has there.
+  std::vector<Past> between(PartitionId partition, uint64_t from, uint64_t to,
+                            std::span<const Object> entries) const;
+
+  const uint64_t id;
+  const std::string prefix;
+  Time expiry{0};
+
+ private:
+  friend class Snapshots;
+  using Order = std::tuple<PartitionId, uint64_t, uint32_t>;  // With a position and a slot.
+
+  struct Part {
+    Time held_until{0};
+    Time cut_at = kNever;
+    Version first = 0;
+    Version last = 0;
+    uint64_t saved_below = kEndPosition;
+  };
+
+  const Part& part(PartitionId partition) const { return parts_[partition / kShards]; }
+  Part& part(PartitionId partition) { return parts_[partition / kShards]; }
+  bool covers(PartitionId partition, uint64_t position, Object entry) const;
+
+  std::array<Part, kOwnPartitions> parts_;
+  absl::flat_hash_map<uint32_t, Past> noted_;  // By slot.
+  absl::btree_set<Order> order_;               // Of those.
+};
+
+class Snapshots {
+ public:
+  bool empty() const { return all_.empty(); }
+  Snapshot* find(uint64_t id, std::string_view prefix);
+  Snapshot* open(uint64_t id, std::string_view prefix);  // Null if there are too many.
+  // Ends one that has expired, and gives the objects that it had noted.
+  std::vector<Object> expire_one(Time now);
+
+  // Whether a client's write of the key must wait.
+  bool hold(PartitionId partition, std::string_view key, Time now) const;
+  // Whether the entry would be noted, were it to change.
+  bool cover(PartitionId partition, uint64_t position, Object entry) const;
+  void before_change(PartitionId partition, uint64_t position, Object entry);
+  bool keep(Object object) const;
+  // Says whether any had noted that slot.
+  bool forget(PartitionId partition, uint64_t position, uint32_t slot);
+
+ private:
+  std::list<Snapshot> all_;
+};
+
+}  // namespace leasehold::store

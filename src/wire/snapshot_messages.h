@@ -1,0 +1,75 @@
+// Lets a client read a prefix as it was at one instant. docs/protocol.md explains the steps.
+#pragma once
+
+#include "wire/peer_messages.h"
+#include "wire/vacancy.h"
+
+namespace leasehold::wire {
+
+inline constexpr Duration kLongestHold = std::chrono::seconds(2);
+inline constexpr Duration kSnapshotTtl = std::chrono::seconds(10);
+
+// The reply is an Outcome. For kCut, its message is a Cut.
+struct Snapshot {
+  static constexpr Type kType{50};
+  enum class Step : uint8_t { kHold, kCut, kRenew, kEnd };
+
+  std::string_view prefix;
+  uint64_t id = 0;
+  Step step = Step::kHold;
+  std::vector<FindVacant::Asked> partitions;  // That the node heads. For the first two steps.
+  LH_FIELDS(m.prefix, m.id, m.step, m.partitions)
+};
+
+struct TableRoom {
+  int64_t slots = 0;
+  int64_t record_bytes = 0;
+};
+
+struct JobRoom {
+  std::string prefix;
+  int64_t bytes = 0;  // Of its share.
+  LH_FIELDS(m.prefix, m.bytes)
+};
+
+struct Cut {
+  std::vector<PartitionId> occupied;  // The others have no key with the prefix.
+  Time now{0};
+  // The node's room for new keys, were all evicted that can be.
+  int64_t bytes = 0;
+  std::vector<TableRoom> shards;
+  std::vector<JobRoom> jobs;  // Those that overlap the prefix, in order.
+  uint64_t memory = 0;        // These three of its geometry set what an object costs a job.
+  uint64_t slots = 0;
+  uint64_t heap_bytes = 0;
+  LH_FIELDS(m.occupied, m.now, m.bytes, m.shards, m.jobs, m.memory, m.slots, m.heap_bytes)
+};
+
+// The reply is an Outcome, whose message is a SnapshotPage.
+struct ReadSnapshot {
+  static constexpr Type kType{51};
+  std::string_view prefix;
+  uint64_t id = 0;
+  PartitionId partition = 0;
+  uint64_t saved_below = 0;  // The node need no longer keep what is before this position.
+  uint64_t from = 0;
+  LH_FIELDS(m.prefix, m.id, m.partition, m.saved_below, m.from)
+};
+
+struct SnapshotObject {
+  std::string key;
+  Retention retention;  // What was left of it.
+  Deliveries deliveries;
+  Time arrived{0};  // In its queue, on the clock of Cut::now. It is 0 for what is in none.
+  Grant grant;      // It has no token. The stamp shows if the object is evicted.
+  LH_FIELDS(m.key, m.retention.keep, m.retention.reads, m.retention.ttl, m.deliveries, m.arrived,
+            m.grant)
+};
+
+struct SnapshotPage {
+  uint64_t next = 0;
+  std::vector<SnapshotObject> objects;
+  LH_FIELDS(m.next, m.objects)
+};
+
+}  // namespace leasehold::wire
