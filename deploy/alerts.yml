@@ -96,3 +96,42 @@ groups:
         annotations:
           summary: "Acknowledged objects were lost."
           description: "More nodes were lost at once than there are copies. Their keys are now misses."
+      - alert: LeaseholdSlowCopies
+        expr: histogram_quantile(0.99, rate(leasehold_put_seconds_bucket{phase="copy"}[5m])) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Puts to {{ $labels.instance }} take over 1 s to reach their other copies."
+          description: "It or a peer is short of network or processor time. See `leasehold top`."
+      - alert: LeaseholdQueueItemsSetAside
+        expr: sum by (job, queue) (leasehold_queue_set_aside) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} items of {{ $labels.queue }} failed at every delivery."
+          description: "`leasehold queue take --set-aside` gives them."
+      - alert: LeaseholdQueueItemsWait
+        expr: max by (job, queue) (leasehold_queue_oldest_seconds) > 300
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Items of {{ $labels.queue }} have waited for over 5 minutes."
+          description: "Its takers are behind, or have gone. If the job is over, run `leasehold queue clear`."
+      - alert: LeaseholdQueueItemsUnfinished
+        expr: >
+          sum by (job, queue) (leasehold_queue_unfinished) > 0
+          and sum by (job, queue) (leasehold_queue_ready + rate(leasehold_queue_done_total[5m])) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} items of {{ $labels.queue }} lack parts, and none is being finished."
+          description: "The writers of some part have stopped. A `ttl` or `min_step` ends such items."
+      - alert: LeaseholdQueueWastesItems
+        expr: >
+          sum by (job, queue) (rate(leasehold_queue_dropped_total[10m]) + rate(leasehold_queue_expired_total[10m]))
+          > sum by (job, queue) (rate(leasehold_queue_done_total[10m]))
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Most items of {{ $labels.queue }} are dropped or expire."
+          description: "Its writers are too far ahead, or use old weights. Lower its `limit`."

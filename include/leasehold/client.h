@@ -42,6 +42,9 @@ struct ClientOptions {
   bool release = true;
   // Polled on the calling thread while a call blocks. True ends the call with kInterrupted.
   std::function<bool()> interrupted;
+  // A call that takes this long writes a line to standard error, which says where the time went.
+  // Zero means $LEASEHOLD_LOG_SLOW, or else never.
+  Duration log_slow{0};
 };
 
 struct PutOptions {

@@ -136,6 +136,7 @@ class Client:
         secret_file: str | PathLike[str] | None = None,
         name: str | None = None,
         release: bool = True,
+        log_slow: float | None = None,
     ) -> None: ...
     def put(
         self,

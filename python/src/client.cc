@@ -37,17 +37,20 @@ std::string to_secret(nb::handle secret) {
 void construct(PyClient* self, const std::string& addresses, const std::string& transport,
                Strict<double> timeout, nb::handle secret,
                const std::optional<std::filesystem::path>& secret_file,
-               const std::optional<std::string>& name, bool release) {
-  const ClientOptions options{.transport = to_transport(transport),
-                              .timeout = to_positive_duration(timeout, "timeout"),
-                              .secret = to_secret(secret),
-                              .secret_file = secret_file.value_or("").string(),
-                              .name = name.value_or(""),
-                              .release = release,
-                              .interrupted = interrupted};
+               const std::optional<std::string>& name, bool release,
+               std::optional<Strict<double>> log_slow) {
+  const ClientOptions options{
+      .transport = to_transport(transport),
+      .timeout = to_positive_duration(timeout, "timeout"),
+      .secret = to_secret(secret),
+      .secret_file = secret_file.value_or("").string(),
+      .name = name.value_or(""),
+      .release = release,
+      .interrupted = interrupted,
+      .log_slow = log_slow ? to_positive_duration(*log_slow, "log_slow") : Duration(0)};
   Client client = unwrap(Unlocked::run([&] { return Client::open(addresses, options); }));
   new (self) PyClient(std::move(client), nb::make_tuple(addresses, transport, timeout, secret,
-                                                        secret_file, name, release));
+                                                        secret_file, name, release, log_slow));
 }
 
 nb::object json_function(const char* name) { return nb::module_::import_("json").attr(name); }
@@ -149,7 +152,7 @@ ClientClass bind_client(nb::module_& module) {
                      "A client of a node or a cluster. It is safe across threads and fork.")
       .def("__init__", construct, "addresses"_a, "transport"_a = "auto", "timeout"_a = 10.0,
            "secret"_a = nb::none(), "secret_file"_a = nb::none(), "name"_a = nb::none(),
-           "release"_a = true)
+           "release"_a = true, "log_slow"_a = nb::none())
       .def("stats", stats, "One dict for each node.")
       .def("transports", transports, "How this client reaches each node, and why not by shm.")
       .def("admin", admin, "request"_a, "Sends an operator's request, such as drain or forget.")

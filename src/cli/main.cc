@@ -75,6 +75,9 @@ class ClientCommand {
         ->type_name("PATH")
         ->group(kGroup);
     add_time(command, "--timeout", options_.timeout, "How long to retry")->group(kGroup);
+    add_time(command, "--log-slow", options_.log_slow,
+             "Say where a call that takes this long spent it")
+        ->group(kGroup);
     command.add_option("--transport", transport_, "How bytes travel")
         ->check(CLI::IsMember({"auto", "shm", "tcp"}))
         ->capture_default_str()

@@ -1,6 +1,7 @@
 #include "client/call.h"
 
 #include "base/error.h"
+#include "client/stopwatch.h"
 #include "rpc/executor.h"
 #include "rpc/thread.h"
 
@@ -51,6 +52,7 @@ Call Call::one_attempt(Duration wait, Duration silence_timeout) {
   Call call = in_background(*core_, wait + silence_timeout);
   call.silence_timeout_ = silence_timeout;
   call.waits_ = wait > kLongWait;
+  call.stopwatch_ = stopwatch_;
   call.parent_ = this;
   return call;
 }
@@ -99,6 +101,7 @@ Duration Call::nap(Time now, Time since, Duration silence_timeout) const {
 
 Result<> Call::pause() {
   held_up();
+  const Stopwatch::During phase(*this, Stopwatch::Phase::kRetry);
   // A long transfer that broke has used its time well, and gets another go.
   if (pauses_ == 0 && !brief_) deadline_ = std::max(deadline_, moved_at_ + allowance_);
   if (interrupted(boot_time())) return Error{Errc::kInterrupted, "interrupted"};

@@ -11,6 +11,8 @@ namespace leasehold::client {
 // down.
 using Path = absl::InlinedVector<const Endpoint*, 3>;
 
+class Stopwatch;
+
 class Call {
  public:
   explicit Call(Core& core, Duration wait = {});
@@ -37,11 +39,14 @@ class Call {
   Time deadline() const { return deadline_; }
   Time started() const { return started_; }
   uint64_t random();
+  Stopwatch* stopwatch() const { return stopwatch_; }  // Null unless slow calls are logged.
+  void set_stopwatch(Stopwatch* stopwatch) { stopwatch_ = stopwatch; }
 
   // Something was finished, so the rest gets its time again.
   void progressed(Time now);
   void bytes_moved(Time now) { moved_at_ = std::max(moved_at_, now); }
   void note(const Error& why) { why_ = why.message; }
+  const std::string& why() const { return why_; }
 
   // Whether to stop waiting for a node that has been silent that long, after that long a transfer.
   bool out_of_time(Time now, Duration silence, Duration transfer) const;
@@ -76,6 +81,7 @@ class Call {
   bool waits_ = false;  // It is one attempt, with a long wait.
   bool interrupted_ = false;
   Call* parent_ = nullptr;  // Of a brief call.
+  Stopwatch* stopwatch_ = nullptr;
   std::function<void()> when_held_up_;
   std::string why_;
   std::optional<Error> gave_up_;

@@ -41,6 +41,17 @@ std::vector<Maybe<Version>> after_own_reads(client::Core& core, std::span<const 
   return results;
 }
 
+Result<> settle_log_slow(Duration& log_slow) {
+  if (log_slow < 0s) return Error{Errc::kInvalidArgument, "log_slow cannot be negative"};
+  const char* text = getenv("LEASEHOLD_LOG_SLOW");  // NOLINT(concurrency-mt-unsafe)
+  if (log_slow > 0s || text == nullptr || *text == '\0') return {};
+  const Result<Duration> parsed = parse_duration(text);
+  if (!parsed.ok())
+    return fail(Errc::kInvalidArgument, "LEASEHOLD_LOG_SLOW: {}", parsed.error().message);
+  log_slow = *parsed;
+  return {};
+}
+
 }  // namespace
 
 Result<Client> Client::open(std::string_view addresses, ClientOptions options) {
@@ -52,6 +63,7 @@ Result<Client> Client::open(std::string_view addresses, ClientOptions options) {
   if (options.timeout <= 0s || options.timeout > wire::kMaxDuration) {
     return Error{Errc::kInvalidArgument, "timeout must be above 0, and at most 50 years"};
   }
+  LH_TRY(settle_log_slow(options.log_slow));
   const char* from_environment = getenv("LEASEHOLD_SECRET_FILE");  // NOLINT(concurrency-mt-unsafe)
   if (options.secret_file.empty() && from_environment != nullptr)
     options.secret_file = from_environment;

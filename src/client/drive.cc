@@ -1,6 +1,7 @@
 #include "client/drive.h"
 
 #include "base/error.h"
+#include "client/stopwatch.h"
 #include "rpc/executor.h"
 
 namespace leasehold::client {
@@ -226,6 +227,8 @@ Time Driver::move_flows(bool begun) {
     if (flow->moved_at - flow->began_at > kAdvanceAfter) call_.bytes_moved(flow->moved_at);
     if (is_over(*flow)) {
       abandoned_ |= flow->failure.has_value();
+      if (Stopwatch* watch = call_.stopwatch())
+        watch->note_exchange(*flow->endpoint, now - flow->began_at);
       flow->stream->connection.detach(*flow, now);
     } else {
       until = std::min(until, now + nap_for(call_, *flow, now));

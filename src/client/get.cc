@@ -8,6 +8,7 @@
 #include "client/key_wait.h"
 #include "client/lookup.h"
 #include "client/read.h"
+#include "client/stopwatch.h"
 #include "rpc/thread.h"
 
 namespace leasehold {
@@ -108,6 +109,7 @@ void get_all(client::Core& core, Keys keys, const BufferSource& buffers, Duratio
              const std::shared_ptr<client::Core>& owner, std::vector<Maybe<T>>& results,
              Take take) {
   Call call(core, bounded(wait));
+  client::Stopwatch watch(call, "get", keys);
   bool excused = false;  // Only once, or a read that always fails would be retried for ever.
   for_each_present(call, keys, want, wait, results, [&](FoundList& present) {
     absl::InlinedVector<client::RangeRead, 1> reads(present.size());
@@ -232,6 +234,7 @@ std::vector<Maybe<Lease>> Client::lease_many(Keys keys, Duration wait, HandOver 
   std::vector<Maybe<Lease>> leases(keys.size());
   std::vector<client::Pin> renewed_while_waiting;
   Call call(*core, bounded(wait));
+  client::Stopwatch watch(call, "lease", keys);
   for_each_present(call, keys, Want::kLease, wait, leases, [&](FoundList& present) {
     for (Found& item : present) {
       if (wait > 0s && present.size() < keys.size())
@@ -252,6 +255,7 @@ Maybe<Lease> Client::lease(std::string_view key, Duration wait) const {
 std::vector<Result<bool>> Client::contains_many(Keys keys) const {
   std::vector<Result<bool>> results(keys.size());
   Call call(*cores_->core());
+  client::Stopwatch watch(call, "contains", keys);
   for_each_present(call, keys, Want::kPresence, 0s, results, [&](FoundList& present) {
     for (const Found& item : present) results[item.index] = true;
     present.clear();

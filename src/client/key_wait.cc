@@ -1,6 +1,7 @@
 #include "client/key_wait.h"
 
 #include "base/error.h"
+#include "client/stopwatch.h"
 
 namespace leasehold::client {
 namespace {
@@ -16,6 +17,7 @@ constexpr size_t kMostWatches = 8 * kWindow;
 
 Result<> KeyWait::wait(std::span<const size_t> missing, Indices& due) {
   unwatched_.insert(unwatched_.end(), missing.begin(), missing.end());
+  const Stopwatch::During phase(call_, Stopwatch::Phase::kKey);
   if (const Time now = boot_time(); now >= watches_end_)
     watches_end_ = std::min(until_, now + kLongestWatch);
   Result<> going;

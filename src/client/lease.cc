@@ -4,6 +4,7 @@
 #include "base/error.h"
 #include "client/own_reads.h"
 #include "client/read.h"
+#include "client/stopwatch.h"
 #include "rpc/shared_segments.h"
 
 namespace leasehold {
@@ -29,6 +30,7 @@ using client::Holding;
 Result<uint64_t> read_one(client::RangeRead read) {
   LH_TRY(read.holding->check(Time(0)));
   client::Call call(read.holding->core);
+  client::Stopwatch watch(call, "read", "", 1);
   client::read_for_caller(call, {&read, 1});
   LH_TRY(read.result);
   return read.buffer.size();
@@ -168,6 +170,7 @@ std::vector<Result<uint64_t>> Client::read_many(std::span<const ReadItem> items)
       reads.back().result = Error{Errc::kInvalidArgument, "there is no lease to read"};
   }
   client::Call call(*cores_->core());
+  client::Stopwatch watch(call, "read", "", reads.size());
   client::read_for_caller(call, reads);
   std::vector<Result<uint64_t>> results;
   results.reserve(reads.size());

@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/error.h"
 #include "client/helpers.h"
+#include "client/stopwatch.h"
 #include "client/swarm.h"
 
 namespace leasehold::client {
@@ -130,6 +131,7 @@ bool worth_mirroring(const Holding& holding) {
 }
 
 void read_pieces(Call& call, std::span<Piece> pieces) {
+  const Stopwatch::During phase(call, Stopwatch::Phase::kRead);
   std::vector<Piece*> absent;
   for (size_t first = 0; first < pieces.size(); first += kPiecesAtOnce)
     read_present(call, pieces.subspan(first, std::min(kPiecesAtOnce, pieces.size() - first)),

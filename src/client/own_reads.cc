@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "client/round.h"
+#include "client/stopwatch.h"
 
 namespace leasehold::client {
 namespace {
@@ -72,6 +73,7 @@ class Attempts final : public Conversation {
 
 void deliver_new_counts(Core& core, const Counts::Tickets& tickets) {
   Call call = Call::following_the_map(core, core.options.timeout);
+  Stopwatch watch(call, "count", "", tickets.size());
   if (core.counts.predate_outage(tickets)) {
     Call brief = call.briefly(kTryInOutage);
     return Attempts(brief, *core.router.current(), tickets).run(false);

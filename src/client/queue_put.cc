@@ -6,6 +6,7 @@
 #include "client/lookup.h"
 #include "client/questions.h"
 #include "client/queue_census.h"
+#include "client/stopwatch.h"
 #include "client/write.h"
 
 namespace leasehold::client {
@@ -179,6 +180,7 @@ class Run {
 
   Result<> admit(const Routes& routes, const Target& target, const Limit& limit, Duration wait,
                  wire::Confirm& confirm) {
+    const Stopwatch::During phase(call_, Stopwatch::Phase::kLimit);
     confirm.admission = call_.core().next_write_id();
     Call attempt = call_.one_attempt(wait, silence_timeout(routes, 0));
     const Question request(
@@ -383,6 +385,7 @@ class PartsPut {
 
   Result<> admit(const Routes& routes, Endpoint& head, wire::Confirm& confirm) {
     if (task_.limit == 0 || in_doubt_) return {};
+    const Stopwatch::During phase(call_, Stopwatch::Phase::kLimit);
     const uint64_t share = share_of_head(routes);
     const Duration wait = std::clamp<Duration>(
         wait_left(), 0s, std::min<Duration>(refusals_ * kFirstWait, kLongestWaitForAShare));
@@ -437,6 +440,7 @@ std::vector<Result<>> put_parts(Core& core, std::string_view queue, uint64_t lim
     if (!valid.ok()) return {parts.values.size(), valid};
   }
   Call call(core, options.wait);
+  Stopwatch watch(call, "queue put", queue, parts.values.size());
   const Run::Task task{call, queue, limit, options};
   return PartsPut(task, parts).run();
 }
@@ -446,6 +450,7 @@ std::vector<Result<>> put_items(Core& core, std::string_view queue, uint64_t lim
                                 std::span<const QueueItem> items, const QueuePutOptions& options) {
   Result<> going = check_wait(options.wait);
   Call call(core, going.ok() ? options.wait : 0s);
+  Stopwatch watch(call, "queue put", queue, items.size());
   const Run::Task task{call, queue, limit, options};
   const uint64_t longest = limit == 0 ? kLongestRun : std::min(limit, kLeastShare) / kRunsInAShare;
   std::vector<Result<>> results(items.size());

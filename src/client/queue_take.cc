@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "client/queue_census.h"
 #include "client/read.h"
+#include "client/stopwatch.h"
 
 namespace leasehold::client {
 namespace {
@@ -56,6 +57,8 @@ Taking::Taking(std::shared_ptr<Core> core, std::string_view queue, uint16_t max_
 }
 
 Result<Batch> Taking::run() {
+  Stopwatch watch(call_, "take", take_.queue, count_);
+  const Stopwatch::During phase(call_, Stopwatch::Phase::kItem);
   const Result<> going = options_.group ? gather_with_group() : gather();
   core_.placement.end_take(take_.queue, taker_, batch_.items_.empty(), boot_time());
   if (going.ok() || (going.error().code == Errc::kUnavailable && !batch_.items_.empty()))
@@ -67,7 +70,8 @@ Result<Batch> Taking::run() {
 Result<> Taking::gather_with_group() {
   const size_t count = std::exchange(count_, options_.at_least);
   Result<> going = gather();
-  if (!options_.group(missing() == 0 && going.ok())) {
+  if (const Stopwatch::During phase(call_, Stopwatch::Phase::kRanks);
+      !options_.group(missing() == 0 && going.ok())) {
     batch_.hand_back_unread();
     batch_.items_.clear();
     return going;

@@ -4,6 +4,7 @@
 #include "base/error.h"
 #include "client/drive.h"
 #include "client/mirror.h"
+#include "client/stopwatch.h"
 #include "fetch/transfer.h"
 
 namespace leasehold::client {
@@ -190,6 +191,7 @@ Result<> prepare(RangeRead& read, Time now) {
 }  // namespace
 
 void read_all(Call& call, std::span<RangeRead> reads) {
+  const Stopwatch::During phase(call, Stopwatch::Phase::kRead);
   absl::InlinedVector<RangeRead*, 1> wanted;
   uint64_t bytes = 0;
   for (RangeRead& read : reads) {

@@ -1,5 +1,6 @@
 #include "base/error.h"
 #include "client/mirror.h"
+#include "client/stopwatch.h"
 #include "wire/runs.h"
 
 namespace leasehold {
@@ -49,6 +50,7 @@ Result<> Client::read_slices(std::span<const SliceItem> items) const {
     if (!item.slices.empty()) client::Piece::cut(*holding, item.slices, pieces);
   }
   client::Call call(*cores_->core());
+  client::Stopwatch watch(call, "read", "", pieces.size());
   client::read_pieces(call, pieces);
   for (const client::Piece& piece : pieces) LH_TRY(piece.result);
   for (auto& [holding, runs] : counted) note_reads(*holding, runs);

@@ -9,6 +9,7 @@
 #include "client/questions.h"
 #include "client/recall.h"
 #include "client/reservations.h"
+#include "client/stopwatch.h"
 #include "wire/queue_messages.h"
 
 namespace leasehold::client {
@@ -472,6 +473,7 @@ class Writes final : public Conversation {
   }
 
   bool wait_for_room(Reservations& rooms, const Reservations::Put& put) {
+    const Stopwatch::During phase(call_, Stopwatch::Phase::kRoom);
     const Result<> got = rooms.reserve(put, wait_ends(put.item));
     if (got.ok()) return true;
     // The node times a wait by its own clock, which may step ahead of this one.
@@ -519,6 +521,10 @@ std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<cons
   for (const PutItem& item : items)
     wait = std::clamp<Duration>(item.options.wait, wait, wire::kMaxDuration);
   Call call(core, wait);
+  const char* const verb = kind == WriteKind::kPut      ? "put"
+                           : kind == WriteKind::kRemove ? "remove"
+                                                        : "done";
+  Stopwatch watch(call, verb, items.empty() ? "" : items[0].key, items.size());
   core.task_writes.await_interrupted(items);
   const TaskWrites::Listed listed(core.task_writes, items);
   // A later write may have looked already. A finish, or a helper's remove, cleans up keys that no

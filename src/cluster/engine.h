@@ -5,6 +5,7 @@
 #include "cluster/feeders.h"
 #include "cluster/job_limits.h"
 #include "cluster/mirrors.h"
+#include "cluster/phase_times.h"
 #include "cluster/queries.h"
 #include "cluster/queue_service.h"
 #include "cluster/reads.h"
@@ -26,16 +27,9 @@ struct EngineOptions {
 };
 
 // How long releases took from their arrival to making memory reusable.
-struct ReleaseTimes {
-  static constexpr std::array<Duration, 8> kBounds{5us, 20us, 100us, 250us, 1ms, 5ms, 25ms, 100ms};
-  std::array<std::atomic<uint64_t>, kBounds.size() + 1> counts{};
-  std::atomic<uint64_t> total_ns{0};
-
-  void add(Duration time, uint64_t count) {
-    counts[std::lower_bound(kBounds.begin(), kBounds.end(), time) - kBounds.begin()] += count;
-    total_ns += time.count() * count;
-  }
-};
+inline constexpr auto kReleaseBounds =
+    std::to_array<Duration>({5us, 20us, 100us, 250us, 1ms, 5ms, 25ms, 100ms});
+using ReleaseTimes = Histogram<kReleaseBounds>;
 
 class Engine final : public control::DataPlane {
  public:
@@ -74,6 +68,7 @@ class Engine final : public control::DataPlane {
   QueueService* queues = nullptr;  // Set before any thread uses the engine.
   const uint64_t piece_size;
   alignas(64) ReleaseTimes release_times;
+  PhaseTimes phase_times;
   std::atomic<uint64_t> puts_refused{0};
 
   std::atomic<uint64_t> protocol_errors{0};

@@ -9,6 +9,7 @@ constexpr int64_t kMaxDeferred = 4096;
 }  // namespace
 
 void Replies::send(uint32_t id, Status status, Version version, std::string message) {
+  timer_.on_reply(id);
   const bool tentative = !tentative_.empty() && tentative_.erase(id) > 0;
   if (status == Status::kAnswered && !to_peer()) return;
   if (!to_peer() && !tentative && (status == Status::kFull || status == Status::kCopyFull))

@@ -30,6 +30,7 @@ class Replies {
 
   bool to_peer() const { return role_ == wire::Role::kPeer; }
   wire::Role role() const { return role_; }
+  RequestTimer& timer() { return timer_; }
   std::string& out() const { return out_; }
   const std::weak_ptr<Outlet>& outlet() const { return outlet_; }
 
@@ -39,6 +40,7 @@ class Replies {
   std::string& out_;
   std::weak_ptr<Outlet> outlet_;
   absl::flat_hash_set<uint32_t> tentative_;  // Until they are answered.
+  RequestTimer timer_{engine_.phase_times, engine_.replica.clock()};
 };
 
 }  // namespace leasehold::cluster

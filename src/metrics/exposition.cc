@@ -83,6 +83,11 @@ constexpr Figure kCounters[] = {
     {"repair_bytes", "Bytes copied by repair."},
 };
 
+constexpr Figure kPhaseHistograms[] = {
+    {"put_seconds", "Waits for a limit or for room, and a sample of the other phases of puts."},
+    {"get_seconds", "Waits for a key or for items, and a sample of the other phases of gets."},
+};
+
 constexpr Figure kClusterGauges[] = {
     {"epoch", "The number of the partition map that this node has."},
     {"copies", "Copies wanted of each partition."},
@@ -232,6 +237,11 @@ std::string exposition(const json& stats) {
       .add("release_to_free_seconds", "From a release's arrival until its memory can be reused.",
            MetricType::Histogram)
       .metric = {histogram(stats.at("release_to_free"))};
+  for (const Figure& figure : kPhaseHistograms) {
+    MetricFamily& family = families.add(figure.field, figure.help, MetricType::Histogram);
+    for (const auto& [phase, times] : stats.at(figure.field).items())
+      family.metric.emplace_back(histogram(times)).label = {{"phase", phase}};
+  }
   families.add_each("client", kClientGauges, MetricType::Gauge, stats.at("clients"));
   families.add_each("client", kClientCounters, MetricType::Counter, stats.at("clients"));
   const json queues = stats.value("queues", json::array());

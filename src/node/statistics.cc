@@ -30,10 +30,10 @@ uint64_t resident_bytes(int segment_file) {
   return (resident - shared) * sysconf(_SC_PAGESIZE) + status.st_blocks * 512;
 }
 
-nlohmann::json histogram(const cluster::ReleaseTimes& times) {
-  nlohmann::json result{{"sum_seconds", seconds(Duration(times.total_ns.load()))}};
-  for (const Duration bound : cluster::ReleaseTimes::kBounds)
-    result["bounds_seconds"].push_back(seconds(bound));
+template <const auto& Bounds>
+nlohmann::json histogram(const cluster::Histogram<Bounds>& times) {
+  nlohmann::json result{{"sum_seconds", times.total_seconds.load()}};
+  for (const Duration bound : Bounds) result["bounds_seconds"].push_back(seconds(bound));
   for (const auto& count : times.counts) result["counts"].push_back(count.load());
   return result;
 }
@@ -83,6 +83,11 @@ nlohmann::json engine_statistics(cluster::Engine& engine, int segment_file) {
       {"clients", clients(engine.reads.holders)},
       {"release_to_free", histogram(engine.release_times)},
   };
+  for (size_t i = 0; i < cluster::PhaseTimes::kNames.size(); ++i) {
+    const auto& [call, phase] = cluster::PhaseTimes::kNames[i];
+    result[fmt::format("{}_seconds", call)][phase] =
+        histogram(engine.phase_times.of(static_cast<cluster::Phase>(i)));
+  }
   store::Counters counters = store.counters();
   counters[store::kStaleReleases] += engine.reads.foreign_tokens();
   for (size_t i = 0; i < counters.size(); ++i)

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "client/mirror.h"
+#include "client/stopwatch.h"
 #include "weights/records.h"
 
 namespace leasehold::weights {
@@ -25,6 +26,7 @@ Result<> attempt(const ShardLeases& held, const ShardLeases& own, std::vector<Ob
   }
   std::erase_if(pieces, [](const client::Piece& piece) { return !piece.has_buffer(); });
   client::Call call(held.core());
+  client::Stopwatch watch(call, "read", "", pieces.size());
   client::read_pieces(call, pieces);
   Result<> result;
   absl::flat_hash_set<const client::Holding*> failed;

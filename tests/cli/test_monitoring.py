@@ -3,6 +3,7 @@
 import fcntl
 import json
 import os
+import pickle
 import re
 import resource
 import signal
@@ -120,6 +121,59 @@ def test_the_histogram_counts_each_release_that_frees_memory(serve):
     wait_for(lambda: samples(node)['leasehold_release_to_free_seconds_bucket{le="+Inf"}'] == 1)
 
 
+def test_each_wait_shows_under_its_phase_on_the_node_and_in_the_clients_log(member, capfd):
+    client = leasehold.Client(member.address, log_slow=0.25)
+    queue = client.queue("q", limit=10)
+    queue.put(bytes(10))
+    client.put("kept", bytes(10 * MIB), reads=2)
+    client.get("kept")
+
+    def timed(figure):
+        pattern = re.compile(rf'leasehold_(?:put|get)_seconds_{figure}{{phase="(\w+)"}}')
+        return {m[1]: x for name, x in samples(member).items() if (m := pattern.match(name))}
+
+    assert timed("count").items() >= {"receive": 2, "copy": 2, "limit": 0, "key": 0}.items()
+    assert timed("count")["lookup"] and timed("count")["count"]
+    for phase, logged, call in [
+        ("limit", "queue put 'q'", lambda: queue.put(b"x", wait=0.3)),
+        ("room", "put 'more'", lambda: client.put("more", bytes(10 * MIB), wait=0.3)),
+        ("key", r"get of 2 'a\n'", lambda: client.get_many(["a\n", "b"], wait=0.3)),
+        ("item", "take 'empty'", lambda: client.queue("empty").take(wait=0.3)),
+    ]:
+        before = timed("sum")[phase]
+        with suppress(leasehold.Full):
+            call()
+        wait_for(lambda phase=phase, before=before: timed("sum")[phase] > before)
+        assert re.search(rf"slow {re.escape(logged)} took .* {phase} \d", capfd.readouterr().err)
+
+
+def test_a_slow_call_names_the_node_that_it_waited_for(node, capfd):
+    client = pickle.loads(pickle.dumps(leasehold.Client(node.address, timeout=1, log_slow=0.9)))
+    client.put("key", b"x")
+    node.process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, node.process.pid, os.WSTOPPED)
+    with pytest.raises(leasehold.Unavailable):
+        client.put("key", b"y")
+    node.process.send_signal(signal.SIGCONT)
+    assert re.search(rf"slow put 'key' .*requests .* for {node.address}", capfd.readouterr().err)
+
+
+def test_slow_calls_are_logged_only_on_request_and_not_in_floods(node, capfd, monkeypatch):
+    def lines():
+        client = leasehold.Client(node.address)
+        for _ in range(2000):
+            client.get("key")
+        return len(capfd.readouterr().err.splitlines())
+
+    assert lines() == 0
+    monkeypatch.setenv("LEASEHOLD_LOG_SLOW", "1ns")
+    wait_for(lines)
+    assert lines() < 1000
+    monkeypatch.setenv("LEASEHOLD_LOG_SLOW", "soon")
+    with pytest.raises(leasehold.InvalidArgument, match="LEASEHOLD_LOG_SLOW"):
+        lines()
+
+
 def test_top_shows_rates_and_outlasts_the_node(node, spawn):
     node("put", "key", "--value", "x")
     frames = node("top", "--count=2", "--interval=20ms").decode()
@@ -198,6 +252,7 @@ def test_alerts_and_the_dashboard_use_metrics_that_exist(member):
     holder = leasehold.Client(member.address, release=False)
     holder.put("key", b"x")
     holder.get("key")
+    holder.queue("q").put(b"x")
     used = (ROOT / "deploy/alerts.yml").read_text() + " ".join(dashboard_queries())
     exported = {name.partition("{")[0] for name in samples(member)}
     assert set(re.findall(r"leasehold_\w+", used)) <= exported
@@ -227,12 +282,18 @@ TROUBLE = {
     "LeaseholdRepairHasNoRoom": {"leasehold_cluster_partitions_no_room": "7x30"},
     "LeaseholdPartitionsUnavailable": {"leasehold_cluster_partitions_unavailable": "7x30"},
     "LeaseholdDataLost": {"leasehold_cluster_lost_partitions_total": "0x25 7x5"},
+    "LeaseholdSlowCopies": {'leasehold_put_seconds_bucket{phase="copy",le="+Inf"}': "9+60x30"},
+    "LeaseholdQueueItemsSetAside": {'leasehold_queue_set_aside{queue="q"}': "2x30"},
+    "LeaseholdQueueItemsWait": {'leasehold_queue_oldest_seconds{queue="q"}': "0+60x30"},
+    "LeaseholdQueueItemsUnfinished": {'leasehold_queue_unfinished{queue="q"}': "2x30"},
+    "LeaseholdQueueWastesItems": {'leasehold_queue_dropped_total{queue="q"}': "0+60x30"},
 }
 
 
 def test_each_alert_fires_for_its_own_trouble_and_none_on_a_healthy_node(member, tmp_path):
     rules = ROOT / "deploy/alerts.yml"
     assert set(re.findall(r"alert: (\w+)", rules.read_text())) == set(TROUBLE)
+    assert not leasehold.Client(member.address).queue("q").take()
     healthy = {name: f"{value:f}x30" for name, value in (samples(member) | {"up": 1}).items()}
 
     def scraped(name):
@@ -249,6 +310,9 @@ def test_each_alert_fires_for_its_own_trouble_and_none_on_a_healthy_node(member,
         return {"interval": "1m", "input_series": inputs, "promql_expr_test": [firing]}
 
     cases = [case(healthy, [])] + [case(healthy | bad, [name]) for name, bad in TROUBLE.items()]
+    busy = {"unfinished": "2x30", "dropped_total": "0+6x30", "done_total": "0+60x30"}
+    busy = {f'leasehold_queue_{name}{{queue="q"}}': values for name, values in busy.items()}
+    cases.append(case(healthy | busy, []))
     for lost, alerts in {
         "0x2 _x24 7x3": ["LeaseholdDataLost"],  # Every node was down, and came back empty.
         "_x20 0x5 7x5": ["LeaseholdDataLost"],  # The cluster is new.
