@@ -6,10 +6,10 @@ import math
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from waiting import total, until, until_total
 
 import leasehold
 from leasehold import aio, local
+from waiting import total, until, until_total
 
 KIB, MIB = 1 << 10, 1 << 20
 VALUE = bytes(64 * KIB)

@@ -102,6 +102,22 @@ class Runs : public testing::Test, public Links {
   Session session_{engine_, wire::Role::kControl, {.out = out_, .congested = [] { return false; }}};
 };
 
+TEST_F(Runs, ARemoveForAClosingJobSparesThatJobsSuccessor) {
+  const auto remove_beside = [&](uint64_t nonce, JobState state) {
+    PartitionMap map = lone_map(engine_.replica.self());
+    map.jobs = {{.prefix = "a/", .nonce = nonce, .limit = kMiB, .state = state}};
+    engine_.jobs.adopt(map);
+    std::string frame;
+    wire::append_request(frame, 0, wire::Remove{.key = "a/key", .closing_job = 1});
+    write(frame);
+    return !store_.find("a/key");
+  };
+  ASSERT_TRUE(store_.put("a/key", "value", {.keep = true}));
+  EXPECT_FALSE(remove_beside(2, JobState::kOpen));
+  EXPECT_FALSE(remove_beside(1, JobState::kOpen));
+  EXPECT_TRUE(remove_beside(1, JobState::kClosing));
+}
+
 TEST_F(Runs, AnObjectIsHeldUntilEveryLeaseOfARunIsReleasedHoweverOftenTheOthersAre) {
   ASSERT_TRUE(store_.put("key", "value"));
   lease("absent", 3);

@@ -37,6 +37,8 @@ def _run(args: argparse.Namespace) -> int:
         sys.exit("--copies 3 needs --nodes 5 or more")
     if args.nodes_per_machine > 1 and (args.nodes or 0) <= args.copies * args.nodes_per_machine:
         sys.exit("--nodes-per-machine needs enough --nodes for more machines than copies")
+    if args.with_jobs and (args.nodes or 1) == 1:
+        sys.exit("--with-jobs needs --nodes 4 or more")
     if args.isolated:
         run.drive(args)
         return 0
@@ -74,6 +76,7 @@ def _add_run_options(add: argparse.ArgumentParser) -> None:
         default="relay,shared",
         help="also batches, buffers, churn, counters, policy, queue, streams, tombstones",
     )
+    option("--with-jobs", action="store_true", help="run as a job, beside one that leaks")
     option("--link-mbit", type=int, help="what a host can receive; large values then take a while")
     option("--rate", type=float, help="rollouts a second, over all clients")
     option("--gap", type=float, help="calm seconds between faults")

@@ -17,6 +17,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from .faults import FAULTS, SINGLE_NODE_FAULTS, inject
+from .neighbours import Neighbours
 from .record import AUDITOR, Lines, Violation
 from .testbed import Stats, StuckError, Testbed, end_all, wait_until
 
@@ -78,7 +79,9 @@ def _fill(bed: Testbed) -> None:
     wait_until("the nodes to be full", full, max(60, size / _SLOWEST_FILL))
 
 
-def _inject_all(bed: Testbed, schedule: list[str]) -> Iterator[Violation]:
+def _inject_all(
+    bed: Testbed, schedule: list[str], neighbours: Neighbours | None
+) -> Iterator[Violation]:
     log = Lines(bed.records / "driver.faults")
     for place, kind in enumerate(schedule):
         time.sleep(bed.args.gap)
@@ -88,7 +91,11 @@ def _inject_all(bed: Testbed, schedule: list[str]) -> Iterator[Violation]:
         counted = bed.lost_partitions() - lost
         if bed.etcd and fault.loss != (counted > 0):
             yield Violation("P7", f"{counted} partitions were counted lost after {kind}")
+        if neighbours:
+            yield from neighbours.check(kind)
     time.sleep(bed.args.gap)
+    if neighbours:
+        yield from neighbours.end()
 
 
 def _audit_and_empty(bed: Testbed) -> Iterator[Violation]:
@@ -149,9 +156,14 @@ def drive(args: argparse.Namespace) -> None:
     bed = Testbed(args, _SCRATCH, fakes_clocks="clock-step" in schedule)
     try:
         bed.start()
+        neighbours = Neighbours(bed) if args.with_jobs else None
         _fill(bed)
-        for violation in itertools.chain(_inject_all(bed, schedule), _audit_and_empty(bed)):
+        for violation in itertools.chain(
+            _inject_all(bed, schedule, neighbours), _audit_and_empty(bed)
+        ):
             violations.add(vars(violation))
+        if neighbours:
+            neighbours.await_empty_accounts()
     except StuckError as error:
         violations.add(vars(Violation("service", f"{error}; see stats.json and the logs")))
     bed.save_stats("stats.json")

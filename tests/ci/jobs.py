@@ -29,6 +29,7 @@ _CPP_BUILDS = {
 _CHAOS = {
     "one-node": "--nodes 1",
     "cluster": "--nodes 4",
+    "jobs": "--nodes 4 --mib 64 --with-jobs --roles relay,shared,queue --records build/chaos/jobs",
     "batches": "--nodes 4 --mib 96 --roles relay,batches,buffers,queue,policy"
     " --faults kill,bounce,pause --rejoin-wait 1s --records build/chaos/batches",
 }
