@@ -89,10 +89,11 @@ def test_empty_objects_count_as_their_part_of_the_table(c):
 
 @pytest.mark.parametrize("limit", [8 * MIB, 2 << 40, None])
 def test_no_flood_evicts_a_job_that_is_within_its_limit(c, limit):
-    c.create_job("good/", limit=16 * MIB)
+    memory = max(64, 32 * len(c.stats()))  # In MiB, for one copy of each object.
+    c.create_job("good/", limit=memory * MIB * 3 // 4)
     if limit:
         c.create_job("flood/", limit=limit)
-    prompts = {f"good/{n}": VALUE for n in range(128)}
+    prompts = {f"good/{n}": VALUE for n in range(memory * 10)}
     c.put_many(prompts)
     flood(c, "flood/")
     assert total(c, "evictions") > 0

@@ -106,6 +106,7 @@ void Jobs::tick() {
     const Lock lock(mutex_);
     note_activity();
   }
+  if (!replica_.serving()) return;
   store::Store& store = replica_.store();
   const std::shared_ptr<const JobTable> table = current();
   for (store::Account* account : table->accounts) store.trim(*account, UINT64_MAX, kTrimmedInATick);

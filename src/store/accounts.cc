@@ -52,16 +52,19 @@ bool Accounts::assign(Owners& owners, uint64_t room) {
   return changed;
 }
 
-Account* Accounts::largest_of(bool only_overcommitted) const {
+Account* Accounts::review() {
+  const auto rank = [](const Account& account) {
+    return std::pair(account.overcommitted.load(), account.used.load());
+  };
   const Lock lock(mutex_);
   Account* largest = nullptr;
   for (const Owner& owner : owners_) {
     Account& account = *owner.account;
-    if ((account.overcommitted || !only_overcommitted) &&
-        (largest == nullptr || account.used > largest->used) &&
+    if ((largest == nullptr || rank(account) > rank(*largest)) &&
         account.sum(&Account::Part::evictable) > 0)
       largest = &account;
   }
+  most_overcommitted_ = largest != nullptr && largest->overcommitted ? largest : nullptr;
   return largest;
 }
 

@@ -50,17 +50,15 @@ class Accounts {
   // first, and those that do not fit in `room` beside them are overcommitted.
   bool assign(Owners& owners, uint64_t room);
 
-  // The one that holds the most, of those that have something to evict.
-  Account* largest() const { return largest_of(false); }
-  // The same among the overcommitted, as of the last call of review().
+  // Gives the next to lose objects, of those that have some to evict: an overcommitted one before
+  // any other, and then the one that holds the most.
+  Account* review();
+  // What that last gave, if it was overcommitted.
   Account* most_overcommitted() const { return most_overcommitted_.load(); }
-  void review() { most_overcommitted_ = largest_of(true); }
 
   alignas(kCacheLine) std::atomic<bool> stirred{false};  // See Account.
 
  private:
-  Account* largest_of(bool only_overcommitted) const;
-
   alignas(kCacheLine) std::atomic<Account*> most_overcommitted_{nullptr};
   mutable Mutex mutex_;  // No other is taken under it.
   Owners owners_ ABSL_GUARDED_BY(mutex_);

@@ -195,10 +195,12 @@ Victims Store::evict_some(Evictor& evictor, uint64_t most_victims, uint64_t most
     if (evictor.credit == 0 || front > evictor.newest) {
       // A job's objects go last. Those of one whose share is not there for it go in their turn.
       const bool any = survey(evictor);
-      Account* job = any ? accounts_.most_overcommitted() : accounts_.largest();
-      const Victims of_job = job == nullptr ? Victims{}
-                                            : evict_from(*job, any ? evictor.newest : kNoFront,
-                                                         most_victims, most_bytes);
+      const auto evict_of = [&](Account* job) {
+        if (job == nullptr) return Victims{};
+        return evict_from(*job, any ? evictor.newest : kNoFront, most_victims, most_bytes);
+      };
+      Victims of_job = evict_of(accounts_.most_overcommitted());
+      if (!of_job && !any) of_job = evict_of(accounts_.review());
       if (of_job || !any) {
         evictor.credit = 0;
         return noted(evictor, of_job);

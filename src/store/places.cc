@@ -129,7 +129,9 @@ void Places::account_to_owner(Object object, int64_t sign) {
                : part.kept,
       sign * static_cast<int64_t>(cost_of(object)));
   if (leased && sign > 0) add(part.uses, 1);
-  if (queued && sign > 0) owner.note_room();
+  if (!queued || sign < 0) return;
+  last_owned_ = object.id() + 1;
+  owner.note_room();
 }
 
 void Places::own(Object object, Account& owner, Charge charge) {
@@ -249,12 +251,14 @@ Object Places::front(const Account& owner) const {
 
 Object Places::front_of_largest_job() const {
   Object chosen;
-  uint64_t most = 0;
+  std::pair<bool, uint64_t> most;
   for (const Tenant& tenant : tenants_) {
     const Object first = tenant.account != nullptr ? front(*tenant.account) : Object{};
-    if (!first || tenant.account->parts[shard_].objects <= most) continue;
-    most = tenant.account->parts[shard_].objects;
-    chosen = first;
+    if (!first) continue;
+    const Account& owner = *tenant.account;
+    const std::pair rank(owner.overcommitted.load(), owner.parts[shard_].objects.load());
+    if (rank > most) chosen = first;
+    most = std::max(most, rank);
   }
   return chosen;
 }

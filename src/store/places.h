@@ -69,6 +69,7 @@ class Places {
   void prefetch_back(Place queue) const {
     const uint32_t link = queues_[static_cast<size_t>(queue)].links.previous;
     if (link < kHead) prefetch_to_write(&table_.at(link - 1).slot());
+    if (last_owned_ != 0) prefetch_to_write(&table_.at(last_owned_ - 1).slot());
   }
   // Starts fetching the slots that leaving its list will write.
   void prefetch_neighbours(Object object) const {
@@ -160,7 +161,8 @@ class Places {
   alignas(kCacheLine) const Table& table_;  // From here on, it seldom changes.
   Duration tick_;
   Newcomers* newcomers_;
-  uint32_t newest_ = 0;  // That timer's list, or 0.
+  uint32_t newest_ = 0;      // That timer's list, or 0.
+  uint32_t last_owned_ = 0;  // A link to the last object that joined a job's queue.
   Time none_filed_after_{0};
   Time none_rings_before_ = kNever;
   std::vector<Note> notes_;   // For each slot.

@@ -43,7 +43,7 @@ struct Victims {
   uint64_t bytes = 0;   // Their footprints.
   uint64_t offset = 0;  // Where the last one's began, if any had some.
   QueueTime time = 0;   // Of their eviction.
-  uint64_t cost = 0;    // To their job.
+  uint64_t cost = 0;    // The same, or what they cost their job.
 };
 
 // How far one eviction may go. Its first victim may be of any size.
@@ -174,7 +174,7 @@ class alignas(kCacheLine) Shard {
   }
   Object fetch(uint32_t id) const;
   void prefetch_for_publish(uint64_t hash, uint32_t id) const;
-  void prefetch_victims(Place queue, const EvictionLimits& limits) const;
+  void prefetch_victims(Object first, const EvictionLimits& limits) const;
 
   bool is_indexed(Object entry) const;
   void add_to_index(const Key& key, Object entry);
@@ -182,7 +182,7 @@ class alignas(kCacheLine) Shard {
                 Need need);
   Place queue_for_slot() const;
   Object victim_for_slot() const;
-  void add_victim(Victims& victims, Object victim);
+  Victims evict_front(const auto& queue, const EvictionLimits& limits);
   void find_owner(Object object, Charge charge);
   void sort_by_owner();  // A step's worth of the slots.
   bool make_ledger_hold(Object object, Tally& tally);

@@ -129,10 +129,10 @@ void Shard::backdate(Object object, Duration idle) {
 }
 
 // Each pass reads what the one before has fetched. Nothing is acted on here.
-void Shard::prefetch_victims(Place queue, const EvictionLimits& limits) const {
+void Shard::prefetch_victims(Object first, const EvictionLimits& limits) const {
   absl::InlinedVector<std::pair<Object, uint64_t>, EvictionLimits::kMostVictims> victims;
   uint64_t bytes = 0;
-  for (Object next = places_.front(queue); next; next = places_.behind(next)) {
+  for (Object next = first; next; next = places_.behind(next)) {
     fetch(next.id());
     if (victims.size() == limits.victims || places_.queued_at(next) > limits.newest) break;
     bytes += footprint(next.size());
@@ -149,24 +149,31 @@ void Shard::prefetch_victims(Place queue, const EvictionLimits& limits) const {
     indexes_[index_of(hash, false)].prefetch(position_of(hash));
 }
 
-void Shard::add_victim(Victims& victims, Object victim) {
-  victims.bytes += footprint(victim.size());
-  if (victim.size() > 0) victims.offset = start_of(victim);
-  evict(victim);
-}
-
-Victims Shard::evict(Place queue, const EvictionLimits& limits) {
-  prefetch_victims(queue, limits);
+Victims Shard::evict_front(const auto& queue, const EvictionLimits& limits) {
+  prefetch_victims(places_.front(queue), limits);
   Victims victims{.time = full_queue_time(now_)};
   for (; victims.count < limits.victims; ++victims.count) {
     const Object front = places_.front(queue);
     if (!front || places_.queued_at(front) > limits.newest) break;
     mender_.check(front);
-    if (victims.count > 0 && victims.bytes + footprint(front.size()) > limits.bytes) break;
-    add_victim(victims, front);
+    const uint64_t cost =
+        places_.is_owned(front) ? places_.cost_of(front) : footprint(front.size());
+    if (victims.count > 0 && victims.cost + cost > limits.bytes) break;
+    victims.cost += cost;
+    victims.bytes += footprint(front.size());
+    if (front.size() > 0) victims.offset = start_of(front);
+    evict(front);
   }
   counters_[kEvictionCandidates] += std::max(victims.count, 1U);
   return victims;
+}
+
+Victims Shard::evict(Place queue, const EvictionLimits& limits) {
+  return evict_front(queue, limits);
+}
+
+Victims Shard::evict(const Account& account, const EvictionLimits& limits) {
+  return evict_front(account, limits);
 }
 
 }  // namespace leasehold::store

@@ -114,20 +114,4 @@ Victims Store::evict_from(Account& account, QueueTime before, uint64_t most_vict
   return {};
 }
 
-Victims Shard::evict(const Account& account, const EvictionLimits& limits) {
-  Victims victims{.time = full_queue_time(now_)};
-  for (; victims.count < limits.victims; ++victims.count) {
-    const Object front = places_.front(account);
-    if (!front || places_.queued_at(front) > limits.newest) break;
-    if (const Object next = places_.behind(front)) fetch(next.id());
-    mender_.check(front);
-    const uint64_t cost = places_.cost_of(front);
-    if (victims.count > 0 && victims.cost + cost > limits.bytes) break;
-    victims.cost += cost;
-    add_victim(victims, front);
-  }
-  counters_[kEvictionCandidates] += victims.count;
-  return victims;
-}
-
 }  // namespace leasehold::store
