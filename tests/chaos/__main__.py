@@ -74,7 +74,7 @@ def _add_run_options(add: argparse.ArgumentParser) -> None:
     option(
         "--roles",
         default="relay,shared",
-        help="also batches, buffers, churn, counters, policy, queue, streams, tombstones",
+        help="also batches, buffers, churn, counters, policy, queue, saves, streams, tombstones",
     )
     option("--with-jobs", action="store_true", help="run as a job, beside one that leaks")
     option("--link-mbit", type=int, help="what a host can receive; large values then take a while")

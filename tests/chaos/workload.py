@@ -19,6 +19,7 @@ GROUP/fading/...     plain values that one client watches until they are evicted
 GROUP/relay/SLOT/... rollouts that one client writes once, reads, audits and sweeps
 GROUP/open, limited, parts  three work queues; see queue_load.py
 GROUP/policy         a set of weights; see weights_load.py
+GROUP/saved/         keys that are saved; see save_load.py
 GROUP/probe/...      see report.py
 """
 
@@ -33,7 +34,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
-from . import queue_load, values, weights_load
+from . import queue_load, save_load, values, weights_load
 from .report import PROBE_MARK
 from .session import CancelledCallError, Held, Session
 
@@ -600,6 +601,7 @@ ROLES: dict[str, list[Role]] = {
     "streams": [stream_puts, stream_reads],
     "tombstones": [tombstones, partial(claim, True), partial(claim, False)],
     "policy": [weights_load.publish_and_fetch],
+    "saves": [save_load.put_and_save],
     "probe": [partial(_probe, True), partial(_probe, False)] * _PROBES,
     "queue": [
         queue_load.write,
