@@ -22,6 +22,7 @@ package_files := pyproject.toml CMakeLists.txt $(wildcard cmake/* python/*/*.py*
 test_tools = $(shell sed -n '/^test = \[/,/^]/s/^ *\(".*"\),$$/\1/p' pyproject.toml)
 
 chaos := .venv/bin/python -m tests.chaos run --leasehold build/leasehold
+record := .venv/bin/python -m tests.recorder --faults all $(if $(SEED),--seed $(SEED))
 schedule := python3 -m tests.ci --cores $(JOBS)
 # Isolated, each build would find nanobind at a new path, and so compile the whole binding again.
 install_for_tests := install --quiet --no-build-isolation
@@ -31,7 +32,7 @@ scheduled := test check test-cpp test-python test-bugs asan tsan chaos-short
 .PRECIOUS: build/python-%/created
 .PHONY: all cli demo python install wheel $(scheduled) test-times test-packages test-tools test-setup \
         configure-tests configure-tidy build-tests build-other-pythons build-asan build-tsan \
-        test-packaging chaos fuzz fuzz-short lint lint-format lint-python lint-shell lint-cpp sim \
+        test-packaging chaos record fuzz fuzz-short lint lint-format lint-python lint-shell lint-cpp sim \
         mutants format clean help
 
 all: cli python ## Build build/leasehold, and .venv with the Python package
@@ -149,6 +150,11 @@ chaos-cluster: test-setup
 chaos-batches: test-setup
 	$(chaos) --short --nodes 4 --mib 96 --roles relay,batches,buffers,queue,policy \
 	  --faults kill,bounce,pause --rejoin-wait 1s --records build/chaos/batches
+
+record: all ## Record clients under every fault and check the record, with a new seed or SEED
+	@scripts/install-packages tests/chaos/packages.txt
+	$(record)
+	$(record) --nodes 6 --racks 3
 
 sim: test-packages cli ## Run SEEDS seeded simulations, about 5 core-hours by default
 	cmake --build build --target simulate

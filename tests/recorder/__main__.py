@@ -20,9 +20,10 @@ import numpy as np
 
 from leasehold import weights
 
-from . import check, doctor, faults, history, rig, squeeze
+from . import check, doctor, faults, features, history, rig, squeeze
 from .recording import KiB, Recorder
 
+JOB_SECRET = f"{rig.SHM}/job-secret"
 ROLES = [
     "hot",
     "cold",
@@ -44,6 +45,7 @@ ROLES = [
     "consumer",
     "consumer",
 ]
+FEATURES = ["part_writer", "part_taker", "sampler", "saved_writer"]
 QUEUES = {
     "plain": {"max_deliveries": 1000},
     "stepped": {"max_deliveries": 1000},
@@ -56,13 +58,21 @@ QUEUES = {
 def arguments():
     p = argparse.ArgumentParser(description=__doc__)
     p.add_argument("--leasehold", default="build/leasehold", type=os.path.abspath)
-    p.add_argument("--seed", type=int, default=1, help="fixes the faults' targets and lengths")
+    p.add_argument(
+        "--seed",
+        type=int,
+        default=random.randrange(10**6),
+        help="fixes the faults' targets and lengths",
+    )
     p.add_argument(
         "--faults",
         default=",".join(faults.DEFAULT),
         help="'all', or some of: none " + " ".join(faults.ALL),
     )
     p.add_argument("--nodes", type=int, default=5)
+    p.add_argument(
+        "--racks", type=int, default=0, help="adds to 'all': " + " ".join(faults.OF_RACKS)
+    )
     p.add_argument("--copies", type=int, default=2)
     p.add_argument("--mib", type=int, default=96, help="memory of each node")
     p.add_argument(
@@ -83,7 +93,7 @@ def arguments():
         "--no-segments", action="store_true", help="then use no fault that stops two nodes at once"
     )
     p.add_argument("--pace", type=float, default=1.0, help="scales the rate of calls")
-    p.add_argument("--roles", help="only these roles of clients.py")
+    p.add_argument("--roles", help="only these roles of clients.py and features.py")
     p.add_argument(
         "--light",
         action="store_true",
@@ -106,7 +116,12 @@ def arguments():
         "--show", type=int, default=1, help="examples to print of each kind of violation"
     )
     p.add_argument("--only", default="", help="prints examples only of violations with this text")
-    return p.parse_args()
+    options = p.parse_args()
+    known = faults.OF_RACKS * bool(options.racks) + faults.ALL
+    options.faults = known if options.faults == "all" else options.faults.split(",")
+    if unknown := set(options.faults) - {"none", *known}:
+        p.error(f"no such faults, or they need --racks: {' '.join(unknown)}")
+    return options
 
 
 def enter_namespaces():
@@ -140,7 +155,7 @@ def enter_namespaces():
 
 
 class Clients:
-    """Three beside nodes (shared memory; one with asyncio), and five with only TCP."""
+    """Four beside nodes (shared memory; one with asyncio), and seven with only TCP."""
 
     def __init__(self, cluster, options):
         self.c, self.options, self.processes, self.count = cluster, options, {}, 1
@@ -153,6 +168,9 @@ class Clients:
             self.start(n[2].host, "n2aio", ROLES, asyncio=True)
             self.start(remote, "aio", [*ROLES, "sweeper"], asyncio=True)
             self.start(remote, "hasty", [*ROLES, "clearer"], timeout=1.5)
+            self.start(n[-1].host, "near", [*FEATURES, "trainer", "bystander"])
+            self.start(remote, "far", [*FEATURES, "saver", "loader"])
+            self.start(remote, "tenant", ["flooder", "trespasser"], secret_file=JOB_SECRET)
         self.mortal = None
         if not options.light:
             self.replace_mortal()
@@ -197,7 +215,10 @@ class Clients:
             self.processes.pop(self.mortal[0]).wait()
             self.c.note("killed", client=self.mortal[0])
         self.mortal = self.start(
-            self.c.remote, f"mortal{self.count}", [*ROLES, "publisher"], mortal=True
+            self.c.remote,
+            f"mortal{self.count}",
+            [*ROLES, "publisher", "streamer", "part_writer", "part_taker"],
+            mortal=True,
         )
 
     def stop(self):
@@ -211,6 +232,19 @@ class Clients:
                 process.kill()
             if code:
                 self.c.note("exit", node=f"client {name}", code=code)
+
+
+def publish_last(own, name):
+    tag = next(own.ids)
+    state = {array: np.full(8, tag) for array in "abc"}
+    own.once(
+        "publish",
+        "weights",
+        lambda: {"version": weights.publish(own.client, name, state, step=tag, wait=2.0)},
+        id=tag,
+        last=True,
+        name=name,
+    )
 
 
 def audit(cluster, own, await_receipts):
@@ -227,22 +261,13 @@ def audit(cluster, own, await_receipts):
     rested = time.monotonic() + max(rig.LEASE_TTL, 6) + rig.SKEW  # the longest ttl is 6 s
     cluster.await_whole(settled=True, seconds=20)
     time.sleep(max(0, rested - time.monotonic()))
-    tag = next(own.ids)  # the next publisher frees what dead ones left
-    own.call(
-        "publish",
-        "weights",
-        [{"id": tag, "last": True}],
-        lambda: [
-            weights.publish(
-                own.client, "policy", {name: np.full(8, tag) for name in "abc"}, step=tag, wait=2.0
-            )
-        ],
-        lambda i, v: {"version": v},
-    )
+    for name in ("policy", *features.MODELS):  # the next publisher frees what dead ones left
+        publish_last(own, name)
     time.sleep(0.5)
     own.scan("", final=True)
     snapshot("at rest")
-    keys = sorted({op["key"] for op in history.read_calls(cluster.records) if op["op"] == "put"})
+    calls = [op for op in history.read_calls(cluster.records) if op["op"] in ("put", "pput")]
+    keys = sorted({op["key"] for op in calls if op["op"] == "put"})
     for start in range(0, len(keys), 500):
         part = keys[start : start + 500]
         present = [key for key, there in zip(part, own.contains(part), strict=False) if there]
@@ -260,10 +285,12 @@ def audit(cluster, own, await_receipts):
             "qstats",
             "stats",
             [{}],
-            lambda: [q.stats()],
+            lambda q=q: [q.stats()],
             lambda i, stats: {"stats": stats},
             queue=name,
         )
+    features.finish_parts(own, [op for op in calls if op["op"] == "pput"])
+    features.flood_at_rest(own)
     own.call("purge", "remove_all", [{}], lambda: [[own.client.remove_all()]])
     time.sleep(1)
     snapshot("cleared")
@@ -277,7 +304,6 @@ def audit(cluster, own, await_receipts):
 
 
 def record(options, records):
-    kinds = faults.ALL if options.faults == "all" else options.faults.split(",")
     rig.LEASE_TTL = options.lease_ttl
     squeezed = (
         squeeze.measure(options.leasehold, "shm") + squeeze.measure(options.leasehold, "tcp")
@@ -293,6 +319,7 @@ def record(options, records):
         options.repair_rate,
         not options.no_segments,
         ["--rejoin-wait", options.rejoin_wait, *options.node_flags.split()],
+        options.racks,
     )
     cluster.note(
         "run",
@@ -302,6 +329,7 @@ def record(options, records):
         skew=rig.SKEW,
         light=options.light,
         queues=QUEUES,
+        jobs=features.JOBS,
         wall=time.time(),
         argv=sys.argv[1:],
     )
@@ -326,11 +354,14 @@ def record(options, records):
             wait=1.0,
             keep=kept,
         )
+    secrets = {prefix: own.create_job(prefix, limit) for prefix, limit in features.JOBS.items()}
+    with open(JOB_SECRET, "w") as f:
+        f.write(secrets["flood/"])
     clients = Clients(cluster, options)
     time.sleep(4)
 
     injector = faults.Faults(cluster, own, random.Random(options.seed), clients)
-    for kind in kinds:
+    for kind in options.faults:
         nodes = [s for s in own.client.stats() if s["up"]]
         memory = sum(s["memory_bytes"] for s in nodes)
         cluster.note(
@@ -340,11 +371,13 @@ def record(options, records):
         )
         fault = injector.inject(kind)
         print(
-            f"{kind}: {'whole' if fault['whole'] else 'NOT WHOLE'} after {fault['end'] - fault['t']:.1f} s",
+            f"{kind}: {'whole' if fault['whole'] else 'NOT WHOLE'} "
+            f"after {fault['end'] - fault['t']:.1f} s",
             flush=True,
         )
         if not fault["whole"]:
             break
+        own.jobs()
         time.sleep(0.8)
 
     clients.stop()
@@ -354,6 +387,7 @@ def record(options, records):
         for node in cluster.nodes:
             node.stop()
         cluster.etcd.kill()
+        cluster.spare.kill()
         with open(f"{records}/events", "w") as f:
             f.writelines(json.dumps(event) + "\n" for event in list(cluster.events))
 
@@ -367,6 +401,7 @@ def main():
             options.records or tempfile.mkdtemp(prefix="record-", dir="build")
         )
         os.makedirs(records, exist_ok=not options.records)
+        print(f"seed {options.seed}", flush=True)
         record(options, records)
     if options.no_check:
         return
@@ -385,7 +420,8 @@ def main():
     elif not (options.records or options.check):
         shutil.rmtree(records)
     print(
-        f"{len(verdict.violations)} violations in {len(recorded.ops):,} operations and {len(recorded.faults)} faults; "
+        f"{len(verdict.violations)} violations in {len(recorded.ops):,} operations "
+        f"and {len(recorded.faults)} faults; "
         f"{caught} of {caught + len(missed)} doctored records rejected"
     )
     sys.exit(failed)

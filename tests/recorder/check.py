@@ -1,4 +1,4 @@
-"""Holds a record to the promises, by their ids. It uses no code of Leasehold's. README.md lists each excuse."""
+"""Holds a record to the promises. README.md explains their ids, and lists each excuse."""
 
 import bisect
 import functools
@@ -8,6 +8,7 @@ import zlib
 from collections import Counter, defaultdict
 
 from . import layout
+from .check_features import check_jobs, check_parts, check_saves
 from .check_queues import check_queues, most_receipts
 from .linear import INF, PRESENT, Step, first_impossible
 from .recording import value
@@ -31,10 +32,11 @@ HARMLESS = {
     "etcd-empty",
     "etcd-full",
     "drain-join",
+    "remove-job",
     "kill-client",
     "pause-client",
 }
-# Faults that one node's loss describes, so that a call of 10 s outlasts them.
+# Faults that the loss of one node or rack describes, so that a call of 10 s outlasts them.
 SINGLE = {
     *FAILOVER,
     "restart",
@@ -45,8 +47,26 @@ SINGLE = {
     "reset",
     "cut-peers",
     "cut-etcd",
+    "remove-job-and-kill",
+    "wipe-rack",
+    "bounce-rack",
+    "isolate-rack",
 }
-TOTAL = {"restart-all", "stop-all", "kill-then-etcd"}
+TOTAL = {"restart-all", "stop-all", "stop", "kill-then-etcd"}
+# Promises of service, which a lack of cores can break too. They fail a run like any other.
+OF_SERVICE = {
+    "A1",
+    "B2 L4",
+    "C3",
+    "C3 O16",
+    "C4",
+    "C4 C7 L6",
+    "C14 A2",
+    "K9 wakes",
+    "Q2 Q7 Q8 ready",
+    "Q5",
+    "Q6",
+}
 ANSWERS = {"ok", "miss", "exists", "Full"}
 OURS = {"Cancelled", "Killed"}  # ended by the test, not by the cluster
 partition = functools.cache(layout.partition)
@@ -99,7 +119,7 @@ class Checker:
         self.listed = {row[0]: row for row in self.final["found"]} if self.final else {}
 
     def run(self, parallel=True):
-        global _checker
+        global _checker  # noqa: PLW0603 - forked workers inherit it
         if parallel:
             _checker = self
             with multiprocessing.get_context("fork").Pool(
@@ -120,8 +140,25 @@ class Checker:
             self.memory,
         ):
             part()
-        check_queues(self)
-        for kind in ("clear", "scan", "publish", "fetch", "qput", "qtake", "qdone"):
+        for part in (check_queues, check_parts, check_jobs, check_saves):
+            part(self)
+        for kind in (
+            "clear",
+            "scan",
+            "publish",
+            "fetch",
+            "qput",
+            "qtake",
+            "qdone",
+            "pput",
+            "ptake",
+            "pdone",
+            "job",
+            "jobs",
+            "save",
+            "load",
+            "loaded",
+        ):
             for op in self.unkeyed[kind]:
                 self.service(op)
         return self
@@ -162,7 +199,8 @@ class Checker:
         )
 
     def lost_between(self, key, t0, t1):
-        """When a counted loss of every holder first may have taken a value of this key that was put at t0."""
+        """When a counted loss of every holder first may have taken a value of this key that was put
+        at t0."""
         return min(
             (
                 f["t"]
@@ -317,7 +355,8 @@ class Checker:
         self.counts["K1 K3 K4 K11 C1"] += len(steps)
         if not (bad := attempt(None)):
             return
-        # It is a violation either way. Ask which rule, if dropped, would explain it, so as to name the promise.
+        # It is a violation either way. Ask which rule, if dropped, would explain it, so as to name
+        # the promise.
         for lenient, promise, what in (
             ("held up", "K6 K8", "lost after a batch of gets was held up for a lease TTL"),
             ("given back", "K8 A8", "evicted because leases that were given back counted"),
@@ -463,6 +502,7 @@ class Checker:
             )
             if len(reads) < k:
                 return
+            self.counted_on_return(k, reads, [op for op in ops if sees(op)])
             last = reads[k - 1]["t1"]
             faults = [
                 f
@@ -501,7 +541,8 @@ class Checker:
                 "an object outlived its k-th read, with no fault near its reads",
                 overdue and overdue[0],
             )
-            # Word of a read outlasts a node's fault. It may not outlast a fault of the reader's own.
+            # Word of a read outlasts a node's fault. It may not outlast a fault of the reader's
+            # own.
             if any(
                 self.cut_off(r, faults)
                 or (
@@ -529,12 +570,29 @@ class Checker:
                     op["t1"] - max(put["t1"], op["t0"]) - self.stalled(op["c"], put["t1"], op["t1"])
                 )
                 self.expect(
-                    "K9",
+                    "K9 wakes",
                     delay <= WAKE_UP or op["via"] == "get_many",
                     "get(wait=) returned long after the put",
                     op,
                     f"{delay:.2f} s",
                 )
+
+    def counted_on_return(self, k, reads, sightings):
+        """A read has counted when it returns, unless it used its timeout or its lease expired."""
+        sure = [
+            r["t1"]
+            for r in reads
+            if r["t1"] - r["t0"] < self.clients[r["c"]]["timeout"]
+            and (r["op"] == "get" or r["t0"] < r["asked"] + self.ttl - self.skew)
+        ]
+        if len(sure) >= k:
+            late = [op for op in sightings if op["op"] != "contains" and op["t0"] > sure[k - 1]]
+            self.expect(
+                "K15",
+                not late,
+                "a read that began after the k-th had ended found the object",
+                late and late[0],
+            )
 
     def lease_rules(self, op, puts, versions):
         if op["res"] in OURS:
@@ -598,7 +656,8 @@ class Checker:
         limit = wait + timeout * 17 / 16 + SLACK
         if took > limit:
             took -= self.stalled(op["c"], op["t0"], op["t1"])
-        # Progress gives a call of many parts a new timeout, so only single small calls have a bound.
+        # Progress gives a call of many parts a new timeout, so only single small calls have a
+        # bound.
         if op["via"] in ("get", "put", "contains", "remove", "lease", "get_into", "take") and not (
             key or ""
         ).startswith("big"):
@@ -616,7 +675,7 @@ class Checker:
         if not faults:
             self.expect("C3", answered, f"a {what} failed while the cluster was whole", op)
         elif all(f["kind"] in HARMLESS for f in faults):
-            self.expect("C3 O16 A11 A12", answered, f"a {what} failed during {kinds}", op)
+            self.expect("C3 O16", answered, f"a {what} failed during {kinds}", op)
         elif not any(self.clients[op["c"]]["host"] in f["cut_hosts"] for f in faults):
             if key and not any(self.harms(f, key) for f in faults):
                 self.expect(
@@ -690,15 +749,31 @@ class Checker:
                     )
 
     def weights(self):
-        sent = {op["id"]: op for op in self.unkeyed["publish"]}
-        done = [op for op in self.unkeyed["publish"] + self.unkeyed["fetch"] if op["res"] == "ok"]
-        for op in self.unkeyed["fetch"]:
+        named = defaultdict(list)
+        for op in self.unkeyed["publish"] + self.unkeyed["fetch"]:
+            named[op.get("name", "policy")].append(op)
+        for name, ops in named.items():
+            self.weights_named(name, ops)
+
+    def weights_named(self, name, ops):
+        sent = {op["id"]: op for op in ops if op["op"] == "publish"}
+        done = [op for op in ops if op["res"] == "ok"]
+        for op in (op for op in ops if op["op"] == "fetch"):
+            if op["res"] == "miss" and "wrote" in op:
+                self.expect("W11", not op["wrote"], "a fetch that gave None wrote to `into`", op)
             since = max((f["undone"] for f, _ in self.losses if f["t"] < op["t1"]), default=0)
             newest = max(
                 (o["version"] for o in done if o["t0"] > since and o["t1"] < op["t0"]), default=0
             )
             if op["res"] == "ok":
                 source = sent.get(op["tags"][0])
+                if source and "crcs" in source:
+                    self.expect(
+                        "W11",
+                        op["crcs"] == source["crcs"],
+                        "deltas or a stream gave other bits than were published",
+                        op,
+                    )
                 self.expect(
                     "W1 W2",
                     len(op["tags"]) == 1
@@ -728,14 +803,15 @@ class Checker:
             left = [
                 row
                 for key, row in self.listed.items()
-                if key.startswith("policy") and row[1] > 64 << 10
+                if key.startswith(name) and row[1] > 64 << 10
             ]
             self.expect(
                 "W1 W4", not left, "shards of an earlier set are still stored", None, left[:6]
             )
 
     def outages(self):
-        """Each probe key has a thread to itself. Its outage runs from a call to the next success."""
+        """Each probe key has a thread to itself. Its outage runs from a call to the next
+        success."""
         calls = []
         for key, ops in self.keys.items():
             began = None
@@ -760,7 +836,8 @@ class Checker:
                 for kind in ("get", "put")
             ]
             self.table.append(
-                f"{f['kind']:15} {worst[0][0]:7.3f} {worst[1][0]:7.3f} {(f['whole'] or INF) - f['undone']:9.1f} {f['busy']:6.0%}"
+                f"{f['kind']:15} {worst[0][0]:7.3f} {worst[1][0]:7.3f} "
+                f"{(f['whole'] or INF) - f['undone']:9.1f} {f['busy']:6.0%}"
             )
             if f["kind"] in FAILOVER and self.copies > 1 and f["busy"] < 0.5:  # "cores not busy"
                 for (took, op), limit in zip(worst, FAILOVER[f["kind"]], strict=False):
@@ -828,13 +905,16 @@ class Checker:
             self.expect(
                 "O6 O7", e["code"] == 0 or "have room for" in e["error"], "a command failed", e
             )
+        for e in self.h.of["stopped"]:
+            self.expect("O24", e["code"] == 0, "a node did not exit with 0 after `stop`", e)
         for e in self.h.of["ready"]:
             self.expect("O3", e["ready"], "a restarted node never said ready", e)
         for e in self.h.of["exit"] + self.unkeyed["crash"]:
             self.expect("no crash", False, "a process ended or hung by itself", e)
 
     def memory(self):
-        """At rest, before anything is cleared, what the nodes hold must be what the record accounts for."""
+        """At rest, before anything is cleared, what the nodes hold must be what the record accounts
+        for."""
         for e in self.h.of["stats"]:
             nodes = [s for s in e["nodes"] if s["up"]]
             for field in (
@@ -865,7 +945,8 @@ class Checker:
                 )
             kept = sum(s["kept_bytes"] for s in nodes)
             if e["when"] != "at rest":
-                # No remove takes a queue's receipts. They go by themselves, so --await-receipts allows none.
+                # No remove takes a queue's receipts. They go by themselves, so --await-receipts
+                # allows none.
                 receipts = [s["queue_receipts"] * (e["when"] == "cleared") for s in nodes]
                 left = [
                     s["objects"] - s["mirror_objects"] - allowed
@@ -886,17 +967,17 @@ class Checker:
                     receipts,
                 )
             elif self.listed and e["settled"]:
-                # Sizes are rounded up to 64 bytes. An object is surely kept if no lease on it was ever asked for.
+                # Sizes are rounded up to 16 bytes. An object is surely kept if no lease on it was
+                # ever asked for.
                 surely = may = 0
                 for key, size, version, keep, reads_left in self.listed.values():
-                    size, state = (
-                        -(-size // 64) * 64,
-                        self.read_state(key, version) if reads_left else None,
-                    )
-                    surely += size * (keep or state == "unread")
-                    may += size * (keep or state in ("unread", "part read"))
+                    taken = -(-size // 16) * 16
+                    state = self.read_state(key, version) if reads_left else None
+                    surely += taken * (keep or state == "unread")
+                    may += taken * (keep or state in ("unread", "part read"))
                 self.table.append(
-                    f"kept at rest: {kept:,} bytes; the record accounts for {surely * self.copies:,} to {may * self.copies:,}"
+                    f"kept at rest: {kept:,} bytes; the record accounts for "
+                    f"{surely * self.copies:,} to {may * self.copies:,}"
                 )
                 self.expect(
                     "K6 leak",
@@ -945,11 +1026,13 @@ class Checker:
         print("\nfault           get (s) put (s) whole (s)  cores", *self.table, sep="\n")
         used = self.h.of["fullness"]
         print(
-            f"before each fault: {min(e['used'] for e in used):.0%} or more in use, up to {max(e['kept'] for e in used):.0%} "
+            f"before each fault: {min(e['used'] for e in used):.0%} or more in use, "
+            f"up to {max(e['kept'] for e in used):.0%} "
             f"of a node kept; {len(self.h.of['evicted']):,} evictions"
         )
         for (promise, what), count in kinds.items():
-            print(f"BROKEN {count:5} x {promise}: {what}")
+            kind = "late or failed" if promise in OF_SERVICE else "WRONG"
+            print(f"BROKEN {kind:14} {count:5} x {promise}: {what}")
 
     def show_context(self, bad):
         ops = bad.get("story", [])
@@ -985,9 +1068,11 @@ class Checker:
                 if op.get(k) is not None
             )
             print(
-                f"   {'>' if op['t0'] == bad['t0'] else ' '} {op['t0']:.4f} {op['t1']:.4f} {op['c']:9} {op['via']:13} {op['res']:11} {facts}"
+                f"   {'>' if op['t0'] == bad['t0'] else ' '} {op['t0']:.4f} {op['t1']:.4f} "
+                f"{op['c']:9} {op['via']:13} {op['res']:11} {facts}"
             )
         for f in self.in_force(bad["t0"] - 8, bad["t1"]):
             print(
-                f"    fault {f['kind']} on {f['victims']} from {f['t']:.3f}, undone {f['undone']:.3f}, whole {f['whole']}"
+                f"    fault {f['kind']} on {f['victims']} from {f['t']:.3f}, "
+                f"undone {f['undone']:.3f}, whole {f['whole']}"
             )

@@ -10,7 +10,8 @@ UNSURE = ("Unavailable", "Cancelled", "Killed")
 
 
 def most_receipts(c):
-    """Only an item that met a fault, or whose put was slow or in doubt, leaves one. Its standby may leave another."""
+    """Only an item that met a fault, or whose put was slow or in doubt, leaves one. Its standby may
+    leave another."""
     gone = {op["item"]: op["t1"] for op in c.unkeyed["qdone"]}
     ends = {
         item["id"]: gone.get(item["item"], INF)
@@ -67,7 +68,7 @@ def check_queues(c):
             if put:
                 deliveries[item["id"]].append(got)
     drained = {op["queue"]: op for op in c.unkeyed["qstats"] if op["res"] == "ok"}
-    for name, op in drained.items():
+    for op in drained.values():
         left = {
             k: op["stats"][k]
             for k in ("ready", "taken", "set_aside", "standbys", "bytes")
@@ -88,7 +89,7 @@ def check_queues(c):
             key=lambda op: op["t0"],
         )
 
-        def expect(promise, holds, what, op):
+        def expect(promise, holds, what, op, story=story):
             c.expect(promise, holds, what, None if holds else {**op, "story": story})
 
         won = [op for op in ends if op["res"] == "ok"]
@@ -132,7 +133,8 @@ def check_queues(c):
             )
             before = [o for o in got[:i] if o["t1"] < op["t0"]]
             expect("Q3", op["again"] or not before, "a second delivery does not say so", op)
-            # Faults may raise false alarms. So may takes whose answer nobody saw, but not cancelled ones.
+            # Faults may raise false alarms. So may takes whose answer nobody saw, but not cancelled
+            # ones.
             quiet = not any(
                 f["victims"] and f["t"] < op["t1"] and put["t0"] < (f["whole"] or INF) + 30
                 for f in c.faults
@@ -186,14 +188,16 @@ def check_queues(c):
                     if earlier["batch"] in backs
                     else min(own, default=0)
                 )
-                # "Only if one of them stalls, or cannot reach the item's head, until its lease ends."
+                # "Only if one of them stalls, or cannot reach the item's head, until its lease
+                # ends."
                 faults = c.in_force(earlier["t0"] - 1, op["t1"])
                 excused = (
                     c.cut_off(earlier, faults)
                     or c.stalled(earlier["c"], earlier["t0"], op["t1"]) > 1
                 )
                 expect("Q2", op["t1"] >= until or excused, "two live takers had one item", op)
-    # "An empty batch means that no node that is up had an item ready." Takes that overlap may hold one for a moment.
+    # "An empty batch means that no node that is up had an item ready." Takes that overlap may hold
+    # one for a moment.
     for name in ("plain", "limited", "bursty"):
         spans, takes = sorted(ready[name]), [op for op in c.unkeyed["qtake"] if op["queue"] == name]
         for op in takes:

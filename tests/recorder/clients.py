@@ -1,4 +1,5 @@
-"""One client process: a thread for each role, until the file `stop` appears. Argument: its JSON spec."""
+"""One client process: a thread for each role, until the file `stop` appears. Argument: its JSON
+spec."""
 
 import itertools
 import json
@@ -14,6 +15,7 @@ import numpy as np
 
 from leasehold import weights
 
+from . import features
 from .recording import KiB, MiB, Recorder
 
 SPEC = json.loads(sys.argv[1])
@@ -27,11 +29,16 @@ r = Recorder(
     transport=SPEC["transport"],
     timeout=SPEC["timeout"],
     secret_file=SPEC["secret_file"],
-    agent=SPEC["agent"],
 )
 stopping, serial = threading.Event(), itertools.count()
 TTL, SKEW = SPEC["lease_ttl"], SPEC["skew"]
 QUEUES = {name: r.queue(name, **options) for name, options in SPEC["queues"].items()}
+
+
+def remembering(role):
+    """Gives the role a list that lasts from one turn to the next."""
+    memory = []
+    return lambda rng: role(rng, memory)
 
 
 def fresh(space):
@@ -147,7 +154,8 @@ def filler(rng):
     return 0.15
 
 
-def ledger(rng, live=[]):
+@remembering
+def ledger(rng, live):
     """Keys that are put once and removed once, for the listings."""
     live.append(fresh("ledger"))
     r.put(live[-1:], 200, keep=True, wait=1.0)
@@ -177,7 +185,8 @@ def clearer(rng):
     return 1.2
 
 
-def sweeper(rng, swept=[]):
+@remembering
+def sweeper(rng, swept):
     """Alone under its prefix, so it knows the count. It may come back to a prefix."""
     prefix = rng.choice(swept) if swept and rng.random() < 0.3 else fresh("swept") + "/"
     keys = [f"{prefix}{i}" for i in range(24)]
@@ -189,7 +198,8 @@ def sweeper(rng, swept=[]):
     return 0.4
 
 
-def timed(rng, recent=[]):
+@remembering
+def timed(rng, recent):
     recent.append(fresh("ttl"))
     r.put(recent[-1:], 100, keep=True, ttl=rng.choice([1.0, 2.5, 6.0]), wait=1.0)
     del recent[:-70]
@@ -231,7 +241,8 @@ def counted(rng):
     return 0.05
 
 
-def relay(rng, backlog=[]):
+@remembering
+def relay(rng, backlog):
     """Rollouts that wait a while, unread, and are then read k times in turn."""
     k = rng.randint(1, 2)
     backlog.append(([fresh("relay") for _ in range(8)], k))
@@ -244,8 +255,10 @@ def relay(rng, backlog=[]):
     return 0.15
 
 
-def giveback(rng, backlog=[]):
-    """Asks for objects in ways that must leave them, and reads them only once plain objects of their age are gone."""
+@remembering
+def giveback(rng, backlog):
+    """Asks for objects in ways that must leave them, and reads them only once plain objects of
+    their age are gone."""
     keys = [fresh("back") for _ in range(rng.choice([1, 6]))]
     r.put(keys, rng.choice([100, 9 * KiB, 100 * KiB]), reads=1, wait=1.0)
     for _ in range(rng.randint(1, 3)):
@@ -387,13 +400,14 @@ def publisher(rng):
     return 1.5
 
 
-def fetcher(rng, last=[0]):
+@remembering
+def fetcher(rng, last):
     def seen(_, got):
-        last[0] = got.version
+        last[:] = [got.version]
         tags = {int(bound) for array in got.state.values() for bound in (array.min(), array.max())}
         return {"version": got.version, "tags": sorted(tags | {got.step}), "arrays": len(got.state)}
 
-    options = rng.choice([{}, {"newer_than": last[0], "wait": 1.5}])
+    options = rng.choice([{}, {"newer_than": last[0] if last else 0, "wait": 1.5}])
     r.call(
         "fetch",
         "weights",
@@ -427,6 +441,14 @@ def canary(rng):
     return 0
 
 
+def role_named(name):
+    """A role of this file is a function for one turn, and one of features.py yields after each."""
+    if name in globals():
+        return globals()[name]
+    turns = getattr(features, name)(r, random.Random(f"{SPEC['seed']}/{r.name}/{name}"))
+    return lambda _: next(turns)
+
+
 def loop(role, seed):
     rng = random.Random(seed)
     try:
@@ -437,7 +459,7 @@ def loop(role, seed):
 
 
 roles = (
-    probes() if SPEC["roles"] == ["probes"] else [globals()[name] for name in SPEC["roles"]]
+    probes() if SPEC["roles"] == ["probes"] else [role_named(name) for name in SPEC["roles"]]
 ) + [canary]
 threads = [
     threading.Thread(target=loop, args=(role, f"{SPEC['seed']}/{r.name}/{i}"))

@@ -1,7 +1,7 @@
 """Shows that the checker can fail: plants one lie at a time in a part of the real record.
 
-A lie counts as caught only if it adds a violation of the promise that it breaks. Faults are left out of the
-part, except for lies about faults, so that no lie is made true by one.
+A lie counts as caught only if it adds a violation of the promise that it breaks. Faults are left
+out of the part, except for lies about faults, so that no lie is made true by one.
 """
 
 import copy
@@ -11,11 +11,12 @@ from .check import Checker, partition
 from .history import History
 
 LINEAR = "K1 K3 K4 K11 C1"
+WEIGHTS, PARTS, SAVES = "calls publish fetch", "calls pput ptake pdone pstats", "calls save"
 LIES = []
 
 
 def lie(part, promise):
-    """`part` is a prefix of keys, or `queue NAME`, `weights`, `scans` or `rest`."""
+    """`part` is a prefix of keys, or `queue NAME`, `calls KIND...`, `scans` or `rest`."""
     return lambda function: LIES.append((function, part, promise)) or function
 
 
@@ -285,7 +286,7 @@ def wait_gives_up(ops, events):
     find(ops, op="get", res="ok", wait=4.0)[0].update(res="miss")
 
 
-@lie("wait/", "K9")
+@lie("wait/", "K9 wakes")
 def wakes_late(ops, events):
     find(ops, via="get", res="ok")[0]["t1"] += 0.7
 
@@ -307,7 +308,7 @@ def healthy_partition_fails(ops, events):
     op.update(res="Unavailable")
 
 
-@lie("cold/", "C3 O16 A11 A12")
+@lie("cold/", "C3 O16")
 def fails_without_etcd(ops, events):
     op = find(ops, res="ok", op="get")[0]
     events.append(fault(op, "etcd-all"))
@@ -339,12 +340,12 @@ def listing_has_removed_key(ops, events):
     after(ops, find(ops, op="scan", res="ok")[0], found=[[gone["key"], 1, 1, True, 0]])
 
 
-@lie("weights", "W1 W2")
+@lie(WEIGHTS, "W1 W2")
 def mixed_weights(ops, events):
     find(ops, op="fetch", res="ok")[0]["tags"].append(1)
 
 
-@lie("weights", "W4 W8")
+@lie(WEIGHTS, "W4 W8")
 def stale_weights(ops, events):
     after(ops, find(ops, op="fetch", res="ok")[0], newer_than=None)
 
@@ -461,6 +462,8 @@ def over_the_limit(ops, events):
 
 @lie("queue poison", "Q10")
 def delivered_too_often(ops, events):
+    # A take whose answer nobody saw would put this under the rule for faults.
+    ops[:] = [op for op in ops if op["op"] != "qtake" or op["res"] == "ok"]
     take = first_take(ops)
     for _ in range(5):
         after(ops, take, batch=1, set_aside=False)
@@ -513,6 +516,104 @@ def uncounted_loss(ops, events):
     events.append(fault(ops[0], "wipe-two", may_lose=[7]))
 
 
+@lie("relay/", "K15")
+def read_just_after_the_kth(ops, events):
+    put = only_put(ops)
+    for _ in range(put["reads"]):
+        after(ops, read_of(put))
+    after(ops, read_of(put), c="conductor")
+
+
+@lie("rest", "C1 C2")
+def rack_takes_a_partition_with_it(ops, events):
+    events.append(fault(ops[0], "wipe-rack", lost=1, logged=list("abcdefgh")))
+
+
+@lie("rest", "O24")
+def node_outlives_stop(ops, events):
+    events.append({"event": "stopped", "node": "x", "code": "running"})
+
+
+@lie(WEIGHTS, "W11")
+def delta_is_skipped(ops, events):
+    next(op for op in find(ops, op="fetch") if "crcs" in op)["crcs"]["a"] ^= 1
+
+
+@lie(WEIGHTS, "W11")
+def fetch_of_nothing_writes(ops, events):
+    find(ops, op="fetch", res="miss")[0]["wrote"] = True
+
+
+def first_whole(ops):
+    return next(op for op in find(ops, op="ptake", res="ok") if op["items"])
+
+
+@lie(PARTS, "Q12")
+def item_lacks_a_part(ops, events):
+    first_whole(ops)["items"][0]["parts"].popitem()
+
+
+@lie(PARTS, "Q12")
+def item_has_a_higher_step(ops, events):
+    first_whole(ops)["items"][0]["step"] += 1
+
+
+@lie(PARTS, "Q13")
+def repeated_part_replaces_the_first(ops, events):
+    [put] = find(ops, op="pput", id=first_whole(ops)["items"][0]["parts"]["a"]["id"])
+    ops.append({**put, "id": 1, "res": "ok", "t0": put["t0"] - 2, "t1": put["t0"] - 1})
+
+
+@lie(PARTS, "Q13")
+def item_of_parts_comes_after_its_done(ops, events):
+    after(ops, first_whole(ops))["items"][0]["again"] = True
+
+
+@lie(PARTS, "Q14")
+def item_of_parts_lost(ops, events):
+    for part in "abc":
+        after(ops, find(ops, op="pput", res="ok")[0], name="lost", part=part, id=ord(part))
+
+
+@lie("flood/", "J1")
+def job_passes_its_limit(ops, events):
+    only_put(ops)["size"] += 1 << 30
+
+
+@lie("calls jobs", "J2")
+def job_is_forgotten(ops, events):
+    find(ops, res="ok")[0]["limits"].clear()
+
+
+@lie("calm/", "J3")
+def jobs_object_evicted_for_others(ops, events):
+    events.append(eviction(only_put(ops)))
+
+
+@lie("calls trespass", "J4")
+def jobs_secret_reaches_other_keys(ops, events):
+    find(ops, res="Unauthorized")[0]["res"] = "ok"
+
+
+@lie(SAVES, "V1")
+def save_mixes_two_instants(ops, events):
+    first, *_, last = (op for op in find(ops, op="save", res="ok") if op["found"])
+    last["found"] = first["found"] | last["found"]
+    last["objects"] = len(last["found"])
+
+
+@lie(SAVES, "V1")
+def save_lacks_a_key(ops, events):
+    save = next(op for op in find(ops, op="save", res="ok")[1:] if op["found"])
+    save["found"] = {key: v for key, v in save["found"].items() if "/token/" not in key}
+    save["objects"] = len(save["found"])
+
+
+@lie("calls loaded", "V2")
+def load_leaves_an_old_key(ops, events):
+    find(ops, res="ok")[0]["found"]["loaded/old"] = 1
+
+
 def parts(whole, part):
     """Some candidates: each is (calls, events of their own)."""
     u = whole.unkeyed
@@ -524,8 +625,9 @@ def parts(whole, part):
             if op["queue"] == part[6:]
         ]
         yield sorted(ops, key=lambda op: op["t0"])[:3000] + u["qstats"], []
-    elif part == "weights":
-        yield u["publish"] + u["fetch"], []
+    elif part.startswith("calls "):
+        saved = [op for key, ops in whole.keys.items() if key.startswith("saved/") for op in ops]
+        yield [op for kind in part.split()[1:] for op in u[kind]] + saved * (part == SAVES), []
     elif part == "scans":
         ledger = [op for key, ops in whole.keys.items() if key.startswith("ledger/") for op in ops]
         scans = [op for op in u["scan"] if op["prefix"] == "ledger/"][:24]
@@ -540,8 +642,9 @@ def parts(whole, part):
             )
 
 
-def run(history):
-    """How many lies were caught, those that were missed, and those that this record has no calls for."""
+def run(history, lies=LIES):
+    """How many lies were caught, those that were missed, and those that this record has no calls
+    for."""
     whole, caught, missed, untried = Checker(history), 0, [], []
     common = history.of["run"] + history.of["client"]
 
@@ -553,7 +656,7 @@ def run(history):
             if name == promise
         }
 
-    for function, part, promise in LIES:
+    for function, part, promise in lies:
         for ops, events in parts(whole, part):
             doctored = copy.deepcopy((ops, common + events))
             try:

@@ -8,8 +8,17 @@ from time import sleep
 
 from .rig import sh
 
-# These wait until no partition is moving. The others land in the moves that follow the fault before.
-FROM_REST = {"kill", "pause", "isolate", "kill-editor", "wipe-two"}
+# These wait until no partition is moving. The others land in the moves that follow the fault
+# before.
+FROM_REST = {
+    "kill",
+    "pause",
+    "isolate",
+    "kill-editor",
+    "wipe-two",
+    "wipe-rack",
+    "kill-then-wipe-rack",
+}
 DEFAULT = [
     "kill",
     "etcd-all",
@@ -48,8 +57,12 @@ ALL = [
     "pause-client",
     "bounce-many",
     "stop-all",
+    "stop",
+    "remove-job",
+    "remove-job-and-kill",
     "wipe-two",
 ]
+OF_RACKS = ["wipe-rack", "bounce-rack", "isolate-rack", "kill-then-wipe-rack"]
 
 
 def cpu():
@@ -107,7 +120,8 @@ class Faults:
         return f
 
     def follow(self):
-        """A move may put a victim into more chains before the cluster notices that it has failed."""
+        """A move may put a victim into more chains before the cluster notices that it has
+        failed."""
         while "undone" not in self.fault:
             sleep(0.2)
             self.touch(self.c.observer.chains())
@@ -190,6 +204,71 @@ class Faults:
             node.start()
             sleep(self.rng.choice([0, 0, 1]))
 
+    def stop(self):
+        self.aim(*self.c.nodes)
+        if not self.command("stop"):
+            return
+        for node in self.c.nodes:
+            node.await_exit()
+        for node in self.rng.sample(self.c.nodes, len(self.c.nodes)):
+            node.start()
+            sleep(self.rng.choice([0, 0, 1]))
+
+    def aim_at_rack(self):
+        rack = [n for n in self.c.nodes if n.rack == self.a.rack]
+        self.aim(*rack)
+        return rack
+
+    def wipe_rack(self):
+        rack = self.aim_at_rack()
+        self.lose(*rack)
+        self.fault["may_lose"] = []  # whatever the map was
+        sleep(self.rng.choice([0, 2, 4]))
+        for node in rack:
+            node.start()
+
+    def kill_then_wipe_rack(self):
+        other = self.rng.choice([n for n in self.c.nodes if n.rack != self.a.rack])
+        self.aim(other).stop()
+        self.await_repair(other)
+        self.wipe_rack()
+        other.start()
+
+    def bounce_rack(self):
+        rack = self.aim_at_rack()
+        for node in rack:
+            node.stop()
+        for node in rack:
+            node.start()
+
+    def isolate_rack(self):
+        rack = self.aim_at_rack()
+        self.fault["cut_hosts"] += [n.name for n in rack]
+        self.c.cut([n.host for n in rack], [*self.others(*rack), self.c.etcd.host, self.c.remote])
+        sleep(4.5)
+        self.c.mend()
+
+    def remove_job(self, meanwhile=lambda: None):
+        prefix = f"brief/{next(self.r.ids)}/"
+        keys = [f"{prefix}{i}" for i in range(200)]
+        self.r.create_job(prefix, 8 << 20)
+        self.r.put(keys, 100, keep=True, wait=2.0)
+        remover = threading.Thread(target=self.r.remove_job, args=(prefix,))
+        remover.start()
+        meanwhile()
+        remover.join()
+        self.r.contains(keys)
+
+    def remove_job_and_kill(self):
+        def kill():
+            sleep(self.rng.uniform(0, 0.2))
+            self.a.stop()
+            sleep(4)
+            self.a.start()
+
+        self.aim(self.a)
+        self.remove_job(kill)
+
     def rolling(self):
         self.aim(*self.c.nodes)
         for node in self.c.nodes:
@@ -219,12 +298,14 @@ class Faults:
     def reset(self):
         """One node's connections are reset again and again, as by a firewall that loses its state.
 
-        The node takes the resets for its peers' own, and has them marked down. So any node may be a victim."""
+        The node takes the resets for its peers' own, and has them marked down. So any node may be a
+        victim."""
         self.aim(self.a, *(n for n in self.c.nodes if n is not self.a))
         for _ in range(8):
             sh(
                 "nft",
-                f"add table ip reset_; add chain ip reset_ f {{ type filter hook forward priority 0; }}; "
+                "add table ip reset_; "
+                "add chain ip reset_ f { type filter hook forward priority 0; }; "
                 f"add rule ip reset_ f ip saddr {self.a.host.ip} ip daddr != {self.c.etcd.host.ip} "
                 "tcp flags & (syn | rst) == 0 reject with tcp reset",
             )

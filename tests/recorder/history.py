@@ -6,7 +6,8 @@ from collections import defaultdict
 
 
 def read_calls(records):
-    """One dict for each key of each call. A call that its client did not outlive ends as `Killed`."""
+    """One dict for each key of each call. A call that its client did not outlive ends as
+    `Killed`."""
     for path in sorted(glob.glob(f"{records}/*.calls")):
         begun, last = {}, 0
         with open(path) as f:

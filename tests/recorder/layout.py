@@ -1,6 +1,7 @@
 """The cluster's map, as far as the documented `admin({"op": "placement"})` and `stats()` show it.
 
-`partition` is the one thing taken from docs/protocol.md. `Observer.hashes_as_assumed` tests it at the start of each run.
+`partition` is the one thing taken from docs/protocol.md. `Observer.hashes_as_assumed` tests it
+at the start of each run.
 """
 
 import contextlib
@@ -65,12 +66,14 @@ class Observer:
         )
 
     def chains(self):
-        """For each partition, the addresses in its chain, by the map of any one node. Empty if none answers."""
+        """For each partition, the addresses in its chain, by the map of any one node. Empty if none
+        answers."""
         placement = _soonest(lambda: self.client.admin({"op": "placement"})) or {"chains": []}
         return [{placement["members"][i] for i in chain} for chain in placement["chains"]]
 
     def hashes_as_assumed(self):
-        """Whether each of some keys, with tags and without, is leased by a node of the chain that `partition` names."""
+        """Whether each of some keys, with tags and without, is leased by a node of the chain that
+        `partition` names."""
         keys = [f"hash/{i}" for i in range(100)] + [f"hash/{{{i}}}/x" for i in range(100)]
         self.client.put_many(dict.fromkeys(keys, b"x"), wait=10.0)
         chains, leases = self.chains(), self.client.lease_many(keys)
@@ -83,7 +86,8 @@ class Observer:
 
 
 def _soonest(ask, seconds=3.0):
-    """A call waits 2 s for a silent node. So this asks again every 0.2 s, and takes the first answer."""
+    """A call waits 2 s for a silent node. So this asks again every 0.2 s, and takes the first
+    answer."""
     answers, deadline = queue.SimpleQueue(), now() + seconds
 
     def attempt():

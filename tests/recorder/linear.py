@@ -10,7 +10,8 @@ PRESENT = -1  # a value that nobody read, from a put in doubt
 
 
 class Step:
-    """`needs` is None, "absent", "present" or a value's id. `gives` is None (a read), 0 (absent) or an id."""
+    """`needs` is None, "absent", "present" or a value's id. `gives` is None (a read), 0 (absent) or
+    an id."""
 
     __slots__ = ("gives", "needs", "op", "t0", "t1", "version")
 
@@ -30,8 +31,8 @@ class Step:
 def first_impossible(steps, unseen_puts, unseen_removes, may_vanish):
     """The first call that no order explains, or None.
 
-    The two lists hold the times at which writes in doubt began. `may_vanish(id, t)` says whether the
-    value has an excuse to be gone by then.
+    The two lists hold the times at which writes in doubt began. `may_vanish(id, t)` says whether
+    the value has an excuse to be gone by then.
     """
     events = [(s.t0, 0, i) for i, s in enumerate(steps)] + [
         (s.t1, 1, i) for i, s in enumerate(steps)

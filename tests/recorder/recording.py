@@ -34,7 +34,8 @@ def describe(data):
 
 
 class Recorder:
-    """Each call is one line, with a part for each key. A mortal client also writes one before the call."""
+    """Each call is one line, with a part for each key. A mortal client also writes one before the
+    call."""
 
     def __init__(
         self, records, name, number, addresses, use_asyncio=False, mortal=False, **options
@@ -258,7 +259,8 @@ class Recorder:
             facts.update(asked=t0, granted=now())
 
     def view(self, lease, facts, pause):
-        """Keeps a view open across `pause()`. Its bytes are recorded even if its check then fails."""
+        """Keeps a view open across `pause()`. Its bytes are recorded even if its check then
+        fails."""
         line = dict(facts)
 
         def look():
@@ -286,6 +288,32 @@ class Recorder:
                 [{**facts, "counts": "was_read" in facts and not unread} for _, facts in held],
                 function,
             )
+
+    def once(self, op, via, function, **facts):
+        """Records one call. `function` gives a dict of what it saw, and this gives it or None."""
+        return self.call(op, via, [facts], lambda: [function()], lambda i, seen: seen)[0]
+
+    # Jobs
+
+    def create_job(self, prefix, limit):
+        return self.call(
+            "job",
+            "create_job",
+            [{"prefix": prefix, "limit": limit}],
+            lambda: [self.client.create_job(prefix, limit=limit)],
+        )[0]
+
+    def remove_job(self, prefix):
+        self.call(
+            "clear", "remove_job", [{"prefix": prefix}], lambda: [[self.client.remove_job(prefix)]]
+        )
+
+    def jobs(self):
+        self.once(
+            "jobs",
+            "jobs",
+            lambda: {"limits": {p: job["limit"] for p, job in self.client.jobs().items()}},
+        )
 
     # Queues
 
