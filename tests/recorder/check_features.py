@@ -111,14 +111,11 @@ def check_jobs(c):
     _limit(c, "flood/", limits["flood/"], min(first_move, c.final["t0"] if c.final else INF))
     _limit(c, "flood/last/", limits["flood/"], INF)
     for key in (key for key in c.keys if key.startswith("calm/")):
-        # A node that takes a lost one's copies may have nothing else to evict.
-        lines = [
-            e
-            for es in c.evicted.get(key, {}).values()
-            for e in es
-            if not any(f["victims"] for f in c.in_force(e["t"] - 5, e["by"]))
-        ]
-        c.expect("J3", not lines, "a job under its limit lost an object to others", None, lines[:1])
+        for e in (e for lines in c.evicted.get(key, {}).values() for e in lines):
+            # A node that takes another's copies may have nothing else to evict.
+            crowded = any(set(f["victims"]) - {e["node"]} for f in c.in_force(e["t"] - 5, e["by"]))
+            c.expect("J3", crowded, "a job under its limit lost an object to others", e)
+        c.counts["J3"] += 1
 
 
 def _limit(c, prefix, limit, until):
