@@ -1,6 +1,6 @@
 # Corked releases and claims
 
-**Nothing here is in the product.** Every release and claim still leaves at once.
+**Every release leaves at once.** Corked claims were taken up again once [quiet cores had shown their gain](what-reads-can-still-save.md).
 
 ## The problem
 

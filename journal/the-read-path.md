@@ -15,7 +15,7 @@ A value that came with its grant was copied five times, and cost two allocations
 | Counts | The tail answers them. A claim that has not left is dropped | They cannot ride, since [their call waits](a-get-waits-for-its-count.md) |
 
 The sliding limit on inline values and the gathering of lookups are gone. `ClientCosts` holds a leased batch to no allocation or clock reading, and two locks, for each key.
-A node that releases a lease itself still copies the value first, since nothing would protect it until it had left.
+A node that released a lease itself still copied the value first. [It now holds that lease until a large value has left](what-reads-can-still-save.md).
 
 ## What each gains alone
 

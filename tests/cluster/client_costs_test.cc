@@ -11,8 +11,9 @@ struct Costs {
   int allocations = 0;
   int locks = 0;
   int clock_readings = 0;
-  int sends = 0;  // That are not corked.
+  int sends = 0;
   int empty_reads = 0;
+  int pushes = 0;    // The sends that are not corked.
   int sent_to = -1;  // The last sockets.
   int heard_from = -1;
 };
@@ -42,7 +43,8 @@ int64_t __wrap__ZN9leasehold9boot_timeEv() {
 
 ssize_t __real_sendmsg(int fd, const msghdr* message, int flags);
 ssize_t __wrap_sendmsg(int fd, const msghdr* message, int flags) {
-  costs.sends += (flags & MSG_MORE) == 0 ? 1 : 0;
+  ++costs.sends;
+  costs.pushes += (flags & MSG_MORE) == 0 ? 1 : 0;
   costs.sent_to = fd;
   return __real_sendmsg(fd, message, flags);
 }
@@ -111,12 +113,12 @@ class ClientCosts : public ClusterTest {
 
   // The least of many tries, since a dial, a slow node or the janitor may add to any one.
   static Costs least_of(absl::FunctionRef<void()> call) {
-    Costs least{INT_MAX, INT_MAX, INT_MAX, INT_MAX, INT_MAX};
+    Costs least{INT_MAX, INT_MAX, INT_MAX, INT_MAX, INT_MAX, INT_MAX};
     for (int tries = 0; tries < 100; ++tries) {
       costs = {};
       call();
       for (const auto cost : {&Costs::allocations, &Costs::locks, &Costs::clock_readings,
-                              &Costs::sends, &Costs::empty_reads})
+                              &Costs::sends, &Costs::empty_reads, &Costs::pushes})
         least.*cost = std::min(least.*cost, costs.*cost);
     }
     return least;
@@ -166,8 +168,10 @@ TEST_F(ClientCosts, OfAGetOfALargeRolloutAreOneSend) {
     EXPECT_TRUE(eventually([&] { return stat(node, "leased_bytes") == 0; }));
 }
 
-TEST_F(ClientCosts, OfALeasedReadThatCountsAreTwoSends) {
-  EXPECT_EQ(of_reading(1, true, 100).sends, 2);
+TEST_F(ClientCosts, OfALeasedReadThatCountsAreTwoPackets) {
+  const Costs read = of_reading(1, true, 100);
+  EXPECT_LE(read.sends, 3);
+  EXPECT_EQ(read.pushes, 2);
 }
 
 TEST_F(ClientCosts, APutIsAnsweredByTheTailThoughTheClientHasNeverCalledIt) {

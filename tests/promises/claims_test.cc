@@ -43,6 +43,20 @@ TEST_P(Claims, AGrantOrARenewalThatNoCallerGotUsesNoRead) {
   EXPECT_TRUE(survives("rollout"));
 }
 
+TEST_P(Claims, GetsWhoseValuesNeverLeftLeaveNoLease) {
+  start({"--lease-ttl", "10m"});
+  put("rollout", test_value(1, 400'000));
+  {
+    const Raw stalled(node_->address(), wire::Role::kControl);
+    for (int i = 1; i <= 100; ++i) {  // In turn, since a run of them would carry no values.
+      stalled.send(Raw::frame(wire::Lookup{"rollout", wire::kMaxInline, true}));
+      ASSERT_TRUE(stat_becomes("grants", i));
+    }
+    EXPECT_GT(stat("leased_bytes"), 0U);
+  }
+  EXPECT_TRUE(stat_becomes("leased_bytes", 0));
+}
+
 TEST_P(Claims, AReaderThatNeverReleasesUsesOneReadHoweverOftenItRenews) {
   start_with_short_leases();
   put("rollout", "value", {{.reads = 2}});
