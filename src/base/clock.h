@@ -89,14 +89,3 @@ class ForwardTime {
 };
 
 }  // namespace leasehold
-#include <fcntl.h>
-#include <sys/mman.h>
-inline bool trial(char which) {
-  static const volatile char* flags = [] {
-    static char none[256];
-    const int fd = open("/tmp/trial-flags", O_RDONLY);
-    return fd < 0 ? none : static_cast<char*>(mmap(nullptr, 256, PROT_READ, MAP_SHARED, fd, 0));
-  }();
-  return flags[static_cast<int>(which)] != 0;
-}
-inline thread_local int trial_send_flags = 0;

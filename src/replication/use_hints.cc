@@ -13,7 +13,7 @@ constexpr uint64_t kHintEvery = 64;
 }  // namespace
 
 bool worth_a_hint(const Locked& at, store::Object object, uint32_t grants) {
-  if (trial('C') || at.role().others.empty() || object.has(store::kMirror)) return false;
+  if (at.role().others.empty() || object.has(store::kMirror)) return false;
   const uint32_t last_used = object.slot().queued;
   const bool idle = store::is_queue(object.place()) &&
                     (store::queue_time(at.shard.now()) - last_used > kIdleQueueTime ||

@@ -333,7 +333,7 @@ void Connection::rest() {
 
 bool Connection::take_up(Time now) {
   needs_probe_ =
-      !trial('F') && open() && std::chrono::abs(now - std::max(moved_at_, looked_at_)) >= kSurelyOpenFor;
+      open() && std::chrono::abs(now - std::max(moved_at_, looked_at_)) >= kSurelyOpenFor;
   return !hopeless(now);
 }
 

@@ -75,7 +75,7 @@ class Spinner {
   static constexpr Duration kLongestPause = 1s;
   static constexpr int kMaxSkips = 63;
 
-  bool is_paused(Time now) const { return trial('B') || (now < resumes_at_ && resumes_at_ - now <= kLongestPause); }
+  bool is_paused(Time now) const { return now < resumes_at_ && resumes_at_ - now <= kLongestPause; }
 
   bool begin(Time now) {
     if (spinning_) return true;
