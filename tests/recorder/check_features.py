@@ -111,11 +111,23 @@ def check_jobs(c):
     _limit(c, "flood/", limits["flood/"], min(first_move, c.final["t0"] if c.final else INF))
     _limit(c, "flood/last/", limits["flood/"], INF)
     for key in (key for key in c.keys if key.startswith("calm/")):
-        for e in (e for lines in c.evicted.get(key, {}).values() for e in lines):
-            # A node that takes another's copies may have nothing else to evict.
-            crowded = any(set(f["victims"]) - {e["node"]} for f in c.in_force(e["t"] - 5, e["by"]))
-            c.expect("J3", crowded, "a job under its limit lost an object to others", e)
-        c.counts["J3"] += 1
+        _spared(c, key)
+
+
+def _spared(c, key):
+    crowded = INF
+    for e in (e for lines in c.evicted.get(key, {}).values() for e in lines):
+        # A node that returns drops the copies that have moved, and logs a job's as evicted.
+        victims = {node for f in c.in_force(e["t"] - 5, e["by"]) for node in f["victims"]}
+        c.expect("J3", victims, "a job under its limit had an object evicted", e)
+        if victims - {e["node"]}:  # one that takes another's copies may have nothing else to evict
+            crowded = min(crowded, e["t"])
+    put = None
+    for op in c.keys[key]:
+        if (op["op"], op["res"]) == ("put", "ok"):
+            put = op
+        elif put and op["t1"] < min(crowded, c.lost_between(key, put["t0"], INF)):
+            c.expect("J3", op["res"] != "miss", "a job under its limit lost an object", op)
 
 
 def _limit(c, prefix, limit, until):

@@ -590,6 +590,13 @@ def jobs_object_evicted_for_others(ops, events):
     events.append(eviction(only_put(ops)))
 
 
+@lie("calm/", "J3")
+def jobs_object_goes_in_a_restart(ops, events):
+    put = only_put(ops)
+    events += [eviction(put), fault(put, "restart")]
+    after(ops, miss_of(put))
+
+
 @lie("calls trespass", "J4")
 def jobs_secret_reaches_other_keys(ops, events):
     find(ops, res="Unauthorized")[0]["res"] = "ok"
