@@ -188,6 +188,8 @@ std::vector<Setting> describe(Settings& settings) {
        "Holds the secret that clients and peers must prove"},
       {"allow-unauthenticated", kPerNode, toggle(node.allow_unauthenticated),
        "Listen beyond loopback without a secret: anyone who connects can read and write"},
+      {"require-tls", kShared, toggle(node.require_tls),
+       "Encrypt every TCP connection with clients and other nodes. It needs a secret"},
       {"metrics", kPerNode, text("HOST:PORT", settings.metrics),
        "Serves /metrics, /healthz and /readyz over HTTP"},
       {"log-level", kShared, log_level(settings.log_level), "debug, info, warn, error or off"},

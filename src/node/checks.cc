@@ -43,6 +43,10 @@ Result<> check(const NodeOptions& options) {
                 format_size(segment::kMaxMemory));
   }
   LH_TRY(wire::check_secret(options.secret));
+  if (wire::ticket_in(options.secret).nonce != 0)
+    return fail(Errc::kInvalidArgument, "the secret is a job's, and a node needs the cluster's");
+  if (options.require_tls && options.secret.empty())
+    return fail(Errc::kInvalidArgument, "--require-tls needs --secret-file, for its keys");
   if (const std::string& folder = options.socket_dir;
       folder != NodeOptions().socket_dir && folder != "none" && access(folder.c_str(), W_OK) != 0)
     return fail(kInvalid, "cannot make a socket in {}: {}", printable(folder), errno_text());

@@ -69,8 +69,11 @@ Result<std::shared_ptr<control::Lifeline>> tie_lifeline(const wire::Credentials&
                   deadline, {peer.id, peer.incarnation});
   LH_TRY(dialed);
   std::array<std::byte, 1> direct{};
-  std::vector<Fd> none;
-  LH_TRY(wire::receive_all(dialed->socket, direct, deadline, none));
+  for (Result<size_t> size = size_t{0}; *size == 0;) {
+    LH_TRY(wire::await(dialed->socket, POLLIN, deadline));
+    size = dialed->receive_some(direct);
+    LH_TRY(size);
+  }
   std::shared_ptr<control::Lifeline> lifeline;
   if (direct[0] == std::byte{0} || !sign_packets(dialed->socket, dialed->welcome.return_address))
     return lifeline;
@@ -81,8 +84,9 @@ Result<std::shared_ptr<control::Lifeline>> tie_lifeline(const wire::Credentials&
 }
 
 void HeldLifelines::hold(wire::Channel channel, const wire::Hello& hello) {
-  const bool direct = hello.route == wire::route_of(channel.socket(), wire::End::kListener);
-  if (!wire::send_all(channel.socket(), wire::encode(direct), Time(0)).ok() || !direct) return;
+  bool direct = hello.route == wire::route_of(channel.socket(), wire::End::kListener);
+  const iovec byte{&direct, 1};
+  if (channel.send({&byte, 1}) != 1 || !direct) return;
   if (!sign_packets(channel.socket(), hello.return_address))
     spdlog::debug("cannot sign a lifeline's packets, so its close will go unseen");
   held_.push_back(std::move(channel));

@@ -23,6 +23,9 @@ struct NodeOptions {
   std::string socket_dir = "/dev/shm";  // For clients in other network namespaces, or "none".
   std::string secret;
   bool allow_unauthenticated = false;  // Permits listening beyond loopback without a secret.
+  // Keeps TCP connections from whoever can intercept packets. It is off since it costs processor
+  // time for each byte: turn it on if the network is not trusted. See journal/tls.md.
+  bool require_tls = false;
   std::string eviction = "keep-unread";
   std::string eviction_log;  // A file that gets "HEXKEY VERSION" before each eviction. For audits.
   unsigned threads = 0;      // The defaults follow the number of cores.

@@ -1,1 +1,1 @@
-leasehold_library(wire USES leasehold_base absl::flat_hash_map)
+leasehold_library(wire USES leasehold_base absl::flat_hash_map OpenSSL::SSL)

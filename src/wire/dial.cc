@@ -2,6 +2,8 @@
 
 #include <poll.h>
 
+#include <functional>
+
 #include "base/error.h"
 #include "base/random.h"
 #include "wire/secret.h"
@@ -67,12 +69,28 @@ Result<bool> Arrival::receive(absl::FunctionRef<Result<size_t>(MutableBytes)> so
   return true;
 }
 
+Result<size_t> Dialed::receive_some(MutableBytes buffer) {
+  if (!tls) return wire::receive_some(socket, buffer, files);
+  const iovec all{buffer.data(), buffer.size()};
+  if (const std::optional<size_t> size = tls->receive(socket.get(), {&all, 1})) return *size;
+  return Error{Errc::kUnavailable, "the connection was closed"};
+}
+
 Result<bool> Handshake::advance() {
-  Result<bool> arrived = arrival_.receive(
-      [this](MutableBytes rest) { return receive_some(dialed.socket, rest, dialed.files); });
+  if (in_tls_handshake_) {
+    LH_TRY(advance_tls());
+    return false;
+  }
+  Result<bool> arrived = arrival_.receive(std::bind_front(&Dialed::receive_some, &dialed));
   if (!arrived.ok() || !*arrived) return arrived;
   if (!challenged()) {
     LH_TRY(answer_challenge());
+    return false;
+  }
+  if (arrival_.body.empty() && !dialed.tls) {  // The welcome will come by TLS.
+    dialed.tls = tls_for(Side::kClient, credentials_.secret, *challenge_, hello_);
+    arrival_ = Arrival(Type::kReply, kMaxRequest);
+    LH_TRY(advance_tls());
     return false;
   }
   if (!decode(arrival_.body, dialed.welcome)) return not_a_node();
@@ -80,9 +98,19 @@ Result<bool> Handshake::advance() {
                                               *challenge_, hello_, dialed.welcome))) {
     return Error{Errc::kUnauthorized, "the node did not prove that it holds the secret"};
   }
-  dialed.cipher =
-      cipher_for(Side::kClient, credentials_.secret, *challenge_, hello_, dialed.welcome);
   return true;
+}
+
+// The node sends nothing past its part of the handshake until it has had all of this end's.
+Result<> Handshake::advance_tls() {
+  std::array<std::byte, kKiB> buffer{};
+  const Result<size_t> size = receive_some(dialed.socket, buffer, dialed.files);
+  LH_TRY(size);
+  std::string answer;
+  const Result<bool> done = dialed.tls->shake_hands(std::span(buffer).first(*size), answer);
+  LH_TRY(done);
+  in_tls_handshake_ = !*done;
+  return send_all(dialed.socket, answer, Time(0));
 }
 
 Result<> Handshake::answer_challenge() {
@@ -97,6 +125,8 @@ Result<> Handshake::answer_challenge() {
 
   hello_.nonce = random_value<Nonce>();
   hello_.name = credentials_.name;
+  hello_.wants_tls = credentials_.wants_tls;
+  hello_.job = ticket_in(credentials_.secret);
   const Medium medium = medium_of(dialed.socket);
   if (medium == Medium::kTcp) hello_.route = route_of(dialed.socket, End::kCaller);
   hello_.proof = prove(credentials_.secret, medium, *challenge_, hello_);

@@ -12,6 +12,7 @@ namespace leasehold::wire {
 struct Credentials {
   std::string secret;
   std::string name;
+  bool wants_tls = false;  // Whatever the other end requires.
 };
 
 // Whom a dial is for. No proof is sent to anyone else. Zero stands for any.
@@ -24,9 +25,10 @@ struct Dialed {
   Fd socket;
   Welcome welcome;
   std::vector<Fd> files;  // Over a Unix socket: the rings, then the segment.
-  std::unique_ptr<Cipher> cipher;
+  std::unique_ptr<Tls> tls;
 
-  Channel take_channel() { return {std::move(socket), std::move(cipher)}; }  // Over TCP.
+  Result<size_t> receive_some(MutableBytes buffer);  // What has arrived, which may be nothing.
+  Channel take_channel() { return {std::move(socket), std::move(tls)}; }  // Over TCP.
 };
 
 // One frame, read from a socket as it arrives, and never past its end.
@@ -66,12 +68,14 @@ class Handshake {
 
  private:
   Result<> answer_challenge();
+  Result<> advance_tls();
 
   const Credentials& credentials_;
   Identity wanted_;
   Hello hello_;
   Arrival arrival_{Type::kChallenge, kMaxRequest};
   std::optional<Challenge> challenge_;
+  bool in_tls_handshake_ = false;
 };
 
 // Runs a whole handshake on `socket`, which may be a failure to connect. It blocks.

@@ -31,38 +31,83 @@ class Gate::Greeting final : public Connection {
 
  private:
   size_t on_bytes(Bytes bytes) override {
-    Bytes rest = bytes;
-    const std::optional<Frame> frame = frames_.next(rest);
-    Hello hello;
-    if (!frame && !frames_.oversized()) return bytes.size();
-    const bool decoded = frame && frame->header.type == Type::kHello && decode(frame->body, hello);
-    const Options& options = gate_.options_;
-    if (hello.protocol != kProtocol) {
-      refuse(Status::kInvalid, other_protocol(kProtocol, hello.protocol));
-    } else if (!decoded || !rest.empty() || hello.role > Role::kLifeline ||
-               (local_ && hello.role != Role::kControl)) {
-      refuse(Status::kInvalid,
-             "malformed frame: expected a hello, and nothing more until the reply");
-    } else if (!same_proof(hello.proof, prove(options.secret, medium_, challenge_, hello))) {
-      refuse(Status::kUnauthorized, options.secret.empty()
-                                        ? "the client has a secret, and the node has none"
-                                        : "the client does not hold the node's secret");
-    } else if (local_ && options.secret.empty() && !is_own_user(channel_.socket())) {
-      refuse(Status::kUnauthorized,
-             "without a secret, only the node's own user may map its segment");
-    } else if (!gate_.begin_welcome(hello.role)) {
-      refuse(Status::kBusy, "the node has as many connections as --max-connections allows");
-    } else {
-      hello.return_address = random_value<uint64_t>();
-      Result<Channel> channel = welcome(hello);
-      hello.name.resize(std::min(hello.name.size(), kMaxName));
-      if (!channel.ok()) refuse(Status::kBusy, channel.error().message);
-      gate_.end_welcome(std::move(channel), hello);
-    }
+    tls_ ? advance_tls(bytes) : read_hello(bytes);
     return bytes.size();
   }
 
-  Result<Channel> welcome(const Hello& hello) {
+  void read_hello(Bytes rest) {
+    const std::optional<Frame> frame = frames_.next(rest);
+    if (!frame && !frames_.oversized()) return;
+    const bool decoded = frame && frame->header.type == Type::kHello && decode(frame->body, hello_);
+    if (hello_.protocol != kProtocol)
+      return refuse(Status::kInvalid, other_protocol(kProtocol, hello_.protocol));
+    if (!decoded || !rest.empty() || hello_.role > Role::kLifeline ||
+        (local_ && hello_.role != Role::kControl)) {
+      return refuse(Status::kInvalid,
+                    "malformed frame: expected a hello, and nothing more until the reply");
+    }
+    const Options& options = gate_.options_;
+    const bool is_job = hello_.job.nonce != 0;
+    secret_ = is_job ? job_secret(options.secret, hello_.job) : options.secret;
+    if (!same_proof(hello_.proof, prove(secret_, medium_, challenge_, hello_))) {
+      return refuse(Status::kUnauthorized,
+                    is_job            ? "the job's secret was not made from the node's secret"
+                    : secret_.empty() ? "the client has a secret, and the node has none"
+                                      : "the client does not hold the node's secret");
+    }
+    if (local_ && options.secret.empty() && !is_own_user(channel_.socket())) {
+      return refuse(Status::kUnauthorized,
+                    "without a secret, only the node's own user may map its segment");
+    }
+    if (is_job && !accept_job()) return;
+    if (!needs_tls()) return admit();
+    append_frame(out_.text(), {}, Empty{});
+    tls_ = tls_for(Side::kNode, secret_, challenge_, hello_);
+  }
+
+  // If it is false, the hello has been refused.
+  bool accept_job() {
+    const JobAccess access = gate_.options_.access_of(hello_.job);
+    if (hello_.role != Role::kControl && hello_.role != Role::kFetch) {
+      refuse(Status::kUnauthorized, "a job's secret cannot act as a node");
+    } else if (access == JobAccess::kNotYetKnown) {
+      refuse(Status::kBusy, "the node has not heard of the secret's job yet");
+    } else if (access == JobAccess::kNone) {
+      refuse(Status::kUnauthorized, "the secret's job has been removed, or is another cluster's");
+    } else if (local_ && access != JobAccess::kSharedMemory) {
+      refuse(Status::kUnauthorized, "the job is not allowed shared memory");
+    } else {
+      return true;
+    }
+    return false;
+  }
+
+  // Anyone can hold a port and pass a handshake on. It must then learn and change nothing.
+  bool needs_tls() const {
+    const Options& options = gate_.options_;
+    if (local_) return false;
+    return options.require_tls || hello_.wants_tls ||
+           (!options.secret.empty() && hello_.route != route_of(channel_.socket(), End::kListener));
+  }
+
+  void advance_tls(Bytes bytes) {
+    const Result<bool> done = tls_->shake_hands(bytes, out_.text());
+    if (done.ok()) return *done ? admit() : void();
+    spdlog::debug("refused a connection: {}", done.error().message);
+    close_after_flush();
+  }
+
+  void admit() {
+    if (!gate_.begin_welcome(hello_.role))
+      return refuse(Status::kBusy, "the node has as many connections as --max-connections allows");
+    hello_.return_address = random_value<uint64_t>();
+    Result<Channel> channel = welcome();
+    hello_.name.resize(std::min(hello_.name.size(), kMaxName));
+    if (!channel.ok()) refuse(Status::kBusy, channel.error().message);
+    gate_.end_welcome(std::move(channel), hello_);
+  }
+
+  Result<Channel> welcome() {
     const Options& options = gate_.options_;
     Fd rings_file;
     std::optional<Rings> rings;
@@ -78,23 +123,25 @@ class Gate::Greeting final : public Connection {
       if (options.segment_file >= 0) files.push_back(options.segment_file);
     }
     Welcome welcome{{}, options.node, options.incarnation, options.ticks(), gate_.local_socket_};
-    // Anyone can hold a port and pass a handshake on. It must then learn and change nothing.
-    welcome.encrypted = !local_ && !options.secret.empty() &&
-                        hello.route != route_of(channel_.socket(), End::kListener);
-    welcome.return_address = hello.return_address;
-    welcome.proof = prove(options.secret, medium_, challenge_, hello, welcome);
-    std::string frame;
-    append_frame(frame, {}, welcome);
+    welcome.return_address = hello_.return_address;
+    welcome.proof = prove(secret_, medium_, challenge_, hello_, welcome);
+    const std::string frame = last_frame(Status::kOk, welcome);
     Fd socket = detach();
     LH_TRY(send_all(socket, frame, Time(0), files));
     if (rings) return Channel(std::move(socket), std::move(rings));
-    return Channel(std::move(socket),
-                   cipher_for(Side::kNode, options.secret, challenge_, hello, welcome));
+    return Channel(std::move(socket), std::move(tls_));
+  }
+
+  template <typename Body>
+  std::string last_frame(Status status, const Body& body) {
+    std::string frame;
+    append_frame(frame, {.status = status}, body);
+    return tls_ ? tls_->records_of(frame) : frame;
   }
 
   void refuse(Status status, std::string message) {
     spdlog::debug("refused a connection: {}", message);
-    append_frame(out_.text(), {.status = status}, Outcome{.message = std::move(message)});
+    out_.text() += last_frame(status, Outcome{.message = std::move(message)});
     close_after_flush();
   }
 
@@ -110,6 +157,9 @@ class Gate::Greeting final : public Connection {
                        .node = gate_.options_.node,
                        .incarnation = gate_.options_.incarnation};
   FrameReader frames_{kMaxHello};
+  Hello hello_;
+  std::string secret_;  // The one that the hello claims.
+  std::unique_ptr<Tls> tls_;
 };
 
 Gate::Gate(Options options)

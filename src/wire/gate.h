@@ -1,5 +1,5 @@
 // Accepts connections and runs the handshake, on threads of its own, so that fetch connections can
-// open while the control threads are busy. Nothing passes it without proving the secret.
+// open while the control threads are busy. Nothing passes it without proving a secret.
 #pragma once
 
 #include <deque>
@@ -11,10 +11,15 @@
 
 namespace leasehold::wire {
 
+// What a job's secret is good for on this node.
+enum class JobAccess : uint8_t { kNotYetKnown, kNone, kTcp, kSharedMemory };
+
 class Gate {
  public:
   struct Options {
     std::string secret;
+    bool require_tls = false;  // Otherwise only a TCP connection that is relayed, or asks, has it.
+    std::function<JobAccess(const JobTicket&)> access_of = [](auto&) { return JobAccess::kNone; };
     NodeId node = 0;
     uint64_t incarnation = 0;
     std::string local_name;  // Of the abstract socket. The default is made from the incarnation.

@@ -133,6 +133,14 @@ struct Challenge {
 
 enum class Role : uint8_t { kControl, kFetch, kPeer, kLifeline };
 
+// Names the job whose secret a client holds. It is a part of that secret's text.
+struct JobTicket {
+  uint64_t nonce = 0;  // Of the job's record. 0 stands for the cluster's own secret.
+  uint64_t cluster = 0;
+  uint32_t created = 0;  // The epoch. A node with an older map has yet to hear of the job.
+  LH_FIELDS(m.nonce, m.cluster, m.created)
+};
+
 struct Hello {
   static constexpr Type kType = Type::kHello;
   uint32_t protocol = kProtocol;
@@ -140,9 +148,11 @@ struct Hello {
   Nonce nonce{};
   Proof proof{};
   std::string name;
-  std::string route;            // As route_of() gives it to the caller. Empty on a Unix socket.
+  std::string route;  // As route_of() gives it to the caller. Empty on a Unix socket.
+  bool wants_tls = false;
+  JobTicket job;
   uint64_t return_address = 0;  // It is not sent. The gate notes here what its Welcome said.
-  LH_FIELDS(m.protocol, m.role, m.nonce, m.proof, m.name, m.route)
+  LH_FIELDS(m.protocol, m.role, m.nonce, m.proof, m.name, m.route, m.wants_tls, m.job)
 };
 
 struct Welcome {
@@ -151,9 +161,8 @@ struct Welcome {
   uint64_t incarnation = 0;
   uint64_t ticks = 0;  // As in an Outcome.
   LocalSocket local_socket;
-  bool encrypted = false;       // All that follows, both ways.
   uint64_t return_address = 0;  // Of this connection. See ReturnTo.
-  LH_FIELDS(m.proof, m.node, m.incarnation, m.ticks, m.local_socket, m.encrypted, m.return_address)
+  LH_FIELDS(m.proof, m.node, m.incarnation, m.ticks, m.local_socket, m.return_address)
 };
 
 // A client's connection to the last copy of a write's partition, or 0, and a request id there. That

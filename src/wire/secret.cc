@@ -1,9 +1,11 @@
 #include "wire/secret.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <sodium.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <fstream>
 
 #include "base/error.h"
@@ -11,6 +13,11 @@
 
 namespace leasehold::wire {
 namespace {
+
+// A proof's text begins with a side, which is 0 or 1.
+constexpr uint8_t kTlsLabel = 2;
+constexpr uint8_t kJobLabel = 3;
+constexpr std::string_view kJobSecretTag = "leasehold-job-";
 
 template <typename... Fields>
 Proof hmac(std::string_view secret, const Fields&... fields) {
@@ -51,6 +58,23 @@ Result<std::string> read_secret_file(const std::string& path) {
   return secret;
 }
 
+std::string job_secret(std::string_view cluster_secret, const JobTicket& job) {
+  return std::string(kJobSecretTag) +
+         absl::BytesToHexString(encode(job) + encode(hmac(cluster_secret, kJobLabel, job)));
+}
+
+JobTicket ticket_in(std::string_view secret) {
+  if (!secret.starts_with(kJobSecretTag)) return {};
+  const std::string digits(secret.substr(kJobSecretTag.size()));
+  if (!std::ranges::all_of(digits, absl::ascii_isxdigit)) return {};
+  const std::string bytes = absl::HexStringToBytes(digits);
+  JobTicket job;
+  Proof proof;
+  Decoder decoder(bytes);
+  decoder(job, proof);
+  return decoder.finished() ? job : JobTicket{};
+}
+
 Medium medium_of(const Fd& socket) {
   int domain = 0;
   socklen_t length = sizeof domain;
@@ -73,15 +97,9 @@ bool same_proof(const Proof& a, const Proof& b) {
   return crypto_verify_32(a.data(), b.data()) == 0;
 }
 
-std::unique_ptr<Cipher> cipher_for(Side own, std::string_view secret, const Challenge& challenge,
-                                   const Hello& hello, const Welcome& welcome) {
-  if (!welcome.encrypted) return nullptr;
-  constexpr uint8_t kKeyLabel = 2;  // A proof's text begins with a side, which is 0 or 1.
-  const auto key_of = [&](Side sender) {
-    return hmac(secret, kKeyLabel, sender, challenge, hello, welcome);
-  };
-  const Side other = own == Side::kNode ? Side::kClient : Side::kNode;
-  return std::make_unique<Cipher>(key_of(own), key_of(other));
+std::unique_ptr<Tls> tls_for(Side own, std::string_view secret, const Challenge& challenge,
+                             const Hello& hello) {
+  return std::make_unique<Tls>(own, hmac(secret, kTlsLabel, challenge, hello));
 }
 
 }  // namespace leasehold::wire

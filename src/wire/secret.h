@@ -3,9 +3,8 @@
 #pragma once
 
 #include "leasehold/result.h"
-#include "wire/cipher.h"
 #include "wire/messages.h"
-#include "wire/rings.h"
+#include "wire/tls.h"
 
 namespace leasehold::wire {
 
@@ -18,6 +17,10 @@ Result<> check_secret(std::string_view secret);
 // The file's text, without white space at either end. An empty file is an error.
 Result<std::string> read_secret_file(const std::string& path);
 
+// A job's secret is derived from the cluster's, and so is stored nowhere.
+std::string job_secret(std::string_view cluster_secret, const JobTicket& job);
+JobTicket ticket_in(std::string_view secret);  // Zeros, unless it has the form of a job's.
+
 // The kind of socket that a handshake runs on. Each end sees it for itself.
 enum class Medium : uint8_t { kTcp, kLocal };
 Medium medium_of(const Fd& socket);
@@ -29,9 +32,8 @@ Proof prove(std::string_view secret, Medium medium, const Challenge& challenge, 
             Welcome welcome);
 bool same_proof(const Proof& a, const Proof& b);
 
-// For one end of a finished handshake, or null if the welcome asks for none. Its keys are good for
-// that connection alone.
-std::unique_ptr<Cipher> cipher_for(Side own, std::string_view secret, const Challenge& challenge,
-                                   const Hello& hello, const Welcome& welcome);
+// For one end, once the hello has passed. Its key is good for that connection alone.
+std::unique_ptr<Tls> tls_for(Side own, std::string_view secret, const Challenge& challenge,
+                             const Hello& hello);
 
 }  // namespace leasehold::wire

@@ -55,7 +55,8 @@ class PageConnection {
     const std::string zeros(32, '\0');
     const std::string route = route_to(address);
     const auto hello_with = [&](const std::string& proof) {
-      return pack(uint32_t{4}, role) + std::string(32, 'n') + proof + str("page") + str(route);
+      return pack(uint32_t{4}, role) + std::string(32, 'n') + proof + str("page") + str(route) +
+             pack(uint8_t{0}, uint64_t{0}, uint64_t{0}, uint32_t{0});
     };
     const std::string hello = hello_with(hmac('\0' + before + hello_with(zeros)));
     Fields welcome = call(2, hello);

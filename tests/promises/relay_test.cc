@@ -63,8 +63,58 @@ TEST_F(Relay, CannotChangeARequest) {
 
 TEST_F(Relay, IsWhatMakesAConnectionEncrypted) {
   relay_.forward_to(node_->address());
-  EXPECT_TRUE(Raw(relay_.address(), wire::Role::kPeer, kRelayedSecret).welcome().encrypted);
-  EXPECT_FALSE(Raw(node_->address(), wire::Role::kPeer, kRelayedSecret).welcome().encrypted);
+  EXPECT_TRUE(Raw(relay_.address(), wire::Role::kPeer, kRelayedSecret).has_tls());
+  EXPECT_FALSE(Raw(node_->address(), wire::Role::kPeer, kRelayedSecret).has_tls());
+}
+
+class RequiredTls : public TcpNodeTest {
+ protected:
+  void start_requiring(Arguments flags = {}) {
+    flags.insert(flags.end(),
+                 {"--secret-file", scratch_.write("secret", kRelayedSecret), "--require-tls"});
+    start(flags, {.secret = kRelayedSecret});
+  }
+
+  bool relays(uint64_t size) const {
+    const std::string key = numbered("key", getpid());
+    put(key, test_value(size, size), {{.reads = 1}});
+    return get(key) == test_value(size, size);
+  }
+};
+
+TEST_F(RequiredTls, IsOnEveryKindOfTcpConnection) {
+  start_requiring();
+  using enum wire::Role;
+  for (const wire::Role role : {kControl, kFetch, kPeer, kLifeline})
+    EXPECT_TRUE(Raw(node_->address(), role, kRelayedSecret).has_tls());
+  for (const uint64_t size : {uint64_t{0}, uint64_t{100}, 100 * kKiB, kMost})
+    EXPECT_TRUE(relays(size));
+  const ClientOptions local{.transport = Transport::kShm, .secret = kRelayedSecret};
+  EXPECT_FALSE(must(must(Client::open(node_->address(), local)).contains("absent")));
+}
+
+TEST_F(RequiredTls, StillSaysWhyAConnectionIsRefused) {
+  start_requiring({"--max-connections", "2"});
+  const auto dial = [&](const char* secret) {
+    const Time end = boot_time() + kPatience;
+    return wire::greet(wire::connect_tcp(node_->address(), end), {}, {secret}, end);
+  };
+  EXPECT_EQ(error_code(dial("wrong")), Errc::kUnauthorized);
+  const std::array dials{dial(kRelayedSecret), dial(kRelayedSecret), dial(kRelayedSecret)};
+  EXPECT_CONTAINS(error_text(dials[2]), "--max-connections");
+}
+
+TEST_F(RequiredTls, NeedsASecret) {
+  const NodeProcess node({"--require-tls"});
+  EXPECT_FALSE(node.ready());
+  EXPECT_CONTAINS(node.log(), "needs --secret-file");
+}
+
+TEST_F(Relay, IsNotNeededByACallerThatWantsTls) {
+  const Time end = boot_time() + kPatience;
+  EXPECT_TRUE(must(wire::greet(wire::connect_tcp(node_->address(), end), wire::Role::kPeer,
+                               {.secret = kRelayedSecret, .wants_tls = true}, end))
+                  .tls);
 }
 
 }  // namespace

@@ -51,6 +51,7 @@ class Raw {
   static std::string payload(std::string_view value);
 
   int fd() const { return dialed_.socket.get(); }
+  bool has_tls() const { return dialed_.tls != nullptr; }  // The calls above ignore it.
   const wire::Welcome& welcome() const { return dialed_.welcome; }
 
  private:

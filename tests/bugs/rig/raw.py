@@ -8,6 +8,7 @@ import struct
 PROTOCOL = 4
 CONTROL_ROLE, FETCH_ROLE = 0, 1
 PING, LOOKUP, ADMIN, FETCH, LATE_FETCH = 3, 5, 15, 16, 19
+NO_TLS_AND_NO_JOB = bytes(struct.calcsize("<?QQI"))
 
 
 def text(data):
@@ -20,7 +21,8 @@ class Connection:
         self.socket = socket.create_connection((host, int(port)), timeout=10)
         self.replies = self.socket.makefile("rb")
         _, challenge = self.receive()
-        start, end = struct.pack("<IB", PROTOCOL, role) + os.urandom(32), text(name) + text(b"")
+        start = struct.pack("<IB", PROTOCOL, role) + os.urandom(32)
+        end = text(name) + text(b"") + NO_TLS_AND_NO_JOB
         proof = hmac.digest(b"", b"\0\0" + challenge + start + bytes(32) + end, "sha256")
         status, self.welcome = self.call(2, start + proof + end)
         if status:

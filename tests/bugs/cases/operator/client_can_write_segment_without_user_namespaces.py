@@ -30,7 +30,7 @@ local = socket.socket(socket.AF_UNIX)
 local.connect(b"\0" + welcome[60 : 60 + size])
 challenge = local.recv(4096)[16:]
 start = struct.pack("<IB", raw.PROTOCOL, raw.CONTROL_ROLE) + os.urandom(32)
-end = raw.text(b"raw") + raw.text(b"")
+end = raw.text(b"raw") + raw.text(b"") + raw.NO_TLS_AND_NO_JOB
 hello = start + hmac.digest(b"", b"\0\1" + challenge + start + bytes(32) + end, "sha256") + end
 local.sendall(struct.pack("<IBBHII", len(hello), 2, 0, 0, 1, 0) + hello)
 descriptors = socket.recv_fds(local, 4096, 2)[1]
