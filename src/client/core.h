@@ -37,6 +37,7 @@ class Core {
   std::optional<Counts::Ticket> count_by(const wire::TokenBytes& token);
 
   const ClientOptions options;
+  const bool has_job_secret;
   const uint64_t salt;  // Spreads clients over the copies of a hot object.
   Counts counts;        // It outlives the router's connections.
   Router router;

@@ -15,8 +15,10 @@ struct Finds final : Conversation {
   Finds(Call& call, std::span<Piece* const> pieces, bool local, bool claim)
       : call(call), pieces(pieces), local(local), claim(claim), found(pieces.size()) {}
 
-  // By TCP, this host's mirror is no nearer than the object.
-  bool usable(const Stream& stream) const { return stream.segment || !local; }
+  // By TCP, this host's mirror is no nearer than the object, unless a job may have no more.
+  bool usable(const Stream& stream) const {
+    return stream.segment || !local || call.core().has_job_secret;
+  }
 
   bool emit(size_t item, uint32_t id, Stream& stream) override {
     wire::append_request(stream.out.text(), id,
@@ -71,6 +73,10 @@ struct Fills final : Conversation {
 }  // namespace
 
 std::optional<Home> Home::of(const Routes& routes, const Holding& origin, Time since) {
+  const size_t holder =
+      std::ranges::find(routes.endpoints, &origin.endpoint) - routes.endpoints.begin();
+  if (origin.core.has_job_secret && holder < routes.endpoints.size() && routes.on_this_host[holder])
+    return std::nullopt;
   for (size_t i = 0; i < routes.endpoints.size() && !origin.key.empty(); ++i) {
     Endpoint& node = *routes.endpoints[i];
     const Member& member = routes.map.members[i];

@@ -4,6 +4,7 @@
 #include "base/error.h"
 #include "base/random.h"
 #include "client/job_census.h"
+#include "wire/secret.h"
 
 namespace leasehold {
 namespace {
@@ -101,7 +102,8 @@ Result<std::string> Client::create_job(std::string_view prefix, const JobOptions
     if (census.is_counting()) call.progressed();
     if (!census.agrees_on(wanted) || census.is_counting())
       return Error{Errc::kUnavailable, "the job exists, but a node has yet to take it up"};
-    return core.options.secret;
+    return wire::job_secret(core.options.secret,
+                            {wanted.nonce, census.newest().cluster, wanted.created});
   });
 }
 
@@ -115,6 +117,8 @@ Result<std::vector<JobInfo>> Client::jobs() const {
 }
 
 Result<bool> Client::remove_job(std::string_view prefix) const {
+  if (cores_->core()->has_job_secret)  // To it, every other job would seem to be gone already.
+    return Error{Errc::kUnauthorized, "a job's secret cannot remove jobs"};
   JobCall call(*cores_->core());
   uint64_t nonce = 0;
   return call.run([&](const JobCensus& census) -> Result<bool> {

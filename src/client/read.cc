@@ -55,7 +55,8 @@ class Source final : public Flow {
   explicit Source(const Part& first)
       : Flow(first.read->holding->endpoint),
         first_(first.read),
-        second_stream_(first.second_stream) {
+        second_stream_(first.second_stream),
+        transfer_(first.read->holding->core.has_job_secret) {
     role = wire::Role::kFetch;
     incarnation = first_->holding->incarnation;
   }

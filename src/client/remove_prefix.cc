@@ -7,6 +7,7 @@
 #include "client/prefix_walk.h"
 #include "client/survey.h"
 #include "client/vacancy.h"
+#include "client/write.h"
 #include "wire/item_key.h"
 #include "wire/prefix_mark.h"
 
@@ -98,9 +99,10 @@ class Removal {
     std::map<PartitionId, std::string> marks;
     for (auto& [term, partitions] : by_term)
       marks.merge(wire::PrefixMark::of(prefix_, term).keys_in(std::move(partitions)));
-    std::vector<std::string_view> keys;
-    for (const PrefixWalk& walk : to_mark_) keys.emplace_back(marks[walk.partition]);
-    for (const Result<bool>& written : client_.remove_many(keys)) {
+    std::vector<PutItem> items;
+    for (const PrefixWalk& walk : to_mark_)
+      items.push_back({marks[walk.partition], as_bytes(prefix_)});
+    for (const auto& written : write_all(call_.core(), client::WriteKind::kRemove, items)) {
       if (!written.ok()) LH_TRY(note_unmarked(written.error()));
       to_mark_.front().tried_mark(written.ok());
       (written.ok() ? due_ : stuck_).push_back(to_mark_.front());

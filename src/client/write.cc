@@ -181,10 +181,11 @@ class Writes final : public Conversation {
       state.floors.begin_attempt(stream.incarnation, stream.ticks(stream.queued_at, tick_));
     const uint64_t deadline = deadline_on(stream);
     if (kind_ == WriteKind::kRemove) {
-      wire::append_request(stream.out.text(), id,
-                           wire::Remove{state.floors.term(), state.id, state.floors.floor(),
-                                        state.floors.first_floor(), item.key, deadline,
-                                        state.floors.first_term(), call_.core().closing_job});
+      wire::append_request(
+          stream.out.text(), id,
+          wire::Remove{state.floors.term(), state.id, state.floors.floor(),
+                       state.floors.first_floor(), item.key, deadline, state.floors.first_term(),
+                       call_.core().closing_job, as_text(item.data)});
     } else if (kind_ == WriteKind::kFinish) {
       wire::Finish finish{state.floors.term(), state.id, state.floors.floor(),
                           state.floors.first_floor(), item.key};

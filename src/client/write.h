@@ -10,7 +10,8 @@ namespace leasehold::client {
 // The `data` of a finish is its `seal`, encoded, if it has one.
 enum class WriteKind : uint8_t { kPut, kRemove, kFinish };
 
-// A put gives nothing if `if_absent` found the key, and a remove if it did not.
+// A put gives nothing if `if_absent` found the key, and a remove if it did not. The `data` of a
+// remove is its wire::Remove::marked_prefix.
 std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<const PutItem> items);
 
 struct Attempted {

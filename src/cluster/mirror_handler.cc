@@ -44,6 +44,7 @@ template <typename Request>
 bool MirrorHandler::handle(Context& context, const wire::Frame& frame) {
   Request request;
   if (frame.header.type != Request::kType || !wire::decode(frame.body, request)) return false;
+  if constexpr (requires { request.piece; }) request.piece.job = job_;
   on(context, frame.header.id, request);
   context.guard.unlock();
   return true;

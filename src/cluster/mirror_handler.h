@@ -8,8 +8,8 @@ namespace leasehold::cluster {
 
 class MirrorHandler {
  public:
-  MirrorHandler(Engine& engine, Replies& replies, uint16_t account)
-      : engine_(engine), replies_(replies), account_(account) {}
+  MirrorHandler(Engine& engine, Replies& replies, uint16_t account, uint64_t job)
+      : engine_(engine), replies_(replies), account_(account), job_(job) {}
 
   // False if the frame is malformed, or of another kind.
   bool serve(Context& context, const wire::Frame& frame);
@@ -27,6 +27,7 @@ class MirrorHandler {
   Engine& engine_;
   Replies& replies_;
   uint16_t account_;  // See Holders.
+  uint64_t job_;
 };
 
 }  // namespace leasehold::cluster

@@ -49,11 +49,11 @@ Status Mirrors::fill(Context& context, const wire::FillMirror& request,
   if (request.offset == 0) {
     if (!room || claims.size() > kMaxClaims) return end_claim(at, key.hash, Status::kFull);
     claims[key.hash] = {filler, at.shard.now() + kClaimTime, request.size,
-                        Landing(std::move(*room))};
+                        Landing(std::move(*room)), request.piece.job};
   }
   const auto claim = claims.find(key.hash);
   if (claim == claims.end() || claim->second.size != request.size ||
-      claim->second.landing->size != request.offset)
+      claim->second.landing->size != request.offset || claim->second.job != request.piece.job)
     return Status::kInvalid;
   return append(at, request, *claim->second.landing);
 }

@@ -9,11 +9,17 @@ namespace leasehold::fetch {
 
 class Server::Connection final : public wire::Connection {
  public:
-  Connection(Server& server, wire::Channel channel)
-      : wire::Connection(std::move(channel)), server_(server) {}
+  Connection(Server& server, wire::Channel channel, std::optional<Confinement> confinement)
+      : wire::Connection(std::move(channel)),
+        server_(server),
+        confinement_(std::move(confinement)) {}
 
  private:
   size_t on_bytes(Bytes bytes) override {
+    if (is_shut_out()) {
+      close_after_flush();
+      return bytes.size();
+    }
     Bytes rest = bytes;
     while (!congested()) {
       const std::optional<wire::Frame> frame = frames_.next(rest);
@@ -21,7 +27,8 @@ class Server::Connection final : public wire::Connection {
       wire::Fetch fetch;
       const bool late = frame && frame->header.type == wire::Type::kLateFetch;
       if (!frame || (frame->header.type != wire::Type::kFetch && !late) ||
-          !wire::decode(frame->body, fetch) || fetch.extents.size() > wire::kMaxFetchExtents) {
+          !wire::decode(frame->body, fetch) ||
+          fetch.extents.size() > wire::kMaxFetchExtents + (confinement_ ? 1 : 0)) {
         refuse(frame ? frame->header.id : 0,
                "malformed frame: expected a fetch of at most 4096 ranges");
         close_after_flush();
@@ -38,19 +45,39 @@ class Server::Connection final : public wire::Connection {
     const segment::Geometry& geometry = server_.segment_->geometry();
     uint64_t total = 0;
     for (const Extent& range : fetch.extents) {
-      if (!geometry.in_arena(range.offset, range.length) && !server_.is_stamp(range)) {
+      const bool names_an_object =
+          confinement_ && range.length == 0 && server_.is_stamp({range.offset, sizeof(uint32_t)});
+      if (!geometry.in_arena(range.offset, range.length) && !server_.is_stamp(range) &&
+          !names_an_object) {
         return refuse(
             id, fmt::format("{} bytes at offset {} are out of range", range.length, range.offset));
       }
       total += range.length;
     }
     wire::append_frame(out_.text(), {.id = id}, wire::Empty{});
+    server_.fetched_bytes_.fetch_add(total, std::memory_order_relaxed);
+    if (confinement_) {
+      copying_.emplace(*server_.segment_, *confinement_, fetch.extents);
+      return copy_more();
+    }
     for (const Extent& range : fetch.extents) {
       const Bytes bytes{server_.segment_->base() + range.offset, range.length};
       const bool is_stamp = !late && range.length > 0 && geometry.is_stamp(range.offset);
       is_stamp ? out_.borrow_in_order(bytes) : out_.borrow(bytes, late);
     }
-    server_.fetched_bytes_.fetch_add(total, std::memory_order_relaxed);
+  }
+
+  void copy_more() {
+    while (copying_ && !copying_->finished() && !wire::Connection::congested())
+      copying_->append_some(out_.text());
+    if (copying_ && copying_->finished()) copying_.reset();
+  }
+  void on_flushed() override { copy_more(); }
+  bool congested() const override { return copying_ || wire::Connection::congested(); }
+
+  bool is_shut_out() const { return confinement_ && !confinement_->lasts(); }
+  void on_silence(Duration /*silence*/) override {
+    if (is_shut_out()) close();
   }
 
   void refuse(uint32_t id, std::string message) {
@@ -59,6 +86,8 @@ class Server::Connection final : public wire::Connection {
   }
 
   Server& server_;
+  std::optional<Confinement> confinement_;
+  std::optional<ConfinedReply> copying_;
   wire::FrameReader frames_{wire::kMaxRequest};
 };
 
@@ -75,12 +104,12 @@ bool Server::is_stamp(Extent range) const {
   return slot % geometry.slots < slots_used_(slot / geometry.slots);
 }
 
-void Server::serve(wire::Channel channel) {
+void Server::serve(wire::Channel channel, std::optional<Confinement> confinement) {
   const auto idlest = std::min_element(
       loops_.begin(), loops_.end(),
       [](const auto& a, const auto& b) { return a.connections() < b.connections(); });
   wire::outlast_cuts(channel.socket());
-  idlest->add(std::make_shared<Connection>(*this, std::move(channel)));
+  idlest->add(std::make_shared<Connection>(*this, std::move(channel), std::move(confinement)));
 }
 
 size_t Server::connections() const {

@@ -1,10 +1,11 @@
 // The fetch server plays the part of an RDMA card: lists of ranges in, bytes out. It knows nothing
 // of keys or leases, shares no thread or lock with the code that does, and cannot write.
+// Only for a reader with a job's secret does it ask whose an object is, and so take its lock.
 #pragma once
 
 #include <deque>
 
-#include "segment/reader.h"
+#include "fetch/confined_reply.h"
 #include "wire/loop.h"
 
 namespace leasehold::fetch {
@@ -17,7 +18,7 @@ class Server {
   Server(std::shared_ptr<const segment::Reader> segment, SlotsUsed slots_used, unsigned threads);
 
   // Takes a socket whose handshake is done.
-  void serve(wire::Channel channel);
+  void serve(wire::Channel channel, std::optional<Confinement> confinement = {});
   size_t connections() const;
   uint64_t fetched_bytes() const { return fetched_bytes_; }
 

@@ -113,7 +113,7 @@ void Transfer::copy(const segment::Reader& segment, uint64_t incarnation, bool i
 // A large read asks for its bytes late, which spares the node a copy, and then for the stamps. Each
 // request covers kMaxFetchExtents pieces, so that is how often a reply's header comes.
 void Transfer::request_more(wire::OutQueue& out) {
-  const bool late = requested_ == 0 && bytes_ > kLateBytes;
+  const bool late = requested_ == 0 && bytes_ > kLateBytes && !confined_;
   first_requested_ = requested_;
   requested_ =
       late ? std::stable_partition(pieces_.begin(), pieces_.end(),
@@ -133,6 +133,11 @@ void Transfer::request_more(wire::OutQueue& out) {
       } else {
         fetch.extents.push_back({piece.offset, piece.length});
       }
+    }
+    if (confined_ && pieces_[end - 1].kind != Kind::kStamp) {
+      const Piece* stamp =
+          std::ranges::find(&pieces_[end], pieces_.end(), Kind::kStamp, &Piece::kind);
+      fetch.extents.push_back({stamp->offset, 0});
     }
     fetch.caught_up = first == first_requested_;
     wire::append_frame(out.text(), {.type = late ? wire::Type::kLateFetch : wire::Type::kFetch},

@@ -20,6 +20,9 @@ Verdict read_carried(const wire::Grant& grant, Bytes value, uint64_t offset, Mut
 
 class Transfer {
  public:
+  // A reader with a job's secret is `confined`. See ConfinedReply.
+  explicit Transfer(bool confined = false) : confined_(confined) {}
+
   // Plans to fill `buffer` from `offset` in the granted object. The range must lie within it.
   // Reads are numbered from 0, in this order.
   void add(const wire::Grant& grant, uint64_t offset, MutableBytes buffer);
@@ -61,6 +64,7 @@ class Transfer {
   absl::InlinedVector<Piece, 4> pieces_;
   absl::InlinedVector<Read, 1> reads_;
   std::vector<std::vector<std::byte>> margins_;  // The parts of a range's end chunks outside it.
+  bool confined_;
   uint32_t crc_ = 0;
   uint64_t bytes_ = 0;
   size_t first_requested_ = 0;

@@ -34,6 +34,25 @@ TEST(Transfer, SaysThatItHasCaughtUpOnlyInTheFirstOfItsRequests) {
   EXPECT_EQ(words, (std::vector<bool>{true, false}));
 }
 
+TEST(Transfer, ThatIsConfinedEndsEachRequestWithTheStampOfItsLastObject) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), 0);
+  wire::Channel reader{Fd(ends[0])};
+  wire::Channel node{Fd(ends[1])};
+  wire::Grant grant{.size = wire::kMaxFetchExtents + 1, .stamp_offset = kMiB, .checksums = {0}};
+  for (uint64_t i = 0; i < grant.size; ++i) grant.extents.push_back({i, 1});
+  std::vector<std::byte> buffer(grant.size);
+  Transfer transfer(true);
+  transfer.add(grant, 0, buffer);
+  wire::OutQueue out;
+  ASSERT_EQ(transfer.advance(reader, out), true);
+
+  std::string expected;
+  wire::append_request(expected, 0, wire::Fetch{{{0, grant.size - 1}, {kMiB, 0}}, true});
+  wire::append_request(expected, 0, wire::Fetch{{{grant.size - 1, 1}, {kMiB, 4}}});
+  EXPECT_EQ(as_text(node.peek(buffer).value()), expected);
+}
+
 TEST(CarriedValue, IsCheckedByItsStampAndByEachChunkThatIsRead) {
   std::string value = std::string(kChunkSize, 'a') + std::string(kChunkSize, 'b') + "c";
   Chunker chunker;

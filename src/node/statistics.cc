@@ -136,4 +136,23 @@ nlohmann::json queue_statistics(queue::Service& service) {
           {"queues", std::move(listed)}};
 }
 
+nlohmann::json statistics_for_job(const nlohmann::json& all, const std::string& prefix) {
+  const cluster::JobScope job{.prefix = printable(prefix)};
+  nlohmann::json shown{{"clients", nlohmann::json::array()},
+                       {"queues", nlohmann::json::array()},
+                       {"jobs", nlohmann::json::array()}};
+  for (const auto& [name, value] : all.items()) {
+    if (value.is_primitive() || name.ends_with("_seconds") || name == "release_to_free" ||
+        name == "cluster")
+      shown[name] = value;
+  }
+  for (const nlohmann::json& queue : all["queues"]) {
+    if (job.has_queue(queue["name"].get<std::string>())) shown["queues"].push_back(queue);
+  }
+  for (const nlohmann::json& each : all["jobs"]) {
+    if (each["name"] == job.prefix) shown["jobs"].push_back(each);
+  }
+  return shown;
+}
+
 }  // namespace leasehold::node

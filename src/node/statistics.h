@@ -15,4 +15,7 @@ nlohmann::json engine_statistics(cluster::Engine& engine, int segment_file);
 nlohmann::json queue_statistics(queue::Service& service);
 nlohmann::json job_statistics(cluster::Jobs& jobs);
 
+// Leaves out the names of clients, and whatever is named outside a job's prefix.
+nlohmann::json statistics_for_job(const nlohmann::json& all, const std::string& prefix);
+
 }  // namespace leasehold::node

@@ -21,7 +21,8 @@ class Worker {
   void stop();
 
   // Any thread may call these.
-  void serve(wire::Channel channel, const wire::Hello& hello);
+  void serve(wire::Channel channel, const wire::Hello& hello,
+             std::shared_ptr<const cluster::JobScope> job);
   // Tells each client that its writes have all been answered, and that no more will be taken.
   void dismiss_clients();
   bool clients_have_heard();

@@ -395,7 +395,9 @@ struct Remove {  // Its fields are a Put's.
   uint64_t deadline = 0;
   Term first_term = 0;
   uint64_t closing_job = 0;  // If set, it is refused unless the job with this nonce is closing.
-  LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key, m.deadline, m.first_term, m.closing_job)
+  std::string_view marked_prefix;  // If the key is a PrefixMark's. Only a job's secret needs it.
+  LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key, m.deadline, m.first_term, m.closing_job,
+            m.marked_prefix)
 };
 
 struct Reserve {

@@ -18,6 +18,7 @@ struct PieceId {
   uint64_t from = 0;
   uint64_t to = 0;
   uint64_t runs_hash = 0;  // 0 if the piece is the whole range.
+  uint64_t job = 0;        // The node sets it from the connection, so jobs share no mirrors.
 };
 
 // The reply is a Grant, or kAbsent, or kBusy if another client is fetching the mirror.

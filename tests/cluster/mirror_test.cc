@@ -108,6 +108,14 @@ TEST_F(Mirror, ManyReadersShareOneFetchOfEachVersion) {
   EXPECT_TRUE(eventually([&] { return total("leased_bytes") + total("writing_bytes") == 0; }));
 }
 
+TEST_F(Mirror, ReadersOfAJobWithNoSharedMemoryShareOneFetch) {
+  start_with_shard();
+  const std::string secret = must(client_->create_job(key_, {.limit = kGiB}));
+  for (int i = 0; i < 3; ++i) EXPECT_TRUE(must(connect({.secret = secret}).get(key_)) == value_);
+  EXPECT_EQ(fetches(), 1U);
+  EXPECT_EQ(stat(0, "mirror_bytes"), kMirrored);
+}
+
 TEST_F(Mirror, ReadersShareAFetchHoweverLongItTakes) {
   start_with_shard(20 * kMiB, "80MiB");
   const SlowLink slow;

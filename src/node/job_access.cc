@@ -1,0 +1,38 @@
+#include "node/job_access.h"
+
+namespace leasehold::node {
+
+wire::JobAccess access_of(const cluster::JobTable& table, const wire::JobTicket& ticket) {
+  using wire::JobAccess;
+  if (table.epoch == 0) return JobAccess::kNotYetKnown;
+  if (table.cluster != ticket.cluster) return JobAccess::kNone;
+  const JobRecord* job = table.with_nonce(ticket.nonce);
+  if (job == nullptr && table.epoch < ticket.created) return JobAccess::kNotYetKnown;
+  if (job == nullptr || job->state == JobState::kClosing) return JobAccess::kNone;
+  return job->shared_memory ? JobAccess::kSharedMemory : JobAccess::kTcp;
+}
+
+std::shared_ptr<const cluster::JobScope> enter_job(cluster::Jobs& jobs,
+                                                   const wire::JobTicket& ticket,
+                                                   wire::JobAccess needed) {
+  std::shared_ptr<void> visit = jobs.visit(ticket.nonce);
+  const std::shared_ptr<const cluster::JobTable> table = jobs.current();
+  const JobRecord* job = table->with_nonce(ticket.nonce);
+  if (!visit || job == nullptr) return nullptr;
+  auto lasts = [&jobs, ticket, needed, visit = std::move(visit),
+                checked = std::optional<uint32_t>()]() mutable {
+    const uint32_t changes = jobs.changes();
+    if (checked != changes && access_of(*jobs.current(), ticket) < needed) return false;
+    checked = changes;
+    return true;
+  };
+  return std::make_shared<cluster::JobScope>(
+      cluster::JobScope{job->nonce, job->prefix, std::move(lasts)});
+}
+
+fetch::Confinement confine_to(std::shared_ptr<const cluster::JobScope> job, store::Store& store) {
+  return {[job] { return job->lasts(); },
+          std::bind_front(&cluster::JobScope::object_at, std::move(job), std::ref(store))};
+}
+
+}  // namespace leasehold::node
