@@ -4,6 +4,7 @@
 
 #include "client/holding.h"
 #include "client/own_reads.h"
+#include "client/presence.h"
 #include "client/round.h"
 #include "client/unreached.h"
 
@@ -150,6 +151,7 @@ void Janitor::forget(Holding& holding) {
 }
 
 void Janitor::run() {
+  if (core_.has_job_secret) executor_.start([this] { stay_connected(core_); });
   mutex_.lock();
   for (int quiet_looks = 0; !stopping_;) {
     if (std::exchange(woken_, false)) quiet_looks = 0;
