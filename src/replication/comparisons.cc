@@ -61,10 +61,9 @@ bool on_comparison_reply(const Locked& at, uint32_t id, Status status, std::stri
   if (status != Status::kOk || matches.size() != job.comparison->values.size()) return true;
   for (size_t i = 0; i < matches.size(); ++i) {
     const auto [value, version] = job.comparison->values[i];
-    const bool is_there = value.state() == store::State::kLive && value.version() == version;
     if (matches[i] == '1') {
       LH_PROBE("repair.value_matched");
-    } else if (is_there) {
+    } else if (value.state() == store::State::kLive && value.version() == version) {
       job.keys.emplace_back(value.key());
     }
   }
