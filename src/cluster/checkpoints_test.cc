@@ -268,6 +268,24 @@ TEST_F(Checkpoints, AListingWaitsForOneAndNamesWhatHasGoneSince) {
   EXPECT_FALSE(survey(true).partial);
 }
 
+TEST_F(Checkpoints, AListingGoesOnlyAsFarAsItsPagesHaveCome) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  for (size_t i = 0; i < 2 * CheckpointPage::kCapacity; ++i) {
+    key_ = Key(text_ = next_key());
+    write({});
+    next_copy_answers(Status::kOk);
+  }
+  adopt(with_old_copy(2, {in_sync(0), in_sync(2, 2)}));
+  survey(true, Status::kBusy);
+  const CheckpointPage first = CheckpointPage::in(sent_.key).value();
+  ASSERT_LT(first.to(), kEndPosition);
+  next_copy_answers(Status::kOk);
+  EXPECT_GT(survey(true).listing.next, first.to() / 2);
+  EXPECT_LE(survey(true).listing.next, first.to());
+  next_copy_answers(Status::kOk);
+  EXPECT_EQ(survey(true).listing.next, kEndPosition);
+}
+
 TEST_F(Checkpoints, AListingIsPartialWhereTooFewNodesAreUpToHoldOne) {
   adopt(with_old_copy(2, {in_sync(0)}));
   EXPECT_TRUE(survey(true).partial);

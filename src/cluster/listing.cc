@@ -14,6 +14,7 @@ using store::Object;
 using wire::Status;
 
 constexpr size_t kListPage = 256;
+constexpr uint64_t kCoveredStep = kEndPosition / 32;
 constexpr size_t kMostScanned = 4096;  // For tombstones, in one page.
 
 void add_stored(const Locked& at, const wire::List& request, wire::Survey& survey) {
@@ -78,11 +79,14 @@ Status make_lasting(const Locked& at, const wire::List& request, bool reads_keys
         std::ranges::any_of(role.others, [](const auto& peer) { return peer->retired.load(); });
     return changing ? Status::kBusy : Status::kOk;
   }
-  if (at.partition.checkpoint.covered < kEndPosition) {
+  // The listing follows a long checkpoint in a few steps, so that its client sees it get on.
+  const uint64_t covered = at.partition.checkpoint.covered / kCoveredStep * kCoveredStep;
+  if (covered < kEndPosition) {
     begin_checkpoint(at);
     start_follow_ups(at);
-    return Status::kBusy;
   }
+  if (request.from >= covered) return Status::kBusy;
+  survey.listing.next = std::min(survey.listing.next, covered);
   if (reads_keys) add_unrecorded(at, request, survey);
   return Status::kOk;
 }
