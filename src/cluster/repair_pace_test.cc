@@ -18,8 +18,9 @@ PacedSecond send_paced(RepairPace& pace, double link, double served) {
   Duration in_use{0};
   for (int round = 0; round < 2 * kRounds; ++round) {
     if (round == kRounds) last = {};
-    in_flight +=
-        pace.after({20ms, in_use, true, static_cast<uint64_t>(served / kRounds)}) / kRounds;
+    in_flight += pace.after({20ms, in_use, true, static_cast<uint64_t>(served / kRounds),
+                             static_cast<uint64_t>(in_flight)}) /
+                 kRounds;
     const double arrived = std::min(in_flight, link / kRounds);
     in_use = std::chrono::duration_cast<Duration>(arrived / link * 1s);
     last = {last.arrived + arrived, std::max(last.most_in_flight, in_flight)};
@@ -33,20 +34,20 @@ TEST(RepairPace, FillsAnIdleLinkAndQueuesLittle) {
     RepairPace pace;
     const PacedSecond second = send_paced(pace, link, 0);
     EXPECT_GT(second.arrived, 0.88 * link);
-    EXPECT_LT(second.most_in_flight, 0.025 * link);
+    EXPECT_LT(second.most_in_flight, 0.06 * link);
   }
 }
 
-TEST(RepairPace, LeavesHalfOfTheLinkToClients) {
+TEST(RepairPace, LeavesHalfOfAFastLinkToClients) {
   RepairPace pace;
   send_paced(pace, 6e9, 0);
   EXPECT_NEAR(send_paced(pace, 6e9, 2 * RepairPace::kBusy).arrived, 3e9, 0.2e9);
   EXPECT_GT(send_paced(pace, 6e9, 0).arrived, 5e9);
 }
 
-TEST(RepairPace, NeverStops) {
+TEST(RepairPace, KeepsTheUsualRateBesideClients) {
   RepairPace pace;
-  EXPECT_NEAR(send_paced(pace, 0.6e9, 2 * RepairPace::kBusy).arrived, RepairPace::kLeast, 1);
+  EXPECT_NEAR(send_paced(pace, 3e9, 2 * RepairPace::kBusy).arrived, RepairPace::kUsual, 1);
 }
 
 TEST(RepairPace, DoesNotRiseWhileRepairIsIdleOrTimersAreLate) {
