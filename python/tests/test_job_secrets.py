@@ -49,9 +49,9 @@ def test_objects_groups_and_listings(c):
     values = {f"own/{size}": os.urandom(size) for size in sizes}
     values |= {f"own/{{group}}/{n}": os.urandom(9000) for n in range(200)}
     c.put_many(values, reads=1)
-    assert {info.key for info in c.list("own/")} == set(values)
+    assert {info.key for info in c.scan("own/")} == set(values)
     assert c.get_many(list(values)) == list(values.values())
-    assert not list(c.list("own/"))
+    assert not list(c.scan("own/"))
     c.put_many(values, keep=True)
     assert c.remove_prefix("own/") == len(values)
 
@@ -102,7 +102,7 @@ def test_save_and_load(c, tmp_path):
         lambda c: c.remove("other/key"),
         lambda c: c.remove_prefix("o"),
         lambda c: c.remove_all(),
-        lambda c: list(c.list("")),
+        lambda c: list(c.scan("")),
         lambda c: c.queue("other/q").put(b""),
         lambda c: c.queue("other/q", limit=1 << 20).put(b""),
         lambda c: c.queue("other/q").put(b"", item="i", part="p", parts=2),
