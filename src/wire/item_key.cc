@@ -62,6 +62,13 @@ uint64_t read_hex(std::string_view digits) {
   return value;
 }
 
+// All must be digits. It has no branch for those of a random id to mislead.
+uint64_t read_checked_hex(std::string_view digits) {
+  uint64_t value = 0;
+  for (const uint8_t digit : digits) value = value << 4 | ((digit & 15) + 9 * (digit >> 6));
+  return value;
+}
+
 }  // namespace
 
 Result<> check_queue_name(std::string_view name) {
@@ -83,9 +90,9 @@ std::optional<ItemKey> ItemKey::parse(std::string_view key) {
   if (queue.empty()) return std::nullopt;
   const std::string_view fields = key.substr(key.size() - kItemDigits);
   return ItemKey{.queue = queue,
-                 .step = read_hex(fields.substr(0, 16)),
-                 .id = read_hex(fields.substr(16, 16)),
-                 .format = static_cast<uint8_t>(read_hex(fields.substr(32))),
+                 .step = read_checked_hex(fields.substr(0, 16)),
+                 .id = read_checked_hex(fields.substr(16, 16)),
+                 .format = static_cast<uint8_t>(read_checked_hex(fields.substr(32))),
                  .standby = key.size() != queue.size() + kItemInfix.size() + kItemTail,
                  .seal = key.ends_with(kSealFormat)};
 }
