@@ -50,14 +50,9 @@ absl::InlinedVector<Distance, 64> distances_from(std::string_view host, const Ro
   for (const Member& member : members)
     distances.push_back(member.host == host ? Distance::kNear : Distance::kAway);
   if (members.size() < kFewestWithTails) return distances;
-  absl::InlinedVector<int, 64> lead(members.size());
-  for (const Routes::Way& way : routes.ways) {
-    if (way.head != Routes::Way::kNone) lead[way.head] += kTailedPerHeaded;
-    if (way.tail != Routes::Way::kNone) --lead[way.tail];
-  }
   std::optional<uint16_t> own_tail;
   for (size_t i = 0; i < members.size(); ++i) {
-    if (lead[i] > 0) continue;
+    if (routes.duties[i].heads * kTailedPerHeaded > routes.duties[i].tails) continue;
     if (distances[i] == Distance::kNear && members[i].up && !members[i].draining) own_tail = i;
     distances[i] = Distance::kTail;
   }
@@ -82,10 +77,8 @@ bool in_chain(const PartitionMap& map, const Partition& partition, NodeId node) 
 
 std::vector<bool> may_hold_a_share(const Routes& routes) {
   std::vector<bool> may(routes.map.members.size());
-  for (const Routes::Way& way : routes.ways) {
-    if (way.head != Routes::Way::kNone && !may[way.head])
-      may[way.head] = !routes.map.members[way.head].draining;
-  }
+  for (size_t i = 0; i < may.size(); ++i)
+    may[i] = routes.duties[i].heads > 0 && !routes.map.members[i].draining;
   return may;
 }
 

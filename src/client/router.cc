@@ -88,6 +88,15 @@ std::vector<Routes::Way> ways_of(const Routes& routes) {
   return ways;
 }
 
+std::vector<Routes::Duties> duties_in(const Routes& routes) {
+  std::vector<Routes::Duties> duties(routes.map.members.size());
+  for (const Routes::Way& way : routes.ways) {
+    if (way.head != Routes::Way::kNone) ++duties[way.head].heads;
+    if (way.tail != Routes::Way::kNone) ++duties[way.tail].tails;
+  }
+  return duties;
+}
+
 }  // namespace
 
 bool Routes::lists(const Endpoint& endpoint, uint64_t incarnation) const {
@@ -250,6 +259,7 @@ Result<> Router::take(wire::MapReply& reply, wire::HeldPartitions partitions, En
 void Router::install(std::shared_ptr<Routes> routes, Endpoint& from) {
   const std::string host = host_name();
   routes->ways = ways_of(*routes);
+  routes->duties = duties_in(*routes);
   const Lock lock(mutex_);
   if (routes_ && routes_->map.cluster == routes->map.cluster &&
       routes_->map.epoch >= routes->map.epoch)

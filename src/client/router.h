@@ -28,11 +28,18 @@ struct Routes {
     uint16_t copies = 0;
   };
 
+  // How many ways a member is the head of, and the tail of.
+  struct Duties {
+    int heads = 0;
+    int tails = 0;
+  };
+
   PartitionMap map;  // Without its partitions.
   wire::HeldPartitions partitions;
   std::vector<Endpoint*> endpoints;  // One for each member.
   std::vector<bool> on_this_host;
   std::vector<Way> ways;
+  std::vector<Duties> duties;  // For each member.
 
   // A lone node's partitions are all alike, so one of them stays in the cache for all.
   const Partition& partition(PartitionId id) const { return partitions[map.cluster == 0 ? 0 : id]; }
