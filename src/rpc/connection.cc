@@ -13,7 +13,7 @@ namespace leasehold::rpc {
 namespace {
 
 // How much to queue before sending. A node's ring takes less, so that the node starts sooner.
-constexpr uint64_t kWindow = 512 * kKiB;
+constexpr uint64_t kWindow = 2 * kMiB;
 constexpr uint64_t kRingWindow = 32 * kKiB;
 // With a batch on top, this is within what a node lets one connection have waiting.
 constexpr size_t kMostRequests = 2048;
