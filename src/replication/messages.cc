@@ -7,9 +7,8 @@ namespace {
 
 using store::Object;
 
-constexpr uint64_t kBulkSize = kMiB;
-// Weights come as a stream of kept values, which are no smaller than this.
-constexpr uint64_t kKeptBulkSize = 256 * kKiB;
+// Weights come as a stream of values which are no smaller than this.
+constexpr uint64_t kBulkSize = 256 * kKiB;
 
 Operation opened(Kind kind, const wire::Envelope& envelope) {
   return {.kind = kind,
@@ -195,8 +194,7 @@ void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, At
                              op.idle,      op.damaged, op.deliveries};
   const uint32_t digest = op.damaged ? present_digest(at, value) : digest_of(value.checksums());
   if (in_pieces) return links.send(peer, Traffic::kBulk, frame(wire::CopyPieces{copy, digest}));
-  const bool bulk =
-      op.size >= (op.retention.keep ? kKeptBulkSize : kBulkSize) || op.origin != Origin::kChain;
+  const bool bulk = op.size >= kBulkSize || op.origin != Origin::kChain;
   links.send(peer, bulk ? Traffic::kBulk : Traffic::kLive, frame(copy), bytes_of(at, value),
              as_text(std::as_bytes(std::span(&digest, 1))));
 }
