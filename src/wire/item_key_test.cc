@@ -39,6 +39,21 @@ TEST(ItemKey, OtherKeysAreNotItems) {
     EXPECT_FALSE(ItemKey::parse(text)) << text;
 }
 
+TEST(ItemKey, TakesEveryHexadecimalDigitAndNoOtherByte) {
+  constexpr size_t kIdAndFormat = 18;
+  const std::string zeros = ItemKey{"q", 0, 0}.in(3, Hashing::kByGroup);
+  for (size_t place = 0; place < 16; ++place) {
+    for (int byte = 0; byte < 256; ++byte) {
+      std::string key = zeros;
+      key[key.size() - kIdAndFormat + place] = static_cast<char>(byte);
+      const std::optional<ItemKey> parsed = ItemKey::parse(key);
+      ASSERT_EQ(parsed.has_value(), std::isxdigit(byte) != 0) << byte;
+      if (!parsed) continue;
+      ASSERT_EQ(parsed->id, std::stoull(key.substr(key.size() - kIdAndFormat, 16), nullptr, 16));
+    }
+  }
+}
+
 TEST(ItemKey, NoQueuesPrefixCoversAnother) {
   EXPECT_TRUE(check_queue_name("job7/rollouts").ok());
   for (const std::string& name : std::vector<std::string>{"", "a/~queue", "a/~queue/b", "{a}",
