@@ -49,3 +49,5 @@ Figures are the control threads' µs for each object. Nothing was wrong, failed 
 - **The clock.** A shard's lock still reads it, since a process that was paused within a turn must not serve on a lapsed membership.
 - **Links** do not use the clients' completion table. A reply's id names its partition, and the pending write there is the record, so a table would be a second one.
 - A first attempt at measuring side by side filled the cores. Two copies of one build then differed by 8%.
+
+[A later profile](where-a-batch-waits.md) of the writers found no large cost either.
