@@ -137,7 +137,6 @@ void Backlog::promote(ItemId standby) {
 void Backlog::add(ItemId id, const Item& item) {
   const auto [entry, added] = items_.try_emplace(id, item);
   if (!added) return;
-  ids_.insert(id);
   if (item.claimed()) return void(claimed_.emplace(item.claim, id));  // From before a restart.
   set_led(entry->second, std::exchange(entry->second.led, false));
   const bool arriving = item.led && !item.standby && item.awaits_confirmation(item.arrived);
@@ -172,7 +171,6 @@ void Backlog::remove(ItemId id, bool ttl_ended) {
   }
   set_led(item, false);
   items_.erase(entry);
-  ids_.erase(id);
 }
 
 Item* Backlog::find(ItemId id) {
@@ -273,8 +271,9 @@ void Backlog::expire(Time now) {
 
 std::vector<PartitionId> Backlog::partitions() const {
   std::vector<PartitionId> all;
-  for (auto id = ids_.begin(); id != ids_.end(); id = ids_.upper_bound({all.back(), UINT64_MAX}))
-    all.push_back(id->partition);
+  for (auto entry = items_.begin(); entry != items_.end();
+       entry = items_.upper_bound({all.back(), UINT64_MAX}))
+    all.push_back(entry->first.partition);
   return all;
 }
 

@@ -6,8 +6,8 @@
 // lease, and honour it when they take over.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
-#include <absl/container/node_hash_map.h>
 
 #include "base/clock.h"
 #include "leasehold/queue_stats.h"
@@ -139,9 +139,6 @@ class Backlog {
     ItemId id() const { return {partition, version}; }
   };
   using Places = absl::btree_set<Place>;
-  struct IdHash {
-    size_t operator()(ItemId id) const { return absl::HashOf(id.partition, id.version); }
-  };
 
   Places* set_of(const Item& item);
   static Place place_of(ItemId id, const Item& item);
@@ -155,14 +152,13 @@ class Backlog {
   void release(ItemId id, Item& item);
   template <typename Visit>
   void each_in(PartitionId partition, Visit visit) {
-    for (auto id = ids_.lower_bound({partition, 0}); id != ids_.end() && id->partition == partition;
-         ++id)
-      visit(*id, items_.at(*id));
+    for (auto entry = items_.lower_bound({partition, 0});
+         entry != items_.end() && entry->first.partition == partition; ++entry)
+      visit(entry->first, entry->second);
   }
   void set_led(Item& item, bool led);
 
-  absl::node_hash_map<ItemId, Item, IdHash> items_;
-  absl::btree_set<ItemId> ids_;  // Of `items_`.
+  absl::btree_map<ItemId, Item> items_;
   Places arriving_;
   Places ready_;  // By arrival.
   Places held_;   // By the end of the lease.
