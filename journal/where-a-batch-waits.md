@@ -35,19 +35,18 @@ The first two changes are kept, with 2 MiB in place of 4, so that a lone large v
 
 ## The queue's own work
 
-A profile of `bench queue` on 20 nodes had three costs that keyed puts lack. All three changes are kept.
+A profile of `bench queue` on 20 nodes had three costs that keyed puts lack: reading items' keys (2.3% of the busy samples), the backlog's trees (2.6%), and telling heads from tails on every call (0.5%).
+The last is now done once for a map, and was not timed alone. For the others, three clusters of six nodes ran at once on five Zen 5 cores, each at 5,000 items a second, with a fresh seed for each round.
 
-| Share of the busy samples | Before | After | Change |
-|---|--:|--:|---|
-| Reading items' keys | 1.9% | 0.7% | No call or branch for each digit |
-| Finding, adding and removing a backlog's items, with its ordered sets | 2.6% | 2.4% or more | A hash table in place of a tree. The gain is not shown |
-| Telling heads from tails | 0.5% | None | It is counted once for a map, not for each call |
+| Build | Nodes' µs for an item | Verdict |
+|---|---|---|
+| Both changes | 86, 85, 91, 89, 84 | |
+| With the old reading of keys, which had a call and a branch for each digit | 87, 88, 95, 93, 89 | The new one gains 4%, and is kept |
+| With items in a tree, not a hash table | 89, 80, 85, 92, 91 | No gain. "Find a queue's items by hash" is reverted |
 
-That is one profile of each, on five Zen 5 cores.
+## All together
 
-## All that was kept, together
-
-"Before" is "Name log_slow in the C++ page". The builds and memcached took three turns on 32 Zen 3 cores. Closed loops lasted 4 s, and the fixed rate 8 s.
+"Before" is "Name log_slow in the C++ page". "After" still had the hash table. The builds and memcached took three turns on 32 Zen 3 cores. Closed loops lasted 4 s, and the fixed rate 8 s.
 The host kept back the most time in the first turn of "Before" and the second of the others. Nothing was wrong, failed or lost. CPU µs for an object are in brackets.
 
 | | Before | After | memcached |

@@ -229,6 +229,9 @@ TEST_F(Pair, AHeadIsNotFullOfAPutThatHasBeenAnswered) {
 
 // One for each call into the engine, and one for each lock of a shard.
 TEST_F(Pair, APutReadsTheClockTwiceForEachMessage) {
+  // The first puts of a burst are timed, which takes one more reading.
+  for (int i = 0; i < 200; ++i) put("first");
+  to_tail_->out.clear();
   put("first");
   head_.clock.readings = tail_.clock.readings = 0;
   put("second");
