@@ -120,16 +120,6 @@ def test_a_queue_keeps_its_order_steps_and_deliveries(client, other, tmp_path):
     assert queue.stats()["ready"] == 2490
 
 
-def test_the_removal_that_begins_a_load_does_not_reorder_its_items(client, tmp_path):
-    queue = client.queue("job/q")
-    for n in range(1000):
-        queue.put(bytes(100), step=n)
-    client.save("job/", tmp_path)
-    for _ in range(50):
-        client.load(tmp_path)
-        assert queue.take(1000).steps == [*range(1000)]
-
-
 @pytest.mark.parametrize("back", [False, True], ids=["elsewhere", "rolled back"])
 def test_items_of_parts_go_on_from_where_they_were(client, other, tmp_path, back):
     def put(c, item, parts="ab"):

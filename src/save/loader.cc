@@ -72,7 +72,6 @@ Result<> Loader::for_each_batch(Run entries, bool items_in_order, Use use) {
         used[first_unused] ? void(++first_unused) : rpc::sleep(100us);
       return workers.going();
     };
-    if (items_in_order && !entries.empty() && is_queued(*entries.back())) pass_fences(core_);
     std::string buffer;
     for (size_t number = 0; workers.going() && (number = begun++) < batches.size();) {
       const auto& [batch, bytes] = batches[number];

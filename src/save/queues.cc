@@ -10,7 +10,7 @@
 namespace leasehold::save {
 namespace {
 
-constexpr Duration kBriefly = 1s;  // For the steps that a load can do without.
+constexpr Duration kTimeToConfirm = 1s;
 
 std::optional<wire::ItemKey> item_of(const Entry& entry) {
   if (!entry.retention.keep || entry.retention.reads > 0) return std::nullopt;
@@ -54,43 +54,6 @@ class Letters {
  private:
   const client::Routes& routes_;
   std::map<std::pair<client::Endpoint*, std::string_view>, Request> requests_;
-};
-
-// Pings each node until its clock has ticked, or it fails. It uses the connections that puts do.
-class TickWatch final : private client::Conversation {
- public:
-  explicit TickWatch(const client::Routes& routes) : routes_(routes) {
-    for (size_t member = 0; member < routes.endpoints.size(); ++member) {
-      if (routes.map.members[member].up) awaited_[member] = 0;
-    }
-  }
-
-  // Says whether any is left.
-  bool ask(client::Call& call) {
-    client::Round round(call, *this);
-    for (const auto& [member, ticks] : awaited_) round.add(*routes_.endpoints[member], member);
-    round.run();
-    return !awaited_.empty();
-  }
-
- private:
-  bool emit(size_t /*member*/, uint32_t id, client::Stream& stream) override {
-    wire::append_request(stream.out.text(), id, wire::Ping{});
-    return true;
-  }
-  void on_reply(size_t member, const client::Reply& reply) override {
-    const Result<wire::Outcome> pong = reply.as_reply_to<wire::Ping>();
-    if (!pong.ok()) return on_failure(member, pong.error(), true);
-    reply.stream.note_ticks(pong->ticks, reply.now);
-    const uint64_t last = std::exchange(awaited_[member], pong->ticks);
-    if (last != 0 && last != pong->ticks) awaited_.erase(member);
-  }
-  void on_failure(size_t member, const Error& /*error*/, bool /*sent*/) override {
-    awaited_.erase(member);
-  }
-
-  const client::Routes& routes_;
-  std::map<size_t, uint64_t> awaited_;  // By member, with the ticks last heard.
 };
 
 // As a taker would that has had each so often, and hands it back.
@@ -164,12 +127,6 @@ void settle_queues(Entries& entries) {
   std::ranges::move(queued, std::back_inserter(entries));
 }
 
-void pass_fences(client::Core& core) {
-  const std::shared_ptr<const client::Routes> routes = core.router.current();
-  client::Call call = client::Call::in_background(core, kBriefly);
-  for (TickWatch watch(*routes); watch.ask(call) && call.remaining() > 0s;) rpc::sleep(1ms);
-}
-
 Result<> restore_items(client::Core& core, std::span<const Entry* const> entries,
                        std::span<const Version> versions) {
   client::Call call(core);
@@ -190,7 +147,7 @@ Result<> restore_items(client::Core& core, std::span<const Entry* const> entries
     call.note(raised.error());
     LH_TRY(call.pause());
   }
-  std::ignore = confirms.send(call, kBriefly);  // Without it, items only leave receipts.
+  std::ignore = confirms.send(call, kTimeToConfirm);  // Without it, items only leave receipts.
   return {};
 }
 

@@ -18,10 +18,6 @@ bool is_queued(const Entry& entry);
 // Leaves one entry for each item that has not ended, and moves items to the back, oldest first.
 void settle_queues(Entries& entries);
 
-// A prefix's removal turns back puts of items until their connection has heard a later tick of the
-// node's clock. This has the thread hear one, or a part of a batch would overtake the rest.
-void pass_fences(client::Core& core);
-
 // For entries that a load has just put, with those versions. It confirms the items among them, and
 // gives them their counts of deliveries.
 Result<> restore_items(client::Core& core, std::span<const Entry* const> entries,
