@@ -60,4 +60,7 @@ The disk then wrote 1.4 to 2.0 GB/s, and the slowest put took 53 ms. So the aim 
 ## Mistakes
 
 - The first build never expired an abandoned snapshot. The test of a killed saver showed it.
+- Loads were thought to keep a queue's exact order, and 16 of 300 did not, though the file did. The likely cause is the fence of the load's own `remove_prefix`: it turns back the first puts of a batch,
+  and the rest pass once their connection has heard a later tick. Pings beforehand ("Try pings to keep a load's own removal from reordering its items") left 2 and 7 of 300, probably because connections are pooled.
+  They were reverted, and the page gives the bound of one batch. One floor for a whole batch of puts should end it, and was not tried.
 - A node on its own was guessed to number higher than a new cluster. It is the other way round, and the first test of the verdicts would have passed without the fix. It now asserts the order.

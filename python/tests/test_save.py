@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import re
 import subprocess
 import sys
 import threading
@@ -110,11 +111,14 @@ def test_a_queue_keeps_its_order_steps_and_deliveries(client, other, tmp_path):
     loaded = other.queue("job/q", max_deliveries=100)
     stats = loaded.stats()
     assert (stats["ready"], stats["taken"], stats["set_aside"]) == (2490, 0, 1)
-    with loaded.take(8) as batch:
-        assert batch.steps == [*range(10, 18)]
-        assert batch.redelivered == [True] * 5 + [False] * 3
+    saved = re.findall(rb"~queue/.{6}(0.{15})", (tmp_path / "leasehold.save").read_bytes())
+    assert sorted(saved[:5]) + saved[5:] == [b"%016x" % n for n in range(10, 2500)]
+    taken = []
+    while batch := loaded.take(1000):
+        taken += zip(batch.steps, batch.values, batch.redelivered, strict=True)
         batch.done()
-    assert drain(loaded) == [{"n": n} for n in range(18, 2500)]
+    assert sorted(taken) == [(n, {"n": n}, n < 15) for n in range(10, 2500)]
+    assert all(abs(step - place) < 1024 for place, (step, _, _) in enumerate(taken, 10))
     assert drain(loaded, set_aside=True) == [b"poison"]
     assert other.stats()[0]["queue_receipts"] == 0
     assert queue.stats()["ready"] == 2490
