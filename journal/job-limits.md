@@ -39,3 +39,34 @@ So each job has a line on each node, in front of the node's own. Its puts do not
 A client that removed the objects itself could be paused, and go on after the job had been finished by another and created again. So only nodes do it, and each remove names the job that it is for. A head refuses it unless that job is being removed.
 
 An idle job goes in two steps, since a client may connect between the last look and the edit. The first step turns new connections away, and is undone if any node has seen a client by the time that it takes effect.
+
+## What it gains
+
+The same three nodes, with two jobs of 160 MiB. All processes shared four cores, so a busy neighbour also takes processor time. Each figure is one run of 3 s, and the two columns are of different builds.
+
+| The neighbour | Queue cycles a second, and prompts left, with no jobs | With jobs |
+|---|---|---|
+| None | 3,720, 200 | 5,552, 200 |
+| Floods plain puts | 3,317, 0 | 2,784, 200 |
+| Leaks `keep` objects | 0, 0 | 4,291, 200 |
+| Leaks queue items | 0, 130 | 4,335, 200 |
+
+## What it costs
+
+`bench/python/job_cost.py --duration=3s --writers=2 --readers=3 --loaders=3 --read-delay=200ms`, on four cores of a busy AMD EPYC. These are objects relayed a second, as the median and the range. The clients did not use the job's secret.
+
+| | No job | At its limit | Overcommitted |
+|---|---|---|---|
+| First version, 7 rounds | 41,300 (34,200 to 44,600) | 39,200 (32,900 to 44,300) | 38,900 (34,300 to 45,700) |
+| With victims and the queue's back prefetched, 4 rounds | 38,200 (36,700 to 38,700) | 36,900 (35,600 to 38,400) | 34,500 (32,100 to 39,600) |
+
+The aim was under 3%, and these runs do not show it. The medians are 4 to 10% lower, and the ranges overlap. What the prefetching gains is lost in the noise too.
+In a profile of the first version, the store and the jobs' code had 17.9% of the nodes' samples with no job, 18.3% at the limit and 19.6% when overcommitted. Comparing prefixes added 0.6%.
+
+## Wrong guesses
+
+The first design evicted every job's objects last. A job whose limit is beyond the memory would then leave mirrors and other keys no room at all. So only the limits that fit are sheltered, smallest first.
+
+With no other key left, the first version took from the job that held the most. A flood with a huge limit could so evict a larger job that was within its own. Overcommitted jobs now go first.
+
+A stand-in gets a share though it holds none of the old objects. Through six faults on four nodes, a leaking job came to hold 134% of its limit.
