@@ -136,7 +136,7 @@ class Loader {
       }
       if (setting != nullptr) {
         set(name, variable.second, printable(variable.first));
-      } else if (name != "config" && name != "address") {
+      } else if (name != "config" && name != "address" && name != "log-slow") {
         spdlog::warn("{} is not a setting, and is ignored", printable(variable.first));
       }
     }
