@@ -1,6 +1,6 @@
 # What reads can still save
 
-**No change to the read path brings `relay` up to memcached.** Ending every release message would save about 5% of the CPU, and the gap is 27%.
+**None of the changes tried on the read path brings `relay` up to memcached.** Ending every release message would save about 5% of the CPU, and the gap is 27%.
 Three smaller changes were kept. With independent keys, the closed loop stays at 0.78 of memcached's rate.
 
 Unless a table says otherwise, runs had 60 nodes on an otherwise idle VM of 32 Zen 3 cores, and lasted 2 s each, in turn. Every run is given, in order, and the first turn of each table was noisy.
@@ -81,6 +81,23 @@ The two were timed together. The first acts on gets, and the second only on the 
 
 Corked claims gain 7%, and take the messages from 6.4 to 5.8. `reads=` is then 17% under plain puts, against a goal of 15%.
 The node's release shows no gain here, where one value in 17 has such a size. A get of one such value sends one message in place of two.
+
+## Sustained rates
+
+At the commit that reverts the eight switches, with each rate held for 5 s. The host kept back CPU time in most runs, and every row scatters by a third or more, so these rank nothing finely.
+
+```sh
+bench/peers/compare.sh sustained --gib 30 --only leasehold --set leases=false --groups 1 --duration 5s --print-only
+bench/peers/compare.sh sustained --gib 30 --only leasehold,memcached --groups 1 --duration 5s --print-only
+```
+
+| | Rate | CPU µs |
+|---|---|---|
+| By get | 70.1, 56.7, 97.2 | 291, 318, 250 |
+| By lease, which is the benchmark's default | 47.8, 45.7, 80.1 | 391, 381, 294 |
+| memcached | 69.4, 72.3, 92.3 | 199, 204, 185 |
+
+By lease, the turns give 0.69, 0.63 and 0.87 of memcached's rate. By get they give 1.01, 0.78 and 1.05, so releases may cost the sustained rate more than their 5% of the CPU.
 
 ## One awaited call
 
