@@ -59,6 +59,33 @@ A repair has one source, not four, so at the same `--repair-rate` it takes four 
 - Sets were re-formed while a rack was marked down and still in its chains, so its restart moved data. They now wait for repair.
 - A new rack's nodes were left over together, since old partners chose each other again: 520 strays. A place that must be in every set now goes first.
 
+## Tails that headed nothing slowed the queue
+
+Items are put and taken at their head. Half of the hosts had none, so their items crossed the head's link to be put, again to be copied, and again to be taken.
+Tests of speed on one machine could not show it, since loopback has no links to fill.
+
+`SECONDS_MEASURED=6 bench/hosts.sh 8 256MiB 200mbit bench/queue_hosts.sh`, one run each, on three cores of a busy AMD EPYC:
+
+| | Items a second | Crossings of the network for each |
+|---|--:|--:|
+| 0.3.0, with no sets | 5,150 | 1.02 |
+| Tails head nothing | 2,000 | 1.81 |
+| **Each tail heads four partitions** | 6,400 | 1.00 |
+
+With 24 hosts those cores were the limit, and etcd timed out: 7,700, 1,200 and 2,900, at different loads of the machine. One more run of the last ended with "wrong or failed answers", and its report was not kept.
+
+Only that design was built. The other figures are arithmetic, for a batch of 64 independent keys.
+
+| Option | Verdict |
+|---|---|
+| A tail heads 1/32 of its set's partitions | 49% more messages on 6 nodes, 15% on 24 and 6% on 60. On 256, one partition would hold half of a pair's backlog, and might fit on no other node |
+| **It heads four, and at most an eighth** | About 6% more messages at each of those sizes. A partition holds an eighth of its pair's backlog, up to 256 nodes |
+| Distant writers use tails too, so that takers there get a share | Their items would also pile into those four, and unequal nodes would fill unevenly |
+| A taker moves to its set's head when its own node has nothing | It would never learn that its node has items again |
+| **A node with no writers says so in its wants, and its set serves it in turn** | Chosen. No taker has to move, and the client no longer guesses its set's head |
+
+A restart now costs four handovers, where it cost none. Until the map is at rest and they are done, that host's writers and takers are distant ones.
+
 ## Found by a later check
 
 | Fault | Figures | Fix |

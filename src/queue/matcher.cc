@@ -20,6 +20,7 @@ constexpr Duration kRefreshEvery = 1s;
 constexpr Duration kOvertakenBy = 100ms;
 // A trainer may come for a batch only once in a long step, and should then know where to go.
 constexpr Duration kTakersRemembered = 120s;
+constexpr Duration kWritersRemembered = 3s;
 // A taker gets the items of its own node first, unless another's are this much older.
 constexpr Duration kHomeAdvantage = 100ms;
 // An item goes to a taker on its own node, unless another's has waited this much longer.
@@ -38,12 +39,13 @@ uint32_t capped(uint64_t count) { return std::min<uint64_t>(count, UINT32_MAX); 
 
 }  // namespace
 
-void Matcher::set_peers(std::span<const Member> members) {
+void Matcher::set_peers(std::span<const Member> members, uint16_t set) {
   std::vector<Peer> peers;
   for (const Member& member : members) {
     const Peer* known = peer(member.id);
     const bool same = known != nullptr && known->incarnation == member.incarnation;
     peers.push_back(same ? *known : Peer{member.id, member.incarnation});
+    peers.back().in_same_set = set != 0 && member.set == set;
   }
   std::sort(peers.begin(), peers.end(), [](const Peer& a, const Peer& b) { return a.id < b.id; });
   peers_ = std::move(peers);
@@ -76,7 +78,7 @@ void Matcher::note_want(Peer& from, uint32_t count, Duration waited, Time now) {
   from.wanted_at = now;
   from.wants = count;
   from.waiting_since = now - std::min<Duration>(waited, wire::kMaxDuration);
-  from.starving = waited > kStarving;
+  from.starving = waited > kStarving || from.as_if_here;
 }
 
 // The takers that were offered them find nothing, which costs far less than the items' crossing.
@@ -187,7 +189,8 @@ void Matcher::tell_want(Peer& to, Time now) {
                       {.kind = Kind::kWant,
                        .count = capped(wanted_),
                        .time = to.told ? now - parked_.begin()->first : 0s,
-                       .min_step = to.told ? parked_.begin()->second.request.min_step : 0}});
+                       .min_step = to.told ? parked_.begin()->second.request.min_step : 0,
+                       .has_writers = now < has_writers_until_}});
 }
 
 void Matcher::tell_wants(Time now) {
@@ -221,6 +224,7 @@ void Matcher::hear(const wire::QueueNotice& notice, Time now) {
   const Duration time = std::clamp<Duration>(notice.time, 0s, wire::kMaxDuration);
   if (notice.kind == Kind::kWant) {
     from->has_takers_until = now + 3 * kRefreshEvery;
+    from->as_if_here = from->in_same_set && !notice.has_writers;
     if (notice.count == 0 && now < from->wanted_at + kOvertakenBy) return;
     note_want(*from, notice.count, time, now);
   } else if (notice.kind == Kind::kPass) {
@@ -260,7 +264,8 @@ Matcher::Peer* Matcher::longest_waiting_peer() {
   return longest;
 }
 
-void Matcher::note_put(Duration took) {
+void Matcher::note_put(Duration took, Time now) {
+  has_writers_until_ = now + kWritersRemembered;
   slow_put_ = took > kPrompt ? std::min(took, kLeftToHome) : 0s;
 }
 
@@ -301,8 +306,9 @@ void Matcher::dispatch(Supply supply, Time now) {
     const uint32_t unspoken_for = capped(unpromised(supply));
     Peer* away = longest_waiting_peer();
     const bool at_home =
-        anyone_waits() && (away == nullptr || !away->starving ||
-                           parked_.begin()->first <= away->waiting_since + kStarving);
+        anyone_waits() &&
+        (away == nullptr || !away->starving ||
+         parked_.begin()->first <= away->waiting_since + (away->as_if_here ? 0s : kStarving));
     if (at_home) {
       wake_first(unspoken_for, now);
     } else if (away != nullptr && (away->starving || !has_head_start(now))) {

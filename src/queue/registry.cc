@@ -58,7 +58,7 @@ Registry::Queue* Registry::open(std::string_view name, bool always) {
   if (Queue* known = find(name)) return known;
   if (!always && queues_.size() >= kMostQueues && !make_room()) return nullptr;
   Queue& queue = queues_[std::string(name)];
-  queue.matcher.set_peers(peers_);
+  queue.matcher.set_peers(peers_, self_.set);
   return &queue;
 }
 
@@ -152,6 +152,7 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
   const Lock lock(mutex_);
   const Time now = clock_.now();
   self_ = self;
+  if (const auto listed = map.find(self.id)) self_.set = map.members[*listed].set;
   std::erase_if(last_letters_, [&](const auto& each) {
     return std::ranges::count(map.members, each.first, &Member::incarnation) == 0;
   });
@@ -182,7 +183,7 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
   const PartitionSet new_copies = copies_.adopt(map, heads_);
   // There may be many queues and many changes, but each queue is in few partitions.
   for (auto& [name, queue] : queues_) {
-    queue.matcher.set_peers(peers_);
+    queue.matcher.set_peers(peers_, self_.set);
     const Heads& heads = heads_;
     queue.assemblies.set_led([&](PartitionId id) { return heads.of(id).self; });
     for (const PartitionId partition : queue.backlog.partitions()) {
