@@ -13,4 +13,6 @@ The relay's path had just been cut to one reading of the clock for each turn, so
 | The log of slow calls through Python's `logging` | Calls end on the client's own threads and fibers, which would then need the GIL |
 | **One write to standard error** | Chosen. It is off by default, since a library should not write there unasked, and a take that waits is often healthy |
 
+The first version read the clock at the end of each sampled put, and the test that counts a put's readings failed: 6 for 5. A put now ends at the reading that a peer's reply has anyway.
+
 Only the chosen ones were built. A node does not time reads: by shared memory it never sees them.

@@ -59,8 +59,11 @@ void RequestTimer::stop(uint32_t id) {
   const auto request = running_.extract(id);
   if (!request) return;
   const auto [phase, since] = request.mapped();
-  if (since != turn_ || phase == Phase::kCopy || phase == Phase::kCount)
+  if (phase == Phase::kCopy || phase == Phase::kCount) {
+    times_.of(phase).add(times_.last_peer_reply() - since);
+  } else if (since != turn_) {
     times_.of(phase).add(clock_.now() - since);
+  }
 }
 
 void RequestTimer::end_turn(bool within_value) {

@@ -1,7 +1,8 @@
 // Where clients' puts and gets spend their time on a node.
 //
-// A phase begins at the reading of the clock that its connection's turn has anyway. Its end costs
-// one more only if the request had to wait, or is in the sample. Nothing here takes a lock.
+// A phase begins at the reading of the clock that its connection's turn has anyway. A write's ends
+// at that of its next copy's reply. Only a wait, or a sampled turn of lookups, costs one more.
+// Nothing here takes a lock.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -36,6 +37,12 @@ class PhaseTimes {
   Histogram<kBounds>& of(Phase phase) { return phases_[static_cast<size_t>(phase)].times; }
   // True for every request, until they come at over a thousand a second.
   bool sample(Phase phase, Time now);
+  // Most calls only read the line that all threads share.
+  void note_peer_reply(Time now) {
+    if (std::chrono::abs(now - last_peer_reply()) >= kBounds[0])
+      last_peer_reply_.store(now, std::memory_order_relaxed);
+  }
+  Time last_peer_reply() const { return last_peer_reply_.load(std::memory_order_relaxed); }
 
  private:
   struct Entry {
@@ -44,6 +51,7 @@ class PhaseTimes {
   };
 
   std::array<Entry, kNames.size()> phases_;
+  alignas(kCacheLine) std::atomic<Time> last_peer_reply_{0s};
 };
 
 // Times the requests of one client's connection, on its thread.

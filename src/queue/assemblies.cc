@@ -172,10 +172,10 @@ void Assemblies::drop_unfinished(uint64_t min_step) {
 }
 
 // What this node had decided ends with its time as head. Every copy sees a ttl end.
-void Assemblies::set_led(absl::FunctionRef<bool(PartitionId)> leads) {
+void Assemblies::set_led(const Heads& heads) {
   std::vector<AssemblyId> moved;
   for (const auto& [id, assembly] : all_) {
-    if (assembly.led != leads(id.partition)) moved.push_back(id);
+    if (assembly.led != heads.of(id.partition).self) moved.push_back(id);
   }
   for (const AssemblyId id : moved) {
     change(id, [](Assembly& assembly) {

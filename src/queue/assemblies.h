@@ -9,6 +9,7 @@
 
 #include <map>
 
+#include "queue/heads.h"
 #include "wire/queue_messages.h"
 
 namespace leasehold::queue {
@@ -68,7 +69,7 @@ class Assemblies {
   bool take_no_slot(AssemblyId id) { return std::exchange(all_.at(id).no_slot, false); }
   void note_receipt(AssemblyId id);
   void drop_unfinished(uint64_t min_step);
-  void set_led(absl::FunctionRef<bool(PartitionId)> leads);
+  void set_led(const Heads& heads);
 
   // Some of those that this node heads, and that have changed since they were last given.
   std::vector<AssemblyId> take_changed(size_t most);

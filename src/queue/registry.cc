@@ -184,8 +184,7 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
   // There may be many queues and many changes, but each queue is in few partitions.
   for (auto& [name, queue] : queues_) {
     queue.matcher.set_peers(peers_, self_.set);
-    const Heads& heads = heads_;
-    queue.assemblies.set_led([&](PartitionId id) { return heads.of(id).self; });
+    queue.assemblies.set_led(heads_);
     for (const PartitionId partition : queue.backlog.partitions()) {
       const auto change =
           std::ranges::lower_bound(changes, partition, {}, &Heads::Change::partition);
