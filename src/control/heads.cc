@@ -31,8 +31,8 @@ class ChainOrder {
         const MemberIndex member = partition.chain[i].member;
         members_[member].heads += i == 0 ? 1 : 0;
         members_[member].fair_heads += 1.0 / map.copies;
+        if (mates_in(map, partition.chain, member) + 1 == map.copies) depth[member] += i;
         if (!on_set) continue;
-        depth[member] += i;
         ++members_[member].held_in_set;
         members_[member].heads_in_set += i == 0 ? 1 : 0;
       }

@@ -33,7 +33,7 @@ Program::Program(Fleet& fleet, int host, Wiretap& wiretap, Duration timeout, boo
                         .secret = std::string(kSecret),
                         .name = "simulated"};
   options.interrupted = [this] { return world_.below(1000) < interrupt_permille_; };
-  inside_.reset(new Inside{*Client::open(seeds_of(fleet), options)});
+  inside_.reset(new Inside{*Client::open(seeds_of(fleet), options), rpc::Executor()});
 }
 
 // After a broken promise the client is in the middle of its calls, and is leaked.
