@@ -73,7 +73,7 @@ Tests of speed on one machine could not show it, since loopback has no links to 
 | **Each tail heads four partitions** | 6,400 | 1.00 |
 
 With 24 hosts those cores are a limit too: 10,400, 6,600 and 12,000, with 1.46, 1.88 and 1.40 crossings. Beside compilers, they gave 7,700, 1,200, and 2,900 to 6,000.
-One such run of the last design ended with "wrong or failed answers", and its report was not kept. Five others had none.
+One such run of the last design ended with "wrong or failed answers", and its report was not kept. Four others had none.
 
 Only that design was built. The other figures are arithmetic, for a batch of 64 independent keys.
 

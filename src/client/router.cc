@@ -92,7 +92,6 @@ std::vector<Routes::Duties> duties_in(const Routes& routes) {
   std::vector<Routes::Duties> duties(routes.map.members.size());
   for (const Routes::Way& way : routes.ways) {
     if (way.head != Routes::Way::kNone) ++duties[way.head].heads;
-    if (way.tail != Routes::Way::kNone) ++duties[way.tail].tails;
   }
   return duties;
 }

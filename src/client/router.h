@@ -31,7 +31,6 @@ struct Routes {
   // How many ways a member is the head of, and the tail of.
   struct Duties {
     int heads = 0;
-    int tails = 0;
   };
 
   PartitionMap map;  // Without its partitions.
