@@ -72,3 +72,6 @@ Only a count that can be withdrawn would end that. It needs a replicated reserva
 A probe of the chain before a blocking count was rejected: it passes the test, but leaves a window as wide as the one that it closes.
 
 `with lease:` and a dropped lease cannot await, so they block. `async with lease:` is new. `a_count_blocks_the_event_loop` is back: only another task wakes the paused node, and the value may not come before that.
+
+The first form of this lost reads on Python 3.10. After the count it jumped over the late wait, and 3.10 runs signal handlers at a jump. `py310_ctrl_c_as_aio_call_returns_loses_read` lost 89 of 241 interrupted calls.
+The usual case now falls through to its `return`, and three runs lost none of 82.

@@ -87,8 +87,9 @@ async def result_of(call: _PendingCall, *, waiting: bool) -> Any:
         waker.calls -= 1
     late = _LateCounts()
     result = call.finish(late)
-    if late.any:
-        await until_counted(late)
+    if not late.any:  # No jump may follow the count: Python 3.10 runs signal handlers at one.
+        return result
+    await until_counted(late)
     return result
 
 

@@ -97,8 +97,9 @@ async def _in_worker(
             await _pending.until_counted(late)
         raise errors.pop()
     result = scope.finish(results, late)
-    if late.any:
-        await _pending.until_counted(late)
+    if not late.any:  # No jump may follow the count: Python 3.10 runs signal handlers at one.
+        return result
+    await _pending.until_counted(late)
     return result
 
 
