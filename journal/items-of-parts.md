@@ -52,3 +52,5 @@ Each figure is their bytes a second as a share of that of whole items of a part'
 | 4 KiB | 81%, 105% | 63%, 83% |
 | 64 KiB | 98%, 107% | 98%, 98% |
 | 1 MiB | 98%, 85% | 103%, 93% |
+
+A later run on three cores of an AMD EPYC, before the third reader's fixes, gave 86% to 112% at 4 KiB, and 83% to 93% at 27 KB.

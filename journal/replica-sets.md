@@ -75,6 +75,8 @@ Tests of speed on one machine could not show it, since loopback has no links to 
 With 24 hosts those cores are a limit too: 10,400, 6,600 and 12,000, with 1.46, 1.88 and 1.40 crossings. Beside compilers, they gave 7,700, 1,200, and 2,900 to 6,000.
 One such run of the last design ended with "wrong or failed answers", and its report was not kept. Four others had none.
 
+Keyed `relay` on the 8 hosts hardly changed: from 2,430 a second to 2,390, and in groups from 1,470 to 1,550. Its cost in CPU was not measured, and the two builds also differ in other commits.
+
 Only that design was built. The other figures are arithmetic, for a batch of 64 independent keys.
 
 | Option | Verdict |

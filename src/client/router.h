@@ -28,7 +28,7 @@ struct Routes {
     uint16_t copies = 0;
   };
 
-  // How many ways a member is the head of, and the tail of.
+  // How many ways a member is the head of.
   struct Duties {
     int heads = 0;
   };
