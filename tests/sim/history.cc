@@ -216,6 +216,15 @@ class KeyCheck {
     }
   }
 
+  // A chain goes on in its old term until it hears of the operator's choice.
+  bool reads_a_later_put(const Step& get, const Reversion& reversion) const {
+    if (reversion.survivors.upper_bound(get.version) != reversion.survivors.end()) return false;
+    return std::ranges::any_of(key_.calls, [&](const Call& put) {
+      const Time last_open = put.answer == Answer::kYes ? put.ended : put.began;
+      return put.kind == Kind::kPut && put.value == get.value && last_open > reversion.at;
+    });
+  }
+
   // It counts as a put of whichever earlier value is read last before the `next` one. It must not
   // undo a write that began after it, or that was waiting for it.
   void allow_reversion(const Reversion& reversion, Time next) {
@@ -231,7 +240,7 @@ class KeyCheck {
       if (step.kind == Kind::kGet && step.began > time && step.version != 0 &&
           step.version < reversion.first_after) {
         LH_PROBE("sim.read_after_recover");
-        if (!reversion.survivors.contains(step.version))
+        if (!reversion.survivors.contains(step.version) && !reads_a_later_put(step, reversion))
           world_.violate("recover: {} lost the newest version that remained: {}", name_,
                          step.text());
       }

@@ -54,5 +54,23 @@ TEST(History, AfterRecoverTheNewestVersionThatIsLeftWins) {
   }
 }
 
+TEST(History, AChainMayWriteInItsOldTermAfterRecover) {
+  const auto verdict = [](Time put_at, Version survivor) {
+    History history;
+    KeyHistory& key = history.keys["k"];
+    key.calls = {{Call::Kind::kPut, Call::Answer::kYes, put_at, put_at + 2s, 7, 20},
+                 {Call::Kind::kGet, Call::Answer::kYes, 9s, 10s, 7, 20}};
+    key.losses = {5s};
+    key.reversions = {{5s, 30, {survivor}}};
+    World world(1, false);
+    check(history, world);
+    return world.violation().substr(0, 7);
+  };
+  EXPECT_EQ(verdict(6s, 10), "");
+  EXPECT_EQ(verdict(4s, 10), "");
+  EXPECT_EQ(verdict(2s, 10), "recover");
+  EXPECT_EQ(verdict(6s, 25), "recover");
+}
+
 }  // namespace
 }  // namespace leasehold::sim
