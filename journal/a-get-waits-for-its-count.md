@@ -75,3 +75,18 @@ A probe of the chain before a blocking count was rejected: it passes the test, b
 
 The first form of this lost reads on Python 3.10. After the count it jumped over the late wait, and 3.10 runs signal handlers at a jump. `py310_ctrl_c_as_aio_call_returns_loses_read` lost 89 of 241 interrupted calls.
 The usual case now falls through to its `return`, and three runs lost none of 82.
+
+## And it is held again
+
+The section above is undone, in the commit "Hold the event loop for a count again, since a cancellation dropped the value". Its loss was wider than it says: asyncio itself cancels tasks and never looks at their results.
+With a node paused for 1 s between a read and its count, on Python 3.11:
+
+| The program | With the loop free | With it held |
+|---|---|---|
+| `wait_for(get)` or `timeout` ends, or Ctrl-C meets a plain `await` under `asyncio.run` | Has the value | Has the value |
+| A task that is in `wait_for(get)` is cancelled, or an outer `wait_for` ends | **Lost** | Has the value |
+| `wait([task], timeout)`, then `task.cancel()` | **Lost** | Has the value |
+| `wait_for(gather(get))` ends | **Lost** | Has the value |
+| Ctrl-C meets `wait_for(get)`, or `run_until_complete` | **Lost** | Has the value |
+
+A fault may cost time but not a value. `cancel_during_a_count_drops_the_value` checks that, and `a_count_blocks_the_event_loop` is an open bug. `async with lease:` has gone with the wait that it was for.

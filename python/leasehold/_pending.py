@@ -2,15 +2,12 @@
 
 import asyncio
 import contextlib
-import sys
 import weakref
 from typing import Any
 
-from leasehold import _workers
-from leasehold._native import Lease, _CallScope, _LateCounts, _Mailbox, _PendingCall
+from leasehold._native import _CallScope, _Mailbox, _PendingCall
 
 POLL_SECONDS = 0.002
-_COUNT_POLL_SECONDS = 0.01
 
 
 class Wait(asyncio.Future[None]):
@@ -85,45 +82,4 @@ async def result_of(call: _PendingCall, *, waiting: bool) -> Any:
         raise
     finally:
         waker.calls -= 1
-    late = _LateCounts()
-    result = call.finish(late)
-    if not late.any:  # No jump may follow the count: Python 3.10 runs signal handlers at one.
-        return result
-    await until_counted(late)
-    return result
-
-
-async def until_counted(late: _LateCounts) -> None:
-    """A count cannot be taken back, so a cancellation is put off until the task's next await."""
-    loop = asyncio.get_running_loop()
-    job = _workers.Job(late.wait, lambda: None)
-    _workers.submit(job, waiting=True)
-    put_off = None
-    while not job.ended:
-        try:
-            await asyncio.sleep(_COUNT_POLL_SECONDS)
-        except asyncio.CancelledError as error:
-            put_off = error.args
-    if put_off is not None and (task := asyncio.current_task()):
-        loop.call_soon(_cancel_again, task, put_off)
-
-
-def _cancel_again(task: "asyncio.Task[Any]", message: tuple[Any, ...]) -> None:
-    if sys.version_info >= (3, 11):
-        if not task.cancelling():  # It came from a timeout() that has since ended.
-            return
-        task.uncancel()
-    task.cancel(*message)
-
-
-async def enter(lease: Lease) -> Lease:
-    return lease.__enter__()
-
-
-async def leave(lease: Lease, *raised: object) -> None:
-    late = _LateCounts()
-    try:
-        late.gather(lambda: lease.__exit__(*raised))
-    finally:
-        if late.any:
-            await until_counted(late)
+    return call.finish()

@@ -14,7 +14,7 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from leasehold import _pending, _torch_state, _workers
 from leasehold._aio_queue import AsyncBatch, AsyncQueue
-from leasehold._native import Client, _CallScope, _LateCounts
+from leasehold._native import Client, _CallScope
 
 __all__ = ["AsyncBatch", "AsyncClient", "AsyncQueue", "call", "consume"]
 
@@ -90,17 +90,10 @@ async def _in_worker(
         scope.cancel()
         job.withdraw()
         raise
-    late = _LateCounts()
     if errors:
-        scope.fail(late)
-        if late.any:
-            await _pending.until_counted(late)
+        scope.fail()
         raise errors.pop()
-    result = scope.finish(results, late)
-    if not late.any:  # No jump may follow the count: Python 3.10 runs signal handlers at one.
-        return result
-    await _pending.until_counted(late)
-    return result
+    return scope.finish(results)
 
 
 def _run_with(settings: list[_torch_state.Setting], function: Callable[[], _T]) -> _T:

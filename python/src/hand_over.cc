@@ -39,18 +39,18 @@ nb::object run_in(CallScope& scope, nb::handle function) {
 }
 
 // It takes the result out of its list itself, so that no instruction lies between the two steps.
-nb::object finish_scope(CallScope& scope, const nb::list& results, nb::handle late) {
+nb::object finish_scope(CallScope& scope, const nb::list& results) {
   nb::object result = results.attr("pop")();
   raise_if_stopped(scope.as_inner_call());
-  hand_over(scope.take_reads(), late);
+  hand_over(scope.take_reads());
   return result;
 }
 
 // The function has had the values, as if it had raised outside aio.call.
-void fail_scope(CallScope& scope, nb::handle late) {
+void fail_scope(CallScope& scope) {
   HeldReads reads = scope.take_reads();
   raise_if_stopped(scope.as_inner_call());
-  if (!scope.has_refused()) count_or_hold(std::move(reads), late);
+  if (!scope.has_refused()) count_or_hold(std::move(reads));
 }
 
 // A function in Python that only describes a get_many(), as a functools.partial. The get is made
@@ -76,18 +76,15 @@ nb::object make_getter(nb::handle function, bool alone) {
 
 CallScope* current_scope() { return worker_scope; }
 
-void hand_over(HeldReads reads, nb::handle late) {
+void hand_over(HeldReads reads) {
   if (reads.empty()) return;
-  if (worker_scope != nullptr) return worker_scope->hold(std::move(reads));
-  reads.leave_late_counts_with(late);
-  count_on_return(std::move(reads));
+  worker_scope != nullptr ? worker_scope->hold(std::move(reads))
+                          : count_on_return(std::move(reads));
 }
 
-void count_or_hold(HeldReads reads, nb::handle late) {
-  if (reads.empty()) return;
-  if (worker_scope != nullptr) return worker_scope->hold(std::move(reads));
-  reads.leave_late_counts_with(late);
-  reads.count();
+void count_or_hold(HeldReads reads) {
+  if (!reads.empty())
+    worker_scope != nullptr ? worker_scope->hold(std::move(reads)) : reads.count();
 }
 
 void begin_call() {
@@ -135,17 +132,6 @@ void bind_hand_over(nb::module_& module) {
       .def(nb::init<>())
       .def("__enter__", [](Block& self) { self.steps.emplace(); })
       .def("__exit__", [](Block& self, const nb::args& /*raised*/) { self.steps.reset(); });
-  // `any` is no call, after which the interpreter might run a signal handler.
-  nb::class_<client::LateCounts>(module, "_LateCounts")
-      .def(nb::init<>())
-      .def_prop_ro("any",
-                   [](const client::LateCounts& self) {
-                     count_arrived_reads();
-                     return !self.empty();
-                   })
-      .def("gather",
-           [](client::LateCounts& self, nb::handle work) { self.gather([&] { call_back(work); }); })
-      .def("wait", &client::LateCounts::await);
   nb::class_<CallScope>(module, "_CallScope")
       .def(nb::init<bool>())
       .def("begin",

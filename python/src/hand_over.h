@@ -9,11 +9,10 @@ namespace leasehold::python {
 CallScope* current_scope();
 
 // The last step of a call that returns values. It raises instead if Ctrl-C or a cancellation has
-// come, and otherwise has the reads counted as soon as the values have arrived. A coroutine gives
-// a _LateCounts, which it must then await.
-void hand_over(HeldReads reads, nanobind::handle late = {});
+// come, and otherwise has the reads counted as soon as the values have arrived.
+void hand_over(HeldReads reads);
 // For values that have arrived already.
-void count_or_hold(HeldReads reads, nanobind::handle late = {});
+void count_or_hold(HeldReads reads);
 
 // The first step of a call, so that it sees the effect of this thread's earlier reads. It raises
 // if a cancellation has come.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "client/internals.h"
-#include "client/own_reads.h"
 #include "lease.h"
 
 namespace leasehold::python {
@@ -63,11 +62,6 @@ bool HeldReads::are_all_under(
 }
 
 void HeldReads::count() {
-  if (!late_) return end_reads();
-  nb::inst_ptr<client::LateCounts>(late_)->gather([&] { end_reads(); });
-}
-
-void HeldReads::end_reads() {
   if (client_ && !leases_.empty()) client_->release_many(leases_);
   leases_.clear();
   keys_.clear();

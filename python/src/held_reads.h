@@ -29,16 +29,11 @@ class HeldReads {
 
   bool empty() const;
   bool are_all_under(absl::FunctionRef<bool(const std::string&, const Lease&)> is_known) const;
-  // Those of its counts that a fault holds up are then left with that client::LateCounts.
-  void leave_late_counts_with(nanobind::handle late) { late_ = nanobind::borrow(late); }
   void count();
 
  private:
   struct Under;
 
-  void end_reads();
-
-  nanobind::object late_;
   std::optional<Client> client_;
   std::vector<Lease> leases_;
   std::vector<std::string> keys_;  // Of those.

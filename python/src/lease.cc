@@ -67,8 +67,6 @@ double remaining(PyLease& self) {
   return std::chrono::duration<double>(self.lease().remaining()).count();
 }
 
-nb::module_ pending() { return nb::module_::import_("leasehold._pending"); }
-
 std::string describe(PyLease& self) {
   return fmt::format("<leasehold.Lease on {} bytes at {}, {:.1f} s left>", self.lease().size(),
                      self.lease().node(), remaining(self));
@@ -146,11 +144,7 @@ void bind_lease(nb::module_& module) {
              self.enter();
              return nb::find(self);
            })
-      .def("__exit__", [](PyLease& self, const nb::args& raised) { self.leave(raised[0]); })
-      .def("__aenter__", [](nb::handle self) { return pending().attr("enter")(self); })
-      .def("__aexit__", [](nb::handle self, const nb::args& raised) {
-        return pending().attr("leave")(self, *raised);
-      });
+      .def("__exit__", [](PyLease& self, const nb::args& raised) { self.leave(raised[0]); });
 }
 
 }  // namespace leasehold::python

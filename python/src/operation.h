@@ -29,12 +29,12 @@ Discarded discarded_by(const Op& op) {
 // Handing over comes last, even after the operation's end, so that little can come between it and
 // the caller.
 template <typename Op>
-nb::object finish(std::optional<Op>& op, nb::handle late = {}) {
+nb::object finish(std::optional<Op>& op) {
   nb::object result = op->finish();
   if constexpr (requires { op->held_reads(); }) {
     HeldReads reads = op->held_reads();
     op.reset();
-    hand_over(std::move(reads), late);
+    hand_over(std::move(reads));
   }
   return result;
 }
@@ -56,7 +56,7 @@ std::unique_ptr<PendingCall> prepare(PyClient& self, StrictIfNumber<Args>... arg
   struct Steps final : PendingCall::Steps {
     explicit Steps(Args... arguments) : op(std::in_place, arguments...) {}
     void run(const Client& client, WithGil with_gil) override { op->run(client, with_gil); }
-    nb::object finish(nb::handle late) override { return python::finish(op, late); }
+    nb::object finish() override { return python::finish(op); }
     std::optional<Op> op;
   };
   auto steps = std::make_unique<Steps>(arguments...);

@@ -144,12 +144,12 @@ void PendingCall::cancel() {
   task_->interrupt();
 }
 
-nb::object PendingCall::finish(nb::handle late) {
+nb::object PendingCall::finish() {
   const std::unique_ptr<Steps> steps = std::move(steps_);
   if (as_inner_call_.stopped() || raised_) belief_.restore();
   raise_if_stopped(as_inner_call_);
   if (raised_) std::rethrow_exception(std::exchange(raised_, nullptr));
-  return steps->finish(late);
+  return steps->finish();
 }
 
 void PendingCall::discard() {

@@ -43,7 +43,7 @@ class PendingCall {
    public:
     virtual ~Steps() = default;
     virtual void run(const Client& client, WithGil with_gil) = 0;
-    virtual nanobind::object finish(nanobind::handle late) = 0;
+    virtual nanobind::object finish() = 0;
   };
 
   PendingCall(std::shared_ptr<Engine> engine, std::unique_ptr<Steps> steps)
@@ -60,7 +60,7 @@ class PendingCall {
   bool poll_briefly();
   void cancel();
   // Once the task has ended, one of these lets go of the arguments.
-  nanobind::object finish(nanobind::handle late);
+  nanobind::object finish();
   void discard();
 
  private:

@@ -32,9 +32,7 @@ std::optional<Counts::Ticket> Counts::add(rpc::Endpoint& granter, Time granted_a
 }
 
 void Counts::forget(Ticket ticket, uint64_t hash) {
-  const auto gone = entries_.extract(ticket);
-  in_outage_ -= gone.mapped().met_outage ? 1 : 0;
-  if (gone.mapped().is_late) --late_by_granter_[gone.mapped().granter];
+  in_outage_ -= entries_.extract(ticket).mapped().met_outage ? 1 : 0;
   if (const auto same = per_hash_.find(hash); --same->second == 0) per_hash_.erase(same);
   size_.store(entries_.size(), std::memory_order_relaxed);
   if (!entries_.empty() || entries_.capacity() <= kUsualCapacity) return;
@@ -106,30 +104,6 @@ bool Counts::predate_outage(const Tickets& tickets) const {
     if (found != entries_.end() && found->second.granted_at >= outage_at_) return false;
   }
   return true;
-}
-
-bool Counts::note_late(const Tickets& tickets) {
-  if (empty()) return false;
-  bool any = false;
-  const Lock lock(mutex_);
-  for (const Ticket ticket : tickets) {
-    const auto found = entries_.find(ticket);
-    if (found == entries_.end()) continue;
-    any = true;
-    if (!std::exchange(found->second.is_late, true)) ++late_by_granter_[found->second.granter];
-  }
-  return any;
-}
-
-bool Counts::follow_a_late_one(const Tickets& tickets) const {
-  const Lock lock(mutex_);
-  for (const Ticket ticket : tickets) {
-    const auto found = entries_.find(ticket);
-    if (found == entries_.end()) continue;
-    const auto late = late_by_granter_.find(found->second.granter);
-    if (late != late_by_granter_.end() && late->second > 0) return true;
-  }
-  return false;
 }
 
 void Counts::emit(Ticket ticket, const rpc::Endpoint& node, uint32_t id, std::string& out,

@@ -37,10 +37,6 @@ class Counts {
   void note_outage(const Tickets& tickets, Time now);
   // Whether all their leases are from before such a wait, whose counts are still here.
   bool predate_outage(const Tickets& tickets) const;
-  // For those that have been waited for a moment. Says whether any is still here.
-  bool note_late(const Tickets& tickets);
-  // Whether one of them has the granter of a count that is late.
-  bool follow_a_late_one(const Tickets& tickets) const;
 
   // Appends an attempt for `node` to `out`, or a no-op if the count has just been acknowledged. If
   // the granter is being passed over, it is left a release.
@@ -59,7 +55,6 @@ class Counts {
     bool wants_heard = false;
     bool is_due = false;  // Nobody is sending it.
     bool met_outage = false;
-    bool is_late = false;
     uint32_t unrefused = 0;  // Attempts.
     Time stale_since = kNever;
     bool granter_was_told = false;
@@ -70,7 +65,6 @@ class Counts {
   mutable Mutex mutex_;
   absl::flat_hash_map<Ticket, Entry> entries_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_map<uint64_t, uint32_t> per_hash_ ABSL_GUARDED_BY(mutex_);
-  absl::flat_hash_map<const rpc::Endpoint*, uint32_t> late_by_granter_ ABSL_GUARDED_BY(mutex_);
   size_t in_outage_ ABSL_GUARDED_BY(mutex_) = 0;
   Time outage_at_ ABSL_GUARDED_BY(mutex_){0};
   Ticket last_ticket_ ABSL_GUARDED_BY(mutex_) = 0;

@@ -13,9 +13,7 @@ constexpr Duration kOutlastsACork = 2s;  // A claim must come while its lease is
 // A granter that is no longer the head is left a release.
 void await_counts_of(Core& core, std::span<Holding* const> holdings,
                      const Counts::Tickets& counts) {
-  const auto own =
-      std::ranges::find(holdings, &core, [](Holding* each) { return each->owner.get(); });
-  await_counts(core, counts, own != holdings.end() ? (*own)->owner : nullptr);
+  await_counts(core, counts);
   const auto is_owed = [](const Holding* each) { return each->endpoint.releases.has_unsent(); };
   if (!core.inherited() && std::ranges::any_of(holdings, is_owed)) core.janitor.wake();
 }

@@ -1,7 +1,5 @@
 #include "client/own_reads.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <bitset>
 
 #include "base/error.h"
@@ -14,11 +12,6 @@ namespace {
 constexpr Duration kLongestClose = 10s;  // It outlasts a failover or a restart.
 // Otherwise each of a thousand leases that are dropped in turn would wait for the same dead node.
 constexpr Duration kTryInOutage = 100ms;
-// A healthy chain answers within these, so only a fault makes a count late.
-constexpr Duration kMoment = 100ms;
-constexpr Duration kMomentForEach = 50us;
-
-thread_local LateCounts* gatherer = nullptr;
 
 // One attempt at each count, but for those of a partition that has just refused one.
 class Attempts final : public Conversation {
@@ -83,34 +76,11 @@ void deliver_new_counts(Core& core, const Counts::Tickets& tickets) {
     core.counts.note_outage(tickets, boot_time());
 }
 
-// Otherwise each of a thousand tasks would spend its moment on the same dead node.
-void deliver_at_once(Core& core, const Counts::Tickets& tickets) {
-  Call call = Call::in_background(core, kMoment + kMomentForEach * tickets.size());
-  if (!core.counts.follow_a_late_one(tickets)) (void)deliver_counts(call, tickets);
-}
-
 }  // namespace
 
-void LateCounts::gather(absl::FunctionRef<void()> work) {
-  const absl::Cleanup leave = [outer = std::exchange(gatherer, this)] { gatherer = outer; };
-  work();
-}
-
-void LateCounts::add(std::shared_ptr<Core> core, Counts::Tickets tickets) {
-  owed_.emplace_back(std::move(core), std::move(tickets));
-}
-
-void LateCounts::await() {
-  for (const auto& [core, tickets] : std::exchange(owed_, {})) await_counts(*core, tickets);
-}
-
-void await_counts(Core& core, const Counts::Tickets& tickets, const std::shared_ptr<Core>& owner) {
+void await_counts(Core& core, const Counts::Tickets& tickets) {
   if (tickets.empty()) return;
-  LateCounts* const late = owner.get() == &core ? gatherer : nullptr;
-  around_awaiting_counts(
-      [&] { (late != nullptr ? deliver_at_once : deliver_new_counts)(core, tickets); });
-  if (late != nullptr && !core.inherited() && core.counts.note_late(tickets))
-    late->add(owner, tickets);
+  around_awaiting_counts([&] { deliver_new_counts(core, tickets); });
   if (core.inherited() || core.counts.empty()) return;
   core.counts.put_back(tickets);
   core.janitor.look_later();

@@ -2,31 +2,15 @@
 //
 // Invariant: whatever makes a read count returns only once the count is acknowledged, on any thread
 // and whatever interrupts it. Only an outage that outlasts the client's timeout ends the wait. The
-// janitor then goes on sending the count, as does any later call that touches the key. An event
-// loop may take the rest of the wait upon itself, as LateCounts.
+// janitor then goes on sending the count, as does any later call that touches the key.
 #pragma once
 
 #include "client/call.h"
 
 namespace leasehold::client {
 
-// The counts that a thread has waited for only a moment. Their values may go to no caller before
-// some thread has made the rest of the wait.
-class LateCounts {
- public:
-  // Takes those that `work` leaves on this thread.
-  void gather(absl::FunctionRef<void()> work);
-  void add(std::shared_ptr<Core> core, Counts::Tickets tickets);
-  bool empty() const { return owed_.empty(); }
-  void await();
-
- private:
-  std::vector<std::pair<std::shared_ptr<Core>, Counts::Tickets>> owed_;
-};
-
-// For counts that have just been added. They can be left late only with an `owner` of the core.
-void await_counts(Core& core, const Counts::Tickets& tickets,
-                  const std::shared_ptr<Core>& owner = nullptr);
+// For counts that have just been added.
+void await_counts(Core& core, const Counts::Tickets& tickets);
 // That may be called from any destructor. A binding sets this once, to let go of its interpreter.
 inline void (*around_awaiting_counts)(absl::FunctionRef<void()>) =
     [](absl::FunctionRef<void()> wait) { wait(); };

@@ -4,6 +4,8 @@ read, and with a cancellation, which must neither drop the value nor be lost. --
 nothing.
 """
 
+# marks: open
+
 import asyncio
 import os
 import signal
@@ -44,7 +46,7 @@ async def failing_call():
 
 
 async def lease():
-    async with await c.lease("key") as held:
+    with await c.lease("key") as held:
         value = pause(await aio.call(held.read))
     got.append(value)
 
