@@ -171,6 +171,28 @@ def test_a_put_that_cannot_fit_evicts_nothing(c):
     assert c.jobs()["small/"]["used_bytes"] == len(VALUE)
 
 
+@pytest.mark.parametrize("wait", [0, 0.1])
+def test_a_put_that_one_copy_refuses_evicts_on_no_other(c, wait):
+    c.create_job("j/", limit=24 * MIB)
+    share = min(part["share_bytes"] for part in parts(c, "j/"))
+    c.put("j/kept", bytes(share // 2), keep=True)
+    flood(c, "j/", mib=8)
+    evictions = total(c, "evictions")
+    for n in range(12):
+        with pytest.raises(leasehold.Full, match="job 'j/'"):
+            c.put(f"j/large{n}", bytes(share - MIB), wait=wait)
+    assert total(c, "evictions") == evictions
+
+
+def test_a_put_of_most_of_a_share_waits_at_each_copy_in_turn(c):
+    c.create_job("j/", limit=24 * MIB)
+    share = min(part["share_bytes"] for part in parts(c, "j/"))
+    for turn in range(4):
+        for n in range(3):
+            c.put(f"j/kept{turn}{n}", bytes(2 * MIB), keep=True, ttl=0.2 + 0.8 * n)
+        assert c.put(f"j/large{turn}", bytes(share - MIB), wait=8)
+
+
 def test_older_objects_count_and_a_lower_limit_evicts_only_plain_ones(c):
     c.put_many({f"late/kept/{n}": VALUE for n in range(64)}, keep=True)
     flood(c, "late/plain/", 4)

@@ -100,6 +100,11 @@ void JobLimits::reserve(store::Evictor& evictor, const JobRecord& job, store::Ac
     request.charge = charge_of(asked.id);
     if (request.charge && (!*request.charge || request.charge->bytes() != request.cost))
       request.charge.reset();
+    if (request.charge && request.charge->is_promise() && !asked.only_ask) {
+      store::Charge& charge = *request.charge;
+      charge = replica_.store().redeem(account, std::move(charge), kVictimsInALine);
+      if (!charge) request.charge.reset();
+    }
     queued = !request.charge && resume(account, request);
     if (!queued && !request.charge && !try_to_charge(request, account, false) && could_wait &&
         (asked.only_ask ? asked.held_up > 0s : only_copy) && account.waiting < kLongestLine) {
@@ -127,8 +132,11 @@ auto JobLimits::charge_of(uint64_t id) -> SharedCharge {
 }
 
 bool JobLimits::try_to_charge(Request& request, store::Account& account, bool is_first) {
-  store::Charge charge = replica_.store().charge(
-      account, request.cost, is_first ? 0 : account.claimed.load(), kVictimsInALine);
+  const uint64_t spare = is_first ? 0 : account.claimed.load();
+  store::Charge charge =
+      request.asked.only_ask
+          ? store::Store::promise(account, request.cost, spare)
+          : replica_.store().charge(account, request.cost, spare, kVictimsInALine);
   if (!charge) return false;
   charges_[request.asked.id] = request.charge = std::make_shared<store::Charge>(std::move(charge));
   return true;

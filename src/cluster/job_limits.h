@@ -3,6 +3,7 @@
 //
 // Invariant: room that a job's put has, or waits for in the RoomQueue, is charged to the job. Puts
 // that wait for their job's share have a line of their own, so they claim nothing from other jobs.
+// A question gets only a promise, so a put that another copy refuses has evicted nothing here.
 #pragma once
 
 #include "cluster/jobs.h"

@@ -1,7 +1,8 @@
 // What one job holds of a node.
 //
 // Invariant: `used` is the cost of every object that the shards count as the job's, plus that of
-// every Charge. The parts say where the objects are, and each is written under its shard's lock.
+// every Charge that is not a promise. The parts say where the objects are, and each is written
+// under its shard's lock.
 #pragma once
 
 #include <array>
@@ -34,7 +35,7 @@ struct Account {
   // How much of the share a put could have, by evicting.
   uint64_t open() const {
     const uint64_t room = share + sum(&Part::evictable);
-    return room - std::min<uint64_t>(room, used);
+    return room - std::min<uint64_t>(room, used + promised);
   }
   void note_room() const {
     if (waiting.load(std::memory_order_relaxed) > 0) stirred = true;
@@ -47,8 +48,9 @@ struct Account {
   const uint16_t number;       // From 1.
   std::atomic<bool>& stirred;  // Some put that waits for its job may now fit.
   std::atomic<uint64_t> share{0};
-  std::atomic<uint64_t> waiting{0};  // Puts.
-  std::atomic<uint64_t> claimed{0};  // What later puts must leave for the first of those.
+  std::atomic<uint64_t> waiting{0};   // Puts.
+  std::atomic<uint64_t> claimed{0};   // What later puts must leave for the first of those.
+  std::atomic<uint64_t> promised{0};  // Other puts must leave this too. Nothing is evicted for it.
   std::atomic<bool> overcommitted{false};
   alignas(kCacheLine) std::atomic<uint64_t> used{0};
   std::atomic<uint64_t> refusals{0};
@@ -62,21 +64,34 @@ class Charge {
   // They must have been added to `used`.
   Charge(Account& account, uint64_t bytes) : account_(&account), bytes_(bytes) {}
   Charge(Charge&& other) noexcept
-      : account_(std::exchange(other.account_, nullptr)), bytes_(other.bytes_) {}
+      : account_(std::exchange(other.account_, nullptr)),
+        bytes_(other.bytes_),
+        is_promise_(other.is_promise_) {}
   Charge& operator=(Charge&& other) noexcept {
     std::swap(account_, other.account_);
     std::swap(bytes_, other.bytes_);
+    std::swap(is_promise_, other.is_promise_);
     return *this;
   }
   ~Charge() {
-    if (account_ != nullptr) account_->give_back(bytes_);
+    if (account_ == nullptr) return;
+    (is_promise_ ? account_->promised : account_->used) -= bytes_;
+    account_->note_room();
+  }
+
+  static Charge promise(Account& account, uint64_t bytes) {
+    account.promised += bytes;
+    Charge made(account, bytes);
+    made.is_promise_ = true;
+    return made;
   }
 
   explicit operator bool() const { return account_ != nullptr; }
   uint64_t bytes() const { return bytes_; }
+  bool is_promise() const { return is_promise_; }
   // Adds to an account for good, out of this charge if it was made for that.
   void pay(Account& account, uint64_t bytes) {
-    if (account_ != &account || bytes_ != bytes) {
+    if (account_ != &account || bytes_ != bytes || is_promise_) {
       account.used += bytes;
     } else {
       account_ = nullptr;
@@ -86,6 +101,7 @@ class Charge {
  private:
   Account* account_ = nullptr;
   uint64_t bytes_ = 0;
+  bool is_promise_ = false;
 };
 
 }  // namespace leasehold::store

@@ -70,11 +70,15 @@ class Store {
   void expire();
   void keep_room_for_pages();  // See Table.
 
-  // These three lock shards. The first gives each owner its account, and has one caller at a time.
+  // These may lock shards. The first gives each owner its account, and has one caller at a time.
   void set_owners(Owners& owners);
   // Takes so much of a job's share, if `spare` more could be had too. It evicts the job's own
   // objects as needed, and none if it cannot fit.
   Charge charge(Account& account, uint64_t cost, uint64_t spare, uint64_t most_victims);
+  // The same for a put that another copy may yet refuse. It evicts nothing until it is redeemed.
+  static Charge promise(Account& account, uint64_t cost, uint64_t spare);
+  // Gives none if readers have leased its victims meanwhile.
+  Charge redeem(Account& account, Charge promise, uint64_t most_victims);
   // Evicts what a job holds beyond its share, up to those bounds. False if it runs out of victims.
   bool trim(Account& account, uint64_t most_bytes, uint64_t most_victims);
   // Whether expire() has yet to find the owners of some objects that are older than those.

@@ -21,6 +21,12 @@ bool can_evict(const Account& account, uint64_t bytes) {
   return false;
 }
 
+bool could_hold(const Account& account, uint64_t bytes) {
+  const uint64_t share = account.share;
+  const uint64_t wanted = bytes + account.promised;
+  return wanted <= share || can_evict(account, wanted - share);
+}
+
 uint64_t excess_of(const Account& account) {
   const uint64_t share = account.share;
   return std::max<uint64_t>(account.used, share) - share;
@@ -66,9 +72,7 @@ void Shard::find_owner(Object object, Charge charge) {
 Charge Store::charge(Account& account, uint64_t cost, uint64_t spare, uint64_t most_victims) {
   uint64_t used = account.used;
   for (int races = 0;;) {
-    const uint64_t share = account.share;
-    const uint64_t wanted = used + cost + spare;
-    if (wanted <= share || can_evict(account, wanted - share)) {
+    if (could_hold(account, used + cost + spare)) {
       if (account.used.compare_exchange_weak(used, used + cost)) break;
       continue;
     }
@@ -78,6 +82,24 @@ Charge Store::charge(Account& account, uint64_t cost, uint64_t spare, uint64_t m
   Charge charge(account, cost);
   // Readers may have leased its victims meanwhile.
   if (!trim(account, cost, most_victims)) return {};
+  return charge;
+}
+
+Charge Store::promise(Account& account, uint64_t cost, uint64_t spare) {
+  for (int races = 0; races < kMostRaces; ++races) {
+    const uint64_t used = account.used;
+    if (could_hold(account, used + cost + spare)) return Charge::promise(account, cost);
+    if (account.used >= used) break;
+  }
+  return {};
+}
+
+Charge Store::redeem(Account& account, Charge promise, uint64_t most_victims) {
+  account.used += promise.bytes();
+  Charge charge(account, promise.bytes());
+  promise = {};
+  if (!can_evict(account, excess_of(account)) || !trim(account, charge.bytes(), most_victims))
+    return {};
   return charge;
 }
 
