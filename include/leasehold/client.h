@@ -127,6 +127,12 @@ struct SaveSummary {
 // Called often, on the calling thread, with how far a save or a load has come. It must not throw.
 using ProgressReport = std::function<void(double fraction, uint64_t bytes)>;
 
+struct LoadOptions {
+  // Removes all that is under the save's prefix first. A load that then fails does not put it back.
+  bool replace = false;
+  ProgressReport progress;
+};
+
 template <typename T>
 using Maybe = Result<std::optional<T>>;  // Empty on a miss.
 
@@ -197,9 +203,9 @@ class Client {
   // folder's last save is replaced once the new one is whole and on disk.
   Result<SaveSummary> save(std::string_view prefix, const std::string& folder,
                            const ProgressReport& progress = {}) const;
-  // Replaces all that is under the save's prefix. A save that is damaged (kInvalidArgument), or
-  // that cannot fit (kFull), is refused before anything changes.
-  Result<SaveSummary> load(const std::string& folder, const ProgressReport& progress = {}) const;
+  // Stores a save under its prefix. Nothing changes if the prefix holds objects that are not to be
+  // replaced, or the save is damaged (both kInvalidArgument), or if it cannot fit (kFull).
+  Result<SaveSummary> load(const std::string& folder, const LoadOptions& options = {}) const;
 
   // One entry for each member. That of a node which is down has "up": false.
   Result<std::vector<NodeStats>> stats() const;

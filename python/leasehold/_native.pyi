@@ -224,6 +224,7 @@ class Client:
         self,
         folder: str | PathLike[str],
         *,
+        replace: bool = False,
         progress: Callable[[float, int], object] | None = None,
     ) -> dict[str, Any]: ...
     def queue(self, name: _Key, *, limit: int | None = None, max_deliveries: int = 10) -> Queue: ...

@@ -35,10 +35,12 @@ nb::dict save_prefix(const PyClient& self, nb::handle prefix, const std::filesys
       unwrap(self.run([&](const Client& c) { return c.save(start.text(), folder, report); })));
 }
 
-nb::dict load_folder(const PyClient& self, const std::filesystem::path& folder,
+nb::dict load_folder(const PyClient& self, const std::filesystem::path& folder, bool replace,
                      nb::handle progress) {
   const ProgressReport report = to_report(progress);
-  return to_dict(unwrap(self.run([&](const Client& c) { return c.load(folder, report); })));
+  return to_dict(unwrap(self.run([&](const Client& c) {
+    return c.load(folder, {replace, report});
+  })));
 }
 
 }  // namespace
@@ -47,8 +49,9 @@ void bind_save(ClientClass& client) {
   client.def("save", save_prefix, "prefix"_a.none(), "folder"_a, nb::kw_only(),
              "progress"_a = nb::none(),
              "Writes all that is under `prefix` to `folder`, as it was at one instant.");
-  client.def("load", load_folder, "folder"_a, nb::kw_only(), "progress"_a = nb::none(),
-             "Replaces all that is under a save's prefix with the save.");
+  client.def("load", load_folder, "folder"_a, nb::kw_only(), "replace"_a = false,
+             "progress"_a = nb::none(),
+             "Stores a save under its prefix, which must be empty unless `replace` is true.");
 }
 
 }  // namespace leasehold::python

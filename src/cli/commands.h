@@ -95,7 +95,7 @@ void job_list(const Session& session, bool as_json);
 void job_remove(const Session& session, const std::string& prefix);
 
 void save(const Session& session, const std::string& prefix, const std::string& folder);
-void load(const Session& session, const std::string& folder);
+void load(const Session& session, const std::string& folder, bool replace);
 
 void show_stats(const Session& session, bool json);
 void show_transports(const Session& session);

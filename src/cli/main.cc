@@ -381,9 +381,12 @@ void add_save_and_load(CLI::App& app) {
   saving.command.add_option("folder", folder, "Its last save is replaced")->required();
   saving.takes_keys();
   saving.on_run([&](const Session& session) { save(session, saving.key(prefix), folder); });
-  auto& loading = lasting<ClientCommand>(app, "load", "Replace a prefix with a save of it");
+  auto& loading = lasting<ClientCommand>(app, "load", "Store a save under its prefix");
   loading.command.add_option("folder", folder, "As given to `save`")->required();
-  loading.on_run([&](const Session& session) { load(session, folder); });
+  const CLI::Option* replace =
+      add_switch(loading.command, "--replace", "First remove all that the prefix holds");
+  loading.on_run(
+      [&, replace](const Session& session) { load(session, folder, replace->count() > 0); });
 }
 
 void add_stat(CLI::App& app) {

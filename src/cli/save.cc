@@ -29,9 +29,10 @@ void save(const Session& session, const std::string& prefix, const std::string& 
                [&](const auto& report) { return session.client.save(prefix, folder, report); });
 }
 
-void load(const Session& session, const std::string& folder) {
-  run_with_bar(session, "loaded",
-               [&](const auto& report) { return session.client.load(folder, report); });
+void load(const Session& session, const std::string& folder, bool replace) {
+  run_with_bar(session, "loaded", [&](const auto& report) {
+    return session.client.load(folder, {replace, report});
+  });
 }
 
 }  // namespace leasehold::cli

@@ -101,7 +101,7 @@ Result<> Loader::store(const Entries& entries) {
 
 // Readers may still hold the room of what the load has removed.
 PutItem Loader::put_of(const Entry& entry, Bytes value) const {
-  PutOptions options{entry.retention, is_queued(entry), core_.options.timeout};
+  PutOptions options{entry.retention, !overwrites_ || is_queued(entry), core_.options.timeout};
   if (Duration& ttl = options.retention.ttl; ttl > 0s)
     ttl = std::clamp<Duration>(ttl - (boot_time() - began_), 1ns, ttl);
   return {entry.key, value, options};
@@ -123,7 +123,9 @@ Result<> Loader::store_batch(Run batch, Bytes values) const {
 }
 
 Result<Version> Loader::store(const Entry& entry, std::string_view value) const {
-  const Result<std::vector<Version>> versions = put_all(core_, {put_of(entry, as_bytes(value))});
+  PutItem put = put_of(entry, as_bytes(value));
+  put.options.if_absent = false;  // Else a repeat would not give the version.
+  const Result<std::vector<Version>> versions = put_all(core_, {put});
   LH_TRY(versions);
   return versions->front();
 }

@@ -9,8 +9,9 @@ namespace leasehold::save {
 class Loader {
  public:
   // `report` is given the bytes that have been checked and stored, added up.
-  Loader(client::Core& core, const FileReader& file, std::function<void(uint64_t)> report)
-      : core_(core), file_(file), report_(std::move(report)) {}
+  Loader(client::Core& core, const FileReader& file, bool overwrites,
+         std::function<void(uint64_t)> report)
+      : core_(core), file_(file), overwrites_(overwrites), report_(std::move(report)) {}
 
   Result<> check(const Entries& entries);
   // Queues' items arrive in their order. Every ttl counts from this call.
@@ -27,6 +28,7 @@ class Loader {
 
   client::Core& core_;
   const FileReader& file_;
+  bool overwrites_;
   std::function<void(uint64_t)> report_;
   std::atomic<uint64_t> done_{0};
   Time began_{0};

@@ -90,6 +90,8 @@ std::optional<wire::ItemKey> whole_item(const Entry& entry) {
 
 bool is_seal(const Entry& entry) { return item_of(entry).value_or(wire::ItemKey{}).seal; }
 
+bool is_receipt(const Entry& entry) { return receipt_of(entry).has_value(); }
+
 bool is_ended_seal(const Entry& entry) { return receipt_of(entry).value_or(wire::ItemKey{}).seal; }
 
 bool is_queued(const Entry& entry) { return item_of(entry) || wire::PartKey::parse(entry.key); }

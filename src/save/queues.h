@@ -9,6 +9,7 @@ namespace leasehold::save {
 
 // One that has no parts, and so may be in any partition.
 std::optional<wire::ItemKey> whole_item(const Entry& entry);
+bool is_receipt(const Entry& entry);
 // Its head makes a seal anew, so a load takes only its count of deliveries.
 bool is_seal(const Entry& entry);
 // The receipt of an item of parts, which shuts out repeats.

@@ -251,7 +251,7 @@ def saver(r, rng):
     spare, folder = lh.Client(SPARE), f"{SHM}/saved"
 
     def contents(i, summary):
-        spare.load(folder)
+        spare.load(folder, replace=True)
         keys = [o.key for o in spare.list("saved/", 0, 10_000).objects]
         found = dict(zip(keys, map(describe, spare.get_many(keys)), strict=True))
         return {"found": found, "objects": summary["objects"]}
@@ -278,7 +278,7 @@ def loader(r, rng):
         spare.put_many(values, keep=True)
         spare.save("loaded/", folder)
         began = now()
-        if r.once("load", "load", lambda: r.client.load(folder)):
+        if r.once("load", "load", lambda: r.client.load(folder, replace=True)):
             yield rng.choice([0, 1.0])
             r.once(
                 "loaded",

@@ -65,7 +65,8 @@ with ThreadPoolExecutor(4) as pool:
             acknowledged = {*logged}
             job.save("job/", folder, progress=once_at(0, source.nodes[i], fault))
             undo(source, source.nodes[i])
-            rig.say(fault, resumed.load(folder, progress=once_at(0.4999, target.nodes[i], fault)))
+            strike = once_at(0.4999, target.nodes[i], fault)
+            rig.say(fault, resumed.load(folder, replace=i > 0, progress=strike))
             undo(target, target.nodes[i])
             in_log = drain("job/log")
             wrong["twice"] += len(in_log) - len({*in_log})

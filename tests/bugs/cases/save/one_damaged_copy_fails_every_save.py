@@ -22,7 +22,7 @@ try:
 except leasehold.Unavailable as error:
     rig.verdict(True, str(error))
 left = sum(cluster.c.contains_many([*values]))
-cluster.c.load(folder)
+cluster.c.load(folder, replace=True)
 right = sum(cluster.c.get(key) == value for key, value in values.items())
 rig.verdict(
     min(left, right) < len(values), f"of {len(values)}, {left} stayed and {right} came back"
