@@ -1,5 +1,7 @@
 #include "client/write.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include "base/checksum.h"
 #include "base/error.h"
 #include "base/prefetch.h"
@@ -81,7 +83,8 @@ class Writes final : public Conversation {
         states_(items.size()),
         left_(items.size()) {}
 
-  void run() {
+  void run(Reading reading = Reading::kLatest) {
+    reading_ = reading;
     for (size_t i = 0; i < items_.size(); ++i) {
       states_[i] = {.id = call_.core().next_write_id(),
                     .hash = hash_key(items_[i].key),
@@ -141,6 +144,7 @@ class Writes final : public Conversation {
       prefetch_to_read(&routes.way(routes.map.partition_of(state.hash)));
     burst_ = 0;
     turned_back_ = false;
+    first_ticks_.clear();
     for (size_t i = 0; i < items_.size() && !turned_back_; ++i) {
       if (states_[i].done || std::ranges::binary_search(unfenced, i)) continue;
       states_[i].needs_room ? reserve_and_route(i, unsent) : add_to_burst(i, unsent);
@@ -177,8 +181,7 @@ class Writes final : public Conversation {
     const PutItem& item = items_[i];
     Stream::Sending& sending = stream.sending;
     State& state = states_[i];
-    if (!sending.begun)
-      state.floors.begin_attempt(stream.incarnation, stream.ticks(stream.queued_at, tick_));
+    if (!sending.begun) state.floors.begin_attempt(stream.incarnation, ticks_for_floor(stream));
     const uint64_t deadline = deadline_on(stream);
     if (kind_ == WriteKind::kRemove) {
       wire::append_request(
@@ -208,6 +211,12 @@ class Writes final : public Conversation {
     wire::Encoder{stream.out.text()}(sending.chunker.digest());
     sending = {};
     return true;
+  }
+
+  uint64_t ticks_for_floor(const Stream& stream) {
+    const uint64_t latest = stream.ticks(stream.queued_at, tick_);
+    if (reading_ == Reading::kLatest) return latest;
+    return first_ticks_.try_emplace(stream.incarnation, latest).first->second;
   }
 
   // It rests on one reading of the clock. A pause before that shows here, and one after it at the
@@ -493,6 +502,8 @@ class Writes final : public Conversation {
   std::span<Maybe<Version>> results_;
   absl::InlinedVector<State, 1> states_;
   Duration tick_{1};
+  Reading reading_ = Reading::kLatest;
+  absl::flat_hash_map<uint64_t, uint64_t> first_ticks_;  // By incarnation, in this attempt.
   size_t left_;
   bool stuck_ = false;
   // A burst is the unreserved puts that travel together. A node that must evict takes only so many
@@ -516,7 +527,8 @@ size_t window_size(std::span<const PutItem> items) {
 
 }  // namespace
 
-std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<const PutItem> items) {
+std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<const PutItem> items,
+                                      Reading reading) {
   std::vector<Maybe<Version>> results(items.size());
   Duration wait{0};
   for (const PutItem& item : items)
@@ -538,7 +550,7 @@ std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<cons
     count = window_size(items.subspan(first));
     Writes window(call, kind, items.subspan(first, count),
                   std::span(results).subspan(first, count));
-    window.run();
+    window.run(reading);
     if (kind == WriteKind::kPut) window.give_way_to(items.subspan(first + count));
     if (const Maybe<Version>& last = results[first + count - 1];
         !last.ok() && last.error().code == Errc::kInterrupted) {

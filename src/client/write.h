@@ -10,9 +10,16 @@ namespace leasehold::client {
 // The `data` of a finish is its `seal`, encoded, if it has one.
 enum class WriteKind : uint8_t { kPut, kRemove, kFinish };
 
+// Which reading of a head's ticks gives a write its floor.
+enum class Reading : uint8_t {
+  kLatest,  // So a retry is least likely to be too old.
+  kFirst,   // Of its attempt. A fence then turns back all of a head's writes or none, in order.
+};
+
 // A put gives nothing if `if_absent` found the key, and a remove if it did not. The `data` of a
 // remove is its wire::Remove::marked_prefix.
-std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<const PutItem> items);
+std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<const PutItem> items,
+                                      Reading reading = Reading::kLatest);
 
 struct Attempted {
   Maybe<Version> result;

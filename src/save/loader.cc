@@ -42,7 +42,8 @@ Result<std::vector<Version>> put_all(client::Core& core, std::vector<PutItem> pu
   std::vector<size_t> numbers(puts.size());
   std::iota(numbers.begin(), numbers.end(), 0);
   for (client::Call call(core);;) {
-    const auto results = client::write_all(core, client::WriteKind::kPut, puts);
+    const auto results =
+        client::write_all(core, client::WriteKind::kPut, puts, client::Reading::kFirst);
     size_t left = 0;
     for (size_t i = 0; i < results.size(); ++i) {
       if (results[i].ok()) {
