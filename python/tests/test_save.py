@@ -50,7 +50,7 @@ def test_keys_come_back_as_they_were_and_none_is_consumed(any_client, other, tmp
     before, reports = state_of(c), []
 
     saved = c.save("job/", tmp_path / "new" / "folder", progress=lambda *each: reports.append(each))
-    assert other.load(tmp_path / "new" / "folder") == saved
+    assert other.load(tmp_path / "new" / "folder", replace=True) == saved
 
     total = sum(size for size, _, _ in before.values())
     assert saved == {"prefix": "job/", "objects": len(before), "bytes": total}
@@ -117,11 +117,59 @@ def test_a_queue_keeps_its_order_steps_and_deliveries(client, other, tmp_path):
     while batch := loaded.take(1000):
         taken += zip(batch.steps, batch.values, batch.redelivered, strict=True)
         batch.done()
-    assert sorted(taken) == [(n, {"n": n}, n < 15) for n in range(10, 2500)]
-    assert all(abs(step - place) < 1024 for place, (step, _, _) in enumerate(taken, 10))
+    assert sorted(taken[:5]) + taken[5:] == [(n, {"n": n}, n < 15) for n in range(10, 2500)]
     assert drain(loaded, set_aside=True) == [b"poison"]
     assert other.stats()[0]["queue_receipts"] == 0
     assert queue.stats()["ready"] == 2490
+
+
+def test_the_fence_of_a_loads_own_removal_reorders_nothing(client, other, tmp_path):
+    items = [b"%d" % n for n in range(1000)]
+    for item in items:
+        client.queue("job/q").put(item.ljust(4096))
+    client.save("job/", tmp_path)
+    for _ in range(30):
+        other.load(tmp_path, replace=True)
+        assert [item.rstrip() for item in drain(other.queue("job/q"))] == items
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        lambda c: c.put("job/evictable", b""),
+        lambda c: c.put("job/once", b"", keep=True, reads=1),
+        lambda c: c.queue("job/q").put(b"item"),
+        lambda c: c.queue("job/q").put(b"half", item="x", part="a", parts=2),
+    ],
+    ids=["evictable", "reads", "item", "part"],
+)
+def test_a_prefix_that_holds_anything_is_refused_at_once(client, other, tmp_path, write):
+    client.put("job/a", b"saved")
+    client.save("job/", tmp_path)
+    write(other)
+    before = state_of(other)
+    with pytest.raises(leasehold.InvalidArgument, match=r"'job/' is not empty.*'replace'"):
+        other.load(tmp_path, progress=lambda *_: pytest.fail("it has begun to read values"))
+    assert state_of(other) == before != {}
+
+
+def test_what_is_written_during_a_load_stays(client, other, tmp_path):
+    client.put_many({"job/a": b"saved", "job/b": b"saved"})
+    client.save("job/", tmp_path)
+    due = [{"job/b": b"later", "job/c": b"later"}]
+    other.load(tmp_path, progress=lambda *_: due and other.put_many(due.pop()))
+    assert other.get_many(["job/a", "job/b", "job/c"]) == [b"saved", b"later", b"later"]
+
+
+def test_a_drained_queue_counts_as_empty_and_its_names_shut_nothing_out(client, tmp_path):
+    queue = client.queue("job/q")
+    for part in "ab":
+        queue.put(b"value", item="x", part=part, parts=2)
+    client.save("job/", tmp_path)
+    (item,) = drain(queue)
+    until(lambda: not state_of(client))
+    client.load(tmp_path)
+    assert drain(queue) == [item]
 
 
 @pytest.mark.parametrize("back", [False, True], ids=["elsewhere", "rolled back"])
@@ -146,7 +194,7 @@ def test_items_of_parts_go_on_from_where_they_were(client, other, tmp_path, back
     assert len(drain(queue)) == 3
 
     target = client if back else other
-    target.load(tmp_path)
+    target.load(tmp_path, replace=back)
     for item, parts in ("done", "ab"), ("half", "b"), ("later", "ab"):
         put(target, item, parts)
     assert drain(target.queue("job/q")) == [whole("ready"), whole("half"), whole("later")]
@@ -195,7 +243,7 @@ def test_every_save_has_each_item_that_moves_between_queues(client, other, tmp_p
         try:
             for _ in range(30):
                 client.save("job/", tmp_path)
-                other.load(tmp_path)
+                other.load(tmp_path, replace=True)
                 found = [value for name in names for value in drain(other.queue(name))]
                 assert {*found} == items
                 assert len(found) <= len(items) + 3 * 7
@@ -226,7 +274,7 @@ def test_values_that_are_evicted_meanwhile_are_left_out_or_right(any_client, oth
             until(lambda: any_client.stats()[0]["evictions"] > 0)
             for _ in range(10):
                 any_client.save("job/", tmp_path)
-                other.load(tmp_path)
+                other.load(tmp_path, replace=True)
                 assert all(other.get(key) == value(key) for key in state_of(other))
         finally:
             stop.set()
@@ -244,7 +292,7 @@ def test_any_damage_is_refused_before_anything_changes(client, other, tmp_path):
     for bad in [*flipped, *(good[:size] for size in range(len(good))), good + b"\0"]:
         file.write_bytes(bad)
         with pytest.raises(leasehold.InvalidArgument, match=r"is damaged|has format"):
-            other.load(tmp_path)
+            other.load(tmp_path, replace=True)
     assert [*state_of(other)] == ["job/present"]
 
 
@@ -259,7 +307,7 @@ def test_a_save_that_cannot_fit_changes_nothing(client, tmp_path, count, size, r
     with local.node("16MiB", max_objects=10_000) as node, leasehold.Client(node.addresses) as c:
         c.put_many({"job/present": b"x", "else": b"y"})
         with pytest.raises(leasehold.Full, match=reason):
-            c.load(tmp_path)
+            c.load(tmp_path, replace=True)
         assert {*state_of(c, "")} == {"job/present", "else"}
 
 
@@ -270,13 +318,13 @@ def test_a_jobs_secret_is_enough_and_its_limit_holds(node, client, tmp_path):
         c.queue("job/q").put(b"item")
         c.queue("job/q", max_deliveries=1).take().hand_back(failed=True)
         c.save("job/", tmp_path)
-        c.load(tmp_path)
+        c.load(tmp_path, replace=True)
         assert c.get_many([*values]) == [*values.values()]
         assert drain(c.queue("job/q"), set_aside=True) == [b"item"]
         c.remove_many([*values][1:])
         client.create_job("job/", limit=6 * MiB)
         with pytest.raises(leasehold.Full, match="the job 'job/' would need"):
-            c.load(tmp_path)
+            c.load(tmp_path, replace=True)
         assert [*state_of(c)] == ["job/0"]
 
 
@@ -284,7 +332,7 @@ def test_a_load_has_the_room_of_what_it_replaces(client, tmp_path):
     client.put_many({f"job/{n}": bytes([n]) * MiB for n in range(60)}, keep=True)
     client.save("job/", tmp_path)
     client.put("job/0", b"later", keep=True)
-    client.load(tmp_path)
+    client.load(tmp_path, replace=True)
     assert all(client.get(f"job/{n}") == bytes([n]) * MiB for n in range(60))
 
 
@@ -314,6 +362,15 @@ def test_a_save_excludes_another_and_ends_if_its_progress_raises(client, tmp_pat
     assert os.listdir(tmp_path) == []
 
 
+def test_a_save_leaves_that_of_another_prefix(client, other, tmp_path):
+    client.put("job/a", b"saved")
+    saved = client.save("job/", tmp_path)
+    with pytest.raises(leasehold.InvalidArgument, match="holds a save of 'job/'"):
+        client.save("jbo/", tmp_path)
+    assert os.listdir(tmp_path) == ["leasehold.save"]
+    assert other.load(tmp_path) == saved
+
+
 def test_bad_arguments_are_refused(client, tmp_path):
     (tmp_path / "file").touch()
     for prefix, folder in (
@@ -337,7 +394,9 @@ def test_both_can_be_awaited(node, tmp_path):
             await c.put("job/a", b"saved", reads=1)
             await c.save("job/", tmp_path)
             await c.put("job/a", b"later")
-            await c.load(tmp_path)
+            with pytest.raises(leasehold.InvalidArgument, match="is not empty"):
+                await c.load(tmp_path)
+            await c.load(tmp_path, replace=True)
             return [await c.get("job/a"), await c.get("job/a")]
 
     assert asyncio.run(roll_back()) == [b"saved", None]

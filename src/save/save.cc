@@ -27,6 +27,13 @@ Result<> copy_snapshot(client::Core& core, save::FileWriter& file, save::Index& 
   });
 }
 
+Result<> check_replaceable(const std::string& folder, std::string_view prefix) {
+  const Result<save::Index> last = save::FileReader().open(folder);
+  if (!last.ok() || last->prefix == prefix) return {};
+  return fail(Errc::kInvalidArgument, "'{}' holds a save of '{}', so '{}' needs another folder",
+              printable(folder), printable(last->prefix), printable(prefix));
+}
+
 }  // namespace
 
 Result<SaveSummary> Client::save(std::string_view prefix, const std::string& folder,
@@ -35,6 +42,7 @@ Result<SaveSummary> Client::save(std::string_view prefix, const std::string& fol
     return Error{Errc::kInvalidArgument, "a save's prefix has 1 to 1024 bytes"};
   save::FileWriter file(folder);
   LH_TRY(file.open());
+  LH_TRY(check_replaceable(folder, prefix));
   save::Index index{std::string(prefix)};
   LH_TRY(
       save::restart_if_lost([&] { return copy_snapshot(*cores_->core(), file, index, progress); }));
