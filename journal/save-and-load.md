@@ -60,7 +60,10 @@ The disk then wrote 1.4 to 2.0 GB/s, and the slowest put took 53 ms. So the aim 
 ## Mistakes
 
 - The first build never expired an abandoned snapshot. The test of a killed saver showed it.
-- Loads were thought to keep a queue's exact order, and 16 of 300 did not, though the file did. The likely cause is the fence of the load's own `remove_prefix`: it turns back the first puts of a batch,
-  and the rest pass once their connection has heard a later tick. Pings beforehand ("Try pings to keep a load's own removal from reordering its items") left 2 and 7 of 300, probably because connections are pooled.
-  They were reverted, and the page gives the bound of one batch. One floor for a whole batch of puts should end it, and was not tried.
+- Loads were thought to keep a queue's exact order, and 16 of 300 did not, though the file did. The cause was the fence of the load's own `remove_prefix`: it turned back the first puts of a batch,
+  and the rest passed once their connection had heard a later tick. Pings beforehand ("Try pings to keep a load's own removal from reordering its items") left 2 and 7 of 300, probably because connections are pooled, and were reverted.
+  A load's batch now has one floor for each head. Between two lone nodes, loads out of order fell from 13 of 200 (100-byte items), 53 of 100 (4 KiB) and 13 of 20 (1.5 MiB among tiny ones) to none.
+  Other writes keep the latest floor, since an older one makes a retry likelier to end in `TooOld`.
+- A load at first always replaced its prefix, so a wrong folder or cluster removed a running job without a word. It now refuses, unless it is asked to.
+  Merging was not chosen, since it would repeat queues' items. Likewise, a save of a mistyped prefix replaced the folder's good save with an empty one.
 - A node on its own was guessed to number higher than a new cluster. It is the other way round, and the first test of the verdicts would have passed without the fix. It now asserts the order.
