@@ -34,3 +34,15 @@ In a second run, beside a compiler, a new client cost the node 3.4 ms of process
 
 A plain connection runs the same code as before once it is open: one test of a pointer for each send and receive. That was not timed against the earlier commit.
 Nor were the old record layer, or a large cluster with TLS.
+
+## A restart under many clients
+
+Three nodes and 300 Python clients in one process shared three busy cores. Each client put and read 20 KB twice a second, and all nodes were killed and started at once. There was one run of each, and no wrong answer.
+
+| | Plain | `--require-tls` |
+|---|--:|--:|
+| Slowest put and get | 4.2 s | 19.9 s |
+| Calls that gave up after 10 s | 0 | 558 |
+
+In a profile of a node that only greeted clients, libcrypto had 58% of the time. That host's `openssl.cnf` prefers P-384, for which `openssl speed` gave 1,071 exchanges a second, against 32,641 for X25519.
+So the costs of a connection on this page are probably higher than with OpenSSL's default, X25519. That was not run. The code names no group, since that would override the host's policy.
