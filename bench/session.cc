@@ -26,7 +26,9 @@ Session::Session(const Settings& settings, const Objects& objects, Tally& tally)
       failed_(tally.counts["failed"]) {
   // Enough absent keys to connect to the nodes of a cluster before anything is timed.
   std::vector<ReadOp> probes(256);
-  for (size_t i = 0; i < probes.size(); ++i) probes[i].key = fmt::format("bench-probe-{}", i);
+  for (size_t i = 0; i < probes.size(); ++i) {
+    probes[i].key = fmt::format("{}probe-{}", settings.text("prefix"), i);
+  }
   store_->read(probes);
   if (probes[0].outcome == Outcome::kFailed)
     give_up("{} does not answer", settings.text("address"));

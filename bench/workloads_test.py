@@ -163,6 +163,24 @@ class Workloads(unittest.TestCase):
         self.assertEqual(row["fetched_bytes"], 8 << 20)
         self.assertEqual(row["puts"], sum(self.figures(report)[0]["puts"] for report in reports))
 
+    def test_a_jobs_secret_is_enough_under_its_prefix(self):
+        serve = [PROGRAM, "serve", "--listen", "127.0.0.1:0", "--memory", "64MiB"]
+        with (
+            tempfile.NamedTemporaryFile() as secret,
+            subprocess.Popen(serve, stdout=subprocess.PIPE, text=True) as node,
+        ):
+            try:
+                address = f"--address {node.stdout.readline().split()[1]}"
+                create = f"job create job7/ --limit 48MiB {address}"
+                subprocess.run([PROGRAM, *create.split()], stdout=secret, check=True)
+                options = f"{ROLLOUTS} {address} --secret-file {secret.name} --prefix"
+                (row,) = self.bench("relay", f"{options} job7/")
+                self.assertGreater(row["operations"], 2 * row["puts"])
+                _, errors = start("relay", f"{options} job8/").communicate(timeout=120)
+                self.assertIn("job7/", errors)
+            finally:
+                node.terminate()
+
     def model_pair(self, *after):
         def node(*more):
             program = Path(PROGRAM).parent / "bench/roofline_node"
