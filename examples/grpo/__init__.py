@@ -1,0 +1,1 @@
+"""Asynchronous GRPO through a cluster. `job` is the part to copy, and `__main__` runs it."""
