@@ -16,7 +16,7 @@ def terms(name: str) -> list[int]:
 
 
 class Sums:
-    learning_rate = 1e-5
+    learning_rate = 3e-5
 
     @functools.cached_property
     def tokenizer(self) -> Any:
