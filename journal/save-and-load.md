@@ -66,4 +66,5 @@ The disk then wrote 1.4 to 2.0 GB/s, and the slowest put took 53 ms. So the aim 
   Other writes keep the latest floor, since an older one makes a retry likelier to end in `TooOld`.
 - A load at first always replaced its prefix, so a wrong folder or cluster removed a running job without a word. It now refuses, unless it is asked to.
   Merging was not chosen, since it would repeat queues' items. Likewise, a save of a mistyped prefix replaced the folder's good save with an empty one.
+- Three loads at once, as from three ranks, all found the prefix empty, and 1,500 items became 4,500. One key, put with `if_absent`, now decides between them.
 - A node on its own was guessed to number higher than a new cluster. It is the other way round, and the first test of the verdicts would have passed without the fix. It now asserts the order.

@@ -1,6 +1,7 @@
 """Client.save and Client.load, between two nodes."""
 
 import asyncio
+import itertools
 import os
 import re
 import subprocess
@@ -153,12 +154,41 @@ def test_a_prefix_that_holds_anything_is_refused_at_once(client, other, tmp_path
     assert state_of(other) == before != {}
 
 
-def test_what_is_written_during_a_load_stays(client, other, tmp_path):
+def test_what_is_written_at_any_point_of_a_load_stays(client, other, tmp_path):
     client.put_many({"job/a": b"saved", "job/b": b"saved"})
     client.save("job/", tmp_path)
-    due = [{"job/b": b"later", "job/c": b"later"}]
-    other.load(tmp_path, progress=lambda *_: due and other.put_many(due.pop()))
-    assert other.get_many(["job/a", "job/b", "job/c"]) == [b"saved", b"later", b"later"]
+    later = {"job/b": b"later", "job/c": b"later"}
+
+    def is_refused_if_written_at(report):
+        reports, refused = itertools.count(), False
+        other.remove_prefix("job/")
+
+        def write(fraction, _):
+            number = next(reports)
+            if number == report or (number < report and fraction == 1):
+                other.put_many(later)
+
+        try:
+            other.load(tmp_path, progress=write)
+        except leasehold.InvalidArgument:
+            refused = True
+        found = {key: other.get(key) for key in state_of(other)}
+        assert found == (later if refused else later | {"job/a": b"saved"})
+        return refused
+
+    assert {*map(is_refused_if_written_at, [*range(6), 10**9])} == {True, False}
+
+
+def test_only_one_of_several_loads_at_once_goes_on(client, other, tmp_path):
+    items = [b"%04d" % n for n in range(1500)]
+    client.queue("job/q").put_many(items)
+    client.save("job/", tmp_path)
+    with ThreadPoolExecutor(4) as pool:
+        loads = [pool.submit(other.load, tmp_path) for _ in range(4)]
+    refusals = [str(load.exception()) for load in loads if load.exception()]
+    assert ["is not empty" in refusal for refusal in refusals] == [True] * 3
+    assert sorted(drain(other.queue("job/q"))) == items
+    assert not state_of(other)
 
 
 def test_a_drained_queue_counts_as_empty_and_its_names_shut_nothing_out(client, tmp_path):
