@@ -16,7 +16,7 @@ const char* why_no_snapshot(Status status) {
     case Status::kWrongNode:
       return "the partition of some keys has changed";
     default:
-      return "the snapshot has expired, or its node has restarted";
+      return "the snapshot has expired, or its node has restarted or its partitions have changed";
   }
 }
 
@@ -102,14 +102,17 @@ Status SnapshotHandler::take_step(Context& context, uint32_t shard, const wire::
   const auto occupied = request.step == SnapshotStep::kCut ? locked.partitions_with(request.prefix)
                                                            : store::PrefixIndex::Partitions();
   Status worst = Status::kOk;
-  for (const auto& [id, term] : request.partitions) {
+  for (const PartitionId id : request.partitions) {
     if (store::shard_of(id) != shard) continue;
     const Locked at = engine_.replica.lock(context, id);
-    if (!at.answers_reads() || !at.role().is_head() || at.role().term != term)
-      return Status::kWrongNode;
+    // In another term, another head may have taken writes.
+    if (!begins && !snapshot->is_cut(id) && snapshot->held_in(id) != at.role().term)
+      return Status::kLeaseInvalid;
+    if (!at.answers_reads() || !at.role().is_head())
+      return begins ? Status::kWrongNode : Status::kLeaseInvalid;
     if (at.role().incomplete()) return Status::kUnknown;
     if (begins) {
-      snapshot->hold(id, locked.now() + wire::kLongestHold);
+      snapshot->hold(id, at.role().term, locked.now() + wire::kLongestHold);
     } else if (!snapshot->is_cut(id)) {
       worst = std::max(worst, cut_partition(at, *snapshot));
     }
@@ -121,7 +124,7 @@ Status SnapshotHandler::take_step(Context& context, uint32_t shard, const wire::
 }
 
 void SnapshotHandler::on(Context& context, uint32_t id, const wire::Snapshot& request) {
-  const auto exists = [](const auto& asked) { return asked.partition < kPartitions; };
+  const auto exists = [](PartitionId partition) { return partition < kPartitions; };
   if (request.step > SnapshotStep::kEnd || !std::ranges::all_of(request.partitions, exists) ||
       request.prefix.size() > kMaxKeySize)
     return replies_.send(id, Status::kInvalid, 0, "a field of the snapshot is out of range");

@@ -79,7 +79,7 @@ std::vector<Result<std::string>> Snapshot::tell(Call& call, Step step,
                                                 std::span<const uint16_t> members) const {
   std::vector<wire::Snapshot> requests(routes_->endpoints.size(), {prefix_, id_, step});
   for (PartitionId id = 0; id < kPartitions && step <= Step::kCut; ++id)
-    requests[routes_->way(id).head].partitions.push_back({id, routes_->way(id).term});
+    requests[routes_->way(id).head].partitions.push_back(id);
   client::Questions questions(call);
   for (const uint16_t member : members)
     questions.add(*routes_->endpoints[member], requests[member], kSilence);
@@ -123,6 +123,8 @@ Result<> Snapshot::hold_and_cut(Call& call) {
 
 Result<> Snapshot::take() {
   for (Call call(core_);;) {
+    core_.router.refresh(
+        call);  // The nodes check only who heads what, and a load needs the chains.
     const Result<std::shared_ptr<const client::Routes>> routes = core_.router.routes(call);
     LH_TRY(routes);
     routes_ = *routes;

@@ -15,9 +15,10 @@ Past Past::of(Object object) {
   return {object, object.version(), reads - std::min(object.terms().known(), reads)};
 }
 
-void Snapshot::hold(PartitionId partition, Time until) {
-  if (!is_cut(partition) && part(partition).held_until == Time(0))
-    part(partition).held_until = until;
+void Snapshot::hold(PartitionId partition, uint32_t term, Time until) {
+  if (is_cut(partition) || part(partition).held_until != Time(0)) return;
+  part(partition).held_in = term;
+  part(partition).held_until = until;
 }
 
 void Snapshot::cut(PartitionId partition, Version first, Version last, Time now) {

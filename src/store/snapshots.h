@@ -28,12 +28,13 @@ class Snapshot {
   Snapshot(uint64_t number, std::string_view start) : id(number), prefix(start) {}
 
   // A partition goes through these three, in this order.
-  void hold(PartitionId partition, Time until);
+  void hold(PartitionId partition, uint32_t term, Time until);
   void cut(PartitionId partition, Version first, Version last, Time now);
   // Gives the objects that are no longer noted.
   std::vector<Object> saved_below(PartitionId partition, uint64_t position);
 
   bool is_held(PartitionId partition, Time now) const { return now < part(partition).held_until; }
+  uint32_t held_in(PartitionId partition) const { return part(partition).held_in; }
   bool is_cut(PartitionId partition) const { return cut_at(partition) != kNever; }
   Time cut_at(PartitionId partition) const { return part(partition).cut_at; }
   bool has_noted(PartitionId partition) const;
@@ -51,6 +52,7 @@ class Snapshot {
   using Order = std::tuple<PartitionId, uint64_t, uint32_t>;  // With a position and a slot.
 
   struct Part {
+    uint32_t held_in = 0;
     Time held_until{0};
     Time cut_at = kNever;
     Version first = 0;

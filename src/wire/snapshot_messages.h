@@ -2,7 +2,6 @@
 #pragma once
 
 #include "wire/peer_messages.h"
-#include "wire/vacancy.h"
 
 namespace leasehold::wire {
 
@@ -17,7 +16,7 @@ struct Snapshot {
   std::string_view prefix;
   uint64_t id = 0;
   Step step = Step::kHold;
-  std::vector<FindVacant::Asked> partitions;  // That the node heads. For the first two steps.
+  std::vector<PartitionId> partitions;  // That the node heads. For the first two steps.
   LH_FIELDS(m.prefix, m.id, m.step, m.partitions)
 };
 
