@@ -13,10 +13,8 @@ const char* why_no_snapshot(Status status) {
       return "the node has too many snapshots, or writes of the prefix are still in flight";
     case Status::kUnknown:
       return "some keys have no complete copy up";
-    case Status::kWrongNode:
-      return "the partition of some keys has changed";
     default:
-      return "the snapshot has expired, or its node has restarted or its partitions have changed";
+      return "the snapshot has expired, or its node has restarted";
   }
 }
 
@@ -102,20 +100,18 @@ Status SnapshotHandler::take_step(Context& context, uint32_t shard, const wire::
   const auto occupied = request.step == SnapshotStep::kCut ? locked.partitions_with(request.prefix)
                                                            : store::PrefixIndex::Partitions();
   Status worst = Status::kOk;
-  for (const PartitionId id : request.partitions) {
+  for (PartitionId id = 0; id < kPartitions && request.step <= SnapshotStep::kCut; ++id) {
     if (store::shard_of(id) != shard) continue;
-    const Locked at = engine_.replica.lock(context, id);
-    // In another term, another head may have taken writes.
-    if (!begins && !snapshot->is_cut(id) && snapshot->held_in(id) != at.role().term)
-      return Status::kLeaseInvalid;
-    if (!at.answers_reads() || !at.role().is_head())
-      return begins ? Status::kWrongNode : Status::kLeaseInvalid;
-    if (at.role().incomplete()) return Status::kUnknown;
-    if (begins) {
-      snapshot->hold(id, at.role().term, locked.now() + wire::kLongestHold);
-    } else if (!snapshot->is_cut(id)) {
+    if (!snapshot->is_cut(id)) {
+      const Locked at = engine_.replica.lock(context, id);
+      if (!at.answers_reads() || !at.role().is_head()) continue;
+      if (at.role().incomplete()) return Status::kUnknown;
+      if (begins) snapshot->hold(id, at.role().term, locked.now() + wire::kLongestHold);
+      const std::optional<Term> held_in = snapshot->held_in(id);
+      if (begins || !held_in || *held_in < at.partition.head_since) continue;
       worst = std::max(worst, cut_partition(at, *snapshot));
     }
+    cut.headed.push_back(id);
     if (occupied[id / store::kShards] || snapshot->has_noted(id)) cut.occupied.push_back(id);
   }
   const auto [slots, record_bytes] = locked.room_in_table();
@@ -124,9 +120,7 @@ Status SnapshotHandler::take_step(Context& context, uint32_t shard, const wire::
 }
 
 void SnapshotHandler::on(Context& context, uint32_t id, const wire::Snapshot& request) {
-  const auto exists = [](PartitionId partition) { return partition < kPartitions; };
-  if (request.step > SnapshotStep::kEnd || !std::ranges::all_of(request.partitions, exists) ||
-      request.prefix.size() > kMaxKeySize)
+  if (request.step > SnapshotStep::kEnd || request.prefix.size() > kMaxKeySize)
     return replies_.send(id, Status::kInvalid, 0, "a field of the snapshot is out of range");
   wire::Cut cut{.now = engine_.replica.clock().now()};
   Status worst = Status::kOk;

@@ -55,7 +55,7 @@ class Snapshot::Pages final : public client::Conversation {
       return on_failure(i, {Errc::kUnavailable, "the node sent a malformed reply"}, true);
     Cursor& at = cursors_[i];
     at.next = page.next;
-    const Time then = snapshot_.cuts_[snapshot_.routes_->way(at.partition).head].now;
+    const Time then = snapshot_.cuts_[snapshot_.heads_[at.partition]].now;
     for (wire::SnapshotObject& object : page.objects) {
       object.grant.released = true;  // The snapshot keeps it, so it needs no lease or deadline.
       object.grant.ttl = wire::kMaxDuration;
@@ -77,12 +77,10 @@ class Snapshot::Pages final : public client::Conversation {
 
 std::vector<Result<std::string>> Snapshot::tell(Call& call, Step step,
                                                 std::span<const uint16_t> members) const {
-  std::vector<wire::Snapshot> requests(routes_->endpoints.size(), {prefix_, id_, step});
-  for (PartitionId id = 0; id < kPartitions && step <= Step::kCut; ++id)
-    requests[routes_->way(id).head].partitions.push_back(id);
+  const wire::Snapshot request{prefix_, id_, step};
   client::Questions questions(call);
   for (const uint16_t member : members)
-    questions.add(*routes_->endpoints[member], requests[member], kSilence);
+    questions.add(*routes_->endpoints[member], request, kSilence);
   return questions.ask();
 }
 
@@ -118,13 +116,26 @@ Result<> Snapshot::hold_and_cut(Call& call) {
     }
     if (!left.empty()) rpc::sleep(1ms);
   }
-  return {};
+  return find_heads();
+}
+
+// The nodes say who heads what, since moves can outdate every map before a client has used it.
+Result<> Snapshot::find_heads() {
+  std::vector<int> claims(kPartitions);
+  for (const uint16_t member : members_) {
+    for (const PartitionId id : cuts_[member].headed) {
+      if (id >= kPartitions) return Error{Errc::kUnavailable, "the node sent a malformed reply"};
+      heads_[id] = member;
+      ++claims[id];
+    }
+  }
+  if (std::ranges::count(claims, 1) == kPartitions) return {};
+  return Error{Errc::kUnavailable, "the partition of some keys is changing heads"};
 }
 
 Result<> Snapshot::take() {
   for (Call call(core_);;) {
-    core_.router.refresh(
-        call);  // The nodes check only who heads what, and a load needs the chains.
+    core_.router.refresh(call);  // No node checks the map, and a load plans its room by it.
     const Result<std::shared_ptr<const client::Routes>> routes = core_.router.routes(call);
     LH_TRY(routes);
     routes_ = *routes;
@@ -171,13 +182,13 @@ Result<> Snapshot::fetch(std::span<Cursor> cursors) {
     Pages pages(*this, cursors);
     client::Round round(call, pages);
     for (size_t i = 0; i < cursors.size(); ++i) {
-      if (!cursors[i].next) round.add(*routes_->head_of(cursors[i].partition), i);
+      if (!cursors[i].next) round.add(head_of(cursors[i].partition), i);
     }
     round.run();
     if (!pages.failure) return {};
     if (pages.failure->code != Errc::kUnavailable) return *pages.failure;
     for (const Cursor& at : cursors) {
-      if (!at.next && is_gone(*routes_->head_of(at.partition)))
+      if (!at.next && is_gone(head_of(at.partition)))
         return Error{Errc::kLeaseInvalid, pages.failure->message};
     }
     call.note(*pages.failure);

@@ -43,6 +43,8 @@ class Snapshot {
                                         std::span<const uint16_t> members) const;
   Result<> ping(client::Call& call) const;
   Result<> hold_and_cut(client::Call& call);
+  Result<> find_heads();
+  client::Endpoint& head_of(PartitionId id) const { return *routes_->endpoints[heads_[id]]; }
   void end();
   bool is_gone(const client::Endpoint& node) const;
   Result<> fetch(std::span<Cursor> cursors);
@@ -53,6 +55,7 @@ class Snapshot {
   std::shared_ptr<const client::Routes> routes_;
   std::vector<uint16_t> members_;  // That are up.
   std::vector<wire::Cut> cuts_;
+  std::array<uint16_t, kPartitions> heads_{};  // The member that cut each.
   std::vector<PartitionId> occupied_;
   std::atomic<size_t> begun_{0};  // Of those.
   std::atomic<uint64_t> positions_walked_{0};

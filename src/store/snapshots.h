@@ -9,6 +9,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <list>
+#include <optional>
 
 #include "store/prefix_index.h"
 
@@ -34,7 +35,7 @@ class Snapshot {
   std::vector<Object> saved_below(PartitionId partition, uint64_t position);
 
   bool is_held(PartitionId partition, Time now) const { return now < part(partition).held_until; }
-  uint32_t held_in(PartitionId partition) const { return part(partition).held_in; }
+  std::optional<uint32_t> held_in(PartitionId partition) const { return part(partition).held_in; }
   bool is_cut(PartitionId partition) const { return cut_at(partition) != kNever; }
   Time cut_at(PartitionId partition) const { return part(partition).cut_at; }
   bool has_noted(PartitionId partition) const;
@@ -52,7 +53,7 @@ class Snapshot {
   using Order = std::tuple<PartitionId, uint64_t, uint32_t>;  // With a position and a slot.
 
   struct Part {
-    uint32_t held_in = 0;
+    std::optional<uint32_t> held_in;  // The term.
     Time held_until{0};
     Time cut_at = kNever;
     Version first = 0;

@@ -16,8 +16,7 @@ struct Snapshot {
   std::string_view prefix;
   uint64_t id = 0;
   Step step = Step::kHold;
-  std::vector<PartitionId> partitions;  // That the node heads. For the first two steps.
-  LH_FIELDS(m.prefix, m.id, m.step, m.partitions)
+  LH_FIELDS(m.prefix, m.id, m.step)
 };
 
 struct TableRoom {
@@ -32,6 +31,7 @@ struct JobRoom {
 };
 
 struct Cut {
+  std::vector<PartitionId> headed;    // Since the hold. Only these are cut.
   std::vector<PartitionId> occupied;  // The others have no key with the prefix.
   Time now{0};
   // The node's room for new keys, were all evicted that can be.
@@ -41,7 +41,7 @@ struct Cut {
   uint64_t memory = 0;        // These three of its geometry set what an object costs a job.
   uint64_t slots = 0;
   uint64_t heap_bytes = 0;
-  LH_FIELDS(m.occupied, m.now, m.bytes, m.shards, m.jobs, m.memory, m.slots, m.heap_bytes)
+  LH_FIELDS(m.headed, m.occupied, m.now, m.bytes, m.shards, m.jobs, m.memory, m.slots, m.heap_bytes)
 };
 
 // The reply is an Outcome, whose message is a SnapshotPage.

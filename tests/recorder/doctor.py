@@ -587,6 +587,7 @@ def job_is_forgotten(ops, events):
 
 @lie("calm/", "J3")
 def jobs_object_evicted_for_others(ops, events):
+    assert not find(events, event="evicted")  # without its fault, a real one would look the same
     events.append(eviction(only_put(ops)))
 
 
