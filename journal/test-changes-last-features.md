@@ -17,4 +17,13 @@ A model that wrote none of them judged them, by reading. It read every hunk that
 | The simulator's `went_back` looks at what survived | Stricter |
 | The chaos test's drain drops unfinished items | As strict: that take is not recorded, so an acknowledged item that it dropped would be reported as lost |
 | Hand-written grants and counts have a new field | The same assertions |
-| `ClientCosts` stopped counting corked sends | **Looser.** Four older tests would have passed with a corked send for each key |
+| `ClientCosts` stopped counting corked sends | **Looser.** Four older tests would have passed with a corked send for each key. **Repaired:** `sends` counts them again, and a new counter leaves them out |
+| `Pair.APutReadsTheClockTwiceForEachMessage` makes 200 puts first | The same limits, on a put that is not sampled for the histograms. Nothing bounds a sampled one |
+| `test_a_queue_keeps_its_order_steps_and_deliveries` allows an item to be 1,023 places out after a load | **Looser, and not repaired.** It asserted the exact order, failed once, and the system was not fixed. Among 2,490 items the bound says little. The order in the file, the values and `redelivered` are still exact |
+| `RepairPace.FillsAnIdleLinkAndQueuesLittle` allows 60 ms of queued bytes, where it allowed 25 | **Looser, and not repaired.** The bound followed the design. No release had the old one, and no page promises it |
+| `RepairPace.NeverStops` became `KeepsTheUsualRateBesideClients` | It checks another thing. The least rate is still checked for idle repair and late timers, but no longer on a slow link beside clients |
+| `cipher_test.cc` became `tls_test.cc` | As strict: the same four tests, with every byte of the longer record damaged |
+| `Relay.IsWhatMakesAConnectionEncrypted` asks `has_tls()` | Stricter: it looks at the connection, and not at a flag of the welcome |
+| The tests of replica sets let a tail head four partitions | They follow the design, with exact new figures, and now also require those four. With three copies, a node may send over two links where it had one |
+| `hosts_of_tails_get_no_fair_share` counts what takers get, and not where they wait | As strict: it checks the effect, and puts must now stay on their host |
+| `test_no_flood_evicts_a_job_that_is_within_its_limit` has a larger job | Stricter |
