@@ -741,12 +741,12 @@ class Checker:
                     and all(o["res"] == "ok" for o in calls)
                     and not self.losses
                 ):
-                    self.expect(
-                        "K4 K11",
-                        op["count"] == op["expected"],
-                        "remove_prefix gave a wrong count",
-                        op,
+                    warned = any(
+                        w["c"] == op["c"] and op["t0"] <= w["t0"] <= op["t1"]
+                        for w in self.unkeyed["warning"]
                     )
+                    what = "remove_prefix gave a wrong count" + ", and warned of it" * warned
+                    self.expect("K4 K11", op["count"] == op["expected"], what, op)
 
     def weights(self):
         named = defaultdict(list)

@@ -17,6 +17,7 @@ from leasehold import aio
 KiB, MiB = 1 << 10, 1 << 20
 _POOL = memoryview(random.Random(0).randbytes(20 * MiB))
 warnings.simplefilter("ignore", lh.PartialListing)
+warnings.filterwarnings("always", ".*but not counted", lh.PartialListing)
 
 
 class Cancelled(lh.Error):
@@ -52,6 +53,7 @@ class Recorder:
             self.api = self.client = lh.Client(addresses, name=name, **options)
         self.ids, self.calls = itertools.count(number << 32), itertools.count()
         self.out = os.open(f"{records}/{name}.calls", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        warnings.showwarning = lambda message, *_: self.note("warning", now(), text=str(message))
 
     def write(self, **call):
         os.write(
