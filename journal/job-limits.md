@@ -70,3 +70,14 @@ The first design evicted every job's objects last. A job whose limit is beyond t
 With no other key left, the first version took from the job that held the most. A flood with a huge limit could so evict a larger job that was within its own. Overcommitted jobs now go first.
 
 A stand-in gets a share though it holds none of the old objects. Through six faults on four nodes, a leaking job came to hold 134% of its limit.
+
+## A refused put evicted the job's objects
+
+A question about room took its charge at once, and a charge evicts. So one copy emptied the job's share for a put that the other then refused.
+Puts of 7 MiB with no `wait`, in a job of 8 MiB on two nodes, against two readers of a 2 MiB object, for 8 s:
+
+| Design | `Full` | Of those, after evicting |
+|---|--:|--:|
+| A question is charged | 68 | 68 |
+| A question gets a promise, which the reservation redeems | 30 | 13 |
+| Its victims are also earmarked against readers, as a node's are | 11 | 0 |

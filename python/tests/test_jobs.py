@@ -61,6 +61,7 @@ def test_kept_objects_stop_at_the_limit_and_others_go_on(c):
     count, message = keep_until_full(c, "leak/")
     assert 96 <= count <= 128
     assert "job 'leak/'" in message
+    until(lambda: c.jobs()["leak/"]["kept_bytes"] == count * len(VALUE))
     job = c.jobs()["leak/"]
     assert (job["limit"], job["objects"], job["puts_refused"]) == (8 * MIB, count, 1)
     assert job["used_bytes"] == job["kept_bytes"] == count * len(VALUE)

@@ -105,6 +105,11 @@ void JobLimits::reserve(store::Evictor& evictor, const JobRecord& job, store::Ac
       charge = replica_.store().redeem(account, std::move(charge), kVictimsInALine);
       if (!charge) request.charge.reset();
     }
+    if (asked.only_ask && asked.held_up <= 0s &&
+        (!request.charge || request.charge->is_promise())) {
+      rooms_.earmarks().add_in_job(asked.id, job.prefix, account, request.cost,
+                                   request.heard_at + kEarmarkTime);
+    }
     queued = !request.charge && resume(account, request);
     if (!queued && !request.charge && !try_to_charge(request, account, false) && could_wait &&
         (asked.only_ask ? asked.held_up > 0s : only_copy) && account.waiting < kLongestLine) {
@@ -116,6 +121,7 @@ void JobLimits::reserve(store::Evictor& evictor, const JobRecord& job, store::Ac
       queued = true;
     }
   }
+  if (!request.charge || !asked.only_ask) rooms_.earmarks().remove_in_job(asked.id);
   if (queued) return serve_lines(evictor);
   if (request.charge) return pass_on(evictor, request);
   if (could_wait && asked.only_ask && asked.held_up <= 0s)
@@ -215,6 +221,7 @@ void JobLimits::update_claim(Line& line) {
 }
 
 void JobLimits::cancel(uint64_t id) {
+  rooms_.earmarks().remove_in_job(id);
   const Lock lock(mutex_);
   for (auto& [number, line] : lines_) {
     std::erase_if(line.requests, [&](const Request& request) {
@@ -247,6 +254,7 @@ void JobLimits::expire(Line& line) {
 void JobLimits::tick(store::Evictor& evictor) {
   {
     const Lock lock(mutex_);
+    rooms_.earmarks().expire_in_jobs(clock_.now());
     if (!charges_.empty())
       absl::erase_if(charges_, [](const auto& entry) { return entry.second.expired(); });
     if (lines_.empty()) return;

@@ -12,8 +12,6 @@ constexpr size_t kMaxWaiting = 65536;
 constexpr int kRenewalsInAHold = 4;
 // Those that a promise holds up are told to try again, so it must end well within their timeout.
 constexpr Duration kLongestPromise = 2s;
-// A read may wait so long for a put whose client has stopped.
-constexpr Duration kEarmarkTime = 1s;
 constexpr uint64_t kPlenty = 16;
 constexpr uint64_t kMostEvicted = 4;  // Outside the lock, in times the size asked for.
 

@@ -607,6 +607,49 @@ TEST_F(Victims, AreLeasedWhileAPutWaitsElsewhereAndItThenEvictsNothing) {
   EXPECT_EQ(store_.count(store::kEvictions), 0);
 }
 
+// The node has room to spare, but the job has none.
+class VictimsInAJob : public Victims {
+ protected:
+  static constexpr uint64_t kPutInJob = (kWanted - kSpare) * kLarge;
+
+  void SetUp() override {
+    for (uint64_t i = 0; i < kWanted; ++i)
+      ASSERT_TRUE(store_.put_size(std::to_string(kTiny + i), kLarge));
+    store_->set_owners(owners_);
+    ASSERT_EQ(owners_[0].account->used, job_.limit);
+    ASSERT_EQ(ask_job({.id = 1, .size = kPutInJob, .only_ask = true})->status, Status::kOk);
+    ASSERT_EQ(store_.count(store::kEvictions), 0);
+  }
+
+  std::shared_ptr<Answer> ask_job(const wire::Reserve& request) {
+    auto answer = std::make_shared<Answer>();
+    engine_.job_limits.reserve(evictor_, job_, *owners_[0].account, request, {answer}, false);
+    return answer;
+  }
+
+  JobRecord job_{.prefix = "3", .limit = kWanted * kLarge};
+  store::Owners owners_{{job_.prefix, job_.limit}};
+};
+
+TEST_F(VictimsInAJob, AreNotLeasedBetweenAPromiseAndItsReservation) {
+  EXPECT_EQ(lease_all(), kSpare);
+  EXPECT_EQ(await(*ask_job({1, kPutInJob})), Status::kOk);
+}
+
+TEST_F(VictimsInAJob, AreLeasedAgainOnceThePutIsCancelled) {
+  engine_.rooms.cancel(1);
+  engine_.job_limits.cancel(1);
+  EXPECT_EQ(lease_all(), kWanted);
+}
+
+TEST_F(VictimsInAJob, AreLeasedOnceTheWriterHasStalledAndItThenEvictsNothing) {
+  pass(kEarmarkTime);
+  engine_.job_limits.tick(evictor_);
+  EXPECT_EQ(lease_all(), kWanted);
+  EXPECT_EQ(ask_job({1, kPutInJob})->status, Status::kFull);
+  EXPECT_EQ(store_.count(store::kEvictions), 0);
+}
+
 class Pieces : public Rooms {
  protected:
   void SetUp() override { ASSERT_EQ(reserve(1, kLarge)->status, wire::Status::kOk); }
