@@ -19,7 +19,7 @@ A model that wrote none of them judged them, by reading. It read every hunk that
 | Hand-written grants and counts have a new field | The same assertions |
 | `ClientCosts` stopped counting corked sends | **Looser.** Four older tests would have passed with a corked send for each key. **Repaired:** `sends` counts them again, and a new counter leaves them out |
 | `Pair.APutReadsTheClockTwiceForEachMessage` makes 200 puts first | The same limits, on a put that is not sampled for the histograms. Nothing bounds a sampled one |
-| `test_a_queue_keeps_its_order_steps_and_deliveries` allows an item to be 1,023 places out after a load | **Looser, and not repaired.** It asserted the exact order, failed once, and the system was not fixed. Among 2,490 items the bound says little. The order in the file, the values and `redelivered` are still exact |
+| `test_a_queue_keeps_its_order_steps_and_deliveries` allows an item to be 1,023 places out after a load | **Looser.** It asserted the exact order, and failed once. **Repaired:** the cause was then fixed, the order is exact again, and a new test loads 30 times |
 | `RepairPace.FillsAnIdleLinkAndQueuesLittle` allows 60 ms of queued bytes, where it allowed 25 | **Looser, and not repaired.** The bound followed the design. No release had the old one, and no page promises it |
 | `RepairPace.NeverStops` became `KeepsTheUsualRateBesideClients` | It checks another thing. The least rate is still checked for idle repair and late timers, but no longer on a slow link beside clients |
 | `cipher_test.cc` became `tls_test.cc` | As strict: the same four tests, with every byte of the longer record damaged |
@@ -27,3 +27,6 @@ A model that wrote none of them judged them, by reading. It read every hunk that
 | The tests of replica sets let a tail head four partitions | They follow the design, with exact new figures, and now also require those four. With three copies, a node may send over two links where it had one |
 | `hosts_of_tails_get_no_fair_share` counts what takers get, and not where they wait | As strict: it checks the effect, and puts must now stay on their host |
 | `test_no_flood_evicts_a_job_that_is_within_its_limit` has a larger job | Stricter |
+| Tests of saves pass `replace=True`, and `test_what_is_written_during_a_load_stays` writes at each point | As strict, and stricter |
+| The simulator accepts a read of a put that an old term took after `recover` | Narrowly looser, and right: the put must have been open after the recover, and no survivor may be newer. A unit test has both sides |
+| `a_count_blocks_the_event_loop` is `open` | Not a weaker test, but a bug that is back: its fix lost values and was reverted. The pause and the limit are the same |
