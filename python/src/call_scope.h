@@ -5,7 +5,7 @@
 // an object that the function itself goes on to remove. So a cancellation uses none.
 #pragma once
 
-#include "client/belief.h"
+#include "client/core/belief.h"
 #include "inner_call.h"
 #include "read_ledger.h"
 #include "rpc/thread.h"

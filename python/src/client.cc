@@ -7,8 +7,8 @@
 
 #include "arguments.h"
 #include "base/error.h"
-#include "client/internals.h"
-#include "client/own_reads.h"
+#include "client/core/internals.h"
+#include "client/reads/own_reads.h"
 #include "errors.h"
 #include "pending_call.h"
 #include "returning.h"

@@ -3,7 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <pthread.h>
 
-#include "client/own_reads.h"
+#include "client/reads/own_reads.h"
 #include "errors.h"
 #include "gil.h"
 #include "returning.h"

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "client/internals.h"
+#include "client/core/internals.h"
 #include "lease.h"
 
 namespace leasehold::python {

@@ -10,7 +10,7 @@
 #include <mutex>
 
 #include "base/forks.h"
-#include "client/belief.h"
+#include "client/core/belief.h"
 #include "inner_call.h"
 #include "leasehold/client.h"
 #include "rpc/executor.h"

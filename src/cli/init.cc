@@ -1,5 +1,6 @@
-// Founds a cluster. The order lasts only as long as a process keeps it (control/charter.h), so
-// unless the command waits for the nodes, it leaves a child to do that.
+// Founds a cluster. The order lasts only as long as a process keeps it
+// (control/recovery/charter.h), so unless the command waits for the nodes, it leaves a child to do
+// that.
 #include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -14,7 +15,7 @@
 #include "cli/output.h"
 #include "cli/progress.h"
 #include "cli/signals.h"
-#include "control/founding.h"
+#include "control/recovery/founding.h"
 #include "control/timing.h"
 #include "wire/secret.h"
 

@@ -1,6 +1,6 @@
 // The calls that are about nodes rather than keys: statistics, and operators' requests.
 #include "base/error.h"
-#include "client/round.h"
+#include "client/core/round.h"
 
 namespace leasehold {
 namespace {

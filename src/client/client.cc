@@ -3,10 +3,10 @@
 #include <absl/strings/str_split.h>
 
 #include "base/error.h"
-#include "client/core.h"
-#include "client/groups.h"
-#include "client/own_reads.h"
-#include "client/write.h"
+#include "client/core/core.h"
+#include "client/reads/own_reads.h"
+#include "client/writes/groups.h"
+#include "client/writes/write.h"
 #include "wire/secret.h"
 #include "wire/socket.h"
 

@@ -1,7 +1,7 @@
 #include "client/presence.h"
 
 #include "base/error.h"
-#include "client/round.h"
+#include "client/core/round.h"
 
 namespace leasehold::client {
 namespace {

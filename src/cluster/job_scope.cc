@@ -45,7 +45,7 @@ bool marks_its_prefix(const wire::Remove& remove) {
   return mark && mark == wire::PrefixMark::of(remove.marked_prefix, mark->term);
 }
 
-// It is no order, and a false one costs no safety. See control/reach.h.
+// It is no order, and a false one costs no safety. See control/membership/reach.h.
 bool only_reports_a_node_unreached(const wire::Admin& request) {
   constexpr std::string_view kStart = R"({"op":"unreached","process":)";
   const std::string_view json = request.json;

@@ -10,9 +10,9 @@
 #include <string_view>
 
 #include "control/data_plane.h"
-#include "control/etcd.h"
+#include "control/etcd/etcd.h"
 #include "control/options.h"
-#include "control/storage.h"
+#include "control/recovery/storage.h"
 #include "leasehold/result.h"
 
 namespace leasehold::control {

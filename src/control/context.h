@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "base/error.h"
-#include "control/planner.h"
-#include "control/records.h"
+#include "control/etcd/records.h"
+#include "control/planner/planner.h"
 #include "control/timing.h"
 
 namespace leasehold::control {

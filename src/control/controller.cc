@@ -6,10 +6,10 @@
 
 #include "base/error.h"
 #include "base/probe.h"
-#include "control/draft.h"
-#include "control/machines.h"
 #include "control/orders.h"
-#include "control/witnesses.h"
+#include "control/planner/draft.h"
+#include "control/planner/machines.h"
+#include "control/planner/witnesses.h"
 
 namespace leasehold::control {
 namespace {

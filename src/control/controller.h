@@ -6,18 +6,18 @@
 #include <list>
 #include <string_view>
 
-#include "control/contact.h"
-#include "control/departure.h"
 #include "control/editor.h"
-#include "control/failure_detector.h"
-#include "control/freshness.h"
+#include "control/membership/contact.h"
+#include "control/membership/departure.h"
+#include "control/membership/failure_detector.h"
+#include "control/membership/freshness.h"
+#include "control/membership/reach.h"
+#include "control/membership/readiness.h"
+#include "control/membership/registration.h"
 #include "control/options.h"
-#include "control/reach.h"
-#include "control/readiness.h"
-#include "control/recovery.h"
-#include "control/registration.h"
+#include "control/planner/succession.h"
+#include "control/recovery/recovery.h"
 #include "control/status.h"
-#include "control/succession.h"
 
 namespace leasehold::control {
 

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
-#include "control/draft.h"
+#include "control/planner/draft.h"
 #include "control/status.h"
 
 namespace leasehold::control {

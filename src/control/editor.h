@@ -10,7 +10,7 @@
 #include <optional>
 
 #include "control/context.h"
-#include "control/planner.h"
+#include "control/planner/planner.h"
 
 namespace leasehold::control {
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "control/etcd_client.h"
+#include "control/etcd/etcd_client.h"
 
 namespace leasehold::control {
 

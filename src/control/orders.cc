@@ -6,9 +6,9 @@
 
 #include "base/error.h"
 #include "base/units.h"
-#include "control/machines.h"
-#include "control/pings.h"
-#include "control/shares.h"
+#include "control/membership/pings.h"
+#include "control/planner/machines.h"
+#include "control/planner/shares.h"
 
 namespace leasehold::control {
 namespace {

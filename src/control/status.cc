@@ -5,8 +5,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/units.h"
-#include "control/draft.h"
-#include "control/machines.h"
+#include "control/planner/draft.h"
+#include "control/planner/machines.h"
 
 namespace leasehold::control {
 namespace {

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
-#include "client/internals.h"
+#include "client/core/internals.h"
 
 namespace leasehold::node {
 namespace {

@@ -8,7 +8,7 @@
 #include <condition_variable>
 #include <thread>
 
-#include "client/job_census.h"
+#include "client/jobs/job_census.h"
 #include "cluster/jobs.h"
 
 namespace leasehold::node {

@@ -10,7 +10,7 @@
 
 #include <deque>
 
-#include "control/lifeline.h"
+#include "control/membership/lifeline.h"
 #include "wire/dial.h"
 #include "wire/partition_map.h"
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "cluster/engine.h"
-#include "control/saved_state.h"
+#include "control/recovery/saved_state.h"
 
 namespace leasehold::node {
 

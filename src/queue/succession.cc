@@ -1,6 +1,6 @@
 #include "queue/succession.h"
 
-#include "control/planner.h"
+#include "control/planner/planner.h"
 #include "control/timing.h"
 
 namespace leasehold::queue {

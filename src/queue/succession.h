@@ -11,7 +11,7 @@
 // One that the map has as down has told its copies of its leases as it granted them. Where this
 // node may have missed that, they are waited out too. See Briefings. The old head may yet be
 // serving, if this node alone reaches etcd and the others vouch for each other. That has ended once
-// any of them has this node's map. See control/freshness.h.
+// any of them has this node's map. See control/membership/freshness.h.
 #pragma once
 
 #include <map>

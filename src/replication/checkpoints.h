@@ -3,7 +3,7 @@
 // the chain, and each copy drops the tombstones, marks and earlier pages that this makes needless.
 //
 // Invariant: a node drops an entry only once it has pages that void all that the entry does. So the
-// count in control/old_copies.cc holds node by node, and a checkpoint may stop anywhere.
+// count in control/planner/old_copies.cc holds node by node, and a checkpoint may stop anywhere.
 //
 // A page travels as a miss does, and takes effect on the way back. So the head has it last.
 #pragma once

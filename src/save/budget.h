@@ -1,7 +1,7 @@
 // The room that each node has for a load, in its memory, its table and its jobs' shares. No I/O.
 #pragma once
 
-#include "client/router.h"
+#include "client/core/router.h"
 #include "save/file.h"
 #include "wire/snapshot_messages.h"
 

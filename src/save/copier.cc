@@ -1,7 +1,7 @@
 #include "save/copier.h"
 
 #include "base/checksum.h"
-#include "client/lookup.h"
+#include "client/reads/lookup.h"
 
 namespace leasehold::save {
 namespace {

@@ -1,7 +1,7 @@
 // One worker's copying of a snapshot's values into a save, through a buffer of a fixed size.
 #pragma once
 
-#include "client/read.h"
+#include "client/reads/read.h"
 #include "save/file.h"
 #include "save/snapshot.h"
 

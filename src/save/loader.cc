@@ -2,8 +2,8 @@
 
 #include <numeric>
 
-#include "client/round.h"
-#include "client/write.h"
+#include "client/core/round.h"
+#include "client/writes/write.h"
 #include "save/queues.h"
 
 namespace leasehold::save {

@@ -3,8 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
-#include "client/lookup.h"
-#include "client/questions.h"
+#include "client/core/questions.h"
+#include "client/reads/lookup.h"
 #include "wire/queue_messages.h"
 
 namespace leasehold::save {

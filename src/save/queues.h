@@ -1,7 +1,7 @@
 // What a save must know of queues. wire/item_key.h has their keys.
 #pragma once
 
-#include "client/core.h"
+#include "client/core/core.h"
 #include "save/file.h"
 #include "wire/item_key.h"
 

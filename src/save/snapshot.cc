@@ -1,8 +1,8 @@
 #include "save/snapshot.h"
 
 #include "base/checksum.h"
-#include "client/holding.h"
-#include "client/questions.h"
+#include "client/core/questions.h"
+#include "client/reads/holding.h"
 
 namespace leasehold::save {
 namespace {

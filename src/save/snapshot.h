@@ -4,7 +4,7 @@
 // Invariant: every partition is held before any is cut.
 #pragma once
 
-#include "client/router.h"
+#include "client/core/router.h"
 #include "save/workers.h"
 #include "wire/snapshot_messages.h"
 

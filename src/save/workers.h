@@ -1,7 +1,7 @@
 // Runs a save's or a load's work on several threads, while the caller's thread reports progress.
 #pragma once
 
-#include "client/helpers.h"
+#include "client/core/helpers.h"
 
 namespace leasehold::save {
 

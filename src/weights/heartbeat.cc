@@ -3,8 +3,8 @@
 #include <system_error>
 
 #include "base/error.h"
-#include "client/internals.h"
-#include "client/write.h"
+#include "client/core/internals.h"
+#include "client/writes/write.h"
 
 namespace leasehold::weights {
 namespace {

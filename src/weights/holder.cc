@@ -1,8 +1,8 @@
 #include "weights/holder.h"
 
 #include "base/error.h"
-#include "client/internals.h"
-#include "client/lookup.h"
+#include "client/core/internals.h"
+#include "client/reads/lookup.h"
 #include "rpc/executor.h"
 #include "weights/delta/bases.h"
 #include "weights/delta/follow.h"

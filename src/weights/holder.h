@@ -2,7 +2,7 @@
 // it needs, so that the set stays though it is replaced.
 #pragma once
 
-#include "client/helpers.h"
+#include "client/core/helpers.h"
 #include "weights/catalog.h"
 #include "weights/set_reader.h"
 

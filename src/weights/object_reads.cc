@@ -1,8 +1,8 @@
 #include "weights/object_reads.h"
 
 #include "base/error.h"
-#include "client/mirror.h"
-#include "client/stopwatch.h"
+#include "client/core/stopwatch.h"
+#include "client/mirrors/mirror.h"
 #include "weights/records.h"
 
 namespace leasehold::weights {

@@ -4,8 +4,8 @@
 #include <mutex>
 
 #include "base/error.h"
-#include "client/helpers.h"
-#include "client/write.h"
+#include "client/core/helpers.h"
+#include "client/writes/write.h"
 #include "weights/put_schedule.h"
 #include "weights/set.h"
 

@@ -4,7 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "client/core.h"
+#include "client/core/core.h"
 
 namespace leasehold::weights {
 

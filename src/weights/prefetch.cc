@@ -4,10 +4,10 @@
 
 #include "base/error.h"
 #include "base/host.h"
-#include "client/helpers.h"
-#include "client/key_wait.h"
-#include "client/lookup.h"
-#include "client/swarm.h"
+#include "client/core/helpers.h"
+#include "client/mirrors/swarm.h"
+#include "client/reads/key_wait.h"
+#include "client/reads/lookup.h"
 #include "weights/set.h"
 
 namespace leasehold::weights {

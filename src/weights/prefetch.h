@@ -2,7 +2,7 @@
 // here. It is only ever a head start: whatever it misses, that read fetches.
 #pragma once
 
-#include "client/core.h"
+#include "client/core/core.h"
 
 namespace leasehold::weights {
 

@@ -6,8 +6,8 @@
 
 #include "base/error.h"
 #include "base/units.h"
-#include "client/internals.h"
-#include "client/lookup.h"
+#include "client/core/internals.h"
+#include "client/reads/lookup.h"
 #include "weights/delta/shadow.h"
 #include "weights/strays.h"
 #include "weights/stream_writer.h"

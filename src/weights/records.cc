@@ -1,9 +1,9 @@
 #include "weights/records.h"
 
 #include "base/error.h"
-#include "client/helpers.h"
-#include "client/internals.h"
-#include "client/round.h"
+#include "client/core/helpers.h"
+#include "client/core/internals.h"
+#include "client/core/round.h"
 
 namespace leasehold::weights {
 namespace {

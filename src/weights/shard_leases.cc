@@ -2,8 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "client/core.h"
-#include "client/lookup.h"
+#include "client/core/core.h"
+#include "client/reads/lookup.h"
 
 namespace leasehold::weights {
 

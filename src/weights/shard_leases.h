@@ -3,8 +3,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "client/call.h"
-#include "client/holding.h"
+#include "client/core/call.h"
+#include "client/reads/holding.h"
 
 namespace leasehold::weights {
 

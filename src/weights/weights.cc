@@ -2,8 +2,8 @@
 
 #include "base/error.h"
 #include "base/host.h"
-#include "client/internals.h"
-#include "client/lookup.h"
+#include "client/core/internals.h"
+#include "client/reads/lookup.h"
 #include "weights/delta/delta_writer.h"
 #include "weights/delta/finisher.h"
 #include "weights/holder.h"

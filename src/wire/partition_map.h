@@ -79,7 +79,7 @@ struct Member {
   // 0.
   uint32_t suspected = 0;
   std::string rack;  // Empty if it was given none.
-  uint16_t set = 0;  // Its replica set, or 0 for none. See control/replica_sets.h.
+  uint16_t set = 0;  // Its replica set, or 0 for none. See control/planner/replica_sets.h.
 
   bool awaited() const { return !up && rejoin_wait > Duration{0}; }
 
@@ -103,7 +103,7 @@ struct Copy {
   // goes. Stored in etcd, and not sent to clients.
   bool sparse = false;
   // Likewise, and only in a layer. Until its data has been compared with that of the rest of its
-  // chain, the term in which that chain stopped. Otherwise 0. See control/last_chains.cc.
+  // chain, the term in which that chain stopped. Otherwise 0. See control/planner/last_chains.cc.
   Term stopped_in = 0;
   Version reached = 0;  // A joiner of that chain had this version, so this copy must have too.
 
@@ -204,7 +204,7 @@ struct Fallback {
   Term layered_in = 0;
   bool had_fresh_copies = false;  // A chain has been started above the layers, and no other may be.
   // The epoch in which it was, until half of the members have saved that map. It takes no writes
-  // before then. See control/quorums.cc.
+  // before then. See control/planner/quorums.cc.
   uint32_t announced_in = 0;
   // Members that came empty in the place of a holder. They get its copy.
   std::vector<uint16_t> heirs;
@@ -241,7 +241,7 @@ struct Partition {
   LH_FIELDS(m.term, m.chain, m.dormant, m.no_room, m.handover)
 };
 
-// Edits that one process made in a row. See control/lineage.h.
+// Edits that one process made in a row. See control/recovery/lineage.h.
 struct EditRun {
   uint64_t id = 0;
   uint32_t last = 0;  // The epoch of its last edit.

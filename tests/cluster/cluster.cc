@@ -10,8 +10,8 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "control/etcd/records.h"
 #include "control/fake/standing_order.h"
-#include "control/records.h"
 #include "support/raw.h"
 #include "wire/map_changes.h"
 

@@ -5,8 +5,8 @@
 #include <future>
 
 #include "base/checksum.h"
-#include "client/internals.h"
-#include "client/lookup.h"
+#include "client/core/internals.h"
+#include "client/reads/lookup.h"
 #include "cluster.h"
 #include "leasehold/weights.h"
 #include "support/raw.h"

@@ -2,7 +2,7 @@
 #include <future>
 #include <set>
 
-#include "client/internals.h"
+#include "client/core/internals.h"
 #include "cluster.h"
 #include "support/raw.h"
 

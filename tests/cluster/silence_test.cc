@@ -4,8 +4,8 @@
 
 #include <csignal>
 
-#include "client/internals.h"
-#include "client/round.h"
+#include "client/core/internals.h"
+#include "client/core/round.h"
 #include "cluster.h"
 #include "support/raw.h"
 #include "wire/socket.h"

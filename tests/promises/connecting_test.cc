@@ -6,7 +6,7 @@
 #include <deque>
 #include <future>
 
-#include "client/drive.h"
+#include "client/core/drive.h"
 #include "support/fixture.h"
 #include "support/proxy.h"
 

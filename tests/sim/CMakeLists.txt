@@ -3,8 +3,10 @@
 set(src ${PROJECT_SOURCE_DIR}/src)
 set(patterns client cluster control lease queue replication rpc store)
 list(TRANSFORM patterns REPLACE ".+" "${src}/\\0/*.cc")
-file(GLOB logic CONFIGURE_DEPENDS ${patterns})
-list(FILTER logic EXCLUDE REGEX "(_test|control/(agent|founding|options)|/etcd_[a-z]*|rpc/thread)\\.cc$")
+file(GLOB_RECURSE logic CONFIGURE_DEPENDS ${patterns})
+list(FILTER logic EXCLUDE REGEX "/control/(fake|figures|rpc)/")
+list(FILTER logic EXCLUDE REGEX
+     "(_test|control/(agent|recovery/founding|options)|/etcd_[a-z]*|rpc/thread)\\.cc$")
 add_library(simulated OBJECT ${logic} ${src}/control/fake/fake_etcd.cc
             ${src}/control/fake/map_rules.cc ${src}/fetch/transfer.cc ${src}/segment/reader.cc
             ${src}/base/key.cc ${src}/wire/item_key.cc ${src}/wire/map_changes.cc

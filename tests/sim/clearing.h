@@ -2,7 +2,7 @@
 // The call's result does not say, and one that fails has still cleared those that answered.
 #pragma once
 
-#include "client/prefix_walk.h"
+#include "client/listing/prefix_walk.h"
 #include "host.h"
 #include "wire/vacancy.h"
 

@@ -2,7 +2,7 @@
 
 #include "base/probe.h"
 #include "control/fake/map_rules.h"
-#include "control/planner.h"
+#include "control/planner/planner.h"
 
 namespace leasehold::sim {
 namespace {

@@ -4,8 +4,8 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
-#include "control/draft.h"
 #include "control/fake/sim_cluster.h"
+#include "control/planner/draft.h"
 
 namespace leasehold::control {
 

@@ -1,12 +1,12 @@
 #include "control/fake/fake_etcd.h"
 
 #include "base/error.h"
-#include "control/charter.h"
-#include "control/compression.h"
+#include "control/etcd/compression.h"
+#include "control/etcd/records.h"
 #include "control/options.h"
-#include "control/records.h"
+#include "control/recovery/charter.h"
+#include "control/recovery/votes.h"
 #include "control/timing.h"
-#include "control/votes.h"
 
 namespace leasehold::control {
 namespace {

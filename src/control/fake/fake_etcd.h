@@ -7,9 +7,9 @@
 #include <optional>
 
 #include "base/clock.h"
-#include "control/charter.h"
-#include "control/etcd.h"
-#include "control/records.h"
+#include "control/etcd/etcd.h"
+#include "control/etcd/records.h"
+#include "control/recovery/charter.h"
 
 namespace leasehold::control {
 

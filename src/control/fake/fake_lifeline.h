@@ -1,7 +1,7 @@
 // A lifeline for simulations.
 #pragma once
 
-#include "control/lifeline.h"
+#include "control/membership/lifeline.h"
 
 namespace leasehold::control {
 

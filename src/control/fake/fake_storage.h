@@ -1,7 +1,7 @@
 // A segment's notes, for simulations.
 #pragma once
 
-#include "control/storage.h"
+#include "control/recovery/storage.h"
 
 namespace leasehold::control {
 

@@ -2,9 +2,9 @@
 
 #include "base/check.h"
 #include "base/error.h"
-#include "control/draft.h"
 #include "control/fake/map_rules.h"
-#include "control/replica_sets.h"
+#include "control/planner/draft.h"
+#include "control/planner/replica_sets.h"
 
 namespace leasehold::control {
 namespace {

@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "control/planner.h"
+#include "control/planner/planner.h"
 
 namespace leasehold::control {
 

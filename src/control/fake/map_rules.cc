@@ -3,9 +3,9 @@
 #include <set>
 
 #include "base/error.h"
-#include "control/draft.h"
-#include "control/machines.h"
-#include "control/votes.h"
+#include "control/planner/draft.h"
+#include "control/planner/machines.h"
+#include "control/recovery/votes.h"
 
 namespace leasehold::control {
 namespace {

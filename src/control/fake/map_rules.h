@@ -2,7 +2,7 @@
 // partition_map.h and shares nothing with the planner.
 #pragma once
 
-#include "control/records.h"
+#include "control/etcd/records.h"
 #include "leasehold/result.h"
 #include "wire/partition_map.h"
 

@@ -4,11 +4,11 @@
 
 #include "base/check.h"
 #include "base/error.h"
-#include "control/draft.h"
 #include "control/fake/fake_lifeline.h"
 #include "control/fake/fake_storage.h"
 #include "control/fake/ideal_cluster.h"
 #include "control/fake/map_rules.h"
+#include "control/planner/draft.h"
 #include "wire/dial.h"
 
 namespace leasehold::control {

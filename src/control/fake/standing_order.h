@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "base/clock.h"
-#include "control/founding.h"
+#include "control/recovery/founding.h"
 
 namespace leasehold::control {
 

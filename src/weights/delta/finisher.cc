@@ -3,8 +3,8 @@
 #include <system_error>
 
 #include "base/error.h"
-#include "client/helpers.h"
-#include "client/internals.h"
+#include "client/core/helpers.h"
+#include "client/core/internals.h"
 
 namespace leasehold::weights::delta {
 namespace {

@@ -1,7 +1,7 @@
 #include "weights/delta/follow.h"
 
-#include "client/helpers.h"
-#include "client/mirror.h"
+#include "client/core/helpers.h"
+#include "client/mirrors/mirror.h"
 #include "weights/delta/history.h"
 
 namespace leasehold::weights::delta {

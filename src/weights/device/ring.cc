@@ -6,8 +6,8 @@
 #include <atomic>
 
 #include "base/error.h"
-#include "client/helpers.h"
-#include "client/internals.h"
+#include "client/core/helpers.h"
+#include "client/core/internals.h"
 
 namespace leasehold::weights {
 namespace {

@@ -1,0 +1,142 @@
+#include "client/core/call.h"
+
+#include "base/error.h"
+#include "client/core/stopwatch.h"
+#include "rpc/executor.h"
+#include "rpc/thread.h"
+
+namespace leasehold::client {
+namespace {
+
+constexpr Duration kLongWait = 2s;  // A silent node has left the map by then.
+constexpr Duration kFirstPause = 50us;
+constexpr Duration kLongestPause = 80ms;
+constexpr Duration kPollEvery = 20ms;
+constexpr Duration kLongestNap = 160ms;
+constexpr Duration kCheckMapAfter = 2ms;
+constexpr Duration kAfterGivingUp = 100ms;
+constexpr Duration kLastTry = 2 * kLongestPause;
+
+}  // namespace
+
+Call::Call(Core& core, Duration wait)
+    : core_(&core),
+      started_(boot_time()),
+      deadline_(started_ + wait + core.options.timeout),
+      allowance_(core.options.timeout),
+      polled_at_(started_),
+      random_(core.salt ^ started_.count()) {}
+
+Call Call::in_background(Core& core, Duration limit) {
+  Call call(core);
+  call.deadline_ = call.started_ + limit;
+  call.brief_ = call.background_ = true;
+  return call;
+}
+
+Call Call::briefly(Duration limit) {
+  Call call = in_background(
+      *core_, std::clamp<Duration>(remaining(), std::min<Duration>(limit, 20ms), limit));
+  call.parent_ = this;
+  return call;
+}
+
+Call Call::following_the_map(Core& core, Duration limit) {
+  Call call = in_background(core, limit);
+  call.brief_ = false;
+  return call;
+}
+
+Call Call::one_attempt(Duration wait, Duration silence_timeout) {
+  silence_timeout = std::min(silence_timeout, core_->options.timeout);
+  Call call = in_background(*core_, wait + silence_timeout);
+  call.silence_timeout_ = silence_timeout;
+  call.waits_ = wait > kLongWait;
+  call.stopwatch_ = stopwatch_;
+  call.parent_ = this;
+  return call;
+}
+
+void Call::held_up() {
+  if (const std::function<void()> work = std::exchange(when_held_up_, {})) work();
+}
+
+uint64_t Call::random() {
+  random_ = random_ * 6364136223846793005 + 1442695040888963407;
+  return random_ >> 32;
+}
+
+void Call::progressed(Time now) {
+  if (!brief_) deadline_ = std::max(deadline_, now + allowance_);
+  pauses_ = 0;
+}
+
+// A transfer that is still moving may run past the deadline. The longer it has taken, the longer
+// its node may need to pass it on.
+bool Call::out_of_time(Time now, Duration silence, Duration transfer) const {
+  if (silence_timeout_) return now >= deadline_ && silence >= *silence_timeout_;
+  const Duration timeout = core_->options.timeout;
+  return now >= deadline_ && (brief_ || silence >= std::min(timeout, timeout / 16 + 2 * transfer));
+}
+
+bool Call::interrupted(Time now) {
+  if (parent_ != nullptr) return parent_->interrupted(now);
+  if (const rpc::Task* task = rpc::Task::current()) return task->interrupted();
+  if (interrupted_ || background_ || !core_->options.interrupted) return interrupted_;
+  if (std::chrono::abs(now - polled_at_) >= kPollEvery || rpc::is_cancelled()) {
+    polled_at_ = now;
+    const rpc::CallersCode callers;
+    interrupted_ = core_->options.interrupted() || core_->inherited();
+  }
+  return interrupted_;
+}
+
+// Naps grow, since thousands of clients that wake every few milliseconds take the cores from the
+// node that they wait for.
+Duration Call::nap(Time now, Time since, Duration silence_timeout) const {
+  const Duration silence = std::max<Duration>(now - since, 0s);
+  return std::min(std::clamp(std::min(silence, deadline_ - now), kPollEvery, kLongestNap),
+                  std::max<Duration>(silence_timeout - silence, 1ms));
+}
+
+Result<> Call::pause() {
+  held_up();
+  const Stopwatch::During phase(*this, Stopwatch::Phase::kRetry);
+  // A long transfer that broke has used its time well, and gets another go.
+  if (pauses_ == 0 && !brief_) deadline_ = std::max(deadline_, moved_at_ + allowance_);
+  if (interrupted(boot_time())) return Error{Errc::kInterrupted, "interrupted"};
+  if (core_->router.met_a_borrower()) {
+    why_ =
+        "another cluster runs on half of this one's machines or fewer; start the rest, or make a "
+        "new client";
+  }
+  if (silence_timeout_) return Error{Errc::kUnavailable, why_.empty() ? "no answer" : why_};
+  const Duration left = remaining();
+  if (left <= 0s) {
+    allowance_ = std::min(allowance_, kAfterGivingUp);
+    gave_up_at_ = boot_time();
+    return *(gave_up_ =
+                 fail(Errc::kUnavailable, "gave up after {}: {}",
+                      format_duration(core_->options.timeout), why_.empty() ? "no answer" : why_));
+  }
+  const Duration longest = std::min(kFirstPause * (1 << std::min(pauses_, 16)), kLongestPause);
+  if (pauses_++ > 0)
+    rpc::sleep(std::min<Duration>(longest / 2 + Duration(random()) % (longest / 2), left));
+  if (boot_time() - started_ > kCheckMapAfter) core_->router.refresh(*this);
+  return {};
+}
+
+// One that failed long ago has only been waiting for the others.
+void Call::give_up_on(const Path& path) {
+  if (gave_up_ && !has_given_up_on(path) && path[0]->failed_at() > gave_up_at_ - kLastTry)
+    silent_.push_back(path);
+}
+
+bool Call::has_given_up_on(const Path& path) const {
+  const auto is_needed = [&](const Endpoint* node) { return std::ranges::count(path, node) > 0; };
+  return path.empty() || std::ranges::any_of(silent_, [&](const Path& silent) {
+           return std::ranges::all_of(silent, is_needed) && silent[0]->suspect(boot_time());
+         });
+}
+
+}  // namespace leasehold::client

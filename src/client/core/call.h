@@ -1,0 +1,92 @@
+// One call of the API: its deadline, its pauses between attempts, and why it would fail.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "client/core/core.h"
+
+namespace leasehold::client {
+
+// The nodes that a request's answer waits for. It is sent to the first. None means that one is
+// down.
+using Path = absl::InlinedVector<const Endpoint*, 3>;
+
+class Stopwatch;
+
+class Call {
+ public:
+  explicit Call(Core& core, Duration wait = {});
+  // These never fetch the map, and end on time.
+  static Call in_background(Core& core, Duration limit);
+  Call briefly(Duration limit);
+  // One in the background that does fetch the map.
+  static Call following_the_map(Core& core, Duration limit);
+  // A part of this call that is never retried, for a caller that has somewhere else to go. After
+  // `wait`, it gives up on a node that has been silent for `silence_timeout`.
+  Call one_attempt(Duration wait, Duration silence_timeout);
+  // Has `work` done once, if the call should meet a silent node or have to try again.
+  void when_held_up(std::function<void()> work) { when_held_up_ = std::move(work); }
+  void held_up();
+
+  Core& core() const { return *core_; }
+  // The call that follows the map while this one waits, if any does.
+  Call* map_follower() { return !brief_ ? this : waits_ ? parent_ : nullptr; }
+  bool brief() const { return brief_; }
+  bool background() const { return background_; }
+  // Gives the first cluster that it was bound to.
+  uint64_t bind_to_cluster(uint64_t id) { return cluster_ != 0 ? cluster_ : cluster_ = id; }
+  Duration remaining() const { return deadline_ - boot_time(); }
+  Time deadline() const { return deadline_; }
+  Time started() const { return started_; }
+  uint64_t random();
+  Stopwatch* stopwatch() const { return stopwatch_; }  // Null unless slow calls are logged.
+  void set_stopwatch(Stopwatch* stopwatch) { stopwatch_ = stopwatch; }
+
+  // Something was finished, so the rest gets its time again.
+  void progressed(Time now);
+  void bytes_moved(Time now) { moved_at_ = std::max(moved_at_, now); }
+  void note(const Error& why) { why_ = why.message; }
+  const std::string& why() const { return why_; }
+
+  // Whether to stop waiting for a node that has been silent that long, after that long a transfer.
+  bool out_of_time(Time now, Duration silence, Duration transfer) const;
+  bool interrupted(Time now);
+  // How long to sleep on a node that has been silent `since`, before looking at the time again.
+  Duration nap(Time now, Time since, Duration silence_timeout) const;
+  // Waits a little before the next attempt, and checks the map. Fails once there is to be none.
+  Result<> pause();
+  // Why pause() has run out of time, if it has.
+  const std::optional<Error>& gave_up() const { return gave_up_; }
+  // For each request that then had no answer. Any of its nodes may be the cause.
+  void give_up_on(const Path& path);
+  // Whether `path` has all the nodes of such a request. The rest of a batch is not sent that way,
+  // or each of its windows would wait again.
+  bool has_given_up_on(const Path& path) const;
+
+ private:
+  Core* core_;
+  Time started_;
+  Time deadline_;
+  // What progress earns. It shrinks once a key has timed out, or each window of a long batch would
+  // wait a whole timeout for the same node.
+  Duration allowance_;
+  std::optional<Duration> silence_timeout_;  // Of one attempt.
+  Time moved_at_{0};
+  Time polled_at_;
+  uint64_t random_;
+  uint64_t cluster_ = 0;
+  int pauses_ = 0;
+  bool brief_ = false;
+  bool background_ = false;
+  bool waits_ = false;  // It is one attempt, with a long wait.
+  bool interrupted_ = false;
+  Call* parent_ = nullptr;  // Of a brief call.
+  Stopwatch* stopwatch_ = nullptr;
+  std::function<void()> when_held_up_;
+  std::string why_;
+  std::optional<Error> gave_up_;
+  Time gave_up_at_{0};
+  std::vector<Path> silent_;
+};
+
+}  // namespace leasehold::client

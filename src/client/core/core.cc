@@ -1,0 +1,112 @@
+#include "client/core/core.h"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include "base/forks.h"
+#include "base/host.h"
+#include "base/random.h"
+#include "client/reads/holding.h"
+#include "client/reads/own_reads.h"
+#include "wire/secret.h"
+
+namespace leasehold::client {
+namespace {
+
+std::string name_of(const ClientOptions& options) {
+  if (!options.name.empty()) return options.name.substr(0, 128);
+  return fmt::format("{:.40}:{}@{}", program_invocation_short_name, getpid(), own_host_name());
+}
+
+}  // namespace
+
+Core::Core(const std::vector<std::string>& seeds, const ClientOptions& client_options,
+           uint64_t cluster)
+    : options(client_options),
+      has_job_secret(wire::ticket_in(options.secret).nonce != 0),
+      salt(random_value<uint64_t>()),
+      router(seeds, {options.secret, name_of(options)}, options.transport, cluster),
+      forks_(forks_so_far()),
+      write_ids_(random_value<uint64_t>()) {
+  if (has_job_secret) janitor.wake();
+}
+
+bool Core::inherited() const { return forks_ != forks_so_far(); }
+
+// A client's random number plus its request's, mixed so that two clients' runs never overlap.
+uint64_t Core::next_write_id() {
+  const std::array<uint64_t, 2> parts{salt, write_ids_.fetch_add(1, std::memory_order_relaxed)};
+  return std::max<uint64_t>(hash_bytes(as_text(std::as_bytes(std::span(parts)))), 1);
+}
+
+void Core::release(Endpoint& endpoint, std::span<const wire::Release> releases) {
+  endpoint.releases.add(releases, boot_time());
+  send_releases({{&endpoint}});
+}
+
+void Core::send_releases(std::span<Endpoint* const> endpoints, bool counts_follow) {
+  const Time now = boot_time();
+  {
+    const rpc::Reactor::Scope reactor;
+    for (Endpoint* endpoint : endpoints) {
+      if (Stream* stream = endpoint->open_stream(*reactor, now))
+        counts_follow ? stream->add_claims_before_counts(now) : void(stream->add_releases());
+    }
+    reactor->flush(now);
+  }
+  const bool left = std::any_of(endpoints.begin(), endpoints.end(),
+                                [](const Endpoint* each) { return each->releases.has_unsent(); });
+  left ? janitor.wake() : janitor.look_later();
+}
+
+void Core::list_own(Holding& holding, bool held) {
+  const std::pair entry(holding.key_hash, &holding);
+  const Lock lock(mutex_);
+  held ? void(own_.insert(entry)) : void(own_.erase(entry));
+}
+
+uint32_t Core::own_leases(uint64_t hash, Version version, uint64_t incarnation) {
+  const Time now = boot_time();
+  uint32_t leases = 0;
+  const Lock lock(mutex_);
+  for (auto each = own_.lower_bound({hash, nullptr}); each != own_.end() && each->first == hash;
+       ++each) {
+    const Holding& held = *each->second;
+    if (held.grant.version == version && held.incarnation == incarnation && held.check(now).ok())
+      ++leases;
+  }
+  return leases;
+}
+
+std::optional<Counts::Ticket> Core::count_by(const wire::TokenBytes& token) {
+  const Lock lock(mutex_);
+  for (const auto& [hash, each] : own_) {
+    if (each->count_by(token)) return each->take_count();
+  }
+  return std::nullopt;
+}
+
+PerProcess::PerProcess(std::vector<std::string> seeds, ClientOptions options)
+    : seeds_(std::move(seeds)), options_(std::move(options)) {
+  if (wire::ticket_in(options_.secret).nonce != 0) core();  // A job's client counts from now.
+}
+
+// Leases may keep the core until the process has ended.
+PerProcess::~PerProcess() {
+  const std::unique_ptr<std::shared_ptr<Core>> core(current_.load());
+  if (core && core->use_count() > 1 && !(*core)->inherited()) deliver_last_counts(**core);
+}
+
+const std::shared_ptr<Core>& PerProcess::core() {
+  std::shared_ptr<Core>* current = current_.load(std::memory_order_acquire);
+  if (current != nullptr && !(*current)->inherited()) return *current;
+  // An inherited core is leaked. Its thread does not exist here, and its locks may be held.
+  const uint64_t cluster = current != nullptr ? (*current)->router.announced() : 0;
+  auto fresh =
+      std::make_unique<std::shared_ptr<Core>>(new Core(seeds_, options_, cluster), [](Core* core) {
+        if (!core->inherited()) delete core;
+      });
+  return current_.compare_exchange_strong(current, fresh.get()) ? *fresh.release() : *current;
+}
+
+}  // namespace leasehold::client

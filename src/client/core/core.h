@@ -1,0 +1,79 @@
+// A client's state in one process. A forked child makes its own, and never touches its parent's:
+// the sockets, locks and leases in it are the parent's.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "client/core/hedging.h"
+#include "client/core/janitor.h"
+#include "client/core/router.h"
+#include "client/queue/queue_placement.h"
+#include "client/queue/queue_renewer.h"
+#include "client/reads/counts.h"
+#include "client/reads/damaged_copies.h"
+#include "client/reads/read_patterns.h"
+#include "client/writes/abandoned_writes.h"
+#include "client/writes/task_writes.h"
+
+namespace leasehold::client {
+
+class Core {
+ public:
+  Core(const std::vector<std::string>& seeds, const ClientOptions& client_options,
+       uint64_t cluster = 0);
+
+  bool inherited() const;
+  uint64_t next_write_id();
+  // These never wait.
+  void release(Endpoint& endpoint, std::span<const wire::Release> releases);
+  void send_releases(std::span<Endpoint* const> endpoints, bool counts_follow = false);
+
+  // Leases of `reads=` objects that the program has been handed, or has read.
+  void list_own(Holding& holding, bool held);
+  // How many of those are in force on that version, in that process of a node.
+  uint32_t own_leases(uint64_t hash, Version version, uint64_t incarnation);
+  // Releasing one by its token is a read, if it has been read in full.
+  // Gives the count that it has added, if any, which then stands for the release.
+  std::optional<Counts::Ticket> count_by(const wire::TokenBytes& token);
+
+  const ClientOptions options;
+  const bool has_job_secret;
+  const uint64_t salt;  // Spreads clients over the copies of a hot object.
+  Counts counts;        // It outlives the router's connections.
+  Router router;
+  Hedging hedging;
+  AbandonedWrites abandoned_writes;
+  TaskWrites task_writes;
+  ReadPatterns read_patterns;
+  DamagedCopies damaged_copies;
+  Placement placement{salt};
+  uint64_t closing_job = 0;  // Only a node's own client sets it. See wire::Remove.
+
+ private:
+  uint64_t forks_;
+  std::atomic<uint64_t> write_ids_;
+  Mutex mutex_;
+  absl::btree_set<std::pair<uint64_t, Holding*>> own_ ABSL_GUARDED_BY(mutex_);
+
+ public:
+  // Last, so that they stop first.
+  Janitor janitor{*this};
+  Renewer renewer{*this};
+  rpc::Executor helpers;
+  std::array<rpc::Executor, 8> copiers;  // Each starts its thread at first use.
+};
+
+class PerProcess {
+ public:
+  PerProcess(std::vector<std::string> seeds, ClientOptions options);
+  ~PerProcess();
+
+  const std::shared_ptr<Core>& core();
+
+ private:
+  std::vector<std::string> seeds_;
+  ClientOptions options_;
+  std::atomic<std::shared_ptr<Core>*> current_{nullptr};
+};
+
+}  // namespace leasehold::client

@@ -1,0 +1,248 @@
+#include "client/core/drive.h"
+
+#include "base/error.h"
+#include "client/core/stopwatch.h"
+#include "rpc/executor.h"
+
+namespace leasehold::client {
+namespace {
+
+// A fetch that has been silent this long gets its turns all the same, since it may have to renew.
+constexpr Duration kAdvanceAfter = 10ms;
+// How long a node may take over each step of a handshake before the call looks at the map.
+constexpr Duration kDialTimeout = 500ms;
+constexpr Duration kLeastDialTimeout = 50ms;
+constexpr Duration kStalledAfter = 200ms;
+constexpr Duration kFairTime = 200ms;
+constexpr Duration kAskOthersAfter = 200ms;
+constexpr Duration kAskOthersEvery = 160ms;  // On average.
+constexpr Duration kAskOthersWhileParked = 2s;
+constexpr Duration kDoubtReachAfter = 1s;
+
+bool is_open(const Flow& flow) { return flow.stream->state == Stream::State::kOpen; }
+
+bool is_over(const Flow& flow) {
+  return flow.failure || (flow.stream->state != Stream::State::kOpening && flow.finished());
+}
+
+bool is_fetch(const Flow& flow) { return flow.role == wire::Role::kFetch; }
+
+// A fetch has no other node to turn to, and its failure fails a read under a live lease.
+Duration timeout_of(const Flow& flow) {
+  if (is_open(flow)) return flow.silence_timeout;
+  if (is_fetch(flow)) return flow.stream->connection.resolving() ? kNever : flow.silence_timeout;
+  return std::clamp(flow.silence_timeout, kLeastDialTimeout, kDialTimeout);
+}
+
+bool is_due(const Flow& flow, Time now) {
+  return is_open(flow) && !is_over(flow) &&
+         (flow.ready || (is_fetch(flow) && now - flow.moved_at >= kAdvanceAfter));
+}
+
+// Thousands of fetches may be in line for a connection. Each is woken when its turn comes.
+Duration nap_for(const Call& call, const Flow& flow, Time now) {
+  const bool in_line = is_fetch(flow) && is_open(flow) && flow.held_up && flow.sending();
+  return in_line ? call.nap(now, flow.began_at, kNever)
+                 : call.nap(now, flow.moved_at, timeout_of(flow));
+}
+
+// An interrupted call still sends what fits of these, and waits for no reply.
+bool may_be_cleaning_up(const Flow& flow) {
+  return flow.effect != rpc::Effect::kLease && !flow.exclusive();
+}
+
+// No write may leave after its call has ended, and to take one back would close the connection
+// under other tasks. So an interrupted task lets out what it has queued.
+bool is_draining(const Flow& flow, Time now) {
+  return flow.signal->task != nullptr && flow.effect == rpc::Effect::kLasting && !flow.upload &&
+         flow.role == wire::Role::kControl && flow.queued_to > flow.stream->out.sent() &&
+         now - flow.stream->connection.moved_at(flow) < kStalledAfter;
+}
+
+void attach_again(rpc::Reactor& reactor, Flow& flow, Time now) {
+  flow.stream->connection.detach(flow, now);
+  flow.failure.reset();
+  flow.endpoint->attach(reactor, flow, now);
+  reactor.probe(now);
+}
+
+void give_up(Flow& flow, Errc code, std::string_view why) {
+  flow.failure = fail(code, "{}{}: {}", is_open(flow) ? "" : "cannot connect to ",
+                      flow.endpoint->address(), why);
+}
+
+void note_failure(Flow& flow, std::string_view why, Time now) {
+  give_up(flow, Errc::kUnavailable, why);
+  flow.silence_timeout < kDialTimeout ? flow.endpoint->note_slow(now)
+                                      : flow.endpoint->note_failure(now);
+}
+
+void advance(Flow& flow, Time now) {
+  flow.ready = false;
+  if (flow.incarnation != 0 && flow.incarnation != flow.stream->incarnation) {
+    flow.failure = fail(Errc::kLeaseInvalid, "{} has restarted", flow.endpoint->address());
+    return;
+  }
+  const std::optional<bool> moved = flow.advance(now);
+  if (!moved) return note_failure(flow, "the connection was closed", now);
+  if (*moved) flow.moved_at = now;
+}
+
+// The map may know why.
+void ask_others(Call& call, Flow& flow, Time now) {
+  call.held_up();
+  Router& router = call.core().router;
+  if (!flow.parked && now - flow.moved_at >= kDoubtReachAfter) {
+    flow.endpoint->note_silence();
+    call.core().janitor.look_later();
+  }
+  const Duration every = flow.parked ? kAskOthersWhileParked : kAskOthersEvery;
+  if (Duration(call.random()) % every < call.nap(now, flow.moved_at, kNever))
+    router.refresh(call, flow.endpoint);
+  const std::shared_ptr<const Routes> routes = router.current();
+  // A node that has left still serves fetches, and with one copy no other can.
+  const bool has_recourse = flow.role == wire::Role::kControl || flow.silence_timeout != kNever;
+  if (routes && routes->map.cluster != 0 && has_recourse && !is_over(flow) &&
+      !routes->lists(*flow.endpoint, is_open(flow) ? flow.stream->incarnation : flow.incarnation)) {
+    note_failure(flow, "it has left the cluster", now);
+    if (is_fetch(flow)) flow.failure->code = Errc::kLeaseInvalid;  // Not retried.
+  } else if (flow.effect == rpc::Effect::kLasting && !flow.parked && !is_over(flow) &&
+             now - flow.moved_at >= kDoubtReachAfter &&
+             flow.endpoint->stopped_heading_since(flow.began_at)) {
+    note_failure(flow, "it has handed over its chains", now);
+  }
+}
+
+// A brief call's end says little of a node that it asked at the last moment, or of this host's own,
+// which is slow when the caller is. Taken for failed, either would be shunned for seconds.
+bool ended_too_soon(const Call& call, const Flow& flow) {
+  return call.brief() && (call.deadline() - flow.began_at < kFairTime || flow.stream->segment);
+}
+
+// True if a signal handler has forked, and this is the child, back in its parent's call.
+bool left_to_parent(const Call& call, rpc::Reactor& reactor, std::span<Flow* const> flows) {
+  if (!call.core().inherited()) return false;
+  for (Flow* flow : flows) {
+    flow->failure = Error{Errc::kInterrupted, "the call is the parent's"};
+    flow->stream = nullptr;
+  }
+  reactor.disown();
+  return true;
+}
+
+// `now` is a time since which its connection has been read.
+void check_silence(Call& call, Flow& flow, Time now) {
+  rpc::Connection& connection = flow.stream->connection;
+  flow.moved_at = connection.moved_at(flow);
+  const Duration silence = now - flow.moved_at;
+  if (silence < 1ms) return;
+  connection.check_twins(flow, now);
+  if (flow.failure) return;
+  const bool late = is_open(flow) ? call.out_of_time(now, silence, flow.moved_at - flow.began_at)
+                                  : now >= std::max(call.deadline(), flow.began_at + 20ms);
+  const char* const why = connection.resolving() ? "cannot resolve its name in time" : "no answer";
+  if (late && silence < timeout_of(flow) && ended_too_soon(call, flow)) {
+    flow.endpoint->note_slow(now);
+    return give_up(flow, Errc::kUnavailable, why);
+  }
+  if (late || silence >= timeout_of(flow)) return note_failure(flow, why, now);
+  if ((is_open(flow) || is_fetch(flow)) && silence >= kAskOthersAfter && call.map_follower())
+    ask_others(*call.map_follower(), flow, now);
+}
+
+}  // namespace
+
+Driver::Driver(Call& call) : call_(call), signal_{rpc::Task::current()} {}
+
+Driver::~Driver() {
+  if (left_to_parent(call_, *reactor_, flows_)) return;
+  const Time now = boot_time();
+  for (Flow* flow : flows_) {
+    if (!is_over(*flow)) give_up(*flow, Errc::kInterrupted, "its call has ended");
+    flow->stream->connection.detach(*flow, now);
+  }
+  reactor_->flush(now);
+  reactor_->sweep();
+  if (abandoned_ && !call_.brief()) call_.core().janitor.wake();
+  if (!call_.brief()) call_.core().janitor.look_later();
+}
+
+void Driver::add(std::span<Flow* const> flows) {
+  if (left_to_parent(call_, *reactor_, flows)) return;
+  reactor_->note_nodes(call_.core().router.nodes());
+  const Time now = boot_time();
+  if (flows_.empty()) looked_at_ = now;
+  flows_.reserve(flows_.size() + flows.size());
+  for (Flow* flow : flows) {
+    flow->signal = &signal_;
+    flow->endpoint->attach(*reactor_, *flow, now);
+    if (flow->stream != nullptr) flows_.push_back(flow);
+  }
+  reactor_->probe(now);
+}
+
+void Driver::run(absl::FunctionRef<bool()> enough) {
+  for (bool begun = false;; begun = true) {
+    const Time until = move_flows(begun);
+    if (until == kNever || enough()) return;
+    looked_at_ = reactor_->wait(signal_, until);
+  }
+}
+
+void Driver::run() {
+  signal_.needs_all = true;
+  run([] { return false; });
+  signal_.needs_all = false;
+}
+
+bool Driver::sending() const {
+  return std::ranges::any_of(flows_, [](const Flow* flow) { return flow->sending(); });
+}
+
+bool Driver::forked() {
+  if (!left_to_parent(call_, *reactor_, flows_)) return false;
+  flows_.clear();
+  return true;
+}
+
+Time Driver::move_flows(bool begun) {
+  const Time now = boot_time();
+  const bool interrupted = call_.interrupted(now);
+  Time until = kNever;
+  for (Flow* flow : flows_) {
+    if (forked()) return kNever;
+    while (std::exchange(flow->displaced, false)) attach_again(*reactor_, *flow, now);
+    if (flow->stream == nullptr) continue;
+    if (is_due(*flow, now) && (!interrupted || (!begun && may_be_cleaning_up(*flow))))
+      advance(*flow, now);
+    if (interrupted && !is_over(*flow) && is_draining(*flow, looked_at_)) {
+      until = std::min(until, now + 1ms);
+      continue;
+    }
+    if (!is_over(*flow)) {
+      interrupted ? give_up(*flow, Errc::kInterrupted, "interrupted")
+                  : check_silence(call_, *flow, looked_at_);
+      if (forked()) return kNever;
+    }
+    if (flow->moved_at - flow->began_at > kAdvanceAfter) call_.bytes_moved(flow->moved_at);
+    if (is_over(*flow)) {
+      abandoned_ |= flow->failure.has_value();
+      if (Stopwatch* watch = call_.stopwatch())
+        watch->note_exchange(*flow->endpoint, now - flow->began_at);
+      flow->stream->connection.detach(*flow, now);
+    } else {
+      until = std::min(until, now + nap_for(call_, *flow, now));
+    }
+  }
+  const auto is_detached = [](const Flow* flow) { return flow->stream == nullptr; };
+  flows_.erase(std::remove_if(flows_.begin(), flows_.end(), is_detached), flows_.end());
+  return until;
+}
+
+void drive(Call& call, std::span<Flow* const> flows) {
+  Driver driver(call);
+  driver.add(flows);
+  driver.run();
+}
+
+}  // namespace leasehold::client

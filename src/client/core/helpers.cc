@@ -1,0 +1,71 @@
+#include "client/core/helpers.h"
+
+#include <condition_variable>
+
+#include "base/error.h"
+
+namespace leasehold::client {
+
+Result<> run_helpers(Call& call, size_t count, absl::FunctionRef<bool(Call&)> step, size_t copiers,
+                     const std::function<void()>& meanwhile) {
+  const std::span<rpc::Executor> threads = copiers > 0
+                                               ? std::span(call.core().copiers).first(copiers)
+                                               : std::span(&call.core().helpers, 1);
+  for (rpc::Executor& thread : threads) LH_TRY(thread.prepare());
+  rpc::Task* const caller = rpc::Task::current();
+  std::mutex mutex;
+  std::condition_variable ended;
+  size_t running = count;
+  const auto help = [&] {
+    const rpc::OwnSteps own_steps;
+    for (bool more = true; more && !rpc::Task::current()->interrupted();) {
+      Call own(call.core());
+      more = step(own);
+    }
+    const std::lock_guard lock(mutex);
+    if (--running == 0) caller != nullptr ? caller->unpark() : ended.notify_one();
+  };
+  std::vector<std::shared_ptr<rpc::Task>> helpers(count);
+  for (size_t i = 0; i < count; ++i) helpers[i] = threads[i % threads.size()].start(help);
+  const auto await_end = [&] {
+    if (caller != nullptr) rpc::sleep(20ms);
+    std::unique_lock lock(mutex);
+    return ended.wait_for(lock, caller != nullptr ? 0ms : 20ms, [&] { return running == 0; });
+  };
+  bool interrupted = false;
+  while (!await_end()) {
+    if (const rpc::CallersCode callers; meanwhile && !interrupted) meanwhile();
+    if (interrupted || !call.interrupted(boot_time())) continue;
+    interrupted = true;
+    if (call.core().inherited()) break;  // A signal handler has forked, and they are the parent's.
+    for (const auto& helper : helpers) helper->interrupt();
+  }
+  if (interrupted) return Error{Errc::kInterrupted, "interrupted"};
+  call.progressed(boot_time());
+  return {};
+}
+
+Sideline::Sideline(Core& core, std::function<void()> work) : core_(core) {
+  ended_ = !core.helpers.prepare().ok();
+  if (ended_) return;
+  task_ = core.helpers.start([this, work = std::move(work)] {
+    const rpc::OwnSteps own_steps;
+    work();
+    ended_ = true;
+  });
+}
+
+Sideline::~Sideline() {
+  if (core_.inherited() || ended_) return;
+  task_->interrupt();
+  while (!ended_) rpc::sleep(1ms);
+}
+
+Result<> Sideline::await() const {
+  for (Call call(core_); !ended_; rpc::sleep(1ms)) {
+    if (call.interrupted(boot_time())) return Error{Errc::kInterrupted, "interrupted"};
+  }
+  return {};
+}
+
+}  // namespace leasehold::client

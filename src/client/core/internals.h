@@ -1,0 +1,13 @@
+// What lies behind the public classes, for the layers that are built on the client.
+#pragma once
+
+#include "client/reads/holding.h"
+
+namespace leasehold::client {
+
+struct Internals {
+  static const std::shared_ptr<Core>& core(const Client& client) { return client.cores_->core(); }
+  static Holding& holding(const Lease& lease) { return *lease.holding_; }
+};
+
+}  // namespace leasehold::client

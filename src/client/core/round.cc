@@ -1,0 +1,197 @@
+#include "client/core/round.h"
+
+#include "base/error.h"
+#include "rpc/executor.h"
+
+namespace leasehold::client {
+
+namespace {
+
+constexpr size_t kUsualNodes = 64;
+// A write's floor and deadline are reckoned from its head's ticks, so that answers now and then.
+constexpr Duration kHearHeadEvery = 10s;
+
+}  // namespace
+
+Error Reply::error() const {
+  const Error error = wire::error_of(status, body);
+  return error.code == Errc::kUnavailable
+             ? fail(error.code, "{}: {}", endpoint.address(), error.message)
+             : error;
+}
+
+Round::Exchange& Round::exchange_with(Endpoint& endpoint) {
+  auto* const known = std::ranges::find(exchanges_, &endpoint, &Exchange::endpoint);
+  if (known != exchanges_.end()) return *known;
+  if (exchanges_.size() == 1)
+    exchanges_.reserve(std::min(call_.core().router.nodes(), kUsualNodes));
+  return exchanges_.emplace_back(*this, endpoint);
+}
+
+void Round::add(Endpoint& endpoint, size_t item, Duration silence_timeout, Endpoint* tail) {
+  Exchange& exchange = exchange_with(endpoint);
+  exchange.bytes += conversation_.value_size(item);
+  exchange.upload |= rpc::Task::current() != nullptr && conversation_.is_upload(item);
+  exchange.silence_timeout = std::min(exchange.silence_timeout, silence_timeout);
+  // There must be time to try again, should this client be cut off from the tail alone.
+  const bool patient = !call_.brief() && call_.core().options.timeout >= 2 * rpc::kTwinsPatience;
+  exchange.items.push_back(
+      {.number = static_cast<uint32_t>(item), .tail = patient ? tail : nullptr});
+}
+
+void Round::run() {
+  if (exchanges_.empty()) return;
+  {
+    Driver driver(call_);
+    begin(driver);
+    driver.run();
+  }
+  end();
+}
+
+void Round::begin(Driver& driver) {
+  absl::InlinedVector<Flow*, kUsualNodes> flows;
+  for (Exchange& exchange : exchanges_) {
+    exchange.effect = conversation_.effect();
+    exchange.parked = conversation_.parked();
+    exchange.queues = conversation_.queues();
+    flows.push_back(&exchange);
+  }
+  // A batch ends with its largest part, which can be copied down its chain while the rest is sent.
+
+  std::ranges::sort(flows, {}, [](const Flow* flow) {
+    return std::pair(~static_cast<const Exchange*>(flow)->bytes, flow);
+  });
+  listen_to_tails();
+  driver.add(flows);
+}
+
+void Round::listen_to_tails() {
+  if (call_.core().inherited()) return;
+  const rpc::Reactor::Scope reactor;
+  const Endpoint* last = nullptr;
+  Time now{0};
+  for (const Exchange& exchange : exchanges_) {
+    for (const Exchange::Item& item : exchange.items) {
+      if (item.tail == nullptr || item.tail == last) continue;
+      if (std::exchange(last, item.tail) == nullptr) now = boot_time();
+      item.tail->listen(*reactor, now);
+    }
+  }
+}
+
+bool Round::over() const {
+  return std::ranges::all_of(exchanges_,
+                             [](const Exchange& each) { return each.stream == nullptr; });
+}
+
+void Round::end() {
+  for (Exchange& exchange : exchanges_) exchange.report_failure();
+  exchanges_.clear();
+}
+
+void Round::Exchange::report_failure() {
+  if (!failure) return;
+  round_->call_.note(*failure);
+  for (size_t i = 0; i < items.size(); ++i) {
+    if (!items[i].answered)
+      round_->conversation_.on_failure(items[i].number, *failure,
+                                       i < emitted_ + (id_ != 0 ? 1 : 0));
+  }
+}
+
+std::optional<bool> Round::Exchange::advance(Time now) {
+  rpc::Connection& connection = stream->connection;
+  if (!sending()) return false;
+  connection.await_output(*this);
+  if (!connection.has_room() || !connection.take_turn(*this)) return false;
+  if (emitted_ == 0 && id_ == 0) releases = stream->add_releases();
+  round_->company_ = items.size();
+  round_->now_ = stream->queued_at = now;
+  // Half a request could be given up only by closing the connection under other calls.
+  const bool whole = signal->task != nullptr && !upload;
+  while (sending() && !failure && (connection.has_room() || (id_ != 0 && whole))) {
+    if (id_ == 0) submit_next(now);
+    if (!round_->conversation_.emit(items[emitted_].number, id_, *stream)) continue;
+    id_ = 0;
+    ++emitted_;
+  }
+  queued_to = stream->out.sent() + stream->out.size();
+  if (id_ == 0 && !upload) connection.end_turn();
+  connection.flush(now);
+  return true;
+}
+
+void Round::Exchange::submit_next(Time now) {
+  id_ = stream->connection.submit(*this, emitted_);
+  stream->return_to = {};
+  Endpoint* const tail = items[emitted_].tail;
+  if (tail == nullptr || now - stream->ticks_heard_at() >= kHearHeadEvery) return;
+  if (rpc::Connection* const other =
+          rpc::this_thread.reactor->find_for_twin(tail->pool(wire::Role::kControl), now))
+    stream->return_to = {other->stream().return_address, stream->connection.add_twin(id_, *other)};
+}
+
+void Round::Exchange::withdraw() {
+  for (size_t i = 0; i < items.size(); ++i) {
+    const Question* const undo = round_->conversation_.undo(items[i].number);
+    if (undo == nullptr || items[i].answered) continue;
+    undo->emit(stream->connection.submit(*this, i), *stream);
+  }
+}
+
+void Round::Exchange::on_reply(uint32_t number, const wire::Frame& frame, Stream& from, Time now) {
+  items[number].answered = true;
+  ++answered_;
+  round_->call_.core().router.note_epoch(*from.endpoint, frame.header.epoch);
+  round_->conversation_.on_reply(items[number].number,
+                                 {*from.endpoint, from, frame.header.status, frame.body, now});
+  if (parked) wake();
+}
+
+void Question::emit(uint32_t id, Stream& stream) const {
+  wire::Encoder{stream.out.text()}(
+      wire::Header{.size = static_cast<uint32_t>(body.size()), .type = type, .id = id});
+  stream.out.text().append(body);
+}
+
+Result<std::string> ask(Call& call, Endpoint& endpoint, const Question& question,
+                        const Question* undo) {
+  struct Asking final : Conversation {
+    bool emit(size_t /*item*/, uint32_t id, Stream& stream) override {
+      question->emit(id, stream);
+      return true;
+    }
+    void on_reply(size_t /*item*/, const Reply& reply) override {
+      answer = reply.status == wire::Status::kOk ? Result(std::string(reply.body))
+                                                 : Result<std::string>(reply.error());
+    }
+    void on_failure(size_t /*item*/, const Error& error, bool /*sent*/) override { answer = error; }
+    // Giving up a mere question must not cost the connection, where grants may yet come.
+    rpc::Effect effect() const override {
+      using enum wire::Type;
+      const wire::Type type = question->type;
+      if (type == kRenew) return rpc::Effect::kLease;
+      const bool harmless = type == kMap || type == kPing || type == kStats || undoing == question;
+      return harmless ? rpc::Effect::kNone : rpc::Effect::kLasting;
+    }
+
+    const Question* undo(size_t /*item*/) const override { return undoing; }
+
+    const Question* question = nullptr;
+    const Question* undoing = nullptr;
+    Result<std::string> answer;
+  } asking;
+  asking.question = &question;
+  asking.undoing = undo;
+  Round round(call, asking);
+  round.add(endpoint, 0);
+  round.run();
+  return std::move(asking.answer);
+}
+
+void clean_up(Call& call, Endpoint& endpoint, const Question& request) {
+  (void)ask(call, endpoint, request, &request);
+}
+
+}  // namespace leasehold::client

@@ -1,0 +1,143 @@
+// Listing. A cursor is a partition and a position in it.
+#include "base/error.h"
+#include "client/listing/survey.h"
+#include "client/listing/vacancy.h"
+#include "client/reads/lookup.h"
+
+namespace leasehold {
+namespace {
+
+constexpr uint64_t kEndCursor = uint64_t{kPartitions} << 32;
+
+// The next few partitions that are not vacant, each from its start or from the cursor.
+std::vector<client::Page> pages_from(uint64_t cursor, size_t count,
+                                     const client::Partitions& vacant) {
+  std::vector<client::Page> pages;
+  for (uint64_t id = cursor >> 32; id < kPartitions && pages.size() < count; ++id) {
+    const uint32_t from = id == cursor >> 32 ? static_cast<uint32_t>(cursor) : 0;
+    if (!vacant[id]) pages.push_back({static_cast<PartitionId>(id), from});
+  }
+  return pages;
+}
+
+// Where most partitions have matches, looking for the vacant ones would only cost time.
+bool are_mostly_empty(std::span<const client::Page> pages) {
+  return 2 * std::ranges::count_if(
+                 pages,
+                 [](const client::Page& page) { return page.survey.listing.objects.empty(); }) >
+         std::ssize(pages);
+}
+
+// Surveys the pages. A key that they leave out, and that some holder may yet bring, is made to
+// miss.
+Result<> fetch(client::Call& call, client::Surveyor& surveyor, std::span<client::Page> pages) {
+  LH_TRY(surveyor.fetch(pages));
+  std::vector<std::string_view> keys;
+  std::vector<client::Page*> owners;
+  for (client::Page& page : pages) {
+    if (page.error) continue;
+    for (const std::string& key : page.survey.unsettled) {
+      if (std::ranges::count(page.survey.listing.objects, key, &wire::Listed::key) > 0) continue;
+      keys.emplace_back(key);
+      owners.push_back(&page);
+    }
+  }
+  std::vector<client::Found> found(keys.size());
+  for (size_t i = 0; i < keys.size(); ++i) found[i].index = i;
+  if (!keys.empty()) client::look_up(call, keys, found, client::Want::kPresence);
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (found[i].error) owners[i]->error = found[i].error;
+  }
+  return {};
+}
+
+// Lengthens the pages side by side, until each ends with its partition, they have `wanted` objects
+// between them, or one fails.
+Result<> lengthen(client::Call& call, client::Surveyor& surveyor, std::span<client::Page> pages,
+                  size_t wanted) {
+  for (;;) {
+    std::vector<client::Page> more;
+    size_t found = 0;
+    for (const client::Page& page : pages) {
+      if (page.error) return {};
+      found += page.survey.listing.objects.size();
+      if (page.survey.listing.next < kEndPosition)
+        more.push_back({page.partition, static_cast<uint32_t>(page.survey.listing.next)});
+    }
+    if (more.empty() || found >= wanted) return {};
+    call.progressed(boot_time());
+    LH_TRY(fetch(call, surveyor, more));
+    for (client::Page& next : more) {
+      if (next.error) return {};
+      if (next.survey.partial) return {};  // It is listed from where its page ends, and says so.
+      wire::Listing& listing =
+          std::ranges::find(pages, next.partition, &client::Page::partition)->survey.listing;
+      std::vector<wire::Listed>& objects = next.survey.listing.objects;
+      std::move(objects.begin(), objects.end(), std::back_inserter(listing.objects));
+      listing.next = next.survey.listing.next;
+    }
+  }
+}
+
+// Takes the page's objects and moves `cursor` past it, or else sets `listed.next`.
+void take(client::Page& page, size_t limit, uint64_t& cursor, ListPage& listed) {
+  const uint64_t start = uint64_t{page.partition} << 32;
+  listed.partial |= page.survey.partial;
+  for (wire::Listed& object : page.survey.listing.objects) {
+    const uint64_t place = start + position_of(hash_key(object.key));
+    // Keys at one position stay on one page, since no cursor lies between them.
+    if (listed.objects.size() >= limit && place != cursor) {
+      listed.next = place;
+      return;
+    }
+    cursor = place;
+    listed.objects.push_back({std::move(object.key), object.size, object.version, object.keep,
+                              object.reads_left, object.leased});
+  }
+  cursor = start + page.survey.listing.next;
+}
+
+}  // namespace
+
+Result<ListPage> Client::list(std::string_view prefix, uint64_t cursor, size_t limit) const {
+  if (prefix.size() > kMaxKeySize || limit == 0 || cursor > kEndCursor) {
+    return Error{Errc::kInvalidArgument,
+                 "a listing needs a prefix of at most 1024 bytes, a limit above 0, and a cursor "
+                 "from an earlier page"};
+  }
+  client::Call call(*cores_->core());
+  client::Surveyor surveyor(call, prefix, true);
+  ListPage listed;
+  std::optional<client::Partitions> vacant;
+  for (size_t partitions = 4;;) {
+    std::vector<client::Page> pages =
+        pages_from(cursor, partitions, vacant.value_or(client::Partitions()));
+    if (pages.empty()) return listed;
+    LH_TRY(fetch(call, surveyor, pages));
+    LH_TRY(lengthen(call, surveyor, pages, limit - std::min(limit, listed.objects.size())));
+    partitions = std::min(2 * partitions, client::kMaxPagesAtOnce);
+    for (client::Page& page : pages) {
+      if (page.error) {
+        if (page.error->code != Errc::kUnavailable) return *page.error;
+        call.note(*page.error);
+        LH_TRY(surveyor.pause());
+      } else {
+        call.progressed(boot_time());
+        take(page, limit, cursor, listed);
+        if (listed.next) return listed;
+        if (page.survey.listing.next == kEndPosition) continue;
+      }
+      partitions = 1;
+      break;
+    }
+    const bool held_up =
+        std::ranges::any_of(pages, [](const auto& page) { return page.error.has_value(); });
+    if (vacant || !(held_up || are_mostly_empty(pages))) continue;
+    const Result<client::Partitions> found = client::vacant_partitions(call, prefix, true);
+    LH_TRY(found);
+    vacant = *found;
+    partitions = std::min(limit, client::kMaxPagesAtOnce);
+  }
+}
+
+}  // namespace leasehold

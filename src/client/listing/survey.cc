@@ -1,0 +1,148 @@
+#include "client/listing/survey.h"
+
+#include <bitset>
+
+#include "base/error.h"
+#include "client/listing/vacancy.h"
+#include "client/reads/own_reads.h"
+
+namespace leasehold::client {
+namespace {
+
+using wire::Listed;
+
+// Only below `next` has every copy told all that it has.
+void merge(wire::Listing& listing) {
+  std::vector<std::pair<uint32_t, Listed>> placed;
+  for (Listed& object : listing.objects) {
+    const uint32_t position = position_of(hash_key(object.key));
+    if (position < listing.next) placed.emplace_back(position, std::move(object));
+  }
+  std::sort(placed.begin(), placed.end(), [](const auto& a, const auto& b) {
+    return std::tie(a.first, a.second.key, b.second.version) <
+           std::tie(b.first, b.second.key, a.second.version);
+  });
+  listing.objects.clear();
+  for (auto& [position, object] : placed) {
+    if (listing.objects.empty() || listing.objects.back().key != object.key)
+      listing.objects.push_back(object);
+    Listed& merged = listing.objects.back();
+    merged.leased |= object.leased;
+    if (merged.version == object.version)
+      merged.reads_left = std::min(merged.reads_left, object.reads_left);
+  }
+}
+
+// A page that may list what this client has consumed fails.
+void await_own_counts(Call& call, const PartitionMap& map, std::string_view prefix,
+                      std::span<Page> pages) {
+  Core& core = call.core();
+  std::bitset<kPartitions> asked;
+  for (const Page& page : pages) asked.set(page.partition);
+  std::bitset<kPartitions> owed;
+  const auto is_owed = [&](std::string_view key, uint64_t hash) {
+    const PartitionId id = map.partition_of(hash);
+    if (!asked[id] || !key.starts_with(prefix)) return false;
+    owed.set(id);
+    return true;
+  };
+  Call brief = Call::following_the_map(core, std::min<Duration>(call.remaining() / 4, 1s));
+  if (deliver_counts(brief, core.counts.find(is_owed)).ok()) return;
+  owed.reset();
+  core.counts.find(is_owed);
+  for (Page& page : pages) {
+    if (owed[page.partition]) page.error = {Errc::kUnavailable, "a read cannot be counted yet"};
+  }
+}
+
+}  // namespace
+
+Result<> Surveyor::fetch(std::span<Page> pages) {
+  const auto routes = call_.core().router.routes(call_);
+  LH_TRY(routes);
+  routes_ = *routes;
+  // No node is asked about such a partition, so none would tell of a newer map.
+  const auto has_no_copy = [&](const Page& page) {
+    return routes_->partition(page.partition).chain.empty();
+  };
+  if (lasting_ && std::ranges::any_of(pages, has_no_copy)) {
+    LH_TRY(call_.core().router.bring_up_to_date(call_));
+    routes_ = call_.core().router.current();
+  }
+  pages_ = pages;
+  answered_.assign(pages.size(), 0);
+  for (Page& page : pages) {
+    const Partition& partition = routes_->partition(page.partition);
+    page.survey = {.listing = {.next = kEndPosition}, .term = partition.term};
+    page.error.reset();
+    page.survey.partial = partition.chain.empty();
+    if (page.survey.partial && !lasting_)
+      page.error = {Errc::kUnavailable, "some keys have no copy up"};
+    for (const Copy& copy : partition.chain) {
+      if (!routes_->map.members[copy.member].up)
+        page.error = {Errc::kUnavailable, "a copy of some keys is down"};
+    }
+  }
+  if (!call_.core().counts.empty()) await_own_counts(call_, routes_->map, prefix_, pages);
+  for (bool asked = true; std::exchange(asked, false);) {
+    Round round(call_, *this);
+    for (size_t i = 0; i < pages.size(); ++i) asked |= ask(round, i);
+    round.run();
+  }
+  for (Page& page : pages) merge(page.survey.listing);
+  return {};
+}
+
+Result<> Surveyor::pause() {
+  for (const auto& [node, why] : std::exchange(passed_over_, {})) waited_for_.insert(node);
+  return call_.pause();
+}
+
+Endpoint& Surveyor::next_copy(size_t i) const {
+  return *routes_->endpoints[routes_->partition(pages_[i].partition).chain[answered_[i]].member];
+}
+
+bool Surveyor::ask(Round& round, size_t i) {
+  Page& page = pages_[i];
+  if (page.error || answered_[i] == routes_->partition(page.partition).chain.size()) return false;
+  Endpoint& node = next_copy(i);
+  if (const auto failed = passed_over_.find(&node); failed != passed_over_.end()) {
+    page.error = failed->second;
+    return false;
+  }
+  round.add(node, i, waited_for_.contains(&node) ? kNever : first_silence_timeout(call_));
+  return true;
+}
+
+bool Surveyor::emit(size_t i, uint32_t id, Stream& stream) {
+  wire::append_request(stream.out.text(), id,
+                       wire::List{pages_[i].partition, pages_[i].from, prefix_, lasting_});
+  return true;
+}
+
+void Surveyor::on_reply(size_t i, const Reply& reply) {
+  wire::Survey& all = pages_[i].survey;
+  wire::Survey one;
+  if (reply.status != wire::Status::kOk || !wire::decode(reply.body, one)) {
+    pages_[i].error = reply.error();
+    return;
+  }
+  if (one.term != all.term) {
+    pages_[i].error = {Errc::kUnavailable, "the partition of some keys has changed"};
+    return;
+  }
+  ++answered_[i];
+  all.holders_outside |= one.holders_outside;
+  all.partial |= one.partial;
+  all.listing.next = std::min(all.listing.next, one.listing.next);
+  std::move(one.listing.objects.begin(), one.listing.objects.end(),
+            std::back_inserter(all.listing.objects));
+  std::move(one.unsettled.begin(), one.unsettled.end(), std::back_inserter(all.unsettled));
+}
+
+void Surveyor::on_failure(size_t i, const Error& error, bool /*sent*/) {
+  pages_[i].error = error;
+  passed_over_.emplace(&next_copy(i), error);
+}
+
+}  // namespace leasehold::client

@@ -1,0 +1,22 @@
+// Finds the partitions that a listing need not survey.
+//
+// Invariant: as for a survey, a partition is vacant only if every copy in one term's chain has said
+// so, each after those before it.
+#pragma once
+
+#include <bitset>
+
+#include "client/core/call.h"
+
+namespace leasehold::client {
+
+using Partitions = std::bitset<kPartitions>;
+
+// How long a node may be silent before a listing or a removal first goes on without it.
+Duration first_silence_timeout(const Call& call);
+
+// Takes one request to each node for each place in a chain. A node that fails leaves its partitions
+// to be surveyed.
+Result<Partitions> vacant_partitions(Call& call, std::string_view prefix, bool lasting = false);
+
+}  // namespace leasehold::client

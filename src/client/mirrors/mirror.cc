@@ -1,0 +1,164 @@
+#include "client/mirrors/mirror.h"
+
+#include "base/checksum.h"
+#include "base/error.h"
+#include "client/core/helpers.h"
+#include "client/core/stopwatch.h"
+#include "client/mirrors/swarm.h"
+
+namespace leasehold::client {
+namespace {
+
+using wire::Status;
+
+constexpr uint64_t kSmallestRead = 4 * kMiB;  // For a reader that has not asked for slices.
+constexpr size_t kPiecesAtOnce = 64;          // Of those that are on this host already.
+
+std::optional<Home> home_for(const Call& call, const Holding& origin) {
+  if (&origin.core != &call.core()) return std::nullopt;
+  const std::shared_ptr<const Routes> routes = call.core().router.current();
+  return routes ? Home::of(*routes, origin, call.started()) : std::nullopt;
+}
+
+// Has `read` fill memory of the piece's size, and delivers that.
+template <typename Read>
+Result<> read_through(const Piece& piece, Read read) {
+  const auto memory = std::make_unique_for_overwrite<std::byte[]>(piece.size());
+  const MutableBytes bytes(memory.get(), piece.size());
+  LH_TRY(read(bytes));
+  piece.deliver(bytes);
+  return {};
+}
+
+struct LocalRead {
+  Piece* piece;
+  Holding* source;
+  uint64_t offset;
+};
+
+// One long read is faster than many short ones, since it goes round the cache.
+void copy_locally(Call& call, std::span<const LocalRead> locals) {
+  std::vector<RangeRead> reads;
+  std::vector<Piece*> pieces;
+  for (const LocalRead& local : locals) {
+    if (const std::optional<MutableBytes> buffer = local.piece->in_place()) {
+      reads.push_back({local.source, *buffer, local.offset});
+      pieces.push_back(local.piece);
+    } else {
+      local.piece->result = read_through(*local.piece, [&](MutableBytes bytes) {
+        return read_range(call, *local.source, bytes, local.offset);
+      });
+    }
+  }
+  read_all(call, reads);
+  for (size_t i = 0; i < reads.size(); ++i) pieces[i]->result = std::move(reads[i].result);
+}
+
+// Reads those whose objects or mirrors are on this host, and adds the others to `absent`.
+void read_present(Call& call, std::span<Piece> pieces, std::vector<Piece*>& absent) {
+  std::vector<LocalRead> locals;
+  std::vector<Piece*> remote;
+  std::optional<Home> home;
+  for (Piece& piece : pieces) {
+    if (piece.origin().segment) {
+      locals.push_back({&piece, &piece.origin(), piece.id().from});
+    } else {
+      remote.push_back(&piece);
+      if (!home) home = home_for(call, piece.origin());
+    }
+  }
+  const std::vector<Mirror> mirrors =
+      home ? home->find(call, remote) : std::vector<Mirror>(remote.size());
+  for (size_t i = 0; i < remote.size(); ++i) {
+    if (mirrors[i].holding) locals.push_back({remote[i], mirrors[i].holding.get(), 0});
+  }
+  copy_locally(call, locals);
+  for (size_t i = 0; i < remote.size(); ++i) {
+    if (!mirrors[i].holding || !remote[i]->result.ok()) absent.push_back(remote[i]);
+  }
+}
+
+Result<> read_absent(const Call& whole, Call& call, Swarm& swarm, Piece& piece,
+                     MutableBytes bytes) {
+  for (std::optional<Home> home; (home = home_for(whole, piece.origin()));) {
+    const Mirror mirror = home->find_or_claim(call, piece);
+    if (mirror.holding && read_range(call, *mirror.holding, bytes).ok()) return {};
+    if (mirror.status == Status::kAbsent) {
+      LH_TRY(swarm.fetch(call, *home, piece, bytes));
+      return {};
+    }
+    // Readers would otherwise take turns at waiting for a node that has gone.
+    if (mirror.status != Status::kBusy || call.remaining() <= 0s) break;
+    home->await(call, piece);
+  }
+  return piece.read_origin(call, bytes);
+}
+
+// Once a piece has failed, the others that would come from the same node fail with it.
+void fetch_absent(Call& call, std::span<Piece* const> pieces) {
+  Swarm swarm;
+  size_t next = 0;
+  absl::flat_hash_map<const Endpoint*, Error> failed;
+  const Result<> ran = run_helpers(call, std::min(pieces.size(), kHelpers), [&](Call& own) {
+    if (next == pieces.size()) return false;
+    Piece& piece = *pieces[next++];
+    const Endpoint* node = &piece.origin().endpoint;
+    if (const auto failure = failed.find(node); failure != failed.end()) {
+      piece.result = failure->second;
+      return true;
+    }
+    const auto read = [&](MutableBytes bytes) {
+      return read_absent(call, own, swarm, piece, bytes);
+    };
+    // The mirror is filled from these bytes, and the caller may write to its buffer. Other readers
+    // would notice only in a piece that the object's checksums cover.
+    const std::optional<MutableBytes> buffer = piece.gathered() ? std::nullopt : piece.in_place();
+    piece.result = buffer ? read(*buffer) : read_through(piece, read);
+    if (!piece.result.ok() && node->suspect(boot_time()))
+      failed.emplace(node, piece.result.error());
+    return true;
+  });
+  for (Piece* piece : pieces) {
+    if (!ran.ok()) piece->result = ran;
+  }
+}
+
+}  // namespace
+
+// An object with `reads` is for a known few, and a mirror would outlive it.
+bool worth_mirroring(const Holding& holding) {
+  return !holding.segment && holding.grant.size > kChunkSize && !holding.grant.counted;
+}
+
+void read_pieces(Call& call, std::span<Piece> pieces) {
+  const Stopwatch::During phase(call, Stopwatch::Phase::kRead);
+  std::vector<Piece*> absent;
+  for (size_t first = 0; first < pieces.size(); first += kPiecesAtOnce)
+    read_present(call, pieces.subspan(first, std::min(kPiecesAtOnce, pieces.size() - first)),
+                 absent);
+  if (!absent.empty()) fetch_absent(call, absent);
+  const Time now = boot_time();
+  for (Piece& piece : pieces) {
+    if (piece.result.ok()) piece.result = piece.origin().check(now);
+  }
+}
+
+void read_from_mirrors(Call& call, ReadList& reads) {
+  const auto mirrored = std::stable_partition(reads.begin(), reads.end(), [&](RangeRead* read) {
+    return read->buffer.size() < kSmallestRead || !home_for(call, *read->holding);
+  });
+  std::vector<Piece> pieces;
+  std::vector<RangeRead*> owners;
+  for (RangeRead* read : std::span(mirrored, reads.end())) {
+    const Slice slice{{static_cast<int64_t>(read->offset), read->buffer.size()}, read->buffer};
+    Piece::cut(*read->holding, {&slice, 1}, pieces);
+    owners.resize(pieces.size(), read);
+  }
+  reads.erase(mirrored, reads.end());
+  read_pieces(call, pieces);
+  for (size_t i = 0; i < pieces.size(); ++i) {
+    if (!pieces[i].result.ok()) owners[i]->result = std::move(pieces[i].result);
+  }
+}
+
+}  // namespace leasehold::client

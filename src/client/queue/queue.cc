@@ -1,0 +1,154 @@
+// The calls of Queue and Batch.
+#include <exception>
+#include <forward_list>
+#include <numeric>
+
+#include "base/error.h"
+#include "client/queue/queue_census.h"
+#include "client/queue/queue_put.h"
+#include "client/queue/queue_take.h"
+#include "client/reads/lookup.h"
+#include "client/writes/write.h"
+
+namespace leasehold {
+
+using client::Claims;
+using wire::Return;
+
+namespace {
+
+Result<> check_take(size_t count, const TakeOptions& options) {
+  LH_TRY(client::check_wait(options.wait));
+  if (count == 0) return Error{Errc::kInvalidArgument, "the count must be at least 1"};
+  if (options.at_least == 0 || options.at_least > count)
+    return fail(Errc::kInvalidArgument, "at_least must be from 1 to the count, which is {}", count);
+  if (options.set_aside && options.wait > 0s)
+    return Error{Errc::kInvalidArgument, "items that are set aside cannot be waited for"};
+  return {};
+}
+
+}  // namespace
+
+Result<Queue> Client::queue(std::string_view name, const QueueOptions& options) const {
+  LH_TRY(wire::check_queue_name(name));
+  if (options.max_deliveries == 0 || options.max_deliveries >= UINT16_MAX)
+    return fail(Errc::kInvalidArgument, "max_deliveries is from 1 to {}", UINT16_MAX - 1);
+  return Queue(cores_, name, options);
+}
+
+std::vector<Result<>> Queue::put_many(std::span<const QueueItem> items,
+                                      const QueuePutOptions& options) const {
+  return client::put_items(*cores_->core(), name_, options_.limit, items, options);
+}
+
+std::vector<Result<>> Queue::put_parts(const QueueParts& parts,
+                                       const QueuePutOptions& options) const {
+  return client::put_parts(*cores_->core(), name_, options_.limit, parts, options);
+}
+
+Result<> Queue::put(const QueueItem& item, const QueuePutOptions& options) const {
+  return std::move(put_many({&item, 1}, options)[0]);
+}
+
+Result<Batch> Queue::take(size_t count, const TakeOptions& options) const {
+  if (const Result<> valid = check_take(count, options); !valid.ok()) {
+    if (options.group) options.group(false);
+    return valid.error();
+  }
+  return client::Taking(cores_->core(), name_, options_.max_deliveries, count, options).run();
+}
+
+Result<QueueStats> Queue::stats() const { return client::whole_census(*cores_->core(), {name_}); }
+
+Result<> Queue::clear() const {
+  LH_TRY(Client(cores_).remove_prefix(wire::queue_prefix(name_)));
+  return {};
+}
+
+Batch& Batch::operator=(Batch&& other) noexcept {
+  const Batch old(std::move(*this));
+  core_ = std::move(other.core_);
+  claims_ = std::move(other.claims_);
+  items_ = std::move(other.items_);
+  memory_ = std::move(other.memory_);
+  return *this;
+}
+
+Batch::~Batch() { hand_back(); }
+
+bool Batch::holds_any() const { return claims_ && !core_->inherited() && claims_->holds_any(); }
+
+void Batch::let_go(void (*mark)(Claims&)) {
+  if (!claims_ || core_->inherited()) return;
+  mark(*claims_);
+  core_->renewer.hand_back(claims_);
+}
+
+void Batch::hand_back() {
+  if (std::uncaught_exceptions() > 0 || std::current_exception()) return hand_back_failed();
+  let_go([](Claims& claims) {
+    claims.mark_returning(claims.untried ? Return::kDeclined : Return::kFailed);
+  });
+}
+
+void Batch::hand_back_failed() {
+  let_go([](Claims& claims) { claims.mark_returning(Return::kFailed); });
+}
+
+void Batch::hand_back_unread() {
+  let_go([](Claims& claims) { claims.mark_returning(Return::kUnread); });
+}
+
+void Batch::abandon() {
+  let_go([](Claims& claims) { claims.forget_held(); });
+}
+
+std::vector<Result<bool>> Batch::done() {
+  std::vector<size_t> all(items_.size());
+  std::iota(all.begin(), all.end(), 0);
+  return done(all);
+}
+
+std::vector<Result<bool>> Batch::done(std::span<const size_t> indices) {
+  if (claims_) claims_->untried = false;
+  std::vector<Result<bool>> results(indices.size());
+  std::vector<PutItem> keys;
+  std::vector<size_t> asked;
+  std::forward_list<std::string> seals;
+  for (size_t i = 0; i < indices.size(); ++i) {
+    if (indices[i] >= items_.size()) {
+      results[i] =
+          fail(Errc::kInvalidArgument, "a batch of {} has no item {}", items_.size(), indices[i]);
+    } else if (core_->inherited()) {
+      results[i] = Error{Errc::kLeaseInvalid, "the batch belongs to the parent process"};
+    } else if (const Claims::State state = claims_->state(items_[indices[i]].number);
+               state == Claims::State::kHeld) {
+      const TakenItem& item = items_[indices[i]];
+      keys.push_back({item.key});
+      if (!item.parts.empty())
+        keys.back().data =
+            as_bytes(seals.emplace_front(wire::encode(claims_->version(item.number))));
+      asked.push_back(i);
+    } else if (state != Claims::State::kDone) {
+      results[i] = Error{Errc::kLeaseInvalid, "the item has been handed back"};
+    }
+  }
+  if (keys.empty()) return results;
+  const std::vector<Maybe<Version>> finished =
+      client::write_all(*core_, client::WriteKind::kFinish, keys);
+  std::vector<PutItem> parts;
+  for (size_t i = 0; i < asked.size(); ++i) {
+    const TakenItem& item = items_[indices[asked[i]]];
+    if (finished[i].ok()) claims_->mark_done(item.number);
+    if (finished[i].ok() && *finished[i]) {
+      for (const TakenItem& part : item.parts) parts.push_back({part.key, keys[i].data});
+    }
+    results[asked[i]] =
+        finished[i].ok() ? Result(finished[i]->has_value()) : Result<bool>(finished[i].error());
+  }
+  // If this fails, their head removes them.
+  if (!parts.empty()) client::write_all(*core_, client::WriteKind::kFinish, parts);
+  return results;
+}
+
+}  // namespace leasehold

@@ -1,0 +1,24 @@
+// Asks every node that is up what it has of a queue.
+#pragma once
+
+#include "client/core/call.h"
+
+namespace leasehold::client {
+
+struct Census {
+  struct Node {
+    uint16_t member;
+    Result<QueueStats> stats;
+    uint64_t bytes_for_limit = 0;
+  };
+
+  std::vector<Node> nodes;
+  bool whole = false;  // Each partition was counted by one of them, and by only one.
+};
+
+Census take_census(Call& call, const Routes& routes, const wire::Inspect& question,
+                   Duration silence_timeout);
+// Asks until a census is whole, and gives its sum.
+Result<QueueStats> whole_census(Core& core, const wire::Inspect& question);
+
+}  // namespace leasehold::client

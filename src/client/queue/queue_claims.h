@@ -1,0 +1,87 @@
+// The taker's side of its leases on items. They go to whichever node heads an item's partition now.
+//
+// Invariant: the last word that this process sends of an item that it hands back is that it does.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "base/clock.h"
+#include "base/mutex.h"
+#include "client/core/router.h"
+#include "wire/queue_messages.h"
+
+namespace leasehold::client {
+
+class Call;
+class Claims;
+
+// A renewal or a hand-back that is on its way.
+struct Word {
+  std::shared_ptr<Claims> claims;
+  size_t number;
+  wire::Held lease;
+  Duration ttl;
+  bool overtakes;  // A renewal of the same claim may arrive after it.
+};
+// By the head that each is for, which is null where none is up, in the order of their coming.
+using Words = std::vector<std::pair<Endpoint*, std::vector<Word>>>;
+
+// Those of one take, numbered as they were granted.
+class Claims : public std::enable_shared_from_this<Claims> {
+ public:
+  enum class State : uint8_t { kHeld, kReturning, kReturned, kDone };
+
+  explicit Claims(std::string_view queue) : queue_(queue) {}
+  const std::string& queue() const { return queue_; }
+
+  // Gives the number of a lease that began at `since` or later.
+  size_t add(const wire::Held& lease, Duration ttl, Time since);
+  // Has that number stand for a later lease on the same item.
+  void replace(size_t number, const wire::Held& lease, Duration ttl, Time since);
+  State state(size_t number) const;
+  Version version(size_t number) const;
+  void mark_done(size_t number);
+  void mark_returning(size_t number, wire::Return why);
+  void mark_returning(wire::Return why);  // Every item that is still held.
+  void forget_held();                     // Leaves them to expire.
+  bool holds_any() const;
+
+  // The take ended short of `at_least`, and done() has not been called.
+  std::atomic<bool> untried{false};
+
+  // Adds the hand-backs to `words`.
+  void collect_returns(const Routes& routes, Words& words);
+  // Adds what is due for the heads that are not `busy`. Gives when the rest is due for those.
+  Time collect_due(const Routes& routes, Time now, absl::FunctionRef<bool(Endpoint*)> busy,
+                   Words& words);
+  // Gives when the claim is next due. `ttl` is empty if the word may not have arrived.
+  Time settle(const Word& word, Time sent, std::optional<Duration> ttl);
+
+  static Time renewal_time(Time since, Duration ttl);
+
+ private:
+  struct Claim {
+    wire::Held lease;
+    Duration ttl;
+    Time due;
+    State state = State::kHeld;
+    bool renewing = false;
+    Time failing_since = kNever;  // To hand it back.
+  };
+
+  static void mark_returning(Claim& claim, wire::Return why);
+  void collect(size_t number, Endpoint* head, Words& words) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  const std::string queue_;
+  mutable Mutex mutex_;
+  std::vector<Claim> claims_ ABSL_GUARDED_BY(mutex_);
+};
+
+struct Told {
+  bool all_heard = true;
+  Time next_due = kNever;
+};
+// Sends them, side by side, and settles each. The other copies are told of the hand-backs too.
+Told tell_heads(Call& call, const Words& words);
+
+}  // namespace leasehold::client

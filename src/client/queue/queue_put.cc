@@ -1,0 +1,474 @@
+#include "client/queue/queue_put.h"
+
+#include <set>
+
+#include "base/error.h"
+#include "client/core/questions.h"
+#include "client/core/stopwatch.h"
+#include "client/queue/queue_census.h"
+#include "client/reads/lookup.h"
+#include "client/writes/write.h"
+
+namespace leasehold::client {
+namespace {
+
+// A limit is split evenly over as many nodes as can each have this much.
+constexpr uint64_t kLeastShare = 16 * kMiB;
+constexpr uint64_t kRunsInAShare = 8;
+constexpr uint64_t kLongestRun = 16 * kMiB;
+constexpr size_t kFullChains = 6;  // That are tried before the cluster counts as full.
+// A put waits in one place after each pass over them all. It loses its place in line when it
+// leaves, so each wait is twice the last, or a large item would never gather its room.
+constexpr Duration kFirstWait = 500ms;
+constexpr Duration kLongestWaitForAShare = 2s;  // Before other nodes are asked for theirs again.
+constexpr Duration kPingTime = 50ms;
+constexpr Duration kAvoidBusy = 1s;
+constexpr Duration kAvoidFull = 200ms;
+
+PutItem put_of(const QueueItem& item, std::string_view key = {}, const PutOptions& options = {}) {
+  return {key, item.data, options, item.header, item.rest};
+}
+
+uint64_t size_of(const QueueItem& item) { return put_of(item).size(); }
+
+// Sends it for no reply. False unless all of it has left.
+bool post(Endpoint& head, const wire::Confirm& confirm) {
+  const Time now = boot_time();
+  const rpc::Reactor::Scope reactor;
+  Stream* stream = head.open_stream(*reactor, now);
+  if (stream == nullptr) return false;
+  wire::append_request(stream->out.text(), 0, confirm);
+  reactor->flush(now);
+  return stream->out.empty();
+}
+
+// If it is lost, the items only leave receipts. An admission must end before the next is asked for.
+void send(Call& call, Endpoint& head, const wire::Confirm& confirm) {
+  if (confirm.admission == 0 && post(head, confirm)) return;
+  Call attempt = call.one_attempt(0s, call.core().placement.silence_timeout(0));
+  clean_up(attempt, head, Question(confirm));
+}
+
+struct Limit {
+  Limit(uint64_t limit, const Routes& routes)
+      : holders(limit < 2 * kLeastShare
+                    ? 1
+                    : std::clamp<uint64_t>(std::ranges::count(may_hold_a_share(routes), true), 1,
+                                           limit / kLeastShare)),
+        share(limit / holders) {}
+
+  size_t holders;
+  uint64_t share;  // 0 if there is no limit.
+};
+
+// Some items, from the first attempt until each has its result.
+class Run {
+ public:
+  struct Task {
+    Call& call;
+    std::string_view queue;
+    uint64_t limit;
+    const QueuePutOptions& options;
+  };
+
+  explicit Run(const Task& task)
+      : task_(task), call_(task.call), placement_(call_.core().placement) {}
+
+  void add(const QueueItem& item, Result<>& result) { left_.push_back({&item, &result}); }
+
+  // An error is that of the items that were left.
+  Result<> run() {
+    Result<> going;
+    while (!left_.empty() && going.ok()) {
+      const Result<std::shared_ptr<const Routes>> routes = call_.core().router.routes(call_);
+      going = routes.ok() ? step(**routes) : routes.error();
+    }
+    for (const Entry& entry : left_) {
+      const bool unsure = entry.in_doubt && going.error().code == Errc::kFull;
+      *entry.result = unsure ? Error{Errc::kUnavailable, going.error().message} : going.error();
+    }
+    return going;
+  }
+
+ private:
+  struct Entry {
+    const QueueItem* item;
+    Result<>* result;
+    std::string key;
+    bool in_doubt = false;
+  };
+  struct Target {
+    uint16_t head;
+    PartitionId partition;
+    bool sound;  // None of its chain is being avoided.
+  };
+
+  Duration wait_left() const { return call_.started() + task_.options.wait - boot_time(); }
+  bool in_doubt() const { return std::ranges::any_of(left_, &Entry::in_doubt); }
+  // After that, an earlier attempt may have been done, and its receipt be about to go.
+  Duration doubt_left() const {
+    return in_doubt() ? doubt_since_ + wire::kLongestDoubt - boot_time() : wire::kMaxDuration;
+  }
+  uint64_t bytes() const {
+    uint64_t total = 0;
+    for (const Entry& entry : left_) total += size_of(*entry.item);
+    return total;
+  }
+
+  // A node that is in no cluster has no other to stand by for it. Giving up on it would only send
+  // it the same work again, and leave a receipt for each item.
+  Duration silence_timeout(const Routes& routes, uint64_t size) const {
+    return routes.map.cluster == 0 ? kNever : placement_.silence_timeout(size);
+  }
+
+  // Each refusal moves it on to the next node. Only a fault takes it past the holders of a limit.
+  std::optional<Target> choose(const Routes& routes, const Limit& limit) {
+    Placement::Members homes =
+        limit.share == 0 ? placement_.homes(routes)
+                         : placement_.homes_within_limit(routes, task_.queue, limit.holders);
+    if (homes.empty()) return std::nullopt;
+    const size_t among = limit.share == 0 ? homes.size() : limit.holders;
+    std::rotate(homes.begin(), homes.begin() + refusals_ % among, homes.begin() + among);
+    for (const bool wary : {true, false}) {
+      for (const uint16_t head : homes) {
+        if (const auto partition = placement_.partition_on(routes, head, call_.random(), wary))
+          return Target{head, *partition, wary};
+      }
+    }
+    return std::nullopt;
+  }
+
+  Result<> step(const Routes& routes) {
+    const Limit limit(task_.limit, routes);
+    const std::optional<Target> target = choose(routes, limit);
+    if (!target) {
+      call_.note({Errc::kUnavailable, "no partition has all of its copies up"});
+      return call_.pause();
+    }
+    const size_t members = routes.map.members.size();
+    const size_t places = std::max({std::min(members * (members - 1) / 2, kFullChains),
+                                    limit.holders * (limit.share != 0), size_t{1}});
+    if (refusals_ % places == 0) last_pass_ = places == 1 || wait_left() <= 0s;
+    if (places == 1) longest_wait_ = wire::kMaxDuration;
+    const bool last_place = (refusals_ + 1) % places == 0;
+    const Duration wait =
+        last_place ? std::clamp<Duration>(std::min(wait_left(), doubt_left()), 0s, longest_wait_)
+                   : 0s;
+    last_chance_ = last_place && last_pass_;
+
+    wire::Confirm confirm{task_.queue};
+    Result<> stored;
+    if (limit.share != 0 && !in_doubt()) stored = admit(routes, *target, limit, wait, confirm);
+    const bool admitted = stored.ok();
+    if (admitted) stored = store(routes, *target, wait, confirm);
+    if (!confirm.items.empty() || (admitted && confirm.admission != 0))
+      send(call_, *routes.endpoints[target->head], confirm);
+    if (stored.ok()) return {};
+
+    if (stored.error().code == Errc::kFull) {
+      ++refusals_;
+      // The holders of a limit are not avoided for being full, since the next would not be one.
+      if (limit.share == 0) avoid_chain(routes, target->partition, kAvoidFull);
+      if (last_place) longest_wait_ = std::min(2 * longest_wait_, wire::kMaxDuration);
+      return last_chance_ && wait_left() <= 0s ? stored : Result<>();
+    }
+    if (stored.error().code != Errc::kUnavailable || doubt_left() <= 0s) return stored;
+    call_.note(stored.error());
+    if (target->sound) avoid_the_silent(routes, target->partition);
+    return call_.pause();
+  }
+
+  Result<> admit(const Routes& routes, const Target& target, const Limit& limit, Duration wait,
+                 wire::Confirm& confirm) {
+    const Stopwatch::During phase(call_, Stopwatch::Phase::kLimit);
+    confirm.admission = call_.core().next_write_id();
+    Call attempt = call_.one_attempt(wait, silence_timeout(routes, 0));
+    const Question request(
+        wire::Admit{task_.queue, confirm.admission, bytes(), limit.share, wait, !last_chance_});
+    const Question undo(confirm);
+    LH_TRY(ask(attempt, *routes.endpoints[target.head], request, &undo));
+    return {};
+  }
+
+  // With no sound chain to take a standby, an item that is in doubt goes to its own key again.
+  std::string key_for(Entry& entry, const Routes& routes, const Target& target) {
+    const Hashing hashing = routes.map.hashing;
+    if (entry.in_doubt) {
+      const bool stands_by = target.sound && routes.map.cluster != 0 &&
+                             target.partition != routes.map.partition_of(hash_key(entry.key));
+      return stands_by ? wire::standby_key(entry.key, target.partition, hashing) : entry.key;
+    }
+    const wire::ItemKey key{task_.queue, entry.item->step.value_or(wire::kNoStep),
+                            call_.core().next_write_id(), entry.item->format};
+    return key.in(target.partition, hashing);
+  }
+
+  // Settles the items that it can, and gives the error of one that it could not.
+  Result<> store(const Routes& routes, const Target& target, Duration wait,
+                 wire::Confirm& confirm) {
+    const PutOptions options{{.keep = true, .ttl = task_.options.ttl}, true, wait};
+    std::vector<std::string> keys;
+    std::vector<PutItem> puts;
+    keys.reserve(left_.size());
+    puts.reserve(left_.size());
+    for (Entry& entry : left_)
+      puts.push_back(
+          put_of(*entry.item, keys.emplace_back(key_for(entry, routes, target)), options));
+    const uint64_t size = bytes();
+    Call attempt = call_.one_attempt(wait, silence_timeout(routes, size));
+    if (!in_doubt()) doubt_since_ = attempt.started();
+    if (doubt_left() <= 0s)
+      return Error{Errc::kUnavailable, "a put met a fault, and no other node has had room for it"};
+    std::vector<Attempted> attempts =
+        put_once(attempt, puts, !in_doubt(),
+                 in_doubt() ? doubt_since_ + wire::kLongestDoubt : kNever, !last_chance_);
+
+    Result<> trouble;
+    std::vector<Entry> left;
+    for (size_t i = 0; i < left_.size(); ++i) {
+      Entry& entry = left_[i];
+      const Maybe<Version>& result = attempts[i].result;
+      if (result.ok() && *result && !entry.in_doubt)
+        confirm.items.push_back({target.partition, **result});
+      if (result.ok() && (*result || entry.in_doubt)) continue;
+      if (!result.ok() && result.error().code == Errc::kInvalidArgument && !entry.in_doubt) {
+        *entry.result = result.error();
+        continue;
+      }
+      if (!result.ok() && (trouble.ok() || trouble.error().code == Errc::kFull))
+        trouble = result.error();
+      if (attempts[i].in_doubt && !std::exchange(entry.in_doubt, true))
+        entry.key = std::move(keys[i]);
+      left.push_back(std::move(entry));
+    }
+    const Time now = boot_time();
+    if (left.size() < left_.size()) call_.progressed(now);
+    if (left.empty() && wait == 0s) {
+      confirm.took = now - attempt.started();
+      placement_.note_put(size, confirm.took);
+    }
+    left_ = std::move(left);
+    return trouble;
+  }
+
+  void avoid_chain(const Routes& routes, PartitionId partition, Duration time) {
+    const std::vector<Copy>& chain = routes.partition(partition).chain;
+    placement_.avoid(routes.map.members[chain.front().member].id,
+                     routes.map.members[chain.back().member].id, time);
+  }
+
+  // A head is silent too while it waits for a later copy. If all answer, the fault is between them,
+  // and a node that is in a second such chain is the likely cause.
+  void avoid_the_silent(const Routes& routes, PartitionId partition) {
+    const std::vector<Copy>& chain = routes.partition(partition).chain;
+    Call brief = call_.briefly(kPingTime);
+    Questions pings(brief);
+    for (const Copy& copy : chain) pings.add(*routes.endpoints[copy.member], wire::Ping{}, kNever);
+    const std::vector<Result<std::string>> answers = pings.ask();
+    const bool all_answer = std::ranges::all_of(answers, &Result<std::string>::ok);
+    const Duration time = in_doubt() ? kAvoidSilent : kAvoidBusy;
+    if (all_answer) avoid_chain(routes, partition, time);
+    for (size_t i = 0; i < chain.size(); ++i) {
+      const NodeId node = routes.map.members[chain[i].member].id;
+      if (!answers[i].ok()) placement_.avoid_if_silent(node, answers[i].error());
+      if (all_answer && !suspects_.insert(node).second) placement_.avoid(node, node, time);
+    }
+  }
+
+  const Task& task_;
+  Call& call_;
+  Placement& placement_;
+  std::vector<Entry> left_;
+  Time doubt_since_{0};
+  size_t refusals_ = 0;
+  bool last_pass_ = false;    // It sees every place as it is at the end of the wait.
+  bool last_chance_ = false;  // If this attempt finds no room, the put is refused.
+  Duration longest_wait_ = kFirstWait;
+  std::set<NodeId> suspects_;
+};
+
+Result<> check_item(const QueueItem& item, uint64_t limit) {
+  if (item.step == wire::kNoStep)
+    return fail(Errc::kInvalidArgument, "a step is below {}", wire::kNoStep);
+  if (limit == 0 || size_of(item) <= limit) return {};
+  return fail(Errc::kInvalidArgument, "an item of {} is larger than the queue's limit of {}",
+              format_size(size_of(item)), format_size(limit));
+}
+
+Result<> check_parts(const QueueParts& parts) {
+  if (parts.parts == 0 || parts.parts > wire::kMaxParts)
+    return fail(Errc::kInvalidArgument, "parts is from 1 to {}", wire::kMaxParts);
+  if (parts.names.size() != parts.values.size() || parts.names.size() > parts.parts) {
+    return fail(Errc::kInvalidArgument,
+                "{} names were given for {} values, of an item with {} parts", parts.names.size(),
+                parts.values.size(), parts.parts);
+  }
+  const auto is_name = [](std::string_view name) {
+    return !name.empty() && name.size() <= wire::kMaxPartName;
+  };
+  if (!is_name(parts.item) || !std::ranges::all_of(parts.names, is_name))
+    return fail(Errc::kInvalidArgument, "the name of an item or a part has 1 to {} bytes",
+                wire::kMaxPartName);
+  if (std::set(parts.names.begin(), parts.names.end()).size() < parts.names.size())
+    return Error{Errc::kInvalidArgument, "a part's name was given twice"};
+  for (const QueueItem& value : parts.values) LH_TRY(check_item(value, 0));
+  return {};
+}
+
+// Some parts of one item, from the first attempt until each has its result.
+class PartsPut {
+ public:
+  PartsPut(const Run::Task& task, const QueueParts& parts)
+      : task_(task),
+        call_(task.call),
+        parts_(parts),
+        id_(wire::AssemblyId::of(task.queue, parts.item)),
+        results_(parts.values.size()) {
+    for (size_t i = 0; i < parts.values.size(); ++i) {
+      const QueueItem& value = parts.values[i];
+      keys_.push_back(wire::PartKey{task.queue, parts.item, parts.names[i], parts.parts,
+                                    value.step.value_or(wire::kNoStep), value.format}
+                          .text());
+      bytes_ += size_of(value);
+      left_.push_back(i);
+    }
+  }
+
+  std::vector<Result<>> run() {
+    Result<> going;
+    while (!left_.empty() && going.ok()) {
+      const Result<std::shared_ptr<const Routes>> routes = call_.core().router.routes(call_);
+      going = routes.ok() ? step(**routes) : routes.error();
+    }
+    for (const size_t i : left_) results_[i] = going;
+    return std::move(results_);
+  }
+
+ private:
+  Result<> step(const Routes& routes) {
+    if (routes.map.hashing != Hashing::kByGroup)
+      return Error{Errc::kInvalidArgument,
+                   "items of parts need a cluster that has groups of keys turned on"};
+    Endpoint* head = routes.head_of(id_.partition);
+    wire::Confirm confirm{task_.queue};
+    Result<> admitted = head == nullptr ? Error{Errc::kUnavailable,
+                                                "the node that heads the item's partition is down"}
+                                        : admit(routes, *head, confirm);
+    if (!admitted.ok() && admitted.error().code == Errc::kFull)
+      return refusals_++ > 0 && wait_left() <= 0s ? admitted : Result<>();
+    if (!admitted.ok() && admitted.error().code != Errc::kUnavailable) return admitted;
+    if (admitted.ok()) {
+      store();
+      send(call_, *head, confirm);  // It also wakes a taker.
+    } else {
+      call_.note(admitted.error());
+    }
+    return left_.empty() ? Result<>() : call_.pause();
+  }
+
+  Duration wait_left() const { return call_.started() + task_.options.wait - boot_time(); }
+
+  // Such items are spread as partitions are, and so is their limit. But names spread them unevenly,
+  // and they can go nowhere else. So a node that has refused one may use what the others do not.
+  uint64_t share_of_head(const Routes& routes) {
+    const uint16_t head = routes.way(id_.partition).head;
+    const uint64_t headed = std::ranges::count(routes.ways, head, &Routes::Way::head);
+    const uint64_t even =
+        task_.limit / kPartitions * headed + task_.limit % kPartitions * headed / kPartitions;
+    if (refusals_ == 0) return even;
+    uint64_t unused = task_.limit;
+    const Duration timeout = call_.core().placement.silence_timeout(0);
+    for (const Census::Node& node : take_census(call_, routes, {task_.queue}, timeout).nodes)
+      unused -= node.member == head ? 0 : std::min(unused, node.bytes_for_limit);
+    return std::max(even, unused);
+  }
+
+  Result<> admit(const Routes& routes, Endpoint& head, wire::Confirm& confirm) {
+    if (task_.limit == 0 || in_doubt_) return {};
+    const Stopwatch::During phase(call_, Stopwatch::Phase::kLimit);
+    const uint64_t share = share_of_head(routes);
+    const Duration wait = std::clamp<Duration>(
+        wait_left(), 0s, std::min<Duration>(refusals_ * kFirstWait, kLongestWaitForAShare));
+    confirm.admission = call_.core().next_write_id();
+    Call attempt = call_.one_attempt(wait, call_.core().placement.silence_timeout(0));
+    const Question request(wire::Admit{task_.queue, confirm.admission,
+                                       bytes_ * parts_.parts / keys_.size(), share, wait,
+                                       refusals_ == 0 || wait < wait_left(), id_});
+    const Question undo(confirm);
+    LH_TRY(ask(attempt, head, request, &undo));
+    return {};
+  }
+
+  void store() {
+    const PutOptions options{{.keep = true, .ttl = task_.options.ttl}, true, task_.options.wait};
+    std::vector<PutItem> puts;
+    puts.reserve(left_.size());
+    for (const size_t i : left_) puts.push_back(put_of(parts_.values[i], keys_[i], options));
+    const std::vector<Attempted> attempts = put_once(call_, puts, false);
+    const std::vector<size_t> tried = std::exchange(left_, {});
+    for (size_t n = 0; n < tried.size(); ++n) {
+      if (attempts[n].result.ok()) continue;
+      const Error& error = attempts[n].result.error();
+      if (error.code == Errc::kUnavailable) {
+        left_.push_back(tried[n]);
+      } else {
+        results_[tried[n]] = in_doubt_ && error.code == Errc::kFull
+                                 ? Error{Errc::kUnavailable, error.message}
+                                 : error;
+      }
+    }
+    in_doubt_ |= std::ranges::any_of(attempts, &Attempted::in_doubt);
+  }
+
+  const Run::Task& task_;
+  Call& call_;
+  const QueueParts& parts_;
+  const wire::AssemblyId id_;
+  std::vector<std::string> keys_;
+  uint64_t bytes_ = 0;
+  std::vector<size_t> left_;
+  int refusals_ = 0;  // For the limit.
+  bool in_doubt_ = false;
+  std::vector<Result<>> results_;
+};
+
+}  // namespace
+
+std::vector<Result<>> put_parts(Core& core, std::string_view queue, uint64_t limit,
+                                const QueueParts& parts, const QueuePutOptions& options) {
+  for (const Result<>& valid : {check_wait(options.wait), check_parts(parts)}) {
+    if (!valid.ok()) return {parts.values.size(), valid};
+  }
+  Call call(core, options.wait);
+  Stopwatch watch(call, "queue put", queue, parts.values.size());
+  const Run::Task task{call, queue, limit, options};
+  return PartsPut(task, parts).run();
+}
+
+// Once a run has failed, the rest would only wait as long again, and fail too.
+std::vector<Result<>> put_items(Core& core, std::string_view queue, uint64_t limit,
+                                std::span<const QueueItem> items, const QueuePutOptions& options) {
+  Result<> going = check_wait(options.wait);
+  Call call(core, going.ok() ? options.wait : 0s);
+  Stopwatch watch(call, "queue put", queue, items.size());
+  const Run::Task task{call, queue, limit, options};
+  const uint64_t longest = limit == 0 ? kLongestRun : std::min(limit, kLeastShare) / kRunsInAShare;
+  std::vector<Result<>> results(items.size());
+  size_t next = 0;
+  while (next < items.size() && going.ok()) {
+    Run run(task);
+    uint64_t bytes = 0;
+    for (size_t count = 0; next < items.size() && count < wire::kMaxTake; ++next) {
+      results[next] = check_item(items[next], limit);
+      if (!results[next].ok()) continue;
+      bytes += size_of(items[next]);
+      if (count++ > 0 && bytes > longest) break;
+      run.add(items[next], results[next]);
+    }
+    going = run.run();
+  }
+  std::fill(results.begin() + static_cast<ptrdiff_t>(next), results.end(), going);
+  return results;
+}
+
+}  // namespace leasehold::client

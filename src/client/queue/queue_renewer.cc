@@ -1,0 +1,189 @@
+#include "client/queue/queue_renewer.h"
+
+#include "base/error.h"
+#include "client/core/questions.h"
+
+namespace leasehold::client {
+namespace {
+
+constexpr Duration kHandBackTime = 100ms;
+constexpr Duration kLongestRenewal = 8s;
+constexpr Duration kAbandonTimeout = 1s;
+constexpr Duration kAbandonAgainAfter = 100ms;
+constexpr int kAbandonAttempts = 8;
+
+}  // namespace
+
+Renewer::~Renewer() {
+  {
+    const Lock lock(mutex_);
+    stopping_ = true;
+    if (!task_) return;
+  }
+  executor_.stop();
+  std::vector<Abandoned> abandoned;
+  {
+    const Lock lock(mutex_);
+    abandoned.swap(abandoned_);
+  }
+  send(for_the_rest(send(abandoned)));
+  Words words;
+  for (const std::shared_ptr<Claims>& claims : kept())
+    claims->collect_returns(*core_.router.current(), words);
+  Call call = Call::in_background(core_, kAbandonTimeout);
+  tell_heads(call, words);
+}
+
+Result<> Renewer::start() {
+  const Lock lock(mutex_);
+  if (task_) return {};
+  LH_TRY(executor_.prepare());
+  task_ = executor_.start([this] { run(); });
+  return {};
+}
+
+void Renewer::wake_by(Time when) {
+  if (when >= next_ || stopping_) return;
+  next_ = when;
+  task_->unpark();
+}
+
+void Renewer::keep(const std::shared_ptr<Claims>& claims, Time due) {
+  const Lock lock(mutex_);
+  kept_.try_emplace(claims, ++numbered_);
+  wake_by(due);
+}
+
+void Renewer::hand_back(const std::shared_ptr<Claims>& claims) {
+  Words words;
+  claims->collect_returns(*core_.router.current(), words);
+  Time due = kNever;
+  if (!words.empty()) {
+    Call call = Call::in_background(core_, kHandBackTime);
+    due = tell_heads(call, words).next_due;
+  }
+  const Lock lock(mutex_);
+  claims->holds_any() ? wake_by(due) : void(kept_.erase(claims));
+}
+
+void Renewer::abandon(Endpoint& node, std::string_view queue, uint64_t claim) {
+  const Lock lock(mutex_);
+  auto list = std::ranges::find(abandoned_, &node, &Abandoned::node);
+  if (list == abandoned_.end()) list = abandoned_.insert(list, {&node});
+  list->claims[std::string(queue)].push_back(claim);
+  wake_by(Time(0));
+}
+
+void Renewer::run() {
+  mutex_.lock();
+  while (!stopping_) {
+    if (const Time until = next_; boot_time() < until) {
+      mutex_.unlock();
+      rpc::Task::current()->park(until);
+      mutex_.lock();
+      continue;
+    }
+    next_ = kNever;
+    for (Abandoned& each : std::exchange(abandoned_, {}))
+      executor_.start(
+          [this, each = std::move(each)]() mutable { send_until_heard(std::move(each)); });
+    mutex_.unlock();
+    renew_due();
+    mutex_.lock();
+  }
+  mutex_.unlock();
+}
+
+std::vector<std::shared_ptr<Claims>> Renewer::kept() {
+  const Lock lock(mutex_);
+  std::erase_if(kept_, [](const auto& each) { return !each.first->holds_any(); });
+  std::vector<std::pair<std::shared_ptr<Claims>, uint64_t>> numbered(kept_.begin(), kept_.end());
+  std::ranges::sort(numbered, {}, [](const auto& each) { return each.second; });
+  std::vector<std::shared_ptr<Claims>> all;
+  all.reserve(numbered.size());
+  for (auto& [claims, number] : numbered) all.push_back(std::move(claims));
+  return all;
+}
+
+void Renewer::renew_due() {
+  const auto busy = [this](Endpoint* head) {
+    const auto task = busy_.find(head);
+    if (task != busy_.end()) task->second = true;
+    return task != busy_.end();
+  };
+  const std::shared_ptr<const Routes> routes = core_.router.current();
+  const Time now = boot_time();
+  Words words;
+  Time next = kNever;
+  for (const std::shared_ptr<Claims>& claims : kept())
+    next = std::min(next, claims->collect_due(*routes, now, busy, words));
+  for (auto& list : words) {
+    busy_[list.first] = false;
+    executor_.start([this, own = Words{std::move(list)}] { renew(own); });
+  }
+  const Lock lock(mutex_);
+  next_ = std::min(next_, next);
+}
+
+void Renewer::renew(const Words& words) {
+  Call call = Call::following_the_map(core_, kLongestRenewal);
+  const Told told = tell_heads(call, words);
+  const bool more_is_due = busy_.extract(words[0].first).mapped();
+  {
+    const Lock lock(mutex_);
+    wake_by(more_is_due ? Time(0) : told.next_due);
+  }
+  if (!told.all_heard) core_.router.refresh(call);
+}
+
+std::vector<Renewer::Abandoned> Renewer::send(std::span<const Abandoned> abandoned) {
+  Call call = Call::in_background(core_, kAbandonTimeout);
+  Questions questions(call);
+  std::vector<Abandoned> parts;
+  for (const auto& [node, by_queue] : abandoned) {
+    for (const auto& [queue, claims] : by_queue) {
+      for (std::span<const uint64_t> left = claims; !left.empty();) {
+        const auto first = left.first(std::min<size_t>(left.size(), wire::kMaxTake));
+        left = left.subspan(first.size());
+        const std::vector<uint64_t> part(first.begin(), first.end());
+        questions.add(*node, wire::Hold{queue, {}, part}, kNever);
+        parts.push_back({node, {{queue, part}}});
+      }
+    }
+  }
+  std::vector<Abandoned> unheard;
+  const std::vector<Result<std::string>> answers = questions.ask();
+  for (size_t i = 0; i < answers.size(); ++i) {
+    if (!answers[i].ok()) unheard.push_back(std::move(parts[i]));
+  }
+  return unheard;
+}
+
+// A node that has failed may have told its copies of leases that it did not get to send.
+std::vector<Renewer::Abandoned> Renewer::for_the_rest(std::span<const Abandoned> unheard) {
+  std::vector<Abandoned> rest;
+  for (const Abandoned& each : unheard) {
+    const std::shared_ptr<const Routes> routes = core_.router.current();
+    for (const uint16_t member : core_.placement.nearest_first(*routes)) {
+      if (routes->endpoints[member] != each.node)
+        rest.push_back({routes->endpoints[member], each.claims});
+    }
+  }
+  return rest;
+}
+
+void Renewer::send_until_heard(Abandoned abandoned) {
+  std::vector<Abandoned> rest;
+  for (int attempt = 0; attempt < kAbandonAttempts; ++attempt) {
+    const std::vector<Abandoned> unheard = send({&abandoned, 1});
+    if (unheard.empty()) return;
+    if (rpc::Task::current()->interrupted()) {
+      const Lock lock(mutex_);
+      return abandoned_.push_back(std::move(abandoned));
+    }
+    rest = send(attempt == 0 ? for_the_rest(unheard) : rest);
+    rpc::sleep(kAbandonAgainAfter);
+  }
+}
+
+}  // namespace leasehold::client

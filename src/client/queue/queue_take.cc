@@ -1,0 +1,386 @@
+#include "client/queue/queue_take.h"
+
+#include "base/error.h"
+#include "client/core/stopwatch.h"
+#include "client/queue/queue_census.h"
+#include "client/reads/read.h"
+
+namespace leasehold::client {
+namespace {
+
+using wire::Return;
+using Via = wire::Take::Via;
+
+constexpr Duration kTimeout = 1s;
+constexpr Duration kSweepTimeout = 250ms;
+// After a wait this long, every node has had time to offer what it has.
+constexpr Duration kLongWait = 100ms;
+constexpr uint64_t kAlignment = 64;
+
+std::optional<uint64_t> step_or_none(uint64_t step) {
+  return step == wire::kNoStep ? std::nullopt : std::optional(step);
+}
+
+void add_part(TakenItem& item, wire::DeliveredPart& delivered) {
+  const wire::PartKey key = wire::PartKey::parse(delivered.key).value_or(wire::PartKey{});
+  item.name = key.item;
+  item.step = step_or_none(std::min(item.step.value_or(wire::kNoStep), key.step));
+  item.parts.push_back({.size = delivered.grant.size,
+                        .step = step_or_none(key.step),
+                        .format = key.format,
+                        .number = item.number,
+                        .name = std::string(key.name)});
+  item.parts.back().key = std::move(delivered.key);
+}
+
+// What has the item's bytes.
+std::span<TakenItem> pieces_of(TakenItem& item) {
+  return item.parts.empty() ? std::span(&item, 1) : std::span(item.parts);
+}
+
+}  // namespace
+
+Taking::Taking(std::shared_ptr<Core> core, std::string_view queue, uint16_t max_deliveries,
+               size_t count, const TakeOptions& options)
+    : core_(*core),
+      count_(count),
+      options_(options),
+      call_(core_, options.wait),
+      taker_(core_.placement.begin_take(queue, call_.started())),
+      take_{.queue = queue,
+            .taker = core_.next_write_id(),
+            .min_step = options.min_step,
+            .max_deliveries = max_deliveries,
+            .set_aside = options.set_aside},
+      next_(options.set_aside ? Next::kSweep : Next::kHome) {
+  batch_.core_ = std::move(core);
+}
+
+Result<Batch> Taking::run() {
+  Stopwatch watch(call_, "take", take_.queue, count_);
+  const Stopwatch::During phase(call_, Stopwatch::Phase::kItem);
+  const Result<> going = options_.group ? gather_with_group() : gather();
+  core_.placement.end_take(take_.queue, taker_, batch_.items_.empty(), boot_time());
+  if (going.ok() || (going.error().code == Errc::kUnavailable && !batch_.items_.empty()))
+    return std::move(batch_);
+  return going.error();
+}
+
+// Each rank first takes only its share, or one could have them all.
+Result<> Taking::gather_with_group() {
+  const size_t count = std::exchange(count_, options_.at_least);
+  Result<> going = gather();
+  if (const Stopwatch::During phase(call_, Stopwatch::Phase::kRanks);
+      !options_.group(missing() == 0 && going.ok())) {
+    batch_.hand_back_unread();
+    batch_.items_.clear();
+    return going;
+  }
+  call_.progressed(boot_time());  // The other ranks may have been slow.
+  count_ = count;
+  next_ = missing() == 0 ? Next::kEnd : options_.set_aside ? Next::kSweep : Next::kHome;
+  return gather();
+}
+
+Result<> Taking::gather() {
+  Result<> going = core_.renewer.start();
+  while (next_ != Next::kEnd && going.ok()) {
+    std::optional<rpc::OwnSteps> own_steps;  // With items in hand, the take does not fail.
+    if (!batch_.items_.empty()) own_steps.emplace();
+    const Result<std::shared_ptr<const Routes>> routes = core_.router.routes(call_);
+    going = routes.ok() ? step(**routes) : routes.error();
+  }
+  return going;
+}
+
+Result<> Taking::step(const Routes& routes) {
+  requests_.clear();
+  const std::vector<wire::Lead> leads = std::exchange(heard_, {}).leads;
+  if (next_ == Next::kHome) ask_home(routes);
+  if (next_ == Next::kSweep) sweep(routes);
+  for (const wire::Lead& lead : leads) {
+    const std::optional<uint16_t> member = routes.map.find(lead.node);
+    // An offer shows that its node is alive.
+    if (member && next_ == Next::kLeads && (offered_ || !core_.placement.avoids(lead.node)))
+      add_request(routes, *member, Via::kLead, lead.count, lead.least_age);
+  }
+  asked_at_ = now();
+  Round round(call_, *this);
+  for (size_t i = 0; i < requests_.size(); ++i) {
+    round.add(*requests_[i].node, i,
+              requests_[i].take.wait + kTimeout + core_.placement.silence_timeout(0));
+  }
+  round.run();
+  asked_ = true;
+
+  const bool whole_request = heard_.pieces >= wire::kMaxTake;
+  const bool alone = isolate_suspect();
+  LH_TRY(read_items());
+  if (batch_.claims_) {
+    // One that comes alone always counts, or it would cut every take short for ever.
+    batch_.claims_->untried = !alone && batch_.items_.size() < options_.at_least;
+    core_.renewer.hand_back(batch_.claims_);
+  }
+  if (heard_.failure && heard_.failure->code != Errc::kUnavailable) return *heard_.failure;
+  const bool failed = heard_.failure || (!heard_.answered && next_ != Next::kLeads);
+  next_ = alone && !batch_.items_.empty() ? Next::kEnd : decide(whole_request);
+  if (next_ == Next::kEnd) return {};
+  if (heard_.failure) call_.note(*heard_.failure);
+  if (failed || call_.remaining() <= 0s || call_.interrupted(boot_time())) return call_.pause();
+  return {};
+}
+
+Taking::Next Taking::decide(bool whole_request) {
+  const Next first = options_.set_aside ? Next::kSweep : Next::kHome;
+  if (missing() == 0) return Next::kEnd;
+  // Its home would only send it to the same items again.
+  if (heard_.unread && batch_.items_.size() < options_.at_least) return Next::kSweep;
+  if (!heard_.leads.empty()) return Next::kLeads;
+  if (heard_.cold && !swept_) return Next::kSweep;
+  if (whole_request) return next_ == Next::kSweep ? next_ : first;
+  if (batch_.items_.size() >= options_.at_least) return Next::kEnd;
+  if (heard_.again || heard_.passed_over) return next_ == Next::kSweep ? next_ : first;
+  if (!heard_.answered && next_ != Next::kLeads) return next_;
+  if (options_.set_aside) return Next::kEnd;
+  if (boot_time() < call_.started() + options_.wait) return Next::kHome;
+  return next_ != Next::kSweep &&
+                 (options_.wait < kLongWait ? !swept_ : core_.placement.avoids_any())
+             ? Next::kSweep
+             : Next::kEnd;
+}
+
+Time Taking::now() const { return asked_ ? boot_time() : call_.started(); }
+
+void Taking::add_request(const Routes& routes, uint16_t member, Via via, size_t count,
+                         Duration least_age) {
+  size_t room = missing();
+  for (const Request& earlier : requests_) room -= earlier.take.count;
+  wire::Take take = take_;
+  take.via = via;
+  take.least_age = least_age;
+  take.waited = now() - taker_.waiting_since;
+  take.claim = core_.next_write_id();
+  take.count = std::min({count, room, size_t{wire::kMaxTake}});
+  if (take.count > 0)
+    requests_.push_back({routes.endpoints[member], routes.map.members[member].id, take});
+}
+
+void Taking::ask_home(const Routes& routes) {
+  const std::optional<uint16_t> home =
+      core_.placement.where_to_wait(routes, taker_.supplier, call_.random());
+  if (!home) return;
+  add_request(routes, *home, Via::kHome, missing());
+  take_.home = requests_[0].id;
+  wire::Take& take = requests_[0].take;
+  if (batch_.items_.size() < options_.at_least)
+    take.wait =
+        std::clamp<Duration>(call_.started() + options_.wait - now(), 0s, wire::kLongestPark);
+}
+
+// Asks every node what it has, and then those with the oldest items for them. One that is being
+// avoided may have recovered, so it is asked too, but comes late. Last come those that this
+// take could not read from.
+void Taking::sweep(const Routes& routes) {
+  swept_ = true;
+  Census census = take_census(call_, routes, {take_.queue, take_.min_step}, kSweepTimeout);
+  const auto answered = [](const Census::Node& node) { return node.stats.ok(); };
+  if (std::ranges::none_of(census.nodes, answered))
+    census = take_census(call_, routes, {take_.queue, take_.min_step}, kNever);
+  const auto id_of = [&](const Census::Node& node) { return routes.map.members[node.member].id; };
+  std::erase_if(census.nodes, [&](const Census::Node& node) {
+    if (answered(node)) return false;
+    core_.placement.avoid_if_silent(id_of(node), node.stats.error());
+    if (node.stats.error().code != Errc::kUnavailable) heard_.failure = node.stats.error();
+    call_.note(node.stats.error());
+    return true;
+  });
+  heard_.answered = !census.nodes.empty();
+  if (!census.whole) {
+    core_.router.refresh(call_);
+    heard_.passed_over = core_.router.current().get() != &routes;
+  }
+  std::ranges::stable_sort(census.nodes, std::greater(), [&](const Census::Node& node) {
+    return std::tuple(!unreadable_.contains(id_of(node)), !core_.placement.avoids(id_of(node)),
+                      node.stats->oldest);
+  });
+  for (const Census::Node& node : census.nodes) {
+    const uint64_t count = options_.set_aside ? node.stats->set_aside : node.stats->ready;
+    const size_t asked = requests_.size();
+    add_request(routes, node.member, Via::kSweep, count);
+    heard_.passed_over |= count > 0 && requests_.size() == asked;
+  }
+}
+
+bool Taking::emit(size_t item, uint32_t id, Stream& stream) {
+  wire::append_request(stream.out.text(), id, requests_[item].take);
+  return true;
+}
+
+void Taking::on_reply(size_t item, const Reply& reply) {
+  if (reply.status != wire::Status::kOk) return on_failure(item, reply.error(), false);
+  const Error malformed{Errc::kUnavailable, "the node sent a malformed reply"};
+  wire::Outcome outcome;
+  wire::Delivery delivery;
+  if (!wire::decode(reply.body, outcome) || !wire::decode(outcome.message, delivery) ||
+      delivery.items.size() > requests_[item].take.count)
+    return on_failure(item, malformed, true);
+  heard_.answered = true;
+  heard_.again |= delivery.again;
+  heard_.cold |= delivery.cold;
+  if (requests_[item].take.via == Via::kHome) offered_ = delivery.offered;
+  if (!delivery.leads.empty()) heard_.leads = std::move(delivery.leads);
+  if (delivery.dropped != 0 &&
+      std::exchange(dropped_[requests_[item].id], delivery.dropped) != delivery.dropped)
+    call_.progressed(reply.now);
+  for (const NodeId copy : delivery.misinformed) {
+    const std::shared_ptr<const Routes> routes = core_.router.current();
+    const std::optional<uint16_t> member = routes->map.find(copy);
+    if (member && routes->map.members[*member].up)
+      core_.renewer.abandon(*routes->endpoints[*member], take_.queue, requests_[item].take.claim);
+  }
+  if (delivery.items.empty()) return;
+  if (offered_) taker_.supplier = requests_[item].id;
+  if (!batch_.claims_) batch_.claims_ = std::make_shared<Claims>(take_.queue);
+  for (wire::Delivered& each : delivery.items) enter(each, requests_[item], delivery.ttl, reply);
+  core_.renewer.keep(batch_.claims_, Claims::renewal_time(asked_at_, delivery.ttl));
+}
+
+void Taking::enter(wire::Delivered& delivered, const Request& request, Duration ttl,
+                   const Reply& reply) {
+  const std::optional<wire::ItemKey> key = wire::ItemKey::parse(delivered.key);
+  if (!key || delivered.partition >= kPartitions) return;
+  const wire::Held lease{{delivered.partition, delivered.grant.version},
+                         request.take.claim,
+                         wire::kMaxDuration,
+                         delivered.deliveries};
+  Claims& claims = *batch_.claims_;
+  const auto [known, is_new] = numbers_.try_emplace(delivered.key);
+  size_t& number = known->second;
+  const bool had = !is_new && claims.state(number) == Claims::State::kHeld;
+  if (is_new) {
+    number = claims.add(lease, ttl, asked_at_);
+  } else {
+    claims.replace(number, lease, ttl, asked_at_);
+  }
+  // A head that has not heard of this take's lease has given it the same item again.
+  if (had) {
+    heard_.again = true;
+    for (TakenItem& item : batch_.items_) item.redelivered |= item.number == number;
+    for (Leased& each : heard_.items) each.item.redelivered |= each.item.number == number;
+    return;
+  }
+  Leased& leased = heard_.items.emplace_back(Leased{
+      {.size = delivered.grant.size,
+       .step = step_or_none(key->step),
+       .format = key->seal ? uint8_t{0} : key->format,
+       .redelivered = delivered.redelivered,
+       .number = number},
+      request.id,
+      !options_.set_aside && !options_.group && lease.deliveries > (take_.max_deliveries + 1) / 2});
+  leased.item.key = std::move(delivered.key);
+  // It is kept, and the stamp shows if it is freed. So its read needs no lease or deadline.
+  const auto hold = [&](wire::Grant& grant) {
+    grant.released = true;
+    grant.ttl = wire::kMaxDuration;
+    leased.holdings.push_back(std::make_unique<Holding>(core_, reply.endpoint, reply.stream,
+                                                        std::move(grant), reply.now));
+    ++heard_.pieces;
+  };
+  if (delivered.parts.empty()) hold(delivered.grant);
+  for (wire::DeliveredPart& part : delivered.parts) {
+    add_part(leased.item, part);
+    hold(part.grant);
+  }
+}
+
+void Taking::on_failure(size_t item, const Error& error, bool sent) {
+  const Request& request = requests_[item];
+  if (sent) core_.renewer.abandon(*request.node, take_.queue, request.take.claim);
+  core_.placement.avoid_if_silent(request.id, error);
+  if (!heard_.failure || heard_.failure->code == Errc::kUnavailable) heard_.failure = error;
+}
+
+// An item that makes its taker fail would take the rest of its batch with it, each time. So one
+// that has had half of its deliveries comes alone. The others go back, since it would starve if it
+// gave way to them. True if this has been given one.
+bool Taking::isolate_suspect() {
+  std::vector<Leased>& items = heard_.items;
+  const auto suspect = std::ranges::find(items, true, &Leased::suspect);
+  if (suspect == items.end()) return false;
+  std::iter_swap(items.begin(), suspect);
+  for (; items.size() > 1; items.pop_back())
+    batch_.claims_->mark_returning(items.back().item.number, Return::kUnread);
+  for (const TakenItem& item : std::exchange(batch_.items_, {}))
+    batch_.claims_->mark_returning(item.number, Return::kUnread);
+  batch_.memory_.clear();
+  return true;
+}
+
+void Taking::give_buffers(std::span<TakenItem> items) {
+  if (options_.buffers) return options_.buffers(items);
+  uint64_t total = 0;
+  for (const TakenItem& item : items) total += round_up(item.size, kAlignment);
+  std::byte* next = batch_.memory_.emplace_back(new (std::nothrow) std::byte[total]).get();
+  if (next == nullptr) {
+    std::ranges::max_element(items, {}, &TakenItem::size)->too_large = true;
+    return;
+  }
+  for (TakenItem& item : items)
+    item.data = std::exchange(next, next + round_up(item.size, kAlignment));
+}
+
+Result<> Taking::read_items() {
+  std::vector<Leased>& leased = heard_.items;
+  if (leased.empty()) return {};
+  std::vector<TakenItem> pieces;
+  pieces.reserve(heard_.pieces);
+  for (Leased& each : leased) std::ranges::move(pieces_of(each.item), std::back_inserter(pieces));
+  give_buffers(pieces);
+  if (const auto piece = std::ranges::find_if(pieces, &TakenItem::too_large);
+      piece != pieces.end()) {
+    batch_.claims_->mark_returning(piece->number, Return::kFailed);
+    return fail(Errc::kInvalidArgument, "there is no memory for an item of {}",
+                format_size(piece->size));
+  }
+  std::vector<RangeRead> reads;
+  reads.reserve(pieces.size());
+  for (Leased& each : leased) {
+    for (size_t i = 0; i < each.holdings.size(); ++i) {
+      const TakenItem& piece = pieces_of(each.item)[i] = std::move(pieces[reads.size()]);
+      if (piece.data == nullptr && piece.size > 0)
+        return fail(Errc::kInvalidArgument, "no buffer was given for {}", format_size(piece.size));
+      reads.push_back({each.holdings[i].get(), {piece.data, piece.size}});
+    }
+  }
+  read_all(call_, reads);
+  const auto read = [](const RangeRead& each) { return each.result.ok(); };
+  if (std::ranges::any_of(reads, read)) {
+    call_.progressed(boot_time());
+  } else if (!options_.buffers) {
+    batch_.memory_.pop_back();
+  }
+  std::span<const RangeRead> left = reads;
+  for (Leased& each : leased) {
+    keep_if_read(each, left.first(each.holdings.size()));
+    left = left.subspan(each.holdings.size());
+  }
+  return {};
+}
+
+// An item that cannot be read goes back. That counts as a delivery only if it is damaged.
+void Taking::keep_if_read(Leased& leased, std::span<const RangeRead> reads) {
+  const auto failed =
+      std::ranges::find_if(reads, [](const RangeRead& each) { return !each.result.ok(); });
+  if (failed == reads.end()) return batch_.items_.push_back(std::move(leased.item));
+  const bool damaged = std::ranges::any_of(reads, &RangeRead::damaged);
+  batch_.claims_->mark_returning(leased.item.number, damaged ? Return::kFailed : Return::kUnread);
+  unreadable_.insert(leased.from);
+  heard_.unread = true;
+  if (const Error& error = failed->result.error(); error.code == Errc::kInterrupted) {
+    heard_.failure = error;
+  } else if (!heard_.failure) {
+    heard_.failure = Error{Errc::kUnavailable, error.message};
+  }
+}
+
+}  // namespace leasehold::client

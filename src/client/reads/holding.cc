@@ -1,0 +1,292 @@
+#include "client/reads/holding.h"
+
+#include "base/error.h"
+#include "base/key.h"
+#include "client/core/round.h"
+#include "client/reads/own_reads.h"
+
+namespace leasehold::client {
+namespace {
+
+constexpr Duration kOutlastsACork = 2s;  // A claim must come while its lease is in force.
+
+// A granter that is no longer the head is left a release.
+void await_counts_of(Core& core, std::span<Holding* const> holdings,
+                     const Counts::Tickets& counts) {
+  await_counts(core, counts);
+  const auto is_owed = [](const Holding* each) { return each->endpoint.releases.has_unsent(); };
+  if (!core.inherited() && std::ranges::any_of(holdings, is_owed)) core.janitor.wake();
+}
+
+void tell_each_node(Core& core, std::span<Holding* const> holdings,
+                    std::optional<wire::Release> (Holding::*step)()) {
+  const Time now = boot_time();
+  absl::InlinedVector<Endpoint*, 8> nodes;
+  Counts::Tickets counts;
+  bool counts_follow = true;
+  for (Holding* holding : holdings) {
+    const std::optional<wire::Release> release = (holding->*step)();
+    if (&holding->core != &core) {
+      holding->send(release);
+      continue;
+    }
+    if (const auto count = holding->take_count()) counts.push_back(*count);
+    if (!release) continue;
+    counts_follow = counts_follow && release->claim == Claim::kOpen && holding->whole_read() &&
+                    holding->check(now + kOutlastsACork).ok();
+    holding->endpoint.releases.add({&*release, 1}, now);
+    if (nodes.empty() || nodes.back() != &holding->endpoint) nodes.push_back(&holding->endpoint);
+  }
+  std::ranges::sort(nodes, {}, &Endpoint::id);
+  nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
+  if (!nodes.empty()) core.send_releases(nodes, counts_follow);
+  if (!counts.empty()) await_counts_of(core, holdings, counts);
+}
+
+}  // namespace
+
+Holding::Holding(Core& core, Endpoint& endpoint, const Stream& stream, wire::Grant granted,
+                 Time asked_at)
+    : core(core),
+      endpoint(endpoint),
+      incarnation(stream.incarnation),
+      segment(stream.segment),
+      grant(std::move(granted)),
+      granted_at_(asked_at),
+      deadline_((asked_at + grant.ttl).count()),
+      token_(grant.token) {
+  endpoint.note_ttl(grant.ttl);
+}
+
+Holding::~Holding() {
+  if (core.inherited()) return;
+  release();
+  if (renewal_asked) core.janitor.forget(*this);
+  if (listed_) core.list_own(*this, false);
+}
+
+wire::TokenBytes Holding::token() const {
+  if (core.inherited()) return grant.token;
+  const Lock lock(mutex_);
+  return token_;
+}
+
+Duration Holding::remaining() const {
+  const Time now = boot_time();
+  return check(now).ok() ? Time(deadline_.load()) - now : Duration(0);
+}
+
+Time Holding::renew_at() const { return Time(deadline_.load()) - grant.ttl * 2 / 3; }
+
+Result<> Holding::check(Time now) const {
+  if (core.inherited())
+    return Error{Errc::kLeaseInvalid, "the lease belongs to the parent process"};
+  const int64_t deadline = deadline_.load();
+  if (deadline == 0) return Error{Errc::kLeaseInvalid, "the lease has been released"};
+  if (now.count() >= deadline) return Error{Errc::kLeaseInvalid, "the lease has expired"};
+  return {};
+}
+
+// The old token is released only once the new one is here, in case the reply is lost.
+Result<> Holding::renew(Call& call) {
+  const Time asked_at = boot_time();
+  LH_TRY(check(asked_at));
+  const wire::TokenBytes old = token();
+  const Result<wire::TokenBytes> fresh = ask(call, endpoint, wire::Renew{old});
+  if (!fresh.ok() && token() != old) return check(boot_time());  // Another renewal came first.
+  LH_TRY(fresh);
+  rpc::Releases::List due;
+  replace(old, *fresh, asked_at, due);
+  if (!due.empty()) core.release(endpoint, due);
+  return {};
+}
+
+// The node has withdrawn the old token's claim.
+void Holding::replace(const wire::TokenBytes& old, const wire::TokenBytes& fresh, Time asked_at,
+                      rpc::Releases::List& due) {
+  const Lock lock(mutex_);
+  const bool taken = stage_ != Stage::kGone && !read_.has_counted() && token_ == old;
+  if (taken) {
+    deadline_ = (asked_at + grant.ttl).count();
+    token_ = fresh;
+    if (read_.is_claimed()) due.push_back({fresh, Claim::kOpen});
+  }
+  if (core.options.release) due.push_back({taken ? old : fresh});
+}
+
+void Holding::count_under(std::string_view looked_up) {
+  key = looked_up;
+  pin();
+  on_its_way_ = true;
+}
+
+std::optional<wire::Release> Holding::arrive() {
+  return on_its_way_.exchange(false) ? drop_pin() : std::nullopt;
+}
+
+void Holding::list_as_own() {
+  if (!listed_.load(std::memory_order_relaxed) && !listed_.exchange(true))
+    core.list_own(*this, true);
+}
+
+std::optional<wire::Release> Holding::hand_over() {
+  if (!grant.counted || core.inherited()) return std::nullopt;
+  if (const std::optional<wire::Release> release = arrive()) return release;
+  list_as_own();
+  const Lock lock(mutex_);
+  if (stage_ != Stage::kHeld || !check(boot_time()).ok() || !read_.hand_over() || spend_if_due() ||
+      !read_.open_claim())
+    return std::nullopt;
+  return wire::Release{token_, Claim::kOpen};
+}
+
+// A client that never releases need not wait for the lease's end, which its node may not live to
+// see.
+bool Holding::spend_if_due() {
+  return !core.options.release && read_.is_with_caller() && pins_ == 0 && stage_ != Stage::kGone &&
+         add_count(false);
+}
+
+// Says whether it has added a count.
+bool Holding::add_count(bool verified) {
+  if (key.empty()) return false;
+  std::optional<Claim> claim = read_.count(verified);
+  if (!claim) return false;
+  if (claim == Claim::kOpen && token_ == grant.token && endpoint.releases.take_back(token_))
+    claim = Claim::kNone;
+  if (added_) core.counts.put_back({*added_});
+  added_ = core.counts.add(endpoint, granted_at_, key_hash,
+                           {.token = token_,
+                            .key = key,
+                            .version = grant.version,
+                            .reads_left = grant.reads_left,
+                            .floor = grant.floor,
+                            .id = core.next_write_id(),
+                            .verified = verified,
+                            .claim = *claim},
+                           grant.wants_heard);
+  return added_.has_value();
+}
+
+void Holding::note_read(uint64_t offset, uint64_t size) {
+  if (!grant.counted) return;
+  {
+    const Lock lock(mutex_);
+    if (!read_.add_range(offset, offset + size, grant.size)) return;
+    spend_if_due();
+  }
+  if (owner) list_as_own();
+  if (!core.options.release) send(std::nullopt);
+}
+
+uint64_t Holding::read_up_to() const {
+  const Lock lock(mutex_);
+  return read_.read_to();
+}
+
+bool Holding::whole_read() const {
+  if (core.inherited()) return false;
+  const Lock lock(mutex_);
+  return read_.is_whole();
+}
+
+void Holding::forget_read() {
+  if (!grant.counted || core.inherited()) return;
+  const Lock lock(mutex_);
+  read_.forget();
+}
+
+void Holding::pin() {
+  const std::lock_guard in_step(pinning_);
+  {
+    const Lock lock(mutex_);
+    if (pins_++ > 0) return;
+  }
+  core.janitor.keep_renewed(*this);
+}
+
+void Holding::unpin() {
+  if (!core.inherited()) send(drop_pin());
+}
+
+std::optional<wire::Release> Holding::drop_pin() {
+  const std::lock_guard in_step(pinning_);
+  std::optional<wire::Release> release;
+  {
+    const Lock lock(mutex_);
+    if (--pins_ > 0) return std::nullopt;
+    release = take_release();
+    spend_if_due();
+  }
+  core.janitor.stop_renewing(*this);
+  return release;
+}
+
+std::optional<Counts::Ticket> Holding::take_count() {
+  if (!grant.counted || core.inherited()) return std::nullopt;
+  const Lock lock(mutex_);
+  return std::exchange(added_, std::nullopt);
+}
+
+void Holding::send(const std::optional<wire::Release>& release) {
+  if (release) core.release(endpoint, {&*release, 1});
+  if (const auto count = take_count()) await_counts_of(core, {{this}}, {*count});
+}
+
+std::optional<wire::Release> Holding::take_release() {
+  if (stage_ != Stage::kEnding || pins_ > 0) return std::nullopt;
+  stage_ = Stage::kGone;
+  deadline_ = 0;
+  if (grant.released) return std::nullopt;
+  if (!core.options.release) return last_claim();
+  if (add_count(true)) return std::nullopt;
+  return wire::Release{token_};
+}
+
+// For a lease that ends with no release.
+std::optional<wire::Release> Holding::last_claim() {
+  add_count(false);
+  if (read_.must_withdraw_claim()) return wire::Release{token_, Claim::kWithdrawn};
+  return std::nullopt;
+}
+
+bool Holding::count_by(const wire::TokenBytes& token) {
+  const Lock lock(mutex_);
+  return token == token_ && add_count(true);
+}
+
+std::optional<wire::Release> Holding::end() {
+  if (deadline_ == 0 || core.inherited()) return std::nullopt;
+  {
+    const Lock lock(mutex_);
+    stage_ = std::max(stage_, Stage::kEnding);
+    if (pins_ == 0) return take_release();
+  }
+  return arrive();
+}
+
+void Holding::release() {
+  if (deadline_ != 0) send(end());
+}
+
+void Holding::abandon() {
+  if (core.inherited()) return;
+  std::optional<wire::Release> claim;
+  {
+    const Lock lock(mutex_);
+    if (std::exchange(stage_, Stage::kGone) != Stage::kGone) claim = last_claim();
+    deadline_ = 0;
+  }
+  arrive();
+  send(claim);
+}
+
+void release_all(Core& core, std::span<Holding* const> holdings) {
+  tell_each_node(core, holdings, &Holding::end);
+}
+
+void hand_over_all(Core& core, std::span<Holding* const> holdings) {
+  tell_each_node(core, holdings, &Holding::hand_over);
+}
+
+}  // namespace leasehold::client

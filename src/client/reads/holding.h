@@ -1,0 +1,116 @@
+// The reader's side of one lease.
+//
+// Invariant: its deadline is counted on this machine's clock from before the request was sent, so
+// it ends before the node's does. Its token is released at most once, after it was asked for and
+// nothing pins it any more. A lease on a `reads` object is renewed from its grant until it ends or
+// is handed to a caller, and only then is it claimed.
+#pragma once
+
+#include "client/core/call.h"
+#include "client/reads/counted_read.h"
+
+namespace leasehold::client {
+
+class Holding : public std::enable_shared_from_this<Holding> {
+ public:
+  Holding(Core& core, Endpoint& endpoint, const Stream& stream, wire::Grant granted, Time asked_at);
+  Holding(const Holding&) = delete;
+  Holding& operator=(const Holding&) = delete;
+  ~Holding();
+
+  wire::TokenBytes token() const;
+  Duration remaining() const;
+  Time renew_at() const;
+  // Whether the lease has been in force from its grant until `now`.
+  Result<> check(Time now) const;
+  Result<> renew(Call& call);
+  // Takes the token that a renewal of `old` gave, and adds to `due` what its node must be told.
+  void replace(const wire::TokenBytes& old, const wire::TokenBytes& fresh, Time asked_at,
+               rpc::Releases::List& due);
+
+  // For a `reads` object, as its grant comes.
+  void count_under(std::string_view looked_up);
+  // Gives the claim to send, if there is one.
+  std::optional<wire::Release> hand_over();
+  // Ranges that cover the value, in any order, add up to one whole read.
+  void note_read(uint64_t offset, uint64_t size);
+  uint64_t read_up_to() const;
+  bool whole_read() const;
+  void forget_read();
+
+  // While pinned, the lease is renewed, and its release waits.
+  void pin();
+  void unpin();
+  // Gives the release to send, if it is due now. A whole read adds a count instead.
+  std::optional<wire::Release> end();
+  // Adds the count of a lease that has been read whole, if that is its token. It does not end it.
+  bool count_by(const wire::TokenBytes& token);
+  // Each count that one of the above has added is given once, to be awaited.
+  std::optional<Counts::Ticket> take_count();
+  // Sends what one of the above has given, and awaits what it has added.
+  void send(const std::optional<wire::Release>& release);
+  void release();
+  void abandon();
+
+  Core& core;
+  Endpoint& endpoint;
+  const uint64_t incarnation;
+  const std::shared_ptr<const segment::Reader> segment;  // Null over TCP.
+  const wire::Grant grant;
+  // Set for a lease that the program holds.
+  std::shared_ptr<Core> owner;
+  std::atomic<bool> renewal_asked{false};  // By the janitor, which then knows it until its end.
+  uint64_t key_hash = 0;                   // Set if it came from a lookup.
+  std::string key;                         // Set if the object has `reads`, or is worth mirroring.
+
+ private:
+  enum class Stage : uint8_t {
+    kHeld,
+    kEnding,  // It waits for its pins.
+    kGone,    // Released, or abandoned.
+  };
+
+  void list_as_own();
+  bool add_count(bool verified) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  std::optional<wire::Release> take_release() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  std::optional<wire::Release> last_claim() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool spend_if_due() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  std::optional<wire::Release> drop_pin();
+  std::optional<wire::Release> arrive();
+
+  const Time granted_at_;
+  std::atomic<int64_t> deadline_;        // 0 once it has gone.
+  std::atomic<bool> on_its_way_{false};  // To a caller. One of the pins is then for that.
+  std::atomic<bool> listed_{false};      // See Core::list_own().
+  mutable Mutex mutex_;
+  wire::TokenBytes token_ ABSL_GUARDED_BY(mutex_);
+  Stage stage_ ABSL_GUARDED_BY(mutex_) = Stage::kHeld;
+  int pins_ ABSL_GUARDED_BY(mutex_) = 0;
+  CountedRead read_ ABSL_GUARDED_BY(mutex_);  // It stays unread unless the object has `reads`.
+  std::optional<Counts::Ticket> added_ ABSL_GUARDED_BY(mutex_);
+  std::mutex pinning_;  // Keeps the janitor's set in step with pins_.
+};
+
+// These send one message to each node.
+void release_all(Core& core, std::span<Holding* const> holdings);
+void hand_over_all(Core& core, std::span<Holding* const> holdings);
+
+// It keeps a holding that is shared. Any other must outlive it.
+class Pin {
+ public:
+  explicit Pin(Holding& holding) : owned_(holding.weak_from_this().lock()), holding_(&holding) {
+    holding.pin();
+  }
+  Pin(Pin&& other) noexcept
+      : owned_(std::move(other.owned_)), holding_(std::exchange(other.holding_, nullptr)) {}
+  Pin& operator=(Pin&&) = delete;
+  ~Pin() {
+    if (holding_ != nullptr) holding_->unpin();
+  }
+
+ private:
+  std::shared_ptr<Holding> owned_;
+  Holding* holding_;
+};
+
+}  // namespace leasehold::client

@@ -1,0 +1,222 @@
+// Leases and views as the program holds them.
+#include <cstdlib>
+
+#include "base/error.h"
+#include "client/core/stopwatch.h"
+#include "client/reads/own_reads.h"
+#include "client/reads/read.h"
+#include "rpc/shared_segments.h"
+
+namespace leasehold {
+
+struct client::ViewState {
+  explicit ViewState(std::shared_ptr<Holding> held) : holding(std::move(held)), pin(*holding) {}
+
+  std::shared_ptr<Holding> holding;  // It keeps the segment mapped.
+  Pin pin;
+  rpc::Segment for_children;
+  segment::Joined joined;
+  std::unique_ptr<void, decltype(&std::free)> copy{nullptr, std::free};  // Unless it is mapped.
+  MutableBytes bytes;
+  bool zero_copy = false;
+  const bool read_before = holding->whole_read();  // Then the lease counts whatever befalls this.
+  mutable std::atomic<bool> failed_last_check{false};
+};
+
+namespace {
+
+using client::Holding;
+
+Result<uint64_t> read_one(client::RangeRead read) {
+  LH_TRY(read.holding->check(Time(0)));
+  client::Call call(read.holding->core);
+  client::Stopwatch watch(call, "read", "", 1);
+  client::read_for_caller(call, {&read, 1});
+  LH_TRY(read.result);
+  return read.buffer.size();
+}
+
+void map_in_place(client::ViewState& view) {
+  const Holding& holding = *view.holding;
+  const auto& extents = holding.grant.extents;
+  if (!holding.segment || extents.empty()) return;
+  const std::byte* start = holding.segment->base() + extents[0].offset;
+  if (extents.size() > 1) {
+    view.joined = holding.segment->join(extents);
+    if (!view.joined) return;
+    start = view.joined.get() + extents[0].offset % kPageSize;
+  }
+  view.bytes = {const_cast<std::byte*>(start), holding.grant.size};
+  view.zero_copy = true;
+  view.for_children = rpc::keep_across_forks(holding.segment);
+}
+
+// From the heap, so that many small copies take few of the process's mappings.
+Result<> allocate_copy(client::ViewState& view, uint64_t size) {
+  constexpr size_t kForAnyTensor = 64;
+  const bool huge = size >= segment::kHugePage;
+  void* memory = nullptr;
+  if (posix_memalign(&memory, huge ? segment::kHugePage : kForAnyTensor, size) != 0)
+    return fail(Errc::kUnavailable, "no memory for a copy of {}", format_size(size));
+  view.copy.reset(memory);
+  if (huge) madvise(memory, size, MADV_HUGEPAGE);
+  view.bytes = {static_cast<std::byte*>(memory), size};
+  return {};
+}
+
+}  // namespace
+
+Bytes View::bytes() const { return state_->bytes; }
+
+bool View::zero_copy() const { return state_->zero_copy; }
+
+void View::forget_read() const { state_->holding->forget_read(); }
+
+Result<> View::check() const {
+  // A read of no bytes checks all but the checksums, which held when the view was made.
+  Holding& holding = *state_->holding;
+  const Result<uint64_t> checked = read_one({&holding});
+  // Its caller discards a view that fails, and must then find the object again.
+  if (!state_->read_before && state_->failed_last_check.exchange(!checked.ok()) == checked.ok())
+    checked.ok() ? holding.note_read(0, holding.grant.size) : holding.forget_read();
+  LH_TRY(checked);
+  return {};
+}
+
+Lease& Lease::operator=(Lease&& other) noexcept {
+  if (this != &other) release();
+  holding_ = std::move(other.holding_);
+  return *this;
+}
+
+Lease::~Lease() { release(); }
+
+std::string Lease::token() const {
+  const wire::TokenBytes token = holding_->token();
+  return {token.begin(), token.end()};
+}
+
+std::string Lease::node() const { return holding_->endpoint.address(); }
+std::span<const Extent> Lease::address() const { return holding_->grant.extents; }
+uint64_t Lease::size() const { return holding_->grant.size; }
+Version Lease::version() const { return holding_->grant.version; }
+bool Lease::counted() const { return holding_->grant.counted; }
+Duration Lease::remaining() const { return holding_->remaining(); }
+
+Result<uint64_t> Lease::read_into(MutableBytes buffer, uint64_t offset) const {
+  return read_one({holding_.get(), buffer, offset});
+}
+
+Result<std::string> Lease::read() const {
+  std::string value(size(), '\0');
+  LH_TRY(read_into(std::as_writable_bytes(std::span(value))));
+  return value;
+}
+
+Result<View> Lease::view() const {
+  LH_TRY(holding_->check(boot_time()));
+  if (!holding_->core.janitor.running())
+    return Error{Errc::kUnavailable, "the thread that would renew a view cannot be started"};
+  auto view = std::make_shared<client::ViewState>(holding_);
+  map_in_place(*view);
+  if (!view->zero_copy && size() > 0) LH_TRY(allocate_copy(*view, size()));
+  LH_TRY(read_one({.holding = holding_.get(), .buffer = view->bytes, .in_place = view->zero_copy}));
+  return View(std::move(view));
+}
+
+Result<> Lease::renew() {
+  LH_TRY(holding_->check(boot_time()));
+  client::Call call(holding_->core);
+  for (;;) {
+    Result<> renewed = holding_->renew(call);
+    if (renewed.ok() || renewed.error().code != Errc::kUnavailable) return renewed;
+    if (holding_->endpoint.replaced() ||
+        (holding_->segment && !holding_->segment->alive(holding_->incarnation))) {
+      return Error{Errc::kLeaseInvalid, "the lease's node has stopped or restarted"};
+    }
+    LH_TRY(call.pause());
+  }
+}
+
+void Lease::release() {
+  if (holding_) holding_->release();
+}
+
+bool Lease::will_count() const { return holding_->grant.counted && holding_->whole_read(); }
+
+void Lease::forget_read() {
+  if (holding_) holding_->forget_read();
+}
+
+void Lease::hand_over() {
+  if (holding_ && holding_->grant.counted)
+    client::hand_over_all(holding_->core, {{holding_.get()}});
+}
+
+void Lease::release_unread() {
+  forget_read();
+  release();
+}
+
+void Lease::abandon() { holding_->abandon(); }
+
+std::vector<Result<uint64_t>> Client::read_many(std::span<const ReadItem> items) const {
+  std::vector<client::RangeRead> reads;
+  reads.reserve(items.size());
+  for (const ReadItem& item : items) {
+    Holding* holding = item.lease != nullptr ? item.lease->holding_.get() : nullptr;
+    reads.push_back({holding, item.buffer, item.offset});
+    if (holding == nullptr)
+      reads.back().result = Error{Errc::kInvalidArgument, "there is no lease to read"};
+  }
+  client::Call call(*cores_->core());
+  client::Stopwatch watch(call, "read", "", reads.size());
+  client::read_for_caller(call, reads);
+  std::vector<Result<uint64_t>> results;
+  results.reserve(reads.size());
+  for (const client::RangeRead& read : reads) {
+    results.push_back(read.result.ok() ? Result(read.buffer.size())
+                                       : Result<uint64_t>(read.result.error()));
+  }
+  return results;
+}
+
+void Client::release_many(std::span<Lease> leases) const {
+  std::vector<Lease*> pointers;
+  pointers.reserve(leases.size());
+  for (Lease& lease : leases) pointers.push_back(&lease);
+  release_many(pointers);
+}
+
+void Client::release_many(std::span<Lease* const> leases) const {
+  std::vector<Holding*> holdings;
+  holdings.reserve(leases.size());
+  for (const Lease* lease : leases) {
+    if (lease != nullptr && lease->holding_) holdings.push_back(lease->holding_.get());
+  }
+  client::release_all(*cores_->core(), holdings);
+}
+
+// A token begins with the incarnation that made it, which is how it finds its node.
+void Client::release(std::string_view token) const {
+  client::Core& core = *cores_->core();
+  wire::Release release;
+  uint64_t incarnation = 0;
+  if (!wire::decode(token, release.token)) return;
+  wire::Decoder{token}(incarnation);
+  if (const auto count = core.count_by(release.token)) return client::await_counts(core, {*count});
+  client::Call call(core);
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    const Result<std::shared_ptr<const client::Routes>> routes =
+        core.router.routes_of_any_cluster(call);
+    if (!routes.ok()) return;
+    const PartitionMap& map = (*routes)->map;
+    for (size_t i = 0; i < map.members.size(); ++i) {
+      if (map.cluster != 0 && map.members[i].incarnation != incarnation) continue;
+      return core.release(*(*routes)->endpoints[i], {&release, 1});
+    }
+    core.router.refresh(call);
+  }
+}
+
+}  // namespace leasehold

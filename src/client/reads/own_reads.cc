@@ -1,0 +1,119 @@
+#include "client/reads/own_reads.h"
+
+#include <bitset>
+
+#include "base/error.h"
+#include "client/core/round.h"
+#include "client/core/stopwatch.h"
+
+namespace leasehold::client {
+namespace {
+
+constexpr Duration kLongestClose = 10s;  // It outlasts a failover or a restart.
+// Otherwise each of a thousand leases that are dropped in turn would wait for the same dead node.
+constexpr Duration kTryInOutage = 100ms;
+
+// One attempt at each count, but for those of a partition that has just refused one.
+class Attempts final : public Conversation {
+ public:
+  Attempts(Call& call, const Routes& routes, const Counts::Tickets& tickets)
+      : call_(call), counts_(call.core().counts), routes_(routes), tickets_(tickets) {}
+
+  void run(bool tail_may_answer) {
+    for (size_t next = 0; next < tickets_.size();) {
+      Round round(call_, *this);
+      for (size_t added = 0; next < tickets_.size() && added < kWindow; ++next) {
+        const std::optional<PartitionId> id = partition_of(next);
+        Endpoint* const head = id && !refusing_[*id] ? routes_.head_of(*id) : nullptr;
+        if (head == nullptr || failed_.contains(head)) continue;
+        round.add(*head, next, kNever, tail_may_answer ? routes_.tail_of(*id) : nullptr);
+        ++added;
+      }
+      round.run();
+    }
+  }
+
+ private:
+  std::optional<PartitionId> partition_of(size_t i) const {
+    const std::optional<uint64_t> hash = counts_.hash_of(tickets_[i]);
+    return hash ? std::optional(routes_.map.partition_of(*hash)) : std::nullopt;
+  }
+
+  bool emit(size_t i, uint32_t id, Stream& stream) override {
+    counts_.emit(tickets_[i], *stream.endpoint, id, stream.out.text(), stream.return_to);
+    return true;
+  }
+  void on_reply(size_t i, const Reply& reply) override {
+    if (counts_.on_reply(tickets_[i], reply.status, reply.body)) return call_.progressed(reply.now);
+    const std::optional<PartitionId> id = partition_of(i);
+    if (!id && tickets_.size() > kWindow) call_.progressed(reply.now);
+    if (!id || reply.status == wire::Status::kStale || refusing_[*id]) return;
+    refusing_.set(*id);
+    call_.note(reply.error());
+  }
+  void on_failure(size_t i, const Error& /*error*/, bool /*sent*/) override {
+    if (const std::optional<PartitionId> id = partition_of(i)) failed_.insert(routes_.head_of(*id));
+  }
+  rpc::Effect effect() const override { return rpc::Effect::kNone; }
+
+  Call& call_;
+  Counts& counts_;
+  const Routes& routes_;
+  const Counts::Tickets& tickets_;
+  std::bitset<kPartitions> refusing_;
+  absl::flat_hash_set<const Endpoint*> failed_;
+};
+
+void deliver_new_counts(Core& core, const Counts::Tickets& tickets) {
+  Call call = Call::following_the_map(core, core.options.timeout);
+  Stopwatch watch(call, "count", "", tickets.size());
+  if (core.counts.predate_outage(tickets)) {
+    Call brief = call.briefly(kTryInOutage);
+    return Attempts(brief, *core.router.current(), tickets).run(false);
+  }
+  const Result<> delivered = deliver_counts(call, tickets);
+  if (!delivered.ok() && delivered.error().code != Errc::kInterrupted)
+    core.counts.note_outage(tickets, boot_time());
+}
+
+}  // namespace
+
+void await_counts(Core& core, const Counts::Tickets& tickets) {
+  if (tickets.empty()) return;
+  around_awaiting_counts([&] { deliver_new_counts(core, tickets); });
+  if (core.inherited() || core.counts.empty()) return;
+  core.counts.put_back(tickets);
+  core.janitor.look_later();
+}
+
+Result<> deliver_counts(Call& call, Counts::Tickets tickets) {
+  Core& core = call.core();
+  for (bool is_first = true;; is_first = false) {
+    std::erase_if(tickets, [&](Counts::Ticket each) { return !core.counts.hash_of(each); });
+    if (tickets.empty()) return {};
+    if (!is_first) LH_TRY(call.pause());
+    const Result<std::shared_ptr<const Routes>> routes = core.router.routes(call);
+    LH_TRY(routes);
+    Attempts(call, **routes, tickets).run(is_first);
+  }
+}
+
+void deliver_last_counts(Core& core) {
+  if (core.counts.empty()) return;
+  for (Endpoint* node : core.router.endpoints()) node->tidy(boot_time());  // It reads the answers.
+  Call call = Call::following_the_map(core, std::min(kLongestClose, core.options.timeout));
+  (void)deliver_counts(call, core.counts.find([](std::string_view, uint64_t) { return true; }));
+}
+
+Result<> settle_own_reads(Call& call, std::span<const uint64_t> hashes) {
+  const Counts& counts = call.core().counts;
+  absl::flat_hash_set<uint64_t> owed;
+  for (const uint64_t hash : hashes) {
+    if (counts.has_any_for(hash)) owed.insert(hash);
+  }
+  if (owed.empty()) return {};
+  return deliver_counts(
+      call, counts.find([&](std::string_view, uint64_t hash) { return owed.contains(hash); }));
+}
+
+}  // namespace leasehold::client

@@ -1,0 +1,26 @@
+// Brings a client's counts to the heads.
+//
+// Invariant: whatever makes a read count returns only once the count is acknowledged, on any thread
+// and whatever interrupts it. Only an outage that outlasts the client's timeout ends the wait. The
+// janitor then goes on sending the count, as does any later call that touches the key.
+#pragma once
+
+#include "client/core/call.h"
+
+namespace leasehold::client {
+
+// For counts that have just been added.
+void await_counts(Core& core, const Counts::Tickets& tickets);
+// That may be called from any destructor. A binding sets this once, to let go of its interpreter.
+inline void (*around_awaiting_counts)(absl::FunctionRef<void()>) =
+    [](absl::FunctionRef<void()> wait) { wait(); };
+
+// Sends them until each is acknowledged, or the call ends.
+Result<> deliver_counts(Call& call, Counts::Tickets tickets);
+// The same for all counts, as the client closes.
+void deliver_last_counts(Core& core);
+// The same for all the counts of those keys, which costs little if they have none. If it fails,
+// Counts::has_any_for() tells which keys are affected.
+Result<> settle_own_reads(Call& call, std::span<const uint64_t> hashes);
+
+}  // namespace leasehold::client

@@ -1,0 +1,41 @@
+#include "client/writes/abandoned_writes.h"
+
+namespace leasehold::client {
+
+void AbandonedWrites::add(std::string_view key, uint64_t id, Time until, Time now) {
+  const Lock lock(mutex_);
+  if (by_key_.size() >= prune_at_) {
+    std::erase_if(by_key_, [&](const auto& entry) { return entry.second.until < now; });
+    prune_at_ = 2 * by_key_.size() + 1;
+  }
+  OfKey& writes = by_key_[std::string(key)];
+  writes.ids.push_back(id);
+  writes.until = std::max(writes.until, until);
+  keys_ = by_key_.size();
+}
+
+std::vector<uint64_t> AbandonedWrites::ids_of(std::string_view key) const {
+  const Lock lock(mutex_);
+  const auto found = by_key_.find(key);
+  return found != by_key_.end() ? found->second.ids : std::vector<uint64_t>();
+}
+
+std::vector<std::string> AbandonedWrites::keys_with(std::string_view prefix) const {
+  const Lock lock(mutex_);
+  std::vector<std::string> keys;
+  for (auto each = by_key_.lower_bound(prefix);
+       each != by_key_.end() && each->first.starts_with(prefix); ++each)
+    keys.push_back(each->first);
+  return keys;
+}
+
+void AbandonedWrites::note_fenced(std::string_view key, uint64_t id) {
+  const Lock lock(mutex_);
+  const auto found = by_key_.find(key);
+  if (found == by_key_.end()) return;
+  std::erase(found->second.ids, id);
+  if (found->second.ids.empty()) by_key_.erase(found);
+  keys_ = by_key_.size();
+}
+
+}  // namespace leasehold::client

@@ -1,0 +1,60 @@
+#include "client/writes/task_writes.h"
+
+#include <algorithm>
+
+#include "base/key.h"
+
+namespace leasehold::client {
+
+TaskWrites::Listed::Listed(TaskWrites& writes, std::span<const PutItem> items) : writes_(writes) {
+  if (writer_ == nullptr || items.empty()) return;
+  items_ = items;
+  const Lock lock(writes_.mutex_);
+  for (const PutItem& item : items_)
+    writes_.by_key_[hash_key(item.key)].push_back({item.key, writer_});
+  writes_.empty_ = false;
+}
+
+TaskWrites::Listed::~Listed() {
+  if (items_.empty()) return;
+  const Lock lock(writes_.mutex_);
+  for (const PutItem& item : items_) {
+    const auto found = writes_.by_key_.find(hash_key(item.key));
+    const auto is_own = [&](const Write& each) {
+      return each.writer == writer_ && each.key.data() == item.key.data();
+    };
+    found->second.erase(std::ranges::find_if(found->second, is_own));
+    if (found->second.empty()) writes_.by_key_.erase(found);
+  }
+  writes_.empty_ = writes_.by_key_.empty();
+}
+
+void TaskWrites::await_interrupted(std::span<const PutItem> items) const {
+  await([&](const ByKey& by_key) {
+    return std::ranges::any_of(items, [&](const PutItem& item) {
+      const auto found = by_key.find(hash_key(item.key));
+      return found != by_key.end() &&
+             std::ranges::any_of(found->second, rpc::is_cancelled, &Write::writer);
+    });
+  });
+}
+
+void TaskWrites::await_interrupted(std::string_view prefix) const {
+  await([&](const ByKey& by_key) {
+    return std::ranges::any_of(by_key, [&](const auto& each) {
+      return std::ranges::any_of(each.second, [&](const Write& write) {
+        return write.key.starts_with(prefix) && rpc::is_cancelled(write.writer);
+      });
+    });
+  });
+}
+
+// Two interrupted calls would wait for each other.
+void TaskWrites::await(absl::FunctionRef<bool(const ByKey&)> has_interrupted) const {
+  while (!empty_ && !rpc::is_cancelled()) {
+    if (const Lock lock(mutex_); !has_interrupted(by_key_)) return;
+    rpc::sleep(1ms);
+  }
+}
+
+}  // namespace leasehold::client

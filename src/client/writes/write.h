@@ -1,0 +1,35 @@
+// Puts and removes. A write keeps its identity through its retries, and tells the node how long ago
+// it may first have happened, so that it takes effect once or the caller hears that no one can
+// tell.
+#pragma once
+
+#include "client/core/call.h"
+
+namespace leasehold::client {
+
+// The `data` of a finish is its `seal`, encoded, if it has one.
+enum class WriteKind : uint8_t { kPut, kRemove, kFinish };
+
+// Which reading of a head's ticks gives a write its floor.
+enum class Reading : uint8_t {
+  kLatest,  // So a retry is least likely to be too old.
+  kFirst,   // Of its attempt. A fence then turns back all of a head's writes or none, in order.
+};
+
+// A put gives nothing if `if_absent` found the key, and a remove if it did not. The `data` of a
+// remove is its wire::Remove::marked_prefix.
+std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<const PutItem> items,
+                                      Reading reading = Reading::kLatest);
+
+struct Attempted {
+  Maybe<Version> result;
+  bool in_doubt = false;  // It failed, and may have happened.
+};
+// Puts at most kWindow distinct keys, within the caller's call. Keys that are new are not looked
+// for first, since during a repair each miss takes a tombstone on every copy. What leaves after
+// `send_by` is refused, wherever the caller was held up. If `tentative`, the caller will try again
+// should there be no room.
+std::vector<Attempted> put_once(Call& call, std::span<const PutItem> items, bool keys_are_new,
+                                Time send_by = kNever, bool tentative = false);
+
+}  // namespace leasehold::client

@@ -1,0 +1,212 @@
+// The next map while the planner works on it, and the planner's steps, in the order they run.
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/check.h"
+#include "control/planner/planner.h"
+#include "control/timing.h"
+
+namespace leasehold::control {
+
+using MemberIndex = uint16_t;
+
+struct Draft {
+  Draft(const PartitionMap& current, const Situation& seen, Timers& editor_timers);
+
+  // Must accompany every change that the data plane acts on. Returns the new term.
+  Term new_term(PartitionId id) {
+    const Term last = std::max(old.partitions[id].term, terms_above);
+    LH_CHECK(last < kMaxTerm);
+    map.partitions[id].no_room = map.partitions[id].handover = false;
+    return map.partitions[id].term = last + 1;
+  }
+
+  void set_up(Member& member, bool up) const {
+    member.up = up;
+    member.changed = map.epoch;
+  }
+
+  // The newest running process with that id, if any.
+  const Presence* running(NodeId id) const;
+  // The registration of the very incarnation that the map lists, even if it has stopped.
+  const Presence* presence(const Member& member) const;
+  // Whether the member is known to have been alive after that epoch was stored.
+  bool has_adopted(const Member& member, uint32_t epoch) const {
+    const Presence* node = presence(member);
+    return node != nullptr && node->adopted >= epoch;
+  }
+  // Whether a copy's node has said, in the partition's present term, that it answers no reads.
+  bool has_agreed(PartitionId id, const Copy& copy) const {
+    return agreed.contains({map.members[copy.member].incarnation, id, map.partitions[id].term});
+  }
+  // For how long the stored map has shown the member as up, or as down.
+  Duration time_in_state(const Member& member) const;
+  // Likewise as suspected, or 0.
+  Duration time_suspected(const Member& member) const;
+  // Moving while nodes come and go would move the same data twice.
+  bool membership_has_settled() const;
+  bool is_up(const Copy& copy) const { return map.members[copy.member].up; }
+  // Whether some holder can give the whole layer.
+  bool is_back(const Layer& layer) const {
+    return std::ranges::any_of(layer, std::bind_front(speaks_for_layer, std::cref(map)));
+  }
+  bool layers_are_back(const Partition& partition) const {
+    return !partition.dormant.empty() &&
+           std::ranges::all_of(partition.dormant, std::bind_front(&Draft::is_back, this));
+  }
+  // The highest version that a member's copy has taken, if it has said so since it came up.
+  std::optional<Version> last_version(MemberIndex index, PartitionId id) const;
+
+  const PartitionMap& old;
+  const Situation& situation;
+  Timers& timers;
+  PartitionMap map;
+  Term terms_above = 0;  // A floor for new terms.
+  std::map<NodeId, const Presence*> newest;
+  std::map<std::pair<NodeId, uint64_t>, const Presence*> by_incarnation;
+  std::set<std::tuple<uint64_t, PartitionId, Term>> agreed;
+  std::set<uint64_t> ended;  // Incarnations. For these two, see Evidence.
+  std::set<uint64_t> silent;
+  std::vector<PartitionId> stuck;  // Their first joiner has no room.
+};
+
+inline bool holds(const std::vector<Copy>& copies, MemberIndex member) {
+  return std::any_of(copies.begin(), copies.end(),
+                     [member](const Copy& copy) { return copy.member == member; });
+}
+
+inline bool holds(const Partition& partition, MemberIndex member) {
+  return holds(partition.chain, member) ||
+         std::any_of(partition.dormant.begin(), partition.dormant.end(),
+                     [member](const Layer& layer) { return holds(layer, member); });
+}
+
+inline bool has_data(const Partition& partition, MemberIndex member) {
+  return holds(partition, member) || partition.fallback.find(member) != nullptr;
+}
+
+inline bool is_in_use(const PartitionMap& map, MemberIndex member) {
+  const auto has_part = [member](const Partition& each) { return has_data(each, member); };
+  return map.members[member].up || std::ranges::any_of(map.partitions, has_part);
+}
+
+inline size_t count_up(const PartitionMap& map) {
+  return std::ranges::count_if(map.members, &Member::up);
+}
+
+inline bool is_joining(const Copy& copy) { return copy.state == CopyState::kJoining; }
+
+// A copy of the chain, as the holder of a layer.
+inline Copy at_rest(const Copy& copy) {
+  return {.member = copy.member, .since = copy.since, .sparse = copy.sparse};
+}
+
+// Whether enough copies have all of the partition.
+inline bool is_whole(const PartitionMap& map, const Partition& partition) {
+  return partition.dormant.empty() && are_enough(map, partition, std::not_fn(is_joining));
+}
+
+// Whether the chain is at full strength, with nothing joining or leaving.
+inline bool is_quiet(const PartitionMap& map, const Partition& partition) {
+  return partition.chain.size() == map.copies &&
+         std::all_of(partition.chain.begin(), partition.chain.end(), [&](const Copy& copy) {
+           return copy.state == CopyState::kInSync && !copy.replaced && map.members[copy.member].up;
+         });
+}
+inline bool is_quiet(const Draft& draft, PartitionId id) {
+  return is_quiet(draft.map, draft.map.partitions[id]);
+}
+inline bool is_at_rest(const PartitionMap& map, const Partition& partition) {
+  return is_quiet(map, partition) && partition.dormant.empty();
+}
+
+// A wait that doubles with each of `count` failures.
+inline Duration back_off(Duration first, uint8_t count) { return first * (1 << count) / 2; }
+inline void count_failure(uint8_t& count) { count = std::min<uint8_t>(count + 1, kMaxDoublings); }
+inline void note_full(Member& member) {
+  if (!std::exchange(member.full, true)) count_failure(member.refusals);
+}
+
+bool stop_if_ordered(Draft& draft);         // stopping.cc
+void apply_reports(Draft& draft);           // chains.cc
+void mark_departures(Draft& draft);         // members.cc
+void drop_down_copies(Draft& draft);        // chains.cc
+void remove_members(Draft& draft);          // members.cc
+void admit_members(Draft& draft);           // members.cc
+void count_quorums(Draft& draft);           // quorums.cc
+void compare_last_chains(Draft& draft);     // last_chains.cc
+void settle_lost_layers(Draft& draft);      // lost_layers.cc
+void note_arrivals(Draft& draft);           // arrivals.cc
+void retire_stand_in_chains(Draft& draft);  // stand_ins.cc
+void release_old_copies(Draft& draft);      // old_copies.cc
+void place_copies(Draft& draft);            // placement.cc
+void retire_replaced(Draft& draft);         // chains.cc
+void order_chains(Draft& draft);            // heads.cc
+
+void place_first_copies(Draft& draft);       // first_map.cc
+void order_first_chains(PartitionMap& map);  // heads.cc
+
+// Whether the member heads no chain and is about to be given some, or is being given them.
+bool awaits_first_heads(const PartitionMap& map, MemberIndex member);  // heads.cc
+
+// How many members may be left out for stalling at one time, and how many for clients' complaints.
+size_t most_outcasts(const PartitionMap& map);  // outcasts.cc
+void shun_worst(Draft& draft);                  // outcasts.cc
+// Whether every key can be read and written without the member.
+bool can_be_spared(const PartitionMap& map, MemberIndex member);  // outcasts.cc
+// For a shunned member whose process is registered.
+bool may_end_shunning(const Draft& draft, MemberIndex index);  // outcasts.cc
+
+// Notes the last version of a joiner of the chain that the layer was.
+void note_joiners_version(Layer& layer, Term joined_in, Version version);  // last_chains.cc
+// Keeps a joiner that has left in the last chain, until the head is known to have seen it leave.
+void track_former_joiners(Draft& draft, PartitionId id);  // last_chains.cc
+// For a member that has restarted: what it holds in layers is to be compared again.
+void doubt_layers_of(Draft& draft, MemberIndex member);  // last_chains.cc
+// The members that are down, and without which some layer cannot be used.
+std::vector<MemberIndex> absent_from_last_chains(const PartitionMap& map,
+                                                 const Partition& partition);  // last_chains.cc
+
+// Whether its older keys wait for such a member, or for an operator.
+inline bool is_closed(const PartitionMap& map, const Partition& partition) {
+  return has_lost_layer(partition) || !absent_from_last_chains(map, partition).empty();
+}
+
+// Gives an empty member the places that `predecessor` had in the old map.
+void inherit(Draft& draft, MemberIndex heir, MemberIndex predecessor);  // arrivals.cc
+
+// Whether the cluster is running, so that chains may be started or kept up above layers.
+bool allows_fresh_copies(const PartitionMap& map);  // quorums.cc
+// For a partition whose chain has just been started above its layers.
+void announce_fresh_copies(Draft& draft, PartitionId id);  // quorums.cc
+
+// Whether a member that is in no chain only stood in, and its farewell shows that it took nothing.
+bool stood_in_unused(const PartitionMap& map, PartitionId id, MemberIndex member,
+                     const Presence& node);  // stand_ins.cc
+// Whether the newer layers, and any chain above them, can be merged into the oldest.
+bool can_revive_oldest_layer(const Draft& draft, const Partition& partition);  // stand_ins.cc
+void put_oldest_layer_first(Partition& partition);                             // stand_ins.cc
+// Whether the chain is to become a layer.
+bool must_give_way(const Draft& draft, const Partition& partition);  // stand_ins.cc
+// For merges whose head has no room, and that can go to no other member.
+void turn_merges_round(Draft& draft, const std::vector<PartitionId>& stuck);  // stand_ins.cc
+
+// The rest are in old_copies.cc.
+
+// Notes that a copy which leaves the chain or a layer keeps its data.
+OldCopy& set_aside(Partition& partition, const Copy& copy, bool stand_in = false);
+// Takes out of the chain each joiner that came back with an old copy. Says whether there was one.
+bool set_aside_returned(Partition& partition);
+// Takes out the newest layer, whose data the chain now has. Holders outside it are set aside.
+void retire_layer(Partition& partition);
+// Every old copy becomes a layer. Their order no longer matters, and all must be restored.
+void fall_back(Partition& partition);
+// Gives up all that a member holds. It must be in no chain.
+void write_off(Draft& draft, MemberIndex member);
+// The same for one partition. If it `keeps_data`, what is left of its copy stays as an old one.
+void write_off(Draft& draft, PartitionId id, MemberIndex member, bool keeps_data);
+
+}  // namespace leasehold::control

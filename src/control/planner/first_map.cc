@@ -1,0 +1,48 @@
+// Deals each partition to the emptiest member and the rest of its replica set. The first map holds
+// no data yet, so its moves finish at once and its chains can be reordered.
+#include "control/planner/ledger.h"
+#include "control/planner/replica_sets.h"
+
+namespace leasehold::control {
+namespace {
+
+constexpr int kMaxRounds = 64;
+
+void deal(Draft& draft, Ledger& ledger) {
+  const std::vector<std::vector<MemberIndex>> mates = mates_of(draft.map);
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    const std::vector<Copy>& chain = draft.map.partitions[id].chain;
+    while (chain.size() < draft.map.copies) {
+      auto member = ledger.pick(id, Ledger::Fit::kGood);
+      if (!member) member = ledger.pick(id, Ledger::Fit::kEvenIfDraining);
+      ledger.append(id, member.value(), CopyState::kInSync);
+      for (const MemberIndex mate : mates[*member]) {
+        if (chain.size() < draft.map.copies && ledger.excess(mate) < 0 &&
+            ledger.fits(id, mate, Ledger::Fit::kGood, {}))
+          ledger.append(id, mate, CopyState::kInSync);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+void place_first_copies(Draft& draft) {
+  Ledger ledger(draft);
+  form_replica_sets(draft.map, ledger.shares());
+  deal(draft, ledger);
+  bool moved = true;
+  for (int round = 0; moved && round < kMaxRounds; ++round) {
+    moved = false;
+    start_moves(draft, ledger);
+    for (PartitionId id = 0; id < kPartitions; ++id) {
+      ledger.change(id, [&](auto& chain) {
+        moved |= std::erase_if(chain, [](const Copy& copy) { return copy.replaced; }) > 0;
+        chain.back().state = CopyState::kInSync;
+      });
+    }
+  }
+  order_first_chains(draft.map);
+}
+
+}  // namespace leasehold::control

@@ -1,0 +1,87 @@
+// Counts what each member will hold once the moves in flight are done, and chooses where copies go.
+// Every change to a partition during placement passes through `change`, which keeps the counts
+// true.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <random>
+
+#include "control/planner/draft.h"
+#include "control/planner/shares.h"
+
+namespace leasehold::control {
+
+class Ledger {
+ public:
+  explicit Ledger(Draft& draft);
+
+  // How particular to be about a receiver. Each level gives up one wish of the level before. None
+  // puts more copies in one place than the partition's `spread` allows.
+  enum class Fit : uint8_t { kGood, kEvenIfFull, kEvenIfCrowded, kEvenIfDraining };
+
+  // Whether `member` could take a new copy of the partition, in place of `donor`'s if that is
+  // given.
+  bool fits(PartitionId id, MemberIndex member, Fit fit, std::optional<MemberIndex> donor) const;
+  // The member that fits and is emptiest for its share. Ties are drawn by lot. A copy that is to be
+  // filled goes by what members will hold in the end, and one that stands in by their chains.
+  std::optional<MemberIndex> pick(PartitionId id, Fit fit, std::optional<MemberIndex> donor = {});
+
+  // A member that fits but for its old copy, with which it could return to the chain. None
+  // returns during a restore. A stand-in is the last choice.
+  std::optional<MemberIndex> pick_old(PartitionId id, Fit fit,
+                                      std::optional<MemberIndex> donor = {}) const;
+
+  // A member that is to inherit a copy, and could join now. None does before the layers have gone.
+  std::optional<MemberIndex> pick_heir(PartitionId id, std::optional<MemberIndex> donor = {}) const;
+
+  void change(PartitionId id, absl::FunctionRef<void(std::vector<Copy>& chain)> edit);
+  void append(PartitionId id, MemberIndex member, CopyState state);
+
+  bool takes_copies(MemberIndex member) const { return shares_.target[member] > 0; }
+  // Whether the other staying copies use up the allowance of that member's machine or rack.
+  bool is_crowded(PartitionId id, MemberIndex member, std::optional<MemberIndex> without,
+                  Fit fit = Fit::kGood) const;
+  double excess(MemberIndex member) const { return tallies_[member].load - shares_.target[member]; }
+  double lasting_excess(MemberIndex member) const {
+    return tallies_[member].lasting - shares_.target[member];
+  }
+  double head_excess(MemberIndex member) const {
+    return tallies_[member].heads - shares_.target[member] / draft_.map.copies;
+  }
+  int incoming(MemberIndex member) const { return tallies_[member].incoming; }
+  int outgoing(MemberIndex member) const { return tallies_[member].outgoing; }
+  bool can_receive(MemberIndex member) const { return incoming(member) < move_limit_; }
+  // One that holds several shares, because most of the cluster came after it, sheds them faster.
+  bool can_give(MemberIndex member) const {
+    const double surplus = takes_copies(member) ? excess(member) - shares_.target[member] : 0;
+    return tallies_[member].outgoing < std::max<double>(move_limit_, surplus);
+  }
+  const Shares& shares() const { return shares_; }
+  size_t draw(size_t bound) { return random_() % bound; }
+
+ private:
+  struct Tally {
+    int load = 0;
+    int lasting = 0;  // What `load` will be once the layers are gone.
+    int heads = 0;
+    int incoming = 0;
+    int outgoing = 0;
+  };
+
+  void count(const Partition& partition, int sign);
+  bool suits(PartitionId id, MemberIndex member, Fit fit, std::optional<MemberIndex> donor) const;
+
+  Draft& draft_;
+  Shares shares_;
+  std::vector<Tally> tallies_;
+  int move_limit_;
+  std::mt19937_64 random_;
+};
+
+// Starts moves: off draining members and crowded places, then from fuller members to emptier ones,
+// and then into replica sets.
+void start_moves(Draft& draft, Ledger& ledger);  // moves.cc
+
+}  // namespace leasehold::control

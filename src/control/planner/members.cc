@@ -1,0 +1,280 @@
+// Who is in the cluster, and who is up. A member takes a new incarnation, or leaves the list, only
+// once it is in no chain, so a copy in a chain always belongs to the process that the map names.
+#include <set>
+
+#include "base/probe.h"
+#include "control/planner/draft.h"
+#include "control/planner/witnesses.h"
+
+namespace leasehold::control {
+namespace {
+
+constexpr int kManyAbsent = 3;
+
+struct Holdings {
+  bool in_chain = false;
+  bool at_rest = false;  // In a layer, or as an old copy.
+};
+
+std::vector<Holdings> holdings_of(const PartitionMap& map) {
+  std::vector<Holdings> holdings(map.members.size());
+  for (const Partition& partition : map.partitions) {
+    for (const Copy& copy : partition.chain) holdings[copy.member].in_chain = true;
+    for (const Layer& layer : partition.dormant) {
+      for (const Copy& copy : layer) holdings[copy.member].at_rest = true;
+    }
+    for (const OldCopy& old : partition.fallback.old_copies) holdings[old.member].at_rest = true;
+  }
+  return holdings;
+}
+
+bool is_refusing(const Draft& draft, const Member& member) {
+  return std::any_of(draft.newest.begin(), draft.newest.end(), [&](const auto& node) {
+    const std::vector<uint64_t>& refusing = node.second->refusing;
+    return std::count(refusing.begin(), refusing.end(), member.incarnation) > 0;
+  });
+}
+
+// The wait for a member whose machine is silent runs side by side with its fence.
+bool may_yet_register(Draft& draft, Member& member, bool etcd_is_suspect) {
+  if (draft.ended.contains(member.incarnation) || is_refusing(draft, member)) return false;
+  const bool silent = draft.silent.contains(member.incarnation);
+  if (silent && member.suspected == 0) {
+    LH_PROBE("control.suspected");
+    member.suspected = draft.map.epoch;
+  }
+  return draft.timers.age(Timers::Kind::kAbsence, member.id) < (etcd_is_suspect ? kReregisterTime
+                                                                : silent        ? kSilenceWait
+                                                                                : kAbsenceWait);
+}
+
+void update_notes(Draft& draft, Member& member) {
+  obey(member, draft.situation.orders);
+  if (draft.time_in_state(member) >= kShunMemory && member.up) member.shuns = 0;
+  const bool overdue = draft.time_in_state(member) >= member.rejoin_wait;
+  if (member.awaited() && (member.draining || (overdue && !is_stopped(draft.old))))
+    member.rejoin_wait = 0s;
+  if (member.full && draft.timers.age(Timers::Kind::kFull, member.id, member.refusals) >=
+                         back_off(kFirstFullWait, member.refusals)) {
+    member.full = false;
+  }
+}
+
+// A registration lasts up to a lease beyond its process, so one that seems to have come after a
+// member may have come before it. Only a successor can have seen that member marked down.
+bool outlived(const Presence& node, const Member& member) { return node.adopted >= member.changed; }
+
+// Whether the member's data is gone for good: an operator says so, or it came back without it.
+bool is_written_off(const Draft& draft, const Member& member) {
+  return draft.situation.forgets(member.id) ||
+         std::any_of(draft.newest.begin(), draft.newest.end(), [&](const auto& node) {
+           return node.second->member.address == member.address && !draft.map.find(node.first) &&
+                  outlived(*node.second, member);
+         });
+}
+
+// Moves the last member into the place of one that holds nothing.
+void erase_member(Draft& draft, MemberIndex index) {
+  PartitionMap& map = draft.map;
+  const auto last = static_cast<MemberIndex>(map.members.size() - 1);
+  std::swap(map.members[index], map.members[last]);
+  map.members.pop_back();
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    const auto renumber = [&](auto& copies) {
+      for (auto& copy : copies) {
+        if (copy.member != last) continue;
+        copy.member = index;
+        draft.new_term(id);
+      }
+    };
+    renumber(map.partitions[id].chain);
+    renumber(map.partitions[id].fallback.old_copies);
+    for (Layer& layer : map.partitions[id].dormant) renumber(layer);
+    std::ranges::replace(map.partitions[id].fallback.heirs, last, index);
+  }
+}
+
+// After a stop of every node, the first ones back would otherwise be given all the data.
+bool awaits_slower_nodes(const Draft& draft, const std::vector<Holdings>& holdings) {
+  if (count_up(draft.map) > 0 || draft.situation.registered_for >= kColdStartWait) return false;
+  for (size_t i = 0; i < holdings.size(); ++i) {
+    const Member& member = draft.map.members[i];
+    const bool absent = draft.running(member.id) == nullptr && !is_written_off(draft, member);
+    if (holdings[i].in_chain || (holdings[i].at_rest && absent)) return true;
+  }
+  return false;
+}
+
+Member newcomer(const Member& self) {
+  Member member{self.id, self.incarnation, self.boots, self.address, self.host, self.memory};
+  member.kernel = self.kernel;
+  member.rack = self.rack;
+  return member;
+}
+
+// A node at a new address may have come in the place of one that is down, and has room for that
+// one's copies. It has none for a second one's, which would go to the other members.
+void stop_awaiting_one(PartitionMap& map, const Member& arrival) {
+  const auto likeliest = std::ranges::max_element(map.members, {}, [&](const Member& member) {
+    return std::tuple(member.awaited(), same_machine(member, arrival), member.rack == arrival.rack);
+  });
+  if (likeliest != map.members.end() && likeliest->awaited()) likeliest->rejoin_wait = 0s;
+}
+
+// Members that went down together come back one after another. So each return starts the wait
+// again for those that have been down about as long. A node that keeps restarting, or a rollout,
+// does not put off the repair of one that died well before.
+void await_companions(Draft& draft, const Member& returned, Duration wait) {
+  const Duration absence = draft.time_in_state(returned);
+  for (Member& member : draft.map.members) {
+    const Duration waited = draft.time_in_state(member);
+    if (!member.awaited() || waited > 2 * absence) continue;
+    member.rejoin_wait = std::max(member.rejoin_wait, waited + std::min(wait, member.rejoin_wait));
+  }
+}
+
+// A machine that has lost its power is marked down only after a while, and its replacement may have
+// come first.
+bool has_been_replaced(const Draft& draft) {
+  int spare = 0;
+  for (size_t index = 0; index < draft.map.members.size(); ++index) {
+    const Member& member = draft.map.members[index];
+    if (draft.time_in_state(member) >= kLongestLapse) continue;
+    if (member.up && member.untried) ++spare;
+    // Once its copies have been made, the node that took them is no longer untried.
+    const auto has_part = [index](const Partition& each) { return has_data(each, index); };
+    if (!member.up && !member.awaited() && std::ranges::any_of(draft.map.partitions, has_part))
+      --spare;
+  }
+  return spare > 0;
+}
+
+std::optional<MemberIndex> predecessor_of(const Draft& draft, const Member& node) {
+  const std::vector<Member>& members = draft.old.members;
+  const auto found = std::ranges::find(members, node.address, &Member::address);
+  if (found == members.end() || is_candidate(*found)) return std::nullopt;
+  return found - members.begin();
+}
+
+// A damaged copy may lack any key, so it counts as a lost one. What it has is right, and saves a
+// fill.
+void write_off_damage(Draft& draft, MemberIndex member, const Damage& damage) {
+  for (const PartitionId id : damage.partitions) {
+    LH_PROBE("control.damaged_copy_returned");
+    if (id < kPartitions) write_off(draft, id, member, /*keeps_data=*/true);
+  }
+}
+
+void readmit(Draft& draft, MemberIndex index, const Presence& node, bool in_chain) {
+  Member& member = draft.map.members[index];
+  if (node.member.incarnation != member.incarnation) {
+    if (in_chain) return;
+    if (is_candidate(member)) stop_awaiting_one(draft.map, member);
+    if (!node.ancestry.continues(member)) {
+      if (!outlived(node, member)) return;
+      LH_PROBE("control.old_snapshot_returned");
+      write_off(draft, index);
+      inherit(draft, index, draft.old.find(member.id).value());
+    }
+    write_off_damage(draft, index, node.damage);
+    doubt_layers_of(draft, index);
+    if (member.awaited()) await_companions(draft, member, node.rejoin_wait);
+    const Member before = std::exchange(member, newcomer(node.member));
+    member.draining = before.draining;
+    member.set = before.set;
+  } else if (member.stopped) {
+    return;
+  } else if (member.shunned) {
+    if (!may_end_shunning(draft, index)) return;
+    member.shunned = false;
+  } else if (in_chain) {
+    LH_PROBE("control.returned_before_drop");
+  }
+  member.rejoin_wait = node.rejoin_wait;
+  member.suspected = 0;
+  draft.set_up(member, true);
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    if (holds(draft.map.partitions[id], index)) draft.new_term(id);
+  }
+}
+
+}  // namespace
+
+void mark_departures(Draft& draft) {
+  const auto is_absent = [&](const Member& member) {
+    return member.up && draft.presence(member) == nullptr && draft.running(member.id) == nullptr;
+  };
+  // An etcd leader that stalls can end most leases at once, with or without the editor's.
+  const bool suspicious =
+      draft.situation.registered_for < kReregisterTime ||
+      std::count_if(draft.map.members.begin(), draft.map.members.end(), is_absent) >= kManyAbsent;
+  for (Member& member : draft.map.members) {
+    update_notes(draft, member);
+    const Presence* listed = draft.presence(member);
+    const Presence* running = draft.running(member.id);
+    if (!member.up) continue;
+    if (running != nullptr && running == listed) {
+      member.suspected = 0;
+      continue;
+    }
+    if (is_absent(member) && may_yet_register(draft, member, suspicious)) continue;
+    if (running == nullptr && has_been_replaced(draft)) member.rejoin_wait = 0s;
+    draft.set_up(member, false);
+  }
+  shun_worst(draft);
+}
+
+// A successor is known for one only in the edit that removes its predecessor, so that edit must be
+// able to admit it.
+void remove_members(Draft& draft) {
+  const std::vector<Holdings> holdings = holdings_of(draft.map);
+  if (awaits_slower_nodes(draft, holdings)) return;
+  for (auto index = static_cast<MemberIndex>(holdings.size()); index-- > 0;) {
+    const Member& member = draft.map.members[index];
+    if (member.up || holdings[index].in_chain || draft.running(member.id) != nullptr) continue;
+    if (is_written_off(draft, member) || is_candidate(member) ||
+        (!holdings[index].at_rest && draft.time_in_state(member) >= kMemberRetention)) {
+      write_off(draft, index);
+      erase_member(draft, index);
+    }
+  }
+}
+
+void admit_members(Draft& draft) {
+  PartitionMap& map = draft.map;
+  const std::vector<Holdings> holdings = holdings_of(map);
+  if (awaits_slower_nodes(draft, holdings)) return;
+  const std::set<NodeId> witnessed = witnessed_candidates(draft);
+  const bool has_no_members = std::ranges::all_of(map.members, is_candidate);
+  std::set<NodeId> ids;
+  std::set<std::string> addresses;
+  for (size_t i = 0; i < holdings.size(); ++i) {
+    const Presence* node = draft.running(map.members[i].id);
+    const bool is_known = !is_candidate(map.members[i]) || witnessed.contains(map.members[i].id);
+    if (node != nullptr && !map.members[i].up && is_known)
+      readmit(draft, i, *node, holdings[i].in_chain);
+    ids.insert(map.members[i].id);
+    addresses.insert(map.members[i].address);
+  }
+  for (const auto& [id, node] : draft.newest) {
+    if (ids.contains(id) || !addresses.insert(node->member.address).second) continue;
+    Member member = newcomer(node->member);
+    const std::optional<MemberIndex> predecessor = predecessor_of(draft, member);
+    const bool at_once =
+        has_no_members || (predecessor && is_known_through(draft.old, *predecessor, member));
+    if (at_once) {
+      const auto inherits = [&](const Partition& each) { return has_data(each, *predecessor); };
+      if (!predecessor || std::ranges::none_of(draft.old.partitions, inherits))
+        stop_awaiting_one(map, member);
+      if (predecessor && draft.old.members[*predecessor].awaited())
+        await_companions(draft, draft.old.members[*predecessor], node->rejoin_wait);
+      member.rejoin_wait = node->rejoin_wait;
+    } else {
+      member.incarnation = member.boots = 0;
+    }
+    draft.set_up(map.members.emplace_back(std::move(member)), at_once);
+    if (predecessor) inherit(draft, map.members.size() - 1, *predecessor);
+  }
+}
+
+}  // namespace leasehold::control

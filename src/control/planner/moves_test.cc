@@ -1,0 +1,42 @@
+// IdealCluster holds every step of these tests against the rules in fake/map_rules.h.
+#include <gtest/gtest.h>
+
+#include "control/fake/ideal_cluster.h"
+#include "control/planner/draft.h"
+
+namespace leasehold::control {
+namespace {
+
+bool has_a_move(const PartitionMap& map) {
+  return std::ranges::any_of(map.partitions, [](const Partition& each) {
+    return std::ranges::any_of(each.chain, &Copy::replaced);
+  });
+}
+
+// Survivors that are past the ceiling for repair could not take back what they gave away.
+TEST(Planner, ANewNodeTakesOverRepairsThatHaveNoRoomBeforeAnythingMovesForBalance) {
+  IdealCluster cluster = cluster_of(3);
+  const int share = cluster.load(1);
+  const std::string address = cluster.member(1).address;
+  cluster.full = {2, 3};
+  cluster.kill(1);
+  cluster.settle();
+  const NodeId heir = cluster.add();
+  cluster.node(heir).member.address = address;
+  while (!cluster.map().find(heir)) cluster.step();
+
+  const auto steps_make_no_move = [&](std::set<NodeId> slow) {
+    cluster.deaf = std::move(slow);
+    for (int step = 0; step < 20; ++step) cluster.step();
+    return !has_a_move(cluster.map());
+  };
+  EXPECT_TRUE(steps_make_no_move({2, 3, heir}));
+  EXPECT_TRUE(steps_make_no_move({3, heir}));
+  EXPECT_TRUE(steps_make_no_move({heir}));
+  EXPECT_EQ(cluster.load(heir), share);
+  cluster.deaf = {};
+  EXPECT_EQ(cluster.settle().recruits, 0);
+}
+
+}  // namespace
+}  // namespace leasehold::control

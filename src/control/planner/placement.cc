@@ -1,0 +1,267 @@
+// Brings every chain up to strength. Repair has no limit on copies in flight,
+// since a short chain takes no writes; the data plane paces the bytes.
+#include "base/probe.h"
+#include "control/planner/ledger.h"
+
+namespace leasehold::control {
+namespace {
+
+using Fit = Ledger::Fit;
+
+bool enough_stay(const Draft& draft, PartitionId id) {
+  return are_enough(draft.map, draft.map.partitions[id],
+                    [](const Copy& copy) { return !copy.replaced; });
+}
+
+// A revival on a registration that has outlived its process would leave the partition waiting for
+// a dead holder, though another is up.
+bool holders_have_answered(const Draft& draft) {
+  const auto answered = [&](const Copy& copy) {
+    const Member& member = draft.map.members[copy.member];
+    return !member.up || draft.has_adopted(member, member.changed);
+  };
+  const std::vector<Partition>& partitions = draft.map.partitions;
+  return std::all_of(partitions.begin(), partitions.end(), [&](const Partition& each) {
+    return !each.chain.empty() || std::ranges::all_of(each.dormant, [&](const Layer& layer) {
+      return std::ranges::all_of(layer, answered);
+    });
+  });
+}
+
+// The holder that came first, and not to stand in, is likely to have most, and the others to have
+// no room for it. In that order, no entry can be served before the merge ends.
+void begin_merge_on_first_holder(Draft& draft, PartitionId id) {
+  Partition& partition = draft.map.partitions[id];
+  const auto up_since = [&](const Layer& layer) {
+    Term since = kMaxTerm;
+    for (const Copy& holder : layer) {
+      if (speaks_for_layer(draft.map, holder)) since = std::min(since, holder.since);
+    }
+    return since;
+  };
+  const auto first = std::ranges::min_element(partition.dormant, {}, [&](const Layer& layer) {
+    return std::tuple(up_since(layer) == kMaxTerm, layer[0].sparse, up_since(layer));
+  });
+  if (first == partition.dormant.begin() || up_since(partition.dormant[0]) == kMaxTerm) return;
+  LH_PROBE("control.merge_began_on_first_holder");
+  std::rotate(partition.dormant.begin(), first, first + 1);
+  partition.fallback.merging = draft.new_term(id);
+}
+
+// Gives a layer to a holder that speaks for it: as the chain if there is none, else to restore.
+// Holders may differ in the writes that were in flight, so only one is revived: the last in their
+// chain, since it has no write that the others lack.
+void wake_layer(Draft& draft, Ledger& ledger, PartitionId id) {
+  Partition& partition = draft.map.partitions[id];
+  // The outage ends here, though its merge may take long.
+  if (partition.chain.empty() && draft.layers_are_back(partition))
+    partition.fallback.had_fresh_copies = false;
+  if (partition.chain.empty() && can_revive_oldest_layer(draft, partition))
+    put_oldest_layer_first(partition);
+  // One that has just been turned round begins where it must.
+  if (partition.chain.empty() && partition.fallback.merging != 0 && !has_lost_layer(partition) &&
+      (draft.old.partitions[id].chain.empty() || partition.dormant[0][0].sparse))
+    begin_merge_on_first_holder(draft, id);
+  while (!partition.dormant.empty()) {
+    Layer& layer = partition.dormant.front();
+    const auto speaks = std::bind_front(speaks_for_layer, std::cref(draft.map));
+    const auto holder = std::find_if(layer.rbegin(), layer.rend(), speaks);
+    if (holder == layer.rend() || (!partition.chain.empty() && speaks(layer.front()))) return;
+    draft.new_term(id);
+    if (!partition.chain.empty()) return std::iter_swap(layer.begin(), holder);
+    LH_PROBE("control.layer_revived");
+    ledger.change(id, [&](auto& chain) {
+      chain = {*holder};
+      retire_layer(partition);
+    });
+  }
+}
+
+// Whether the newest layer waits for no member but those that are being readmitted, or are due
+// back from an ordered stop.
+bool is_about_to_reopen(const Draft& draft, Partition partition) {
+  partition.dormant.resize(1);
+  return !has_lost_layer(partition) &&
+         std::ranges::all_of(absent_from_last_chains(draft.map, partition), [&](MemberIndex index) {
+           const Member& member = draft.map.members[index];
+           return (draft.running(member.id) != nullptr && !member.shunned) ||
+                  (member.stopped && member.awaited());
+         });
+}
+
+// A fresh chain is worth starting if it can take writes. Above layers, only one ever is.
+bool may_start_chain(const Draft& draft, const Ledger& ledger, PartitionId id) {
+  const PartitionMap& map = draft.map;
+  const Partition& partition = map.partitions[id];
+  if (!partition.dormant.empty() &&
+      (partition.fallback.had_fresh_copies || is_about_to_reopen(draft, partition)))
+    return false;
+  size_t free = 0;
+  for (size_t i = 0; i < map.members.size() && free < map.copies; ++i) {
+    free += ledger.fits(id, i, Fit::kEvenIfDraining, {}) ? 1 : 0;
+  }
+  const std::vector<OldCopy>& old = map.partitions[id].fallback.old_copies;
+  const size_t returning = std::count_if(
+      old.begin(), old.end(), [&](const OldCopy& copy) { return map.members[copy.member].up; });
+  return free > 0 && free + returning >= map.copies;
+}
+
+// An old copy needs little sent to it, and no more room. But above a layer it cannot be checked,
+// and so would stay a joiner.
+std::optional<MemberIndex> next_recruit(const Draft& draft, Ledger& ledger, PartitionId id,
+                                        Fit fit) {
+  const Partition& partition = draft.map.partitions[id];
+  const auto heir = ledger.pick_heir(id);
+  if (partition.chain.empty()) return heir ? heir : ledger.pick(id, fit);
+  const auto old = ledger.pick_old(id, std::max(fit, Fit::kEvenIfFull));
+  if (old && partition.dormant.empty() && partition.fallback.find(*old)->has_claim()) return old;
+  const auto member = heir ? heir : ledger.pick(id, fit);
+  return member ? member : old;
+}
+
+void recruit(Draft& draft, Ledger& ledger, PartitionId id, bool fresh_copies) {
+  if (enough_stay(draft, id)) return;
+  Partition& partition = draft.map.partitions[id];
+  bool fresh = partition.chain.empty();
+  if (!fresh_copies && !partition.dormant.empty() && (fresh || partition.chain[0].sparse)) return;
+  if (fresh && !may_start_chain(draft, ledger, id)) return;
+  // A copy that was on its way out already has the data, but may be beside its successor.
+  ledger.change(id, [&](auto& each) {
+    for (Copy& copy : each)
+      copy.replaced &= ledger.is_crowded(id, copy.member, {}, Fit::kEvenIfCrowded);
+  });
+  for (const Fit fit : {Fit::kGood, Fit::kEvenIfFull, Fit::kEvenIfCrowded, Fit::kEvenIfDraining}) {
+    while (!enough_stay(draft, id)) {
+      const auto member = next_recruit(draft, ledger, id, fit);
+      if (!member) break;
+      fresh &= partition.fallback.find(*member) == nullptr;
+      if (fresh && !partition.dormant.empty()) announce_fresh_copies(draft, id);
+      ledger.append(id, *member, fresh ? CopyState::kInSync : CopyState::kJoining);
+    }
+  }
+}
+
+void drop_joiner(Draft& draft, Ledger& ledger, PartitionId id, Copy joiner) {
+  ledger.change(id, [&](auto& chain) {
+    set_aside(draft.map.partitions[id], joiner, /*stand_in=*/true);
+    std::erase(chain, joiner);
+  });
+  draft.new_term(id);
+}
+
+// Joiners that stood in for a member make way once it is back, since it lacks less than they do, or
+// once its heir has come, which has the room. If it is waited for no longer, they make way for a
+// member that is much emptier.
+void relieve_stand_ins(Draft& draft, Ledger& ledger, PartitionId id) {
+  const Partition& partition = draft.map.partitions[id];
+  const std::vector<Copy>& chain = partition.chain;
+  const auto in_sync = std::find_if(chain.begin(), chain.end(), is_joining) - chain.begin();
+  if (in_sync == std::ssize(chain) || in_sync >= draft.map.copies || chain[0].sparse) return;
+  const auto claim_of = [&](MemberIndex member) {
+    const OldCopy* old = partition.fallback.find(member);
+    return old != nullptr && old->has_claim() ? old : nullptr;
+  };
+  const bool wait_is_over = fill_is_put_off(draft.old, draft.old.partitions[id]) &&
+                            !fill_is_put_off(draft.map, partition);
+  for (const Copy& joiner : std::vector(chain.begin() + in_sync, chain.end())) {
+    const auto picked =
+        partition.dormant.empty() ? ledger.pick_old(id, Fit::kGood, joiner.member) : std::nullopt;
+    const OldCopy* back = picked ? claim_of(*picked) : nullptr;
+    const OldCopy* own = claim_of(joiner.member);
+    const bool inherits = std::ranges::count(partition.fallback.heirs, joiner.member) > 0;
+    const bool is_stranger = own == nullptr && !inherits;
+    if ((back != nullptr && back->since < (own != nullptr ? own->since : joiner.since)) ||
+        (is_stranger && ledger.pick_heir(id, joiner.member))) {
+      LH_PROBE("control.stand_in_relieved");
+      drop_joiner(draft, ledger, id, joiner);
+    } else if (wait_is_over && back == nullptr && is_stranger) {
+      const auto other = ledger.pick(id, Fit::kGood, joiner.member);
+      if (!other || ledger.lasting_excess(joiner.member) - ledger.lasting_excess(*other) < 2)
+        continue;
+      drop_joiner(draft, ledger, id, joiner);
+      ledger.append(id, *other, CopyState::kJoining);
+    }
+  }
+}
+
+// A joiner with no room is dropped if its move was only for balance, or if another can stand in.
+void reroute(Draft& draft, Ledger& ledger, PartitionId id) {
+  Partition& partition = draft.map.partitions[id];
+  if (partition.term != draft.old.partitions[id].term) return;
+  const std::vector<Copy>& chain = partition.chain;
+  const Copy full = *std::find_if(chain.begin(), chain.end(), is_joining);
+  const MemberIndex joiner = full.member;
+  const bool optional = std::any_of(chain.begin(), chain.end(), [&](const Copy& copy) {
+    return copy.replaced && ledger.takes_copies(copy.member);
+  });
+  // An old copy may fit on a full node, since it is there already. Two of them must not take turns.
+  const bool returned = partition.fallback.find(joiner) != nullptr;
+  auto other = optional ? std::nullopt
+                        : ledger.pick_old(id, returned ? Fit::kGood : Fit::kEvenIfFull, joiner);
+  if (!optional && !other) {
+    other = ledger.pick(id, Fit::kGood, joiner);
+    // If every member is full, each makes room at its own pace. The last to say so must not be left
+    // with all of the repair.
+    if (!other || (ledger.incoming(*other) >= ledger.incoming(joiner) &&
+                   ledger.excess(*other) >= ledger.excess(joiner)))
+      return;
+  }
+  LH_PROBE("control.full_joiner_dropped");
+  ledger.change(id, [&](auto& /*chain*/) { std::erase(partition.fallback.heirs, joiner); });
+  drop_joiner(draft, ledger, id, full);
+  if (other) ledger.append(id, *other, CopyState::kJoining);
+}
+
+// Until a merge ends, older keys cannot be read, and so may never make room for it. If the head has
+// none, the partition moves to a member that has, and the merge goes on there. False if there is
+// no such member.
+bool relieve_full_head(Draft& draft, Ledger& ledger, PartitionId id) {
+  const Partition& partition = draft.map.partitions[id];
+  if (!partition.no_room || partition.fallback.merging == 0 || partition.chain.empty() ||
+      std::ranges::any_of(partition.chain, &Copy::replaced))
+    return true;
+  const MemberIndex head = partition.chain[0].member;
+  if (draft.timers.age(Timers::Kind::kNoRoom, id, partition.term) < kMergeRoomWait ||
+      !ledger.can_give(head))
+    return true;
+  const auto receiver = ledger.pick(id, Fit::kGood, head);
+  if (!receiver) return false;
+  LH_PROBE("control.full_head_relieved");
+  note_full(draft.map.members[head]);
+  ledger.change(id, [](auto& chain) { chain[0].replaced = true; });
+  ledger.append(id, *receiver, CopyState::kJoining);
+  return true;
+}
+
+// Whether members outside the chain are soon to take their copies back. They look emptier than they
+// are until then, and full nodes would evict for the moves that evened that out.
+bool awaits_holders(const Draft& draft, const Partition& partition) {
+  const auto is_awaited = [&](MemberIndex member) { return draft.map.members[member].awaited(); };
+  return fill_is_put_off(draft.map, partition) ||
+         (!partition.dormant.empty() && !partition.no_room &&
+          std::ranges::all_of(absent_from_last_chains(draft.map, partition), is_awaited));
+}
+
+}  // namespace
+
+void place_copies(Draft& draft) {
+  Ledger ledger(draft);
+  for (const PartitionId id : draft.stuck) reroute(draft, ledger, id);
+  const bool may_revive = holders_have_answered(draft);
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    if (may_revive || !draft.map.partitions[id].chain.empty()) wake_layer(draft, ledger, id);
+  }
+  const bool fresh_copies = allows_fresh_copies(draft.map);
+  bool awaiting = false;
+  std::vector<PartitionId> stuck_merges;
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    relieve_stand_ins(draft, ledger, id);
+    recruit(draft, ledger, id, fresh_copies);
+    if (!relieve_full_head(draft, ledger, id)) stuck_merges.push_back(id);
+    awaiting |= awaits_holders(draft, draft.map.partitions[id]);
+  }
+  turn_merges_round(draft, stuck_merges);
+  if (draft.membership_has_settled() && !awaiting) start_moves(draft, ledger);
+}
+
+}  // namespace leasehold::control

@@ -1,0 +1,68 @@
+// Invariant: fresh copies take a write only once half of the members have saved a map that names
+// them. After a stop of every node, no layer is used until more than half are back.
+//
+// No member of a stopped chain knows of the fresh copies above it. So if etcd were restored from a
+// backup, that whole chain could return, and serve what they had overwritten. But the two halves
+// share a member, and one that finds an older map in etcd than its own erases it.
+#include "control/planner/draft.h"
+
+namespace leasehold::control {
+namespace {
+
+struct Count {
+  size_t saved = 0;
+  size_t others = 0;  // That are up, or hold data.
+};
+
+Count count_who_saved(const Draft& draft, uint32_t epoch) {
+  const size_t saved = std::ranges::count_if(draft.map.members, [&](const Member& member) {
+    return member.up && draft.has_adopted(member, epoch);
+  });
+  return {saved, count_up(draft.map) - saved + count_away_with_data(draft.map)};
+}
+
+// A process that has run all along would have seen etcd go back.
+bool cold_start_is_over(const Draft& draft) {
+  const uint32_t epoch = draft.map.cold_since;
+  const Count count = count_who_saved(draft, epoch);
+  return count.saved > count.others || (count.saved > 0 && count.others < draft.map.copies) ||
+         std::ranges::any_of(draft.map.members, [&](const Member& member) {
+           return member.up && member.changed < epoch && draft.has_adopted(member, epoch);
+         });
+}
+
+}  // namespace
+
+// Otherwise the last few nodes of a cluster that is going down would take writes for every
+// partition, and their loss would put all of it in doubt.
+bool allows_fresh_copies(const PartitionMap& map) {
+  return map.cold_since == 0 && !is_outnumbered(map) && !is_stopped(map);
+}
+
+void announce_fresh_copies(Draft& draft, PartitionId id) {
+  Fallback& fallback = draft.map.partitions[id].fallback;
+  fallback.had_fresh_copies = true;
+  fallback.announced_in = draft.map.epoch;
+  // They lack the writes of any earlier chain of that merge.
+  if (fallback.merging != 0) fallback.merging = draft.new_term(id);
+}
+
+void count_quorums(Draft& draft) {
+  PartitionMap& map = draft.map;
+  if (map.cold_since != 0) {
+    if (cold_start_is_over(draft)) map.cold_since = 0;
+  } else if (draft.situation.editor_is_new && map.members != draft.old.members) {
+    map.cold_since = map.epoch;
+  }
+  std::map<uint32_t, Count> counts;
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    uint32_t& epoch = map.partitions[id].fallback.announced_in;
+    if (epoch == 0) continue;
+    if (!counts.contains(epoch)) counts[epoch] = count_who_saved(draft, epoch);
+    if (counts[epoch].saved < counts[epoch].others) continue;
+    epoch = 0;
+    draft.new_term(id);
+  }
+}
+
+}  // namespace leasehold::control

@@ -1,0 +1,127 @@
+#include "control/recovery/votes.h"
+
+#include <gtest/gtest.h>
+
+namespace leasehold::control {
+namespace {
+
+// A letter for each member's host, and one for its part: it Ran on, ran on in Touch with etcd,
+// Started again, did so on an Old copy of its segment, came back Empty, is Absent, or is Forgotten.
+// All are listed as up, but for one that is absent and Down, or an absent Candidate.
+Turnout turnout(std::string_view hosts, std::string_view parts, uint8_t per_machine = 1) {
+  PartitionMap map{.cluster = 1,
+                   .epoch = 1,
+                   .copies = 2,
+                   .partitions = {{.fallback = {.spread = {per_machine}}}},
+                   .lineage = {{1, 1}}};
+  Situation situation;
+  for (uint64_t i = 0; i < hosts.size(); ++i) {
+    Presence node{
+        .member = map.members.emplace_back(Member{.id = i + 1,
+                                                  .incarnation = parts[i] == 'C' ? 0 : i + 1,
+                                                  .address = std::to_string(i),
+                                                  .host = std::string(1, hosts[i]),
+                                                  .up = parts[i] != 'D' && parts[i] != 'C'}),
+        .vote = {.cast = true, .in_touch = parts[i] == 'T'}};
+    if (parts[i] == 'O') map.members.back().progress = 1;
+    if (parts[i] == 'F') situation.orders.push_back({i + 1, Verb::kForget});
+    if (parts[i] == 'A' || parts[i] == 'F' || !node.member.up) continue;
+    if (parts[i] != 'R' && parts[i] != 'T') node.member.incarnation += 100;
+    if (parts[i] == 'E') {
+      node.member.id += 100;
+    } else {
+      node.cluster = map.cluster;
+      node.vote.lineage = map.lineage;
+    }
+    situation.nodes.push_back(node);
+  }
+  return Votes(map, situation).turnout();
+}
+
+bool suffices(std::string_view hosts, std::string_view parts) {
+  return turnout(hosts, parts).suffices;
+}
+
+// The one whose map is put back, among voters with these votes.
+size_t leader(const std::vector<Vote>& votes) {
+  Situation situation;
+  for (const Vote& vote : votes) situation.nodes.push_back({.cluster = 1, .vote = vote});
+  return Votes({.cluster = 1}, situation).leader() - situation.nodes.data();
+}
+
+TEST(Votes, AMachineThatIsLostCountsOnce) {
+  EXPECT_TRUE(suffices("aabb", "EERR"));
+  EXPECT_TRUE(suffices("aabb", "AARR"));
+  EXPECT_TRUE(suffices("aabbcc", "EESSSS"));
+  EXPECT_FALSE(suffices("aabb", "EESS"));
+  EXPECT_FALSE(suffices("abcd", "EERR"));
+  EXPECT_FALSE(suffices("aaaa", "EERR"));
+}
+
+// It may have been the last to stop, and be the last to start.
+TEST(Votes, AMachineThatIsAbsentAfterARestartOfTheRestIsWaitedFor) {
+  EXPECT_FALSE(suffices("aabbcc", "AASSSS"));
+  EXPECT_FALSE(suffices("abc", "ASS"));
+}
+
+TEST(Votes, MembersThatAreDownAreDoneWithoutIfAllOthersVoteAndOneHasKeptInTouch) {
+  EXPECT_TRUE(suffices("abcdef", "TSSDDD"));
+  EXPECT_FALSE(turnout("abcdef", "TSSDDD").may_hide_writes);
+  EXPECT_FALSE(suffices("abcdef", "RSSDDD"));
+  EXPECT_FALSE(suffices("abcdef", "SSSDDD"));
+  EXPECT_FALSE(suffices("abcdef", "TSODDD"));
+  EXPECT_FALSE(suffices("abcdef", "TTADDD"));
+}
+
+TEST(Votes, AMachineWhoseNodesCouldTakeWritesByThemselvesIsNotDoneWithoutInSilence) {
+  EXPECT_FALSE(turnout("aabb", "EERR", 2).suffices);
+  EXPECT_TRUE(turnout("aabb", "FFRR", 2).may_hide_writes);
+  EXPECT_FALSE(turnout("aabb", "FFRR", 1).may_hide_writes);
+}
+
+TEST(Votes, ACandidateMayHaveWrittenWithAnyOtherNodeThatDoesNotVote) {
+  EXPECT_TRUE(suffices("abcd", "SSSC"));
+  EXPECT_FALSE(suffices("abcd", "ESSC"));
+  EXPECT_FALSE(suffices("abcde", "SSSCC"));
+  EXPECT_FALSE(suffices("abcde", "TTTCC"));
+  EXPECT_TRUE(turnout("abcd", "FSSC").may_hide_writes);
+}
+
+TEST(Votes, AMemberThatHeldNothingMayHaveReturnedAndTakenWrites) {
+  EXPECT_TRUE(turnout("abcd", "FSSD").may_hide_writes);
+}
+
+TEST(Votes, AMapUnderWhichCopiesChangedOutweighsMoreVotesForOneUnderWhichNoneDid) {
+  const Vote idle{.lineage = {{1, 10}, {put_back_id(3), 1034}}, .changed = {{1, 10}}};
+  Vote busy{.lineage = {{1, 10}, {5, 20}}, .changed = {{5, 20}}};
+  EXPECT_EQ(leader({idle, idle, idle, busy}), 3);
+}
+
+TEST(Votes, AMapThatIsOverruledCountsAsALossOnlyIfCopiesChangedUnderIt) {
+  const PartitionMap map{.cluster = 1,
+                         .epoch = 20,
+                         .copies = 2,
+                         .members = {{.id = 1}, {.id = 2}, {.id = 3}},
+                         .lineage = {{1, 20}}};
+  const auto lost = [&](const Lineage& changed) {
+    const Vote astray{.lineage = {{1, 10}, {5, 12}}, .changed = changed};
+    const Situation situation{
+        {{.member = {.id = 1}, .cluster = 1, .vote = {.lineage = map.lineage}},
+         {.member = {.id = 2}, .cluster = 1, .vote = astray},
+         {.member = {.id = 3}, .cluster = 1, .vote = astray}}};
+    return Votes(map, situation).recovered_map(2).lost_partitions;
+  };
+  EXPECT_EQ(lost({}), 0);
+  EXPECT_EQ(lost({{1, 10}}), 0);
+  EXPECT_EQ(lost({{5, 11}}), 1);
+}
+
+TEST(Votes, WhereCopiesChangedUnderBothTheMapThatWasPutBackStands) {
+  const Vote put_back{.lineage = {{1, 10}, {put_back_id(3), 1034}},
+                      .changed = {{put_back_id(3), 1034}}};
+  const Vote late{.lineage = {{1, 10}, {5, 2000}}, .changed = {{5, 2000}}};
+  EXPECT_EQ(leader({late, late, late, put_back}), 3);
+}
+
+}  // namespace
+}  // namespace leasehold::control
