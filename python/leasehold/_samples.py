@@ -21,7 +21,7 @@ from leasehold._listing import ObjectInfo, scan
 from leasehold._native import Client
 
 # Neighbouring samples are mostly put and read together. Larger groups would save more messages,
-# but leave a small batch of large samples to few nodes. See journal/transfer-queue.md.
+# but leave a small batch of large samples to few nodes. See journal/python/transfer-queue.md.
 _GROUP = 8
 
 _log = logging.getLogger("leasehold.transfer_queue")

@@ -1,5 +1,5 @@
 // A node that shares its core starts each turn with no page translations, and its partitions,
-// shards and connections lie on thousands of small pages. See journal/the-nodes-turn.md.
+// shards and connections lie on thousands of small pages. See journal/speed/the-nodes-turn.md.
 #pragma once
 
 namespace leasehold::node {

@@ -24,7 +24,7 @@ struct NodeOptions {
   std::string secret;
   bool allow_unauthenticated = false;  // Permits listening beyond loopback without a secret.
   // Keeps TCP connections from whoever can intercept packets. It is off since it costs processor
-  // time for each byte: turn it on if the network is not trusted. See journal/tls.md.
+  // time for each byte: turn it on if the network is not trusted. See journal/cluster/tls.md.
   bool require_tls = false;
   std::string eviction = "keep-unread";
   std::string eviction_log;  // A file that gets "HEXKEY VERSION" before each eviction. For audits.

@@ -2,7 +2,7 @@
 //
 // O_RDONLY is not enough: its holder can open /proc/self/fd/N for writing, if it is the file's
 // owner or root. That fails if the descriptor came through a read-only mount. See
-// journal/handshake.md for why this is not a sealed memfd.
+// journal/cluster/handshake.md for why this is not a sealed memfd.
 #pragma once
 
 #include <optional>

@@ -154,7 +154,7 @@ TEST(BesideExactLru, TheDefaultSparesYoungUnreadObjectsThatLruLoses) {
   EXPECT_EQ(misses.store, 0U);
 }
 
-// The figures in journal/eviction.md. Run them with --gtest_also_run_disabled_tests.
+// The figures in journal/store/eviction.md. Run them with --gtest_also_run_disabled_tests.
 TEST(BesideExactLru, DISABLED_Table) {
   for (const Traffic& traffic :
        {kRereadTwice, kRereadInGroups, kFourPasses, kAbandonedFill, kMixed, kReadLate}) {

@@ -122,7 +122,7 @@ TEST(PrefixIndex, KeysThatComeInOrderFillTheirBuckets) {
   EXPECT_LE(index.bytes(), 12 * kKeys);
 }
 
-// The figures in journal/prefixes.md. Run them with --gtest_also_run_disabled_tests.
+// The figures in journal/store/prefixes.md. Run them with --gtest_also_run_disabled_tests.
 TEST(PrefixIndex, DISABLED_FillAndRestart) {
   constexpr uint64_t kCount = 15'000'000;
   for (const bool in_order : {true, false}) {

@@ -200,7 +200,7 @@ TEST(SimulatedStore, DoesNotMakeALargeValueOfDust) {
   EXPECT_GE(kLarge / pieces.back(), 20'000) << pieces.back();
 }
 
-// The figures in journal/allocator.md. Run them with --gtest_also_run_disabled_tests.
+// The figures in journal/store/allocator.md. Run them with --gtest_also_run_disabled_tests.
 TEST(AllocatorStudy, DISABLED_Rollouts) { study("rollouts", 4 * kGiB, rollout_size, 20); }
 TEST(AllocatorStudy, DISABLED_Drift) { study("drift", 4 * kGiB, drifting_size, 28); }
 TEST(AllocatorStudy, DISABLED_FullSize) { study("400 GB", 400'000'000'000, rollout_size, 3); }

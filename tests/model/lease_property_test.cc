@@ -112,7 +112,7 @@ TEST(PlainPattern, HoldsLateAfterOneCrashEvenWithSequenceTokens) {
   EXPECT_GT(count_failures(unsealed_design(), {.one_crash_on_busy_object = true}).late, 0);
 }
 
-// The table in journal/lease.md. Run it with --gtest_also_run_disabled_tests.
+// The table in journal/store/lease.md. Run it with --gtest_also_run_disabled_tests.
 TEST(LeaseDesigns, DISABLED_Table) {
   const std::map<std::string, DesignMaker> designs{{"plain", plain_design()},
                                                    {"unsealed", unsealed_design()},

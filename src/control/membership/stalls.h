@@ -1,6 +1,6 @@
 // Tells whether this process is being kept from running, by how late its timer wakes. A long queue
 // of work does not make a timer late, so the busiest node of an overloaded cluster is not taken for
-// a slow one. See journal/slow-nodes.md.
+// a slow one. See journal/cluster/slow-nodes.md.
 #pragma once
 
 #include "base/clock.h"

@@ -12,7 +12,7 @@ namespace leasehold::control {
 
 // Fewer members form no sets, and each heads a part. Sets saved them 3% to 35% of their CPU on
 // shared cores, but leave half of the machines heading nothing. Lower this if that costs no rate on
-// machines of their own. See journal/replica-sets.md.
+// machines of their own. See journal/cluster/replica-sets.md.
 inline constexpr size_t kFewestForSets = 6;
 
 // Ends the sets that have lost a member or are no longer apart, and matches the members that are in

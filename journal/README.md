@@ -1,0 +1,164 @@
+# Journal
+
+Each entry has a problem, the options that were tried, their numbers and the wrong guesses. It describes the code as it then was, so [the manual](../README.md#documentation) overrules it.
+There is also an entry for [each bug](bugs/README.md), and for each check of [tests that were changed](changed-tests/README.md).
+
+## The main job's speed
+
+| Entry | Conclusion |
+|---|---|
+| [The new path, timed](speed/the-new-path-timed.md) | Every run of the rebuilt path, beside 0.3.0 and memcached |
+| [The least that `relay` can cost](speed/roofline-of-the-relay.md) | A model with real leases and no failure handling sustains about 1.3 to 1.5 times memcached's rate |
+| [The roofline of the cluster's shape](speed/roofline.md) | What the same messages cost with no store at all |
+| [How a client sends and waits](speed/client-path.md) | One layer of connections replaces three, and the host agent goes |
+| [The read path](speed/the-read-path.md) | Values come with their grants. Held releases broke the 5 ms, and were taken back |
+| [The last copy answers, and acknowledges in bulk](speed/the-last-copy-answers.md) | A put takes three hops, not four |
+| [The cost of a node's turn](speed/the-nodes-turn.md) | What each change to the event loop and the heap gains alone |
+| [The store on cold caches](speed/store-cache-misses.md) | Among 60 nodes, the store's cost is cold lines, not instructions |
+| [What reads can still save](speed/what-reads-can-still-save.md) | A whole get sends no release. That does not close the gap to memcached |
+| [Where a batch of puts waits](speed/where-a-batch-waits.md) | The slowest batches wait for cores, not for large values |
+| [Corked releases and claims](speed/corked-releases.md) | Releases that wait in the client's kernel were not kept |
+| [Passes over a value's bytes, and the store's share](speed/passes-over-bytes.md) | No other way to move large values gained anything |
+| [What ending the losses cost in speed](speed/cost-of-ending-the-losses.md) | Plain `relay` got no slower |
+| [What a thin batch costs, and the sustained rate](speed/thin-batches.md) | Why batches of one key for each node sustain so little |
+| [Large puts in a cluster](speed/large-puts.md) | Large puts reserve ahead, and are passed on as they arrive |
+| [Several streams for one large read](speed/streams.md) | A read of 2 MiB or more uses two connections |
+| [Groups, and the keys that were stored before them](speed/groups.md) | A `{tag}` keeps a batch on one node |
+| [Many calls on a connection](speed/shared-connections.md) | Many calls share a connection, but writes and lookups do not |
+| [Independent keys on 60 nodes](speed/agent.md) | A host agent that shared connections. Removed since |
+| [The rebuilt cluster on 60 machines](speed/sixty-machines.md) | On 60 VMs, 0.2.0 relayed 0.58 of memcached's rate in its first runs |
+| [Runs on separate machines](speed/scale.md) | The first runs on separate machines |
+| [What the rebuild gained on a cluster, and cost on one node](speed/one-node.md) | What the rebuild for clusters cost a single node |
+| [The speed of `relay`](speed/relay-speed.md) | The first tuning of one node |
+| [What a TCP send costs beside its bytes](speed/sending.md) | What a TCP send costs beside its bytes |
+| [io_uring against epoll](speed/io-uring.md) | epoll stays |
+| [How clients and nodes wait](speed/waiting.md) | When a thread polls, and when it sleeps |
+| [Serving a client on its own core](speed/stations.md) | Serving a client on its own core. Removed since |
+| [Serving a batch shard by shard](speed/turns.md) | Serving a batch shard by shard. Removed since |
+| [The baseline](speed/baseline.md) | The first commit that ran the main job |
+| [How the benchmark measures](speed/benchmark-method.md) | How every byte is checked at full speed |
+| [Peers in the cluster's shape](speed/peers.md) | How memcached and Valkey are tuned in the cluster's shape |
+
+## Leases and memory
+
+| Entry | Conclusion |
+|---|---|
+| [The lease: one expiry, one watermark, one count](store/lease.md) | One expiry, one watermark and one count, with sealed windows |
+| [The allocator: one range for each object, or extents](store/allocator.md) | Extents, since one range for each object leaves much of a full node unused |
+| [Eviction: the policy, and agreement between copies](store/eviction.md) | Young unread objects are spared, up to 30% of memory |
+| [The put path](store/put-path.md) | Clients never write to the arena. Both transports are one byte stream |
+| [Who may pass a put that waits for room](store/waiting-for-room.md) | A waiting put claims what is freed, of the kind that is in its way |
+| [Who holds the memory?](store/holders.md) | Naming the clients that hold memory, with no record for each lease |
+| [Listing a prefix at the cost of its matches](store/prefixes.md) | Each shard keeps its keys in order, so a listing costs what its matches cost |
+| [Checking what changes in a slot](store/seal.md) | A slot's check also covers what changes in it |
+| [Damage is a crash](store/damage.md) | Damage that cannot be mended is a crash, and the copy is refilled |
+| [An entry's kind and job are fields](store/kind-and-job-fields.md) | Kind and job are fields of an entry, not forms of its key |
+| [A job's limit](store/job-limits.md) | Each node enforces its own share of a job's limit |
+| [A job is saved from a snapshot that the heads keep](store/save-and-load.md) | A job is saved from a snapshot that the heads keep |
+| [Evicting neighbours together](store/sweeps.md) | Evicting neighbours together. Removed since |
+| [Freeing objects one at a time](store/frees.md) | Pockets of freed holes. Removed since |
+
+## Copies and counted reads
+
+| Entry | Conclusion |
+|---|---|
+| [Replication](replication/replication.md) | A chain, with one pending write for each key |
+| [Reading a key that is never quiet](replication/busy-keys.md) | A read waits for the write in flight, and for no later one |
+| [Old copies](replication/old-copies.md) | Nothing is erased until the partition is whole, and the rest merge by version |
+| [Checkpoints](replication/checkpoints.md) | A list of what remains replaces tombstones as they grow |
+| [Plain objects that only a restarting node has](replication/notes-of-absence.md) | The head notes what it has called absent, so a returning copy keeps the rest |
+| [A remove that only a later copy found](replication/a-remove-that-only-a-later-copy-found.md) | A retried remove still says that it found its object |
+| [Things that come late, or not at all](replication/late-and-lost.md) | Messages that come late, or never |
+| [Counting a read as a write](replication/counting-reads-as-writes.md) | A `reads=k` read is counted at the head, as a write |
+| [A get waits for its count](replication/a-get-waits-for-its-count.md) | A get returns once it has counted |
+| [A tally lists its counts](replication/listing-the-counts.md) | An object's record lists its counts, so each is added once |
+| [A second look at reads that are counted as writes](replication/counted-reads-second-look.md) | An independent check of counted reads |
+| [Counting the reads of a `reads=k` object](replication/read-counts.md) | Each copy counted what it served. Replaced since |
+
+## Membership and failures
+
+| Entry | Conclusion |
+|---|---|
+| [Failure detection and fencing](cluster/failure-detection.md) | The map is the fence, and pings are only a hint |
+| [Failing over on evidence](cluster/failing-over-on-evidence.md) | Better evidence of a death, and no shorter timeouts |
+| [A slow node](cluster/slow-nodes.md) | A node judges itself by how late its timer wakes |
+| [Overload that passes for a fault](cluster/overload.md) | Overload must not pass for a fault |
+| [Replica sets](cluster/replica-sets.md) | Fixed pairs, where balance allows |
+| [Racks](cluster/racks.md) | Each partition has one limit for machines and one for racks |
+| [Placement](cluster/placement.md) | Shares follow memory. Its runs and partners have been replaced |
+| [Founding by command, and admitting by witnesses](cluster/founding-by-command.md) | Only `init` founds a cluster, and a newcomer needs witnesses |
+| [When a stopped partition reopens](cluster/reopening.md) | A stopped partition waits for its whole last chain, with one chain of fresh copies meanwhile |
+| [Stopping a whole cluster, and segments by default](cluster/stop.md) | One edit stops every member, and members have segments by default |
+| [Restarts](cluster/restarts.md) | A node that restarts is awaited, and is ready only once it has caught up |
+| [256 nodes on one machine](cluster/256-nodes.md) | They form, stop and start within 6 s each |
+| [What a restart costs a busy cluster](cluster/rolling-restarts.md) | Where a restart's time goes on a busy cluster |
+| [A restart of all, behind a short link to etcd](cluster/restart-behind-a-short-link-to-etcd.md) | The map's log is compressed |
+| [Dialling peers, and being reachable](cluster/dialling-and-reach.md) | One thread dials, and a node joins only if peers can call it |
+| [A crowd of clients connecting](cluster/connecting.md) | Why some of 3,000 clients could not connect together |
+| [The etcd client: JSON gateway or gRPC](cluster/etcd-client.md) | gRPC, in place of etcd's JSON gateway |
+| [The handshake, the local socket and the read-only segment](cluster/handshake.md) | The proof covers the whole transcript, and clients get a read-only mount |
+| [TLS 1.3 with a pre-shared key](cluster/tls.md) | TLS 1.3 after a plain hello, and off by default for direct connections |
+| [A job's secret](cluster/job-secrets.md) | A job's secret is derived, and one function judges every request |
+| [Repair, rejoining and listing on big nodes](cluster/big-nodes.md) | Repair finds its own rate. The goals for big nodes are missed |
+| [No room is reserved for repair](cluster/room-for-repair.md) | No reserve ships, since one design cut capacity unasked and the other removed no rule |
+| [Starting, and running in containers](cluster/deploying.md) | A node checks its limits as it starts |
+| [Seeing why a job is slow](cluster/seeing-why-a-job-is-slow.md) | Sampled histograms by phase, and a log of slow calls |
+| [The command line, monitoring and CI](cluster/operations.md) | The command line and monitoring |
+
+## Work queues
+
+| Entry | Conclusion |
+|---|---|
+| [The work queue](queues/queue.md) | An item is a kept object, and no server is central |
+| [The queue's speed](queues/queue-speed.md) | It wins where links are the limit. Twice memcached is above the ceiling where processors are |
+| [Items made of parts](queues/items-of-parts.md) | An item's parts share a partition, and an empty item seals them |
+| [What counts as a delivery](queues/counting-deliveries.md) | A delivery counts if there is a sign that it was tried |
+| [Deliveries through a merge](queues/deliveries-through-a-merge.md) | A joiner keeps the counts in memory |
+| [One writer on unequal nodes](queues/queue-on-unequal-nodes.md) | A distant writer chooses nodes in proportion to their partitions |
+
+## Weights
+
+| Entry | Conclusion |
+|---|---|
+| [Lossless deltas](weights/lossless-deltas.md) | Only changed elements travel, and checksums prove the result |
+| [Weights as streams, and round a full node](weights/weights-streams.md) | Iterators in bounded memory, and shards that go round a full node |
+| [Weights to and from GPUs](weights/weights-gpus.md) | A ring of pinned buffers. Never measured on a GPU |
+| [What `fetch(into=)` promises](weights/weights-fetch-into.md) | A fetch returns only if the model is that version |
+| [Ranks name their run, unless their store proves it](weights/weights-ranks-name-their-run.md) | Ranks name their run, unless their store proves it |
+| [Sharded weights: who agrees on what](weights/sharded-weights.md) | How ranks agree on a set, and how readers cut it otherwise |
+| [Broadcast: weights at the speed of the links](weights/broadcast.md) | Each holder of a piece feeds one host at a time |
+| [A slow or dead host in a broadcast](weights/broadcast-faults.md) | A slow or dead host among the readers |
+| [Puts beside a broadcast](weights/broadcast-beside-relay.md) | A relay does not keep a p99 of 10 ms beside a broadcast |
+| [Mirrors: one fetch for each host](weights/mirrors.md) | Each host fetches once |
+
+## Python and other frameworks
+
+| Entry | Conclusion |
+|---|---|
+| [The Python binding](python/python-binding.md) | What the binding adds to a call |
+| [Lists and dicts are encoded in C++](python/encoding-lists-and-dicts.md) | A tagged format in C++ for containers and scalars |
+| [Misread arguments, and memory that Python kept or freed wrongly](python/python-arguments-and-memory.md) | Arguments that were misread now raise |
+| [`aio.call` holds its reads, and `aio.consume` does not](python/aio-call-holds-its-reads.md) | `aio.call` holds its reads up to a bound, and consumers have `aio.consume` |
+| [A worker takes its caller's PyTorch state](python/worker-threads-take-the-callers-state.md) | A worker enters its caller's PyTorch contexts |
+| [A backend for TransferQueue](python/transfer-queue.md) | The backend, and its speed |
+| [TransferQueue's controller commits each put](python/transfer-queue-ledger.md) | A ledger in the controller commits each put |
+| [verl's checkpoint engine, and TransferQueue 0.2](python/verl-and-transfer-queue-0.2.md) | Entry points register the checkpoint engine and the backend |
+
+## Tests and checks
+
+| Entry | Conclusion |
+|---|---|
+| [The simulator, and what it found](testing/simulator.md) | How the seeded simulator is built, and what it found |
+| [The chaos run and its checker](testing/chaos.md) | The chaos run, and its checker |
+| [Planted bugs](testing/mutants.md) | Planted bugs show that the checkers can fail |
+| [Fuzzing](testing/fuzzing.md) | What is fuzzed, and for how long |
+| [Recorded runs after the losses were ended](testing/recorded-runs-after-the-losses.md) | No wrong answer or loss. Calls were late on shared cores |
+| [Recorded runs on the new path](testing/recorded-runs-on-the-new-path.md) | The same once tails answered, and two bugs |
+| [Recorded runs with jobs and saves](testing/recorded-runs-with-jobs-and-saves.md) | The recorder joins the tests. No loss, and saves failed while partitions moved |
+| [Two leads of the simulator](testing/two-leads-of-the-simulator.md) | Both were faults of the simulator |
+| [Leads that nobody has followed](testing/leads-0.3.md) | Leads that nobody has confirmed |
+| [The time that `make test` takes](testing/ci-time.md) | CTest schedules every job on pools of four cores |
+| [Tests that failed on a busy machine](testing/flaky-tests.md) | Why tests failed on a busy machine |
+| [Cases that failed by chance](testing/flaky-cases.md) | Why bugs' cases failed by chance |
+| [Review of the client and the node](testing/review.md) | A second model's reading of the client and the node |
+| [Bugs found on a single node](testing/single-node-bugs.md) | Reading found what random tests did not |

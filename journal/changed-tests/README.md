@@ -1,0 +1,19 @@
+# Changed tests
+
+Where a test was changed or replaced, a model that had not made the change judged whether it is as strict.
+
+- [Tests and promises that changed for 0.3.0](test-changes-0.3.md)
+- [Tests that changed with the last copy's answers and the list of counts](test-changes-chain.md)
+- [Tests that changed with the client's connections](test-changes-client.md)
+- [Checking deltas and streams](test-changes-deltas-and-streams.md)
+- [Tests that changed with failover on evidence](test-changes-failover.md)
+- [Tests that changed with `init` and with damage as a crash](test-changes-founding-and-damage.md)
+- [Tests that changed with jobs, saves, items of parts and the last work on speed](test-changes-last-features.md)
+- [Tests that changed with the fixes of the last known losses](test-changes-last-losses.md)
+- [Tests that racks and replica sets changed](test-changes-racks.md)
+- [Tests that changed with the read path](test-changes-reads.md)
+- [Tests that changed with the rules for reopening](test-changes-reopening.md)
+- [Tests that changed with default segments and `aio.consume`](test-changes-stop-and-aio.md)
+- [The store: a second look, and the tests that changed](test-changes-store.md)
+- [Changed tests of weights, TransferQueue, queues and notes of absence](test-changes-weights-and-queues.md)
+- [Tests that their own authors changed](test-changes.md)
