@@ -25,6 +25,6 @@ on_every_host() {
 }
 
 on_every_host relay --most-reads 1
-on_every_host relay --most-reads 1 --group 64
 on_every_host queue
 "$leasehold" queue stat bench/rollouts "${cluster[@]}" | jq -c
+on_every_host relay --most-reads 1 --group 64

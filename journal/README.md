@@ -26,6 +26,7 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [Groups, and the keys that were stored before them](speed/groups.md) | A `{tag}` keeps a batch on one node |
 | [Many calls on a connection](speed/shared-connections.md) | Many calls share a connection, but writes and lookups do not |
 | [Independent keys on 60 nodes](speed/agent.md) | A host agent that shared connections. Removed since |
+| [Earlier figures](speed/earlier-figures.md) | The manual's figures for 0.2.0, on one machine and on 60 |
 | [The rebuilt cluster on 60 machines](speed/sixty-machines.md) | On 60 VMs, 0.2.0 relayed 0.58 of memcached's rate in its first runs |
 | [Runs on separate machines](speed/scale.md) | The first runs on separate machines |
 | [What the rebuild gained on a cluster, and cost on one node](speed/one-node.md) | What the rebuild for clusters cost a single node |

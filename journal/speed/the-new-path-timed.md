@@ -155,3 +155,27 @@ The faults came from `bench.faults` under a wrapper that was not kept. It added 
 
 On 60 simulated hosts with links of 200 Mbit/s, 128 MiB of weights with 2% changed reached the slowest reader in 0.24 to 0.29 s by deltas, and in 6.44 to 6.91 s whole.
 That is two runs, both of the new build. Each ninth step's new base held the trainer for 5.9 s.
+
+## With jobs, saves and TLS
+
+This is "Describe jobs, saves, parts, TLS and repair in the changelog and the guarantees", in turn with 0.3.0 and memcached, by the manual's commands. The host kept back 289, 318 and 479 core-seconds of about 5,500, so every rate is lower than above.
+Nothing in this table was wrong, failed or lost, but for 1, 1 and 4 of memcached's rollouts.
+
+| Rate | 0.3.0 | Now | memcached |
+|---|---|---|---|
+| Independent keys | 86.7, 76.4, 69.4 | 100.2, 95.1, 97.5 | 131.8, 118.6, 116.7 |
+| Groups of 64 | | 186.7, 163.5, 192.7 | 174.1, 170.5, 137.6 |
+| Thin reads | 62.1, 53.0, 55.9 | 63.3, 67.8, 73.2 | 113.1, 106.2, 92.0 |
+| `reads=` | 76.5, 61.2, 65.4 | 64.8, 77.3, 59.3 | |
+| Sustained for 5 s | | 60.6, 24.0, 62.7 | 67.4, 76.0, 84.6 |
+| The same by `get` | | 78.4, 67.0, 52.5 | |
+| Rollouts, GB/s | | 7.63, 8.17, 6.53 | 5.33, 5.33, 4.71 |
+
+**The ratio to memcached has not moved from 0.80, and thin reads fell from 0.75 to 0.64.** Whether that fall is the code's or the host's was not settled.
+An object takes 5.3 messages, up from 5.0, which is what tails that head four partitions should cost. No rate was confirmed for 60 s.
+
+One node's `relay --memory 8GiB --duration 2s` gave 414, 413 and 379 by shared memory, and 242, 293 and 296 by TCP. That node is too small for such rates, and the runs counted
+14,232, 150,250 and 10 objects as wrong, failed or lost, and 20, 0 and 0. Only the sum was kept. Three later runs by shared memory had none wrong or failed, and lost 555, 0 and 0. With 24 GiB they lost none.
+
+A repeat took turns with "Time the new path against the baseline, and list three fixes", but its host kept back a third of the CPU time or more, and it settles nothing.
+Independent keys gave 58, 76 and 65 against that commit's 50, 83 and 81. Thin reads gave 51, 48 and 51 against 68 and 47, and `reads=` 55, 60 and 46 against 64 and 43.
