@@ -27,7 +27,7 @@ Lost time is a debt, and each tick pays some off. It trips at 1 s and resets at 
 One threshold was not enough on paper. When all nodes slow together, one crosses it first, and is for a moment the only slow one. So there is a lower level, and most others must be below that.
 The same test decides both leaving and staying out, so a node that is needed comes back by itself. It reuses the shunning of a node that is cut off, and so adds no state to the map and nothing to the argument for P6.
 
-On 60 machines the node was out 1.6 and 1.8 s after its stalls began. Its return then cost more than its stalls in one run of two: see [rolling-restarts.md](rolling-restarts.md#what-is-left). [The manual](../../docs/performance.md#faults-under-load) has the waits.
+On 60 machines the node was out 1.6 and 1.8 s after its stalls began. Its return then cost more than its stalls in one run of two: see [rolling-restarts.md](rolling-restarts.md#what-is-left). [The manual](../speed/earlier-figures.md#faults-under-load) has the waits.
 
 ## A node that is cut from its peers
 

@@ -1,6 +1,6 @@
 # The rebuilt cluster on 60 machines
 
-The figures and their method are in [the manual](../../docs/performance.md#on-60-machines), and the trials of the agent in [its entry](agent.md#on-60-machines). Rates are from `5791433`,
+The figures and their method are in [the manual](../speed/earlier-figures.md#on-60-machines), and the trials of the agent in [its entry](agent.md#on-60-machines). Rates are from `5791433`,
 the first two fault runs from `c67367f`, and the weights from a build of a few minutes later. The fixes that came after those were not timed on these machines.
 
 ## Against the release

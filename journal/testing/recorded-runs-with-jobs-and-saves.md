@@ -44,3 +44,20 @@ The last is kept since it accepts every attempt that the first did, and never re
 
 The guess that the client's old map was the whole cause was wrong. What is left, probably, is that nodes adopt each map at different times, so that some partition has no head or two.
 The next design to try holds the prefix in every partition on every node, and gathers cuts until each partition has one. It must rule out a head that was never held.
+
+## After the last change to the code
+
+Three runs of `--faults all` had nine cores each of an otherwise idle machine, at "Put the journal in folders, with an index of its conclusions".
+**None passes.** None has wrong bytes, a lost kept object, a revived key, two takers or an inconsistent save. No rule was changed afterwards.
+
+| Violations | Seed 788670 | 861068 | 982089, with racks | What the records show |
+|---|--:|--:|--:|---|
+| Operations, in millions | 1.79 | 1.72 | 2.16 | |
+| A job under its limit had a plain object evicted | 84 | 129 | 17 | In the first run, the fullest node was 91% to 99% kept at the times that were sampled. That fits the promise's exception for a node with no other victim, which the rule lacks. The record cannot prove it, and the other runs were not traced |
+| The last listing has a key that then misses | | | 2 | Both were plain, and one copy had evicted each. The map changed 23 times in the next 15 s, so the cluster was not at rest. That fits a move, which copies only what the head has |
+| A stream of weights ended with "stream it again" | 2 | 2 | 1 | Each met a node's fault. Not traced |
+| A get with a timeout of 1.5 s failed, with no node down | | 1 | 2 | Not traced |
+| A put took 1.73 s when the editor was killed | | 1 | | Not traced |
+| `get(wait=)` woke late | | | 1 | Not traced |
+
+In two runs the checker also missed one of its 82 doctored records, `overruns_timeout`.

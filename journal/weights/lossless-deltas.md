@@ -36,7 +36,7 @@ the machine was too busy to say more than that finding misses half of its rate.
 With all changed, a step took 7.0 to 8.1 s against the release's 6.5. The guess was that small batches let the link idle. "Send whole shards of a delta in large batches" gave 7.1 to 8.4, and was
 reverted. The same build took 7.1 to 8.3 s with no deltas at all, so the cause was elsewhere: puts from eight threads came late, and were repeated.
 
-[Performance](../../docs/performance.md#deltas) has the results.
+[Performance](../speed/earlier-figures.md#deltas) has the results.
 
 ## A new base without a stall
 
