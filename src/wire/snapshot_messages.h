@@ -1,7 +1,7 @@
 // Lets a client read a prefix as it was at one instant. docs/protocol.md explains the steps.
 #pragma once
 
-#include "wire/peer_messages.h"
+#include "wire/load_messages.h"
 
 namespace leasehold::wire {
 
@@ -17,17 +17,6 @@ struct Snapshot {
   uint64_t id = 0;
   Step step = Step::kHold;
   LH_FIELDS(m.prefix, m.id, m.step)
-};
-
-struct TableRoom {
-  int64_t slots = 0;
-  int64_t record_bytes = 0;
-};
-
-struct JobRoom {
-  std::string prefix;
-  int64_t bytes = 0;  // Of its share.
-  LH_FIELDS(m.prefix, m.bytes)
 };
 
 struct Cut {

@@ -1,0 +1,87 @@
+#include "client/listing/prefix_lock.h"
+
+#include "client/core/questions.h"
+
+namespace leasehold::client {
+namespace {
+
+constexpr Duration kTimeToTellOfALock = 250ms;
+
+}  // namespace
+
+// A node that does not hear of it lets the lock run out.
+PrefixLock::~PrefixLock() {
+  if (core_.inherited() || told_.empty()) return;
+  Call call = Call::in_background(core_, kTimeToTellOfALock);
+  std::ignore = tell(call, std::exchange(told_, {}), Use::kEnded);
+}
+
+std::vector<Endpoint*> PrefixLock::nodes() const {
+  const std::shared_ptr<const Routes> routes = core_.router.current();
+  std::vector<Endpoint*> up;
+  for (size_t member = 0; member < routes->endpoints.size(); ++member) {
+    if (routes->map.members[member].up) up.push_back(routes->endpoints[member]);
+  }
+  if (request_.use == Use::kLoad) return up;
+  std::erase_if(up, [now = boot_time()](const Endpoint* each) {
+    return each->suspect(now) || each->slow(now);
+  });
+  return up.empty() ? up : std::vector{up[request_.id % up.size()]};
+}
+
+Result<Duration> PrefixLock::tell(Call& call, std::span<Endpoint* const> nodes, Use use) {
+  Questions questions(call);
+  for (Endpoint* node : nodes) {
+    questions.add(*node, wire::LockPrefix{request_.prefix, request_.id, use}, 2 * kRenewEvery);
+    const Lock lock(mutex_);
+    if (std::ranges::count(told_, node) == 0) told_.push_back(node);
+  }
+  Duration longest{0};
+  std::optional<Error> failure;
+  for (const Result<std::string>& answer : questions.ask()) {
+    if (Duration left{0}; answer.ok() && wire::decode(*answer, left)) {
+      longest = std::max(longest, left);
+    } else if (!answer.ok()) {
+      failure = answer.error();
+      if (failure->code == Errc::kLeaseInvalid) lost_ = true;
+    }
+  }
+  if (longest == 0s && failure) return *failure;
+  return longest;
+}
+
+// Loads that begin together meet at the first node, so that one of them gets all the others.
+Result<bool> PrefixLock::take() {
+  std::optional<Time> rival_ends;
+  for (Call call(core_);;) {
+    LH_TRY(core_.router.routes(call));
+    const std::vector<Endpoint*> all = nodes();
+    const Time asked = boot_time();
+    Result<Duration> rival = tell(call, std::span(all).first(all.empty() ? 0 : 1), Use::kLoad);
+    if (rival.ok() && *rival == 0s) rival = tell(call, all, Use::kLoad);
+    if (lost_) return false;
+    if (!rival.ok()) {
+      if (rival.error().code != Errc::kUnavailable) return rival.error();
+      call.note(rival.error());
+    } else if (*rival == 0s) {
+      renewed_at_ = asked;
+      return !rival_ends || boot_time() + 2 * kRenewEvery >= *rival_ends;  // Or it has finished.
+    } else {
+      if (!rival_ends) rival_ends = boot_time() + *rival;
+      if (asked + *rival > *rival_ends + kRenewEvery / 2) return false;
+      call.progressed(boot_time());
+    }
+    LH_TRY(call.pause());
+  }
+}
+
+bool PrefixLock::renew(Duration after) {
+  if (const Time now = boot_time(); !lost_ && now - renewed_at_.load() >= after) {
+    Call call = Call::in_background(core_, kTimeToTellOfALock);
+    std::ignore = tell(call, nodes(), request_.use);
+    renewed_at_ = now;
+  }
+  return !lost_;
+}
+
+}  // namespace leasehold::client

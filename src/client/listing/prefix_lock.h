@@ -1,0 +1,41 @@
+// Tells nodes that a prefix is being loaded or removed, so that no save takes a part of it for the
+// whole, and no two loads mix. It lasts while it is renewed, and until this object ends.
+#pragma once
+
+#include "client/core/call.h"
+#include "wire/load_messages.h"
+
+namespace leasehold::client {
+
+class PrefixLock {
+ public:
+  using Use = wire::LockPrefix::Use;
+  static constexpr Duration kRenewEvery = wire::kPrefixLockTtl / 10;
+
+  // A load tells every node. A removal tells one, since a save asks them all.
+  PrefixLock(Core& core, std::string_view prefix, Use use)
+      : core_(core), request_{prefix, core.next_write_id(), use} {}
+  PrefixLock(const PrefixLock&) = delete;
+  PrefixLock& operator=(const PrefixLock&) = delete;
+  ~PrefixLock();
+
+  // For a load. It waits for the lock of a dead one to run out, and is false if another is alive.
+  Result<bool> take();
+  // Tells the nodes again, if that was last done so long ago. One that fails is passed over. False
+  // once another load has taken the lock. Any thread may call it.
+  bool renew(Duration after = kRenewEvery);
+
+ private:
+  std::vector<Endpoint*> nodes() const;
+  // Gives what is left of the longest lock that is in the way, or else any error.
+  Result<Duration> tell(Call& call, std::span<Endpoint* const> nodes, Use use);
+
+  Core& core_;
+  const wire::LockPrefix request_;
+  std::atomic<Time> renewed_at_{Time(0)};
+  std::atomic<bool> lost_{false};
+  Mutex mutex_;
+  std::vector<Endpoint*> told_;  // Guarded by the mutex until the end.
+};
+
+}  // namespace leasehold::client

@@ -1,0 +1,93 @@
+// What a load asks of the nodes. Each reply is an Outcome. docs/protocol.md explains them.
+#pragma once
+
+#include "wire/peer_messages.h"
+
+namespace leasehold::wire {
+
+// An empty, kept key that ends so says that the prefix before it is only partly loaded.
+inline constexpr std::string_view kLoadMark = "~loading";
+inline constexpr Duration kPrefixLockTtl = std::chrono::seconds(5);
+
+// Takes, renews or ends a lock. The message is a Duration: what is left of a lock that is in the
+// way, or 0 if there is none. kLeaseInvalid means that the lock has ended, or passed to another.
+struct LockPrefix {
+  static constexpr Type kType{58};
+  enum class Use : uint8_t { kLoad, kRemove, kEnded };
+
+  std::string_view prefix;
+  uint64_t id = 0;
+  Use use = Use::kLoad;
+  LH_FIELDS(m.prefix, m.id, m.use)
+};
+
+struct TableRoom {
+  int64_t slots = 0;
+  int64_t record_bytes = 0;
+};
+
+struct JobRoom {
+  std::string prefix;
+  int64_t bytes = 0;  // Of its share.
+  LH_FIELDS(m.prefix, m.bytes)
+};
+
+// An amount of each thing that objects take of a node.
+struct Space {
+  int64_t bytes = 0;
+  std::vector<TableRoom> shards;
+  std::vector<JobRoom> jobs;  // Those that overlap the prefix, in order.
+  LH_FIELDS(m.bytes, m.shards, m.jobs)
+
+  // Replaces each amount that both have by `combine(own, other's)`.
+  void merge(const Space& other, auto combine) {
+    bytes = combine(bytes, other.bytes);
+    for (size_t i = 0; i < std::min(shards.size(), other.shards.size()); ++i) {
+      shards[i] = {combine(shards[i].slots, other.shards[i].slots),
+                   combine(shards[i].record_bytes, other.shards[i].record_bytes)};
+    }
+    for (JobRoom& job : jobs) {
+      const auto same = std::ranges::find(other.jobs, job.prefix, &JobRoom::prefix);
+      if (same != other.jobs.end()) job.bytes = combine(job.bytes, same->bytes);
+    }
+  }
+};
+
+// Asks for a page of what a prefix holds on one node, in every copy. The message is a Footprint.
+struct MeasurePrefix {
+  static constexpr Type kType{59};
+  std::string_view prefix;
+  uint32_t partition = 0;
+  uint64_t from = 0;
+  LH_FIELDS(m.prefix, m.partition, m.from)
+};
+
+struct Footprint {
+  uint32_t partition = 0;  // These two begin the next page, unless the first is kPartitions.
+  uint64_t from = 0;
+  // Of this page.
+  std::string key;                      // Any one that has a value.
+  std::vector<std::string> done_names;  // The receipts of items of parts.
+  Space removable;                      // Only a removal would free it,
+  Space held;                           // and this not until readers and savers have let go.
+  // Of the node.
+  Space open;           // It is free or evictable. A job that is over its share has less than 0.
+  Space sheltered;      // So much of that is other jobs', and is evicted after the prefix's keys.
+  Space leased;         // It has no shards.
+  uint64_t memory = 0;  // These three of its geometry set what an object costs a job.
+  uint64_t slots = 0;
+  uint64_t heap_bytes = 0;
+  Duration lease_span{0};  // The longest that a lease lasts unless it is renewed.
+  LH_FIELDS(m.partition, m.from, m.key, m.done_names, m.removable, m.held, m.open, m.sheltered,
+            m.leased, m.memory, m.slots, m.heap_bytes, m.lease_span)
+};
+
+// Has a node evict those of the keys that are evictable, have the prefix, and have another head.
+struct EvictCopies {
+  static constexpr Type kType{60};
+  std::string_view prefix;
+  std::vector<std::string_view> keys;
+  LH_FIELDS(m.prefix, m.keys)
+};
+
+}  // namespace leasehold::wire
