@@ -1,7 +1,9 @@
 #include "client/presence.h"
 
 #include "base/error.h"
-#include "client/core/round.h"
+#include "base/random.h"
+#include "client/core/questions.h"
+#include "wire/job_messages.h"
 
 namespace leasehold::client {
 namespace {
@@ -11,7 +13,17 @@ constexpr Duration kPresencePeriod = 2s;
 constexpr Duration kPresenceTimeout = 4s;
 constexpr Duration kFirstPresenceRetry = 50ms;
 
-Result<> ping_a_member(Core& core, uint64_t choice) {
+// A census asks only the members that are up, so no other's connection counts.
+Result<> visit(Call& call, Endpoint& node) {
+  Questions question(call);
+  question.add(node, wire::ListJobs{}, kNever);
+  const Result<std::string> answer = question.ask()[0];
+  LH_TRY(answer);
+  if (wire::JobReport report; wire::decode(*answer, report) && report.serving) return {};
+  return Error{Errc::kUnavailable, "the node's membership has lapsed"};
+}
+
+Result<> visit_a_member(Core& core, uint64_t choice) {
   Call call = Call::following_the_map(core, kPresenceTimeout);
   const auto routes = core.router.routes_of_any_cluster(call);
   LH_TRY(routes);
@@ -19,13 +31,12 @@ Result<> ping_a_member(Core& core, uint64_t choice) {
   for (size_t i = 0; i < (*routes)->endpoints.size(); ++i) {
     if ((*routes)->map.members[i].up) up.push_back((*routes)->endpoints[i]);
   }
-  const Result<wire::Outcome> answer = up.empty()
-                                           ? Error{Errc::kUnavailable, "no member is up"}
-                                           : ask(call, *up[choice % up.size()], wire::Ping{});
+  Result<> answer = up.empty() ? Error{Errc::kUnavailable, "no member is up"}
+                               : visit(call, *up[choice % up.size()]);
   if (answer.ok()) return {};
   Call again = Call::following_the_map(core, kPresenceTimeout);
   core.router.refresh(again);
-  return answer.error();
+  return answer;
 }
 
 }  // namespace
@@ -34,13 +45,13 @@ void stay_connected(Core& core) {
   uint64_t choice = core.salt;
   Duration retry = kFirstPresenceRetry;
   while (!rpc::Task::current()->interrupted()) {
-    const Result<> reached = ping_a_member(core, choice);
+    const Result<> reached = visit_a_member(core, choice);
     if (reached.ok()) {
       retry = kFirstPresenceRetry;
       rpc::sleep(kPresencePeriod);
       continue;
     }
-    ++choice;
+    choice = random_value<uint64_t>();  // Neighbours often fail together.
     retry = reached.error().code == Errc::kUnavailable ? std::min(2 * retry, kPresencePeriod)
                                                        : kPresenceTimeout;
     rpc::sleep(retry);

@@ -14,30 +14,15 @@
 namespace leasehold::cluster {
 namespace {
 
-using Ruling = JobScope::Ruling;
-
-// One request, which the rules are tried on in turn.
-class Hearing {
- public:
-  explicit Hearing(const wire::Frame& frame) : frame_(frame) {}
-
-  template <typename... Requests, typename Rule>
-  void allow(Rule rule) {
-    (try_as<Requests>(rule), ...);
-  }
-  Ruling ruling() const { return ruling_; }
-
- private:
-  template <typename Request, typename Rule>
-  void try_as(Rule rule) {
-    if (frame_.header.type != Request::kType) return;
-    if (Request request; wire::decode(frame_.body, request))
-      ruling_ = rule(request) ? Ruling::kAllowed : Ruling::kOutside;
-  }
-
-  const wire::Frame& frame_;
-  Ruling ruling_ = Ruling::kNever;
-};
+// Sets `result` by the rule, if the frame is a sound request of one of those kinds.
+template <typename... Requests>
+void read_as(const wire::Frame& frame, auto& result, auto rule) {
+  const auto try_as = [&]<typename Request>() {
+    if (frame.header.type != Request::kType) return;
+    if (Request request; wire::decode(frame.body, request)) result = rule(request);
+  };
+  (try_as.template operator()<Requests>(), ...);
+}
 
 // A range tombstone's key has only a hash of its prefix.
 bool marks_its_prefix(const wire::Remove& remove) {
@@ -62,36 +47,50 @@ store::Object object_of(store::Guard& guard, const wire::TokenBytes& bytes) {
 
 }  // namespace
 
-Ruling JobScope::judge(store::Guard& guard, const wire::Frame& request) const {
-  Hearing hearing(request);
+std::optional<Subject> Subject::of(const wire::Frame& request) {
+  std::optional<Subject> subject;
+  const auto about = [&](std::string_view name) {
+    const wire::Type type = request.header.type;
+    return Subject{std::string(name), type == wire::Watch::kType || type == wire::Take::kType ||
+                                          type == wire::Hold::kType || type == wire::Admit::kType ||
+                                          type == wire::Snapshot::kType};
+  };
+  read_as<wire::Lookup, wire::Put, wire::Count, wire::Contains, wire::Watch, wire::Concede,
+          wire::Recall, wire::Reserve, wire::PromiseSlot, wire::Finish>(
+      request, subject, [&](const auto& each) { return about(each.key); });
+  read_as<wire::Remove>(request, subject, [&](const wire::Remove& each) {
+    return about(marks_its_prefix(each) ? each.marked_prefix : each.key);
+  });
+  read_as<wire::List, wire::FindVacant, wire::Snapshot, wire::ReadSnapshot, wire::LockPrefix,
+          wire::MeasurePrefix, wire::EvictCopies>(
+      request, subject, [&](const auto& each) { return about(each.prefix); });
+  read_as<wire::Take, wire::Hold, wire::Confirm, wire::Admit, wire::Inspect>(
+      request, subject, [&](const auto& each) { return about(wire::queue_prefix(each.queue)); });
+  return subject;
+}
+
+auto JobScope::judge(store::Guard& guard, const wire::Frame& request) const -> Ruling {
+  std::optional<bool> allowed;
+  if (const std::optional<Subject> subject = Subject::of(request)) allowed = has_key(subject->name);
   const auto always = [](const auto& /*request*/) { return true; };
   // The node leaves other jobs out of its answers to these.
-  hearing.allow<wire::Ping, wire::MapRequest, wire::StatsRequest, wire::ListJobs>(always);
+  read_as<wire::Ping, wire::MapRequest, wire::StatsRequest, wire::ListJobs>(request, allowed,
+                                                                            always);
   // Only whoever was given a token, or chose a write's id, knows it.
-  hearing.allow<wire::Release, wire::Cancel>(always);
-  hearing.allow<wire::Reserve>([&](const wire::Reserve& each) {
-    return each.key.empty() ? each.size == 0 : has_key(each.key);  // A renewal has neither.
+  read_as<wire::Release, wire::Cancel>(request, allowed, always);
+  read_as<wire::Reserve>(request, allowed, [&](const wire::Reserve& each) {
+    return each.key.empty() ? each.size == 0 && each.only_ask
+                            : has_key(each.key);  // A renewal has neither.
   });
   // Each job has mirrors of its own. See wire::PieceId.
-  hearing
-      .allow<wire::FindMirror, wire::AwaitMirror, wire::FillMirror, wire::AskFeeder, wire::EndFeed>(
-          always);
-  hearing.allow<wire::Lookup, wire::Put, wire::Count, wire::Contains, wire::Watch, wire::Concede,
-                wire::Recall, wire::PromiseSlot, wire::Finish>(
-      [&](const auto& each) { return has_key(each.key); });
-  hearing.allow<wire::Remove>([&](const wire::Remove& each) {
-    return has_key(marks_its_prefix(each) ? each.marked_prefix : each.key);
-  });
-  hearing.allow<wire::List, wire::FindVacant, wire::Snapshot, wire::ReadSnapshot>(
-      [&](const auto& each) { return has_key(each.prefix); });
-  hearing.allow<wire::Take, wire::Hold, wire::Confirm, wire::Admit, wire::Inspect>(
-      [&](const auto& each) { return has_queue(each.queue); });
-  hearing.allow<wire::Renew, wire::Gather>([&](const auto& each) {
+  read_as<wire::FindMirror, wire::AwaitMirror, wire::FillMirror, wire::AskFeeder, wire::EndFeed>(
+      request, allowed, always);
+  read_as<wire::Renew, wire::Gather>(request, allowed, [&](const auto& each) {
     const store::Object object = object_of(guard, each.token);
     return !object || has_object(object);
   });
-  hearing.allow<wire::Admin>(only_reports_a_node_unreached);
-  return hearing.ruling();
+  read_as<wire::Admin>(request, allowed, only_reports_a_node_unreached);
+  return !allowed ? Ruling::kNever : *allowed ? Ruling::kAllowed : Ruling::kOutside;
 }
 
 bool JobScope::has_queue(std::string_view name) const { return has_key(wire::queue_prefix(name)); }

@@ -12,10 +12,20 @@
 
 namespace leasehold::cluster {
 
+// What a client's request is about.
+struct Subject {
+  // None if it names no key, prefix or queue, or is malformed.
+  static std::optional<Subject> of(const wire::Frame& request);
+
+  std::string name;    // All the keys that it concerns begin with this.
+  bool lasts = false;  // It waits, or begins or renews something that its client then holds.
+};
+
 struct JobScope {
   enum class Ruling : uint8_t {
     kAllowed,
     kOutside,  // The request is whole and understood, so the connection can go on.
+    kLater,    // Its job is expiring, and opens again for it unless it is too late.
     kNever,    // It is malformed, or of a kind that no job may make.
   };
 
@@ -29,7 +39,7 @@ struct JobScope {
 
   uint64_t nonce = 0;
   std::string prefix;
-  std::function<bool()> lasts;  // False once the job has been removed.
+  std::function<bool()> lasts;  // False once the job has been removed. Any thread may ask.
 };
 
 }  // namespace leasehold::cluster

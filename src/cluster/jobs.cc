@@ -1,5 +1,7 @@
 #include "cluster/jobs.h"
 
+#include "wire/snapshot_messages.h"
+
 namespace leasehold::cluster {
 namespace {
 
@@ -48,6 +50,16 @@ wire::JobUse use_of(const store::Account& account) {
   return use;
 }
 
+bool is_at_work(const store::Account& account) {
+  const wire::JobUse use = use_of(account);
+  return use.leased_bytes + use.writing_bytes + use.waiting_puts + account.promised > 0;
+}
+
+// A connection that ends may only have broken. With the job's idle_ttl, this lets it be made again.
+Duration grace_for_clients_of(const JobRecord& job) {
+  return std::max<Duration>(kTimeToReconnect - job.idle_ttl, 0s);
+}
+
 }  // namespace
 
 void Jobs::adopt(const PartitionMap& map) {
@@ -56,6 +68,8 @@ void Jobs::adopt(const PartitionMap& map) {
       .cluster = map.cluster,
       .epoch = replica_.alone() ? UINT32_MAX : map.epoch,
       .records = map.jobs,
+      .any_may_expire =
+          std::ranges::any_of(map.jobs, [](const JobRecord& job) { return job.idle_ttl > 0s; }),
       .is_first = first != map.members.end() && first->incarnation == replica_.self().incarnation});
   const Held held = map.jobs.empty() ? Held{} : partitions_held(map, map.find(replica_.self().id));
   store::Owners owners;
@@ -63,7 +77,7 @@ void Jobs::adopt(const PartitionMap& map) {
   replica_.store().set_owners(owners);
   for (const store::Owner& owner : owners) table->accounts.push_back(owner.account);
 
-  wire::JobReport report{.cluster = map.cluster, .epoch = table->epoch, .partitions = held.in_sync};
+  wire::JobReport report{.cluster = map.cluster, .epoch = map.epoch, .partitions = held.in_sync};
   for (const Member& member : map.members) {
     report.membership += member.up ? member.incarnation + member.changed : 0;
     report.members_up += member.up ? 1 : 0;
@@ -73,6 +87,8 @@ void Jobs::adopt(const PartitionMap& map) {
     members_changed_ = report.membership != blank_report_.membership;
     member_is_awaited_ = std::ranges::any_of(map.members, &Member::awaited);
     blank_report_ = report;
+    for (const JobRecord& job : map.jobs)
+      table->requests.push_back(activities_[job.nonce].requests);
     const bool changed = std::exchange(table_, table)->records != map.jobs;
     if (changed) {
       std::erase_if(activities_, [&](const auto& each) { return !table->with_nonce(each.first); });
@@ -92,12 +108,17 @@ void Jobs::note_activity() {
   for (const JobRecord& job : table_->records) {
     Activity& activity = activities_[job.nonce];
     if (job.idle_ttl == 0s) continue;
-    const uint64_t uses = table_->account_of(job).sum(&Part::uses);
-    const bool used = std::exchange(activity.uses, uses) != uses;
+    const auto busy_for = [&](Duration time) {
+      activity.idle_from = std::max(activity.idle_from, now + time);
+    };
     const bool renewed =
         std::exchange(activity.changed, job.changed) != job.changed && job.state == JobState::kOpen;
-    if (disturbed || used || renewed || activity.visits.use_count() > 1)
-      activity.idle_from = std::max(activity.idle_from, now + (disturbed ? kTimeToReconnect : 0s));
+    if (activity.requests->brief.exchange(false) || renewed || is_at_work(table_->account_of(job)))
+      busy_for(0s);
+    if (activity.requests->lasting.exchange(false))
+      busy_for(std::max(replica_.store().options().timing.span(), wire::kSnapshotTtl));
+    if (activity.visits.use_count() > 1) busy_for(grace_for_clients_of(job));
+    if (disturbed) busy_for(kTimeToReconnect);
   }
 }
 
@@ -124,7 +145,7 @@ std::shared_ptr<void> Jobs::visit(uint64_t nonce) {
   if (job == nullptr) return nullptr;
   // One that is turned away counts too, and so ends the job's expiry if that is still possible.
   Activity& activity = activities_.at(nonce);
-  activity.idle_from = std::max(activity.idle_from, clock_.now());
+  activity.idle_from = std::max(activity.idle_from, clock_.now() + grace_for_clients_of(*job));
   return job->state == JobState::kOpen ? activity.visits : nullptr;
 }
 
@@ -132,17 +153,29 @@ wire::JobReport Jobs::describe(uint64_t nonce) {
   const Lock lock(mutex_);
   note_activity();
   wire::JobReport report = blank_report_;
-  report.counting = replica_.store().is_counting();
+  report.serving = replica_.serving();
   for (const JobRecord& job : table_->records) {
     if (nonce != 0 && job.nonce != nonce) continue;
     const store::Account& account = table_->account_of(job);
     const Activity& activity = activities_.at(job.nonce);
     report.jobs.push_back({job, use_of(account),
                            std::max<Duration>(noted_at_ - activity.idle_from, 0s),
-                           account.overcommitted});
+                           account.overcommitted, replica_.store().is_counting(account)});
     report.jobs.back().use.connections = activity.visits.use_count() - 1;
   }
   return report;
+}
+
+bool JobView::note_use(const Subject& subject) {
+  for (;;) {
+    const JobTable& table = **this;
+    const JobRecord* job = job_of(table.records, subject.name);
+    if (job == nullptr) return true;
+    JobRequests& requests = *table.requests[job - table.records.data()];
+    if (std::atomic<bool>& seen = subject.lasts ? requests.lasting : requests.brief; !seen)
+      seen = true;
+    if (jobs_.changes() == seen_) return job->state != JobState::kExpiring;
+  }
 }
 
 }  // namespace leasehold::cluster

@@ -3,14 +3,23 @@
 //
 // Invariant: a job's idle time counts only while any client could have reached the node. So it
 // starts again, after a grace, whenever the members change or the node has not been serving.
+// A request is noted before its job's state is read. So it is either seen by the census that would
+// close an expiring job, or not served.
 #pragma once
 
 #include <map>
 
+#include "cluster/job_scope.h"
 #include "cluster/types.h"
 #include "wire/job_messages.h"
 
 namespace leasehold::cluster {
+
+// Requests under a job's prefix, since they were last taken note of. See Subject.
+struct JobRequests {
+  std::atomic<bool> brief{false};
+  std::atomic<bool> lasting{false};
+};
 
 struct JobTable {
   const JobRecord* with_nonce(uint64_t nonce) const {
@@ -25,6 +34,8 @@ struct JobTable {
   uint32_t epoch = 0;  // UINT32_MAX on a node of its own, which is never behind.
   std::vector<JobRecord> records;
   std::vector<store::Account*> accounts;
+  std::vector<std::shared_ptr<JobRequests>> requests;
+  bool any_may_expire = false;
   bool is_first = false;  // Among the members that are up.
 };
 
@@ -38,7 +49,7 @@ class Jobs {
 
   std::shared_ptr<const JobTable> current() const;
   // Rises whenever the records change.
-  uint32_t changes() const { return changes_.load(std::memory_order_acquire); }
+  uint32_t changes() const { return changes_; }
   // Counts a client of the job for as long as it is held. Null unless the job is open.
   std::shared_ptr<void> visit(uint64_t nonce);
   // Of one job, or with 0 of all.
@@ -50,7 +61,7 @@ class Jobs {
   struct Activity {
     std::shared_ptr<void> visits = std::make_shared<char>();
     uint32_t changed = 0;  // Of its record.
-    uint64_t uses = 0;
+    std::shared_ptr<JobRequests> requests = std::make_shared<JobRequests>();
     Time idle_from{0};
   };
 
@@ -81,6 +92,8 @@ class JobView {
     return table_.get();
   }
   const JobTable& operator*() { return *operator->(); }
+  // Counts a request as use of its job. False if that is expiring, and it must not be served yet.
+  bool note_use(const Subject& subject);
 
  private:
   const Jobs& jobs_;

@@ -7,8 +7,9 @@ wire::JobAccess access_of(const cluster::JobTable& table, const wire::JobTicket&
   if (table.epoch == 0) return JobAccess::kNotYetKnown;
   if (table.cluster != ticket.cluster) return JobAccess::kNone;
   const JobRecord* job = table.with_nonce(ticket.nonce);
-  if (job == nullptr && table.epoch < ticket.created) return JobAccess::kNotYetKnown;
-  if (job == nullptr || job->state == JobState::kClosing) return JobAccess::kNone;
+  if (table.epoch < ticket.created) return JobAccess::kNotYetKnown;
+  if (job == nullptr || job->created != ticket.created || job->state == JobState::kClosing)
+    return JobAccess::kNone;
   return job->shared_memory ? JobAccess::kSharedMemory : JobAccess::kTcp;
 }
 
@@ -20,10 +21,11 @@ std::shared_ptr<const cluster::JobScope> enter_job(cluster::Jobs& jobs,
   const JobRecord* job = table->with_nonce(ticket.nonce);
   if (!visit || job == nullptr) return nullptr;
   auto lasts = [&jobs, ticket, needed, visit = std::move(visit),
-                checked = std::optional<uint32_t>()]() mutable {
+                checked = std::make_shared<std::atomic<int64_t>>(-1)] {
     const uint32_t changes = jobs.changes();
-    if (checked != changes && access_of(*jobs.current(), ticket) < needed) return false;
-    checked = changes;
+    if (*checked == changes) return true;
+    if (access_of(*jobs.current(), ticket) < needed) return false;
+    *checked = changes;
     return true;
   };
   return std::make_shared<cluster::JobScope>(

@@ -20,7 +20,8 @@ LoneJobs::LoneJobs(cluster::Engine& engine, std::string name, control::Storage s
 Result<> LoneJobs::obey(const JobRecord& order) {
   const Lock lock(mutex_);
   Saved next = saved_;
-  LH_TRY(carry_out(next.jobs, order, ++next.changes));
+  editor_.begin(next.jobs, next.changes++);
+  LH_TRY(editor_.obey(next.jobs, order));
   if (const Result<> kept = state_.keep_lone_jobs(wire::encode(next)); !kept.ok())
     return Error{Errc::kInvalidArgument, kept.error().message};
   saved_ = std::move(next);
@@ -30,6 +31,7 @@ Result<> LoneJobs::obey(const JobRecord& order) {
 
 void LoneJobs::adopt() {
   PartitionMap map = lone_map(engine_.replica.self());
+  map.epoch = saved_.changes;
   map.jobs = saved_.jobs;
   engine_.jobs.adopt(map);
 }

@@ -25,6 +25,7 @@ class LoneJobs {
   cluster::Engine& engine_;
   Mutex mutex_;
   control::SavedState state_ ABSL_GUARDED_BY(mutex_);
+  JobEditor editor_ ABSL_GUARDED_BY(mutex_);
   Saved saved_ ABSL_GUARDED_BY(mutex_);
 };
 

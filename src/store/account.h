@@ -23,7 +23,6 @@ struct Account {
     std::atomic<uint64_t> leased{0};
     std::atomic<uint64_t> kept{0};
     std::atomic<uint64_t> objects{0};
-    std::atomic<uint64_t> uses{0};  // Rises with puts and leases.
     std::atomic<int64_t> oldest{kNoFront};
   };
 
@@ -45,8 +44,9 @@ struct Account {
     note_room();
   }
 
-  const uint16_t number;       // From 1.
-  std::atomic<bool>& stirred;  // Some put that waits for its job may now fit.
+  const uint16_t number;           // From 1.
+  std::atomic<bool>& stirred;      // Some put that waits for its job may now fit.
+  std::atomic<uint32_t> since{0};  // The first edition of the owners that had it.
   std::atomic<uint64_t> share{0};
   std::atomic<uint64_t> waiting{0};   // Puts.
   std::atomic<uint64_t> claimed{0};   // What later puts must leave for the first of those.

@@ -33,6 +33,7 @@ bool Accounts::assign(Owners& owners, uint64_t room) {
       owner.account = spare_.front();
       spare_.pop_front();
       owner.account->refusals = 0;
+      owner.account->since = edition_ + 1;
       changed = true;
     }
     owner.account->share = owner.share;
@@ -49,6 +50,7 @@ bool Accounts::assign(Owners& owners, uint64_t room) {
     room -= std::min<uint64_t>(room, account->share);
   }
   stirred = true;
+  if (changed) ++edition_;
   return changed;
 }
 

@@ -49,6 +49,7 @@ class Accounts {
   // Gives each owner its account, and says whether the prefixes have changed. Smaller shares come
   // first, and those that do not fit in `room` beside them are overcommitted.
   bool assign(Owners& owners, uint64_t room);
+  uint32_t edition() const { return edition_; }  // Rises when the prefixes change.
 
   // Gives the next to lose objects, of those that have some to evict: an overcommitted one before
   // any other, and then the one that holds the most.
@@ -60,6 +61,7 @@ class Accounts {
 
  private:
   alignas(kCacheLine) std::atomic<Account*> most_overcommitted_{nullptr};
+  std::atomic<uint32_t> edition_{0};
   mutable Mutex mutex_;  // No other is taken under it.
   Owners owners_ ABSL_GUARDED_BY(mutex_);
   std::vector<std::unique_ptr<Account>> all_ ABSL_GUARDED_BY(mutex_);

@@ -19,8 +19,8 @@ class JobsInAStore : public testing::Test {
 
   // Counts each job's objects again from the slots.
   void check_accounts() {
-    while (store_->is_counting()) store_.pass(0s);
     for (const Owner& owner : owners_) {
+      while (store_->is_counting(*owner.account)) store_.pass(0s);
       std::array<uint64_t, kPlaces> costs{};
       uint64_t objects = 0;
       for (uint32_t number = 0; number < kShards; ++number) {
@@ -100,7 +100,7 @@ TEST_F(JobsInAStore, AFullTableGivesUpOtherKeysBeforeAJobsAndIsCountedInSteps) {
   for (int n = 0; n < 100; ++n) ASSERT_TRUE(store_.put_size(fmt::format("a/{}", n), 0));
   for (int n = 0; n < kMoreThanFit; ++n) ASSERT_TRUE(store_.put_size(fmt::format("b/{}", n), 0));
   set({{"a/", 100 * kKiB}, {"b/", kGiB}});
-  EXPECT_TRUE(store_->is_counting());
+  EXPECT_TRUE(store_->is_counting(*owners_[1].account));
   check_accounts();
   for (int n = 0; n < 10'000; ++n) ASSERT_TRUE(store_.put_size(fmt::format("b/+{}", n), 0));
   EXPECT_EQ(owners_[0].account->sum(&Part::objects), 100);

@@ -128,7 +128,6 @@ void Places::account_to_owner(Object object, int64_t sign) {
       : leased ? part.leased
                : part.kept,
       sign * static_cast<int64_t>(cost_of(object)));
-  if (leased && sign > 0) add(part.uses, 1);
   if (!queued || sign < 0) return;
   last_owned_ = object.id() + 1;
   owner.note_room();
@@ -146,7 +145,6 @@ void Places::own(Object object, Account& owner, Charge charge) {
                          prices_.slots(object.key(), object.counted() ? object.terms().reads : 0)};
   charge.pay(owner, cost_of(object));
   add(owner.parts[shard_].objects, 1);
-  add(owner.parts[shard_].uses, 1);
 }
 
 void Places::disown(Object object) {

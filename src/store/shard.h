@@ -155,6 +155,10 @@ class alignas(kCacheLine) Shard {
   // Evicts from the front of a queue.
   Victims evict(Place queue, const EvictionLimits& limits = {});
   Victims evict(const Account& account, const EvictionLimits& limits);
+  void evict(Object victim);  // It must be in a queue.
+  uint64_t evictable_objects() const {
+    return places_.occupancy().objects[0] + places_.occupancy().objects[1];
+  }
   void report_eviction(std::string_view key, Version version) const;
   // Handles a bounded number of timers, and says whether more are due.
   bool expire();
@@ -170,7 +174,7 @@ class alignas(kCacheLine) Shard {
   // misses whose addresses are known, before the first is needed.
   void prefetch_members() const {
     const auto* first = reinterpret_cast<const char*>(&number_);
-    prefetch_to_read(first, reinterpret_cast<const char*>(&recovered_ages_) - first);
+    prefetch_to_read(first, reinterpret_cast<const char*>(&sorting_ + 1) - first);
   }
   Object fetch(uint32_t id) const;
   void prefetch_for_publish(uint64_t hash, uint32_t id) const;
@@ -199,7 +203,6 @@ class alignas(kCacheLine) Shard {
   void refile(Object object);
   void file_live(Object object);
   void free_bytes(Object object);
-  void evict(Object victim);
   uint64_t start_of(Object object) const;
   uint64_t add_holders(Object object, uint32_t count);
   lease::Released drop_holder(Object object, uint64_t sequence);
@@ -229,8 +232,15 @@ class alignas(kCacheLine) Shard {
   Snapshots snapshots_;
   Counters counters_{};
 
+  // A pass over the slots finds their owners. One that is under way ends before the next begins.
+  struct Sorting {
+    uint32_t slots_left = 0;
+    uint32_t wanted = 0;  // These three are editions. See Accounts.
+    uint32_t begun = 0;
+    std::atomic<uint32_t> done{0};
+  } sorting_;
+
   // prefetch_members() ends here.
-  std::atomic<uint32_t> unsorted_{0};  // The slots below this may be counted under older owners.
   std::vector<std::pair<uint32_t, uint32_t>> recovered_ages_;  // (age in its queue, slot)
   std::array<Index, kOwnPartitions + 1> indexes_;              // The last is for mirrors.
   std::array<Version, kOwnPartitions + 1> traceless_below_{};

@@ -81,8 +81,8 @@ class Store {
   Charge redeem(Account& account, Charge promise, uint64_t most_victims);
   // Evicts what a job holds beyond its share, up to those bounds. False if it runs out of victims.
   bool trim(Account& account, uint64_t most_bytes, uint64_t most_victims);
-  // Whether expire() has yet to find the owners of some objects that are older than those.
-  bool is_counting() const;
+  // Whether expire() has yet to find some of its objects that are older than it.
+  bool is_counting(const Account& account) const;
   Accounts& accounts() { return accounts_; }
   const Prices& prices() const { return prices_; }
 

@@ -43,25 +43,30 @@ void Store::set_owners(Owners& owners) {
     Guard guard(*this);
     Shard& shard = guard.lock(number);
     shard.owners_ = shared;
-    shard.unsorted_ = shard.table_.slots_used();
+    shard.sorting_.wanted = accounts_.edition();
     shard.sort_by_owner();
   }
 }
 
-bool Store::is_counting() const {
-  return std::ranges::any_of(shards_, [](const auto& shard) { return shard->unsorted_ > 0; });
+bool Store::is_counting(const Account& account) const {
+  return std::ranges::any_of(
+      shards_, [&](const auto& shard) { return shard->sorting_.done < account.since; });
 }
 
 void Shard::sort_by_owner() {
-  uint32_t id = unsorted_.load(std::memory_order_relaxed);
-  if (id == 0) return;
+  if (sorting_.done == sorting_.wanted) return;
+  uint32_t& id = sorting_.slots_left;
+  if (id == 0) {
+    id = table_.slots_used();
+    sorting_.begun = sorting_.wanted;
+  }
   for (const uint32_t end = id - std::min(id, kSlotsInAStep); id > end;) {
     const Object object = table_.at(--id);
     if (object.is_vacant()) continue;
     mender_.check(object);
     if (object.holds_bytes()) find_owner(object, {});
   }
-  unsorted_ = id;
+  if (id == 0) sorting_.done = sorting_.begun;
 }
 
 void Shard::find_owner(Object object, Charge charge) {

@@ -24,7 +24,8 @@ struct ReportedJob {
   JobUse use;
   Duration idle{0};  // For so long it has surely had no client that needed this node.
   bool overcommitted = false;
-  LH_FIELDS(m.record, m.use, m.idle, m.overcommitted)
+  bool counting = false;  // The node has yet to find some of its older objects.
+  LH_FIELDS(m.record, m.use, m.idle, m.overcommitted, m.counting)
 };
 
 struct JobReport {
@@ -33,9 +34,9 @@ struct JobReport {
   uint64_t membership = 0;  // Stands for the processes that the node's map lists as up.
   uint32_t members_up = 0;
   uint32_t partitions = 0;  // In which it is in sync.
-  bool counting = false;    // It has yet to find the jobs of some older objects.
+  bool serving = false;     // Otherwise a census may leave it out.
   std::vector<ReportedJob> jobs;
-  LH_FIELDS(m.cluster, m.epoch, m.membership, m.members_up, m.partitions, m.counting, m.jobs)
+  LH_FIELDS(m.cluster, m.epoch, m.membership, m.members_up, m.partitions, m.serving, m.jobs)
 };
 
 using ListJobs = Bare<Type{38}>;  // The reply's message is a JobReport.

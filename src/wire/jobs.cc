@@ -34,6 +34,12 @@ Result<> check_beside(const std::vector<JobRecord>& jobs, const std::string& pre
   return fail(Errc::kInvalidArgument, "there are {} jobs already; remove one first", kMaxJobs);
 }
 
+uint64_t sum_of_nonces(const std::vector<JobRecord>& jobs) {
+  uint64_t sum = 0;
+  for (const JobRecord& job : jobs) sum += job.nonce;
+  return sum;
+}
+
 }  // namespace
 
 Result<> carry_out(std::vector<JobRecord>& jobs, JobRecord order, uint32_t epoch) {
@@ -55,6 +61,22 @@ Result<> carry_out(std::vector<JobRecord>& jobs, JobRecord order, uint32_t epoch
   } else {
     *place = std::move(order);
   }
+  return {};
+}
+
+void JobEditor::begin(const std::vector<JobRecord>& jobs, uint32_t epoch) {
+  const bool saw_every_edit = epoch - epoch_ <= 1 && sum_of_nonces(jobs) == nonces_;
+  if (!saw_every_edit) none_gone_since_ = epoch;
+  epoch_ = epoch;
+  nonces_ = sum_of_nonces(jobs);
+}
+
+Result<> JobEditor::obey(std::vector<JobRecord>& jobs, const JobRecord& order) {
+  if (order.changed == 0 && (order.created < none_gone_since_ || order.created > epoch_))
+    return Error{Errc::kUnavailable, "the jobs have changed meanwhile"};
+  LH_TRY(carry_out(jobs, order, epoch_ + 1));
+  if (order.state == JobState::kGone) none_gone_since_ = epoch_ + 1;
+  nonces_ = sum_of_nonces(jobs);
   return {};
 }
 

@@ -17,7 +17,7 @@ inline constexpr size_t kMaxJobPrefix = 256;
 
 enum class JobState : uint8_t {
   kOpen,
-  kExpiring,  // It seems idle, and gets no new client until every node has been asked again.
+  kExpiring,  // It seems idle, and serves no newcomer until every node has been asked again.
   kClosing,   // Its objects are being removed. There is no way back.
   kGone,      // Only in an order.
 };
@@ -39,6 +39,22 @@ struct JobRecord {
 // An order is the record as it should become, with the `changed` that it has now, or 0 for a new
 // one. So an order that is repeated or overtaken does nothing, and gives kUnavailable.
 Result<> carry_out(std::vector<JobRecord>& jobs, JobRecord order, uint32_t epoch);
+
+// Carries orders out for whoever edits the list. An order to create has, as its `created`, the
+// epoch in which its giver saw no such job. It is void if a job may have gone since, as that may
+// have been the very one, made by a repeat of the order.
+class JobEditor {
+ public:
+  // Call before each edit, with the list that it starts from.
+  void begin(const std::vector<JobRecord>& jobs, uint32_t epoch);
+  // The result belongs to the next epoch.
+  Result<> obey(std::vector<JobRecord>& jobs, const JobRecord& order);
+
+ private:
+  uint32_t epoch_ = 0;
+  uint64_t nonces_ = 0;  // Their sum, in the list as this last left it.
+  uint32_t none_gone_since_ = 0;
+};
 
 // An order travels as {"op": "job", "order": TEXT}.
 std::string job_order_text(const JobRecord& order);

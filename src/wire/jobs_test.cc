@@ -33,5 +33,29 @@ TEST(JobOrders, AJobGoesOnlyOnceItIsClosingAndThenCannotOpenAgain) {
   EXPECT_TRUE(jobs.empty());
 }
 
+TEST(JobOrders, ALateOneBringsNoRemovedJobBackWhoeverEdits) {
+  std::vector<JobRecord> jobs;
+  uint32_t epoch = 7;
+  const auto edit = [&](JobEditor& editor, const JobRecord& order) {
+    editor.begin(jobs, epoch);
+    const bool done = editor.obey(jobs, order).ok();
+    if (done) ++epoch;
+    return done;
+  };
+  JobRecord creation{.prefix = "a/", .nonce = 1, .created = epoch, .limit = 1};
+  JobEditor creator;
+  JobEditor closer;
+  JobEditor remover;
+  JobEditor newcomer;
+  ASSERT_TRUE(edit(creator, {.prefix = "b/", .nonce = 2, .created = epoch, .limit = 1}));
+  ASSERT_TRUE(edit(creator, creation));
+  ASSERT_TRUE(edit(closer, in_state(jobs[0], JobState::kClosing)));
+  ASSERT_TRUE(edit(remover, in_state(jobs[0], JobState::kGone)));
+  for (JobEditor* editor : {&creator, &closer, &remover, &newcomer})
+    EXPECT_FALSE(edit(*editor, creation));
+  creation.created = epoch;
+  EXPECT_TRUE(edit(remover, creation));
+}
+
 }  // namespace
 }  // namespace leasehold

@@ -17,7 +17,6 @@ class JobCensus {
   bool is_complete() const;
   // Whether it is complete, and all have that very record.
   bool agrees_on(const JobRecord& job) const;
-  bool is_counting() const { return std::ranges::any_of(reports_, &wire::JobReport::counting); }
   // What each node that knows the job has said of it.
   std::vector<const wire::ReportedJob*> parts_of(uint64_t nonce) const;
   double copies() const;  // Of an average object, on the nodes that have answered.

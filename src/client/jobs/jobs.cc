@@ -29,12 +29,14 @@ class JobCall {
 
   // These two give the reason to look again, or else to stop.
   Error order(const JobCensus& census, const JobRecord& order) {
-    constexpr Duration kOrderAgainAfter = 1s;
+    constexpr Duration kOrderAgainAfter = 250ms;
     std::vector<JobRecord> jobs;
     for (const wire::ReportedJob& job : census.newest().jobs) jobs.push_back(job.record);
     Result<> sent = carry_out(jobs, order, 0);
     if (sent.ok() && (order != ordered_ || boot_time() >= order_again_at_)) {
-      sent = client::order_job(call_, order);
+      JobRecord dated = order;
+      if (order.changed == 0) dated.created = census.newest().epoch;  // See JobEditor.
+      sent = client::order_job(call_, dated);
       ordered_ = order;
       order_again_at_ = boot_time() + (sent.ok() ? kOrderAgainAfter : 0s);
     }
@@ -99,8 +101,10 @@ Result<std::string> Client::create_job(std::string_view prefix, const JobOptions
     if (!changed_before) changed_before = wanted.changed;
     if (found == nullptr || *found != wanted || found->changed <= *changed_before)
       return call.order(census, wanted);
-    if (census.is_counting()) call.progressed();
-    if (!census.agrees_on(wanted) || census.is_counting())
+    const bool counting =
+        std::ranges::any_of(census.parts_of(wanted.nonce), &wire::ReportedJob::counting);
+    if (counting) call.progressed();
+    if (!census.agrees_on(wanted) || counting)
       return Error{Errc::kUnavailable, "the job exists, but a node has yet to take it up"};
     return wire::job_secret(core.options.secret,
                             {wanted.nonce, census.newest().cluster, wanted.created});
