@@ -44,4 +44,5 @@ def read_case(path: Path) -> Case:
 
 
 def all_cases() -> list[Case]:
-    return [read_case(path) for path in sorted(CASES.glob("*/*.py"))]
+    """A file whose name begins with an underscore only serves the cases beside it."""
+    return [read_case(path) for path in sorted(CASES.glob("*/[!_]*.py"))]
