@@ -56,7 +56,7 @@ def rank_main(addresses, folder, rank):
     torch.set_grad_enabled(False)
     if rank == "0":
         weights.publish(c, "whole", net(0).state_dict())
-    for way, shard in ways.items():
+    for step, (way, shard) in enumerate(ways.items()):  # noqa: B007
         trainer, sampler = shard(net(0)), shard(net(1))
         assert torch.allclose(trainer(x), net(0)(x))
         assert torch.equal(trainer.state_dict()["weight"].full_tensor(), net(0).weight)
