@@ -115,6 +115,12 @@ void deliver_counts_of_open_clients() {
   }
 }
 
+void attend_jobs_of_open_clients() {
+  for (const PyClient* each : clients) {
+    if (!each->is_closed()) client::Internals::attend_job(each->open());
+  }
+}
+
 }  // namespace
 
 PyClient::PyClient(Client client, nb::tuple arguments)
@@ -148,6 +154,8 @@ void PyClient::close() {
 
 ClientClass bind_client(nb::module_& module) {
   Py_AtExit(deliver_counts_of_open_clients);
+  const nb::object at_fork = nb::module_::import_("os").attr("register_at_fork");
+  at_fork("after_in_child"_a = nb::cpp_function(attend_jobs_of_open_clients));
   return ClientClass(module, "Client", nb::is_weak_referenceable(),
                      "A client of a node or a cluster. It is safe across threads and fork.")
       .def("__init__", construct, "addresses"_a, "transport"_a = "auto", "timeout"_a = 10.0,

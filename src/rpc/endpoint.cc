@@ -56,11 +56,15 @@ Duration Endpoint::tidy(Time now) {
   return std::min({control_.tidy(now), fetch_.tidy(now), uploads_.tidy(now), waits_.tidy(now)});
 }
 
-void Endpoint::retire() {
+void Endpoint::disconnect() {
   control_.clear();
   fetch_.clear();
   uploads_.clear();
   waits_.clear();
+}
+
+void Endpoint::retire() {
+  disconnect();
   releases.forget(kNever);
 }
 

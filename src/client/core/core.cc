@@ -88,12 +88,17 @@ std::optional<Counts::Ticket> Core::count_by(const wire::TokenBytes& token) {
 
 PerProcess::PerProcess(std::vector<std::string> seeds, ClientOptions options)
     : seeds_(std::move(seeds)), options_(std::move(options)) {
-  if (wire::ticket_in(options_.secret).nonce != 0) core();  // A job's client counts from now.
+  attend_job();
+}
+
+void PerProcess::attend_job() {
+  if (wire::ticket_in(options_.secret).nonce != 0) core();
 }
 
 // Leases may keep the core until the process has ended.
 PerProcess::~PerProcess() {
   const std::unique_ptr<std::shared_ptr<Core>> core(current_.load());
+  if (core) (*core)->closed = true;
   if (core && core->use_count() > 1 && !(*core)->inherited()) deliver_last_counts(**core);
 }
 

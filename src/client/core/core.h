@@ -49,6 +49,8 @@ class Core {
   Placement placement{salt};
   uint64_t closing_job = 0;  // Only a node's own client sets it. See wire::Remove.
 
+  std::atomic<bool> closed{false};  // Its client has gone, and only leases keep it.
+
  private:
   uint64_t forks_;
   std::atomic<uint64_t> write_ids_;
@@ -69,6 +71,8 @@ class PerProcess {
   ~PerProcess();
 
   const std::shared_ptr<Core>& core();
+  // With a job's secret, this process counts as the job's client from now on.
+  void attend_job();
 
  private:
   std::vector<std::string> seeds_;

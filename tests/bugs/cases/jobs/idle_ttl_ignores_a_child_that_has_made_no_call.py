@@ -2,8 +2,6 @@
 the node restarts, and its job is removed as idle. In the control, the child has made a call.
 """
 
-# marks: open
-
 import subprocess
 import time
 
