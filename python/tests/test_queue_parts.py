@@ -175,3 +175,34 @@ def test_the_time_that_other_ranks_take_is_not_part_of_the_timeout(node, client)
     client.queue("q").put_many([b"1", b"2", b"3"])
     hasty = leasehold.Client(node.addresses, timeout=2).queue("q")
     assert len(hasty.take(3, group=lambda vote: time.sleep(2.1) or [vote])) == 3
+
+
+def keys_of(client):
+    return sorted(entry.key for entry in client.scan("q/"))
+
+
+@pytest.mark.parametrize("parts", [3, 4])
+@pytest.mark.parametrize("removed", [0, 1, -1])
+def test_all_of_an_item_has_gone_when_the_remove_of_one_key_returns(client, parts, removed):
+    queue = client.queue("q")
+    queue.put_many([b"old"] * 3, item="p", part=[*"abc"], parts=parts)
+    keys = keys_of(client)
+    assert client.remove(keys[removed])
+    assert not any(client.contains_many(keys)) and not client.remove(keys[removed])
+    queue.put(b"new", item="p", part="b", parts=1)
+    assert queue.take().values == [{"b": b"new"}]
+
+
+def test_remove_prefix_counts_every_key_of_an_item(client):
+    client.queue("q").put_many([b"a", b"b"], item="whole", part=["a", "b"], parts=2)
+    client.queue("q").put_many([b"a", b"b"], item="begun", part=["a", "b"], parts=3)
+    assert len(keys_of(client)) == client.remove_prefix("q/") == 5
+
+
+def test_the_key_of_a_done_item_is_a_miss_to_every_call(client):
+    client.queue("q").put(b"a", item="p", part="a", parts=1)
+    batch = client.queue("q").take()
+    (key,) = batch.keys
+    assert batch.done() == [True]
+    assert client.get(key, wait=0.05) is None
+    assert not client.contains(key) and not client.remove(key)

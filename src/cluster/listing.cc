@@ -1,6 +1,5 @@
 #include "cluster/listing.h"
 
-#include "cluster/queue_service.h"
 #include "replication/chain.h"
 #include "replication/checkpoints.h"
 #include "replication/continuity.h"
@@ -52,6 +51,22 @@ void add_pending(const Locked& at, const wire::List& request, wire::Survey& surv
   }
 }
 
+void add_keys_to_come(QueueService& queues, const wire::List& request, wire::Survey& survey) {
+  for (std::string& key : queues.keys_to_come(request.partition, request.prefix)) {
+    const uint32_t position = position_of(hash_key(key));
+    if (position >= request.from && position < survey.listing.next)
+      survey.unsettled.push_back(std::move(key));
+  }
+}
+
+// The last copy of an earlier chain may have answered a put that no copy of this one has published.
+bool may_lack_an_answered_put(const Locked& at, std::string_view prefix) {
+  return std::ranges::any_of(at.partition.pending, [&](const Pending& pending) {
+    return pending.hold == Hold::kStaged && pending.began < at.role().term &&
+           pending.op.key.view().starts_with(prefix);
+  });
+}
+
 // The pages of a checkpoint answer for all other keys. The client makes these miss.
 void add_unrecorded(const Locked& at, const wire::List& request, wire::Survey& survey) {
   std::vector<Object> entries;
@@ -92,7 +107,7 @@ Status make_lasting(const Locked& at, const wire::List& request, bool reads_keys
 }
 
 Status take_survey(const Locked& at, const wire::List& request, bool reads_keys,
-                   wire::Survey& survey) {
+                   wire::Survey& survey, QueueService* queues) {
   const Role& role = at.role();
   if (!role.in_chain() || !at.fresh()) return Status::kWrongNode;
   if (role.incomplete() && (!role.stranded() || role.merging != 0)) return Status::kUnknown;
@@ -106,25 +121,29 @@ Status take_survey(const Locked& at, const wire::List& request, bool reads_keys,
   if (role.records_misses && role.is_head() && role.enough_copies &&
       !note_absent_under(at, request.prefix))
     return Status::kBusy;
+  if (request.lasting && may_lack_an_answered_put(at, request.prefix)) return Status::kBusy;
   if (reads_keys) add_stored(at, request, survey);
   if (request.lasting)
     return survey.holders_outside && !survey.partial ? make_lasting(at, request, reads_keys, survey)
                                                      : Status::kOk;
   add_pending(at, request, survey);
+  if (queues != nullptr && !survey.partial) add_keys_to_come(*queues, request, survey);
   return Status::kOk;
 }
 
 }  // namespace
 
-Status list(Replica& replica, Context& context, const wire::List& request, wire::Survey& survey) {
+Status list(Replica& replica, Context& context, const wire::List& request, wire::Survey& survey,
+            QueueService* queues) {
   if (request.partition >= kPartitions) return Status::kInvalid;
   const Status status =
-      take_survey(replica.lock(context, request.partition), request, true, survey);
+      take_survey(replica.lock(context, request.partition), request, true, survey, queues);
   context.guard.unlock();
   return status;
 }
 
-wire::Vacant find_vacant(Replica& replica, Context& context, const wire::FindVacant& request) {
+wire::Vacant find_vacant(Replica& replica, Context& context, const wire::FindVacant& request,
+                         QueueService* queues) {
   std::array<std::vector<wire::FindVacant::Asked>, store::kShards> by_shard;
   for (const auto& asked : request.partitions) {
     if (asked.partition < kPartitions) by_shard[store::shard_of(asked.partition)].push_back(asked);
@@ -138,7 +157,7 @@ wire::Vacant find_vacant(Replica& replica, Context& context, const wire::FindVac
       wire::Survey survey;
       // A listing has this asked of every partition, so that their checkpoints run side by side.
       if (take_survey(replica.lock(context, id), {id, 0, request.prefix, request.lasting}, false,
-                      survey) == Status::kOk &&
+                      survey, queues) == Status::kOk &&
           !matching[id / store::kShards] && survey.term == term && survey.unsettled.empty() &&
           !survey.holders_outside)
         vacant.partitions.push_back(id);

@@ -2,13 +2,14 @@
 // copy last published it.
 #pragma once
 
-#include "cluster/types.h"
+#include "cluster/queue_service.h"
 #include "wire/vacancy.h"
 
 namespace leasehold::cluster {
 
 wire::Status list(Replica& replica, Context& context, const wire::List& request,
-                  wire::Survey& survey);
-wire::Vacant find_vacant(Replica& replica, Context& context, const wire::FindVacant& request);
+                  wire::Survey& survey, QueueService* queues = nullptr);
+wire::Vacant find_vacant(Replica& replica, Context& context, const wire::FindVacant& request,
+                         QueueService* queues = nullptr);
 
 }  // namespace leasehold::cluster

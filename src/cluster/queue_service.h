@@ -7,7 +7,7 @@
 
 namespace leasehold::cluster {
 
-// What stands under the key of an item that is done. Clients do not list it.
+// What stands under the key of an item that is done. To clients it is no value.
 inline bool is_receipt(store::Object object) {
   return object.has(store::kKeep) && object.counted() && object.size() == 0 &&
          object.kind() == KeyKind::kItem;
@@ -28,8 +28,13 @@ class QueueService {
                      Waiter waiter) = 0;
   // Sees each write before the chain does. False if it has answered it.
   virtual bool screen(const Locked& at, Upload& write) = 0;
+  // Whether the head would take a put of that key for the repeat of a part, which needs no room.
+  virtual bool is_repeat(const Locked& at, std::string_view key) = 0;
   // A client is about to look for the keys with that prefix, to remove them.
   virtual void shut_out(std::string_view prefix) = 0;
+  // The keys with that prefix that it may put in the partition, which is locked, unless they are
+  // removed first.
+  virtual std::vector<std::string> keys_to_come(PartitionId partition, std::string_view prefix) = 0;
   // When the item with that key joined its queue on this node, or 0 if there is none.
   virtual Time arrival_of(std::string_view key, PartitionId partition, Version version) = 0;
   // The nodes whose answers a take has had to wait for, and since how long ago.

@@ -60,25 +60,54 @@ class ReceiptAnswer final : public cluster::Outlet {
   const AssemblyId id_;
 };
 
-auto pending_in(const Locked& at) {
-  return [&at](std::string_view key) { return at.pending_for(Key(key)) != nullptr; };
-}
-
-bool has_receipt(const Locked& at, const Key& seal) {
-  const store::Object entry = at.find(seal);
-  return at.shard.readable(entry) && cluster::is_receipt(entry);
-}
-
 }  // namespace
+
+// An item keeps the kind of hash that it was begun with, whichever release puts the rest.
+wire::PartKey Assembler::as_begun(const Locked& at, const wire::PartKey& part) {
+  wire::PartKey other = part;
+  other.weak_hash = !other.weak_hash;
+  const std::string seal = wire::seal_key(other.queue, other.assembly());
+  bool begun = has_receipt(at, Key(seal));
+  registry_.with(other.queue, [&](Queue& queue, Time /*now*/) {
+    const Assembly* assembly = queue.assemblies.find(other.assembly());
+    begun |= assembly != nullptr &&
+             (assembly->parts.empty() ||
+              wire::PartKey::parse(assembly->parts.begin()->second.key)->item == other.item);
+  });
+  return begun ? other : part;
+}
+
+bool Assembler::is_repeat(const Locked& at, std::string_view key) {
+  const std::optional<wire::PartKey> given = wire::PartKey::parse(key);
+  if (!given || !at.partition.ready || !at.role().is_head()) return false;
+  const wire::PartKey part = as_begun(at, *given);
+  if (part.assembly().partition != at.id) return false;
+  const std::string seal = wire::seal_key(part.queue, part.assembly());
+  if (has_receipt(at, Key(seal))) return !has_removal_receipt(at, Key(seal));
+  bool stored = false;
+  registry_.with(part.queue, [&](Queue& queue, Time /*now*/) {
+    const Assembly* assembly = queue.assemblies.find(part.assembly());
+    stored = assembly != nullptr && assembly->parts.contains(part.name);
+  });
+  return stored;
+}
 
 bool Assembler::screen(const Locked& at, cluster::Upload& put) {
   using Kind = Assemblies::Admission::Kind;
+  const wire::PartKey given = *wire::PartKey::parse(put.op.key);
+  if (const wire::PartKey begun = as_begun(at, given); begun.weak_hash != given.weak_hash) {
+    const std::string key = begun.text();
+    put.op.key = std::string_view(key);
+    put.hash = hash_key(key);
+    put.in_pieces = false;
+  }
   const wire::PartKey part = *wire::PartKey::parse(put.op.key);
-  const AssemblyId id{at.id, hash_bytes(part.item)};
+  const AssemblyId id{at.id, part.assembly().hash};
   const std::string seal_text = wire::seal_key(part.queue, id);
   const Key seal(seal_text);
   Assemblies::Admission admission;
-  if (!at.role().incomplete() && at.pending_for(seal) == nullptr) {
+  if (!at.role().incomplete() && at.pending_for(seal) == nullptr &&
+      !has_removal_receipt(at, seal)) {
     registry_.with(part.queue, [&](Queue& queue, Time /*now*/) {
       admission = has_receipt(at, seal)
                       ? Assemblies::Admission{.kind = Kind::kRepeated, .stored_as = seal_text}
@@ -113,20 +142,6 @@ bool Assembler::screen(const Locked& at, cluster::Upload& put) {
   return false;
 }
 
-void Assembler::note_remove(const Locked& at, const cluster::Upload& remove) {
-  const store::Object entry = at.find(remove.key());
-  if (!at.shard.readable(entry)) return;
-  const auto note = [&](std::string_view name, uint64_t hash) {
-    registry_.with(name, [&](Queue& queue, Time /*now*/) {
-      queue.assemblies.note_unwanted({at.id, hash}, entry.version());
-    });
-  };
-  if (const auto part = wire::PartKey::parse(entry.key()))
-    note(part->queue, hash_bytes(part->item));
-  if (const auto item = wire::ItemKey::parse(entry.key()); item && item->seal)
-    note(item->queue, item->id);
-}
-
 void Assembler::put_last_part(const Locked& at, cluster::Upload& put, const Key& seal) {
   const auto answer = std::make_shared<JointAnswer>(std::move(put.waiter));
   put.waiter = {answer, JointAnswer::kPart};
@@ -134,32 +149,20 @@ void Assembler::put_last_part(const Locked& at, cluster::Upload& put, const Key&
   replication::submit(at, std::move(put));
   if (at.pending_for(Key(key)) == nullptr && !at.shard.readable(at.find(Key(key))))
     return answer->reply(JointAnswer::kSeal, Status::kAbsent, 0, {});  // The part was refused.
-  std::optional<store::Room> room = empty_room(at.context);
+  std::optional<store::Room> room = empty_room(at.replica, at.context);
   put_seal(engine_.replica.lock(at.context, seal), seal.text, std::move(room),
            {answer, JointAnswer::kSeal});
 }
 
-std::optional<store::Room> Assembler::empty_room(cluster::Context& context) {
-  context.guard.unlock();
-  return engine_.replica.store().reserve(0, context.evictor);
-}
-
 bool Assembler::has_ended(cluster::Context& context, std::string_view queue, AssemblyId id) {
-  return id.partition < kPartitions &&
-         has_receipt(engine_.replica.lock(context, id.partition), Key(wire::seal_key(queue, id)));
+  if (id.partition >= kPartitions) return false;
+  const Locked at = engine_.replica.lock(context, id.partition);
+  const std::string seal = wire::seal_key(queue, id);
+  return has_receipt(at, Key(seal)) && !has_removal_receipt(at, Key(seal));
 }
 
-bool Assembler::needs_receipt(const Locked& at, const wire::ItemKey& seal) {
-  const AssemblyId id{at.id, seal.id};
-  bool has_parts = false;
-  registry_.with(seal.queue, [&](Queue& queue, Time /*now*/) {
-    has_parts = queue.assemblies.find(id) != nullptr;
-  });
-  return has_parts && has_receipt(at, Key(wire::seal_key(seal.queue, id)));
-}
-
-bool Assembler::is_served(const Locked& at, std::string_view key) {
-  return engine_.reads.contains(at.context, {key}).status == Status::kOk;
+Status Assembler::look_up(const Locked& at, std::string_view key) {
+  return engine_.reads.contains(at.context, {key}).status;
 }
 
 bool Assembler::describe(const Locked& at, const wire::ItemKey& seal,
@@ -172,7 +175,7 @@ bool Assembler::describe(const Locked& at, const wire::ItemKey& seal,
   bool all = !keys.empty();
   parts.reserve(keys.size());
   for (std::string& key : keys) {  // Each lookup has a part that is in doubt sent on.
-    all &= is_served(at, key);
+    all &= look_up(at, key) == Status::kOk;
     const store::Object object = at.find(Key(key));
     all &= at.shard.readable(object);
     if (!all) continue;
@@ -192,16 +195,14 @@ Assembler::Step Assembler::next_step(const Locked& at, Queue& queue, AssemblyId 
     return {Kind::kWait};
   const bool ended = has_receipt(at, seal);
   const bool sealed = !ended && at.shard.readable(at.find(seal));
-  if (ended || (assembly->ending == Ending::kRemoved && !sealed)) {
-    Step step{Kind::kRemove};
-    for (const auto& [name, part] : assembly->parts) step.keys.push_back(part.key);
+  if (assembly->ending != Ending::kNone) queue.note_expiring(id);
+  if (ended || (assembly->ending != Ending::kNone && !assembly->wants_receipt)) {
+    Step step{Kind::kRemove, assembly->all_keys()};
+    if (step.keys.empty() && (sealed || assembly->removed)) step.keys.emplace_back(seal.text);
     queue.assemblies.note_receipt(id);
     return step;
   }
-  if (Item* item = queue.backlog.find({id.partition, assembly->seal});
-      item != nullptr && assembly->was_sealed && assembly->ending != Ending::kNone)
-    item->fate = Item::Fate::kExpired;
-  if (assembly->ending == Ending::kExpired || assembly->ending == Ending::kDropped) {
+  if (assembly->ending != Ending::kNone) {
     if (sealed || assembly->parts.empty() || !queue.assemblies.take_no_slot(id))
       return {Kind::kLeaveReceipt};
     // Some copy has no slot for it. Keys order the parts by step, so the item keeps its own.
@@ -221,7 +222,7 @@ bool Assembler::tend(cluster::Context& context, std::string_view queue, Assembly
   using Kind = Step::Kind;
   const std::string seal_text = wire::seal_key(queue, id);
   const Key seal(seal_text);
-  std::optional<store::Room> room = empty_room(context);
+  std::optional<store::Room> room = empty_room(engine_.replica, context);
   const Locked at = engine_.replica.lock(context, id.partition);
   Step step;
   registry_.with(queue, [&](Queue& its, Time /*now*/) { step = next_step(at, its, id, seal); });
@@ -231,7 +232,9 @@ bool Assembler::tend(cluster::Context& context, std::string_view queue, Assembly
   } else if (step.kind == Kind::kLeaveReceipt) {
     submit(at, own_request(at, seal.text), Receipt{.room = std::move(room)},
            {std::make_shared<ReceiptAnswer>(registry_, queue, id)});
-  } else if (step.kind == Kind::kRemove && (!has_receipt(at, seal) || is_served(at, seal.text))) {
+  } else if (step.kind == Kind::kRemove &&
+             (!has_receipt(at, seal) || look_up(at, seal.text) == Status::kAbsent)) {
+    // A receipt reads as a miss only once it is on every copy.
     for (const std::string& key : step.keys) {
       if (at.pending_for(Key(key)) == nullptr) submit(at, own_request(at, key), {}, {});
     }

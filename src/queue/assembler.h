@@ -18,12 +18,9 @@ class Assembler {
   // For a client's put of a part, at the head. False if it has answered or submitted the put, and
   // the shard may then be unlocked.
   bool screen(const cluster::Locked& at, cluster::Upload& put);
-  // For a client's remove, at the head. An item ends with any of its parts, or with its seal.
-  void note_remove(const cluster::Locked& at, const cluster::Upload& remove);
+  bool is_repeat(const cluster::Locked& at, std::string_view key);
   void tick(cluster::Context& context);
   bool has_ended(cluster::Context& context, std::string_view queue, AssemblyId id);
-  // Whether the item has ended, and would be sealed again if its receipt went now.
-  bool needs_receipt(const cluster::Locked& at, const wire::ItemKey& seal);
   // Lists the parts for a taker. False unless a lookup would be given each of them now.
   bool describe(const cluster::Locked& at, const wire::ItemKey& seal,
                 std::vector<wire::DeliveredPart>& parts);
@@ -40,8 +37,8 @@ class Assembler {
   // False if it must be looked at again.
   bool tend(cluster::Context& context, std::string_view queue, AssemblyId id);
   void put_last_part(const cluster::Locked& at, cluster::Upload& put, const Key& seal);
-  std::optional<store::Room> empty_room(cluster::Context& context);
-  bool is_served(const cluster::Locked& at, std::string_view key);
+  wire::PartKey as_begun(const cluster::Locked& at, const wire::PartKey& part);
+  wire::Status look_up(const cluster::Locked& at, std::string_view key);
 
   cluster::Engine& engine_;
   Registry& registry_;

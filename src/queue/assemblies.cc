@@ -23,15 +23,28 @@ Kind judge(Assembly& assembly, const wire::PartKey& part, Assemblies::IsPending 
   return had() + 1 == assembly.wanted ? Kind::kLast : Kind::kNew;
 }
 
-void note_gone(Assembly& assembly, Version version) {
-  if (version != assembly.unwanted) return;
-  assembly.wants_receipt = false;
-  if (assembly.ending == Ending::kNone) assembly.ending = Ending::kRemoved;
+bool awaits_receipt(const Assembly& assembly) {
+  return assembly.wants_receipt && assembly.ending != Ending::kNone;
 }
 
-bool awaits_receipt(const Assembly& assembly) {
-  return assembly.led && assembly.wants_receipt &&
-         (assembly.ending == Ending::kExpired || assembly.ending == Ending::kDropped);
+void forget_ending(Assembly& assembly) {
+  assembly.ending = Ending::kNone;
+  assembly.expired_at = kNever;
+  assembly.wants_receipt = true;
+}
+
+// A copy that was away may have had an earlier item of that name beside the parts that are left.
+void describe_by_parts(Assembly& assembly) {
+  uint32_t wanted = 0;
+  uint64_t step = wire::kNoStep;
+  for (const auto& [name, part] : assembly.parts) {
+    wanted = std::max(wanted, part.wanted);
+    step = std::min(step, part.step);
+    if (wanted == assembly.wanted && step == assembly.step) return;
+  }
+  if (assembly.parts.empty()) return;
+  assembly.wanted = wanted;
+  assembly.step = step;
 }
 
 }  // namespace
@@ -49,17 +62,24 @@ std::vector<std::string> Assembly::newest_keys() const {
   return keys;
 }
 
+std::vector<std::string> Assembly::all_keys() const {
+  std::vector<std::string> keys;
+  keys.reserve(parts.size());
+  for (const auto& [name, part] : parts) keys.push_back(part.key);
+  return keys;
+}
+
 void Assemblies::count(AssemblyId id, const Assembly& assembly, bool in) {
   if (!assembly.led || assembly.names == 0) return;
-  const bool grows =
-      !assembly.was_sealed && !assembly.complete() && assembly.ending == Ending::kNone;
+  const bool unsealed = !assembly.was_sealed && assembly.ending == Ending::kNone;
+  const bool grows = unsealed && !assembly.complete();
   const uint64_t expected =
       grows ? assembly.bytes * assembly.wanted / assembly.names : assembly.bytes;
   counts_.bytes += in ? assembly.bytes : -assembly.bytes;
   expected_bytes_ += in ? expected : -expected;
+  if (unsealed) counts_.unfinished += in ? 1 : -1;
   if (!grows) return;
   in ? void(unfinished_.emplace(assembly.step, id)) : void(unfinished_.erase({assembly.step, id}));
-  counts_.unfinished = unfinished_.size();
 }
 
 void Assemblies::change(AssemblyId id, absl::FunctionRef<void(Assembly&)> work) {
@@ -70,13 +90,12 @@ void Assemblies::change(AssemblyId id, absl::FunctionRef<void(Assembly&)> work) 
   assembly.was_sealed |= assembly.seal != 0 && assembly.complete();
   count(id, assembly, true);
   if (!assembly.parts.empty() || !assembly.coming.empty() || assembly.seal != 0 ||
-      awaits_receipt(assembly)) {
+      assembly.removed || awaits_receipt(assembly)) {
     if (assembly.led) changed_.insert(id);
     return;
   }
   if (assembly.led && !assembly.was_sealed) {  // The Backlog counts the others.
-    counts_.expired +=
-        assembly.ending == Ending::kExpired || assembly.ending == Ending::kRemoved ? 1 : 0;
+    counts_.expired += assembly.ending == Ending::kExpired ? 1 : 0;
     counts_.dropped += assembly.ending == Ending::kDropped ? 1 : 0;
   }
   changed_.erase(id);
@@ -113,6 +132,7 @@ void Assemblies::add(AssemblyId id, bool led, const wire::PartKey& key, Assembly
     if (const auto put = assembly.coming.find(key.name); put != assembly.coming.end())
       assembly.coming.erase(put);
     assembly.led = led;
+    if (!led) forget_ending(assembly);  // The head knew of none.
     assembly.wanted = assembly.names == 0 ? key.parts : std::max(assembly.wanted, key.parts);
     assembly.step = assembly.names == 0 ? key.step : std::min(assembly.step, key.step);
     assembly.names += assembly.parts.contains(key.name) ? 0 : 1;
@@ -130,7 +150,7 @@ void Assemblies::remove(AssemblyId id, std::string_view name, Version version, u
     assembly.parts.erase(part);
     assembly.names -= assembly.parts.contains(name) ? 0 : 1;
     assembly.bytes -= size;
-    note_gone(assembly, version);
+    describe_by_parts(assembly);
   });
 }
 
@@ -144,18 +164,37 @@ void Assemblies::add_seal(AssemblyId id, bool led, Version version) {
 void Assemblies::remove_seal(AssemblyId id, Version version) {
   change(id, [&](Assembly& assembly) {
     if (assembly.seal == version) assembly.seal = 0;
-    note_gone(assembly, version);
   });
 }
 
 void Assemblies::end(AssemblyId id, Ending ending) {
   change(id, [&](Assembly& assembly) {
-    if (assembly.ending == Ending::kNone) assembly.ending = ending;
+    if (assembly.ending != Ending::kNone) return;
+    assembly.ending = ending;
+    assembly.wants_receipt = true;
   });
 }
 
-void Assemblies::note_unwanted(AssemblyId id, Version version) {
-  if (const auto entry = all_.find(id); entry != all_.end()) entry->second.unwanted = version;
+void Assemblies::note_expired(AssemblyId id, Time when) {
+  end(id, Ending::kExpired);
+  all_.at(id).expired_at = std::min(all_.at(id).expired_at, when);
+}
+
+void Assemblies::note_removed(AssemblyId id) {
+  if (find(id) == nullptr) return;
+  end(id, Ending::kExpired);
+  note_receipt(id);
+}
+
+void Assemblies::note_name_freed(AssemblyId id) {
+  if (const Assembly* known = find(id); known != nullptr && !known->led) change(id, forget_ending);
+}
+
+void Assemblies::note_removal_receipt(AssemblyId id, bool led, bool live) {
+  change(id, [&](Assembly& assembly) {
+    assembly.led = led;
+    assembly.removed = live;
+  });
 }
 
 void Assemblies::note_no_slot(AssemblyId id) {
@@ -163,7 +202,7 @@ void Assemblies::note_no_slot(AssemblyId id) {
 }
 
 void Assemblies::note_receipt(AssemblyId id) {
-  change(id, [](Assembly& assembly) { assembly.wants_receipt = false; });
+  if (find(id) != nullptr) change(id, [](Assembly& assembly) { assembly.wants_receipt = false; });
 }
 
 void Assemblies::drop_unfinished(uint64_t min_step) {
@@ -171,21 +210,35 @@ void Assemblies::drop_unfinished(uint64_t min_step) {
     end(unfinished_.begin()->second, Ending::kDropped);
 }
 
-// What this node had decided ends with its time as head. Every copy sees a ttl end.
-void Assemblies::set_led(const Heads& heads) {
-  std::vector<AssemblyId> moved;
+// What this node had decided ends with its time as head. Every copy sees a ttl end, but one that
+// has missed writes cannot tell whether the name has been freed since.
+void Assemblies::set_led(const Heads& heads, Time now) {
+  std::vector<AssemblyId> affected;
   for (const auto& [id, assembly] : all_) {
-    if (assembly.led != heads.of(id.partition).self) moved.push_back(id);
+    if (assembly.led != heads.of(id.partition).self || (!assembly.led && awaits_receipt(assembly)))
+      affected.push_back(id);
   }
-  for (const AssemblyId id : moved) {
-    change(id, [](Assembly& assembly) {
-      assembly.led = !assembly.led;
+  for (const AssemblyId id : affected) {
+    change(id, [&](Assembly& assembly) {
+      assembly.led = heads.of(id.partition).self;
       assembly.coming.clear();
-      assembly.unwanted = 0;
       assembly.was_sealed = assembly.no_slot = false;
-      if (assembly.ending != Ending::kExpired) assembly.ending = Ending::kNone;
+      if (assembly.expired_at == kNever || !heads.of(id.partition).in_sync) {
+        forget_ending(assembly);
+      } else if (now - assembly.expired_at >= wire::kReceiptLasts) {
+        assembly.wants_receipt = false;
+      }
     });
   }
+}
+
+std::vector<AssemblyId> Assemblies::unsealed_in(PartitionId partition) const {
+  std::vector<AssemblyId> ids;
+  for (auto entry = all_.lower_bound({partition, 0});
+       entry != all_.end() && entry->first.partition == partition; ++entry) {
+    if (entry->second.seal == 0) ids.push_back(entry->first);
+  }
+  return ids;
 }
 
 // It goes round, so that those which cannot be settled yet do not keep the others waiting.

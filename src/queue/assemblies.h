@@ -2,6 +2,8 @@
 //
 // Invariant: a head admits a part only under a name that is new to its item, and only while the
 // item has fewer than all its writers have said. Whatever changes is listed for the Assembler.
+// An item's step and count of parts follow from the parts that are there now. One that has ended
+// is known until its receipt is stored: on its head, and after a ttl on every copy in sync.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -9,6 +11,7 @@
 
 #include <map>
 
+#include "base/clock.h"
 #include "queue/heads.h"
 #include "wire/queue_messages.h"
 
@@ -20,8 +23,10 @@ struct Assembly {
   struct Part {
     std::string key;
     Version version;
+    uint32_t wanted;
+    uint64_t step;
   };
-  enum class Ending : uint8_t { kNone, kExpired, kDropped, kRemoved };
+  enum class Ending : uint8_t { kNone, kExpired, kDropped };
 
   // By name. A merge can bring back an attempt that had failed, and then a name comes twice.
   std::multimap<std::string, Part, std::less<>> parts;
@@ -30,16 +35,18 @@ struct Assembly {
   uint32_t wanted = 0;
   uint64_t bytes = 0;
   uint64_t step = wire::kNoStep;
-  Version seal = 0;      // Or 0 if it has none.
-  Version unwanted = 0;  // A client has asked to remove it. If it goes, so does the whole item.
+  Version seal = 0;  // Or 0 if it has none.
   bool was_sealed = false;
   bool no_slot = false;       // For the receipt that was last tried.
   bool wants_receipt = true;  // If it expires or is dropped, it is known until it has one.
+  bool removed = false;       // It has the receipt that says so.
   bool led = false;           // This node heads its partition.
   Ending ending = Ending::kNone;
+  Time expired_at = kNever;
 
   bool complete() const { return names > 0 && names >= wanted && ending == Ending::kNone; }
   std::vector<std::string> newest_keys() const;  // One for each name, in their order.
+  std::vector<std::string> all_keys() const;
 };
 
 class Assemblies {
@@ -63,13 +70,17 @@ class Assemblies {
   void remove(AssemblyId id, std::string_view name, Version version, uint64_t size);
   void add_seal(AssemblyId id, bool led, Version version);
   void remove_seal(AssemblyId id, Version version);
-  void end(AssemblyId id, Assembly::Ending ending);
-  void note_unwanted(AssemblyId id, Version version);
+  void note_expired(AssemblyId id, Time when);
+  void note_removed(AssemblyId id);
+  // For a copy: its head has freed the name.
+  void note_name_freed(AssemblyId id);
+  void note_removal_receipt(AssemblyId id, bool led, bool live);
   void note_no_slot(AssemblyId id);
   bool take_no_slot(AssemblyId id) { return std::exchange(all_.at(id).no_slot, false); }
   void note_receipt(AssemblyId id);
   void drop_unfinished(uint64_t min_step);
-  void set_led(const Heads& heads);
+  void set_led(const Heads& heads, Time now);
+  std::vector<AssemblyId> unsealed_in(PartitionId partition) const;
 
   // Some of those that this node heads, and that have changed since they were last given.
   std::vector<AssemblyId> take_changed(size_t most);
@@ -83,6 +94,7 @@ class Assemblies {
  private:
   // Every change goes through this, which keeps the sums, and forgets an assembly that has nothing.
   void change(AssemblyId id, absl::FunctionRef<void(Assembly&)> work);
+  void end(AssemblyId id, Assembly::Ending ending);
   void count(AssemblyId id, const Assembly& assembly, bool in);
 
   std::map<AssemblyId, Assembly> all_;

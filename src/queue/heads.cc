@@ -10,6 +10,11 @@ namespace {
 Heads::Head head_in(const PartitionMap& map, const Partition& partition, const Member& self) {
   Heads::Head head{.term = partition.term, .since = partition.term};
   head.unmerged = first_version(partition.fallback.merging);
+  const auto is_own = [&](const Copy& copy) {
+    return map.members[copy.member].id == self.id && copy.state != CopyState::kJoining;
+  };
+  head.in_sync = std::ranges::any_of(partition.chain, is_own);
+  for (const Layer& layer : partition.dormant) head.in_sync |= std::ranges::any_of(layer, is_own);
   if (partition.chain.empty()) return head;
   const Member& member = map.members[partition.chain[0].member];
   head.node = member.id;

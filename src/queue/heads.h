@@ -13,8 +13,9 @@ class Heads {
     Term term = 0;
     bool up = false;
     bool self = false;
-    bool whole = false;  // It has every item, since the partition has no dormant layer.
-    Term since = 0;      // If `self`: no other process has headed the partition from this term on.
+    bool in_sync = false;  // This node is, in the chain or in a layer.
+    bool whole = false;    // It has every item, since the partition has no dormant layer.
+    Term since = 0;  // If `self`: no other process has headed the partition from this term on.
     Version unmerged = 0;   // Older items cannot be served until a merge has ended.
     uint32_t up_since = 0;  // The epoch in which its node came up.
 

@@ -183,13 +183,19 @@ bool Matcher::abandoned(uint64_t claim) const {
   return std::find(abandoned_.begin(), abandoned_.end(), claim) != abandoned_.end();
 }
 
-void Matcher::tell_want(Peer& to, Time now) {
+void Matcher::end_waits_that_drop() {
+  for (auto taker = parked_.begin(); taker != parked_.end();)
+    taker = taker->second.request.min_step == 0 ? std::next(taker) : answer(taker, {});
+}
+
+void Matcher::tell_want(Peer& to, Time now, uint64_t min_step) {
   to.told = !parked_.empty();
+  if (to.told) min_step = std::max(min_step, parked_.begin()->second.request.min_step);
   notices_.push_back({to.id,
                       {.kind = Kind::kWant,
                        .count = capped(wanted_),
                        .time = to.told ? now - parked_.begin()->first : 0s,
-                       .min_step = to.told ? parked_.begin()->second.request.min_step : 0,
+                       .min_step = min_step,
                        .has_writers = now < has_writers_until_}});
 }
 
@@ -198,6 +204,16 @@ void Matcher::tell_wants(Time now) {
   for (Peer& each : peers_) {
     if (!each.told) tell_want(each, now);
   }
+}
+
+void Matcher::refresh_wants(Time now) {
+  uint64_t min_step = 0;
+  for (auto taker = parked_.begin(); taker != parked_.end();) {
+    const bool gone = taker->second.waiter.outlet->closed();
+    if (!gone) min_step = std::max(min_step, taker->second.request.min_step);
+    taker = gone ? answer(taker, {}) : std::next(taker);
+  }
+  for (Peer& each : peers_) tell_want(each, now, min_step);
 }
 
 uint32_t Matcher::spare(Supply supply, Time now) const {
@@ -345,8 +361,7 @@ void Matcher::tick(Supply supply, Time now) {
   advertise(supply, now);
   if (now < has_takers_until_ && now >= next_refresh_) {
     next_refresh_ = now + kRefreshEvery;
-    anyone_waits();
-    for (Peer& each : peers_) tell_want(each, now);
+    refresh_wants(now);
   }
   tell_wants(now);
 }

@@ -58,6 +58,8 @@ class Matcher {
   // Ends the wait of the request with that claim, even if it has yet to come.
   void abandon(uint64_t claim);
   bool abandoned(uint64_t claim) const;
+  // Has the takers with a `min_step` ask again, so that one that has died drops nothing more.
+  void end_waits_that_drop();
 
   // Items have become ready, whose put took that long.
   void note_put(Duration took, Time now);
@@ -118,7 +120,8 @@ class Matcher {
   Line::iterator answer(Line::iterator taker, const wire::Delivery& delivery);
   bool anyone_waits();
   void on_offer(Peer& from, uint32_t count);
-  void tell_want(Peer& to, Time now);
+  void tell_want(Peer& to, Time now, uint64_t min_step = 0);
+  void refresh_wants(Time now);
   void tell_wants(Time now);
   void tell_supply(Peer& to, wire::QueueNotice::Kind kind, uint32_t count, Supply supply, Time now);
   void advertise(Supply supply, Time now);

@@ -5,8 +5,6 @@
 namespace leasehold::queue {
 namespace {
 
-// The second half is for attempts that are on their way. A node sheds those that come later.
-constexpr Duration kLeastAge = 2 * wire::kLongestDoubt;
 constexpr Duration kAskEvery = 5s;
 constexpr size_t kEntriesInATick = 1024;
 
@@ -16,7 +14,7 @@ void Receipts::observe(ItemId id, store::Object object, bool live) {
   const Lock lock(mutex_);
   if (!live) return void(entries_.erase(id));
   entries_[id] = {object.id(), object.slot().stamp.load(std::memory_order_relaxed),
-                  clock_.now() + kLeastAge, wire::group_of_item(object.key())};
+                  clock_.now() + wire::kReceiptLasts, wire::group_of_item(object.key())};
 }
 
 void Receipts::adopt(const Heads& heads) {

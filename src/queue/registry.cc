@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "queue/item_record.h"
+#include "queue/removal.h"
 
 namespace leasehold::queue {
 namespace {
@@ -32,6 +33,12 @@ void Registry::Queue::describe_seal(AssemblyId id) {
   seal->parts = std::max(assembly.names, 1U);
   seal->parts_size = assembly.bytes;
   seal->step = assembly.step;
+}
+
+void Registry::Queue::note_expiring(AssemblyId id) {
+  const Assembly* assembly = assemblies.find(id);
+  if (assembly == nullptr || !assembly->was_sealed) return;
+  if (Item* seal = backlog.find({id.partition, assembly->seal})) seal->fate = Item::Fate::kExpired;
 }
 
 // Forgets the idle queues that were used longest ago, many at once so that the search is rare.
@@ -111,24 +118,65 @@ void Registry::add(const wire::ItemKey& key, ItemId id, store::Object object) {
   }
 }
 
-void Registry::add_part(const wire::PartKey& key, PartitionId partition, store::Object object) {
+void Registry::add_part(const wire::PartKey& key, store::Object object) {
+  const AssemblyId id = key.assembly();
   const Lock lock(mutex_);
   Queue& queue = *open(key.queue, true);
-  const AssemblyId id{partition, hash_bytes(key.item)};
-  queue.assemblies.add(id, heads_.of(partition).self, key,
-                       {std::string(object.key()), object.version()}, object.size());
+  queue.assemblies.add(id, heads_.of(id.partition).self, key,
+                       {std::string(object.key()), object.version(), key.parts, key.step},
+                       object.size());
   queue.describe_seal(id);
 }
 
-void Registry::remove_part(const wire::PartKey& key, PartitionId partition, store::Object object,
-                           bool ttl_ended) {
+void Registry::remove_part(const wire::PartKey& key, store::Object object,
+                           std::optional<Duration> overdue) {
+  const AssemblyId id = key.assembly();
   const Lock lock(mutex_);
   Queue& queue = *open(key.queue, true);
-  const AssemblyId id{partition, hash_bytes(key.item)};
-  if (ttl_ended) queue.assemblies.end(id, Assembly::Ending::kExpired);
+  if (overdue && (!has_map_ || heads_.of(id.partition).in_sync))
+    queue.assemblies.note_expired(id, clock_.now() - *overdue);
   queue.assemblies.remove(id, key.name, object.version(), object.size());
   if (queue.assemblies.find(id) != nullptr) queue.describe_seal(id);
   queue.quota.serve(queue.bytes_for_limit(), queue.used_at);
+}
+
+void Registry::note_receipt(const wire::ItemKey& seal, PartitionId partition, store::Object object,
+                            bool live) {
+  const Lock lock(mutex_);
+  const AssemblyId id{partition, seal.id};
+  if (is_removal_receipt(object)) {
+    open(seal.queue, true)->assemblies.note_removal_receipt(id, heads_.of(partition).self, live);
+  } else if (Queue* queue = find(seal.queue); queue != nullptr && live) {
+    queue->assemblies.note_receipt(id);
+  }
+}
+
+void Registry::each_under(std::string_view prefix,
+                          absl::FunctionRef<void(std::string_view, Queue&)> visit) {
+  for (auto entry = queues_.lower_bound(prefix);
+       entry != queues_.end() && entry->first.starts_with(prefix); ++entry)
+    visit(entry->first, entry->second);
+  for (size_t size = 1; size <= kItemInfix.size(); ++size) {
+    if (!prefix.ends_with(kItemInfix.substr(0, size))) continue;
+    const std::string_view name = prefix.substr(0, prefix.size() - size);
+    if (Queue* queue = find(name)) visit(name, *queue);
+  }
+}
+
+std::vector<std::string> Registry::seals_to_come(PartitionId partition, std::string_view prefix) {
+  const Lock lock(mutex_);
+  std::vector<std::string> keys;
+  each_under(prefix, [&](std::string_view name, Queue& queue) {
+    for (const AssemblyId id : queue.assemblies.unsealed_in(partition))
+      keys.push_back(wire::seal_key(name, id));
+  });
+  return keys;
+}
+
+void Registry::end_waits(std::string_view prefix) {
+  const Lock lock(mutex_);
+  each_under(prefix,
+             [](std::string_view /*name*/, Queue& queue) { queue.matcher.end_waits_that_drop(); });
 }
 
 std::vector<std::pair<std::string, std::vector<AssemblyId>>> Registry::take_changed_assemblies() {
@@ -184,7 +232,7 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
   // There may be many queues and many changes, but each queue is in few partitions.
   for (auto& [name, queue] : queues_) {
     queue.matcher.set_peers(peers_, self_.set);
-    queue.assemblies.set_led(heads_);
+    queue.assemblies.set_led(heads_, now);
     for (const PartitionId partition : queue.backlog.partitions()) {
       const auto change =
           std::ranges::lower_bound(changes, partition, {}, &Heads::Change::partition);

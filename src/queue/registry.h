@@ -27,6 +27,7 @@ class Registry {
     QueueStats stats(Time now) const;
     uint64_t bytes_for_limit() const { return backlog.bytes() + assemblies.expected_bytes(); }
     void describe_seal(AssemblyId id);
+    void note_expiring(AssemblyId id);  // If its seal goes, it counts as expired.
     bool empty() const { return backlog.empty() && assemblies.empty(); }
     bool idle() const { return empty() && matcher.takers() == 0 && quota.idle(); }
   };
@@ -48,9 +49,14 @@ class Registry {
   // An item has come into the store, or is leaving it.
   void add(const wire::ItemKey& key, ItemId id, store::Object object);
   void remove(std::string_view name, ItemId id, bool ttl_ended);
-  void add_part(const wire::PartKey& key, PartitionId partition, store::Object object);
-  void remove_part(const wire::PartKey& key, PartitionId partition, store::Object object,
-                   bool ttl_ended);
+  void add_part(const wire::PartKey& key, store::Object object);
+  // `overdue` is how long ago its ttl has ended, if it has.
+  void remove_part(const wire::PartKey& key, store::Object object, std::optional<Duration> overdue);
+  void note_receipt(const wire::ItemKey& seal, PartitionId partition, store::Object object,
+                    bool live);
+  // The keys with that prefix where a seal or a receipt may yet be put.
+  std::vector<std::string> seals_to_come(PartitionId partition, std::string_view prefix);
+  void end_waits(std::string_view prefix);
   std::vector<std::pair<std::string, std::vector<AssemblyId>>> take_changed_assemblies();
   // Writes the item's count of deliveries, and its claim, to the store.
   void save(std::string_view queue, ItemId id, const store::Shard& shard);
@@ -85,6 +91,9 @@ class Registry {
 
  private:
   Queue* find(std::string_view name) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Visits each queue whose keys all have the prefix.
+  void each_under(std::string_view prefix, absl::FunctionRef<void(std::string_view, Queue&)> visit)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Queue* open(std::string_view name, bool always) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void collect_due(std::string_view name, Queue& queue, Time now)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

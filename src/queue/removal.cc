@@ -24,6 +24,25 @@ cluster::Upload write_of(cluster::Kind kind, const wire::Finish& request, cluste
 
 }  // namespace
 
+bool is_removal_receipt(store::Object object) {
+  return cluster::is_receipt(object) && object.terms().reads == wire::kReadsOfRemoval;
+}
+
+bool has_receipt(const cluster::Locked& at, const Key& key) {
+  const store::Object entry = at.find(key);
+  return at.shard.readable(entry) && cluster::is_receipt(entry);
+}
+
+bool has_removal_receipt(const cluster::Locked& at, const Key& seal) {
+  const store::Object entry = at.find(seal);
+  return at.shard.readable(entry) && is_removal_receipt(entry);
+}
+
+std::optional<store::Room> empty_room(cluster::Replica& replica, cluster::Context& context) {
+  context.guard.unlock();
+  return replica.store().reserve(0, context.evictor);
+}
+
 bool Receipt::is(store::Object entry) const {
   return !is_item(entry) && entry.counted() && entry.terms().reads == retention_of(*this).reads;
 }
@@ -51,8 +70,7 @@ void put_seal(const cluster::Locked& at, std::string_view key, std::optional<sto
 
 // As a put if absent, it is answered once the receipt is known to be on every copy.
 void spare_receipt(const cluster::Locked& at, cluster::Upload& remove) {
-  const store::Object entry = at.find(remove.key());
-  if (at.shard.readable(entry) && cluster::is_receipt(entry)) {
+  if (has_receipt(at, remove.key())) {
     remove.op.kind = cluster::Kind::kPut;
     remove.op.if_absent = true;
   }

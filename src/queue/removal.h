@@ -16,6 +16,17 @@ inline constexpr const char* kUnsettled = "a write of the item is not settled ye
 // An object under an item's key is the item, or else a receipt.
 inline bool is_item(store::Object object) { return object.has(store::kKeep) && !object.counted(); }
 
+bool is_removal_receipt(store::Object object);
+bool has_receipt(const cluster::Locked& at, const Key& key);
+bool has_removal_receipt(const cluster::Locked& at, const Key& seal);
+
+inline auto pending_in(const cluster::Locked& at) {
+  return [&at](std::string_view key) { return at.pending_for(Key(key)) != nullptr; };
+}
+
+// For a seal or a receipt. It unlocks the shard.
+std::optional<store::Room> empty_room(cluster::Replica& replica, cluster::Context& context);
+
 struct Receipt {
   // What it is for: the hash of the key of the standby that has taken the item's place, or of the
   // id of the write that has removed the item.

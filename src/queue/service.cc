@@ -1,6 +1,7 @@
 #include "queue/service.h"
 
 #include "base/probe.h"
+#include "queue/dismantler.h"
 #include "queue/item_record.h"
 
 namespace leasehold::queue {
@@ -21,6 +22,8 @@ void Service::observe(store::Options& options) {
     if (!key) return observe_part(shard, object, live);
     const ItemId id{shard.partition_of(hash_key(object.key())), object.version()};
     if (cluster::is_receipt(object)) receipts_.observe(id, object, live);
+    if (cluster::is_receipt(object) && key->seal)
+      registry_.note_receipt(*key, id.partition, object, live);
     if (!is_item(object)) return;
     live ? registry_.add(*key, id, object)
          : registry_.remove(key->queue, id, !shard.readable(object));
@@ -36,10 +39,12 @@ void Service::observe_part(const store::Shard& shard, store::Object object, bool
   const std::optional<wire::PartKey> key = wire::PartKey::parse(object.key());
   if (!key || !is_item(object)) return;
   const PartitionId partition = shard.partition_of(hash_key(object.key()));
-  if (partition != wire::AssemblyId::of(key->queue, key->item).partition) return;
-  if (live) return registry_.add_part(*key, partition, object);
+  if (partition != key->assembly().partition) return;
+  if (live) return registry_.add_part(*key, object);
   const int64_t deadline = object.has(store::kHasTerms) ? int64_t{object.terms().deadline} : 0;
-  registry_.remove_part(*key, partition, object, deadline != 0 && Time(deadline) <= shard.now());
+  const Duration overdue = shard.now() - Time(deadline);
+  registry_.remove_part(*key, object,
+                        deadline != 0 && overdue >= 0s ? std::optional(overdue) : std::nullopt);
 }
 
 void Service::attach(cluster::Engine& engine) {
@@ -77,6 +82,7 @@ void Service::shut_out(std::string_view prefix) {
   const uint64_t ticks = replica.ticks();
   fence_.raise(
       prefix, ticks + cluster::Replica::ticks_in(replica.time_since(ticks, replica.clock().now())));
+  registry_.end_waits(prefix);
 }
 
 // One that has gone was taken, and so was among the oldest.
@@ -100,9 +106,19 @@ void Service::merge_count(const Locked& at, const cluster::Operation& restored) 
   registry_.with(key->queue, [&](Queue& queue, Time now) { queue.backlog.inherit(count, now); });
 }
 
+void Service::follow_remove(const Locked& at, const cluster::Operation& remove) {
+  if (!wire::is_seal(remove.key)) return;
+  const wire::ItemKey seal = *wire::ItemKey::parse(remove.key);
+  registry_.with(seal.queue, [&](Queue& queue, Time /*now*/) {
+    queue.assemblies.note_name_freed({at.id, seal.id});
+  });
+}
+
 bool Service::screen(const Locked& at, cluster::Upload& write) {
   cluster::Operation& op = write.op;
   if (op.origin == cluster::Origin::kRestore && op.deliveries.count > 0) merge_count(at, op);
+  if (op.origin == cluster::Origin::kChain && op.kind == cluster::Kind::kRemove)
+    follow_remove(at, op);
   if (op.origin != cluster::Origin::kClient) return true;
   const bool is_part = wire::PartKey::parse(op.key).has_value();
   if ((!is_part && !wire::ItemKey::parse(op.key)) || !at.partition.ready || !at.role().is_head() ||
@@ -110,7 +126,8 @@ bool Service::screen(const Locked& at, cluster::Upload& write) {
     return true;
   op.return_to = {};  // A take that follows the put must find it at the head.
   if (op.kind == cluster::Kind::kRemove) {
-    assembler().note_remove(at, write);
+    if (std::optional<AssemblyName> item = AssemblyName::of(op.key, at.id))
+      return Dismantler(registry_, *std::move(item)).screen(at, write);
     return is_part || screen_remove(at, write);
   }
   const Version first = first_version(op.term);
@@ -124,7 +141,7 @@ bool Service::screen(const Locked& at, cluster::Upload& write) {
 
 bool Service::screen_remove(const Locked& at, cluster::Upload& write) {
   const wire::ItemKey key = *wire::ItemKey::parse(write.op.key);
-  if (at.pending_for(write.key()) != nullptr || (key.seal && assembler().needs_receipt(at, key))) {
+  if (at.pending_for(write.key()) != nullptr) {
     write.waiter.reply(Status::kBusy, 0, kUnsettled);
     return false;
   }
@@ -363,8 +380,7 @@ std::optional<Service::Leave> Service::what_to_leave(const Locked& at, const Key
 }
 
 Receipt Service::new_receipt(Context& context) {
-  context.guard.unlock();
-  return {.room = engine_->replica.store().reserve(0, context.evictor)};
+  return {.room = empty_room(engine_->replica, context)};
 }
 
 // Where a receipt is already, only a retry of the write that left it is answered kOk.

@@ -26,7 +26,13 @@ class Service final : public cluster::QueueService {
   bool serve(cluster::Context& context, const wire::Frame& frame, wire::Role role,
              cluster::Waiter waiter) override;
   bool screen(const cluster::Locked& at, cluster::Upload& write) override;
+  bool is_repeat(const cluster::Locked& at, std::string_view key) override {
+    return assembler().is_repeat(at, key);
+  }
   void shut_out(std::string_view prefix) override;
+  std::vector<std::string> keys_to_come(PartitionId partition, std::string_view prefix) override {
+    return registry_.seals_to_come(partition, prefix);
+  }
   Time arrival_of(std::string_view key, PartitionId partition, Version version) override;
   std::vector<std::pair<NodeId, Duration>> awaited() override { return registry_.awaited(); }
   void on_peer_reply(cluster::Context& context, const wire::Header& header,
@@ -62,6 +68,7 @@ class Service final : public cluster::QueueService {
   std::optional<Leave> what_to_leave(const cluster::Locked& at, const Key& key, Item::Fate fate);
   void observe_part(const store::Shard& shard, store::Object object, bool live);
   void merge_count(const cluster::Locked& at, const cluster::Operation& restored);
+  void follow_remove(const cluster::Locked& at, const cluster::Operation& remove);
   bool screen_remove(const cluster::Locked& at, cluster::Upload& write);
   Receipt new_receipt(Context& context);
   void save(Context& context, std::string_view queue, ItemId id);

@@ -136,8 +136,12 @@ Verdict apply_put(const Locked& at, Upload& upload, Pending& pending) {
   if (op.damaged) upload.chunker.spoil();
   const lease::Timing& timing = at.replica.store().options().timing;
   // No checkpoint passes a value that is in doubt, and some copy may lack.
-  const bool urgent = op.resent && pending.origin == Origin::kChain && at.role().missed_writes() &&
-                      !at.role().incomplete() && !is_evictable(op.retention);
+  const bool in_doubt = op.resent && pending.origin == Origin::kChain &&
+                        at.role().missed_writes() && !at.role().incomplete() &&
+                        !is_evictable(op.retention);
+  // A seal follows a part that has found a slot. Without it, no taker could free that.
+  const bool urgent =
+      in_doubt || (!may_have_been_stored(op) && op.retention.reads == 0 && wire::is_seal(op.key));
   pending.object =
       at.shard.stage(pending.key(), describe(op, upload.chunker, at.shard.now(), timing),
                      *upload.room, op.id, urgent);

@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kItemTail = kItemTagSize + kItemDigits;
 constexpr size_t kPartDigits = 16 + 4 + 2 + 2;
 constexpr std::string_view kSealFormat = "FF";
+constexpr uint32_t kStrongHashFlag = 0x8000;
 
 using Tag = std::array<char, kItemTagSize>;
 
@@ -69,6 +70,10 @@ uint64_t read_checked_hex(std::string_view digits) {
   return value;
 }
 
+PartitionId partition_of_item(std::string_view queue, std::string_view item) {
+  return hash_bytes(item, hash_bytes(queue)) % kPartitions;
+}
+
 }  // namespace
 
 Result<> check_queue_name(std::string_view name) {
@@ -109,42 +114,48 @@ std::string ItemKey::in(PartitionId partition, Hashing hashing) const {
 }
 
 AssemblyId AssemblyId::of(std::string_view queue, std::string_view item) {
-  return {static_cast<PartitionId>(hash_bytes(item, hash_bytes(queue)) % kPartitions),
-          hash_bytes(item)};
+  return {partition_of_item(queue, item), strong_hash(item, hash_bytes(queue))};
 }
 
 std::optional<PartKey> PartKey::parse(std::string_view key) {
   if (!key.ends_with('~')) return std::nullopt;
   const std::string_view queue = key.substr(0, key.find(kItemInfix));
   const size_t names_at = queue.size() + kItemInfix.size() + kItemTagSize + kPartDigits;
-  if (key.size() <= names_at || queue.empty() || queue.find('{') != std::string_view::npos ||
-      queue.front() == '\xff')
+  if (key.size() <= names_at || queue.empty() || queue.size() > kMaxQueueName ||
+      queue.find('{') != std::string_view::npos || queue.front() == '\xff')
     return std::nullopt;
   const std::string_view fields = key.substr(names_at - kPartDigits, kPartDigits);
   const std::string_view names = key.substr(names_at, key.size() - names_at - 1);
   const std::string_view item = names.substr(0, read_hex(fields.substr(22)));
+  const auto parts = static_cast<uint32_t>(read_hex(fields.substr(16, 4)));
   const PartKey part{queue,
                      item,
                      names.substr(item.size()),
-                     static_cast<uint32_t>(read_hex(fields.substr(16, 4))),
+                     parts & ~kStrongHashFlag,
                      read_hex(fields.substr(0, 16)),
-                     static_cast<uint8_t>(read_hex(fields.substr(20, 2)))};
+                     static_cast<uint8_t>(read_hex(fields.substr(20, 2))),
+                     (parts & kStrongHashFlag) == 0};
   const bool placed =
-      std::ranges::equal(hash_tag_of(AssemblyId::of(queue, item).partition),
+      std::ranges::equal(hash_tag_of(partition_of_item(queue, item)),
                          key.substr(queue.size() + kItemInfix.size(), kItemTagSize));
   if (!placed || part.parts == 0 || part.parts > kMaxParts) return std::nullopt;
   return part;
 }
 
 std::string PartKey::text() const {
-  const Tag& tag = hash_tag_of(AssemblyId::of(queue, item).partition);
+  const Tag& tag = hash_tag_of(partition_of_item(queue, item));
   std::string key = queue_prefix(queue).append(tag.begin(), tag.end());
   append_hex(key, step, 16);
-  append_hex(key, parts, 4);
+  append_hex(key, parts | (weak_hash ? 0 : kStrongHashFlag), 4);
   append_hex(key, format, 2);
   append_hex(key, item.size(), 2);
   key.append(item).append(name).push_back('~');
   return key;
+}
+
+AssemblyId PartKey::assembly() const {
+  return weak_hash ? AssemblyId{partition_of_item(queue, item), hash_bytes(item)}
+                   : AssemblyId::of(queue, item);
 }
 
 std::string seal_key(std::string_view queue, AssemblyId id) {

@@ -7,7 +7,8 @@
 // 16, 16 and 2 hexadecimal digits.
 //
 // An item that is made of parts has a seal, which is an item whose FORMAT is "FF" in capitals, and
-// these in the same partition. PARTS has 4 digits, and SIZE, which is that of ITEM, has 2.
+// these in the same partition. PARTS has 4 digits, and SIZE, which is that of ITEM, has 2. The
+// highest bit of PARTS says that the seal's ID is a strong hash of ITEM.
 //
 //   NAME/~queue/TAG STEP PARTS FORMAT SIZE ITEM PART ~
 #pragma once
@@ -60,9 +61,12 @@ struct PartKey {
   uint32_t parts = 0;
   uint64_t step = kNoStep;
   uint8_t format = 0;
+  bool weak_hash =
+      false;  // An earlier release has begun its item, and other names may share its id.
 
   static std::optional<PartKey> parse(std::string_view key);
   std::string text() const;
+  AssemblyId assembly() const;
 };
 
 std::string seal_key(std::string_view queue, AssemblyId id);

@@ -54,6 +54,21 @@ TEST(ItemKey, TakesEveryHexadecimalDigitAndNoOtherByte) {
   }
 }
 
+TEST(PartKey, HasNoQueueWhoseSealWouldBeTooLong) {
+  EXPECT_TRUE(PartKey::parse(PartKey{std::string(kMaxQueueName, 'q'), "i", "p", 1}.text()));
+  EXPECT_FALSE(PartKey::parse(PartKey{std::string(kMaxQueueName + 1, 'q'), "i", "p", 1}.text()));
+}
+
+TEST(PartKey, OfAnEarlierReleaseKeepsItsSeal) {
+  const std::string now = PartKey{"q", "item", "part", kMaxParts, 7}.text();
+  const std::string earlier =
+      now.substr(0, now.find('}') + 1) + "000000000000000704000004itempart~";
+  EXPECT_EQ(PartKey::parse(earlier).value().assembly().hash, hash_bytes("item"));
+  EXPECT_EQ(PartKey::parse(earlier).value().text(), earlier);
+  EXPECT_EQ(PartKey::parse(now).value().assembly(), AssemblyId::of("q", "item"));
+  EXPECT_EQ(PartKey::parse(now).value().parts, kMaxParts);
+}
+
 TEST(ItemKey, NoQueuesPrefixCoversAnother) {
   EXPECT_TRUE(check_queue_name("job7/rollouts").ok());
   for (const std::string& name : std::vector<std::string>{"", "a/~queue", "a/~queue/b", "{a}",

@@ -12,11 +12,15 @@ inline constexpr uint32_t kMaxTake = 1024;  // Items in one request of any kind.
 inline constexpr Duration kLongestPark = std::chrono::seconds(10);
 // A writer makes no attempt at an item this long after one that may have landed.
 inline constexpr Duration kLongestDoubt = std::chrono::minutes(5);
+// A receipt stays so long. The second half is for attempts that are on their way.
+inline constexpr Duration kReceiptLasts = 2 * kLongestDoubt;
 
 // A receipt never has that many reads. Their number says what it is for.
 constexpr uint32_t reads_of_receipt(uint64_t owner) {
   return kMaxReads - 1 - position_of(owner) % (kMaxReads / 2);
 }
+// Those of one that says that an item of parts was removed. It goes as soon as the parts have.
+inline constexpr uint32_t kReadsOfRemoval = kMaxReads / 4;
 
 // Names an item on every copy of its partition.
 struct ItemId {
@@ -263,7 +267,7 @@ struct QueueNotice {
   uint32_t count = 0;
   uint32_t ready = 0;  // In an offer or an advert, with the age of the oldest as `time`.
   Duration time{0};
-  uint64_t min_step = 0;     // In a want: that of the first taker.
+  uint64_t min_step = 0;     // In a want: that of some taker, at times the highest.
   bool has_writers = false;  // In a want: items have lately been put there.
   LH_FIELDS(m.queue, m.node, m.kind, m.count, m.ready, m.time, m.min_step, m.has_writers)
 };

@@ -1,5 +1,7 @@
 // Each pass removes all that it can see before it waits for anything: for a partition that does not
 // answer, or for the marks that stand in for holders outside the chains.
+#include "client/listing/remove_prefix.h"
+
 #include <deque>
 #include <map>
 
@@ -17,12 +19,21 @@ namespace {
 using client::PrefixWalk;
 using Step = PrefixWalk::Step;
 
+void make_unique(std::vector<std::string_view>& keys) {
+  std::sort(keys.begin(), keys.end());
+  keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
+}
+
 class Removal {
  public:
-  Removal(const Client& client, client::Core& core, std::string_view prefix)
-      : client_(client), prefix_(prefix), call_(core), surveyor_(call_, prefix) {}
+  Removal(const Client& client, client::Core& core, std::string_view prefix,
+          std::string_view spared = {})
+      : client_(client), prefix_(prefix), spared_(spared), call_(core), surveyor_(call_, prefix) {}
 
   Result<uint64_t> run() {
+    // An interrupted put of this client's may still be on its way, where no survey sees it.
+    call_.core().task_writes.await_interrupted(prefix_);
+    const std::vector<std::string> abandoned = call_.core().abandoned_writes.keys_with(prefix_);
     const Result<client::Partitions> vacant = client::vacant_partitions(call_, prefix_);
     LH_TRY(vacant);
     for (PartitionId id = 0; id < kPartitions; ++id) {
@@ -36,9 +47,6 @@ class Removal {
         due_.swap(stuck_);
       }
     }
-    // An interrupted put of this client's may still be on its way, where no survey sees it.
-    call_.core().task_writes.await_interrupted(prefix_);
-    const std::vector<std::string> abandoned = call_.core().abandoned_writes.keys_with(prefix_);
     LH_TRY(remove({abandoned.begin(), abandoned.end()}));
     return removed_;
   }
@@ -79,16 +87,19 @@ class Removal {
         (wire::is_seal(key) ? receipts : keys).push_back(key);
     }
     LH_TRY(remove(std::move(keys)));
+    make_unique(receipts);
     for (const Result<bool>& existed : client_.remove_many(receipts)) LH_TRY(existed);
     return {};
   }
 
   Result<> remove(std::vector<std::string_view> keys) {
-    std::sort(keys.begin(), keys.end());
-    keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
-    for (const Result<bool>& existed : client_.remove_many(keys)) {
-      LH_TRY(existed);
-      removed_ += *existed ? 1 : 0;
+    std::erase(keys, spared_);
+    make_unique(keys);
+    const std::vector<Result<bool>> existed = client_.remove_many(keys);
+    for (size_t i = 0; i < keys.size(); ++i) {
+      LH_TRY(existed[i]);
+      // The keys of an item of parts all go with the first.
+      removed_ += *existed[i] || wire::is_seal(keys[i]) || wire::PartKey::parse(keys[i]) ? 1 : 0;
     }
     return {};
   }
@@ -125,6 +136,7 @@ class Removal {
 
   const Client& client_;
   std::string_view prefix_;
+  std::string_view spared_;
   client::Call call_;
   client::Surveyor surveyor_;
   std::deque<PrefixWalk> due_;
@@ -141,6 +153,11 @@ Result<uint64_t> run_to_end(Removal removal, bool* partial) {
 }
 
 }  // namespace
+
+Result<uint64_t> client::remove_prefix_but(const Client& client, Core& core,
+                                           std::string_view prefix, std::string_view spared) {
+  return run_to_end({client, core, prefix, spared}, nullptr);
+}
 
 Result<uint64_t> Client::remove_prefix(std::string_view prefix, bool* partial) const {
   if (prefix.empty())

@@ -254,8 +254,13 @@ void Taking::enter(wire::Delivered& delivered, const Request& request, Duration 
                          wire::kMaxDuration,
                          delivered.deliveries};
   Claims& claims = *batch_.claims_;
-  const auto [known, is_new] = numbers_.try_emplace(delivered.key);
+  auto [known, is_new] = numbers_.try_emplace(delivered.key);
   size_t& number = known->second;
+  // The item that it has was removed, and this is another of the same name.
+  if (!is_new && key->seal && claims.version(number) != lease.item.version) {
+    leave_out(number);
+    is_new = heard_.again = true;
+  }
   const bool had = !is_new && claims.state(number) == Claims::State::kHeld;
   if (is_new) {
     number = claims.add(lease, ttl, asked_at_);
@@ -291,6 +296,12 @@ void Taking::enter(wire::Delivered& delivered, const Request& request, Duration 
     add_part(leased.item, part);
     hold(part.grant);
   }
+}
+
+void Taking::leave_out(size_t number) {
+  batch_.claims_->mark_returning(number, Return::kUnread);
+  std::erase_if(batch_.items_, [&](const TakenItem& item) { return item.number == number; });
+  std::erase_if(heard_.items, [&](const Leased& each) { return each.item.number == number; });
 }
 
 void Taking::on_failure(size_t item, const Error& error, bool sent) {

@@ -57,6 +57,7 @@ class Taking final : private Conversation {
   void ask_home(const Routes& routes);
   void sweep(const Routes& routes);
   void enter(wire::Delivered& delivered, const Request& request, Duration ttl, const Reply& reply);
+  void leave_out(size_t number);
   bool isolate_suspect();
   Result<> read_items();
   void keep_if_read(Leased& leased, std::span<const RangeRead> reads);
