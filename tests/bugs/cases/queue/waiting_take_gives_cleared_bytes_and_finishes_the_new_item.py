@@ -7,8 +7,6 @@ clear must be read by some taker.
 --control: the second run uses other names.
 """
 
-# marks: open
-
 import time
 from concurrent.futures import ThreadPoolExecutor
 

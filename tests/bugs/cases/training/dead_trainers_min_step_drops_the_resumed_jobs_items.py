@@ -4,8 +4,6 @@ which never uses the client, outlives it by a few seconds. The job is rolled bac
 --control gives the DataLoader no worker.
 """
 
-# marks: open
-
 import time
 
 import leasehold
