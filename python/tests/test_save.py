@@ -7,6 +7,7 @@ import re
 import subprocess
 import sys
 import threading
+from concurrent import futures
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -382,7 +383,8 @@ def test_a_save_that_ends_half_way_leaves_the_last_one(node, client, other, tmp_
     assert other.load(tmp_path)["objects"] == 1
     client.remove_prefix("job/")
     until(lambda: client.stats()[0]["leased_bytes"] == 0)
-    assert client.save("job/", tmp_path)["objects"] == 0
+    client.put("job/b", b"second")
+    assert client.save("job/", tmp_path)["bytes"] == len(b"second")
     assert os.listdir(tmp_path) == ["leasehold.save"]
 
 
@@ -399,6 +401,114 @@ def test_a_save_leaves_that_of_another_prefix(client, other, tmp_path):
         client.save("jbo/", tmp_path)
     assert os.listdir(tmp_path) == ["leasehold.save"]
     assert other.load(tmp_path) == saved
+
+
+def test_an_empty_prefix_replaces_only_an_empty_save(client, other, tmp_path):
+    for _ in range(2):
+        assert client.save("job/", tmp_path)["objects"] == 0
+    client.queue("job/q").put(b"x", item="a", part="b", parts=1)
+    saved = client.save("job/", tmp_path)
+    drain(client.queue("job/q"), wait=0.2)
+    with pytest.raises(leasehold.InvalidArgument, match="is empty"):
+        client.save("job/", tmp_path)
+    assert other.load(tmp_path) == saved
+
+
+@pytest.mark.parametrize("at", [0, 16, -1], ids=["header", "later format", "index"])
+def test_a_save_that_cannot_be_read_is_not_replaced(client, tmp_path, at):
+    client.put("job/a", b"saved")
+    client.save("job/", tmp_path)
+    file = tmp_path / "leasehold.save"
+    changed = bytearray(file.read_bytes())
+    changed[at] ^= 2
+    file.write_bytes(changed)
+    with pytest.raises(leasehold.InvalidArgument, match="not replaced"):
+        client.save("job/", tmp_path)
+    assert file.read_bytes() == changed
+
+
+def test_a_replaced_save_keeps_a_name_while_a_load_reads_it(client, other, tmp_path):
+    client.put("job/a", b"first")
+    client.save("job/", tmp_path)
+    with (tmp_path / "leasehold.save").open() as first:
+        other.load(tmp_path, progress=lambda *_: client.save("job/", tmp_path))
+        assert os.fstat(first.fileno()).st_nlink == 1
+    client.save("job/", tmp_path)
+    assert os.listdir(tmp_path) == ["leasehold.save"]
+
+
+@pytest.mark.parametrize("replace", [False, True])
+def test_no_part_of_an_unfinished_load_is_saved(client, other, tmp_path, replace):
+    client.put_many({f"job/in/{n}": b"x" for n in range(2000)}, keep=True)
+    client.save("job/", tmp_path)
+
+    def stop(*_):
+        if other.contains("job/~loading"):
+            raise ZeroDivisionError
+
+    with pytest.raises(ZeroDivisionError):
+        other.load(tmp_path, replace=replace, progress=stop)
+    for prefix in "j", "job/", "job/in/":
+        with pytest.raises(leasehold.InvalidArgument, match="'job/' is only partly loaded"):
+            other.save(prefix, tmp_path / "next")
+    assert other.load(tmp_path, replace=True) == other.save("job/", tmp_path)
+
+
+@pytest.mark.parametrize("inner", ["j", "job/", "job/in/"])
+def test_a_rollback_shuts_out_those_of_overlapping_prefixes(client, other, tmp_path, inner):
+    client.put("job/in/a", b"x")
+    client.save("job/", tmp_path / "first")
+    client.save(inner, tmp_path / "second")
+    refusals = []
+
+    def load_beside(*_):
+        if other.contains("job/~loading") and not refusals:
+            with pytest.raises(leasehold.InvalidArgument, match="another load") as refusal:
+                other.load(tmp_path / "second", replace=True)
+            refusals.append(refusal)
+
+    other.load(tmp_path / "first", replace=True, progress=load_beside)
+    assert refusals
+
+
+def test_a_load_fails_if_its_prefix_is_removed_meanwhile(client, other, tmp_path):
+    client.put("job/a", b"x")
+    client.save("job/", tmp_path)
+    with pytest.raises(leasehold.Unavailable, match="removed during the load"):
+        other.load(tmp_path, progress=lambda *_: other.remove_prefix("job/"))
+
+
+def test_the_longest_prefix_loads_without_replace(client, other, tmp_path):
+    client.put("p" * 1024, b"x")
+    assert client.save("p" * 1024, tmp_path) == other.load(tmp_path)
+
+
+def test_a_rollback_waits_for_a_reader_before_it_removes(client, tmp_path):
+    values = {f"job/{n}": os.urandom(MiB) for n in range(40)}
+    client.put_many(values, keep=True)
+    client.save("job/", tmp_path)
+    leases = client.lease_many([*values])
+    with ThreadPoolExecutor() as pool:
+        load = pool.submit(client.load, tmp_path, replace=True)
+        with pytest.raises(futures.TimeoutError):
+            load.result(1)
+        assert all(client.contains_many([*values]))
+        client.release_many(leases)
+    assert load.result()["objects"] == 40
+    assert client.get_many([*values]) == [*values.values()]
+
+
+def test_evictable_keys_that_fit_only_with_fewer_copies_all_come_back(client, tmp_path):
+    values = {f"job/{n}": os.urandom(16_000) for n in range(700)}
+    client.put_many(values)
+    client.save("job/", tmp_path)
+    with local.cluster(2, "64MiB") as cluster, leasehold.Client(cluster.addresses) as c:
+        c.create_job("job/", limit=16 * MiB)
+        for replace in False, True:
+            c.load(tmp_path, replace=replace)
+            assert all(c.contains_many([*values]))
+        assert c.save("job/", tmp_path)["objects"] == len(values)
+        assert c.get_many([*values]) == [*values.values()]
 
 
 def test_bad_arguments_are_refused(client, tmp_path):

@@ -6,6 +6,7 @@
 #include "cluster/job_limits.h"
 #include "cluster/mirrors.h"
 #include "cluster/phase_times.h"
+#include "cluster/prefix_locks.h"
 #include "cluster/queries.h"
 #include "cluster/queue_service.h"
 #include "cluster/reads.h"
@@ -65,6 +66,7 @@ class Engine final : public control::DataPlane {
   JobLimits job_limits{replica, rooms};
   Mirrors mirrors{replica, rooms};
   Feeders feeders;
+  PrefixLocks prefix_locks;
   QueueService* queues = nullptr;  // Set before any thread uses the engine.
   const uint64_t piece_size;
   alignas(64) ReleaseTimes release_times;

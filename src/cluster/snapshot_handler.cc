@@ -1,5 +1,8 @@
 #include "cluster/snapshot_handler.h"
 
+#include "base/prefixed.h"
+#include "cluster/prefix_room.h"
+
 namespace leasehold::cluster {
 namespace {
 
@@ -57,19 +60,24 @@ bool had_ended(const store::Past& past, Time then) {
          (past.object.counted() && past.reads_left == 0);
 }
 
-void describe_room(Engine& engine, std::string_view prefix, wire::Cut& cut) {
-  store::Store& store = engine.replica.store();
-  const store::Usage usage = store.usage();
-  cut.bytes = static_cast<int64_t>(usage.free + usage.evictable);
+bool is_being_replaced(Engine& engine, std::string_view prefix, Time now) {
   const std::shared_ptr<const JobTable> jobs = engine.jobs.current();
-  for (const JobRecord& job : jobs->records) {
-    if (prefix.starts_with(job.prefix) || job.prefix.starts_with(prefix))
-      cut.jobs.push_back({job.prefix, static_cast<int64_t>(jobs->account_of(job).open())});
+  const JobRecord* job = job_of(jobs->records, prefix);
+  return (job != nullptr && job->state == JobState::kClosing) ||
+         engine.prefix_locks.is_changing(prefix, now);
+}
+
+std::string load_mark_over(Engine& engine, Context& context, std::string_view prefix) {
+  for (; !prefix.empty(); prefix.remove_suffix(1)) {
+    std::string text = std::string(prefix).append(wire::kLoadMark);
+    const Key key(text);
+    const Locked at = engine.replica.lock(context, key);
+    const store::Object mark = at.find(key);
+    if (at.role().is_head() && at.shard.readable(mark) && mark.has(store::kKeep) &&
+        mark.size() == 0)
+      return text;
   }
-  const segment::Geometry geometry = store::Guard(store).lock(0).table().geometry();
-  cut.memory = geometry.memory;
-  cut.slots = geometry.slots;
-  cut.heap_bytes = geometry.heap_bytes;
+  return {};
 }
 
 }  // namespace
@@ -81,7 +89,8 @@ bool SnapshotHandler::serve(Context& context, const wire::Frame& frame) {
     on(context, frame.header.id, request);
     return true;
   };
-  return handle(wire::Snapshot{}) || handle(wire::ReadSnapshot{});
+  return handle(wire::Snapshot{}) || handle(wire::ReadSnapshot{}) || handle(wire::LockPrefix{}) ||
+         handle(wire::MeasurePrefix{}) || handle(wire::EvictCopies{});
 }
 
 Status SnapshotHandler::take_step(Context& context, uint32_t shard, const wire::Snapshot& request,
@@ -114,8 +123,6 @@ Status SnapshotHandler::take_step(Context& context, uint32_t shard, const wire::
     cut.headed.push_back(id);
     if (occupied[id / store::kShards] || snapshot->has_noted(id)) cut.occupied.push_back(id);
   }
-  const auto [slots, record_bytes] = locked.room_in_table();
-  cut.shards.push_back({slots, record_bytes});
   return worst;
 }
 
@@ -123,13 +130,17 @@ void SnapshotHandler::on(Context& context, uint32_t id, const wire::Snapshot& re
   if (request.step > SnapshotStep::kEnd || request.prefix.size() > kMaxKeySize)
     return replies_.send(id, Status::kInvalid, 0, "a field of the snapshot is out of range");
   wire::Cut cut{.now = engine_.replica.clock().now()};
+  context.guard.unlock();
+  if (request.step <= SnapshotStep::kCut && is_being_replaced(engine_, request.prefix, cut.now))
+    return replies_.send(id, Status::kBusy, 0, "the prefix is being loaded or removed");
   Status worst = Status::kOk;
   for (uint32_t shard = 0; shard < store::kShards; ++shard)
     worst = std::max(worst, take_step(context, shard, request, cut));
   context.guard.unlock();
   if (worst != Status::kOk) return replies_.send(id, worst, 0, why_no_snapshot(worst));
   if (request.step != SnapshotStep::kCut) return replies_.send(id, Status::kOk);
-  describe_room(engine_, request.prefix, cut);
+  cut.load_mark = load_mark_over(engine_, context, request.prefix);
+  context.guard.unlock();
   replies_.send(id, Status::kOk, 0, wire::encode(cut));
 }
 
@@ -155,6 +166,28 @@ void SnapshotHandler::on(Context& context, uint32_t id, const wire::ReadSnapshot
   }
   context.guard.unlock();
   replies_.send(id, Status::kOk, 0, wire::encode(page));
+}
+
+void SnapshotHandler::on(Context& /*context*/, uint32_t id, const wire::LockPrefix& request) {
+  if (request.use > wire::LockPrefix::Use::kEnded || request.prefix.size() > kMaxKeySize)
+    return replies_.send(id, Status::kInvalid, 0, "a field of the lock is out of range");
+  const auto [status, rival_lasts] =
+      engine_.prefix_locks.apply(request, engine_.replica.clock().now());
+  if (status != Status::kOk)
+    return replies_.send(id, status, 0, "the prefix's lock has ended, or the node has too many");
+  replies_.send(id, Status::kOk, 0, wire::encode(rival_lasts));
+}
+
+void SnapshotHandler::on(Context& context, uint32_t id, const wire::MeasurePrefix& request) {
+  const std::optional<wire::Footprint> page = measure_prefix(engine_, context, request);
+  if (!page)
+    return replies_.send(id, Status::kBusy, 0, "the node cannot yet tell what room it has");
+  replies_.send(id, Status::kOk, 0, wire::encode(*page));
+}
+
+void SnapshotHandler::on(Context& context, uint32_t id, const wire::EvictCopies& request) {
+  evict_copies(engine_, context, request);
+  replies_.send(id, Status::kOk);
 }
 
 }  // namespace leasehold::cluster

@@ -1,4 +1,4 @@
-// A head's side of a snapshot. All of its state is in the shards.
+// Serves the requests of saves and loads. All of a snapshot's state is in the shards.
 //
 // Invariant: a partition is cut only while it is held, with none of the prefix's writes in flight.
 // So if a client has every partition held before it has any cut, it sees them as at one instant.
@@ -15,13 +15,18 @@ class SnapshotHandler {
   SnapshotHandler(Engine& engine, Replies& replies) : engine_(engine), replies_(replies) {}
 
   static bool serves(wire::Type type) {
-    return type == wire::Snapshot::kType || type == wire::ReadSnapshot::kType;
+    return type == wire::Snapshot::kType || type == wire::ReadSnapshot::kType ||
+           type == wire::LockPrefix::kType || type == wire::MeasurePrefix::kType ||
+           type == wire::EvictCopies::kType;
   }
   bool serve(Context& context, const wire::Frame& frame);  // False if it is malformed.
 
  private:
   void on(Context& context, uint32_t id, const wire::Snapshot& request);
   void on(Context& context, uint32_t id, const wire::ReadSnapshot& request);
+  void on(Context& context, uint32_t id, const wire::LockPrefix& request);
+  void on(Context& context, uint32_t id, const wire::MeasurePrefix& request);
+  void on(Context& context, uint32_t id, const wire::EvictCopies& request);
   Status take_step(Context& context, uint32_t shard, const wire::Snapshot& request, wire::Cut& cut);
 
   Engine& engine_;

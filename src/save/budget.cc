@@ -18,80 +18,161 @@ uint64_t record_size_of(const Entry& entry) {
   return store::record_size(description, entry.size, 1);
 }
 
-uint64_t cost_to_job(const Entry& entry, const wire::Cut& node) {
-  const store::Prices prices({node.memory, node.slots, node.heap_bytes});
+uint64_t cost_to_job(const Entry& entry, const NodeRoom& node) {
+  const store::Prices prices(node.geometry);
   return prices.cost(entry.size, prices.slots(entry.key, entry.retention.reads));
+}
+
+bool is_evictable(const Entry& entry) {
+  return !entry.retention.keep && entry.retention.reads == 0;
 }
 
 bool is_overfull(const wire::TableRoom& shard) { return shard.slots < 0 || shard.record_bytes < 0; }
 
 }  // namespace
 
-void Budget::add(const Entry& entry, PartitionId partition, int64_t times) {
-  for (const Copy& copy : routes_->partition(partition).chain) {
-    wire::Cut& room = rooms_[copy.member];
+// A node that is to have an evictable key would evict that before another job's.
+void Budget::reset(const Entries& entries) {
+  std::vector<bool> gets_evictable(census_.rooms.size());
+  for (const Entry& entry : entries) {
+    if (!is_evictable(entry)) continue;
+    for (const Copy& copy : chain_of(partition_of(entry))) gets_evictable[copy.member] = true;
+  }
+  rooms_.clear();
+  for (const NodeRoom& node : census_.rooms) {
+    wire::Space room = node.*room_;
+    if (gets_evictable[rooms_.size()]) room.merge(node.sheltered, std::minus());
+    // What is overdrawn already matters only if the load needs some of it.
+    room.merge(room, [](int64_t own, int64_t /*same*/) { return std::max<int64_t>(own, 0); });
+    rooms_.push_back(std::move(room));
+  }
+}
+
+PartitionId Budget::partition_of(const Entry& entry) const {
+  return census_.routes->map.partition_of(hash_key(entry.key));
+}
+
+bool Budget::add(const Entry& entry, PartitionId partition, Chain copies, int64_t times) {
+  bool fits = true;
+  const auto change = [&](int64_t& room, uint64_t by) {
+    room += times * static_cast<int64_t>(by);
+    fits = fits && room >= 0;
+  };
+  for (const Copy& copy : copies) {
+    wire::Space& room = rooms_[copy.member];
     if (room.shards.empty()) continue;  // It is down.
     wire::TableRoom& shard = room.shards[partition % room.shards.size()];
-    room.bytes += times * static_cast<int64_t>(store::footprint(entry.size));
-    shard.slots += times;
-    shard.record_bytes += times * static_cast<int64_t>(record_size_of(entry));
-    if (const wire::JobRoom* job = job_of(room.jobs, entry.key))
-      room.jobs[job - room.jobs.data()].bytes +=
-          times * static_cast<int64_t>(cost_to_job(entry, room));
+    change(room.bytes, store::footprint(entry.size));
+    change(shard.slots, 1);
+    change(shard.record_bytes, record_size_of(entry));
+    if (const wire::JobRoom* job = job_of(room.jobs, entry.key)) {
+      change(room.jobs[job - room.jobs.data()].bytes,
+             cost_to_job(entry, census_.rooms[copy.member]));
+    }
   }
+  return fits;
 }
 
-void Budget::credit(const Entry& entry) {
-  if (entry.retention.keep || entry.retention.reads > 0)
-    add(entry, routes_->map.partition_of(hash_key(entry.key)), 1);
+bool Budget::add(const Entry& entry, int64_t times) {
+  const PartitionId partition = partition_of(entry);
+  return add(entry, partition, chain_of(partition), times);
 }
 
-bool Budget::is_overdrawn(const Entry& item, PartitionId partition) const {
-  return std::ranges::any_of(routes_->partition(partition).chain, [&](const Copy& copy) {
-    const wire::Cut& room = rooms_[copy.member];
-    if (const wire::JobRoom* job = job_of(room.jobs, item.key); job != nullptr && job->bytes < 0)
-      return true;
-    return !room.shards.empty() &&
-           (room.bytes < 0 || is_overfull(room.shards[partition % room.shards.size()]));
-  });
+bool Budget::take_if_free(const Entry& entry, PartitionId partition, Chain copies) {
+  if (add(entry, partition, copies, -1)) return true;
+  add(entry, partition, copies, 1);
+  return false;
 }
 
-// If no partition has room, it overdraws one.
-PartitionId Budget::take_room_anywhere(const Entry& item) {
-  for (uint32_t tried = 1;; ++tried) {
-    const PartitionId partition = turn_++ % kPartitions;
-    add(item, partition, -1);
-    if (tried == kPartitions || !is_overdrawn(item, partition)) return partition;
-    add(item, partition, 1);
-  }
-}
-
-Result<> Budget::place(Entries& entries, absl::FunctionRef<uint64_t()> new_id) {
-  const PartitionMap& map = routes_->map;
+// Takes room for every copy that cannot be evicted, and for the head's of each that can.
+Result<> Budget::place(Entries& entries, const Entries& last,
+                       absl::FunctionRef<uint64_t()> new_id) {
+  for (const Entry& entry : last) add(entry, -1);
+  const Hashing hashing = census_.routes->map.hashing;
   for (const Entry& entry : entries) {
-    if (map.hashing != Hashing::kByGroup && wire::PartKey::parse(entry.key)) {
+    if (hashing != Hashing::kByGroup && wire::PartKey::parse(entry.key)) {
       return Error{Errc::kInvalidArgument,
                    "items of parts need a cluster that has groups of keys turned on"};
     }
-    if (!whole_item(entry)) add(entry, map.partition_of(hash_key(entry.key)), -1);
+    if (whole_item(entry)) continue;
+    const PartitionId partition = partition_of(entry);
+    const Chain chain = chain_of(partition);
+    add(entry, partition, is_evictable(entry) ? chain.first(1) : chain, -1);
   }
   LH_TRY(verdict());
   bool fits = true;
+  PartitionId partition = kPartitions - 1;
   for (Entry& entry : entries) {
     std::optional<wire::ItemKey> item = whole_item(entry);
     if (!item) continue;
-    const PartitionId partition = fits ? take_room_anywhere(entry) : turn_++ % kPartitions;
-    if (!fits) add(entry, partition, -1);
-    fits = fits && !is_overdrawn(entry, partition);
+    uint32_t tries = fits ? kPartitions : 0;
+    do {
+      partition = (partition + 1) % kPartitions;
+      fits = tries > 0 && take_if_free(entry, partition, chain_of(partition));
+    } while (!fits && tries-- > 0);
+    if (!fits) add(entry, partition, chain_of(partition), -1);
     item->id = new_id();  // Under its old one, the cluster may have a receipt.
-    entry.key = item->in(partition, map.hashing);
+    entry.key = item->in(partition, hashing);
   }
   return verdict();
 }
 
+Budget::Surplus Budget::place_other_copies(const Entries& entries) {
+  Surplus surplus;
+  for (const Entry& entry : entries) {
+    if (!is_evictable(entry)) continue;
+    const PartitionId partition = partition_of(entry);
+    for (const Copy& copy : chain_of(partition).subspan(1)) {
+      if (!take_if_free(entry, partition, {&copy, 1})) surplus[entry.key].push_back(copy.member);
+    }
+  }
+  return surplus;
+}
+
+// If the entry does not fit yet, it begins a stage.
+Result<> Budget::take_in_turn(const Entry& entry, const std::optional<Entry>& mark,
+                              std::vector<Stage>& stages) {
+  if (add(entry, -1)) return {};
+  for (const auto& [stored, copy] : std::exchange(to_evict_, {})) {
+    add(*stored, partition_of(*stored), {&copy, 1}, 1);
+    stages.back().surplus[census_.routes->endpoints[copy.member]].emplace_back(stored->key);
+  }
+  if (mark && !add(entry, 0) && std::exchange(has_mark_, false)) {
+    add(*mark, 1);
+    stages.back().removes_mark = true;
+  }
+  stages.push_back({stages.back().end});
+  return verdict();
+}
+
+Result<std::vector<Stage>> Budget::plan(Entries& entries, const Entries& last,
+                                        const std::optional<Entry>& mark,
+                                        absl::FunctionRef<uint64_t()> new_id) {
+  reset(entries);
+  LH_TRY(place(entries, last, new_id));
+  if (mark) add(*mark, -1);  // It comes before any copy that the load can do without.
+  const Surplus surplus = place_other_copies(entries);
+  std::ranges::stable_partition(entries,
+                                [&](const Entry& each) { return surplus.contains(each.key); });
+
+  reset(entries);
+  has_mark_ = mark && add(*mark, -1);
+  LH_TRY(verdict());
+  std::vector<Stage> stages(1);
+  for (const Entry& entry : entries) {
+    LH_TRY(take_in_turn(entry, mark, stages));
+    ++stages.back().end;
+    const auto members = surplus.find(entry.key);
+    if (members == surplus.end()) continue;
+    for (const uint16_t member : members->second) to_evict_.emplace_back(&entry, Copy{member});
+  }
+  for (const Entry& entry : last) LH_TRY(take_in_turn(entry, mark, stages));
+  return stages;
+}
+
 Result<> Budget::verdict() const {
   for (size_t member = 0; member < rooms_.size(); ++member) {
-    const std::string& node = routes_->endpoints[member]->address();
+    const std::string& node = census_.routes->endpoints[member]->address();
     if (rooms_[member].bytes < 0) {
       return fail(Errc::kFull, "the save does not fit: {} would need {} more", node,
                   format_size(-rooms_[member].bytes));

@@ -1,31 +1,57 @@
-// The room that each node has for a load, in its memory, its table and its jobs' shares. No I/O.
+// Fits a save into the room that each node has, in its memory, its table and its jobs' shares. No
+// I/O.
+//
+// Invariant: a load that follows the stages overdraws no node at any point.
 #pragma once
 
-#include "client/core/router.h"
+#include <map>
+
+#include "save/census.h"
 #include "save/file.h"
-#include "wire/snapshot_messages.h"
 
 namespace leasehold::save {
 
+// A load stores the entries before `end`, and then makes room for those that follow.
+struct Stage {
+  size_t end = 0;
+  // Copies evict apart, so a save may have more evictable keys than fit with all their copies.
+  // These are the ones that each member must evict again. Their heads keep them.
+  std::map<client::Endpoint*, std::vector<std::string_view>> surplus;
+  bool removes_mark = false;  // What is left fits only in the room of the load's own key.
+};
+
 class Budget {
  public:
-  Budget(std::shared_ptr<const client::Routes> routes, std::span<const wire::Cut> cuts)
-      : routes_(std::move(routes)), rooms_(cuts.begin(), cuts.end()) {}
+  Budget(const Census& census, wire::Space NodeRoom::*room) : census_(census), room_(room) {}
 
-  // For what the load will remove.
-  void credit(const Entry& entry);
-  // Takes room for them all, or gives kFull. Each whole item gets a new key where there is some.
-  Result<> place(Entries& entries, absl::FunctionRef<uint64_t()> new_id);
+  // Gives kFull unless `entries` fit, and `last` after them. It gives each whole item a new key
+  // where there is room, and moves the keys that have surplus copies to the front.
+  Result<std::vector<Stage>> plan(Entries& entries, const Entries& last,
+                                  const std::optional<Entry>& mark,
+                                  absl::FunctionRef<uint64_t()> new_id);
 
  private:
-  void add(const Entry& entry, PartitionId partition, int64_t times);
-  bool is_overdrawn(const Entry& item, PartitionId partition) const;
-  PartitionId take_room_anywhere(const Entry& item);
+  using Chain = std::span<const Copy>;
+  using Surplus = std::map<std::string, std::vector<uint16_t>>;  // Members, by key.
+
+  void reset(const Entries& entries);
+  PartitionId partition_of(const Entry& entry) const;
+  Chain chain_of(PartitionId partition) const { return census_.routes->partition(partition).chain; }
+  // These say whether the room that the entry bears on is still enough.
+  bool add(const Entry& entry, PartitionId partition, Chain copies, int64_t times);
+  bool add(const Entry& entry, int64_t times);
+  bool take_if_free(const Entry& entry, PartitionId partition, Chain copies);
+  Result<> place(Entries& entries, const Entries& last, absl::FunctionRef<uint64_t()> new_id);
+  Surplus place_other_copies(const Entries& entries);
+  Result<> take_in_turn(const Entry& entry, const std::optional<Entry>& mark,
+                        std::vector<Stage>& stages);
   Result<> verdict() const;
 
-  std::shared_ptr<const client::Routes> routes_;
-  std::vector<wire::Cut> rooms_;  // By member.
-  uint64_t turn_ = 0;
+  const Census& census_;
+  wire::Space NodeRoom::*room_;
+  std::vector<wire::Space> rooms_;                       // By member.
+  std::vector<std::pair<const Entry*, Copy>> to_evict_;  // They still take room.
+  bool has_mark_ = false;
 };
 
 }  // namespace leasehold::save

@@ -1,7 +1,6 @@
 #include "save/file.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 
 #include "base/checksum.h"
@@ -12,8 +11,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kFileName = "leasehold.save";
-constexpr const char* kPartialName = "leasehold.save.partial";
 constexpr std::array<char, 16> kMagic{"leasehold save\n"};
 constexpr uint32_t kFormat = 1;
 constexpr uint64_t kHeaderSize = 44;
@@ -30,34 +27,6 @@ struct Header {
   uint32_t crc() const { return crc32c(as_bytes(wire::encode(*this))); }
 };
 
-Error cannot(std::string_view verb, const fs::path& path, int cause = errno) {
-  const Errc code = cause == ENOSPC || cause == EDQUOT || cause == EFBIG ? Errc::kFull
-                    : cause == EIO || cause == ESTALE || cause == EMFILE ? Errc::kUnavailable
-                                                                         : Errc::kInvalidArgument;
-  return fail(code, "cannot {} '{}': {}", verb, printable(path.native()), errno_text(cause));
-}
-
-Result<> sync_folder(const fs::path& path) {
-  const Fd folder(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!folder || fsync(folder.get()) != 0) return cannot("sync", path);
-  return {};
-}
-
-Result<> make_folders(const fs::path& path) {
-  if (access(path.c_str(), F_OK) == 0) return {};
-  if (errno != ENOENT) return cannot("make", path);
-  LH_TRY(make_folders(path.parent_path()));
-  if (mkdir(path.c_str(), 0777) != 0 && errno != EEXIST) return cannot("make", path);
-  return sync_folder(path.parent_path());
-}
-
-bool is_named(const Fd& file, const fs::path& path) {
-  struct stat opened {};
-  struct stat named {};
-  return fstat(file.get(), &opened) == 0 && stat(path.c_str(), &named) == 0 &&
-         opened.st_ino == named.st_ino;
-}
-
 bool makes_sense(const Entry& entry, std::string_view prefix, uint64_t end) {
   return check_key(entry.key).ok() && entry.key.starts_with(prefix) && entry.offset <= end &&
          entry.size <= end - entry.offset && entry.retention.reads <= wire::kMaxReads &&
@@ -66,37 +35,35 @@ bool makes_sense(const Entry& entry, std::string_view prefix, uint64_t end) {
 
 }  // namespace
 
+bool is_load_mark(const Entry& entry) {
+  return entry.retention.keep && entry.size == 0 && entry.key.ends_with(wire::kLoadMark);
+}
+
 SaveSummary Index::summary() const {
   uint64_t bytes = 0;
   for (const Entry& entry : entries) bytes += entry.size;
   return {prefix, entries.size(), bytes};
 }
 
-FileWriter::~FileWriter() {
-  if (file_) unlink((folder_ / kPartialName).c_str());
+Result<> FileWriter::open() {
+  Result<Fd> draft = folder_.create_draft();
+  LH_TRY(draft);
+  file_ = std::move(*draft);
+  return {};
 }
 
-Result<> FileWriter::open() {
-  std::error_code error;
-  const fs::path given = std::exchange(folder_, fs::absolute(folder_, error));
-  if (error) return cannot("make", given, error.value());
-  LH_TRY(make_folders(folder_));
-  const fs::path path = folder_ / kPartialName;
-  Fd file(::open(path.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0666));
-  if (!file) return cannot("create", path);
-  const bool locked = flock(file.get(), LOCK_EX | LOCK_NB) == 0;
-  if (!locked && errno != EWOULDBLOCK) return cannot("lock", path);
-  if (!locked || !is_named(file, path)) {
-    return fail(Errc::kInvalidArgument, "another save is writing to '{}'",
-                printable(folder_.native()));
-  }
-  file_ = std::move(file);
-  return {};
+Maybe<Index> FileWriter::last_save() const {
+  Result<Fd> file = folder_.open_last_save();
+  LH_TRY(file);
+  if (!*file) return std::optional<Index>();
+  Result<Index> index = FileReader().open(std::move(*file), folder_.path() / kFileName);
+  LH_TRY(index);
+  return std::optional(std::move(*index));
 }
 
 Result<> FileWriter::clear() {
   end_ = kHeaderSize;
-  if (ftruncate(file_.get(), 0) != 0) return cannot("write to", folder_);
+  if (ftruncate(file_.get(), 0) != 0) return cannot("write to", folder_.path());
   return {};
 }
 
@@ -107,30 +74,26 @@ Result<> FileWriter::write(uint64_t offset, Bytes bytes) const {
   const auto size = static_cast<off_t>(bytes.size());
   for (off_t done = 0; done < size;) {
     const ssize_t some = pwrite(file_.get(), bytes.data() + done, size - done, start + done);
-    if (some < 0 && errno != EINTR) return cannot("write to", folder_);
+    if (some < 0 && errno != EINTR) return cannot("write to", folder_.path());
     done += std::max<ssize_t>(some, 0);
   }
   if (bytes.size() < kWorthFlushing) return {};
   if (sync_file_range(file_.get(), start, size,
                       SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER) != 0)
-    return cannot("write to", folder_);
+    return cannot("write to", folder_.path());
   posix_fadvise(file_.get(), start, size, POSIX_FADV_DONTNEED);
   return {};
 }
 
-Result<> FileWriter::commit(const Index& index) {
+Result<> FileWriter::finish(const Index& index) {
   const std::string listed = wire::encode(index);
   const Header header{.index_offset = reserve(listed.size()),
                       .index_size = listed.size(),
                       .index_crc = crc32c(as_bytes(listed))};
   LH_TRY(write(header.index_offset, as_bytes(listed)));
   LH_TRY(write(0, as_bytes(wire::encode(header) + wire::encode(header.crc()))));
-  const fs::path partial = folder_ / kPartialName;
-  const fs::path whole = folder_ / kFileName;
-  if (fsync(file_.get()) != 0) return cannot("sync", partial);
-  if (::rename(partial.c_str(), whole.c_str()) != 0) return cannot("replace", whole);
-  file_ = {};
-  return sync_folder(folder_);
+  if (fsync(file_.get()) != 0) return cannot("write to", folder_.path());
+  return {};
 }
 
 Error FileReader::damaged(std::string_view what) const {
@@ -151,10 +114,18 @@ Result<> FileReader::read_at(uint64_t offset, std::span<char> into) const {
 
 Result<Index> FileReader::open(const fs::path& folder) {
   if (folder.empty()) return Error{Errc::kInvalidArgument, "the folder's name is empty"};
-  path_ = folder / kFileName;
-  file_ = Fd(::open(path_.c_str(), O_RDONLY | O_CLOEXEC));
+  const fs::path path = folder / kFileName;
+  Fd file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (!file) return cannot("open the save", path);
+  lock_for_reading(file);
+  return open(std::move(file), path);
+}
+
+Result<Index> FileReader::open(Fd file, const fs::path& path) {
+  path_ = path;
+  file_ = std::move(file);
   struct stat status {};
-  if (!file_ || fstat(file_.get(), &status) != 0) return cannot("open the save", path_);
+  if (fstat(file_.get(), &status) != 0) return cannot("open the save", path_);
   const auto size = static_cast<uint64_t>(status.st_size);
 
   std::string text(kHeaderSize, '\0');

@@ -7,9 +7,9 @@
 #include <atomic>
 #include <filesystem>
 
-#include "base/fd.h"
 #include "leasehold/client.h"
-#include "wire/peer_messages.h"
+#include "save/folder.h"
+#include "wire/load_messages.h"
 
 namespace leasehold::save {
 
@@ -28,6 +28,8 @@ struct Entry {
 };
 using Entries = std::vector<Entry>;
 
+bool is_load_mark(const Entry& entry);
+
 struct Index {
   std::string prefix;
   Entries entries;
@@ -40,26 +42,26 @@ struct Index {
 class FileWriter {
  public:
   explicit FileWriter(std::filesystem::path folder) : folder_(std::move(folder)) {}
-  FileWriter(const FileWriter&) = delete;
-  FileWriter& operator=(const FileWriter&) = delete;
-  ~FileWriter();
 
   Result<> open();
+  Maybe<Index> last_save() const;  // Of the folder.
   Result<> clear();
   // Any thread may call these two.
   uint64_t reserve(uint64_t size) { return end_.fetch_add(size); }
   Result<> write(uint64_t offset, Bytes bytes) const;
-  Result<> commit(const Index& index);
+  Result<> finish(const Index& index);
+  Result<> commit() { return folder_.publish_draft(); }
 
  private:
-  std::filesystem::path folder_;
-  Fd file_;  // Set while this has the lock.
+  Folder folder_;
+  Fd file_;
   std::atomic<uint64_t> end_{0};
 };
 
 class FileReader {
  public:
   Result<Index> open(const std::filesystem::path& folder);
+  Result<Index> open(Fd file, const std::filesystem::path& path);
   // Gives their values, end to end, in `buffer`. Any thread may call it.
   Result<> read(std::span<const Entry* const> entries, std::string& buffer) const;
 

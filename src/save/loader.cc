@@ -10,7 +10,7 @@ namespace leasehold::save {
 namespace {
 
 // Larger values are in memory one at a time.
-constexpr uint64_t kLargestAtOnce = 4 * kBufferSize;
+constexpr uint64_t kLargestAtOnce = kBufferSize;
 
 struct Batch {
   std::span<const Entry* const> entries;
@@ -29,7 +29,7 @@ std::vector<Batch> batches_of(std::span<const Entry* const> entries) {
   return batches;
 }
 
-std::vector<const Entry*> pointers_to(const Entries& entries) {
+std::vector<const Entry*> pointers_to(std::span<const Entry> entries) {
   std::vector<const Entry*> pointers(entries.size());
   std::iota(pointers.begin(), pointers.end(), entries.data());
   return pointers;
@@ -94,10 +94,12 @@ Result<> Loader::check(const Entries& entries) {
   return for_each_batch(in_order, false, [](Run, Bytes) { return Result<>(); });
 }
 
-Result<> Loader::store(const Entries& entries) {
-  began_ = boot_time();
-  return for_each_batch(pointers_to(entries), true,
-                        [&](Run batch, Bytes values) { return store_batch(batch, values); });
+Result<> Loader::store(std::span<const Entry> entries, absl::FunctionRef<Result<>()> may_go_on) {
+  if (began_ == Time(0)) began_ = boot_time();
+  return for_each_batch(pointers_to(entries), true, [&](Run batch, Bytes values) -> Result<> {
+    LH_TRY(may_go_on());
+    return store_batch(batch, values);
+  });
 }
 
 // Readers may still hold the room of what the load has removed.

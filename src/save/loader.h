@@ -14,8 +14,8 @@ class Loader {
       : core_(core), file_(file), overwrites_(overwrites), report_(std::move(report)) {}
 
   Result<> check(const Entries& entries);
-  // Queues' items arrive in their order. Every ttl counts from this call.
-  Result<> store(const Entries& entries);
+  // Queues' items arrive in their order. Every ttl counts from the first call.
+  Result<> store(std::span<const Entry> entries, absl::FunctionRef<Result<>()> may_go_on);
   Result<Version> store(const Entry& entry, std::string_view value) const;
 
  private:

@@ -26,7 +26,7 @@ std::optional<wire::ItemKey> receipt_of(const Entry& entry) {
 std::string decider_of(const Entry& entry) {
   if (const auto item = item_of(entry)) return item->standby ? wire::item_key_of(entry.key) : "";
   const std::optional<wire::PartKey> part = wire::PartKey::parse(entry.key);
-  return part ? wire::seal_key(part->queue, wire::AssemblyId::of(part->queue, part->item)) : "";
+  return part ? wire::seal_key(part->queue, part->assembly()) : "";
 }
 
 // Requests by head and queue.

@@ -1,17 +1,30 @@
 // Client::save.
 #include "base/error.h"
 #include "save/copier.h"
+#include "save/losses.h"
 #include "save/queues.h"
+#include "save/weights.h"
 
 namespace leasehold {
 namespace {
 
-Result<> copy_snapshot(client::Core& core, save::FileWriter& file, save::Index& index,
-                       const ProgressReport& progress) {
+Error partly_loaded(std::string_view mark) {
+  return fail(Errc::kInvalidArgument,
+              "'{}' is only partly loaded, so nothing was saved. Load it again, with 'replace', or "
+              "remove the key '{}' to accept it as it is",
+              printable(mark.substr(0, mark.size() - wire::kLoadMark.size())), printable(mark));
+}
+
+Result<> copy_snapshot(client::Core& core, const save::Losses& losses, save::FileWriter& file,
+                       save::Index& index, const ProgressReport& progress) {
   index.entries.clear();
   LH_TRY(file.clear());
   save::Snapshot snapshot(core, index.prefix);
   LH_TRY(snapshot.take());
+  LH_TRY(losses.check_none_since(core));
+  for (const wire::Cut& cut : snapshot.cuts()) {
+    if (!cut.load_mark.empty()) return partly_loaded(cut.load_mark);
+  }
   std::atomic<uint64_t> copied{0};
   save::Workers workers(core, [&] {
     if (progress) progress(snapshot.fraction_walked(), copied);
@@ -27,11 +40,31 @@ Result<> copy_snapshot(client::Core& core, save::FileWriter& file, save::Index& 
   });
 }
 
-Result<> check_replaceable(const std::string& folder, std::string_view prefix) {
-  const Result<save::Index> last = save::FileReader().open(folder);
-  if (!last.ok() || last->prefix == prefix) return {};
-  return fail(Errc::kInvalidArgument, "'{}' holds a save of '{}', so '{}' needs another folder",
-              printable(folder), printable(last->prefix), printable(prefix));
+Result<> check_whole(const save::Index& index) {
+  const auto mark = std::ranges::find_if(index.entries, save::is_load_mark);
+  if (mark != index.entries.end()) return partly_loaded(mark->key);
+  return save::check_weights_whole(index);
+}
+
+bool has_nothing(const save::Index& index) {
+  return std::ranges::all_of(index.entries, save::is_receipt);
+}
+
+Result<> check_replaceable(const save::FileWriter& file, const std::string& folder,
+                           std::string_view prefix, bool by_nothing) {
+  const Maybe<save::Index> found = file.last_save();
+  if (!found.ok())
+    return fail(found.error().code, "{}. It was not replaced", found.error().message);
+  const std::optional<save::Index>& last = *found;
+  if (last && last->prefix != prefix) {
+    return fail(Errc::kInvalidArgument, "'{}' holds a save of '{}', so '{}' needs another folder",
+                printable(folder), printable(last->prefix), printable(prefix));
+  }
+  if (last && by_nothing && !has_nothing(*last)) {
+    return fail(Errc::kInvalidArgument, "'{}' is empty, so its save in '{}' was not replaced",
+                printable(prefix), printable(folder));
+  }
+  return {};
 }
 
 }  // namespace
@@ -42,13 +75,21 @@ Result<SaveSummary> Client::save(std::string_view prefix, const std::string& fol
     return Error{Errc::kInvalidArgument, "a save's prefix has 1 to 1024 bytes"};
   save::FileWriter file(folder);
   LH_TRY(file.open());
-  LH_TRY(check_replaceable(folder, prefix));
+  LH_TRY(check_replaceable(file, folder, prefix, false));
+  client::Core& core = *cores_->core();
+  const Result<save::Losses> losses = save::Losses::so_far(core);
+  LH_TRY(losses);
   save::Index index{std::string(prefix)};
   LH_TRY(
-      save::restart_if_lost([&] { return copy_snapshot(*cores_->core(), file, index, progress); }));
+      save::restart_if_lost([&] { return copy_snapshot(core, *losses, file, index, progress); }));
   save::settle_queues(index.entries);
-  LH_TRY(file.commit(index));
+  std::erase_if(index.entries, save::is_of_a_live_publisher);
+  LH_TRY(check_whole(index));
+  LH_TRY(file.finish(index));
   SaveSummary summary = index.summary();
+  const bool is_empty = has_nothing(std::exchange(index, {}));
+  LH_TRY(check_replaceable(file, folder, prefix, is_empty));
+  LH_TRY(file.commit());
   if (progress) progress(1, summary.bytes);
   return summary;
 }

@@ -86,10 +86,7 @@ std::vector<Result<std::string>> Snapshot::tell(Call& call, Step step,
 
 // So that no write is held while a connection is made, or for a node that is down.
 Result<> Snapshot::ping(Call& call) const {
-  for (PartitionId id = 0; id < kPartitions; ++id) {
-    if (routes_->head_of(id) == nullptr || !routes_->partition(id).dormant.empty())
-      return Error{Errc::kUnavailable, "some keys have no complete copy up"};
-  }
+  LH_TRY(check_complete(*routes_));
   client::Questions pings(call);
   for (const uint16_t member : members_)
     pings.add(*routes_->endpoints[member], wire::Ping{}, members_.size() > 1 ? kSilence : kNever);
@@ -135,7 +132,7 @@ Result<> Snapshot::find_heads() {
 
 Result<> Snapshot::take() {
   for (Call call(core_);;) {
-    core_.router.refresh(call);  // No node checks the map, and a load plans its room by it.
+    core_.router.refresh(call);  // No node checks the map.
     const Result<std::shared_ptr<const client::Routes>> routes = core_.router.routes(call);
     LH_TRY(routes);
     routes_ = *routes;
@@ -171,8 +168,8 @@ void Snapshot::end() {
   id_ = 0;
 }
 
-bool Snapshot::is_gone(const client::Endpoint& node) const {
-  const std::shared_ptr<const client::Routes> now = core_.router.current();
+bool is_gone(client::Core& core, const client::Endpoint& node) {
+  const std::shared_ptr<const client::Routes> now = core.router.current();
   const size_t member = std::ranges::find(now->endpoints, &node) - now->endpoints.begin();
   return member == now->endpoints.size() || !now->map.members[member].up;
 }
@@ -188,7 +185,7 @@ Result<> Snapshot::fetch(std::span<Cursor> cursors) {
     if (!pages.failure) return {};
     if (pages.failure->code != Errc::kUnavailable) return *pages.failure;
     for (const Cursor& at : cursors) {
-      if (!at.next && is_gone(head_of(at.partition)))
+      if (!at.next && is_gone(core_, head_of(at.partition)))
         return Error{Errc::kLeaseInvalid, pages.failure->message};
     }
     call.note(*pages.failure);
@@ -230,6 +227,14 @@ Result<bool> Snapshot::was_evicted(const Sighting& sighting) {
 double Snapshot::fraction_walked() const {
   return static_cast<double>(positions_walked_) /
          static_cast<double>(std::max<size_t>(occupied_.size(), 1) * kEndPosition);
+}
+
+Result<> check_complete(const client::Routes& routes) {
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    if (routes.head_of(id) == nullptr || !routes.partition(id).dormant.empty())
+      return Error{Errc::kUnavailable, "some keys have no complete copy up"};
+  }
+  return {};
 }
 
 Result<> restart_if_lost(absl::FunctionRef<Result<>()> use_a_snapshot) {

@@ -25,7 +25,6 @@ class Snapshot {
   ~Snapshot() { end(); }
 
   Result<> take();
-  const std::shared_ptr<const client::Routes>& routes() const { return routes_; }
   std::span<const wire::Cut> cuts() const { return cuts_; }  // By member.
 
   // The rest fail with kLeaseInvalid if the snapshot is lost. Workers may call them at once.
@@ -46,7 +45,6 @@ class Snapshot {
   Result<> find_heads();
   client::Endpoint& head_of(PartitionId id) const { return *routes_->endpoints[heads_[id]]; }
   void end();
-  bool is_gone(const client::Endpoint& node) const;
   Result<> fetch(std::span<Cursor> cursors);
 
   client::Core& core_;
@@ -61,6 +59,11 @@ class Snapshot {
   std::atomic<uint64_t> positions_walked_{0};
   std::optional<client::Sideline> renewals_;
 };
+
+// Whether the latest map lacks the node, or has it down.
+bool is_gone(client::Core& core, const client::Endpoint& node);
+// Gives kUnavailable unless every partition has a complete copy up.
+Result<> check_complete(const client::Routes& routes);
 
 // Runs it again, a few times, while it gives kLeaseInvalid.
 Result<> restart_if_lost(absl::FunctionRef<Result<>()> use_a_snapshot);

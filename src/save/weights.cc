@@ -14,29 +14,69 @@ Result<std::string> value_of(const FileReader& file, const Entry& entry) {
   return value;
 }
 
+// Splits a kept key of the form NAME, `folder`, REST. The name is empty for any other.
+std::pair<std::string_view, std::string_view> split_at(std::string_view folder,
+                                                       const Entry& entry) {
+  const std::string_view key = entry.key;
+  const size_t at = key.rfind(folder);
+  if (at == std::string_view::npos || !entry.retention.keep || !queue_of(key).empty()) return {};
+  return {key.substr(0, at), key.substr(at + folder.size())};
+}
+
+bool is_random_id(std::string_view text) {
+  return text.size() >= 16 && text.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+}
+
+bool is_number(std::string_view text) {
+  return !text.empty() && text.find_first_not_of("0123456789") == std::string_view::npos;
+}
+
 }  // namespace
 
-std::map<std::string, WeightRecords, std::less<>> take_weight_records(Entries& entries) {
+// python/leasehold/_weight_ranks.py has the keys of a meeting.
+bool is_of_a_live_publisher(const Entry& entry) {
+  if (entry.retention.ttl == 0s) return false;
+  const auto after = [&](std::string_view folder) { return split_at(folder, entry).second; };
+  const std::string_view message = after("/.ranks/");
+  const std::string_view arrival = after("/.came/");
+  return is_random_id(after(weights::Set().claim())) || is_number(after("/.after/")) ||
+         is_random_id(message.substr(0, message.find('/'))) || !after("/.call/").empty() ||
+         is_number(arrival.substr(arrival.rfind('/') + 1));
+}
+
+Result<> check_weights_whole(const Index& index) {
+  for (const Entry& entry : index.entries) {
+    const auto [name, id] = split_at(weights::Set::slots_of(""), entry);
+    if (name.empty() || name.size() >= index.prefix.size() || !is_random_id(id)) continue;
+    return fail(
+        Errc::kInvalidArgument,
+        "'{0}' has only a part of the weights '{1}', so nothing was saved. The prefix '{1}' "
+        "has all of them",
+        printable(index.prefix), printable(name));
+  }
+  return {};
+}
+
+Result<Weights> take_weight_records(const FileReader& file, Entries& entries) {
   const weights::Set nameless;
-  const std::string slot = nameless.slot();
-  const std::string verdict = nameless.verdict();
-  const std::string claim = nameless.claim();
-  std::map<std::string, WeightRecords, std::less<>> names;
+  Weights names;
   for (const Entry& entry : entries) {
-    if (const size_t end = entry.key.rfind(slot); end != std::string::npos)
-      names[entry.key.substr(0, end)];
+    const std::string_view name = split_at(nameless.slot(), entry).first;
+    if (name.empty() || entry.size > kBufferSize) continue;
+    const Result<std::string> record = value_of(file, entry);
+    LH_TRY(record);
+    if (weights::Set::decode(name, *record)) names[std::string(name)];
   }
   std::erase_if(entries, [&](const Entry& entry) {
-    const std::string_view key = entry.key;
-    if (const auto named = names.find(key); named != names.end()) {
+    if (const auto named = names.find(entry.key); named != names.end()) {
       named->second.manifest = entry;
       return true;
     }
-    const auto owner = names.find(key.substr(0, key.rfind("/.")));
-    if (owner == names.end()) return false;
-    const std::string_view rest = key.substr(owner->first.size());
-    if (rest.starts_with(verdict)) owner->second.verdicts.push_back(entry);
-    return rest.starts_with(verdict) || rest.starts_with(claim) || rest.starts_with("/.after/");
+    const auto [name, id] = split_at(nameless.verdict(), entry);
+    const auto owner = names.find(name);
+    if (owner == names.end() || id.find('/') != std::string_view::npos) return false;
+    owner->second.verdicts.push_back(entry);
+    return true;
   });
   return names;
 }

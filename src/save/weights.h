@@ -17,8 +17,13 @@ struct WeightRecords {
   Entries verdicts;
 };
 
-// Takes them out, by name, and drops the keys that show a publisher to be alive.
-std::map<std::string, WeightRecords, std::less<>> take_weight_records(Entries& entries);
+using Weights = std::map<std::string, WeightRecords, std::less<>>;  // By name.
+
+// Whether the key shows a publisher to be alive, or is part of a meeting of its ranks.
+bool is_of_a_live_publisher(const Entry& entry);
+// Fails if the prefix has the sets of some weights, but not their manifest's key.
+Result<> check_weights_whole(const Index& index);
+Result<Weights> take_weight_records(const FileReader& file, Entries& entries);
 
 using PutRecord = absl::FunctionRef<Result<Version>(const Entry&, std::string_view value)>;
 Result<> restore_weights(const FileReader& file, const std::string& name,

@@ -21,4 +21,7 @@ class Workers {
   std::atomic<bool> failed_{false};
 };
 
+// Runs it again while it gives kUnavailable, for as long as a call may take.
+Result<> through_failovers(client::Core& core, absl::FunctionRef<Result<>(client::Call&)> step);
+
 }  // namespace leasehold::save

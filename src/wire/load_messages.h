@@ -66,10 +66,9 @@ struct Footprint {
   uint32_t partition = 0;  // These two begin the next page, unless the first is kPartitions.
   uint64_t from = 0;
   // Of this page.
-  std::string key;                      // Any one that has a value.
-  std::vector<std::string> done_names;  // The receipts of items of parts.
-  Space removable;                      // Only a removal would free it,
-  Space held;                           // and this not until readers and savers have let go.
+  std::string key;  // Any one that has a value.
+  Space removable;  // Only a removal would free it,
+  Space held;       // and this not until readers and savers have let go.
   // Of the node.
   Space open;           // It is free or evictable. A job that is over its share has less than 0.
   Space sheltered;      // So much of that is other jobs', and is evicted after the prefix's keys.
@@ -78,8 +77,8 @@ struct Footprint {
   uint64_t slots = 0;
   uint64_t heap_bytes = 0;
   Duration lease_span{0};  // The longest that a lease lasts unless it is renewed.
-  LH_FIELDS(m.partition, m.from, m.key, m.done_names, m.removable, m.held, m.open, m.sheltered,
-            m.leased, m.memory, m.slots, m.heap_bytes, m.lease_span)
+  LH_FIELDS(m.partition, m.from, m.key, m.removable, m.held, m.open, m.sheltered, m.leased,
+            m.memory, m.slots, m.heap_bytes, m.lease_span)
 };
 
 // Has a node evict those of the keys that are evictable, have the prefix, and have another head.

@@ -23,14 +23,8 @@ struct Cut {
   std::vector<PartitionId> headed;    // Since the hold. Only these are cut.
   std::vector<PartitionId> occupied;  // The others have no key with the prefix.
   Time now{0};
-  // The node's room for new keys, were all evicted that can be.
-  int64_t bytes = 0;
-  std::vector<TableRoom> shards;
-  std::vector<JobRoom> jobs;  // Those that overlap the prefix, in order.
-  uint64_t memory = 0;        // These three of its geometry set what an object costs a job.
-  uint64_t slots = 0;
-  uint64_t heap_bytes = 0;
-  LH_FIELDS(m.headed, m.occupied, m.now, m.bytes, m.shards, m.jobs, m.memory, m.slots, m.heap_bytes)
+  std::string load_mark;  // Of the prefix or a shorter one, if the node heads any.
+  LH_FIELDS(m.headed, m.occupied, m.now, m.load_mark)
 };
 
 // The reply is an Outcome, whose message is a SnapshotPage.

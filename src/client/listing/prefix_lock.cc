@@ -30,9 +30,10 @@ std::vector<Endpoint*> PrefixLock::nodes() const {
 }
 
 Result<Duration> PrefixLock::tell(Call& call, std::span<Endpoint* const> nodes, Use use) {
+  const wire::LockPrefix request{request_.prefix, request_.id, use};
   Questions questions(call);
   for (Endpoint* node : nodes) {
-    questions.add(*node, wire::LockPrefix{request_.prefix, request_.id, use}, 2 * kRenewEvery);
+    questions.add(*node, request, 2 * kRenewEvery);
     const Lock lock(mutex_);
     if (std::ranges::count(told_, node) == 0) told_.push_back(node);
   }

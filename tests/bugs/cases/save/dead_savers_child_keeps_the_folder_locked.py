@@ -3,8 +3,6 @@ on. Looks for later saves that are refused, though nothing is saving. --control 
 save.
 """
 
-# marks: open
-
 import subprocess
 
 import leasehold

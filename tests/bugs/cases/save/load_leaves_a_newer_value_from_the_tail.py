@@ -3,8 +3,6 @@ other, since the nodes differ in size. Looks for a load that succeeds, and leave
 not the save's. --control has nodes of one size.
 """
 
-# marks: open
-
 import leasehold
 from tests.bugs import rig
 

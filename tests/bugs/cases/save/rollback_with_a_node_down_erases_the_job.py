@@ -3,8 +3,6 @@ job is then rolled back, for which two nodes have no room. Looks for a load that
 only then fails. --control kills no node.
 """
 
-# marks: open
-
 import time
 
 import leasehold

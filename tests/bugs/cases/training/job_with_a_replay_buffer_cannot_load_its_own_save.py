@@ -3,8 +3,6 @@ saved and stopped. Looks for a refusal of that save by the same cluster, under t
 `replace` or into the emptied prefix. --control stops the buffer before it reaches the limit.
 """
 
-# marks: open, racing
-
 import random
 
 import numpy as np

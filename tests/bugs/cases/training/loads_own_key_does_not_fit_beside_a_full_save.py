@@ -2,8 +2,6 @@
 a refusal of that save by an empty job with the same limit. --control loads with `replace`.
 """
 
-# marks: open
-
 import leasehold
 from tests.bugs import rig
 

@@ -1,0 +1,13 @@
+# A job could not load its own save
+
+**Found by** a model tester.
+
+**How it showed.** A job whose replay buffer filled its limit was refused as `Full` by its own cluster. One that was exactly full lacked 64 bytes. A prefix of over 1,016 bytes needed `replace`.
+
+**Cause.** Copies evict apart, so the heads have more keys than fit with every copy. The load's own key needed room and a name.
+
+**Fix.** An evictable key needs room only on its head. Those that lack room elsewhere are stored first, and the other nodes then evict their copies. The load's key gives way to the last objects, and its lock needs no key.
+
+**Tests.** The cases `job_with_a_replay_buffer_cannot_load_its_own_save` and `loads_own_key_does_not_fit_beside_a_full_save`, `test_evictable_keys_that_fit_only_with_fewer_copies_all_come_back` and `test_the_longest_prefix_loads_without_replace`.
+
+**Cost.** After such a load, some evictable keys have one copy.

@@ -1,0 +1,49 @@
+#include "cluster/prefix_locks.h"
+
+namespace leasehold::cluster {
+namespace {
+
+using enum wire::LockPrefix::Use;
+
+constexpr size_t kMostPrefixLocks = 1024;
+
+}  // namespace
+
+PrefixLocks::Answer PrefixLocks::apply(const wire::LockPrefix& request, Time now) {
+  const Lock lock(mutex_);
+  const auto own = std::ranges::find_if(all_, [&](const Held& each) {
+    return each.id == request.id && each.prefix == request.prefix;
+  });
+  const bool is_new = own == all_.end();
+  if (!is_new && own->use == kEnded) return {wire::Status::kLeaseInvalid};
+  const auto is_rival = [&](const Held& each) {
+    return request.use == kLoad && each.use == kLoad && each.id != request.id &&
+           overlap(each.prefix, request.prefix);
+  };
+  for (const Held& each : all_) {
+    if (is_rival(each) && now < each.expiry) return {.rival_lasts = each.expiry - now};
+  }
+  if (is_new && all_.size() == kMostPrefixLocks) {
+    const auto over =
+        std::ranges::find_if(all_, [&](const Held& each) { return each.expiry <= now; });
+    if (over == all_.end()) return {wire::Status::kBusy};
+    all_.erase(over);
+  }
+  for (Held& each : all_) {
+    if (is_rival(each)) each.use = kEnded;
+  }
+  Held& held = is_new ? all_.emplace_back() : *own;
+  held = {std::string(request.prefix), request.id, request.use,
+          request.use == kEnded ? Time(0) : now + wire::kPrefixLockTtl};
+  return {};
+}
+
+bool PrefixLocks::is_changing(std::string_view prefix, Time now) const {
+  const Lock lock(mutex_);
+  return std::ranges::any_of(all_, [&](const Held& each) {
+    return now < each.expiry &&
+           (each.use == kLoad ? overlap(each.prefix, prefix) : prefix.starts_with(each.prefix));
+  });
+}
+
+}  // namespace leasehold::cluster

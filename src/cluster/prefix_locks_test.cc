@@ -1,0 +1,55 @@
+#include "cluster/prefix_locks.h"
+
+#include <gtest/gtest.h>
+
+namespace leasehold::cluster {
+namespace {
+
+class PrefixLocksTest : public testing::Test {
+ protected:
+  using enum wire::LockPrefix::Use;
+
+  bool takes(const wire::LockPrefix& request) {
+    const PrefixLocks::Answer answer = locks_.apply(request, now_);
+    return answer.status == wire::Status::kOk && answer.rival_lasts == 0s;
+  }
+
+  PrefixLocks locks_;
+  Time now_ = 1s;
+};
+
+TEST_F(PrefixLocksTest, ALoadShutsOutThoseOfOverlappingPrefixes) {
+  for (int renewals = 0; renewals < 2; ++renewals) EXPECT_TRUE(takes({"a/b/", 1}));
+  for (const char* prefix : {"a/", "a/b/", "a/b/c/"}) {
+    EXPECT_FALSE(takes({prefix, 2}));
+    EXPECT_TRUE(locks_.is_changing(prefix, now_));
+  }
+  EXPECT_FALSE(locks_.is_changing("a/c/", now_));
+  EXPECT_TRUE(takes({"a/c/", 2}));
+}
+
+TEST_F(PrefixLocksTest, ALapsedLockIsRenewedOnlyIfNoOtherLoadHasCome) {
+  EXPECT_TRUE(takes({"a/", 1}));
+  now_ += wire::kPrefixLockTtl;
+  EXPECT_TRUE(takes({"a/", 1}));
+  now_ += wire::kPrefixLockTtl;
+  EXPECT_TRUE(takes({"a/", 2}));
+  EXPECT_TRUE(takes({"a/", 2, kEnded}));
+  EXPECT_FALSE(takes({"a/", 1}));
+}
+
+TEST_F(PrefixLocksTest, ARequestThatItsEndHasOvertakenLocksNothing) {
+  EXPECT_TRUE(takes({"a/", 1, kEnded}));
+  EXPECT_FALSE(takes({"a/", 1}));
+  EXPECT_FALSE(locks_.is_changing("a/", now_));
+}
+
+TEST_F(PrefixLocksTest, ARemovalHoldsUpOnlySavesThatItWouldEmpty) {
+  EXPECT_TRUE(takes({"a/b/", 1, kRemove}));
+  EXPECT_TRUE(locks_.is_changing("a/b/c/", now_));
+  EXPECT_FALSE(locks_.is_changing("a/", now_));
+  EXPECT_TRUE(takes({"a/b/", 2}));
+}
+
+}  // namespace
+}  // namespace leasehold::cluster

@@ -1,0 +1,86 @@
+#include "save/load_guard.h"
+
+#include "base/error.h"
+#include "client/listing/remove_prefix.h"
+#include "client/writes/write.h"
+#include "save/loader.h"
+
+namespace leasehold::save {
+
+using client::PrefixLock;
+
+LoadGuard::LoadGuard(const Client& client, client::Core& core, std::string_view prefix)
+    : client_(client), core_(core), prefix_(prefix), lock_(core, prefix, PrefixLock::Use::kLoad) {
+  const std::string key = std::string(prefix).append(wire::kLoadMark);
+  if (check_key(key).ok()) mark_ = Entry{.key = key, .retention = {.keep = true}};
+}
+
+Result<> LoadGuard::lock() {
+  const Result<Losses> losses = Losses::so_far(core_);
+  LH_TRY(losses);
+  losses_ = *losses;
+  const Result<bool> taken = lock_.take();
+  LH_TRY(taken);
+  if (!*taken) {
+    return fail(Errc::kInvalidArgument, "'{}' is not empty, since another load has begun",
+                printable(prefix_));
+  }
+  renewals_.emplace(core_, [this] {
+    while (!rpc::Task::current()->interrupted() && lock_.renew())
+      rpc::sleep(PrefixLock::kRenewEvery);
+  });
+  return {};
+}
+
+Result<> LoadGuard::put_mark(Duration wait) const {
+  if (mark_)
+    LH_TRY(put_all(core_, {{mark_->key, {}, {.retention = mark_->retention, .wait = wait}}}));
+  return {};
+}
+
+Result<> LoadGuard::put_mark() const { return put_mark(core_.options.timeout); }
+
+// In a prefix that has filled its room, the mark gets the first that the removal frees.
+Result<> LoadGuard::put_mark_and_remove_the_rest() const {
+  const Result<> marked = put_mark(0s);
+  if (!marked.ok() && marked.error().code != Errc::kFull) return marked.error();
+  std::optional<client::Sideline> waiter;
+  if (!marked.ok()) waiter.emplace(core_, [this] { std::ignore = put_mark(); });
+  LH_TRY(through_failovers(core_, [&](client::Call& /*call*/) -> Result<> {
+    LH_TRY(client::remove_prefix_but(client_, core_, prefix_, mark_.value_or(Entry()).key));
+    return {};
+  }));
+  if (waiter) LH_TRY(waiter->await());
+  return put_mark();  // A removal during a repair also ends what it has not seen.
+}
+
+Result<> LoadGuard::check_lock() {
+  if (lock_.renew(wire::kPrefixLockTtl / 2)) return {};
+  return Error{Errc::kUnavailable, "this load was held up, and another has taken its place"};
+}
+
+Result<> LoadGuard::remove_mark() {
+  LH_TRY(check_lock());
+  LH_TRY(losses_.check_none_since(core_));
+  if (!mark_ || std::exchange(has_removed_mark_, true)) return {};
+  const std::string& key = mark_->key;
+  bool was_there = false;
+  LH_TRY(through_failovers(core_, [&](client::Call& /*call*/) -> Result<> {
+    const Result<bool> is_there = was_there ? Result<bool>(true) : client_.contains(key);
+    LH_TRY(is_there);
+    was_there = *is_there;
+    LH_TRY(client_.remove(key));
+    return {};
+  }));
+  if (was_there) return {};
+  return Error{Errc::kUnavailable, "it was removed during the load"};
+}
+
+void LoadGuard::restore_mark() {
+  if (!mark_ || core_.inherited() || !check_lock().ok()) return;
+  client::Call call = client::Call::in_background(core_, PrefixLock::kRenewEvery);
+  const PutItem put{mark_->key, {}, {.retention = mark_->retention}};
+  client::put_once(call, {&put, 1}, true);
+}
+
+}  // namespace leasehold::save
