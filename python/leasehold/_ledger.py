@@ -13,7 +13,7 @@ import itertools
 import pickle
 import secrets
 import time
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from pathlib import Path
 from typing import Any
 
@@ -48,8 +48,10 @@ class Ledger:
         self._generation = f"@{secrets.token_hex(6)}"
         self._ids = (f"{self._generation}{number:x}" for number in itertools.count())
         # Rows that may be stored, and are no sample's: by the id of their put or their removal.
-        self._writing: dict[str, Rows] = {}
+        self._writing: dict[str, Rows] = {}  # In the order that they were last answered.
         self._removing: dict[str, tuple[float, Rows]] = {}
+        self._overtaken: set[str] = set()  # Puts, by a later change of some of their fields.
+        self._turn = "", 0.0  # The put that may wait for room while it holds rows, and until when.
 
     def handle(self, request: Any) -> Any:
         for settled in request.body["settled"]:
@@ -113,9 +115,26 @@ class Ledger:
         self._writing[put] = {index: rows for index, _, _ in samples}
         return self._namespace, put, any(not rows.keys().isdisjoint(each) for each in records)
 
-    def commit(self, put: str, samples: list[Named], schema: dict[str, Any]) -> dict[str, Rows]:
-        """Gives rows to remove. The put counts as earlier than any clear that it overlapped."""
+    def take_turn(self, put: str, seconds: float) -> bool:
+        """Two puts that each held some rows could wait for each other's room."""
+        holder, until = self._turn
+        if holder in self._writing and time.monotonic() < until:
+            return False
+        self._turn = put, time.monotonic() + seconds
+        return True
+
+    def commit(
+        self, put: str, samples: list[Named], schema: dict[str, Any]
+    ) -> dict[str, Rows] | None:
+        """Gives rows to remove. The put counts as earlier than any clear that it overlapped.
+
+        None asks for the call again. Its caller may have given it up, and made the later change.
+        """
         self._check_generation([put])
+        if put in self._overtaken and put in self._writing:
+            self._overtaken.remove(put)
+            self._writing[put] = self._writing.pop(put)
+            return None
         awaited, rows = self._writing.get(put, {}), dict.fromkeys(schema, put)
         unused: Rows = {}
         positions: dict[str, dict[int, int]] = {}
@@ -132,9 +151,17 @@ class Ledger:
                 if replaced := {field: record[field] for field in schema if field in record}:
                     unused[index] = replaced
                 record.update(rows)
+        self._overtake(awaited, schema, put)
         self._writing.pop(put, None)
         self._count("NOTIFY_DATA_UPDATE", len(samples))
         return self._hand_over(unused)
+
+    def _overtake(self, changed: Rows, fields: Collection[str], by: str | None = None) -> None:
+        self._overtaken &= self._writing.keys()
+        for put in itertools.takewhile(lambda each: each != by, self._writing):
+            rows = self._writing[put]
+            if any(field in rows[i] for i in rows.keys() & changed.keys() for field in fields):
+                self._overtaken.add(put)
 
     def identify(self, indexes: list[int]) -> list[Named]:
         """The samples that have these indexes now."""
@@ -186,6 +213,7 @@ class Ledger:
                 found.setdefault(partition, []).append(index)
         for partition, indexes in found.items():
             self._controller.partitions[partition].clear_fields(indexes, fields)
+        self._overtake(unused, fields)
         return self._namespace, self._hand_over(unused)
 
     def clear_unlinked(

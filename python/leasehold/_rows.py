@@ -6,6 +6,7 @@ has let go of it, and no save is under way, which may have recorded it earlier.
 
 import asyncio
 import contextlib
+import random
 import time
 from collections.abc import Callable
 from typing import Any, NamedTuple
@@ -23,6 +24,7 @@ from leasehold._samples import Cell, Job, Namespace, Rows, cells
 _READ_ATTEMPTS = 8
 _READ_TIME = 10.0  # For finding rows that puts keep replacing, beyond their wait for room.
 _POLL_SECONDS = 0.1
+_LONGEST_PAUSE = 1.0  # Between the attempts of a put that lacks room.
 _SHAPES = "per_sample_shapes"
 
 Reader = Callable[[Leased, dict[str, Any]], dict[str, Any]]
@@ -56,6 +58,30 @@ class _Batch(NamedTuple):
         }
 
 
+class _Shortage:
+    """What one put knows of its lack of room."""
+
+    def __init__(self, deadline: float) -> None:
+        self.deadline = deadline
+        self.row: int | None = None  # The place of one that has been refused.
+        self._pause = 0.001
+
+    def seconds_left(self) -> float:
+        return max(self.deadline - time.monotonic(), 0.0)
+
+    def store(self, namespace: Namespace, rows: dict[int, tuple[str, Any]], wait: float) -> None:
+        try:
+            namespace.put(rows.values(), wait=wait)
+        except Full as error:
+            outcomes = zip(rows, error.results or [], strict=True)
+            self.row = next(row for row, outcome in outcomes if isinstance(outcome, Full))
+            raise
+
+    async def back_off(self) -> None:
+        await asyncio.sleep(min(random.uniform(0, self._pause), self.seconds_left()))
+        self._pause = min(2 * self._pause, _LONGEST_PAUSE)
+
+
 class Samples:
     def __init__(self, job: Job, ledger: LedgerLink, wait: float) -> None:
         self._job = job
@@ -65,26 +91,36 @@ class Samples:
     async def put(self, samples: list[Named], schema: Any, columns: dict[str, Any]) -> None:
         """An overwrite that has no room for both versions makes room, some samples at a time."""
         whole = await aio.call(_Batch.of, samples, schema, columns)
-        done, size, deadline = 0, len(samples), time.monotonic() + self._wait
+        done, size, shortage = 0, len(samples), _Shortage(time.monotonic() + self._wait)
         while done < len(samples):
             batch = whole.part(slice(done, done + size))
             prefix, put, replaces = await self._ledger.call("begin", batch.samples, [*columns])
-            may_split = replaces and len(batch.samples) > 1
-            wait = 0.0 if may_split else max(deadline - time.monotonic(), 0.0)
+            namespace = self._job.at(prefix)
             try:
-                await self._put(self._job.at(prefix, wait=wait), put, batch)
+                await self._put(namespace, put, batch, shortage)
                 done, size = done + size, size + size // 8 + 1  # There may be more room by now.
             except Full:
-                if not may_split:
+                may_split = replaces and len(batch.samples) > 1
+                if not may_split and shortage.seconds_left() > 0:
+                    await shortage.back_off()
+                    continue
+                if await self._await_save(namespace):  # It has held the clears off.
+                    shortage.deadline = time.monotonic() + self._wait
+                elif may_split:
+                    size = len(batch.samples) // 2
+                else:
                     raise
-                size = len(batch.samples) // 2
+            shortage.row = None
 
-    async def _put(self, namespace: Namespace, put: str, batch: _Batch) -> None:
-        is_written = False
+    async def _put(
+        self, namespace: Namespace, put: str, batch: _Batch, shortage: _Shortage
+    ) -> None:
+        is_written, removals = False, None
         try:
-            await self._write(namespace, put, batch)
+            await self._write(namespace, put, batch, shortage)
             is_written = True
-            removals = await self._ledger.call("commit", put, batch.samples, batch.schema)
+            while removals is None:
+                removals = await self._ledger.call("commit", put, batch.samples, batch.schema)
         except (Exception, asyncio.CancelledError) as error:
             # Unless it was refused, a commit or a row may yet arrive. The ledger sees to those.
             was_refused = isinstance(error, Full | InvalidArgument)
@@ -96,18 +132,25 @@ class Samples:
             raise
         await self._remove(namespace, removals)
 
-    async def _write(self, namespace: Namespace, put: str, batch: _Batch) -> None:
+    async def _write(
+        self, namespace: Namespace, put: str, batch: _Batch, shortage: _Shortage
+    ) -> None:
+        """Only the put whose turn it is waits for room while it holds any."""
+        has_turn = shortage.row is not None and await self._ledger.call(
+            "take_turn", put, shortage.seconds_left()
+        )
+
         def attempt(wait: float) -> None:
-            namespace.put(batch.keyed(namespace, put).items())
+            rows = dict(enumerate(batch.keyed(namespace, put).items()))
+            left = shortage.seconds_left()
+            if shortage.row is not None and not has_turn:
+                first = {shortage.row: rows.pop(shortage.row)}
+                shortage.store(namespace, first, left)
+            shortage.store(namespace, rows, left if has_turn else 0.0)
             self._job.check_owns(namespace)
 
-        while True:
-            try:
-                # A call with a `wait` takes none of the threads that clears need to make room.
-                return await aio.call(attempt, wait=self._wait)
-            except Full:
-                if not await self._await_save(namespace):  # Otherwise the clears were held off.
-                    raise
+        # A call with a `wait` takes none of the threads that clears need to make room.
+        await aio.call(attempt, wait=self._wait)
 
     async def clear(self, how: str, *what: Any) -> list[Any]:
         """Gives what else the ledger has answered."""
@@ -154,18 +197,18 @@ class Samples:
     async def _finish(self, read: "_Read") -> dict[str, Any]:
         deadline = time.monotonic() + self._wait + _READ_TIME
         while time.monotonic() < deadline:
-            prefix, puts = await self._ledger.call("look_up", read.wanted, read.fields)
+            prefix, puts = await self._ledger.call("look_up", read.samples, read.fields)
             if (columns := await aio.call(read.advance, self._job.at(prefix), puts)) is not None:
                 return columns
-        raise Unavailable(f"puts keep replacing sample {read.wanted[0][0]}")
+        raise Unavailable("puts keep replacing some of the samples")
 
 
 class _Read:
-    """Holds each sample's rows as of one moment. A put may remove them before they are leased."""
+    """Holds all the rows as of one moment. A put may remove them before they are leased."""
 
     def __init__(self, job: Job, samples: list[Named], fields: list[str], reader: Reader) -> None:
         self._reader = reader
-        self.wanted = samples
+        self.samples = samples
         self.fields = fields
         self._job = job
         self._indexes = [index for index, _, _ in samples]
@@ -173,21 +216,20 @@ class _Read:
         self._leased = Leased(job.at(None).client)
 
     def advance(self, namespace: Namespace, puts: list[list[str]]) -> dict[str, Any] | None:
-        """Takes the ledger's answer for the wanted samples. Gives the columns once it has all."""
+        """Takes the ledger's answer. Gives the columns once it has all."""
         keys = {
             index: [namespace.key(index, *each) for each in zip(own, self.fields, strict=True)]
-            for (index, _, _), own in zip(self.wanted, puts, strict=True)
+            for index, own in zip(self._indexes, puts, strict=True)
         }
-        self._leased.add(key for own in keys.values() for key in own)
+        self._leased.change_to(key for own in keys.values() for key in own)
         self._job.check_owns(namespace)
         held = self._leased.leases
         missing = {index: key for index, own in keys.items() for key in own if key not in held}
         for index, key in missing.items():
             if self._keys.get(index) == keys[index]:
                 raise StorageKeyNotFoundError(f"{key} is not stored")
-        self._keys |= keys
-        self.wanted = [sample for sample in self.wanted if sample[0] in missing]
-        if self.wanted:
+        self._keys = keys
+        if missing:
             return None
         columns = zip(*(self._keys[index] for index in self._indexes), strict=True)
         try:

@@ -65,8 +65,8 @@ class Namespace:
             for info in scan(self.client, self._cells, whole=True)
         }
 
-    def put(self, rows: Iterable[tuple[str, Any]]) -> None:
-        self.client.put_many(rows, **self._options)
+    def put(self, rows: Iterable[tuple[str, Any]], **options: Any) -> None:
+        self.client.put_many(rows, **self._options | options)
 
     def remove(self, unused: Iterable[Cell]) -> None:
         self.client.remove_many([self.key(*cell) for cell in unused])
