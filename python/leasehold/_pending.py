@@ -12,13 +12,13 @@ POLL_SECONDS = 0.002
 
 class Wait(asyncio.Future[None]):
     """A task hears of its cancellation a turn of the loop later. Its call must hear at once, or it
-    could land on a write that the canceller makes meanwhile."""
+    could land on a write that the canceller makes meanwhile. That holds too if this has been woken,
+    and its task has yet to run."""
 
     call: _PendingCall | _CallScope
 
     def cancel(self, msg: Any = None) -> bool:
-        if not self.done():
-            self.call.cancel()
+        self.call.cancel()
         return super().cancel(msg)
 
     def wake(self) -> None:

@@ -88,13 +88,13 @@ void CallScope::adopt(InnerCall& call, std::function<void()> stop) {
 }
 
 void CallScope::cancel() {
-  cancelled_ = true;
+  cancelled_.raised = true;
   InnerCall::stop_all(*inner_calls_);
   take_reads();
 }
 
 void CallScope::raise_if_cancelled() {
-  if (!cancelled_) return;
+  if (!cancelled_.raised) return;
   told_.add(current_task());
   raise_cancelled();
 }

@@ -67,7 +67,7 @@ class CallScope {
   ReadLedger held_;
   std::vector<client::Belief> beliefs_;  // Of each client that the function has used.
   bool refused_ = false;
-  rpc::Cancelled cancelled_{false};
+  rpc::Cancelled cancelled_;
   nanobind::set told_;  // The asyncio tasks that have heard of it. None stands for the thread.
   nanobind::object outer_;
   std::shared_ptr<InnerCall::Group> inner_calls_ = std::make_shared<InnerCall::Group>();

@@ -26,6 +26,7 @@ class PyClient {
   template <typename Call>
   auto run(Call call, const Discarded& discarded = {}) const {
     const Client client = open();
+    const Cancellable cancellable;
     begin_call(client, discarded);
     return Unlocked::run([&] { return call(client); });
   }

@@ -42,7 +42,6 @@ nb::object finish(std::optional<Op>& op) {
 template <typename Op, typename... Args>
 nb::object call(const PyClient& self, StrictIfNumber<Args>... arguments) {
   std::optional<Op> op(std::in_place, arguments...);
-  const Cancellable cancellable;
   const auto run = [&](const Client& client) {
     op->run(client, Unlocked::call_python);
     return true;

@@ -24,7 +24,7 @@ std::atomic<size_t> waiting_in_the_process{0};
 Task* Task::current() { return this_thread.task; }
 
 void Task::interrupt() {
-  interrupted_ = true;
+  interrupted_.raised = true;
   unpark();
 }
 
@@ -66,9 +66,10 @@ Result<> Executor::prepare() try {
   return fail(Errc::kUnavailable, "the client cannot start a thread: {}", error.what());
 }
 
-std::shared_ptr<Task> Executor::start(std::function<void()> body, Task::Kind kind) {
+std::shared_ptr<Task> Executor::start(std::function<void()> body, Task::Kind kind,
+                                      const Cancelled* caller) {
   start_thread();
-  auto task = std::make_shared<Task>(*this, std::move(body), kind);
+  auto task = std::make_shared<Task>(*this, std::move(body), kind, caller);
   wake(task);
   return task;
 }
@@ -93,13 +94,13 @@ bool Executor::take_woken() {
   woken_.clear();
   const Time now = boot_time();
   for (const auto& [until, task] : parked_) {
-    if (stopping_) task->interrupted_ = true;
+    if (stopping_) task->interrupted_.raised = true;
     if (until > now && !stopping_) break;
     enqueue(task);
   }
   for (const auto& line : in_line_) {
     for (size_t i = 0; stopping_ && i < line.size(); ++i) {
-      line[i]->interrupted_ = true;
+      line[i]->interrupted_.raised = true;
       enqueue(line[i]);
     }
   }

@@ -28,15 +28,15 @@ class Task : public std::enable_shared_from_this<Task> {
  public:
   enum Kind : uint8_t { kBusy, kWaiting };
 
-  Task(Executor& executor, std::function<void()> body, Kind kind)
-      : executor_(executor), body_(std::move(body)), kind_(kind) {}
+  Task(Executor& executor, std::function<void()> body, Kind kind, const Cancelled* caller)
+      : executor_(executor), body_(std::move(body)), kind_(kind), interrupted_{.outer = caller} {}
 
   // Null on a thread that is not running one.
   static Task* current();
 
   // Its client calls end with kInterrupted from now on.
   void interrupt();
-  bool interrupted() const { return interrupted_; }
+  bool interrupted() const { return is_cancelled(&interrupted_); }
   // Ends its present or next park().
   void unpark();
   // Call on the task. It returns by `until`, and may return early for no reason.
@@ -48,7 +48,7 @@ class Task : public std::enable_shared_from_this<Task> {
   Executor& executor_;
   std::function<void()> body_;
   const Kind kind_;
-  Cancelled interrupted_{false};
+  Cancelled interrupted_;
   // The rest is for the executor's thread.
   std::unique_ptr<Fiber> fiber_;
   bool queued_ = false;
@@ -66,9 +66,11 @@ class Executor {
   void stop();
 
   // Any thread may call these. The first to succeed starts the thread. Until then, prepare() gives
-  // kUnavailable, and start() throws std::system_error.
+  // kUnavailable, and start() throws std::system_error. A task counts as interrupted from the
+  // moment that its `caller` is, which must outlive its work.
   Result<> prepare();
-  std::shared_ptr<Task> start(std::function<void()> body, Task::Kind kind = Task::kBusy);
+  std::shared_ptr<Task> start(std::function<void()> body, Task::Kind kind = Task::kBusy,
+                              const Cancelled* caller = nullptr);
 
  private:
   friend class Task;

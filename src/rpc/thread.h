@@ -27,7 +27,10 @@ class Thread {
 };
 
 // Any thread may raise it, to end the calls of one caller.
-using Cancelled = std::atomic<bool>;
+struct Cancelled {
+  std::atomic<bool> raised{false};
+  const Cancelled* outer = nullptr;  // Of the caller that this one works for, which ends both.
+};
 
 struct ThreadState {
   Task* task = nullptr;
@@ -41,8 +44,22 @@ struct ThreadState {
 inline constinit thread_local ThreadState this_thread;
 
 inline bool is_cancelled(const Cancelled* flag = this_thread.cancelled) {
-  return flag != nullptr && *flag;
+  while (flag != nullptr && !flag->raised) flag = flag->outer;
+  return flag != nullptr;
 }
+
+// While a plain thread undoes the work of a call that may have been cancelled. What it writes
+// meanwhile must be keys that no other call has.
+class CleaningUp {
+ public:
+  CleaningUp() = default;
+  CleaningUp(const CleaningUp&) = delete;
+  CleaningUp& operator=(const CleaningUp&) = delete;
+  ~CleaningUp() { this_thread.cancelled = outer_; }
+
+ private:
+  const Cancelled* outer_ = std::exchange(this_thread.cancelled, nullptr);
+};
 
 // While the library makes calls of its own on this thread or task, whose errors the program may
 // never see. They follow a cluster that is new, and leave it to the program's next call to say so.

@@ -26,7 +26,9 @@ Result<> run_helpers(Call& call, size_t count, absl::FunctionRef<bool(Call&)> st
     if (--running == 0) caller != nullptr ? caller->unpark() : ended.notify_one();
   };
   std::vector<std::shared_ptr<rpc::Task>> helpers(count);
-  for (size_t i = 0; i < count; ++i) helpers[i] = threads[i % threads.size()].start(help);
+  for (size_t i = 0; i < count; ++i)
+    helpers[i] =
+        threads[i % threads.size()].start(help, rpc::Task::kBusy, rpc::this_thread.cancelled);
   const auto await_end = [&] {
     if (caller != nullptr) rpc::sleep(20ms);
     std::unique_lock lock(mutex);
@@ -40,6 +42,8 @@ Result<> run_helpers(Call& call, size_t count, absl::FunctionRef<bool(Call&)> st
     if (call.core().inherited()) break;  // A signal handler has forked, and they are the parent's.
     for (const auto& helper : helpers) helper->interrupt();
   }
+  // The helpers may have heard of a cancellation first.
+  if (rpc::is_cancelled() && !std::exchange(interrupted, true)) call.interrupted(boot_time());
   if (interrupted) return Error{Errc::kInterrupted, "interrupted"};
   call.progressed(boot_time());
   return {};
