@@ -5,6 +5,7 @@ are named in stored values, so whatever a name has stored must restore. Restorin
 modules named here: a user's class is looked for among the modules that are already loaded.
 """
 
+import contextlib
 import dataclasses
 import enum
 import functools
@@ -41,9 +42,20 @@ def _arguments(reduce: Callable[[Any], list[Any]]) -> Codec:
     return Codec(lambda value: (None, reduce(value)), lambda cls, _, arguments: cls(*arguments))
 
 
+def _slots(value: Any) -> dict[str, Any]:
+    """Even those that a subclass hides behind a property."""
+    members = (each for cls in reversed(type(value).__mro__) for each in vars(cls).items())
+    return {name: member for name, member in members if inspect.ismemberdescriptor(member)}
+
+
 def _with_attributes(value: Any, attributes: dict[str, Any]) -> Any:
+    """It runs no setter, which would convert a value a second time."""
+    slots = _slots(value) if attributes else {}
     for name, attribute in attributes.items():
-        object.__setattr__(value, name, attribute)
+        if name in slots:
+            slots[name].__set__(value, attribute)
+        else:
+            vars(value)[name] = attribute
     return value
 
 
@@ -194,8 +206,10 @@ _BY_CLASS = {
 
 
 def _attributes(value: Any) -> dict[str, Any]:
-    slots = inspect.getmembers(type(value), inspect.ismemberdescriptor)
-    in_slots = {name: getattr(value, name) for name, _ in slots if hasattr(value, name)}
+    in_slots = {}
+    for name, slot in _slots(value).items():
+        with contextlib.suppress(AttributeError):  # It is not set.
+            in_slots[name] = slot.__get__(value)
     return in_slots | getattr(value, "__dict__", {})
 
 

@@ -9,14 +9,14 @@ import os
 import queue
 import threading
 from collections.abc import Callable
-from typing import TypeVar
+from typing import Literal, TypeVar
 
 _T = TypeVar("_T")
 
-# Threads start on demand. Calls with a `wait` have their own, so that however many there are, the
-# puts and removes that would end their waits still run.
-_THREADS = 32
-_WAITING_THREADS = 1024
+# Threads start on demand. Each kind of work has its own, so that however many functions wait or
+# consume, the calls that would end them still run.
+Kind = Literal["function", "waiting", "consumer", "client"]
+_THREADS: dict[Kind, int] = {"function": 32, "waiting": 1024, "consumer": 1024, "client": 32}
 
 
 class Job:
@@ -73,12 +73,12 @@ class _Pool:
 
 
 @functools.cache
-def _pool(waiting: bool) -> _Pool:
-    return _Pool(_WAITING_THREADS if waiting else _THREADS)
+def _pool(kind: Kind) -> _Pool:
+    return _Pool(_THREADS[kind])
 
 
 os.register_at_fork(after_in_child=_pool.cache_clear)
 
 
-def submit(job: Job, *, waiting: bool) -> None:
-    _pool(waiting).submit(job)
+def submit(job: Job, kind: Kind) -> None:
+    _pool(kind).submit(job)

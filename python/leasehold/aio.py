@@ -32,7 +32,9 @@ def call(
     1 GiB, or half of the smallest node, the next raises `InvalidArgument`.
     """
     bound = functools.partial(function, *args, **kwargs)
-    return _in_worker(bound, _torch_state.capture(), holds_reads=True)
+    return _in_worker(
+        bound, _torch_state.capture(), "waiting" if kwargs.get("wait") else "function"
+    )
 
 
 def consume(
@@ -43,14 +45,14 @@ def consume(
     A cancellation drops what it returns, so it must pass each value on by itself.
     """
     bound = functools.partial(function, *args, **kwargs)
-    return _in_worker(bound, _torch_state.capture(), holds_reads=False)
+    return _in_worker(bound, _torch_state.capture(), "consumer")
 
 
 async def _in_worker(
-    function: "functools.partial[_T]", settings: list[_torch_state.Setting], *, holds_reads: bool
+    function: Callable[[], _T], settings: list[_torch_state.Setting], kind: _workers.Kind
 ) -> _T:
     """It is given the `settings`, since a task may begin after their `with` blocks have ended."""
-    scope = _CallScope(holds_reads)
+    scope = _CallScope(kind != "consumer")
     scope.begin()
     context = contextvars.copy_context()
     loop = asyncio.get_running_loop()
@@ -72,7 +74,7 @@ async def _in_worker(
 
     job = _workers.Job(work, wake)
     try:
-        _workers.submit(job, waiting=bool(function.keywords.get("wait")))
+        _workers.submit(job, kind)
         await done
     except asyncio.CancelledError:
         scope.cancel()
@@ -108,14 +110,15 @@ def _run_with(settings: list[_torch_state.Setting], function: Callable[[], _T]) 
 
 
 def _awaitable(
-    method: Callable[Concatenate[Client, _P], _T],
+    method: Callable[Concatenate[Client, _P], _T], kind: _workers.Kind = "client"
 ) -> Callable[Concatenate["AsyncClient", _P], Coroutine[Any, Any, _T]]:
     # The calls on keys run without a thread each. The rest are rare, or do not wait for a node.
     prepare = getattr(Client, f"_prepare_{method.__name__}", None)
 
     async def awaited(self: "AsyncClient", /, *args: _P.args, **kwargs: _P.kwargs) -> _T:
         if prepare is None:
-            return await call(method, self.client, *args, **kwargs)
+            bound = functools.partial(method, self.client, *args, **kwargs)
+            return await _in_worker(bound, _torch_state.capture(), kind)
         pending = prepare(self.client, *args, **kwargs)
         result: _T = await _pending.result_of(pending, waiting=bool(kwargs.get("wait")))
         return result
@@ -150,8 +153,8 @@ class AsyncClient:
     create_job = _awaitable(Client.create_job)
     jobs = _awaitable(Client.jobs)
     remove_job = _awaitable(Client.remove_job)
-    save = _awaitable(Client.save)
-    load = _awaitable(Client.load)
+    save = _awaitable(Client.save, "waiting")
+    load = _awaitable(Client.load, "waiting")
     stats = _awaitable(Client.stats)
     transports = _awaitable(Client.transports)
     admin = _awaitable(Client.admin)

@@ -5,8 +5,6 @@ name. `tensors.put` accepts the value, so it must come back equal.
 --control keeps the result under another name.
 """
 
-# marks: open
-
 import dataclasses
 
 from leasehold import tensors

@@ -6,8 +6,6 @@ in a cycle and hold a temporary file, so the collector runs Python code, here wi
 --control closes those files itself.
 """
 
-# marks: open
-
 from collections import Counter
 
 from leasehold import tensors
