@@ -95,7 +95,7 @@ Buffer Buffer::to_read(nb::handle source) {
 Buffer Buffer::to_write(nb::handle target) {
   Buffer buffer;
   if (const std::optional<MutableBytes> memory = bytes_of_tensor_memory(target)) {
-    buffer.pin_ = pin_storage_under(target);
+    buffer.pin_ = for_writing(pin_storage_under(target));
     buffer.export_.buf = memory->data();
     buffer.export_.len = std::ssize(*memory);
     return buffer;
@@ -103,6 +103,7 @@ Buffer Buffer::to_write(nb::handle target) {
   const bool contiguous = buffer.open(with_buffer_protocol(target));
   if (buffer.export_.readonly != 0) raise_type_error("the buffer must be writable", target);
   if (!contiguous) raise({Errc::kInvalidArgument, "the buffer must be contiguous, in C order"});
+  buffer.pin_ = for_writing(std::move(buffer.pin_));
   return buffer;
 }
 

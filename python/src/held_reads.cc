@@ -12,16 +12,20 @@ namespace nb = nanobind;
 struct HeldReads::Under {
   nb::object lease;
   client::Pin pin;
-  Extent range;
+  uint64_t offset;
+  size_t item;
+  client::CountedRead::Offer offer = 0;
 
   PyLease& holder() const { return *nb::inst_ptr<PyLease>(lease); }
+  client::Holding& holding() const { return client::Internals::holding(holder().lease()); }
 };
 
 HeldReads::HeldReads() = default;
 HeldReads::HeldReads(HeldReads&& other) noexcept = default;
 
 HeldReads::~HeldReads() {
-  for (const Under& each : std::exchange(read_under_, {})) each.holder().end_read(std::nullopt);
+  for (const Under& each : std::exchange(read_under_, {}))
+    each.holding().settle_offer(each.offer, false);
   for (Lease& lease : leases_) lease.forget_read();
   count();
 }
@@ -33,12 +37,18 @@ void HeldReads::add(const Client& client, std::string key, Lease lease) {
   leases_.push_back(std::move(lease));
 }
 
-void HeldReads::add_under(nb::handle lease, Extent range) {
-  PyLease& holder = *nb::inst_ptr<PyLease>(lease);
-  const Lease& held = holder.lease();
+void HeldReads::add_under(nb::handle lease, uint64_t offset, size_t item) {
+  const Lease& held = nb::inst_ptr<PyLease>(lease)->lease();
   if (!held.counted() || held.remaining() == Duration(0)) return;
-  read_under_.push_back({nb::borrow(lease), client::Pin(client::Internals::holding(held)), range});
-  holder.begin_read();
+  read_under_.push_back(
+      {nb::borrow(lease), client::Pin(client::Internals::holding(held)), offset, item});
+}
+
+void HeldReads::note_sizes(std::span<const Result<uint64_t>> sizes) {
+  for (Under& each : read_under_) {
+    if (const Result<uint64_t>& size = sizes[each.item]; size.ok())
+      each.offer = each.holding().offer_read({static_cast<int64_t>(each.offset), *size});
+  }
 }
 
 void HeldReads::deal_out(absl::FunctionRef<HeldReads&(const std::string&, const Lease&)> owner) {
@@ -65,7 +75,8 @@ void HeldReads::count() {
   if (client_ && !leases_.empty()) client_->release_many(leases_);
   leases_.clear();
   keys_.clear();
-  for (const Under& each : std::exchange(read_under_, {})) each.holder().end_read(each.range);
+  for (const Under& each : std::exchange(read_under_, {}))
+    each.holding().settle_offer(each.offer, true);
 }
 
 }  // namespace leasehold::python

@@ -23,7 +23,10 @@ class HeldReads {
   // The read of a get, whose lease ends either way.
   void add(const Client& client, std::string key, Lease lease);
   // A read that is about to be made under a leasehold.Lease. Its release waits for the outcome.
-  void add_under(nanobind::handle lease, Extent range);
+  // `item` is its place in the call.
+  void add_under(nanobind::handle lease, uint64_t offset, size_t item = 0);
+  // Those have been made, and each item has given that many bytes.
+  void note_sizes(std::span<const Result<uint64_t>> sizes);
   // Moves each read to owner(its key, its lease).
   void deal_out(absl::FunctionRef<HeldReads&(const std::string&, const Lease&)> owner);
 

@@ -18,13 +18,19 @@ namespace {
 
 using namespace nb::literals;
 
+uint64_t size_of(uint64_t size) { return size; }
+uint64_t size_of(const View& view) { return view.bytes().size(); }
+
 // Gives convert(what read() gave). The read is forgotten unless that reaches the caller.
 template <typename Read, typename Convert>
-nb::object read_under(PyLease& self, Extent range, Read read, Convert convert) {
+nb::object read_under(PyLease& self, uint64_t offset, Read read, Convert convert) {
   begin_call();
   HeldReads held;
-  if (self.lease().counted()) held.add_under(nb::find(self), range);
-  nb::object value = convert(unwrap(Unlocked::run(read)));
+  if (self.lease().counted()) held.add_under(nb::find(self), offset);
+  auto got = unwrap(Unlocked::run(read));
+  const Result<uint64_t> size = size_of(got);
+  held.note_sizes({&size, 1});
+  nb::object value = convert(std::move(got));
   hand_over(std::move(held));
   return value;
 }
@@ -33,16 +39,14 @@ nb::object read(PyLease& self) {
   nb::object bytes = new_bytes(self.lease().size());
   const MutableBytes target = contents(bytes);
   return read_under(
-      self, {0, target.size()}, [&] { return self.lease().read_into(target); },
-      [&](uint64_t) { return bytes; });
+      self, 0, [&] { return self.lease().read_into(target); }, [&](uint64_t) { return bytes; });
 }
 
 nb::object read_into(PyLease& self, nb::handle buffer, Strict<int64_t> offset) {
   const Buffer target = Buffer::to_write(buffer);
   const uint64_t start = to_unsigned(offset, "offset");
   return read_under(
-      self, {start, target.bytes().size()},
-      [&] { return self.lease().read_into(target.bytes(), start); },
+      self, start, [&] { return self.lease().read_into(target.bytes(), start); },
       [](uint64_t size) { return nb::cast(size); });
 }
 
@@ -74,38 +78,30 @@ std::string describe(PyLease& self) {
 
 }  // namespace
 
-void PyLease::begin_read() {
-  if (open_reads_++ > 0) return;
-  delivered_ = {{0, client::Internals::holding(lease_).read_up_to()}};
-  any_dropped_ = false;
-}
-
-void PyLease::end_read(std::optional<Extent> delivered) {
-  if (delivered) delivered_.push_back(*delivered);
-  any_dropped_ |= !delivered;
-  client::Holding& holding = client::Internals::holding(lease_);
-  if (--open_reads_ > 0 || !any_dropped_ || holding.core.inherited()) return;
-  std::ranges::sort(delivered_, {}, &Extent::offset);
-  uint64_t end = 0;
-  for (const Extent& each : delivered_) {
-    if (each.offset <= end) end = std::max(end, each.offset + each.length);
-  }
-  if (end >= holding.read_up_to()) return;
-  lease_.forget_read();
-  if (end > 0) holding.note_read(0, end);
+PyLease::PyLease(Lease lease, std::string_view key) : lease_(std::move(lease)), key_(key) {
+  client::Internals::holding(lease_).holder_offers_reads = true;
 }
 
 nb::object PyLease::view() {
   nb::object view = read_under(
-      *this, {0, lease_.size()}, [&] { return lease_.view(); },
+      *this, 0, [&] { return lease_.view(); },
       [](View made) { return nb::cast(PyView(std::move(made))); });
   if (!entered_) return view;
-  // The new view's check covers those that the caller has dropped, since they share a lease.
-  std::erase_if(views_, [](const nb::object& old) { return Py_REFCNT(old.ptr()) == 1; });
-  views_.push_back(view);
+  nb::inst_ptr<PyView>(view)->owed_check = OwedCheck(lease_);
+  std::vector<nb::object> in_use;
+  for (const nb::object& old : views_) {
+    if (Py_REFCNT(old.ptr()) > 1) {
+      in_use.push_back(old);
+    } else {
+      owed_check_.take_over(nb::inst_ptr<PyView>(old)->owed_check);
+    }
+  }
+  in_use.push_back(view);
+  views_.swap(in_use);
   return view;
 }
 
+// One check covers every view, since they share a lease.
 void PyLease::leave(nb::handle raised) {
   entered_ = false;
   const std::vector<nb::object> views = std::exchange(views_, {});
@@ -113,7 +109,9 @@ void PyLease::leave(nb::handle raised) {
     for (const nb::object& view : views) nb::inst_ptr<PyView>(view)->close();
     lease_.release();
   };
-  for (const nb::object& view : views) nb::inst_ptr<PyView>(view)->leave(raised);
+  OwedCheck owed = std::exchange(owed_check_, {});
+  for (const nb::object& view : views) owed.take_over(nb::inst_ptr<PyView>(view)->owed_check);
+  if (is_checked_after(raised)) owed.make();
 }
 
 void bind_lease(nb::module_& module) {

@@ -130,13 +130,16 @@ class ReadMany {
     }
     if (!offsets.is_none()) set_offsets(to_tuple(offsets, items_.size(), "offsets"));
     for (size_t i = 0; i < items_.size(); ++i) {
-      reads_.add_under(leases_[i], {items_[i].offset, items_[i].buffer.size()});
+      reads_.add_under(leases_[i], items_[i].offset, i);
     }
   }
 
   void run(const Client& client, WithGil /*with_gil*/) { sizes_ = client.read_many(items_); }
 
-  nb::object finish() { return unwrap_batch(std::move(sizes_), return_exceptions_, kCast); }
+  nb::object finish() {
+    reads_.note_sizes(sizes_);
+    return unwrap_batch(std::move(sizes_), return_exceptions_, kCast);
+  }
   HeldReads held_reads() { return std::move(reads_); }
 
  private:

@@ -156,6 +156,13 @@ class StoragePin {
     if (address - extent_.offset < extent_.length) resizable_ = nullptr;
   }
 
+  void add_writer() {
+    if (owner_ && lies_at(storage_, extent_))
+      raise({Errc::kInvalidArgument, "the buffer is a tensor that is moving to shared memory"});
+    ++writers_;
+  }
+  void drop_writer() { --writers_; }
+
   void leave_locks() {
     if (locks_ && nb::isinstance<BeforeSharing>(locks_.attr("get")(id_))) nb::del(locks_[id_]);
   }
@@ -164,7 +171,7 @@ class StoragePin {
   // one that only points at them.
   void keep_bytes() {
     if (owner_ || !lies_at(storage_, extent_)) return;
-    if (!nb::hasattr(storage_, "_swap_data_ptr_"))
+    if (writers_ > 0 || !nb::hasattr(storage_, "_swap_data_ptr_"))
       throw std::runtime_error("a tensor cannot move to shared memory while a call uses it");
     nb::object other = storage_over(storage_);
     storage_.attr("_swap_data_ptr_")(other);
@@ -178,6 +185,7 @@ class StoragePin {
   uint8_t* resizable_;  // Null unless it is to be resizable again.
   nb::object locks_;
   nb::object owner_;
+  size_t writers_ = 0;
 };
 
 // It makes the move itself. PyTorch would go on with no lock of its own among those, and a later
@@ -241,6 +249,13 @@ std::shared_ptr<StoragePin> pin_storage_under(nb::handle buffer) {
   auto pin = std::make_shared<StoragePin>(memory.storage, memory.whole);
   pins[memory.storage.ptr()] = pin;
   return pin;
+}
+
+std::shared_ptr<StoragePin> for_writing(std::shared_ptr<StoragePin> pin) {
+  if (!pin) return nullptr;
+  pin->add_writer();
+  StoragePin* const same = pin.get();
+  return {same, [owner = std::move(pin)](StoragePin* /*same*/) { owner->drop_writer(); }};
 }
 
 std::optional<MutableBytes> bytes_of_tensor_memory(nb::handle object) {

@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "client/core/internals.h"
+#include "client/reads/read.h"
 #include "errors.h"
 #include "gil.h"
 
@@ -34,6 +36,27 @@ nb::object memory_of(nb::handle self) { return own(PyMemoryView_FromObject(self.
 
 }  // namespace
 
+struct OwedCheck::State {
+  explicit State(client::Holding& held) : holding(held), pin(held) {}
+
+  client::Holding& holding;
+  client::Pin pin;
+};
+
+OwedCheck::OwedCheck(const Lease& lease) {
+  client::Holding& holding = client::Internals::holding(lease);
+  if (!holding.core.inherited()) state_ = std::make_shared<State>(holding);
+}
+
+void OwedCheck::make() const {
+  if (state_) unwrap(Unlocked::run([&] { return client::check_views(state_->holding); }));
+}
+
+// Bad bytes may be what caused an Exception. KeyboardInterrupt and its like pass untouched.
+bool is_checked_after(nb::handle raised) {
+  return raised.is_none() || PyErr_GivenExceptionMatches(raised.ptr(), PyExc_Exception) != 0;
+}
+
 const View& PyView::open() const {
   if (!view_) {
     PyErr_SetString(PyExc_ValueError, "the view is closed");
@@ -46,16 +69,17 @@ void PyView::check() const { check_view(open()); }
 
 void PyView::leave(nb::handle raised) {
   std::optional<View> view = std::exchange(view_, std::nullopt);
-  // Bad bytes may be what caused an Exception. KeyboardInterrupt and its like pass untouched.
-  if (view && (raised.is_none() || PyErr_GivenExceptionMatches(raised.ptr(), PyExc_Exception))) {
-    check_view(*std::move(view));
-  }
+  if (!view || !is_checked_after(raised)) return;
+  if (exports_.use_count() <= 1 && !until_destroyed_) owed_check = {};
+  check_view(*std::move(view));
 }
 
 void PyView::fill(Py_buffer* buffer, int flags) {
   // The export's owner is a second view, which nobody closes. torch.frombuffer ends the export at
   // once and keeps only that owner.
   const nb::object owner = nb::cast(PyView(open()));
+  if (!exports_) exports_ = std::make_shared<bool>();
+  nb::inst_ptr<PyView>(owner)->exports_ = exports_;
   const Bytes bytes = open().bytes();
   // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): the export is marked read-only.
   auto* data = const_cast<std::byte*>(bytes.data());

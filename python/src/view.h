@@ -4,11 +4,31 @@
 
 #include <nanobind/nanobind.h>
 
+#include <memory>
 #include <optional>
 
 #include "leasehold/lease.h"
 
 namespace leasehold::python {
+
+// A check that a lease's `with` must make as it ends, or none. The lease is renewed until then.
+class OwedCheck {
+ public:
+  OwedCheck() = default;
+  explicit OwedCheck(const Lease& lease);
+
+  void take_over(OwedCheck& other) {
+    if (other.state_) state_ = std::move(other.state_);
+  }
+  void make() const;
+
+ private:
+  struct State;
+  std::shared_ptr<const State> state_;
+};
+
+// `raised` is the type of the exception that is leaving a `with` block, or None.
+bool is_checked_after(nanobind::handle raised);
 
 class PyView {
  public:
@@ -18,15 +38,18 @@ class PyView {
   bool closed() const { return !view_.has_value(); }
   void check() const;
   void close() { view_.reset(); }
-  // Closes, then raises LeaseInvalid if what was read cannot be trusted. `raised` is the type of
-  // the exception that is leaving the `with` block, or None.
+  // Closes, then raises LeaseInvalid if what was read cannot be trusted.
   void leave(nanobind::handle raised);
 
   // The buffer protocol's export.
   void fill(Py_buffer* buffer, int flags);
 
+  // For one that was made inside its lease's `with`, until a check that no use of it can follow.
+  OwedCheck owed_check;
+
  private:
   std::optional<View> view_;
+  std::shared_ptr<bool> exports_;  // Shared with the owner of each.
   std::optional<View> until_destroyed_;
 };
 

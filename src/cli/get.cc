@@ -8,6 +8,7 @@
 #include "cli/output.h"
 #include "cli/progress.h"
 #include "cli/signals.h"
+#include "client/core/internals.h"
 
 namespace leasehold::cli {
 namespace {
@@ -55,6 +56,9 @@ class Download {
     }
     renewer_.reset();
     lease_ = std::move(fresh);
+    if (done_ > 0) {  // It is one read, and this lease will count it.
+      client::Internals::holding(*lease_).note_read({static_cast<int64_t>(args_.offset), done_});
+    }
     // Writing can block for longer than a lease lasts. A failed renewal shows in the next read.
     renewer_.emplace(std::max<Duration>(lease_->remaining() / 3, 1ms),
                      [this] { std::ignore = lease_->renew(); });

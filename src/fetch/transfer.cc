@@ -105,8 +105,13 @@ void Transfer::copy(const segment::Reader& segment, uint64_t incarnation, bool i
       reads_[piece.read].verdict = Verdict::kDamaged;
     }
     accept(piece);
+    // A dead node's pages may have been freed. To read one takes memory, or ends in SIGBUS.
+    if (piece.kind == Kind::kChunkEnd && !segment.alive(incarnation)) return note_node_gone();
   }
-  if (segment.alive(incarnation)) return;
+  if (!segment.alive(incarnation)) note_node_gone();
+}
+
+void Transfer::note_node_gone() {
   for (Read& read : reads_) read.verdict = Verdict::kNodeGone;
 }
 

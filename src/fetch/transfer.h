@@ -31,6 +31,7 @@ class Transfer {
   // Reads through a mapping of the segment of the process with that incarnation. With `in_place`,
   // the buffers are mappings of the objects themselves, and are only checked.
   void copy(const segment::Reader& segment, uint64_t incarnation, bool in_place);
+  void note_node_gone();
 
   // Reads through a fetch connection, as far as that goes without blocking. Gives whether anything
   // moved, or nothing if the connection failed.

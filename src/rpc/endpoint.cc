@@ -53,6 +53,10 @@ void Endpoint::note_why_tcp(std::string why) {
 
 Duration Endpoint::tidy(Time now) {
   releases.forget(now - Duration(longest_ttl_.load()) - kGiveUpReleases);
+  {
+    const Lock lock(mutex_);
+    std::erase_if(segments_, [](const auto& each) { return !each.second->alive(each.first); });
+  }
   return std::min({control_.tidy(now), fetch_.tidy(now), uploads_.tidy(now), waits_.tidy(now)});
 }
 
@@ -79,7 +83,7 @@ void Endpoint::adopt_connection(Endpoint& seed) {
   note_why_tcp(seed.why_tcp());
   {
     const Lock lock(mutex_);
-    segment_ = stream->segment;
+    if (stream->segment) segments_.try_emplace(stream->incarnation, stream->segment);
   }
   connection->move_to(*this);
   Pool::give_back(std::move(connection));
@@ -88,12 +92,13 @@ void Endpoint::adopt_connection(Endpoint& seed) {
 Result<std::shared_ptr<const segment::Reader>> Endpoint::map_segment(Fd file,
                                                                      uint64_t incarnation) {
   const Lock lock(mutex_);
-  std::shared_ptr<const segment::Reader> segment = segment_.lock();
-  if (segment && segment->alive(incarnation)) return segment;
+  for (const auto& [process, segment] : segments_) {
+    if (segment->alive(incarnation))
+      return segments_.try_emplace(incarnation, segment).first->second;
+  }
   auto opened = map_client_segment(std::move(file));
   LH_TRY(opened);
-  segment_ = segment = *opened;
-  return segment;
+  return segments_[incarnation] = *opened;
 }
 
 }  // namespace leasehold::rpc

@@ -70,6 +70,7 @@ void read_present(Call& call, std::span<Piece> pieces, std::vector<Piece*>& abse
   const std::vector<Mirror> mirrors =
       home ? home->find(call, remote) : std::vector<Mirror>(remote.size());
   for (size_t i = 0; i < remote.size(); ++i) {
+    remote[i]->by_mirrors = mirrors[i].holding != nullptr;
     if (mirrors[i].holding) locals.push_back({remote[i], mirrors[i].holding.get(), 0});
   }
   copy_locally(call, locals);
@@ -81,6 +82,7 @@ void read_present(Call& call, std::span<Piece> pieces, std::vector<Piece*>& abse
 Result<> read_absent(const Call& whole, Call& call, Swarm& swarm, Piece& piece,
                      MutableBytes bytes) {
   for (std::optional<Home> home; (home = home_for(whole, piece.origin()));) {
+    piece.by_mirrors = true;
     const Mirror mirror = home->find_or_claim(call, piece);
     if (mirror.holding && read_range(call, *mirror.holding, bytes).ok()) return {};
     if (mirror.status == Status::kAbsent) {
@@ -123,6 +125,27 @@ void fetch_absent(Call& call, std::span<Piece* const> pieces) {
   }
 }
 
+// A read of no bytes asks each lease's own node what a read from it would have shown. A piece that
+// is only being mirrored gives its caller nothing to trust.
+void check_origins(Call& call, std::span<Piece> pieces) {
+  const auto is_unchecked = [](const Piece& piece) {
+    return piece.result.ok() && piece.by_mirrors && piece.has_buffer();
+  };
+  std::vector<RangeRead> checks;
+  absl::flat_hash_map<const Holding*, size_t> places;
+  for (const Piece& piece : pieces) {
+    if (is_unchecked(piece) && places.try_emplace(&piece.origin(), checks.size()).second)
+      checks.push_back({&piece.origin()});
+  }
+  if (!checks.empty()) call.progressed(boot_time());
+  read_all(call, checks);
+  const Time now = boot_time();
+  for (Piece& piece : pieces) {
+    if (is_unchecked(piece)) piece.result = checks[places[&piece.origin()]].result;
+    if (piece.result.ok()) piece.result = piece.origin().check(now);
+  }
+}
+
 }  // namespace
 
 // An object with `reads` is for a known few, and a mirror would outlive it.
@@ -137,10 +160,7 @@ void read_pieces(Call& call, std::span<Piece> pieces) {
     read_present(call, pieces.subspan(first, std::min(kPiecesAtOnce, pieces.size() - first)),
                  absent);
   if (!absent.empty()) fetch_absent(call, absent);
-  const Time now = boot_time();
-  for (Piece& piece : pieces) {
-    if (piece.result.ok()) piece.result = piece.origin().check(now);
-  }
+  check_origins(call, pieces);
 }
 
 void read_from_mirrors(Call& call, ReadList& reads) {

@@ -27,6 +27,7 @@ class Piece {
   Result<> read_origin(Call& call, MutableBytes bytes) const;
 
   Result<> result;
+  bool by_mirrors = false;  // Its origin may have had no part in the read.
 
  private:
   Piece(Holding& origin, uint64_t window, std::span<const Slice> slices);

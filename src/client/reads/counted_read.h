@@ -2,7 +2,8 @@
 // and has no lock.
 //
 // Invariant: a lease is claimed once a caller has it. It is spent at most once and read at most
-// once, in that order, and only after ranges that cover the value have reached the caller.
+// once, in that order, and only while ranges that cover the value stand: each was verified, and
+// has not been dropped, forgotten or put in doubt since.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -11,27 +12,52 @@
 #include <utility>
 
 #include "base/claim.h"
+#include "client/reads/coverage.h"
 
 namespace leasehold::client {
 
 class CountedRead {
  public:
-  // Says whether that range has completed a value of `size` bytes.
-  bool add_range(uint64_t from, uint64_t to, uint64_t size) {
-    uint64_t& end = from <= read_to_ ? read_to_ : ahead_[from];
-    end = std::max(end, to);
-    for (auto next = ahead_.begin(); next != ahead_.end() && next->first <= read_to_;
-         next = ahead_.erase(next))
-      read_to_ = std::max(read_to_, next->second);
-    return read_to_ >= size && std::exchange(value_, Value::kWhole) != Value::kWhole;
+  using Offer = uint64_t;  // None is 0.
+
+  explicit CountedRead(uint64_t size) : size_(size) {}
+
+  // For verified bytes that have reached the caller.
+  void add(const Runs& runs) {
+    if (in_doubt_) forget();
+    delivered_.add(runs);
+    if (with_offers_) with_offers_->add(runs);
+  }
+  // For those that are on their way. They stand meanwhile.
+  Offer offer(const Runs& runs) {
+    if (in_doubt_) forget();
+    offers_.emplace(++last_offer_, runs);
+    if (with_offers_) with_offers_->add(runs);
+    return last_offer_;
+  }
+  void deliver(Offer offer) {
+    if (const auto made = offers_.extract(offer)) delivered_.add(made.mapped());
+  }
+  void drop(Offer offer) {
+    offers_.erase(offer);
+    with_offers_.reset();
+    given_back_ = true;
   }
   void forget() {
-    read_to_ = 0;
-    ahead_.clear();
-    value_ = Value::kGivenBack;
+    delivered_ = {};
+    offers_.clear();
+    with_offers_.reset();
+    in_doubt_ = false;
+    given_back_ = true;
   }
-  uint64_t read_to() const { return read_to_; }
-  bool is_whole() const { return value_ == Value::kWhole; }
+  // A caller discards what it has read if a check fails, unless a later one passes.
+  void note_check(bool passed) {
+    in_doubt_ = !passed;
+    given_back_ |= !passed;
+  }
+  bool is_whole() const {
+    return !in_doubt_ && (offers_.empty() ? delivered_ : with_offers()).covers(size_);
+  }
 
   // False if it has been already.
   bool hand_over() { return !std::exchange(handed_over_, true); }
@@ -39,7 +65,7 @@ class CountedRead {
   // False if its node has been told more than that.
   bool open_claim() { return raise(Told::kClaimed).has_value(); }
   bool is_claimed() const { return told_ == Told::kClaimed; }
-  bool must_withdraw_claim() const { return is_claimed() && value_ == Value::kGivenBack; }
+  bool must_withdraw_claim() const { return is_claimed() && given_back_ && !is_whole(); }
   bool has_counted() const { return told_ == Told::kRead; }
   // If a count is due, gives its Count::claim.
   std::optional<Claim> count(bool verified) {
@@ -47,7 +73,6 @@ class CountedRead {
   }
 
  private:
-  enum class Value : uint8_t { kUnread, kWhole, kGivenBack };
   enum class Told : uint8_t { kNothing, kClaimed, kSpent, kRead };
 
   std::optional<Claim> raise(Told next) {
@@ -58,9 +83,20 @@ class CountedRead {
                                     : Claim::kSpent;
   }
 
-  uint64_t read_to_ = 0;
-  absl::btree_map<uint64_t, uint64_t> ahead_;  // From and to.
-  Value value_ = Value::kUnread;
+  const Coverage& with_offers() const {
+    if (with_offers_) return *with_offers_;
+    Coverage& all = with_offers_.emplace(delivered_);
+    for (const auto& [offer, runs] : offers_) all.add(runs);
+    return all;
+  }
+
+  uint64_t size_;
+  Coverage delivered_;
+  absl::btree_map<Offer, Runs> offers_;
+  mutable std::optional<Coverage> with_offers_;  // A cache.
+  Offer last_offer_ = 0;
+  bool in_doubt_ = false;
+  bool given_back_ = false;
   Told told_ = Told::kNothing;
   bool handed_over_ = false;
 };

@@ -35,10 +35,11 @@ void settle_window(Call& call, Keys keys, std::span<const size_t> window, Want w
   for (size_t i = 0; i < todo.size(); ++i) todo[i].index = window[i];
   Result<> going;
   while (!todo.empty() && going.ok()) {
+    // A miss is final only if its lookup began after the wait. Another key may hold that up.
+    const bool waiting = until > call.started() && boot_time() < until;
     client::CarriedValues values;
     client::look_up(call, keys, todo, want, &values);
     const size_t unsettled = todo.size() + missing.size();
-    const bool waiting = until > call.started() && boot_time() < until;
     for (const Found& item : todo) {
       if (item.error) {
         results[item.index] = *item.error;

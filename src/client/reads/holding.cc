@@ -54,7 +54,8 @@ Holding::Holding(Core& core, Endpoint& endpoint, const Stream& stream, wire::Gra
       grant(std::move(granted)),
       granted_at_(asked_at),
       deadline_((asked_at + grant.ttl).count()),
-      token_(grant.token) {
+      token_(grant.token),
+      read_(grant.size) {
   endpoint.note_ttl(grant.ttl);
 }
 
@@ -168,20 +169,34 @@ bool Holding::add_count(bool verified) {
   return added_.has_value();
 }
 
-void Holding::note_read(uint64_t offset, uint64_t size) {
+void Holding::note_read(const Runs& runs) {
   if (!grant.counted) return;
   {
     const Lock lock(mutex_);
-    if (!read_.add_range(offset, offset + size, grant.size)) return;
+    read_.add(runs);
+    if (!read_.is_whole()) return;
     spend_if_due();
   }
   if (owner) list_as_own();
   if (!core.options.release) send(std::nullopt);
 }
 
-uint64_t Holding::read_up_to() const {
+CountedRead::Offer Holding::offer_read(const Runs& runs) {
+  if (core.inherited()) return 0;
   const Lock lock(mutex_);
-  return read_.read_to();
+  return read_.offer(runs);
+}
+
+void Holding::settle_offer(CountedRead::Offer offer, bool delivered) {
+  if (core.inherited()) return;
+  const Lock lock(mutex_);
+  delivered ? read_.deliver(offer) : read_.drop(offer);
+}
+
+void Holding::note_check(bool passed) {
+  if (!grant.counted || core.inherited()) return;
+  const Lock lock(mutex_);
+  read_.note_check(passed);
 }
 
 bool Holding::whole_read() const {

@@ -11,6 +11,26 @@
 
 namespace leasehold::client {
 
+// The mapping that a lease reads through. Its Endpoint keeps that only while the node lives, so a
+// lease that the program has yet to drop holds none of a dead node's memory.
+class SegmentRef {
+ public:
+  explicit SegmentRef(const std::shared_ptr<const segment::Reader>& segment)
+      : segment_(segment), is_local_(segment != nullptr) {}
+
+  explicit operator bool() const { return is_local_; }  // False over TCP.
+  // Null over TCP, or once that process has ended.
+  std::shared_ptr<const segment::Reader> if_alive(uint64_t incarnation) const {
+    std::shared_ptr<const segment::Reader> segment = segment_.lock();
+    if (segment && !segment->alive(incarnation)) segment.reset();
+    return segment;
+  }
+
+ private:
+  std::weak_ptr<const segment::Reader> segment_;
+  bool is_local_;
+};
+
 class Holding : public std::enable_shared_from_this<Holding> {
  public:
   Holding(Core& core, Endpoint& endpoint, const Stream& stream, wire::Grant granted, Time asked_at);
@@ -32,9 +52,11 @@ class Holding : public std::enable_shared_from_this<Holding> {
   void count_under(std::string_view looked_up);
   // Gives the claim to send, if there is one.
   std::optional<wire::Release> hand_over();
-  // Ranges that cover the value, in any order, add up to one whole read.
-  void note_read(uint64_t offset, uint64_t size);
-  uint64_t read_up_to() const;
+  // Ranges that cover the value, in any order, add up to one whole read. See CountedRead.
+  void note_read(const Runs& runs);
+  CountedRead::Offer offer_read(const Runs& runs);  // The lease must be pinned until it is settled.
+  void settle_offer(CountedRead::Offer offer, bool delivered);
+  void note_check(bool passed);
   bool whole_read() const;
   void forget_read();
 
@@ -55,10 +77,11 @@ class Holding : public std::enable_shared_from_this<Holding> {
   Core& core;
   Endpoint& endpoint;
   const uint64_t incarnation;
-  const std::shared_ptr<const segment::Reader> segment;  // Null over TCP.
+  const SegmentRef segment;
   const wire::Grant grant;
   // Set for a lease that the program holds.
   std::shared_ptr<Core> owner;
+  bool holder_offers_reads = false;        // A binding, which may yet fail to pass their bytes on.
   std::atomic<bool> renewal_asked{false};  // By the janitor, which then knows it until its end.
   uint64_t key_hash = 0;                   // Set if it came from a lookup.
   std::string key;                         // Set if the object has `reads`, or is worth mirroring.

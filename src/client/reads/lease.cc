@@ -12,15 +12,13 @@ namespace leasehold {
 struct client::ViewState {
   explicit ViewState(std::shared_ptr<Holding> held) : holding(std::move(held)), pin(*holding) {}
 
-  std::shared_ptr<Holding> holding;  // It keeps the segment mapped.
+  std::shared_ptr<Holding> holding;
   Pin pin;
-  rpc::Segment for_children;
+  rpc::Segment segment;  // It stays mapped, in forked children too.
   segment::Joined joined;
   std::unique_ptr<void, decltype(&std::free)> copy{nullptr, std::free};  // Unless it is mapped.
   MutableBytes bytes;
   bool zero_copy = false;
-  const bool read_before = holding->whole_read();  // Then the lease counts whatever befalls this.
-  mutable std::atomic<bool> failed_last_check{false};
 };
 
 namespace {
@@ -39,16 +37,17 @@ Result<uint64_t> read_one(client::RangeRead read) {
 void map_in_place(client::ViewState& view) {
   const Holding& holding = *view.holding;
   const auto& extents = holding.grant.extents;
-  if (!holding.segment || extents.empty()) return;
-  const std::byte* start = holding.segment->base() + extents[0].offset;
+  const rpc::Segment segment = holding.segment.if_alive(holding.incarnation);
+  if (!segment || extents.empty()) return;
+  const std::byte* start = segment->base() + extents[0].offset;
   if (extents.size() > 1) {
-    view.joined = holding.segment->join(extents);
+    view.joined = segment->join(extents);
     if (!view.joined) return;
     start = view.joined.get() + extents[0].offset % kPageSize;
   }
   view.bytes = {const_cast<std::byte*>(start), holding.grant.size};
   view.zero_copy = true;
-  view.for_children = rpc::keep_across_forks(holding.segment);
+  view.segment = rpc::keep_across_forks(segment);
 }
 
 // From the heap, so that many small copies take few of the process's mappings.
@@ -72,16 +71,7 @@ bool View::zero_copy() const { return state_->zero_copy; }
 
 void View::forget_read() const { state_->holding->forget_read(); }
 
-Result<> View::check() const {
-  // A read of no bytes checks all but the checksums, which held when the view was made.
-  Holding& holding = *state_->holding;
-  const Result<uint64_t> checked = read_one({&holding});
-  // Its caller discards a view that fails, and must then find the object again.
-  if (!state_->read_before && state_->failed_last_check.exchange(!checked.ok()) == checked.ok())
-    checked.ok() ? holding.note_read(0, holding.grant.size) : holding.forget_read();
-  LH_TRY(checked);
-  return {};
-}
+Result<> View::check() const { return client::check_views(*state_->holding); }
 
 Lease& Lease::operator=(Lease&& other) noexcept {
   if (this != &other) release();
@@ -131,7 +121,7 @@ Result<> Lease::renew() {
     Result<> renewed = holding_->renew(call);
     if (renewed.ok() || renewed.error().code != Errc::kUnavailable) return renewed;
     if (holding_->endpoint.replaced() ||
-        (holding_->segment && !holding_->segment->alive(holding_->incarnation))) {
+        (holding_->segment && !holding_->segment.if_alive(holding_->incarnation))) {
       return Error{Errc::kLeaseInvalid, "the lease's node has stopped or restarted"};
     }
     LH_TRY(call.pause());

@@ -219,6 +219,7 @@ class Lookups final : public Conversation {
       on_failure(i, {Errc::kUnavailable, "the node sent a malformed grant"}, true);
     } else {
       item.done = item.present = true;
+      if (items_.size() > 1) call_.progressed(reply.now);
       if (item.holding) on_grant(item, *item.holding);
     }
     item.unanswered = false;

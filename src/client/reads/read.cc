@@ -64,7 +64,7 @@ class Source final : public Flow {
   bool serves(const Part& part) const {
     const RangeRead& read = *part.read;
     const Holding& own = *first_->holding;
-    return read.holding->incarnation == incarnation && read.holding->segment == own.segment &&
+    return read.holding->incarnation == incarnation && !read.holding->segment == !own.segment &&
            read.in_place == first_->in_place && part.second_stream == second_stream_;
   }
 
@@ -79,8 +79,10 @@ class Source final : public Flow {
   // False if the bytes must be fetched.
   bool copy_locally() {
     const Holding& own = *first_->holding;
-    if (own.segment) transfer_.copy(*own.segment, incarnation, first_->in_place);
-    return own.segment != nullptr;
+    if (!own.segment) return false;
+    const auto segment = own.segment.if_alive(incarnation);
+    segment ? transfer_.copy(*segment, incarnation, first_->in_place) : transfer_.note_node_gone();
+    return true;
   }
 
   std::optional<bool> advance(Time now) override {
@@ -227,8 +229,21 @@ void read_all(Call& call, std::span<RangeRead> reads) {
 void read_for_caller(Call& call, std::span<RangeRead> reads) {
   read_all(call, reads);
   for (const RangeRead& read : reads) {
-    if (read.result.ok()) read.holding->note_read(read.offset, read.buffer.size());
+    if (read.result.ok() && !read.holding->holder_offers_reads)
+      read.holding->note_read({static_cast<int64_t>(read.offset), read.buffer.size()});
   }
+}
+
+// A read of no bytes checks all but the checksums, which held when each view was made.
+Result<> check_views(Holding& holding) {
+  RangeRead read{.holding = &holding, .result = holding.check(Time(0))};
+  if (read.result.ok()) {
+    Call call(holding.core);
+    Stopwatch watch(call, "read", "", 1);
+    read_all(call, {&read, 1});
+  }
+  holding.note_check(read.result.ok());
+  return std::move(read.result);
 }
 
 }  // namespace leasehold::client

@@ -20,5 +20,7 @@ struct RangeRead {
 void read_all(Call& call, std::span<RangeRead> reads);
 // The same, where the caller gets all of the bytes. Only these add up to a read that counts.
 void read_for_caller(Call& call, std::span<RangeRead> reads);
+// What View::check() does. It holds for every view of that lease.
+Result<> check_views(Holding& holding);
 
 }  // namespace leasehold::client

@@ -6,8 +6,6 @@ The lease's node is killed, so the `with` raises LeaseInvalid. The reader's retr
 object on the other copy. --control makes only one view.
 """
 
-# marks: open
-
 import numpy as np
 
 import leasehold

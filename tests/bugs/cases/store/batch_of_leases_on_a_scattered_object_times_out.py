@@ -5,8 +5,6 @@ An object of 32 MiB lies in the holes that removed objects of 208 B have left. A
 `timeout` of 2 s takes 100 leases on it in one call. --control leaves one hole.
 """
 
-# marks: open
-
 from tests.bugs import rig
 from tests.bugs.rig import MiB
 

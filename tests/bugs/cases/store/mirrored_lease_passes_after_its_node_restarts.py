@@ -5,8 +5,6 @@ is killed and started, and the key is overwritten. The old lease must then fail,
 old bytes as valid. --control reads from a host with no node, and so with no mirror.
 """
 
-# marks: open
-
 import leasehold as lh
 from tests.bugs import rig
 from tests.bugs.rig import MiB

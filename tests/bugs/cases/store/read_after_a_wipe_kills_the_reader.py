@@ -5,8 +5,6 @@ view. The node is stopped, wiped and started. The read should raise LeaseInvalid
 wipe.
 """
 
-# marks: open
-
 import subprocess
 import sys
 

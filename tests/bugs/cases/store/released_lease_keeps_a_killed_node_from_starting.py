@@ -5,8 +5,6 @@ its host leaves a `with client.lease(...) as lease`, and the variable stays. The
 started again for 15 s, which is far past the lease's TTL. --control deletes the variable.
 """
 
-# marks: open
-
 import subprocess
 import time
 
