@@ -169,6 +169,7 @@ uint32_t Connection::add_twin(uint32_t id, Connection& other) {
   LH_CHECK(request != nullptr && request->twin == nullptr && &other != this);
   ++other.twins_;
   request->twin = &other;
+  request->had_twin = true;
   return request->twin_id = other.requests_.submit({.twin = this, .twin_id = id});
 }
 
@@ -369,7 +370,7 @@ Duration Connection::tidy(Time now) {
 void Connection::on_closed_by_node(const wire::StreamClosed& notice, Time now) {
   const std::string body = wire::encode(wire::Outcome{.message = notice.why});
   requests_.for_each([&](uint32_t id, const Request& request) {
-    if (notice.settled && request.effect == Effect::kLasting && request.twin == nullptr)
+    if (notice.settled && request.effect == Effect::kLasting && !request.had_twin)
       complete(id, {{.status = wire::Status::kBusy, .id = id}, body}, stream_, now);
   });
   close({Errc::kUnavailable, notice.why}, true);

@@ -4,8 +4,6 @@ a new one. It takes effect twice: an object with `reads=1` comes back after it w
 --control: the head does not stop, so the put is sent again as a retry.
 """
 
-# marks: open
-
 import signal
 import subprocess
 import sys
