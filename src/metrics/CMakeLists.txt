@@ -1,3 +1,4 @@
+find_package(Boost 1.74 REQUIRED CONFIG)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 leasehold_library(metrics USES leasehold_base leasehold_wire nlohmann_json::nlohmann_json
-                  PkgConfig::httplib PkgConfig::prometheus)
+                  Boost::headers PkgConfig::prometheus)

@@ -1,17 +1,12 @@
-// Serves /metrics, /healthz and /readyz over HTTP, on threads of its own. It only reads the node,
-// and shows no key or value.
+// Serves /metrics, /healthz and /readyz. It only reads the node, and shows no key or value.
 #pragma once
 
 #include <atomic>
 #include <memory>
 #include <string>
-#include <thread>
 
+#include "metrics/http_server.h"
 #include "node/node.h"
-
-namespace httplib {
-class Server;
-}
 
 namespace leasehold::metrics {
 
@@ -19,19 +14,16 @@ class Server {
  public:
   // Until watch() is called, it reports a node that is healthy and not ready.
   static Result<std::unique_ptr<Server>> start(const std::string& address);
-  ~Server();
 
   // `node` must outlive the server.
   void watch(const node::Node& node) { node_ = &node; }
-  const std::string& address() const { return address_; }
+  std::string address() const { return http_->address(); }
 
  private:
-  Server();
+  Server() = default;
 
-  std::unique_ptr<httplib::Server> http_;
   std::atomic<const node::Node*> node_ = nullptr;
-  std::string address_;
-  std::thread thread_;
+  std::unique_ptr<HttpServer> http_;
 };
 
 }  // namespace leasehold::metrics

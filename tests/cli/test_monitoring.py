@@ -323,3 +323,35 @@ def test_each_alert_fires_for_its_own_trouble_and_none_on_a_healthy_node(member,
         cases.append(case(healthy | {"leasehold_cluster_lost_partitions_total": lost}, alerts))
     (tmp_path / "cases.yml").write_text(json.dumps({"rule_files": [str(rules)], "tests": cases}))
     promtool("test", "rules", tmp_path / "cases.yml")
+
+
+def connect_to_metrics(node):
+    host, port = re.search(r"metrics at http://(\S+):(\d+)/", node.log).groups()
+    return socket.create_connection((host, int(port)), timeout=5)
+
+
+@pytest.mark.parametrize(
+    ("sent", "status"),
+    [
+        pytest.param(b"GET /healthz?probe=1 HTTP/1.0\r\n\r\n", b"200", id="query"),
+        pytest.param(b"HEAD /metrics HTTP/1.1\r\n\r\n", b"200", id="head"),
+        pytest.param(b"GET /readyz HTTP/1.1\r\nContent-Length: 99\r\n\r\n", b"200", id="body"),
+        pytest.param(
+            b"PUT /metrics HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n", b"405", id="put"
+        ),
+        pytest.param(b"GET /".ljust(16 << 10, b"x"), b"400", id="endless line"),
+        pytest.param(b"GET / HTTP/1.1\r\n" + b"Abc: d\r\n" * 2046, b"400", id="endless header"),
+    ],
+)
+def test_a_request_is_answered_without_waiting_for_more_of_it(serve, sent, status):
+    with connect_to_metrics(serve(METRICS)) as link:
+        link.sendall(sent)
+        assert link.recv(100).split()[1] == status
+
+
+def test_silent_connections_hold_up_no_probe_and_take_few_descriptors(serve):
+    node = serve(METRICS)
+    with ExitStack() as links:
+        oldest, *_ = (links.enter_context(connect_to_metrics(node)) for _ in range(300))
+        assert node.http("/healthz") == (200, "ok\n")
+        assert oldest.recv(1) == b""
