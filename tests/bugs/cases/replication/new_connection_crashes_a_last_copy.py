@@ -4,8 +4,6 @@ the connection has a thread. If it answers a put in between, it ends with SIGSEG
 the load runs for up to 30 s. --control: each client waits for its connection before those puts.
 """
 
-# marks: open
-
 import asyncio
 import ctypes
 import os
