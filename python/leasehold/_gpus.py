@@ -1,7 +1,8 @@
 """Moves weights to and from tensors on a CUDA GPU, on the caller's current stream."""
 
+import contextlib
 import sys
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 from leasehold import _arrays
@@ -29,10 +30,9 @@ def allocate(size: int, gpu: Any) -> Any:
 
 
 def write(writer: Writer, gpu: Any, dense: Sequence[Any]) -> None:
-    places = [_place(tensor, gpu, 0, tensor.nbytes) for tensor in dense]
-    writer.write_from_gpu(*_current_stream(gpu), places)
-    if places != [(tensor.data_ptr(), tensor.nbytes) for tensor in dense]:
-        raise InvalidArgument(_arrays.MOVED)
+    with _held(dense):
+        places = [_place(tensor, gpu, 0, tensor.nbytes) for tensor in dense]
+        writer.write_from_gpu(*_current_stream(gpu), places)
 
 
 def read(
@@ -42,8 +42,18 @@ def read(
     if gpu is None:
         snapshot.read(_arrays.byte_ranges(arrays, places), first)
     else:
-        buffers = [_place(arrays[number], gpu, start, size) for number, start, size in places]
-        snapshot.read_to_gpu(*_current_stream(gpu), buffers, first)
+        with _held([arrays[number] for number, _, _ in places]):
+            buffers = [_place(arrays[number], gpu, start, size) for number, start, size in places]
+            snapshot.read_to_gpu(*_current_stream(gpu), buffers, first)
+
+
+@contextlib.contextmanager
+def _held(tensors: Sequence[Any]) -> Iterator[None]:
+    """Keeps their memory from other tensors, and raises if one has left it meanwhile."""
+    held = [(each, each.untyped_storage(), each.data_ptr(), each.nbytes) for each in tensors]
+    yield
+    if any((each.data_ptr(), each.nbytes) != (address, size) for each, _, address, size in held):
+        raise InvalidArgument(_arrays.MOVED)
 
 
 def _current_stream(gpu: Any) -> tuple[int, int]:

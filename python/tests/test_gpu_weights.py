@@ -3,6 +3,7 @@
 import asyncio
 import ctypes
 import subprocess
+import weakref
 from pathlib import Path
 
 import numpy as np
@@ -103,3 +104,43 @@ def test_a_sampler_on_a_gpu_reads_only_what_an_iterator_has_changed(node):
         assert step == 0 or total(client, "fetched_bytes") - before < 1 << 19
         assert_same(into, state)
     assert_same(dict(weights.stream(client, "policy", device=torch.device(GPU))), state)
+
+
+only_on_the_fake = pytest.mark.skipif(GPU == "cuda", reason="it steers the fake driver")
+
+
+@only_on_the_fake
+def test_a_threads_own_stream_keeps_its_order_on_other_threads(client, fake_driver, monkeypatch):
+    per_thread = 2
+    monkeypatch.setattr(_gpus, "_current_stream", lambda _: (0, per_thread))
+    weights.publish(client, "policy", [torch.ones(5 << 20)])
+    sampler, seen = torch.full([5 << 20], 2.0), torch.zeros(5 << 20)
+    fake_driver.fake_kernel(seen.data_ptr(), sampler.data_ptr(), seen.nbytes, per_thread)
+    asyncio.run(aio.call(weights.fetch, client, "policy", into=[sampler]))
+    assert (sampler == 1).all() and (seen == 2).all()
+
+
+@only_on_the_fake
+def test_transfers_go_on_while_another_thread_captures_a_graph(client, fake_driver, request):
+    fake_driver.fake_capture(True)
+    request.addfinalizer(lambda: fake_driver.fake_capture(False))
+    weights.publish(client, "policy", [torch.ones(9)])
+    assert weights.fetch(client, "policy", into=[torch.zeros(9)]).state[0].all()
+
+
+def test_a_tensor_that_moves_during_a_copy_keeps_its_memory_and_fails_the_fetch(
+    client, monkeypatch
+):
+    weights.publish(client, "policy", [torch.ones(9, device=GPU)])
+    sampler, current_stream = torch.zeros(9, device=GPU), _gpus._current_stream
+    memory, was_held = weakref.ref(sampler.untyped_storage()), []
+
+    def offload(gpu):
+        sampler.data = torch.zeros(9, device=GPU)
+        was_held.append(memory() is not None)
+        return current_stream(gpu)
+
+    monkeypatch.setattr(_gpus, "_current_stream", offload)
+    with pytest.raises(leasehold.InvalidArgument, match="moved"):
+        weights.fetch(client, "policy", into=[sampler])
+    assert was_held == [True]

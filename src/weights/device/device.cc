@@ -32,6 +32,7 @@ struct Driver {
   LH_DRIVER_CALL(retain_context, cuDevicePrimaryCtxRetain);
   LH_DRIVER_CALL(push_context, cuCtxPushCurrent_v2);
   LH_DRIVER_CALL(pop_context, cuCtxPopCurrent_v2);
+  LH_DRIVER_CALL(exchange_capture_mode, cuThreadExchangeStreamCaptureMode);
   LH_DRIVER_CALL(allocate_pinned, cuMemHostAlloc);
   LH_DRIVER_CALL(copy_to_device, cuMemcpyHtoDAsync_v2);
   LH_DRIVER_CALL(copy_to_host, cuMemcpyDtoHAsync_v2);
@@ -47,6 +48,9 @@ namespace {
 
 constexpr unsigned kForEveryContext = 1;
 constexpr unsigned kWithoutTiming = 2;
+constexpr int kRelaxedCapture = 2;
+constexpr uint64_t kLegacyStream = 1;
+constexpr uint64_t kPerThreadStream = 2;
 
 }  // namespace
 
@@ -58,14 +62,19 @@ Result<Device> Device::open(int ordinal, uint64_t stream) {
   LH_TRY(driver.check(driver.init(0)));
   LH_TRY(driver.check(driver.get_device(&device, ordinal)));
   LH_TRY(driver.check(driver.retain_context(&context, device)));
-  return Device(driver, context, stream);
+  // Each thread has its own stream under that handle. The legacy one is in order with them all.
+  return Device(driver, context, stream == kPerThreadStream ? kLegacyStream : stream);
 }
 
-// The current context belongs to a thread, and the caller's must stay as it was.
+// The context and the capture mode belong to a thread, and the caller's must stay as they were. In
+// the default mode, a wait or an allocation would break another thread's capture of a graph.
 template <typename Function, typename... Arguments>
 Result<> Device::call(Function function, Arguments... arguments) const {
   LH_TRY(driver_->check(driver_->push_context(context_)));
+  int mode = kRelaxedCapture;
+  driver_->exchange_capture_mode(&mode);
   const int error = function(arguments...);
+  driver_->exchange_capture_mode(&mode);
   void* popped = nullptr;
   driver_->pop_context(&popped);
   return driver_->check(error);

@@ -12,6 +12,7 @@ int cuDeviceGet(int* device, int ordinal);
 int cuDevicePrimaryCtxRetain(void** context, int device);
 int cuCtxPushCurrent_v2(void* context);
 int cuCtxPopCurrent_v2(void** context);
+int cuThreadExchangeStreamCaptureMode(int* mode);
 int cuMemHostAlloc(void** memory, size_t size, unsigned flags);
 int cuMemcpyHtoDAsync_v2(uint64_t to, const void* from, size_t size, uint64_t stream);
 int cuMemcpyDtoHAsync_v2(void* to, uint64_t from, size_t size, uint64_t stream);

@@ -1,6 +1,8 @@
 // Stands in for libcuda.so.1. A device's memory is host memory, and its work happens only when
 // something waits for it, so a missing wait gives wrong bytes every time. As in CUDA, a stream is
 // in order, streams know nothing of each other, and each thread has its own current context.
+// Handle 2 is another stream in each thread, and work on handle 1 comes after all of those.
+#include <algorithm>
 #include <cstring>
 #include <deque>
 #include <map>
@@ -12,6 +14,10 @@
 namespace {
 
 constexpr int kRefused = 1;
+constexpr int kRelaxedCapture = 2;
+constexpr uint64_t kLegacyStream = 1;
+constexpr uint64_t kPerThreadStream = 2;
+constexpr uint64_t kFirstOfAThread = 1 << 20;
 
 struct Copy {
   void* to;
@@ -22,6 +28,12 @@ struct Copy {
 struct Stream {
   std::deque<Copy> waiting;
   uint64_t done = 0;
+
+  uint64_t queued() const { return done + waiting.size(); }
+  void run_until(uint64_t count) {
+    for (; done < count; ++done, waiting.pop_front())
+      std::memcpy(waiting.front().to, waiting.front().from, waiting.front().size);
+  }
 };
 
 struct Event {
@@ -33,6 +45,8 @@ struct State {
   std::mutex mutex;
   std::map<uint64_t, Stream> streams;
   std::deque<std::vector<std::byte>> pinned;
+  uint64_t threads = 0;
+  bool is_capturing = false;
 };
 
 State& state() {
@@ -41,6 +55,17 @@ State& state() {
 }
 
 thread_local int contexts_pushed = 0;
+thread_local int capture_mode = 0;
+
+bool breaks_capture() { return state().is_capturing && capture_mode != kRelaxedCapture; }
+
+uint64_t resolve(uint64_t handle) {
+  thread_local const uint64_t own = kFirstOfAThread + state().threads++;
+  for (auto& [number, stream] : state().streams) {
+    if (handle == kLegacyStream && number >= kFirstOfAThread) stream.run_until(stream.queued());
+  }
+  return handle == kPerThreadStream ? own : handle;
+}
 
 void* pointer(uint64_t address) {
   return reinterpret_cast<void*>(address);  // NOLINT(performance-no-int-to-ptr)
@@ -53,7 +78,7 @@ int enqueue(uint64_t stream, Copy copy, const void* host) {
     if (contexts_pushed == 0 || begin < memory.data() ||
         begin + copy.size > memory.data() + memory.size())
       continue;
-    state().streams[stream].waiting.push_back(copy);
+    state().streams[resolve(stream)].waiting.push_back(copy);
     return 0;
   }
   return kRefused;
@@ -66,7 +91,18 @@ extern "C" {
 // For a test to queue, in the place of a kernel.
 void fake_kernel(uint64_t to, uint64_t from, size_t size, uint64_t stream) {
   const std::lock_guard lock(state().mutex);
-  state().streams[stream].waiting.push_back({pointer(to), pointer(from), size});
+  state().streams[resolve(stream)].waiting.push_back({pointer(to), pointer(from), size});
+}
+
+// As if some other thread began or ended the capture of a graph, in the default mode.
+void fake_capture(bool is_capturing) {
+  const std::lock_guard lock(state().mutex);
+  state().is_capturing = is_capturing;
+}
+
+int cuThreadExchangeStreamCaptureMode(int* mode) {
+  std::swap(*mode, capture_mode);
+  return 0;
 }
 
 int cuInit(unsigned /*flags*/) { return 0; }
@@ -99,6 +135,7 @@ int cuCtxPopCurrent_v2(void** /*context*/) {
 int cuMemHostAlloc(void** memory, size_t size, unsigned /*flags*/) {
   if (contexts_pushed == 0) return kRefused;
   const std::lock_guard lock(state().mutex);
+  if (breaks_capture()) return kRefused;
   *memory = state().pinned.emplace_back(size).data();
   return 0;
 }
@@ -119,19 +156,16 @@ int cuEventCreate(void** event, unsigned /*flags*/) {
 
 int cuEventRecord(void* event, uint64_t stream) {
   const std::lock_guard lock(state().mutex);
-  const Stream& queue = state().streams[stream];
-  *static_cast<Event*>(event) = {stream, queue.done + queue.waiting.size()};
+  stream = resolve(stream);
+  *static_cast<Event*>(event) = {stream, state().streams[stream].queued()};
   return 0;
 }
 
 int cuEventSynchronize(void* event) {
   const std::lock_guard lock(state().mutex);
   const auto [stream, after] = *static_cast<Event*>(event);
-  for (Stream& queue = state().streams[stream]; queue.done < after; ++queue.done) {
-    const Copy copy = queue.waiting.front();
-    queue.waiting.pop_front();
-    std::memcpy(copy.to, copy.from, copy.size);
-  }
+  if (breaks_capture()) return kRefused;
+  state().streams[stream].run_until(after);
   return 0;
 }
 
