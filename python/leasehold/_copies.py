@@ -12,18 +12,28 @@ import gc
 import itertools
 import sys
 import weakref
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import Any, NamedTuple
 
+from leasehold import _codecs
 from leasehold._arrays import is_tensor
 from leasehold._errors import InvalidArgument
+from leasehold._modules import (
+    by_name,
+    is_plain,
+    local,
+    members_of,
+    storage_of,
+    tensors_of,
+    tree,
+    words,
+)
 from leasehold._pairing import is_extra_state
 from leasehold._shards import Shard, is_dtensor
 from leasehold._signatures import plain_tensors
 
 _FROZEN_AT_START = 10_000  # Python 3.12 has hundreds of such objects, and PyTorch far more.
 _FSDP2 = "torch.distributed.fsdp._fully_shard"
-_WRAPPERS = {"_checkpoint_wrapped_module", "_fsdp_wrapped_module", "_orig_mod", "module"}
 
 
 class _Slot(NamedTuple):
@@ -35,10 +45,9 @@ class _Slot(NamedTuple):
     def has(self, storage: Any) -> bool:
         if (module := self.module()) is None:
             return False
-        _reshard(module)
         for members in (module._parameters, module._buffers):
             if self.name in members:
-                return (tensor := members[self.name]) is not None and _storage(tensor) is storage
+                return (tensor := members[self.name]) is not None and storage_of(tensor) is storage
         return False
 
 
@@ -61,7 +70,7 @@ def refuse(state: Any, arrays: list[Any]) -> None:
 
 
 def _is_accepted(array: Any) -> bool:
-    if not _is_plain(array):
+    if not is_plain(array):
         return True
     if (storage := array.untyped_storage()) not in _accepted:
         return False
@@ -73,52 +82,52 @@ def _search(state: Any, arrays: list[Any]) -> list[Any]:
     models = _Models(arrays)
     found: dict[Any, _Slot | None] = {}
     for container, entries in _groups(state):
-        strays = {k: v for k, v in entries.items() if _storage(v) not in models.slots}
+        strays = {k: v for k, v in entries.items() if storage_of(v) not in models.slots}
         if strays and (copies := models.copies_among(strays, entries, container)):
             return copies
-        found |= {at: models.slots.get(at) for at in map(_storage, entries.values())}
+        found |= {at: models.slots.get(at) for at in map(storage_of, entries.values())}
     _accepted.update(found)
-    for slot in filter(None, found.values()):
-        _reshard(slot.module())
     return []
-
-
-def _reshard(module: Any) -> None:
-    """As `state_dict` does. FSDP2 would go on using what a forward has left gathered."""
-    for hook in vars(module).get("_state_dict_pre_hooks", {}).values():
-        if _home(hook).startswith(_FSDP2):
-            hook(module, "", False)
 
 
 def _groups(value: Any) -> Iterator[tuple[Any, dict[Any, Any]]]:
     """Each container, with its tensors by name or else by position."""
-    if isinstance(value, dict):
+    value = _unwrapped(value)
+    if isinstance(value, Mapping):
         items = {key: each for key, each in value.items() if not is_extra_state(key)}
     elif isinstance(value, list | tuple):
         items = {}
         for position, each in enumerate(value):
             is_pair = isinstance(each, list | tuple) and len(each) == 2 and type(each[0]) is str
             items.update([each if is_pair and each[0] not in items else (position, each)])
+        items = {key: each for key, each in items.items() if not is_extra_state(key)}
     else:
         items = {0: value}
     items = {key: each.data if isinstance(each, Shard) else each for key, each in items.items()}
-    yield value, {key: each for key, each in items.items() if _is_plain(_local(each))}
-    for each in items.values():
-        if isinstance(each, dict | list | tuple):
+    yield value, {key: each for key, each in items.items() if is_plain(local(each))}
+    for each in map(_unwrapped, items.values()):
+        if isinstance(each, Mapping | list | tuple):
             yield from _groups(each)
+
+
+def _unwrapped(value: Any) -> Any:
+    """What a fetch takes for the content of a TensorDict, a dataclass or the like."""
+    if isinstance(value, dict | list | tuple) or is_tensor(value) or _codecs.is_plain_array(value):
+        return value
+    return reduced[1] if (reduced := _codecs.reduce(value)) else value
 
 
 class _Models:
     """The modules that are alive now."""
 
     def __init__(self, arrays: list[Any]) -> None:
-        self._arrays = [*filter(_is_plain, arrays)]  # The fetch's own views.
+        self._arrays = [*filter(is_plain, arrays)]  # The fetch's own views.
         self._modules = _instances(sys.modules["torch"].nn.Module)
         self._may_be_hidden = gc.get_freeze_count() > _FROZEN_AT_START
         self.slots = {
-            _storage(tensor): _Slot(weakref.ref(module), name)
+            storage_of(tensor): _Slot(weakref.ref(module), name)
             for module in self._modules
-            for name, tensor in _tensors(module)
+            for name, tensor in tensors_of(module)
         }
         self._gathered: set[Any] = set()
         if fsdp := sys.modules.get(f"{_FSDP2}._fsdp_param"):
@@ -127,28 +136,58 @@ class _Models:
 
     def _note_shard(self, place: Any, shard: Any) -> None:
         """After a forward, a module of FSDP2 may have a gathered copy in its shard's place."""
-        if not _is_plain(_local(shard)):
+        if not is_plain(local(shard)):
             return
-        shown = dict(_tensors(place.module)).get(place.param_name, shard)
-        if _storage(shown) is not _storage(shard):
-            self._gathered.add(_storage(shown))
-            self.slots.pop(_storage(shown), None)
-            self.slots[_storage(shard)] = _Slot(weakref.ref(place.module), place.param_name)
+        shown = dict(tensors_of(place.module)).get(place.param_name, shard)
+        if storage_of(shown) is not storage_of(shard):
+            self._gathered.add(storage_of(shown))
+            self.slots.pop(storage_of(shown), None)
+            self.slots[storage_of(shard)] = _Slot(weakref.ref(place.module), place.param_name)
 
     def copies_among(
         self, strays: dict[Any, Any], entries: dict[Any, Any], container: Any
     ) -> list[Any]:
         return (
             [key for key, each in strays.items() if hasattr(each, "_has_been_cloned")]  # By FSDP1.
-            or [key for key, each in strays.items() if _storage(each) in self._gathered]
+            or [key for key, each in strays.items() if storage_of(each) in self._gathered]
             or self._left_behind(strays)
-            or [key for key, each in strays.items() if (_words(key), each.numel()) in self._saved]
+            or [key for key, each in strays.items() if (words(key), each.numel()) in self._saved]
             or self._given_whole(strays, entries, container)
+            or self._replaced(strays, entries, container)
         )
+
+    def _replaced(
+        self, strays: dict[Any, Any], entries: dict[Any, Any], container: Any
+    ) -> list[Any]:
+        """Those in whose place a model has another tensor, as it has for a buffer that has moved."""
+        is_state_dict, is_mixed = hasattr(container, "_metadata"), len(strays) < len(entries)
+        names = {key: words(key) for key in entries}
+        for tensors in self._named if is_state_dict or is_mixed else ():
+            if not all(name in tensors for name in names.values()):
+                continue
+            now = {key: tensors[name] for key, name in names.items()}
+            if all(
+                now[key].shape == each.shape and (is_mixed or not _would_show_a_move(now[key]))
+                if key in strays
+                else storage_of(now[key]) is storage_of(each)
+                for key, each in entries.items()
+            ):
+                moved = [
+                    k
+                    for k, t in strays.items()
+                    if (t.dtype, t.device) != (now[k].dtype, now[k].device)
+                ]
+                if moved or (is_state_dict and is_mixed):
+                    return moved or [*strays]
+        return []
+
+    @functools.cached_property
+    def _named(self) -> list[dict[Any, Any]]:
+        return [*map(by_name, self._modules)]
 
     def _left_behind(self, strays: dict[Any, Any]) -> list[Any]:
         """Those whose model has since moved, as by `model.half()`."""
-        slots = {key: _accepted.get(_storage(each)) for key, each in strays.items()}
+        slots = {key: _accepted.get(storage_of(each)) for key, each in strays.items()}
         if seen := [key for key, slot in slots.items() if slot and slot.module() is not None]:
             return seen
         # A parameter keeps its version counter when it moves, and its detached tensors share that.
@@ -164,7 +203,7 @@ class _Models:
     @functools.cached_property
     def _by_shape_and_version(self) -> dict[Any, list[Any]]:
         counted: dict[Any, list[Any]] = collections.defaultdict(list)
-        for tensor in (t for module in self._modules for _, t in _tensors(module)):
+        for tensor in (t for module in self._modules for _, t in tensors_of(module)):
             if not tensor.is_inference():
                 counted[tensor.shape, tensor._version].append(tensor)
         return counted
@@ -173,13 +212,13 @@ class _Models:
     def _saved(self) -> set[tuple[tuple[str, ...], int]]:
         """The name and size of each tensor that is saved by its model's own code."""
         saving = filter(_has_own_saving, self._modules)
-        saved = {id(part) for module in saving for _, part in _tree(module)}
+        saved = {id(part) for module in saving for _, part in tree(module)}
         return {
-            (_words(f"{path}.{name}"), tensor.numel())
+            (words(f"{path}.{name}"), tensor.numel())
             for root in (self._modules if saved else ())
-            for path, part in _tree(root)
+            for path, part in tree(root)
             if id(part) in saved
-            for name, tensor in _tensors(part)
+            for name, tensor in tensors_of(part)
         }
 
     @functools.cached_property
@@ -195,13 +234,13 @@ class _Models:
         self, strays: dict[Any, Any], entries: dict[Any, Any], container: Any
     ) -> list[Any]:
         """Those that share memory with nothing, if a module could have made their very dict."""
-        if not isinstance(container, dict) or not (copies := _unshared(strays, self._arrays)):
+        if not isinstance(container, Mapping) or not (copies := _unshared(strays, self._arrays)):
             return []
         if hasattr(container, "_metadata"):  # Of `Module.state_dict`.
             return copies if self._may_have_made(container._metadata, copies, entries) else []
         for module in self._dict_makers:
-            own = [tensor for _, part in _tree(module) for _, tensor in _tensors(part)]
-            is_mixed = {*map(_storage, own)} & {*map(_storage, entries.values())}
+            own = [tensor for _, part in tree(module) for _, tensor in tensors_of(part)]
+            is_mixed = {*map(storage_of, own)} & {*map(storage_of, entries.values())}
             if is_mixed or {strays[key].numel() for key in copies} <= {t.numel() for t in own}:
                 return copies
         if self._has_fsdp1:
@@ -215,12 +254,12 @@ class _Models:
             return given <= {*map(id, _instances(parameter))}
         suspects = {id(each) for each in self._modules if _may_copy(each)}
         if any(_moves_unseen(entries[key]) for key in copies):
-            suspects |= {id(m) for m in self._modules for _, t in _tensors(m) if _moves_unseen(t)}
+            suspects |= {id(m) for m in self._modules for _, t in tensors_of(m) if _moves_unseen(t)}
         paths = {*metadata}  # Of every module in the tree that made it.
         owners = {str(key).rpartition(".")[0] for key in copies}
         if not (suspects and len(copies) == len(entries) and "" in paths and owners <= paths):
             return bool(suspects)  # It may have several modules' entries.
-        trees = {id(m): {path: id(part) for path, part in _tree(m)} for m in self._modules}
+        trees = {id(m): {path: id(part) for path, part in tree(m)} for m in self._modules}
         # A child's hook changes its parent's dict, and a parent may pass on a child's, changed.
         members = [{*each.values()} for each in trees.values()]
         related = {i for each in members if suspects & each for i in each}
@@ -234,27 +273,6 @@ def _instances(cls: type) -> list[Any]:
     fill, empty = map(objects.extend, map(gc.get_objects, [None])), map(list.clear, [objects])
     found = itertools.compress(objects, map(cls.__subclasscheck__, map(type, objects)))
     return [*itertools.chain(fill, found, empty)][1:-1]
-
-
-def _tree(module: Any, path: str = "", above: Any = ()) -> Iterator[tuple[str, Any]]:
-    """Unlike `named_modules`, it bears cycles and half-built modules."""
-    yield path, module
-    above = (*above, id(module))
-    for name, child in [*vars(module).get("_modules", {}).items()]:
-        if child is not None and id(child) not in above:
-            yield from _tree(child, f"{path}.{name}" if path else name, above)
-
-
-def _words(key: Any) -> tuple[str, ...]:
-    return tuple(word for word in str(key).split(".") if word and word not in _WRAPPERS)
-
-
-def _members(module: Any) -> dict[str, Any]:
-    return {**vars(module).get("_parameters", {}), **vars(module).get("_buffers", {})}
-
-
-def _tensors(module: Any) -> list[tuple[str, Any]]:
-    return [(name, each) for name, each in _members(module).items() if _is_plain(_local(each))]
 
 
 def _own_hooks(module: Any) -> list[Any]:
@@ -290,9 +308,18 @@ def _has_own_saving(module: Any) -> bool:
 
 
 def _may_copy(module: Any) -> bool:
-    kinds = {type(_local(each)) for each in _members(module).values() if each is not None}
+    kinds = {type(local(each)) for each in members_of(module).values() if each is not None}
     has_hooks = bool(vars(module).get("_state_dict_hooks"))
     return has_hooks or _has_own_saving(module) or not kinds <= plain_tensors()
+
+
+def _would_show_a_move(tensor: Any) -> bool:
+    """A parameter does, by its version counter, unless PyTorch is set to replace it."""
+    torch = sys.modules["torch"]
+    return isinstance(tensor, torch.nn.Parameter) and not (
+        torch.__future__.get_swap_module_params_on_conversion()
+        or torch.__future__.get_overwrite_module_params_on_conversion()
+    )
 
 
 def _moves_unseen(tensor: Any) -> bool:
@@ -303,31 +330,10 @@ def _moves_unseen(tensor: Any) -> bool:
 def _unshared(tensors: dict[Any, Any], views: list[Any]) -> list[Any]:
     """The keys of those whose memory no other tensor has, such as a module's plain attribute."""
     torch = sys.modules["torch"]
-    data = [*map(_local, tensors.values()), *views]
+    data = [*map(local, tensors.values()), *views]
     holders = {id(each): each for each in [*data, *(t._base for t in data if t._base is not None)]}
-    inside = collections.Counter(map(_storage, holders.values()))
+    inside = collections.Counter(map(storage_of, holders.values()))
     lone = torch.empty(1, device="cpu")  # The count varies with the version of PyTorch.
-    users = {at: torch._C._storage_Use_Count(at._cdata) for at in [*inside, _storage(lone)]}
-    alone = users[_storage(lone)]
-    return [k for k, t in tensors.items() if users[_storage(t)] - inside[_storage(t)] < alone]
-
-
-def _local(value: Any) -> Any:
-    return value._local_tensor if is_dtensor(value) else value
-
-
-def _is_plain(value: Any) -> bool:
-    """A dense tensor with memory. One of a subclass may have none of its own."""
-    torch = sys.modules["torch"]
-    if type(value) is not torch.Tensor and not (
-        is_tensor(value)
-        and type(value).__torch_dispatch__ is torch.Tensor.__torch_dispatch__
-        and not torch.nn.parameter.is_lazy(value)
-    ):
-        return False
-    is_dense = value.layout is torch.strided and not value.is_nested
-    return is_dense and torch._C._has_storage(value) and value.numel() > 0
-
-
-def _storage(tensor: Any) -> Any:
-    return _local(tensor).untyped_storage()
+    users = {at: torch._C._storage_Use_Count(at._cdata) for at in [*inside, storage_of(lone)]}
+    alone = users[storage_of(lone)]
+    return [k for k, t in tensors.items() if users[storage_of(t)] - inside[storage_of(t)] < alone]

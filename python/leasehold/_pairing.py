@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 from leasehold import _codecs
 from leasehold._errors import InvalidArgument
-from leasehold._tree import Layout, Path, holds_array
+from leasehold._tree import Layout, Path, holds_array, numbers_in
 
 _ARRAY, _CONTAINER = "an array", "a container"
 
@@ -57,6 +57,19 @@ def is_extra_state(key: Any) -> bool:
     return isinstance(key, str) and key.rpartition(".")[2] == "_extra_state"
 
 
+def _is_extra_item(node: _Node, key: Any) -> bool:
+    """By its key, or by the name before it in a pair."""
+    is_paired = node.is_ordered and len(node.items) == 2 and key == 1
+    return is_extra_state(node.items[0] if is_paired else key)
+
+
+def in_extra_state(outline: Any) -> Iterator[int]:
+    """The numbers of those arrays."""
+    node = _node(outline)
+    for key, item in node.items.items():
+        yield from numbers_in(item) if _is_extra_item(node, key) else in_extra_state(item)
+
+
 def pairs(own: Layout, published: Layout) -> list[Pair]:
     """One for each place of an array in `own`. Raises unless the rest of it is as published."""
 
@@ -81,7 +94,7 @@ def pairs(own: Layout, published: Layout) -> list[Pair]:
                 continue  # No other way leaves an item out of a sequence.
             if key in other.items:
                 is_shape = one.codec == _codecs.JAGGED and key != "values"
-                fixes = is_fixed or is_shape or is_extra_state(key)
+                fixes = is_fixed or is_shape or _is_extra_item(other, key)
                 yield from walk(item, other.items[key], (*path, key), fixes)
             elif item is not None:
                 raise InvalidArgument(f"the published weights have no {[*path, key]}")

@@ -133,7 +133,7 @@ def _local(given: Any, shard: Shard) -> Local:
 
 def shard_of(tensor: Any) -> Shard:
     mesh, placements = tensor.device_mesh, tensor.placements
-    data = tensor.detach().to_local()
+    data = tensor._local_tensor.detach()
     if hasattr(data, "wait"):  # The result of a collective that may still be running.
         data = data.wait()
     for i, placement in enumerate(placements):
@@ -157,7 +157,8 @@ def shard_of(tensor: Any) -> Shard:
     for i in order:
         dim = placements[i].dim
         chunk = -(-shape[dim] // mesh.size(i))
-        start = min(chunk * mesh.get_coordinate()[i], shape[dim])
+        # Collective calls join shards in the order of the process group, not that of the mesh.
+        start = min(chunk * mesh.get_local_rank(i), shape[dim])
         offset[dim] += start
         shape[dim] = min(chunk, shape[dim] - start)
     if shape != [*data.shape] and (math.prod(shape) > 0 or data.numel() > 0):

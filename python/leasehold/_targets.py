@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from leasehold import _arrays, _copies, _gpus, _shards, _signatures
+from leasehold import _arrays, _copies, _fsdp2, _gpus, _module_state, _modules, _shards, _signatures
 from leasehold._arrays import Raw, Spec, is_tensor
 from leasehold._errors import InvalidArgument
 from leasehold._overlaps import Footprint
@@ -84,13 +84,23 @@ class Into:
         self._is_staging = is_staging
         self.given = self.state = given
         self._targets: Targets | None = None
+        self._places: list[Any] = []  # Of a module's tensors, when its state dict was taken.
 
     def targets(self) -> Targets | None:
-        if self._targets is None and self.given is not None:
-            if is_module(self.given):
-                self.state = self.given.state_dict()
-            targets = Targets(self.state, is_of_module=is_module(self.given))
-            if not (self._is_staging or is_module(self.given)):
+        """As they were at the last look."""
+        return self._targets or self.look()
+
+    def look(self) -> Targets | None:
+        """As they are now. The caller may have run or moved its model since the last look."""
+        if is_module(self.given):
+            if self._targets is None or self._places != _module_state.places(self.given):
+                self.state = _module_state.take(self.given)
+                self._places = _module_state.places(self.given)
+                self._targets = Targets(self.state, is_of_module=True)
+        elif self.given is not None:
+            targets, self._targets = Targets(self.state, is_of_module=False), None
+            _fsdp2.reshard_owners(targets.data)
+            if not self._is_staging:
                 _copies.refuse(self.state, targets.data)
             self._targets = targets
         return self._targets
@@ -127,11 +137,7 @@ def is_module(value: object) -> bool:
 
 def sharding_groups(value: Any) -> list[Any]:
     """The process groups over which FSDP1 shards a module. Its state dict does not show them."""
-    fsdp = sys.modules.get("torch.distributed.fsdp")
-    if fsdp is None or not is_module(value):
-        return []
-    wrapped = (each for each in value.modules() if isinstance(each, fsdp.FullyShardedDataParallel))
-    return [each.process_group for each in wrapped]
+    return [each.process_group for each in _modules.fsdp1_units(value)] if is_module(value) else []
 
 
 def bytes_once_assigned(target: Any, source: Any) -> Raw:

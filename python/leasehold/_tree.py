@@ -21,6 +21,8 @@ from leasehold._native import _pack
 
 Path = tuple[Any, ...]
 
+_DICTS = ("collections.Counter", "collections.OrderedDict", "collections.defaultdict")
+_PLAIN_KINDS = ("array", "inline", "dict", "list", "tuple")
 _DEEPEST = 64  # Far within what a reader's stack allows, wherever it decodes.
 
 
@@ -235,8 +237,10 @@ def merge(layouts: Sequence[Layout]) -> Layout:
 
 
 def _merged(own: Any, other: Any, others: list[Spec], specs: list[Spec]) -> Any:
-    if not (isinstance(own, dict) and isinstance(other, dict) and own.keys() == other.keys()):
+    if not (isinstance(own, dict) and isinstance(other, dict)):
         return own
+    if own.keys() != other.keys():
+        return _merged_across_types(own, other, others, specs)
     ((kind, content),) = own.items()
     if kind == "dict":
         items = {repr(key): [key, item] for key, item in content}
@@ -251,6 +255,20 @@ def _merged(own: Any, other: Any, others: list[Spec], specs: list[Spec]) -> Any:
     return {
         kind: [_merged(*pair, others, specs) for pair in zip(content, other[kind], strict=True)]
     }
+
+
+def _merged_across_types(own: Any, other: Any, others: list[Spec], specs: list[Spec]) -> Any:
+    """As of a dict and an OrderedDict. The type is that of `own`."""
+    ((kind, content),), ((other_kind, other_content),) = own.items(), other.items()
+    if other_kind not in _PLAIN_KINDS:
+        return _merged(own, other_content[0], others, specs)
+    if kind in _PLAIN_KINDS:
+        are_sequences = {kind, other_kind} == {"list", "tuple"}
+        return _merged(own, {kind: other_content}, others, specs) if are_sequences else own
+    inner = _merged(content[0], other, others, specs)
+    if inner != content[0] and kind not in _DICTS:
+        raise InvalidArgument(f"one state has a {kind} where another has other items in a dict")
+    return {kind: [inner, content[1]]}
 
 
 def _renumbered(outline: Any, others: list[Spec], specs: list[Spec]) -> Any:

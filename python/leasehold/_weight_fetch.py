@@ -15,6 +15,7 @@ from leasehold._weight_reader import Reading, Runs
 AllGather = Callable[[Any], list[Any]]
 
 _ATTEMPTS = 100
+_AGAIN = 0  # A vote that is no version.
 
 
 @contextlib.contextmanager
@@ -54,23 +55,34 @@ class Fetch:
                     )
                     if held is not None:
                         stack.enter_context(held)
-                versions = self._agree(held and held.version())
+                    fill = self._prepare(held) if held is not None else None
+                versions = self._agree(held and (held.version() if fill else _AGAIN))
                 if versions == {None} and begun:
                     raise Unavailable(f"the weights {self._name!r} were removed during the fetch")
                 if versions == {None}:
                     return None
                 newer_than = deadline = 0  # If one rank needs the current set, all read it.
-                if held is None or len(versions) > 1:
+                if held is None or fill is None or len(versions) > 1:
                     continue
                 assert self._chosen is not None
-                version, (index, reading) = held.version(), self._chosen
+                version, (index, _) = held.version(), self._chosen
                 begun, in_targets, state, whole = True, 0, None, False
                 with errors_shared(self._all_gather), contextlib.suppress(LeaseInvalid):
-                    state, whole = reading.read(held, self._into.targets()), True
+                    state, whole = fill(), True
                     in_targets = version
             if self._agree(whole) == {True}:
                 return version, state, index
         raise Unavailable(f"the weights {self._name!r} could not be read in {_ATTEMPTS} attempts")
+
+    def _prepare(self, held: Snapshot) -> Callable[[], Any] | None:
+        """Whatever may refuse the fetch comes before the vote. None if it must hold again."""
+        assert self._chosen is not None
+        (index, chosen), targets = self._chosen, self._into.look()
+        reading = Reading.of(index, targets.form) if targets else chosen
+        if reading.ranges == chosen.ranges:
+            with contextlib.suppress(LeaseInvalid):
+                return reading.prepare(held, targets)
+        return None
 
     def _agree(self, vote: object) -> set[object]:
         votes = self._all_gather(vote)

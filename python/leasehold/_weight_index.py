@@ -31,14 +31,16 @@ class Index(NamedTuple):
     blocks: list[list[Block]]  # For each array.
     step: int | None = None
     metadata: Any = None  # An outline.
+    untied: Sequence[int] = ()  # Arrays that have another's blocks, but not its memory.
 
     def compress(self) -> bytes:
         return zlib.compress(json.dumps([self.layout, self.blocks]).encode(), 1)
 
     def encode(self, compressed: bytes = b"") -> bytes:
         """What changes with each step is on a line of its own, so the rest is decoded once."""
-        own = json.dumps({"step": self.step, "metadata": self.metadata}).encode()
-        return own + b"\n" + (compressed or self.compress())
+        own = {"step": self.step, "metadata": self.metadata}
+        own |= {"untied": self.untied} if self.untied else {}
+        return json.dumps(own).encode() + b"\n" + (compressed or self.compress())
 
     @classmethod
     def decode(cls, stored: bytes, sizes: list[int]) -> "Index":

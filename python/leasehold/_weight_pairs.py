@@ -1,9 +1,11 @@
 """Publishes an iterator of (name, value) as a dict. Each value is written before the next is made.
 
 So a rank writes first, and says afterwards what it had. It keeps no value, and trusts no address:
-the iterator may fill one buffer again and again.
+the iterator may fill one buffer again and again. Equal values at one address are stored once, but
+are tied only if the first is a tensor that is still there, and has not been written since.
 """
 
+import weakref
 from collections.abc import Hashable, Iterator, Sequence
 from typing import Any
 
@@ -49,6 +51,8 @@ class PairWriter:
         self._size = 0
         # The first array that had each memory, or None once that has been seen with other values.
         self._first_in: dict[Hashable, int | None] = {}
+        self._tensors: dict[int, tuple[weakref.ref[Any], int]] = {}  # With their version counters.
+        self._repeats: list[tuple[int, Hashable, bool]] = []  # Array, memory, and if it seems tied.
         # For each array:
         self._held: list[Held] = []
         self._starts: list[int | None] = []
@@ -60,7 +64,8 @@ class PairWriter:
         self._batch.flush()
         held = [h._replace(may_differ=h.may_differ and self._has_dtensors) for h in self._held]
         offer = Offer(this_host(), _tree.join_dicts(self._layouts.values()), held)
-        return Written(self._writer.receipt(), self._checksums, [offer, self._starts])
+        untied = [n for n, at, tied in self._repeats if not tied or self._first_in[at] is None]
+        return Written(self._writer.receipt(), self._checksums, [offer, self._starts, untied])
 
     def _add_pair(self, pair: Any) -> None:
         if not (isinstance(pair, tuple | list) and len(pair) == 2):
@@ -98,10 +103,22 @@ class PairWriter:
     def _first_tied(self, part: Local, array: Any, number: int) -> int:
         identity = part.identity
         first = self._first_in.setdefault(identity, number)
-        if first is not None and (first == number or self._is_stored_as(first, array)):
+        if first == number:
+            tensor = part.given if _shards.is_dtensor(part.given) else part.data
+            if _arrays.is_tensor(tensor) and not tensor.is_inference():
+                self._tensors[number] = weakref.ref(tensor), tensor._version
+        elif first is not None and self._is_stored_as(first, array):
+            self._repeats.append((number, identity, self._is_untouched(first)))
             return first
-        self._first_in[identity] = None
+        else:
+            self._first_in[identity] = None
         return number
+
+    def _is_untouched(self, earlier: int) -> bool:
+        if earlier not in self._tensors:
+            return False
+        reference, version = self._tensors[earlier]
+        return (tensor := reference()) is not None and tensor._version == version
 
     def _is_stored_as(self, earlier: int, array: Any) -> bool:
         self._batch.flush()
@@ -150,4 +167,8 @@ def _index_of(written: Sequence[Written], step: int | None, metadata: Any) -> In
             for each, orders in zip(written, placement.orders, strict=True)
         ]
     )
-    return placement.stored
+    untied: set[Path] = set()
+    for offer, each in zip(offers, written, strict=True):
+        untied.update(map(_tree.paths(offer.layout).__getitem__, each.contents[2]))
+    paths = enumerate(_tree.paths(placement.stored.layout))
+    return placement.stored._replace(untied=[number for number, path in paths if path in untied])

@@ -102,21 +102,28 @@ class _Rank:
             raise getattr(_errors, message["error"][0])(message["error"][1])
         return message
 
-    def _await(self, key: str, sender: str, rank: int, leader: str) -> dict[str, Any]:
-        """Repeats this rank's last message, which may run out before a slow rank looks for it."""
-        while (message := self._take(key, _POLL_SECONDS)) is None:
-            if (call := self._current_call()) and call.id != leader:
-                why = "another rank 0 has begun"
-            elif not self._is_alive(sender):
-                why = f"rank {rank} has gone"
-            else:
-                if time.monotonic() > self._sent_at + SILENCE_SECONDS:
+    def _await(self, due: dict[int, tuple[str, str]], leader: str) -> dict[int, dict[str, Any]]:
+        """The message of each rank, given its key and that rank's ID.
+
+        Repeats this rank's last message, which may run out before a slow rank looks for it.
+        """
+        messages: dict[int, dict[str, Any]] = {}
+        while late := [rank for rank in due if rank not in messages]:
+            rank, why = late[0], None
+            if (message := self._take(due[rank][0], _POLL_SECONDS)) is None:
+                if (call := self._current_call()) and call.id != leader:
+                    why = "another rank 0 has begun"
+                elif not all(alive := self._are_alive([due[each][1] for each in late])):
+                    rank = late[alive.index(False)]
+                    why = f"rank {rank} has gone"
+                elif time.monotonic() > self._sent_at + SILENCE_SECONDS:
                     self._put_again()
-                continue
-            if (message := self._take(key, 0)) is not None:
-                break
-            raise Unavailable(f"step {self._seat.step} of {self._seat.name!r} was cut short: {why}")
-        return message
+            if why and (message := self._take(due[rank][0], 0)) is None:
+                seat = self._seat
+                raise Unavailable(f"step {seat.step} of {seat.name!r} was cut short: {why}")
+            if message is not None:
+                messages[rank] = message
+        return messages
 
     def _put_again(self) -> None:
         try:
@@ -132,6 +139,9 @@ class _Rank:
 
     def _is_alive(self, rank_id: str) -> bool:
         return self._client.contains(self._key(rank_id, "alive"))
+
+    def _are_alive(self, rank_ids: list[str]) -> list[bool]:
+        return self._client.contains_many([self._key(each, "alive") for each in rank_ids])
 
     def _check_for_dead(self, absent: list[int]) -> None:
         """Raises if one of these ranks came to this step, and died before it was met."""
@@ -243,10 +253,11 @@ class Leader(_Rank):
 
     def await_written(self) -> list[Written]:
         """What the other ranks have written, in order."""
-        return [
-            Written(**self._await(self._key(join.id, "written"), join.id, rank, self._id))
-            for rank, join in sorted(self._joined.items())
-        ]
+        due = {
+            rank: (self._key(join.id, "written"), join.id) for rank, join in self._joined.items()
+        }
+        messages = self._await(dict(sorted(due.items())), self._id)
+        return [Written(**messages[rank]) for rank in sorted(messages)]
 
     def send_version(self, version: int) -> None:
         """The set is published whatever happens here. A rank that is not told is left in doubt."""
@@ -311,4 +322,4 @@ class Follower(_Rank):
         self._reported = True
         self._put({self._key(self._id, "written"): written._asdict()})
         key = self._key(self._id, "version")
-        return int(self._await(key, self._led_by, 0, self._led_by)["version"])
+        return int(self._await({0: (key, self._led_by)}, self._led_by)[0]["version"])

@@ -8,7 +8,7 @@ before anything is written.
 import itertools
 import math
 import weakref
-from collections.abc import Hashable, Iterable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -117,13 +117,29 @@ class _Batch:
                 self.places.append((array, start, runs.length * runs.number))
                 start += runs.length * runs.number
 
+    def read(self, snapshot: Snapshot, arrays: list[Any], first: int) -> dict[_Copy, Raw]:
+        """Gives the copies that are staged. The others are read in place."""
+        patches = snapshot.patches()
+        memory = {copy: _staging(copy, arrays, patches) for copy in self.staged}
+        _gpus.read(snapshot, self.gpu, [*arrays, *memory.values()], self.places, first)
+        return memory
+
+    def assign(self, memory: dict[_Copy, Raw], arrays: list[Any]) -> None:
+        for copy in self.assigned:
+            if copy.in_place:
+                array, start = copy.in_place
+                whole = (_arrays.bytes_of if self.gpu else _arrays.to_raw)(arrays[array])
+                memory[copy] = whole[start : start + copy.spec.size]
+            for part in copy.others:
+                _arrays.assign(part.of(arrays), _arrays.from_raw(copy.spec, memory[copy]))
+
 
 class Reading:
     """How to read sets with one index into targets of one form, or else into new arrays."""
 
     def __init__(self, index: Index, form: Form | None, gpu: Any = None) -> None:
         self._gpu = gpu  # For new tensors.
-        self._layout, self._blocks = index.layout, index.blocks
+        self._layout, self._blocks, self._untied = index.layout, index.blocks, {*index.untied}
         self._targets = [*form.arrays] if form else []  # The caller's, and then the new ones.
         self._copies: dict[tuple[Block, Box, str], _Copy] = {}
         self._given: dict[int, int] = {}  # The number of each published array among the targets.
@@ -148,7 +164,7 @@ class Reading:
     def of(cls, index: Index, form: Form | None) -> "Reading":
         """The last one for that form, if the set is laid out as it was then."""
         last = _last_readings.get(form or cls)
-        if last is None or last._blocks is not index.blocks:
+        if last is None or last._blocks is not index.blocks or last._untied != {*index.untied}:
             last = _last_readings[form or cls] = cls(index, form)
         return last
 
@@ -156,7 +172,8 @@ class Reading:
         tied: dict[Hashable, int] = {}
         for number in numbers:
             spec, blocks = self._layout.specs[number], self._blocks[number]
-            own = self._new[number] = tied.setdefault(tuple(blocks) or number, len(self._targets))
+            memory = tuple(blocks) if blocks and number not in self._untied else number
+            own = self._new[number] = tied.setdefault(memory, len(self._targets))
             if own == len(self._targets):
                 plain = spec._replace(kind="numpy", dtype=f"'|V{_shards.item_size(spec) or 1}'")
                 gpu = self._gpu if spec.kind == "torch" else None
@@ -209,26 +226,31 @@ class Reading:
 
     def read(self, snapshot: Snapshot, targets: Targets | None, first: int = 0) -> Any:
         """Fills the arrays and gives the state, or raises `LeaseInvalid` or `InvalidArgument`."""
+        return self.prepare(snapshot, targets, first)()
+
+    def prepare(
+        self, snapshot: Snapshot, targets: Targets | None, first: int = 0
+    ) -> Callable[[], Any]:
+        """Does all of `read` that may refuse the targets, writes nothing, and gives the rest."""
         arrays = [*targets.data] if targets else []
         for new in self._targets[len(arrays) :]:
             arrays.append(_arrays.from_raw(new.spec, _gpus.allocate(new.spec.size, new.gpu)))
-        patches = snapshot.patches()
-        for batch in self._batches:
-            memory = {copy: _staging(copy, arrays, patches) for copy in batch.staged}
-            _gpus.read(snapshot, batch.gpu, [*arrays, *memory.values()], batch.places, first)
-            first += len(batch.places)
-            if targets and batch is self._batches[0]:
-                self._check(memory, arrays)
+        checked, *rest = self._batches
+        memory = checked.read(snapshot, arrays, first)
+        self._check(memory, arrays)
+
+        def fill() -> Any:
+            if targets:
                 targets.note_change()
-            for copy in batch.assigned:
-                if copy.in_place:
-                    array, start = copy.in_place
-                    whole = (_arrays.bytes_of if batch.gpu else _arrays.to_raw)(arrays[array])
-                    memory[copy] = whole[start : start + copy.spec.size]
-                for part in copy.others:
-                    _arrays.assign(part.of(arrays), _arrays.from_raw(copy.spec, memory[copy]))
-            del memory
-        return self._state(targets, arrays)
+            checked.assign(memory, arrays)
+            memory.clear()
+            at = first + len(checked.places)
+            for batch in rest:
+                batch.assign(batch.read(snapshot, arrays, at), arrays)
+                at += len(batch.places)
+            return self._state(targets, arrays)
+
+        return fill
 
     def _state(self, targets: Targets | None, arrays: list[Any]) -> Any:
         specs = self._layout.specs

@@ -14,7 +14,7 @@ import numpy as np
 from leasehold import _arrays, _gpus
 from leasehold._arrays import Raw, Spec, is_tensor
 from leasehold._native import Writer
-from leasehold._pairing import is_extra_state
+from leasehold._pairing import in_extra_state
 from leasehold._shards import Box, Local
 from leasehold._tree import Layout, Path
 
@@ -42,8 +42,9 @@ def check_dtype(dtype: Any) -> Any:
 def cast(layout: Layout, parts: dict[Path, Local], dtype: Any) -> tuple[Layout, list[Any]]:
     """The layout and the arrays to write. As in `Module.to`, only floating-point ones change."""
     specs, arrays = [*layout.specs], [part.data for part in parts.values()]
+    extra = {*in_extra_state(layout.outline)} if dtype is not None else set()
     for i, (path, (_, data, spec, _)) in enumerate(parts.items() if dtype is not None else ()):
-        if not _is_floating(data) or any(map(is_extra_state, path)):
+        if not _is_floating(data) or i in extra:
             continue
         if is_tensor(data) == isinstance(dtype, np.dtype):
             raise TypeError(f"the {type(data).__name__} at {[*path]} cannot have dtype {dtype!r}")
@@ -108,8 +109,8 @@ class Batch:
 
     def consume(self, array: Any) -> None:
         """The array may change as soon as this returns."""
-        if isinstance(array, bytes | np.generic):
-            self._append(array)
+        if isinstance(array, bytes | np.generic):  # A NumPy record points into its array.
+            self._append(array if type(array) is bytes else _arrays.to_raw(array).tobytes())
         elif _is_ready(array) and array.nbytes > PIECE_BYTES:
             self._append(array)
             self.flush()

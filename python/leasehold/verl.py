@@ -4,7 +4,10 @@ Every trainer rank is handed each whole tensor, so the first publishes and the o
 in the gathering. Each sync has an id, and a sampler loads nothing but the set that carries it.
 """
 
+import asyncio
 import collections
+import contextlib
+import time
 import uuid
 from collections.abc import AsyncIterator, Iterable
 from typing import Any
@@ -18,6 +21,8 @@ from leasehold._native import Client
 from leasehold._own_steps import own_steps
 
 __all__ = ["LeaseholdCheckpointEngine"]
+
+_RETRY_SECONDS = 0.5
 
 
 class LeaseholdCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
@@ -82,17 +87,35 @@ class LeaseholdCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
         )
 
     async def receive_weights(self, global_steps: int | None = None) -> AsyncIterator[Any]:
+        """verl never repeats a sync that a sampler has failed, so this outlasts an outage."""
         device = get_device_name() if get_torch_device().is_available() else "cpu"
-        stream = await aio.consume(
-            weights.stream, self._client, self._name, wait=self._sync_timeout, device=device
-        )
+        deadline = time.monotonic() + self._sync_timeout
+        given: set[Any] = set()
+        while True:
+            try:
+                stream = await aio.consume(
+                    weights.stream,
+                    self._client,
+                    self._name,
+                    wait=0 if given else max(deadline - time.monotonic(), 0),
+                    device=device,
+                    only=lambda name: name not in given,
+                )
+                with stream or contextlib.nullcontext():
+                    for name, value in stream if stream and stream.metadata is None else ():
+                        given.add(name)
+                        yield name, value
+                break
+            except Unavailable:
+                if time.monotonic() > deadline:
+                    raise
+                await asyncio.sleep(_RETRY_SECONDS)
+        if stream is None and given:
+            raise Unavailable("the weights were removed or lost while they were read")
         if stream is None:
             raise Unavailable(f"the trainer published nothing within {self._sync_timeout:g} s")
-        with stream:
-            if stream.metadata is not None:
-                raise Unavailable(f"the trainer could not publish: {stream.metadata}")
-            for pair in stream:
-                yield pair
+        if stream.metadata is not None:
+            raise Unavailable(f"the trainer could not publish: {stream.metadata}")
 
 
 CheckpointEngineRegistry.register("leasehold")(LeaseholdCheckpointEngine)

@@ -209,11 +209,14 @@ def fetch(
 
     is_distributed = _targets.may_be_distributed(into, has_group=group is not None)
     with errors_shared(share_refusal):
+        began = time.monotonic()
+        targets = own.targets() if is_distributed else None  # It says whom to tell of a refusal.
         newer_than = _check_waiting(newer_than, wait)
-        deadline = time.monotonic() + wait
-        # A poll looks at `into` only once there is a set to read.
-        targets = own.targets() if is_distributed or wait > 0 or not newer_than else None
-    meshes = _shards.meshes_among(targets.given) if targets and is_distributed else []
+        deadline = began + wait
+        if wait > 0 or not newer_than:  # A poll looks at `into` only once there is a set to read.
+            own.targets()
+    meshes = _shards.meshes_among(targets.given) if targets else []
+    del targets  # A later look counts who else has each tensor's memory.
     all_gather = _all_gather(group, into if is_distributed else None, meshes)
     found = Fetch(client, name, own, all_gather).run(newer_than, deadline)
     if found is None:

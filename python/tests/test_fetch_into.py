@@ -63,7 +63,7 @@ def test_a_module_whose_state_dict_is_a_copy_loads_it(client):
     sampler.register_state_dict_post_hook(halve)
     weights.publish(client, "policy", trainer.state_dict() | {"value_head": torch.ones(4)})
     weights.fetch(client, "policy", into=sampler)
-    assert torch.equal(sampler.weight, trainer.weight.half().float())
+    assert torch.equal(sampler.weight, trainer.weight)
 
 
 def saving_its_weight_as(entry):

@@ -6,8 +6,6 @@ stores two ranks' rows swapped. `fetch(into=model)` gives a version, and a model
 --control uses the mesh [0, 1, 2, 3].
 """
 
-# marks: open
-
 import json
 
 from tests.bugs import rig

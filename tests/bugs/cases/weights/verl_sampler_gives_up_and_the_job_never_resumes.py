@@ -8,8 +8,6 @@ imports.
 --control leaves the node running.
 """
 
-# marks: open
-
 import asyncio
 import sys
 import time

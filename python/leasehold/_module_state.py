@@ -1,0 +1,78 @@
+"""A module's state dict, to be filled and then loaded.
+
+Its entries may be copies. Those are made as precise as the module's tensors, and tied as they are,
+so that what is checked of the copies holds for the module.
+"""
+
+import collections
+import functools
+import sys
+from collections.abc import Iterator
+from typing import Any
+
+from leasehold import _fsdp2
+from leasehold._modules import Words, by_name, fsdp1_units, is_plain, local, storage_of, tree, words
+
+
+def take(module: Any) -> Any:
+    _fsdp2.reshard_module(module)
+    state, tensors = module.state_dict(), by_name(module)
+    own = {*map(storage_of, tensors.values())}
+    copies = [
+        k for k, each in state.items() if is_plain(local(each)) and storage_of(each) not in own
+    ]
+    if copies:
+        _widen(state, copies, tensors)
+        _tie(state, copies, _ties(module, tensors))
+    return state
+
+
+def places(module: Any) -> list[Any]:
+    """These change if a state dict that was taken earlier may no longer be the module's."""
+    if fsdp1_units(module):  # It gives only copies, and by a collective call.
+        return []
+    _fsdp2.reshard_module(module)
+    return [(name, _place(each)) for name, each in by_name(module).items()]
+
+
+def _place(tensor: Any) -> Any:
+    data = local(tensor)
+    return data.device, data.data_ptr(), data.dtype, data.shape, data.stride()
+
+
+def _widen(state: Any, copies: list[Any], tensors: dict[Words, Any]) -> None:
+    """A hook may rename too, so a copy may stand for any tensor of its size."""
+    dtypes = collections.defaultdict(set)
+    for tensor in filter(_is_unquantized, tensors.values()):
+        dtypes[tensor.numel()].add(tensor.dtype)
+    for key in copies:
+        if _is_unquantized(copy := state[key]):
+            promote = sys.modules["torch"].promote_types
+            state[key] = copy.to(functools.reduce(promote, dtypes[copy.numel()], copy.dtype))
+
+
+def _is_unquantized(tensor: Any) -> bool:
+    return bool(tensor.is_floating_point() and tensor.itemsize > 1)
+
+
+def _tie(state: Any, copies: list[Any], ties: Iterator[tuple[Words, Words]]) -> None:
+    keys, copied = {words(key): key for key in state}, {*map(words, copies)}
+    for first, other in ties:
+        if other not in copied:
+            first, other = other, first  # noqa: PLW2901
+        if other in copied and first in keys:
+            one, copy = state[keys[first]], state[keys[other]]
+            if is_plain(local(one)) and (one.shape, one.dtype) == (copy.shape, copy.dtype):
+                state[keys[other]] = one
+
+
+def _ties(module: Any, tensors: dict[Words, Any]) -> Iterator[tuple[Words, Words]]:
+    firsts: dict[Any, Words] = {}
+    for name, tensor in tensors.items():
+        if (first := firsts.setdefault(_place(tensor), name)) != name:
+            yield first, name
+    paths = {id(part): path for path, part in tree(module)}
+    for unit in fsdp1_units(module):
+        for tie in getattr(unit._flat_param, "_shared_param_infos", ()):
+            first = words(f"{paths[id(tie.prim_module)]}.{tie.prim_param_name}")
+            yield first, words(f"{paths[id(tie.module)]}.{tie.param_name}")
