@@ -105,6 +105,14 @@ def _restore_nested(_: Any, rows: list[Any], dtype: Any) -> Any:
     return sys.modules["torch"].nested.nested_tensor(rows, dtype=dtype)
 
 
+def _restore_parameter(cls: Any, tensor: Any, requires_grad: bool) -> Any:
+    """After a fetch in place, the tensor is the caller's, and may be unable to have a gradient."""
+    if isinstance(tensor, cls):
+        return tensor
+    with sys.modules["torch"].inference_mode(tensor.is_inference()):
+        return cls(tensor, requires_grad and (tensor.is_floating_point() or tensor.is_complex()))
+
+
 def _device(value: Any) -> str | None:
     return None if value.device is None else "cpu"
 
@@ -196,7 +204,7 @@ _BY_CLASS = {
     JAGGED: Codec(_reduce_jagged, _restore_jagged),
     "torch.nn.Parameter": Codec(
         lambda value: (value.detach(), value.requires_grad),
-        lambda cls, tensor, requires_grad: cls(tensor, requires_grad),
+        _restore_parameter,
     ),
     "tensordict.LazyStackedTensorDict": _STACK,
     "tensordict.NonTensorData": Codec(_reduce_non_tensor, _restore_non_tensor),
