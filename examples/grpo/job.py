@@ -1,11 +1,10 @@
 """Asynchronous GRPO: samplers, a reward worker and a trainer's ranks, which share only a cluster.
 
-    trainer -> prompts -> samplers -> answers -> reward worker
-                             | a part               | a part
-                             +------> groups <------+          groups -> trainer
+    trainer -> prompts -> samplers -> answers -> reward worker -> groups -> trainer
 
 A group is one item, with all answers to a prompt and their rewards. A worker puts before it calls
-`done`, so nothing is lost. If its work is then done twice, the repeated part does nothing.
+`done`, so nothing is lost. If its work is then done twice, the repeated part does nothing. Two
+samplings of a prompt differ, so answers and their rewards are one part, and stay or go together.
 """
 
 import multiprocessing
@@ -84,26 +83,21 @@ def sample(client: leasehold.Client, task: Task, finished: Event) -> None:
                 if new := weights.fetch(client, POLICY, into=model, newer_than=version):
                     version, step = new.version, new.step
                 made = generate(model, prompt)
-                put_part(client, group, f"{index}/samples", made, step)
-                answers = made["tokens"][:, -NEW_TOKENS:]
-                client.queue(ANSWERS).put((group, index, answers), wait=PATIENCE)
+                client.queue(ANSWERS).put((group, index, made), step=step, wait=PATIENCE)
             batch.done()
 
 
 def score(client: leasehold.Client, task: Task, finished: Event) -> None:
+    groups = client.queue(GROUPS)
     while not finished.is_set():
         with client.queue(ANSWERS).take(16, wait=1.0) as batch:
-            for group, index, answers in batch:
-                rewards = torch.tensor([task.reward(group, each) for each in answers.tolist()])
-                put_part(client, group, f"{index}/rewards", rewards)
+            for (group, index, made), step in zip(batch, batch.steps, strict=True):
+                answers = made["tokens"][:, -NEW_TOKENS:].tolist()
+                made["rewards"] = torch.tensor([task.reward(group, each) for each in answers])
+                groups.put(
+                    made, item=group, part=f"{index}", parts=SLICES, step=step, wait=PATIENCE
+                )
             batch.done()
-
-
-def put_part(
-    client: leasehold.Client, group: str, part: str, value: Any, step: int | None = None
-) -> None:
-    groups = client.queue(GROUPS)
-    groups.put(value, item=group, part=part, parts=2 * SLICES, step=step, wait=PATIENCE)
 
 
 def ask(client: leasehold.Client, task: Task, step: int) -> None:
@@ -119,8 +113,8 @@ def publish(client: leasehold.Client, model: Any, step: int) -> None:
 
 
 def loss_and_reward(model: Any, group: dict[str, Any]) -> tuple[torch.Tensor, float]:
-    samples = [group[f"{index}/samples"] for index in range(SLICES)]
-    rewards = torch.cat([group[f"{index}/rewards"] for index in range(SLICES)])
+    samples = [group[f"{index}"] for index in range(SLICES)]
+    rewards = torch.cat([each["rewards"] for each in samples])
     advantages = ((rewards - rewards.mean()) / (rewards.std() + 1e-6))[:, None]
     now = log_probs(model, torch.cat([each["tokens"] for each in samples]))
     ratio = (now - torch.cat([each["log_probs"] for each in samples])).exp()

@@ -3,8 +3,6 @@ they do there. The save is loaded on another node, where new workers finish it. 
 whose rewards are not those of its answers. --control has the workers end before the save.
 """
 
-# marks: open
-
 import multiprocessing
 import sys
 import time
@@ -54,8 +52,8 @@ def start_workers(node):
 
 def is_mixed(group):
     for index in range(job.SLICES):
-        answers = group[f"{index}/samples"]["tokens"][:, -job.NEW_TOKENS :]
-        if answers.sum(1).tolist() != group[f"{index}/rewards"].tolist():
+        answers = group[f"{index}"]["tokens"][:, -job.NEW_TOKENS :]
+        if answers.sum(1).tolist() != group[f"{index}"]["rewards"].tolist():
             return True
     return False
 
