@@ -2,8 +2,9 @@
 
 import json
 import os
+import uuid
 import zipfile
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 from urllib.parse import quote, unquote
@@ -18,19 +19,25 @@ def name_of(cell: Cell) -> str:
     return f"{cell.sample}{cell.put}/{quote(cell.field, safe='')}.bin"
 
 
-def write(namespace: Namespace, rows: Rows, path: Path) -> bool:
-    """Copies those that are stored, and says whether all were."""
-    stored, wanted = namespace.scan(), [*cells(rows)]
-    with path.open("wb") as file:
-        with zipfile.ZipFile(file, "w") as archive:
-            for batch in _batches((cell, stored[cell].size) for cell in wanted if cell in stored):
-                found = namespace.client.get_many([stored[cell].key for cell in batch])
-                for cell, data in zip(batch, found, strict=True):
-                    if data is not None:
-                        archive.writestr(name_of(cell), data)
-        file.flush()
-        os.fsync(file.fileno())
-    return len(archive.infolist()) == len(wanted)
+def write(namespace: Namespace, rows: Rows, path: Path, check: Callable[[set[Cell]], None]) -> None:
+    """Copies those that are stored. If `check` raises for them, the last copy stays."""
+    stored, copied = namespace.scan(), set()
+    draft = path.with_name(f"{path.name}.{uuid.uuid4().hex}")
+    try:
+        with draft.open("xb") as file:
+            with zipfile.ZipFile(file, "w") as archive:
+                for batch in _batches((c, stored[c].size) for c in cells(rows) if c in stored):
+                    found = namespace.client.get_many([stored[cell].key for cell in batch])
+                    for cell, data in zip(batch, found, strict=True):
+                        if data is not None:
+                            archive.writestr(name_of(cell), data)
+                            copied.add(cell)
+            file.flush()
+            os.fsync(file.fileno())
+        check(copied)
+        draft.replace(path)
+    finally:
+        draft.unlink(missing_ok=True)
 
 
 class Archive:
@@ -53,8 +60,8 @@ class Archive:
     def listed(self, name: str) -> Any:
         return json.loads(self._file.read(name)) if name in self._file.namelist() else []
 
-    def unpack(self, rows: Rows, namespace: Namespace) -> None:
-        for batch in _batches((c, self.sizes[c]) for c in cells(rows) if c in self.sizes):
+    def unpack(self, wanted: Iterable[Cell], namespace: Namespace) -> None:
+        for batch in _batches((c, self.sizes[c]) for c in wanted if c in self.sizes):
             namespace.put((namespace.key(*cell), self._file.read(name_of(cell))) for cell in batch)
 
 

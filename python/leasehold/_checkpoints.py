@@ -4,8 +4,10 @@ The controller's file names each sample's rows as of one moment. Removals are pa
 that moment, so the copy finds them all.
 """
 
+import functools
 import json
 import os
+import weakref
 import zipfile
 from pathlib import Path
 
@@ -14,18 +16,25 @@ from leasehold._errors import Error, Unavailable
 from leasehold._ledger_link import LedgerLink, Refused
 from leasehold._own_steps import own_steps
 from leasehold._pause import Pause
-from leasehold._samples import Job, Namespace, Rows, cells
+from leasehold._samples import Cell, Job, Namespace, Rows, cells
 
 COPY_FILE = "leasehold_samples.zip"
 _NOTE_SUFFIX = ".leasehold.json"  # Beside the controller's file.
+_NOTE_OF_A_DRAFT = f"*.tmp/controller_state.pkl{_NOTE_SUFFIX}"  # As tq.save_checkpoint makes it.
+_MOST_WITHOUT_COPY = 16
+_GONE_KEY = "gone"  # In a namespace. It lists the rows that its checkpoint could not restore.
 
 
 class _Save:
     """One checkpoint. Its note comes after the controller's file, and then its copy."""
 
-    def __init__(self, job: Job, namespace: Namespace, folder: Path, *, wait: float) -> None:
+    def __init__(
+        self, job: Job, namespace: Namespace, folder: Path, *, wait: float, expires: bool
+    ) -> None:
+        self._expires = expires
         self.folder = folder
         self.rows: Rows = {}
+        self._note: int | None = None  # A descriptor, which follows it if its folder is renamed.
         self._namespace = namespace
         # It may wait for room, which only a clear would make, so the pause comes after it.
         self._keeping_key = namespace.keep_for_checkpoint()
@@ -36,23 +45,45 @@ class _Save:
             raise
 
     def write_note(self, path: Path) -> None:
+        self._check_whole({*self._namespace.scan()})
         with path.open("w") as file:
             json.dump({"namespace": self._namespace.prefix}, file)
             file.flush()
             os.fsync(file.fileno())
+        if path.match(_NOTE_OF_A_DRAFT):
+            self._note = os.open(path, os.O_PATH)
+            weakref.finalize(self, os.close, self._note)
         self.pause.linger(self.folder)
 
     def write_copy(self) -> None:
-        """A row that is missing though the pause has held was lost before, as to its `ttl`."""
         self.pause.stay()
-        is_whole = _archive.write(self._namespace, self.rows, self.folder / COPY_FILE)
-        if not is_whole and not self.pause.has_held():
+        _archive.write(self._namespace, self.rows, self.folder / COPY_FILE, self._check_whole)
+
+    def _check_whole(self, found: set[Cell]) -> None:
+        """A `ttl` accounts for some missing rows, but a checkpoint without any is of no use."""
+        gone = json.loads(self._namespace.client.get(self._namespace.prefix + _GONE_KEY) or "[]")
+        wanted = {*cells(self.rows)} - {Cell(*each) for each in gone}
+        if not (missing := wanted - found):
+            return
+        if not self.pause.has_held():
             raise Unavailable("the save was held up, and the job's writes went on; save again")
+        if missing == wanted or not self._expires:
+            samples = sorted({cell.sample for cell in missing})
+            raise Unavailable(
+                f"the cluster no longer has {len(samples)} samples, such as those of the indexes "
+                f"{samples[:8]}, so nothing was saved; clear them, or load a checkpoint"
+            )
 
     def end(self) -> None:
         """For a checkpoint that has failed, or has a copy: neither needs the samples to stay."""
         self.pause.end()
         self._let_samples_go()
+
+    def end_without_copy(self) -> None:
+        """The samples stay, unless `tq.save_checkpoint` stopped before it named the folder."""
+        self.pause.end()
+        if self._note and Path(f"/proc/self/fd/{self._note}").readlink().parent == self.folder:
+            self._let_samples_go()
 
     def _let_samples_go(self) -> None:
         with own_steps(Error):
@@ -62,69 +93,128 @@ class _Save:
 class Saver:
     """TransferQueue saves a checkpoint in two calls, and may leave out either."""
 
-    def __init__(self, job: Job, ledger: LedgerLink, wait: float) -> None:
+    def __init__(self, job: Job, ledger: LedgerLink, wait: float, *, expires: bool) -> None:
         self._job = job
         self._ledger = ledger
-        self._wait = wait
-        self._last: tuple[_Save, list[str]] | None = None
+        self._new_save = functools.partial(_Save, job, wait=wait, expires=expires)
+        self._without_copy: dict[Path, tuple[_Save, list[str]]] = {}  # By folder.
 
     async def save_controller(self, path: str) -> None:
-        await aio.call(self.end_pause)  # The last one's folder may have been made anew.
-        prefix, generation = place = await self._ledger.call("place")
-        namespace = self._job.at(prefix)
-        await aio.call(self._job.check_owns, namespace)
-        save = await aio.call(_Save, self._job, namespace, Path(path).parent, wait=self._wait)
+        save, place = await self._begin(Path(path).parent.resolve())
         try:
             save.pause.stay()  # Until now it would have run out, in case this was cancelled.
-            save.rows = await self._ledger.call("save", path, generation)
+            save.rows = await self._ledger.call("save", path, place[1])
             await aio.call(save.write_note, Path(path + _NOTE_SUFFIX))
         except BaseException:
             await aio.call(save.end)
             raise
-        self._last = save, place
+        self._without_copy[save.folder] = save, place
 
     async def save_copy(self, folder: Path) -> None:
-        if self._last is not None and self._last[0].folder == folder:
-            (save, place), self._last = self._last, None
-            try:
-                await aio.call(save.write_copy)
-            finally:
-                await aio.call(save.end)
-        else:
-            place, rows = await self._ledger.call("rows")
-            await aio.call(_archive.write, self._job.at(place[0]), rows, folder / COPY_FILE)
+        begun = self._without_copy.pop(folder.resolve(), None)
+        save, place = begun or await self._begin(folder.resolve())
+        try:
+            if begun is None:
+                _, save.rows = await self._ledger.call("rows")
+            await aio.call(save.write_copy)
+        finally:
+            await aio.call(save.end)
         # A load removes rows without waiting for the pause.
         await aio.call(self._job.check_owns, self._job.at(place[0]))
         if await self._ledger.call("place") != place:
             raise Unavailable("a checkpoint was loaded during the save; save again")
 
     def end_pause(self) -> None:
-        last, self._last = self._last, None
-        if last is not None:
-            last[0].pause.end()
+        self._forget([*self._without_copy])
+
+    async def _begin(self, folder: Path) -> tuple[_Save, list[str]]:
+        """Another thread's save may still get its copy, unless its folder has gone."""
+        earlier = [*self._without_copy]
+        over = [folder, *earlier[:-_MOST_WITHOUT_COPY], *(e for e in earlier if not e.exists())]
+        await aio.call(self._forget, over)
+        place = await self._ledger.call("place")
+        namespace = self._job.at(place[0])
+        await aio.call(self._job.check_owns, namespace)
+        return await aio.call(self._new_save, namespace, folder), place
+
+    def _forget(self, folders: list[Path]) -> None:
+        for folder in folders:
+            if begun := self._without_copy.pop(folder, None):
+                begun[0].end_without_copy()
 
 
-async def load(job: Job, ledger: LedgerLink, path: str) -> None:
-    """All that needs room comes before the controller's one step, and all removals after it."""
-    recorded, is_old = await ledger.call("inspect", path)
-    old, _ = await ledger.call("place")
-    copy = Path(path).with_name(COPY_FILE)
-    has_copy = copy.exists()
-    source, prepare = (copy, _unpack) if has_copy else (Path(path + _NOTE_SUFFIX), _take_over)
-    new, rows = await aio.call(prepare, job, source, recorded, is_old)
-    try:
-        generation = await ledger.call("load", path, new.prefix, rows if is_old else None)
-    except Refused:  # With no answer it may have loaded, so the copy stays until the job ends.
-        if has_copy:
-            await aio.call(_discard, job, new)
-        raise
-    if job.at(old).prefix != new.prefix:
-        await aio.call(job.leave, job.at(old))
-    if not has_copy:
-        later = (await aio.call(new.scan)).keys() - set(cells(rows))
-        # After another load, the listing may have rows of that one's generation.
-        if (await ledger.call("place"))[1] == generation and await aio.call(job.owns, new):
-            await aio.call(new.remove, [c for c in later if not c.put.startswith(generation)])
+class Loader:
+    """TransferQueue loads a checkpoint in two calls, in either order and from any two folders."""
+
+    def __init__(self, job: Job, ledger: LedgerLink) -> None:
+        self._job = job
+        self._ledger = ledger
+        self._offered: Path | None = None  # A copy, for a controller's file with none beside it.
+        self._lacks_copy = False
+
+    async def load_copy(self, folder: Path) -> None:
+        """A copy that comes first is loaded with the controller's file, so both or neither are."""
+        copy = folder.resolve() / COPY_FILE
+        copy.stat()
+        if self._lacks_copy and not any(folder.glob(f"*{_NOTE_SUFFIX}")):
+            place, rows = await self._ledger.call("rows")
+            await aio.call(_fill, self._job.at(place[0]), rows, copy)
+        self._offered, self._lacks_copy = copy, False
+
+    async def load_controller(self, path: str) -> None:
+        """All that needs room comes before the controller's one step, and all removals after it."""
+        job, ledger = self._job, self._ledger
+        offered, self._offered = self._offered, None
+        recorded, is_old = await ledger.call("inspect", path)
+        old, _ = await ledger.call("place")
+        copy, note = Path(path).with_name(COPY_FILE), Path(path + _NOTE_SUFFIX)
+        if offered and not copy.exists() and await aio.call(_has_all, offered, recorded):
+            copy = offered
+        if has_copy := copy.exists():
+            new, rows = await aio.call(_unpack, job, copy, recorded, is_old)
+        else:
+            new, rows = await aio.call(_take_over, job, note, recorded, is_old, offered)
+        try:
+            generation = await ledger.call("load", path, new.prefix, rows if is_old else None)
+        except Refused:  # With no answer it may have loaded, so the copy stays until the job ends.
+            if has_copy:
+                await aio.call(_discard, job, new)
+            raise
+        self._lacks_copy = not has_copy
+        if job.at(old).prefix != new.prefix:
+            await aio.call(job.leave, job.at(old))
+        if not has_copy:
+            later = (await aio.call(new.scan)).keys() - set(cells(rows))
+            # After another load, the listing may have rows of that one's generation.
+            if (await ledger.call("place"))[1] == generation and await aio.call(job.owns, new):
+                await aio.call(new.remove, [c for c in later if not c.put.startswith(generation)])
+
+
+def _has_all(path: Path, rows: Rows) -> bool:
+    """A row of an earlier release names no put, so the copy's may be another value."""
+    wanted = [*cells(rows)]
+    if not (wanted and path.exists()):
+        return False
+    with zipfile.ZipFile(path) as file:
+        names = {*file.namelist()}
+    return all(cell.put and _archive.name_of(cell) in names for cell in wanted)
+
+
+def _fill(namespace: Namespace, rows: Rows, copy: Path | None) -> None:
+    """Restores the missing rows that the copy has, and notes the others for later saves."""
+    missing = {*cells(rows)} - namespace.scan().keys()
+    if missing and copy and copy.exists():
+        with zipfile.ZipFile(copy) as file:
+            archive = _archive.Archive(file)
+            restored = {cell for cell in missing if cell.put and cell in archive.sizes}
+            archive.unpack(restored, namespace)
+        missing -= restored
+    _note_gone(namespace, missing)
+
+
+def _note_gone(namespace: Namespace, gone: set[Cell]) -> None:
+    if gone:
+        namespace.note(namespace.prefix + _GONE_KEY, json.dumps([*gone]))
 
 
 def _unpack(job: Job, path: Path, recorded: Rows, is_old: bool) -> tuple[Namespace, Rows]:
@@ -134,17 +224,21 @@ def _unpack(job: Job, path: Path, recorded: Rows, is_old: bool) -> tuple[Namespa
         rows = _old_checkpoints.in_copy(archive, recorded) if is_old else recorded
         namespace = job.enter()
         try:
-            archive.unpack(rows, namespace)
+            archive.unpack(cells(rows), namespace)
+            _note_gone(namespace, {*cells(rows)} - archive.sizes.keys())
         except BaseException:
             _discard(job, namespace)
             raise
     return namespace, rows
 
 
-def _take_over(job: Job, path: Path, recorded: Rows, is_old: bool) -> tuple[Namespace, Rows]:
+def _take_over(
+    job: Job, path: Path, recorded: Rows, is_old: bool, copy: Path | None = None
+) -> tuple[Namespace, Rows]:
     note = json.loads(path.read_text())
     namespace = job.enter(note["namespace"])
     rows = _old_checkpoints.in_place(namespace, note, recorded) if is_old else recorded
+    _fill(namespace, rows, copy)
     job.take(namespace)
     return namespace, rows
 

@@ -84,7 +84,10 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
         super().__init__(controller_info, config)
         self._ledger = LedgerLink(self.zmq_context, controller_info, self.storage_manager_id)
         self._samples = Samples(self._job, self._ledger, wait)
-        self._saver = _checkpoints.Saver(self._job, self._ledger, wait)
+        self._saver = _checkpoints.Saver(
+            self._job, self._ledger, wait, expires=bool(options["ttl"])
+        )
+        self._loader = _checkpoints.Loader(self._job, self._ledger)
         if (started := (controller_info.id, os.getpid())) in _started:
             _started.remove(started)
             self._ends_job_in = os.getpid()
@@ -135,8 +138,7 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
         await self._saver.save_copy(Path(checkpoint_dir))
 
     async def load_checkpoint(self, checkpoint_dir: str) -> None:
-        """The samples are loaded with the controller's file beside them, so both or neither are."""
-        Path(checkpoint_dir, _checkpoints.COPY_FILE).stat()
+        await self._loader.load_copy(Path(checkpoint_dir))
 
     def close(self) -> None:
         """For the client of the `tq.init()` that started the job, this removes its samples."""
@@ -177,7 +179,7 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
         await self._saver.save_controller(os.fspath(path))
 
     async def _load_controller(self, path: str) -> None:
-        await _checkpoints.load(self._job, self._ledger, os.fspath(path))
+        await self._loader.load_controller(os.fspath(path))
 
 
 def _redirect(name: str, ours: Callable[..., Awaitable[Any]]) -> None:

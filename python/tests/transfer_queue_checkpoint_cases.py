@@ -332,3 +332,42 @@ def test_loads_in_turn_into_one_folder_give_the_newest_values_to_old_metadata(no
         assert tq.get_client().get_data(old)["x"].tolist() == [1 if number == 10 else number - 1, 2]
         tq.kv_put("a", "train", {"x": torch.tensor(number)})
     tq.close()
+
+
+@pytest.mark.parametrize("include_storage", [True, False])
+def test_no_checkpoint_lists_a_sample_that_was_lost(node, client, tmp_path, include_storage):
+    restart(node, prefix=tmp_path.name)
+    tq.kv_batch_put(KEYS, "train", DATA)
+    tq.save_checkpoint(tmp_path / "saved")
+    client.remove(next(info.key for info in client.scan(tmp_path.name) if "{" in info.key))
+    with pytest.raises(Exception, match="no longer has 1 samples"):
+        tq.save_checkpoint(tmp_path / "saved", include_storage=include_storage)
+    with pytest.raises(Exception, match="no longer has 1 samples"):
+        tq.get_client().save_storage_checkpoint(str(tmp_path / "saved"))
+    tq.load_checkpoint(tmp_path / "saved")
+    assert read(KEYS) == {"x": [1, 2], "odd/{name}": ["one", "two"]}
+
+    tq.save_checkpoint(tmp_path / "in place", include_storage=False)
+    tq.kv_clear("b", "train")
+    for name, then in ("in place", "next"), ("next", "last"):
+        tq.load_checkpoint(tmp_path / name)  # It cannot restore b, so saves go on without that.
+        tq.save_checkpoint(tmp_path / then, include_storage=include_storage)
+    tq.close()
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_storage_in_a_folder_of_its_own_is_loaded(node, client, tmp_path, order):
+    controller, storage = str(tmp_path / "controller"), tmp_path / "storage"
+    storage.mkdir()
+    restart(node, prefix=tmp_path.name)
+    tq.kv_batch_put(KEYS, "train", DATA)
+    tq.get_client().save_storage_checkpoint(str(storage))
+    tq.get_client().save_controller_checkpoint(controller)
+    restart(node, prefix=tmp_path.name)
+    client.remove_prefix(tmp_path.name)
+    queue = tq.get_client()
+    loads = (queue.load_storage_checkpoint, storage), (queue.load_controller_checkpoint, controller)
+    for load, path in loads[::order]:
+        load(str(path))
+    assert read(KEYS)["x"] == [1, 2]
+    tq.close()
