@@ -24,6 +24,15 @@ struct Past {
   uint32_t reads_left = 0;
 };
 
+// What a queue knows of an item, or of a receipt, that its object does not say.
+struct ItemState {
+  Version version = 0;
+  Time arrived{0};
+  uint16_t deliveries = 0;
+  uint16_t max_deliveries = 0;
+  bool again = false;
+};
+
 class Snapshot {
  public:
   Snapshot(uint64_t number, std::string_view start) : id(number), prefix(start) {}

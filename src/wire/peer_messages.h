@@ -3,6 +3,7 @@
 
 #include "base/clock.h"
 #include "base/tally.h"
+#include "wire/deliveries.h"
 #include "wire/messages.h"
 
 namespace leasehold::wire {
@@ -25,13 +26,6 @@ struct Envelope {
   bool resent = false;  // It may have been applied, and read, further down the chain.
   ReturnTo return_to;
   LH_FIELDS(m.origin, m.term, m.link, m.key, m.version, m.resent, m.return_to)
-};
-
-// Of a queue's item.
-struct Deliveries {
-  uint16_t count = 0;
-  uint16_t limit = 0;
-  LH_FIELDS(m.count, m.limit)
 };
 
 // The frame is followed by `size` bytes and their 4-byte digest.

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "client/core/call.h"
+#include "wire/deliveries.h"
 
 namespace leasehold::client {
 
@@ -20,6 +21,10 @@ enum class Reading : uint8_t {
 // remove is its wire::Remove::marked_prefix.
 std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<const PutItem> items,
                                       Reading reading = Reading::kLatest);
+// For a load, which has `deliveries` for each item.
+std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<const PutItem> items,
+                                      Reading reading,
+                                      std::span<const wire::Deliveries> deliveries);
 
 struct Attempted {
   Maybe<Version> result;
