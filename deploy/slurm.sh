@@ -1,12 +1,13 @@
 #!/bin/bash
 # Runs a command beside a cluster that lasts as long as the job, with a node on each machine:
 #
-#   sbatch --nodes 60 deploy/slurm.sh 400GiB srun --overlap python train.py
+#   sbatch --nodes 60 deploy/slurm.sh 400GiB srun --overlap --no-kill python train.py
 #
 # leasehold, etcd and openssl must be on PATH, and the working directory on a shared file system.
 # The command gets LEASEHOLD_ADDRESS and LEASEHOLD_SECRET_FILE.
 #SBATCH --exclusive
 #SBATCH --mem=0
+#SBATCH --no-kill
 set -euo pipefail
 memory=${1:?the memory of each node, such as 400GiB}
 shift
@@ -21,6 +22,7 @@ work=$(mktemp -d "$PWD/leasehold-$SLURM_JOB_ID-XXXXXX")
 etcd_data=$(mktemp -d)
 services=()
 touch "$work/nodes.log" "$work/init.log"
+# shellcheck disable=SC2317 # The trap calls it.
 stop() {
   kill "${services[@]}" 2>/dev/null || true
   wait
@@ -118,4 +120,16 @@ done
 touch "$work/started"
 
 addresses=$(printf "%s:$port," "${machines[@]}")
-LEASEHOLD_ADDRESS=${addresses%,} "$@"
+LEASEHOLD_ADDRESS=${addresses%,} env --default-signal=INT,QUIT "$@" <&0 &
+command=$!
+# Slurm's warning of the time limit is for the command, which needs the cluster to save.
+for signal in HUP INT TERM USR1 USR2; do
+  # shellcheck disable=SC2064 # Each trap has its own signal.
+  trap "interrupted=yes; kill -$signal $command 2>/dev/null || true" $signal
+done
+interrupted=yes
+while [[ $interrupted ]]; do
+  interrupted='' code=0
+  wait "$command" || code=$?
+done
+exit "$code"
