@@ -25,6 +25,11 @@ void write_all(int fd, Bytes bytes, std::string_view name) {
   }
 }
 
+// Pipes, sockets and terminals have nothing to flush.
+void sync(const Fd& file, std::string_view name) {
+  if (fsync(file.get()) != 0 && errno != EINVAL) quit_with_errno("write", name);
+}
+
 // A path such as /dev/stdout or /dev/fd/3 names a file that is open already, perhaps to append.
 // Gives that descriptor, or -1.
 int descriptor_of(const std::filesystem::path& path, const struct stat& file) {
@@ -70,13 +75,14 @@ Output::~Output() {
 
 void Output::write(Bytes bytes) { write_all(file_.get(), bytes, path_); }
 
+// The caller then uses up what it has written, so a disk's failure must show here.
 void Output::commit() {
+  sync(file_, path_);
   if (partial_.empty()) return;
-  // Network file systems report a failed write when a descriptor is closed.
-  if (close(dup(file_.get())) != 0 || rename(partial_.c_str(), path_.c_str()) != 0) {
-    quit_with_errno("write", path_);
-  }
+  if (rename(partial_.c_str(), path_.c_str()) != 0) quit_with_errno("write", path_);
   partial_.clear();
+  const std::filesystem::path folder = std::filesystem::absolute(path_).parent_path();
+  if (const Fd readable{open(folder.c_str(), O_RDONLY | O_CLOEXEC)}) sync(readable, path_);
 }
 
 void print(std::string_view text) { write_all(STDOUT_FILENO, as_bytes(text), kStandardOutput); }

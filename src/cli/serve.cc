@@ -1,11 +1,11 @@
 // Runs one node until it is told to stop, or can no longer be trusted to serve.
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include "cli/commands.h"
 #include "cli/failure.h"
 #include "cli/file_limit.h"
 #include "cli/log.h"
-#include "cli/output.h"
 #include "cli/signals.h"
 #include "metrics/server.h"
 #include "wire/secret.h"
@@ -24,6 +24,13 @@ node::NodeOptions with_secrets(const Settings& settings) {
     options.cluster.etcd_password = must(wire::read_secret_file(settings.etcd_password_file));
   }
   return options;
+}
+
+// A log that is full, or that no one reads, neither ends the node nor holds it up.
+bool announce(const std::string& line) {
+  pollfd output{.fd = STDOUT_FILENO, .events = POLLOUT};
+  return poll(&output, 1, 0) == 1 && output.revents == POLLOUT &&
+         write(STDOUT_FILENO, line.data(), line.size()) > 0;
 }
 
 }  // namespace
@@ -52,10 +59,7 @@ void serve(const Settings& settings) {
   Duration pause = kReadyPoll;
   do {
     must(node->health());
-    if (!announced && node->ready()) {
-      print("ready " + node->address() + "\n");
-      announced = true;
-    }
+    if (!announced && node->ready()) announced = announce("ready " + node->address() + "\n");
     pause = announced ? kHealthPoll : std::min(pause + pause / 64, kHealthPoll);
   } while (!node->stopped() && pause_unless_stopped(pause));
   spdlog::info("stopping");

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <fstream>
+#include <sstream>
 
 #include "base/error.h"
 #include "base/units.h"
@@ -39,9 +40,10 @@ bool is_url(const std::string& url) {
   return parsed.ok() && parsed->port != 0 && url.find_first_of("?#@+ ") == std::string::npos;
 }
 
+// A file that cannot be read fails the connection. For an empty text, gRPC would use its defaults.
 std::string text_of(const std::string& path) {
-  std::ifstream file(path);
-  return {std::istreambuf_iterator<char>(file), {}};
+  std::ostringstream text;
+  return path.empty() || text << std::ifstream(path).rdbuf() ? text.str() : "unreadable";
 }
 
 // The files are read each time, so a renewed certificate needs no restart.
