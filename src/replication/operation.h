@@ -46,6 +46,7 @@ struct Operation {
   bool if_absent = false;
   bool was_if_absent = false;
   uint64_t deadline = 0;
+  Version up_to = 0;
   Version version = 0;
   uint64_t link = 0;
   Time ttl_ends{0};

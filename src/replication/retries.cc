@@ -62,6 +62,11 @@ Verdict give_version(const Locked& at, Pending& pending) {
       return Status::kTooOld;
     }
   }
+  if (op.up_to != 0) {
+    const Object entry = at.find(pending.key());
+    if (!entry && at.role().incomplete()) return Status::kUnknown;
+    if (at.shard.readable(entry) && entry.version() > op.up_to) return Status::kExists;
+  }
   op.version = replica.next_version(at);
   return std::nullopt;
 }

@@ -17,7 +17,7 @@
 
 namespace leasehold::wire {
 
-inline constexpr uint32_t kProtocol = 4;
+inline constexpr uint32_t kProtocol = 5;
 inline constexpr uint32_t kMaxRequest = 128 * kKiB;
 inline constexpr uint32_t kMaxReply = 512 * kMiB;
 inline constexpr uint32_t kMaxInline = 512 * kKiB;
@@ -396,8 +396,9 @@ struct Remove {  // Its fields are a Put's.
   Term first_term = 0;
   uint64_t closing_job = 0;  // If set, it is refused unless the job with this nonce is closing.
   std::string_view marked_prefix;  // If the key is a PrefixMark's. Only a job's secret needs it.
+  Version up_to = 0;               // If set, a later value stays, and the reply is kExists.
   LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key, m.deadline, m.first_term, m.closing_job,
-            m.marked_prefix)
+            m.marked_prefix, m.up_to)
 };
 
 struct Reserve {
