@@ -15,7 +15,10 @@ namespace leasehold::replication {
 class Fence {
  public:
   // `height` is above every floor that has been given out, and never falls.
-  void raise(uint64_t id, Version height, Time now) { recent_.push_back({id, height, now}); }
+  void raise(uint64_t id, Version height, Time now) {
+    recent_.push_back({id, height, now});
+    forget_oldest(now);
+  }
 
   // An attempt at that write is refused if its floor is lower.
   Version height_for(uint64_t id, Time now) {

@@ -69,10 +69,12 @@ uint32_t present_digest(const Locked& at, Object value) {
 
 }  // namespace
 
-uint32_t next_request_id(const Locked& at) {
-  constexpr uint32_t kAttempts = kFirstForeignId / kPartitions - 1;
-  at.partition.attempts = at.partition.attempts % kAttempts + 1;
-  return at.partition.attempts * kPartitions + at.id;
+uint32_t next_request_id(const Locked& at, Speed speed) {
+  const auto id_of = [&](uint32_t number) { return number * kPartitions + at.id; };
+  const auto is_in_use = [&](uint32_t number) {
+    return at.extras.pending.awaiting(at.partition.pending, id_of(number)).has_value();
+  };
+  return id_of(at.partition.request_ids.next(speed, kFirstForeignId / kPartitions, is_in_use));
 }
 
 Operation operation_of(const wire::Put& message) {
@@ -95,7 +97,8 @@ Operation operation_of(const wire::Remove& message) {
           .floor = message.floor,
           .first_floor = first_floor_of(message),
           .key = message.key,
-          .deadline = message.deadline};
+          .deadline = message.deadline,
+          .up_to = message.up_to};
 }
 
 Operation operation_of(const wire::CopyValue& message) {
@@ -154,7 +157,8 @@ void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, At
   op.term = at.role().term;
   attempt.id = 0;
   if (peer->retired) return;
-  attempt.id = next_request_id(at);
+  const bool bulk = op.kind == Kind::kPut && (op.size >= kBulkSize || op.origin != Origin::kChain);
+  attempt.id = next_request_id(at, bulk || op.kind == Kind::kOffer ? Speed::kSlow : Speed::kQuick);
   attempt.link = op.link = peer->link;
   attempt.of_pieces = in_pieces;
   if (attempt.since == Time(0)) attempt.since = at.shard.now();
@@ -194,7 +198,6 @@ void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, At
                              op.idle,      op.damaged, op.deliveries};
   const uint32_t digest = op.damaged ? present_digest(at, value) : digest_of(value.checksums());
   if (in_pieces) return links.send(peer, Traffic::kBulk, frame(wire::CopyPieces{copy, digest}));
-  const bool bulk = op.size >= kBulkSize || op.origin != Origin::kChain;
   links.send(peer, bulk ? Traffic::kBulk : Traffic::kLive, frame(copy), bytes_of(at, value),
              as_text(std::as_bytes(std::span(&digest, 1))));
 }

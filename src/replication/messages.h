@@ -15,7 +15,7 @@ Operation operation_of(const wire::OfferValue& message);
 Operation operation_of(const wire::CheckValue& message);
 
 // An id names its partition, so that the reply finds its way back.
-uint32_t next_request_id(const Locked& at);
+uint32_t next_request_id(const Locked& at, Speed speed = Speed::kSlow);
 // Sends `op` in the present term, as a new attempt. A put takes its terms and bytes from `value`.
 // The attempt has no id if it has to be made again.
 void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, Attempt& attempt,

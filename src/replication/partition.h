@@ -12,6 +12,7 @@
 #include "replication/checkpoint_page.h"
 #include "replication/fence.h"
 #include "replication/operation.h"
+#include "replication/request_ids.h"
 #include "replication/role.h"
 #include "wire/prefix_mark.h"
 
@@ -97,7 +98,7 @@ struct alignas(kCacheLine) Partition {
   std::list<Pending> pending;
   bool ready = false;  // It has a part, and holds nothing that is void or pending from before it.
   bool erasing = false;
-  uint32_t attempts = 0;
+  RequestIds request_ids;
   Role role;
   Term head_since = 0;       // This process has been the head in that term and in each one since.
   uint64_t newest_link = 0;  // Of the copy before this one, or of the restorer.
