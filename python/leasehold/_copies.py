@@ -159,7 +159,7 @@ class _Models:
     def _replaced(
         self, strays: dict[Any, Any], entries: dict[Any, Any], container: Any
     ) -> list[Any]:
-        """Those in whose place a model has another tensor, as it has for a buffer that has moved."""
+        """Those in whose place a model has another tensor, as for a buffer that has moved."""
         is_state_dict, is_mixed = hasattr(container, "_metadata"), len(strays) < len(entries)
         names = {key: words(key) for key in entries}
         for tensors in self._named if is_state_dict or is_mixed else ():

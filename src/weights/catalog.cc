@@ -89,6 +89,11 @@ Result<> Catalog::keep_name_from(const Set& loser) {
   return {};
 }
 
+Result<> Catalog::keep_name_ahead_of(const Set& set, Duration wait) {
+  if (set.ttl > 0s) LH_TRY(records_.put(keeper(), "", {.retention = {.keep = true}, .wait = wait}));
+  return {};
+}
+
 Result<bool> Catalog::remove_name() {
   Result<bool> removed = records_.remove(name_);
   LH_TRY(removed);
@@ -100,11 +105,17 @@ Result<bool> Catalog::remove_name() {
 Result<> Catalog::pass_on_ttl(const Manifest& manifest) {
   const Set& set = manifest.set;
   if (set.ttl == 0s) return {};
+  const Maybe<Record> kept = records_.get(keeper());  // A set that is not listed puts it anew.
+  LH_TRY(kept);
   const Result<std::vector<Set>> all = sets();
   LH_TRY(all);
   if (all->size() != 1 || all->front().id != set.id) return {};
   LH_TRY(records_.put(set.slot(), set.encode(), set.put_options(0s)));
   LH_TRY(records_.put(set.verdict(), manifest.verdict(), set.put_options(0s)));
+  const Maybe<Manifest> last = last_manifest();
+  LH_TRY(last);
+  if (*kept && version_of(*last) == manifest.version)
+    LH_TRY(records_.remove_up_to(std::array{keeper()}, std::array{(*kept)->version}));
   return {};
 }
 
@@ -224,6 +235,12 @@ Result<> Catalog::collect() {
   for (const Entry& entry : *entries) {
     const Result<> freed = spared.contains(entry.set.id) ? Result<>() : free(entry);
     if (!failed_with(freed, Errc::kFull)) LH_TRY(freed);
+  }
+  // A set that outlasts its name for a draft's sake must not be current when the name returns.
+  for (const Entry& entry : *entries) {
+    if (!*named && spared.contains(entry.set.id) && entry.verdict && !entry.verdict->value.empty())
+      LH_TRY(records_.remove_up_to(std::array{entry.set.verdict()},
+                                   std::array{entry.verdict->version}));
   }
   return {};
 }

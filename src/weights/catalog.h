@@ -12,8 +12,8 @@
 // A set may need older ones, which then stay as long as it does or may yet become current. Its slot
 // names them before its publisher checks that the newest of them is current.
 //
-// The name goes with the ttl of the last manifest. If that one has lost, whoever sees so keeps the
-// name for the winner. Until then its publisher is in doubt, and it might as well have won.
+// The name goes with the ttl of the last manifest, unless it is kept. A publisher with a ttl keeps
+// it until its set has won, and is the only one. So does whoever sees that such a set has lost.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -42,9 +42,11 @@ class Catalog {
 
   // Keeps the ttl of a manifest that has lost from ending the name.
   Result<> keep_name_from(const Set& loser);
+  // The same beforehand, so that a manifest with a ttl is not put unless there is room for that.
+  Result<> keep_name_ahead_of(const Set& set, Duration wait);
   // Gives whether it existed.
   Result<bool> remove_name();
-  // Has the slot and verdict of a confirmed set go after its ttl, if there is no other set.
+  // Has the name, slot and verdict of a confirmed set go after its ttl, if there is no other set.
   Result<> pass_on_ttl(const Manifest& manifest);
 
   // Those that have a slot. kUnavailable if some may be out of reach.

@@ -77,7 +77,7 @@ Result<> Publication::begin(std::span<const Stream> streams, const PublishOption
       streams.size(), set_.is_open ? kMostShards : std::ranges::max(set_.sizes) / set_.shard_bytes);
   if (spare_key(longest, kLastSpareKey).size() + (set_.deltas > 0 ? 1 : 0) > kMaxKeySize)
     return Error{Errc::kInvalidArgument, "the name is too long for the keys of the set's shards"};
-  const Maybe<Manifest> previous = make_way(options.baseline);
+  const Maybe<Manifest> previous = make_way();
   LH_TRY(previous);
 
   began_ = boot_time();
@@ -96,13 +96,10 @@ Result<> Publication::begin(std::span<const Stream> streams, const PublishOption
 
 // Frees what dead publishers have left, and gives the manifest that this set is to follow. Older
 // sets may be out of reach, or lost.
-Maybe<Manifest> Publication::make_way(const Baseline* baseline) {
+Maybe<Manifest> Publication::make_way() {
   Maybe<Manifest> last = catalog_.last_manifest();
   if (failed_with(last, Errc::kUnavailable)) return {};
   LH_TRY(last);
-  // The listings would take longer than a delta does. tidy() still frees any rival that has died.
-  const uint64_t finished = baseline != nullptr ? baseline->keeper_->finished.exchange(0) : 0;
-  if (*last && finished == hash_bytes((*last)->set.id)) return last;
   const Result<> freed = free_leftovers(*records_, set_.name);
   if (!failed_with(freed, Errc::kUnavailable)) LH_TRY(freed);
   return last;
@@ -182,6 +179,7 @@ Result<Version> Publication::commit(std::span<const std::string> receipts, Bytes
     return fail(Errc::kInvalidArgument, "publishing took longer than the ttl of {}",
                 format_duration(set_.ttl));
   }
+  LH_TRY(catalog_.keep_name_ahead_of(set_, wait_));
   const Maybe<Version> put = records_->put(
       set_.name, manifest.encode(), {.retention = {.keep = true, .ttl = set_.ttl}, .wait = wait_});
   if (!failed_with(put, Errc::kFull)) state_ = State::kInDoubt;

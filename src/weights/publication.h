@@ -31,7 +31,7 @@ class Publication {
  private:
   enum class State : uint8_t { kUnlisted, kWriting, kRefused, kInDoubt, kPublished };
 
-  Maybe<Manifest> make_way(const Baseline* baseline);
+  Maybe<Manifest> make_way();
   Result<> list_set(const std::optional<Manifest>& last);
   Result<> put_histories(std::span<const std::string> receipts);
   Result<> put_index(Bytes index);

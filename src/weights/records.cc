@@ -4,11 +4,28 @@
 #include "client/core/helpers.h"
 #include "client/core/internals.h"
 #include "client/core/round.h"
+#include "client/writes/write.h"
 
 namespace leasehold::weights {
 namespace {
 
 constexpr size_t kMostBatches = 16;
+
+std::vector<Result<bool>> remove_each(const Client& client, std::span<const std::string> keys,
+                                      std::span<const Version> versions) {
+  if (versions.empty()) return client.remove_many(views_of(keys));
+  std::vector<std::string> bounds(keys.size());
+  std::vector<PutItem> items;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    bounds[i] = wire::encode(versions[i]);
+    items.push_back({.key = keys[i], .header = as_bytes(bounds[i])});
+  }
+  std::vector<Result<bool>> results;
+  for (const Maybe<Version>& removed :
+       write_all(*client::Internals::core(client), client::WriteKind::kRemove, items))
+    results.push_back(removed.ok() ? Result(removed->has_value()) : Result<bool>(removed.error()));
+  return results;
+}
 
 }  // namespace
 
@@ -42,13 +59,16 @@ Maybe<Version> Records::put(const std::string& key, std::string_view value,
 }
 
 // The windows of one batch would each wait in turn for the slowest node, so there are several.
-Result<bool> Records::remove_many(std::span<const std::string> keys) {
+Result<bool> Records::remove_up_to(std::span<const std::string> keys,
+                                   std::span<const Version> versions) {
   const size_t each = std::max<size_t>(client::kWindow, divide_up(keys.size(), kMostBatches));
   Result<bool> any = false;
   const auto remove_batch = [&](client::Call& /*own*/) {
     const std::span batch = keys.first(std::min(keys.size(), each));
     keys = keys.subspan(batch.size());
-    for (const Result<bool>& removed : client_.remove_many(views_of(batch))) {
+    const std::span bounds = versions.first(std::min(versions.size(), each));
+    versions = versions.subspan(bounds.size());
+    for (const Result<bool>& removed : remove_each(client_, batch, bounds)) {
       if (any.ok() && (!removed.ok() || *removed)) any = removed;
     }
     return false;
@@ -67,7 +87,10 @@ Result<KeyList> Records::list(const std::string& prefix) {
   for (std::optional<uint64_t> cursor = 0; cursor;) {
     Result<ListPage> page = client_.list(prefix, *cursor);
     LH_TRY(page);
-    for (ObjectInfo& object : page->objects) listed.keys.push_back(std::move(object.key));
+    for (ObjectInfo& object : page->objects) {
+      listed.keys.push_back(std::move(object.key));
+      listed.versions.push_back(object.version);
+    }
     listed.partial |= page->partial;
     cursor = page->next;
   }

@@ -13,6 +13,7 @@ using RecordList = std::vector<std::optional<Record>>;
 
 struct KeyList {
   std::vector<std::string> keys;
+  std::vector<Version> versions;
   bool partial = false;  // It may lack older keys, whose every copy is down.
 };
 
@@ -26,11 +27,13 @@ class Records {
   virtual Result<RecordList> get_many(std::span<const std::string> keys, Duration wait);
   virtual Maybe<Version> put(const std::string& key, std::string_view value,
                              const PutOptions& options);
-  // Gives whether any of them existed.
-  virtual Result<bool> remove_many(std::span<const std::string> keys);
+  // Gives whether any of them was removed. With `versions`, what has been put since those stays.
+  virtual Result<bool> remove_up_to(std::span<const std::string> keys,
+                                    std::span<const Version> versions);
   virtual Result<KeyList> list(const std::string& prefix);
 
   Maybe<Record> get(const std::string& key, Duration wait = {});
+  Result<bool> remove_many(std::span<const std::string> keys) { return remove_up_to(keys, {}); }
   Result<bool> remove(const std::string& key) { return remove_many({&key, 1}); }
 
  private:

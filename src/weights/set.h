@@ -1,7 +1,7 @@
 // Where a set of weights is stored, and the text of its records. No I/O.
 //
 //   NAME                          the manifest that was put last
-//   NAME/.named                   keeps the name, once a manifest with a ttl has lost
+//   NAME/.named                   keeps the name, while a manifest with a ttl may have lost
 //   NAME/.sets/ID/STREAM.PART     a shard of one writer's stream; the last stream is the index
 //   NAME/.sets/ID/STREAM.PART~N   the same, instead or as well, if a node was slow or full
 //   NAME/.slots/ID                lists a set's shards, from before they are put until they go
@@ -44,10 +44,11 @@ struct Set {
   std::vector<std::string> shards(size_t stream) const;
   std::vector<std::string> shards_and_spares(size_t stream) const;
   std::string prefix() const { return shards_of(name) + id + "/"; }  // Of all its shards.
-  std::string mark() const { return name + "/.exists/" + id; }
+  std::string mark() const { return marks_of(name) + id; }
   std::string slot() const { return slots_of(name) + id; }
   std::string verdict() const { return name + "/.verdict/" + id; }
   std::string claim() const { return name + "/.writing/" + id; }
+  static std::string marks_of(const std::string& name) { return name + "/.exists/"; }
   static std::string slots_of(const std::string& name) { return name + "/.slots/"; }
   static std::string shards_of(const std::string& name) { return name + "/.sets/"; }
 

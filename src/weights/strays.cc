@@ -41,6 +41,9 @@ Result<> free_strays(Records& records, const std::string& name) {
   std::map<std::string, std::vector<std::string>> strays;  // By the id of their set.
   for (const std::string& key : shards->keys)
     strays[key.substr(prefix.size(), key.find('/', prefix.size()) - prefix.size())].push_back(key);
+  const Result<KeyList> marks = records.list(Set::marks_of(name));
+  LH_TRY(marks);
+  for (const std::string& key : marks->keys) strays.try_emplace(key.substr(key.rfind('/') + 1));
   if (strays.empty()) return {};
   Catalog catalog(records, name);
   Maybe<Manifest> current = strays.size() > 1 ? catalog.last_manifest() : Maybe<Manifest>();
@@ -59,7 +62,7 @@ Result<> free_strays(Records& records, const std::string& name) {
     if (!finished.ok() || !*finished) continue;
     LH_TRY(records.remove(set.mark()));
     LH_TRY(records.remove(set.verdict()));
-    LH_TRY(records.remove_many(keys));
+    if (!keys.empty()) LH_TRY(records.remove_many(keys));
   }
   return {};
 }

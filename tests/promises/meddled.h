@@ -30,9 +30,10 @@ class Meddled final : public weights::Records {
     const Result<> going = before_({"put", key, value});
     return going.ok() ? Records::put(key, value, options) : going.error();
   }
-  Result<bool> remove_many(std::span<const std::string> keys) override {
+  Result<bool> remove_up_to(std::span<const std::string> keys,
+                            std::span<const Version> versions) override {
     const Result<> going = before_({"remove", keys.front()});
-    return going.ok() ? Records::remove_many(keys) : going.error();
+    return going.ok() ? Records::remove_up_to(keys, versions) : going.error();
   }
   Result<weights::KeyList> list(const std::string& prefix) override {
     if (copies_down) return weights::KeyList{.partial = true};

@@ -77,16 +77,30 @@ Maybe<std::vector<History>> read_histories(Records& records, const Manifest& man
   return std::optional(std::move(histories));
 }
 
-Result<> free_unused(Records& records, const History& history, const std::string& id) {
-  Result<KeyList> listed =
+Result<> free_unused(Records& records, const History& history, const std::string& id,
+                     std::optional<Version> mark) {
+  const Result<KeyList> listed =
       records.list(fmt::format("{}{}.", Set{history.name, id}.prefix(), history.stream));
   LH_TRY(listed);
-  std::erase_if(listed->keys, [&](const std::string& key) {
-    const std::optional<WholeShard> shard = WholeShard::of_key(history.name, key);
-    return !shard || shard->is_used_by(history);
-  });
-  if (!listed->keys.empty()) LH_TRY(records.remove_many(listed->keys));
+  KeyList unused;
+  for (size_t i = 0; i < listed->keys.size(); ++i) {
+    const std::optional<WholeShard> shard = WholeShard::of_key(history.name, listed->keys[i]);
+    if (!shard || shard->is_used_by(history)) continue;
+    unused.keys.push_back(listed->keys[i]);
+    unused.versions.push_back(listed->versions[i]);
+  }
+  if (unused.keys.empty()) return {};
+  const Result<bool> holds =
+      mark ? has_mark(records, {history.name, history.links.back().set}, *mark) : true;
+  LH_TRY(holds);
+  if (*holds) LH_TRY(records.remove_up_to(unused.keys, unused.versions));
   return {};
+}
+
+Result<bool> has_mark(Records& records, const Set& set, Version mark) {
+  const Maybe<Record> now = records.get(set.mark());
+  LH_TRY(now);
+  return *now && (*now)->version == mark;
 }
 
 Result<> free_leftover_bases(Records& records, const Manifest& current, std::span<const Set> sets,

@@ -17,7 +17,13 @@ namespace leasehold::weights::delta {
 Maybe<std::vector<History>> read_histories(Records& records, const Manifest& manifest);
 
 // Frees the whole shards of the history's stream that are in that set, and that it does not use.
-Result<> free_unused(Records& records, const History& history, const std::string& id);
+// With `mark`, only while the history's last set has that version of its mark: a load may have
+// put back an older set, under the same keys.
+Result<> free_unused(Records& records, const History& history, const std::string& id,
+                     std::optional<Version> mark = {});
+
+// False once the set has been freed, also if a load has put it back.
+Result<bool> has_mark(Records& records, const Set& set, Version mark);
 
 // For a publisher that may have died: refuses each base that the current set still awaits, and
 // frees the whole shards among `keys` that it does not use. `sets` were listed after it was

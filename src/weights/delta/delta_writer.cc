@@ -30,6 +30,9 @@ DeltaWriter::DeltaWriter(std::shared_ptr<Records> records, Set set, size_t strea
 
 Result<> DeltaWriter::take_shadow() {
   if (shadow_) return {};
+  const Maybe<Record> mark = records_.get(set_.mark());
+  LH_TRY(mark);
+  if (*mark) mark_ = (*mark)->version;
   std::unique_ptr<Shadow> kept = keeper_->exchange(nullptr);
   const Result<bool> builds = kept ? can_build_on(*kept) : false;
   LH_TRY(builds);
@@ -180,18 +183,17 @@ Result<> DeltaWriter::finish() {
     if (shadow->history.awaits_seal) result = store_base(*shadow);
     if (!failed_with(result, Errc::kFull)) LH_TRY(result);  // The seal may be in doubt.
     for (const std::string& id : std::exchange(replaced_, {}))
-      LH_TRY(free_unused(records, shadow->history, id));
+      LH_TRY(free_unused(records, shadow->history, id, mark_));
   }
   keeper_->exchange(std::move(shadow));
-  if (is_own && result.ok()) keeper_->finished = hash_bytes(set_.id);
   return result;
 }
 
-// By another publisher, who needs the room, or by a remove.
+// By another publisher, who needs the room, or by a remove or a load.
 bool DeltaWriter::is_base_refused() {
   const Result<RecordList> found =
       records_.get_many(std::array{set_.mark(), seal_key(set_, stream_)}, 0s);
-  return found.ok() && (!(*found)[0] || (*found)[1]);
+  return found.ok() && (!(*found)[0] || (*found)[0]->version != mark_ || (*found)[1]);
 }
 
 // What is left when the shadow is wanted is due again after the next set, unless that could not
@@ -216,19 +218,32 @@ Result<> DeltaWriter::store_base(Shadow& shadow) {
     const std::optional<uint8_t> spare = puts.spares[i];
     spare ? note_base(sealed, parts[i], *spare) : void(replaced_.insert(set_.id));
   }
-  const PutOptions options{.retention = {.keep = true}, .if_absent = true, .wait = wait_};
-  const Maybe<Version> won =
-      catalog_records_->put(seal_key(set_, stream_), sealed.encode(), options);
+  const Result<bool> won = seal(sealed);
   if (won.ok() && *won) {
     shadow.history = std::move(sealed);
-    // Another publisher may have freed the set meanwhile.
-    LH_TRY(StreamWriter(client(), set_, stream_, wait_).withdraw());
     return puts.result;
   }
   if (won.ok() || failed_with(won, Errc::kFull))
     LH_TRY(free_unused(*catalog_records_, shadow.history, set_.id));
   LH_TRY(won);
   return {};
+}
+
+// False if no reader will use the new base.
+Result<bool> DeltaWriter::seal(const History& sealed) {
+  Records& records = *catalog_records_;
+  if (Result<bool> lasts = has_mark(records, set_, mark_); !lasts.ok() || !*lasts) return lasts;
+  const std::string key = seal_key(set_, stream_);
+  const Maybe<Version> won = records.put(
+      key, sealed.encode(), {.retention = {.keep = true}, .if_absent = true, .wait = wait_});
+  LH_TRY(won);
+  if (!*won) return false;
+  if (Result<bool> lasts = has_mark(records, set_, mark_); !lasts.ok() || *lasts) return lasts;
+  // The set has been freed meanwhile. A seal that a load has put back has its base with it.
+  LH_TRY(records.remove_up_to({&key, 1}, {&**won, 1}));
+  const Maybe<Record> restored = records.get(key);
+  LH_TRY(restored);
+  return *restored && !(*restored)->value.empty();
 }
 
 }  // namespace leasehold::weights::delta

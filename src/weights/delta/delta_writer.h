@@ -40,11 +40,13 @@ class DeltaWriter final : public StreamWriter {
   void note_base(History& history, uint64_t part, uint8_t spare);
   bool is_base_refused();
   Result<> store_base(Shadow& shadow);
+  Result<bool> seal(const History& sealed);
 
   std::shared_ptr<Records> catalog_records_;
   std::shared_ptr<ShadowKeeper> keeper_;
   std::unique_ptr<Shadow> shadow_;  // From the first group until the receipt.
   uint64_t old_size_ = 0;
+  Version mark_ = 0;                // Of the set's mark, before it was published.
   std::set<std::string> replaced_;  // The sets with copies of shards that this one stores anew.
   std::string receipt_;
   bool owes_base_ = false;

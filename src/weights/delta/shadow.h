@@ -36,8 +36,6 @@ class ShadowKeeper {
     return std::unique_ptr<Shadow>(kept_.exchange(other.release()));
   }
 
-  // A hash of the id of the last set whose writer left nothing to tidy. A draft takes it.
-  std::atomic<uint64_t> finished{0};
   // Tells a writer that is storing a new base to make do with what it has stored.
   std::atomic<bool> is_wanted{false};
 
