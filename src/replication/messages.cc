@@ -1,6 +1,7 @@
 #include "replication/messages.h"
 
 #include "base/probe.h"
+#include "replication/item_terms.h"
 
 namespace leasehold::replication {
 namespace {
@@ -35,8 +36,8 @@ void describe_value(Operation& put, Object value, Time now) {
   const store::Terms terms = value.terms();
   put.retention.reads = terms.reads;
   if (!value.counted()) {  // See queue/item_record.h.
-    put.deliveries = {static_cast<uint16_t>(terms.verified + (terms.claim() != 0 ? 1 : 0)),
-                      static_cast<uint16_t>(terms.ended)};
+    put.deliveries = deliveries_in(terms);
+    put.deliveries.count += terms.claim() != 0 ? 1 : 0;
   }
   if (terms.deadline != 0)
     put.retention.ttl = std::max<Duration>(Time(int64_t{terms.deadline}) - now, 1ns);
@@ -87,6 +88,7 @@ Operation operation_of(const wire::Put& message) {
           .retention = message.retention,
           .if_absent = message.if_absent,
           .deadline = message.deadline,
+          .deliveries = message.deliveries,
           .return_to = message.return_to};
 }
 

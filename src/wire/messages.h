@@ -12,6 +12,7 @@
 #include "base/key_kind.h"
 #include "base/units.h"
 #include "wire/codec.h"
+#include "wire/deliveries.h"
 #include "wire/local_socket.h"
 #include "wire/partition_map.h"
 
@@ -380,9 +381,10 @@ struct Put {
   bool tentative = false;  // If there is no room it will ask again, so that is no refusal yet.
   KeyKind kind = KeyKind::kValue;  // Nodes still go by the form of the key.
   ReturnTo return_to;
+  Deliveries deliveries;  // Of an item or a part that is being loaded.
   LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key, m.size, m.retention.keep,
             m.retention.reads, m.retention.ttl, m.if_absent, m.deadline, m.first_term, m.tentative,
-            m.kind, m.return_to)
+            m.kind, m.return_to, m.deliveries)
 };
 
 struct Remove {  // Its fields are a Put's.
