@@ -7,8 +7,6 @@ documented. A fetch still gives B's weights, and the group is removed. 15 s late
 --control leaves the group out.
 """
 
-# marks: open
-
 import itertools
 import signal
 import time
