@@ -78,6 +78,9 @@ struct TakeOptions {
   // For ranks that take together: each gets `at_least` items, or none gets any. It is called once,
   // with whether this rank has that many, and must say whether all have.
   std::function<bool(bool)> group;
+  // For a tool that does not know the job's `max_deliveries`. An item that has been delivered keeps
+  // that of its last taker.
+  bool keeps_max_deliveries = false;
 };
 
 // Items, verified, under leases that renew themselves. It hands back what is not done when it

@@ -1,14 +1,47 @@
 """Work queues for asyncio. A take that is cancelled hands back whatever it had been given."""
 
+import asyncio
 import functools
+import sys
 from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any
 
-from leasehold import _queue
+from leasehold import _pending, _queue
 from leasehold._queue import Name
+from leasehold._ranks import Rank
 
 if TYPE_CHECKING:
     from leasehold.aio import AsyncClient
+
+
+async def _as_the_others(rank: Rank, taking: "asyncio.Future[_queue.Taken]") -> _queue.Taken:
+    """A rank that has voted yes gets its batch if the others do. Its cancellation comes after."""
+    cancelled: asyncio.CancelledError | None = None
+    withdrawn = False
+    while not taking.done():
+        try:
+            # A take that is cancelled before it begins would cast no vote.
+            await asyncio.wait([taking], timeout=_pending.POLL_SECONDS if withdrawn else None)
+        except asyncio.CancelledError as error:
+            cancelled = error
+            withdrawn |= rank.withdraw()
+        if withdrawn and rank.begun:
+            taking.cancel()
+    if cancelled is not None:
+        if taking.cancelled() or taking.exception() or not taking.result()[1]:
+            raise cancelled
+        asyncio.get_running_loop().call_soon(_cancel_again, asyncio.current_task())
+    return taking.result()
+
+
+def _cancel_again(task: "asyncio.Task[Any] | None") -> None:
+    if task is None or task.done():
+        return
+    if sys.version_info >= (3, 11):
+        if not task.cancelling():  # It was for a timeout, whose block has ended since.
+            return
+        task.uncancel()
+    task.cancel()
 
 
 class AsyncBatch(_queue.BatchItems):
@@ -31,7 +64,11 @@ class AsyncBatch(_queue.BatchItems):
         if self._client.client._is_closed():
             self._leases.hand_back(failed)
         elif self._leases.holds_any():
-            await self._client._queue_hand_back(self._leases, failed)
+            try:
+                await self._client._queue_hand_back(self._leases, failed)
+            except BaseException:  # A call that is cancelled may never have begun.
+                self._leases.hand_back(failed)
+                raise
 
     async def __aenter__(self) -> "AsyncBatch":
         return self
@@ -100,8 +137,9 @@ class AsyncQueue:
         if group is not None:  # The ranks wait for each other, which would hold up all other calls.
             arguments = count, wait, at_least, min_step, set_aside, _queue.allocate
             take = functools.partial(self.client.client._queue_take, self._described, *arguments)
-            taken = await self.client._in_thread(_queue.take_with, group, take)
-            return AsyncBatch(self.client, taken)
+            rank = Rank(group)
+            taking = asyncio.ensure_future(self.client._in_thread(rank.take, take))
+            return AsyncBatch(self.client, await _as_the_others(rank, taking))
         taken = await self.client._queue_take(
             self._described,
             count,

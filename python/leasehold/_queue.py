@@ -5,13 +5,13 @@ import functools
 import mmap
 import operator
 import sys
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 from leasehold._errors import InvalidArgument
-from leasehold._groups import all_gather_over
 from leasehold._imports import load
 from leasehold._native import Client, _Batch
+from leasehold._ranks import Rank
 
 # An item's format. The tensors module needs NumPy, so it is imported only for an item of its own.
 _BYTES, _TENSORS = range(2)
@@ -55,26 +55,6 @@ def name_parts(
     if isinstance(parts, bool):
         raise TypeError("parts is a number, not a bool")
     return item, min(max(operator.index(parts), 0), sys.maxsize), [*names]
-
-
-def take_with(group: Any, take: Callable[[Callable[[bool], bool]], Taken]) -> Taken:
-    """Takes together with the other ranks of `group`, which hear from this one even if it fails."""
-    if not callable(group) and not hasattr(group, "size"):
-        raise TypeError(f"group is a process group or a function, not a {type(group).__name__}")
-    gather = group if callable(group) else all_gather_over([group])
-    voted = False
-
-    def vote(has_share: bool) -> bool:
-        nonlocal voted
-        voted = True
-        return all(gather(has_share))
-
-    try:
-        return take(vote)
-    except Exception:
-        if not voted:
-            vote(False)
-        raise
 
 
 def allocate(size: int) -> Any:
@@ -246,7 +226,7 @@ class Queue:
         """
         arguments = self._described, count, wait, at_least, min_step, set_aside, allocate
         take = functools.partial(self.client._queue_take, *arguments)
-        return Batch(take(None) if group is None else take_with(group, take))
+        return Batch(take(None) if group is None else Rank(group).take(take))
 
     def stats(self) -> dict[str, Any]:
         """The queue's figures, over all nodes."""

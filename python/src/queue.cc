@@ -119,7 +119,7 @@ class QueueTake {
       with_gil([&] {
         for (TakenItem& item : items) {
           values_.resize(std::max(values_.size(), item.number + 1));
-          give_buffer(item);
+          if (!give_buffer(item)) break;
         }
       });
     };
@@ -127,7 +127,7 @@ class QueueTake {
       options.group = [&](bool has_share) {
         bool all_have = false;
         with_gil([&] { all_have = nb::cast<bool>(call_back(group_, nb::bool_(has_share))); });
-        return all_have;
+        return has_passed_vote_ = all_have;
       };
     }
     const Result<Queue> queue = queue_.open(client);
@@ -157,12 +157,15 @@ class QueueTake {
     return parts;
   }
 
-  void give_buffer(TakenItem& item) {
+  // After the vote, the take goes on without an item that it has no memory for.
+  bool give_buffer(TakenItem& item) {
     try {
       Destination& to = item.name.empty() ? values_[item.number] : parts_[{item.number, item.name}];
       item.data = to.allocate(item.size, item.format == 0 ? nb::none() : allocate_);
+      return true;
     } catch (const nb::python_error& error) {
       item.too_large = error.matches(PyExc_MemoryError);
+      if (has_passed_vote_ && error.matches(PyExc_Exception)) return false;
       throw;
     }
   }
@@ -176,6 +179,7 @@ class QueueTake {
   std::map<std::pair<size_t, std::string>, Destination> parts_;
   std::optional<PyBatch> batch_;
   Error failure_{};
+  bool has_passed_vote_ = false;
 };
 
 class QueueDone {

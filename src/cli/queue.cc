@@ -39,7 +39,9 @@ void queue_put(const Session& session, const QueueArgs& args) {
 // The item is done only once it has been written, so a failure to write hands it back.
 void queue_take(const Session& session, const QueueArgs& args) {
   Output output(args.output);
-  Batch batch = must(open(session, args).take(1, args.take));
+  TakeOptions options = args.take;
+  options.keeps_max_deliveries = true;
+  Batch batch = must(open(session, args).take(1, options));
   if (batch.items().empty()) quit(Exit::kMiss, "'{}' has no item ready", printable(args.name));
   try {
     write(batch.items()[0], output);

@@ -1,4 +1,6 @@
 // Counting the reads of an object on one scripted node.
+#include <fmt/core.h>
+
 #include <bit>
 
 #include "cluster/test_node.h"
@@ -330,6 +332,25 @@ TEST_F(ReadCounts, AnObjectNeedsNoMoreOfTheTableToListAllItsReads) {
     complete(earlier_count(id, Tally::kMostListed));
   EXPECT_EQ(entry().record_size(), size);
   EXPECT_EQ(complete(earlier_count(1, Tally::kMostListed)), Status::kOk);
+  EXPECT_FALSE(entry());
+}
+
+TEST_F(ReadCounts, AnEarlierReleasesObjectCountsEachReadOnceInAFullTable) {
+  store_as_head({.reads = 1});
+  entry().change_terms([](store::Terms& terms) { terms.reads = 3; });
+  for (uint32_t number = 0; const size_t size : {1000, 100, 8}) {
+    for (bool fits = true; fits;) {
+      Context here = context();
+      std::optional<store::Room> room = engine_.replica.store().reserve(0, here.evictor);
+      const std::string text = fmt::format("{:0{}}", ++number, size);
+      const Locked at = engine_.replica.lock(here, key_);
+      fits = bool(at.shard.stage({text, key_.hash}, {.key = text}, room.value(), 0, true));
+    }
+  }
+  for (const uint64_t id : {1, 2, 1, 2}) EXPECT_EQ(deliver(earlier_count(id, 3)), Status::kOk);
+  ASSERT_TRUE(entry());
+  EXPECT_FALSE(entry().has_ledger());
+  EXPECT_EQ(deliver(earlier_count(3, 3)), Status::kOk);
   EXPECT_FALSE(entry());
 }
 

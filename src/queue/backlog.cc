@@ -192,7 +192,8 @@ Backlog::Picks Backlog::pick(const wire::Take& request, uint32_t count, Time now
       picks.stale.push_back({id, item});
       continue;
     }
-    if (!request.set_aside) item.max_deliveries = request.max_deliveries;
+    if (!request.set_aside && (!request.keeps_limits || item.deliveries == 0))
+      item.max_deliveries = request.max_deliveries;
     if (!request.set_aside && item.deliveries >= item.max_deliveries) {  // It came with no limit.
       release(id, item);
       continue;

@@ -33,6 +33,7 @@ constexpr size_t kTicksInALap = 16;  // Of adverts. With kLeftToHome, it bounds 
 // A lead is good while its node's items are not much younger than this and the next best node's.
 constexpr Duration kLeadAdvantage = 500ms;
 constexpr Duration kLongestLead = 2s;
+constexpr Duration kTimeToWarm = 500ms;  // More than a lap of adverts.
 constexpr size_t kAbandonedClaims = 256;
 
 uint32_t capped(uint64_t count) { return std::min<uint64_t>(count, UINT32_MAX); }
@@ -112,8 +113,12 @@ Matcher::Plan Matcher::plan(const wire::Take& request, Supply supply, Time now) 
   if (request.via != Via::kHome)
     return {.here = std::min(here, request.count), .outdated = outdated};
 
-  // Only the first is told, or a crowd that starts together would each ask every node.
-  Plan plan{.cold = now >= has_takers_until_ && !peers_.empty()};
+  // A crowd that starts together does not all ask every node, unless it might pass over older
+  // items.
+  const bool is_first = now >= has_takers_until_;
+  if (is_first) cold_until_ = now + kTimeToWarm;
+  Plan plan{.cold = !peers_.empty() &&
+                    (is_first || (now < cold_until_ && supply.ready > 0 && !request.has_swept))};
   attended_until_ = now + kLeftToHome;
   has_takers_until_ = now + kTakersRemembered;
   if (plan.cold && supply.ready > 0) return plan;
@@ -243,6 +248,8 @@ void Matcher::hear(const wire::QueueNotice& notice, Time now) {
     from->as_if_here = from->in_same_set && !notice.has_writers;
     if (notice.count == 0 && now < from->wanted_at + kOvertakenBy) return;
     note_want(*from, notice.count, time, now);
+  } else if (notice.kind == Kind::kHeld) {
+    from->holds_until = now + std::min(time, kLeftToHome) + kOvertakenBy;
   } else if (notice.kind == Kind::kPass) {
     settle(from->id, notice.count);
     ++misses_;
@@ -292,6 +299,20 @@ bool Matcher::has_head_start(Time now) {
   return now < attended_until_ && now < unclaimed_since_ + slow_put_;
 }
 
+void Matcher::tell_of_hold(uint32_t count, Time now) {
+  const Time until = unclaimed_since_ + slow_put_;
+  for (Peer& each : peers_) {
+    if (each.wants > 0 && std::exchange(each.told_of_hold_until, until) != until)
+      notices_.push_back({each.id, {.kind = Kind::kHeld, .count = count, .time = until - now}});
+  }
+}
+
+// A taker whose wait ends does not leave with nothing while an offer is being held back.
+wire::Delivery Matcher::last_word(Time now) const {
+  const auto holds = [&](const Peer& each) { return now < each.holds_until; };
+  return {.held_elsewhere = std::ranges::any_of(peers_, holds)};
+}
+
 void Matcher::wake_first(uint32_t unspoken_for, Time now) {
   auto& [since, first] = *parked_.begin();
   promises_.push_back(
@@ -330,6 +351,7 @@ void Matcher::dispatch(Supply supply, Time now) {
     } else if (away != nullptr && (away->starving || !has_head_start(now))) {
       offer(*away, unspoken_for, supply, now);
     } else {
+      if (away != nullptr) tell_of_hold(unspoken_for, now);
       return;
     }
   }
@@ -353,7 +375,7 @@ void Matcher::tick(Supply supply, Time now) {
     for (auto taker = parked_.begin(); taker != parked_.end();) {
       const Time deadline = taker->second.deadline;
       if (now < deadline) next_deadline_ = std::min(next_deadline_, deadline);
-      taker = now < deadline ? std::next(taker) : answer(taker, {});
+      taker = now < deadline ? std::next(taker) : answer(taker, last_word(now));
     }
   }
   misses_ += std::erase_if(promises_, [&](const Promise& each) { return now >= each.until; });

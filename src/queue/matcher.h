@@ -92,10 +92,12 @@ class Matcher {
     Time waiting_since{0};
     bool starving = false;
     Time advertised_at{0};
+    Time told_of_hold_until{0};
     // Its items, as it last said.
     Supply supply;
     Time supply_at{0};
     Time supply_until{0};
+    Time holds_until{0};  // It has some, and makes no offer before then.
   };
   // Items that are kept for a taker that has been woken, or for those of a peer.
   struct Promise {
@@ -116,6 +118,8 @@ class Matcher {
   void wake_first(uint32_t unspoken_for, Time now);
   void offer(Peer& to, uint32_t unspoken_for, Supply supply, Time now);
   bool has_head_start(Time now);
+  void tell_of_hold(uint32_t count, Time now);
+  wire::Delivery last_word(Time now) const;
   Line::iterator leave(Line::iterator taker);
   Line::iterator answer(Line::iterator taker, const wire::Delivery& delivery);
   bool anyone_waits();
@@ -135,6 +139,7 @@ class Matcher {
   std::vector<Promise> promises_;
   uint32_t misses_ = 0;  // Promises that came to nothing, since one last did not.
   Time has_takers_until_{0};
+  Time cold_until_{0};  // Adverts may not have come before then.
   Time has_writers_until_{0};
   Time attended_until_{0};
   Time next_refresh_{0};

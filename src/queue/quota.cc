@@ -22,12 +22,18 @@ void Quota::ask(const wire::Admit& request, cluster::Waiter waiter, uint64_t sto
   if (request.item != wire::AssemblyId{} &&
       std::ranges::count(admitted_, request.item, &Request::item) > 0)
     return waiter.reply(wire::Status::kOk);
+  using Others = wire::Admit::Others;
+  lent_ &= request.others != Others::kWithinTheirShares;
+  if (lent_ && request.item != wire::AssemblyId{} && request.others == Others::kUnasked)
+    return waiter.reply(wire::Status::kFull, 0,
+                        "other nodes may be using this one's share of the limit");
   // Its writer may have found room that other nodes do not use. Those who came before go first.
   if (request.item != wire::AssemblyId{} && !waiting_.empty())
     waiting_.front().share = std::max(waiting_.front().share, request.share);
   const Duration wait = std::clamp<Duration>(request.wait, 0s, wire::kMaxDuration);
   waiting_.push_back({request.id, std::min(request.bytes, store::kMaxValue), request.share,
-                      now + wait, std::move(waiter), request.item});
+                      now + wait, std::move(waiter), request.item,
+                      std::clamp<Duration>(request.put_wait, 0s, wire::kMaxDuration)});
   serve(stored, now);
   if (waiting_.empty() || (wait > 0s && waiting_.size() <= kMostRequests)) return;
   refuse(waiting_.back(), stored);
@@ -55,7 +61,7 @@ void Quota::serve(uint64_t stored, Time now) {
     }
     if (stored > 0 && stored + first.bytes > first.share) return;
     stored += first.bytes;
-    std::exchange(first.waiter, {}).reply(wire::Status::kOk);
+    first.waiter.reply(wire::Status::kOk);
     first.deadline = now + kAdmissionLasts;
     admitted_.push_back(std::move(first));
     waiting_.pop_front();
@@ -72,7 +78,10 @@ void Quota::admit_other_parts(wire::AssemblyId item) {
 }
 
 void Quota::expire(uint64_t stored, Time now) {
-  std::erase_if(admitted_, [&](const Request& each) { return now >= each.deadline; });
+  std::erase_if(admitted_, [&](const Request& each) {
+    return now >= each.deadline &&
+           (now >= each.deadline + each.put_wait || each.waiter.outlet->closed());
+  });
   std::erase_if(waiting_, [&](const Request& each) {
     if (now >= each.deadline) refuse(each, stored);
     return now >= each.deadline;

@@ -15,6 +15,8 @@ class Quota {
   void ask(const wire::Admit& request, cluster::Waiter waiter, uint64_t stored, Time now);
   // The bytes of that admission are stored, or never will be.
   void end(uint64_t id);
+  // Writers of parts must then ask the other nodes first, until all are within their shares.
+  void lend() { lent_ = true; }
   void serve(uint64_t stored, Time now);
   void expire(uint64_t stored, Time now);
   bool idle() const { return waiting_.empty() && admitted_.empty(); }
@@ -27,6 +29,7 @@ class Quota {
     Time deadline;
     cluster::Waiter waiter;
     wire::AssemblyId item;
+    Duration put_wait;
   };
 
   void admit_other_parts(wire::AssemblyId item);
@@ -34,6 +37,7 @@ class Quota {
 
   std::deque<Request> waiting_;
   std::vector<Request> admitted_;
+  bool lent_ = false;
 };
 
 }  // namespace leasehold::queue

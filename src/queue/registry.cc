@@ -7,7 +7,7 @@
 namespace leasehold::queue {
 namespace {
 
-constexpr size_t kMostQueues = 4096;        // With no items. Those with items have no bound.
+constexpr size_t kMostQueues = 4096;  // Of one job, with no items. Those with items have no bound.
 constexpr size_t kAssembliesInATick = 256;  // Of each queue.
 constexpr Duration kForgetAfter = 10min;
 
@@ -42,18 +42,20 @@ void Registry::Queue::note_expiring(AssemblyId id) {
 }
 
 // Forgets the idle queues that were used longest ago, many at once so that the search is rare.
-bool Registry::make_room() {
+bool Registry::make_room(uint64_t job) {
   std::vector<std::pair<Time, std::string_view>> idle;
   size_t empty = 0;
+  size_t empty_of_job = 0;
   for (const auto& [name, queue] : queues_) {
     empty += queue.empty() ? 1 : 0;
+    empty_of_job += queue.empty() && queue.job == job ? 1 : 0;
     if (queue.idle()) idle.emplace_back(queue.used_at, name);
   }
   if (empty < kMostQueues) return true;
   std::ranges::sort(idle);
   idle.resize(std::min(idle.size(), kMostQueues / 4));
   for (const auto& [used_at, name] : idle) queues_.erase(queues_.find(name));
-  return !idle.empty();
+  return !idle.empty() || empty_of_job < kMostQueues;
 }
 
 Registry::Queue* Registry::find(std::string_view name) {
@@ -63,8 +65,10 @@ Registry::Queue* Registry::find(std::string_view name) {
 
 Registry::Queue* Registry::open(std::string_view name, bool always) {
   if (Queue* known = find(name)) return known;
-  if (!always && queues_.size() >= kMostQueues && !make_room()) return nullptr;
+  const uint64_t job = job_of_ ? job_of_(name) : 0;
+  if (!always && queues_.size() >= kMostQueues && !make_room(job)) return nullptr;
   Queue& queue = queues_[std::string(name)];
+  queue.job = job;
   queue.matcher.set_peers(peers_, self_.set);
   return &queue;
 }
@@ -78,6 +82,11 @@ void Registry::attach(Briefings::Flags flags, LooseCounts::Highest highest, Dura
   for (PartitionId id = 0; id < kPartitions && !upgraded; ++id) {
     if (unrecorded_[id]) briefings_->forget(id);
   }
+}
+
+void Registry::tell_jobs_by(JobOf job_of) {
+  const Lock lock(mutex_);
+  job_of_ = std::move(job_of);
 }
 
 void Registry::remove(std::string_view name, ItemId id, bool ttl_ended) {
@@ -525,9 +534,13 @@ std::map<std::string, QueueStats, std::less<>> Registry::stats() {
 // A head above a dormant layer takes puts, but cannot tell how many items there are.
 wire::Inspection Registry::inspect(const wire::Inspect& request) {
   const Lock lock(mutex_);
-  const auto known = queues_.find(request.queue);
-  if (known == queues_.end()) return {.headed = heads_.headed_whole()};
-  Queue& queue = known->second;
+  Queue* const known = request.borrows ? open(request.queue, false) : find(request.queue);
+  if (known == nullptr) return {.headed = heads_.headed_whole()};
+  Queue& queue = *known;
+  if (request.borrows) {
+    queue.quota.lend();
+    queue.used_at = clock_.now();
+  }
   queue.assemblies.drop_unfinished(request.min_step);
   return {queue.stats(clock_.now()), heads_.headed_whole(), queue.bytes_for_limit()};
 }

@@ -22,6 +22,7 @@ class Registry {
     Matcher matcher;
     Quota quota;
     Time used_at{0};
+    uint64_t job = 0;
 
     Supply supply(Time now) const { return {backlog.ready(), backlog.oldest(now)}; }
     QueueStats stats(Time now) const;
@@ -46,6 +47,9 @@ class Registry {
   // Where it was of an earlier release, their takers can no longer be heard.
   void attach(Briefings::Flags flags, LooseCounts::Highest highest, Duration longest_lease,
               bool upgraded);
+  // Gives a number for the job that a queue's name belongs to, or 0.
+  using JobOf = std::function<uint64_t(std::string_view)>;
+  void tell_jobs_by(JobOf job_of);
   // An item has come into the store, or is leaving it.
   void add(const wire::ItemKey& key, ItemId id, store::Object object);
   void remove(std::string_view name, ItemId id, bool ttl_ended);
@@ -107,7 +111,7 @@ class Registry {
   void set_stalled(const PartitionSet& changed) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void tell_copies(std::string_view name, Queue& queue, Time now)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  bool make_room() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool make_room(uint64_t job) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void tend_handovers(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void send_letters(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -116,6 +120,7 @@ class Registry {
   const Time started_;
   bool has_map_ ABSL_GUARDED_BY(mutex_) = false;  // Until then, items come from the segment.
   std::map<std::string, Queue, std::less<>> queues_ ABSL_GUARDED_BY(mutex_);
+  JobOf job_of_ ABSL_GUARDED_BY(mutex_);
   Heads heads_ ABSL_GUARDED_BY(mutex_);
   Copies copies_ ABSL_GUARDED_BY(mutex_);
   std::optional<LooseCounts> loose_counts_ ABSL_GUARDED_BY(mutex_);

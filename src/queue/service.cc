@@ -1,5 +1,6 @@
 #include "queue/service.h"
 
+#include "base/prefixed.h"
 #include "base/probe.h"
 #include "queue/dismantler.h"
 #include "queue/item_record.h"
@@ -53,6 +54,11 @@ void Service::attach(cluster::Engine& engine) {
   store::Store& store = engine.replica.store();
   registry_.attach(store.state().unbriefed, store.state().highest_deliveries,
                    Duration(store.state().longest_span), store.follows_an_upgrade());
+  registry_.tell_jobs_by([&engine](std::string_view name) {
+    const auto jobs = engine.jobs.current();
+    const JobRecord* job = job_of(jobs->records, wire::queue_prefix(name));
+    return job != nullptr ? job->nonce : 0;
+  });
   if (!engine.replica.alone()) return;
   PartitionMap map = lone_map(engine.replica.self());
   for (PartitionId id = 0; id < kPartitions; ++id) {
@@ -437,15 +443,22 @@ void Service::on(Context& /*context*/, const wire::Confirm& request, Waiter& wai
 }
 
 void Service::on(Context& context, const wire::Admit& request, Waiter& waiter) {
-  if (request.item != AssemblyId{} && assembler().has_ended(context, request.queue, request.item))
+  const std::array ids{request.item, AssemblyId{request.item.partition, request.weak_hash}};
+  const auto has_ended = [&](AssemblyId id) {
+    return assembler().has_ended(context, request.queue, id);
+  };
+  if (request.item != AssemblyId{} && std::ranges::any_of(ids, has_ended))
     return waiter.reply(Status::kOk);
   with_queue(request.queue, waiter, [&](Queue& queue, Time now) {
-    if (queue.assemblies.find(request.item) != nullptr) return waiter.reply(Status::kOk);
+    const auto is_begun = [&](AssemblyId id) { return queue.assemblies.find(id) != nullptr; };
+    if (std::ranges::any_of(ids, is_begun)) return waiter.reply(Status::kOk);
     queue.quota.ask(request, waiter, queue.bytes_for_limit(), now);
   });
 }
 
 void Service::on(Context& /*context*/, const wire::Inspect& request, Waiter& waiter) {
+  if (const Result<> name = wire::check_queue_name(request.queue); !name.ok())
+    return waiter.reply(Status::kInvalid, 0, name.error().message);
   if (!engine_->replica.serving()) return waiter.reply(Status::kBusy, 0, kLapsed);
   waiter.reply(Status::kOk, 0, wire::encode(registry_.inspect(request)));
 }

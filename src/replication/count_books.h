@@ -39,7 +39,14 @@ struct OwedCount {
   Time hold_until{0};
 };
 
+// See tallies.h.
+struct UnrecordedTally {
+  uint32_t stamp = 0;  // Of its object's slot.
+  Tally tally;
+};
+
 struct CountBooks {
+  absl::flat_hash_map<uint32_t, UnrecordedTally> unrecorded;  // By slot.
   absl::flat_hash_map<CountedId, OpenClaims> claims;
   absl::btree_set<std::pair<Time, CountedId>> lapses;
   Attendance attendance;

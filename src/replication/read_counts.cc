@@ -4,6 +4,7 @@
 #include "replication/checks.h"
 #include "replication/messages.h"
 #include "replication/owed_counts.h"
+#include "replication/tallies.h"
 
 namespace leasehold::replication {
 namespace {
@@ -18,12 +19,8 @@ Object counted_version(const Locked& at, Object entry, Version version) {
                                                                                    : Object{};
 }
 
-bool store_tally(const Locked& at, Object object, const Tally& tally, Duration hold) {
-  return at.shard.set_tally(object, tally, at.shard.now() + hold);
-}
-
 void pass_on_tally(const Locked& at, Operation& count, Object object) {
-  count.tally = object.tally();
+  count.tally = tally_of(at, object);
   count.counting.hold = object.terms().hold_until() - at.shard.now();
 }
 
@@ -98,7 +95,7 @@ Verdict count_at_head(const Locked& at, Pending& pending) {
   if (!object) return count_on_nothing(at, pending, entry);
 
   const uint32_t reads = object.terms().reads;
-  Tally tally = object.tally();
+  Tally tally = tally_of(at, object);
   tally.known = std::max(tally.known, reads - std::min(reads, counting.most_left));
   const std::optional<bool> adds = is_to_be_added(op, tally, reads);
   if (!adds.has_value() && !resent) {
@@ -116,7 +113,7 @@ Verdict count_at_head(const Locked& at, Pending& pending) {
     op.id = 0;  // It needs no log, since it cannot happen twice.
     return std::nullopt;
   }
-  if (op.id == 0 && tally == object.tally()) return Status::kOk;
+  if (op.id == 0 && tally == tally_of(at, object)) return Status::kOk;
   if (!store_tally(at, object, tally, counting.hold)) return Status::kBusy;
   pass_on_tally(at, op, object);
   return std::nullopt;
@@ -201,7 +198,7 @@ bool adopt_tally(const Locked& at, Object object, const Tally& tally, Duration h
 bool keep_for_head(const Locked& at, const Key& key, Version version, uint32_t most_left) {
   const Object object = counted_version(at, at.shard.find(key), version);
   if (!object || most_left >= reads_left(object)) return false;
-  Tally tally = object.tally();
+  Tally tally = tally_of(at, object);
   tally.known = object.terms().reads - most_left;
   store_tally(at, object, tally, {});
   if (reads_left(object) != most_left) return false;  // It would be news each time.
@@ -214,7 +211,7 @@ Verdict merge_tally(const Locked& at, Pending& pending) {
   Operation& op = pending.op;
   const Object object = counted_version(at, at.shard.find(pending.key()), op.version);
   if (!object || op.kind != Kind::kPut) return Status::kOk;
-  const Tally own = object.tally();
+  const Tally own = tally_of(at, object);
   Tally higher = std::pair(own.verified, own.spent) < std::pair(op.tally.verified, op.tally.spent)
                      ? op.tally
                      : own;

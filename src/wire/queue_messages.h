@@ -49,10 +49,12 @@ struct Take {
   uint16_t max_deliveries = 0;
   bool set_aside = false;  // It wants the items that have been set aside, and no others.
   Duration wait{0};
-  Duration waited{0};     // So far. Takers are served in order of this.
-  Duration least_age{0};  // As its Lead says.
+  Duration waited{0};         // So far. Takers are served in order of this.
+  Duration least_age{0};      // As its Lead says.
+  bool keeps_limits = false;  // Its `max_deliveries` is only for items that have had none.
+  bool has_swept = false;     // This call has asked every node what it has.
   LH_FIELDS(m.queue, m.via, m.home, m.taker, m.claim, m.count, m.min_step, m.max_deliveries,
-            m.set_aside, m.wait, m.waited, m.least_age)
+            m.set_aside, m.wait, m.waited, m.least_age, m.keeps_limits, m.has_swept)
 };
 
 struct DeliveredPart {
@@ -90,7 +92,9 @@ struct Delivery {
   // Items were leased and then taken back. These copies may have heard only of the first, so the
   // taker abandons its claim there.
   std::vector<NodeId> misinformed;
-  LH_FIELDS(m.ttl, m.items, m.leads, m.again, m.cold, m.offered, m.dropped, m.misinformed)
+  bool held_elsewhere = false;  // The wait has ended, and some node has yet to offer what it has.
+  LH_FIELDS(m.ttl, m.items, m.leads, m.again, m.cold, m.offered, m.dropped, m.misinformed,
+            m.held_elsewhere)
 };
 
 // Why an item is handed back. Only a failure counts towards `max_deliveries`.
@@ -197,6 +201,9 @@ struct Confirm {
 // Asks for leave to put `bytes` more, such that the node then heads at most `share` of the queue.
 struct Admit {
   static constexpr Type kType{68};
+  // What a writer of parts knows of the other nodes, which may be using this one's share.
+  enum class Others : uint8_t { kUnasked, kMayBorrow, kWithinTheirShares };
+
   std::string_view queue;
   uint64_t id = 0;
   uint64_t bytes = 0;
@@ -204,7 +211,11 @@ struct Admit {
   Duration wait{0};
   bool tentative = false;  // As in a Put.
   AssemblyId item;         // If it is made of parts. One that has been begun is always admitted.
-  LH_FIELDS(m.queue, m.id, m.bytes, m.share, m.wait, m.tentative, m.item)
+  uint64_t weak_hash = 0;  // That of `item`, had an earlier release begun it.
+  Duration put_wait{0};    // How long the put may then wait for room.
+  Others others = Others::kUnasked;
+  LH_FIELDS(m.queue, m.id, m.bytes, m.share, m.wait, m.tentative, m.item, m.weak_hash, m.put_wait,
+            m.others)
 };
 
 // The sum of this over some partitions tells which they are.
@@ -230,7 +241,8 @@ struct Inspect {
   static constexpr Type kType{69};
   std::string_view queue;
   uint64_t min_step = 0;  // Of the take that asks. Unfinished items below it are dropped.
-  LH_FIELDS(m.queue, m.min_step)
+  bool borrows = false;   // It asks so that another node may use what this one leaves of a limit.
+  LH_FIELDS(m.queue, m.min_step, m.borrows)
 };
 
 // Between nodes, to the head of an item's key: whether that standby counts as the item. kOk says
@@ -259,6 +271,7 @@ struct QueueNotice {
     kOffer,   // `count` items are promised to them. The sender forgets the want.
     kPass,    // No one here waits for `count` of those.
     kAdvert,  // Only to say what is ready.
+    kHeld,    // `count` items are kept for the sender's own takers, for `time` more.
   };
 
   std::string_view queue;

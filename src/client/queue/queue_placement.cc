@@ -26,19 +26,23 @@ Placement::Members members_up(const PartitionMap& map) {
   return members;
 }
 
+// Clients are not told the replica sets.
+bool is_tail(const Routes& routes, size_t member) {
+  return routes.map.members.size() >= kFewestWithTails &&
+         routes.duties[member].heads <= kHeadedByATail;
+}
+
 enum class Distance : uint8_t { kNear, kAway, kTail };
 
-// For each member. The few partitions that a replica set's tail heads are for a host that has no
-// other node, since they would grow large. Clients are not told the sets.
+// For each member. A replica set's tail is near only for a host that has no other node.
 absl::InlinedVector<Distance, 64> distances_from(std::string_view host, const Routes& routes) {
   const std::vector<Member>& members = routes.map.members;
   absl::InlinedVector<Distance, 64> distances;
   for (const Member& member : members)
     distances.push_back(member.host == host ? Distance::kNear : Distance::kAway);
-  if (members.size() < kFewestWithTails) return distances;
   Placement::Members own_tails;
   for (size_t i = 0; i < members.size(); ++i) {
-    if (routes.duties[i].heads > kHeadedByATail) continue;
+    if (!is_tail(routes, i)) continue;
     if (distances[i] == Distance::kNear && routes.duties[i].heads > 0 && !members[i].draining)
       own_tails.push_back(i);
     distances[i] = Distance::kTail;
@@ -66,7 +70,9 @@ std::vector<bool> may_hold_a_share(const Routes& routes) {
   std::vector<bool> may(routes.map.members.size());
   for (size_t i = 0; i < may.size(); ++i)
     may[i] = routes.duties[i].heads > 0 && !routes.map.members[i].draining;
-  return may;
+  std::vector<bool> but_tails = may;
+  for (size_t i = 0; i < may.size(); ++i) but_tails[i] = may[i] && !is_tail(routes, i);
+  return std::ranges::count(but_tails, true) > 0 ? but_tails : may;
 }
 
 Placement::Placement(uint64_t salt) : salt_(salt), host_(host_name()) {}

@@ -11,7 +11,8 @@ namespace leasehold::client {
 
 inline constexpr Duration kAvoidSilent = 4s;
 
-// For each member, whether it may hold a share of a limit. Only heads are given items.
+// For each member, whether it may hold a share of a limit. Only heads are given items, and the few
+// partitions of a replica set's tail would grow too large to repair.
 std::vector<bool> may_hold_a_share(const Routes& routes);
 
 class Placement {

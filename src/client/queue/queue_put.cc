@@ -183,8 +183,8 @@ class Run {
     const Stopwatch::During phase(call_, Stopwatch::Phase::kLimit);
     confirm.admission = call_.core().next_write_id();
     Call attempt = call_.one_attempt(wait, silence_timeout(routes, 0));
-    const Question request(
-        wire::Admit{task_.queue, confirm.admission, bytes(), limit.share, wait, !last_chance_});
+    const Question request(wire::Admit{
+        task_.queue, confirm.admission, bytes(), limit.share, wait, !last_chance_, {}, 0, wait});
     const Question undo(confirm);
     LH_TRY(ask(attempt, *routes.endpoints[target.head], request, &undo));
     return {};
@@ -345,6 +345,8 @@ class PartsPut {
   }
 
  private:
+  using Others = wire::Admit::Others;
+
   Result<> step(const Routes& routes) {
     if (routes.map.hashing != Hashing::kByGroup)
       return Error{Errc::kInvalidArgument,
@@ -370,30 +372,39 @@ class PartsPut {
 
   // Such items are spread as partitions are, and so is their limit. But names spread them unevenly,
   // and they can go nowhere else. So a node that has refused one may use what the others do not.
-  uint64_t share_of_head(const Routes& routes) {
+  std::pair<uint64_t, Others> share_of_head(const Routes& routes) {
     const uint16_t head = routes.way(id_.partition).head;
-    const uint64_t headed = std::ranges::count(routes.ways, head, &Routes::Way::head);
-    const uint64_t even =
-        task_.limit / kPartitions * headed + task_.limit % kPartitions * headed / kPartitions;
-    if (refusals_ == 0) return even;
+    if (refusals_ == 0) return {even_share(routes, head), Others::kUnasked};
     uint64_t unused = task_.limit;
+    Others others = Others::kWithinTheirShares;
     const Duration timeout = call_.core().placement.silence_timeout(0);
-    for (const Census::Node& node : take_census(call_, routes, {task_.queue}, timeout).nodes)
-      unused -= node.member == head ? 0 : std::min(unused, node.bytes_for_limit);
-    return std::max(even, unused);
+    const Census census =
+        take_census(call_, routes, {.queue = task_.queue, .borrows = true}, timeout);
+    for (const Census::Node& node : census.nodes) {
+      if (node.member == head) continue;
+      unused -= std::min(unused, node.bytes_for_limit);
+      if (node.bytes_for_limit > even_share(routes, node.member)) others = Others::kMayBorrow;
+    }
+    return {unused, others};
+  }
+
+  uint64_t even_share(const Routes& routes, uint16_t member) const {
+    const uint64_t headed = routes.duties[member].heads;
+    return task_.limit / kPartitions * headed + task_.limit % kPartitions * headed / kPartitions;
   }
 
   Result<> admit(const Routes& routes, Endpoint& head, wire::Confirm& confirm) {
     if (task_.limit == 0 || in_doubt_) return {};
     const Stopwatch::During phase(call_, Stopwatch::Phase::kLimit);
-    const uint64_t share = share_of_head(routes);
+    const wire::PartKey earlier{.queue = task_.queue, .item = parts_.item, .weak_hash = true};
+    const auto [share, others] = share_of_head(routes);
     const Duration wait = std::clamp<Duration>(
         wait_left(), 0s, std::min<Duration>(refusals_ * kFirstWait, kLongestWaitForAShare));
     confirm.admission = call_.core().next_write_id();
     Call attempt = call_.one_attempt(wait, call_.core().placement.silence_timeout(0));
-    const Question request(wire::Admit{task_.queue, confirm.admission,
-                                       bytes_ * parts_.parts / keys_.size(), share, wait,
-                                       refusals_ == 0 || wait < wait_left(), id_});
+    const Question request(wire::Admit{
+        task_.queue, confirm.admission, bytes_ * parts_.parts / keys_.size(), share, wait,
+        refusals_ == 0 || wait < wait_left(), id_, earlier.assembly().hash, wait_left(), others});
     const Question undo(confirm);
     LH_TRY(ask(attempt, head, request, &undo));
     return {};

@@ -27,11 +27,20 @@ Renewer::~Renewer() {
     abandoned.swap(abandoned_);
   }
   send(for_the_rest(send(abandoned)));
+  const std::shared_ptr<const Routes> tried = core_.router.current();
+  if (hand_back_all()) return;
+  // The items may have moved since their last renewal.
+  Call call = Call::following_the_map(core_, kAbandonTimeout);
+  core_.router.refresh(call);
+  if (core_.router.current() != tried) hand_back_all();
+}
+
+bool Renewer::hand_back_all() {
   Words words;
   for (const std::shared_ptr<Claims>& claims : kept())
     claims->collect_returns(*core_.router.current(), words);
   Call call = Call::in_background(core_, kAbandonTimeout);
-  tell_heads(call, words);
+  return tell_heads(call, words).all_heard;
 }
 
 Result<> Renewer::start() {

@@ -36,6 +36,7 @@ class Renewer {
 
   void wake_by(Time when) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void run();
+  bool hand_back_all();  // That are marked. False unless every head has heard.
   std::vector<std::shared_ptr<Claims>> kept();
   void renew_due();
   void renew(const Words& words);

@@ -51,7 +51,8 @@ Taking::Taking(std::shared_ptr<Core> core, std::string_view queue, uint16_t max_
             .taker = core_.next_write_id(),
             .min_step = options.min_step,
             .max_deliveries = max_deliveries,
-            .set_aside = options.set_aside},
+            .set_aside = options.set_aside,
+            .keeps_limits = options.keeps_max_deliveries},
       next_(options.set_aside ? Next::kSweep : Next::kHome) {
   batch_.core_ = std::move(core);
 }
@@ -79,7 +80,19 @@ Result<> Taking::gather_with_group() {
   call_.progressed(boot_time());  // The other ranks may have been slow.
   count_ = count;
   next_ = missing() == 0 ? Next::kEnd : options_.set_aside ? Next::kSweep : Next::kHome;
-  return gather();
+  // The other ranks keep their items, whatever becomes of the rest of this one's.
+  if (!gather().ok()) hand_back_the_rest();
+  return {};
+}
+
+void Taking::hand_back_the_rest() {
+  absl::flat_hash_set<size_t> kept;
+  for (const TakenItem& item : batch_.items_) kept.insert(item.number);
+  for (const Leased& each : heard_.items) {
+    if (!kept.contains(each.item.number))
+      batch_.claims_->mark_returning(each.item.number, Return::kUnread);
+  }
+  core_.renewer.hand_back(batch_.claims_);
 }
 
 Result<> Taking::gather() {
@@ -136,7 +149,7 @@ Taking::Next Taking::decide(bool whole_request) {
   // Its home would only send it to the same items again.
   if (heard_.unread && batch_.items_.size() < options_.at_least) return Next::kSweep;
   if (!heard_.leads.empty()) return Next::kLeads;
-  if (heard_.cold && !swept_) return Next::kSweep;
+  if ((heard_.cold && !swept_) || heard_.held_elsewhere) return Next::kSweep;
   if (whole_request) return next_ == Next::kSweep ? next_ : first;
   if (batch_.items_.size() >= options_.at_least) return Next::kEnd;
   if (heard_.again || heard_.passed_over) return next_ == Next::kSweep ? next_ : first;
@@ -157,6 +170,7 @@ void Taking::add_request(const Routes& routes, uint16_t member, Via via, size_t 
   for (const Request& earlier : requests_) room -= earlier.take.count;
   wire::Take take = take_;
   take.via = via;
+  take.has_swept = swept_;
   take.least_age = least_age;
   take.waited = now() - taker_.waiting_since;
   take.claim = core_.next_write_id();
@@ -227,6 +241,7 @@ void Taking::on_reply(size_t item, const Reply& reply) {
   heard_.answered = true;
   heard_.again |= delivery.again;
   heard_.cold |= delivery.cold;
+  heard_.held_elsewhere |= delivery.held_elsewhere;
   if (requests_[item].take.via == Via::kHome) offered_ = delivery.offered;
   if (!delivery.leads.empty()) heard_.leads = std::move(delivery.leads);
   if (delivery.dropped != 0 &&

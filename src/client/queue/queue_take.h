@@ -39,6 +39,7 @@ class Taking final : private Conversation {
     size_t pieces = 0;  // The items, or their parts where they have any.
     bool again = false;
     bool cold = false;
+    bool held_elsewhere = false;
     bool unread = false;       // Some item could not be read.
     bool passed_over = false;  // A sweep has left some ready items unasked for.
     bool answered = false;
@@ -50,6 +51,7 @@ class Taking final : private Conversation {
   Time now() const;  // For the first request, it is when the call began.
   Result<> gather();
   Result<> gather_with_group();
+  void hand_back_the_rest();
   Result<> step(const Routes& routes);
   Next decide(bool whole_round);
   void add_request(const Routes& routes, uint16_t member, wire::Take::Via via, size_t count,

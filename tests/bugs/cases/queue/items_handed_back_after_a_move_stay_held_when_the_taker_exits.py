@@ -5,8 +5,6 @@ Three nodes, and three more. No fault.
 --control: the nodes join before the take.
 """
 
-# marks: open
-
 import sys
 
 import leasehold
