@@ -85,4 +85,9 @@ bool PrefixLock::renew(Duration after) {
   return !lost_;
 }
 
+Result<> PrefixLock::check() {
+  if (renew(wire::kPrefixLockTtl / 2)) return {};
+  return Error{Errc::kLeaseInvalid, "this load was held up, and another has taken its place"};
+}
+
 }  // namespace leasehold::client

@@ -24,6 +24,8 @@ class PrefixLock {
   // Tells the nodes again, if that was last done so long ago. One that fails is passed over. False
   // once another load has taken the lock. Any thread may call it.
   bool renew(Duration after = kRenewEvery);
+  // Fails if it had passed to another when this was called.
+  Result<> check();
 
  private:
   std::vector<Endpoint*> nodes() const;
