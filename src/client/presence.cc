@@ -45,6 +45,11 @@ void stay_connected(Core& core) {
   uint64_t choice = core.salt;
   Duration retry = kFirstPresenceRetry;
   while (!rpc::Task::current()->interrupted()) {
+    if (core.closed) {
+      for (Endpoint* node : core.router.endpoints()) node->disconnect();
+      rpc::sleep(kPresencePeriod);
+      continue;
+    }
     const Result<> reached = visit_a_member(core, choice);
     if (reached.ok()) {
       retry = kFirstPresenceRetry;

@@ -8,7 +8,8 @@
 namespace leasehold::cluster {
 namespace {
 
-// For one put. The timer evicts the rest, so the job may be over its share for a moment.
+// For one put. The timer evicts the rest, so the job may be over its share for a moment, but only
+// in memory that is free.
 constexpr uint64_t kVictimsOfAPut = 32768;
 constexpr uint64_t kVictimsInALine = 2048;
 constexpr size_t kLongestLine = 16384;
@@ -90,7 +91,8 @@ store::Charge JobLimits::admit(const JobRecord& job, store::Account& account, Up
 void JobLimits::reserve(store::Evictor& evictor, const JobRecord& job, store::Account& account,
                         const wire::Reserve& asked, Waiter waiter, bool only_copy) {
   const store::Prices& prices = replica_.store().prices();
-  Request request{asked, prices.cost(asked.size, prices.slots(asked.key, 0)), std::move(waiter)};
+  Request request{asked, prices.cost(asked.size, prices.slots(asked.key, 0)), std::move(waiter),
+                  &account};
   request.asked.key = {};
   const bool could_wait = asked.wait > 0s && request.cost <= account.share;
   bool queued = false;
@@ -126,7 +128,10 @@ void JobLimits::reserve(store::Evictor& evictor, const JobRecord& job, store::Ac
   if (request.charge) return pass_on(evictor, request);
   if (could_wait && asked.only_ask && asked.held_up <= 0s)
     return request.waiter.reply(Status::kAbsent);
-  if (may_soon_have_room(replica_))
+  const bool only_promised =
+      account.promised > 0 && account.used + request.cost + account.claimed <=
+                                  account.share + account.sum(&store::Account::Part::evictable);
+  if (only_promised || may_soon_have_room(replica_))
     return request.waiter.reply(Status::kBusy, 0, "puts that are in flight may free the job room");
   request.asked.tentative |= asked.wait > 0s;  // Its client asks again until the wait is over.
   refuse_for_job(job, account, request.asked, request.waiter);
@@ -160,6 +165,8 @@ bool JobLimits::resume(store::Account& account, Request& request) {
 }
 
 void JobLimits::pass_on(store::Evictor& evictor, Request& request) {
+  if (!request.charge->is_promise())
+    replica_.store().trim(*request.account, request.cost, kVictimsOfAPut);
   JobOutlet::wrap(request.waiter, std::move(request.charge), {});
   rooms_.reserve(evictor, request.asked, std::move(request.waiter));
 }

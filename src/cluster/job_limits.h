@@ -38,6 +38,7 @@ class JobLimits {
     wire::Reserve asked;  // Without its key.
     uint64_t cost = 0;
     Waiter waiter;  // Empty once it has been told to ask again. It keeps its place meanwhile.
+    store::Account* account = nullptr;
     Time heard_at{0};
     SharedCharge charge;
   };

@@ -11,29 +11,13 @@ constexpr Duration kTimeToReconnect = 10s;
 constexpr Duration kLongestTickGap = 1s;
 constexpr uint64_t kTrimmedInATick = 4096;
 
-struct Held {
-  uint32_t at_all = 0;
-  uint32_t in_sync = 0;
-};
-
-Held partitions_held(const PartitionMap& map, std::optional<uint16_t> self) {
-  const auto is_own = [&](const auto& copy) { return copy.member == self; };
-  const auto has_own = [&](const auto& copies) { return std::ranges::any_of(copies, is_own); };
-  Held held;
-  for (const leasehold::Partition& partition : map.partitions) {
-    const auto own = std::ranges::find_if(partition.chain, is_own);
-    const bool in_chain = own != partition.chain.end();
-    if (in_chain && own->state != CopyState::kJoining) ++held.in_sync;
-    if (in_chain || has_own(partition.fallback.old_copies) ||
-        std::ranges::any_of(partition.dormant, has_own))
-      ++held.at_all;
-  }
-  return held;
-}
-
-uint64_t share_of(const JobRecord& job, uint32_t partitions) {
-  if (job.state == JobState::kClosing) return 0;
-  return job.limit / kPartitions * partitions + job.limit % kPartitions * partitions / kPartitions;
+uint32_t partitions_in_sync(const PartitionMap& map, std::optional<uint16_t> self) {
+  const auto is_own = [&](const Copy& copy) {
+    return copy.member == self && copy.state != CopyState::kJoining;
+  };
+  return std::ranges::count_if(map.partitions, [&](const leasehold::Partition& partition) {
+    return std::ranges::any_of(partition.chain, is_own);
+  });
 }
 
 wire::JobUse use_of(const store::Account& account) {
@@ -68,16 +52,13 @@ void Jobs::adopt(const PartitionMap& map) {
       .cluster = map.cluster,
       .epoch = replica_.alone() ? UINT32_MAX : map.epoch,
       .records = map.jobs,
+      .accounts = shares_.adopt(map),
       .any_may_expire =
           std::ranges::any_of(map.jobs, [](const JobRecord& job) { return job.idle_ttl > 0s; }),
       .is_first = first != map.members.end() && first->incarnation == replica_.self().incarnation});
-  const Held held = map.jobs.empty() ? Held{} : partitions_held(map, map.find(replica_.self().id));
-  store::Owners owners;
-  for (const JobRecord& job : map.jobs) owners.push_back({job.prefix, share_of(job, held.at_all)});
-  replica_.store().set_owners(owners);
-  for (const store::Owner& owner : owners) table->accounts.push_back(owner.account);
 
-  wire::JobReport report{.cluster = map.cluster, .epoch = map.epoch, .partitions = held.in_sync};
+  wire::JobReport report{.cluster = map.cluster, .epoch = map.epoch};
+  if (!map.jobs.empty()) report.partitions = partitions_in_sync(map, map.find(replica_.self().id));
   for (const Member& member : map.members) {
     report.membership += member.up ? member.incarnation + member.changed : 0;
     report.members_up += member.up ? 1 : 0;
@@ -127,6 +108,7 @@ void Jobs::tick() {
     const Lock lock(mutex_);
     note_activity();
   }
+  shares_.tick();
   if (!replica_.serving()) return;
   store::Store& store = replica_.store();
   const std::shared_ptr<const JobTable> table = current();

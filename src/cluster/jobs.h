@@ -10,7 +10,7 @@
 #include <map>
 
 #include "cluster/job_scope.h"
-#include "cluster/types.h"
+#include "cluster/job_shares.h"
 #include "wire/job_messages.h"
 
 namespace leasehold::cluster {
@@ -68,6 +68,7 @@ class Jobs {
   void note_activity() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Replica& replica_;
+  JobShares shares_{replica_};
   alignas(kCacheLine) std::atomic<uint32_t> changes_{0};
   alignas(kCacheLine) mutable Mutex mutex_;
   ForwardTime clock_ ABSL_GUARDED_BY(mutex_);

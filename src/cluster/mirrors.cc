@@ -41,7 +41,8 @@ Status Mirrors::fill(Context& context, const wire::FillMirror& request,
                      uint64_t{request.offset} + request.bytes.size() <= request.size;
   context.guard.unlock();
   std::optional<store::Room> room;
-  if (sound && request.offset == 0) room = rooms_.take(context.evictor, 0, request.size);
+  if (sound && request.offset == 0)
+    room = rooms_.take(context.evictor, 0, request.size, {}, nullptr, {.spares_jobs = true});
   const Key key = key_of(request.piece);
   const Locked at = replica_.lock(context, key);
   Claims& claims = claims_[at.shard.number()];

@@ -14,7 +14,11 @@ OpenRoom open_room(const store::Store& store) {
   const auto beside = [&](uint64_t held) {
     return store.capacity() - std::min(store.capacity(), held);
   };
-  return {beside(usage.until_removed), beside(std::max(usage.until_removed, usage.kept)),
+  // One with `reads` is in the way for as long whether or not it is leased now.
+  const uint64_t until_read =
+      std::min(usage.until_removed + usage.counted, usage.kept + usage.leased);
+  return {beside(usage.until_removed),
+          beside(std::max({usage.until_removed, usage.kept, until_read})),
           beside(usage.kept + usage.leased), usage.free + usage.evictable};
 }
 

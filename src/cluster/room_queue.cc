@@ -57,7 +57,8 @@ std::optional<store::Room> RoomQueue::take(store::Evictor& evictor, uint64_t id,
     const uint64_t more = size - (was_set_aside != nullptr ? std::min(size, set_aside_) : 0);
     if (more > 0 && !may_pass(queue_.end(), more, obstacle_of(retention))) return std::nullopt;
   }
-  store::Effort effort{.victims = unreserved.may_evict ? UINT64_MAX : 0};
+  store::Effort effort{.victims = unreserved.may_evict ? UINT64_MAX : 0,
+                       .spares_jobs = unreserved.spares_jobs};
   const bool unpromised = leaves_promised(size);
   std::optional<store::Room> room =
       unpromised ? store_.reserve(size, evictor, effort) : std::nullopt;
@@ -158,6 +159,8 @@ void RoomQueue::answer_question(const wire::Reserve& request, const Waiter& wait
   const Lock lock(mutex_);
   if (holds_locked(request.id)) return waiter.reply(wire::Status::kOk);
   if (const auto made = promises_.find(request.id); request.size == 0 && made != promises_.end()) {
+    end_earmark(made->second);
+    earmarks_.remove_in_job(request.id);
     promise(request.id, made->second.bytes);
     return waiter.reply(wire::Status::kOk);
   }
@@ -173,6 +176,7 @@ void RoomQueue::answer_question(const wire::Reserve& request, const Waiter& wait
     }
   }
   if (!earmark(request.id, request.size)) return deny_room(store_, request, waiter);
+  if (request.size > 0) promises_.at(request.id).asked_by = waiter.outlet;
   if (!store_.may_need_too_many_pieces(store::footprint(request.size)))
     return waiter.reply(wire::Status::kOk);
   if (!surveys_.ask(request, waiter)) end_promise(request.id);

@@ -39,6 +39,7 @@ struct Landing {
 struct Unreserved {
   bool may_evict = true;
   bool* must_reserve = nullptr;  // Set if it gets no room, though a reservation might.
+  bool spares_jobs = false;      // See store::Effort.
 };
 
 class RoomQueue {
@@ -123,6 +124,7 @@ class RoomQueue {
     Time deadline;
     std::shared_ptr<Outlet> awaited_by;  // If it was waited for.
     Time earmarked_until = kNever;       // kNever if it is not earmarked.
+    std::shared_ptr<Outlet> asked_by;    // It keeps the same promise of its job's share.
   };
 
   std::atomic<uint32_t>& reservations_like(uint64_t id) {

@@ -63,17 +63,18 @@ bool would_evict_on_trust(const Locked& at, const Pending& put) {
 
 }  // namespace
 
-bool lacks_slot(const Locked& at, const Key& key, uint64_t size) {
+bool lacks_slot(const Locked& at, const Key& key, uint64_t size, uint32_t reads) {
   // The asker's map or this node's is old, and the put will be told so.
   if (!at.partition.ready || !at.role().in_chain()) return false;
   const store::Need need = need_of(at, key);
   if (is_full_of_tombstones(at, need, at.role().is_head() ? Origin::kClient : Origin::kChain))
     return true;
-  const store::Table& table = at.shard.table();
-  if (table.has_room(need, store::record_size({.key = key.text}, size, 1))) return false;
-  const bool can_evict =
-      at.shard.kept_share_of_table() < table.share_of(at.shard.counters()[store::kObjects]);
-  return !can_evict && !ask_for_slots(at);
+  if (need == store::Need::kNewKey && at.shard.crowds_other_jobs(key.text, reads)) return true;
+  const store::Description entry{.key = key.text,
+                                 .flags = reads > 0 ? store::kHasTerms : uint8_t{0},
+                                 .terms = {.reads = reads}};
+  return !at.shard.could_create(need, store::record_size(entry, size, size > 0 ? 1 : 0)) &&
+         !ask_for_slots(at);
 }
 
 bool leaves_slots(const Locked& at, const Key& key, uint64_t count) {

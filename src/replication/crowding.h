@@ -7,7 +7,7 @@
 namespace leasehold::replication {
 
 // Whether a put of that size would be refused for want of a slot, with none coming.
-bool lacks_slot(const Locked& at, const Key& key, uint64_t size);
+bool lacks_slot(const Locked& at, const Key& key, uint64_t size, uint32_t reads);
 // Whether so many new keys could have a slot after a put of that one.
 bool leaves_slots(const Locked& at, const Key& key, uint64_t count);
 // Call before a put evicts anything for a slot.

@@ -18,7 +18,14 @@ bool worth_a_hint(const Locked& at, store::Object object, uint32_t grants) {
   const bool idle = store::is_queue(object.place()) &&
                     (store::queue_time(at.shard.now()) - last_used > kIdleQueueTime ||
                      at.replica.store().turnover().has_stepped_since(last_used));
-  return object.slot().heat < store::kMaxHeat || idle ||
+  // The other copies see no holder, so to them it ages. They hear of each new window of its leases.
+  const lease::Timing& timing = at.replica.store().options().timing;
+  const Duration since_window = at.shard.now() + timing.span() - object.slot().lease.expiry();
+  const bool held_for_long = object.place() == store::Place::kLeased &&
+                             (since_window == 0s || since_window > timing.window() ||
+                              at.replica.store().turnover().has_stepped_since(
+                                  store::queue_time(at.shard.now() - since_window)));
+  return object.slot().heat < store::kMaxHeat || idle || held_for_long ||
          -at.shard.counters()[store::kGrants] % kHintEvery < grants;
 }
 

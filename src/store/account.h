@@ -5,6 +5,7 @@
 // under its shard's lock.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdint>
@@ -35,6 +36,10 @@ struct Account {
   uint64_t open() const {
     const uint64_t room = share + sum(&Part::evictable);
     return room - std::min<uint64_t>(room, used + promised);
+  }
+  uint64_t excess() const {
+    const uint64_t allowed = share;
+    return std::max<uint64_t>(used, allowed) - allowed;
   }
   void note_room() const {
     if (waiting.load(std::memory_order_relaxed) > 0) stirred = true;

@@ -27,7 +27,7 @@ bool Accounts::assign(Owners& owners, uint64_t room) {
     owner.account = account_named(owners_, owner.prefix);
     if (owner.account == nullptr) {
       if (spare_.empty()) {
-        const auto number = static_cast<uint16_t>(all_.size() + 1);
+        const auto number = static_cast<uint16_t>(commons_.number + all_.size() + 1);
         spare_.push_back(all_.emplace_back(new Account{number, stirred}).get());
       }
       owner.account = spare_.front();
@@ -49,6 +49,7 @@ bool Accounts::assign(Owners& owners, uint64_t room) {
     account->overcommitted = account->share > room;
     room -= std::min<uint64_t>(room, account->share);
   }
+  commons_.share = room;
   stirred = true;
   if (changed) ++edition_;
   return changed;
@@ -56,7 +57,7 @@ bool Accounts::assign(Owners& owners, uint64_t room) {
 
 Account* Accounts::review() {
   const auto rank = [](const Account& account) {
-    return std::pair(account.overcommitted.load(), account.used.load());
+    return std::tuple(account.excess() > 0, account.overcommitted.load(), account.used.load());
   };
   const Lock lock(mutex_);
   Account* largest = nullptr;
@@ -66,8 +67,18 @@ Account* Accounts::review() {
         account.sum(&Account::Part::evictable) > 0)
       largest = &account;
   }
-  most_overcommitted_ = largest != nullptr && largest->overcommitted ? largest : nullptr;
+  const bool sheltered = largest == nullptr || (!largest->overcommitted && largest->excess() == 0);
+  unsheltered_ = sheltered ? nullptr : largest;
   return largest;
+}
+
+uint64_t Accounts::sheltered_bytes() const {
+  const Lock lock(mutex_);
+  uint64_t bytes = 0;
+  for (const Owner& owner : owners_) {
+    if (!owner.account->overcommitted) bytes += owner.account->sum(&Account::Part::evictable);
+  }
+  return bytes;
 }
 
 }  // namespace leasehold::store

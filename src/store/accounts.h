@@ -27,6 +27,8 @@ class Prices {
   uint64_t cost(uint64_t size, uint16_t slots) const {
     return std::max(footprint(size), slots * of_slot_);
   }
+  // A job's part of each shard.
+  uint64_t slots_in_shard(uint64_t share) const { return share / of_slot_ / segment::kShards; }
 
  private:
   uint64_t of_slot_;
@@ -51,16 +53,21 @@ class Accounts {
   bool assign(Owners& owners, uint64_t room);
   uint32_t edition() const { return edition_; }  // Rises when the prefixes change.
 
-  // Gives the next to lose objects, of those that have some to evict: an overcommitted one before
-  // any other, and then the one that holds the most.
+  // Gives the next to lose objects, of those that have some to evict: one that is over its share,
+  // then an overcommitted one, and then the one that holds the most.
   Account* review();
-  // What that last gave, if it was overcommitted.
-  Account* most_overcommitted() const { return most_overcommitted_.load(); }
+  // What that last gave, unless it was within a share that is there for it.
+  Account* unsheltered() const { return unsheltered_.load(); }
+  // Its share is the room that no job has a right to.
+  Account& commons() { return commons_; }
+  // What could be evicted of the jobs that are not overcommitted.
+  uint64_t sheltered_bytes() const;
 
   alignas(kCacheLine) std::atomic<bool> stirred{false};  // See Account.
 
  private:
-  alignas(kCacheLine) std::atomic<Account*> most_overcommitted_{nullptr};
+  alignas(kCacheLine) std::atomic<Account*> unsheltered_{nullptr};
+  Account commons_{1, stirred};
   std::atomic<uint32_t> edition_{0};
   mutable Mutex mutex_;  // No other is taken under it.
   Owners owners_ ABSL_GUARDED_BY(mutex_);

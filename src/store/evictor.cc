@@ -31,6 +31,10 @@ constexpr uint32_t kMostLostRaces = 4096;
 constexpr uint64_t kManyVictims = kMiB;
 constexpr uint64_t kWorthASurvey = 4 * kKiB;
 
+// What a value that already fits may still evict for. That stays within the slack, and takes
+// nothing from a job.
+enum class Wish : uint8_t { kWholeHole, kOutsideZone, kNone };
+
 // One queue, over all the shards.
 struct QueueSurvey {
   void add(uint32_t number, const Occupancy& occupancy, Place queue) {
@@ -57,18 +61,24 @@ struct QueueSurvey {
 
 std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, Effort& effort) {
   if (size > capacity()) return std::nullopt;
+  if (effort.spares_jobs && !could_fit(footprint(size) + accounts_.sheltered_bytes(), 0) &&
+      arena_.free_bytes() < footprint(size))
+    return std::nullopt;
   if (evictor.near == 0) evictor.near = bounds_.offset + evictor.random % bounds_.length;
   const uint64_t length = footprint(size);
   bool may_evict = true;
+  Wish wish = Wish::kWholeHole;
+  std::bitset<kShards> passed_over;
   bool checked = false;
   Extents extents;
   const uint64_t most_extra = std::max(kExtraVictims, length / kBytesPerExtraVictim);
-  for (uint64_t extra = 0;;) {
-    const LargeZone::Spared spared = may_evict ? zone_.spared_by(length) : LargeZone::Spared{};
+  for (uint64_t extra = 0, races = 0;;) {
+    const LargeZone::Spared spared =
+        may_evict && wish != Wish::kNone ? zone_.spared_by(length) : LargeZone::Spared{};
     const uint64_t free = std::max(arena_.free_bytes(), spared.bytes) - spared.bytes;
     if (free >= length && (effort.owed == 0 || !may_evict)) {
-      const bool settle =
-          !may_evict || extra++ >= most_extra || free >= length + capacity() / kSlackShare;
+      const bool settle = !may_evict || wish != Wish::kWholeHole || extra++ >= most_extra ||
+                          free >= length + capacity() / kSlackShare;
       if (arena_.allocate(length, settle ? Fit::kPieces : Fit::kWhole,
                           zone_.place_for(length, evictor.near), extents, spared.regions)) {
         zone_.note_stored(length, extents);
@@ -91,9 +101,26 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, Effort& effo
     const uint64_t unused_slack = length + slack() - std::min(free, length + slack());
     const uint64_t wanted = std::max(
         effort.owed, free < length ? length - free : std::min(unused_slack, slack() / kExtraShare));
-    const Victims freed =
-        evict_some(evictor, effort.victims, exact ? std::min(wanted, kWorthASurvey) : wanted);
-    if (exact && freed.bytes >= kWorthASurvey) evictor.credit = 0;
+    const bool fits = effort.owed == 0 && std::max(free, arena_.free_bytes()) >= length;
+    if (fits && wish == Wish::kNone && ++races < kMostLostRaces) continue;
+    const bool tidies = fits && wish != Wish::kNone;
+    const bool is_due = !tidies || arena_.free_bytes() < length + out_of_turn_;
+    if (is_due) passed_over.reset();
+    const Victims freed = evict_some(
+        evictor, {effort.victims, exact ? std::min(wanted, kWorthASurvey) : wanted,
+                  is_due ? UINT64_MAX : unused_slack, tidies || effort.spares_jobs, passed_over});
+    if (tidies && !freed) {
+      if (freed.met_larger && !passed_over[evictor.shard]) {
+        passed_over.set(evictor.shard);
+        evictor.credit = 0;
+      } else {
+        wish = wish == Wish::kWholeHole && free >= length ? Wish::kOutsideZone : Wish::kNone;
+      }
+      continue;
+    }
+    if (passed_over.any()) out_of_turn_ += freed.bytes;
+    if (passed_over.none() && out_of_turn_ > 0) out_of_turn_ = 0;
+    if (passed_over.any() || (exact && freed.bytes >= kWorthASurvey)) evictor.credit = 0;
     effort.victims -= freed.count;
     effort.bytes -= std::min(effort.bytes, freed.bytes);
     effort.owed -= std::min(effort.owed, freed.bytes);
@@ -105,7 +132,7 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, Effort& effo
 uint64_t Store::evict_bytes(uint64_t wanted, Evictor& evictor) {
   uint64_t evicted = 0;
   while (evicted < wanted) {
-    const Victims freed = evict_some(evictor, UINT64_MAX, wanted - evicted);
+    const Victims freed = evict_some(evictor, {UINT64_MAX, wanted - evicted});
     if (!freed) break;
     evicted += freed.bytes;
   }
@@ -161,10 +188,11 @@ bool Store::check_pieces(uint64_t length, Effort& effort) {
 }
 
 // Points the evictor at the queue and shard of the object whose turn it is. False if there is none.
-bool Store::survey(Evictor& evictor) const {
+bool Store::survey(Evictor& evictor, std::bitset<kShards> passed_over) const {
   QueueSurvey unread;
   QueueSurvey read;
   for (uint32_t shard = 0; shard < kShards; ++shard) {
+    if (passed_over[shard]) continue;
     unread.add(shard, occupancy(shard), Place::kUnread);
     read.add(shard, occupancy(shard), Place::kRead);
   }
@@ -188,29 +216,47 @@ Victims Store::noted(Evictor& evictor, const Victims& victims) {
   return victims;
 }
 
-Victims Store::evict_some(Evictor& evictor, uint64_t most_victims, uint64_t most_bytes) {
+// What a job holds beyond its share goes first, and its other objects last. Those of one whose
+// share is not there for it go in their turn.
+Victims Store::evict_of_jobs(QueueTime others_oldest, const Demand& demand) {
+  const auto evict_of = [&](Account* job) {
+    if (job == nullptr) return Victims{};
+    if (const uint64_t excess = job->excess(); excess > 0)
+      return evict_from(*job, kNoFront,
+                        {demand.victims, std::min(demand.bytes, excess), demand.largest});
+    if (!job->overcommitted && (others_oldest != kNoFront || demand.spares_jobs)) return Victims{};
+    return evict_from(*job, others_oldest, demand);
+  };
+  if (others_oldest != kNoFront) return evict_of(accounts_.unsheltered());
+  Victims victims;
+  // The one that is chosen may lose its last victims to another thread.
+  for (uint32_t tries = 0; tries < kShards && !victims && !victims.met_larger; ++tries) {
+    Account* const job = accounts_.review();
+    if (job == nullptr || (demand.spares_jobs && job != accounts_.unsheltered())) break;
+    victims = evict_of(job);
+  }
+  return victims;
+}
+
+Victims Store::evict_some(Evictor& evictor, const Demand& demand) {
   for (uint32_t tries = 0; tries < kMostLostRaces; ++tries) {
     const QueueTime front =
         occupancy(evictor.shard).oldest[static_cast<size_t>(evictor.queue)].load(kRelaxed);
     if (evictor.credit == 0 || front > evictor.newest) {
-      // A job's objects go last. Those of one whose share is not there for it go in their turn.
-      const bool any = survey(evictor);
-      const auto evict_of = [&](Account* job) {
-        if (job == nullptr) return Victims{};
-        return evict_from(*job, any ? evictor.newest : kNoFront, most_victims, most_bytes);
-      };
-      Victims of_job = evict_of(accounts_.most_overcommitted());
-      if (!of_job && !any) of_job = evict_of(accounts_.review());
+      const bool any = survey(evictor, demand.passed_over);
+      const Victims of_job = evict_of_jobs(any ? evictor.newest : kNoFront, demand);
       if (of_job || !any) {
         evictor.credit = 0;
         return noted(evictor, of_job);
       }
     }
     const auto count = static_cast<uint32_t>(
-        std::min<uint64_t>({most_victims, evictor.credit, EvictionLimits::kMostVictims}));
+        std::min<uint64_t>({demand.victims, evictor.credit, EvictionLimits::kMostVictims}));
     const Victims victims =
-        Guard(*this).lock(evictor.shard).evict(evictor.queue, {evictor.newest, count, most_bytes});
-    if (victims) {
+        Guard(*this)
+            .lock(evictor.shard)
+            .evict(evictor.queue, {evictor.newest, count, demand.bytes, demand.largest});
+    if (victims || victims.met_larger) {
       evictor.credit -= victims.count;
       return noted(evictor, victims);
     }

@@ -10,7 +10,8 @@ void Newcomers::note(Object object, Event event, bool passing) {
   const auto found = entries_.find(&object.slot());
   if (found == entries_.end()) return;
   const uint64_t bytes = event == Event::kLeft ? 0 : footprint(object.size());
-  const Held held{object.counted() ? 0 : bytes, object.place() == Place::kKept ? bytes : 0,
+  const bool kept = object.place() == Place::kKept || object.place() == Place::kLeased;
+  const Held held{object.counted() ? 0 : bytes, kept ? bytes : 0,
                   found->second.passing ? bytes : 0};
   Held change = held;
   change.add(std::exchange(found->second.held, held), -1);

@@ -128,6 +128,7 @@ void Places::account_to_owner(Object object, int64_t sign) {
       : leased ? part.leased
                : part.kept,
       sign * static_cast<int64_t>(cost_of(object)));
+  if (queued) tenant_of(object)->queued_slots += sign * owned_[object.id()].slots;
   if (!queued || sign < 0) return;
   last_owned_ = object.id() + 1;
   owner.note_room();
@@ -143,6 +144,7 @@ void Places::own(Object object, Account& owner, Charge charge) {
   }
   owned_[object.id()] = {owner.number,
                          prices_.slots(object.key(), object.counted() ? object.terms().reads : 0)};
+  tenant_of(object)->slots += owned_[object.id()].slots;
   charge.pay(owner, cost_of(object));
   add(owner.parts[shard_].objects, 1);
 }
@@ -150,6 +152,7 @@ void Places::own(Object object, Account& owner, Charge charge) {
 void Places::disown(Object object) {
   Account& owner = *tenant_of(object)->account;
   add(owner.parts[shard_].objects, -1);
+  tenant_of(object)->slots -= owned_[object.id()].slots;
   owner.give_back(cost_of(object));
   owned_[object.id()] = {};
 }
@@ -247,18 +250,36 @@ Object Places::front(const Account& owner) const {
   return front(timer_heads_[tenant.list - kQueues].links.next, tenant.backdated);
 }
 
-Object Places::front_of_largest_job() const {
+Object Places::front_of_greediest_job() const {
   Object chosen;
-  std::pair<bool, uint64_t> most;
+  std::pair<bool, double> most;
   for (const Tenant& tenant : tenants_) {
     const Object first = tenant.account != nullptr ? front(*tenant.account) : Object{};
     if (!first) continue;
     const Account& owner = *tenant.account;
-    const std::pair rank(owner.overcommitted.load(), owner.parts[shard_].objects.load());
+    const std::pair rank(owner.overcommitted.load(),
+                         static_cast<double>(tenant.slots) / static_cast<double>(owner.share + 1));
     if (rank > most) chosen = first;
     most = std::max(most, rank);
   }
   return chosen;
+}
+
+bool Places::leaves_others_their_slots(const Account& owner, uint64_t slots,
+                                       const Owners& all) const {
+  const auto held = [&](const Account& job) -> uint64_t {
+    if (job.number >= tenants_.size()) return 0;
+    return tenants_[job.number].slots - tenants_[job.number].queued_slots;
+  };
+  const auto part = [&](const Account& job) {
+    return job.overcommitted ? 0 : prices_.slots_in_shard(job.share);
+  };
+  uint64_t needed = held(owner) + slots;
+  if (all.size() == 1 || needed <= part(owner)) return true;
+  for (const Owner& other : all) {
+    if (other.account != &owner) needed += std::max(held(*other.account), part(*other.account));
+  }
+  return needed <= table_.slots_for_new_keys();
 }
 
 Object Places::front(uint32_t first_link, const Backdated& backdated) const {

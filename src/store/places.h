@@ -80,7 +80,10 @@ class Places {
 
   Object front(Place queue) const;
   Object front(const Account& owner) const;
-  Object front_of_largest_job() const;
+  // Of the job that is furthest beyond its part of the shard's slots.
+  Object front_of_greediest_job() const;
+  // Whether the job can have so many more slots, and still leave each other job its part.
+  bool leaves_others_their_slots(const Account& owner, uint64_t slots, const Owners& all) const;
   // The next in its list, if its link is sound. That is checked only once it moves.
   Object behind(Object object) const {
     const uint32_t id = object.slot().links.next - 1;
@@ -92,6 +95,7 @@ class Places {
   Object due(Time now);  // An object whose timer has rung. The caller must move it.
   uint64_t leased_bytes_waking_before(Time time) const;
   size_t timers() const { return timers_.size() + (newest_ != 0 ? 1 : 0); }
+  const Prices& prices() const { return prices_; }
   const Occupancy& occupancy() const { return occupancy_; }
 
  private:
@@ -116,6 +120,8 @@ class Places {
   struct Tenant {
     Account* account = nullptr;
     uint32_t list = 0;
+    uint64_t slots = 0;  // These two go by the Prices.
+    uint64_t queued_slots = 0;
     Backdated backdated;
   };
   struct Owned {

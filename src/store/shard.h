@@ -30,7 +30,8 @@ struct Options {
   std::function<void(std::string_view key, Version)> before_eviction;
   // An object with kKeep has become its key's value, or is ceasing to be. The shard is locked.
   std::function<void(const Shard&, Object, bool live)> on_kept;
-  Newcomers* newcomers = nullptr;  // The store sets it.
+  Newcomers* newcomers = nullptr;  // The store sets these two.
+  Account* commons = nullptr;
 
   // How often Shard::expire() must run, and how coarse its timers are.
   Duration tick() const { return std::min<Duration>(timing.skew / 16, 20ms); }
@@ -40,19 +41,21 @@ struct Victims {
   explicit operator bool() const { return count > 0; }
 
   uint32_t count = 0;
-  uint64_t bytes = 0;   // Their footprints.
-  uint64_t offset = 0;  // Where the last one's began, if any had some.
-  QueueTime time = 0;   // Of their eviction.
-  uint64_t cost = 0;    // The same, or what they cost their job.
+  uint64_t bytes = 0;       // Their footprints.
+  uint64_t offset = 0;      // Where the last one's began, if any had some.
+  QueueTime time = 0;       // Of their eviction.
+  uint64_t cost = 0;        // The same, or what they cost their job.
+  bool met_larger = false;  // The next in turn is larger than the limits allow.
 };
 
-// How far one eviction may go. Its first victim may be of any size.
+// How far one eviction may go.
 struct EvictionLimits {
   static constexpr uint32_t kMostVictims = 16;
 
   QueueTime newest = INT64_MAX;  // The latest that a victim may have been queued.
   uint32_t victims = 1;
-  uint64_t bytes = 0;
+  uint64_t bytes = 0;             // Of them all, unless there is only one.
+  uint64_t largest = UINT64_MAX;  // Of that one.
 };
 
 class alignas(kCacheLine) Shard {
@@ -73,7 +76,8 @@ class alignas(kCacheLine) Shard {
   const Table& table() const { return table_; }
   Counters& counters() { return counters_; }
   Counters snapshot() const;
-  // See Usage. It needs no lock.
+  // See Usage. These need no lock.
+  uint64_t counted_bytes() const { return counted_bytes_.load(std::memory_order_relaxed); }
   uint64_t until_removed() const { return until_removed_.load(std::memory_order_relaxed); }
 
   // The key's entry, which may be a tombstone.
@@ -108,6 +112,10 @@ class alignas(kCacheLine) Shard {
   // there.
   void spare_for_slots(PartitionId partition, bool on) { spared_[partition / kShards] = on; }
 
+  // Whether evicting could give an entry its slot and a record of that size. It evicts nothing.
+  bool could_create(Need need, uint64_t record);
+  // Whether a new key would take slots that other jobs' limits entitle them to.
+  bool crowds_other_jobs(std::string_view key, uint32_t reads) const;
   // Writes an object that no lookup finds yet, as write `id`. Null if no slot can be had.
   Object stage(const Key& key, const Description& description, Room& room, uint64_t id,
                bool urgent = false);
@@ -185,11 +193,18 @@ class alignas(kCacheLine) Shard {
   Object create(const Description& description, uint64_t size, std::span<const Extent> extents,
                 Need need);
   Place queue_for_slot() const;
-  Object victim_for_slot() const;
-  Victims evict_front(const auto& queue, const EvictionLimits& limits);
-  void find_owner(Object object, Charge charge);
+  Object victim_for_slot();
+  Object front_of_no_job(Place queue);
+  Victims evict_front(const auto& front_of_queue, const EvictionLimits& limits);
+  Account* account_for(Object object) const;
+  void find_owner_of_older(Object object);
+  void relieve_owner_of(Object unsaved);
   void sort_by_owner();  // A step's worth of the slots.
   bool make_ledger_hold(Object object, Tally& tally);
+  bool oldest_hold(uint64_t record);
+  using Run = std::optional<std::vector<Object>>;
+  Run find_neighbours(uint64_t record);
+  Run find_run(uint64_t length, uint64_t from, uint64_t to, const auto& may_go);
   bool evict_neighbours(uint64_t record);
   void index_recovered();
   void migrate_terms();
@@ -219,6 +234,7 @@ class alignas(kCacheLine) Shard {
   Table table_;
   WriteLog log_;
   std::atomic<uint64_t> until_removed_{0};
+  std::atomic<uint64_t> counted_bytes_{0};
   mutable Mender mender_{table_, [this](Object entry) { return is_indexed(entry); }};
   lease::LeaseBook leases_;
   Places places_;
@@ -245,6 +261,9 @@ class alignas(kCacheLine) Shard {
   std::array<Index, kOwnPartitions + 1> indexes_;              // The last is for mirrors.
   std::array<Version, kOwnPartitions + 1> traceless_below_{};
   std::array<uint32_t, kOwnPartitions> tombstone_counts_{};
+  bool (*is_left_behind_)(Object) = nullptr;  // See Store::set_owners().
+  // Until then, no search is made for a record of that size or more.
+  std::pair<uint64_t, Time> hopeless_record_{0, Time::min()};
 };
 
 }  // namespace leasehold::store

@@ -12,12 +12,16 @@ namespace {
 // and how far the search for neighbours then goes.
 constexpr uint64_t kScatteredRecords = 4;
 constexpr uint64_t kNeighbourhood = 64;
+constexpr Duration kBetweenSearches = 250ms;  // That find nothing, since each reads every slot.
+
+uint64_t start_of_record(Object object) { return uint64_t{object.slot().record} * 4; }
 
 }  // namespace
 
 Object Shard::create(const Description& description, uint64_t size, std::span<const Extent> extents,
                      Need need) {
   const uint64_t record = record_size(description, size, extents.size());
+  const bool is_mirror = (description.flags & kMirror) != 0;
   const uint64_t slots_at_first = table_.free_slots();
   const uint64_t bytes_at_first = table_.record_bytes();
   const auto create_if = [&](bool may) {
@@ -31,8 +35,9 @@ Object Shard::create(const Description& description, uint64_t size, std::span<co
     if (const Object object = create_if(may)) return object;
     LH_PROBE("store.table_full");
     if (may && bytes_at_first - table_.record_bytes() >= kScatteredRecords * record) break;
+    if (evicted == 0 && !could_create(need, record)) return {};
     const Object oldest = victim_for_slot();
-    if (!oldest) return {};
+    if (!oldest || (is_mirror && places_.is_owned(oldest))) return {};
     mender_.check(oldest);
     if (spared_.any() && spared_[index_of(hash_key(oldest.key()), oldest.has(kMirror))]) {
       refile(oldest);
@@ -41,7 +46,32 @@ Object Shard::create(const Description& description, uint64_t size, std::span<co
       evict(oldest);
     }
   }
-  return create_if(table_.free_slots() > slots_at_first && evict_neighbours(record));
+  return create_if(!is_mirror && table_.free_slots() > slots_at_first && evict_neighbours(record));
+}
+
+bool Shard::could_create(Need need, uint64_t record) {
+  const bool has_hole = table_.has_hole(need, record);
+  if (has_hole && table_.has_free_slot() && table_.has_room(need, record)) return true;
+  const uint64_t victims = evictable_objects();
+  if (victims == 0 || (victims == 1 && !table_.has_room(need, 0, 1))) return false;
+  if (has_hole || oldest_hold(record)) return true;
+  if (record >= hopeless_record_.first && now_ < hopeless_record_.second) return false;
+  if (find_neighbours(record)) return true;
+  hopeless_record_ = {record, now_ + kBetweenSearches};
+  return false;
+}
+
+// Whether one of the next few victims has a record that is as large.
+bool Shard::oldest_hold(uint64_t record) {
+  uint64_t freed = 0;
+  Object next = victim_for_slot();
+  for (int i = 1; next && i < kEvictionsForASlot && freed < kScatteredRecords * record; ++i) {
+    mender_.check(next);
+    if (next.record_size() >= record) return true;
+    freed += next.record_size();
+    next = places_.behind(next);
+  }
+  return false;
 }
 
 // It shortens the list rather than take room that the table cannot spare.
@@ -69,41 +99,65 @@ Place Shard::queue_for_slot() const {
   return age(unread) <= age(read) * (few ? kYoungTurnovers : 1) ? Place::kRead : Place::kUnread;
 }
 
-Object Shard::victim_for_slot() const {
-  const Object of_no_job = places_.front(queue_for_slot());
-  return of_no_job ? of_no_job : places_.front_of_largest_job();
+Object Shard::victim_for_slot() {
+  const Object unread = front_of_no_job(Place::kUnread);
+  const Object read = front_of_no_job(Place::kRead);
+  return unread || read ? places_.front(queue_for_slot()) : places_.front_of_greediest_job();
 }
 
-// A record is one piece, and those of the oldest objects may lie anywhere. So this frees a run of
-// them from the oldest's on. No index leads from a record to its slot, so it reads all the slots.
-bool Shard::evict_neighbours(uint64_t record) {
+// A record is one piece, and those of the oldest objects may lie anywhere. So this finds a run of
+// them: from the oldest's on if it can, and with other jobs' among them only if it must.
+Shard::Run Shard::find_neighbours(uint64_t record) {
   const Object oldest = victim_for_slot();
-  if (!oldest) return false;
-  const auto start = [](Object object) { return uint64_t{object.slot().record} * 4; };
+  if (!oldest) return std::nullopt;
+  mender_.check(oldest);
   const uint64_t wanted = record + record / 16;  // Holes are found only to within their bin.
   const uint64_t end = table_.end_of_open_heap();
-  const uint64_t from = start(oldest) + kNeighbourhood * wanted <= end ? start(oldest) : 0;
-  const uint64_t to = std::min(from + kNeighbourhood * wanted, end);
-  std::vector<Object> near;
+  const uint64_t reach = kNeighbourhood * wanted;
+  const uint64_t from = start_of_record(oldest) + reach <= end ? start_of_record(oldest) : 0;
+  const auto is_in_turn = [&](Object object) {
+    const Account* owner = account_for(object);
+    return owner == nullptr || owner == account_for(oldest);
+  };
+  Run run = find_run(wanted, from, std::min(from + reach, end), is_in_turn);
+  if (!run) run = find_run(wanted, 0, end, is_in_turn);
+  if (!run && owners_) run = find_run(wanted, 0, end, [](Object /*any*/) { return true; });
+  return run;
+}
+
+// No index leads from a record to its slot, so it reads all the slots.
+Shard::Run Shard::find_run(uint64_t length, uint64_t from, uint64_t to, const auto& may_go) {
+  const auto is_near = [&](Object object) {
+    return start_of_record(object) >= from && start_of_record(object) < to;
+  };
+  std::vector<std::pair<uint32_t, uint32_t>> near;  // (record, slot)
   for (uint32_t id = 0; id < table_.slots_used(); ++id) {
     const Object object = table_.at(id);
-    if (object.is_vacant() || start(object) < from || start(object) >= to) continue;
+    if (object.is_vacant() || !is_near(object)) continue;
     mender_.check(object);
     places_.check(object);
-    if (start(object) >= from && start(object) < to) near.push_back(object);
+    if (is_near(object)) near.emplace_back(object.slot().record, id);
   }
-  std::ranges::sort(near, {}, start);
+  std::ranges::sort(near);
   std::vector<Object> run;
   uint64_t run_start = from;
-  for (const Object object : near) {
-    if (start(object) >= run_start + wanted) break;
+  for (const auto& [record, id] : near) {
+    const Object object = table_.at(id);
+    if (start_of_record(object) >= run_start + length) break;
     run.push_back(object);
-    if (is_queue(object.place()) && !leaves_tombstone(object, hash_key(object.key()))) continue;
+    if (is_queue(object.place()) && may_go(object) &&
+        !leaves_tombstone(object, hash_key(object.key())))
+      continue;
     run.clear();
-    run_start = start(object) + object.record_size();
+    run_start = start_of_record(object) + object.record_size();
   }
-  if (run_start + wanted > to) return false;
-  for (const Object victim : run) evict(victim);
+  return run_start + length <= to ? Run(std::move(run)) : std::nullopt;
+}
+
+bool Shard::evict_neighbours(uint64_t record) {
+  const Run run = find_neighbours(record);
+  if (!run) return false;
+  for (const Object victim : *run) evict(victim);
   return true;
 }
 
@@ -149,16 +203,17 @@ void Shard::prefetch_victims(Object first, const EvictionLimits& limits) const {
     indexes_[index_of(hash, false)].prefetch(position_of(hash));
 }
 
-Victims Shard::evict_front(const auto& queue, const EvictionLimits& limits) {
-  prefetch_victims(places_.front(queue), limits);
+Victims Shard::evict_front(const auto& front_of_queue, const EvictionLimits& limits) {
+  prefetch_victims(front_of_queue(), limits);
   Victims victims{.time = full_queue_time(now_)};
   for (; victims.count < limits.victims; ++victims.count) {
-    const Object front = places_.front(queue);
+    const Object front = front_of_queue();
     if (!front || places_.queued_at(front) > limits.newest) break;
     mender_.check(front);
     const uint64_t cost =
         places_.is_owned(front) ? places_.cost_of(front) : footprint(front.size());
-    if (victims.count > 0 && victims.cost + cost > limits.bytes) break;
+    victims.met_larger = footprint(front.size()) > limits.largest;
+    if (victims.met_larger || (victims.count > 0 && victims.cost + cost > limits.bytes)) break;
     victims.cost += cost;
     victims.bytes += footprint(front.size());
     if (front.size() > 0) victims.offset = start_of(front);
@@ -169,11 +224,11 @@ Victims Shard::evict_front(const auto& queue, const EvictionLimits& limits) {
 }
 
 Victims Shard::evict(Place queue, const EvictionLimits& limits) {
-  return evict_front(queue, limits);
+  return evict_front([&] { return front_of_no_job(queue); }, limits);
 }
 
 Victims Shard::evict(const Account& account, const EvictionLimits& limits) {
-  return evict_front(account, limits);
+  return evict_front([&] { return places_.front(account); }, limits);
 }
 
 }  // namespace leasehold::store

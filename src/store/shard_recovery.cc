@@ -17,9 +17,9 @@ Result<> Shard::recover(Duration longest_span, std::vector<Extent>& used) {
     const Object object = table_.at(id);
     if (object.state() == State::kFree) continue;
     Slot& slot = object.slot();
-    const uint32_t age = slot.place < kQueues ? queue_time(now_) - slot.queued : 0;
     slot.links = {};
-    slot.place = static_cast<uint8_t>(Place::kNowhere);
+    // The rest keep their place until they are filed, or a kill would lose their order.
+    if (!object.holds_bytes()) slot.place = static_cast<uint8_t>(Place::kNowhere);
     slot.pinned = 0;
     // After a reboot the clock starts again, and old readings would lie far in the future.
     const Time latest = now_ + longest_span;
@@ -34,7 +34,7 @@ Result<> Shard::recover(Duration longest_span, std::vector<Extent>& used) {
     recover_entry(object);
     if (!object.holds_bytes()) continue;
     note_bytes(object, true);
-    recovered_ages_.emplace_back(age, id);
+    recovered_ages_.emplace_back(0, id);
     for (const PackedExtent& extent : object.extents())
       used.push_back(extent.unpack(table_.arena_offset()));
   }
@@ -61,11 +61,16 @@ void Shard::migrate_terms() {
 void Shard::file_recovered() {
   constexpr size_t kAhead = 8;
   auto ages = std::exchange(recovered_ages_, {});
+  for (auto& [age, id] : ages) {
+    const Slot& slot = table_.at(id).slot();
+    if (slot.place < kQueues) age = queue_time(now_) - slot.queued;
+  }
   std::stable_sort(ages.begin(), ages.end(),
                    [](const auto& a, const auto& b) { return a.first > b.first; });
   for (size_t i = 0; i < ages.size(); ++i) {
     if (i + kAhead < ages.size()) prefetch_to_write(&table_.at(ages[i + kAhead].second).slot());
     const Object object = table_.at(ages[i].second);
+    object.slot().place = static_cast<uint8_t>(Place::kNowhere);
     refile(object);
     if (is_queue(object.place())) places_.backdate(object, ages[i].first);
   }

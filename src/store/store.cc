@@ -31,6 +31,7 @@ Store::Store(segment::Memory& memory, const Clock& clock, Options options)
       arena_(bounds_),
       turnover_(bounds_.length) {
   options_.newcomers = &newcomers_;
+  options_.commons = &accounts_.commons();
   for (uint32_t number = 0; number < kShards; ++number) {
     shards_[number] = std::make_unique<Shard>(memory, number, arena_, clock_, options_);
   }
@@ -138,7 +139,10 @@ Usage Store::usage() const {
               .unread = in(Place::kUnread),
               .leased = in(Place::kLeased),
               .kept = in(Place::kKept)};
-  for (const auto& shard : shards_) usage.until_removed += shard->until_removed();
+  for (const auto& shard : shards_) {
+    usage.until_removed += shard->until_removed();
+    usage.counted += shard->counted_bytes();
+  }
   usage.writing =
       capacity() - std::min(capacity(), usage.free + usage.evictable + usage.leased + usage.kept);
   return usage;

@@ -22,6 +22,7 @@ struct Usage {
   uint64_t kept = 0;
   uint64_t writing = 0;
   uint64_t until_removed = 0;  // Live `keep` objects with no `reads`, leased or not.
+  uint64_t counted = 0;        // Live objects with `reads`, wherever they are.
 };
 
 // What one thread remembers between evictions, so that it need not survey every shard for each.
@@ -42,6 +43,7 @@ struct Effort {
   bool met_dust = false;
   std::unique_ptr<HoleSurvey> holes;  // While it is under way.
   bool few_enough_pieces = false;     // Evicting is known to lead there.
+  bool spares_jobs = false;           // The room is for something that can be done without.
 };
 
 class Store {
@@ -71,7 +73,9 @@ class Store {
   void keep_room_for_pages();  // See Table.
 
   // These may lock shards. The first gives each owner its account, and has one caller at a time.
-  void set_owners(Owners& owners);
+  // The shares are `load` times their usual size. An older object that `is_left_behind` by a
+  // removed job counts against no later one.
+  void set_owners(Owners& owners, double load = 1, bool (*is_left_behind)(Object) = nullptr);
   // Takes so much of a job's share, if `spare` more could be had too. It evicts the job's own
   // objects as needed, and none if it cannot fit.
   Charge charge(Account& account, uint64_t cost, uint64_t spare, uint64_t most_victims);
@@ -118,10 +122,17 @@ class Store {
   Result<> recover(unsigned threads);
   const Occupancy& occupancy(uint32_t shard) const { return shards_[shard]->places_.occupancy(); }
   bool could_fit(uint64_t length, uint32_t first_shard) const;
-  bool survey(Evictor& evictor) const;
-  Victims evict_some(Evictor& evictor, uint64_t most_victims, uint64_t most_bytes);
-  Victims evict_from(Account& account, QueueTime before, uint64_t most_victims,
-                     uint64_t most_bytes);
+  bool survey(Evictor& evictor, std::bitset<kShards> passed_over) const;
+  struct Demand {
+    uint64_t victims = 0;
+    uint64_t bytes = 0;
+    uint64_t largest = UINT64_MAX;  // See EvictionLimits.
+    bool spares_jobs = false;       // Those that are within a share that is there for them.
+    std::bitset<kShards> passed_over;
+  };
+  Victims evict_some(Evictor& evictor, const Demand& demand);
+  Victims evict_of_jobs(QueueTime others_oldest, const Demand& demand);
+  Victims evict_from(Account& account, QueueTime before, const Demand& demand);
   Victims noted(Evictor& evictor, const Victims& victims);
 
   const segment::Memory& memory_;
@@ -138,6 +149,8 @@ class Store {
   Newcomers newcomers_;
   Prices prices_{memory_.geometry()};
   Accounts accounts_;
+  // What has been evicted ahead of an older object that was too large to go for tidiness.
+  alignas(kCacheLine) std::atomic<uint64_t> out_of_turn_{0};
   alignas(kCacheLine) std::array<std::unique_ptr<Shard>, kShards> shards_;
 };
 

@@ -27,22 +27,17 @@ bool could_hold(const Account& account, uint64_t bytes) {
   return wanted <= share || can_evict(account, wanted - share);
 }
 
-uint64_t excess_of(const Account& account) {
-  const uint64_t share = account.share;
-  return std::max<uint64_t>(account.used, share) - share;
-}
-
 }  // namespace
 
-void Store::set_owners(Owners& owners) {
-  if (!accounts_.assign(owners,
-                        static_cast<uint64_t>(static_cast<double>(capacity()) * kShelteredShare)))
-    return;
+void Store::set_owners(Owners& owners, double load, bool (*is_left_behind)(Object)) {
+  const double room = static_cast<double>(capacity()) * kShelteredShare * load;
+  if (!accounts_.assign(owners, static_cast<uint64_t>(room))) return;
   const auto shared = owners.empty() ? nullptr : std::make_shared<const Owners>(owners);
   for (uint32_t number = 0; number < kShards; ++number) {
     Guard guard(*this);
     Shard& shard = guard.lock(number);
     shard.owners_ = shared;
+    shard.is_left_behind_ = is_left_behind;
     shard.sorting_.wanted = accounts_.edition();
     shard.sort_by_owner();
   }
@@ -64,14 +59,44 @@ void Shard::sort_by_owner() {
     const Object object = table_.at(--id);
     if (object.is_vacant()) continue;
     mender_.check(object);
-    if (object.holds_bytes()) find_owner(object, {});
+    if (object.holds_bytes()) find_owner_of_older(object);
   }
   if (id == 0) sorting_.done = sorting_.begun;
 }
 
-void Shard::find_owner(Object object, Charge charge) {
-  Account* owner = owners_ && !object.has(kMirror) ? account_of(*owners_, object.key()) : nullptr;
-  places_.set_owner(object, owner, std::move(charge));
+// An object whose owner has yet to be found must not go as one that has none.
+Object Shard::front_of_no_job(Place queue) {
+  for (;;) {
+    const Object front = places_.front(queue);
+    if (!front || sorting_.done == sorting_.wanted) return front;
+    mender_.check(front);
+    find_owner_of_older(front);
+    if (!places_.is_owned(front)) return front;
+  }
+}
+
+Account* Shard::account_for(Object object) const {
+  return owners_ && !object.has(kMirror) ? account_of(*owners_, object.key()) : nullptr;
+}
+
+void Shard::find_owner_of_older(Object object) {
+  Account* owner = account_for(object);
+  const bool is_inherited = owner != nullptr && owner->since > sorting_.done &&
+                            is_left_behind_ != nullptr && is_left_behind_(object);
+  places_.set_owner(object, is_inherited ? nullptr : owner);
+}
+
+// Otherwise the job would evict, for what only a save still needs, other values that it needs.
+void Shard::relieve_owner_of(Object unsaved) {
+  Account& commons = *options_.commons;
+  if (commons.used + places_.cost_of(unsaved) <= commons.share)
+    places_.set_owner(unsaved, &commons);
+}
+
+bool Shard::crowds_other_jobs(std::string_view key, uint32_t reads) const {
+  const Account* owner = owners_ ? account_of(*owners_, key) : nullptr;
+  return owner != nullptr &&
+         !places_.leaves_others_their_slots(*owner, places_.prices().slots(key, reads), *owners_);
 }
 
 Charge Store::charge(Account& account, uint64_t cost, uint64_t spare, uint64_t most_victims) {
@@ -103,25 +128,25 @@ Charge Store::redeem(Account& account, Charge promise, uint64_t most_victims) {
   account.used += promise.bytes();
   Charge charge(account, promise.bytes());
   promise = {};
-  if (!can_evict(account, excess_of(account)) || !trim(account, charge.bytes(), most_victims))
+  if (!can_evict(account, account.excess()) || !trim(account, charge.bytes(), most_victims))
     return {};
   return charge;
 }
 
 bool Store::trim(Account& account, uint64_t most_bytes, uint64_t most_victims) {
   for (;;) {
-    const uint64_t wanted = std::min(excess_of(account), most_bytes);
+    const uint64_t wanted = std::min(account.excess(), most_bytes);
+    if (wanted > 0 && most_victims == 0) accounts_.review();  // A full node takes the rest first.
     if (wanted == 0 || most_victims == 0) return true;
-    const Victims victims =
-        evict_from(account, kNoFront, most_victims, std::max(wanted, account.share / kAheadShare));
-    if (!victims) return excess_of(account) == 0;
+    const Victims victims = evict_from(
+        account, kNoFront, {most_victims, std::max(wanted, account.share / kAheadShare)});
+    if (!victims) return account.excess() == 0;
     most_bytes -= std::min(most_bytes, victims.cost);
     most_victims -= victims.count;
   }
 }
 
-Victims Store::evict_from(Account& account, QueueTime before, uint64_t most_victims,
-                          uint64_t most_bytes) {
+Victims Store::evict_from(Account& account, QueueTime before, const Demand& demand) {
   const auto oldest_of = [](const Account::Part& part) {
     return part.oldest.load(std::memory_order_relaxed);
   };
@@ -133,10 +158,10 @@ Victims Store::evict_from(Account& account, QueueTime before, uint64_t most_vict
     const QueueTime age = std::max<QueueTime>(full_queue_time(clock_.now()) - oldest, 0);
     const EvictionLimits limits{
         oldest + age / kJobLeeway,
-        static_cast<uint32_t>(std::min<uint64_t>(most_victims, EvictionLimits::kMostVictims)),
-        most_bytes};
+        static_cast<uint32_t>(std::min<uint64_t>(demand.victims, EvictionLimits::kMostVictims)),
+        demand.bytes, demand.largest};
     const Victims victims = Guard(*this).lock(part - account.parts.data()).evict(account, limits);
-    if (victims) return victims;
+    if (victims || victims.met_larger) return victims;
   }
   return {};
 }

@@ -47,7 +47,7 @@ Table::Table(segment::Memory& memory, uint32_t shard)
       records_(memory, shard, heap_for_pages(memory.geometry())) {}
 
 // Pages that are stored have used their share of the reserve.
-bool Table::has_room(Need need, uint64_t record) const {
+bool Table::has_room(Need need, uint64_t record, uint64_t freed_slots) const {
   if (need == Need::kUrgent) return true;
   const uint64_t for_overwrites = need == Need::kNewKey          ? kSlotsForOverwrites
                                   : need == Need::kBesideReaders ? kSlotsThatComeBack
@@ -55,12 +55,27 @@ bool Table::has_room(Need need, uint64_t record) const {
   const uint64_t of_reserve = need == Need::kBesideReaders ? kSlotsForOverwrites * kPageKeySize : 0;
   const uint64_t for_pages = keeps_room_for_pages_ ? slots_for_pages(geometry()) : 0;
   const uint64_t used = std::min(for_pages, pages_);
-  return free_slots() > for_overwrites + for_pages - used &&
+  return free_slots() + freed_slots > for_overwrites + for_pages - used &&
          record_bytes() - pages_ * kPageKeySize + record <= records_.reserve_start() + of_reserve;
 }
 
+std::optional<uint64_t> Table::allocate_record(Need need, uint64_t record) {
+  return records_.allocate(record, need == Need::kUrgent || need == Need::kBesideReaders);
+}
+
+bool Table::has_hole(Need need, uint64_t record) {
+  const std::optional<uint64_t> offset = allocate_record(need, record);
+  if (offset) records_.free({*offset, record});
+  return offset.has_value();
+}
+
+uint64_t Table::slots_for_new_keys() const {
+  const uint64_t for_pages = keeps_room_for_pages_ ? slots_for_pages(geometry()) : 0;
+  return geometry().slots - for_pages - kSlotsForOverwrites;
+}
+
 double Table::share_of(uint64_t entries) const {
-  const uint64_t slots = geometry().slots - slots_for_pages(geometry()) - kSlotsForOverwrites;
+  const uint64_t slots = slots_for_new_keys();
   const uint64_t record = record_bytes() / std::max(slots_taken_, 1U);
   return std::max(
       static_cast<double>(entries) / static_cast<double>(slots),
@@ -76,7 +91,7 @@ std::pair<int64_t, int64_t> Table::room_without(uint64_t entries) const {
 
 Object Table::create(const Description& description, uint64_t size, std::span<const Extent> extents,
                      Need need) {
-  if (first_free_ == 0 && !grow_slots()) return {};
+  if (!has_free_slot()) return {};
   if (first_free_ > slots_used() || !at(first_free_ - 1).is_vacant())
     exit_for_damage("the list of free slots of shard", shard_);
   const Object object = at(first_free_ - 1);
@@ -87,8 +102,7 @@ Object Table::create(const Description& description, uint64_t size, std::span<co
   slot.key_size = static_cast<uint16_t>(description.key.size());
   slot.flags = description.flags;
   const std::optional<uint64_t> record =
-      records_.allocate(record_size(description, size, extents.size()),
-                        need == Need::kUrgent || need == Need::kBesideReaders);
+      allocate_record(need, record_size(description, size, extents.size()));
   if (!record) return {};
 
   first_free_ = slot.links.next;

@@ -73,7 +73,11 @@ class Table {
   // In a cluster, tombstones go only once the pages of a checkpoint are stored beside them.
   void keep_room_for_pages() { keeps_room_for_pages_ = true; }
   // Whether an entry with a record of that size leaves what more urgent ones need.
-  bool has_room(Need need, uint64_t record) const;
+  bool has_room(Need need, uint64_t record, uint64_t freed_slots = 0) const;
+  // Whether create() would find these. They grow the table, if its file system lets them.
+  bool has_free_slot() { return first_free_ != 0 || grow_slots(); }
+  bool has_hole(Need need, uint64_t record);
+  uint64_t slots_for_new_keys() const;
 
   // What so many entries of the usual size take of the room for new keys.
   double share_of(uint64_t entries) const;
@@ -98,6 +102,7 @@ class Table {
  private:
   bool reserve_slots(uint32_t first, uint64_t count);
   bool grow_slots();
+  std::optional<uint64_t> allocate_record(Need need, uint64_t record);
   uint64_t apparent_ledger_size(Object object, uint64_t at) const;
   void drop_damaged(Object object) const;
   Result<> check_marks();

@@ -12,56 +12,67 @@ constexpr uint64_t kMostBytes = kGiB;  // Room lapses if its put is long in comi
 // What a put replaces is freed only once it is stored, so until then its room may cost evictions.
 constexpr uint64_t kShareOfNode = 8;
 constexpr Time kOnlyTry{0};  // The end of the wait of a put that will have its own turn otherwise.
+// How long a put that waits at one copy keeps what it has waited for at others. It doubles.
+constexpr Duration kFirstPatience = 10s;
 
 using Members = Reservations::Members;
 
 // The last two mean that the request is still in the node's queue, and must be sent again.
-enum class Room : uint8_t { kThere, kNotThere, kAwaited, kBeingMade };
+enum class Room : uint8_t { kThere, kNotThere, kNotNeeded, kAwaited, kBeingMade };
 
-// Asks those members side by side. The answers about a `slot` follow all those about the bytes.
-std::vector<Result<Room>> ask_for_room(Call& call, const Routes& routes,
-                                       std::span<const uint16_t> members,
-                                       const wire::Reserve& request,
-                                       const wire::PromiseSlot* slot = nullptr) {
+Result<Room> room_in(const Reply& reply) {
+  if (wire::Outcome outcome;
+      reply.status == wire::Status::kStale && wire::decode(reply.body, outcome))
+    return outcome.version != 0 ? Room::kBeingMade : Room::kAwaited;
+  if (reply.status == wire::Status::kOk) return Room::kThere;
+  if (reply.status == wire::Status::kAbsent) return Room::kNotThere;
+  if (reply.status == wire::Status::kExists) return Room::kNotNeeded;
+  return reply.error();
+}
+
+// Asks those members side by side, for `bytes`, a `slot` or both, whose answers come in that order.
+std::vector<Result<Room>> ask_for(Call& call, const Routes& routes,
+                                  std::span<const uint16_t> members, const wire::Reserve* bytes,
+                                  const wire::PromiseSlot* slot) {
   struct Asking final : Conversation {
-    explicit Asking(const wire::Reserve& asked) : request(asked), cancel(wire::Cancel{asked.id}) {}
+    explicit Asking(uint64_t id) : cancel(wire::Cancel{id}) {}
     bool emit(size_t item, uint32_t id, Stream& stream) override {
-      slot != nullptr&& item >= answers.size() / 2
-          ? wire::append_request(stream.out.text(), id, *slot)
-          : wire::append_request(stream.out.text(), id, request);
+      item < about_bytes ? wire::append_request(stream.out.text(), id, *bytes)
+                         : wire::append_request(stream.out.text(), id, *slot);
       return true;
     }
-    void on_reply(size_t item, const Reply& reply) override {
-      wire::Outcome outcome;
-      const bool decoded = wire::decode(reply.body, outcome);
-      if (reply.status == wire::Status::kStale && decoded) {
-        answers[item] = outcome.version != 0 ? Room::kBeingMade : Room::kAwaited;
-      } else if (reply.status == wire::Status::kOk || reply.status == wire::Status::kAbsent) {
-        answers[item] = reply.status == wire::Status::kOk ? Room::kThere : Room::kNotThere;
-      } else {
-        answers[item] = reply.error();
-      }
-    }
+    void on_reply(size_t item, const Reply& reply) override { answers[item] = room_in(reply); }
     void on_failure(size_t item, const Error& error, bool /*sent*/) override {
       answers[item] = error;
     }
     bool queues() const override {
-      return request.wait > 0s && (!request.only_ask || request.held_up > 0s);
+      if (bytes == nullptr) return slot->wait > 0s;
+      return bytes->wait > 0s && (!bytes->only_ask || bytes->held_up > 0s);
     }
     const Question* undo(size_t /*item*/) const override { return &cancel; }
 
-    wire::Reserve request;
+    const wire::Reserve* bytes = nullptr;
     const wire::PromiseSlot* slot = nullptr;
+    size_t about_bytes = 0;
     Question cancel;
     std::vector<Result<Room>> answers;
-  } question(request);
+  } question(bytes != nullptr ? bytes->id : slot->id);
+  question.bytes = bytes;
   question.slot = slot;
-  question.answers.resize(members.size() * (slot != nullptr ? 2 : 1));
+  question.about_bytes = bytes != nullptr ? members.size() : 0;
+  question.answers.resize(question.about_bytes + (slot != nullptr ? members.size() : 0));
   Round round(call, question);
   for (size_t i = 0; i < question.answers.size(); ++i)
     round.add(*routes.endpoints[members[i % members.size()]], i);
   round.run();
   return std::move(question.answers);
+}
+
+std::vector<Result<Room>> ask_for_room(Call& call, const Routes& routes,
+                                       std::span<const uint16_t> members,
+                                       const wire::Reserve& bytes,
+                                       const wire::PromiseSlot* slot = nullptr) {
+  return ask_for(call, routes, members, &bytes, slot);
 }
 
 Members members_of(const Routes& routes, PartitionId partition) {
@@ -94,19 +105,20 @@ Result<> Reservations::reserve(Call& call, const Put& put, Time until) {
   }
   Time met_full = kNever;
   Members awaited;
-  for (;;) {
-    const Result<Members> refused = ask_for_promises(call, put, until, members);
-    LH_TRY(refused);
-    if (!refused->empty()) {
+  for (Duration patience = kFirstPatience;;) {
+    const Result<Promises> promises = ask_for_promises(call, put, until, members);
+    LH_TRY(promises);
+    if (promises->needs_no_room) return {};
+    if (const Members& refused = promises->refused; !refused.empty()) {
       met_full = std::min(met_full, boot_time());
       // A promise that it has waited for is kept, or it would never have two where both have
       // queues.
-      awaited.erase(std::ranges::lower_bound(awaited, refused->front()), awaited.end());
-      awaited.push_back(refused->front());
+      awaited.erase(std::ranges::lower_bound(awaited, refused.front()), awaited.end());
+      awaited.push_back(refused.front());
       give_back([&](const Held& each) {
         return each.put.id == put.id && !std::ranges::binary_search(awaited, each.member);
       });
-      LH_TRY(await_promise(call, put, until, met_full, awaited));
+      LH_TRY(await_promise(call, put, until, met_full, awaited, patience));
     } else {
       const Result<bool> taken =
           take_room(call, members,
@@ -119,29 +131,36 @@ Result<> Reservations::reserve(Call& call, const Put& put, Time until) {
   }
 }
 
-// Asking again renews them. A put's only copy need promise no bytes.
+// Asking again renews them. A put's only copy need promise no bytes, unless a wait for them might
+// end by evicting the key that should stop the put.
 auto Reservations::ask_for_promises(Call& call, const Put& put, Time until, const Members& members)
-    -> Result<Members> {
-  if (members.size() == 1) {
-    LH_TRY(ask_for_slot(call, put, until, members[0]));
-    return Members{};
+    -> Result<Promises> {
+  if (members.size() == 1 && !put.if_absent) {
+    const Result<bool> needed = ask_for_slot(call, put, until, members[0]);
+    LH_TRY(needed);
+    return Promises{.needs_no_room = !*needed};
   }
   for (;;) {
     const Duration wait = left_until(until);
     const bool tentative = tentative_ || until == kOnlyTry;
-    const wire::PromiseSlot slot{put.id, put.key, put.size, true};
+    const wire::PromiseSlot slot{put.id, put.key, put.size, true, put.reads, put.if_absent};
     auto answers = ask_for_room(call, routes_, members,
                                 {put.id, put.size, wait, true, tentative, 0s, put.key}, &slot);
     for (size_t i = 0; i < answers.size(); ++i) {
       if (answers[i].ok() && *answers[i] != Room::kNotThere) hold(put, members[i % members.size()]);
     }
+    if (std::ranges::any_of(answers,
+                            [](const auto& it) { return it.ok() && *it == Room::kNotNeeded; }))
+      return Promises{.needs_no_room = true};
     // A refusal settles it, whatever the other copies have said.
-    for (size_t i = 0; i < answers.size(); ++i) {
-      if (answers[i].ok() || answers[i].error().code != Errc::kFull) continue;
-      if (i < members.size() || tentative || wait > 0s) return answers[i].error();
+    const auto is_full = [](const auto& it) { return !it.ok() && it.error().code == Errc::kFull; };
+    if (const size_t i = std::ranges::find_if(answers, is_full) - answers.begin();
+        i < answers.size()) {
+      if (i < members.size() || (tentative && wait == 0s)) return answers[i].error();
+      give_back([&](const Held& each) { return each.put.id == put.id; });
       // Only now is the node to count it, or a put that lacks both would be counted twice.
       LH_TRY(ask_for_slot(call, put, until, members[i % members.size()]));
-      answers[i] = Room::kThere;
+      continue;
     }
     for (const Result<Room>& answer : answers) LH_TRY(answer);
     answers.resize(members.size());
@@ -150,20 +169,22 @@ auto Reservations::ask_for_promises(Call& call, const Put& put, Time until, cons
       for (size_t i = 0; i < members.size(); ++i) {
         if (*answers[i] == Room::kNotThere) refused.push_back(members[i]);
       }
-      return refused;
+      return Promises{refused};
     }
     if (until == kOnlyTry) return Error{Errc::kFull, "the room is being surveyed"};
     call.progressed(boot_time());
   }
 }
 
-Result<> Reservations::ask_for_slot(Call& call, const Put& put, Time until, uint16_t member) {
-  const bool tentative = tentative_ || until == kOnlyTry || boot_time() < until;
-  const Question question(wire::PromiseSlot{put.id, put.key, put.size, tentative});
-  const Question cancel(wire::Cancel{put.id});
-  LH_TRY(ask(call, *routes_.endpoints[member], question, &cancel));
+Result<bool> Reservations::ask_for_slot(Call& call, const Put& put, Time until, uint16_t member) {
+  const Duration wait = left_until(until);
+  const bool tentative = tentative_ || until == kOnlyTry || wait > 0s;
+  const wire::PromiseSlot slot{put.id,    put.key,       put.size, tentative,
+                               put.reads, put.if_absent, wait};
+  const Result<Room> room = ask_for(call, routes_, {&member, 1}, nullptr, &slot)[0];
+  LH_TRY(room);
   hold(put, member);
-  return {};
+  return *room != Room::kNotNeeded;
 }
 
 void Reservations::hold(const Put& put, uint16_t member) {
@@ -175,20 +196,27 @@ void Reservations::hold(const Put& put, uint16_t member) {
 
 // Waits at the last of `awaited`, and renews the promises of the others.
 Result<> Reservations::await_promise(Call& call, const Put& put, Time until, Time met_full,
-                                     const Members& awaited) {
+                                     Members& awaited, Duration& patience) {
   hold(put, awaited.back());
-  for (;;) {
+  for (const Time began = boot_time();;) {
+    if (awaited.size() > 1 && boot_time() - began >= patience) {
+      patience *= 2;
+      awaited.erase(awaited.begin(), awaited.end() - 1);
+      give_back(
+          [&](const Held& each) { return each.put.id == put.id && each.member != awaited.back(); });
+    }
+    // It names no size, and so lets readers have the victims again.
+    const wire::Reserve renewal{put.id, 0, left_until(until), true, tentative_};
+    for (const auto& answer :
+         ask_for_room(call, routes_, {awaited.data(), awaited.size() - 1}, renewal))
+      LH_TRY(answer);
     const Result<Room> room = ask_for_room(
         call, routes_, {&awaited.back(), 1},
         {put.id, put.size, left_until(until), true, tentative_, time_since(met_full), put.key})[0];
     LH_TRY(room);
     LH_TRY(check_members(call, put.partition, members_of(routes_, put.partition)));
     if (*room == Room::kThere) return {};
-    // It names no size, so it holds back no reader.
-    const wire::Reserve renewal{put.id, 0, left_until(until), true, tentative_};
-    for (const auto& answer :
-         ask_for_room(call, routes_, {awaited.data(), awaited.size() - 1}, renewal))
-      LH_TRY(answer);
+    if (put.if_absent) LH_TRY(ask_for_slot(call, put, kOnlyTry, awaited.back()));
   }
 }
 

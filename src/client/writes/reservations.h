@@ -23,6 +23,8 @@ class Reservations {
     uint64_t size = 0;
     PartitionId partition = 0;
     std::string_view key;
+    uint32_t reads = 0;
+    bool if_absent = false;  // Its key is looked for after its bytes are promised.
   };
 
   // If `tentative`, a put that finds no room will be tried again.
@@ -43,13 +45,18 @@ class Reservations {
     uint16_t member = 0;
   };
 
+  struct Promises {
+    Members refused;
+    bool needs_no_room = false;
+  };
+
   Result<> reserve(Call& call, const Put& put, Time until);
-  // Gives the members that have refused.
-  Result<Members> ask_for_promises(Call& call, const Put& put, Time until, const Members& members);
-  Result<> await_promise(Call& call, const Put& put, Time until, Time met_full,
-                         const Members& awaited);
+  Result<Promises> ask_for_promises(Call& call, const Put& put, Time until, const Members& members);
+  Result<> await_promise(Call& call, const Put& put, Time until, Time met_full, Members& awaited,
+                         Duration& patience);
   Result<bool> take_room(Call& call, const Members& members, const wire::Reserve& request);
-  Result<> ask_for_slot(Call& call, const Put& put, Time until, uint16_t member);
+  // False if the put needs no room.
+  Result<bool> ask_for_slot(Call& call, const Put& put, Time until, uint16_t member);
   void hold(const Put& put, uint16_t member);
   void give_back(absl::FunctionRef<bool(const Held&)> chosen);
 

@@ -407,12 +407,22 @@ class Writes final : public Conversation {
     send_unreserved(unsent);
     const State& state = states_[i];
     if (state.floors.in_doubt()) return retry_without_room(i, unsent);
-    if (items_[i].options.if_absent && !keys_are_new_) {
-      ahead_of_reserved(unsent, [&] { settle_if_present(i); });
+    const bool may_exist = items_[i].options.if_absent && !keys_are_new_;
+    if (may_exist) {
+      bool present = false;
+      ahead_of_reserved(unsent, [&] { present = is_present(i); });
       if (state.done) return;
+      // Only the head can tell a repeat of a part from the first of another item with that name.
+      if (present && wire::PartKey::parse(items_[i].key)) return retry_without_room(i, unsent);
+      if (present) return settle(i, std::optional<Version>());
     }
-    const Reservations::Put put{i, state.id, state.size, unsent.routes.map.partition_of(state.hash),
-                                items_[i].key};
+    const Reservations::Put put{i,
+                                state.id,
+                                state.size,
+                                unsent.routes.map.partition_of(state.hash),
+                                items_[i].key,
+                                items_[i].options.retention.reads,
+                                may_exist};
     const bool in_cluster = unsent.routes.map.members.size() > 1;
     if (put.size >= kReserveFirst && in_cluster) return queue_beside_others(put, unsent);
     send_alone(put, unsent);
@@ -475,17 +485,19 @@ class Writes final : public Conversation {
   }
 
   // Asked before reserving, since a reservation might evict the very key.
-  void settle_if_present(size_t i) {
+  bool is_present(size_t i) {
     Found found;
     look_up(call_, {&items_[i].key, 1}, {&found, 1}, Want::kPresence);
     if (found.error) settle(i, *found.error);
-    if (found.present) settle(i, std::optional<Version>());
+    return !found.error && found.present;
   }
 
   bool wait_for_room(Reservations& rooms, const Reservations::Put& put) {
     const Stopwatch::During phase(call_, Stopwatch::Phase::kRoom);
     const Result<> got = rooms.reserve(put, wait_ends(put.item));
     if (got.ok()) return true;
+    const bool has_lost = put.if_absent && got.error().code == Errc::kFull && is_present(put.item);
+    if (has_lost || states_[put.item].done) return false;  // The next attempt settles it.
     // The node times a wait by its own clock, which may step ahead of this one.
     const bool early = got.error().code == Errc::kFull && boot_time() < wait_ends(put.item);
     stuck_ |= early;

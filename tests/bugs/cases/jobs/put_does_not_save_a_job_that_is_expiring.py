@@ -14,8 +14,9 @@ c = rig.Cluster(3, 64, **rig.LEAN).c
 prefixes = [f"job{n}/" for n in range(40)]
 for prefix in prefixes:
     c.create_job(prefix, limit=rig.MiB, idle_ttl=IDLE_TTL)
-time.sleep(10)  # The nodes have just started, which gives a grace.
-c.put_many({f"{prefix}first": b"value" for prefix in prefixes})
+for _ in range(10):  # The nodes have just started, which gives a grace.
+    time.sleep(1)
+    c.put_many({f"{prefix}first": b"value" for prefix in prefixes})
 
 time.sleep(IDLE_TTL - 1.5)
 while not rig.CONTROL and sum(not job["removing"] for job in c.jobs().values()) == len(prefixes):

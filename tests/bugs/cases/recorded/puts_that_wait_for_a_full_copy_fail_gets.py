@@ -6,8 +6,6 @@ The other copy has a few plain keys, which a reader holds for the first 0.5 s. T
 evicted, and cannot be read again. In the control the puts do not wait.
 """
 
-# marks: open
-
 import contextlib
 import itertools
 import threading

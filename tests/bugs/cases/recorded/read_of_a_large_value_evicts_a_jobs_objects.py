@@ -4,8 +4,6 @@ Two of four nodes are full of kept objects and of the job's. Readers on their ho
 the other two hold, and mirror it. In the control the readers are on hosts with no node.
 """
 
-# marks: open
-
 from tests.bugs import rig
 
 from ..cluster._machines import HUB, Machines

@@ -6,8 +6,6 @@ Two nodes of 64 MiB. A reader on one host has a view of a plain shard, and gets 
 and should be on the other copy. --control has no view.
 """
 
-# marks: open
-
 import time
 
 from tests.bugs import rig

@@ -5,8 +5,6 @@ first node's reader releases, and the other keeps its lease. Rollouts of 1 MiB s
 the 56 MiB that were free all along. --control releases before the put begins.
 """
 
-# marks: open
-
 import threading
 import time
 

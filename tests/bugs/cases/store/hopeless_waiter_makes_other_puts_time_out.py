@@ -5,8 +5,6 @@ places. A put of 8 MiB waits there, beside 10 MiB that are kept of 16. A put of 
 on. --control has no waiting put.
 """
 
-# marks: open
-
 import threading
 import time
 

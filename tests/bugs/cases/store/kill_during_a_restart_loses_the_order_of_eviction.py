@@ -5,8 +5,6 @@ killed, and killed again at several points of its next starts. Puts then evict a
 objects, of which none should be among those just read. --control lets each start finish.
 """
 
-# marks: open
-
 import time
 
 from tests.bugs import rig

@@ -5,8 +5,6 @@ A node of 64 MiB holds 60 plain objects of 1 MiB. Another program fills its file
 keys take the slots that one shard has so far. A put of 48 MiB goes there. --control fills nothing.
 """
 
-# marks: open
-
 import subprocess
 
 import leasehold as lh

@@ -5,8 +5,6 @@ second 128 are consumed, and after each, new ones are put until one is refused. 
 waits 25 s, though all that was there before it has gone after two. --control leases none ahead.
 """
 
-# marks: open
-
 import itertools
 import threading
 import time

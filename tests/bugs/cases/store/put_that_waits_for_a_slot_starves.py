@@ -6,8 +6,6 @@ is refused. A trainer consumes 50 a second. Five other puts to that group each w
 is what runs out.
 """
 
-# marks: open
-
 import itertools
 import time
 

@@ -6,8 +6,6 @@ then does a put of 48 MiB begin, and it fails. The machine returns empty. --cont
 out.
 """
 
-# marks: open
-
 import time
 
 import leasehold as lh

@@ -4,8 +4,6 @@ Kept objects of one group fill their shard but for one place, which a leased obj
 there, and the lease is released, 30 times. --control fills the memory instead.
 """
 
-# marks: open
-
 import statistics
 import time
 from concurrent.futures import ThreadPoolExecutor

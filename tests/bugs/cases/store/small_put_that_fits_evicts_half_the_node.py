@@ -5,8 +5,6 @@ other one of the first 1,024 is consumed. The put may then evict up to 1/64 of t
 consumes 512 that lie side by side.
 """
 
-# marks: open
-
 from tests.bugs import rig
 from tests.bugs.rig import KiB, MiB
 

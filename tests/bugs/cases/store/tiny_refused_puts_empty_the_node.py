@@ -5,8 +5,6 @@ with `reads=3000`, one for each client, fill the table's records. One more batch
 and should evict nothing. --control leaves that batch out.
 """
 
-# marks: open
-
 import itertools
 
 from tests.bugs import rig

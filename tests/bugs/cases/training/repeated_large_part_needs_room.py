@@ -3,8 +3,6 @@ that is done, and one with a later step. Kept objects fill the job. Looks for a 
 `Full`. --control has parts of 100 KiB, for which there is no room either.
 """
 
-# marks: open
-
 import leasehold
 from tests.bugs import rig
 

@@ -1,0 +1,83 @@
+#include "cluster/job_shares.h"
+
+#include "cluster/queue_service.h"
+
+namespace leasehold::cluster {
+namespace {
+
+constexpr Duration kLongestRest = 1min;  // Between two rounds of moves.
+
+bool holds(const leasehold::Partition& partition, std::optional<uint16_t> self) {
+  const auto has_own = [&](const auto& copies) {
+    return std::ranges::any_of(copies, [&](const auto& copy) { return copy.member == self; });
+  };
+  return has_own(partition.chain) || has_own(partition.fallback.old_copies) ||
+         std::ranges::any_of(partition.dormant, has_own);
+}
+
+bool is_moving(const leasehold::Partition& partition) {
+  return std::ranges::count(partition.chain, CopyState::kJoining, &Copy::state) > 0;
+}
+
+// The partitions that the member would hold, were they spread by memory over those that stay.
+uint32_t even_part(const PartitionMap& map, const Member& self) {
+  double memory = 0;
+  for (const Member& member : map.members) {
+    if (!member.draining || &member == &self) memory += static_cast<double>(member.memory);
+  }
+  const double part = static_cast<double>(self.memory) * map.copies / std::max(memory, 1.0);
+  return static_cast<uint32_t>(std::min(part, 1.0) * kPartitions);
+}
+
+uint64_t share_of(const JobRecord& job, uint32_t partitions) {
+  if (job.state == JobState::kClosing) return 0;
+  return job.limit / kPartitions * partitions + job.limit % kPartitions * partitions / kPartitions;
+}
+
+}  // namespace
+
+std::vector<store::Account*> JobShares::adopt(const PartitionMap& map) {
+  const Lock lock(mutex_);
+  jobs_ = map.jobs;
+  held_ = 0;
+  unswept_.clear();
+  const std::optional<uint16_t> self = map.find(replica_.self().id);
+  for (uint32_t shard = 0; shard < store::kShards && !jobs_.empty(); ++shard) {
+    for (size_t id = shard; id < map.partitions.size(); id += store::kShards)
+      holds(map.partitions[id], self) ? void(++held_) : unswept_.push_back(id);
+  }
+  even_ = self ? even_part(map, map.members[*self]) : 0;
+  const bool moves =
+      (self && map.members[*self].draining) || std::ranges::any_of(map.partitions, is_moving);
+  moves_until_ = moves ? kNever : std::min(moves_until_, clock_.now() + kLongestRest);
+  std::vector<store::Account*> accounts;
+  for (const store::Owner& owner : allow(partitions_to_allow())) accounts.push_back(owner.account);
+  return accounts;
+}
+
+void JobShares::tick() {
+  const Lock lock(mutex_);
+  if (jobs_.empty()) return;
+  if (const uint32_t partitions = partitions_to_allow(); partitions != allowed_) allow(partitions);
+}
+
+uint32_t JobShares::partitions_to_allow() {
+  store::Guard guard(replica_.store());
+  std::erase_if(unswept_,
+                [&](PartitionId id) { return guard.lock(store::shard_of(id)).empty(id); });
+  // The last to be swept may be fuller than the rest.
+  const uint32_t present =
+      unswept_.empty() ? held_ : std::max<uint32_t>(held_ + unswept_.size(), allowed_);
+  return clock_.now() < moves_until_ ? std::max(present, even_) : present;
+}
+
+store::Owners JobShares::allow(uint32_t partitions) {
+  allowed_ = partitions;
+  store::Owners owners;
+  for (const JobRecord& job : jobs_) owners.push_back({job.prefix, share_of(job, partitions)});
+  const double load = even_ == 0 ? 1 : std::max(static_cast<double>(partitions) / even_, 1.0);
+  replica_.store().set_owners(owners, load, is_receipt);
+  return owners;
+}
+
+}  // namespace leasehold::cluster
