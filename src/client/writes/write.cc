@@ -83,8 +83,9 @@ class Writes final : public Conversation {
         states_(items.size()),
         left_(items.size()) {}
 
-  void run(Reading reading = Reading::kLatest) {
+  void run(Reading reading = Reading::kLatest, std::span<const wire::Deliveries> deliveries = {}) {
     reading_ = reading;
+    deliveries_ = deliveries;
     for (size_t i = 0; i < items_.size(); ++i) {
       states_[i] = {.id = call_.core().next_write_id(),
                     .hash = hash_key(items_[i].key),
@@ -184,11 +185,13 @@ class Writes final : public Conversation {
     if (!sending.begun) state.floors.begin_attempt(stream.incarnation, ticks_for_floor(stream));
     const uint64_t deadline = deadline_on(stream);
     if (kind_ == WriteKind::kRemove) {
+      Version up_to = 0;
+      if (!item.header.empty()) wire::Decoder(as_text(item.header))(up_to);
       wire::append_request(
           stream.out.text(), id,
           wire::Remove{state.floors.term(), state.id, state.floors.floor(),
                        state.floors.first_floor(), item.key, deadline, state.floors.first_term(),
-                       call_.core().closing_job, as_text(item.data)});
+                       call_.core().closing_job, as_text(item.data), up_to});
     } else if (kind_ == WriteKind::kFinish) {
       wire::Finish finish{state.floors.term(), state.id, state.floors.floor(),
                           state.floors.first_floor(), item.key};
@@ -204,7 +207,7 @@ class Writes final : public Conversation {
           wire::Put{state.floors.term(), state.id, state.floors.floor(), state.floors.first_floor(),
                     item.key, state.size, item.options.retention, item.options.if_absent, deadline,
                     state.floors.first_term(), tentative, leasehold::kind_of(item.key),
-                    stream.return_to});
+                    stream.return_to, deliveries_.empty() ? wire::Deliveries{} : deliveries_[i]});
     }
     if (sending.bytes < state.size) stream.add_value(next_slice(item, sending));
     if (sending.bytes < state.size) return false;
@@ -515,6 +518,7 @@ class Writes final : public Conversation {
   absl::InlinedVector<State, 1> states_;
   Duration tick_{1};
   Reading reading_ = Reading::kLatest;
+  std::span<const wire::Deliveries> deliveries_;
   absl::flat_hash_map<uint64_t, uint64_t> first_ticks_;  // By incarnation, in this attempt.
   size_t left_;
   bool stuck_ = false;
@@ -541,6 +545,12 @@ size_t window_size(std::span<const PutItem> items) {
 
 std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<const PutItem> items,
                                       Reading reading) {
+  return write_all(core, kind, items, reading, {});
+}
+
+std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<const PutItem> items,
+                                      Reading reading,
+                                      std::span<const wire::Deliveries> deliveries) {
   std::vector<Maybe<Version>> results(items.size());
   Duration wait{0};
   for (const PutItem& item : items)
@@ -562,7 +572,7 @@ std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<cons
     count = window_size(items.subspan(first));
     Writes window(call, kind, items.subspan(first, count),
                   std::span(results).subspan(first, count));
-    window.run(reading);
+    window.run(reading, deliveries.subspan(deliveries.empty() ? 0 : first));
     if (kind == WriteKind::kPut) window.give_way_to(items.subspan(first + count));
     if (const Maybe<Version>& last = results[first + count - 1];
         !last.ok() && last.error().code == Errc::kInterrupted) {
