@@ -234,10 +234,14 @@ TEST_F(LargePuts, ThatBeginTogetherWithoutReservingEvictNothing) {
   start(2, {"--memory", "32MiB", "--stall-timeout", "1h"});
   for (uint64_t i = 0; i < 28; ++i) put(numbered("plain", i), test_value(i, kMiB));
   const std::string key = key_on({0, 1});
+  wire::MapReply reply;
+  ASSERT_TRUE(
+      reply.decode(Raw(nodes_[0]->address(), wire::Role::kControl).call(wire::MapRequest{}).body));
+  const Term term = reply.map.partitions[partition_of(hash_key(key))].term;
   std::deque<Raw> writers;
   while (writers.size() < 64) {
     const Raw& writer = writers.emplace_back(nodes_[0]->address(), wire::Role::kControl);
-    writer.call(wire::Ping{}, Raw::frame(wire::Put{.key = key, .size = 256 * kKiB}));
+    writer.call(wire::Ping{}, Raw::frame(wire::Put{.term = term, .key = key, .size = 256 * kKiB}));
   }
   EXPECT_EQ(stat(0, "writing_bytes"), 4 * kMiB);
   EXPECT_EQ(total("evictions"), 0U);
