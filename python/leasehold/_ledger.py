@@ -18,14 +18,20 @@ from pathlib import Path
 from typing import Any
 
 from transfer_queue.storage.simple_storage import StorageKeyNotFoundError
+from transfer_queue.utils import serial_utils
 from transfer_queue.utils.zmq_utils import ZMQRequestType
 
 from leasehold._errors import InvalidArgument
 from leasehold._samples import Rows
 
+
+class UnfitColumn(InvalidArgument, RuntimeError):
+    """The controller cannot describe a column together with its partition's other samples."""
+
+
 # The controller has no use of its own for these.
 REQUEST, ANSWER = ZMQRequestType.PUT_DATA, ZMQRequestType.PUT_DATA_RESPONSE
-REFUSALS = {each.__name__: each for each in (InvalidArgument, StorageKeyNotFoundError)}
+REFUSALS = {each.__name__: each for each in (InvalidArgument, StorageKeyNotFoundError, UnfitColumn)}
 
 STAMP = "_leasehold"  # Each way of cutting and joining a BatchMeta keeps such a name.
 _SAMPLE = (
@@ -41,6 +47,7 @@ Record = dict[str, str]
 class Ledger:
     def __init__(self, controller: Any) -> None:
         self._controller = controller
+        self._latest: dict[str, tuple[int, list[int]]] = {}  # Of each link.
         self._begin_generation(None)
 
     def _begin_generation(self, namespace: str | None) -> None:
@@ -58,10 +65,17 @@ class Ledger:
             self._writing.pop(settled, None)
             self._removing.pop(settled, None)
         try:
+            self._check_awaited(*request.body["order"])
             body = {"result": getattr(self, request.body["call"])(*request.body["arguments"])}
         except (InvalidArgument, StorageKeyNotFoundError) as error:
             body = {"refusal": [type(error).__name__, error.args[0]]}
         return self._controller._make_response(request, ANSWER, body)
+
+    def _check_awaited(self, link: str, number: int, awaited: list[int]) -> None:
+        """A call that was given up stays queued on its socket, which a later call may overtake."""
+        latest = self._latest[link] = max(self._latest.get(link, (0, [])), (number, awaited))
+        if number not in latest[1]:
+            raise InvalidArgument("the caller has given this call up")
 
     def stamp(self, meta: Any) -> Any:
         for index, partition, own in zip(
@@ -124,7 +138,7 @@ class Ledger:
         return True
 
     def commit(
-        self, put: str, samples: list[Named], schema: dict[str, Any]
+        self, put: str, samples: list[Named], schema: dict[str, Any], tags: list[dict[str, Any]]
     ) -> dict[str, Rows] | None:
         """Gives rows to remove. The put counts as earlier than any clear that it overlapped.
 
@@ -144,8 +158,14 @@ class Ledger:
             else:
                 unused[index] = rows
         for partition, own in positions.items():
-            fields = {field: _of_samples(each, own) for field, each in schema.items()}
-            self._controller.update_production_status(partition, [*own], fields)  # It may raise.
+            _check_fit(self._controller.partitions[partition], _of_samples(schema, own))
+        for partition, own in positions.items():
+            fields = _of_samples(schema, own)
+            if not self._controller.update_production_status(partition, [*own], fields):
+                raise RuntimeError("the put could not be recorded; see the controller's log")
+            if tags:
+                by_index = {index: tags[at] for index, at in own.items()}
+                self._controller.set_custom_meta({partition: by_index})
             for index in own:
                 record = self._record(index, partition)
                 if replaced := {field: record[field] for field in schema if field in record}:
@@ -295,8 +315,25 @@ def _all_rows(partitions: dict[str, Any]) -> Rows:
     }
 
 
-def _of_samples(field: dict[str, Any], positions: dict[int, int]) -> dict[str, Any]:
-    """A field's schema as the controller takes it."""
-    if (shapes := field.get("per_sample_shapes")) is None:
-        return field
-    return field | {"per_sample_shapes": {index: shapes[at] for index, at in positions.items()}}
+def _of_samples(schema: dict[str, Any], positions: dict[int, int]) -> dict[str, Any]:
+    """The schema as the controller takes it."""
+    fields = dict(schema)
+    for name, field in schema.items():
+        if (shapes := field.get("per_sample_shapes")) is not None:
+            by_index = {index: shapes[at] for index, at in positions.items()}
+            fields[name] = field | {"per_sample_shapes": by_index}
+    return fields
+
+
+def _check_fit(partition: Any, schema: dict[str, Any]) -> None:
+    """Tries each field on a copy. The controller would stop half way, with every field ready."""
+    if hasattr(serial_utils, "decode_field_schema"):  # Since 0.2.
+        schema = serial_utils.decode_field_schema(schema)
+    for name in schema.keys() & partition.field_metadata.keys():
+        trial = copy.copy(partition.field_metadata[name])
+        trial.global_indexes, trial.per_sample_shapes = set(), {}
+        try:
+            trial.update(schema[name], [])
+        except (AssertionError, ValueError) as error:
+            why = str(error) or "it is nested, and they are not tensors"
+            raise UnfitColumn(f"{name!r} is unlike its partition's other values: {why}") from None

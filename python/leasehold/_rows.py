@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 from transfer_queue.storage.simple_storage import StorageKeyNotFoundError
@@ -28,27 +28,30 @@ _LONGEST_PAUSE = 1.0  # Between the attempts of a put that lacks room.
 _SHAPES = "per_sample_shapes"
 
 Reader = Callable[[Leased, dict[str, Any]], dict[str, Any]]
+Tags = Sequence[dict[str, Any]]  # By sample. With none, the samples keep theirs.
 
 
 class _Batch(NamedTuple):
     samples: list[Named]
     schema: dict[str, Any]
     rows: dict[str, list[Any]]  # By field.
+    tags: Tags
 
     @classmethod
-    def of(cls, samples: list[Named], schema: Any, columns: dict[str, Any]) -> "_Batch":
+    def of(cls, samples: list[Named], schema: Any, columns: dict[str, Any], tags: Tags) -> "_Batch":
         split = {field: _columns.split(column) for field, column in columns.items()}
         for field, rows in split.items():
             if len(rows) != len(samples):
                 raise InvalidArgument(f"{field!r} has {len(rows)} rows for {len(samples)} samples")
-        return cls(samples, schema, split)
+        return cls(samples, schema, split, tags)
 
     def part(self, cut: slice) -> "_Batch":
         schema = {
             field: own | {_SHAPES: own[_SHAPES][cut]} if own.get(_SHAPES) else own
             for field, own in self.schema.items()
         }
-        return _Batch(self.samples[cut], schema, {f: rows[cut] for f, rows in self.rows.items()})
+        rows = {field: own[cut] for field, own in self.rows.items()}
+        return _Batch(self.samples[cut], schema, rows, self.tags[cut])
 
     def keyed(self, namespace: Namespace, put: str) -> dict[str, Any]:
         return {
@@ -73,8 +76,8 @@ class _Shortage:
         try:
             namespace.put(rows.values(), wait=wait)
         except Full as error:
-            outcomes = zip(rows, error.results or [], strict=True)
-            self.row = next(row for row, outcome in outcomes if isinstance(outcome, Full))
+            outcomes = zip(rows, error.results or [], strict=False)
+            self.row = next((row for row, outcome in outcomes if isinstance(outcome, Full)), None)
             raise
 
     async def back_off(self) -> None:
@@ -88,9 +91,11 @@ class Samples:
         self._ledger = ledger
         self._wait = wait
 
-    async def put(self, samples: list[Named], schema: Any, columns: dict[str, Any]) -> None:
+    async def put(
+        self, samples: list[Named], schema: Any, columns: dict[str, Any], tags: Tags = ()
+    ) -> None:
         """An overwrite that has no room for both versions makes room, some samples at a time."""
-        whole = await aio.call(_Batch.of, samples, schema, columns)
+        whole = await aio.call(_Batch.of, samples, schema, columns, tags)
         done, size, shortage = 0, len(samples), _Shortage(time.monotonic() + self._wait)
         while done < len(samples):
             batch = whole.part(slice(done, done + size))
@@ -120,7 +125,9 @@ class Samples:
             await self._write(namespace, put, batch, shortage)
             is_written = True
             while removals is None:
-                removals = await self._ledger.call("commit", put, batch.samples, batch.schema)
+                removals = await self._ledger.call(
+                    "commit", put, batch.samples, batch.schema, batch.tags
+                )
         except (Exception, asyncio.CancelledError) as error:
             # Unless it was refused, a commit or a row may yet arrive. The ledger sees to those.
             was_refused = isinstance(error, Full | InvalidArgument)
@@ -154,7 +161,7 @@ class Samples:
 
     async def clear(self, how: str, *what: Any) -> list[Any]:
         """Gives what else the ledger has answered."""
-        prefix, removals, *more = await self._ledger.call(how, *what)
+        prefix, removals, *more = await self._ledger.finish(how, *what)
         await self._remove(self._job.at(prefix), removals)
         return [*more]
 

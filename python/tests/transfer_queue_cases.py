@@ -27,7 +27,7 @@ import leasehold
 import leasehold.transfer_queue
 import offline
 import values
-from leasehold import _old_checkpoints, _samples, local
+from leasehold import _ledger_link, _old_checkpoints, _samples, local
 from values import form_of
 
 KEYS = ["a", "b", "c"]
@@ -303,9 +303,9 @@ def numbers(data):
 def next_call(cls, name, instead):
     """`instead` is given the real method, and then the call's arguments."""
 
-    def once(self, *arguments):
+    def once(self, *arguments, **options):
         patch.stop()
-        return instead(getattr(self, name), *arguments)
+        return instead(functools.partial(getattr(self, name), **options), *arguments)
 
     patch = mock.patch.object(cls, name, once)
     patch.start()
@@ -388,7 +388,10 @@ def test_a_row_that_lands_after_its_put_has_failed_replaces_nothing(queue):
     assert numbers(queue.get_data(meta)) == {"x": 3}
 
 
-def test_a_read_does_not_wait_behind_a_get_meta_that_waits_for_samples(queue):
+@contextlib.contextmanager
+def busy_controller(queue):
+    """A `get_meta` keeps its thread until the body ends."""
+
     def hold_next_scan(controller):
         controller.has_begun, controller.may_end = threading.Event(), threading.Event()
 
@@ -403,14 +406,66 @@ def test_a_read_does_not_wait_behind_a_get_meta_that_waits_for_samples(queue):
         controller = ray.get_actor("TransferQueueController", namespace="transfer_queue")
         return ray.get(controller.__ray_call__.remote(call))
 
-    meta = queue.put(row(x=1), partition_id="p")
     in_controller(hold_next_scan)
     with ThreadPoolExecutor() as pool:
         waiter = pool.submit(queue.get_meta, ["x"], 2, "p", task_name="train")
         assert in_controller(lambda controller: controller.has_begun.wait(60))
-        assert numbers(queue.get_data(meta)) == {"x": 1}
+        yield
         in_controller(lambda controller: controller.may_end.set())
     assert "let go" in str(waiter.exception())
+
+
+def test_a_read_does_not_wait_behind_a_get_meta_that_waits_for_samples(queue):
+    meta = queue.put(row(x=1), partition_id="p")
+    with busy_controller(queue):
+        assert numbers(queue.get_data(meta)) == {"x": 1}
+
+
+def test_a_cancelled_clear_has_taken_effect_when_it_ends(cache, queue):
+    async def cancel():
+        with busy_controller(queue):
+            clear = asyncio.create_task(queue.async_clear_samples(meta))
+            for _ in range(3):
+                await asyncio.wait([clear], timeout=0.1)
+                assert clear.cancel()
+        await asyncio.wait([clear])
+        assert clear.cancelled()
+
+    meta = queue.put(row(x=1), partition_id="p")
+    asyncio.run(cancel())
+    with pytest.raises(tq.StorageKeyNotFoundError):
+        queue.get_data(meta)
+    cache.remove_many(samples_in(cache))  # As a clear would, half a minute later.
+
+
+@pytest.mark.parametrize("call", [("clear",), ("tag", [{"late": True}])])
+def test_a_call_with_no_answer_fails_and_takes_no_effect_after_a_later_one(queue, call):
+    tq.kv_batch_put(["k"], "p", row(x=1))
+    samples, manager = (
+        _ledger_link.samples_of(queue.kv_retrieve_meta("k", "p")),
+        queue.storage_manager,
+    )
+    link = _ledger_link.LedgerLink(manager.zmq_context, manager.controller_info, "impatient")
+    assert link._main._timeout == link._side._timeout == 200
+    link._main._timeout = 1
+    with contextlib.closing(link), busy_controller(queue):
+        with pytest.raises(leasehold.Unavailable, match="has not answered"):
+            asyncio.run(link.call(call[0], samples, *call[1:]))
+        asyncio.run(link.call("look_up", samples, ["x"]))
+    for _ in range(2):  # The controller serves its sockets in turn.
+        assert tq.kv_list("p") == {"p": {"k": {}}}
+
+
+@pytest.mark.parametrize("first", [torch.ones(2, dtype=torch.int32), None])
+def test_a_put_that_the_controller_cannot_describe_changes_nothing(cache, queue, first):
+    tq.kv_put("a", "p", {"w": torch.tensor(1), "x": first}, tag={"put": 1})
+    before = samples_in(cache), queue.kv_retrieve_meta("a", "p").field_schema
+    unlike = jagged([torch.ones(2), torch.ones(3)])
+    data = TensorDict({"w": torch.ones(2, 5).long(), "x": unlike, "y": torch.ones(2)}, [2])
+    with pytest.raises(leasehold.InvalidArgument, match="'x' is unlike"):
+        tq.kv_batch_put(["a", "b"], "p", data, tags=[{"put": 2}] * 2)
+    assert (samples_in(cache), queue.kv_retrieve_meta("a", "p").field_schema) == before
+    assert tq.kv_list("p")["p"]["a"] == {"put": 1}
 
 
 def test_calls_may_each_come_from_a_new_event_loop(queue):
@@ -431,7 +486,9 @@ def test_a_batch_that_fills_most_of_the_cluster_can_be_overwritten(cache, queue)
     keys = [str(i) for i in range(50)]
     for turn in range(3):
         rows = [torch.full([(1 << 17) + i * turn], i + turn) for i in range(50)]
-        tq.kv_batch_put(keys, "p", TensorDict({"x": jagged(rows), "y": torch.arange(50)}, [50]))
+        data = TensorDict({"x": jagged(rows), "y": torch.arange(50)}, [50])
+        tq.kv_batch_put(keys, "p", data, tags=[{key: turn} for key in keys])
+        assert tq.kv_list("p")["p"] == {key: {key: turn} for key in keys}
         got = tq.kv_batch_get(keys, "p")
         assert all(map(torch.equal, got["x"].unbind(), rows))
         assert (got["y"].tolist(), len(samples_in(cache))) == ([*range(50)], 100)
