@@ -12,7 +12,7 @@ from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
 from leasehold._archive import Archive, name_of
-from leasehold._errors import Unavailable
+from leasehold._errors import InvalidArgument, Unavailable
 from leasehold._leased import Leased
 from leasehold._samples import Cell, Namespace, Rows
 
@@ -38,10 +38,28 @@ def in_copy(archive: Archive, recorded: Rows) -> Rows:
 
 
 def in_place(namespace: Namespace, saved: dict[str, Any], recorded: Rows) -> Rows:
-    return _sound(_stored_rows(namespace, saved), recorded)
+    """The checkpoint knows its rows by their versions, which `leasehold load` renews."""
+    stored = [*_stored_rows(namespace, saved)]
+    unchanged = [row for row, has_its_version in stored if has_its_version]
+    changed = [row for row, has_its_version in stored if not has_its_version]
+    moved = [row._replace(order=None) for row in changed if _is_recorded(row, recorded)]
+    # Once rows may have been moved, a new version does not show that one has been overwritten.
+    if (moved or not unchanged) and (in_doubt := len(changed) - len(moved)):
+        raise InvalidArgument(
+            f"{in_doubt} rows under {namespace.prefix} have been loaded or written since an "
+            "earlier release saved this checkpoint, and it cannot tell which. Nothing was changed. "
+            "Load it on the cluster that it was saved on, and save a new one there"
+        )
+    return _sound(unchanged + moved, recorded)
 
 
-def _stored_rows(namespace: Namespace, saved: dict[str, Any]) -> Iterator[_Row]:
+def _is_recorded(row: _Row, recorded: Rows) -> bool:
+    put = recorded.get(row.cell.sample, {}).get(row.cell.field)
+    return put is not None and int(put, 16) == row.put
+
+
+def _stored_rows(namespace: Namespace, saved: dict[str, Any]) -> Iterator[tuple[_Row, bool]]:
+    """Those whose keys the checkpoint lists, and whether each has the listed version."""
     client, prefix = namespace.client, namespace.prefix
     versions = {prefix + key: version for key, version in saved.get("versions", {}).items()}
     trusted = {prefix + key for key in saved.get("trusted", [])}
@@ -54,14 +72,15 @@ def _stored_rows(namespace: Namespace, saved: dict[str, Any]) -> Iterator[_Row]:
         cells, leased = {key: cell for cell, key in listed[first : first + _BATCH]}, Leased(client)
         try:
             leased.add(cells)
-            keys = [key for key, lease in leased.leases.items() if lease.version == versions[key]]
-            heads = [bytearray(_STAMP.size) for _ in keys]
-            leased.read(keys, heads)
+            found = {key: lease.version for key, lease in leased.leases.items()}
+            heads = [bytearray(_STAMP.size) for _ in found]
+            leased.read([*found], heads)
         finally:
             leased.release()
-        for key, head in zip(keys, heads, strict=True):
+        for key, head in zip(found, heads, strict=True):
             order = versions[key] if is_ordered else None
-            yield _Row(cells[key], *_stamp(head, sets), order, key in trusted)
+            row = _Row(cells[key], *_stamp(head, sets), order, key in trusted)
+            yield row, found[key] == versions[key]
 
 
 def _stamp(head: bytes | bytearray, sets: list[Any]) -> tuple[int, list[str]]:
@@ -74,10 +93,10 @@ def _stamp(head: bytes | bytearray, sets: list[Any]) -> tuple[int, list[str]]:
 def _sound(rows: Iterable[_Row], recorded: Rows) -> Rows:
     samples: dict[int, list[_Row]] = {index: [] for index in recorded}
     for row in rows:
-        if (record := recorded.get(row.cell.sample)) is not None:
-            put = record.get(row.cell.field)
-            if row.is_trusted or put is None or int(put, 16) == row.put:
-                samples[row.cell.sample].append(row)
+        if (record := recorded.get(row.cell.sample)) is None:
+            continue
+        if row.is_trusted or row.cell.field not in record or _is_recorded(row, recorded):
+            samples[row.cell.sample].append(row)
     return {
         index: {r.cell.field: r.cell.put for r in own if not any(_is_behind(r, o) for o in own)}
         for index, own in samples.items()

@@ -14,7 +14,7 @@ import torch
 import transfer_queue as tq
 
 import offline
-from leasehold import Full, local
+from leasehold import Client, Full, InvalidArgument, local
 from transfer_queue_checkpoint_cases import DATA, KEYS, read, restart
 
 FIXTURES = Path(__file__).parents[2] / "tests" / "fixtures"
@@ -39,9 +39,31 @@ def released(request):
             yield node, Path(folder)
 
 
-@pytest.mark.skipif(
+pytestmark = pytest.mark.skipif(
     hasattr(tq.interface, "validate_checkpoint"), reason="0.2 refuses 0.1.11's files"
 )
+
+
+def test_rows_that_were_moved_are_restored_if_they_name_their_put_and_else_stay(released, tmp_path):
+    old, folder = released
+    Client(old.addresses).save("transfer-queue/", tmp_path / "save")
+    with local.node("16MiB") as node:
+        client = Client(node.addresses)
+        client.load(tmp_path / "save")
+        keys = [info.key for info in client.scan()]
+        restart(node)
+        try:
+            with pytest.raises(InvalidArgument, match="cannot tell"):
+                tq.load_checkpoint(folder / "versions")
+            assert all(client.contains_many(keys))
+            if any("field-sets" in key for key in keys):  # Rows have named their put since 0.3.0.
+                client.remove_many([key for key in keys if "}/2@" in key])  # The torn sample.
+                tq.load_checkpoint(folder / "versions")
+                assert read(KEYS) == {"x": [1, 2], "odd/{name}": ["one", "two"]}
+        finally:
+            tq.close()
+
+
 @pytest.mark.parametrize("name", ["copy", "versions"])
 def test_a_checkpoint_of_the_release_loads(released, name):
     node, folder = released
