@@ -10,19 +10,22 @@ the checkpoint's copy, or else to that of the job that saved it.
     NAMESPACE/checkpointed/ID            a checkpoint needs these samples to outlive the job
 """
 
+import contextlib
 import logging
 import uuid
 import zlib
 from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
-from leasehold._errors import InvalidArgument
+from leasehold._errors import InvalidArgument, Unauthorized
 from leasehold._listing import ObjectInfo, scan
 from leasehold._native import Client
+from leasehold._own_steps import own_steps
 
 # Neighbouring samples are mostly put and read together. Larger groups would save more messages,
 # but leave a small batch of large samples to few nodes. See journal/python/transfer-queue.md.
 _GROUP = 8
+_BRACES = str.maketrans({"{": "%7B", "}": "%7D"})
 
 _log = logging.getLogger("leasehold.transfer_queue")
 
@@ -86,12 +89,24 @@ class Namespace:
         return any(scan(self.client, self._checkpointed, whole=True))
 
 
+def _with_fewest_braces(client: Client, prefix: str) -> str:
+    """Braces would make one group of all samples. But a job's secret admits only its own prefix."""
+    escaped = prefix.translate(_BRACES)
+    if escaped != prefix:
+        with own_steps():
+            try:
+                client.contains(escaped)
+            except Unauthorized:
+                own = next((job for job in client.jobs() if prefix.startswith(job)), "")
+                return own + prefix.removeprefix(own).translate(_BRACES)
+    return escaped
+
+
 class Job:
     """The namespaces of one job. Its ledger says which of them it is in."""
 
     def __init__(self, client: Client, prefix: str, name: str, options: dict[str, Any]) -> None:
-        # Braces in the prefix would make one group of the whole job.
-        self._prefix = f"{prefix}/{name}".replace("{", "%7B").replace("}", "%7D")
+        self._prefix = _with_fewest_braces(client, f"{prefix}/{name}")
         self._client = client
         self._options = options
         self._entered = f"{self._prefix}.entered/"
@@ -103,6 +118,8 @@ class Job:
     def enter(self, prefix: str | None = None) -> Namespace:
         """That namespace or a new one, which the job's end will then see to."""
         namespace = self.at(prefix or f"{self._prefix}-{uuid.uuid4().hex[:8]}/")
+        if prefix:  # Its secret may not reach there, and it could then never leave.
+            self._client.contains(namespace.owner_key)
         namespace.note(self._entered + namespace.prefix, "")
         return namespace
 
@@ -131,5 +148,7 @@ class Job:
 
     def end(self) -> None:
         entered = scan(self._client, self._entered, whole=True)
-        for prefix in {f"{self._prefix}/", *(e.key.removeprefix(self._entered) for e in entered)}:
-            self.leave(self.at(prefix))
+        prefixes = {f"{self._prefix}/", *(e.key.removeprefix(self._entered) for e in entered)}
+        with contextlib.ExitStack() as each:  # One that fails does not stop the others.
+            for prefix in prefixes:
+                each.callback(self.leave, self.at(prefix))
