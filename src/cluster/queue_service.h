@@ -35,6 +35,9 @@ class QueueService {
   // The keys with that prefix that it may put in the partition, which is locked, unless they are
   // removed first.
   virtual std::vector<std::string> keys_to_come(PartitionId partition, std::string_view prefix) = 0;
+  // Of the items and the receipts in the partition, which is locked. It has all under the prefix.
+  virtual std::vector<store::ItemState> item_states(PartitionId partition,
+                                                    std::string_view prefix) = 0;
   // When the item with that key joined its queue on this node, or 0 if there is none.
   virtual Time arrival_of(std::string_view key, PartitionId partition, Version version) = 0;
   // The nodes whose answers a take has had to wait for, and since how long ago.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/probe.h"
+#include "queue/item_record.h"
 #include "queue/removal.h"
 #include "replication/chain.h"
 
@@ -146,11 +147,12 @@ void Assembler::put_last_part(const Locked& at, cluster::Upload& put, const Key&
   const auto answer = std::make_shared<JointAnswer>(std::move(put.waiter));
   put.waiter = {answer, JointAnswer::kPart};
   const std::string key(put.op.key.view());
+  const wire::Deliveries deliveries = put.op.deliveries;
   replication::submit(at, std::move(put));
   if (at.pending_for(Key(key)) == nullptr && !at.shard.readable(at.find(Key(key))))
     return answer->reply(JointAnswer::kSeal, Status::kAbsent, 0, {});  // The part was refused.
   std::optional<store::Room> room = empty_room(at.replica, at.context);
-  put_seal(engine_.replica.lock(at.context, seal), seal.text, std::move(room),
+  put_seal(engine_.replica.lock(at.context, seal), seal.text, deliveries, std::move(room),
            {answer, JointAnswer::kSeal});
 }
 
@@ -215,7 +217,8 @@ Assembler::Step Assembler::next_step(const Locked& at, Queue& queue, AssemblyId 
   const auto is_there = [&](const auto& each) {
     return at.shard.readable(at.find(Key(each.second.key)));
   };
-  return {std::ranges::all_of(assembly->parts, is_there) ? Kind::kSeal : Kind::kWait};
+  return {std::ranges::all_of(assembly->parts, is_there) ? Kind::kSeal : Kind::kWait,
+          {assembly->parts.begin()->second.key}};
 }
 
 bool Assembler::tend(cluster::Context& context, std::string_view queue, AssemblyId id) {
@@ -228,7 +231,11 @@ bool Assembler::tend(cluster::Context& context, std::string_view queue, Assembly
   registry_.with(queue, [&](Queue& its, Time /*now*/) { step = next_step(at, its, id, seal); });
   if (step.kind == Kind::kSeal) {
     LH_PROBE("queue.sealed_late");
-    put_seal(at, seal.text, std::move(room), {});
+    // Each part of an item that is being loaded has the item's state.
+    const store::Object part = at.find(Key(step.keys[0]));
+    put_seal(at, seal.text,
+             has_record(part) ? replication::deliveries_in(part.terms()) : wire::Deliveries{},
+             std::move(room), {});
   } else if (step.kind == Kind::kLeaveReceipt) {
     submit(at, own_request(at, seal.text), Receipt{.room = std::move(room)},
            {std::make_shared<ReceiptAnswer>(registry_, queue, id)});

@@ -363,6 +363,16 @@ void Backlog::inherit(const wire::Passed& passed, Time now) {
   if (is_new) tell(held.item, *item);
 }
 
+// A delivery that is under way counts, unless it would set the item aside.
+void Backlog::add_states(PartitionId partition, std::vector<store::ItemState>& states) {
+  each_in(partition, [&](ItemId id, const Item& item) {
+    const int sent = item.deliveries - (item.lease == Lease::kUnsent && item.counted ? 1 : 0);
+    const bool is_last = item.lease == Lease::kLive && sent == item.max_deliveries;
+    states.push_back({id.version, item.arrived, static_cast<uint16_t>(sent - (is_last ? 1 : 0)),
+                      item.max_deliveries, sent > 0 || item.declined || item.inherited});
+  });
+}
+
 std::vector<wire::Passed> Backlog::counts_in(PartitionId partition) {
   std::vector<wire::Passed> counts;
   each_in(partition, [&](ItemId id, const Item& item) {

@@ -11,6 +11,7 @@
 
 #include "base/clock.h"
 #include "leasehold/queue_stats.h"
+#include "store/snapshots.h"
 #include "wire/queue_messages.h"
 
 namespace leasehold::queue {
@@ -110,6 +111,8 @@ class Backlog {
   // Takes in the word of the head, or of an earlier one. It may come before the map.
   void inherit(const wire::Passed& passed, Time now);
 
+  // For a save, where those that are taken are ready again.
+  void add_states(PartitionId partition, std::vector<store::ItemState>& states);
   // Of the items there that have been delivered.
   std::vector<wire::Passed> counts_in(PartitionId partition);
   // The items of its partition that are older than `end` may have been delivered so often.

@@ -7,7 +7,7 @@
 #pragma once
 
 #include "queue/backlog.h"
-#include "store/object.h"
+#include "replication/item_terms.h"
 
 namespace leasehold::queue {
 
@@ -17,9 +17,12 @@ inline bool has_record(store::Object object) { return object && object.has(store
 inline void load_record(store::Object object, Item& item) {
   if (!has_record(object)) return;
   const store::Terms& terms = object.terms();
-  if (terms.verified == 0 && terms.claim() == 0) return;
-  item.deliveries = item.saved = terms.verified;
-  item.max_deliveries = terms.ended;
+  const wire::Deliveries stored = replication::deliveries_in(terms);
+  item.arrived -= std::chrono::milliseconds(stored.waited_ms);
+  item.declined = stored.again;
+  if (stored.count == 0 && terms.claim() == 0) return;
+  item.deliveries = item.saved = stored.count;
+  item.max_deliveries = stored.limit;
   if (terms.claim() == 0) return;
   item.claim = terms.claim();
   item.lease = Item::Lease::kLive;
@@ -31,8 +34,10 @@ inline void load_record(store::Object object, Item& item) {
 inline void save_record(store::Object object, const Item& item) {
   if (!has_record(object)) return;
   object.change_terms([&](store::Terms& terms) {
-    terms.verified = item.deliveries_to_save();
-    terms.ended = item.max_deliveries;
+    wire::Deliveries stored = replication::deliveries_in(terms);
+    stored.count = item.deliveries_to_save();
+    stored.limit = item.max_deliveries;
+    replication::set_deliveries(terms, stored);
     terms.set_claim(item.claimed() ? item.claim : 0);
   });
 }

@@ -27,6 +27,13 @@ size_t Receipts::size() {
   return entries_.size();
 }
 
+void Receipts::add_states(PartitionId partition, std::vector<store::ItemState>& states) {
+  const Lock lock(mutex_);
+  for (auto each = entries_.lower_bound({partition, 0});
+       each != entries_.end() && each->first.partition == partition; ++each)
+    states.push_back({each->first.version, each->second.spent_at - wire::kReceiptLasts});
+}
+
 Receipts::Due Receipts::look_at_some() {
   const Lock lock(mutex_);
   const Time now = clock_.now();

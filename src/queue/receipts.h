@@ -24,6 +24,7 @@ class Receipts {
   void tick(cluster::Engine& engine, cluster::Context& context);
   void on_reply(uint32_t id, const Standbys::Census& census);
   size_t size();
+  void add_states(PartitionId partition, std::vector<store::ItemState>& states);
 
  private:
   struct Entry {

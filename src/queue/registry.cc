@@ -182,6 +182,15 @@ std::vector<std::string> Registry::seals_to_come(PartitionId partition, std::str
   return keys;
 }
 
+void Registry::add_states(PartitionId partition, std::string_view prefix,
+                          std::vector<store::ItemState>& states) {
+  const Lock lock(mutex_);
+  each_under(prefix.substr(0, prefix.rfind(kItemInfix)),
+             [&](std::string_view /*name*/, Queue& queue) {
+               queue.backlog.add_states(partition, states);
+             });
+}
+
 void Registry::end_waits(std::string_view prefix) {
   const Lock lock(mutex_);
   each_under(prefix,

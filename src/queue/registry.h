@@ -60,6 +60,8 @@ class Registry {
                     bool live);
   // The keys with that prefix where a seal or a receipt may yet be put.
   std::vector<std::string> seals_to_come(PartitionId partition, std::string_view prefix);
+  void add_states(PartitionId partition, std::string_view prefix,
+                  std::vector<store::ItemState>& states);
   void end_waits(std::string_view prefix);
   std::vector<std::pair<std::string, std::vector<AssemblyId>>> take_changed_assemblies();
   // Writes the item's count of deliveries, and its claim, to the store.

@@ -60,10 +60,11 @@ void submit(const cluster::Locked& at, const wire::Finish& request, std::optiona
   replication::submit(at, std::move(upload));
 }
 
-void put_seal(const cluster::Locked& at, std::string_view key, std::optional<store::Room> room,
-              cluster::Waiter waiter) {
+void put_seal(const cluster::Locked& at, std::string_view key, const wire::Deliveries& deliveries,
+              std::optional<store::Room> room, cluster::Waiter waiter) {
   cluster::Upload upload = write_of(cluster::Kind::kPut, own_request(at, key), std::move(waiter));
   upload.op.retention.keep = upload.op.if_absent = true;
+  upload.op.deliveries = deliveries;
   upload.room = std::move(room);
   replication::submit(at, std::move(upload));
 }

@@ -43,8 +43,8 @@ void submit(const cluster::Locked& at, const wire::Finish& request, std::optiona
             cluster::Waiter waiter);
 
 // Puts an empty item there, unless the key exists. See Assembler.
-void put_seal(const cluster::Locked& at, std::string_view key, std::optional<store::Room> room,
-              cluster::Waiter waiter);
+void put_seal(const cluster::Locked& at, std::string_view key, const wire::Deliveries& deliveries,
+              std::optional<store::Room> room, cluster::Waiter waiter);
 
 // Has a client's remove leave a receipt where it is, and find nothing.
 void spare_receipt(const cluster::Locked& at, cluster::Upload& remove);

@@ -91,6 +91,13 @@ void Service::shut_out(std::string_view prefix) {
   registry_.end_waits(prefix);
 }
 
+std::vector<store::ItemState> Service::item_states(PartitionId partition, std::string_view prefix) {
+  std::vector<store::ItemState> states;
+  registry_.add_states(partition, prefix, states);
+  receipts_.add_states(partition, states);
+  return states;
+}
+
 // One that has gone was taken, and so was among the oldest.
 Time Service::arrival_of(std::string_view key, PartitionId partition, Version version) {
   const std::string_view name = queue_of(key);
@@ -289,6 +296,7 @@ store::Object Service::servable(const Locked& at, const Backlog::Picked& picked)
   const store::Object object = at.shard.holder_of(picked.item.slot, picked.item.stamp);
   const bool served = at.role().is_head() && !at.role().handing_over() &&
                       at.shard.readable(object) &&
+                      !at.shard.snapshots().hold(at.id, object.key(), at.shard.now()) &&
                       engine_->reads.contains(at.context, {object.key()}).status == Status::kOk;
   return served ? object : store::Object{};
 }

@@ -6,6 +6,7 @@
 #include "replication/checks.h"
 #include "replication/crowding.h"
 #include "replication/fills.h"
+#include "replication/item_terms.h"
 #include "replication/misses.h"
 #include "replication/range_tombstones.h"
 #include "replication/read_counts.h"
@@ -21,10 +22,7 @@ store::Terms terms_of(const Operation& put, Time now, const lease::Timing& timin
   store::Terms terms{.reads = put.retention.reads,
                      .deadline = put.retention.ttl > 0s ? (now + put.retention.ttl).count() : 0};
   if (put.tally.ended > put.tally.verified) terms.set_hold_until(now + timing.span());
-  if (put.retention.reads == 0) {
-    terms.verified = put.deliveries.count;
-    terms.ended = put.deliveries.limit;
-  }
+  if (put.retention.reads == 0) set_deliveries(terms, put.deliveries);
   return terms;
 }
 
@@ -33,6 +31,7 @@ store::Description describe(const Operation& put, const Chunker& chunker, Time n
   const Retention& retention = put.retention;
   // A queue's item keeps its count of deliveries in them.
   const bool has_terms = retention.reads > 0 || retention.ttl > 0s ||
+                         put.deliveries != wire::Deliveries{} ||
                          (retention.keep && wire::ItemKey::parse(put.key));
   return {.key = put.key,
           .version = put.version,

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/error.h"
+#include "client/listing/prefix_lock.h"
 #include "client/listing/prefix_walk.h"
 #include "client/listing/survey.h"
 #include "client/listing/vacancy.h"
@@ -59,6 +60,7 @@ class Removal {
     for (size_t i = 0; i < std::min(due_.size(), client::kMaxPagesAtOnce); ++i)
       pages.push_back({due_[i].partition, due_[i].from});
     LH_TRY(surveyor_.fetch(pages));
+    lock_.renew();
     LH_TRY(remove_keys_of(pages));
     for (const client::Page& page : pages) {
       PrefixWalk walk = due_.front();
@@ -138,6 +140,7 @@ class Removal {
   std::string_view prefix_;
   std::string_view spared_;
   client::Call call_;
+  client::PrefixLock lock_{call_.core(), prefix_, client::PrefixLock::Use::kRemove};
   client::Surveyor surveyor_;
   std::deque<PrefixWalk> due_;
   std::deque<PrefixWalk> to_mark_;
