@@ -4,6 +4,7 @@ Each field of each sample is one kept object, under a prefix that names the job,
 cluster. Nothing is evicted: a sample stays until TransferQueue clears it.
 """
 
+import contextvars
 import functools
 import os
 from collections.abc import Awaitable, Callable
@@ -43,6 +44,9 @@ class _Importer:
 
 # Jobs that a process has started, by controller and process id, until `tq.init()` makes its client.
 _started: set[tuple[str, int]] = set()
+# The client's put sends its tags after its fields. The ledger has recorded both by then.
+_is_in_put = contextvars.ContextVar("leasehold_is_in_put", default=False)
+_their_put = AsyncTransferQueueClient.async_put
 
 
 def _check(settings: Any) -> None:
@@ -101,7 +105,8 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
         if given == 0:
             return {}
         schema, columns = await aio.call(_columns_of, data, data_parser)
-        await self._samples.put(samples_of(metadata), schema, columns)
+        tags = metadata.custom_meta if _is_in_put.get() else ()
+        await self._samples.put(samples_of(metadata), schema, columns, tags)
         return schema
 
     async def get_data(
@@ -171,6 +176,8 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
         return (await self._clear("clear_unlinked", stale_keys))[0]
 
     async def _set_custom_meta(self, metadata: BatchMeta, *, _validate_tags: bool = True) -> None:
+        if _is_in_put.get():
+            return
         if _validate_tags and hasattr(serial_utils, "validate_metadata_dicts"):  # Since 0.2.
             serial_utils.validate_metadata_dicts(metadata.custom_meta, "tags")
         await self._ledger.call("tag", samples_of(metadata), metadata.custom_meta)
@@ -195,6 +202,15 @@ def _redirect(name: str, ours: Callable[..., Awaitable[Any]]) -> None:
         return await theirs(self, *arguments, **options)
 
     setattr(AsyncTransferQueueClient, name, method)
+
+
+@functools.wraps(_their_put)
+async def _put(*arguments: Any, **options: Any) -> Any:
+    outside = _is_in_put.set(True)
+    try:
+        return await _their_put(*arguments, **options)
+    finally:
+        _is_in_put.reset(outside)
 
 
 def _columns_of(
@@ -239,6 +255,7 @@ def _schema(data: TensorDict) -> dict[str, Any]:
 
 StorageBootstrapProvider.register_provider(_BACKEND)(_start_job)
 StorageManagerFactory.register(_BACKEND)(LeaseholdStorageManager)
+AsyncTransferQueueClient.async_put = _put
 _redirect("async_clear_samples", LeaseholdStorageManager.clear_data)
 _redirect("async_clear_partition", LeaseholdStorageManager._clear_partition)
 _redirect("async_kv_clear_keys", LeaseholdStorageManager._clear_keys)

@@ -158,12 +158,12 @@ def put_in_halves(key, fields):
     """Its first row lands before the body, and the others after. Gives its future."""
     half_has_landed, may_go_on, put = threading.Event(), threading.Event(), _samples.Namespace.put
 
-    def in_halves(namespace, cells):
+    def in_halves(namespace, cells, **options):
         first, *others = cells
-        put(namespace, [first])
+        put(namespace, [first], **options)
         half_has_landed.set()
         may_go_on.wait()
-        put(namespace, others)
+        put(namespace, others, **options)
 
     with ThreadPoolExecutor() as pool:
         with mock.patch.object(_samples.Namespace, "put", in_halves):

@@ -5,8 +5,6 @@ sample. When the save ends, the worker's put writes the old tag back.
 --control has no save under way.
 """
 
-# marks: open
-
 import threading
 import time
 

@@ -4,8 +4,6 @@ The manual says that overwrites wait for a save to end, and that a put is whole 
 --control has no save under way.
 """
 
-# marks: open
-
 import asyncio
 import contextlib
 
