@@ -330,7 +330,8 @@ def test_an_overwrite_that_fails_half_way_changes_nothing(cache, queue, error):
         raise error("not the second")
 
     meta = queue.put(row(x=1, y=1), partition_id="p")
-    with next_call(_samples.Namespace, "put", half), pytest.raises(error):
+    no_second_try = mock.patch.object(queue.storage_manager._samples, "_wait", 0)
+    with no_second_try, next_call(_samples.Namespace, "put", half), pytest.raises(error):
         queue.put(row(x=2, y=2), meta)
     assert (numbers(queue.get_data(meta)), len(samples_in(cache))) == ({"x": 1, "y": 1}, 2)
     queue.put(row(x=3, y=3), meta.copy())
