@@ -288,16 +288,16 @@ Result<> Catalog::free(const Entry& entry) {
 }
 
 Result<> Catalog::collect_dead(Duration limit) {
-  const Result<Entries> entries = listed(Need::kThoseInReach);
-  LH_TRY(entries);
-  Result<RecordList> unchanged = get_each(*entries, &Set::claim);
+  const Result<KeyList> claims = records_.list(Set::claims_of(name_));
+  LH_TRY(claims);
+  Result<RecordList> unchanged = records_.get_many(claims->keys, 0s);
   LH_TRY(unchanged);
   client::Call call(*client::Internals::core(records_.client()));
   const auto silent = [](const std::optional<Record>& claim) { return claim.has_value(); };
   while (std::ranges::any_of(*unchanged, silent) && boot_time() < call.started() + limit) {
     if (call.interrupted(boot_time())) return Error{Errc::kInterrupted, "interrupted"};
     rpc::sleep(10ms);
-    const Result<RecordList> now = get_each(*entries, &Set::claim);
+    const Result<RecordList> now = records_.get_many(claims->keys, 0s);
     LH_TRY(now);
     for (size_t i = 0; i < now->size(); ++i) {
       std::optional<Record>& claim = (*unchanged)[i];

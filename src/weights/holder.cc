@@ -187,11 +187,16 @@ Result<bool> Holder::lease_all(const Manifest& manifest, const Histories& histor
 }
 
 Result<bool> Holder::lease(Histories histories, std::optional<Version> in_buffers) {
-  const std::vector<std::string> keys =
-      reader_.emplace(*plan_, std::move(histories), in_buffers).keys();
-  leases_.keep_only(keys);
+  reader_.emplace(*plan_, std::move(histories), in_buffers);
+  const std::vector<std::string> needed = reader_->keys(SetReader::Start::kBuffers);
+  std::vector<std::string> all = reader_->keys(SetReader::Start::kBase);
+  all.insert(all.end(), needed.begin(), needed.end());
+  leases_.keep_only(all);
   client::Call call(*core_);
-  return leases_.add(call, keys);
+  if (Result<bool> leased = leases_.add(call, needed); !leased.ok() || !*leased) return leased;
+  client::Call brief = call.briefly(kLeaseAllLimit);
+  const Result<bool> rest = leases_.add(brief, all);
+  return failed_with(rest, Errc::kInterrupted) ? rest : true;
 }
 
 Result<> Holder::read(std::span<const MutableBytes> buffers, size_t first) const {

@@ -47,7 +47,8 @@ struct Set {
   std::string mark() const { return marks_of(name) + id; }
   std::string slot() const { return slots_of(name) + id; }
   std::string verdict() const { return name + "/.verdict/" + id; }
-  std::string claim() const { return name + "/.writing/" + id; }
+  std::string claim() const { return claims_of(name) + id; }
+  static std::string claims_of(const std::string& name) { return name + "/.writing/"; }
   static std::string marks_of(const std::string& name) { return name + "/.exists/"; }
   static std::string slots_of(const std::string& name) { return name + "/.slots/"; }
   static std::string shards_of(const std::string& name) { return name + "/.sets/"; }

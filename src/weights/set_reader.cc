@@ -9,7 +9,8 @@
 namespace leasehold::weights {
 namespace {
 
-constexpr uint64_t kBatchBytes = 128 * kMiB;
+constexpr uint64_t kBatchBytes = 96 * kMiB;
+constexpr uint64_t kUnknownPackBytes = 4 * kMiB;
 
 // With `staging`, their bytes are there instead, end to end.
 std::vector<Slice> redirected(std::vector<Slice> slices, std::byte* staging) {
@@ -50,11 +51,12 @@ std::string SetReader::name_of(size_t shard, size_t link) const {
   return fmt::format("{}/{}.{}", history_of(shard).links[link].set, stream, part);
 }
 
-std::vector<std::string> SetReader::keys() const {
+std::vector<std::string> SetReader::keys(Start start) const {
   std::vector<std::string> keys;
   std::set<std::string> packs;
   for (size_t shard = 0; shard < plan_.shards().size(); ++shard) {
-    const std::optional<size_t> held = link_in_buffers(shard);
+    const std::optional<size_t> held =
+        start == Start::kBuffers ? link_in_buffers(shard) : std::nullopt;
     if (!held) keys.push_back(history_of(shard).whole_key(plan_.places()[shard].second));
     for (std::string& key : packs_of(shard, held)) packs.insert(std::move(key));
   }
@@ -91,8 +93,14 @@ Result<> SetReader::run_in_batches(const ShardLeases& leases, std::vector<Job>& 
   std::vector<Job> all = std::exchange(jobs, {});
   for (auto next = all.begin(); next != all.end();) {
     std::vector<Job> batch;
-    for (uint64_t bytes = 0; next != all.end() && bytes < kBatchBytes; ++next)
+    std::set<std::string> packs;
+    for (uint64_t bytes = 0; next != all.end() && bytes < kBatchBytes; ++next) {
       bytes += prepare(batch.emplace_back(std::move(*next)));
+      for (const std::string& key : batch.back().packs) {
+        if (packs.insert(key).second)
+          bytes += leases.has(key) ? leases.of(key).grant.size : kUnknownPackBytes;
+      }
+    }
     LH_TRY(run(leases, batch));
     std::ranges::move(batch, std::back_inserter(jobs));
   }
@@ -102,17 +110,13 @@ Result<> SetReader::run_in_batches(const ShardLeases& leases, std::vector<Job>& 
 // The caller could write to its buffers before a part's checksum is taken, so parts are staged.
 uint64_t SetReader::prepare(Job& job) const {
   job.packs = packs_of(job.shard, job.held);
-  const delta::History& history = history_of(job.shard);
-  uint64_t packed = 0;
-  for (const delta::Link& link : std::span(history.links).last(job.packs.size()))
-    packed += link.pack_bytes / history.bases.size();
   if (job.held || !in_buffers_ ||
       !delta::tiling(with_buffers(job.slices), 0, size_of(job.shard)).empty())
-    return packed;
+    return 0;
   uint64_t staged = 0;
   for (const Slice& slice : job.slices) staged += slice.buffer.size();
   job.staging = std::make_unique_for_overwrite<std::byte[]>(staged);
-  return packed + staged;
+  return staged;
 }
 
 Result<> SetReader::run(const ShardLeases& leases, std::vector<Job>& jobs) const {

@@ -11,13 +11,16 @@ namespace leasehold::weights {
 
 class SetReader {
  public:
+  // A shard is read from its base if the buffers do not have what they should.
+  enum class Start : uint8_t { kBuffers, kBase };
+
   // `in_buffers` is as in HoldOptions.
   SetReader(const Plan& plan, std::vector<delta::History> histories,
             std::optional<Version> in_buffers)
       : plan_(plan), histories_(std::move(histories)), in_buffers_(in_buffers) {}
 
   // The objects that it reads if the buffers hold what they should. It leases others as it must.
-  std::vector<std::string> keys() const;
+  std::vector<std::string> keys(Start start) const;
   bool patches() const;
   Result<> read(const ShardLeases& leases, std::span<const MutableBytes> buffers,
                 size_t first) const;
