@@ -288,7 +288,7 @@ TEST_F(Weights, AReaderThatWaitsOutlastsAManifestThatCannotBeRead) {
   EXPECT_TRUE(must(weights::Holder(records, kName).hold({.wait = kPatience})));
 }
 
-TEST_F(Weights, PublishingListsOnlyItsOwnSlotsAndShards) {
+TEST_F(Weights, PublishingListsOnlyItsOwnRecordsAndShards) {
   std::set<std::string> prefixes;
   for (int step = 1; step <= 3; ++step) {
     must(publish(step, [&](const Step& each) {
@@ -299,7 +299,8 @@ TEST_F(Weights, PublishingListsOnlyItsOwnSlotsAndShards) {
   const std::string shards = kName + "/.sets/";
   std::erase_if(prefixes,
                 [&](const auto& each) { return each.starts_with(shards) && each != shards; });
-  EXPECT_EQ(prefixes, (std::set{kName + "/.sets/", kName + "/.slots/"}));
+  EXPECT_EQ(prefixes, (std::set{kName + "/.exists/", kName + "/.sets/", kName + "/.slots/",
+                                kName + "/.writing/"}));
   EXPECT_EQ(sets(), 1U);
 }
 
