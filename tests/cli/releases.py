@@ -2,7 +2,7 @@
 
 Each release has its archives in tests/fixtures. Never write one anew. To add a release, run
 `CLI_UNDER_TEST=ITS_PROGRAM python -m tests.cli.releases ARCHIVE`, and likewise
-`loaded_release`, `job_release`, `calm_release` and `outage_release`.
+`loaded_release`, `job_release`, `calm_release`, `outage_release` and `saved_release`.
 """
 
 import base64

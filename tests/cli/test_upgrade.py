@@ -14,6 +14,7 @@ from leasehold import weights
 from . import calm_release as calm
 from . import job_release as job
 from . import outage_release as outage
+from . import saved_release as saved
 from .conftest import MISS, PATIENCE, ROOT, wait_for
 from .loaded_release import value_of
 from .releases import (
@@ -23,12 +24,13 @@ from .releases import (
     call_etcd,
     etcd,
     listing,
+    new_cluster,
     nodes_on,
     wait_until_whole,
 )
 
 BEFORE_GROUPS = ["9552bd5", "dfb6289"]
-WITH_GROUPS = ["295c2d8", "c24f6d1"]
+WITH_GROUPS = ["295c2d8", "c24f6d1", "22cea20"]
 GROUP = [f"new/{{tag}}/{number}" for number in range(24)]
 
 
@@ -79,6 +81,37 @@ def assert_has_the_items(queue):
     with queue.take(len(job.ITEMS) + 1, at_least=len(job.ITEMS), wait=PATIENCE) as batch:
         assert sorted(zip(batch.steps, batch.values, strict=True)) == [*job.ITEMS.items()]
         assert all(batch.done())
+
+
+def assert_has_the_ready_and_set_aside_items(client):
+    queue = client.queue(job.QUEUE, max_deliveries=calm.DELIVERIES)
+    assert_has_the_items(queue)
+    wait_for(lambda: queue.stats()["set_aside"] == len(calm.SET_ASIDE))
+    taken = [wait_for(lambda: queue.take(set_aside=True)) for _ in calm.SET_ASIDE]
+    assert sorted(value for batch in taken for value in batch) == calm.SET_ASIDE
+
+
+def assert_has_the_saved_job(client):
+    assert client.get_many(saved.KEPT) == [key.encode() for key in saved.KEPT]
+    assert [info.key for info in client.scan(f"{saved.JOB}kept/") if not info.keep] == []
+    assert_reads_left(client, {saved.JOB + k: n - done for k, (n, done) in calm.COUNTED.items()})
+    assert_has_the_ready_and_set_aside_items(client)
+
+    saved.put_parts(client, "done", *saved.PARTS)  # Its name shuts these out.
+    saved.put_parts(client, "unfinished", "reward")
+    queue = client.queue(saved.QUEUE)
+    with queue.take(3, at_least=2, wait=PATIENCE) as batch:
+        assert (sorted(batch.names), batch.steps) == (["unfinished", "whole"], [7, 7])
+        assert batch.values == [saved.PARTS] * 2 and all(batch.done())
+    assert not queue.take(wait=0.5)
+
+    old = weights.fetch(client, job.WEIGHTS)
+    assert old.step == saved.STEPS - 1
+    np.testing.assert_equal(old.state, saved.state_at(old.step))
+    for step in saved.STEPS, saved.STEPS + 1:
+        weights.publish(client, job.WEIGHTS, saved.state_at(step), step=step, deltas=8)
+    weights.fetch(client, job.WEIGHTS, into=old.state, newer_than=old.version)
+    np.testing.assert_equal(old.state, saved.state_at(step))
 
 
 def assert_reads_left(client, counts):
@@ -209,12 +242,7 @@ def test_set_aside_items_stay_so_and_sharded_weights_are_whole(cluster, facts):
             assert (new.version, new.step) == (version, 41)
             np.testing.assert_equal(new.state, job.STATE)
 
-        queue = client.queue(job.QUEUE, max_deliveries=calm.DELIVERIES)
-        assert_has_the_items(queue)
-        wait_for(lambda: queue.stats()["set_aside"] == len(calm.SET_ASIDE))
-        taken = [wait_for(lambda: queue.take(set_aside=True)) for _ in calm.SET_ASIDE]
-        assert sorted(value for batch in taken for value in batch) == calm.SET_ASIDE
-
+        assert_has_the_ready_and_set_aside_items(client)
         assert_reads_left(client, {key: n - done for key, (n, done) in calm.COUNTED.items()})
 
 
@@ -232,3 +260,44 @@ def test_a_cluster_in_an_outage_keeps_the_writes_and_reads_of_every_layer(cluste
         for key, value in zip(outage.KEYS, client.get_many(outage.KEYS), strict=True):
             assert (value and value.decode()) in facts["allowed"][key], key
         assert_reads_left(client, facts["reads_left"])
+
+
+@pytest.mark.parametrize("folder", ["22cea20-with-a-save"], indirect=True)
+@pytest.mark.parametrize("kind", ["lone", "cluster"])
+def test_a_job_keeps_its_settings_its_secret_its_parts_and_its_deltas(cluster, folder, facts, kind):
+    with (
+        cluster() if kind == "cluster" else nodes_on(folder, ("lone",)) as nodes,
+        leasehold.Client(nodes[0].address, timeout=PATIENCE) as operator,
+    ):
+        if kind == "cluster":
+            wait_until_whole(nodes[0], len(NODES))
+        assert saved.SETTINGS.items() <= operator.jobs()[saved.JOB].items()
+        secret = facts[kind]["secret"]
+        with leasehold.Client(nodes[0].address, timeout=PATIENCE, secret=secret) as client:
+            with pytest.raises(leasehold.Unauthorized):
+                client.put("outside", b"")
+            for step, version in enumerate(facts[kind]["versions"][:-1]):
+                behind = saved.state_at(step)
+                weights.fetch(client, job.WEIGHTS, into=behind, newer_than=version)
+                np.testing.assert_equal(behind, saved.state_at(saved.STEPS - 1))
+            assert_has_the_saved_job(client)
+        assert operator.create_job(saved.JOB, **saved.SETTINGS) == secret
+
+
+@pytest.mark.parametrize("folder", ["22cea20-with-a-save"], indirect=True)
+def test_a_save_loads_whole_and_can_be_replaced(folder):
+    with (
+        new_cluster() as url,
+        nodes_on(folder, ("new0", "new1", "new2"), f"--etcd={url}") as nodes,
+        leasehold.Client(nodes[0].address, timeout=PATIENCE) as client,
+    ):
+        wait_until_whole(nodes[0], len(nodes))
+        client.load(folder / "save")
+        client.save(saved.JOB, folder / "save")
+        assert_has_the_saved_job(client)
+    with (
+        nodes_on(folder, ("new",)) as (node,),
+        leasehold.Client(node.address, timeout=PATIENCE) as client,
+    ):
+        client.load(folder / "save")
+        assert_has_the_saved_job(client)
