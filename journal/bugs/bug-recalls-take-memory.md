@@ -6,4 +6,4 @@
 
 **Fix.** Raising the fence trims it too. The tester's program then showed 1 MiB.
 
-**Tests.** `src/replication/fence_test.cc`.
+**Tests.** `tests/bugs/cases/store/recalls_take_memory_without_bound.py`.
