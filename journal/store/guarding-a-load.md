@@ -22,3 +22,8 @@ Leaving such keys out of the save would have lost keys that could be read. So th
 
 The first build gave the lock to both of two loads, once the first had renewed it. A dangling request was guessed, wrongly.
 The renewal was `(is_new ? a : b) = {std::string(prefix), ...}`, and naming the left side first cured it. g++ 12 seems to miscompile that form, but it was not reduced to a small case.
+
+## A loss between two saves
+
+What a loss has left is not empty once the job has put more. So a save records the nodes' era, a whole load leaves its era in the nodes' memory, and a save of a later era replaces nothing until there has been such a load.
+A new client on a new node is let through, since nothing tells it from a new run that reuses an old folder. A note in the folder was not chosen: a job that alternates between two folders would be refused the second.

@@ -1,6 +1,7 @@
 """Client.save and Client.load, between two nodes."""
 
 import asyncio
+import base64
 import itertools
 import os
 import re
@@ -18,6 +19,15 @@ from leasehold import aio, local, weights
 from waiting import until
 
 MiB = 1 << 20
+# As the first release that had saves wrote it.
+FORMAT_1 = base64.b64decode(
+    "bGVhc2Vob2xkIHNhdmUKAAEAAAA7AAAAAAAAAE8BAAAAAAAAxq1JTJvH/X52YWx1ZXJlYWR5YXNpZGUEAAAAam9iLwQA"
+    "AAAHAAAAam9iL2tleSwAAAAAAAAABQAAAAAAAAAHvezWAQAAAAAAAAAAAAAAAAAAAAAuAAAAam9iL3EvfnF1ZXVlL3tr"
+    "djAwfWZmZmZmZmZmZmZmZmZmZmYwMDAxMDAwMXhhfjYAAAAAAAAABQAAAAAAAAAGoVaQAQAAAAAAAAAAAAAAAAAAAAA1"
+    "AAAAam9iL3EvfnF1ZXVlL3trdjAwfWZmZmZmZmZmZmZmZmZmZmZlYWYwNmM2NDgwYjJjZDExRkY2AAAAAAAAAAAAAAAA"
+    "AAAAAAAAAAEAAAAAAAAAAAAAAAABAAEANQAAAGpvYi9xL35xdWV1ZS97MFMxMH1mZmZmZmZmZmZmZmZmZmZmNmI1MTcz"
+    "YzU0MzQ1MzhkZTAwMQAAAAAAAAAFAAAAAAAAAMZmzC8BAAAAAAAAAAAAAAAAAAAAAA=="
+)
 
 
 @pytest.fixture
@@ -509,6 +519,52 @@ def test_evictable_keys_that_fit_only_with_fewer_copies_all_come_back(client, tm
             assert all(c.contains_many([*values]))
         assert c.save("job/", tmp_path)["objects"] == len(values)
         assert c.get_many([*values]) == [*values.values()]
+
+
+def test_a_save_of_format_1_is_loaded_and_replaced(client, tmp_path):
+    (tmp_path / "leasehold.save").write_bytes(FORMAT_1)
+    assert client.load(tmp_path) == client.save("job/", tmp_path)
+    assert client.get("job/key") == b"value"
+    assert drain(client.queue("job/q")) == [b"ready"]
+    assert drain(client.queue("job/q"), set_aside=True) == [{"a": b"aside"}]
+
+
+def test_items_keep_their_ages_through_saves(client, other, tmp_path):
+    client.queue("job/whole").put(b"x")
+    client.queue("job/parts").put(b"x", item="a", part="b", parts=1)
+    until(lambda: client.queue("job/parts").stats()["oldest_seconds"] > 2)
+    for source, target in (client, other), (other, client):
+        source.save("job/", tmp_path / str(id(source)))
+        target.load(tmp_path / str(id(source)), replace=True)
+    assert all(client.queue(q).stats()["oldest_seconds"] > 1.9 for q in ("job/whole", "job/parts"))
+
+
+def test_what_a_loss_has_left_replaces_no_save_until_a_load(tmp_path):
+    with local.node("16MiB") as first:
+        c = leasehold.Client(first.addresses)
+        c.put("job/a", b"saved", keep=True)
+        for name in "one", "two":
+            c.save("job/", tmp_path / name)
+    with local.node("16MiB", listen=first.addresses), c:
+        c.put("job/b", b"later", keep=True)
+        with pytest.raises(leasehold.Unavailable, match="lost data since"):
+            c.save("job/", tmp_path / "one")
+        with leasehold.Client(first.addresses) as launcher:
+            launcher.load(tmp_path / "one", replace=True)
+        assert c.get("job/a") == b"saved"
+        assert c.save("job/", tmp_path / "two")["objects"] == 1
+
+
+def test_no_part_of_a_prefix_that_is_being_removed_is_saved(client, tmp_path):
+    values = {f"job/{n}": b"" for n in range(10_000)}
+    with ThreadPoolExecutor() as pool:
+        for turn in range(5):
+            client.put_many(values, keep=True)
+            removal = pool.submit(client.remove_prefix, "job/")
+            while all(client.contains_many([f"job/{n}" for n in range(100)])):
+                pass
+            assert client.save("job/", tmp_path / str(turn))["objects"] == 0
+            removal.result()
 
 
 def test_bad_arguments_are_refused(client, tmp_path):

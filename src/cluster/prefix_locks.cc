@@ -24,9 +24,10 @@ PrefixLocks::Answer PrefixLocks::apply(const wire::LockPrefix& request, Time now
     if (is_rival(each) && now < each.expiry) return {.rival_lasts = each.expiry - now};
   }
   if (is_new && all_.size() == kMostPrefixLocks) {
-    const auto over =
-        std::ranges::find_if(all_, [&](const Held& each) { return each.expiry <= now; });
-    if (over == all_.end()) return {wire::Status::kBusy};
+    // Those of loads are remembered longest.
+    const auto over = std::ranges::min_element(
+        all_, {}, [&](const Held& each) { return std::pair(now < each.expiry, each.era != 0); });
+    if (now < over->expiry) return {wire::Status::kBusy};
     all_.erase(over);
   }
   for (Held& each : all_) {
@@ -34,8 +35,17 @@ PrefixLocks::Answer PrefixLocks::apply(const wire::LockPrefix& request, Time now
   }
   Held& held = is_new ? all_.emplace_back() : *own;
   held = {std::string(request.prefix), request.id, request.use,
-          request.use == kEnded ? Time(0) : now + wire::kPrefixLockTtl};
+          request.use == kEnded ? Time(0) : now + wire::kPrefixLockTtl, request.era};
   return {};
+}
+
+uint64_t PrefixLocks::era_of_last_load(std::string_view prefix) const {
+  const Lock lock(mutex_);
+  uint64_t era = 0;
+  for (const Held& each : all_) {
+    if (each.era != 0 && overlap(each.prefix, prefix)) era = each.era;
+  }
+  return era;
 }
 
 bool PrefixLocks::is_changing(std::string_view prefix, Time now) const {

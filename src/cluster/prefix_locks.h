@@ -25,6 +25,7 @@ class PrefixLocks {
   Answer apply(const wire::LockPrefix& request, Time now);
   // Whether a save of the prefix would have only a part of it.
   bool is_changing(std::string_view prefix, Time now) const;
+  uint64_t era_of_last_load(std::string_view prefix) const;  // Or 0.
 
  private:
   struct Held {
@@ -32,6 +33,7 @@ class PrefixLocks {
     uint64_t id = 0;
     wire::LockPrefix::Use use{};
     Time expiry{0};
+    uint64_t era = 0;
   };
 
   mutable Mutex mutex_;

@@ -76,6 +76,7 @@ void add_object(const Locked& at, store::Object object, int64_t times, wire::Spa
 
 void measure_object(const Locked& at, store::Object object, wire::Footprint& page) {
   const std::string_view key = object.key();
+  if (is_receipt(object) && !wire::is_seal(key)) return;  // No removal takes it.
   if (store::is_queue(object.place())) add_object(at, object, -1, page.removable);  // It is open.
   const bool is_held = object.place() == store::Place::kLeased || object.slot().pinned != 0 ||
                        at.shard.snapshots().cover(at.id, position_of(hash_key(key)), object);
@@ -109,6 +110,8 @@ std::optional<wire::Footprint> measure_prefix(Engine& engine, Context& context,
     ++page.partition;
     page.from = 0;
   }
+  if (engine.rooms.waiting() > 0)  // Those puts would get what the removal frees.
+    page.held.bytes += std::exchange(page.removable.bytes, 0);
   return page;
 }
 

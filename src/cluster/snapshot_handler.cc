@@ -13,7 +13,7 @@ constexpr size_t kSnapshotPage = 256;
 const char* why_no_snapshot(Status status) {
   switch (status) {
     case Status::kBusy:
-      return "the node has too many snapshots, or writes of the prefix are still in flight";
+      return "the node has too many snapshots";
     case Status::kUnknown:
       return "some keys have no complete copy up";
     default:
@@ -21,35 +21,51 @@ const char* why_no_snapshot(Status status) {
   }
 }
 
-Status cut_partition(const Locked& at, store::Snapshot& snapshot) {
-  if (!snapshot.is_held(at.id, at.shard.now())) return Status::kLeaseInvalid;
-  const auto is_in_flight = [&](const Pending& each) {
-    return !each.repair && each.op.kind <= Kind::kCount &&
-           each.op.key.view().starts_with(snapshot.prefix);
-  };
-  if (std::ranges::any_of(at.partition.pending, is_in_flight)) return Status::kBusy;
-  snapshot.cut(at.id, first_version(at.role().void_before), at.state().last_version,
-               at.shard.now());
+store::Snapshot::Keys writes_in_flight(const Locked& at, const store::Snapshot& snapshot) {
+  store::Snapshot::Keys keys;
+  for (const Pending& each : at.partition.pending) {
+    const std::string_view key = each.op.key.view();
+    if (!each.repair && each.op.kind <= Kind::kCount && key.starts_with(snapshot.prefix) &&
+        (!snapshot.is_cut(at.id) || snapshot.in_flight(at.id).contains(key)))
+      keys.emplace(key);
+  }
+  return keys;
+}
+
+// It is repeated until the writes that were in flight have ended.
+Status cut_partition(const Locked& at, store::Snapshot& snapshot, QueueService* queues) {
+  const Time now = at.shard.now();
+  if (!snapshot.is_held(at.id, now)) return Status::kLeaseInvalid;
+  store::Snapshot::Keys in_flight = writes_in_flight(at, snapshot);
+  if (!snapshot.is_cut(at.id)) {
+    std::vector<store::ItemState> items;
+    if (queues != nullptr) items = queues->item_states(at.id, snapshot.prefix);
+    snapshot.cut(at.id, first_version(at.role().void_before), at.state().last_version, now,
+                 std::move(items));
+  }
+  for (const std::string& text : snapshot.in_flight(at.id)) {
+    const Key key(text);
+    if (const store::Object entry = at.find(key);
+        !in_flight.contains(text) && at.shard.readable(entry))
+      snapshot.note(at.id, position_of(key.hash), entry);
+  }
+  snapshot.await_writes(at.id, std::move(in_flight), now + wire::kLongestHold);
   return Status::kOk;
 }
 
-// See queue/item_record.h. A delivery that is under way does not set the item aside.
-wire::Deliveries deliveries_to_save(const store::Terms& terms) {
-  const bool counts = terms.claim() != 0 && terms.verified + 1 != terms.ended;
-  return {static_cast<uint16_t>(terms.verified + (counts ? 1 : 0)),
-          static_cast<uint16_t>(terms.ended)};
-}
-
-wire::SnapshotObject describe_past(const store::Shard& shard, const store::Past& past, Time then) {
+wire::SnapshotObject describe_past(const store::Shard& shard, const store::Past& past,
+                                   const store::ItemState& item, Time then) {
   const store::Object object = past.object;
-  wire::SnapshotObject described{std::string(object.key()),
-                                 {object.has(store::kKeep), past.reads_left}};
+  wire::SnapshotObject described{
+      std::string(object.key()),
+      {object.has(store::kKeep), past.reads_left},
+      {item.deliveries, item.deliveries > 0 ? item.max_deliveries : uint16_t{0}, item.again},
+      item.arrived};
   describe_for_reader(shard, object, described.grant);
   described.grant.version = past.version;
   if (!object.has(store::kHasTerms)) return described;
   const store::Terms terms = object.terms();
   if (terms.deadline != 0) described.retention.ttl = Time(int64_t{terms.deadline}) - then;
-  if (!object.counted()) described.deliveries = deliveries_to_save(terms);
   return described;
 }
 
@@ -111,17 +127,19 @@ Status SnapshotHandler::take_step(Context& context, uint32_t shard, const wire::
   Status worst = Status::kOk;
   for (PartitionId id = 0; id < kPartitions && request.step <= SnapshotStep::kCut; ++id) {
     if (store::shard_of(id) != shard) continue;
-    if (!snapshot->is_cut(id)) {
+    const bool has_keys = occupied[id / store::kShards];
+    if (!snapshot->is_cut(id) || !snapshot->in_flight(id).empty()) {
       const Locked at = engine_.replica.lock(context, id);
       if (!at.answers_reads() || !at.role().is_head()) continue;
       if (at.role().incomplete()) return Status::kUnknown;
       if (begins) snapshot->hold(id, at.role().term, locked.now() + wire::kLongestHold);
       const std::optional<Term> held_in = snapshot->held_in(id);
       if (begins || !held_in || *held_in < at.partition.head_since) continue;
-      worst = std::max(worst, cut_partition(at, *snapshot));
+      worst = std::max(worst, cut_partition(at, *snapshot, has_keys ? engine_.queues : nullptr));
+      cut.awaits_writes |= !snapshot->in_flight(id).empty();
     }
     cut.headed.push_back(id);
-    if (occupied[id / store::kShards] || snapshot->has_noted(id)) cut.occupied.push_back(id);
+    if (has_keys || snapshot->has_noted(id)) cut.occupied.push_back(id);
   }
   return worst;
 }
@@ -139,6 +157,7 @@ void SnapshotHandler::on(Context& context, uint32_t id, const wire::Snapshot& re
   context.guard.unlock();
   if (worst != Status::kOk) return replies_.send(id, worst, 0, why_no_snapshot(worst));
   if (request.step != SnapshotStep::kCut) return replies_.send(id, Status::kOk);
+  cut.loaded_in = engine_.prefix_locks.era_of_last_load(request.prefix);
   cut.load_mark = load_mark_over(engine_, context, request.prefix);
   context.guard.unlock();
   replies_.send(id, Status::kOk, 0, wire::encode(cut));
@@ -160,9 +179,8 @@ void SnapshotHandler::on(Context& context, uint32_t id, const wire::ReadSnapshot
   const Time then = snapshot->cut_at(partition);
   for (const store::Past& past : snapshot->between(partition, request.from, page.next, entries)) {
     if (had_ended(past, then)) continue;
-    wire::SnapshotObject& object = page.objects.emplace_back(describe_past(shard, past, then));
-    if (engine_.queues != nullptr)
-      object.arrived = engine_.queues->arrival_of(object.key, partition, past.version);
+    page.objects.push_back(
+        describe_past(shard, past, snapshot->item(partition, past.version), then));
   }
   context.guard.unlock();
   replies_.send(id, Status::kOk, 0, wire::encode(page));

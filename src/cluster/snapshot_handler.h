@@ -1,6 +1,6 @@
 // Serves the requests of saves and loads. All of a snapshot's state is in the shards.
 //
-// Invariant: a partition is cut only while it is held, with none of the prefix's writes in flight.
+// Invariant: a partition is cut only while it is held, and has every write that had begun by then.
 // So if a client has every partition held before it has any cut, it sees them as at one instant.
 #pragma once
 

@@ -14,10 +14,11 @@ bool needs_end_of_ttl(const Locked& at, const Operation& op) {
          (may_have_been_stored(op) || (op.origin == Origin::kChain && !at.is_member()));
 }
 
+// A count with no id is a node's word of what has already happened, and may not be sent again.
 bool is_held_for_snapshot(const Locked& at, const Operation& op) {
   const store::Snapshots& snapshots = at.shard.snapshots();
   return !snapshots.empty() && op.origin == Origin::kClient && op.kind <= Kind::kCount &&
-         snapshots.hold(at.id, op.key, at.shard.now());
+         (op.kind != Kind::kCount || op.id != 0) && snapshots.hold(at.id, op.key, at.shard.now());
 }
 
 const char* explain(Status status) {

@@ -101,15 +101,13 @@ Result<> Budget::place(Entries& entries, const Entries& last,
   }
   LH_TRY(verdict());
   bool fits = true;
-  PartitionId partition = kPartitions - 1;
   for (Entry& entry : entries) {
     std::optional<wire::ItemKey> item = whole_item(entry);
     if (!item) continue;
-    uint32_t tries = fits ? kPartitions : 0;
-    do {
-      partition = (partition + 1) % kPartitions;
-      fits = tries > 0 && take_if_free(entry, partition, chain_of(partition));
-    } while (!fits && tries-- > 0);
+    const auto take = [&](PartitionId id) { return take_if_free(entry, id, chain_of(id)); };
+    const std::optional<PartitionId> found = fits ? dealer_.deal(item->queue, take) : std::nullopt;
+    fits = found.has_value();
+    const PartitionId partition = found ? *found : dealer_.any();
     if (!fits) add(entry, partition, chain_of(partition), -1);
     item->id = new_id();  // Under its old one, the cluster may have a receipt.
     entry.key = item->in(partition, hashing);

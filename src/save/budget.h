@@ -7,7 +7,7 @@
 #include <map>
 
 #include "save/census.h"
-#include "save/file.h"
+#include "save/dealer.h"
 
 namespace leasehold::save {
 
@@ -22,7 +22,8 @@ struct Stage {
 
 class Budget {
  public:
-  Budget(const Census& census, wire::Space NodeRoom::*room) : census_(census), room_(room) {}
+  Budget(const Census& census, wire::Space NodeRoom::*room, Dealer dealer)
+      : census_(census), room_(room), dealer_(std::move(dealer)) {}
 
   // Gives kFull unless `entries` fit, and `last` after them. It gives each whole item a new key
   // where there is room, and moves the keys that have surplus copies to the front.
@@ -49,6 +50,7 @@ class Budget {
 
   const Census& census_;
   wire::Space NodeRoom::*room_;
+  Dealer dealer_;
   std::vector<wire::Space> rooms_;                       // By member.
   std::vector<std::pair<const Entry*, Copy>> to_evict_;  // They still take room.
   bool has_mark_ = false;

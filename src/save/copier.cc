@@ -21,10 +21,10 @@ void turn_to_another_copy(client::Call& call, Sighting& sighting) {
 Result<> Copier::copy(std::span<Sighting> sightings, Entries& entries) {
   Entries added;
   uint64_t total = 0;
-  for (const auto& [object, partition, age, holding] : sightings) {
+  for (const auto& [object, partition, head, age, holding] : sightings) {
     const wire::Grant& grant = holding->grant;
     added.push_back({object.key, std::exchange(total, total + grant.size), grant.size,
-                     digest_of(grant.checksums), object.retention, object.deliveries, age});
+                     digest_of(grant.checksums), object.retention, object.deliveries, age, head});
   }
   const uint64_t start = offset_ = file_.reserve(total);
   for (size_t i = 0; i < added.size(); ++i) {

@@ -12,7 +12,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::array<char, 16> kMagic{"leasehold save\n"};
-constexpr uint32_t kFormat = 1;
+constexpr uint32_t kFormat = 2;
 constexpr uint64_t kHeaderSize = 44;
 constexpr uint64_t kWorthFlushing = kMiB;
 
@@ -26,6 +26,14 @@ struct Header {
 
   uint32_t crc() const { return crc32c(as_bytes(wire::encode(*this))); }
 };
+
+// For an encoder or a decoder.
+void code_index(auto& coder, auto& index, uint32_t format) {
+  coder(index.prefix, index.entries);
+  if (format == 1) return;
+  for (auto& entry : index.entries) coder(entry.deliveries.again, entry.deliveries.waited_ms);
+  coder(index.source);
+}
 
 bool makes_sense(const Entry& entry, std::string_view prefix, uint64_t end) {
   return check_key(entry.key).ok() && entry.key.starts_with(prefix) && entry.offset <= end &&
@@ -86,7 +94,9 @@ Result<> FileWriter::write(uint64_t offset, Bytes bytes) const {
 }
 
 Result<> FileWriter::finish(const Index& index) {
-  const std::string listed = wire::encode(index);
+  std::string listed;
+  wire::Encoder encoder(listed);
+  code_index(encoder, index, kFormat);
   const Header header{.index_offset = reserve(listed.size()),
                       .index_size = listed.size(),
                       .index_crc = crc32c(as_bytes(listed))};
@@ -133,8 +143,9 @@ Result<Index> FileReader::open(Fd file, const fs::path& path) {
   Header header;
   uint32_t crc = 0;
   wire::Decoder{text}(header, crc);
-  if (header.magic == kMagic && header.format != kFormat) {
-    return fail(Errc::kInvalidArgument, "the save '{}' has format {}, and this release reads {}",
+  if (header.magic == kMagic && (header.format == 0 || header.format > kFormat)) {
+    return fail(Errc::kInvalidArgument,
+                "the save '{}' has format {}, and this release reads 1 to {}",
                 printable(path_.native()), header.format, kFormat);
   }
   if (header.magic != kMagic || crc != header.crc()) return damaged("its header is wrong");
@@ -147,8 +158,11 @@ Result<Index> FileReader::open(Fd file, const fs::path& path) {
   const auto is_sound = [&](const Entry& entry) {
     return makes_sense(entry, index.prefix, header.index_offset);
   };
-  if (crc32c(as_bytes(text)) != header.index_crc || !wire::decode(text, index) ||
-      !check_key(index.prefix).ok() || !std::ranges::all_of(index.entries, is_sound))
+  if (crc32c(as_bytes(text)) != header.index_crc) return damaged("its index is wrong");
+  wire::Decoder decoder(text);
+  code_index(decoder, index, header.format);
+  if (!decoder.finished() || !check_key(index.prefix).ok() ||
+      !std::ranges::all_of(index.entries, is_sound))
     return damaged("its index is wrong");
   return index;
 }

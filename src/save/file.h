@@ -22,18 +22,36 @@ struct Entry {
   uint32_t digest = 0;
   Retention retention;
   wire::Deliveries deliveries;
-  Duration age{0};  // In its queue. It is not stored, but orders the index.
+  // These two are not stored.
+  Duration age{0};    // In its queue.
+  uint16_t head = 0;  // The member that it was saved from.
   LH_FIELDS(m.key, m.offset, m.size, m.digest, m.retention.keep, m.retention.reads, m.retention.ttl,
-            m.deliveries)
+            m.deliveries.count, m.deliveries.limit)
 };
 using Entries = std::vector<Entry>;
 
 bool is_load_mark(const Entry& entry);
 
+// A queue whose items only some of the nodes headed.
+struct NarrowQueue {
+  std::string name;
+  uint32_t heads = 0;
+  LH_FIELDS(m.name, m.heads)
+};
+
+// All 0 or empty in a save of format 1.
+struct Source {
+  uint64_t cluster = 0;
+  uint64_t era = 0;  // See Losses.
+  uint64_t client = 0;
+  std::vector<NarrowQueue> narrow_queues;
+  LH_FIELDS(m.cluster, m.era, m.client, m.narrow_queues)
+};
+
 struct Index {
   std::string prefix;
   Entries entries;
-  LH_FIELDS(m.prefix, m.entries)
+  Source source;
 
   SaveSummary summary() const;
 };

@@ -32,16 +32,17 @@ Result<> LoadGuard::lock() {
   return {};
 }
 
-Result<> LoadGuard::put_mark(Duration wait) const {
+Result<> LoadGuard::put_mark(Duration wait) {
+  LH_TRY(check_lock());
   if (mark_)
     LH_TRY(put_all(core_, {{mark_->key, {}, {.retention = mark_->retention, .wait = wait}}}));
   return {};
 }
 
-Result<> LoadGuard::put_mark() const { return put_mark(core_.options.timeout); }
+Result<> LoadGuard::put_mark() { return put_mark(core_.options.timeout); }
 
 // In a prefix that has filled its room, the mark gets the first that the removal frees.
-Result<> LoadGuard::put_mark_and_remove_the_rest() const {
+Result<> LoadGuard::put_mark_and_remove_the_rest() {
   const Result<> marked = put_mark(0s);
   if (!marked.ok() && marked.error().code != Errc::kFull) return marked.error();
   std::optional<client::Sideline> waiter;
@@ -52,11 +53,6 @@ Result<> LoadGuard::put_mark_and_remove_the_rest() const {
   }));
   if (waiter) LH_TRY(waiter->await());
   return put_mark();  // A removal during a repair also ends what it has not seen.
-}
-
-Result<> LoadGuard::check_lock() {
-  if (lock_.renew(wire::kPrefixLockTtl / 2)) return {};
-  return Error{Errc::kUnavailable, "this load was held up, and another has taken its place"};
 }
 
 Result<> LoadGuard::remove_mark() {

@@ -18,16 +18,17 @@ class LoadGuard {
 
   // These come in this order. Only the first changes nothing.
   Result<> lock();
-  Result<> put_mark() const;
-  Result<> put_mark_and_remove_the_rest() const;  // In place of the last.
-  Result<> check_lock();                          // Any thread may call it.
+  Result<> put_mark();
+  Result<> put_mark_and_remove_the_rest();         // In place of the last.
+  Result<> check_lock() { return lock_.check(); }  // Any thread may call it.
   // Fails if some of what was stored may have gone. It may be called again.
   Result<> remove_mark();
+  void note_whole() { lock_.note_loaded(losses_.era()); }
   // For a load that has failed. Its mark may have gone with what it had stored.
   void restore_mark();
 
  private:
-  Result<> put_mark(Duration wait) const;
+  Result<> put_mark(Duration wait);
 
   const Client& client_;
   client::Core& core_;

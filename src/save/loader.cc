@@ -37,13 +37,15 @@ std::vector<const Entry*> pointers_to(std::span<const Entry> entries) {
 
 }  // namespace
 
-Result<std::vector<Version>> put_all(client::Core& core, std::vector<PutItem> puts) {
+Result<std::vector<Version>> put_all(client::Core& core, std::vector<PutItem> puts,
+                                     std::vector<wire::Deliveries> deliveries) {
+  deliveries.resize(puts.size());
   std::vector<Version> versions(puts.size());
   std::vector<size_t> numbers(puts.size());
   std::iota(numbers.begin(), numbers.end(), 0);
   for (client::Call call(core);;) {
     const auto results =
-        client::write_all(core, client::WriteKind::kPut, puts, client::Reading::kFirst);
+        client::write_all(core, client::WriteKind::kPut, puts, client::Reading::kFirst, deliveries);
     size_t left = 0;
     for (size_t i = 0; i < results.size(); ++i) {
       if (results[i].ok()) {
@@ -53,6 +55,7 @@ Result<std::vector<Version>> put_all(client::Core& core, std::vector<PutItem> pu
       if (results[i].error().code != Errc::kUnavailable) return results[i].error();
       call.note(results[i].error());
       puts[left] = puts[i];
+      deliveries[left] = deliveries[i];
       numbers[left++] = numbers[i];
     }
     if (left == 0) return versions;
@@ -111,18 +114,20 @@ PutItem Loader::put_of(const Entry& entry, Bytes value) const {
 }
 
 Result<> Loader::store_batch(Run batch, Bytes values) const {
-  std::vector<const Entry*> entries;
   std::vector<PutItem> puts;
+  std::vector<wire::Deliveries> deliveries;
+  std::vector<const Entry*> entries;
   for (const Entry* entry : batch) {
     const Bytes value = std::exchange(values, values.subspan(entry->size)).first(entry->size);
-    if (!is_seal(*entry)) puts.push_back(put_of(*entries.emplace_back(entry), value));
+    if (is_seal(*entry)) continue;
+    puts.push_back(put_of(*entries.emplace_back(entry), value));
+    deliveries.push_back(entry->deliveries);
   }
-  Result<std::vector<Version>> versions = put_all(core_, std::move(puts));
+  const Result<std::vector<Version>> versions =
+      put_all(core_, std::move(puts), std::move(deliveries));
   LH_TRY(versions);
-  std::ranges::copy_if(batch, std::back_inserter(entries),
-                       [](const Entry* entry) { return is_seal(*entry); });
-  versions->resize(entries.size());
-  return restore_items(core_, entries, *versions);
+  confirm_items(core_, entries, *versions);
+  return {};
 }
 
 Result<Version> Loader::store(const Entry& entry, std::string_view value) const {

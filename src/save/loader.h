@@ -35,6 +35,7 @@ class Loader {
 };
 
 // Tries again after a fault, so the puts must bear repeating. A version is 0 if the key existed.
-Result<std::vector<Version>> put_all(client::Core& core, std::vector<PutItem> puts);
+Result<std::vector<Version>> put_all(client::Core& core, std::vector<PutItem> puts,
+                                     std::vector<wire::Deliveries> deliveries = {});
 
 }  // namespace leasehold::save

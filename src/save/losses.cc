@@ -25,10 +25,14 @@ Result<Losses> Losses::so_far(client::Core& core) {
   return losses;
 }
 
+uint64_t Losses::era() const {
+  return hash_bytes(wire::encode(std::array{cluster, lone_node, lost_partitions}));
+}
+
 Result<> Losses::check_none_since(client::Core& core) const {
   const Result<Losses> now = so_far(core);
   LH_TRY(now);
-  if (*now == *this) return {};
+  if (now->era() == era()) return {};
   return Error{Errc::kUnavailable, lone_node != 0 ? "the node has started again without its objects"
                                                   : "the cluster has lost every copy of some keys"};
 }

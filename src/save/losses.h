@@ -9,7 +9,7 @@ struct Losses {
   static Result<Losses> so_far(client::Core& core);
   // Gives kUnavailable if there has been one since.
   Result<> check_none_since(client::Core& core) const;
-  bool operator==(const Losses&) const = default;
+  uint64_t era() const;  // It changes with each.
 
   uint64_t cluster = 0;
   NodeId lone_node = 0;  // One that starts empty has a new id.

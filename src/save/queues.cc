@@ -4,7 +4,6 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "client/core/questions.h"
-#include "client/reads/lookup.h"
 #include "wire/queue_messages.h"
 
 namespace leasehold::save {
@@ -29,56 +28,12 @@ std::string decider_of(const Entry& entry) {
   return part ? wire::seal_key(part->queue, part->assembly()) : "";
 }
 
-// Requests by head and queue.
-template <typename Request>
-class Letters {
- public:
-  explicit Letters(const client::Routes& routes) : routes_(routes) {}
-
-  Request& about(const Entry& entry, PartitionId& partition) {
-    partition = routes_.map.partition_of(hash_key(entry.key));
-    const std::string_view queue = queue_of(entry.key);
-    return requests_.try_emplace({routes_.head_of(partition), queue}, Request{queue}).first->second;
-  }
-
-  Result<> send(client::Call& call, Duration silence_timeout) const {
-    client::Questions questions(call);
-    for (const auto& [to, request] : requests_) {
-      if (to.first == nullptr) return Error{Errc::kUnavailable, "the head of some items is down"};
-      questions.add(*to.first, request, silence_timeout);
-    }
-    for (const Result<std::string>& answer : questions.ask()) LH_TRY(answer);
-    return {};
-  }
-
- private:
-  const client::Routes& routes_;
-  std::map<std::pair<client::Endpoint*, std::string_view>, Request> requests_;
-};
-
-// As a taker would that has had each so often, and hands it back.
-Result<> raise_counts(client::Call& call, std::span<const Entry* const> items) {
-  std::vector<std::string_view> keys;
-  std::vector<client::Found> found;
-  for (const Entry* item : items) {
-    found.push_back({.index = keys.size()});
-    keys.emplace_back(item->key);
-  }
-  client::look_up(call, keys, found, client::Want::kLease);
-  const auto routes = call.core().router.routes(call);
-  LH_TRY(routes);
-  Letters<wire::Hold> holds(**routes);
-  for (size_t i = 0; i < items.size(); ++i) {
-    if (const std::optional<Error>& error = found[i].error) return *error;
-    if (!found[i].holding) continue;  // It has expired, or a taker has been quick.
-    wire::Held held{.item = {.version = found[i].holding->grant.version},
-                    .claim = call.core().next_write_id(),
-                    .deliveries = items[i]->deliveries.count,
-                    .max_deliveries = items[i]->deliveries.limit};
-    wire::Hold& hold = holds.about(*items[i], held.item.partition);
-    hold.items.push_back(held);
-  }
-  return holds.send(call, kNever);
+// The receipt of an item of parts shuts out repeats, and goes on doing so for the rest of its time.
+bool keep_receipt(Entry& receipt) {
+  Retention& retention = receipt.retention;
+  const Duration left = wire::kReceiptLasts - receipt.age;
+  retention.ttl = retention.ttl > 0s ? std::min(retention.ttl, left) : left;
+  return wire::is_seal(receipt.key) && retention.reads != wire::kReadsOfRemoval && left > 0s;
 }
 
 }  // namespace
@@ -91,8 +46,6 @@ std::optional<wire::ItemKey> whole_item(const Entry& entry) {
 bool is_seal(const Entry& entry) { return item_of(entry).value_or(wire::ItemKey{}).seal; }
 
 bool is_receipt(const Entry& entry) { return receipt_of(entry).has_value(); }
-
-bool is_ended_seal(const Entry& entry) { return receipt_of(entry).value_or(wire::ItemKey{}).seal; }
 
 bool is_queued(const Entry& entry) { return item_of(entry) || wire::PartKey::parse(entry.key); }
 
@@ -108,7 +61,7 @@ void settle_queues(Entries& entries) {
   absl::flat_hash_set<std::string> stood_in_for;
   const auto counts = [&](Entry& entry) {
     const std::string key = decider_of(entry);
-    if (key.empty()) return !receipt_of(entry) || is_ended_seal(entry);
+    if (key.empty()) return !receipt_of(entry) || keep_receipt(entry);
     const std::optional<Entry>& decider = deciders[key];
     if (item_of(entry)) {
       return decider ? decider->retention.reads == wire::reads_of_receipt(hash_key(entry.key))
@@ -126,31 +79,57 @@ void settle_queues(Entries& entries) {
   entries.resize(others);
   std::ranges::sort(entries, {}, &Entry::offset);
   std::ranges::sort(queued, std::greater(), &Entry::age);
+  for (Entry& entry : queued) {
+    entry.deliveries.waited_ms =
+        std::clamp<int64_t>(entry.age / 1ms, 0, wire::Deliveries::kLongestWait);
+  }
   std::ranges::move(queued, std::back_inserter(entries));
 }
 
-Result<> restore_items(client::Core& core, std::span<const Entry* const> entries,
-                       std::span<const Version> versions) {
-  client::Call call(core);
+std::vector<NarrowQueue> narrow_queues(const Entries& entries, size_t heads) {
+  std::map<std::string_view, absl::flat_hash_set<uint16_t>> heads_of;
+  for (const Entry& entry : entries) {
+    if (const auto item = whole_item(entry)) heads_of[item->queue].insert(entry.head);
+  }
+  std::vector<NarrowQueue> narrow;
+  for (const auto& [name, its_heads] : heads_of) {
+    if (its_heads.size() < heads)
+      narrow.push_back({std::string(name), static_cast<uint32_t>(its_heads.size())});
+  }
+  return narrow;
+}
+
+void pass_seals_to_parts(Entries& entries) {
+  absl::flat_hash_map<std::string, wire::Deliveries> seals;
+  for (const Entry& entry : entries) {
+    if (is_seal(entry)) seals[entry.key] = entry.deliveries;
+  }
+  for (Entry& entry : entries) {
+    if (const auto seal = seals.find(decider_of(entry)); seal != seals.end())
+      entry.deliveries = seal->second;
+  }
+}
+
+// If it fails, the items only leave receipts.
+void confirm_items(client::Core& core, std::span<const Entry* const> entries,
+                   std::span<const Version> versions) {
   const std::shared_ptr<const client::Routes> routes = core.router.current();
-  Letters<wire::Confirm> confirms(*routes);
-  std::vector<const Entry*> delivered;
+  std::map<std::pair<client::Endpoint*, std::string_view>, std::vector<wire::ItemId>> by_head;
   for (size_t i = 0; i < entries.size(); ++i) {
-    if (entries[i]->deliveries.count > 0) delivered.push_back(entries[i]);
-    if (versions[i] == 0 || !whole_item(*entries[i])) continue;
-    wire::ItemId id{.version = versions[i]};
-    wire::Confirm& confirm = confirms.about(*entries[i], id.partition);
-    confirm.items.push_back(id);
+    const std::optional<wire::ItemKey> item = whole_item(*entries[i]);
+    const PartitionId partition = routes->map.partition_of(hash_key(entries[i]->key));
+    client::Endpoint* head = routes->head_of(partition);
+    if (item && versions[i] != 0 && head != nullptr)
+      by_head[{head, item->queue}].push_back({partition, versions[i]});
   }
-  while (!delivered.empty()) {
-    Result<> raised = raise_counts(call, delivered);
-    if (raised.ok()) break;
-    if (raised.error().code != Errc::kUnavailable) return raised;
-    call.note(raised.error());
-    LH_TRY(call.pause());
+  client::Call call(core);
+  client::Questions questions(call);
+  for (const auto& [to, items] : by_head) {
+    wire::Confirm confirm{to.second};
+    confirm.items.assign(items.begin(), items.end());
+    questions.add(*to.first, confirm, kTimeToConfirm);
   }
-  std::ignore = confirms.send(call, kTimeToConfirm);  // Without it, items only leave receipts.
-  return {};
+  questions.ask();
 }
 
 }  // namespace leasehold::save

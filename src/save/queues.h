@@ -10,18 +10,18 @@ namespace leasehold::save {
 // One that has no parts, and so may be in any partition.
 std::optional<wire::ItemKey> whole_item(const Entry& entry);
 bool is_receipt(const Entry& entry);
-// Its head makes a seal anew, so a load takes only its count of deliveries.
 bool is_seal(const Entry& entry);
-// The receipt of an item of parts, which shuts out repeats.
-bool is_ended_seal(const Entry& entry);
 bool is_queued(const Entry& entry);
 
 // Leaves one entry for each item that has not ended, and moves items to the back, oldest first.
 void settle_queues(Entries& entries);
 
-// For entries that a load has just put, with those versions. It confirms the items among them, and
-// gives them their counts of deliveries.
-Result<> restore_items(client::Core& core, std::span<const Entry* const> entries,
-                       std::span<const Version> versions);
+std::vector<NarrowQueue> narrow_queues(const Entries& entries, size_t heads);
+
+// Its head makes a seal anew, so a load takes only its state, which goes with the item's parts.
+void pass_seals_to_parts(Entries& entries);
+// For entries that a load has just put, with those versions.
+void confirm_items(client::Core& core, std::span<const Entry* const> entries,
+                   std::span<const Version> versions);
 
 }  // namespace leasehold::save

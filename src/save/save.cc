@@ -15,8 +15,10 @@ Error partly_loaded(std::string_view mark) {
               printable(mark.substr(0, mark.size() - wire::kLoadMark.size())), printable(mark));
 }
 
-Result<> copy_snapshot(client::Core& core, const save::Losses& losses, save::FileWriter& file,
-                       save::Index& index, const ProgressReport& progress) {
+// Gives what the nodes said at the cut.
+Result<std::vector<wire::Cut>> copy_snapshot(client::Core& core, const save::Losses& losses,
+                                             save::FileWriter& file, save::Index& index,
+                                             const ProgressReport& progress) {
   index.entries.clear();
   LH_TRY(file.clear());
   save::Snapshot snapshot(core, index.prefix);
@@ -30,14 +32,15 @@ Result<> copy_snapshot(client::Core& core, const save::Losses& losses, save::Fil
     if (progress) progress(snapshot.fraction_walked(), copied);
   });
   Mutex mutex;
-  return workers.run([&]() -> Result<> {
+  LH_TRY(workers.run([&]() -> Result<> {
     save::Copier copier(core, snapshot, file, copied);
     save::Entries own;
     LH_TRY(snapshot.walk(workers, [&](auto seen) { return copier.copy(seen, own); }));
     const Lock lock(mutex);
     std::ranges::move(own, std::back_inserter(index.entries));
     return {};
-  });
+  }));
+  return std::vector(snapshot.cuts().begin(), snapshot.cuts().end());
 }
 
 Result<> check_whole(const save::Index& index) {
@@ -50,8 +53,25 @@ bool has_nothing(const save::Index& index) {
   return std::ranges::all_of(index.entries, save::is_receipt);
 }
 
+// What decides whether a new save may replace the last.
+struct Candidate {
+  // A new run may use an old one's folder on other nodes. But a client that has seen its node start
+  // empty, or any client of a cluster that has lost partitions, has only what was left.
+  bool follows_a_loss(const save::Source& last) const {
+    const bool is_same_job =
+        last.client == source.client || (last.cluster != 0 && last.cluster == source.cluster);
+    return is_same_job && last.era != source.era && !was_loaded;
+  }
+
+  std::string_view prefix;
+  save::Source source;
+  bool is_empty = false;
+  bool was_loaded = true;  // Since the last loss.
+};
+
 Result<> check_replaceable(const save::FileWriter& file, const std::string& folder,
-                           std::string_view prefix, bool by_nothing) {
+                           const Candidate& next) {
+  const std::string_view prefix = next.prefix;
   const Maybe<save::Index> found = file.last_save();
   if (!found.ok())
     return fail(found.error().code, "{}. It was not replaced", found.error().message);
@@ -60,7 +80,14 @@ Result<> check_replaceable(const save::FileWriter& file, const std::string& fold
     return fail(Errc::kInvalidArgument, "'{}' holds a save of '{}', so '{}' needs another folder",
                 printable(folder), printable(last->prefix), printable(prefix));
   }
-  if (last && by_nothing && !has_nothing(*last)) {
+  if (!last || has_nothing(*last)) return {};
+  if (next.follows_a_loss(last->source)) {
+    return fail(Errc::kUnavailable,
+                "the nodes have lost data since the save in '{}', so it was not replaced. Load a "
+                "save, or use another folder",
+                printable(folder));
+  }
+  if (next.is_empty) {
     return fail(Errc::kInvalidArgument, "'{}' is empty, so its save in '{}' was not replaced",
                 printable(prefix), printable(folder));
   }
@@ -75,20 +102,30 @@ Result<SaveSummary> Client::save(std::string_view prefix, const std::string& fol
     return Error{Errc::kInvalidArgument, "a save's prefix has 1 to 1024 bytes"};
   save::FileWriter file(folder);
   LH_TRY(file.open());
-  LH_TRY(check_replaceable(file, folder, prefix, false));
+  LH_TRY(check_replaceable(file, folder, {prefix}));
   client::Core& core = *cores_->core();
   const Result<save::Losses> losses = save::Losses::so_far(core);
   LH_TRY(losses);
-  save::Index index{std::string(prefix)};
-  LH_TRY(
-      save::restart_if_lost([&] { return copy_snapshot(core, *losses, file, index, progress); }));
+  save::Index index{.prefix = std::string(prefix),
+                    .source = {losses->cluster, losses->era(), core.salt}};
+  std::vector<wire::Cut> cuts;
+  LH_TRY(save::restart_if_lost([&]() -> Result<> {
+    Result<std::vector<wire::Cut>> copied = copy_snapshot(core, *losses, file, index, progress);
+    LH_TRY(copied);
+    cuts = std::move(*copied);
+    return {};
+  }));
   save::settle_queues(index.entries);
-  std::erase_if(index.entries, save::is_of_a_live_publisher);
+  index.source.narrow_queues = save::narrow_queues(
+      index.entries,
+      std::ranges::count_if(cuts, [](const wire::Cut& cut) { return !cut.headed.empty(); }));
   LH_TRY(check_whole(index));
   LH_TRY(file.finish(index));
   SaveSummary summary = index.summary();
-  const bool is_empty = has_nothing(std::exchange(index, {}));
-  LH_TRY(check_replaceable(file, folder, prefix, is_empty));
+  const Candidate next{prefix, index.source, has_nothing(index),
+                       std::ranges::count(cuts, losses->era(), &wire::Cut::loaded_in) > 0};
+  index = {};  // The last save's takes its place in memory.
+  LH_TRY(check_replaceable(file, folder, next));
   LH_TRY(file.commit());
   if (progress) progress(1, summary.bytes);
   return summary;

@@ -63,7 +63,8 @@ class Snapshot::Pages final : public client::Conversation {
           std::make_shared<client::Holding>(snapshot_.core_, reply.endpoint, reply.stream,
                                             std::exchange(object.grant, {}), reply.now);
       const Duration age = object.arrived == Time(0) ? 0s : then - object.arrived;
-      at.page.push_back({std::move(object), at.partition, age, std::move(holding)});
+      at.page.push_back({std::move(object), at.partition, snapshot_.heads_[at.partition], age,
+                         std::move(holding)});
     }
   }
 
@@ -97,21 +98,29 @@ Result<> Snapshot::ping(Call& call) const {
 Result<> Snapshot::hold_and_cut(Call& call) {
   LH_TRY(ping(call));
   id_ = core_.next_write_id();
-  const Time until = boot_time() + kSilence;
+  const Time began = boot_time();
   for (const Result<std::string>& held : tell(call, Step::kHold, members_)) LH_TRY(held);
+  renewals_.emplace(core_, [this] {
+    for (rpc::sleep(kRenewEvery); !rpc::Task::current()->interrupted(); rpc::sleep(kRenewEvery)) {
+      Call call = Call::in_background(core_, kSilence);
+      tell(call, Step::kRenew, members_);
+    }
+  });
   cuts_.assign(routes_->endpoints.size(), {});
   for (std::vector<uint16_t> left = members_; !left.empty();) {
     const std::vector<uint16_t> asked = std::exchange(left, {});
     const std::vector<Result<std::string>> answers = tell(call, Step::kCut, asked);
     for (size_t i = 0; i < asked.size(); ++i) {
-      if (answers[i].ok() && !wire::decode(*answers[i], cuts_[asked[i]]))
+      LH_TRY(answers[i]);
+      wire::Cut& cut = cuts_[asked[i]];
+      if (!wire::decode(*answers[i], cut))
         return Error{Errc::kUnavailable, "the node sent a malformed reply"};
-      if (answers[i].ok()) continue;
-      if (answers[i].error().code != Errc::kUnavailable || boot_time() >= until)
-        return answers[i].error();
-      left.push_back(asked[i]);
+      if (cut.awaits_writes) left.push_back(asked[i]);
     }
-    if (!left.empty()) rpc::sleep(1ms);
+    if (left.empty()) break;
+    if (call.remaining() <= 0s || call.interrupted(boot_time()))
+      return Error{Errc::kUnavailable, "writes of the prefix are still in flight"};
+    rpc::sleep(std::clamp<Duration>((boot_time() - began) / 4, 1ms, 100ms));
   }
   return find_heads();
 }
@@ -150,12 +159,6 @@ Result<> Snapshot::take() {
   for (const wire::Cut& cut : cuts_)
     occupied_.insert(occupied_.end(), cut.occupied.begin(), cut.occupied.end());
   std::ranges::sort(occupied_);  // That spreads the work over the nodes.
-  renewals_.emplace(core_, [this] {
-    for (rpc::sleep(kRenewEvery); !rpc::Task::current()->interrupted(); rpc::sleep(kRenewEvery)) {
-      Call call = Call::in_background(core_, kSilence);
-      tell(call, Step::kRenew, members_);
-    }
-  });
   return {};
 }
 

@@ -13,6 +13,7 @@ namespace leasehold::save {
 struct Sighting {
   wire::SnapshotObject object;
   PartitionId partition = 0;
+  uint16_t head = 0;  // A member.
   Duration age{0};
   std::shared_ptr<client::Holding> holding;
 };

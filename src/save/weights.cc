@@ -1,5 +1,7 @@
 #include "save/weights.h"
 
+#include <absl/strings/str_split.h>
+
 #include "base/error.h"
 #include "weights/set.h"
 
@@ -24,24 +26,44 @@ std::pair<std::string_view, std::string_view> split_at(std::string_view folder,
 }
 
 bool is_random_id(std::string_view text) {
-  return text.size() >= 16 && text.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+  return text.size() == 16 && text.find_first_not_of("0123456789abcdef") == std::string_view::npos;
 }
 
 bool is_number(std::string_view text) {
   return !text.empty() && text.find_first_not_of("0123456789") == std::string_view::npos;
 }
 
-}  // namespace
-
 // python/leasehold/_weight_ranks.py has the keys of a meeting.
-bool is_of_a_live_publisher(const Entry& entry) {
+Result<bool> is_of_a_live_publisher(const FileReader& file, const Entry& entry) {
   if (entry.retention.ttl == 0s) return false;
   const auto after = [&](std::string_view folder) { return split_at(folder, entry).second; };
-  const std::string_view message = after("/.ranks/");
-  const std::string_view arrival = after("/.came/");
-  return is_random_id(after(weights::Set().claim())) || is_number(after("/.after/")) ||
-         is_random_id(message.substr(0, message.find('/'))) || !after("/.call/").empty() ||
-         is_number(arrival.substr(arrival.rfind('/') + 1));
+  if (is_random_id(after(weights::Set().claim()))) return entry.size == 0;
+  const std::pair<std::string, std::string> message =
+      absl::StrSplit(std::string(after("/.ranks/")), '/');
+  if (const auto& [rank, topic] = message; is_random_id(rank)) {
+    return is_number(topic) || topic == "alive" || topic == "orders" || topic == "written" ||
+           topic == "version";
+  }
+  const bool may_announce = is_number(after("/.after/"));
+  if (entry.size > kBufferSize ||
+      (!may_announce && after("/.call/").empty() && after("/.came/").empty()))
+    return false;
+  const Result<std::string> value = value_of(file, entry);
+  LH_TRY(value);
+  if (may_announce) return weights::Announcement::decode("", *value).has_value();
+  return value->starts_with("[\"") && is_random_id(value->substr(2, value->find("\", ") - 2));
+}
+
+}  // namespace
+
+Result<> drop_live_publishers(const FileReader& file, Entries& entries) {
+  Result<> read;
+  std::erase_if(entries, [&](const Entry& entry) {
+    const Result<bool> drops = is_of_a_live_publisher(file, entry);
+    if (!drops.ok()) read = drops.error();
+    return drops.ok() && *drops;
+  });
+  return read;
 }
 
 Result<> check_weights_whole(const Index& index) {

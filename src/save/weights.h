@@ -19,8 +19,8 @@ struct WeightRecords {
 
 using Weights = std::map<std::string, WeightRecords, std::less<>>;  // By name.
 
-// Whether the key shows a publisher to be alive, or is part of a meeting of its ranks.
-bool is_of_a_live_publisher(const Entry& entry);
+// Takes out the keys that show a publisher to be alive, and those of a meeting of its ranks.
+Result<> drop_live_publishers(const FileReader& file, Entries& entries);
 // Fails if the prefix has the sets of some weights, but not their manifest's key.
 Result<> check_weights_whole(const Index& index);
 Result<Weights> take_weight_records(const FileReader& file, Entries& entries);

@@ -21,8 +21,31 @@ void Snapshot::hold(PartitionId partition, uint32_t term, Time until) {
   part(partition).held_until = until;
 }
 
-void Snapshot::cut(PartitionId partition, Version first, Version last, Time now) {
-  part(partition) = {.cut_at = now, .first = first, .last = last, .saved_below = 0};
+void Snapshot::cut(PartitionId partition, Version first, Version last, Time now,
+                   std::vector<ItemState> items) {
+  std::ranges::sort(items, {}, &ItemState::version);
+  part(partition) = {.held_in = held_in(partition),
+                     .cut_at = now,
+                     .first = first,
+                     .last = last,
+                     .saved_below = 0,
+                     .items = std::move(items)};
+}
+
+void Snapshot::await_writes(PartitionId partition, Keys keys, Time until) {
+  part(partition).held_until = keys.empty() ? Time(0) : until;
+  part(partition).in_flight = std::move(keys);
+}
+
+void Snapshot::note(PartitionId partition, uint64_t position, Object entry) {
+  if (noted_.try_emplace(entry.id(), Past::of(entry)).second)
+    order_.emplace(partition, position, entry.id());
+}
+
+ItemState Snapshot::item(PartitionId partition, Version version) const {
+  const std::vector<ItemState>& items = part(partition).items;
+  const auto found = std::ranges::lower_bound(items, version, {}, &ItemState::version);
+  return found != items.end() && found->version == version ? *found : ItemState{};
 }
 
 std::vector<Object> Snapshot::saved_below(PartitionId partition, uint64_t position) {
@@ -44,7 +67,7 @@ bool Snapshot::covers(PartitionId partition, uint64_t position, Object entry) co
   const Part& own = part(partition);
   return position >= own.saved_below && entry.state() == State::kLive && !entry.has(kMirror) &&
          entry.version() >= own.first && entry.version() <= own.last &&
-         entry.key().starts_with(prefix);
+         entry.key().starts_with(prefix) && !own.in_flight.contains(entry.key());
 }
 
 // A partition that has left the node and come back has a value both noted and live.
@@ -89,7 +112,8 @@ std::vector<Object> Snapshots::expire_one(Time now) {
 
 bool Snapshots::hold(PartitionId partition, std::string_view key, Time now) const {
   return std::ranges::any_of(all_, [&](const Snapshot& each) {
-    return each.is_held(partition, now) && key.starts_with(each.prefix);
+    return each.is_held(partition, now) && key.starts_with(each.prefix) &&
+           (!each.is_cut(partition) || each.in_flight(partition).contains(key));
   });
 }
 
@@ -101,9 +125,7 @@ bool Snapshots::cover(PartitionId partition, uint64_t position, Object entry) co
 
 void Snapshots::before_change(PartitionId partition, uint64_t position, Object entry) {
   for (Snapshot& each : all_) {
-    if (each.covers(partition, position, entry) &&
-        each.noted_.try_emplace(entry.id(), Past::of(entry)).second)
-      each.order_.emplace(partition, position, entry.id());
+    if (each.covers(partition, position, entry)) each.note(partition, position, entry);
   }
 }
 

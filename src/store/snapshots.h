@@ -10,6 +10,7 @@
 
 #include <list>
 #include <optional>
+#include <set>
 
 #include "store/prefix_index.h"
 
@@ -39,10 +40,19 @@ class Snapshot {
 
   // A partition goes through these three, in this order.
   void hold(PartitionId partition, uint32_t term, Time until);
-  void cut(PartitionId partition, Version first, Version last, Time now);
+  void cut(PartitionId partition, Version first, Version last, Time now,
+           std::vector<ItemState> items = {});
   // Gives the objects that are no longer noted.
   std::vector<Object> saved_below(PartitionId partition, uint64_t position);
 
+  // Writes that are in flight at the cut come before it. Only their keys stay held, until they end.
+  using Keys = std::set<std::string, std::less<>>;
+  const Keys& in_flight(PartitionId partition) const { return part(partition).in_flight; }
+  void await_writes(PartitionId partition, Keys keys, Time until);
+  // For what such a write has left, whose version may be later than the cut's.
+  void note(PartitionId partition, uint64_t position, Object entry);
+
+  ItemState item(PartitionId partition, Version version) const;  // At the cut. Version 0 if none.
   bool is_held(PartitionId partition, Time now) const { return now < part(partition).held_until; }
   std::optional<uint32_t> held_in(PartitionId partition) const { return part(partition).held_in; }
   bool is_cut(PartitionId partition) const { return cut_at(partition) != kNever; }
@@ -68,6 +78,8 @@ class Snapshot {
     Version first = 0;
     Version last = 0;
     uint64_t saved_below = kEndPosition;
+    Keys in_flight;
+    std::vector<ItemState> items;  // By version.
   };
 
   const Part& part(PartitionId partition) const { return parts_[partition / kShards]; }

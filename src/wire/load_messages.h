@@ -18,7 +18,8 @@ struct LockPrefix {
   std::string_view prefix;
   uint64_t id = 0;
   Use use = Use::kLoad;
-  LH_FIELDS(m.prefix, m.id, m.use)
+  uint64_t era = 0;  // At the end of a whole load. It changes whenever the nodes lose data.
+  LH_FIELDS(m.prefix, m.id, m.use, m.era)
 };
 
 struct TableRoom {

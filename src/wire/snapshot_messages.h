@@ -23,8 +23,10 @@ struct Cut {
   std::vector<PartitionId> headed;    // Since the hold. Only these are cut.
   std::vector<PartitionId> occupied;  // The others have no key with the prefix.
   Time now{0};
-  std::string load_mark;  // Of the prefix or a shorter one, if the node heads any.
-  LH_FIELDS(m.headed, m.occupied, m.now, m.load_mark)
+  std::string load_mark;   // Of the prefix or a shorter one, if the node heads any.
+  uint64_t loaded_in = 0;  // The `era` of the last load of an overlapping prefix that it recalls.
+  bool awaits_writes = false;  // The step must be repeated.
+  LH_FIELDS(m.headed, m.occupied, m.now, m.load_mark, m.loaded_in, m.awaits_writes)
 };
 
 // The reply is an Outcome, whose message is a SnapshotPage.

@@ -26,6 +26,7 @@ class PrefixLock {
   bool renew(Duration after = kRenewEvery);
   // Fails if it had passed to another when this was called.
   Result<> check();
+  void note_loaded(uint64_t era) { era_ = era; }
 
  private:
   std::vector<Endpoint*> nodes() const;
@@ -35,6 +36,7 @@ class PrefixLock {
   Core& core_;
   const wire::LockPrefix request_;
   std::atomic<Time> renewed_at_{Time(0)};
+  std::atomic<uint64_t> era_{0};
   std::atomic<bool> lost_{false};
   Mutex mutex_;
   std::vector<Endpoint*> told_;  // Guarded by the mutex until the end.

@@ -18,7 +18,7 @@ enum class Reading : uint8_t {
 };
 
 // A put gives nothing if `if_absent` found the key, and a remove if it did not. The `data` of a
-// remove is its wire::Remove::marked_prefix.
+// remove is its wire::Remove::marked_prefix, and its `header` is its up_to, encoded, if any.
 std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<const PutItem> items,
                                       Reading reading = Reading::kLatest);
 // For a load, which has `deliveries` for each item.

@@ -2,8 +2,6 @@
 Looks for such an item that is delivered to it. --control starts the trainer after the load.
 """
 
-# marks: open
-
 import threading
 import time
 

@@ -3,8 +3,6 @@ one in a short batch that it read and gave back. Looks for either being called a
 after a load. --control gives the first queue more deliveries, and the second a whole batch.
 """
 
-# marks: open
-
 from tests.bugs import rig
 
 c, other, folder = rig.Node(64).client(), rig.Node(64).client(), rig.folder()

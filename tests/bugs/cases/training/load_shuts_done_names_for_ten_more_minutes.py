@@ -3,8 +3,6 @@ is saved and loaded. Looks for puts of the second pass that store nothing. The n
 stepped, so as not to wait. --control leaves the load out.
 """
 
-# marks: open
-
 import time
 
 from tests.bugs import rig

@@ -3,8 +3,6 @@ Looks for a take that passes over an item which was put more than a quarter and 
 oldest that it gets. --control takes the backlog with no load.
 """
 
-# marks: open
-
 import time
 
 from tests.bugs import rig

@@ -1,0 +1,36 @@
+// Chooses the partitions of a load's items. No I/O.
+#pragma once
+
+#include <map>
+
+#include "client/queue/queue_placement.h"
+#include "save/file.h"
+
+namespace leasehold::save {
+
+// A queue's limit counts only what its first few nodes head. So a queue that was on some of the
+// nodes goes to as many of those, and any other to all.
+class Dealer {
+ public:
+  Dealer(const client::Placement& placement, const client::Routes& routes,
+         std::span<const NarrowQueue> narrow);
+
+  // Offers partitions in turn, the queue's own first, until one is taken.
+  std::optional<PartitionId> deal(std::string_view queue,
+                                  absl::FunctionRef<bool(PartitionId)> take);
+  PartitionId any() { return all_.next(); }
+
+ private:
+  struct Hand {
+    PartitionId next() { return partitions[turn++ % partitions.size()]; }
+    std::optional<PartitionId> deal(absl::FunctionRef<bool(PartitionId)> take);
+
+    std::vector<PartitionId> partitions;
+    size_t turn = 0;
+  };
+
+  Hand all_;
+  std::map<std::string, Hand, std::less<>> narrow_;
+};
+
+}  // namespace leasehold::save
