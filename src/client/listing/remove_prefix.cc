@@ -28,8 +28,13 @@ void make_unique(std::vector<std::string_view>& keys) {
 class Removal {
  public:
   Removal(const Client& client, client::Core& core, std::string_view prefix,
-          std::string_view spared = {})
-      : client_(client), prefix_(prefix), spared_(spared), call_(core), surveyor_(call_, prefix) {}
+          std::string_view spared = {}, client::PrefixLock* load = nullptr)
+      : client_(client),
+        prefix_(prefix),
+        spared_(spared),
+        load_(load),
+        call_(core),
+        surveyor_(call_, prefix) {}
 
   Result<uint64_t> run() {
     // An interrupted put of this client's may still be on its way, where no survey sees it.
@@ -60,6 +65,7 @@ class Removal {
     for (size_t i = 0; i < std::min(due_.size(), client::kMaxPagesAtOnce); ++i)
       pages.push_back({due_[i].partition, due_[i].from});
     LH_TRY(surveyor_.fetch(pages));
+    if (load_ != nullptr) LH_TRY(remove_as_surveyed(pages));
     lock_.renew();
     LH_TRY(remove_keys_of(pages));
     for (const client::Page& page : pages) {
@@ -76,6 +82,23 @@ class Removal {
       if (walk.step != Step::kDone) (walk.step == Step::kMark ? to_mark_ : due_).push_back(walk);
     }
     return {};
+  }
+
+  // A load that is held up here may wake after another has ended.
+  Result<> remove_as_surveyed(std::vector<client::Page>& pages) {
+    LH_TRY(load_->check());
+    std::vector<PutItem> items;
+    for (const client::Page& page : pages) {
+      for (const wire::Listed& object : page.survey.listing.objects) {
+        if (!page.error && object.key != spared_)
+          items.push_back(
+              {.key = object.key, .header = std::as_bytes(std::span(&object.version, 1))});
+      }
+    }
+    for (const auto& removed : write_all(call_.core(), client::WriteKind::kRemove, items))
+      LH_TRY(removed);
+    for (client::Page& page : pages) page.survey.listing.objects.clear();
+    return load_->check();
   }
 
   Result<> remove_keys_of(const std::vector<client::Page>& pages) {
@@ -139,6 +162,7 @@ class Removal {
   const Client& client_;
   std::string_view prefix_;
   std::string_view spared_;
+  client::PrefixLock* load_;
   client::Call call_;
   client::PrefixLock lock_{call_.core(), prefix_, client::PrefixLock::Use::kRemove};
   client::Surveyor surveyor_;
@@ -160,6 +184,12 @@ Result<uint64_t> run_to_end(Removal removal, bool* partial) {
 Result<uint64_t> client::remove_prefix_but(const Client& client, Core& core,
                                            std::string_view prefix, std::string_view spared) {
   return run_to_end({client, core, prefix, spared}, nullptr);
+}
+
+Result<uint64_t> client::remove_prefix_but(const Client& client, Core& core,
+                                           std::string_view prefix, std::string_view spared,
+                                           PrefixLock& lock) {
+  return run_to_end({client, core, prefix, spared, &lock}, nullptr);
 }
 
 Result<uint64_t> Client::remove_prefix(std::string_view prefix, bool* partial) const {
