@@ -60,10 +60,15 @@ Verdict count_on_nothing(const Locked& at, Pending& pending, Object entry) {
   return Status::kBusy;
 }
 
+// A lease that was spent has been given back. It adds neither a read nor a caller.
+bool takes_back(const Operation& count) {
+  return count.id != 0 && count.counting.verified == 0 && count.counting.callers == 0;
+}
+
 // Whether it still has to be added to the tally, if that can be told.
 std::optional<bool> is_to_be_added(const Operation& count, const Tally& tally, uint32_t reads) {
   const bool changes_nothing =
-      count.id != 0 && count.counting.verified == 0 && tally.ended >= reads;
+      count.id != 0 && count.counting.verified == 0 && tally.ended >= reads && !takes_back(count);
   if (tally.known >= reads || count.counting.was_last_caller || count.counting.heard ||
       changes_nothing)
     return false;
@@ -105,6 +110,10 @@ Verdict count_at_head(const Locked& at, Pending& pending) {
   }
   op.version = at.replica.next_version(at);
   if (adds.value_or(false)) add(op, tally);
+  if (adds.value_or(false) && takes_back(op)) {
+    tally.ended = std::clamp(tally.ended, 1U, reads) - 1;
+    tally.callers = std::max(tally.callers, 1U) - 1;
+  }
   if (counting.heard) tally.note_heard(op.id);
   if (counting.was_last_caller || tally.callers >= reads) tally.ended = reads;
   if (tally.known >= reads) {
