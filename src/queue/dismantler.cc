@@ -109,6 +109,7 @@ bool Dismantler::screen(const Locked& at, cluster::Upload& remove) {
   const bool was_done = op.first_floor != 0 && at.replica.logged(at, op.id) != 0;
   const bool is_coming = growing && at.pending_for(remove.key()) != nullptr;
   if (was_done || (!is_seal && !at.shard.readable(entry) && !is_coming)) return true;
+  if (op.up_to != 0 && at.shard.readable(entry) && entry.version() > op.up_to) return true;
   if (growing || at.pending_for(seal) != nullptr) return not_yet(Status::kBusy, kUnsettled);
   if (has_receipt(at, seal)) {
     if (!is_seal) return true;
@@ -132,6 +133,7 @@ void Dismantler::dismantle(const Locked& at, cluster::Upload& remove,
   remove.waiter = {answer, RemovalAnswer::kClientsOwn};
   remove.op.kind = cluster::Kind::kPut;
   remove.op.retention = {.keep = true, .reads = wire::kReadsOfRemoval};
+  remove.op.up_to = 0;
   remove.op.key = seal.text;
   remove.hash = seal.hash;
   registry_.with(item_.queue,
