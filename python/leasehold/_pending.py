@@ -5,6 +5,7 @@ import contextlib
 import weakref
 from typing import Any
 
+from leasehold import _wait_for
 from leasehold._native import _CallScope, _Mailbox, _PendingCall
 
 POLL_SECONDS = 0.002
@@ -64,12 +65,15 @@ def _waker_of(loop: asyncio.AbstractEventLoop) -> _Waker:
     return waker
 
 
-async def result_of(call: _PendingCall, *, waiting: bool) -> Any:
+async def result_of(call: _PendingCall, *, waiting: bool, writes: bool) -> Any:
     waker = _waker_of(asyncio.get_running_loop())
     call.start(waker.mailbox, id(call), waiting)
+    relay = _wait_for.relay_to(call.cancel) if writes else None
     waker.calls += 1
     try:
         await waker.until_ended(call)
+        if relay:
+            await relay.raise_if_stopped()
     except asyncio.CancelledError:
         call.cancel()
         while not call.poll():
@@ -82,4 +86,6 @@ async def result_of(call: _PendingCall, *, waiting: bool) -> Any:
         raise
     finally:
         waker.calls -= 1
+        if relay:
+            relay.close()
     return call.finish()

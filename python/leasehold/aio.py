@@ -12,7 +12,7 @@ import inspect
 from collections.abc import Callable, Coroutine
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
-from leasehold import _pending, _torch_state, _workers
+from leasehold import _pending, _torch_state, _wait_for, _workers
 from leasehold._aio_queue import AsyncBatch, AsyncQueue
 from leasehold._native import Client, _CallScope
 
@@ -73,9 +73,12 @@ async def _in_worker(
             loop.call_soon_threadsafe(done.wake)
 
     job = _workers.Job(work, wake)
+    relay = _wait_for.relay_to(scope.cancel)
     try:
         _workers.submit(job, kind)
         await done
+        if relay:
+            await relay.raise_if_stopped()
     except asyncio.CancelledError:
         scope.cancel()
         job.withdraw()
@@ -92,6 +95,9 @@ async def _in_worker(
         scope.cancel()
         job.withdraw()
         raise
+    finally:
+        if relay:
+            relay.close()
     if errors:
         scope.fail()
         raise errors.pop()
@@ -114,13 +120,15 @@ def _awaitable(
 ) -> Callable[Concatenate["AsyncClient", _P], Coroutine[Any, Any, _T]]:
     # The calls on keys run without a thread each. The rest are rare, or do not wait for a node.
     prepare = getattr(Client, f"_prepare_{method.__name__}", None)
+    writes = "put" in method.__name__ or "remove" in method.__name__
 
     async def awaited(self: "AsyncClient", /, *args: _P.args, **kwargs: _P.kwargs) -> _T:
         if prepare is None:
             bound = functools.partial(method, self.client, *args, **kwargs)
             return await _in_worker(bound, _torch_state.capture(), kind)
         pending = prepare(self.client, *args, **kwargs)
-        result: _T = await _pending.result_of(pending, waiting=bool(kwargs.get("wait")))
+        waiting = bool(kwargs.get("wait"))
+        result: _T = await _pending.result_of(pending, waiting=waiting, writes=writes)
         return result
 
     return functools.update_wrapper(awaited, method, updated=())

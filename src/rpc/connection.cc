@@ -22,6 +22,7 @@ constexpr size_t kMostRequests = 2048;
 constexpr Duration kResetCutAfter = 1s;
 constexpr Duration kResetSlowAfter = 8s;
 constexpr Duration kSurelyOpenFor = 10ms;
+constexpr Duration kDoubtFarEndAfter = 1s;
 constexpr Duration kTrimAfter = 1s;
 // A twin's node is pinged after the first of these, and given up if that takes the second.
 constexpr Duration kDoubtTwinAfter = 200ms;
@@ -181,8 +182,7 @@ void Connection::drop_twin(Request& request) {
 }
 
 void Connection::check_twins(Flow& flow, Time now) {
-  if (now - flow.moved_at < kDoubtTwinAfter || flow.effect != Effect::kLasting || flow.parked)
-    return;
+  if (now - flow.moved_at < kDoubtTwinAfter || flow.effect == Effect::kLease || flow.parked) return;
   requests_.find_if([&](uint32_t /*id*/, const Request& request) {
     if (request.flow != &flow || request.twin == nullptr) return false;
     Connection& other = *request.twin;
@@ -195,6 +195,13 @@ void Connection::check_twins(Flow& flow, Time now) {
     }
     return flow.failure.has_value();
   });
+}
+
+void Connection::check_far_end(const Flow& flow, Time now) {
+  if (role_ != wire::Role::kControl || flow.silence_timeout != kNever || !open() || has_rings() ||
+      turn_ != nullptr || has_output() || now - moved_at_ < kDoubtFarEndAfter)
+    return;
+  wire::append_request(out_.text(), requests_.submit({}), wire::Ping{});
 }
 
 bool Connection::flush(Time now) {

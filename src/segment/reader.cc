@@ -42,7 +42,10 @@ Mapping map_segment(int fd, uint64_t size, int protection) {
   if (!room) return room;
   const uint64_t lead = -reinterpret_cast<uintptr_t>(room.get()) % kHugePage;
   std::byte* base = room.get() + lead;
-  if (mmap(base, size, protection, MAP_SHARED | MAP_FIXED, fd, 0) == MAP_FAILED) return nullptr;
+  // After mlockall(), a mapping that could be read at once would have all its holes filled.
+  if (mmap(base, size, PROT_NONE, MAP_SHARED | MAP_FIXED, fd, 0) == MAP_FAILED) return nullptr;
+  munlock(base, size);
+  if (mprotect(base, size, protection) != 0) return nullptr;
   munmap(room.release(), lead);
   munmap(base + size, kHugePage - lead);
   madvise(base, size, MADV_DONTDUMP);

@@ -138,6 +138,7 @@ void check_silence(Call& call, Flow& flow, Time now) {
   if (silence < 1ms) return;
   connection.check_twins(flow, now);
   if (flow.failure) return;
+  connection.check_far_end(flow, now);
   const bool late = is_open(flow) ? call.out_of_time(now, silence, flow.moved_at - flow.began_at)
                                   : now >= std::max(call.deadline(), flow.began_at + 20ms);
   const char* const why = connection.resolving() ? "cannot resolve its name in time" : "no answer";
@@ -148,6 +149,8 @@ void check_silence(Call& call, Flow& flow, Time now) {
   if (late || silence >= timeout_of(flow)) return note_failure(flow, why, now);
   if ((is_open(flow) || is_fetch(flow)) && silence >= kAskOthersAfter && call.map_follower())
     ask_others(*call.map_follower(), flow, now);
+  if ((flow.parked || flow.queues) && !call.core().inherited() && is_open(flow) && !is_over(flow))
+    call.core().janitor.renew_here(*flow.endpoint);
 }
 
 }  // namespace

@@ -16,6 +16,7 @@ constexpr Duration kSoonestLook = 1ms;
 constexpr Duration kIdleLookEvery = 2s;
 // A release has no reply, so nothing else shows that its way is blocked.
 constexpr Duration kConfirmAfter = 1s;
+constexpr Duration kLongestDetour = 150ms;  // Of a call that renews on the side.
 constexpr Duration kShortestChore = 500ms;
 // Giving up on a node costs the connection, and a busy node can least afford to greet all its
 // clients again.
@@ -53,9 +54,12 @@ class Janitor::Renewals final : public Conversation {
     ttl_ = holding.grant.ttl;
   }
 
-  void run(Endpoint& endpoint) {
+  Duration usual_limit() const { return std::clamp(ttl_ / 8, kShortestChore, kLongestChore); }
+  bool has_left() const { return has_left_; }
+
+  void run(Endpoint& endpoint, Duration limit) {
     Core& core = janitor_.core_;
-    Call call = Call::in_background(core, std::clamp(ttl_ / 8, kShortestChore, kLongestChore));
+    Call call = Call::in_background(core, limit);
     asked_at_ = call.started();
     Round round(call, *this);
     for (size_t i = 0; i < due_.size(); ++i) round.add(endpoint, i);
@@ -72,6 +76,7 @@ class Janitor::Renewals final : public Conversation {
 
   bool emit(size_t i, uint32_t id, Stream& stream) override {
     wire::append_request(stream.out.text(), id, wire::Renew{due_[i].token});
+    has_left_ = true;
     return true;
   }
 
@@ -97,6 +102,7 @@ class Janitor::Renewals final : public Conversation {
   rpc::Releases::List to_tell_;
   Duration ttl_{0};
   Time asked_at_{0};
+  bool has_left_ = false;
 };
 
 Janitor::~Janitor() {
@@ -201,10 +207,22 @@ void Janitor::renew_due() {
     for (; each != due.end() && &(*each)->endpoint == node; ++each) renewals->add(**each);
     renewing_.insert(node);
     executor_.start([this, node, renewals] {
-      renewals->run(*node);
+      renewals->run(*node, renewals->usual_limit());
       renewing_.erase(node);
+      const Lock afterwards(mutex_);
+      renewals->has_left() ? void(unsent_.erase(node)) : void(unsent_[node] = renewals);
+      any_unsent_ = !unsent_.empty();
     });
   }
+}
+
+void Janitor::renew_here(Endpoint& node) {
+  if (!any_unsent_) return;
+  mutex_.lock();
+  const auto renewals = unsent_.extract(&node);
+  any_unsent_ = !unsent_.empty();
+  mutex_.unlock();
+  if (renewals) renewals.mapped()->run(node, kLongestDetour);
 }
 
 Duration Janitor::tidy() {

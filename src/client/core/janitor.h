@@ -37,6 +37,12 @@ class Janitor {
   // A renewal that is under way still gives the holding its token, until forget().
   void stop_renewing(Holding& holding);
   void forget(Holding& holding);
+  // For a call that waits on a connection, which may be the only one that the node allows. It makes
+  // the renewals there that have failed for want of another.
+  void renew_here(rpc::Endpoint& node);
+
+  // Makes a brief attempt, on this thread, to deliver those nodes' releases.
+  void confirm(std::span<rpc::Endpoint* const> nodes, Duration limit);
 
  private:
   class Renewals;
@@ -49,12 +55,14 @@ class Janitor {
   void watch_for_cuts();
   // Also sends again those from before `cutoff` that its reply did not confirm.
   void confirm_releases(rpc::Endpoint& node, Time cutoff);
-  void confirm(std::span<rpc::Endpoint* const> nodes, Duration limit);
 
   Core& core_;
   std::atomic<bool> watching_{false};
   std::atomic<bool> running_{false};
+  std::atomic<bool> any_unsent_{false};
   Mutex mutex_;
+  // By node, its last renewals if they never left.
+  absl::flat_hash_map<rpc::Endpoint*, std::shared_ptr<Renewals>> unsent_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_map<Holding*, Time> renewed_ ABSL_GUARDED_BY(mutex_);  // With when to renew each.
   absl::flat_hash_set<Holding*> asked_for_ ABSL_GUARDED_BY(mutex_);
   Time next_renewal_ ABSL_GUARDED_BY(mutex_) = kNever;

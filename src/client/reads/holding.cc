@@ -9,6 +9,21 @@ namespace leasehold::client {
 namespace {
 
 constexpr Duration kOutlastsACork = 2s;  // A claim must come while its lease is in force.
+constexpr Duration kLongestDial = 150ms;
+constexpr Duration kTimePerRelease = 20us;
+
+// The program may end as soon as its release has returned, and the janitor with it. So one that
+// found no connection, or no room in it, is seen off. That is not worth a wait for a failing node.
+void see_releases_off(Core& core, std::span<Endpoint* const> nodes, size_t releases) {
+  absl::InlinedVector<Endpoint*, 8> owed;
+  for (Endpoint* node : nodes) {
+    if (node->releases.has_unsent() && !node->suspect(boot_time()) && !node->slow(boot_time()))
+      owed.push_back(node);
+  }
+  if (owed.empty() || rpc::this_thread.reactor != nullptr) return;  // It is within another call.
+  const Duration limit = kLongestDial + kTimePerRelease * static_cast<int64_t>(releases);
+  around_awaiting_counts([&] { core.janitor.confirm(owed, limit); });
+}
 
 // A granter that is no longer the head is left a release.
 void await_counts_of(Core& core, std::span<Holding* const> holdings,
@@ -24,6 +39,7 @@ void tell_each_node(Core& core, std::span<Holding* const> holdings,
   absl::InlinedVector<Endpoint*, 8> nodes;
   Counts::Tickets counts;
   bool counts_follow = true;
+  size_t released = 0;  // By the program.
   for (Holding* holding : holdings) {
     const std::optional<wire::Release> release = (holding->*step)();
     if (&holding->core != &core) {
@@ -32,6 +48,7 @@ void tell_each_node(Core& core, std::span<Holding* const> holdings,
     }
     if (const auto count = holding->take_count()) counts.push_back(*count);
     if (!release) continue;
+    if (holding->owner && release->claim == Claim::kNone) ++released;
     counts_follow = counts_follow && release->claim == Claim::kOpen && holding->whole_read() &&
                     holding->check(now + kOutlastsACork).ok();
     holding->endpoint.releases.add({&*release, 1}, now);
@@ -40,6 +57,7 @@ void tell_each_node(Core& core, std::span<Holding* const> holdings,
   std::ranges::sort(nodes, {}, &Endpoint::id);
   nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
   if (!nodes.empty()) core.send_releases(nodes, counts_follow);
+  if (released > 0) see_releases_off(core, nodes, released);
   if (!counts.empty()) await_counts_of(core, holdings, counts);
 }
 
@@ -245,6 +263,7 @@ std::optional<Counts::Ticket> Holding::take_count() {
 
 void Holding::send(const std::optional<wire::Release>& release) {
   if (release) core.release(endpoint, {&*release, 1});
+  if (release && owner && release->claim == Claim::kNone) see_releases_off(core, {{&endpoint}}, 1);
   if (const auto count = take_count()) await_counts_of(core, {{this}}, {*count});
 }
 

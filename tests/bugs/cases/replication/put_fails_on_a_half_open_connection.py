@@ -3,8 +3,6 @@ sends on it again, so it never learns that. The call waits out its whole timeout
 the cluster is whole and a new connection would be answered at once. --control: there is no reset.
 """
 
-# marks: open
-
 import os
 import subprocess
 import threading

@@ -6,8 +6,6 @@ for three TTLs, on a connection that stays sound. A put wants the view's memory.
 connections to spare.
 """
 
-# marks: open
-
 import contextlib
 import threading
 
