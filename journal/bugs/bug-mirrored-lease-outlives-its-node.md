@@ -6,8 +6,8 @@
 
 **Cause.** A read from mirrors checked only the lease's deadline.
 
-**Fix.** After the copy, it makes a read of no bytes at the lease's own node, which checks the incarnation and the stamp.
+**Fix.** After the copy, it pings the lease's own node, and compares incarnations. A read of no bytes came first, but gave every reader a fetch connection to every node.
 
 **Test.** `store/mirrored_lease_passes_after_its_node_restarts`.
 
-**Cost.** One round trip for each call that reads mirrors, and a fetch connection to each granting node. Such a read now fails while that node is out of reach, and `get` and `fetch` then take a new lease.
+**Cost.** One round trip for each call that reads mirrors. Such a read now fails while that node is out of reach, and `get` and `fetch` then take a new lease.

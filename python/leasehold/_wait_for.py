@@ -51,7 +51,9 @@ class Relay:
         self._waiters = set(waiters)
         self._has_stopped = False
         for waiter in self._waiters:
-            vars(waiter).setdefault("cancel", _Cancel(waiter)).relays.add(self)
+            if not isinstance(waiter.cancel, _Cancel):
+                waiter.cancel = _Cancel(waiter)
+            waiter.cancel.relays.add(self)
 
     def hear_from(self, waiter: Any) -> None:
         if waiter in _waiters_on(self._task):  # A gather that has raised leaves its other tasks.

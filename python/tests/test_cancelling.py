@@ -3,6 +3,7 @@
 import asyncio
 import concurrent.futures
 import contextlib
+import functools
 import os
 import random
 import socket
@@ -180,6 +181,37 @@ def test_no_write_lands_on_a_put_that_follows_its_cancel_at_once(awaited, name):
             assert await awaited.get("key") == b"later"
 
     asyncio.run(main())
+
+
+async def in_gather(write):
+    return await asyncio.wait_for(asyncio.gather(write), 60)
+
+
+WRAPPERS = {
+    "wait_for": lambda write: asyncio.wait_for(write, 60),
+    "two of them": lambda write: asyncio.wait_for(asyncio.wait_for(write, 60), 60),
+    "gather": in_gather,
+}
+
+
+@pytest.mark.parametrize("in_thread", [False, True])
+@pytest.mark.parametrize("wrapper", WRAPPERS)
+def test_a_cancel_reaches_a_put_at_once_through_wait_for(awaited, client, wrapper, in_thread):
+    client.put("filler", bytes(total(client, "free_bytes") - MIB // 2), keep=True)
+
+    async def main():
+        put = functools.partial(aio.call, awaited.client.put) if in_thread else awaited.put
+        wrapped = WRAPPERS[wrapper](put("key", bytes(MIB), wait=50))
+        doomed = await start_waiting(wrapped, client, "room_waiters", 1)
+        doomed.cancel()
+        awaited.client.put("key", b"later")
+        until_total(client, "room_waiters", 0)  # The loop has had no turn.
+        client.remove("filler")
+        await asyncio.wait([doomed])
+        assert doomed.cancelled()
+
+    asyncio.run(main())
+    assert client.get("key") == b"later"
 
 
 @pytest.mark.parametrize("nested", [False, True])

@@ -136,3 +136,29 @@ def test_a_failed_check_does_not_hide_ctrl_c(node, client):
     with pytest.raises(KeyboardInterrupt), client.lease("key").view():
         kill(node)
         raise KeyboardInterrupt
+
+
+@pytest.mark.parametrize("way", ["closed", "dropped", "outlived its with"])
+def test_a_leases_with_checks_for_each_view_that_was_used_unchecked(node, any_client, way):
+    any_client.put("key", DATA)
+    with pytest.raises(leasehold.LeaseInvalid), any_client.lease("key") as lease:
+        view = lease.view()
+        array = np.frombuffer(view, np.uint8)
+        if way == "closed":
+            view.close()
+        elif way == "outlived its with":
+            with view:
+                pass
+        del view
+        with lease.view():
+            pass
+        kill(node)
+        del array
+
+
+def test_a_leases_with_does_not_check_again_for_a_view_that_has_passed(node, any_client):
+    any_client.put("key", DATA)
+    with any_client.lease("key") as lease:
+        with lease.view() as view:
+            assert view == DATA
+        kill(node)

@@ -183,6 +183,27 @@ def test_a_put_outlasts_its_tensors_move_to_shared_memory(client):
     assert tensor.all()
 
 
+@pytest.mark.parametrize("call", ["get_many_into", "allocate"])
+def test_a_tensor_cannot_move_to_shared_memory_while_a_call_fills_it(client, call):
+    tensor = torch.zeros(1000, dtype=torch.uint8)
+    buffers, keys = {1000: tensor, 1: bytearray(1)}, ["key", "last"]
+    calls = {
+        "get_many_into": lambda: client.get_many_into(keys, [*buffers.values()], wait=50),
+        "allocate": lambda: client.get_many(keys, allocate=buffers.get, wait=50),
+    }
+    client.put("key", b"\7" * 1000)
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        running = pool.submit(calls[call])
+        until_total(client, "key_waiters", 1)
+        try:
+            with pytest.raises(RuntimeError, match="shared memory"):
+                tensor.share_memory_()
+        finally:
+            client.put("last", b"x")
+        running.result()
+    assert (tensor.share_memory_() == 7).all()
+
+
 def test_a_put_leaves_its_tensor_the_owner_of_its_memory(client):
     """Other threads read a storage without the GIL, and would see it change places."""
     tensor = torch.ones(30 << 20, dtype=torch.uint8)

@@ -113,6 +113,9 @@ void Connection::close_under_waiters() {
 Time Connection::moved_at(const Flow& flow) const {
   const bool queued =
       dialling() || (turn_ != nullptr && turn_ != &flow) || flow.queued_to > out_.sent();
+  // Grants may carry values, and come in order.
+  if (flow.effect == Effect::kLease && !queued && !flow.sending() && !flow.parked && !flow.queues)
+    return std::max(flow.moved_at, long_reply_at_);
   const bool receiving = flows_.size() == 1 && frames_.within_frame();
   return queued || receiving || (flow.sending() && open())
              ? std::max({flow.moved_at, moved_at_, turn_ != nullptr ? turn_->moved_at : Time(0)})
@@ -242,6 +245,7 @@ bool Connection::receive(Time now) {
   if (!sound) lose();
   if (!bytes || bytes->empty()) return false;
   channel_.consume(*bytes, bytes->size());
+  if (frames_.within_frame()) long_reply_at_ = now;
   moved_at_ = now;
   return true;
 }

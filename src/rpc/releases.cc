@@ -3,7 +3,6 @@
 namespace leasehold::rpc {
 namespace {
 
-constexpr size_t kMostRemembered = 1 << 20;  // Of each kind. Expiry ends the leases of the rest.
 constexpr size_t kMostSearched = 128;
 
 }  // namespace
@@ -15,7 +14,6 @@ void Releases::recount() {
 
 void Releases::add(std::span<const wire::Release> releases, Time now) {
   const Lock lock(mutex_);
-  if (releases.empty() || unsent_.size() >= kMostRemembered) return;
   for (const wire::Release& release : releases) unsent_.push_back({release, now});
   recount();
 }
@@ -36,8 +34,7 @@ uint64_t Releases::send_on(uint64_t stream, List& due) {
   const uint64_t mark = ++marks_;
   for (const Entry& entry : unsent_) {
     due.push_back(entry.release);
-    if (sent_.size() < kMostRemembered)
-      sent_.push_back({entry.release, entry.added_at, stream, mark});
+    sent_.push_back({entry.release, entry.added_at, stream, mark});
   }
   unsent_.clear();
   recount();

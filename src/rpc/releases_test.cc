@@ -25,6 +25,14 @@ class ReleasesTest : public testing::Test {
   uint64_t mark_ = 0;
 };
 
+TEST_F(ReleasesTest, AreAllRememberedHoweverManyTheyAre) {
+  constexpr size_t kMany = 1'100'000;
+  for (size_t i = 0; i < kMany; ++i) add('a');
+  EXPECT_EQ(send_on(1).size(), kMany);
+  releases_.send_again(1);
+  EXPECT_EQ(send_on(2).size(), kMany);
+}
+
 TEST_F(ReleasesTest, AreSentAgainUnlessALaterReplyHasConfirmedThem) {
   add('a');
   EXPECT_EQ(send_on(1), "a");

@@ -72,6 +72,23 @@ TEST_P(Claims, AReaderThatNeverReleasesUsesOneReadHoweverOftenItRenews) {
   EXPECT_FALSE(survives("rollout"));
 }
 
+TEST_P(Claims, AReaderThatNeverReleasesCanGiveItsReadBack) {
+  start_with_short_leases();
+  const Client careless = connect({.release = false});
+  for (const uint32_t reads : {1, 3}) {
+    put("rollout", "value", {{.reads = reads}});
+    for (uint32_t i = 1; i < reads; ++i) ASSERT_TRUE(must(careless.get("rollout")));
+    for (int i = 0; i < 2; ++i) {
+      Lease lease = *must(careless.lease("rollout"));
+      must(lease.read());
+      lease.release_unread();
+    }
+    EXPECT_TRUE(survives("rollout")) << reads;
+    ASSERT_TRUE(must(careless.get("rollout")));
+    EXPECT_FALSE(survives("rollout")) << reads;
+  }
+}
+
 TEST_P(Claims, AReaderThatDiesUsesAReadOnlyIfItHadItsLease) {
 #ifdef __SANITIZE_THREAD__
   GTEST_SKIP() << "ThreadSanitizer allows no new thread after a fork";

@@ -2,6 +2,7 @@
 
 #include <system_error>
 
+#include "client/core/questions.h"
 #include "client/core/round.h"
 #include "client/core/unreached.h"
 #include "client/presence.h"
@@ -21,6 +22,8 @@ constexpr Duration kShortestChore = 500ms;
 // Giving up on a node costs the connection, and a busy node can least afford to greet all its
 // clients again.
 constexpr Duration kLongestChore = 8s;
+// Of one node at a time. More could outlast their limit, and hold up the next that are due.
+constexpr size_t kMostRenewals = 32'768;
 
 // Rounded down, so that many leases go in one batch.
 Time renewal_time(const Holding& holding) {
@@ -29,6 +32,20 @@ Time renewal_time(const Holding& holding) {
 
 Duration retry_gap(const Holding& holding) {
   return std::clamp<Duration>(holding.grant.ttl / 32, 5ms, kLookEvery);
+}
+
+// Views come first, since their bytes are in use. The order owes nothing to addresses, so that a
+// simulation replays.
+void keep_most_urgent(std::vector<Holding*>& due) {
+  std::vector<std::tuple<bool, Time, Holding*>> ranked;
+  if (due.size() > kMostRenewals) {
+    ranked.reserve(due.size());
+    for (Holding* each : due) ranked.emplace_back(!each->was_viewed, each->renew_at(), each);
+    std::ranges::nth_element(ranked, ranked.begin() + kMostRenewals);
+    due.resize(kMostRenewals);
+    for (size_t i = 0; i < due.size(); ++i) due[i] = std::get<Holding*>(ranked[i]);
+  }
+  std::ranges::sort(due, {}, [](const Holding* each) { return each->grant.token; });
 }
 
 // Any request takes a node's releases along, and its reply confirms them.
@@ -41,6 +58,25 @@ struct Pings final : Conversation {
   void on_failure(size_t /*item*/, const Error& /*error*/, bool /*sent*/) override {}
   rpc::Effect effect() const override { return rpc::Effect::kNone; }
 };
+
+// One attempt at each.
+void fence(Core& core, std::span<const AbandonedWrites::Write> writes) {
+  Call call = Call::in_background(core, kLongestChore);
+  const std::shared_ptr<const Routes> routes = core.router.current();
+  Questions fences(call);
+  std::vector<const AbandonedWrites::Write*> asked;
+  for (const AbandonedWrites::Write& write : writes) {
+    const PartitionId partition = routes->map.partition_of(hash_key(write.key));
+    Endpoint* const head = routes->head_of(partition);
+    if (head == nullptr) continue;
+    fences.add(*head, wire::Recall{write.key, routes->partition(partition).term, write.id}, kNever);
+    asked.push_back(&write);
+  }
+  const std::vector<Result<std::string>> answers = fences.ask();
+  for (size_t i = 0; i < asked.size(); ++i) {
+    if (answers[i].ok()) core.abandoned_writes.note_fenced(asked[i]->key, asked[i]->id);
+  }
+}
 
 }  // namespace
 
@@ -168,6 +204,7 @@ void Janitor::run() {
     watch_for_cuts();
     const Duration later = tidy();
     resend_counts();
+    fence_old_writes();
     quiet_looks = later != kNever ? 0 : std::min(quiet_looks + 1, 2);
     const Duration usual = quiet_looks < 2 ? kLookEvery : kIdleLookEvery;
     mutex_.lock();
@@ -181,30 +218,30 @@ void Janitor::run() {
 }
 
 void Janitor::renew_due() {
+  const std::vector<Endpoint*> nodes = core_.router.endpoints();
   const Lock lock(mutex_);
   const Time now = boot_time();
   if (now < next_renewal_) return;
   next_renewal_ = kNever;
-  std::vector<Holding*> due;
+  absl::flat_hash_map<Endpoint*, std::vector<Holding*>> due;
   for (auto& [holding, when] : renewed_) {
     if (now >= when) {
       when = holding->check(now).ok() ? now + retry_gap(*holding) : kNever;
-      if (when != kNever && !renewing_.contains(&holding->endpoint)) due.push_back(holding);
+      if (when != kNever && !renewing_.contains(&holding->endpoint))
+        due[&holding->endpoint].push_back(holding);
     }
     next_renewal_ = std::min(next_renewal_, when);
   }
-  for (Holding* holding : due) {
-    asked_for_.insert(holding);
-    holding->renewal_asked = true;
-  }
-  // By node, and in an order that owes nothing to addresses, so that a simulation replays.
-  std::ranges::sort(due, {}, [](const Holding* each) {
-    return std::pair(std::string_view(each->endpoint.address()), each->grant.token);
-  });
-  for (auto each = due.begin(); each != due.end();) {
-    Endpoint* const node = &(*each)->endpoint;
+  for (Endpoint* node : nodes) {
+    const auto its_own = due.find(node);
+    if (its_own == due.end()) continue;
+    keep_most_urgent(its_own->second);
     const auto renewals = std::make_shared<Renewals>(*this);
-    for (; each != due.end() && &(*each)->endpoint == node; ++each) renewals->add(**each);
+    for (Holding* holding : its_own->second) {
+      asked_for_.insert(holding);
+      holding->renewal_asked = true;
+      renewals->add(*holding);
+    }
     renewing_.insert(node);
     executor_.start([this, node, renewals] {
       renewals->run(*node, renewals->usual_limit());
@@ -214,6 +251,10 @@ void Janitor::renew_due() {
       any_unsent_ = !unsent_.empty();
     });
   }
+  // A look at a million leases takes long, and must leave this thread time to renew them.
+  const Time end = boot_time();
+  next_renewal_ =
+      std::max(next_renewal_, end + std::clamp<Duration>(3 * (end - now), 0s, kShortestChore));
 }
 
 void Janitor::renew_here(Endpoint& node) {
@@ -257,6 +298,15 @@ void Janitor::resend_counts() {
       look_later();
     });
   }
+}
+
+void Janitor::fence_old_writes() {
+  std::vector<AbandonedWrites::Write> old = core_.abandoned_writes.take_old(boot_time());
+  if (old.empty()) return;
+  executor_.start([this, writes = std::move(old)] {
+    for (size_t first = 0; first < writes.size(); first += kWindow)
+      fence(core_, std::span(writes).subspan(first, std::min(kWindow, writes.size() - first)));
+  });
 }
 
 // With one copy, no other node can take a member's place.

@@ -1,5 +1,6 @@
 // A client's work in the background. It renews the leases of open views and long reads, sends the
-// releases that could not leave at once, and the counts that have no answer, complains
+// releases that could not leave at once, and the counts that have no answer, fences off
+// abandoned writes, complains
 // of those that it alone cannot reach, trims idle rings, and lets go of dead nodes' segments.
 //
 // Invariant: it touches a Holding only under its own mutex, and never waits while it holds that.
@@ -52,6 +53,7 @@ class Janitor {
   // Gives how long it may be until the next look.
   Duration tidy();
   void resend_counts();
+  void fence_old_writes();
   void watch_for_cuts();
   // Also sends again those from before `cutoff` that its reply did not confirm.
   void confirm_releases(rpc::Endpoint& node, Time cutoff);

@@ -61,6 +61,18 @@ bool is_borrower(const PartitionMap& found, const PartitionMap& known) {
   return taken.size() < machines.size() && 2 * taken.size() <= machines.size();
 }
 
+// Whether every process has been replaced, the one that answered included. If etcd was restored
+// meanwhile, the two maps' epochs and terms cannot be compared.
+bool has_begun_anew(const PartitionMap& found, const PartitionMap& known, const Endpoint& from) {
+  const auto own = std::ranges::find(found.members, from.incarnation(), &Member::incarnation);
+  const auto is_known = [&](const Member& member) {
+    return member.up &&
+           std::ranges::count(known.members, member.incarnation, &Member::incarnation) > 0;
+  };
+  return found.cluster != 0 && own != found.members.end() && own->up &&
+         has_a_place_in(known, *own) && std::ranges::none_of(found.members, is_known);
+}
+
 void note_heads(const Routes& routes) {
   std::vector<bool> heads(routes.endpoints.size());
   for (PartitionId id = 0; id < kPartitions; ++id) {
@@ -227,6 +239,11 @@ Result<> Router::fetch(Call& call, Endpoint& from, bool seed) {
   const std::shared_ptr<const Routes> old = current();
   Result<wire::MapReply> reply = ask_for_map(call, from, old ? old->map.epoch : 0);
   LH_TRY(reply);
+  if (old && old->map.cluster == reply->map.cluster && has_begun_anew(reply->map, old->map, from)) {
+    reply = ask_for_map(call, from, 0);
+    LH_TRY(reply);
+    if (reply->map.cluster == old->map.cluster) return take(*reply, {}, from, old.get());
+  }
   if (old && old->map.cluster == reply->map.cluster)
     return reply->map.epoch <= old->map.epoch ? Result<>() : take(*reply, old->partitions, from);
   // Only the addresses that the program gave can say that it now belongs to another cluster.
@@ -248,21 +265,25 @@ Result<> Router::fetch(Call& call, Endpoint& from, bool seed) {
   return take(*reply, {}, **source);
 }
 
-Result<> Router::take(wire::MapReply& reply, wire::HeldPartitions partitions, Endpoint& from) {
+Result<> Router::take(wire::MapReply& reply, wire::HeldPartitions partitions, Endpoint& from,
+                      const Routes* replaced) {
   if (!partitions.take(reply))
     return fail(Errc::kUnavailable, "{} sent a malformed map", from.address());
-  install(std::make_shared<Routes>(Routes{std::move(reply.map), std::move(partitions)}), from);
+  install(std::make_shared<Routes>(Routes{std::move(reply.map), std::move(partitions)}), from,
+          replaced);
   return {};
 }
 
-void Router::install(std::shared_ptr<Routes> routes, Endpoint& from) {
+void Router::install(std::shared_ptr<Routes> routes, Endpoint& from, const Routes* replaced) {
   const std::string host = host_name();
   routes->ways = ways_of(*routes);
   routes->duties = duties_in(*routes);
   const Lock lock(mutex_);
   if (routes_ && routes_->map.cluster == routes->map.cluster &&
-      routes_->map.epoch >= routes->map.epoch)
-    return;
+      routes_->map.epoch >= routes->map.epoch) {
+    if (routes_.get() != replaced) return;
+    announced_ = ~routes->map.cluster;  // It has gone back in time, so it is as good as another.
+  }
   for (const Member& member : routes->map.members) {
     // A lone node may not know the address by which it is reached.
     routes->endpoints.push_back(routes->map.cluster == 0 ? &from

@@ -88,12 +88,14 @@ class Router {
   Result<> fetch_first(Call& call);
   // Gives the node whose map to take.
   Result<Endpoint*> confirm(Call& call, const PartitionMap& map, Endpoint& found);
-  Result<> take(wire::MapReply& reply, wire::HeldPartitions partitions, Endpoint& from);
+  // It takes the place of older routes, or else of `replaced`.
+  Result<> take(wire::MapReply& reply, wire::HeldPartitions partitions, Endpoint& from,
+                const Routes* replaced = nullptr);
   Result<> fetch(Call& call, Endpoint& from, bool seed);
   Endpoint* pick_to_ask(Call& call, const Routes& routes, const Endpoint* avoid);
   Result<> follow(Call& call, const Routes& routes, Endpoint& from, bool newer);
   bool has_rested(Duration least, int times_the_last) const;
-  void install(std::shared_ptr<Routes> routes, Endpoint& from);
+  void install(std::shared_ptr<Routes> routes, Endpoint& from, const Routes* replaced);
   Endpoint& endpoint(const std::string& address, NodeId id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const wire::Credentials credentials_;

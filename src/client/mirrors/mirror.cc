@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/error.h"
 #include "client/core/helpers.h"
+#include "client/core/round.h"
 #include "client/core/stopwatch.h"
 #include "client/mirrors/swarm.h"
 
@@ -13,6 +14,7 @@ using wire::Status;
 
 constexpr uint64_t kSmallestRead = 4 * kMiB;  // For a reader that has not asked for slices.
 constexpr size_t kPiecesAtOnce = 64;          // Of those that are on this host already.
+constexpr Duration kRollCallTimeout = 3s;
 
 std::optional<Home> home_for(const Call& call, const Holding& origin) {
   if (&origin.core != &call.core()) return std::nullopt;
@@ -125,23 +127,65 @@ void fetch_absent(Call& call, std::span<Piece* const> pieces) {
   }
 }
 
-// A read of no bytes asks each lease's own node what a read from it would have shown. A piece that
-// is only being mirrored gives its caller nothing to trust.
+// Asks some nodes which process each is now.
+struct RollCall final : Conversation {
+  bool emit(size_t /*item*/, uint32_t id, Stream& stream) override {
+    wire::append_request(stream.out.text(), id, wire::Ping{});
+    return true;
+  }
+  void on_reply(size_t item, const Reply& reply) override {
+    answers[item] = reply.stream.incarnation;
+  }
+  void on_failure(size_t item, const Error& error, bool /*sent*/) override {
+    answers[item] = error;
+  }
+  rpc::Effect effect() const override { return rpc::Effect::kNone; }
+
+  // A connection can break while its node lives.
+  void run(Call& call) {
+    answers.assign(nodes.size(), Error{Errc::kUnavailable, "no answer"});
+    const Time began = boot_time();
+    call.progressed(began);
+    const Duration timeout =
+        call.core().router.current()->map.copies > 1 ? kRollCallTimeout : kNever;
+    for (int attempt = 0; attempt == 0 || (attempt == 1 && boot_time() - began < kRollCallTimeout);
+         ++attempt) {
+      Round round(call, *this);
+      for (size_t i = 0; i < nodes.size(); ++i) {
+        if (!answers[i].ok()) round.add(*nodes[i], i, timeout);
+      }
+      round.run();
+    }
+  }
+
+  Result<> check(const Holding& lease) const {
+    const auto& answer = answers[std::ranges::find(nodes, &lease.endpoint) - nodes.begin()];
+    if (answer.ok() && *answer == lease.incarnation) return {};
+    if (!answer.ok() && answer.error().code == Errc::kInterrupted) return answer.error();
+    return fail(Errc::kLeaseInvalid, "the lease's node is gone or out of reach: {}",
+                answer.ok() ? lease.endpoint.address() + " has restarted" : answer.error().message);
+  }
+
+  std::vector<Endpoint*> nodes;
+  std::vector<Result<uint64_t>> answers;
+};
+
+// A lease ends with its node's process, which a mirror cannot show. A piece that is only being
+// mirrored gives its caller nothing to trust.
 void check_origins(Call& call, std::span<Piece> pieces) {
   const auto is_unchecked = [](const Piece& piece) {
     return piece.result.ok() && piece.by_mirrors && piece.has_buffer();
   };
-  std::vector<RangeRead> checks;
-  absl::flat_hash_map<const Holding*, size_t> places;
+  RollCall roll;
   for (const Piece& piece : pieces) {
-    if (is_unchecked(piece) && places.try_emplace(&piece.origin(), checks.size()).second)
-      checks.push_back({&piece.origin()});
+    Endpoint* const node = &piece.origin().endpoint;
+    if (is_unchecked(piece) && std::ranges::count(roll.nodes, node) == 0)
+      roll.nodes.push_back(node);
   }
-  if (!checks.empty()) call.progressed(boot_time());
-  read_all(call, checks);
+  if (!roll.nodes.empty()) roll.run(call);
   const Time now = boot_time();
   for (Piece& piece : pieces) {
-    if (is_unchecked(piece)) piece.result = checks[places[&piece.origin()]].result;
+    if (is_unchecked(piece)) piece.result = roll.check(piece.origin());
     if (piece.result.ok()) piece.result = piece.origin().check(now);
   }
 }

@@ -3,7 +3,8 @@
 //
 // Invariant: a lease is claimed once a caller has it. It is spent at most once and read at most
 // once, in that order, and only while ranges that cover the value stand: each was verified, and
-// has not been dropped, forgotten or put in doubt since.
+// has not been dropped, forgotten or put in doubt since. A spent lease that is taken back begins
+// anew.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -70,6 +71,12 @@ class CountedRead {
   // If a count is due, gives its Count::claim.
   std::optional<Claim> count(bool verified) {
     return is_whole() ? raise(verified ? Told::kRead : Told::kSpent) : std::nullopt;
+  }
+  // Whether it was spent on a read that no longer stands. Its node must then be told.
+  bool take_back() {
+    if (told_ != Told::kSpent || is_whole()) return false;
+    told_ = Told::kNothing;
+    return true;
   }
 
  private:

@@ -7,8 +7,6 @@ namespace {
 
 using wire::Status;
 
-// A head grants nothing while it takes no counts, so only a hoard of leases can come near this.
-constexpr size_t kMostCounts = 1 << 22;
 constexpr size_t kUsualCapacity = 1 << 14;
 // A head that cannot tell whether a spent lease was added does not add it, once told that it may
 // have been. An attempt that is unanswered has usually just been refused too.
@@ -16,13 +14,12 @@ constexpr Duration kWaitForRefusals = 300ms;
 
 }  // namespace
 
-std::optional<Counts::Ticket> Counts::add(rpc::Endpoint& granter, Time granted_at, uint64_t hash,
-                                          const wire::Count& count, bool wants_heard) {
+Counts::Ticket Counts::add(rpc::Endpoint& granter, Time granted_at, uint64_t hash,
+                           const wire::Count& count, bool wants_heard) {
   Entry entry{count,      std::string(count.key),       hash, &granter,
               granted_at, wants_heard && count.verified};
   entry.count.key = {};
   const Lock lock(mutex_);
-  if (entries_.size() >= kMostCounts) return std::nullopt;
   while (entries_.contains(++last_ticket_)) {
   }
   entries_.emplace(last_ticket_, std::move(entry));

@@ -21,9 +21,10 @@ class Counts {
   using Ticket = uint32_t;
   using Tickets = std::vector<Ticket>;
 
-  // Its caller delivers it, or calls put_back(). Nothing if there are too many.
-  std::optional<Ticket> add(rpc::Endpoint& granter, Time granted_at, uint64_t hash,
-                            const wire::Count& count, bool wants_heard = false);
+  // Its caller delivers it, or calls put_back(). They need no bound: each was a lease, and a head
+  // grants none while it takes no counts.
+  Ticket add(rpc::Endpoint& granter, Time granted_at, uint64_t hash, const wire::Count& count,
+             bool wants_heard = false);
   bool empty() const { return size_.load(std::memory_order_relaxed) == 0; }
   bool has_any_for(uint64_t hash) const;
   // Nothing once it has been acknowledged.

@@ -173,18 +173,27 @@ bool Holding::add_count(bool verified) {
   if (!claim) return false;
   if (claim == Claim::kOpen && token_ == grant.token && endpoint.releases.take_back(token_))
     claim = Claim::kNone;
+  queue_count(verified, *claim, grant.reads_left);
+  return true;
+}
+
+// A second count of a spent lease, which is no read either, undoes the first.
+void Holding::take_back_if_due() {
+  if (read_.take_back()) queue_count(false, Claim::kSpent, 0);
+}
+
+void Holding::queue_count(bool verified, Claim claim, uint32_t reads_left) {
   if (added_) core.counts.put_back({*added_});
   added_ = core.counts.add(endpoint, granted_at_, key_hash,
                            {.token = token_,
                             .key = key,
                             .version = grant.version,
-                            .reads_left = grant.reads_left,
+                            .reads_left = reads_left,
                             .floor = grant.floor,
                             .id = core.next_write_id(),
                             .verified = verified,
-                            .claim = *claim},
+                            .claim = claim},
                            grant.wants_heard);
-  return added_.has_value();
 }
 
 void Holding::note_read(const Runs& runs) {
@@ -225,8 +234,12 @@ bool Holding::whole_read() const {
 
 void Holding::forget_read() {
   if (!grant.counted || core.inherited()) return;
-  const Lock lock(mutex_);
-  read_.forget();
+  {
+    const Lock lock(mutex_);
+    read_.forget();
+    if (stage_ != Stage::kGone) take_back_if_due();
+  }
+  if (!core.options.release) send(std::nullopt);
 }
 
 void Holding::pin() {
@@ -280,6 +293,7 @@ std::optional<wire::Release> Holding::take_release() {
 // For a lease that ends with no release.
 std::optional<wire::Release> Holding::last_claim() {
   add_count(false);
+  take_back_if_due();
   if (read_.must_withdraw_claim()) return wire::Release{token_, Claim::kWithdrawn};
   return std::nullopt;
 }

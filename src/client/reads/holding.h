@@ -81,7 +81,8 @@ class Holding : public std::enable_shared_from_this<Holding> {
   const wire::Grant grant;
   // Set for a lease that the program holds.
   std::shared_ptr<Core> owner;
-  bool holder_offers_reads = false;        // A binding, which may yet fail to pass their bytes on.
+  bool holder_offers_reads = false;  // A binding, which may yet fail to pass their bytes on.
+  std::atomic<bool> was_viewed{false};
   std::atomic<bool> renewal_asked{false};  // By the janitor, which then knows it until its end.
   uint64_t key_hash = 0;                   // Set if it came from a lookup.
   std::string key;                         // Set if the object has `reads`, or is worth mirroring.
@@ -95,6 +96,9 @@ class Holding : public std::enable_shared_from_this<Holding> {
 
   void list_as_own();
   bool add_count(bool verified) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void take_back_if_due() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void queue_count(bool verified, Claim claim, uint32_t reads_left)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   std::optional<wire::Release> take_release() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   std::optional<wire::Release> last_claim() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool spend_if_due() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -1,17 +1,31 @@
 #include "client/writes/abandoned_writes.h"
 
 namespace leasehold::client {
+namespace {
+
+constexpr Duration kBetweenFences = 10s;
+
+}  // namespace
 
 void AbandonedWrites::add(std::string_view key, uint64_t id, Time until, Time now) {
   const Lock lock(mutex_);
-  if (by_key_.size() >= prune_at_) {
-    std::erase_if(by_key_, [&](const auto& entry) { return entry.second.until < now; });
-    prune_at_ = 2 * by_key_.size() + 1;
-  }
+  if (by_key_.empty()) looked_at_ = now;
   OfKey& writes = by_key_[std::string(key)];
   writes.ids.push_back(id);
   writes.until = std::max(writes.until, until);
   keys_ = by_key_.size();
+}
+
+std::vector<AbandonedWrites::Write> AbandonedWrites::take_old(Time now) {
+  std::vector<Write> old;
+  const Lock lock(mutex_);
+  if (now - looked_at_ < kBetweenFences) return old;
+  looked_at_ = now;
+  for (const auto& [key, writes] : by_key_) {
+    if (writes.until > now) continue;
+    for (const uint64_t id : writes.ids) old.push_back({key, id});
+  }
+  return old;
 }
 
 std::vector<uint64_t> AbandonedWrites::ids_of(std::string_view key) const {

@@ -2,7 +2,8 @@
 // it.
 //
 // Invariant: such a write never lands on top of a later write of its key by this client. The later
-// one first has the key's head fence it off.
+// one first has the key's head fence it off. Time alone ends none, since its bytes may be on a slow
+// link for any length of it.
 #pragma once
 
 #include <atomic>
@@ -17,8 +18,15 @@ namespace leasehold::client {
 
 class AbandonedWrites {
  public:
-  // No node will take it after `until`.
+  struct Write {
+    std::string key;
+    uint64_t id;
+  };
+
+  // It is old from `until`, and the janitor then fences it off.
   void add(std::string_view key, uint64_t id, Time until, Time now);
+  // Each is given again after a while, unless it has been fenced off by then.
+  std::vector<Write> take_old(Time now);
   std::vector<uint64_t> ids_of(std::string_view key) const;
   std::vector<std::string> keys_with(std::string_view prefix) const;
   void note_fenced(std::string_view key, uint64_t id);
@@ -32,7 +40,7 @@ class AbandonedWrites {
 
   mutable Mutex mutex_;
   std::map<std::string, OfKey, std::less<>> by_key_ ABSL_GUARDED_BY(mutex_);
-  size_t prune_at_ ABSL_GUARDED_BY(mutex_) = 0;
+  Time looked_at_ ABSL_GUARDED_BY(mutex_){0};
   std::atomic<size_t> keys_{0};
 };
 
