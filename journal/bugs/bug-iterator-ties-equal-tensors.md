@@ -4,7 +4,8 @@
 
 **Cause.** Equal values at one address were taken for a tie.
 
-**Fix.** They are still stored once, but the index lists them as untied, unless the first is a live tensor that has not been written since. Never
+**Fix.** They are still stored once, but the index lists them as untied, unless they have one storage that was not written in between. Our first rule asked that the first
+tensor object be alive, and a model tester showed that it untied Parameters, which are detached on their way. Never
 tying would have broken tied embeddings. An index without that list reads as before. One tensor object that is refilled with equal values behind
 PyTorch's back cannot be told from a tie.
 

@@ -157,13 +157,22 @@ def shard_of(tensor: Any) -> Shard:
     for i in order:
         dim = placements[i].dim
         chunk = -(-shape[dim] // mesh.size(i))
-        # Collective calls join shards in the order of the process group, not that of the mesh.
-        start = min(chunk * mesh.get_local_rank(i), shape[dim])
+        start = min(chunk * _position(mesh, i), shape[dim])
         offset[dim] += start
         shape[dim] = min(chunk, shape[dim] - start)
     if shape != [*data.shape] and (math.prod(shape) > 0 or data.numel() > 0):
         raise TypeError(f"its local shape is {[*data.shape]}, where {shape} was expected")
     return Shard(data, tensor.shape, offset)
+
+
+def _position(mesh: Any, dim: int) -> int:
+    """Collective calls join shards in the order of the process group, not that of the mesh."""
+    try:
+        return int(mesh.get_local_rank(dim))
+    except RuntimeError:  # A mesh that was unpickled may have no group. Its ranks were in order.
+        own = mesh.get_coordinate()
+        ranks = mesh.mesh[(*own[:dim], slice(None), *own[dim + 1 :])]
+        return int((ranks < ranks[own[dim]]).sum())
 
 
 def meshes(parts: dict[_tree.Path, Local]) -> list[Any]:

@@ -2,7 +2,7 @@
 
 So a rank writes first, and says afterwards what it had. It keeps no value, and trusts no address:
 the iterator may fill one buffer again and again. Equal values at one address are stored once, but
-are tied only if the first is a tensor that is still there, and has not been written since.
+are tied only if they are tensors of one storage, which has not been written in between.
 """
 
 import weakref
@@ -40,6 +40,13 @@ def are_to_come(offers: Sequence[Offer]) -> bool:
     return kinds.pop()
 
 
+def _writes_to(part: Local) -> int | None:
+    """By PyTorch's version counters, if it has any."""
+    tensors = [*filter(_arrays.is_tensor, (part.given, part.data))]
+    is_counted = tensors and not any(each.is_inference() for each in tensors)
+    return sum(each._version for each in tensors) if is_counted else None
+
+
 class PairWriter:
     def __init__(self, writer: Writer, dtype: Any, world_size: int) -> None:
         self._writer = writer
@@ -51,7 +58,7 @@ class PairWriter:
         self._size = 0
         # The first array that had each memory, or None once that has been seen with other values.
         self._first_in: dict[Hashable, int | None] = {}
-        self._tensors: dict[int, tuple[weakref.ref[Any], int]] = {}  # With their version counters.
+        self._storages: dict[int, tuple[weakref.ref[Any], int]] = {}  # With their writes so far.
         self._repeats: list[tuple[int, Hashable, bool]] = []  # Array, memory, and if it seems tied.
         # For each array:
         self._held: list[Held] = []
@@ -104,21 +111,20 @@ class PairWriter:
         identity = part.identity
         first = self._first_in.setdefault(identity, number)
         if first == number:
-            tensor = part.given if _shards.is_dtensor(part.given) else part.data
-            if _arrays.is_tensor(tensor) and not tensor.is_inference():
-                self._tensors[number] = weakref.ref(tensor), tensor._version
+            if (writes := _writes_to(part)) is not None:
+                self._storages[number] = weakref.ref(part.data.untyped_storage()), writes
         elif first is not None and self._is_stored_as(first, array):
-            self._repeats.append((number, identity, self._is_untouched(first)))
+            self._repeats.append((number, identity, self._is_untouched(first, part)))
             return first
         else:
             self._first_in[identity] = None
         return number
 
-    def _is_untouched(self, earlier: int) -> bool:
-        if earlier not in self._tensors:
+    def _is_untouched(self, earlier: int, part: Local) -> bool:
+        if earlier not in self._storages:
             return False
-        reference, version = self._tensors[earlier]
-        return (tensor := reference()) is not None and tensor._version == version
+        storage, writes = self._storages[earlier]
+        return storage() is part.data.untyped_storage() and writes == _writes_to(part)
 
     def _is_stored_as(self, earlier: int, array: Any) -> bool:
         self._batch.flush()
