@@ -12,5 +12,7 @@
 
 **Cost.** An `idle_ttl` under 10 s acts as 10 s after a client. Each forked Python child of a job's client has a thread and a connection.
 
+**A regression.** The child's first connections were among its own descriptors. A model tester's daemon closed those, and the client then closed one of its files. So until its first call, the child's thread has a table of descriptors of its own.
+
 **No fix exists** for a client that stays paused or cut off, after its connections have broken, for longer than the `idle_ttl`. The nodes see exactly what they would see had it died, and removing a dead client's job is what the setting asks for.
 A forked C++ child that has made no call is such a client: a library cannot safely start a thread in a `pthread_atfork` handler, which also runs before every `exec`.

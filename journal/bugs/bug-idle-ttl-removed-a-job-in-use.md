@@ -7,7 +7,7 @@
 **Cause.** Only a stored object or a read lease counted as use. An expiring job turned new clients away but served other requests, which the census that closed it had not seen.
 
 **Fix.** The session notes every client's request under the prefix, and only then reads the job's state. While that is expiring, the answer is `Busy`. So a request is either seen by the closing census or not served.
-Leases, writes in flight and waits count for as long as they last.
+Leases, writes in flight and waits count for as long as they last. A model tester found that a put which waits at its queue's limit did not, at first.
 
 **Tests.** `jobs/idle_ttl_removes_a_queue_that_is_being_worked` and `jobs/put_does_not_save_a_job_that_is_expiring`.
 

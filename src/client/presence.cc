@@ -1,5 +1,12 @@
 #include "client/presence.h"
 
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <thread>
+
 #include "base/error.h"
 #include "base/random.h"
 #include "client/core/questions.h"
@@ -39,7 +46,34 @@ Result<> visit_a_member(Core& core, uint64_t choice) {
   return answer;
 }
 
+// The calling thread, and those that it starts, then share no descriptor with the others.
+bool take_own_descriptors() {
+  constexpr long kCloseRange = 436;  // Older headers lack these two.
+  constexpr unsigned kUnshare = 2;
+  if (syscall(kCloseRange, 0U, ~0U, kUnshare) != 0) return false;
+  // Nothing that is meant for the standard three may reach a node.
+  for (int standard = 0; standard <= STDERR_FILENO; ++standard) {
+    if (open("/dev/null", O_RDWR | O_CLOEXEC) != standard) return false;
+  }
+  return true;
+}
+
 }  // namespace
+
+void stay_connected_apart(std::vector<std::string> seeds, ClientOptions options,
+                          const std::atomic<bool>& ended) try {
+  options.transport = Transport::kTcp;
+  std::thread([seeds = std::move(seeds), options = std::move(options), &ended] {
+    sigset_t all;
+    sigfillset(&all);
+    pthread_sigmask(SIG_BLOCK, &all, nullptr);  // A handler would not find its descriptors here.
+    if (!take_own_descriptors()) return;
+    const Core core(seeds, options);
+    while (!ended) std::this_thread::sleep_for(kPresencePeriod);
+  }).detach();
+} catch (const std::system_error&) {
+  return;  // The child then counts from its first call.
+}
 
 void stay_connected(Core& core) {
   uint64_t choice = core.salt;

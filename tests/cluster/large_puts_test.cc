@@ -5,6 +5,7 @@
 
 #include "cluster.h"
 #include "support/raw.h"
+#include "wire/map_changes.h"
 
 namespace leasehold::support {
 namespace {

@@ -1,5 +1,6 @@
 // The calls on jobs. Each change is ordered again until every node shows it.
 #include <cmath>
+#include <map>
 
 #include "base/error.h"
 #include "base/random.h"
@@ -44,11 +45,21 @@ class JobCall {
     return {Errc::kUnavailable, "the cluster has not recorded the change; is etcd up?"};
   }
 
-  Error await_removal(const JobCensus& census, uint64_t nonce) {
-    uint64_t objects = 0;
-    for (const wire::ReportedJob* part : census.parts_of(nonce)) objects += part->use.objects;
-    if (objects < fewest_objects_) call_.progressed(boot_time());
-    fewest_objects_ = std::min(fewest_objects_, objects);
+  // Jobs are removed in turn, so the progress of any that was closing by then counts.
+  Error await_removal(const JobCensus& census) {
+    if (awaited_since_ == UINT32_MAX) progressed();
+    awaited_since_ = std::min(awaited_since_, census.newest().epoch);
+    for (const wire::ReportedJob& job : census.newest().jobs) {
+      if (job.record.state != JobState::kClosing || job.record.changed > awaited_since_) continue;
+      uint64_t objects = 0;
+      for (const wire::ReportedJob* part : census.parts_of(job.record.nonce))
+        objects += part->use.objects;
+      uint64_t& fewest = fewest_objects_.try_emplace(job.record.nonce, objects).first->second;
+      if (objects < fewest) progressed();
+      fewest = std::min(fewest, objects);
+    }
+    const auto has_gone = [&](const auto& job) { return census.parts_of(job.first).empty(); };
+    if (std::erase_if(fewest_objects_, has_gone) > 0) progressed();
     return {Errc::kUnavailable, "the job is still being removed"};
   }
 
@@ -58,7 +69,8 @@ class JobCall {
   client::Call call_;
   JobRecord ordered_;
   Time order_again_at_{0};
-  uint64_t fewest_objects_ = UINT64_MAX;
+  uint32_t awaited_since_ = UINT32_MAX;          // An epoch.
+  std::map<uint64_t, uint64_t> fewest_objects_;  // By the nonce of each job that is closing.
 };
 
 JobInfo describe_job(const JobCensus& census, const JobRecord& job) {
@@ -93,7 +105,7 @@ Result<std::string> Client::create_job(std::string_view prefix, const JobOptions
   return call.run([&](const JobCensus& census) -> Result<std::string> {
     const JobRecord* found = census.find(prefix);
     JobRecord wanted = found != nullptr ? *found : JobRecord{std::string(prefix), nonce};
-    if (wanted.state == JobState::kClosing) return call.await_removal(census, wanted.nonce);
+    if (wanted.state == JobState::kClosing) return call.await_removal(census);
     wanted.limit = options.limit;
     wanted.idle_ttl = options.idle_ttl;
     wanted.shared_memory = options.shared_memory;
@@ -133,7 +145,7 @@ Result<bool> Client::remove_job(std::string_view prefix) const {
       closing.state = JobState::kClosing;
       return call.order(census, closing);
     }
-    if (!census.parts_of(nonce).empty()) return call.await_removal(census, nonce);
+    if (!census.parts_of(nonce).empty()) return call.await_removal(census);
     if (!census.is_complete()) return Error{Errc::kUnavailable, "a member does not answer"};
     return nonce != 0;
   });
