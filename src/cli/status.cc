@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/key.h"
 #include "base/units.h"
 #include "cli/failure.h"
 
@@ -289,6 +290,25 @@ std::string cluster_summary(const json& shown, const json& cluster, const json& 
          rack_summary(cluster) + describe_closed(cluster);
 }
 
+// The node may have noticed some of them already, so these are bounds.
+void discount_silent(json& cluster, const json& nodes) {
+  uint64_t members = 0;
+  uint64_t copies = 0;
+  for (const json& member : cluster.at("members")) {
+    if (!is_up(member) || is_up(matching(nodes, member, "id"))) continue;
+    members += number(member, "partitions") > 0 ? 1 : 0;
+    copies += number(member, "partitions");
+  }
+  const auto raise = [&](const char* field, uint64_t least) {
+    cluster[field] = std::max(number(cluster, field), least);
+  };
+  raise("copies_missing", copies);
+  if (number(cluster, "racks") > 0)
+    raise("partitions_in_one_rack", std::min<uint64_t>(copies, kPartitions));
+  const uint64_t fewest = number(cluster, "fewest_copies");
+  cluster["fewest_copies"] = fewest - std::min(fewest, members);
+}
+
 }  // namespace
 
 json fetch_stats(const Client& client) {
@@ -306,6 +326,7 @@ json newest_cluster(const json& nodes) {
     if (!node.contains("cluster")) continue;
     if (newest.is_null() || rank(node["cluster"]) > rank(newest)) newest = node["cluster"];
   }
+  if (!newest.is_null()) discount_silent(newest, nodes);
   return newest;
 }
 
@@ -324,7 +345,14 @@ std::string describe_closed(const json& cluster) {
         "Older keys wait for {}. Start each, or `leasehold forget` one that is gone for good.\n",
         absent);
   }
-  if (const uint64_t lost = number(cluster, "partitions_to_recover")) {
+  const uint64_t lost = number(cluster, "partitions_to_recover");
+  if (const uint64_t nodes = number(cluster, "nodes_to_recover"); lost > 0 && nodes > 0) {
+    text += fmt::format(
+        "{} nodes that were replaced are back with copies of lost partitions, and wait to join. "
+        "`leasehold recover`\nmerges those, so keys may go back in time. `leasehold recover "
+        "--empty` erases them. That settles {} partitions.\n",
+        nodes, lost);
+  } else if (lost > 0) {
     text += fmt::format(
         "{} partitions have lost their newest copies, and are closed. `leasehold recover` opens "
         "them on their\nolder copies, where keys may go back in time. `leasehold recover --empty` "

@@ -10,7 +10,8 @@ namespace leasehold::cli {
 
 nlohmann::json fetch_stats(const Client& client);
 
-// The "cluster" object of the node with the newest map. Null for a node on its own.
+// The "cluster" object of the node with the newest map. Null for a node on its own. The
+// copies of members that have not answered count as missing, though that map has them as up.
 nlohmann::json newest_cluster(const nlohmann::json& nodes);
 
 // What closed partitions wait for, in lines. Empty if there are none.

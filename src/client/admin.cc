@@ -30,6 +30,8 @@ auto persist(Call& call, Attempt attempt) -> decltype(attempt(std::declval<clien
 
 class StatsRound final : public client::Conversation {
  public:
+  explicit StatsRound(bool patience_is_over) : patience_is_over_(patience_is_over) {}
+
   Result<std::vector<NodeStats>> run(Call& call, const client::Routes& routes) {
     client::Round round(call, *this);
     for (const Member& member : routes.map.members) {
@@ -42,10 +44,27 @@ class StatsRound final : public client::Conversation {
     }
     round.run();
     if (answered_ && failure_.code == Errc::kUnavailable) return std::move(nodes_);
-    return failure_;
+    return failure_.code == Errc::kUnavailable ? ask_seeds(call, routes) : failure_;
   }
 
  private:
+  // With no member up, the nodes that run may be waiting to become members, and can say for what.
+  Result<std::vector<NodeStats>> ask_seeds(Call& call, const client::Routes& routes) {
+    if (!patience_is_over_ || std::ranges::any_of(routes.map.members, &Member::up)) return failure_;
+    client::Round round(call, *this);
+    for (client::Endpoint* seed : call.core().router.endpoints()) {
+      if (seed->id() != 0) continue;
+      const size_t place =
+          std::ranges::find(nodes_, seed->address(), &NodeStats::address) - nodes_.begin();
+      if (place == nodes_.size()) nodes_.push_back({seed->address(), ""});
+      round.add(*seed, place, kStatsTimeout);
+    }
+    round.run();
+    std::erase_if(nodes_, [](const NodeStats& node) { return node.json.empty(); });
+    if (answered_) return std::move(nodes_);
+    return failure_;
+  }
+
   bool emit(size_t /*member*/, uint32_t id, client::Stream& stream) override {
     wire::append_request(stream.out.text(), id, wire::StatsRequest{});
     return true;
@@ -60,6 +79,7 @@ class StatsRound final : public client::Conversation {
     if (failure_.code == Errc::kUnavailable) failure_ = error;
   }
 
+  bool patience_is_over_;  // For a member to come up.
   std::vector<NodeStats> nodes_;
   bool answered_ = false;
   Error failure_{Errc::kUnavailable, "no member is up"};
@@ -106,8 +126,10 @@ Result<std::vector<NodeTransport>> Client::transports() const {
 
 Result<std::vector<NodeStats>> Client::stats() const {
   Call call(*cores_->core());
-  return persist(call,
-                 [&](const client::Routes& routes) { return StatsRound().run(call, routes); });
+  const Time began = boot_time();
+  return persist(call, [&](const client::Routes& routes) {
+    return StatsRound(boot_time() - began >= kStatsTimeout).run(call, routes);
+  });
 }
 
 Result<std::string> Client::admin(std::string_view request) const {

@@ -55,7 +55,7 @@ struct Context {
   Etcd& etcd;
   Peers& peers;
   ForwardTime time;
-  const std::function<Duration()> wall_clock;  // Since 1970. It only numbers a new cluster's terms.
+  const std::function<Duration()> wall_clock;  // Since 1970. No promise rests on it.
   const Duration suspect_after = kPingTimeout;
   // The map that the data plane has adopted. Epoch 0 until there is one.
   std::shared_ptr<const PartitionMap> map = std::make_shared<PartitionMap>();

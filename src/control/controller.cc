@@ -73,6 +73,7 @@ void Controller::tick(Duration overslept) {
   if (now >= editor_.wake_time() && etcd_reachable_) polling_.hurry();
   poll();
   contact_.tick();
+  consider_stop();
   freshness_.tick();
   detector_.tick(!presence_.report.unreachable.empty());
   readiness_.update(!reach_.unreached());
@@ -199,7 +200,7 @@ Result<> Controller::digest(Time sent, const PartitionMap& base, Outcome outcome
   publish();
   advance_departure();
   if (const auto age = registration_.age();
-      age && !is_ordered_to_stop() && !(departure_ && departure_->is_over()))
+      age && !ordered_to_stop_ && !(departure_ && departure_->is_over()))
     editor_.act(reading, registration_.lease(), *age);
   return {};
 }
@@ -273,6 +274,7 @@ void Controller::adopt(PartitionMap map) {
   context_.handover_began = is_handing_over(*context_.map) ? context_.now() : kNever;
   data_.adopt(context_.map);
   note_last_versions();
+  consider_stop();
 
   const PartitionMap& adopted = *context_.map;
   const Member* self = context_.listed();
@@ -310,6 +312,25 @@ void Controller::adopt(PartitionMap map) {
   }
   // Writes followed the last map until after this one was saved. A snapshot from then lacks them.
   if (presence_.adopted != confirmed) survives(saved_.save());
+}
+
+// See stopping.cc. A process that has yet to be admitted stops with the member that it has found
+// running.
+void Controller::consider_stop() {
+  const Member* self = context_.listed();
+  if (self == nullptr) {
+    ordered_to_stop_ = std::ranges::any_of(context_.map->members, [this](const Member& member) {
+      return member.stopped && contact_.has_met(member);
+    });
+  }
+  if (self == nullptr || !self->stopped || ordered_to_stop_) return;
+  if (presence_.outstays == self->changed && !self->forced) return;
+  ordered_to_stop_ = self->forced || !saved_.would_lose_objects();
+  if (ordered_to_stop_) return;
+  presence_.outstays = self->changed;
+  spdlog::warn(
+      "this node does not stop with its cluster, since it has no segment and its kept objects "
+      "would be lost; `leasehold stop --force` ends it");
 }
 
 // See last_chains.cc and lost_layers.cc.
@@ -406,7 +427,8 @@ void Controller::handle(std::string_view json, Callback<std::string> done) {
   if (op == "map") return done(freshness_.share_map());
   if (op == "placement") return done(describe_placement(*context_.map).dump());
   const Result<Order> order =
-      op == "stop" ? stop_order(context_) : parse_order(request, *context_.map);
+      op == "stop" ? stop_order(context_, request.value("force", nlohmann::json()) == true)
+                   : parse_order(request, *context_.map);
   if (!order.ok()) return done(order.error());
   if (orders_.size() >= kMaxPendingOrders) {
     return done(fail(Errc::kUnavailable, "too many requests are waiting for etcd"));
@@ -467,10 +489,12 @@ void Controller::stop(const std::function<void()>& done) {
 Status Controller::status() const {
   const bool has_etcd = etcd_reachable_ && (!recovery_.under_way() || recovery_.cluster() == 0);
   Status status{context_.map, context_.copies, editor_.seated() && has_etcd, has_etcd, health_};
-  status.stopped = is_ordered_to_stop();
+  status.stopped = ordered_to_stop_;
+  status.stop_refused_in = presence_.outstays;
   status.caught_up = readiness_.caught_up() && contact_.made();
   status.stalling = presence_.pace == Pace::kStalling;
   for (const auto& [peer, time] : complained_at_) status.silent.insert(peer);
+  for (const NodeId peer : detector_.unanswering()) status.silent.insert(peer);
   return status;
 }
 

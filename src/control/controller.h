@@ -50,13 +50,7 @@ class Controller {
   };
 
   bool active() const { return !stopped_ && health_.ok(); }
-  // A process that has yet to be admitted stops with the member that it has found running.
-  bool is_ordered_to_stop() const {
-    return std::ranges::any_of(context_.map->members, [this](const Member& member) {
-      return member.stopped &&
-             (member.incarnation == context_.self.incarnation || contact_.has_met(member));
-    });
-  }
+  void consider_stop();
   void note_pace(Duration overslept);
   std::shared_ptr<const PartitionMap> newest_known() const;
   void poll();
@@ -114,6 +108,7 @@ class Controller {
   bool contacted_ = false;
   bool joined_ = false;
   bool etcd_reachable_ = false;
+  bool ordered_to_stop_ = false;
   bool stopped_ = false;
   Result<> health_;
 };

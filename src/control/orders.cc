@@ -162,9 +162,9 @@ Result<Order> parse_order(const nlohmann::json& request, const PartitionMap& map
               printable(name));
 }
 
-Result<Order> stop_order(const Context& context) {
+Result<Order> stop_order(const Context& context, bool forced) {
   if (context.listed() == nullptr) return fail(Errc::kUnavailable, "this node is not a member yet");
-  return Order{context.self.incarnation, Verb::kStop};
+  return Order{context.self.incarnation, forced ? Verb::kForceStop : Verb::kStop};
 }
 
 void record_order(Context& context, const Order& order, uint64_t kept_here, Callback<> done) {

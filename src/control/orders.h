@@ -15,7 +15,7 @@ Result<Order> parse_order(const nlohmann::json& request, const PartitionMap& map
 Result<JobRecord> job_order_in(const nlohmann::json& request);
 
 // The order to stop the whole cluster. Only a process that the map lists can take it.
-Result<Order> stop_order(const Context& context);
+Result<Order> stop_order(const Context& context, bool forced);
 
 // Makes one attempt. To forget a node that is running is kInvalidArgument, and so is a drain that
 // would leave fewer than `copies` nodes, or too little room, with the orders that came before it.

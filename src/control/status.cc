@@ -19,6 +19,7 @@ struct Totals {
   uint64_t no_room = 0;
   uint64_t unavailable = 0;
   uint64_t in_one_rack = 0;
+  size_t fewest_copies = SIZE_MAX;
   std::vector<uint64_t> held;
 };
 
@@ -46,12 +47,38 @@ void log_closed_partitions(const PartitionMap& from, const PartitionMap& to) {
         "`leasehold forget {}` if it is gone for good",
         to.epoch, now[i], printable(to.members[i].address), id_text(to.members[i].id));
   }
+  for (const Displaced& member : to.displaced) {
+    const auto was = std::ranges::find(from.displaced, member.id, &Displaced::id);
+    if (member.state != Displaced::State::kWaiting ||
+        (was != from.displaced.end() && was->state == member.state))
+      continue;
+    spdlog::error(
+        "epoch {}: node {} was replaced at its address, and is back with objects that no running "
+        "member has. It keeps them, and waits to join; see `leasehold stat`",
+        to.epoch, id_text(member.id));
+  }
   const auto lost = std::ranges::count_if(to.partitions, has_lost_layer);
   if (lost == 0 || lost == std::ranges::count_if(from.partitions, has_lost_layer)) return;
   spdlog::error(
       "epoch {}: {} partitions have lost their newest copies, and stay closed; `leasehold recover` "
       "opens them on their older copies, and `leasehold recover --empty` without those",
       to.epoch, lost);
+}
+
+// The margin counts on every holder, but one that is down or silent may have lost its data.
+bool may_go_with_a_rack(const Status& status, const Partition& partition) {
+  const PartitionMap& map = *status.map;
+  if (partition.fallback.spread.per_rack > partition.fallback.margin) return true;
+  const auto answers = [&](const auto& copy) {
+    return map.members[copy.member].up && !status.silent.contains(map.members[copy.member].id);
+  };
+  const auto all_answer = [&](const auto& copies) { return std::ranges::all_of(copies, answers); };
+  if (all_answer(partition.chain) && all_answer(partition.fallback.old_copies) &&
+      std::ranges::all_of(partition.dormant, all_answer))
+    return false;
+  return !partition.dormant.empty() ||
+         count_apart(map, partition.chain, {.per_rack = 1},
+                     [&](const Copy& copy) { return answers(copy) && !is_joining(copy); }) < 2;
 }
 
 void add(const Status& status, const Partition& partition, Spread limit, Totals& totals) {
@@ -81,7 +108,10 @@ void add(const Status& status, const Partition& partition, Spread limit, Totals&
   totals.repairing += changing ? 1 : 0;
   totals.no_room += partition.no_room ? 1 : 0;
   totals.unavailable += all_there ? 0 : 1;
-  totals.in_one_rack += partition.fallback.spread.per_rack > partition.fallback.margin ? 1 : 0;
+  totals.in_one_rack += may_go_with_a_rack(status, partition) ? 1 : 0;
+  totals.fewest_copies = std::min<size_t>(
+      totals.fewest_copies,
+      partition.dormant.empty() ? std::ranges::count_if(partition.chain, is_complete) : 0);
 }
 
 const char* state_of(const Member& member) {
@@ -123,16 +153,20 @@ nlohmann::json describe(const Status& status) {
           {"groups", map.hashing == Hashing::kByGroup},
           {"editor", status.editor},
           {"caught_up", status.caught_up},
+          {"stop_refused_in", status.stop_refused_in},
           {"stalling", status.stalling},
           {"etcd_reachable", status.etcd_reachable},
           {"members", std::move(members)},
           {"racks", machines.racks()},
           {"partitions_in_one_rack", totals.in_one_rack},
           {"copies_missing", totals.missing},
+          {"fewest_copies", map.partitions.empty() ? 0 : totals.fewest_copies},
+          {"nodes_to_recover",
+           std::ranges::count(map.displaced, Displaced::State::kWaiting, &Displaced::state)},
           {"partitions_repairing", totals.repairing},
           {"partitions_no_room", totals.no_room},
           {"partitions_unavailable", totals.unavailable},
-          {"partitions_to_recover", std::ranges::count_if(map.partitions, has_lost_layer)},
+          {"partitions_to_recover", count_to_recover(map)},
           {"lost_partitions", map.lost_partitions}};
 }
 

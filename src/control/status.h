@@ -1,5 +1,5 @@
 // Describes the cluster to operators. It goes by the map, so every node tells the same story,
-// except that each also knows which peers leave its own writes unanswered.
+// except that each also knows which peers leave its own writes or pings unanswered.
 #pragma once
 
 #include <memory>
@@ -17,10 +17,11 @@ struct Status {
   bool editor = false;
   bool etcd_reachable = false;
   Result<> health;
-  std::set<NodeId> silent;  // Peers that this node has complained of lately.
-  bool caught_up = false;   // See Readiness.
-  bool stalling = false;    // See Stalls.
-  bool stopped = false;     // This process has been ordered to exit.
+  std::set<NodeId> silent;       // Peers that this node has complained of lately, or cannot ping.
+  bool caught_up = false;        // See Readiness.
+  bool stalling = false;         // See Stalls.
+  bool stopped = false;          // This process has been ordered to exit.
+  uint32_t stop_refused_in = 0;  // The epoch of the last such order that it did not obey.
 };
 
 // The "cluster" object of a node's statistics.

@@ -44,11 +44,12 @@ Result<> lock(const Fd& file) {
   return {};
 }
 
-Result<struct stat> own_file(const Fd& file) {
+Result<struct stat> own_file(const Fd& file, bool of_any_user = false) {
   struct stat status {};
   if (!file || fstat(file.get(), &status) != 0) return Error{Errc::kInvalidArgument, errno_text()};
   if (!S_ISREG(status.st_mode)) return fail(Errc::kInvalidArgument, "it is not a regular file");
-  if (status.st_uid != geteuid()) return fail(Errc::kInvalidArgument, "it belongs to another user");
+  if (status.st_uid != geteuid() && !of_any_user)
+    return fail(Errc::kInvalidArgument, "it belongs to another user");
   LH_TRY(lock(file));
   fstat(file.get(), &status);
   return status;
@@ -422,6 +423,10 @@ Result<> Segment::replace_notes(std::string_view notes) {
   return {};
 }
 
+bool Segment::is_at_its_path() const {
+  return same_file(file_, Fd(::open(path_.c_str(), O_PATH | O_CLOEXEC)));
+}
+
 Result<Fd> Segment::open_read_only() const {
   const Fd& source = sealed_ ? sealed_->file : file_;
   Fd file(::open(fmt::format("/proc/self/fd/{}", source.get()).c_str(), O_RDONLY | O_CLOEXEC));
@@ -431,7 +436,7 @@ Result<Fd> Segment::open_read_only() const {
 
 Result<> Segment::wipe(const std::string& path) {
   const Fd file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
-  const Result<struct stat> status = own_file(file);
+  const Result<struct stat> status = own_file(file, /*of_any_user=*/geteuid() == 0);
   if (!status.ok()) return refusal(path, status.error());
   std::array<char, 8> magic{};
   if (pread(file.get(), &magic, sizeof magic, 0) < 0 || magic != kMagic) {

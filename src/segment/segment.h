@@ -41,6 +41,8 @@ class Segment final : public Memory {
   void free_all_but(std::vector<Extent> kept);
   // Unless sealed(), the node's own user and root can reopen this for writing.
   Result<Fd> open_read_only() const;
+  // Whether the next process would find it: its path still leads to this very file.
+  bool is_at_its_path() const;
   bool sealed() const { return sealed_.has_value(); }
 
  private:

@@ -15,7 +15,8 @@ class Check {
     return static_cast<uint32_t>(mixed ^ mixed >> 32);
   }
 
-  bool accepts(uint32_t sum) const { return value_ == sum || value_ == kChanging; }
+  bool accepts(uint32_t sum) const { return value_ == sum || is_suspended(); }
+  bool is_suspended() const { return value_ == kChanging; }
 
   // `change` gives the new sum.
   template <typename Change>

@@ -1,15 +1,27 @@
 #include "store/node_state.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 
 namespace leasehold::store {
 namespace {
 
-constexpr uint32_t kHasChecks = Check::sum(1);
-constexpr uint8_t kSet = 0xa5;  // No flipped bit makes it of 0.
+// Its sum was of 1 while a partition's state could be zeros.
+constexpr uint32_t kHasChecks = Check::sum(2);
+constexpr uint32_t kCheckedTableFormat = 3;  // A segment had its checks before any such table.
+constexpr uint8_t kSet = 0xa5;               // No flipped bit makes it of 0.
 
 uint32_t keys_sum(const NodeState& state) {
   return Check::sum(state.cluster, static_cast<uint64_t>(state.hashing.load()));
+}
+
+void blank(PartitionState& partition) {
+  partition.check.during([&] {
+    partition.horizon = PartitionState::kBlank;
+    partition.last_version = partition.since = 0;
+    return partition.sum();
+  });
 }
 
 }  // namespace
@@ -17,6 +29,12 @@ uint32_t keys_sum(const NodeState& state) {
 // Each check is set afresh, since a kill may have left it open.
 Result<> NodeState::verify() {
   const bool checked = !has_checks.accepts(0);
+  const bool zeros_are_damage = checked && !has_checks.accepts(Check::sum(1));
+  const auto came_after_checks = [](const ShardState& shard) {
+    return shard.table_format == kCheckedTableFormat;
+  };
+  if (!checked && std::ranges::any_of(shards, came_after_checks))
+    return fail(Errc::kInvalidArgument, "the checks of its state are gone");
   const auto holds = [checked](Check& check, uint32_t sum) {
     if (checked && !check.accepts(sum)) return false;
     check.set(sum);
@@ -26,17 +44,20 @@ Result<> NodeState::verify() {
     return fail(Errc::kInvalidArgument, "its cluster, hashing or clock offset fails its check");
   for (PartitionId id = 0; id < kPartitions; ++id) {
     PartitionState& partition = partitions[id];
-    if (holds(partition.check, partition.sum())) continue;
+    // A kill in the middle of a change may leave zeros too.
+    if (partition.is_zeros() && (!zeros_are_damage || partition.check.is_suspended()) &&
+        holds(partition.check, 0))
+      blank(partition);
+    if (!partition.is_zeros() && holds(partition.check, partition.sum())) continue;
     // Only a new term can make up for these numbers, and a node on its own has none.
     if (cluster == 0)
       return fail(Errc::kInvalidArgument, "the state of partition {} fails its check", id);
     set_damaged(shard_of(id), true);
-    partition.since = 0;
-    partition.last_version = partition.horizon = 0;
-    partition.check.set(partition.sum());
+    blank(partition);
   }
-  if (checked) return {};
-  for (ShardState& shard : shards) shard.log_check.suspend();
+  if (!checked) {
+    for (ShardState& shard : shards) shard.log_check.suspend();
+  }
   has_checks.set(kHasChecks);
   return {};
 }

@@ -32,12 +32,17 @@ struct alignas(64) ShardState {
 static_assert(sizeof(ShardState) == 64);
 
 struct PartitionState {
+  // The horizon of a state that says nothing. Zeros would pass their check, so they are damage.
+  static constexpr Version kBlank = 1;
+
   // Every change goes through this.
   template <typename Change>
   void change(Change make) {
     verify();
     check.during([&] {
+      if (horizon == kBlank && last_version == 0 && since == 0) horizon = 0;
       make();
+      if (is_zeros()) horizon = kBlank;
       return sum();
     });
   }
@@ -51,9 +56,10 @@ struct PartitionState {
     change([&] { since.store(term, std::memory_order_relaxed); });
   }
   void verify() const {
-    if (!check.accepts(sum()))
+    if (is_zeros() || !check.accepts(sum()))
       exit_for_damage("the state of a partition, last at version", last_version);
   }
+  bool is_zeros() const { return last_version == 0 && horizon == 0 && since == 0; }
   uint32_t sum() const {
     return Check::sum(last_version, horizon, since.load(std::memory_order_relaxed));
   }

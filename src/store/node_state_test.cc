@@ -65,6 +65,27 @@ TEST_F(DamagedState, AFlippedBitInAMembersPartitionEndsTheNodeAndVoidsThatCopy) 
   }
 }
 
+TEST_F(DamagedState, APartitionOfZerosIsDamaged) {
+  std::fill_n(reinterpret_cast<char*>(&partition_), sizeof partition_, 0);
+  ASSERT_EXIT(partition_.set_since(4), testing::ExitedWithCode(kDamageExitCode), "partition");
+  ASSERT_TRUE(store_.restart().ok());
+  EXPECT_TRUE(state_.is_damaged(0));
+  EXPECT_FALSE(state_.is_damaged(1));
+}
+
+TEST_F(DamagedState, AnEarlierReleasesPartitionOfZerosIsOnlyUnused) {
+  std::fill_n(reinterpret_cast<char*>(&state_.partitions[1]), sizeof partition_, 0);
+  state_.has_checks.set(Check::sum(1));
+  ASSERT_TRUE(store_.restart().ok());
+  ASSERT_TRUE(store_.restart().ok());
+  EXPECT_FALSE(state_.is_damaged(1));
+}
+
+TEST_F(DamagedState, ZerosDoNotTurnTheChecksOff) {
+  state_.has_checks.set(0);
+  EXPECT_FALSE(store_.restart().ok());
+}
+
 TEST_F(DamagedState, AWriteLogWithAFlippedBitSpeaksForNoEarlierWrite) {
   ASSERT_TRUE(store_.restart().ok());
   ASSERT_EQ(partition_.horizon, 0);

@@ -12,6 +12,7 @@ TEST(WriteLog, FindsWhatAPlainRingWouldHoweverSeldomItIsSearched) {
   segment::PrivateMemory memory(segment::Geometry::for_memory(64 * kMiB, 0));
   const size_t size = memory.geometry().log_entries;
   ASSERT_GT(size, 512U);
+  ASSERT_TRUE(memory.at<NodeState>(segment::kStateOffset)->verify().ok());
   WriteLog log(memory, 0);
   std::deque<uint64_t> ids;  // Newest first.
   std::mt19937_64 random(1);

@@ -76,7 +76,11 @@ bool is_giving_way(const Partition& partition) {
 }
 
 bool well_formed(const PartitionMap& map) {
-  return map.partitions.size() == kPartitions &&
+  const auto exists = [](PartitionId id) { return id < kPartitions; };
+  const auto is_sound = [&](const Displaced& member) {
+    return std::ranges::all_of(member.held, exists) && std::ranges::all_of(member.lost, exists);
+  };
+  return map.partitions.size() == kPartitions && std::ranges::all_of(map.displaced, is_sound) &&
          std::ranges::all_of(map.partitions, [&](const Partition& partition) {
            return well_formed(partition, map.members.size());
          });

@@ -78,8 +78,11 @@ struct Member {
   // The epoch since which it may not renew its time to serve, as its machine is silent. Otherwise
   // 0.
   uint32_t suspected = 0;
-  std::string rack;  // Empty if it was given none.
-  uint16_t set = 0;  // Its replica set, or 0 for none. See control/planner/replica_sets.h.
+  std::string rack;     // Empty if it was given none.
+  uint16_t set = 0;     // Its replica set, or 0 for none. See control/planner/replica_sets.h.
+  bool forced = false;  // It is `stopped`, and exits even if its kept objects end with it.
+  // Since 1970, by an editor's clock: since when a running cluster has awaited it. Otherwise 0.
+  Duration awaited_since{0};
 
   bool awaited() const { return !up && rejoin_wait > Duration{0}; }
 
@@ -250,6 +253,20 @@ struct EditRun {
   LH_FIELDS(m.id, m.last)
 };
 
+// A member that was written off only because another node had its address, so that its segment may
+// still exist. See control/planner/displaced.cc.
+struct Displaced {
+  enum class State : uint8_t { kAway, kWaiting, kToBeMerged };
+
+  NodeId id = 0;
+  State state = State::kAway;
+  std::vector<PartitionId> held;  // Of those that it had, the ones that may yet need its copy,
+  std::vector<PartitionId> lost;  // and the ones that have since been counted as lost.
+
+  bool operator==(const Displaced&) const = default;
+  LH_FIELDS(m.id, m.state, m.held, m.lost)
+};
+
 struct PartitionMap {
   uint64_t cluster = 0;  // Chosen at random with the first map. 0 for a node on its own.
   uint32_t epoch = 0;    // Rises with each edit.
@@ -265,7 +282,8 @@ struct PartitionMap {
   std::vector<EditRun> lineage;  // Likewise.
   // Likewise. The first epoch after a stop of every node, until enough are back. Otherwise 0.
   uint32_t cold_since = 0;
-  std::vector<JobRecord> jobs;  // Likewise.
+  std::vector<JobRecord> jobs;       // Likewise.
+  std::vector<Displaced> displaced;  // Likewise. The oldest is first.
 
   PartitionId partition_of(uint64_t hash) const { return leasehold::partition_of(hash, hashing); }
 

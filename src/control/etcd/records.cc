@@ -128,6 +128,21 @@ void code_marks(auto& coder, auto& partition) {
   }
 }
 
+// What format 6 adds after the jobs, for each member. The displaced members may follow.
+struct MemberAbsence {
+  static MemberAbsence of(const Member& member) { return {member.forced, member.awaited_since}; }
+  bool give_to(Member& member) const {
+    member.forced = forced;
+    member.awaited_since = awaited_since;
+    return true;
+  }
+
+  bool forced = false;
+  Duration awaited_since{0};
+  bool operator==(const MemberAbsence&) const = default;
+  LH_FIELDS(m.forced, m.awaited_since)
+};
+
 template <typename Notes, typename T>
 std::vector<Notes> notes_of(const std::vector<Changed<T>>& changed) {
   std::vector<Notes> notes;
@@ -178,6 +193,9 @@ bool decode_edit(std::string_view entry, Edit& edit) {
   for (Changed<Partition>& change : edit.partitions) code_marks(decoder, change.value);
   edit.has_jobs = !decoder.finished();
   if (edit.has_jobs) decoder(edit.scalars.jobs);
+  if (!decoder.finished() && !decode_notes<MemberAbsence>(decoder, edit.members)) return false;
+  edit.has_displaced = !decoder.finished();
+  if (edit.has_displaced) decoder(edit.scalars.displaced);
   return decoder.finished();
 }
 
@@ -185,6 +203,7 @@ bool apply(Edit& edit, PartitionMap& map) {
   if (edit.base == 0) map = {};
   if (edit.base != map.epoch) return false;
   if (!edit.has_jobs) edit.scalars.jobs = std::move(map.jobs);
+  if (!edit.has_displaced) edit.scalars.displaced = std::move(map.displaced);
   edit.scalars.members = std::move(map.members);
   edit.scalars.partitions = std::move(map.partitions);
   map = std::move(edit.scalars);
@@ -222,7 +241,7 @@ std::optional<Head> decode_head(std::string_view value) {
 
 bool differ(const PartitionMap& a, const PartitionMap& b) {
   return a.members != b.members || a.partitions != b.partitions || a.hashing != b.hashing ||
-         a.cold_since != b.cold_since || a.jobs != b.jobs;
+         a.cold_since != b.cold_since || a.jobs != b.jobs || a.displaced != b.displaced;
 }
 
 std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
@@ -247,7 +266,12 @@ std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
           notes_of<PartitionNotes>(edit.partitions), notes_of<MemberMarks>(edit.members),
           to.cold_since);
   for (const Changed<Partition>& change : edit.partitions) code_marks(encoder, change.value);
-  if (from.jobs != to.jobs) encoder(to.jobs);
+  const std::vector<MemberAbsence> absences = notes_of<MemberAbsence>(edit.members);
+  const bool has_displaced = from.displaced != to.displaced;
+  const bool has_absences = has_displaced || absences != decltype(absences)(absences.size());
+  if (has_absences || from.jobs != to.jobs) encoder(to.jobs);
+  if (has_absences) encoder(absences);
+  if (has_displaced) encoder(to.displaced);
   return entry;
 }
 
@@ -275,11 +299,14 @@ Transaction store_map(const Keys& keys, const PartitionMap& from, uint64_t log_b
 std::string pack_map(const PartitionMap& map) { return MapPacker().pack({}, map); }
 
 std::string MapPacker::pack(const PartitionMap& last, const PartitionMap& map) {
-  const bool afresh =
-      log_.empty() || last.epoch == 0 || log_.size() > whole_bytes_ + whole_bytes_ / 4;
-  if (afresh) log_.clear();
-  wire::Encoder{log_}(afresh ? encode_edit({}, map) : encode_edit(last, map));
-  if (afresh) whole_bytes_ = log_.size();
+  const bool afresh = log_.empty() || last.epoch == 0 || change_bytes_ > whole_bytes_ / 4;
+  const std::string edit = afresh ? encode_edit({}, map) : encode_edit(last, map);
+  change_bytes_ = afresh ? 0 : change_bytes_ + edit.size();
+  if (afresh) {
+    log_.clear();
+    whole_bytes_ = edit.size();
+  }
+  wire::Encoder{log_}(compress_entry(edit));
   return wire::encode(map.lineage) + log_;
 }
 

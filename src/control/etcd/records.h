@@ -132,6 +132,8 @@ struct Presence {
   Vote vote;
   Damage damage;
   Evidence evidence;
+  uint32_t outstays = 0;        // It has not obeyed the stop that found it down since this epoch.
+  bool has_freed_room = false;  // Since it was marked as full.
 
   bool goes_on() const { return !stopped && !evidence.departing; }
 
@@ -142,16 +144,26 @@ struct Presence {
           m.ancestry, m.progress, m.last_versions, m.vote);
     if (is_at_end(coder)) return;  // The farewells of 0.3.0 end here.
     coder(m.damage.partitions, m.evidence, m.member.rack, m.report.roomy);
+    if (!is_at_end(coder)) coder(m.outstays, m.has_freed_room);  // Those of format 5 lack these.
   }
 };
 
-enum class Verb : uint8_t { kDrain, kUndrain, kForget, kStop, kRecover, kRecoverEmpty, kJob };
+enum class Verb : uint8_t {
+  kDrain,
+  kUndrain,
+  kForget,
+  kStop,
+  kRecover,
+  kRecoverEmpty,
+  kJob,
+  kForceStop
+};
 
 // Such an order names no node.
 inline bool recovers(Verb verb) { return verb == Verb::kRecover || verb == Verb::kRecoverEmpty; }
 
 struct Order {
-  NodeId node = 0;  // For kStop, the incarnation of the process that took the order.
+  NodeId node = 0;  // For a stop, the incarnation of the process that took the order.
   Verb verb = Verb::kDrain;
   bool repeats = false;  // A drain that was accepted before, which etcd may have lost. Not stored.
   JobRecord job;         // For kJob, whose `node` is a hash of this.
@@ -181,8 +193,8 @@ std::vector<T> decode_all(const std::vector<Entry>& entries) {
 }
 
 // In format 2, each Edit is followed by a list with the Fallback of each of its partitions. In
-// formats 3 to 5, the fields that each has added follow that.
-inline constexpr uint32_t kRecordFormat = 5;
+// formats 3 to 6, the fields that each has added follow that.
+inline constexpr uint32_t kRecordFormat = 6;
 
 struct Head {
   uint32_t format = kRecordFormat;
@@ -205,9 +217,10 @@ struct Changed {
 };
 
 struct Edit {
-  uint32_t base = 0;      // The epoch that it applies to. 0 for a whole map.
-  PartitionMap scalars;   // Without members or partitions.
-  bool has_jobs = false;  // Otherwise they stay as they are.
+  uint32_t base = 0;           // The epoch that it applies to. 0 for a whole map.
+  PartitionMap scalars;        // Without members or partitions.
+  bool has_jobs = false;       // Otherwise they stay as they are.
+  bool has_displaced = false;  // Likewise.
   uint16_t member_count = 0;
   std::vector<Changed<Member>> members;
   std::vector<Changed<Partition>> partitions;
@@ -232,6 +245,7 @@ std::string pack_map(const PartitionMap& map);
 Result<PartitionMap> unpack_map(std::string_view packed);
 
 // Packs each of a series of maps as an earlier one and the changes since, which takes less time.
+// Each is compressed, so that all fit in the room that a segment has taken ahead.
 class MapPacker {
  public:
   // `last` must be the map of the last call, or have epoch 0.
@@ -239,7 +253,8 @@ class MapPacker {
 
  private:
   std::string log_;
-  size_t whole_bytes_ = 0;
+  size_t whole_bytes_ = 0;  // These two are sizes before compression.
+  size_t change_bytes_ = 0;
 };
 
 // Applies log entries to a map. Its lineage is in the head, and is left empty.

@@ -153,6 +153,15 @@ std::vector<uint64_t> FailureDetector::silent() const {
   return incarnations;
 }
 
+std::vector<NodeId> FailureDetector::unanswering() const {
+  std::vector<NodeId> ids;
+  for (const auto& [incarnation, watch] : watches_) {
+    if (watch->asked_at && context_.now() - *watch->asked_at >= kLeaseTtl)
+      ids.push_back(watch->member.id);
+  }
+  return ids;
+}
+
 std::vector<NodeId> FailureDetector::suspects() const {
   std::vector<NodeId> ids;
   for (const auto& [incarnation, watch] : watches_) {

@@ -26,6 +26,8 @@ class FailureDetector {
   // The incarnations that answered pings, and now refuse them.
   std::vector<uint64_t> refusing() const;
   std::vector<NodeId> suspects() const;  // Those that have been challenged, and are still silent.
+  // Those that would have lost their leases by now, were etcd there to end them.
+  std::vector<NodeId> unanswering() const;
   // For these two, see Evidence.
   const std::vector<uint64_t>& ended() const { return ended_; }
   std::vector<uint64_t> silent() const;

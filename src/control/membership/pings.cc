@@ -1,5 +1,7 @@
 #include "control/membership/pings.h"
 
+#include <absl/strings/match.h>
+
 #include <nlohmann/json.hpp>
 
 namespace leasehold::control {
@@ -17,6 +19,10 @@ std::vector<Member> others_up(const Context& context) {
 }
 
 }  // namespace
+
+bool nothing_listens(const Error& error) {
+  return absl::StrContains(error.message, errno_text(ECONNREFUSED));
+}
 
 void pad(json& request) { request["padding"] = std::string(20'000, ' '); }
 

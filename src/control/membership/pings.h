@@ -20,6 +20,10 @@ struct Pong {
   bool stopping = false;
 };
 
+// Whether a call or a dial failed because that machine has no process at the address. No other
+// failure shows that a node has ended.
+bool nothing_listens(const Error& error);
+
 // A path may pass small packets and lose full ones, as behind a port with too small an MTU. This
 // makes a request take over two jumbo frames.
 void pad(nlohmann::json& request);

@@ -64,6 +64,37 @@ void Readiness::note_predecessor() {
   });
 }
 
+void Readiness::note_absent_sources(MemberIndex self) {
+  const PartitionMap& map = *context_.map;
+  std::set<MemberIndex> absent;
+  for (const Partition& each : map.partitions) {
+    if (heir_ && !is_meant_for(each, self)) continue;
+    for (const MemberIndex index : absent_from_last_chains(map, each)) absent.insert(index);
+  }
+  absent_sources_.clear();
+  for (const MemberIndex index : absent) {
+    const Member& source = map.members[index];
+    const auto saw_it_go = [&](const Member& each) {
+      return each.up && each.changed < source.changed;
+    };
+    // Otherwise the whole cluster has been down since.
+    if (std::ranges::any_of(map.members, saw_it_go)) absent_sources_.push_back(source);
+  }
+}
+
+// Silence proves nothing, since it may be paused or cut off.
+void Readiness::look_for_sources() {
+  const auto source = std::ranges::find_if(absent_sources_, [this](const Member& each) {
+    return each.changed <= context_.listed()->changed && !ended_.contains(each.incarnation);
+  });
+  if (source == absent_sources_.end() || !looking_.start(context_.now())) return;
+  ping(context_, *source, [this, incarnation = source->incarnation](const Pong& pong) {
+    const bool ended = pong.error && nothing_listens(*pong.error);
+    if (ended) ended_.insert(incarnation);
+    looking_.finish(context_.now() + (ended ? 0s : kPingPeriod));
+  });
+}
+
 // The node that this one stands for may have had another address, and may still be listed as up.
 void Readiness::update(bool want_heads) {
   const Member* self = context_.listed();
@@ -76,9 +107,14 @@ void Readiness::update(bool want_heads) {
     const auto index = static_cast<MemberIndex>(self - map.members.data());
     waiting_for_ = partitions_to_wait_for(map, index, untried_, heir_);
     awaits_heads_ = awaits_first_heads(map, index);
+    if (untried_) note_absent_sources(index);
   }
+  look_for_sources();
+  const bool awaits_source = std::ranges::any_of(
+      absent_sources_, [this](const Member& each) { return !ended_.contains(each.incarnation); });
   all_running_ |= !untried_;
-  caught_up_ = all_running_ && waiting_for_ == 0 && !(want_heads && awaits_heads_);
+  caught_up_ =
+      all_running_ && waiting_for_ == 0 && !awaits_source && !(want_heads && awaits_heads_);
   if (caught_up_ && !self->rack.empty() && (map.copies == 1 || Machines(map).racks() < 2)) {
     spdlog::warn(
         "ready, but the loss of a rack would lose data; safety takes --rack on every node, two "
@@ -96,8 +132,9 @@ void Readiness::update(bool want_heads) {
   if (caught_up_ || now < next_note_) return;
   next_note_ = now + kNotePeriod;
   spdlog::info(
-      "serving, but not ready: {} partitions are under repair, or have copies to move apart{}",
-      waiting_for_, all_running_ ? "" : ", and a member that is listed as up does not answer");
+      "serving, but not ready: {} partitions are under repair, or have copies to move apart{}{}",
+      waiting_for_, all_running_ ? "" : ", and a member that is listed as up does not answer",
+      awaits_source ? "; others wait for a member that is down, which `leasehold stat` names" : "");
 }
 
 }  // namespace leasehold::control

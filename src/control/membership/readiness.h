@@ -3,10 +3,13 @@
 // A node that came with no data may stand for one whose data is gone, and the next may lose its
 // data too. So it waits for every repair in the cluster, however often it restarts meanwhile. That
 // includes one that is put off, unless its address shows whom it stands for. Any other waits only
-// for its own copies. Neither needs a node that is down, so a cluster can start one node at a time.
+// for its own copies. Neither needs a node that had ended before it came up, so a cluster can start
+// one node at a time. But a repair is not over because its source has gone down.
 // Both wait for copies that share a machine or a rack to move apart, and to head some chains, or a
 // rolling restart would pile those on a few nodes.
 #pragma once
+
+#include <set>
 
 #include "control/context.h"
 
@@ -27,10 +30,15 @@ class Readiness {
 
  private:
   void note_predecessor();
+  void note_absent_sources(uint16_t self);
+  void look_for_sources();
 
   Context& context_;
   Pacer pinging_;
-  uint32_t judged_ = 0;  // The epoch that `waiting_for_` is of.
+  Pacer looking_;
+  std::vector<Member> absent_sources_;  // Members that are down, and that a repair needs.
+  std::set<uint64_t> ended_;            // The incarnations of those that need not be waited for.
+  uint32_t judged_ = 0;                 // The epoch that `waiting_for_` is of.
   size_t waiting_for_ = 0;
   bool untried_ = false;  // When it came up.
   bool heir_ = false;     // Its address was that of another member, which had copies.

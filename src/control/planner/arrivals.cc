@@ -77,7 +77,10 @@ void note_arrivals(Draft& draft) {
       note_arrival(draft, i);
     } else if (member.untried && none_is_dying && draft.membership_has_settled()) {
       if (!repaired) repaired = partitions_to_wait_for(draft.map, i, true) == 0;
-      member.untried = !*repaired;
+      member.untried =
+          !*repaired || std::ranges::any_of(draft.map.partitions, [&](const Partition& each) {
+            return std::ranges::count(each.fallback.heirs, i) > 0 && is_closed(draft.map, each);
+          });
     }
   }
 }

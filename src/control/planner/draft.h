@@ -88,6 +88,10 @@ inline bool has_data(const Partition& partition, MemberIndex member) {
   return holds(partition, member) || partition.fallback.find(member) != nullptr;
 }
 
+inline bool is_meant_for(const Partition& partition, MemberIndex member) {
+  return has_data(partition, member) || std::ranges::count(partition.fallback.heirs, member) > 0;
+}
+
 inline bool is_in_use(const PartitionMap& map, MemberIndex member) {
   const auto has_part = [member](const Partition& each) { return has_data(each, member); };
   return map.members[member].up || std::ranges::any_of(map.partitions, has_part);
@@ -131,6 +135,7 @@ inline void note_full(Member& member) {
 }
 
 bool stop_if_ordered(Draft& draft);         // stopping.cc
+void hold_back_displaced(Draft& draft);     // displaced.cc
 void apply_reports(Draft& draft);           // chains.cc
 void mark_departures(Draft& draft);         // members.cc
 void drop_down_copies(Draft& draft);        // chains.cc
@@ -139,6 +144,8 @@ void admit_members(Draft& draft);           // members.cc
 void count_quorums(Draft& draft);           // quorums.cc
 void compare_last_chains(Draft& draft);     // last_chains.cc
 void settle_lost_layers(Draft& draft);      // lost_layers.cc
+void settle_displaced(Draft& draft);        // displaced.cc
+void time_absences(Draft& draft);           // absences.cc
 void note_arrivals(Draft& draft);           // arrivals.cc
 void retire_stand_in_chains(Draft& draft);  // stand_ins.cc
 void release_old_copies(Draft& draft);      // old_copies.cc
@@ -174,6 +181,18 @@ std::vector<MemberIndex> absent_from_last_chains(const PartitionMap& map,
 inline bool is_closed(const PartitionMap& map, const Partition& partition) {
   return has_lost_layer(partition) || !absent_from_last_chains(map, partition).empty();
 }
+
+// Whether running nodes have every write that this member may have.
+bool others_have_all_of(const Draft& draft, MemberIndex member);  // displaced.cc
+// For one that is about to be written off for its address.
+void note_displaced(Draft& draft, MemberIndex member);  // displaced.cc
+void note_loss(PartitionMap& map, PartitionId id);      // displaced.cc
+// The partitions that have a lost layer, or whose lost copies have returned.
+size_t count_to_recover(const PartitionMap& map);  // displaced.cc
+
+// For how long a member that is down has been awaited, by earlier editors too.
+Duration time_awaited(const Draft& draft, const Member& member);             // absences.cc
+void await_companions(Draft& draft, const Member& returned, Duration wait);  // absences.cc
 
 // Gives an empty member the places that `predecessor` had in the old map.
 void inherit(Draft& draft, MemberIndex heir, MemberIndex predecessor);  // arrivals.cc

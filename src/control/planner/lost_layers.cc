@@ -70,10 +70,7 @@ void open_on_older_data(Partition& partition) {
 }  // namespace
 
 void settle_lost_layers(Draft& draft) {
-  std::optional<Verb> choice;
-  for (const Order& order : draft.situation.orders) {
-    if (recovers(order.verb)) choice = order.verb;
-  }
+  const std::optional<Verb> choice = draft.situation.recovery();
   for (PartitionId id = 0; id < kPartitions; ++id) {
     Partition& partition = draft.map.partitions[id];
     if (!has_lost_layer(partition)) continue;
@@ -81,7 +78,7 @@ void settle_lost_layers(Draft& draft) {
     if (!afresh && !choice) continue;
     draft.new_term(id);
     afresh ? drop_older_data(partition) : open_on_older_data(partition);
-    ++draft.map.lost_partitions;
+    note_loss(draft.map, id);
   }
 }
 

@@ -51,7 +51,7 @@ bool may_yet_register(Draft& draft, Member& member, bool etcd_is_suspect) {
 void update_notes(Draft& draft, Member& member) {
   obey(member, draft.situation.orders);
   if (draft.time_in_state(member) >= kShunMemory && member.up) member.shuns = 0;
-  const bool overdue = draft.time_in_state(member) >= member.rejoin_wait;
+  const bool overdue = member.awaited() && time_awaited(draft, member) >= member.rejoin_wait;
   if (member.awaited() && (member.draining || (overdue && !is_stopped(draft.old))))
     member.rejoin_wait = 0s;
   if (member.full && draft.timers.age(Timers::Kind::kFull, member.id, member.refusals) >=
@@ -64,12 +64,16 @@ void update_notes(Draft& draft, Member& member) {
 // member may have come before it. Only a successor can have seen that member marked down.
 bool outlived(const Presence& node, const Member& member) { return node.adopted >= member.changed; }
 
-// Whether the member's data is gone for good: an operator says so, or it came back without it.
-bool is_written_off(const Draft& draft, const Member& member) {
+// Whether the member's data is taken to be gone: an operator says so, or its machine came back
+// without it. Another machine may only have been handed its address, so that must cost no data.
+bool is_written_off(const Draft& draft, MemberIndex index) {
+  const Member& member = draft.map.members[index];
   return draft.situation.forgets(member.id) ||
          std::any_of(draft.newest.begin(), draft.newest.end(), [&](const auto& node) {
-           return node.second->member.address == member.address && !draft.map.find(node.first) &&
-                  outlived(*node.second, member);
+           const Member& other = node.second->member;
+           return other.address == member.address && !draft.map.find(node.first) &&
+                  outlived(*node.second, member) &&
+                  (same_machine(other, member) || others_have_all_of(draft, index));
          });
 }
 
@@ -99,7 +103,7 @@ bool awaits_slower_nodes(const Draft& draft, const std::vector<Holdings>& holdin
   if (count_up(draft.map) > 0 || draft.situation.registered_for >= kColdStartWait) return false;
   for (size_t i = 0; i < holdings.size(); ++i) {
     const Member& member = draft.map.members[i];
-    const bool absent = draft.running(member.id) == nullptr && !is_written_off(draft, member);
+    const bool absent = draft.running(member.id) == nullptr && !is_written_off(draft, i);
     if (holdings[i].in_chain || (holdings[i].at_rest && absent)) return true;
   }
   return false;
@@ -119,18 +123,6 @@ void stop_awaiting_one(PartitionMap& map, const Member& arrival) {
     return std::tuple(member.awaited(), same_machine(member, arrival), member.rack == arrival.rack);
   });
   if (likeliest != map.members.end() && likeliest->awaited()) likeliest->rejoin_wait = 0s;
-}
-
-// Members that went down together come back one after another. So each return starts the wait
-// again for those that have been down about as long. A node that keeps restarting, or a rollout,
-// does not put off the repair of one that died well before.
-void await_companions(Draft& draft, const Member& returned, Duration wait) {
-  const Duration absence = draft.time_in_state(returned);
-  for (Member& member : draft.map.members) {
-    const Duration waited = draft.time_in_state(member);
-    if (!member.awaited() || waited > 2 * absence) continue;
-    member.rejoin_wait = std::max(member.rejoin_wait, waited + std::min(wait, member.rejoin_wait));
-  }
 }
 
 // A machine that has lost its power is marked down only after a while, and its replacement may have
@@ -183,7 +175,9 @@ void readmit(Draft& draft, MemberIndex index, const Presence& node, bool in_chai
     member.draining = before.draining;
     member.set = before.set;
   } else if (member.stopped) {
-    return;
+    if (node.outstays != member.changed || member.forced) return;
+    LH_PROBE("control.stop_outstayed");
+    member.stopped = member.shunned = false;
   } else if (member.shunned) {
     if (!may_end_shunning(draft, index)) return;
     member.shunned = false;
@@ -232,7 +226,9 @@ void remove_members(Draft& draft) {
   for (auto index = static_cast<MemberIndex>(holdings.size()); index-- > 0;) {
     const Member& member = draft.map.members[index];
     if (member.up || holdings[index].in_chain || draft.running(member.id) != nullptr) continue;
-    if (is_written_off(draft, member) || is_candidate(member) ||
+    const bool written_off = is_written_off(draft, index);
+    if (written_off && !draft.situation.forgets(member.id)) note_displaced(draft, index);
+    if (written_off || is_candidate(member) ||
         (!holdings[index].at_rest && draft.time_in_state(member) >= kMemberRetention)) {
       write_off(draft, index);
       erase_member(draft, index);

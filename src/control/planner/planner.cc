@@ -34,9 +34,10 @@ void turn_on_groups(Draft& draft) {
 
 // Whoever gave an order sees in the map whether it was carried out.
 void change_jobs(Draft& draft) {
+  JobEditor& editor = draft.timers.jobs;
+  editor.begin(draft.old.jobs, draft.old.epoch);
   for (const Order& order : draft.situation.orders) {
-    if (order.verb == Verb::kJob)
-      std::ignore = carry_out(draft.map.jobs, order.job, draft.map.epoch);
+    if (order.verb == Verb::kJob) std::ignore = editor.obey(draft.map.jobs, order.job);
   }
 }
 
@@ -138,6 +139,7 @@ PartitionMap plan(const PartitionMap& map, const Situation& situation, Timers& t
   Draft draft(map, situation, timers);
   change_jobs(draft);
   if (stop_if_ordered(draft)) return std::move(draft.map);
+  hold_back_displaced(draft);
   apply_reports(draft);
   mark_departures(draft);
   drop_down_copies(draft);
@@ -147,6 +149,8 @@ PartitionMap plan(const PartitionMap& map, const Situation& situation, Timers& t
   count_quorums(draft);
   compare_last_chains(draft);
   settle_lost_layers(draft);
+  settle_displaced(draft);
+  time_absences(draft);
   note_arrivals(draft);
   retire_stand_in_chains(draft);
   release_old_copies(draft);

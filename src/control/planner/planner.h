@@ -22,6 +22,12 @@ struct Situation {
     });
   }
 
+  // What an operator has chosen for the partitions that wait for `recover`, if anything.
+  std::optional<Verb> recovery() const {
+    const auto order = std::ranges::find_if(orders, recovers, &Order::verb);
+    return order == orders.end() ? std::nullopt : std::optional(order->verb);
+  }
+
   bool has_stopped(const Member& member) const {
     return std::any_of(nodes.begin(), nodes.end(), [&](const Presence& node) {
       return node.stopped && node.member.incarnation == member.incarnation;
@@ -32,7 +38,7 @@ struct Situation {
   std::vector<Order> orders;
   Duration registered_for{0};     // How long the editor has held its present lease.
   bool handovers_waived = false;  // Their heads may have gone on writing since they were quiet.
-  Duration unix_time{0};          // It only numbers the versions of a new cluster.
+  Duration unix_time{0};          // No promise rests on it.
   bool editor_is_new = false;     // The map does not list its process as up.
 };
 

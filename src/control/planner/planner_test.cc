@@ -246,7 +246,12 @@ TEST(Planner, ALayerIsLostOnlyWhenItsLastHolderIsWrittenOff) {
   cluster.order(1, Verb::kForget);
   cluster.settle();
   EXPECT_EQ(dormant(cluster), layers);
-  cluster.node(cluster.add()).member.address = cluster.member(2).address;
+  const NodeId stranger = cluster.add();
+  cluster.node(stranger).member.address = cluster.member(2).address;
+  cluster.settle();
+  EXPECT_EQ(dormant(cluster), layers);
+  cluster.kill(stranger);
+  cluster.replace(2);
   cluster.settle();
   EXPECT_EQ(cluster.map().lost_partitions, layers);
   EXPECT_EQ(cluster.map().members.size(), 3);
@@ -505,7 +510,7 @@ TEST(Planner, ANodeThatReturnsEmptyEndsNoWaitForItsNeighbour) {
   cluster.kill(1);
   cluster.kill(2);
   cluster.settle();
-  cluster.node(cluster.add()).member.address = cluster.member(1).address;
+  cluster.replace(1);
   cluster.settle();
   ASSERT_FALSE(cluster.map().find(1));
   EXPECT_TRUE(cluster.member(2).awaited());

@@ -1,5 +1,8 @@
 // Stops a whole cluster. Every member goes down in one edit, so no copy moves, and each chain comes
 // to rest as it was. A process that finds itself stopped exits, and only a later one is readmitted.
+//
+// It takes no more writes by then. So if kept objects would end with it, it knows. Unless the stop
+// is forced, it then stays, and is readmitted.
 #include "control/planner/draft.h"
 
 namespace leasehold::control {
@@ -9,12 +12,16 @@ bool stop_if_ordered(Draft& draft) {
   // An order that has outlived the process which took it must not stop the next start.
   const auto is_current_stop = [&](const Order& order) {
     const auto taker = std::ranges::find(members, order.node, &Member::incarnation);
-    return order.verb == Verb::kStop && taker != members.end() && !taker->stopped;
+    return (order.verb == Verb::kStop || order.verb == Verb::kForceStop) &&
+           taker != members.end() && !taker->stopped;
   };
-  if (std::ranges::none_of(draft.situation.orders, is_current_stop)) return false;
+  const auto order = std::ranges::find_if(draft.situation.orders, is_current_stop);
+  if (order == draft.situation.orders.end()) return false;
   for (Member& member : members) {
     if (member.up) draft.set_up(member, false);
     member.stopped = true;
+    member.forced = order->verb == Verb::kForceStop;
+    member.awaited_since = 0s;
   }
   return true;
 }

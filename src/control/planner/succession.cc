@@ -17,6 +17,12 @@ Result<> Succession::tick() {
   if (predecessor == members.end() || !asking_.start(context_.now())) return health_;
   ping(context_, context_.self, [this, member = *predecessor](const Pong& pong) {
     has_address_ = pong.kind == Pong::Kind::kRunning;
+    if (has_address_ && !same_machine(member, context_.self)) {
+      spdlog::warn(
+          "node {}, of another machine, had this address. If it may have the only copy of "
+          "something, this node waits until it is back elsewhere, or `leasehold forget` names it",
+          id_text(member.id));
+    }
     if (has_address_) return;
     // Until it is admitted, its own entry stands for any process with its id, and so for this one.
     if (member.id == context_.self.id && is_candidate(member))

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "control/timing.h"
+#include "wire/jobs.h"
 
 namespace leasehold::control {
 
@@ -17,6 +18,7 @@ class Timers {
     kArrivals,
     kMembership,
     kMemberState,
+    kAwaited,
     kAbsence,
     kSuspicion,
     kComplaint,
@@ -39,13 +41,16 @@ class Timers {
     return first != current_.end() && std::get<Kind>(first->first) == kind;
   }
 
-  Duration age(Kind kind, uint64_t subject, uint64_t detail = 0) {
+  // One that starts now begins at the age `first`.
+  Duration age(Kind kind, uint64_t subject, uint64_t detail = 0, Duration first = {}) {
     const Name name{kind, subject, detail};
     const auto earlier = previous_.find(name);
-    const Time start = earlier == previous_.end() ? now_ : earlier->second;
+    const Time start = earlier == previous_.end() ? now_ - first : earlier->second;
     current_[name] = start;
     return now_ - start;
   }
+
+  JobEditor jobs;  // A new editor's is the stricter too.
 
  private:
   using Name = std::tuple<Kind, uint64_t, uint64_t>;

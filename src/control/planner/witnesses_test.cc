@@ -58,7 +58,8 @@ TEST(Planner, ASuccessorNeedsWitnessesOnlyIfItAddsAMachine) {
   const auto admits_successor = [](const char* hosts, const char* host) {
     IdealCluster cluster = cluster_on(hosts);
     const NodeId successor = cluster.replace(2);
-    cluster.node(successor).member.host = host;
+    if (std::exchange(cluster.node(successor).member.host, host) != host)
+      cluster.order(2, Verb::kForget);  // It has only copies.
     return admits(cluster, successor);
   };
   EXPECT_TRUE(admits_successor("aBC", "b"));

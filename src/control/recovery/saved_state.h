@@ -44,6 +44,7 @@ class SavedState {
   uint32_t floor() const { return record_.floor; }
   const Ancestry& ancestry() const { return ancestry_; }  // As it was found.
   uint64_t progress() const { return progress_; }
+  bool would_lose_objects() const { return storage_.would_lose_objects(); }
 
  private:
   struct Record {

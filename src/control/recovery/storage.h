@@ -14,6 +14,8 @@ struct Storage {
   std::string found;              // What an earlier process saved last.
   uint64_t unrecorded_boots = 0;  // How many processes of releases that saved nothing came before.
   std::function<Result<>(std::string_view)> save = [](std::string_view) { return Result<>(); };
+  // Whether kept objects would end with this process.
+  std::function<bool()> would_lose_objects = [] { return false; };
 };
 
 }  // namespace leasehold::control

@@ -3,8 +3,6 @@ rollout may do. Each new editor begins the wait again, and repair never starts.
 --control: a node that is not the editor is restarted.
 """
 
-# marks: open
-
 import time
 
 from tests.bugs import rig

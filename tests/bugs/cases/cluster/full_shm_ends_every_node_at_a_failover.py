@@ -4,8 +4,6 @@ nodes of the two sound racks exit.
 --control: the file systems do not fill up.
 """
 
-# marks: open
-
 import random
 import subprocess
 import time

@@ -1,0 +1,50 @@
+// Times the wait for a member that is down. The map has its start by the wall clock, so that a new
+// editor goes on with it. A wrong clock only makes a repair early, or as late as a new wait would.
+#include "control/planner/draft.h"
+
+namespace leasehold::control {
+namespace {
+
+// Time in which no member ran does not count.
+bool has_kept_running(const Draft& draft) {
+  return std::ranges::any_of(draft.old.members, [&](const Member& member) {
+    return member.up && draft.presence(member) != nullptr && draft.presence(member)->goes_on();
+  });
+}
+
+}  // namespace
+
+Duration time_awaited(const Draft& draft, const Member& member) {
+  if (member.changed == draft.map.epoch) return 0s;
+  const Duration before = member.awaited_since != 0s && has_kept_running(draft)
+                              ? draft.situation.unix_time - member.awaited_since
+                              : 0s;
+  return draft.timers.age(Timers::Kind::kAwaited, member.id, member.changed,
+                          std::max<Duration>(before, 0s));
+}
+
+// Members that went down together come back one after another. So each return starts the wait
+// again for those that have been down about as long. A node that keeps restarting, or a rollout,
+// does not put off the repair of one that died well before.
+void await_companions(Draft& draft, const Member& returned, Duration wait) {
+  const Duration absence = time_awaited(draft, returned);
+  for (Member& member : draft.map.members) {
+    if (!member.awaited()) continue;
+    const Duration waited = time_awaited(draft, member);
+    if (waited > 2 * absence) continue;
+    member.rejoin_wait = std::max(member.rejoin_wait, waited + std::min(wait, member.rejoin_wait));
+  }
+}
+
+void time_absences(Draft& draft) {
+  const bool running = has_kept_running(draft) && !is_stopped(draft.old);
+  for (Member& member : draft.map.members) {
+    if (!member.awaited() || !running) {
+      member.awaited_since = 0s;
+    } else if (member.awaited_since == 0s) {
+      member.awaited_since = draft.situation.unix_time;
+    }
+  }
+}
+
+}  // namespace leasehold::control

@@ -1,0 +1,44 @@
+"""Some nodes, and then all, start once on wrong paths, and take a few puts. They are started on
+their own segments again. `recover` must bring back every older key, and `recover --empty` none.
+"""
+
+from tests.bugs import rig
+
+cluster = rig.Cluster(6, 16, **rig.LEAN)
+
+
+def restart(nodes, segments):
+    for node in nodes:
+        node.kill()
+    for node, segment in zip(nodes, segments, strict=True):
+        node.start(wait=False, segment=segment)
+
+
+def slip(nodes, prefix, *choice):
+    older = rig.keep_all(cluster.c, [f"{prefix}/{i}" for i in range(600)], 500)
+    right = [node.segment for node in nodes]
+    restart(nodes, [f"{segment}-{prefix}" for segment in right])
+    cluster.settle()
+    missing = rig.tally(cluster.client(), older)["missing"]
+    if not missing:
+        rig.setup_failed("the slip lost nothing")
+    rig.keep_all(cluster.client(), [f"meanwhile/{i}" for i in range(50)], 500)
+    restart(nodes, right)
+    rig.until(lambda: cluster.view()["nodes_to_recover"] == len(nodes), 30, "their wait")
+    done = cluster.cli("recover", *choice)
+    cluster.settle()
+    counts = rig.tally(cluster.client(), older)
+    wanted = len(older) - (missing if choice else 0)
+    if done.returncode or counts["right"] != wanted:
+        rig.verdict(True, f"{prefix}: {dict(counts)}; {done.stdout} {done.stderr}")
+
+
+def a_pair():
+    chains = [tuple(chain) for chain in cluster.chains()]
+    return max(set(chains), key=chains.count)
+
+
+slip(a_pair(), "pair")
+slip(a_pair(), "erased", "--empty")
+slip(cluster.nodes, "all")
+rig.verdict(False, "each `recover` did as it was told")
