@@ -11,6 +11,7 @@ namespace leasehold::cli {
 namespace {
 
 constexpr uint64_t kMaxFileSize = kMiB;
+constexpr int kMostDots = 4096;
 
 std::string text_of(const toml::node& node, const ConfigEntry& entry) {
   if (const auto* text = node.as_string()) return text->get();
@@ -31,6 +32,9 @@ toml::table parse(const std::string& path) {
   const Input file(path, [&path](uint64_t size) {
     if (size > kMaxFileSize) quit(Exit::kInvalid, "{} is too large for settings", printable(path));
   });
+  // The parser takes stack for each part of a dotted key.
+  if (std::ranges::count(as_text(file.bytes()), '.') > kMostDots)
+    quit(Exit::kInvalid, "{} has over {} dots, too many for settings", printable(path), kMostDots);
   try {
     return toml::parse(as_text(file.bytes()), std::string_view(path));
   } catch (const toml::parse_error& error) {

@@ -28,6 +28,15 @@ Field text(const char* kind, std::string& to) {
           }};
 }
 
+// Such a word is meant to turn the segment off or on, and would make a file of that name.
+Field segment(std::string& to) {
+  return {"PATH", to, [&to](const std::string& value) {
+            if (bool truth = false; value.size() > 1 && absl::SimpleAtob(value, &truth))
+              quit(Exit::kInvalid, "'{}' is no path; give a file, or none", value);
+            text("PATH", to).set(absl::EqualsIgnoreCase(value, "none") ? "none" : value);
+          }};
+}
+
 Field keyword(const char* kind, std::string& to) {
   return {kind, to, [&to](const std::string& value) { to = absl::AsciiStrToLower(value); }};
 }
@@ -176,7 +185,7 @@ std::vector<Setting> describe(Settings& settings) {
       {"listen", kPerNode, text("HOST:PORT", node.listen), "Port 0 picks a free port"},
       {"advertise", kPerNode, text("HOST:PORT", node.advertise),
        "Where others reach this node, if not at --listen"},
-      {"segment", kPerNode, text("PATH", node.segment),
+      {"segment", kPerNode, segment(node.segment),
        "A file that keeps the objects through restarts, or none. In a cluster, the default is one "
        "in /dev/shm"},
       {"socket-dir", kPerNode, text("PATH", node.socket_dir),

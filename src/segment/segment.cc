@@ -68,12 +68,10 @@ decltype(Header::machine_boot) machine_boot() {
   return id;
 }
 
-// Nothing syncs a segment, and its times count from boot. So one on a disk may come back from a
+// A node does not sync as it runs, and times count from boot. So one on a disk may come back from a
 // reboot with values that were overwritten or removed. One in memory cannot have seen a reboot.
 bool outlived_a_reboot(const Fd& file, const Header& header) {
-  struct statfs system {};
-  fstatfs(file.get(), &system);
-  return system.f_type != TMPFS_MAGIC && header.machine_boot != machine_boot();
+  return is_on_a_disk(file) && header.machine_boot != machine_boot();
 }
 
 Result<> check_existing(const Fd& file, const Geometry& wanted, Header& header) {
@@ -193,6 +191,7 @@ Result<> Segment::attach(bool with_notes) {
   if (status->st_size > 0) LH_TRY(check_existing(file_, geometry_, header));
   if (header.ever_used()) {
     geometry_ = header.geometry;  // The size of the heaps differs between releases.
+    write_back_.open(geometry_);
     fchmod(file_.get(), 0600);
     LH_TRY(reserve_fixed_parts());
     return header.format == kFormat ? Result<>() : migrate(with_notes);
@@ -351,6 +350,7 @@ Segment::~Segment() {
   if (!liveness_holder_.joinable()) return;
   stopping_.set_value();
   liveness_holder_.join();
+  write_back_.close();
 }
 
 void Segment::free_all_but(std::vector<Extent> kept) {

@@ -13,6 +13,7 @@
 #include "segment/memory.h"
 #include "segment/read_only.h"
 #include "segment/reader.h"
+#include "segment/write_back.h"
 
 namespace leasehold::segment {
 
@@ -43,6 +44,7 @@ class Segment final : public Memory {
   Result<Fd> open_read_only() const;
   // Whether the next process would find it: its path still leads to this very file.
   bool is_at_its_path() const;
+  WriteBack& write_back() { return write_back_; }
   bool sealed() const { return sealed_.has_value(); }
 
  private:
@@ -60,6 +62,7 @@ class Segment final : public Memory {
 
   std::string path_;
   Fd file_;
+  WriteBack write_back_{file_};
   std::optional<ReadOnlyFile> sealed_;
   Geometry geometry_;
   Mapping mapping_;

@@ -42,9 +42,10 @@ def test_nodes_say_that_they_await_it_and_a_repeat_changes_nothing(serve, servic
     assert records_in(url) == records
     again = ["init", f"--etcd={url}", "--name=another", "--wait"]
     waiting = service(*again, wait=False)
-    wait_for(lambda: has_ended(first))
+    wait_for(lambda: records_in(url) != records)
     serve(f"--etcd={url}", "--copies=1", "--name=another", "--segment=none")
     assert waiting.process.wait(PATIENCE) == 0
+    wait_for(lambda: has_ended(first))
     assert node("get", "key") == b"kept"
 
 

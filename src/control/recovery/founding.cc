@@ -61,12 +61,13 @@ class Founder {
     if (!given_ && !options_.owns_etcd && watched < kReregisterTime)
       return fail(Errc::kUnavailable, "members may yet register");
     const std::vector<Entry>& entries = seen->reads[kCharter];
-    const Charter stored = entries.empty() ? Charter{} : charter_in(entries[0], seen->etcd);
+    Charter stored = entries.empty() ? Charter{} : charter_in(entries[0], seen->etcd);
     if (given_ && stored.grantor == 0) {
       return fail(Errc::kInvalidArgument,
                   "the order has ended: etcd has lost it, or a member of an older cluster has run");
     }
-    if (given_ && stored.grantor != grantor_.id()) return false;
+    // A later order may end before there is a cluster. Until then its charter serves for both.
+    if (given_) stored.grantor = grantor_.id();
     const auto renewal = grantor_.renew(stored, seen->reads[kNodes], seen->etcd, boot_time());
     if (!renewal.ok()) {
       give_up_at_ = std::min(give_up_at_, boot_time() + kLastCharterWait);

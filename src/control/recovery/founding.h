@@ -15,7 +15,7 @@ struct FoundingOptions {
   std::function<void()> standing = [] {};
 };
 
-// Blocks until etcd has a map, or a later order has taken this one's place. Says whether it had to
+// Blocks until etcd has a map. Says whether it had to
 // give the order. Beside members of an older cluster that do not put their map back, or if the
 // order ends with no cluster, it is kInvalidArgument.
 Result<bool> found_cluster(const ClusterOptions& cluster, const FoundingOptions& options);

@@ -1,0 +1,37 @@
+// A segment on a disk is only as new as the kernel's cache. If a write-back fails and the page is
+// then dropped, older bytes come back, and they pass every check. So such a segment is in doubt
+// unless its last process synced it, or all that describes its objects is still in the cache.
+//
+// None of this does anything to a segment in memory.
+#pragma once
+
+#include "base/fd.h"
+#include "segment/layout.h"
+
+namespace leasehold::segment {
+
+bool is_on_a_disk(const Fd& file);
+
+class WriteBack {
+ public:
+  explicit WriteBack(const Fd& file) : file_(file) {}
+
+  // For a segment that has been used, before it is mapped. Only its header may have been read.
+  void open(const Geometry& geometry);
+  // The doubt lasts through restarts, until it is dismissed.
+  bool is_in_doubt() const { return mark() == Mark::kInDoubt; }
+  void dismiss_doubt() { set_mark(Mark::kInUse); }
+  // Whether a write-back has failed since the last call, which puts it in doubt.
+  bool has_failed();
+  void close();
+
+ private:
+  enum class Mark : uint32_t { kInUse = 0, kSynced = 0x5a5ac3c3, kInDoubt = 0xa5a53c3c };
+
+  Mark mark() const;
+  void set_mark(Mark mark);
+
+  const Fd& file_;
+};
+
+}  // namespace leasehold::segment
