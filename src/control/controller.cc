@@ -41,6 +41,7 @@ Controller::Controller(const ClusterOptions& options, const Member& self, const 
                std::max(options.suspect_after.value_or(0s), kPingTimeout)},
       clock_(clock),
       data_(data),
+      room_(context_, storage.kept_bytes_of),
       saved_(options.name, self, std::move(storage), data),
       registration_(context_, [this](const Error& error) { note_failure(error); }),
       editor_(context_, [this] { poll_soon(); }),
@@ -76,6 +77,7 @@ void Controller::tick(Duration overslept) {
   consider_stop();
   freshness_.tick();
   detector_.tick(!presence_.report.unreachable.empty());
+  survey_.tick(has_trouble());
   readiness_.update(!reach_.unreached());
   if (Result<> alone = succession_.tick(); !alone.ok()) health_ = std::move(alone);
   note_pace(overslept);
@@ -86,11 +88,18 @@ void Controller::tick(Duration overslept) {
     const bool may_be_roomy = presence_.report.roomy || repairing_;
     presence_.report = data_.report();
     presence_.report.roomy &= may_be_roomy;
+    presence_.room = room_.assess(presence_.report);
     for (const NodeId peer : presence_.report.unreachable) complained_at_[peer] = now;
     std::erase_if(complained_at_,
                   [&](const auto& entry) { return now - entry.second > kComplaintEcho; });
   }
   publish();
+}
+
+bool Controller::has_trouble() const {
+  const Member* self = context_.listed();
+  return !presence_.report.unreachable.empty() || !presence_.suspects.empty() ||
+         !presence_.survey.denied.empty() || (self != nullptr && self->shunned);
 }
 
 void Controller::note_pace(Duration overslept) {
@@ -249,6 +258,10 @@ void Controller::check_peers(uint32_t record_format) {
     contact_.note_answers(pongs);
     peers_ = PeerCheck::kPassed;
     for (const Pong& pong : pongs) {
+      if (pong.denies_secret()) {
+        survey_.take_request();
+        survey_.note(pong);
+      }
       if (recovery_.note_peers_map(pong.map)) peers_checked_ = context_.now();
       if (record_format != kRecordFormat && context_.listed() == nullptr && pong.error &&
           pong.error->code == Errc::kInvalidArgument)
@@ -274,6 +287,7 @@ void Controller::adopt(PartitionMap map) {
   context_.handover_began = is_handing_over(*context_.map) ? context_.now() : kNever;
   data_.adopt(context_.map);
   note_last_versions();
+  room_.note_map();
   consider_stop();
 
   const PartitionMap& adopted = *context_.map;
@@ -385,6 +399,7 @@ void Controller::publish() {
   presence_.reconnected = freshness_.reconnected();
   presence_.refusing = detector_.refusing();
   presence_.suspects = detector_.suspects();
+  presence_.survey = survey_.report();
   presence_.evidence.ended = detector_.ended();
   presence_.evidence.silent = detector_.silent();
   presence_.unreached = reach_.unreached();
@@ -418,6 +433,7 @@ void Controller::handle(std::string_view json, Callback<std::string> done) {
   if (!active()) return done(fail(Errc::kUnavailable, "this node is stopping"));
   const nlohmann::json op = request.value("op", nlohmann::json());
   if (op == "ping" || op == "vouch") contact_.note_call(request.contains("own"));
+  if (op == "ping" && request.contains("survey")) survey_.take_request();
   if (op == "call_back") return done(contact_.call_back(request));
   if (op == "vouch") return done(freshness_.answer(request));
   if (op == "ping")

@@ -14,6 +14,8 @@
 #include "control/membership/reach.h"
 #include "control/membership/readiness.h"
 #include "control/membership/registration.h"
+#include "control/membership/room_watch.h"
+#include "control/membership/survey.h"
 #include "control/options.h"
 #include "control/planner/succession.h"
 #include "control/recovery/recovery.h"
@@ -50,6 +52,7 @@ class Controller {
   };
 
   bool active() const { return !stopped_ && health_.ok(); }
+  bool has_trouble() const;
   void consider_stop();
   void note_pace(Duration overslept);
   std::shared_ptr<const PartitionMap> newest_known() const;
@@ -74,6 +77,7 @@ class Controller {
   Context context_;
   const Clock& clock_;
   DataPlane& data_;
+  RoomWatch room_;
   SavedState saved_;
   Recovery recovery_{context_, saved_, [this] { poll_soon(); }};
   Registration registration_;
@@ -83,6 +87,7 @@ class Controller {
                             [this](const Pong& pong) { recovery_.note_peers_map(pong.map); }};
   Readiness readiness_{context_};
   Succession succession_{context_};
+  Survey survey_{context_};
   Reach reach_{context_};
   Contact contact_{context_};
   std::optional<Departure> departure_;

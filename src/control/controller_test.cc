@@ -578,7 +578,14 @@ TEST_F(ControllerTest, ANodeCutFromItsPeersIsShunnedUntilItReachesThemAgain) {
       if (peer != victim) sim.cut(victim, peer);
     }
     EXPECT_LT(time_to_writes(), 2s);
-    EXPECT_TRUE(writes_go_on_for(15s));
+    // A round may fall in the instant in which an edit of the repair has reached only some nodes.
+    const auto is_stalled = [&] {
+      for (size_t node = 0; node < 4; ++node) {
+        if (sim.status(node).map->epoch != sim.stored_map().epoch) return time_to_writes() > kTick;
+      }
+      return !sim.writable();
+    };
+    EXPECT_FALSE(sim.run_until(is_stalled, 15s));
     for (size_t node = 0; node < 4; ++node) EXPECT_EQ(sim.listed_up(node), node != victim);
     sim.heal();
     ASSERT_TRUE(heals());

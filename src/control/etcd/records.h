@@ -96,6 +96,27 @@ struct PartitionVersion {
   LH_FIELDS(m.partition, m.version)
 };
 
+struct PartitionSize {
+  PartitionId partition = 0;
+  uint64_t kept_bytes = 0;
+  LH_FIELDS(m.partition, m.kept_bytes)
+};
+
+// See membership/room_watch.h.
+struct RoomReport {
+  bool has_freed = false;            // Since it was marked as full.
+  uint64_t bytes = 0;                // That repair may take here. 0 while no repair lacks room.
+  std::vector<PartitionSize> large;  // Of those that it is sending, and that have no room.
+  LH_FIELDS(m.has_freed, m.bytes, m.large)
+};
+
+// See membership/survey.h.
+struct SurveyReport {
+  std::vector<NodeId> missed;  // They did not answer its last ping.
+  std::vector<NodeId> denied;  // Those of them that have another secret.
+  LH_FIELDS(m.missed, m.denied)
+};
+
 // What lets the editor do without a member sooner than its silence would.
 struct Evidence {
   std::vector<uint64_t> ended;   // Incarnations. See Lifeline.
@@ -132,8 +153,9 @@ struct Presence {
   Vote vote;
   Damage damage;
   Evidence evidence;
-  uint32_t outstays = 0;        // It has not obeyed the stop that found it down since this epoch.
-  bool has_freed_room = false;  // Since it was marked as full.
+  uint32_t outstays = 0;  // It has not obeyed the stop that found it down since this epoch.
+  RoomReport room;
+  SurveyReport survey;
 
   bool goes_on() const { return !stopped && !evidence.departing; }
 
@@ -144,7 +166,7 @@ struct Presence {
           m.ancestry, m.progress, m.last_versions, m.vote);
     if (is_at_end(coder)) return;  // The farewells of 0.3.0 end here.
     coder(m.damage.partitions, m.evidence, m.member.rack, m.report.roomy);
-    if (!is_at_end(coder)) coder(m.outstays, m.has_freed_room);  // Those of format 5 lack these.
+    if (!is_at_end(coder)) coder(m.outstays, m.room, m.survey);  // Those of format 5 lack these.
   }
 };
 

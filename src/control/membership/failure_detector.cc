@@ -38,9 +38,8 @@ void FailureDetector::tend(const std::shared_ptr<Watch>& watch) {
   const Time now = context_.now();
   if (watch->pinging.start(now)) {
     if (!watch->asked_at) watch->asked_at = now;
-    ping(
-        context_, watch->member, [this, watch](const Pong& pong) { take(watch, pong); },
-        full_sized_);
+    ping(context_, watch->member, [this, watch](const Pong& pong) { take(watch, pong); },
+         {.full_sized = full_sized_});
   }
   tend_lifeline(watch);
   const Duration limit =

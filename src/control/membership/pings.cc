@@ -34,8 +34,12 @@ std::string pong_text(uint64_t kept_bytes, const Lineage& lineage, bool stopping
 }
 
 void ping(Context& context, const Member& member, std::function<void(const Pong&)> done,
-          bool full_sized) {
-  auto answered = [&context, done = std::move(done),
+          PingOptions options) {
+  auto named = [done = std::move(done), id = member.id](Pong pong) {
+    pong.from = id;
+    done(pong);
+  };
+  auto answered = [&context, done = std::move(named),
                    sent = context.now()](const Result<std::string>& reply) {
     using enum Pong::Kind;
     if (!reply.ok())
@@ -54,7 +58,8 @@ void ping(Context& context, const Member& member, std::function<void(const Pong&
   json request{{"op", "ping"}};
   // That a node reaches itself does not show that others can.
   if (member.incarnation == context.self.incarnation) request["own"] = true;
-  if (full_sized) pad(request);
+  if (options.asks_for_survey) request["survey"] = true;
+  if (options.full_sized) pad(request);
   context.peers.call(member, request.dump(), std::move(answered));
 }
 

@@ -18,7 +18,18 @@ struct Pong {
   std::optional<Error> error;
   EditRun map;  // The last edit of its map.
   bool stopping = false;
+  NodeId from = 0;
+
+  bool denies_secret() const { return error && error->code == Errc::kUnauthorized; }
 };
+
+struct PingOptions {
+  bool full_sized = false;
+  bool asks_for_survey = false;
+};
+
+// Begins the error of a call that waited behind others for all of its time.
+inline constexpr std::string_view kNeverSent = "no time was left to call";
 
 // Whether a call or a dial failed because that machine has no process at the address. No other
 // failure shows that a node has ended.
@@ -31,7 +42,7 @@ void pad(nlohmann::json& request);
 std::string pong_text(uint64_t kept_bytes, const Lineage& lineage, bool stopping = false);
 
 void ping(Context& context, const Member& member, std::function<void(const Pong&)> done,
-          bool full_sized = false);
+          PingOptions options = {});
 // `done` may run before these return.
 using Pongs = std::function<void(const std::vector<Pong>&)>;
 void ping_each(Context& context, const std::vector<Member>& members, const Pongs& done);

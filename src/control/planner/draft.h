@@ -164,6 +164,13 @@ size_t most_outcasts(const PartitionMap& map);  // outcasts.cc
 void shun_worst(Draft& draft);                  // outcasts.cc
 // Whether every key can be read and written without the member.
 bool can_be_spared(const PartitionMap& map, MemberIndex member);  // outcasts.cc
+// Whether the members that pass the test are enough to take writes.
+bool can_take_writes(const PartitionMap& map,
+                     absl::FunctionRef<bool(MemberIndex)> test);  // outcasts.cc
+// The next member to take out, so that the rest can reach each other.
+std::optional<MemberIndex> find_cut_off(const Draft& draft);  // cuts.cc
+// Whether most of the other nodes say so.
+bool has_another_secret(const Draft& draft, const Member& member);  // cuts.cc
 // For a shunned member whose process is registered.
 bool may_end_shunning(const Draft& draft, MemberIndex index);  // outcasts.cc
 

@@ -28,6 +28,11 @@ std::vector<MemberIndex> lasting_holders(const PartitionMap& map, const Partitio
   return holders;
 }
 
+uint64_t room_of(const Draft& draft, MemberIndex member) {
+  const Presence* node = draft.presence(draft.map.members[member]);
+  return node == nullptr ? 0 : node->room.bytes;
+}
+
 }  // namespace
 
 Ledger::Ledger(Draft& draft)
@@ -118,7 +123,8 @@ std::optional<MemberIndex> Ledger::pick_heir(PartitionId id,
   return std::nullopt;
 }
 
-std::optional<MemberIndex> Ledger::pick(PartitionId id, Fit fit, std::optional<MemberIndex> donor) {
+std::optional<MemberIndex> Ledger::pick(PartitionId id, Fit fit, std::optional<MemberIndex> donor,
+                                        uint64_t room) {
   std::optional<MemberIndex> emptiest;
   float least = 0;  // A float, so that equal shares tie.
   size_t ties = 0;
@@ -129,6 +135,7 @@ std::optional<MemberIndex> Ledger::pick(PartitionId id, Fit fit, std::optional<M
   for (size_t i = 0; i < tallies_.size(); ++i) {
     const auto member = static_cast<MemberIndex>(i);
     if (!fits(id, member, fit, donor)) continue;
+    if (room > 0 && room_of(draft_, member) < room) continue;
     const auto fullness =
         static_cast<float>((tallies_[i].*load + 1) / std::max(shares_.target[i], 1e-3));
     if (emptiest && fullness > least) continue;

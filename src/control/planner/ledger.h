@@ -26,7 +26,9 @@ class Ledger {
   bool fits(PartitionId id, MemberIndex member, Fit fit, std::optional<MemberIndex> donor) const;
   // The member that fits and is emptiest for its share. Ties are drawn by lot. A copy that is to be
   // filled goes by what members will hold in the end, and one that stands in by their chains.
-  std::optional<MemberIndex> pick(PartitionId id, Fit fit, std::optional<MemberIndex> donor = {});
+  // It must have said that it has `room` bytes.
+  std::optional<MemberIndex> pick(PartitionId id, Fit fit, std::optional<MemberIndex> donor = {},
+                                  uint64_t room = 0);
 
   // A member that fits but for its old copy, with which it could return to the chain. None
   // returns during a restore. A stand-in is the last choice.

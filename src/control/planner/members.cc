@@ -54,8 +54,10 @@ void update_notes(Draft& draft, Member& member) {
   const bool overdue = member.awaited() && time_awaited(draft, member) >= member.rejoin_wait;
   if (member.awaited() && (member.draining || (overdue && !is_stopped(draft.old))))
     member.rejoin_wait = 0s;
-  if (member.full && draft.timers.age(Timers::Kind::kFull, member.id, member.refusals) >=
-                         back_off(kFirstFullWait, member.refusals)) {
+  const Presence* node = draft.presence(member);
+  if (member.full && (draft.timers.age(Timers::Kind::kFull, member.id, member.refusals) >=
+                          back_off(kFirstFullWait, member.refusals) ||
+                      (node != nullptr && node->room.has_freed))) {
     member.full = false;
   }
 }
@@ -64,17 +66,31 @@ void update_notes(Draft& draft, Member& member) {
 // member may have come before it. Only a successor can have seen that member marked down.
 bool outlived(const Presence& node, const Member& member) { return node.adopted >= member.changed; }
 
+// The new node that has the member's address, if any.
+const Member* successor_of(const Draft& draft, const Member& member) {
+  for (const auto& [id, node] : draft.newest) {
+    if (node->member.address == member.address && !draft.map.find(id) && outlived(*node, member))
+      return &node->member;
+  }
+  return nullptr;
+}
+
+// Then the addresses have not merely changed hands among the members' machines.
+bool all_are_replaced(const Draft& draft) {
+  const auto is_replaced = [&](const Member& each) { return successor_of(draft, each) != nullptr; };
+  const auto has_stopped = [](const Partition& each) { return each.chain.empty(); };
+  return draft.old.members.size() > 1 && std::ranges::all_of(draft.old.members, is_replaced) &&
+         std::ranges::all_of(draft.map.partitions, has_stopped);
+}
+
 // Whether the member's data is taken to be gone: an operator says so, or its machine came back
 // without it. Another machine may only have been handed its address, so that must cost no data.
 bool is_written_off(const Draft& draft, MemberIndex index) {
   const Member& member = draft.map.members[index];
-  return draft.situation.forgets(member.id) ||
-         std::any_of(draft.newest.begin(), draft.newest.end(), [&](const auto& node) {
-           const Member& other = node.second->member;
-           return other.address == member.address && !draft.map.find(node.first) &&
-                  outlived(*node.second, member) &&
-                  (same_machine(other, member) || others_have_all_of(draft, index));
-         });
+  if (draft.situation.forgets(member.id)) return true;
+  const Member* successor = successor_of(draft, member);
+  return successor != nullptr && (same_machine(*successor, member) ||
+                                  others_have_all_of(draft, index) || all_are_replaced(draft));
 }
 
 // Moves the last member into the place of one that holds nothing.
@@ -148,6 +164,13 @@ std::optional<MemberIndex> predecessor_of(const Draft& draft, const Member& node
   return found - members.begin();
 }
 
+// An operator who has drained a machine's node counts on its holding nothing, through a reboot too.
+bool takes_over_a_drain(const Draft& draft, const Member& node, MemberIndex predecessor) {
+  Member before = draft.old.members[predecessor];
+  obey(before, draft.situation.orders);
+  return before.draining && same_machine(before, node) && !draft.situation.forgets(before.id);
+}
+
 // A damaged copy may lack any key, so it counts as a lost one. What it has is right, and saves a
 // fill.
 void write_off_damage(Draft& draft, MemberIndex member, const Damage& damage) {
@@ -186,6 +209,7 @@ void readmit(Draft& draft, MemberIndex index, const Presence& node, bool in_chai
   }
   member.rejoin_wait = node.rejoin_wait;
   member.suspected = 0;
+  member.full = false;  // Its own copies need no room.
   draft.set_up(member, true);
   for (PartitionId id = 0; id < kPartitions; ++id) {
     if (holds(draft.map.partitions[id], index)) draft.new_term(id);
@@ -229,7 +253,8 @@ void remove_members(Draft& draft) {
     const bool written_off = is_written_off(draft, index);
     if (written_off && !draft.situation.forgets(member.id)) note_displaced(draft, index);
     if (written_off || is_candidate(member) ||
-        (!holdings[index].at_rest && draft.time_in_state(member) >= kMemberRetention)) {
+        (!holdings[index].at_rest && !member.draining &&
+         draft.time_in_state(member) >= kMemberRetention)) {
       write_off(draft, index);
       erase_member(draft, index);
     }
@@ -268,8 +293,10 @@ void admit_members(Draft& draft) {
     } else {
       member.incarnation = member.boots = 0;
     }
+    const bool draining = member.draining =
+        predecessor && takes_over_a_drain(draft, member, *predecessor);
     draft.set_up(map.members.emplace_back(std::move(member)), at_once);
-    if (predecessor) inherit(draft, map.members.size() - 1, *predecessor);
+    if (predecessor && !draining) inherit(draft, map.members.size() - 1, *predecessor);
   }
 }
 

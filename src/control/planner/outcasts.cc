@@ -1,7 +1,5 @@
 // Members that are running, but hold up writes: they cannot reach their peers, or keep stalling.
 // Such a member is shunned. It is marked down, and leaves and returns as after a restart.
-#include <set>
-
 #include "base/probe.h"
 #include "control/planner/draft.h"
 #include "control/planner/machines.h"
@@ -10,66 +8,6 @@ namespace leasehold::control {
 namespace {
 
 constexpr size_t kMembersForEachOutcast = 20;
-
-// What the members say of one, and it of them.
-struct Score {
-  std::set<MemberIndex> parties;  // Those that it does not reach, or that do not reach it.
-  int accusations = 0;
-  int suspects = 0;         // Running members that do not answer its pings.
-  bool in_dispute = false;  // There is a complaint by or about it.
-  bool overdue = false;     // One has lasted kComplaintWait.
-
-  std::pair<size_t, int> rank() const { return {parties.size(), accusations}; }
-};
-
-// Only unanswered writes are a reason to act. Unanswered pings show which end is at fault, however
-// few the writes are.
-std::vector<Score> score_members(const Draft& draft) {
-  const PartitionMap& map = draft.map;
-  std::vector<Score> scores(map.members.size());
-  const auto accuse = [&](MemberIndex from, MemberIndex about) {
-    scores[from].parties.insert(about);
-    scores[about].parties.insert(from);
-    ++scores[about].accusations;
-  };
-  for (size_t from = 0; from < map.members.size(); ++from) {
-    const Presence* node = draft.presence(map.members[from]);
-    if (node == nullptr || !map.members[from].up) continue;
-    for (const NodeId id : node->suspects) {
-      const auto about = map.find(id);
-      if (!about || !map.members[*about].up || draft.running(id) == nullptr) continue;
-      accuse(from, *about);
-      ++scores[from].suspects;
-    }
-    for (const NodeId id : node->report.unreachable) {
-      const auto about = map.find(id);
-      if (!about || !map.members[*about].up) continue;
-      accuse(from, *about);
-      const Duration age = draft.timers.age(Timers::Kind::kComplaint, node->member.id, id);
-      for (Score* score : {&scores[from], &scores[*about]}) {
-        score->overdue |= age >= kComplaintWait;
-        score->in_dispute = true;
-      }
-    }
-  }
-  return scores;
-}
-
-// If one member is plainly at fault, there is no need to wait and see who else is dying. A busy
-// one is waited for: its own pings are answered.
-std::optional<MemberIndex> find_cut_off(const Draft& draft) {
-  const std::vector<Score> scores = score_members(draft);
-  const auto worst = std::ranges::max_element(
-      scores, {}, [](const Score& score) { return std::pair(score.in_dispute, score.rank()); });
-  if (worst == scores.end()) return std::nullopt;
-  const bool plain =
-      worst->in_dispute && worst->accusations > 0 && worst->suspects >= 2 &&
-      std::ranges::all_of(scores, [&](const Score& other) {
-        return &other == &*worst || 2 * other.parties.size() <= worst->parties.size();
-      });
-  if (!worst->overdue && !plain) return std::nullopt;
-  return worst - scores.begin();
-}
 
 Pace pace_of(const Draft& draft, const Member& member) {
   const Presence* node = draft.presence(member);
@@ -86,14 +24,6 @@ bool stands_out_as_slow(const Draft& draft, const Member& member) {
     steady += pace_of(draft, other) == Pace::kSteady ? 1 : 0;
   }
   return 3 * steady >= 2 * others;
-}
-
-// Whether the other members that are up are enough to take writes.
-bool leaves_enough(const PartitionMap& map, MemberIndex member) {
-  const Machines machines(map);
-  return machines.places(machines.limit(), [&](const Member& other) {
-    return other.up && other.id != map.members[member].id;
-  }) >= map.copies;
 }
 
 bool is_better_left_out(const Draft& draft, MemberIndex member) {
@@ -114,13 +44,35 @@ std::optional<MemberIndex> find_staller(const Draft& draft) {
   return std::nullopt;
 }
 
+// They return in the edit that takes their opponent out. Otherwise too few would be up for fresh
+// copies when its chains stop.
+void recall_those_needed(Draft& draft) {
+  PartitionMap& map = draft.map;
+  if (can_take_writes(map, [&](MemberIndex each) { return map.members[each].up; })) return;
+  const auto is_up = [&](NodeId id) { return map.find(id) && map.members[*map.find(id)].up; };
+  for (Member& member : map.members) {
+    const Presence* node = draft.presence(member);
+    if (member.changed != map.epoch && node != nullptr &&
+        std::ranges::none_of(node->survey.missed, is_up))
+      member.shunned = false;
+  }
+}
+
 }  // namespace
+
+bool can_take_writes(const PartitionMap& map, absl::FunctionRef<bool(MemberIndex)> test) {
+  const Machines machines(map);
+  return machines.places(machines.limit(), [&](const Member& member) {
+    return test(&member - map.members.data());
+  }) >= map.copies;
+}
 
 bool can_be_spared(const PartitionMap& map, MemberIndex member) {
   const auto serves = [&](const Copy& copy) {
     return copy.member != member && map.members[copy.member].up && copy.state == CopyState::kInSync;
   };
-  return leaves_enough(map, member) &&
+  const auto stays = [&](MemberIndex other) { return other != member && map.members[other].up; };
+  return can_take_writes(map, stays) &&
          std::ranges::all_of(map.partitions, [&](const Partition& partition) {
            return !holds(partition, member) ||
                   (partition.dormant.empty() && std::ranges::any_of(partition.chain, serves));
@@ -134,13 +86,13 @@ size_t most_outcasts(const PartitionMap& map) {
 void shun_worst(Draft& draft) {
   std::optional<MemberIndex> worst = find_cut_off(draft);
   if (!worst) worst = find_staller(draft);
-  // With no node to spare, shunning one would not let writes go on.
-  if (!worst || !leaves_enough(draft.map, *worst)) return;
+  if (!worst) return;
   LH_PROBE("control.shunned");
   Member& member = draft.map.members[*worst];
   draft.set_up(member, false);
   member.shunned = true;
   count_failure(member.shuns);
+  recall_those_needed(draft);
 }
 
 bool may_end_shunning(const Draft& draft, MemberIndex index) {

@@ -65,7 +65,10 @@ void wake_layer(Draft& draft, Ledger& ledger, PartitionId id) {
   while (!partition.dormant.empty()) {
     Layer& layer = partition.dormant.front();
     const auto speaks = std::bind_front(speaks_for_layer, std::cref(draft.map));
-    const auto holder = std::find_if(layer.rbegin(), layer.rend(), speaks);
+    auto holder = std::find_if(layer.rbegin(), layer.rend(), [&](const Copy& copy) {
+      return speaks(copy) && !has_another_secret(draft, draft.map.members[copy.member]);
+    });
+    if (holder == layer.rend()) holder = std::find_if(layer.rbegin(), layer.rend(), speaks);
     if (holder == layer.rend() || (!partition.chain.empty() && speaks(layer.front()))) return;
     draft.new_term(id);
     if (!partition.chain.empty()) return std::iter_swap(layer.begin(), holder);
@@ -157,6 +160,9 @@ void relieve_stand_ins(Draft& draft, Ledger& ledger, PartitionId id) {
   const std::vector<Copy>& chain = partition.chain;
   const auto in_sync = std::find_if(chain.begin(), chain.end(), is_joining) - chain.begin();
   if (in_sync == std::ssize(chain) || in_sync >= draft.map.copies || chain[0].sparse) return;
+  // The chain may be about to stop, and only a joiner with no old copy can carry it on.
+  if (std::none_of(chain.begin(), chain.begin() + in_sync, std::bind_front(&Draft::is_up, &draft)))
+    return;
   const auto claim_of = [&](MemberIndex member) {
     const OldCopy* old = partition.fallback.find(member);
     return old != nullptr && old->has_claim() ? old : nullptr;
@@ -184,6 +190,36 @@ void relieve_stand_ins(Draft& draft, Ledger& ledger, PartitionId id) {
   }
 }
 
+// Only the first joiner is filled. One that is back with its old copy lacks least and needs no
+// room, so it must not wait behind another's stand-in. Those join again behind it, with what they
+// have.
+void put_returned_first(Draft& draft, Ledger& ledger, PartitionId id) {
+  const Partition& partition = draft.map.partitions[id];
+  const std::vector<Copy>& chain = partition.chain;
+  if (!partition.dormant.empty()) return;
+  const auto first = std::ranges::find_if(chain, is_joining);
+  const auto best = std::ranges::min_element(first, chain.end(), {}, [&](const Copy& joiner) {
+    const OldCopy* old = partition.fallback.find(joiner.member);
+    if (old != nullptr && old->has_claim()) return old->since;
+    const bool inherits = std::ranges::count(partition.fallback.heirs, joiner.member) > 0;
+    return inherits && &joiner == &*first && !partition.no_room ? 0 : kMaxTerm;
+  });
+  for (const Copy& joiner : std::vector(first, best)) {
+    drop_joiner(draft, ledger, id, joiner);
+    ledger.append(id, joiner.member, CopyState::kJoining);
+  }
+}
+
+// What its source says that a stuck partition needs, if that is much. Otherwise 0.
+uint64_t room_needed(const Draft& draft, PartitionId id) {
+  const std::vector<Copy>& chain = draft.map.partitions[id].chain;
+  const Copy& source = *std::prev(std::ranges::find_if(chain, is_joining));
+  const Presence* node = draft.presence(draft.map.members[source.member]);
+  if (node == nullptr) return 0;
+  const auto size = std::ranges::find(node->room.large, id, &PartitionSize::partition);
+  return size == node->room.large.end() ? 0 : size->kept_bytes;
+}
+
 // A joiner with no room is dropped if its move was only for balance, or if another can stand in.
 void reroute(Draft& draft, Ledger& ledger, PartitionId id) {
   Partition& partition = draft.map.partitions[id];
@@ -199,10 +235,12 @@ void reroute(Draft& draft, Ledger& ledger, PartitionId id) {
   auto other = optional ? std::nullopt
                         : ledger.pick_old(id, returned ? Fit::kGood : Fit::kEvenIfFull, joiner);
   if (!optional && !other) {
-    other = ledger.pick(id, Fit::kGood, joiner);
+    // Each node that a large partition is tried on evicts for it, and keeps the part that fitted.
+    const uint64_t room = room_needed(draft, id);
+    other = ledger.pick(id, Fit::kGood, joiner, room);
     // If every member is full, each makes room at its own pace. The last to say so must not be left
     // with all of the repair.
-    if (!other || (ledger.incoming(*other) >= ledger.incoming(joiner) &&
+    if (!other || (room == 0 && ledger.incoming(*other) >= ledger.incoming(joiner) &&
                    ledger.excess(*other) >= ledger.excess(joiner)))
       return;
   }
@@ -238,7 +276,7 @@ bool relieve_full_head(Draft& draft, Ledger& ledger, PartitionId id) {
 bool awaits_holders(const Draft& draft, const Partition& partition) {
   const auto is_awaited = [&](MemberIndex member) { return draft.map.members[member].awaited(); };
   return fill_is_put_off(draft.map, partition) ||
-         (!partition.dormant.empty() && !partition.no_room &&
+         (!partition.dormant.empty() && !partition.no_room && !has_lost_layer(partition) &&
           std::ranges::all_of(absent_from_last_chains(draft.map, partition), is_awaited));
 }
 
@@ -257,6 +295,7 @@ void place_copies(Draft& draft) {
   for (PartitionId id = 0; id < kPartitions; ++id) {
     relieve_stand_ins(draft, ledger, id);
     recruit(draft, ledger, id, fresh_copies);
+    put_returned_first(draft, ledger, id);
     if (!relieve_full_head(draft, ledger, id)) stuck_merges.push_back(id);
     awaiting |= awaits_holders(draft, draft.map.partitions[id]);
   }

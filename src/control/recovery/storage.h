@@ -1,10 +1,12 @@
-// Bytes that last as long as the node's objects do.
+// Bytes that last as long as the node's objects do, and what the membership asks about those
+// objects.
 #pragma once
 
 #include <functional>
 #include <string>
 #include <string_view>
 
+#include "base/key.h"
 #include "leasehold/result.h"
 
 namespace leasehold::control {
@@ -16,6 +18,8 @@ struct Storage {
   std::function<Result<>(std::string_view)> save = [](std::string_view) { return Result<>(); };
   // Whether kept objects would end with this process.
   std::function<bool()> would_lose_objects = [] { return false; };
+  // About how many bytes of that partition no eviction would free. It takes a bounded time.
+  std::function<uint64_t(PartitionId)> kept_bytes_of = [](PartitionId) { return 0; };
 };
 
 }  // namespace leasehold::control

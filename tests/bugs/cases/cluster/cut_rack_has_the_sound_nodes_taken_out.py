@@ -5,8 +5,6 @@ for as long as the cut lasts, though two whole racks reach each other.
 --control: the rack is cut from etcd and the clients as well.
 """
 
-# marks: open, racing
-
 import time
 
 from tests.bugs import rig

@@ -3,8 +3,6 @@ nothing. The sound middle copy is taken out for it, and a put fails its timeout 
 --control: the proxy before the middle copy hangs.
 """
 
-# marks: open
-
 import ctypes
 import re
 import time

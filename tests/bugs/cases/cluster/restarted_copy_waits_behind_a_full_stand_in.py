@@ -4,8 +4,6 @@ fit in its rack. A node of its set then restarts on its segment. It has missed n
 --control: the nodes are 30% full, so that the repair fits.
 """
 
-# marks: open
-
 import time
 
 from tests.bugs import rig

@@ -3,8 +3,6 @@ few partitions wait for `recover`. Until then no other partition moves, so a new
 --control runs `recover` first.
 """
 
-# marks: open
-
 import time
 
 from tests.bugs import rig

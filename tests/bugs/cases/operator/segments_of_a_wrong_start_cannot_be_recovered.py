@@ -1,5 +1,5 @@
 """Some nodes, and then all, start once on wrong paths, and take a few puts. They are started on
-their own segments again. `recover` must bring back every older key, and `recover --empty` none.
+their own segments again. `recover` must bring back every key that missed, and `recover --empty` none.
 """
 
 from tests.bugs import rig
@@ -19,7 +19,8 @@ def slip(nodes, prefix, *choice):
     right = [node.segment for node in nodes]
     restart(nodes, [f"{segment}-{prefix}" for segment in right])
     cluster.settle()
-    missing = rig.tally(cluster.client(), older)["missing"]
+    found = cluster.client().contains_many([*older])
+    missing = {key: older[key] for key, is_there in zip(older, found, strict=True) if not is_there}
     if not missing:
         rig.setup_failed("the slip lost nothing")
     rig.keep_all(cluster.client(), [f"meanwhile/{i}" for i in range(50)], 500)
@@ -27,9 +28,9 @@ def slip(nodes, prefix, *choice):
     rig.until(lambda: cluster.view()["nodes_to_recover"] == len(nodes), 30, "their wait")
     done = cluster.cli("recover", *choice)
     cluster.settle()
-    counts = rig.tally(cluster.client(), older)
-    wanted = len(older) - (missing if choice else 0)
-    if done.returncode or counts["right"] != wanted:
+    # Only these count, since other partitions may have moved to the wrong segments meanwhile.
+    counts = rig.tally(cluster.client(), missing)
+    if done.returncode or counts["missing" if choice else "right"] != len(missing):
         rig.verdict(True, f"{prefix}: {dict(counts)}; {done.stdout} {done.stderr}")
 
 

@@ -1,0 +1,61 @@
+#include "control/membership/room_watch.h"
+
+#include "control/planner/draft.h"
+
+namespace leasehold::control {
+namespace {
+
+constexpr uint64_t kSteps = 32;  // In a node's memory.
+constexpr size_t kMeasuredAtOnce = 128;
+constexpr Duration kMeasurementLife = 2s;
+
+}  // namespace
+
+uint64_t RoomWatch::step() const { return std::max<uint64_t>(context_.self.memory / kSteps, 1); }
+
+// To drop the copies that did not fit frees no room for them.
+void RoomWatch::note_map() {
+  const PartitionMap& map = *context_.map;
+  const auto self = map.find(context_.self.id);
+  some_are_stuck_ = std::ranges::any_of(map.partitions, &Partition::no_room);
+  if (!self || !map.members[*self].full) {
+    most_kept_ = partitions_ = 0;
+    return;
+  }
+  const size_t held = std::ranges::count_if(
+      map.partitions, [&](const Partition& each) { return has_data(each, *self); });
+  if (held < partitions_) most_kept_ = most_kept_ * held / partitions_;
+  partitions_ = held;
+}
+
+RoomReport RoomWatch::assess(Report& report) {
+  const auto ceiling =
+      static_cast<uint64_t>(static_cast<double>(context_.self.memory) * kRepairCeiling);
+  const uint64_t room = (ceiling - std::min(ceiling, report.kept_bytes)) / step() * step();
+  return {has_freed(report.kept_bytes) && room > 0, some_are_stuck_ ? room : 0,
+          find_large(report.no_room)};
+}
+
+bool RoomWatch::has_freed(uint64_t kept_bytes) {
+  const Member* self = context_.listed();
+  if (self == nullptr || !self->full) return false;
+  most_kept_ = std::max(most_kept_, kept_bytes);
+  return kept_bytes + step() <= most_kept_;
+}
+
+std::vector<PartitionSize> RoomWatch::find_large(std::vector<PartitionTerm>& stuck) {
+  const Time now = context_.now();
+  auto before = std::exchange(sizes_, {});
+  size_t measured = 0;
+  std::vector<PartitionSize> large;
+  for (const PartitionTerm& claim : stuck) {
+    Measurement& size = sizes_[claim.partition] = before[claim.partition];
+    if ((!size.at || now - *size.at >= kMeasurementLife) && measured++ < kMeasuredAtOnce)
+      size = {kept_bytes_of_(claim.partition), now};
+    if (size.bytes > step()) large.push_back({claim.partition, size.bytes});
+  }
+  std::erase_if(stuck, [this](const PartitionTerm& claim) { return !sizes_[claim.partition].at; });
+  return large;
+}
+
+}  // namespace leasehold::control

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "store/store.h"
+
+namespace leasehold::node {
+
+// The bytes of a partition's values that have `keep` or `reads`. If it has many, that is estimated
+// from a few hundred, and errs high.
+uint64_t kept_bytes_of(store::Store& store, PartitionId id);
+
+}  // namespace leasehold::node
