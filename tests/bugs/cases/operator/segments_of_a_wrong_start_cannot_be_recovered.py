@@ -1,5 +1,5 @@
 """Some nodes, and then all, start once on wrong paths, and take a few puts. They are started on
-their own segments again. `recover` must bring back every key that missed, and `recover --empty` none.
+their own segments again. `recover` must bring back every key that missed, but not with `--empty`.
 """
 
 from tests.bugs import rig
