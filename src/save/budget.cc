@@ -94,12 +94,15 @@ Result<> Budget::place(Entries& entries, const Entries& last,
       return Error{Errc::kInvalidArgument,
                    "items of parts need a cluster that has groups of keys turned on"};
     }
-    if (whole_item(entry)) continue;
+    if (whole_item(entry) || is_seal(entry)) continue;
     const PartitionId partition = partition_of(entry);
     const Chain chain = chain_of(partition);
     add(entry, partition, is_evictable(entry) ? chain.first(1) : chain, -1);
   }
   LH_TRY(verdict());
+  for (const Entry& entry : entries) {
+    if (is_seal(entry)) add(entry, -1);  // It takes room, but is never refused for lack of it.
+  }
   bool fits = true;
   for (Entry& entry : entries) {
     std::optional<wire::ItemKey> item = whole_item(entry);
@@ -112,7 +115,7 @@ Result<> Budget::place(Entries& entries, const Entries& last,
     item->id = new_id();  // Under its old one, the cluster may have a receipt.
     entry.key = item->in(partition, hashing);
   }
-  return verdict();
+  return fits ? Result<>() : verdict();
 }
 
 Budget::Surplus Budget::place_other_copies(const Entries& entries) {
@@ -130,7 +133,7 @@ Budget::Surplus Budget::place_other_copies(const Entries& entries) {
 // If the entry does not fit yet, it begins a stage.
 Result<> Budget::take_in_turn(const Entry& entry, const std::optional<Entry>& mark,
                               std::vector<Stage>& stages) {
-  if (add(entry, -1)) return {};
+  if (add(entry, -1) || is_seal(entry)) return {};
   for (const auto& [stored, copy] : std::exchange(to_evict_, {})) {
     add(*stored, partition_of(*stored), {&copy, 1}, 1);
     stages.back().surplus[census_.routes->endpoints[copy.member]].emplace_back(stored->key);
@@ -140,7 +143,7 @@ Result<> Budget::take_in_turn(const Entry& entry, const std::optional<Entry>& ma
     stages.back().removes_mark = true;
   }
   stages.push_back({stages.back().end});
-  return verdict();
+  return add(entry, 0) ? Result<>() : verdict();
 }
 
 Result<std::vector<Stage>> Budget::plan(Entries& entries, const Entries& last,
@@ -150,13 +153,12 @@ Result<std::vector<Stage>> Budget::plan(Entries& entries, const Entries& last,
   LH_TRY(place(entries, last, new_id));
   if (mark) add(*mark, -1);  // It comes before any copy that the load can do without.
   const Surplus surplus = place_other_copies(entries);
-  std::ranges::stable_partition(entries,
-                                [&](const Entry& each) { return surplus.contains(each.key); });
+  std::stable_partition(entries.begin(), entries.end(),
+                        [&](const Entry& each) { return surplus.contains(each.key); });
 
   reset(entries);
-  has_mark_ = mark && add(*mark, -1);
-  LH_TRY(verdict());
-  std::vector<Stage> stages(1);
+  has_mark_ = mark && take_if_free(*mark, partition_of(*mark), chain_of(partition_of(*mark)));
+  std::vector<Stage> stages{{.removes_mark = !has_mark_}, {}};
   for (const Entry& entry : entries) {
     LH_TRY(take_in_turn(entry, mark, stages));
     ++stages.back().end;

@@ -26,7 +26,8 @@ class Budget {
       : census_(census), room_(room), dealer_(std::move(dealer)) {}
 
   // Gives kFull unless `entries` fit, and `last` after them. It gives each whole item a new key
-  // where there is room, and moves the keys that have surplus copies to the front.
+  // where there is room, and moves the keys that have surplus copies to the front. The first stage
+  // is empty, and removes the mark if that never fits.
   Result<std::vector<Stage>> plan(Entries& entries, const Entries& last,
                                   const std::optional<Entry>& mark,
                                   absl::FunctionRef<uint64_t()> new_id);

@@ -41,6 +41,15 @@ Result<> LoadGuard::put_mark(Duration wait) {
 
 Result<> LoadGuard::put_mark() { return put_mark(core_.options.timeout); }
 
+Result<bool> LoadGuard::has_mark() const {
+  Result<bool> is_there = false;
+  LH_TRY(through_failovers(core_, [&](client::Call& /*call*/) -> Result<> {
+    if (mark_) is_there = client_.contains(mark_->key);
+    return is_there.ok() ? Result<>() : is_there.error();
+  }));
+  return is_there;
+}
+
 // In a prefix that has filled its room, the mark gets the first that the removal frees.
 Result<> LoadGuard::put_mark_and_remove_the_rest() {
   const Result<> marked = put_mark(0s);
@@ -48,11 +57,14 @@ Result<> LoadGuard::put_mark_and_remove_the_rest() {
   std::optional<client::Sideline> waiter;
   if (!marked.ok()) waiter.emplace(core_, [this] { std::ignore = put_mark(); });
   LH_TRY(through_failovers(core_, [&](client::Call& /*call*/) -> Result<> {
-    LH_TRY(client::remove_prefix_but(client_, core_, prefix_, mark_.value_or(Entry()).key));
+    LH_TRY(client::remove_prefix_but(client_, core_, prefix_, mark_.value_or(Entry()).key, lock_));
     return {};
   }));
   if (waiter) LH_TRY(waiter->await());
-  return put_mark();  // A removal during a repair also ends what it has not seen.
+  // A removal during a repair also ends what it has not seen.
+  const Result<bool> is_there = has_mark();
+  LH_TRY(is_there);
+  return *is_there ? Result<>() : put_mark();
 }
 
 Result<> LoadGuard::remove_mark() {
@@ -60,15 +72,13 @@ Result<> LoadGuard::remove_mark() {
   LH_TRY(losses_.check_none_since(core_));
   if (!mark_ || std::exchange(has_removed_mark_, true)) return {};
   const std::string& key = mark_->key;
-  bool was_there = false;
+  const Result<bool> was_there = has_mark();
+  LH_TRY(was_there);
   LH_TRY(through_failovers(core_, [&](client::Call& /*call*/) -> Result<> {
-    const Result<bool> is_there = was_there ? Result<bool>(true) : client_.contains(key);
-    LH_TRY(is_there);
-    was_there = *is_there;
     LH_TRY(client_.remove(key));
     return {};
   }));
-  if (was_there) return {};
+  if (*was_there) return {};
   return Error{Errc::kUnavailable, "it was removed during the load"};
 }
 

@@ -15,6 +15,7 @@ class LoadGuard {
 
   // That key. There is none if the prefix leaves no room for its name.
   const std::optional<Entry>& mark() const { return mark_; }
+  void do_without_mark() { mark_.reset(); }
 
   // These come in this order. Only the first changes nothing.
   Result<> lock();
@@ -28,6 +29,7 @@ class LoadGuard {
   void restore_mark();
 
  private:
+  Result<bool> has_mark() const;
   Result<> put_mark(Duration wait);
 
   const Client& client_;

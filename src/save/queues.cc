@@ -67,7 +67,8 @@ void settle_queues(Entries& entries) {
       return decider ? decider->retention.reads == wire::reads_of_receipt(hash_key(entry.key))
                      : stood_in_for.insert(key).second;
     }
-    if (decider) entry.age = decider->age + 1ns;  // Parts come before their seal.
+    // Parts come before their seal. Those with none come first, since a seal may overdraw a job.
+    entry.age = decider ? decider->age + 1ns : Duration::max();
     return !decider || !receipt_of(*decider);
   };
   Entries queued;
@@ -80,6 +81,7 @@ void settle_queues(Entries& entries) {
   std::ranges::sort(entries, {}, &Entry::offset);
   std::ranges::sort(queued, std::greater(), &Entry::age);
   for (Entry& entry : queued) {
+    if (!item_of(entry)) continue;
     entry.deliveries.waited_ms =
         std::clamp<int64_t>(entry.age / 1ms, 0, wire::Deliveries::kLongestWait);
   }
