@@ -6,6 +6,7 @@
 #include "base/forks.h"
 #include "base/host.h"
 #include "base/random.h"
+#include "client/presence.h"
 #include "client/reads/holding.h"
 #include "client/reads/own_reads.h"
 #include "wire/secret.h"
@@ -92,7 +93,10 @@ PerProcess::PerProcess(std::vector<std::string> seeds, ClientOptions options)
 }
 
 void PerProcess::attend_job() {
-  if (wire::ticket_in(options_.secret).nonce != 0) core();
+  if (wire::ticket_in(options_.secret).nonce == 0) return;
+  const std::shared_ptr<Core>* inherited = current_;
+  inherited != nullptr ? stay_connected_apart(seeds_, options_, (*inherited)->closed)
+                       : void(core());
 }
 
 // Leases may keep the core until the process has ended.
@@ -106,6 +110,7 @@ const std::shared_ptr<Core>& PerProcess::core() {
   std::shared_ptr<Core>* current = current_.load(std::memory_order_acquire);
   if (current != nullptr && !(*current)->inherited()) return *current;
   // An inherited core is leaked. Its thread does not exist here, and its locks may be held.
+  if (current != nullptr) (*current)->closed = true;
   const uint64_t cluster = current != nullptr ? (*current)->router.announced() : 0;
   auto fresh =
       std::make_unique<std::shared_ptr<Core>>(new Core(seeds_, options_, cluster), [](Core* core) {
