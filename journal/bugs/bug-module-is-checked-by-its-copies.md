@@ -8,3 +8,6 @@
 and now requires the published bits.
 
 **Tests.** `tests/bugs/cases/weights/fetch_into_a_module_checks_only_its_copies.py`.
+
+A model tester then broke the fix with hooks that transpose a tied tensor or reinterpret its bits. Copies are now tied only if they are equal, and a hook
+gets the published dtype: `tests/bugs/cases/weights/fetch_into_a_module_breaks_its_own_saved_form.py`.

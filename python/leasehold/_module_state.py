@@ -11,20 +11,32 @@ from collections.abc import Iterator
 from typing import Any
 
 from leasehold import _fsdp2
+from leasehold._arrays import bytes_of
 from leasehold._modules import Words, by_name, fsdp1_units, is_plain, local, storage_of, tree, words
+from leasehold._tree import Layout, paths
 
 
-def take(module: Any) -> Any:
+def take(module: Any) -> tuple[Any, set[Any]]:
+    """The state, and the keys of the entries that were widened."""
     _fsdp2.reshard_module(module)
     state, tensors = module.state_dict(), by_name(module)
     own = {*map(storage_of, tensors.values())}
     copies = [
         k for k, each in state.items() if is_plain(local(each)) and storage_of(each) not in own
     ]
-    if copies:
-        _widen(state, copies, tensors)
-        _tie(state, copies, _ties(module, tensors))
-    return state
+    if not copies:
+        return state, set()
+    dtypes = {key: state[key].dtype for key in copies}
+    _widen(state, copies, tensors)
+    _tie(state, copies, _ties(module, tensors))
+    return state, {key for key in copies if state[key].dtype != dtypes[key]}
+
+
+def narrow(state: Any, widened: set[Any], published: Layout) -> None:
+    """The module's hooks get those entries in the dtypes that were published."""
+    for path, spec in zip(paths(published), published.specs, strict=True) if widened else ():
+        if path[0] in widened:
+            state[path[0]] = state[path[0]].to(getattr(sys.modules["torch"], spec.dtype))
 
 
 def places(module: Any) -> list[Any]:
@@ -62,8 +74,15 @@ def _tie(state: Any, copies: list[Any], ties: Iterator[tuple[Words, Words]]) -> 
             first, other = other, first  # noqa: PLW2901
         if other in copied and first in keys:
             one, copy = state[keys[first]], state[keys[other]]
-            if is_plain(local(one)) and (one.shape, one.dtype) == (copy.shape, copy.dtype):
+            if is_plain(local(one)) and _are_saved_alike(local(one), local(copy)):
                 state[keys[other]] = one
+
+
+def _are_saved_alike(one: Any, other: Any) -> bool:
+    """A hook may give two forms of one tensor, as by a transpose."""
+    if (one.shape, one.dtype) != (other.shape, other.dtype):
+        return False
+    return bool(bytes_of(one.contiguous()).equal(bytes_of(other.to(one.device).contiguous())))
 
 
 def _ties(module: Any, tensors: dict[Words, Any]) -> Iterator[tuple[Words, Words]]:
@@ -71,8 +90,8 @@ def _ties(module: Any, tensors: dict[Words, Any]) -> Iterator[tuple[Words, Words
     for name, tensor in tensors.items():
         if (first := firsts.setdefault(_place(tensor), name)) != name:
             yield first, name
-    paths = {id(part): path for path, part in tree(module)}
+    names = {id(part): path for path, part in tree(module)}
     for unit in fsdp1_units(module):
         for tie in getattr(unit._flat_param, "_shared_param_infos", ()):
-            first = words(f"{paths[id(tie.prim_module)]}.{tie.prim_param_name}")
-            yield first, words(f"{paths[id(tie.module)]}.{tie.param_name}")
+            first = words(f"{names[id(tie.prim_module)]}.{tie.prim_param_name}")
+            yield first, words(f"{names[id(tie.module)]}.{tie.param_name}")

@@ -84,6 +84,7 @@ class Into:
         self._is_staging = is_staging
         self.given = self.state = given
         self._targets: Targets | None = None
+        self._widened: set[Any] = set()
         self._places: list[Any] = []  # Of a module's tensors, when its state dict was taken.
 
     def targets(self) -> Targets | None:
@@ -94,7 +95,7 @@ class Into:
         """As they are now. The caller may have run or moved its model since the last look."""
         if is_module(self.given):
             if self._targets is None or self._places != _module_state.places(self.given):
-                self.state = _module_state.take(self.given)
+                self.state, self._widened = _module_state.take(self.given)
                 self._places = _module_state.places(self.given)
                 self._targets = Targets(self.state, is_of_module=True)
         elif self.given is not None:
@@ -105,9 +106,10 @@ class Into:
             self._targets = targets
         return self._targets
 
-    def load(self, fetched: Any) -> None:
+    def load(self, fetched: Any, published: Layout) -> None:
         if is_module(self.given):
             self.state.update({key: fetched[key] for key in self.state})
+            _module_state.narrow(self.state, self._widened, published)
             was_made_in_mode = any(each.is_inference() for each in self.given.parameters())
             mode = sys.modules["torch"].inference_mode
             with mode() if was_made_in_mode else contextlib.nullcontext():

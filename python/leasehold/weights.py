@@ -222,7 +222,7 @@ def fetch(
     if found is None:
         return None
     version, state, index = found
-    own.load(state)
+    own.load(state, index.layout)
     weights = Weights(version, state)
     weights.step, weights.metadata = index.step, _tree.Layout(index.metadata, []).build([])
     return weights

@@ -1,4 +1,4 @@
-"""Tied tensors that are published by an iterator come back untied (W12).
+"""Tied tensors that are published by an iterator come back untied.
 --control publishes a dict of the same pairs.
 """
 
