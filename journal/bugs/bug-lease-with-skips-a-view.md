@@ -6,7 +6,7 @@
 
 **Cause.** The lease forgot a view that only arrays referred to, and relied on the check of a newer view, which was skipped once that one was closed.
 
-**Fix.** Each view made inside the `with` leaves the lease owing a check. Only the view's own `with` settles that, and only if nothing points into it any more.
+**Fix.** Each view made inside the `with` leaves the lease owing a check. Closing the view settles that, but only if nothing points into it any more. At first only its own `with` did, so `release()` after `close()` freed nothing, as a model tester found (`clients/release_inside_a_leases_with_frees_nothing`).
 
 **Test.** `clients/lease_with_skips_the_check_of_a_view`, and `python/tests/test_leases.py`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Four places kept their own partial account of what a lease had read: the view, the binding, the slices and the command. Each knew only the run of bytes from the object's start.
 
-**Fix.** `CountedRead` is the one record. It keeps every range, strided ones too. The binding offers a range once it is verified, and then delivers or drops that offer alone. A failed check voids all that was read under the lease, unless a later check passes. A whole copy made before the view used to count all the same, but `LeaseInvalid` tells the caller to discard that too. The command tells its new lease what it has written.
+**Fix.** `CountedRead` is the one record. It keeps every range, strided ones too. The binding offers a range once it is verified, and then delivers or drops that offer alone. A failed check voids what was read under the lease, unless a later check passes or a whole copy came before its first view. The first form voided that copy too, and a model tester had it delivered twice (`clients/failed_check_uncounts_a_delivered_read`). The command tells its new lease what it has written.
 
 **Test.** `src/client/reads/counted_read_test.cc` runs it against a bitmap. The cases are `clients/failed_second_view_consumes_its_object`, `clients/cancelled_range_counts_towards_reads`, `clients/cpp_slices_in_two_calls_never_count` and `operator/get_command_across_a_restart_never_counts`.
 

@@ -43,9 +43,14 @@ def _arguments(reduce: Callable[[Any], list[Any]]) -> Codec:
 
 
 def _slots(value: Any) -> dict[str, Any]:
-    """Even those that a subclass hides behind a property."""
-    members = (each for cls in reversed(type(value).__mro__) for each in vars(cls).items())
-    return {name: member for name, member in members if inspect.ismemberdescriptor(member)}
+    """Even those behind a subclass's property. One behind a plain default is not in use."""
+    members = [each for cls in reversed(type(value).__mro__) for each in vars(cls).items()]
+    visible = dict(members)
+    return {
+        name: member
+        for name, member in members
+        if inspect.ismemberdescriptor(member) and inspect.isdatadescriptor(visible[name])
+    }
 
 
 def _with_attributes(value: Any, attributes: dict[str, Any]) -> Any:

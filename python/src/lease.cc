@@ -101,6 +101,16 @@ nb::object PyLease::view() {
   return view;
 }
 
+void PyLease::release() {
+  OwedCheck owed;
+  for (const nb::object& each : views_) {
+    if (PyView& view = *nb::inst_ptr<PyView>(each); !view.is_in_use())
+      owed.take_over(view.owed_check);
+  }
+  lease_.release();
+  owed.make();
+}
+
 // One check covers every view, since they share a lease.
 void PyLease::leave(nb::handle raised) {
   entered_ = false;
@@ -127,9 +137,8 @@ void bind_lease(nb::module_& module) {
            "Reads a verified range, and gives the number of bytes read.")
       .def("view", &PyLease::view, "A read-only View, zero-copy on the node's host.")
       .def("renew", renew, "Starts the TTL again, on the same version.")
-      .def(
-          "release", [](PyLease& self) { self.lease().release(); },
-          "Ends the lease, and waits only for a read to count. Repeating it is harmless.")
+      .def("release", &PyLease::release,
+           "Ends the lease, and waits only for a read to count. Repeating it is harmless.")
       .def(
           "release_unread", [](PyLease& self) { self.lease().release_unread(); },
           "release(), but what was read does not count towards `reads`.")

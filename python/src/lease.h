@@ -19,6 +19,8 @@ class PyLease {
   Lease& lease() { return lease_; }
   const std::string& key() const { return key_; }
   nanobind::object view();
+  // It first makes the check that is owed for views no longer in use, which would hold it up.
+  void release();
   void enter() { entered_ = true; }
   // Checks and closes the views made inside the `with` block, and releases.
   void leave(nanobind::handle raised);

@@ -67,10 +67,14 @@ const View& PyView::open() const {
 
 void PyView::check() const { check_view(open()); }
 
+void PyView::close() {
+  if (std::exchange(view_, std::nullopt) && !is_in_use()) owed_check = {};
+}
+
 void PyView::leave(nb::handle raised) {
   std::optional<View> view = std::exchange(view_, std::nullopt);
   if (!view || !is_checked_after(raised)) return;
-  if (exports_.use_count() <= 1 && !until_destroyed_) owed_check = {};
+  if (!is_in_use()) owed_check = {};
   check_view(*std::move(view));
 }
 

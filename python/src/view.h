@@ -37,14 +37,15 @@ class PyView {
   const View& open() const;  // Raises ValueError once closed.
   bool closed() const { return !view_.has_value(); }
   void check() const;
-  void close() { view_.reset(); }
+  bool is_in_use() const { return view_ || until_destroyed_ || exports_.use_count() > 1; }
+  void close();
   // Closes, then raises LeaseInvalid if what was read cannot be trusted.
   void leave(nanobind::handle raised);
 
   // The buffer protocol's export.
   void fill(Py_buffer* buffer, int flags);
 
-  // For one that was made inside its lease's `with`, until a check that no use of it can follow.
+  // For one that was made inside its lease's `with`, unless it is closed after its last use.
   OwedCheck owed_check;
 
  private:

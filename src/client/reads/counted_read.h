@@ -25,19 +25,18 @@ class CountedRead {
 
   // For verified bytes that have reached the caller.
   void add(const Runs& runs) {
-    if (in_doubt_) forget();
     delivered_.add(runs);
+    if (since_doubt_) since_doubt_->add(runs);
     if (with_offers_) with_offers_->add(runs);
   }
   // For those that are on their way. They stand meanwhile.
   Offer offer(const Runs& runs) {
-    if (in_doubt_) forget();
     offers_.emplace(++last_offer_, runs);
     if (with_offers_) with_offers_->add(runs);
     return last_offer_;
   }
   void deliver(Offer offer) {
-    if (const auto made = offers_.extract(offer)) delivered_.add(made.mapped());
+    if (const auto made = offers_.extract(offer)) add(made.mapped());
   }
   void drop(Offer offer) {
     offers_.erase(offer);
@@ -48,16 +47,19 @@ class CountedRead {
     delivered_ = {};
     offers_.clear();
     with_offers_.reset();
-    in_doubt_ = false;
+    since_doubt_.reset();
+    copied_first_ = false;
     given_back_ = true;
   }
-  // A caller discards what it has read if a check fails, unless a later one passes.
+  void note_first_view() { copied_first_ = is_whole(); }
+  // A caller discards what it has read since then if a check fails, unless a later one passes.
   void note_check(bool passed) {
-    in_doubt_ = !passed;
+    passed || copied_first_ ? since_doubt_.reset() : void(since_doubt_.emplace());
     given_back_ |= !passed;
   }
   bool is_whole() const {
-    return !in_doubt_ && (offers_.empty() ? delivered_ : with_offers()).covers(size_);
+    if (since_doubt_) return since_doubt_->covers(size_);
+    return (offers_.empty() ? delivered_ : with_offers()).covers(size_);
   }
 
   // False if it has been already.
@@ -102,7 +104,8 @@ class CountedRead {
   absl::btree_map<Offer, Runs> offers_;
   mutable std::optional<Coverage> with_offers_;  // A cache.
   Offer last_offer_ = 0;
-  bool in_doubt_ = false;
+  std::optional<Coverage> since_doubt_;  // If the last check failed.
+  bool copied_first_ = false;
   bool given_back_ = false;
   Told told_ = Told::kNothing;
   bool handed_over_ = false;

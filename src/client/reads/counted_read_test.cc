@@ -51,6 +51,16 @@ TEST(CountedRead, AFailedCheckVoidsEarlierReadsUnlessALaterOnePasses) {
   read.note_check(false);
   read.add({0, 4});
   EXPECT_FALSE(read.is_whole());
+  read.add({4, 6});
+  EXPECT_TRUE(read.is_whole());
+}
+
+TEST(CountedRead, AWholeCopyFromBeforeAnyViewOutlastsAFailedCheck) {
+  CountedRead read(10);
+  read.add({0, 10});
+  read.note_first_view();
+  read.note_check(false);
+  EXPECT_TRUE(read.is_whole());
 }
 
 TEST(CountedRead, IsWholeExactlyWhenTheRunsThatStandCoverEveryByte) {

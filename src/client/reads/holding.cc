@@ -220,6 +220,12 @@ void Holding::settle_offer(CountedRead::Offer offer, bool delivered) {
   delivered ? read_.deliver(offer) : read_.drop(offer);
 }
 
+void Holding::begin_view() {
+  if (was_viewed.exchange(true) || !grant.counted) return;
+  const Lock lock(mutex_);
+  read_.note_first_view();
+}
+
 void Holding::note_check(bool passed) {
   if (!grant.counted || core.inherited()) return;
   const Lock lock(mutex_);

@@ -56,6 +56,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   void note_read(const Runs& runs);
   CountedRead::Offer offer_read(const Runs& runs);  // The lease must be pinned until it is settled.
   void settle_offer(CountedRead::Offer offer, bool delivered);
+  void begin_view();
   void note_check(bool passed);
   bool whole_read() const;
   void forget_read();

@@ -107,7 +107,7 @@ Result<View> Lease::view() const {
   LH_TRY(holding_->check(boot_time()));
   if (!holding_->core.janitor.running())
     return Error{Errc::kUnavailable, "the thread that would renew a view cannot be started"};
-  holding_->was_viewed = true;
+  holding_->begin_view();
   auto view = std::make_shared<client::ViewState>(holding_);
   map_in_place(*view);
   if (!view->zero_copy && size() > 0) LH_TRY(allocate_copy(*view, size()));

@@ -219,7 +219,7 @@ class Lookups final : public Conversation {
       on_failure(i, {Errc::kUnavailable, "the node sent a malformed grant"}, true);
     } else {
       item.done = item.present = true;
-      if (items_.size() > 1) call_.progressed(reply.now);
+      if (grants_are_progress_) call_.progressed(reply.now);
       if (item.holding) on_grant(item, *item.holding);
     }
     item.unanswered = false;
@@ -285,6 +285,8 @@ class Lookups final : public Conversation {
   Call& call_;
   Keys keys_;
   std::span<Found> items_;
+  // They are not if the keys are being looked up again, since their reads may fail for ever.
+  const bool grants_are_progress_ = items_.size() > 1 && items_[0].turn == 0;
   Want want_;
   CarriedValues* values_;
   absl::InlinedVector<Asked, 4> asked_;
