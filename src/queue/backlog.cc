@@ -281,6 +281,7 @@ std::vector<PartitionId> Backlog::partitions() const {
 void Backlog::lead(PartitionId partition, Time renewed_until, bool stale) {
   each_in(partition, [&](ItemId id, Item& item) {
     item.inherited = item.closed = true;
+    item.vouched = false;
     item.confirmed = false;  // Only a receipt can tell a done at the other head that it has lost.
     set_led(item, true);
     if (stale || !item.claimed()) return release(id, item);
@@ -289,11 +290,20 @@ void Backlog::lead(PartitionId partition, Time renewed_until, bool stale) {
 }
 
 // The old head may be a copy now, and may not know how the leases that it passed on have ended.
-void Backlog::open(PartitionId partition) {
+void Backlog::open(PartitionId partition, Version unseen_from) {
   each_in(partition, [&](ItemId id, Item& item) {
+    item.vouched |= id.version >= unseen_from;
     if (std::exchange(item.closed, false) && !item.claimed()) release(id, item);
     tell(id, item);
   });
+}
+
+Version Backlog::unseen_from(PartitionId partition) {
+  Version from = 0;
+  each_in(partition, [&](ItemId id, const Item& item) {
+    if (item.deliveries > 0 || item.may_be_seen()) from = id.version + 1;
+  });
+  return from;
 }
 
 void Backlog::set_stalled(PartitionId partition, Version below) {
@@ -369,7 +379,7 @@ void Backlog::add_states(PartitionId partition, std::vector<store::ItemState>& s
     const int sent = item.deliveries - (item.lease == Lease::kUnsent && item.counted ? 1 : 0);
     const bool is_last = item.lease == Lease::kLive && sent == item.max_deliveries;
     states.push_back({id.version, item.arrived, static_cast<uint16_t>(sent - (is_last ? 1 : 0)),
-                      item.max_deliveries, sent > 0 || item.declined || item.inherited});
+                      item.max_deliveries, sent > 0 || item.may_be_seen()});
   });
 }
 

@@ -43,6 +43,7 @@ struct Item {
   uint64_t parts_size = 0;
   bool led = false;        // This node heads its partition.
   bool inherited = false;  // Another process has headed it, and may have delivered it.
+  bool vouched = false;    // That process has said that no caller has had it.
   bool closed = false;     // That process may still have a lease on it. See Succession.
   bool stalled = false;    // A copy would not hear of its lease, or it awaits a merge.
   bool standby = false;    // And undecided. See Standbys.
@@ -60,6 +61,8 @@ struct Item {
   bool counted = false;  // `deliveries` includes that claim's.
   Time held_until{0};    // On a copy, an item with a lease is idle, and still has this.
 
+  // Whether a caller may have had it, apart from the deliveries that count.
+  bool may_be_seen() const { return declined || (inherited && !vouched); }
   bool claimed() const { return lease == Lease::kUnsent || lease == Lease::kLive; }
   // A claim in the store stands for one more. See item_record.h.
   uint16_t deliveries_to_save() const { return deliveries - (claimed() && deliveries > 0 ? 1 : 0); }
@@ -103,7 +106,9 @@ class Backlog {
   // This node now heads the partition. Its items are withheld until open(). The leases that it
   // knows of may have been renewed until then. If `stale`, they may have given way to others.
   void lead(PartitionId partition, Time renewed_until = {}, bool stale = false);
-  void open(PartitionId partition);
+  // See wire::Resigned for `unseen_from`.
+  void open(PartitionId partition, Version unseen_from = UINT64_MAX);
+  Version unseen_from(PartitionId partition);
   // Its items that are older than `below` are stalled, and no others.
   void set_stalled(PartitionId partition, Version below);
   // It no longer does, after that term. Gives what the next head must know.

@@ -247,6 +247,7 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
   });
   settle_handouts(now);
   const PartitionSet new_copies = copies_.adopt(map, heads_);
+  unseen_.adopt(changes);
   // There may be many queues and many changes, but each queue is in few partitions.
   for (auto& [name, queue] : queues_) {
     queue.matcher.set_peers(peers_, self_.set);
@@ -274,7 +275,9 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
     } else if (change.now.up) {
       const Duration unsure_for =
           std::max<Duration>(succession_.unsure_until(change.partition) - now, 0s);
-      outbox_.add(change.now.node, {change.partition, change.now.term, unsure_for, deliveries},
+      outbox_.add(change.now.node,
+                  {change.partition, change.now.term, unsure_for, deliveries,
+                   unseen_.to_tell(change.partition)},
                   now);
     }
   }
@@ -292,6 +295,7 @@ void Registry::follow(const Heads::Change& change, std::string_view name, Queue&
   if (change.was.self) {
     const std::vector<wire::Passed> passed =
         queue.backlog.resign(change.partition, now, change.was.term);
+    unseen_.note_own(change.partition, queue.backlog.unseen_from(change.partition));
     if (change.now.up && !change.now.self) outbox_.add(change.now.node, name, passed, now);
     for (const wire::Passed& each : passed) {
       if (!change.now.whole) succession_.note_unpassed(change.partition, now + each.lease.time);
@@ -344,7 +348,8 @@ void Registry::tend_handovers(Time now) {
   if (const std::vector<PartitionId> opened = succession_.open(now); !opened.empty()) {
     for (auto& [name, queue] : queues_) {
       for (const PartitionId partition : queue.backlog.partitions()) {
-        if (std::ranges::binary_search(opened, partition)) queue.backlog.open(partition);
+        if (std::ranges::binary_search(opened, partition))
+          queue.backlog.open(partition, unseen_.as_told(partition));
       }
       tell_copies(name, queue, now);
     }
@@ -391,6 +396,7 @@ uint32_t Registry::inherit(const wire::Handover& handover) {
   for (const wire::Resigned& word : handover.resigned) {
     raise_counts(word, now);
     succession_.hear(handover.node, word, now);
+    unseen_.hear(handover.node, word);
   }
   for (const wire::Briefed& word : handover.briefed) briefings_->hear(word.partition, word.term);
   if (handover.lease_time > 0s)

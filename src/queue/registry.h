@@ -11,6 +11,7 @@
 #include "queue/outbox.h"
 #include "queue/quota.h"
 #include "queue/succession.h"
+#include "queue/unseen_items.h"
 
 namespace leasehold::queue {
 
@@ -131,6 +132,7 @@ class Registry {
   Time inherited_until_ ABSL_GUARDED_BY(mutex_){0};
   Duration lease_time_ ABSL_GUARDED_BY(mutex_){0};
   Succession succession_ ABSL_GUARDED_BY(mutex_);
+  UnseenItems unseen_ ABSL_GUARDED_BY(mutex_);
   Outbox outbox_ ABSL_GUARDED_BY(mutex_);
   size_t probes_ ABSL_GUARDED_BY(mutex_) = 0;
   uint32_t epoch_ ABSL_GUARDED_BY(mutex_) = 0;

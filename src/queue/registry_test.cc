@@ -141,6 +141,27 @@ TEST_F(Handovers, AFreeItemWaitsOnlyForTheOldHeadsWord) {
   EXPECT_TRUE(take(1));
 }
 
+TEST_F(Handovers, AMovedItemIsRedeliveredOnlyIfACallerHasHadIt) {
+  const auto is_seen_after_a_move_to = [&](uint16_t node) {
+    move_to(node, {0, 1, 2, 3});
+    run(100ms, true);
+    bool seen = false;
+    nodes_[node].with("q", [&](Registry::Queue& queue, Time) {
+      seen = queue.backlog.find(kItem)->may_be_seen();
+    });
+    return seen;
+  };
+  // As if it had been put since the first head started.
+  nodes_[0].with(
+      "q", [](Registry::Queue& queue, Time) { queue.backlog.find(kItem)->inherited = false; });
+  EXPECT_FALSE(is_seen_after_a_move_to(1));
+  EXPECT_FALSE(is_seen_after_a_move_to(2));
+  ASSERT_TRUE(take(2));
+  hold(2, 0s, wire::Return::kDeclined);
+  EXPECT_TRUE(is_seen_after_a_move_to(1));
+  EXPECT_TRUE(is_seen_after_a_move_to(3));
+}
+
 TEST_F(Handovers, ALeaseHoldsThroughAHeadThatNeverHeardOfIt) {
   ASSERT_TRUE(take(0));
   move_to(1, {0, 1, 2});

@@ -317,9 +317,9 @@ void Service::deliver(Context& context, const wire::Take& request, const Backlog
       continue;
     }
     save_record(object, picked.item);
-    wire::Delivered& item = delivery.items.emplace_back(wire::Delivered{
-        std::string(object.key()), at.id, picked.item.deliveries,
-        picked.item.deliveries > 1 || picked.item.declined || picked.item.inherited});
+    wire::Delivered& item = delivery.items.emplace_back(
+        wire::Delivered{std::string(object.key()), at.id, picked.item.deliveries,
+                        picked.item.deliveries > 1 || picked.item.may_be_seen()});
     cluster::describe_for_reader(at.shard, object, item.grant);
     item.parts = std::move(parts);
   }

@@ -145,9 +145,10 @@ struct PassedItems {
 struct Resigned {
   PartitionId partition = 0;
   Term term = 0;
-  Duration unsure_for{0};   // Leases that it cannot pass on last this long.
-  uint16_t deliveries = 0;  // No count that it cannot pass on is higher.
-  LH_FIELDS(m.partition, m.term, m.unsure_for, m.deliveries)
+  Duration unsure_for{0};            // Leases that it cannot pass on last this long.
+  uint16_t deliveries = 0;           // No count that it cannot pass on is higher.
+  Version unseen_from = UINT64_MAX;  // If it was the head: no caller has had an item from here on.
+  LH_FIELDS(m.partition, m.term, m.unsure_for, m.deliveries, m.unseen_from)
 };
 
 // The sender heads the partition in `term`, and has told the receiver of every lease there.

@@ -85,7 +85,11 @@ void Batch::let_go(void (*mark)(Claims&)) {
 }
 
 void Batch::hand_back() {
-  if (std::uncaught_exceptions() > 0 || std::current_exception()) return hand_back_failed();
+  if (!claims_) return;
+  const std::exception_ptr handled = std::current_exception();
+  if (std::uncaught_exceptions() > claims_->uncaught_at_take ||
+      (handled && handled != claims_->handled_at_take))
+    return hand_back_failed();
   let_go([](Claims& claims) {
     claims.mark_returning(claims.untried ? Return::kDeclined : Return::kFailed);
   });

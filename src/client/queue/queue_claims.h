@@ -5,6 +5,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <exception>
+
 #include "base/clock.h"
 #include "base/mutex.h"
 #include "client/core/router.h"
@@ -48,6 +50,9 @@ class Claims : public std::enable_shared_from_this<Claims> {
 
   // The take ended short of `at_least`, and done() has not been called.
   std::atomic<bool> untried{false};
+  // The exceptions that its taker was already dealing with, which say nothing of these items.
+  int uncaught_at_take = 0;
+  std::exception_ptr handled_at_take;
 
   // Adds the hand-backs to `words`.
   void collect_returns(const Routes& routes, Words& words);

@@ -156,17 +156,22 @@ class Run {
                    : 0s;
     last_chance_ = last_place && last_pass_;
 
+    Time began = boot_time();
     wire::Confirm confirm{task_.queue};
     Result<> stored;
     if (limit.share != 0 && !in_doubt()) stored = admit(routes, *target, limit, wait, confirm);
     const bool admitted = stored.ok();
-    if (admitted) stored = store(routes, *target, wait, confirm);
+    if (admitted) {
+      began = boot_time();
+      stored = store(routes, *target, wait, confirm);
+    }
     if (!confirm.items.empty() || (admitted && confirm.admission != 0))
       send(call_, *routes.endpoints[target->head], confirm);
     if (stored.ok()) return {};
 
     if (stored.error().code == Errc::kFull) {
       ++refusals_;
+      failing_since_ = kNever;
       // The holders of a limit are not avoided for being full, since the next would not be one.
       if (limit.share == 0) avoid_chain(routes, target->partition, kAvoidFull);
       if (last_place) longest_wait_ = std::min(2 * longest_wait_, wire::kMaxDuration);
@@ -174,7 +179,11 @@ class Run {
     }
     if (stored.error().code != Errc::kUnavailable || doubt_left() <= 0s) return stored;
     call_.note(stored.error());
-    if (target->sound) avoid_the_silent(routes, target->partition);
+    // A save holds writes for a moment. That is no reason to fill a share on another node.
+    failing_since_ = std::min(failing_since_, began);
+    const bool is_brief = limit.share != 0 && !in_doubt() &&
+                          boot_time() - failing_since_ < placement_.silence_timeout(0);
+    if (target->sound) avoid_the_silent(routes, target->partition, is_brief);
     return call_.pause();
   }
 
@@ -259,13 +268,14 @@ class Run {
 
   // A head is silent too while it waits for a later copy. If all answer, the fault is between them,
   // and a node that is in a second such chain is the likely cause.
-  void avoid_the_silent(const Routes& routes, PartitionId partition) {
+  void avoid_the_silent(const Routes& routes, PartitionId partition, bool only_if_silent) {
     const std::vector<Copy>& chain = routes.partition(partition).chain;
     Call brief = call_.briefly(kPingTime);
     Questions pings(brief);
     for (const Copy& copy : chain) pings.add(*routes.endpoints[copy.member], wire::Ping{}, kNever);
     const std::vector<Result<std::string>> answers = pings.ask();
     const bool all_answer = std::ranges::all_of(answers, &Result<std::string>::ok);
+    if (all_answer && only_if_silent) return;
     const Duration time = in_doubt() ? kAvoidSilent : kAvoidBusy;
     if (all_answer) avoid_chain(routes, partition, time);
     for (size_t i = 0; i < chain.size(); ++i) {
@@ -280,6 +290,7 @@ class Run {
   Placement& placement_;
   std::vector<Entry> left_;
   Time doubt_since_{0};
+  Time failing_since_ = kNever;
   size_t refusals_ = 0;
   bool last_pass_ = false;    // It sees every place as it is at the end of the wait.
   bool last_chance_ = false;  // If this attempt finds no room, the put is refused.

@@ -62,6 +62,10 @@ Result<Batch> Taking::run() {
   const Stopwatch::During phase(call_, Stopwatch::Phase::kItem);
   const Result<> going = options_.group ? gather_with_group() : gather();
   core_.placement.end_take(take_.queue, taker_, batch_.items_.empty(), boot_time());
+  if (batch_.claims_) {
+    batch_.claims_->uncaught_at_take = std::uncaught_exceptions();
+    batch_.claims_->handled_at_take = std::current_exception();
+  }
   if (going.ok() || (going.error().code == Errc::kUnavailable && !batch_.items_.empty()))
     return std::move(batch_);
   return going.error();
