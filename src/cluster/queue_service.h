@@ -38,8 +38,6 @@ class QueueService {
   // Of the items and the receipts in the partition, which is locked. It has all under the prefix.
   virtual std::vector<store::ItemState> item_states(PartitionId partition,
                                                     std::string_view prefix) = 0;
-  // When the item with that key joined its queue on this node, or 0 if there is none.
-  virtual Time arrival_of(std::string_view key, PartitionId partition, Version version) = 0;
   // The nodes whose answers a take has had to wait for, and since how long ago.
   virtual std::vector<std::pair<NodeId, Duration>> awaited() = 0;
   virtual void on_peer_reply(Context& context, const wire::Header& header,

@@ -98,17 +98,6 @@ std::vector<store::ItemState> Service::item_states(PartitionId partition, std::s
   return states;
 }
 
-// One that has gone was taken, and so was among the oldest.
-Time Service::arrival_of(std::string_view key, PartitionId partition, Version version) {
-  const std::string_view name = queue_of(key);
-  if (name.empty()) return Time(0);
-  Time arrived(1);
-  registry_.with(name, [&](Queue& queue, Time /*now*/) {
-    if (const Item* item = queue.backlog.find({partition, version})) arrived = item->arrived;
-  });
-  return arrived;
-}
-
 // The chain takes no notice of a value that it has already, but the layer's count may be higher.
 void Service::merge_count(const Locked& at, const cluster::Operation& restored) {
   const std::optional<wire::ItemKey> key = wire::ItemKey::parse(restored.key);

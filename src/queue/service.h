@@ -35,7 +35,6 @@ class Service final : public cluster::QueueService {
   }
   std::vector<store::ItemState> item_states(PartitionId partition,
                                             std::string_view prefix) override;
-  Time arrival_of(std::string_view key, PartitionId partition, Version version) override;
   std::vector<std::pair<NodeId, Duration>> awaited() override { return registry_.awaited(); }
   void on_peer_reply(cluster::Context& context, const wire::Header& header,
                      const wire::Outcome& outcome) override;

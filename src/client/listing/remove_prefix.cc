@@ -182,11 +182,6 @@ Result<uint64_t> run_to_end(Removal removal, bool* partial) {
 }  // namespace
 
 Result<uint64_t> client::remove_prefix_but(const Client& client, Core& core,
-                                           std::string_view prefix, std::string_view spared) {
-  return run_to_end({client, core, prefix, spared}, nullptr);
-}
-
-Result<uint64_t> client::remove_prefix_but(const Client& client, Core& core,
                                            std::string_view prefix, std::string_view spared,
                                            PrefixLock& lock) {
   return run_to_end({client, core, prefix, spared, &lock}, nullptr);
