@@ -25,17 +25,25 @@ PrefixLocks::Answer PrefixLocks::apply(const wire::LockPrefix& request, Time now
   }
   if (is_new && all_.size() == kMostPrefixLocks) {
     // Those of loads are remembered longest.
-    const auto over = std::ranges::min_element(
-        all_, {}, [&](const Held& each) { return std::pair(now < each.expiry, each.era != 0); });
+    const auto over = std::ranges::min_element(all_, {}, [&](const Held& each) {
+      return std::pair(now < each.expiry, each.era != 0 || each.unmarked);
+    });
     if (now < over->expiry) return {wire::Status::kBusy};
     all_.erase(over);
   }
   for (Held& each : all_) {
     if (is_rival(each)) each.use = kEnded;
+    if (each.expiry <= now && each.prefix.starts_with(request.prefix) &&
+        (request.use == kRemove || request.era != 0))
+      each.unmarked = false;
   }
   Held& held = is_new ? all_.emplace_back() : *own;
-  held = {std::string(request.prefix), request.id, request.use,
-          request.use == kEnded ? Time(0) : now + wire::kPrefixLockTtl, request.era};
+  held = {std::string(request.prefix),
+          request.id,
+          request.use,
+          request.use == kEnded ? Time(0) : now + wire::kPrefixLockTtl,
+          request.era,
+          request.era == 0 && (held.unmarked || request.unmarked)};
   return {};
 }
 
@@ -46,6 +54,12 @@ uint64_t PrefixLocks::era_of_last_load(std::string_view prefix) const {
     if (each.era != 0 && overlap(each.prefix, prefix)) era = each.era;
   }
   return era;
+}
+
+bool PrefixLocks::has_unfinished_load(std::string_view prefix) const {
+  const Lock lock(mutex_);
+  return std::ranges::any_of(
+      all_, [&](const Held& each) { return each.unmarked && overlap(each.prefix, prefix); });
 }
 
 bool PrefixLocks::is_changing(std::string_view prefix, Time now) const {

@@ -26,6 +26,7 @@ class PrefixLocks {
   // Whether a save of the prefix would have only a part of it.
   bool is_changing(std::string_view prefix, Time now) const;
   uint64_t era_of_last_load(std::string_view prefix) const;  // Or 0.
+  bool has_unfinished_load(std::string_view prefix) const;
 
  private:
   struct Held {
@@ -34,6 +35,7 @@ class PrefixLocks {
     wire::LockPrefix::Use use{};
     Time expiry{0};
     uint64_t era = 0;
+    bool unmarked = false;
   };
 
   mutable Mutex mutex_;

@@ -157,6 +157,7 @@ void SnapshotHandler::on(Context& context, uint32_t id, const wire::Snapshot& re
   context.guard.unlock();
   if (worst != Status::kOk) return replies_.send(id, worst, 0, why_no_snapshot(worst));
   if (request.step != SnapshotStep::kCut) return replies_.send(id, Status::kOk);
+  cut.unfinished_load = engine_.prefix_locks.has_unfinished_load(request.prefix);
   cut.loaded_in = engine_.prefix_locks.era_of_last_load(request.prefix);
   cut.load_mark = load_mark_over(engine_, context, request.prefix);
   context.guard.unlock();

@@ -55,7 +55,10 @@ Result<> LoadGuard::put_mark_and_remove_the_rest() {
   const Result<> marked = put_mark(0s);
   if (!marked.ok() && marked.error().code != Errc::kFull) return marked.error();
   std::optional<client::Sideline> waiter;
-  if (!marked.ok()) waiter.emplace(core_, [this] { std::ignore = put_mark(); });
+  if (!marked.ok()) {
+    lock_.note_unmarked();
+    waiter.emplace(core_, [this] { std::ignore = put_mark(); });
+  }
   LH_TRY(through_failovers(core_, [&](client::Call& /*call*/) -> Result<> {
     LH_TRY(client::remove_prefix_but(client_, core_, prefix_, mark_.value_or(Entry()).key, lock_));
     return {};

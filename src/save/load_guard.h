@@ -15,7 +15,10 @@ class LoadGuard {
 
   // That key. There is none if the prefix leaves no room for its name.
   const std::optional<Entry>& mark() const { return mark_; }
-  void do_without_mark() { mark_.reset(); }
+  void do_without_mark() {
+    mark_.reset();
+    lock_.note_unmarked();
+  }
 
   // These come in this order. Only the first changes nothing.
   Result<> lock();

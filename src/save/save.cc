@@ -27,6 +27,14 @@ Result<std::vector<wire::Cut>> copy_snapshot(client::Core& core, const save::Los
   for (const wire::Cut& cut : snapshot.cuts()) {
     if (!cut.load_mark.empty()) return partly_loaded(cut.load_mark);
   }
+  // A few nodes may only have missed that load's end.
+  const auto count = [&](auto test) { return std::ranges::count_if(snapshot.cuts(), test); };
+  if (2 * count(&wire::Cut::unfinished_load) >
+      count([](const wire::Cut& cut) { return !cut.headed.empty(); })) {
+    return fail(Errc::kInvalidArgument,
+                "'{}' is only partly loaded, so nothing was saved. Load it again, with 'replace'",
+                printable(index.prefix));
+  }
   std::atomic<uint64_t> copied{0};
   save::Workers workers(core, [&] {
     if (progress) progress(snapshot.fraction_walked(), copied);

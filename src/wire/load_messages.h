@@ -18,8 +18,9 @@ struct LockPrefix {
   std::string_view prefix;
   uint64_t id = 0;
   Use use = Use::kLoad;
-  uint64_t era = 0;  // At the end of a whole load. It changes whenever the nodes lose data.
-  LH_FIELDS(m.prefix, m.id, m.use, m.era)
+  uint64_t era = 0;       // At the end of a whole load. It changes whenever the nodes lose data.
+  bool unmarked = false;  // The load is changing the prefix, which may have no mark.
+  LH_FIELDS(m.prefix, m.id, m.use, m.era, m.unmarked)
 };
 
 struct TableRoom {

@@ -25,8 +25,10 @@ struct Cut {
   Time now{0};
   std::string load_mark;   // Of the prefix or a shorter one, if the node heads any.
   uint64_t loaded_in = 0;  // The `era` of the last load of an overlapping prefix that it recalls.
-  bool awaits_writes = false;  // The step must be repeated.
-  LH_FIELDS(m.headed, m.occupied, m.now, m.load_mark, m.loaded_in, m.awaits_writes)
+  bool awaits_writes = false;    // The step must be repeated.
+  bool unfinished_load = false;  // One that was `unmarked` has failed or died.
+  LH_FIELDS(m.headed, m.occupied, m.now, m.load_mark, m.loaded_in, m.awaits_writes,
+            m.unfinished_load)
 };
 
 // The reply is an Outcome, whose message is a SnapshotPage.

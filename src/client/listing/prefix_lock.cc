@@ -30,7 +30,7 @@ std::vector<Endpoint*> PrefixLock::nodes() const {
 }
 
 Result<Duration> PrefixLock::tell(Call& call, std::span<Endpoint* const> nodes, Use use) {
-  const wire::LockPrefix request{request_.prefix, request_.id, use, era_};
+  const wire::LockPrefix request{request_.prefix, request_.id, use, era_, unmarked_ && era_ == 0};
   Questions questions(call);
   for (Endpoint* node : nodes) {
     questions.add(*node, request, 2 * kRenewEvery);

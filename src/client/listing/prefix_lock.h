@@ -26,6 +26,11 @@ class PrefixLock {
   bool renew(Duration after = kRenewEvery);
   // Fails if it had passed to another when this was called.
   Result<> check();
+  // The nodes remember it, unless note_loaded() follows.
+  void note_unmarked() {
+    unmarked_ = true;
+    renew(0s);
+  }
   void note_loaded(uint64_t era) { era_ = era; }
 
  private:
@@ -37,6 +42,7 @@ class PrefixLock {
   const wire::LockPrefix request_;
   std::atomic<Time> renewed_at_{Time(0)};
   std::atomic<uint64_t> era_{0};
+  std::atomic<bool> unmarked_{false};
   std::atomic<bool> lost_{false};
   Mutex mutex_;
   std::vector<Endpoint*> told_;  // Guarded by the mutex until the end.

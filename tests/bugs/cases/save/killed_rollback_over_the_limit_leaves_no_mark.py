@@ -3,8 +3,6 @@ and the periodic save runs. Looks for a fragment in place of the good save. --co
 limit alone.
 """
 
-# marks: open, racing
-
 import leasehold
 from tests.bugs import rig
 
