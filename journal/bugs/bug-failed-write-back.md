@@ -6,8 +6,10 @@
 
 **Cause.** Only a reboot made such a segment suspect. An old slot matches the old copy of its seal.
 
-**Fix.** A node syncs such a segment when it stops, and exits if a write-back fails. A start marks every shard as damaged unless the segment was synced, or its state and tables are still in the kernel's cache.
+**Fix.** A node syncs such a segment when it stops, and exits if a write-back fails. A start marks every shard as damaged if the file reports a failure. The first caller takes that report. So if the segment was not synced, and its tables have left the kernel's cache, the start asks the whole file system too.
 
-**Tests.** `failed_writes_take_a_segment_back_in_time`.
+A first version doubted every such segment without asking. A model tester showed that an upgrade, or a kill of all nodes, then closed every key on a sound disk.
 
-**Cost.** A stop waits for the disk. A killed node whose pages were evicted is refilled, or needs `recover`, though its disk may be sound. It is still fooled if, while it is dead, one program takes the error and another reads the dropped pages back. Asking only for the error was not enough, since the first caller takes it. A digest of all seals would close the gap for mixed pages, at a cost to every write.
+**Tests.** `failed_writes_take_a_segment_back_in_time` and `sound_segment_on_a_disk_is_taken_for_damaged`.
+
+**Cost.** A stop waits for the disk. A killed node still misses a failure if other programs took both reports, or the file system was mounted anew. The second report needs Linux 5.8.

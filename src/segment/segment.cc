@@ -252,6 +252,7 @@ Result<> Segment::format() {
   }
   LH_TRY(set_length());
   LH_TRY(reserve_fixed_parts());
+  if (is_on_a_disk(file_)) write_back_.mark_in_use();
   at<Header>(0)->formatted = 1;
   return {};
 }

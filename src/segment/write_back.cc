@@ -54,10 +54,11 @@ void WriteBack::set_mark(Mark mark) {
 // The arena is left out, since each reader checks a value against its record.
 void WriteBack::open(const Geometry& geometry) {
   if (!is_on_a_disk(file_) || has_failed() || is_in_doubt()) return;
-  const bool is_current = mark() == Mark::kSynced ||
+  const bool is_current = mark() == Mark::kSynced || mark() == Mark::kOfAnEarlierRelease ||
                           (is_cached(file_, 0, static_cast<off_t>(geometry.log_offset(kShards))) &&
                            is_cached(file_, static_cast<off_t>(geometry.slots_offset(0)),
-                                     static_cast<off_t>(geometry.total())));
+                                     static_cast<off_t>(geometry.total()))) ||
+                          syncfs(file_.get()) == 0;
   set_mark(is_current ? Mark::kInUse : Mark::kInDoubt);
   // The disk must not go on saying that it was synced.
   if (sync_file_range(file_.get(), 0, kStateOffset, SYNC_FILE_RANGE_WRITE_AND_WAIT) != 0)
