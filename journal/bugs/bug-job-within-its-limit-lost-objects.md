@@ -10,4 +10,4 @@
 
 **Tests.** `jobs/job_overshoots_its_limit_and_evicts_another`, `jobs/jobs_group_stops_the_other_jobs`, `jobs/plain_keys_of_one_group_evict_another_job`, `jobs/rolling_restart_evicts_a_jobs_objects`, the three cases in `recorded` that end in `evicts_a_jobs_objects`, `save/save_makes_a_job_evict_what_it_has_not_saved` and `VictimsOfRandomPuts`.
 
-**Cost.** Beside other jobs, a job's largest group of kept keys is smaller.
+**Cost.** Beside other jobs, a job's largest group of kept keys is smaller. Where the limits take nearly all the room, a queue of tiny items is `Full` at about 80% of its job's limit: `jobs/empty_job_makes_anothers_queue_full`, which is open.

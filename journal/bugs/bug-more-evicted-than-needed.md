@@ -13,3 +13,4 @@
 **Cost.** Up to four more hints a second for a held object.
 
 **What failed.** Stopping at an object that is too large let small values use up every scrap, and `SimulatedStore.DoesNotMakeALargeValueOfDust` fell to 14 KB a piece, against its bound of 20. So the evictor passes over that object and counts what it takes out of turn. The object goes once a put would not have fitted without those bytes.
+That first had no bound on age, and a model tester saw each put evict the one before it, beside old shards: `store/each_put_evicts_the_one_before_it`. Victims out of turn must now be nearly as old.

@@ -23,6 +23,7 @@ constexpr uint64_t kDustShare = 16;
 constexpr uint64_t kObjectsPerCredit = 1024;
 constexpr uint64_t kMaxCredit = 32;
 constexpr QueueTime kLeeway = 64;
+constexpr QueueTime kOutOfTurnLeeway = 16;  // Likewise, for those that go ahead of a large object.
 // Each lost race is a victim that another thread has had, so none loses so many in a row.
 constexpr uint32_t kMostLostRaces = 4096;
 
@@ -69,6 +70,7 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, Effort& effo
   bool may_evict = true;
   Wish wish = Wish::kWholeHole;
   std::bitset<kShards> passed_over;
+  QueueTime latest_out_of_turn = 0;
   bool checked = false;
   Extents extents;
   const uint64_t most_extra = std::max(kExtraVictims, length / kBytesPerExtraVictim);
@@ -106,13 +108,21 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, Effort& effo
     const bool tidies = fits && wish != Wish::kNone;
     const bool is_due = !tidies || arena_.free_bytes() < length + out_of_turn_;
     if (is_due) passed_over.reset();
-    const Victims freed = evict_some(
-        evictor, {effort.victims, exact ? std::min(wanted, kWorthASurvey) : wanted,
-                  is_due ? UINT64_MAX : unused_slack, tidies || effort.spares_jobs, passed_over});
+    const bool too_young =
+        passed_over.any() && (!survey(evictor, passed_over) || evictor.newest > latest_out_of_turn);
+    const Victims freed =
+        too_young
+            ? Victims{}
+            : evict_some(evictor, {effort.victims, exact ? std::min(wanted, kWorthASurvey) : wanted,
+                                   is_due ? UINT64_MAX : unused_slack, tidies || effort.spares_jobs,
+                                   passed_over});
     if (tidies && !freed) {
+      evictor.credit = 0;
+      if (passed_over.none())
+        latest_out_of_turn =
+            evictor.newest + (full_queue_time(clock_.now()) - evictor.newest) / kOutOfTurnLeeway;
       if (freed.met_larger && !passed_over[evictor.shard]) {
         passed_over.set(evictor.shard);
-        evictor.credit = 0;
       } else {
         wish = wish == Wish::kWholeHole && free >= length ? Wish::kOutsideZone : Wish::kNone;
       }
