@@ -10,6 +10,7 @@
 #include "arguments.h"
 #include "client.h"
 #include "errors.h"
+#include "hand_over.h"
 #include "weights/device/ring.h"
 #include "weights/heartbeat.h"
 
@@ -170,6 +171,8 @@ void bind_weights(nb::module_& module) {
       .def("ticket", [](Scoped<Draft>& self) { return self.open().ticket(); })
       .def("commit", [](Scoped<Draft>& self, const std::vector<std::string>& receipts,
                         const nb::bytes& index) {
+        const Cancellable cancellable;
+        begin_call();
         const Bytes bytes = contents(index);
         return self.run([&](Draft& draft) { return draft.commit(receipts, bytes); });
       });

@@ -212,6 +212,7 @@ Result<bool> Publication::win_verdict(const Manifest& manifest) {
 Publication::~Publication() {
   heartbeats_.clear();
   const rpc::OwnSteps own_steps;
+  const rpc::CleaningUp cleaning_up;
   if (!core_->inherited() && state_ != State::kUnlisted && state_ != State::kInDoubt)
     std::ignore = tidy();
 }
