@@ -42,6 +42,19 @@ A test showed each of these before its fix. Real workers that were killed twice 
 | Any failure of a receipt was taken for a full table, so a part was removed first. With too few copies up, a dropped item's name was then free (seed 440) | Only a refusal for room does that |
 | A rank that waited for the others for longer than its `timeout` got only `at_least` items | The vote's time is not counted |
 
+## How an item ends
+
+Model testers found a dozen bugs with two causes: an item was known only by its name, and its end only to its head's memory. Each has its page under `bugs/`.
+
+| Option | Verdict |
+|---|---|
+| A generation in each key | Every writer would first have to learn it, and a `clear()` would need one record that all partitions agree on. A seal's version already tells namesakes apart |
+| Remove the seal last, and take a seal that lacks parts for a removal | A last part that a copy refuses leaves the same state, and its item must stay |
+| Give a seal's receipt a `ttl` | After a long stop it would be gone while the parts were not, and a done item would be sealed again |
+| **A removal is a receipt of its own kind, and a survey lists the receipts that are owed** | Chosen. Each step follows from what is stored, and only a `ttl`'s end is still in memory, on every copy |
+
+Only the last was built. Its first version counted only the chain as in sync, so every node forgot its expiries after a `leasehold stop`, which makes the chain a layer.
+
 ## Speed
 
 `bench/python/queue_parts.py`, with three nodes, two writers and a taker on three Zen 5 cores of a busy machine. Items have 16 parts.

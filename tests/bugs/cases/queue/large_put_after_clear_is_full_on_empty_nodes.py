@@ -5,7 +5,7 @@ Three nodes, one client, no fault.
 --control: each item is taken and done, not cleared.
 """
 
-# marks: open
+# marks: open, racing
 
 import leasehold
 from tests.bugs import rig
