@@ -183,9 +183,11 @@ Result<Version> Publication::commit(std::span<const std::string> receipts, Bytes
   const Maybe<Version> put = records_->put(
       set_.name, manifest.encode(), {.retention = {.keep = true, .ttl = set_.ttl}, .wait = wait_});
   if (!failed_with(put, Errc::kFull)) state_ = State::kInDoubt;
+  if (failed_with(put, Errc::kInterrupted)) state_ = State::kInterrupted;
   LH_TRY(put);
   manifest.version = put->value_or(0);
   const Result<bool> won = win_verdict(manifest);
+  if (failed_with(won, Errc::kInterrupted)) state_ = State::kInterrupted;
   LH_TRY(won);
   state_ = *won ? State::kPublished : State::kRefused;
   if (*won) return published_.emplace(std::move(manifest)).version;
@@ -218,6 +220,11 @@ Publication::~Publication() {
 }
 
 Result<> Publication::tidy() {
+  if (state_ == State::kInterrupted) {  // The nodes can be asked, so a verdict ends the doubt.
+    const Result<bool> condemned = catalog_.condemn(set_);
+    LH_TRY(condemned);
+    state_ = *condemned ? State::kRefused : State::kPublished;
+  }
   // Shards that were put after a stall may have no slot.
   if (state_ != State::kPublished) LH_TRY(free_shards(*records_, set_));
   LH_TRY(records_->remove(set_.claim()));

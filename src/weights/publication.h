@@ -29,7 +29,7 @@ class Publication {
   Result<Version> commit(std::span<const std::string> receipts, Bytes index = {});
 
  private:
-  enum class State : uint8_t { kUnlisted, kWriting, kRefused, kInDoubt, kPublished };
+  enum class State : uint8_t { kUnlisted, kWriting, kRefused, kInDoubt, kInterrupted, kPublished };
 
   Maybe<Manifest> make_way();
   Result<> list_set(const std::optional<Manifest>& last);
