@@ -323,16 +323,26 @@ def queue(cache):
     assert samples_in(cache) == []
 
 
-@pytest.mark.parametrize("error", [leasehold.Full, leasehold.Unavailable])
-def test_an_overwrite_that_fails_half_way_changes_nothing(cache, queue, error):
-    def half(put, cells):
-        put([*cells][:1])
+@pytest.mark.parametrize(
+    ("error", "wait", "persists"),
+    [(leasehold.Full, 0, False), (leasehold.Full, 0.5, True), (leasehold.Unavailable, None, False)],
+)
+def test_an_overwrite_that_fails_half_way_changes_nothing(cache, queue, error, wait, persists):
+    put = _samples.Namespace.put
+
+    def half(namespace, cells, **options):
+        if not persists:
+            patch.setattr(_samples.Namespace, "put", put)
+        put(namespace, [*cells][:1], **options)
         raise error("not the second")
 
     meta = queue.put(row(x=1, y=1), partition_id="p")
-    no_second_try = mock.patch.object(queue.storage_manager._samples, "_wait", 0)
-    with no_second_try, next_call(_samples.Namespace, "put", half), pytest.raises(error):
-        queue.put(row(x=2, y=2), meta)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(_samples.Namespace, "put", half)
+        if wait is not None:  # A put that lacks room tries again for so long.
+            patch.setattr(queue.storage_manager._samples, "_wait", wait)
+        with pytest.raises(error):
+            queue.put(row(x=2, y=2), meta)
     assert (numbers(queue.get_data(meta)), len(samples_in(cache))) == ({"x": 1, "y": 1}, 2)
     queue.put(row(x=3, y=3), meta.copy())
     queue.put(row(y=4), meta.copy())
@@ -483,13 +493,14 @@ def test_calls_may_each_come_from_a_new_event_loop(queue):
         assert [*pool.map(overwrite_and_read, range(100))] == [*range(100)]
 
 
-def test_a_batch_that_fills_most_of_the_cluster_can_be_overwritten(cache, queue):
+@pytest.mark.parametrize("has_tags", [False, True])
+def test_a_batch_that_fills_most_of_the_cluster_can_be_overwritten(cache, queue, has_tags):
     keys = [str(i) for i in range(50)]
     for turn in range(3):
         rows = [torch.full([(1 << 17) + i * turn], i + turn) for i in range(50)]
         data = TensorDict({"x": jagged(rows), "y": torch.arange(50)}, [50])
-        tq.kv_batch_put(keys, "p", data, tags=[{key: turn} for key in keys])
-        assert tq.kv_list("p")["p"] == {key: {key: turn} for key in keys}
+        tq.kv_batch_put(keys, "p", data, tags=[{key: turn} for key in keys] if has_tags else None)
+        assert tq.kv_list("p")["p"] == {key: {key: turn} if has_tags else {} for key in keys}
         got = tq.kv_batch_get(keys, "p")
         assert all(map(torch.equal, got["x"].unbind(), rows))
         assert (got["y"].tolist(), len(samples_in(cache))) == ([*range(50)], 100)
