@@ -10,6 +10,7 @@ Where a test was changed or replaced, a model that had not made the change judge
 - [Tests that changed with `init` and with damage as a crash](test-changes-founding-and-damage.md)
 - [Tests that changed with jobs, saves, items of parts and the last work on speed](test-changes-last-features.md)
 - [Tests that changed with the fixes of the last known losses](test-changes-last-losses.md)
+- [Tests that changed with the fixes that brought protocol 5](test-changes-protocol-5.md)
 - [Tests that racks and replica sets changed](test-changes-racks.md)
 - [Tests that changed with the read path](test-changes-reads.md)
 - [Tests that changed with the rules for reopening](test-changes-reopening.md)
