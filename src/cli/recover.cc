@@ -1,4 +1,6 @@
 // The command that opens the partitions whose newest copies are lost.
+#include <absl/strings/str_join.h>
+
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
@@ -38,6 +40,30 @@ void recover_alone(const Session& session) {
                     : fmt::format("Opened {} partitions without their damaged keys.\n", opened));
 }
 
+// A node that returns takes its address back, which writes off the member that had it meanwhile.
+void refuse_to_displace_only_copies(const Session& session) {
+  const Time end = boot_time() + kWaitForLoss;
+  std::vector<std::string> absent;
+  do {
+    const json nodes = fetch_stats(session.client);
+    const json cluster = newest_cluster(nodes);
+    absent.clear();
+    for (const json& member : cluster.at("members")) {
+      const bool answers = std::any_of(nodes.begin(), nodes.end(), [&](const json& node) {
+        return node.at("id") == member.at("id") && node.value("up", false);
+      });
+      if (!answers && member.at("partitions") > 0 && cluster.at("fewest_copies") == 0)
+        absent.push_back(member.at("address"));
+    }
+    if (absent.empty()) return;
+  } while (boot_time() < end && pause_unless_stopped(kPoll));
+  quit(Exit::kUnavailable,
+       "the nodes that are back could displace members that have the only copies of other keys: "
+       "those last at {}. Start each on its segment with another --listen, or `leasehold forget` "
+       "it, and try again",
+       absl::StrJoin(absent, ", "));
+}
+
 }  // namespace
 
 void recover(const Session& session, bool empty) {
@@ -50,6 +76,7 @@ void recover(const Session& session, bool empty) {
   if (const uint64_t closed = to_recover(cluster); closed == 0) {
     print("No partition has lost its newest copies.\n");
   } else {
+    if (cluster.at("nodes_to_recover") > 0) refuse_to_displace_only_copies(session);
     must(session.client.admin(json{{"op", "recover"}, {"empty", empty}}.dump()));
     cluster =
         await(session, kWaitForEditor, [](const json& each) { return to_recover(each) == 0; });

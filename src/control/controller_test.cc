@@ -572,6 +572,7 @@ TEST_F(ControllerTest, AnOutsiderTakesOverOnceTheMembersAreForgotten) {
 
 TEST_F(ControllerTest, ANodeCutFromItsPeersIsShunnedUntilItReachesThemAgain) {
   SimCluster& sim = form(4);
+  int excused = 0;
   for (const size_t nth : {1, 0}) {
     const size_t victim = follower(nth);
     for (size_t peer = 0; peer < 4; ++peer) {
@@ -580,10 +581,12 @@ TEST_F(ControllerTest, ANodeCutFromItsPeersIsShunnedUntilItReachesThemAgain) {
     EXPECT_LT(time_to_writes(), 2s);
     // A round may fall in the instant in which an edit of the repair has reached only some nodes.
     const auto is_stalled = [&] {
+      if (sim.writable()) return false;
       for (size_t node = 0; node < 4; ++node) {
-        if (sim.status(node).map->epoch != sim.stored_map().epoch) return time_to_writes() > kTick;
+        if (node != victim && sim.status(node).map->epoch + 1 == sim.stored_map().epoch)
+          return ++excused > 1;
       }
-      return !sim.writable();
+      return true;
     };
     EXPECT_FALSE(sim.run_until(is_stalled, 15s));
     for (size_t node = 0; node < 4; ++node) EXPECT_EQ(sim.listed_up(node), node != victim);

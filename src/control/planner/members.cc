@@ -256,7 +256,8 @@ void remove_members(Draft& draft) {
         (!holdings[index].at_rest && !member.draining &&
          draft.time_in_state(member) >= kMemberRetention)) {
       write_off(draft, index);
-      erase_member(draft, index);
+      // Clients need a member in every map, and all the nodes may be waiting for `recover`.
+      if (draft.map.members.size() > 1 || !draft.newest.empty()) erase_member(draft, index);
     }
   }
 }

@@ -26,6 +26,13 @@ def slip(nodes, prefix, *choice):
     rig.keep_all(cluster.client(), [f"meanwhile/{i}" for i in range(50)], 500)
     restart(nodes, right)
     rig.until(lambda: cluster.view()["nodes_to_recover"] == len(nodes), 30, "their wait")
+    if "leasehold forget" not in (early := cluster.cli("recover", *choice)).stderr:
+        rig.verdict(True, f"`recover` did not await the wrong segments: {early}")
+    for node in nodes:
+        rig.until(
+            lambda node=node: cluster.cli("forget", node.address).returncode == 0, 20, "forget"
+        )
+    cluster.until(lambda view: all(m["up"] or not m["partitions"] for m in view["members"]))
     done = cluster.cli("recover", *choice)
     cluster.settle()
     # Only these count, since other partitions may have moved to the wrong segments meanwhile.
