@@ -12,7 +12,8 @@ namespace {
 // and how far the search for neighbours then goes.
 constexpr uint64_t kScatteredRecords = 4;
 constexpr uint64_t kNeighbourhood = 64;
-constexpr Duration kBetweenSearches = 250ms;  // That find nothing, since each reads every slot.
+// A search reads every slot. After one that finds nothing, the next waits a few times as long.
+constexpr Duration kRestForEachSlot = 500ns;
 
 uint64_t start_of_record(Object object) { return uint64_t{object.slot().record} * 4; }
 
@@ -57,7 +58,7 @@ bool Shard::could_create(Need need, uint64_t record) {
   if (has_hole || oldest_hold(record)) return true;
   if (record >= hopeless_record_.first && now_ < hopeless_record_.second) return false;
   if (find_neighbours(record)) return true;
-  hopeless_record_ = {record, now_ + kBetweenSearches};
+  hopeless_record_ = {record, now_ + kRestForEachSlot * table_.slots_used()};
   return false;
 }
 

@@ -102,5 +102,20 @@ TEST_P(VictimsOfRandomPuts, InAFullShardAreNoneOfAJobThatKeepsToItsPart) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, VictimsOfRandomPuts, testing::Range(1, 4));
 
+TEST(FullRecords, ServeALongerKeySoonAfterTheirRelease) {
+  TestStore store(64 * kMiB);  // A smaller one runs out of slots first.
+  ASSERT_TRUE(store->hash_by(Hashing::kByGroup));
+  std::vector<TestLease> leases;
+  for (int n = 0; store.put_size(fmt::format("{{group}}{:0300}", n), 1); ++n)
+    leases.push_back(store.lease(fmt::format("{{group}}{:0300}", n)).value());
+  const std::string longer = fmt::format("{{group}}{:01000}", 0);
+  store.release(leases.front());
+  ASSERT_FALSE(store.put_size(longer, 1));
+  EXPECT_EQ(store.count(kEvictions), 0);
+  for (const TestLease& lease : leases) store.release(lease);
+  store.pass(20ms);
+  EXPECT_TRUE(store.put_size(longer, 1));
+}
+
 }  // namespace
 }  // namespace leasehold::store
