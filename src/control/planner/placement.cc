@@ -250,6 +250,41 @@ void reroute(Draft& draft, Ledger& ledger, PartitionId id) {
   if (other) ledger.append(id, *other, CopyState::kJoining);
 }
 
+bool are_cut_apart(const Draft& draft, MemberIndex one, MemberIndex other) {
+  const auto misses = [&](MemberIndex from, MemberIndex to) {
+    const Presence* node = draft.presence(draft.map.members[from]);
+    return node != nullptr && std::ranges::count(node->survey.missed, draft.map.members[to].id) > 0;
+  };
+  return misses(one, other) || misses(other, one);
+}
+
+// Both ends of a cut link stay in if each has a last copy. Once a repair has gone round it, one can
+// go. A joiner with a place of its own would only be brought back.
+void go_round_a_cut(Draft& draft, Ledger& ledger, PartitionId id) {
+  const Partition& partition = draft.map.partitions[id];
+  const std::vector<Member>& members = draft.map.members;
+  const auto first = std::ranges::find_if(partition.chain, is_joining);
+  if (first == partition.chain.end() || !draft.is_up(*first) || !draft.is_up(first[-1])) return;
+  const Copy joiner = *first;
+  const MemberIndex source = first[-1].member;
+  const OldCopy* old = partition.fallback.find(joiner.member);
+  if (!are_cut_apart(draft, source, joiner.member) || (old != nullptr && old->has_claim()) ||
+      std::ranges::count(partition.fallback.heirs, joiner.member) > 0 ||
+      draft.timers.age(Timers::Kind::kInTheWay, members[source].id, members[joiner.member].id) <
+          2 * kComplaintWait)
+    return;
+  const auto returning = ledger.pick_old(id, Fit::kGood, joiner.member);
+  std::optional<MemberIndex> best;
+  for (size_t i = 0; i < members.size(); ++i) {
+    if ((i == returning || ledger.fits(id, i, Fit::kGood, joiner.member)) &&
+        !are_cut_apart(draft, source, i) && (!best || ledger.excess(i) < ledger.excess(*best)))
+      best = i;
+  }
+  if (!best) return;
+  drop_joiner(draft, ledger, id, joiner);
+  ledger.append(id, *best, CopyState::kJoining);
+}
+
 // Until a merge ends, older keys cannot be read, and so may never make room for it. If the head has
 // none, the partition moves to a member that has, and the merge goes on there. False if there is
 // no such member.
@@ -293,6 +328,7 @@ void place_copies(Draft& draft) {
   bool awaiting = false;
   std::vector<PartitionId> stuck_merges;
   for (PartitionId id = 0; id < kPartitions; ++id) {
+    go_round_a_cut(draft, ledger, id);
     relieve_stand_ins(draft, ledger, id);
     recruit(draft, ledger, id, fresh_copies);
     put_returned_first(draft, ledger, id);
