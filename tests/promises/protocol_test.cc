@@ -51,11 +51,11 @@ class PageConnection {
       : socket_(address), secret_(std::move(secret)) {
     Fields challenge = receive(1);
     const std::string before = '\0' + challenge.rest;  // The medium is TCP.
-    EXPECT_EQ(challenge.number(32), 4U);
+    EXPECT_EQ(challenge.number(32), 5U);
     const std::string zeros(32, '\0');
     const std::string route = route_to(address);
     const auto hello_with = [&](const std::string& proof) {
-      return pack(uint32_t{4}, role) + std::string(32, 'n') + proof + str("page") + str(route) +
+      return pack(uint32_t{5}, role) + std::string(32, 'n') + proof + str("page") + str(route) +
              pack(uint8_t{0}, uint64_t{0}, uint64_t{0}, uint32_t{0});
     };
     const std::string hello = hello_with(hmac('\0' + before + hello_with(zeros)));
@@ -162,7 +162,7 @@ TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {
   const std::string write =
       pack(term, uint64_t{99}, floor, uint64_t{0}) + str("key") +
       pack(uint64_t{value.size()}, false, 2, int64_t{0}, false, uint64_t{0}, 0, false, uint8_t{0}) +
-      no_return_address;
+      no_return_address + pack(uint16_t{0}, uint16_t{0}, false, 0);
   const uint32_t digest = crc32c(as_bytes(chunk_checksums(value)));
   const uint64_t version = control.call(11, write, value + pack(digest)).number(64);
   EXPECT_TRUE(get("key") == value);
