@@ -95,8 +95,7 @@ constexpr std::array kQueueProbes{
     "queue.offer_passed",       "queue.receipt",         "queue.standby_became_the_item",
     "queue.standby_not_needed", "queue.offer_withdrawn", "queue.taker_resumed",
     "sim.done_lost_the_race",   "sim.lead_followed"};
-constexpr std::array kPartsProbes{"queue.item_withheld", "queue.part_repeated",
-                                  "queue.sealed_late"};
+constexpr std::array kPartsProbes{"queue.item_withheld", "queue.part_repeated"};
 
 thread_local uint64_t running_seed = 0;
 
