@@ -96,9 +96,10 @@ void Controller::tick(Duration overslept) {
   publish();
 }
 
+// A single suspect may only be busy, and must not be pinged by every node for that.
 bool Controller::has_trouble() const {
   const Member* self = context_.listed();
-  return !presence_.report.unreachable.empty() || !presence_.suspects.empty() ||
+  return !presence_.report.unreachable.empty() || presence_.suspects.size() > 1 ||
          !presence_.survey.denied.empty() || (self != nullptr && self->shunned);
 }
 

@@ -59,9 +59,14 @@ TEST_F(Overload, ABusyCopyKeepsItsLinksAndItsPlace) {
   items.reserve(keys.size());
   for (std::string& key : keys)
     items.push_back({.key = key = key_on({0, 1}), .data = as_bytes(value)});
+  // A lifeline's knock is no link. It sends nothing, and is closed at the next tick.
   const auto from_peers = [&] {
-    std::set<std::string> ends = links_between(0, 1);
-    ends.merge(links_between(2, 1));
+    std::set<std::string> ends;
+    for (const size_t peer : {0, 2}) {
+      for (const auto& [end, bytes] : bytes_sent_to(nodes_[1]->address(), nodes_[peer]->pid())) {
+        if (bytes > 0) ends.insert(end);
+      }
+    }
     return ends;
   };
   // Each head has one thread, so the connection that carries this write is the one that all will.
