@@ -137,12 +137,14 @@ void drop_old_values(const Locked& at, const CheckpointPage& page) {
   }
 }
 
-// The head keeps the tombstone of a value that the page lists, since its misses rest on that.
+// The head keeps the tombstone of a value that the page lists, since its misses rest on that. So
+// does a copy that has evicted a counted one, since an old copy's tally may lack some reads.
 bool replaces(const Locked& at, const CheckpointPage& page, Object tombstone) {
   if (const auto earlier = CheckpointPage::in(tombstone.key()))
     return earlier->version <= page.version;
   const std::optional<Version> listed = page.version_of(tombstone.key());
-  return tombstone.version() < (listed ? *listed + (at.role().is_head() ? 0 : 1) : page.version);
+  const bool stays = at.role().is_head() || tombstone.counted();
+  return tombstone.version() < (listed ? *listed + (stays ? 0 : 1) : page.version);
 }
 
 // An earlier page that ends in this one's range is wholly covered, since the pages come in order.

@@ -137,7 +137,9 @@ void Witness::heard(const Request& request, const wire::Frame& reply) {
       call.ended = fleet_.world.now();
     }
   } else if (type == Type::kRecall) {
-    recalled(request.as<wire::Recall>().id, status);
+    // One with no floor only fences the write off, and its kOk says nothing of what became of it.
+    if (const auto asked = request.as<wire::Recall>(); asked.first_floor != 0)
+      recalled(asked.id, status);
   } else if (type == Type::kRemove && status == Status::kAbsent) {
     LH_PROBE("sim.prefix_marked");
   }
