@@ -16,12 +16,12 @@ class RequestIds {
  public:
   // From 1 up to below `end`.
   uint32_t next(Speed speed, uint32_t end, auto is_in_use) {
-    const auto parity = static_cast<uint32_t>(speed);
-    uint32_t& last = last_[parity];
+    const uint32_t base = speed == Speed::kSlow ? end / 2 : 0;
+    uint32_t& last = last_[static_cast<size_t>(speed)];
     do {
       last = last % (end / 2 - 1) + 1;
-    } while (is_in_use(2 * last + parity));
-    return 2 * last + parity;
+    } while (is_in_use(base + last));
+    return base + last;
   }
 
  private:

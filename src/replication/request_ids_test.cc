@@ -18,7 +18,7 @@ std::set<uint32_t> in_three_rounds(RequestIds& ids, Speed speed, uint32_t in_use
 
 TEST(RequestIds, PassOverOneThatIsInUse) {
   RequestIds ids;
-  EXPECT_EQ(in_three_rounds(ids, Speed::kQuick, 6), (std::set<uint32_t>{2, 4, 8, 10, 12, 14}));
+  EXPECT_EQ(in_three_rounds(ids, Speed::kQuick, 6), (std::set<uint32_t>{1, 2, 3, 4, 5, 7}));
 }
 
 TEST(RequestIds, OfSlowRequestsAreNeverThoseOfQuickOnes) {
