@@ -45,6 +45,7 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | Entry | Conclusion |
 |---|---|
 | [The lease: one expiry, one watermark, one count](store/lease.md) | One expiry, one watermark and one count, with sealed windows |
+| [Guarding a load](store/guarding-a-load.md) | A load has a lock while it lives, and a key until it is whole |
 | [The allocator: one range for each object, or extents](store/allocator.md) | Extents, since one range for each object leaves much of a full node unused |
 | [Eviction: the policy, and agreement between copies](store/eviction.md) | Young unread objects are spared, up to 30% of memory |
 | [The put path](store/put-path.md) | Clients never write to the arena. Both transports are one byte stream |
@@ -81,6 +82,8 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | Entry | Conclusion |
 |---|---|
 | [Failure detection and fencing](cluster/failure-detection.md) | The map is the fence, and pings are only a hint |
+| [Choosing whom to take out](cluster/choosing-whom-to-take-out.md) | The fewest nodes that leave the rest connected, and no last complete copy |
+| [Members that are written off for their address](cluster/displaced-members.md) | An address is no identity, so their segments wait for `recover` |
 | [Failing over on evidence](cluster/failing-over-on-evidence.md) | Better evidence of a death, and no shorter timeouts |
 | [A slow node](cluster/slow-nodes.md) | A node judges itself by how late its timer wakes |
 | [Overload that passes for a fault](cluster/overload.md) | Overload must not pass for a fault |

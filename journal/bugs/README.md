@@ -1,13 +1,18 @@
 # Bugs
 
-Those that are still open are in the [known issues](../../docs/known-issues.md).
+Those that are still open are in the [known issues](../../README.md#known-issues).
 
 - [A seed of the simulator did not replay](bug-a-seed-did-not-replay.md)
+- [A cancelled put on a slow link replaced a later one](bug-abandoned-write-forgotten.md)
+- [A node erased its intact segment, since another had had its address](bug-address-taken-for-identity.md)
 - [`aio.call` did not end when it was cancelled](bug-aio-call-ignores-cancellation.md)
+- [A background base freed the weights that a rollback had restored](bug-background-base-frees-a-rollback.md)
+- [One rank's refused `wait` hung the others](bug-bad-wait-hangs-other-ranks.md)
 - [A new node never became ready among nodes that are full of kept objects](bug-balance-takes-the-room-that-repair-needs.md)
 - [A stuck put, or a cancelled take, had healthy nodes blamed](bug-batch-blamed-a-healthy-node.md)
 - [A batch waited for a dead node once for each window](bug-batch-outlasts-its-timeout.md)
 - [A batch could not be finished once its client was closed](bug-batch-unusable-after-close.md)
+- [Huge batches dropped releases and counts](bug-bounds-dropped-releases.md)
 - [A busy `AsyncClient` never gave up a dial that got no greeting](bug-busy-client-never-dials-again.md)
 - [Busy cores held up a node's start for seconds](bug-busy-cores-held-up-a-start.md)
 - [A get beside a busy event loop failed, and lost its object](bug-busy-loop-loses-unread-objects.md)
@@ -15,18 +20,24 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [Cancelling one asyncio call harmed the others](bug-cancel-closes-shared-connection.md)
 - [A cancelled function's own event loop went on writing](bug-cancel-misses-an-inner-loop.md)
 - [A get that was cancelled before its client closed lost its objects](bug-cancel-then-close-loses-reads.md)
+- [A put that was cancelled through `wait_for` could replace the next put](bug-cancel-through-wait-for.md)
+- [A cancelled `load` or put undid the same client's later writes](bug-cancelled-calls-hear-late.md)
 - [A cancelled function lost values that it had decoded from borrowed memory](bug-cancelled-function-lost-decoded-values.md)
 - [A cancelled function that had read much lost its oldest reads](bug-cancelled-function-that-read-much.md)
 - [A cancelled function that had written lost its earlier reads](bug-cancelled-function-that-wrote-loses-reads.md)
 - [A cancelled `aio.call` used up reads](bug-cancelled-function-uses-reads.md)
 - [A cancelled write under `aio.call` undid a later put](bug-cancelled-function-write-lands-late.md)
+- [A cancelled publish committed late, or left its keys](bug-cancelled-publish.md)
 - [A cancelled put replaced a later put that was confirmed](bug-cancelled-write-lands-late.md)
+- [A read error on etcd's certificate aborted every node](bug-certificate-read-error-aborts.md)
 - [The simulator's checker mistook a waiting put for an old value](bug-checker-mistook-a-waiting-put.md)
 - [A checkpoint erased a stand-in's notes of reads](bug-checkpoint-erases-notes-of-reads.md)
+- [A merge brought back an old copy's count of reads](bug-checkpoint-revives-an-old-tally.md)
 - [A child that a signal handler forked in `publish` hung](bug-child-of-handler-waits-for-helpers.md)
 - [A forked worker kept a killed node's memory in use](bug-child-pins-dead-segment.md)
 - [A clean stop of a node with no segment turned open views to zeros](bug-clean-stop-zeroes-open-views.md)
 - [A step back of a client's clock stopped its renewals](bug-client-clock-step.md)
+- [A running client never followed a cluster whose etcd was restored](bug-client-ignores-a-restored-cluster.md)
 - [An idle client never found a large cluster that had restarted on new segments](bug-client-never-finds-restarted-cluster.md)
 - [A pause and a step back gave stale reads](bug-clock-step-hides-a-pause.md)
 - [Clock steps that were put right ended leases and a ttl early](bug-clock-steps-add-up.md)
@@ -34,11 +45,13 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [A merge could confuse keys whose hashes collide](bug-colliding-keys-in-a-merge.md)
 - [Consumed objects came back when old copies were merged](bug-consumed-objects-return-in-a-merge.md)
 - [A consumed value stayed on another copy, and was served again](bug-consumed-value-served-again.md)
+- [32 consumers hung every `AsyncClient`'s own calls](bug-consumers-take-every-thread.md)
 - [Two containers on one machine could hold both copies](bug-containers-count-as-machines.md)
 - [A node with a copied `--advertise` got the real member written off](bug-copied-advertise.md)
 - [A crash during a move left both copies on one machine](bug-copies-come-together-in-a-move.md)
 - [A segment's copy from before the upgrade was believed after failed starts of 0.2](bug-copy-believed-after-a-failed-rollback.md)
 - [A copy served consumed values as it woke from a pause](bug-copy-serves-consumed-values-as-it-wakes.md)
+- [A counted get waited 11 s for a last copy that it could not hear](bug-count-waits-for-an-unheard-tail.md)
 - [Counted reads made a stand-in count as used](bug-counted-reads-use-a-stand-in.md)
 - [A process crashed at a normal exit, beside a daemon thread](bug-crash-at-exit.md)
 - [A crashed reader's object stays if its node restarts](bug-crashed-readers-lease-is-forgotten.md)
@@ -47,13 +60,19 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [A copy that was cut off delivered what its crashed partner had consumed](bug-cut-copy-serves-consumed-objects.md)
 - [A cut node comes back before a client has noticed that it was out](bug-cut-node-comes-back-too-soon.md)
 - [Repair lost a key whose record was damaged](bug-damaged-record-is-lost-in-repair.md)
+- [A dataclass with a converting setter came back changed](bug-dataclass-setter-runs-twice.md)
 - [A dead joiner replaced a live copy of an empty partition](bug-dead-joiner-replaces-a-copy.md)
+- [A dead publisher's mark, or its shards, stayed](bug-dead-publishers-leftovers.md)
+- [A dead rank was noticed late behind a slow one](bug-dead-rank-behind-a-slow-one.md)
+- [A reader of deltas did not outlast a remove](bug-delta-reader-loses-its-base.md)
+- [A stream of deltas took 386 MiB, not 256](bug-delta-stream-overruns-its-memory.md)
 - [A drain was accepted with no slots, or no room on its machine, and never ended](bug-drain-ignored-slots-and-machines.md)
 - [`drain` left every copy on one machine](bug-drain-leaves-one-machine.md)
 - [`drain` exited 0 with the data still on the node](bug-drain-returns-early.md)
 - [`drain` waited for ever if etcd lost its order](bug-drain-waits-for-a-lost-order.md)
 - [A drain that could not fit was accepted while another member was down](bug-drain-while-a-member-is-down.md)
 - [A drain that could not fit was accepted after a restart](bug-drain-without-room.md)
+- [A waiting batch missed a key that was put during its wait](bug-early-miss-stands.md)
 - [An emptied etcd stranded every object](bug-emptied-etcd-strands-objects.md)
 - [Empty nodes erased a restored etcd, and started a rival cluster](bug-empty-nodes-erase-a-restored-etcd.md)
 - [An error's `results` gave values that had not counted](bug-error-results-uncounted.md)
@@ -64,41 +83,80 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [A moment without threads or files did lasting harm](bug-failed-start-of-async-thread.md)
 - [If the client's thread failed to start once, views were never renewed](bug-failed-thread-start-stops-renewals.md)
 - [A view that failed its check had still consumed its object](bug-failed-view-consumes.md)
+- [Failed writes took a segment on a disk back in time](bug-failed-write-back.md)
 - [After its peers' clocks stepped back, a cut node stayed in](bug-failover-after-clock-step.md)
+- [A fetch checked its targets too early, or after another rank wrote](bug-fetch-checks-before-its-wait.md)
+- [A fetch filled copies in a TensorDict, in pairs or of buffers](bug-fetch-misses-copies.md)
 - [Fetches of unused stamps filled `/dev/shm`, and killed the node](bug-fetch-of-unused-stamps.md)
+- [A program crashed at exit beside a thread that decoded](bug-finalizer-in-the-decoder-at-exit.md)
 - [The first node of a rebooted machine ended the wait for the others](bug-first-node-back-ended-every-wait.md)
 - [A flipped bit was acted on before it was mended](bug-flipped-bit-is-used-before-it-is-mended.md)
 - [A fork that waited for an import released another's lock](bug-fork-runs-half-a-hook.md)
 - [A child that was forked beside another thread hung for ever](bug-forked-child-hangs.md)
+- [An empty or half-loaded prefix replaced a good save](bug-fragment-replaces-a-good-save.md)
+- [FSDP2 went on with what it had gathered](bug-fsdp2-is-not-resharded.md)
 - [Puts were `Full` at 85% of `--max-objects`](bug-full-before-max-objects.md)
+- [A node stayed marked as full, whatever it freed](bug-full-mark-outlasts-the-backlog.md)
 - [A node that had been full of kept objects never got its copies back](bug-full-node-is-never-refilled.md)
 - [A full object table gave up old copies, and one lost machine then lost kept keys](bug-full-table-gave-up-old-copies.md)
 - [A `leasehold get` that could not write lost its object](bug-get-command-loses-unwritten-object.md)
+- [`get_into` succeeded, and the tensor had none of the bytes](bug-get-into-a-tensor-that-moved.md)
 - [A get straight before `os._exit` did not count on Python 3.14](bug-get-then-os-exit.md)
+- [Awaited gets on a thin link gave up replies that were on their way](bug-gets-give-up-their-replies.md)
 - [A lease that was given back while the other copy restarted still counted](bug-give-back-missed-by-a-restarting-copy.md)
+- [Three faults of transfers to a GPU](bug-gpu-transfers.md)
+- [A batch of leases timed out while its grants still came](bug-grants-are-no-progress.md)
 - [A cluster from 0.1 with no segments never got groups](bug-groups-stay-off-without-segments.md)
+- [The GRPO example paired rewards with other answers](bug-grpo-example-mixes-rewards.md)
+- [A write on a half-open connection took its whole timeout, and failed](bug-half-open-connection.md)
 - [Four more ways in which Python's reads were miscounted](bug-held-reads-second-look.md)
 - [A batch that one key held up lost the other keys' objects](bug-held-up-batch-loses-unread-objects.md)
 - [A waiting put that could not be served got other puts refused](bug-hopeless-waiter-refused-others.md)
 - [Idle connections were never closed, and shut out other clients](bug-idle-connections.md)
 - [After an idle weekend, each put evicted the one before](bug-idle-node-evicted-newest.md)
+- [`idle_ttl` missed clients that were there, and counted one that was closed](bug-idle-ttl-miscounted-clients.md)
+- [`idle_ttl` removed a job that was in use](bug-idle-ttl-removed-a-job-in-use.md)
 - [Idle asyncio waiters stalled the client's other calls](bug-idle-waiters-stall-calls.md)
+- [Several `if_absent` puts of one key all won](bug-if-absent-puts-all-won.md)
 - [Items that await a merge block every take](bug-items-that-await-a-merge-block-takes.md)
+- [An iterator's NumPy records were all stored as the last](bug-iterator-of-records.md)
+- [An iterator's equal tensors came back as one memory](bug-iterator-ties-equal-tensors.md)
+- [A job could not load its own save](bug-job-cannot-load-its-own-save.md)
+- [A job within its limit lost objects to other keys](bug-job-within-its-limit-lost-objects.md)
+- [`jobs()` was empty during a restart, and `create_job` waited for other jobs](bug-jobs-answered-before-the-map.md)
+- [A job's room was promised many times over](bug-jobs-promise-was-not-kept.md)
 - [A joining node served consumed values again](bug-join-revives-consumed-objects.md)
 - [The first call to a peer that had restarted always failed](bug-kept-connection-fails-a-call.md)
+- [A key that changed in the request ring ended the node and its segment](bug-key-changed-in-the-ring.md)
+- [A killed rollback of a job over its limit left no mark](bug-killed-rollback-leaves-no-mark.md)
+- [One partition that fitted nowhere filled every node](bug-large-partition-fills-every-node.md)
 - [A large put among tiny objects stopped its node](bug-large-put-froze-the-node.md)
 - [A cluster whose last node was killed took 5.5 minutes to start](bug-last-node-was-killed.md)
 - [A release after expiry never counted if both copies had moved](bug-late-release-after-a-move-never-counts.md)
+- [A value that only a later rank gave was dropped](bug-later-ranks-values-dropped.md)
+- [A lease kept a dead node's memory, and a read under it could end in SIGBUS](bug-lease-on-a-dead-nodes-memory.md)
 - [Each new lease went back to a damaged copy](bug-lease-returns-to-a-damaged-copy.md)
+- [Leaving a lease's `with` did not check a view that was still in use](bug-lease-with-skips-a-view.md)
 - [Three ways in which a lease's memory was said to come back late](bug-leases-past-their-bound.md)
+- [A whole listing left out an acknowledged key](bug-listing-omits-put-answered-by-lost-copy.md)
 - [A client that only listed got empty listings for ever after a restart of all nodes](bug-listing-stays-empty.md)
 - [With two of three nodes down, `ls` listed nothing](bug-listing-with-an-empty-chain.md)
 - [A live reader forgot reads that only one copy knew of](bug-live-reader-forgets-reads-that-one-copy-knows.md)
+- [A load delivered items that were set aside](bug-load-counts-deliveries-late.md)
+- [A load dropped items' ages and `redelivered`](bug-load-drops-ages-and-flags.md)
+- [A load evicted its own keys](bug-load-evicts-its-own-keys.md)
+- [A load left a later value that only a tail had](bug-load-leaves-a-tails-value.md)
+- [Saves mistook which keys belong to weights](bug-load-mistakes-keys-of-weights.md)
+- [A load shut done names for ten more minutes](bug-load-renews-done-names.md)
+- [A load succeeded though its node was wiped](bug-load-succeeds-on-a-wiped-node.md)
+- [A load took far more memory than documented](bug-load-takes-too-much-memory.md)
+- [A loaded queue passed its limit](bug-loaded-queue-passes-its-limit.md)
 - [The logins of 60 nodes swamped a small etcd for good](bug-logins-swamp-etcd.md)
 - [With one copy, a node that was away for 30 s lost its keys](bug-lone-copy-written-off.md)
 - [A long-dead node put its old map back alone](bug-long-dead-node-puts-its-map-back.md)
 - [With long keys, a node that was all evictable refused puts](bug-long-keys-refused-puts.md)
 - [A long run of overlapping reads forgot a lost release](bug-long-run-of-reads-forgets-a-lost-release.md)
+- [A failed publisher's ttl ended the winner's weights](bug-losers-ttl-on-a-full-table.md)
 - [A grant that no caller got used up a read](bug-lost-grant-uses-a-read.md)
 - [A lost release of one of several reads allowed one more](bug-lost-release-allows-one-more-read.md)
 - [A renewal whose reply was lost used up a read](bug-lost-renewal-uses-a-read.md)
@@ -106,10 +164,19 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [While millions of `ttl`s ended, abandoned leases did not](bug-mass-expiry-held-up-leases.md)
 - [A merge into a returning node with no room never ended](bug-merge-had-no-room.md)
 - [A merge waited behind the repair of other partitions](bug-merge-waits-behind-fills.md)
+- [A mesh out of rank order scrambled rows](bug-mesh-order-scrambles-rows.md)
+- [The metrics port could crash a node, fill its memory or hold it up](bug-metrics-port-is-unbounded.md)
 - [One reader's writes to its own buffer were served to others](bug-mirror-filled-from-callers-buffer.md)
+- [A lease passed its check after its node's restart, if the object was mirrored](bug-mirrored-lease-outlives-its-node.md)
 - [Four command lines exited 0 with the wrong result](bug-misread-command-lines.md)
+- [A client that had called `mlockall` filled the node's sparse segment](bug-mlockall-fills-the-segment.md)
+- [`into=model` checked only the state dict's copies](bug-module-is-checked-by-its-copies.md)
+- [A put that fitted evicted half a node, or the wrong object](bug-more-evicted-than-needed.md)
 - [A drain failed the puts of clients with an old map](bug-moves-fail-puts-with-an-old-map.md)
+- [A drain or a join evicted a job's objects, or made it `Full`](bug-moves-shrank-a-jobs-share.md)
 - [Two waiting nodes started a new cluster in an emptied etcd, and the real members exited](bug-new-cluster-stops-the-real-one.md)
+- [A client that connected while it put crashed the node](bug-new-connection-crashes-a-last-copy.md)
+- [Each new editor put a repair off again](bug-new-editor-restarts-the-wait.md)
 - [A new node took itself for a rival, and exited](bug-new-node-takes-itself-for-a-rival.md)
 - [A node that had yet to join let two heads give out one item](bug-newcomer-as-a-queues-witness.md)
 - [A node that only clients could not reach kept its partitions](bug-node-cut-from-clients.md)
@@ -121,6 +188,8 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [Open: without etcd, one death stops a cluster of three](bug-one-death-without-etcd.md)
 - [One lost machine counted as two losses](bug-one-machine-counted-as-two.md)
 - [One put of 13 MiB evicted the whole node](bug-one-put-evicted-the-node.md)
+- [Reads counted though nobody had the value, or never counted though somebody did](bug-one-record-of-a-read.md)
+- [`get` and `queue take` used up what never reached the disk](bug-output-is-not-flushed.md)
 - [Overwrites were refused while readers held old versions in a full table](bug-overwrites-refused-in-a-full-table.md)
 - [The library's own calls took the one error that tells of a new cluster](bug-own-calls-hid-a-new-cluster.md)
 - [A client read a value again after over 64 overlapping reads of its own](bug-own-read-again-past-64.md)
@@ -131,16 +200,23 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [A starting node did not hold its port](bug-port-not-held-while-starting.md)
 - [A prefix's removal gave up as partitions moved](bug-prefix-removal-gives-up-as-partitions-move.md)
 - [A publish threw if its heartbeat's thread could not start](bug-publish-thread-cannot-start.md)
+- [A put evicted, and was then refused for its record, its slot or its copies](bug-put-evicted-before-its-checks.md)
 - [A put failed after one crash, if the next copy had restarted since the client's map](bug-put-fails-if-next-copy-restarted.md)
 - [A cancelled put still replaced a put that followed the cancel closely](bug-put-straight-after-a-cancel.md)
 - [A put timed out while its room was being made](bug-put-times-out-while-room-is-made.md)
+- [A put took effect twice as its head stopped](bug-put-twice-as-its-head-stops.md)
 - [`puts_refused` counted puts that were then stored](bug-puts-refused-counted-stored-puts.md)
 - [A batch was never renewed after a failed read](bug-queue-batch-never-renewed.md)
+- [A task that was cancelled as it left a batch kept its items](bug-queue-cancel-skips-hand-back.md)
 - [Cancelled takes stalled a node](bug-queue-cancels-stall-node.md)
+- [`clear()` left the names of items that had just ended taken](bug-queue-clear-misses-owed-receipts.md)
 - [A `clear()` sent writers past the queue's limit](bug-queue-clear-passes-limit.md)
 - [One put was done twice, across a `clear()`](bug-queue-clear-removes-receipts.md)
 - [A first take passed over older items](bug-queue-cold-take-order.md)
+- [A restarted copy gave new items the step of cleared ones](bug-queue-copy-keeps-cleared-step.md)
 - [Counts of deliveries started again at a failover](bug-queue-counts-lost-in-failover.md)
+- [A dead trainer's `min_step` dropped the resumed job's items](bug-queue-dead-takers-min-step.md)
+- [`done` fails while items fill the table and a node is down](bug-queue-done-fails-in-a-full-table.md)
 - [Two `done` calls succeeded after a merge](bug-queue-done-twice-after-a-merge.md)
 - [A drain gave set-aside items to plain takers](bug-queue-drain-revives-set-aside.md)
 - [A drained node kept its share of a limit](bug-queue-drained-node-keeps-share.md)
@@ -148,24 +224,42 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [A failover gave held items to a second taker](bug-queue-failover-loses-leases.md)
 - [A frozen writer's item was done twice](bug-queue-frozen-writer.md)
 - [A finished queue is `Full` of receipts](bug-queue-full-of-receipts.md)
+- [Items that were handed back after a move stayed held if the taker exited](bug-queue-hand-back-at-exit-after-a-move.md)
 - [Items that were handed back to a dead head waited for the TTL](bug-queue-hand-back-dies-with-head.md)
+- [A C++ taker inside a `catch` block set untried items aside](bug-queue-hand-back-in-a-catch-block.md)
 - [A head that took a partition back had forgotten its leases](bug-queue-head-taken-back.md)
 - [An item that was too large for its taker blocked the queue](bug-queue-item-too-large.md)
 - [One batch had an item twice](bug-queue-item-twice-in-a-batch.md)
+- [A job's made-up queue keys stopped repair, or could not be removed](bug-queue-keys-made-up-by-a-job.md)
+- [A large put just after `clear()` is `Full` on empty nodes](bug-queue-large-put-full-after-clear.md)
 - [Small puts passed a large one until it ended in `Full`](bug-queue-large-put-starves.md)
 - [A late letter made a copy forget a lease](bug-queue-late-letter.md)
 - [A late renewal reset an item's deliveries](bug-queue-late-renewal-resets-count.md)
 - [Leases could be lost when a partition changed heads](bug-queue-leases-lost-in-a-move.md)
 - [Restarts and cuts gave held items to a second taker](bug-queue-leases-lost-in-restarts-and-cuts.md)
+- [A `limit` piled items on tails, where they could not be repaired](bug-queue-limit-piles-on-tails.md)
 - [Calls on new queues failed after 4,096 names](bug-queue-many-names.md)
 - [Many queues stalled a failover](bug-queue-many-queues-stall-failover.md)
+- [First deliveries said `redelivered` after a move](bug-queue-moved-items-say-redelivered.md)
+- [The name of an item that expired with no head was free](bug-queue-name-free-after-expiry-with-no-head.md)
+- [Items whose names shared a hash were lost and mixed](bug-queue-names-share-a-hash.md)
+- [One job's waiting takes stopped other jobs' queues](bug-queue-one-jobs-takes-stop-others.md)
 - [A batch was renewed by one node's TTL](bug-queue-one-ttl-for-a-batch.md)
 - [One node that could not be fetched from blocked every take](bug-queue-one-unfetchable-node.md)
 - [Takes passed over older items in a large cluster](bug-queue-order-at-sixty-nodes.md)
+- [Items of parts went far over the `limit`](bug-queue-parts-pass-limit.md)
 - [A short pause hid a node's items for 4 s](bug-queue-pause-hides-items.md)
+- [`queue take --peek` set sound items aside](bug-queue-peek-sets-items-aside.md)
 - [An acknowledged put landed again after its queue was removed](bug-queue-put-lands-after-clear.md)
+- [Ranks got different outcomes after their vote](bug-queue-rank-fails-after-its-vote.md)
+- [The key of a done item read as empty bytes](bug-queue-receipt-reads-as-empty.md)
+- [A removed item of parts returned after a failover, or swallowed the next](bug-queue-removed-item-returns.md)
 - [A renewal stayed on a former head](bug-queue-renewal-on-a-copy.md)
 - [A thread that failed to start ended renewals for good](bug-queue-renewer-thread.md)
+- [Saves let a queue pass its `limit`](bug-queue-saves-pass-limit.md)
+- [A whole item whose seal had no slot was hidden](bug-queue-seal-with-no-slot.md)
+- [A second waiter's `min_step` dropped nothing on other nodes](bug-queue-second-waiters-min-step.md)
+- [A short wait was empty beside a ready item](bug-queue-short-wait-misses-held-offer.md)
 - [One silent node stopped renewals on all the others](bug-queue-silent-node-stops-renewals.md)
 - [A head that skipped a map awaited the wrong old head](bug-queue-skipped-map-awaits-wrong-head.md)
 - [A standby and a table of receipts waited for each other](bug-queue-standby-and-receipts-deadlock.md)
@@ -173,11 +267,14 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [`stats()` left out nodes](bug-queue-stats-by-old-map.md)
 - [`stats()` left out items whose copies were down](bug-queue-stats-over-stand-ins.md)
 - [An item that had to come alone starved](bug-queue-suspect-starves.md)
+- [A waiting take gave cleared bytes, and finished the new item](bug-queue-take-finishes-namesake.md)
 - [`queue take` to a bad path used deliveries](bug-queue-take-to-bad-path.md)
+- [Takes that followed a node's first passed over older items](bug-queue-takes-after-the-first-pass-over.md)
 - [Thousands of takes in one `AsyncClient` were served in quadratic time](bug-queue-thousands-of-takes.md)
 - [Two heads gave one item to two takers](bug-queue-two-heads.md)
 - [A taker that could not fetch set a whole queue aside](bug-queue-unfetchable-set-aside.md)
 - [A waiting put missed room on other nodes](bug-queue-waiting-put-misses-room.md)
+- [Puts that waited for room multiplied the `limit`](bug-queue-waiting-puts-multiply-limit.md)
 - [A woken head revived leases that had ended](bug-queue-woken-head.md)
 - [A value that was read in ranges, out of order, never counted](bug-ranges-out-of-order-never-count.md)
 - [Word of a last read queued behind puts](bug-read-counts-queue-behind-puts.md)
@@ -187,28 +284,40 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [A reader forgot its reads when their only copy restarted](bug-reader-forgets-at-a-restart.md)
 - [Reads before the last were lost with the only complete copy](bug-reads-before-the-last-lost-with-the-only-copy.md)
 - [Reads from a node that died or restarted were never reported, so consumed objects came again](bug-reads-from-a-lost-node-never-count.md)
+- [After an upgrade, a full table never counted a read](bug-reads-need-room-after-upgrade.md)
 - [A node that was started twice on a new segment was ready before the repair](bug-ready-after-a-failed-start.md)
+- [The line `ready` could end a node or hold it up](bug-ready-depends-on-the-log.md)
 - [`ready` and "Copies missing: 0" came while both copies were on one machine](bug-ready-with-copies-on-one-machine.md)
 - [A node on its old segment said `ready` while its copies had no room](bug-ready-with-no-room.md)
+- [A reboot undid a finished drain](bug-reboot-undoes-a-drain.md)
 - [A rebooted machine started a rival cluster, and one put kept the real one out](bug-rebooted-machine-starts-a-rival.md)
 - [One empty node kept a stopped cluster from starting one node at a time](bug-rebooted-node-holds-up-a-cold-start.md)
+- [Recalls took a node's memory without bound](bug-recalls-take-memory.md)
+- [A partition that waited for `recover` stopped every move](bug-recover-holds-up-moves.md)
 - [Puts that the tail refused had evicted at the head](bug-refused-puts-evicted-at-the-head.md)
 - [Whoever held a port could take a connection over](bug-relayed-handshake.md)
 - [A release that could not leave for a minute was dropped](bug-release-dropped-after-a-minute.md)
+- [A release that had returned was lost at exit](bug-release-lost-at-exit.md)
 - [A release that was handed to a stalled agent never went another way](bug-release-stuck-in-stalled-agent.md)
 - [Released leases left their timers for a whole TTL](bug-released-leases-left-timers.md)
 - [A view by TCP never failed its check](bug-remote-view-never-fails-its-check.md)
+- [`remove_job` failed behind another job's removal](bug-removal-failed-behind-another.md)
 - [`remove_prefix` and `list` took many times their `timeout` beside a silent node](bug-remove-prefix-outlasts-timeout.md)
 - [`remove_prefix` left out of its count the keys whose copies were all down, and gave no sign](bug-remove-prefix-undercounts.md)
+- [A removed job came back, or reached its successor](bug-removed-job-came-back.md)
+- [Removed weights became current again](bug-removed-weights-return.md)
+- [Views lapsed beside a batch of a million counted gets](bug-renewals-crowd-out-views.md)
 - [The renewals of a reader that never releases used up reads](bug-renewals-without-release-use-reads.md)
 - [Repair crawled behind a trainer that reads in batches](bug-repair-crawls-behind-a-batched-reader.md)
 - [One flipped bit and a drain lost a kept key](bug-repair-dropped-damaged-value.md)
 - [After one crash, repair took every slot, and all new keys were refused](bug-repair-filled-the-table.md)
 - [Repair made old objects new, so newer ones were evicted first](bug-repair-made-old-objects-new.md)
+- [A repair over a cut link kept puts failing](bug-repair-over-a-cut-link.md)
 - [On full nodes, repair never ended](bug-repair-starved-by-writers.md)
 - [Repair took a job's standing window for spare room](bug-repair-took-a-window-for-spare-room.md)
 - [Repair cost the square of a partition's objects, and could stop for ever](bug-repair-was-quadratic.md)
 - [A replacement said `ready` with no copy made](bug-replacement-is-ready-too-early.md)
+- [Another write's reply acknowledged a slow put](bug-request-ids-wrap.md)
 - [A clean restart sent a node's data to full nodes, which evicted](bug-restart-moves-everything.md)
 - [A restart dropped plain objects that their other copy had evicted](bug-restart-of-full-tables-evicts.md)
 - [A restart beside a stuck repair took the headroom](bug-restart-takes-the-headroom.md)
@@ -216,13 +325,26 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [With etcd down, one node's restart stopped the whole cluster](bug-restart-without-etcd-stops-cluster.md)
 - [One member of etcd that was restored from a snapshot made a second editor](bug-restored-etcd-member-makes-two-editors.md)
 - [A retried put evicted its own value, and was acknowledged](bug-retried-put-evicted-itself.md)
+- [A node that returned waited behind another's stand-in](bug-returned-copy-behind-a-stand-in.md)
 - [A read that returned normally did not count](bug-returned-reads-never-count.md)
+- [A rollback erased the job, and then was `Full`](bug-rollback-erases-and-is-full.md)
+- [A rollback gave its room to another program's waiting put](bug-rollback-loses-room-to-waiting-puts.md)
+- [Root could not wipe a node's segment](bug-root-cannot-wipe.md)
+- [On NFS, a save could free the file that a load was reading](bug-save-frees-the-file-of-a-load.md)
+- [A save had counts of deliveries from after its instant](bug-save-has-later-deliveries.md)
+- [A save held all writes behind one slow put](bug-save-holds-writes-behind-a-slow-put.md)
+- [Saves kept a crashed reader's objects for ever](bug-save-loses-word-of-an-expired-lease.md)
+- [A save shuffled the items that were done meanwhile](bug-save-shuffles-done-items.md)
+- [A failover ended every node whose /dev/shm was full](bug-saved-map-outgrows-its-room.md)
+- [Savers shared one partial file](bug-savers-share-one-partial-file.md)
 - [A large put evicted every scattered object, and was refused](bug-scattered-put-evicted-and-was-refused.md)
 - [A second crash left partitions with no chain](bug-second-crash-leaves-no-chain.md)
+- [A second `init` ended the first one's order](bug-second-init-ends-the-first.md)
 - [A seed address that another cluster had taken moved clients there](bug-seed-of-another-cluster.md)
 - [Seeds that could not remove a key](bug-seeds-that-could-not-remove-a-key.md)
 - [A snapshot of a running node's segment was believed](bug-segment-snapshot-is-believed.md)
 - [Without user namespaces, a client of the node's own user can open the segment for writing](bug-segment-writable-without-user-namespaces.md)
+- [A long dotted key crashed the reader of settings](bug-settings-that-crash-or-mislead.md)
 - [A signal handler's calls used the connections of the call that it interrupted](bug-signal-handler-shares-connections.md)
 - [A silent name server blocked calls, Ctrl-C and renewals](bug-silent-name-server.md)
 - [The simulator took an earlier call's request for a miss](bug-simulator-took-a-late-request-for-a-miss.md)
@@ -231,14 +353,20 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [A value that took a TTL to reach its caller was delivered twice](bug-slow-hand-over-delivers-twice.md)
 - [A cluster took 20 to 27 s to be whole after a cut](bug-slow-healing-after-a-cut.md)
 - [A hello that came byte by byte was never timed out](bug-slow-hello.md)
+- [Slurm's warning ended the cluster under its command](bug-slurm-signal-ends-the-cluster.md)
 - [The Slurm script waited for ever for a node that was killed before it was ready](bug-slurm-waits-for-a-dead-node.md)
 - [Small puts beside a large one emptied the node](bug-small-puts-emptied-the-node.md)
+- [A cut had the sound nodes taken out](bug-sound-nodes-taken-out.md)
+- [With `release=False`, `release_unread` did not give a read back](bug-spent-lease-cannot-be-given-back.md)
+- [A stall of its source made an empty node ready](bug-stalled-source-makes-a-node-ready.md)
 - [A replacement node was passed over, and the others evicted to hold its share](bug-stand-in-displaces-new-node.md)
 - [A stop of the cluster, node by node, brought consumed objects back](bug-stand-ins-forget-reads-in-a-restart.md)
 - [A cluster that was started one node at a time evicted](bug-start-in-turn-outlasts-the-wait.md)
+- [`stat` said safe with no evidence](bug-stat-says-safe.md)
 - [After a step back, SIGTERM did not end a node](bug-stop-after-clock-step.md)
 - [A stop in turn, and a reboot of one machine, evicted](bug-stop-in-turn-and-a-reboot-evicts.md)
 - [A stop in turn, and a reboot of the last two machines, erased every key](bug-stop-in-turn-and-two-reboots-erase-every-key.md)
+- [`stop` ended the only copies of kept objects](bug-stop-trusts-a-guess.md)
 - [A cluster that was stopped node by node took 5.5 minutes to start](bug-stopped-in-turn-does-not-start.md)
 - [Stopped members, or one machine with two nodes, kept an emptied etcd unfilled](bug-stopped-members-keep-etcd-empty.md)
 - [A repair with no room sent its values again each second](bug-stuck-repair-sends-everything-again.md)
@@ -249,7 +377,10 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [A `BufferSource` that threw led to a use after free](bug-throwing-buffer-source.md)
 - [A read counted twice if its token was released during a renewal](bug-token-released-during-a-renewal.md)
 - [Open: with every complete copy down, new keys end as `Full`](bug-tombstones-above-absent-holders.md)
+- [`load_storage_checkpoint` restored nothing from a folder of its own](bug-tq-copy-apart-is-not-loaded.md)
 - [A failed load spoiled the next one](bug-tq-failed-load.md)
+- [After Ctrl-C in a TransferQueue save, the samples stayed for ever](bug-tq-interrupted-save-keeps-samples.md)
+- [A TransferQueue put that had timed out replaced a later put](bug-tq-late-commit.md)
 - [A put of a job that was taken over became another sample](bug-tq-late-put.md)
 - [A load made a torn TransferQueue sample readable](bug-tq-load-hides-a-tear.md)
 - [A TransferQueue load that was refused at its last step stopped the job](bug-tq-load-is-full-at-its-last-step.md)
@@ -258,41 +389,59 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [TransferQueue's notes of failed puts leaked, or were never written](bug-tq-notes-of-failed-puts.md)
 - [A TransferQueue put that spans a load replaces another sample](bug-tq-put-across-a-load.md)
 - [A TransferQueue put wrote again over a later one](bug-tq-put-undoes-a-later-put.md)
+- [TransferQueue puts that waited for room deadlocked each other](bug-tq-puts-deadlock.md)
+- [A TransferQueue read gave half of a put](bug-tq-read-has-half-a-put.md)
 - [A refused load replaced the live job's samples](bug-tq-refused-load.md)
 - [A checkpoint saved beside running workers gave other samples](bug-tq-save-beside-workers.md)
 - [A checkpoint kept half of an overwrite](bug-tq-save-keeps-half-an-overwrite.md)
+- [A TransferQueue checkpoint without its samples replaced the good one](bug-tq-save-without-its-samples.md)
 - [Closing a second TransferQueue client removed the job's samples](bug-tq-second-client.md)
 - [A job that was taken over went on putting](bug-tq-second-take-over.md)
 - [A save of storage alone gave up an earlier checkpoint's samples](bug-tq-storage-only-save.md)
 - [An overwritten TransferQueue sample mixed two puts](bug-tq-torn-sample.md)
+- [With two savers in a process, a TransferQueue checkpoint lacked samples](bug-tq-two-savers-lose-samples.md)
 - [Waiting TransferQueue puts blocked the clears that would make room](bug-tq-waiting-puts.md)
 - [A whole TransferQueue sample was taken for torn](bug-tq-whole-sample-taken-for-torn.md)
+- [A TransferQueue clear that had timed out erased a later put](bug-transfer-queue-cancelled-clear.md)
+- [`tq.close()` left the samples after a load that a job's secret had refused](bug-transfer-queue-close-after-a-refused-load.md)
+- [TransferQueue reads and clears hung once the controller had died](bug-transfer-queue-dead-controller.md)
+- [TransferQueue was `Unauthorized` in a job whose prefix has a brace](bug-transfer-queue-job-with-braces.md)
+- [A checkpoint of 0.3.0 erased samples that `save` and `load` had moved](bug-transfer-queue-old-checkpoint-of-moved-rows.md)
+- [A save split a TransferQueue overwrite from its tags](bug-transfer-queue-put-apart-from-its-tags.md)
+- [A TransferQueue put that the controller refused returned, and lacked fields](bug-transfer-queue-refused-column.md)
+- [TransferQueue puts that the controller refused kept their rows](bug-transfer-queue-refused-put-keeps-rows.md)
 - [A paused node served objects past their ttl](bug-ttl-after-a-pause.md)
 - [After a restart, a ttl outlived its end by all earlier clock steps](bug-ttl-after-steps-and-restart.md)
 - [A ttl gained time in each repair](bug-ttl-gains-time-in-repairs.md)
 - [Two crashes within a failover revived consumed objects](bug-two-crashes-revive-consumed-objects.md)
 - [One rebuilt member of etcd gave two editors](bug-two-etcds-two-editors.md)
+- [Two rollbacks at once doubled a queue's items](bug-two-rollbacks-double-items.md)
 - [`partitions_unavailable` was in the thousands while every key could be read](bug-unavailable-with-every-node-up.md)
 - [A slot's lease expiry and its mark of an unconfirmed write had no check](bug-unchecked-lease-expiry.md)
 - [One flipped bit in a segment's node state erased both copies, or ended every ttl](bug-unchecked-node-state.md)
 - [Nodes with different lease TTLs lost an unread object](bug-unequal-ttls-lose-unread-objects.md)
 - [A key that a whole listing left out came back](bug-unlisted-key-came-back.md)
 - [Unread `reads=k` objects were evicted](bug-unread-objects-evicted.md)
+- [A save that could not be read was replaced](bug-unreadable-save-is-replaced.md)
 - [`/readyz` failed whenever a node's membership lapsed](bug-unready-in-a-lapse.md)
 - [An upgrade lost every key if the last machine to stop was rebooted](bug-upgrade-and-a-reboot-lose-every-key.md)
 - [An upgrade of near-full nodes evicted objects, or left kept keys unavailable](bug-upgrade-of-full-nodes.md)
 - [An upgrade on a full file system migrated the segment, and exited](bug-upgrade-without-room.md)
 - [A whole, valid slot in the wrong place went unnoticed](bug-valid-slot-in-the-wrong-place.md)
+- [One failed read stopped verl's generation for good](bug-verl-gives-up-on-one-read.md)
 - [Versions can fall after a rebuild (open)](bug-versions-fall-after-a-rebuild.md)
 - [Versions fell when groups came on](bug-versions-fall-with-groups.md)
+- [A view lapsed while its client waited at a crowded node](bug-view-beside-a-waiting-call.md)
 - [A waiting batch gave misses long before its `wait` was over](bug-waiting-batch-gives-up-early.md)
 - [A waiting batch missed a key that was there during its wait](bug-waiting-batch-misses-a-key.md)
 - [Puts that one node refused emptied a healthy one](bug-waiting-put-emptied-its-other-copy.md)
 - [A put waited at one copy, evicted there, and was refused by the other](bug-waiting-put-evicted-and-was-refused.md)
 - [A put that waited at both copies kept losing the first's room](bug-waiting-put-lost-its-room.md)
+- [A waiting put starved, or held up others](bug-waiting-puts-starved-or-harmed.md)
 - [A fetch never tried the intact copy of a shard](bug-weights-damaged-copy.md)
 - [Ranks raised Full, and their set was current](bug-weights-full-after-the-commit.md)
 - [A group whose ranks had different versions could not fetch](bug-weights-group-with-different-versions.md)
+- [PyTorch's errors escaped from a fetch or a publish](bug-weights-in-inference-mode.md)
 - [A late `Writer::withdraw` removed published shards](bug-weights-late-withdraw.md)
 - [A long name's sets were never freed, and `weights rm` removed any key](bug-weights-long-name-and-foreign-key.md)
 - [A failed publisher's ttl ended the winner's weights](bug-weights-losers-ttl-ends-the-winner.md)
@@ -310,4 +459,6 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [Ranks of two runs made one set](bug-weights-two-runs-make-one-set.md)
 - [FSDP2 over tensor parallelism failed on uneven rows](bug-weights-uneven-strided-shards.md)
 - [`wipe` deleted any empty file](bug-wipe-deletes-empty-file.md)
+- [A loader that woke erased another's finished rollback](bug-woken-loader-erases-a-rollback.md)
 - [A rollout that was a millisecond old was evicted ahead of 20,000 older objects](bug-young-rollout-evicted-first.md)
+- [A page of zeros in a segment lost keys on both copies](bug-zeros-pass-a-check.md)

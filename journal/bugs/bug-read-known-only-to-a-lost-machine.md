@@ -13,4 +13,4 @@ the read is repeated. The second is the lesser harm, and a queue marks such a de
 **Not built.** A grant could wait for the other copies' word. That would spare the objects that are leased within the 0.6 s, and no others. Every counted get would
 cost a round trip between nodes, and would wait whenever a peer is slow. A killed node could not be told from a cut, so its partner's reads would not go on within 100 ms.
 
-**Test.** `reads/read_known_only_to_a_lost_machine_is_delivered_again`, which is expected to fail.
+**Test.** `reads/read_known_only_to_a_lost_machine_is_delivered_again`. It requires the second delivery, so it guards against a loss, and is no test of this bug, which is open.

@@ -1,5 +1,5 @@
 """A dataclass that gives a default to a field of its slotted base comes back with that default,
-and not with the stored value (A9). --control leaves out slots=True.
+and not with the stored value. --control leaves out slots=True.
 """
 
 import dataclasses

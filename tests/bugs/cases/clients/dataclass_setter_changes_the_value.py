@@ -1,4 +1,4 @@
-"""A dataclass whose field has a converting setter comes back with another value (A9).
+"""A dataclass whose field has a converting setter comes back with another value.
 
 The field is a descriptor that scales a raw reward, and keeps the result in `__dict__` under its own
 name. `tensors.put` accepts the value, so it must come back equal.

@@ -1,5 +1,5 @@
 """Before Python 3.14, a program ends with SIGSEGV if it exits while a daemon thread is in
-`tensors.get` (A3).
+`tensors.get`.
 
 Prefetching threads read rollouts of plain lists and dicts. The program also drops objects that are
 in a cycle and hold a temporary file, so the collector runs Python code, here within the decoder.

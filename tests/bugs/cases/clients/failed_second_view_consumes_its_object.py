@@ -1,5 +1,4 @@
-"""A `reads=1` object is consumed by a reader that was told to discard it, if it made two views
-(K8).
+"""A `reads=1` object is consumed by a reader that was told to discard it, if it made two views.
 
 Inside its lease's `with`, a reader looks at the first bytes through one view, and decodes another.
 The lease's node is killed, so the `with` raises LeaseInvalid. The reader's retry must find the

@@ -1,4 +1,4 @@
-"""A get_many whose lookups are granted, and whose reads keep failing, never times out (A1).
+"""A get_many whose lookups are granted, and whose reads keep failing, never times out.
 
 A proxy closes each connection once it has carried a large reply, so lookups pass and no value does.
 --control asks for one key instead of two.

@@ -1,4 +1,4 @@
-"""A C++ taker that runs inside a `catch` block sets untried items aside (Q20).
+"""A C++ taker that runs inside a `catch` block sets untried items aside.
 
 A trainer has caught an exception, and resumes from its handler. It needs 8 items and finds 4, so it
 hands each short batch back untouched. No exception is in flight, and none came after any take.

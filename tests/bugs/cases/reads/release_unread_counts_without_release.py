@@ -1,4 +1,4 @@
-"""With `release=False`, a read that `release_unread` gave back still uses up its object (K8).
+"""With `release=False`, a read that `release_unread` gave back still uses up its object.
 
 A reader reads a `reads=1` object, rejects it, and calls `release_unread`. The object must stay for
 the next reader, however full the node gets.

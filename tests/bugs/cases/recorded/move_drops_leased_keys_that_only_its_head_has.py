@@ -1,4 +1,4 @@
-"""A move of a chain's head drops the plain keys that only it has, though they are leased (K1, K2).
+"""A move of a chain's head drops the plain keys that only it has, though they are leased.
 
 The tail has evicted them, and the head could not. An empty node joins, the head is drained, and
 nothing more is put. The keys are listed before, and miss after. The control drains the tail.

@@ -1,5 +1,4 @@
-"""Puts that wait for one full node make gets of stored keys fail on another, with no fault (C3,
-K10).
+"""Puts that wait for one full node make gets of stored keys fail on another, with no fault.
 
 Writers retry `put(wait=1)` on a chain whose one copy is full of kept objects, so none can succeed.
 The other copy has a few plain keys, which a reader holds for the first 0.5 s. They are never

@@ -1,4 +1,4 @@
-"""Gets of a large value, with no put, evict the objects of a job that is under its limit (J3).
+"""Gets of a large value, with no put, evict the objects of a job that is under its limit.
 
 Two of four nodes are full of kept objects and of the job's. Readers on their hosts get a value that
 the other two hold, and mirror it. In the control the readers are on hosts with no node.

@@ -1,4 +1,4 @@
-"""`remove_prefix` waits for one pair of nodes, and fails with the other pairs' keys in place (K11).
+"""`remove_prefix` waits for one pair of nodes, and fails with the other pairs' keys in place.
 
 The link between the two is cut, so they list their keys and cannot remove them. The other four
 nodes are sound. In the control nothing is cut.

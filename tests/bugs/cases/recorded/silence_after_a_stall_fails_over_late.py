@@ -1,4 +1,4 @@
-"""A machine that has lately stalled goes silent, and puts wait far longer than 2 s (C4).
+"""A machine that has lately stalled goes silent, and puts wait far longer than 2 s.
 
 Its stalls were too short for a failover, and ended 2 s before. The control has no stalls.
 """

@@ -1,4 +1,4 @@
-"""A TransferQueue job that its samples fill can neither save nor take them over (T4, T5).
+"""A TransferQueue job that its samples fill can neither save nor take them over.
 
 The job saves without storage, goes on until a put is `Full`, and restarts. Its load would remove
 the later samples, but needs room first, and the new job cannot clear what it has not loaded.

@@ -1,4 +1,4 @@
-"""TransferQueue cannot put with the secret of a job whose prefix has a brace (J6).
+"""TransferQueue cannot put with the secret of a job whose prefix has a brace.
 
 --control has a prefix without one.
 """

@@ -1,4 +1,4 @@
-"""A 0.3.0 checkpoint without storage erases its samples after `leasehold save` and `load` (T5, V2).
+"""A 0.3.0 checkpoint without storage erases its samples after `leasehold save` and `load`.
 
 The job's prefix is moved to another node with `save` and `load`, which give new versions. Loading
 the checkpoint must restore the samples, or be refused and leave them stored.

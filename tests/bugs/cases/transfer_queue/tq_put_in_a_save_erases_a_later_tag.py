@@ -1,4 +1,4 @@
-"""An overwrite that a save holds up erases a tag that was confirmed after it took effect (T7).
+"""An overwrite that a save holds up erases a tag that was confirmed after it took effect.
 
 A worker overwrites a field, and gives no tag. A consumer reads the new value, and then tags the
 sample. When the save ends, the worker's put writes the old tag back.

@@ -1,4 +1,4 @@
-"""An overwrite that times out during a save keeps its new fields and the old tag (T7).
+"""An overwrite that times out during a save keeps its new fields and the old tag.
 
 The manual says that overwrites wait for a save to end, and that a put is whole or absent.
 --control has no save under way.

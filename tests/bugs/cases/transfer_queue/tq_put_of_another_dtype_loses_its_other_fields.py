@@ -1,4 +1,4 @@
-"""On TransferQueue 0.1.11, a put with a changed dtype returns, and lacks its next field (T7).
+"""On TransferQueue 0.1.11, a put with a changed dtype returns, and lacks its next field.
 
 --control keeps the dtype.
 """

@@ -1,4 +1,4 @@
-"""After a load that a job's secret refused, `tq.close()` leaves that job's keys for ever (T9, T2).
+"""After a load that a job's secret refused, `tq.close()` leaves that job's keys for ever.
 
 Jobs try another job's checkpoint without storage, are `Unauthorized`, and start afresh. A record
 always stays. The samples stay too in about half of the jobs, by the order of a set.
