@@ -7,6 +7,17 @@
 namespace leasehold::queue {
 namespace {
 
+struct Taker final : cluster::Outlet {
+  void reply(uint32_t /*id*/, wire::Status /*status*/, Version /*version*/,
+             std::string message) override {
+    EXPECT_TRUE(wire::decode(message, delivery)) << message;
+  }
+  bool closed() const override { return false; }
+
+  wire::Delivery delivery;
+};
+
+// The node is member 0. Member 1 is the head that is lost, and member 2 the next copy.
 class NewHead : public testing::Test, public cluster::Links {
  protected:
   NewHead() {
@@ -16,9 +27,22 @@ class NewHead : public testing::Test, public cluster::Links {
       copy(wire::PartKey{"q", "item", name, 2}.text(), {.keep = true});
   }
 
-  void send(const std::shared_ptr<cluster::Peer>& /*peer*/, cluster::Traffic /*traffic*/,
-            std::string_view /*frame*/, std::span<const Bytes> /*value*/,
-            std::string_view /*trailer*/) override {}
+  void send(const std::shared_ptr<cluster::Peer>& peer, cluster::Traffic /*traffic*/,
+            std::string_view frame, std::span<const Bytes> /*value*/,
+            std::string_view /*trailer*/) override {
+    wire::Header header;
+    ASSERT_TRUE(wire::decode(frame.substr(0, sizeof header), header));
+    if (header.id != 0) unanswered_.emplace_back(peer, header.id);
+    seal_was_copied_ |=
+        header.type == wire::Type::kCopyValue && frame.find(seal_) != std::string_view::npos;
+  }
+  void answer_all() {
+    for (const auto& [peer, id] : std::exchange(unanswered_, {})) {
+      cluster::Context here = context();
+      engine_.on_peer_reply(here, *peer, {.id = id},
+                            wire::encode(wire::Outcome{engine_.replica.epoch()}));
+    }
+  }
 
   std::unique_ptr<store::Store> open() {
     store::Options options;
@@ -28,21 +52,35 @@ class NewHead : public testing::Test, public cluster::Links {
   cluster::Context context() { return {store::Guard(*store_), evictor_, *this}; }
 
   void adopt(Term term, std::vector<Copy> chain) {
-    auto map = std::make_shared<PartitionMap>(PartitionMap{.cluster = 1, .copies = 1});
-    for (uint16_t i = 0; i < 2; ++i)
-      map->members.push_back({.id = i, .incarnation = i, .up = i < chain.size()});
+    auto map = std::make_shared<PartitionMap>(PartitionMap{.cluster = 1, .copies = 2});
+    for (uint16_t i = 0; i < 3; ++i)
+      map->members.push_back({.id = i, .incarnation = i, .up = i != 1 || term == 1});
     map->epoch = term;
     map->partitions.resize(kPartitions);
     map->partitions[item_.partition] = {term, std::move(chain)};
     engine_.adopt(map);
-    engine_.serve_until(kNever);
-    for (int tick = 0; tick < 8; ++tick) {
-      clock_.advance(20ms);
+    for (int tick = 0; tick < 200; ++tick) {  // The old head's leases end meanwhile.
+      engine_.serve_until(kNever);
+      clock_.advance(200ms);
+      answer_all();
       cluster::Context here = context();
       engine_.tick(here);
     }
   }
-  void take_over() { adopt(2, {{0, CopyState::kInSync, 1}}); }
+  void take_over() { adopt(2, {{0, CopyState::kInSync, 1}, {2, CopyState::kInSync, 1}}); }
+
+  wire::Delivery take() {
+    const auto taker = std::make_shared<Taker>();
+    const std::string body = wire::encode(wire::Take{
+        .queue = "q", .via = wire::Take::Via::kSweep, .claim = 1, .count = 2, .max_deliveries = 1});
+    {
+      cluster::Context here = context();
+      EXPECT_TRUE(
+          service_.serve(here, {{.type = wire::Take::kType}, body}, wire::Role::kControl, {taker}));
+    }
+    answer_all();
+    return taker->delivery;
+  }
 
   void copy(std::string_view key, Retention retention) {
     ++writes_;
@@ -73,6 +111,8 @@ class NewHead : public testing::Test, public cluster::Links {
   cluster::Engine engine_{*store_, clock_, {}};
   store::Evictor evictor_;
   uint64_t writes_ = 0;
+  std::vector<std::pair<std::shared_ptr<cluster::Peer>, uint32_t>> unanswered_;
+  bool seal_was_copied_ = false;
 };
 
 TEST_F(NewHead, SealsAnItemWhoseSealWasLostWithTheOldOne) {
@@ -80,6 +120,10 @@ TEST_F(NewHead, SealsAnItemWhoseSealWasLostWithTheOldOne) {
   take_over();
   EXPECT_EQ(look_for_seal(), wire::Status::kOk);
   EXPECT_EQ(service_.stats()["q"].ready, 1U);
+  EXPECT_TRUE(seal_was_copied_);
+  const wire::Delivery taken = take();
+  ASSERT_EQ(taken.items.size(), 1U);
+  EXPECT_EQ(taken.items[0].parts.size(), 2U);
 }
 
 TEST_F(NewHead, FinishesARemovalThatTheOldOneBegan) {
