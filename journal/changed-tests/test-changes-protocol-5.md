@@ -48,3 +48,6 @@ Of 268 new files in `tests/bugs/cases`, 264 have a model tester's script of the 
 | `grpo_example_resumes_with_rewards_of_other_answers` | It reads answers and rewards from one part | As strict: the comparison is the same, and the layout is the fix |
 | `tq_put_of_another_dtype_loses_its_other_fields`, `_tq` | A helper is inlined, and one is added | The same |
 | Ten others | An import's path, or what the linter asks for | The same |
+
+The scripted test of a late seal then got a second copy and a take, and another model judged it. It reaches the branch every time, but is still less strict than the
+probe was: its second copy is a stub, its parts are empty, and it allows 40 simulated seconds. A simulated load that reaches the branch reliably is still owed.
