@@ -95,7 +95,9 @@ struct NodeState {
   alignas(64) std::array<std::array<std::atomic<uint8_t>, kPartitions / kShards>, kShards> unbroken;
   std::array<std::atomic<uint8_t>, kPartitions> unbriefed;  // See queue/briefings.h.
   std::array<std::atomic<uint8_t>, kShards> damaged;
-  std::array<std::atomic<uint8_t>, kPartitions> highest_deliveries;  // See queue/loose_counts.h.
+  // See queue/saved_counts.h for these two.
+  std::array<std::atomic<uint8_t>, kPartitions> highest_deliveries;
+  std::array<std::atomic<uint64_t>, 1024> named_deliveries;
 };
 static_assert(sizeof(NodeState) <= segment::kStateSize);
 
