@@ -12,13 +12,14 @@ int64_t sum_of(const store::Account& account, std::atomic<uint64_t> store::Accou
   return static_cast<int64_t>(account.sum(field));
 }
 
-// An account has only the objects' costs, so this may be too much.
-void add_evictable(const store::Account& account, const store::Prices& prices, wire::Space& to) {
+// An account has only the objects' costs, so the bytes may be too many.
+void add_evictable(store::Store& store, const store::Account& account, wire::Space& to) {
   to.bytes += sum_of(account, &store::Account::Part::evictable);
   for (uint32_t shard = 0; shard < store::kShards; ++shard) {
-    const store::Account::Part& part = account.parts[shard];
-    to.shards[shard].slots +=
-        static_cast<int64_t>(std::min<uint64_t>(part.objects, part.evictable / prices.cost(0, 1)));
+    if (account.parts[shard].evictable == 0) continue;
+    const store::TableRoom evictable = store::Guard(store).lock(shard).evictable(account);
+    to.shards[shard].slots += evictable.slots;
+    to.shards[shard].record_bytes += evictable.record_bytes;
   }
 }
 
@@ -27,16 +28,14 @@ bool measure_node(Engine& engine, std::string_view prefix, wire::Footprint& page
   using Part = store::Account::Part;
   store::Store& store = engine.replica.store();
   const store::Usage usage = store.usage();
-  wire::Space evictable{static_cast<int64_t>(usage.evictable)};
   page.lease_span = store.options().timing.span();
-  page.open.bytes = static_cast<int64_t>(usage.free + usage.evictable);
+  page.open.bytes = static_cast<int64_t>(store.vacancy());
   page.leased.bytes = static_cast<int64_t>(usage.leased + usage.writing);
   for (uint32_t number = 0; number < store::kShards; ++number) {
     store::Guard guard(store);
     const store::Shard& shard = guard.lock(number);
-    const auto [slots, record_bytes] = shard.room_in_table();
+    const auto [slots, record_bytes] = shard.vacancy();
     page.open.shards.push_back({slots, record_bytes});
-    evictable.shards.push_back({static_cast<int64_t>(shard.evictable_objects())});
     page.memory = shard.table().geometry().memory;
     page.slots = shard.table().geometry().slots;
     page.heap_bytes = shard.table().geometry().heap_bytes;
@@ -53,10 +52,10 @@ bool measure_node(Engine& engine, std::string_view prefix, wire::Footprint& page
       page.leased.jobs.push_back({job.prefix, sum_of(account, &Part::leased)});
       page.removable.jobs.push_back({job.prefix});
     } else if (!account.overcommitted) {
-      add_evictable(account, store.prices(), page.sheltered);
+      add_evictable(store, account, page.sheltered);
     }
   }
-  page.sheltered.merge(evictable, std::ranges::min);
+  page.sheltered.bytes = std::min(page.sheltered.bytes, static_cast<int64_t>(usage.evictable));
   page.held = page.removable;
   return true;
 }

@@ -80,11 +80,10 @@ bool lacks_slot(const Locked& at, const Key& key, uint64_t size, uint32_t reads)
 bool leaves_slots(const Locked& at, const Key& key, uint64_t count) {
   if (need_of(at, key) != store::Need::kNewKey) return true;
   const store::Table& table = at.shard.table();
-  const uint64_t taken = table.geometry().slots - table.free_slots();
-  // Tombstones, puts in flight, and replaced values that are still leased.
-  const uint64_t others =
-      taken - std::min<uint64_t>(taken, at.shard.counters()[store::kObjects] + at.shard.pages());
-  return at.shard.kept_share_of_table() + table.share_of(others + count + 1) <= 1;
+  const uint64_t entries = std::max<uint64_t>(table.geometry().slots - table.free_slots(), 1);
+  const store::TableRoom room = at.shard.vacancy();
+  return std::cmp_greater(room.slots, count) &&
+         std::cmp_greater_equal(room.record_bytes, (count + 1) * (table.record_bytes() / entries));
 }
 
 Verdict admit_key(const Locked& at, const Pending& put) {

@@ -3,9 +3,6 @@
 namespace leasehold::store {
 namespace {
 
-// A value up to this size counts as one piece, so that a release need not read its record.
-constexpr uint64_t kSeldomCut = 256;
-
 template <typename T>
 void add(std::atomic<T>& counter, int64_t delta) {
   counter.store(counter.load(std::memory_order_relaxed) + delta, std::memory_order_relaxed);
@@ -111,15 +108,23 @@ void Places::account(Object object, int64_t sign) {
   const int64_t bytes = sign * static_cast<int64_t>(footprint(object.size()));
   const size_t place = object.slot().place;
   add(occupancy_.bytes[place], bytes);
-  if (is_owned(object)) account_to_owner(object, sign);
+  const size_t pieces = object.extents().size();
+  const uint64_t before_ledger = object.extents_at() + pieces * sizeof(PackedExtent);
+  const uint32_t capacity = object.ledger_capacity();
+  const uint64_t record = before_ledger + Ledger::size_for(capacity);
+  if (is_owned(object)) account_to_owner(object, sign, record);
   if (object.place() == Place::kLeased) head(object.slot().queued).leased_bytes += bytes;
-  if (!is_queue(object.place())) return;
+  if (!is_queue(object.place())) {
+    const Description copy{.terms = object.has(kHasTerms) ? object.terms() : Terms{}};
+    return held_.add(sign,
+                     before_ledger + Ledger::size_for(std::max(capacity, copy.ledger_capacity())));
+  }
+  evictable_.add(sign, record);
   add(occupancy_.objects[place], sign);
-  add(occupancy_.queued_pieces,
-      object.size() <= kSeldomCut ? sign : sign * std::ssize(object.extents()));
+  add(occupancy_.queued_pieces, sign * static_cast<int64_t>(pieces));
 }
 
-void Places::account_to_owner(Object object, int64_t sign) {
+void Places::account_to_owner(Object object, int64_t sign, uint64_t record) {
   Account& owner = *tenant_of(object)->account;
   Account::Part& part = owner.parts[shard_];
   const bool leased = object.place() == Place::kLeased;
@@ -129,6 +134,7 @@ void Places::account_to_owner(Object object, int64_t sign) {
                : part.kept,
       sign * static_cast<int64_t>(cost_of(object)));
   if (queued) tenant_of(object)->queued_slots += sign * owned_[object.id()].slots;
+  if (queued) tenant_of(object)->evictable.add(sign, record);
   if (!queued || sign < 0) return;
   last_owned_ = object.id() + 1;
   owner.note_room();
@@ -265,8 +271,8 @@ Object Places::front_of_greediest_job() const {
   return chosen;
 }
 
-bool Places::leaves_others_their_slots(const Account& owner, uint64_t slots,
-                                       const Owners& all) const {
+int64_t Places::slots_left_to(const Account& owner, const Owners& all) const {
+  if (all.size() == 1) return INT64_MAX;
   const auto held = [&](const Account& job) -> uint64_t {
     if (job.number >= tenants_.size()) return 0;
     return tenants_[job.number].slots - tenants_[job.number].queued_slots;
@@ -274,12 +280,12 @@ bool Places::leaves_others_their_slots(const Account& owner, uint64_t slots,
   const auto part = [&](const Account& job) {
     return job.overcommitted ? 0 : prices_.slots_in_shard(job.share);
   };
-  uint64_t needed = held(owner) + slots;
-  if (all.size() == 1 || needed <= part(owner)) return true;
+  uint64_t left = table_.slots_for_new_keys();
   for (const Owner& other : all) {
-    if (other.account != &owner) needed += std::max(held(*other.account), part(*other.account));
+    if (other.account != &owner)
+      left -= std::min(left, std::max(held(*other.account), part(*other.account)));
   }
-  return needed <= table_.slots_for_new_keys();
+  return static_cast<int64_t>(std::max(left, part(owner)) - held(owner));
 }
 
 Object Places::front(uint32_t first_link, const Backdated& backdated) const {

@@ -56,6 +56,14 @@ class Places {
   }
 
   void pin(Object object, bool pinned);
+  // For a change to the size of its record.
+  auto resize(Object object, const auto& change) {
+    check(object);
+    account(object, -1);
+    const auto result = change();
+    account(object, 1);
+    return result;
+  }
   // Exits unless its place, its pin and the timer of its lease are as they were left.
   void check(Object object) const;
 
@@ -82,8 +90,14 @@ class Places {
   Object front(const Account& owner) const;
   // Of the job that is furthest beyond its part of the shard's slots.
   Object front_of_greediest_job() const;
-  // Whether the job can have so many more slots, and still leave each other job its part.
-  bool leaves_others_their_slots(const Account& owner, uint64_t slots, const Owners& all) const;
+  // How many more slots the job can have, by the Prices, and still leave each other job its part.
+  int64_t slots_left_to(const Account& owner, const Owners& all) const;
+  TableRoom evictable() const { return evictable_; }
+  TableRoom evictable(const Account& owner) const {
+    return owner.number < tenants_.size() ? tenants_[owner.number].evictable : TableRoom{};
+  }
+  // The kept and leased objects, each with the whole ledger that a new copy would give it.
+  TableRoom held() const { return held_; }
   // The next in its list, if its link is sound. That is checked only once it moves.
   Object behind(Object object) const {
     const uint32_t id = object.slot().links.next - 1;
@@ -122,6 +136,7 @@ class Places {
     uint32_t list = 0;
     uint64_t slots = 0;  // These two go by the Prices.
     uint64_t queued_slots = 0;
+    TableRoom evictable;
     Backdated backdated;
   };
   struct Owned {
@@ -138,7 +153,7 @@ class Places {
   Object front(uint32_t first_link, const Backdated& backdated) const;
   void own(Object object, Account& owner, Charge charge);
   void disown(Object object);
-  void account_to_owner(Object object, int64_t sign);
+  void account_to_owner(Object object, int64_t sign, uint64_t record);
   void append(Object object, uint32_t list);
   uint32_t queue_list(Object object, Place queue) {
     return is_owned(object) ? tenant_of(object)->list : static_cast<uint32_t>(queue);
@@ -163,7 +178,9 @@ class Places {
   void note_front_of_queue(Object queued);
 
   Occupancy occupancy_;
-  std::array<Head, kQueues + 1> queues_;    // The last is that of the timer that most leases join.
+  std::array<Head, kQueues + 1> queues_;  // The last is that of the timer that most leases join.
+  TableRoom evictable_;
+  TableRoom held_;
   alignas(kCacheLine) const Table& table_;  // From here on, it seldom changes.
   Duration tick_;
   Newcomers* newcomers_;

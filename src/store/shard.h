@@ -130,10 +130,12 @@ class alignas(kCacheLine) Shard {
   Duration idle_time(Object object) const;
   // If it has just joined a queue, it goes where it would be had it joined so long ago.
   void backdate(Object object, Duration idle);
-  // Of the slots or the records that new keys may have: about how much no eviction would free.
+  // Of the slots or the records that new keys may have: how much its unevictable values take.
   double kept_share_of_table() const;
-  // The slots, and about the bytes of records, that new keys could have by evicting.
-  std::pair<int64_t, int64_t> room_in_table() const;
+  // What the new keys of that job, or of none, could have. See vacancy.h.
+  TableRoom vacancy(const Account* owner = nullptr) const;
+  TableRoom evictable() const { return places_.evictable(); }
+  TableRoom evictable(const Account& owner) const { return places_.evictable(owner); }
 
   Snapshots& snapshots() { return snapshots_; }
   // For objects that a snapshot no longer notes.
@@ -164,9 +166,6 @@ class alignas(kCacheLine) Shard {
   Victims evict(Place queue, const EvictionLimits& limits = {});
   Victims evict(const Account& account, const EvictionLimits& limits);
   void evict(Object victim);  // It must be in a queue.
-  uint64_t evictable_objects() const {
-    return places_.occupancy().objects[0] + places_.occupancy().objects[1];
-  }
   void report_eviction(std::string_view key, Version version) const;
   // Handles a bounded number of timers, and says whether more are due.
   bool expire();

@@ -53,7 +53,7 @@ Object Shard::create(const Description& description, uint64_t size, std::span<co
 bool Shard::could_create(Need need, uint64_t record) {
   const bool has_hole = table_.has_hole(need, record);
   if (has_hole && table_.has_free_slot() && table_.has_room(need, record)) return true;
-  const uint64_t victims = evictable_objects();
+  const int64_t victims = evictable().slots;
   if (victims == 0 || (victims == 1 && !table_.has_room(need, 0, 1))) return false;
   if (has_hole || oldest_hold(record)) return true;
   if (record >= hopeless_record_.first && now_ < hopeless_record_.second) return false;
@@ -81,11 +81,14 @@ bool Shard::make_ledger_hold(Object object, Tally& tally) {
     return object.has_ledger() ? tally.shorten_to(object.ledger_capacity() - 1)
                                : std::ranges::none_of(tally.latest, &AddedCount::must_stay);
   };
-  const auto grow = [&] { return table_.grow_ledger(object, tally.latest.size(), true); };
-  table_.grow_ledger(object, tally.latest.size(), false);
+  const auto grow = [&](bool must) {
+    return places_.resize(object,
+                          [&] { return table_.grow_ledger(object, tally.latest.size(), must); });
+  };
+  if (!tally.latest.empty() && tally.latest.size() >= object.ledger_capacity()) grow(false);
   if (fits()) return true;
-  const uint64_t record = grow();
-  if (record > 0 && !is_queue(object.place()) && evict_neighbours(record)) grow();
+  const uint64_t record = grow(true);
+  if (record > 0 && !is_queue(object.place()) && evict_neighbours(record)) grow(true);
   return fits();
 }
 
@@ -163,15 +166,16 @@ bool Shard::evict_neighbours(uint64_t record) {
 }
 
 double Shard::kept_share_of_table() const {
-  const auto& queued = places_.occupancy().objects;
-  const uint64_t objects = counters_[kObjects];
-  const uint64_t kept = objects - std::min<uint64_t>(objects, queued[0] + queued[1]);
-  return table_.share_of(kept);
+  const int64_t kept = static_cast<int64_t>(counters_[kObjects]) - evictable().slots;
+  return kept > 0 ? table_.share_of({kept, places_.held().record_bytes}) : 0;
 }
 
-std::pair<int64_t, int64_t> Shard::room_in_table() const {
-  const auto& queued = places_.occupancy().objects;
-  return table_.room_without(queued[0] + queued[1]);
+TableRoom Shard::vacancy(const Account* owner) const {
+  const TableRoom free = table_.room_for_new_keys();
+  const int64_t allowed =
+      owner != nullptr && owners_ ? places_.slots_left_to(*owner, *owners_) : INT64_MAX;
+  return {std::min(free.slots + evictable().slots, allowed),
+          free.record_bytes + evictable().record_bytes};
 }
 
 Duration Shard::idle_time(Object object) const {

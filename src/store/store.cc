@@ -148,6 +148,11 @@ Usage Store::usage() const {
   return usage;
 }
 
+uint64_t Store::vacancy(const Account* owner) const {
+  const Usage now = usage();
+  return std::min(now.free + now.evictable, owner != nullptr ? owner->open() : UINT64_MAX);
+}
+
 Counters Store::counters() {
   Counters total{};
   for (uint32_t number = 0; number < kShards; ++number) {

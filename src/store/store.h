@@ -103,6 +103,8 @@ class Store {
   bool hash_by(Hashing hashing);
 
   Usage usage() const;
+  // The bytes that a put of that job, or of none, could have. See vacancy.h.
+  uint64_t vacancy(const Account* owner = nullptr) const;
   Counters counters();
   std::byte* base() const { return base_; }
   bool out_of_space() const { return memory_.out_of_space(); }

@@ -96,7 +96,7 @@ void Shard::relieve_owner_of(Object unsaved) {
 bool Shard::crowds_other_jobs(std::string_view key, uint32_t reads) const {
   const Account* owner = owners_ ? account_of(*owners_, key) : nullptr;
   return owner != nullptr &&
-         !places_.leaves_others_their_slots(*owner, places_.prices().slots(key, reads), *owners_);
+         places_.slots_left_to(*owner, *owners_) < places_.prices().slots(key, reads);
 }
 
 Charge Store::charge(Account& account, uint64_t cost, uint64_t spare, uint64_t most_victims) {

@@ -46,17 +46,16 @@ Table::Table(segment::Memory& memory, uint32_t shard)
       heap_(memory.base() + heap_offset_),
       records_(memory, shard, heap_for_pages(memory.geometry())) {}
 
-// Pages that are stored have used their share of the reserve.
 bool Table::has_room(Need need, uint64_t record, uint64_t freed_slots) const {
   if (need == Need::kUrgent) return true;
-  const uint64_t for_overwrites = need == Need::kNewKey          ? kSlotsForOverwrites
-                                  : need == Need::kBesideReaders ? kSlotsThatComeBack
-                                                                 : 0;
+  const uint64_t of_overwrites = need == Need::kNewKey ? 0
+                                 : need == Need::kBesideReaders
+                                     ? kSlotsForOverwrites - kSlotsThatComeBack
+                                     : kSlotsForOverwrites;
   const uint64_t of_reserve = need == Need::kBesideReaders ? kSlotsForOverwrites * kPageKeySize : 0;
-  const uint64_t for_pages = keeps_room_for_pages_ ? slots_for_pages(geometry()) : 0;
-  const uint64_t used = std::min(for_pages, pages_);
-  return free_slots() + freed_slots > for_overwrites + for_pages - used &&
-         record_bytes() - pages_ * kPageKeySize + record <= records_.reserve_start() + of_reserve;
+  const TableRoom room = room_for_new_keys();
+  return room.slots + static_cast<int64_t>(freed_slots + of_overwrites) > 0 &&
+         room.record_bytes >= static_cast<int64_t>(record - of_reserve);
 }
 
 std::optional<uint64_t> Table::allocate_record(Need need, uint64_t record) {
@@ -74,19 +73,22 @@ uint64_t Table::slots_for_new_keys() const {
   return geometry().slots - for_pages - kSlotsForOverwrites;
 }
 
-double Table::share_of(uint64_t entries) const {
-  const uint64_t slots = slots_for_new_keys();
-  const uint64_t record = record_bytes() / std::max(slots_taken_, 1U);
+double Table::share_of(TableRoom entries) const {
   return std::max(
-      static_cast<double>(entries) / static_cast<double>(slots),
-      static_cast<double>(entries * record) / static_cast<double>(records_.reserve_start()));
+      static_cast<double>(entries.slots) / static_cast<double>(slots_for_new_keys()),
+      static_cast<double>(entries.record_bytes) / static_cast<double>(records_.reserve_start()));
 }
 
-std::pair<int64_t, int64_t> Table::room_without(uint64_t entries) const {
-  const uint64_t for_pages = keeps_room_for_pages_ ? slots_for_pages(geometry()) : 0;
+double Table::share_of(uint64_t entries) const {
   const uint64_t record = record_bytes() / std::max(slots_taken_, 1U);
-  return {free_slots() + entries - kSlotsForOverwrites - for_pages,
-          records_.reserve_start() + entries * record - record_bytes()};
+  return share_of({static_cast<int64_t>(entries), static_cast<int64_t>(entries * record)});
+}
+
+// Pages that are stored have used their share of the reserve.
+TableRoom Table::room_for_new_keys() const {
+  const uint64_t for_pages = keeps_room_for_pages_ ? slots_for_pages(geometry()) : 0;
+  return {static_cast<int64_t>(slots_for_new_keys() + std::min(for_pages, pages_) - slots_taken_),
+          static_cast<int64_t>(records_.reserve_start() + pages_ * kPageKeySize - record_bytes())};
 }
 
 Object Table::create(const Description& description, uint64_t size, std::span<const Extent> extents,

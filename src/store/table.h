@@ -8,6 +8,7 @@
 #include "segment/memory.h"
 #include "store/node_state.h"
 #include "store/record_heap.h"
+#include "store/vacancy.h"
 
 namespace leasehold::store {
 
@@ -79,10 +80,10 @@ class Table {
   bool has_hole(Need need, uint64_t record);
   uint64_t slots_for_new_keys() const;
 
-  // What so many entries of the usual size take of the room for new keys.
-  double share_of(uint64_t entries) const;
-  // The slots and the bytes of records for new keys, were so many entries of the usual size gone.
-  std::pair<int64_t, int64_t> room_without(uint64_t entries) const;
+  double share_of(TableRoom entries) const;  // Of the room for new keys.
+  double share_of(uint64_t entries) const;   // The same for so many of the usual size.
+  // What is left of that room. It is below zero if urgent entries have taken more.
+  TableRoom room_for_new_keys() const;
 
   // Starts fetching what create() will write, and gives the slot that it is likely to take.
   uint32_t prefetch_for_create(uint64_t record) const {
