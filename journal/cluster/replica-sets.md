@@ -89,6 +89,8 @@ Only that design was built. The other figures are arithmetic, for a batch of 64 
 
 A restart now costs four handovers, where it cost none. Until the map is at rest and they are done, that host's writers and takers are distant ones.
 
+This was later [undone](../bugs/bug-backlog-on-a-tail.md), since those four partitions could not be repaired.
+
 ## Found by a later check
 
 | Fault | Figures | Fix |

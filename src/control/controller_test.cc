@@ -135,11 +135,7 @@ TEST_F(ControllerTest, ARollingRestartPilesHeadsOnNoNode) {
       if (nodes == 5) {
         ASSERT_GT(std::ranges::min(heads), 0) << node;
       } else {  // Eight replica sets, each with one head.
-        ASSERT_EQ(
-            std::ranges::count_if(
-                heads, [](uint32_t n) { return n == kPartitions / 8 || n == kPartitions / 8 - 4; }),
-            8)
-            << node;
+        ASSERT_EQ(std::ranges::count(heads, kPartitions / 8), 8) << node;
       }
     }
     sim.run_for(10s);

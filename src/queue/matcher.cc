@@ -20,7 +20,6 @@ constexpr Duration kRefreshEvery = 1s;
 constexpr Duration kOvertakenBy = 100ms;
 // A trainer may come for a batch only once in a long step, and should then know where to go.
 constexpr Duration kTakersRemembered = 120s;
-constexpr Duration kWritersRemembered = 3s;
 // A taker gets the items of its own node first, unless another's are this much older.
 constexpr Duration kHomeAdvantage = 100ms;
 // An item goes to a taker on its own node, unless another's has waited this much longer.
@@ -40,13 +39,12 @@ uint32_t capped(uint64_t count) { return std::min<uint64_t>(count, UINT32_MAX); 
 
 }  // namespace
 
-void Matcher::set_peers(std::span<const Member> members, uint16_t set) {
+void Matcher::set_peers(std::span<const Member> members) {
   std::vector<Peer> peers;
   for (const Member& member : members) {
     const Peer* known = peer(member.id);
     const bool same = known != nullptr && known->incarnation == member.incarnation;
     peers.push_back(same ? *known : Peer{member.id, member.incarnation});
-    peers.back().in_same_set = set != 0 && member.set == set;
   }
   std::sort(peers.begin(), peers.end(), [](const Peer& a, const Peer& b) { return a.id < b.id; });
   peers_ = std::move(peers);
@@ -79,7 +77,7 @@ void Matcher::note_want(Peer& from, uint32_t count, Duration waited, Time now) {
   from.wanted_at = now;
   from.wants = count;
   from.waiting_since = now - std::min<Duration>(waited, wire::kMaxDuration);
-  from.starving = waited > kStarving || from.as_if_here;
+  from.starving = waited > kStarving;
 }
 
 // The takers that were offered them find nothing, which costs far less than the items' crossing.
@@ -200,8 +198,7 @@ void Matcher::tell_want(Peer& to, Time now, uint64_t min_step) {
                       {.kind = Kind::kWant,
                        .count = capped(wanted_),
                        .time = to.told ? now - parked_.begin()->first : 0s,
-                       .min_step = min_step,
-                       .has_writers = now < has_writers_until_}});
+                       .min_step = min_step}});
 }
 
 void Matcher::tell_wants(Time now) {
@@ -245,7 +242,6 @@ void Matcher::hear(const wire::QueueNotice& notice, Time now) {
   const Duration time = std::clamp<Duration>(notice.time, 0s, wire::kMaxDuration);
   if (notice.kind == Kind::kWant) {
     from->has_takers_until = now + 3 * kRefreshEvery;
-    from->as_if_here = from->in_same_set && !notice.has_writers;
     if (notice.count == 0 && now < from->wanted_at + kOvertakenBy) return;
     note_want(*from, notice.count, time, now);
   } else if (notice.kind == Kind::kHeld) {
@@ -287,8 +283,7 @@ Matcher::Peer* Matcher::longest_waiting_peer() {
   return longest;
 }
 
-void Matcher::note_put(Duration took, Time now) {
-  has_writers_until_ = now + kWritersRemembered;
+void Matcher::note_put(Duration took) {
   slow_put_ = took > kPrompt ? std::min(took, kLeftToHome) : 0s;
 }
 
@@ -343,9 +338,8 @@ void Matcher::dispatch(Supply supply, Time now) {
     const uint32_t unspoken_for = capped(unpromised(supply));
     Peer* away = longest_waiting_peer();
     const bool at_home =
-        anyone_waits() &&
-        (away == nullptr || !away->starving ||
-         parked_.begin()->first <= away->waiting_since + (away->as_if_here ? 0s : kStarving));
+        anyone_waits() && (away == nullptr || !away->starving ||
+                           parked_.begin()->first <= away->waiting_since + kStarving);
     if (at_home) {
       wake_first(unspoken_for, now);
     } else if (away != nullptr && (away->starving || !has_head_start(now))) {

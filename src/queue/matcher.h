@@ -8,8 +8,7 @@
 //
 // Sending an item to another node costs a crossing of the network, and keeps a taker there from its
 // own node's items, which then have to cross too. So an offer gives way to any taker that comes
-// here first, unless the other is starving. Distant writers put only to a replica set's head, so a
-// node with no writers of its own has an equal right to the items of its set.
+// here first, unless the other is starving.
 //
 // Any notice may be lost. Wants are repeated every second, and nothing here affects who holds what.
 #pragma once
@@ -48,8 +47,8 @@ class Matcher {
     cluster::Waiter waiter;
   };
 
-  // The other nodes that are up, and this one's replica set.
-  void set_peers(std::span<const Member> members, uint16_t set = 0);
+  // The other nodes that are up.
+  void set_peers(std::span<const Member> members);
 
   Plan plan(const wire::Take& request, Supply supply, Time now);
   void park(const wire::Take& request, cluster::Waiter waiter, Time now);
@@ -62,7 +61,7 @@ class Matcher {
   void end_waits_that_drop();
 
   // Items have become ready, whose put took that long.
-  void note_put(Duration took, Time now);
+  void note_put(Duration took);
   void hear(const wire::QueueNotice& notice, Time now);
   // Call when there may be items that no one has been promised.
   void dispatch(Supply supply, Time now);
@@ -83,9 +82,7 @@ class Matcher {
     NodeId id = 0;
     uint64_t incarnation = 0;
     bool told = false;  // It knows that takers wait here.
-    bool in_same_set = false;
     // Its takers.
-    bool as_if_here = false;  // They wait in one line with this node's.
     Time has_takers_until{0};
     uint32_t wants = 0;
     Time wanted_at{0};
@@ -140,7 +137,6 @@ class Matcher {
   uint32_t misses_ = 0;  // Promises that came to nothing, since one last did not.
   Time has_takers_until_{0};
   Time cold_until_{0};  // Adverts may not have come before then.
-  Time has_writers_until_{0};
   Time attended_until_{0};
   Time next_refresh_{0};
   Duration slow_put_{0};           // How long the last put took, or 0 if it was prompt.

@@ -69,7 +69,7 @@ Registry::Queue* Registry::open(std::string_view name, bool always) {
   if (!always && queues_.size() >= kMostQueues && !make_room(job)) return nullptr;
   Queue& queue = queues_[std::string(name)];
   queue.job = job;
-  queue.matcher.set_peers(peers_, self_.set);
+  queue.matcher.set_peers(peers_);
   return &queue;
 }
 
@@ -218,7 +218,6 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
   const Lock lock(mutex_);
   const Time now = clock_.now();
   self_ = self;
-  if (const auto listed = map.find(self.id)) self_.set = map.members[*listed].set;
   std::erase_if(last_letters_, [&](const auto& each) {
     return std::ranges::count(map.members, each.first, &Member::incarnation) == 0;
   });
@@ -250,7 +249,7 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
   unseen_.adopt(changes);
   // There may be many queues and many changes, but each queue is in few partitions.
   for (auto& [name, queue] : queues_) {
-    queue.matcher.set_peers(peers_, self_.set);
+    queue.matcher.set_peers(peers_);
     queue.assemblies.set_led(heads_, now);
     for (const PartitionId partition : queue.backlog.partitions()) {
       const auto change =

@@ -431,7 +431,7 @@ void Service::on(Context& context, const wire::Supersede& request, Waiter& waite
 void Service::on(Context& /*context*/, const wire::Confirm& request, Waiter& waiter) {
   const bool known = with_queue(request.queue, waiter, [&](Queue& queue, Time now) {
     for (const ItemId id : request.items) queue.backlog.confirm(id);
-    queue.matcher.note_put(request.took, now);
+    queue.matcher.note_put(request.took);
     queue.quota.end(request.admission);
     queue.quota.serve(queue.bytes_for_limit(), now);
     queue.matcher.dispatch(queue.supply(now), now);

@@ -281,9 +281,8 @@ struct QueueNotice {
   uint32_t count = 0;
   uint32_t ready = 0;  // In an offer or an advert, with the age of the oldest as `time`.
   Duration time{0};
-  uint64_t min_step = 0;     // In a want: that of some taker, at times the highest.
-  bool has_writers = false;  // In a want: items have lately been put there.
-  LH_FIELDS(m.queue, m.node, m.kind, m.count, m.ready, m.time, m.min_step, m.has_writers)
+  uint64_t min_step = 0;  // In a want: that of some taker, at times the highest.
+  LH_FIELDS(m.queue, m.node, m.kind, m.count, m.ready, m.time, m.min_step)
 };
 
 }  // namespace leasehold::wire

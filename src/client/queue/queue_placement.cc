@@ -11,7 +11,8 @@ constexpr Duration kPlaceKept = 100ms;
 constexpr uint64_t kBytesInATurn = 64 * kMiB;
 constexpr uint64_t kTurnsToFillANode = 32;  // At least.
 constexpr size_t kFewestWithTails = 6;      // See control/planner/replica_sets.h.
-constexpr int kHeadedByATail = 4;           // At most. See control/planner/heads.cc.
+constexpr int kTailedPerHeaded = 4;         // Or more, on a tail.
+constexpr size_t kHeadsSampled = 9;
 
 uint64_t mix(uint64_t one, uint64_t other) {
   const std::array<uint64_t, 2> parts{one, other};
@@ -26,29 +27,41 @@ Placement::Members members_up(const PartitionMap& map) {
   return members;
 }
 
-// Clients are not told the replica sets.
+// Clients are not told the replica sets, so a tail is a member that heads next to nothing.
 bool is_tail(const Routes& routes, size_t member) {
   return routes.map.members.size() >= kFewestWithTails &&
-         routes.duties[member].heads <= kHeadedByATail;
+         routes.duties[member].heads * kTailedPerHeaded <= routes.duties[member].tails;
 }
 
 enum class Distance : uint8_t { kNear, kAway, kTail };
 
-// For each member. A replica set's tail is near only for a host that has no other node.
+// The member that heads most of a sample of that one's partitions.
+std::optional<uint16_t> usual_head(const Routes& routes, uint16_t member) {
+  Placement::Members heads;
+  for (PartitionId id = 0; id < kPartitions && heads.size() < kHeadsSampled; ++id) {
+    const std::vector<Copy>& chain = routes.partition(id).chain;
+    if (std::ranges::count(chain, member, &Copy::member) > 0) heads.push_back(chain[0].member);
+  }
+  if (heads.empty()) return std::nullopt;
+  return std::ranges::max(heads, {},
+                          [&](uint16_t head) { return std::ranges::count(heads, head); });
+}
+
+// For each member. A replica set's items are put and taken at its head, which is as near as any of
+// the set: a taker that waited at a tail would get only what others had left.
 absl::InlinedVector<Distance, 64> distances_from(std::string_view host, const Routes& routes) {
   const std::vector<Member>& members = routes.map.members;
   absl::InlinedVector<Distance, 64> distances;
   for (const Member& member : members)
     distances.push_back(member.host == host ? Distance::kNear : Distance::kAway);
-  Placement::Members own_tails;
+  std::optional<uint16_t> own_tail;
   for (size_t i = 0; i < members.size(); ++i) {
     if (!is_tail(routes, i)) continue;
-    if (distances[i] == Distance::kNear && routes.duties[i].heads > 0 && !members[i].draining)
-      own_tails.push_back(i);
+    if (distances[i] == Distance::kNear && members[i].up && !members[i].draining) own_tail = i;
     distances[i] = Distance::kTail;
   }
-  if (std::ranges::count(distances, Distance::kNear) > 0) return distances;
-  for (const uint16_t tail : own_tails) distances[tail] = Distance::kNear;
+  if (!own_tail || std::ranges::count(distances, Distance::kNear) > 0) return distances;
+  if (const auto head = usual_head(routes, *own_tail)) distances[*head] = Distance::kNear;
   return distances;
 }
 

@@ -37,7 +37,7 @@ TEST_F(ControllerTest, AClientThatReachesNoHeadTurnsOnlyOneReplicaSetRound) {
   SimCluster& sim = form(6);
   std::vector<size_t> heads;
   for (size_t node = 0; node < nodes_; ++node) {
-    if (sim.heads(node) > 4) heads.push_back(node);
+    if (sim.heads(node) > 0) heads.push_back(node);
   }
   ASSERT_EQ(heads.size(), 3);
   complain_for(sim, heads, 10s);

@@ -1,8 +1,7 @@
 // Puts chains in order, without moving data. A replica set keeps the order that most of its chains
-// have, so a member that restarts comes back as its tail. Each of its other members heads a few
-// all the same, or the items that its host puts in a queue would cross the network twice. In a
-// stray partition, each member of a set keeps to its end. Members with no set share the heading
-// evenly. One that clients cannot reach goes last.
+// have, so a member that restarts comes back as its tail, and nothing is handed over. In a stray
+// partition, each member of a set keeps to its end. Members with no set share the heading evenly.
+// One that clients cannot reach goes last.
 //
 // A handover holds up a partition's writes for two edits, so it waits until all else is done.
 #include <cmath>
@@ -17,24 +16,17 @@ namespace {
 // Most batches of puts meet even a few, so few rounds are best.
 constexpr size_t kMaxHandovers = 256;
 constexpr double kTolerance = 0.15;  // As a fraction of a member's fair number of heads.
-// Batches of keys then need about 6% more messages. With fewer, a backlog of items would be in
-// partitions too large to be repaired or moved. client/queue/queue_placement.cc knows this number.
-constexpr int kHeadedByATail = 4;
 
 class ChainOrder {
  public:
-  explicit ChainOrder(const PartitionMap& map) : map_(map), members_(map.members.size()) {
+  explicit ChainOrder(const PartitionMap& map) : members_(map.members.size()) {
     std::vector<size_t> depth(map.members.size());
     for (const Partition& partition : map.partitions) {
-      const bool on_set = is_one_set(partition.chain);
       for (size_t i = 0; i < partition.chain.size(); ++i) {
         const MemberIndex member = partition.chain[i].member;
         members_[member].heads += i == 0 ? 1 : 0;
         members_[member].fair_heads += 1.0 / map.copies;
         if (mates_in(map, partition.chain, member) + 1 == map.copies) depth[member] += i;
-        if (!on_set) continue;
-        ++members_[member].held_in_set;
-        members_[member].heads_in_set += i == 0 ? 1 : 0;
       }
     }
     const std::vector<std::vector<MemberIndex>> mates = mates_of(map);
@@ -51,24 +43,18 @@ class ChainOrder {
   // How badly the chain is out of order. If that is only a matter of evenness, it is by how much
   // the head would still be ahead of the best other copy, had they changed places.
   double gap(const std::vector<Copy>& chain) const {
-    const auto by_place = std::bind_front(&ChainOrder::place, this);
-    if (const auto tail = tail_to_lead(chain); tail != chain.end())
-      return tail == chain.begin() && std::ranges::is_sorted(tail + 1, chain.end(), {}, by_place)
-                 ? 0
-                 : INFINITY;
-    if (!std::ranges::is_sorted(chain, {}, by_place)) return INFINITY;
+    if (!std::ranges::is_sorted(chain, {}, std::bind_front(&ChainOrder::place, this)))
+      return INFINITY;
     return ratio(chain[0], -1) - ratio(*best_head(chain), 1);
   }
   bool is_out_of_order(const std::vector<Copy>& chain) const { return gap(chain) > kTolerance; }
 
   // Counts its new head as such.
   std::vector<Copy> arrange(std::vector<Copy> chain) {
-    const auto tail = tail_to_lead(chain);
-    count_head(chain, -1);
-    std::swap(chain[0], chain[(tail != chain.cend() ? tail : best_head(chain)) - chain.cbegin()]);
-    std::ranges::stable_sort(chain.begin() + 1, chain.end(), {},
-                             std::bind_front(&ChainOrder::place, this));
-    count_head(chain, 1);
+    --members_[chain[0].member].heads;
+    std::swap(chain[0], chain[best_head(chain) - chain.cbegin()]);
+    std::ranges::stable_sort(chain, {}, std::bind_front(&ChainOrder::place, this));
+    ++members_[chain[0].member].heads;
     return chain;
   }
 
@@ -84,30 +70,7 @@ class ChainOrder {
     size_t place = kNoSet;
     int heads = 0;
     double fair_heads = 0;
-    int held_in_set = 0;
-    int heads_in_set = 0;
   };
-
-  bool is_one_set(const std::vector<Copy>& chain) const {
-    return chain.size() == map_.copies && mates_in(map_, chain, chain[0].member) + 1 == map_.copies;
-  }
-
-  // The member that is to head the chain though it does not lead its set, if any. Most chains must
-  // still show the set's order.
-  std::vector<Copy>::const_iterator tail_to_lead(const std::vector<Copy>& chain) const {
-    if (!is_one_set(chain)) return chain.end();
-    return std::ranges::find_if(chain, [&](const Copy& copy) {
-      const Standing& member = members_[copy.member];
-      const int others = member.heads_in_set - (&copy == chain.data() ? 1 : 0);
-      return member.place > kNoSet && member.place != SIZE_MAX &&
-             others < std::min(kHeadedByATail, member.held_in_set / (4 * map_.copies));
-    });
-  }
-
-  void count_head(const std::vector<Copy>& chain, int change) {
-    members_[chain[0].member].heads += change;
-    if (is_one_set(chain)) members_[chain[0].member].heads_in_set += change;
-  }
 
   size_t place(const Copy& copy) const { return members_[copy.member].place; }
 
@@ -121,7 +84,6 @@ class ChainOrder {
         chain, {}, [&](const Copy& copy) { return std::pair(place(copy), ratio(copy, 1)); });
   }
 
-  const PartitionMap& map_;
   std::vector<Standing> members_;
 };
 

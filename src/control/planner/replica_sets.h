@@ -1,5 +1,5 @@
 // A replica set is `copies` members, far enough apart, that hold the same partitions in one order.
-// So one of them heads nearly all, and each has one link for the writes that it passes on.
+// So one of them heads them all, and each has one link for the writes that it passes on.
 //
 // Balance comes first. A partition whose holders are not one set is a stray: strays fill a member
 // that is left over, and one that is larger than the rest of its set. No promise rests on the sets.

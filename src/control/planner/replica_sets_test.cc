@@ -9,19 +9,12 @@
 namespace leasehold::control {
 namespace {
 
-// What each member of a set but the first heads, if it holds that many.
-int part_of_a_tail(int load, int copies) { return std::min(4, load / (4 * copies)); }
-
-// Members that head more than a tail does, and leave more to others than a set's head does.
+// Members that head some of their partitions and not others.
 int mixed_roles(const IdealCluster& cluster) {
   const std::vector<int> loads = cluster.loads();
   const std::vector<int> heads = cluster.loads(true);
   int count = 0;
-  const int copies = cluster.map().copies;
-  for (size_t i = 0; i < loads.size(); ++i) {
-    const int few = part_of_a_tail(loads[i], copies);
-    count += heads[i] > few && heads[i] < loads[i] - (copies - 1) * few ? 1 : 0;
-  }
+  for (size_t i = 0; i < loads.size(); ++i) count += heads[i] > 0 && heads[i] < loads[i] ? 1 : 0;
   return count;
 }
 
@@ -32,16 +25,11 @@ void expect_balance(const IdealCluster& cluster) {
   for (size_t i = 0; i < loads.size(); ++i) ASSERT_LE(loads[i], shares.target[i] + 1.001) << i;
 }
 
-void expect_perfect_sets(const IdealCluster& cluster, std::optional<size_t> unreached = {}) {
+void expect_perfect_sets(const IdealCluster& cluster) {
   expect_balance(cluster);
   EXPECT_EQ(cluster.strays(), 0);
   EXPECT_EQ(mixed_roles(cluster), 0);
-  const int copies = cluster.map().copies;
-  EXPECT_EQ(std::ranges::max(cluster.next_copies()), copies - 1);
-  const std::vector<int> loads = cluster.loads();
-  const std::vector<int> heads = cluster.loads(true);
-  for (size_t i = 0; i < loads.size(); ++i)
-    ASSERT_GE(heads[i], i == unreached ? 0 : part_of_a_tail(loads[i], copies));
+  EXPECT_EQ(std::ranges::max(cluster.next_copies()), 1);
 }
 
 // As an earlier release left it: no sets, and each member beside several others.
@@ -74,20 +62,16 @@ TEST(ReplicaSets, AMemberThatIsLeftOverHasAFullShareAndOnlyItHasTwoRoles) {
   }
 }
 
-TEST(ReplicaSets, AHeadThatRestartsBecomesTheTailWithFourHandovers) {
+TEST(ReplicaSets, AHeadThatRestartsBecomesTheTailWithNoHandover) {
   IdealCluster cluster = cluster_of(8);
   const NodeId head = cluster.map().members[cluster.map().partitions[0].chain[0].member].id;
   cluster.restart(head);
-  std::set<PartitionId> handed_over;
   for (int steps = 0; steps < 40; ++steps) {
     cluster.step();
-    for (PartitionId id = 0; id < kPartitions; ++id) {
-      if (cluster.map().partitions[id].handover) handed_over.insert(id);
-    }
+    ASSERT_TRUE(std::ranges::none_of(cluster.map().partitions, &Partition::handover));
   }
-  EXPECT_EQ(handed_over.size(), 4);
   expect_perfect_sets(cluster);
-  EXPECT_EQ(cluster.loads(true)[*cluster.map().find(head)], 4);
+  EXPECT_EQ(cluster.loads(true)[*cluster.map().find(head)], 0);
 }
 
 TEST(ReplicaSets, AHeadThatClientsCannotReachBecomesTheTail) {
@@ -95,7 +79,7 @@ TEST(ReplicaSets, AHeadThatClientsCannotReachBecomesTheTail) {
   const MemberIndex head = cluster.map().partitions[0].chain[0].member;
   cluster.node(cluster.map().members[head].id).unreached = true;
   EXPECT_EQ(cluster.settle().recruits, 0);
-  expect_perfect_sets(cluster, head);
+  expect_perfect_sets(cluster);
   EXPECT_EQ(cluster.loads(true)[head], 0);
 }
 

@@ -3,8 +3,6 @@ slots while the table is mostly empty, and kept puts of other keys there are Ful
 --control writes on the head's host.
 """
 
-# marks: open
-
 from collections import Counter
 
 from tests.bugs import rig

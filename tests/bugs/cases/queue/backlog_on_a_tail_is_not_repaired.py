@@ -3,7 +3,7 @@ A node is lost. Its copies would fit on the rest, but those partitions fit on no
 copy until their items are taken. --control writes on the heads' hosts.
 """
 
-# marks: open, cores=2
+# marks: cores=2
 
 from collections import Counter
 

@@ -1,57 +1,45 @@
-"""Six nodes are three pairs. Looks for a writer on a tail's host whose items leave that host, and
-for a taker there that gets only what others leave of a distant writer's items.
+"""Six nodes are three pairs. A taker on a tail's host waits at the tail, and gets only the items
+that others leave. A writer there puts to another pair, which fills first.
 --control uses the heads' hosts.
 """
 
 import threading
-import time
-from collections import Counter
 
 from tests.bugs import rig
 
 k = rig.Cluster(6, 16, **rig.LEAN)
-pairs = [pair for pair, _ in Counter(map(tuple, k.chains())).most_common(3)]
-heads = [head for head, _ in pairs]
-tails = heads if rig.CONTROL else [tail for _, tail in pairs]
+pairs = {tuple(chain) for chain in k.chains()}
 
 
-def beside(node):
-    return k.client_on(k.nodes.index(node))
+def beside(pair):
+    return k.client_on(k.nodes.index(pair[0 if rig.CONTROL else 1]))
 
 
-def ready_on(node):
-    return sum(each["ready"] for each in node.stats()["queues"] if each["name"] == "items")
+def count(node, queue, figure):
+    return sum(each[figure] for each in node.stats()["queues"] if each["name"] == queue)
 
 
-def put_stays_on(node):
-    before = ready_on(node)
-    with beside(node) as client:
+def put_stays_in(pair):
+    before = count(pair[0], "items", "ready")
+    with beside(pair) as client:
         client.queue("items").put(b"item")
-    return ready_on(node) > before
+    return count(pair[0], "items", "ready") > before
 
 
-def take(client, kind):
-    while not ended.is_set():
-        taken.extend(kind for _ in client.queue("shared").take(1, wait=1).done())
+def take(client):
+    client.queue("empty").take(1, wait=600).done()
 
 
 # A slow put is made elsewhere, so one unbroken run is enough.
-puts_stay = rig.until(lambda: all(map(put_stays_on, 4 * tails)), 20)
+puts_stay = rig.until(lambda: all(put_stays_in(pair) for pair in 4 * [*pairs]), 20)
 
-ended, taken = threading.Event(), []
-takers = [
-    threading.Thread(target=take, args=[beside(node), kind])
-    for kind, nodes in {"head": heads, "tail": tails}.items()
-    for node in nodes
-]
+takers = [threading.Thread(target=take, args=[beside(pair)]) for pair in pairs]
 for taker in takers:
     taker.start()
-while len(taken) < 600:
-    k.c.queue("shared").put(bytes(32 << 10), wait=60)
-    time.sleep(0.005)
-ended.set()
-shares = Counter(taken)
+at_heads = rig.until(lambda: sum(count(head, "empty", "takers") for head, _ in pairs) == 3, 20)
+while any(taker.is_alive() for taker in takers):
+    k.c.queue("empty").put(b"end")
 rig.verdict(
-    not puts_stay or min(shares["head"], shares["tail"]) < len(taken) / 4,
-    f"puts stay on their host: {bool(puts_stay)}; takers got {dict(shares)}",
+    not (puts_stay and at_heads),
+    f"puts stay in their host's pair: {bool(puts_stay)}; takers wait at heads: {bool(at_heads)}",
 )
