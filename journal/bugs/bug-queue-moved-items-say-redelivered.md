@@ -2,14 +2,17 @@
 
 **Found by** recorded runs.
 
-**How it showed.** Every item of a partition that had moved said so, and the promise had been widened to allow it.
+**How it showed.** Every item of a partition that had moved said so, and the promise had been widened to allow it. So did every item after a failover or a restart.
 
-**Cause.** A new head could not tell which items a caller had had without a count.
+**Cause.** Only the head's memory knew which items a caller had had without a count.
 
-**Fix.** In a planned move, the old head tells the version above the newest item that anyone may have had. Items go out oldest first, so one number for a partition nearly always says it all. With no such word, as when either head has skipped a map, all are still flagged.
+**A first fix** had the old head tell the version above the newest such item, in a planned move. Up to 9 of 300 first deliveries were still flagged, where a partition moved twice or a head skipped a map.
 
-**Open.** In four runs in which two nodes joined, 0 to 9 of 300 first deliveries were still flagged. By reading, their partitions moved twice in quick succession, or a head skipped a map. So the promise keeps its exception.
+**Fix.** That word is gone. Whether a caller may have had an item is now a bit of its record, which goes to every copy with its lease, and with the item in a repair.
+The stored bit says *unseen*, so items of an earlier release count as seen with no migration. A new head flags its items only if it was not [briefed](../../src/queue/briefings.h), or gets them by a merge.
 
-**Test.** `Handovers.AMovedItemIsRedeliveredOnlyIfACallerHasHadIt`. The case `moved_items_say_redelivered` shows what is left.
+**What cannot be had.** A copy that was away cannot know what a lost head gave out. Nor can a head tell a taker that died with an item from one that died before the reply came. Both must say `redelivered`.
 
-**Cost.** Eight more bytes in each word of a resignation.
+**Test.** The case `moved_items_say_redelivered`, `Handovers.AMovedItemIsRedeliveredOnlyIfACallerHasHadIt` and `Handovers.AFailoverSaysRedeliveredOnlyIfTheCopyMayHaveMissedADelivery`. The simulator checks that no second delivery lacks the flag.
+
+**Cost.** One byte for each item in a letter.

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/probe.h"
+#include "queue/saved_counts.h"
 
 namespace leasehold::queue {
 namespace {
@@ -18,7 +19,8 @@ constexpr uint64_t kMostBytesInATake = 16 * kGiB;
 wire::Passed count_of(ItemId id, const Item& item, bool unsure = false) {
   return {.lease = {.item = id, .deliveries = item.deliveries},
           .max_deliveries = item.max_deliveries,
-          .unsure = unsure};
+          .unsure = unsure,
+          .seen = item.seen};
 }
 
 }  // namespace
@@ -63,6 +65,7 @@ void Backlog::take_up(ItemId id, Item& item, const wire::Held& held) {
   item.counted = held.deliveries > item.deliveries ||
                  (item.claim == 0 && held.deliveries == item.deliveries && held.deliveries > 0);
   set_lease(id, item, held.claim, Lease::kLapsed);
+  item.take = Item::Take::kMayHaveEnded;
   item.deliveries = std::max(item.deliveries, held.deliveries);
 }
 
@@ -80,7 +83,6 @@ void Backlog::end_lease(ItemId id, Item& item, Return why) {
   const bool told = item.lease != Lease::kUnsent;
   set_lease(id, item, item.claim, Lease::kReturned);
   if (std::exchange(item.counted, false) && why != Return::kFailed) --item.deliveries;
-  item.declined |= why == Return::kDeclined;
   if (told) tell(id, item);
   release(id, item);
 }
@@ -89,19 +91,22 @@ void Backlog::save(ItemId id, Item& item) {
   const bool recounted =
       std::exchange(item.saved, item.deliveries_to_save()) != item.deliveries_to_save();
   const bool freed = !item.claimed() && std::exchange(item.marked, false);
-  if (recounted || freed) unsaved_.push_back(id);
+  const bool newly_seen = std::exchange(item.saved_seen, item.seen) != item.seen;
+  if (recounted || freed || newly_seen) unsaved_.push_back(id);
 }
 
 // Until an item is open, a copy may know better who holds it. But this node may not last so long.
 void Backlog::tell(ItemId id, const Item& item) {
-  if (!item.led || item.lease == Lease::kUnsent || (item.claim == 0 && item.deliveries == 0))
+  if (!item.led || item.lease == Lease::kUnsent ||
+      (item.claim == 0 && item.deliveries == 0 && !item.seen))
     return;
   if (item.closed) return news_.push_back(count_of(id, item, true));
   const Time until = item.claimed() ? item.held_until : Time(0);
-  news_.push_back({{id, item.claim, until, item.deliveries},
-                   item.max_deliveries,
-                   item.lease == Lease::kReturned,
-                   item.lease == Lease::kLapsed});
+  news_.push_back({.lease = {id, item.claim, until, item.deliveries},
+                   .max_deliveries = item.max_deliveries,
+                   .returned = item.lease == Lease::kReturned,
+                   .lapsed = item.lease == Lease::kLapsed,
+                   .seen = item.seen});
 }
 
 void Backlog::retell(PartitionId partition) {
@@ -200,6 +205,7 @@ Backlog::Picks Backlog::pick(const wire::Take& request, uint32_t count, Time now
     }
     if (item.deliveries < UINT16_MAX) ++item.deliveries;
     item.counted = true;
+    item.take = Item::Take::kUntold;
     set_lease(id, item, request.claim, Lease::kUnsent);
     move(id, item, State::kHeld, now + lease);
     picks.taken.push_back({id, item});
@@ -231,6 +237,7 @@ void Backlog::withhold(ItemId id, uint64_t claim, Time until) {
 void Backlog::hold(const wire::Held& held, Time now) {
   Item* item = find(held.item);
   if (item == nullptr || held.claim == 0 || (!item->led && held.time > 0s)) return;
+  item->seen |= held.why == Return::kDeclined;
   if (item->claim != held.claim) {
     if (item->claimed() && !(item->closed && held.deliveries > item->deliveries)) return;
     take_up(held.item, *item, held);
@@ -238,6 +245,8 @@ void Backlog::hold(const wire::Held& held, Time now) {
   if (item->lease == Lease::kReturned) return;
   if (held.max_deliveries != 0) item->max_deliveries = held.max_deliveries;
   if (held.time <= 0s) return end_lease(held.item, *item, held.why);
+  if (item->take != Item::Take::kMayHaveEnded)
+    item->take = held.why == Return::kUnread ? Item::Take::kWaits : Item::Take::kMayHaveEnded;
   extend(held.item, *item, now + held.time);
   tell(held.item, *item);
 }
@@ -281,7 +290,7 @@ std::vector<PartitionId> Backlog::partitions() const {
 void Backlog::lead(PartitionId partition, Time renewed_until, bool stale) {
   each_in(partition, [&](ItemId id, Item& item) {
     item.inherited = item.closed = true;
-    item.vouched = false;
+    item.take = Item::Take::kMayHaveEnded;
     item.confirmed = false;  // Only a receipt can tell a done at the other head that it has lost.
     set_led(item, true);
     if (stale || !item.claimed()) return release(id, item);
@@ -290,20 +299,12 @@ void Backlog::lead(PartitionId partition, Time renewed_until, bool stale) {
 }
 
 // The old head may be a copy now, and may not know how the leases that it passed on have ended.
-void Backlog::open(PartitionId partition, Version unseen_from) {
+void Backlog::open(PartitionId partition, bool briefed) {
   each_in(partition, [&](ItemId id, Item& item) {
-    item.vouched |= id.version >= unseen_from;
-    if (std::exchange(item.closed, false) && !item.claimed()) release(id, item);
+    item.seen |= item.closed && !briefed;
+    std::exchange(item.closed, false) && !item.claimed() ? release(id, item) : save(id, item);
     tell(id, item);
   });
-}
-
-Version Backlog::unseen_from(PartitionId partition) {
-  Version from = 0;
-  each_in(partition, [&](ItemId id, const Item& item) {
-    if (item.deliveries > 0 || item.may_be_seen()) from = id.version + 1;
-  });
-  return from;
 }
 
 void Backlog::set_stalled(PartitionId partition, Version below) {
@@ -326,8 +327,11 @@ std::vector<wire::Passed> Backlog::resign(PartitionId partition, Time now, Term 
     }
     // One that never opened the item has nothing to add to what its last head said.
     if (!std::exchange(item.closed, false)) item.term = term;
-    if (lease.claim != 0 || item.deliveries > 0)
-      passed.push_back({.lease = lease, .max_deliveries = item.max_deliveries, .term = item.term});
+    if (lease.claim != 0 || item.deliveries > 0 || item.seen)
+      passed.push_back({.lease = lease,
+                        .max_deliveries = item.max_deliveries,
+                        .term = item.term,
+                        .seen = item.seen});
     set_led(item, false);
     // It keeps a lease as any copy does, since the next head may fail before it has heard of it.
     lease.claim != 0 ? move(id, item, State::kIdle, item.held_until) : release(id, item);
@@ -339,9 +343,12 @@ std::vector<wire::Passed> Backlog::resign(PartitionId partition, Time now, Term 
 void Backlog::inherit(const wire::Passed& passed, Time now) {
   const wire::Held& held = passed.lease;
   Item* item = find(held.item);
-  if (item == nullptr ||
-      (passed.unsure && item->claim != 0 && held.deliveries <= item->deliveries + 1))
-    return;
+  if (item == nullptr) return;
+  if (passed.seen && !std::exchange(item->seen, true)) {
+    save(held.item, *item);
+    tell(held.item, *item);
+  }
+  if (passed.unsure && item->claim != 0 && held.deliveries <= item->deliveries + 1) return;
   if (passed.max_deliveries != UINT16_MAX) item->max_deliveries = passed.max_deliveries;
   if (held.claim == 0) {
     if (held.deliveries > item->deliveries) {
@@ -373,13 +380,13 @@ void Backlog::inherit(const wire::Passed& passed, Time now) {
   if (is_new) tell(held.item, *item);
 }
 
-// A delivery that is under way counts, unless it would set the item aside.
+// A delivery that is under way has not failed, so it does not count.
 void Backlog::add_states(PartitionId partition, std::vector<store::ItemState>& states) {
   each_in(partition, [&](ItemId id, const Item& item) {
-    const int sent = item.deliveries - (item.lease == Lease::kUnsent && item.counted ? 1 : 0);
-    const bool is_last = item.lease == Lease::kLive && sent == item.max_deliveries;
-    states.push_back({id.version, item.arrived, static_cast<uint16_t>(sent - (is_last ? 1 : 0)),
-                      item.max_deliveries, sent > 0 || item.may_be_seen()});
+    const uint16_t ended = item.deliveries - (item.claimed() && item.counted ? 1 : 0);
+    const bool with_caller = item.lease == Lease::kLive && item.take != Item::Take::kWaits;
+    states.push_back({id.version, item.arrived, ended, item.max_deliveries,
+                      ended > 0 || with_caller || item.seen});
   });
 }
 
@@ -391,9 +398,10 @@ std::vector<wire::Passed> Backlog::counts_in(PartitionId partition) {
   return counts;
 }
 
-void Backlog::raise_counts(ItemId end, uint16_t deliveries, Time now) {
+void Backlog::raise_counts(ItemId end, const wire::CountBounds& bounds, Time now) {
   each_in(end.partition, [&](ItemId id, const Item& /*item*/) {
-    if (id < end) inherit({{.item = id, .deliveries = deliveries}, UINT16_MAX}, now);
+    if (id < end)
+      inherit({{.item = id, .deliveries = bound_for(bounds, id.version)}, UINT16_MAX}, now);
   });
 }
 

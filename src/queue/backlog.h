@@ -31,6 +31,8 @@ struct Item {
     kLapsed,    // Its taker may take it up again.
     kReturned,  // For good.
   };
+  // What the taker has said of its claim. See wire::Held.
+  enum class Take : uint8_t { kUntold, kWaits, kMayHaveEnded };
   // What its removal counts as. Another node counts one that it has begun.
   enum class Fate : uint8_t { kUncounted, kDone, kDropped, kExpired };
 
@@ -42,27 +44,26 @@ struct Item {
   uint32_t parts = 0;  // Not 0 for a seal, which has their lowest step. See Assembler.
   uint64_t parts_size = 0;
   bool led = false;        // This node heads its partition.
-  bool inherited = false;  // Another process has headed it, and may have delivered it.
-  bool vouched = false;    // That process has said that no caller has had it.
+  bool inherited = false;  // Another process has headed it.
   bool closed = false;     // That process may still have a lease on it. See Succession.
   bool stalled = false;    // A copy would not hear of its lease, or it awaits a merge.
   bool standby = false;    // And undecided. See Standbys.
   bool confirmed = false;  // See wire::Confirm.
-  bool declined = false;   // It has had a delivery that did not count.
+  bool seen = false;       // A caller may have had it, apart from the deliveries that count.
+  bool saved_seen = false;
   State state = State::kIdle;
   Fate fate = Fate::kUncounted;  // As the last write that set out to remove it has said.
   uint16_t deliveries = 0;
   uint16_t max_deliveries = UINT16_MAX;
   uint64_t claim = 0;  // The last that is known.
   Lease lease = Lease::kNone;
+  Take take = Take::kMayHaveEnded;
   uint16_t saved = 0;    // The count of deliveries that is in the store.
   bool marked = false;   // The store may have it as under a claim.
   Term term = 0;         // Of the last head whose word on it this node has.
   bool counted = false;  // `deliveries` includes that claim's.
   Time held_until{0};    // On a copy, an item with a lease is idle, and still has this.
 
-  // Whether a caller may have had it, apart from the deliveries that count.
-  bool may_be_seen() const { return declined || (inherited && !vouched); }
   bool claimed() const { return lease == Lease::kUnsent || lease == Lease::kLive; }
   // A claim in the store stands for one more. See item_record.h.
   uint16_t deliveries_to_save() const { return deliveries - (claimed() && deliveries > 0 ? 1 : 0); }
@@ -106,9 +107,8 @@ class Backlog {
   // This node now heads the partition. Its items are withheld until open(). The leases that it
   // knows of may have been renewed until then. If `stale`, they may have given way to others.
   void lead(PartitionId partition, Time renewed_until = {}, bool stale = false);
-  // See wire::Resigned for `unseen_from`.
-  void open(PartitionId partition, Version unseen_from = UINT64_MAX);
-  Version unseen_from(PartitionId partition);
+  // Unless `briefed`, this node may have missed deliveries of the items that it has taken over.
+  void open(PartitionId partition, bool briefed = true);
   // Its items that are older than `below` are stalled, and no others.
   void set_stalled(PartitionId partition, Version below);
   // It no longer does, after that term. Gives what the next head must know.
@@ -121,14 +121,13 @@ class Backlog {
   // Of the items there that have been delivered.
   std::vector<wire::Passed> counts_in(PartitionId partition);
   // The items of its partition that are older than `end` may have been delivered so often.
-  void raise_counts(ItemId end, uint16_t deliveries, Time now);
+  void raise_counts(ItemId end, const wire::CountBounds& bounds, Time now);
 
   // For the other copies: the leases and counts that have changed since the last call.
   std::vector<wire::Passed> take_news(Time now);
   bool has_news() const { return !news_.empty(); }
   void retell(PartitionId partition);
-  // For the store: the items whose `saved` has changed, or whose claim has ended, since the last
-  // call.
+  // For the store: the items whose record has changed since the last call.
   std::vector<ItemId> take_unsaved() { return std::exchange(unsaved_, {}); }
 
   bool empty() const { return items_.empty(); }

@@ -15,11 +15,11 @@ inline bool has_record(store::Object object) { return object && object.has(store
 
 // When its lease ends is not kept, since that may have been renewed anywhere.
 inline void load_record(store::Object object, Item& item) {
-  if (!has_record(object)) return;
+  if (!has_record(object)) return void(item.seen = item.saved_seen = true);
   const store::Terms& terms = object.terms();
   const wire::Deliveries stored = replication::deliveries_in(terms);
   item.arrived -= std::chrono::milliseconds(stored.waited_ms);
-  item.declined = stored.again;
+  item.seen = item.saved_seen = stored.again;
   if (stored.count == 0 && terms.claim() == 0) return;
   item.deliveries = item.saved = stored.count;
   item.max_deliveries = stored.limit;
@@ -37,6 +37,7 @@ inline void save_record(store::Object object, const Item& item) {
     wire::Deliveries stored = replication::deliveries_in(terms);
     stored.count = item.deliveries_to_save();
     stored.limit = item.max_deliveries;
+    stored.again |= item.seen;
     replication::set_deliveries(terms, stored);
     terms.set_claim(item.claimed() ? item.claim : 0);
   });

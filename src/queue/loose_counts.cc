@@ -14,22 +14,21 @@ void LooseCounts::adopt(const PartitionMap& map) {
   });
   absl::erase_if(counts_,
                  [&](const auto& each) { return is_needless(each.first, each.second.epoch); });
-  for (PartitionId id = 0; id < kPartitions; ++id) {
-    if (highest_[id] != 0 && !has_past_holders_[id] && in(id).empty())
-      highest_[id] = forgotten_[id] = 0;
-  }
+  std::vector<bool> needed = has_past_holders_;
+  for (const auto& [id, count] : counts_) needed[id.partition] = true;
+  saved_.keep_only(needed);
+  std::erase_if(forgotten_, [&](const auto& each) { return !needed[each.first]; });
 }
 
-void LooseCounts::raise_highest(const wire::Held& held) {
-  std::atomic<uint8_t>& highest = highest_[held.item.partition];
-  highest = std::clamp<uint16_t>(held.deliveries, highest, UINT8_MAX);
+wire::CountBounds LooseCounts::forgotten(PartitionId partition) const {
+  const auto bounds = forgotten_.find(partition);
+  return bounds == forgotten_.end() ? wire::CountBounds{} : bounds->second;
 }
 
 // Only the newest head's word on a lease can take a delivery back.
 void LooseCounts::note(std::string_view queue, const wire::Passed& word, uint32_t epoch) {
   const wire::ItemId id = word.lease.item;
   if (id.partition >= kPartitions || is_needless(id, epoch)) return;
-  raise_highest(word.lease);
   Count& count = counts_[id];
   const bool overrules = word.lease.claim != 0 && word.term >= count.word.term;
   if (!overrules && word.lease.deliveries < count.word.lease.deliveries) return;
@@ -38,22 +37,25 @@ void LooseCounts::note(std::string_view queue, const wire::Passed& word, uint32_
             .max_deliveries = word.max_deliveries,
             .term = std::max(word.term, count.word.term)},
            std::max(epoch, count.epoch)};
+  saved_.save(id, std::max(word.lease.deliveries, bound_for(forgotten(id.partition), id.version)));
 }
 
 std::optional<wire::Passed> LooseCounts::take(wire::ItemId id) {
   const auto count = counts_.extract(id);
   const auto all = for_all_.find(id.partition);
-  if (all == for_all_.end() || id.version >= first_version(all->second.term) ||
-      (count && count.mapped().word.lease.deliveries >= all->second.deliveries))
-    return count ? std::optional(count.mapped().word) : std::nullopt;
-  return wire::Passed{{.item = id, .deliveries = all->second.deliveries}, UINT16_MAX};
+  const uint16_t bound = all == for_all_.end() || id.version >= first_version(all->second.term)
+                             ? 0
+                             : bound_for(all->second.forgotten, id.version);
+  if (count && count.mapped().word.lease.deliveries >= bound) return count.mapped().word;
+  if (bound == 0) return std::nullopt;
+  return wire::Passed{{.item = id, .deliveries = bound}, UINT16_MAX};
 }
 
 void LooseCounts::note(const wire::Resigned& word) {
   if (word.partition >= kPartitions) return;
   wire::Resigned& all = for_all_[word.partition];
   all.term = std::max(all.term, word.term);
-  all.deliveries = std::max(all.deliveries, word.deliveries);
+  include(all.forgotten, word.forgotten);
 }
 
 std::vector<std::pair<std::string_view, wire::Passed>> LooseCounts::in(

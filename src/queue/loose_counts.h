@@ -2,14 +2,13 @@
 // merge may not have brought it yet. Its count must outlast the head all the same.
 //
 // Invariant: a count is kept until its item comes, or the partition has no old copy or layer that
-// could bring a lower one back. They are in memory, and the segment has the highest of each
-// partition, which stands for them all after a restart.
+// could bring a lower one back. They are in memory, and SavedCounts stands for them after a
+// restart.
 #pragma once
 
 #include <absl/container/btree_map.h>
 
-#include <atomic>
-
+#include "queue/saved_counts.h"
 #include "wire/partition_map.h"
 #include "wire/queue_messages.h"
 
@@ -17,10 +16,7 @@ namespace leasehold::queue {
 
 class LooseCounts {
  public:
-  using Highest = std::span<std::atomic<uint8_t>, kPartitions>;  // UINT8_MAX stands for any more.
-
-  explicit LooseCounts(Highest highest)
-      : highest_(highest), forgotten_(highest.begin(), highest.end()) {}
+  explicit LooseCounts(SavedCounts saved) : saved_(saved), forgotten_(saved.load()) {}
 
   void adopt(const PartitionMap& map);
   // `epoch` is that of the sender's map.
@@ -30,10 +26,8 @@ class LooseCounts {
   std::optional<wire::Passed> take(wire::ItemId id);
   // Each is with its queue.
   std::vector<std::pair<std::string_view, wire::Passed>> in(PartitionId partition) const;
-  // No count that ended with an earlier process was higher.
-  uint16_t forgotten(PartitionId partition) const {
-    return forgotten_[partition] == UINT8_MAX ? UINT16_MAX : forgotten_[partition];
-  }
+  // The counts that ended with an earlier process.
+  wire::CountBounds forgotten(PartitionId partition) const;
 
  private:
   struct Count {
@@ -42,13 +36,12 @@ class LooseCounts {
     uint32_t epoch = 0;
   };
 
-  void raise_highest(const wire::Held& held);
   bool is_needless(wire::ItemId id, uint32_t epoch) const {
     return epoch <= epoch_ && !has_past_holders_[id.partition];
   }
 
-  Highest highest_;
-  std::vector<uint8_t> forgotten_;
+  SavedCounts saved_;
+  std::map<PartitionId, wire::CountBounds> forgotten_;
   absl::btree_map<wire::ItemId, Count> counts_;
   absl::btree_map<PartitionId, wire::Resigned> for_all_;
   std::vector<bool> has_past_holders_ = std::vector<bool>(kPartitions);

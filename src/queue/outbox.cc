@@ -40,7 +40,7 @@ void Outbox::add(NodeId to, std::string_view queue, std::span<const wire::Passed
 void Outbox::add(NodeId to, const wire::Resigned& word, Time now) {
   Letter& letter = letter_with_room(to, true);
   letter.handover.resigned.emplace_back(word).unsure_for += now;
-  ++letter.entries;
+  letter.entries += 1 + word.forgotten.named.size();
 }
 
 void Outbox::add(NodeId to, const wire::Briefed& word) {

@@ -73,11 +73,11 @@ Registry::Queue* Registry::open(std::string_view name, bool always) {
   return &queue;
 }
 
-void Registry::attach(Briefings::Flags flags, LooseCounts::Highest highest, Duration longest_lease,
+void Registry::attach(Briefings::Flags flags, SavedCounts counts, Duration longest_lease,
                       bool upgraded) {
   const Lock lock(mutex_);
   briefings_.emplace(flags);
-  loose_counts_.emplace(highest);
+  loose_counts_.emplace(counts);
   inherited_until_ = started_ + longest_lease;
   for (PartitionId id = 0; id < kPartitions && !upgraded; ++id) {
     if (unrecorded_[id]) briefings_->forget(id);
@@ -114,6 +114,8 @@ void Registry::add(const wire::ItemKey& key, ItemId id, store::Object object) {
             .stalled = id.version < stalled_below(id.partition),
             .standby = key.standby};
   load_record(object, item);
+  item.seen |=
+      head.self && inherited;  // It comes by a merge, from a copy that may have missed that.
   if (!briefings_ && !has_record(object)) unrecorded_.set(id.partition);
   queue.backlog.add(id, item);
   if (key.seal) {
@@ -246,7 +248,6 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
   });
   settle_handouts(now);
   const PartitionSet new_copies = copies_.adopt(map, heads_);
-  unseen_.adopt(changes);
   // There may be many queues and many changes, but each queue is in few partitions.
   for (auto& [name, queue] : queues_) {
     queue.matcher.set_peers(peers_);
@@ -267,17 +268,15 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
         outbox_.add(change.now.node, name, {&count, 1}, now);
     }
     const bool merges = !change.now.whole && has_lost_a_holder(map, change.partition);
-    const uint16_t deliveries = merges ? loose_counts_->forgotten(change.partition) : 0;
+    const wire::CountBounds forgotten =
+        merges ? loose_counts_->forgotten(change.partition) : wire::CountBounds{};
     if (change.now.self) {
-      raise_counts({change.partition, change.now.term, 0s, deliveries}, now);
+      raise_counts({change.partition, change.now.term, 0s, forgotten}, now);
       succession_.gain(map, change, leases_end, briefings_->knows(change.partition));
     } else if (change.now.up) {
       const Duration unsure_for =
           std::max<Duration>(succession_.unsure_until(change.partition) - now, 0s);
-      outbox_.add(change.now.node,
-                  {change.partition, change.now.term, unsure_for, deliveries,
-                   unseen_.to_tell(change.partition)},
-                  now);
+      outbox_.add(change.now.node, {change.partition, change.now.term, unsure_for, forgotten}, now);
     }
   }
   for (PartitionId id = 0; id < kPartitions; ++id) {
@@ -294,7 +293,6 @@ void Registry::follow(const Heads::Change& change, std::string_view name, Queue&
   if (change.was.self) {
     const std::vector<wire::Passed> passed =
         queue.backlog.resign(change.partition, now, change.was.term);
-    unseen_.note_own(change.partition, queue.backlog.unseen_from(change.partition));
     if (change.now.up && !change.now.self) outbox_.add(change.now.node, name, passed, now);
     for (const wire::Passed& each : passed) {
       if (!change.now.whole) succession_.note_unpassed(change.partition, now + each.lease.time);
@@ -348,7 +346,7 @@ void Registry::tend_handovers(Time now) {
     for (auto& [name, queue] : queues_) {
       for (const PartitionId partition : queue.backlog.partitions()) {
         if (std::ranges::binary_search(opened, partition))
-          queue.backlog.open(partition, unseen_.as_told(partition));
+          queue.backlog.open(partition, briefings_->knows(partition) && heads_.of(partition).whole);
       }
       tell_copies(name, queue, now);
     }
@@ -395,7 +393,6 @@ uint32_t Registry::inherit(const wire::Handover& handover) {
   for (const wire::Resigned& word : handover.resigned) {
     raise_counts(word, now);
     succession_.hear(handover.node, word, now);
-    unseen_.hear(handover.node, word);
   }
   for (const wire::Briefed& word : handover.briefed) briefings_->hear(word.partition, word.term);
   if (handover.lease_time > 0s)
@@ -406,10 +403,10 @@ uint32_t Registry::inherit(const wire::Handover& handover) {
 }
 
 void Registry::raise_counts(const wire::Resigned& word, Time now) {
-  if (word.deliveries == 0) return;
+  if (word.forgotten.empty()) return;
   loose_counts_->note(word);
   for (auto& [name, queue] : queues_) {
-    queue.backlog.raise_counts({word.partition, first_version(word.term)}, word.deliveries, now);
+    queue.backlog.raise_counts({word.partition, first_version(word.term)}, word.forgotten, now);
     collect_due(name, queue, now);
   }
 }

@@ -11,7 +11,6 @@
 #include "queue/outbox.h"
 #include "queue/quota.h"
 #include "queue/succession.h"
-#include "queue/unseen_items.h"
 
 namespace leasehold::queue {
 
@@ -46,8 +45,7 @@ class Registry {
 
   // Call once the store is open. An earlier process's leases last no longer than `longest_lease`.
   // Where it was of an earlier release, their takers can no longer be heard.
-  void attach(Briefings::Flags flags, LooseCounts::Highest highest, Duration longest_lease,
-              bool upgraded);
+  void attach(Briefings::Flags flags, SavedCounts counts, Duration longest_lease, bool upgraded);
   // Gives a number for the job that a queue's name belongs to, or 0.
   using JobOf = std::function<uint64_t(std::string_view)>;
   void tell_jobs_by(JobOf job_of);
@@ -132,7 +130,6 @@ class Registry {
   Time inherited_until_ ABSL_GUARDED_BY(mutex_){0};
   Duration lease_time_ ABSL_GUARDED_BY(mutex_){0};
   Succession succession_ ABSL_GUARDED_BY(mutex_);
-  UnseenItems unseen_ ABSL_GUARDED_BY(mutex_);
   Outbox outbox_ ABSL_GUARDED_BY(mutex_);
   size_t probes_ ABSL_GUARDED_BY(mutex_) = 0;
   uint32_t epoch_ ABSL_GUARDED_BY(mutex_) = 0;

@@ -30,7 +30,7 @@ class Handovers : public testing::Test {
     std::construct_at(&nodes_[node], clock_);
     nodes_[node].with("q",
                       [&](Registry::Queue& queue, Time) { queue.backlog.add(kItem, recorded); });
-    nodes_[node].attach(flags_[node], highest_[node], kLeaseTime, false);
+    nodes_[node].attach(flags_[node], {highest_[node], named_[node]}, kLeaseTime, false);
   }
   // Its segment has the item as free.
   void restart(size_t node) {
@@ -107,6 +107,13 @@ class Handovers : public testing::Test {
     return taken;
   }
 
+  bool is_seen(size_t node) {
+    bool seen = false;
+    nodes_[node].with(
+        "q", [&](Registry::Queue& queue, Time) { seen = queue.backlog.find(kItem)->seen; });
+    return seen;
+  }
+
   void send(size_t node) {
     handed_.reset();
     nodes_[node].send({"q", claim_, {.items = {{.partition = kItem.partition}}}});
@@ -117,6 +124,7 @@ class Handovers : public testing::Test {
   std::deque<Registry> nodes_;
   std::array<std::array<std::atomic<uint8_t>, kPartitions>, 4> flags_{};
   std::array<std::array<std::atomic<uint8_t>, kPartitions>, 4> highest_{};
+  std::array<std::array<std::atomic<uint64_t>, 8>, 4> named_{};
   uint64_t claim_ = 0;
   std::optional<size_t> handed_;  // The items in the last reply to a take.
 };
@@ -143,23 +151,27 @@ TEST_F(Handovers, AFreeItemWaitsOnlyForTheOldHeadsWord) {
 
 TEST_F(Handovers, AMovedItemIsRedeliveredOnlyIfACallerHasHadIt) {
   const auto is_seen_after_a_move_to = [&](uint16_t node) {
+    set_chain({map_.partitions[0].chain[0].member, node}, {0, 1, 2, 3});
     move_to(node, {0, 1, 2, 3});
     run(100ms, true);
-    bool seen = false;
-    nodes_[node].with("q", [&](Registry::Queue& queue, Time) {
-      seen = queue.backlog.find(kItem)->may_be_seen();
-    });
-    return seen;
+    return is_seen(node);
   };
-  // As if it had been put since the first head started.
-  nodes_[0].with(
-      "q", [](Registry::Queue& queue, Time) { queue.backlog.find(kItem)->inherited = false; });
   EXPECT_FALSE(is_seen_after_a_move_to(1));
   EXPECT_FALSE(is_seen_after_a_move_to(2));
   ASSERT_TRUE(take(2));
   hold(2, 0s, wire::Return::kDeclined);
   EXPECT_TRUE(is_seen_after_a_move_to(1));
   EXPECT_TRUE(is_seen_after_a_move_to(3));
+}
+
+TEST_F(Handovers, AFailoverSaysRedeliveredOnlyIfTheCopyMayHaveMissedADelivery) {
+  set_chain({0, 1}, {0, 1, 2, 3});
+  run(100ms, true);
+  fail_over(0, {1});
+  EXPECT_FALSE(is_seen(1));
+  fail_over(1, {2});
+  run(kLeaseTime + 1s, true);
+  EXPECT_TRUE(is_seen(2));
 }
 
 TEST_F(Handovers, ALeaseHoldsThroughAHeadThatNeverHeardOfIt) {

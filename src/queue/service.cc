@@ -15,6 +15,13 @@ using Queue = Registry::Queue;
 constexpr Duration kWithheldFor = 50ms;
 constexpr const char* kLapsed = "the node's membership has lapsed";
 
+// It is all zeros if there is none.
+JobRecord job_of_queue(cluster::Engine& engine, std::string_view name) {
+  const auto jobs = engine.jobs.current();
+  const JobRecord* job = job_of(jobs->records, wire::queue_prefix(name));
+  return job != nullptr ? *job : JobRecord{};
+}
+
 }  // namespace
 
 void Service::observe(store::Options& options) {
@@ -52,13 +59,11 @@ void Service::attach(cluster::Engine& engine) {
   engine_ = &engine;
   engine.queues = this;
   store::Store& store = engine.replica.store();
-  registry_.attach(store.state().unbriefed, store.state().highest_deliveries,
+  registry_.attach(store.state().unbriefed,
+                   {store.state().highest_deliveries, store.state().named_deliveries},
                    Duration(store.state().longest_span), store.follows_an_upgrade());
-  registry_.tell_jobs_by([&engine](std::string_view name) {
-    const auto jobs = engine.jobs.current();
-    const JobRecord* job = job_of(jobs->records, wire::queue_prefix(name));
-    return job != nullptr ? job->nonce : 0;
-  });
+  registry_.tell_jobs_by(
+      [&engine](std::string_view name) { return job_of_queue(engine, name).nonce; });
   if (!engine.replica.alone()) return;
   PartitionMap map = lone_map(engine.replica.self());
   for (PartitionId id = 0; id < kPartitions; ++id) {
@@ -308,7 +313,7 @@ void Service::deliver(Context& context, const wire::Take& request, const Backlog
     save_record(object, picked.item);
     wire::Delivered& item = delivery.items.emplace_back(
         wire::Delivered{std::string(object.key()), at.id, picked.item.deliveries,
-                        picked.item.deliveries > 1 || picked.item.may_be_seen()});
+                        picked.item.deliveries > 1 || picked.item.seen});
     cluster::describe_for_reader(at.shard, object, item.grant);
     item.parts = std::move(parts);
   }
@@ -440,6 +445,10 @@ void Service::on(Context& /*context*/, const wire::Confirm& request, Waiter& wai
 }
 
 void Service::on(Context& context, const wire::Admit& request, Waiter& waiter) {
+  if (request.small_job != 0) {
+    const uint64_t limit = job_of_queue(*engine_, request.queue).limit;
+    if (limit != 0 && limit <= request.small_job) return waiter.reply(Status::kOk, limit);
+  }
   const std::array ids{request.item, AssemblyId{request.item.partition, request.weak_hash}};
   const auto has_ended = [&](AssemblyId id) {
     return assembler().has_ended(context, request.queue, id);

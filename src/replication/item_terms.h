@@ -1,7 +1,9 @@
 // How the terms of an object with no reads hold its wire::Deliveries. See queue/item_record.h.
 //
-//   verified = | waited_ms, high:15 | again:1 | count:16 |
-//   ended    = | waited_ms, low:16            | limit:16 |
+//   verified = | waited_ms, high:15 | unseen:1 | count:16 |
+//   ended    = | waited_ms, low:16             | limit:16 |
+//
+// `unseen` is the opposite of `again`, since an item whose record has zeros may have been seen.
 #pragma once
 
 #include "store/object.h"
@@ -11,12 +13,12 @@ namespace leasehold::replication {
 
 inline wire::Deliveries deliveries_in(const store::Terms& terms) {
   return {static_cast<uint16_t>(terms.verified), static_cast<uint16_t>(terms.ended),
-          (terms.verified >> 16 & 1) != 0, terms.verified >> 17 << 16 | terms.ended >> 16};
+          (terms.verified >> 16 & 1) == 0, terms.verified >> 17 << 16 | terms.ended >> 16};
 }
 
 inline void set_deliveries(store::Terms& terms, const wire::Deliveries& deliveries) {
   const uint32_t waited = std::min(deliveries.waited_ms, wire::Deliveries::kLongestWait);
-  terms.verified = waited >> 16 << 17 | (deliveries.again ? 1U << 16 : 0) | deliveries.count;
+  terms.verified = waited >> 16 << 17 | (deliveries.again ? 0 : 1U << 16) | deliveries.count;
   terms.ended = waited << 16 | deliveries.limit;
 }
 

@@ -10,9 +10,8 @@ struct Deliveries {
 
   uint16_t count = 0;
   uint16_t limit = 0;
-  // Only a load sets these two.
   bool again = false;      // A caller may have had it, whatever the count.
-  uint32_t waited_ms = 0;  // In its queue, until it was saved.
+  uint32_t waited_ms = 0;  // In its queue, until it was saved. Only a load sets it.
 
   bool operator==(const Deliveries&) const = default;
   LH_FIELDS(m.count, m.limit, m.again, m.waited_ms)

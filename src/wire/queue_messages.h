@@ -109,6 +109,7 @@ struct Held {
   uint64_t claim = 0;
   Duration time{0};         // Cut to the node's lease TTL. Zero hands the item back.
   uint16_t deliveries = 0;  // As it was delivered, for a head that does not know of the claim.
+  // In a renewal, kUnread says that the take still waits. That holds until one says otherwise.
   Return why = Return::kFailed;
   uint16_t max_deliveries = 0;  // Only a load sets it. Takers say it in their Take.
   LH_FIELDS(m.item, m.claim, m.time, m.deliveries, m.why, m.max_deliveries)
@@ -132,7 +133,8 @@ struct Passed {
   bool lapsed = false;    // It was not renewed. One whose time has only run out on the way may be.
   Term term = 0;          // In which the sender headed the partition.
   bool unsure = false;    // It is only a count, whose last a copy may know to be taken back.
-  LH_FIELDS(m.lease, m.max_deliveries, m.returned, m.lapsed, m.term, m.unsure)
+  bool seen = false;      // A caller may have had it, whatever the count.
+  LH_FIELDS(m.lease, m.max_deliveries, m.returned, m.lapsed, m.term, m.unsure, m.seen)
 };
 
 struct PassedItems {
@@ -141,14 +143,29 @@ struct PassedItems {
   LH_FIELDS(m.queue, m.items)
 };
 
+// Counts of one partition's deliveries, as a segment has kept them. See queue/saved_counts.h.
+struct CountBounds {
+  struct Count {
+    uint64_t hash = 0;  // Of the item's version.
+    uint16_t deliveries = 0;
+    auto operator<=>(const Count&) const = default;
+    LH_FIELDS(m.hash, m.deliveries)
+  };
+
+  uint16_t rest = 0;         // No other item's is higher.
+  std::vector<Count> named;  // Sorted.
+
+  bool empty() const { return rest == 0 && named.empty(); }
+  LH_FIELDS(m.rest, m.named)
+};
+
 // The sender has passed on all that it knows of a partition, whose head the receiver is in `term`.
 struct Resigned {
   PartitionId partition = 0;
   Term term = 0;
-  Duration unsure_for{0};            // Leases that it cannot pass on last this long.
-  uint16_t deliveries = 0;           // No count that it cannot pass on is higher.
-  Version unseen_from = UINT64_MAX;  // If it was the head: no caller has had an item from here on.
-  LH_FIELDS(m.partition, m.term, m.unsure_for, m.deliveries, m.unseen_from)
+  Duration unsure_for{0};  // Leases that it cannot pass on last this long.
+  CountBounds forgotten;   // The counts that it cannot pass on.
+  LH_FIELDS(m.partition, m.term, m.unsure_for, m.forgotten)
 };
 
 // The sender heads the partition in `term`, and has told the receiver of every lease there.
@@ -215,8 +232,10 @@ struct Admit {
   uint64_t weak_hash = 0;  // That of `item`, had an earlier release begun it.
   Duration put_wait{0};    // How long the put may then wait for room.
   Others others = Others::kUnasked;
+  // If the job's limit is at most this, nothing is admitted, and the reply has it for a version.
+  uint64_t small_job = 0;
   LH_FIELDS(m.queue, m.id, m.bytes, m.share, m.wait, m.tentative, m.item, m.weak_hash, m.put_wait,
-            m.others)
+            m.others, m.small_job)
 };
 
 // The sum of this over some partitions tells which they are.

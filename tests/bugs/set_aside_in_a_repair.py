@@ -5,12 +5,18 @@ from tests.bugs import rig
 ITEMS, VALUE = 300, bytes(2048)
 
 
-def judge(*, third_restarts):
+def judge(*, third_restarts, sound=0):
+    """The `sound` items are never delivered. All are then put singly, to share partitions."""
     cluster = rig.Cluster(3, 32, lease_ttl="3s", rejoin_wait="1s", **rig.LEAN)
     away, lost, third = cluster.nodes
     client = cluster.client_on(1, timeout=60)
     queue = client.queue("rollouts", max_deliveries=1)
-    queue.put_many([VALUE] * ITEMS)
+    untried = client.queue("untried", max_deliveries=1)
+    if sound:
+        for each in [queue] * ITEMS + [untried] * sound:
+            each.put(VALUE)
+    else:
+        queue.put_many([VALUE] * ITEMS)
     for start in range(0, 21_000, 500):
         client.put_many({f"kept/{n}": VALUE for n in range(start, start + 500)}, keep=True)
     away.kill()
@@ -35,4 +41,10 @@ def judge(*, third_restarts):
             node.start(wait=False)
     rig.until(released, 180, "the end of the withholding")
     again = len(queue.take(ITEMS, wait=1))
-    rig.verdict(again, f"{again} of {ITEMS} items that were set aside were delivered again")
+    rig.until(lambda: untried.stats()["taken"] == 0, 60, "the release of the sound items")
+    aside = sound - len(untried.take(ITEMS, at_least=max(sound, 1), wait=10 if sound else 0))
+    rig.verdict(
+        again or aside,
+        f"{again} of {ITEMS} items that were set aside were delivered again, "
+        f"and {aside} of {sound} that were never tried were not delivered",
+    )

@@ -127,8 +127,8 @@ bool Claims::holds_any() const {
 void Claims::collect(size_t number, Endpoint* head, Words& words) {
   Claim& claim = claims_[number];
   list_for(head, words)
-      .push_back({shared_from_this(), number, claim.lease, claim.ttl, claim.renewing});
-  claim.renewing |= claim.state == State::kHeld;
+      .push_back({shared_from_this(), number, claim.lease, claim.ttl, claim.renewing > 0});
+  claim.renewing += claim.state == State::kHeld ? 1 : 0;
   claim.due = kNever;
 }
 
@@ -138,6 +138,35 @@ void Claims::collect_returns(const Routes& routes, Words& words) {
     if (claims_[i].state == State::kReturning)
       collect(i, routes.head_of(claims_[i].lease.item.partition), words);
   }
+}
+
+void Claims::collect_waiting(const Routes& routes, Words& words) {
+  const Lock lock(mutex_);
+  for (size_t i = 0; i < claims_.size(); ++i) {
+    Claim& claim = claims_[i];
+    if (claim.state != State::kHeld || std::exchange(claim.waiting, true)) continue;
+    claim.lease.why = wire::Return::kUnread;
+    collect(i, routes.head_of(claim.lease.item.partition), words);
+  }
+}
+
+void Claims::collect_ending(const Routes& routes, Words& words) {
+  const Lock lock(mutex_);
+  for (size_t i = 0; i < claims_.size(); ++i) {
+    Claim& claim = claims_[i];
+    if (claim.state != State::kHeld) continue;
+    claim.lease.why = wire::Return::kFailed;
+    if (claim.waiting) collect(i, routes.head_of(claim.lease.item.partition), words);
+  }
+}
+
+std::vector<size_t> Claims::waiting() const {
+  const Lock lock(mutex_);
+  std::vector<size_t> numbers;
+  for (size_t i = 0; i < claims_.size(); ++i) {
+    if (claims_[i].state == State::kHeld && claims_[i].waiting) numbers.push_back(i);
+  }
+  return numbers;
 }
 
 Time Claims::collect_due(const Routes& routes, Time now, absl::FunctionRef<bool(Endpoint*)> busy,
@@ -161,7 +190,8 @@ Time Claims::settle(const Word& word, Time sent, std::optional<Duration> ttl) {
   Claim& claim = claims_[word.number];
   if (claim.lease.claim != word.lease.claim) return kNever;
   const bool renewal = word.lease.time > 0s;
-  if (renewal) claim.renewing = false;
+  if (renewal) --claim.renewing;
+  if (renewal && ttl && word.lease.why != wire::Return::kUnread) claim.waiting = false;
   if (claim.state != (renewal ? State::kHeld : State::kReturning)) return kNever;
   if (renewal && ttl) return claim.due = renewal_time(sent, claim.ttl = *ttl);
   if (!renewal) {

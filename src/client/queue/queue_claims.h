@@ -56,6 +56,10 @@ class Claims : public std::enable_shared_from_this<Claims> {
 
   // Adds the hand-backs to `words`.
   void collect_returns(const Routes& routes, Words& words);
+  // These add the renewals which say that the take still waits, or no longer does.
+  void collect_waiting(const Routes& routes, Words& words);
+  void collect_ending(const Routes& routes, Words& words);
+  std::vector<size_t> waiting() const;  // Those whose head may not have heard the latter.
   // Adds what is due for the heads that are not `busy`. Gives when the rest is due for those.
   Time collect_due(const Routes& routes, Time now, absl::FunctionRef<bool(Endpoint*)> busy,
                    Words& words);
@@ -70,7 +74,8 @@ class Claims : public std::enable_shared_from_this<Claims> {
     Duration ttl;
     Time due;
     State state = State::kHeld;
-    bool renewing = false;
+    int renewing = 0;             // So many renewals are on their way.
+    bool waiting = false;         // As far as its head may know.
     Time failing_since = kNever;  // To hand it back.
   };
 

@@ -11,7 +11,7 @@ constexpr Duration kPlaceKept = 100ms;
 constexpr uint64_t kBytesInATurn = 64 * kMiB;
 constexpr uint64_t kTurnsToFillANode = 32;  // At least.
 constexpr size_t kFewestWithTails = 6;      // See control/planner/replica_sets.h.
-constexpr int kTailedPerHeaded = 4;         // Or more, on a tail.
+constexpr double kHeadedByATail = 0.25;     // At most, of what its memory would give it.
 constexpr size_t kHeadsSampled = 9;
 
 uint64_t mix(uint64_t one, uint64_t other) {
@@ -28,9 +28,18 @@ Placement::Members members_up(const PartitionMap& map) {
 }
 
 // Clients are not told the replica sets, so a tail is a member that heads next to nothing.
-bool is_tail(const Routes& routes, size_t member) {
-  return routes.map.members.size() >= kFewestWithTails &&
-         routes.duties[member].heads * kTailedPerHeaded <= routes.duties[member].tails;
+Placement::Members tails_in(const Routes& routes) {
+  const std::vector<Member>& members = routes.map.members;
+  Placement::Members tails;
+  if (members.size() < kFewestWithTails) return tails;
+  double memory = 0;
+  for (const Member& member : members) memory += static_cast<double>(member.memory);
+  for (size_t i = 0; i < members.size(); ++i) {
+    if (routes.duties[i].heads * memory <=
+        kHeadedByATail * kPartitions * static_cast<double>(members[i].memory))
+      tails.push_back(i);
+  }
+  return tails;
 }
 
 enum class Distance : uint8_t { kNear, kAway, kTail };
@@ -55,8 +64,7 @@ absl::InlinedVector<Distance, 64> distances_from(std::string_view host, const Ro
   for (const Member& member : members)
     distances.push_back(member.host == host ? Distance::kNear : Distance::kAway);
   std::optional<uint16_t> own_tail;
-  for (size_t i = 0; i < members.size(); ++i) {
-    if (!is_tail(routes, i)) continue;
+  for (const uint16_t i : tails_in(routes)) {
     if (distances[i] == Distance::kNear && members[i].up && !members[i].draining) own_tail = i;
     distances[i] = Distance::kTail;
   }
@@ -84,7 +92,7 @@ std::vector<bool> may_hold_a_share(const Routes& routes) {
   for (size_t i = 0; i < may.size(); ++i)
     may[i] = routes.duties[i].heads > 0 && !routes.map.members[i].draining;
   std::vector<bool> but_tails = may;
-  for (size_t i = 0; i < may.size(); ++i) but_tails[i] = may[i] && !is_tail(routes, i);
+  for (const uint16_t tail : tails_in(routes)) but_tails[tail] = false;
   return std::ranges::count(but_tails, true) > 0 ? but_tails : may;
 }
 

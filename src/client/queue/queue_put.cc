@@ -6,14 +6,13 @@
 #include "client/core/questions.h"
 #include "client/core/stopwatch.h"
 #include "client/queue/queue_census.h"
+#include "client/queue/queue_limit.h"
 #include "client/reads/lookup.h"
 #include "client/writes/write.h"
 
 namespace leasehold::client {
 namespace {
 
-// A limit is split evenly over as many nodes as can each have this much.
-constexpr uint64_t kLeastShare = 16 * kMiB;
 constexpr uint64_t kRunsInAShare = 8;
 constexpr uint64_t kLongestRun = 16 * kMiB;
 constexpr size_t kFullChains = 6;  // That are tried before the cluster counts as full.
@@ -48,18 +47,6 @@ void send(Call& call, Endpoint& head, const wire::Confirm& confirm) {
   Call attempt = call.one_attempt(0s, call.core().placement.silence_timeout(0));
   clean_up(attempt, head, Question(confirm));
 }
-
-struct Limit {
-  Limit(uint64_t limit, const Routes& routes)
-      : holders(limit < 2 * kLeastShare
-                    ? 1
-                    : std::clamp<uint64_t>(std::ranges::count(may_hold_a_share(routes), true), 1,
-                                           limit / kLeastShare)),
-        share(limit / holders) {}
-
-  size_t holders;
-  uint64_t share;  // 0 if there is no limit.
-};
 
 // Some items, from the first attempt until each has its result.
 class Run {
@@ -139,7 +126,7 @@ class Run {
   }
 
   Result<> step(const Routes& routes) {
-    const Limit limit(task_.limit, routes);
+    const Limit limit(task_.limit, job_limit_, bytes(), routes);
     const std::optional<Target> target = choose(routes, limit);
     if (!target) {
       call_.note({Errc::kUnavailable, "no partition has all of its copies up"});
@@ -160,6 +147,7 @@ class Run {
     wire::Confirm confirm{task_.queue};
     Result<> stored;
     if (limit.share != 0 && !in_doubt()) stored = admit(routes, *target, limit, wait, confirm);
+    if (limit.small_job != 0 && job_limit_ != 0) return {};
     const bool admitted = stored.ok();
     if (admitted) {
       began = boot_time();
@@ -192,10 +180,24 @@ class Run {
     const Stopwatch::During phase(call_, Stopwatch::Phase::kLimit);
     confirm.admission = call_.core().next_write_id();
     Call attempt = call_.one_attempt(wait, silence_timeout(routes, 0));
-    const Question request(wire::Admit{
-        task_.queue, confirm.admission, bytes(), limit.share, wait, !last_chance_, {}, 0, wait});
+    const Question request(wire::Admit{task_.queue,
+                                       confirm.admission,
+                                       bytes(),
+                                       limit.share,
+                                       wait,
+                                       !last_chance_,
+                                       {},
+                                       0,
+                                       wait,
+                                       {},
+                                       limit.small_job});
     const Question undo(confirm);
-    LH_TRY(ask(attempt, *routes.endpoints[target.head], request, &undo));
+    const Result<std::string> answer = ask(attempt, *routes.endpoints[target.head], request, &undo);
+    LH_TRY(answer);
+    wire::Outcome outcome;
+    if (!wire::decode(*answer, outcome))
+      return Error{Errc::kUnavailable, "the node sent a malformed reply"};
+    job_limit_ = std::max(job_limit_, outcome.version);
     return {};
   }
 
@@ -289,6 +291,7 @@ class Run {
   Call& call_;
   Placement& placement_;
   std::vector<Entry> left_;
+  uint64_t job_limit_ = 0;  // Once a node has said that it matters.
   Time doubt_since_{0};
   Time failing_since_ = kNever;
   size_t refusals_ = 0;

@@ -106,13 +106,48 @@ Result<> Taking::gather() {
     if (!batch_.items_.empty()) own_steps.emplace();
     const Result<std::shared_ptr<const Routes>> routes = core_.router.routes(call_);
     going = routes.ok() ? step(**routes) : routes.error();
+    const bool may_give_items = !options_.group || missing() == 0;
+    if ((next_ == Next::kEnd || !going.ok()) && may_give_items && !say_it_ends())
+      next_ = Next::kHome;
   }
   return going;
+}
+
+// A save then knows that no caller has had these items.
+void Taking::say_it_waits(const Routes& routes) {
+  Words words;
+  batch_.claims_->collect_waiting(routes, words);
+  renew(words);
+}
+
+// False if some items have had to go back, since their head did not hear.
+bool Taking::say_it_ends() {
+  if (!batch_.claims_) return true;
+  for (const bool again : {false, true}) {
+    if (again) core_.router.refresh(call_);
+    Words words;
+    batch_.claims_->collect_ending(*core_.router.current(), words);
+    renew(words);
+    if (batch_.claims_->waiting().empty()) return true;
+  }
+  for (const size_t number : batch_.claims_->waiting()) leave_out(number);
+  batch_.claims_->untried = batch_.items_.size() < options_.at_least;
+  core_.renewer.hand_back(batch_.claims_);
+  return false;
+}
+
+void Taking::renew(const Words& words) {
+  if (words.empty()) return;
+  Call brief = call_.briefly(kTimeout);
+  core_.renewer.keep(batch_.claims_, tell_heads(brief, words).next_due);
 }
 
 Result<> Taking::step(const Routes& routes) {
   requests_.clear();
   const std::vector<wire::Lead> leads = std::exchange(heard_, {}).leads;
+  if (next_ == Next::kHome && !batch_.items_.empty() && batch_.items_.size() < options_.at_least &&
+      now() < call_.started() + options_.wait)
+    say_it_waits(routes);
   if (next_ == Next::kHome) ask_home(routes);
   if (next_ == Next::kSweep) sweep(routes);
   for (const wire::Lead& lead : leads) {

@@ -1,7 +1,7 @@
 // One take: it asks its home node, follows that node's leads to others, and reads what it is given.
 //
 // Invariant: whatever a node may have leased to it is being renewed or handed back, from the moment
-// when the reply comes.
+// when the reply comes. Its caller gets no item whose head takes it to be still waiting.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -52,6 +52,9 @@ class Taking final : private Conversation {
   Result<> gather();
   Result<> gather_with_group();
   void hand_back_the_rest();
+  void say_it_waits(const Routes& routes);
+  bool say_it_ends();
+  void renew(const Words& words);
   Result<> step(const Routes& routes);
   Next decide(bool whole_round);
   void add_request(const Routes& routes, uint16_t member, wire::Take::Via via, size_t count,

@@ -2,8 +2,6 @@
 for items of a declined batch that do not. --control adds no node.
 """
 
-# marks: open, racing
-
 from tests.bugs import rig
 
 ITEMS = 300

@@ -3,8 +3,6 @@ an item. After a load, the trainer fails once on each. Looks for an item that is
 at first, or is set aside, with `max_deliveries=2`. --control saves after the take.
 """
 
-# marks: open
-
 import time
 from concurrent.futures import ThreadPoolExecutor
 

@@ -1,0 +1,22 @@
+// How a queue's limit is split over the nodes.
+//
+// Invariant: writers with the same map come to the same share, whatever they put.
+#pragma once
+
+#include "client/queue/queue_placement.h"
+
+namespace leasehold::client {
+
+// A limit is split evenly over as many nodes as can each have this much.
+inline constexpr uint64_t kLeastShare = 16 * kMiB;
+
+struct Limit {
+  // `job_limit` is 0 if it is not known. `bytes` are to be put in one place.
+  Limit(uint64_t limit, uint64_t job_limit, uint64_t bytes, const Routes& routes);
+
+  size_t holders = 1;
+  uint64_t share = 0;      // 0 if there is no limit.
+  uint64_t small_job = 0;  // A job with no more than this would need more holders.
+};
+
+}  // namespace leasehold::client
