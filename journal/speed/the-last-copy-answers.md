@@ -1,5 +1,7 @@
 # The last copy answers, and acknowledges in bulk
 
+**Both have been undone.** The early answer [left confirmed puts unreadable](../bugs/bug-confirmed-put-is-unreadable.md).
+
 ## The problem
 
 A put took four hops: to the head, to the last copy, back to the head, and back to the client. Each wakes a thread whose caches are cold, and a batch ends with the slowest of its puts.
@@ -10,7 +12,7 @@ Those of the chain that showed were the first to touch a partition, a link or a 
 
 ## Decisions
 
-[Architecture](../../docs/architecture.md#a-put) has the rules. The alternatives were rejected by reasoning, not by trial.
+The alternatives were rejected by reasoning, not by trial.
 
 | Question | Chosen | Rejected |
 |---|---|---|

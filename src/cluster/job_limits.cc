@@ -131,7 +131,7 @@ void JobLimits::reserve(store::Evictor& evictor, const JobRecord& job, store::Ac
   const bool only_promised =
       account.promised > 0 && account.used + request.cost + account.claimed <=
                                   account.share + account.sum(&store::Account::Part::evictable);
-  if (only_promised || may_soon_have_room(replica_))
+  if (only_promised)
     return request.waiter.reply(Status::kBusy, 0, "puts that are in flight may free the job room");
   request.asked.tentative |= asked.wait > 0s;  // Its client asks again until the wait is over.
   refuse_for_job(job, account, request.asked, request.waiter);

@@ -9,7 +9,6 @@ namespace {
 
 using Statuses = std::vector<Status>;
 
-constexpr uint64_t kAddress = 77;
 const Statuses kOk{Status::kOk};
 
 struct CountingClock final : Clock {
@@ -52,10 +51,9 @@ struct Node final : Links {
 struct Connection final : Outlet {
   explicit Connection(Node& owner) : node(owner) {}
 
-  static std::shared_ptr<Connection> to(Node& node, wire::Role role, uint64_t address = 0) {
+  static std::shared_ptr<Connection> to(Node& node, wire::Role role) {
     auto made = std::make_shared<Connection>(node);
-    made->session.emplace(node.engine, role,
-                          Session::Ports{made->out, made, [] { return false; }, {}, "", address});
+    made->session.emplace(node.engine, role, Session::Ports{made->out, made, [] { return false; }});
     return made;
   }
 
@@ -87,16 +85,13 @@ struct Connection final : Outlet {
 
 class Pair : public testing::Test {
  protected:
-  Pair() { adopt(3); }
-
-  void adopt(uint16_t members, const leasehold::Partition& partition = {
-                                   1, {{0, CopyState::kInSync, 1}, {1, CopyState::kInSync, 1}}}) {
+  Pair() {
     auto map = std::make_shared<PartitionMap>(PartitionMap{.cluster = 1, .copies = 2});
     map->epoch = head_.engine.replica.epoch() + 1;
-    for (uint16_t i = 0; i < members; ++i)
+    for (uint16_t i = 0; i < 3; ++i)
       map->members.push_back({.id = i, .incarnation = i, .up = true});
-    for (size_t i = 0; i < racks_.size(); ++i) map->members[i].rack = {racks_[i]};
-    map->partitions.assign(kPartitions, partition);
+    map->partitions.assign(kPartitions,
+                           {1, {{0, CopyState::kInSync, 1}, {1, CopyState::kInSync, 1}}});
     for (Node* node : {&head_, &tail_}) {
       node->engine.adopt(map);
       node->engine.serve_until(kNever);
@@ -115,8 +110,7 @@ class Pair : public testing::Test {
                   .key = key,
                   .size = value.size(),
                   .retention = retention,
-                  .deadline = UINT64_MAX,
-                  .return_to = {kAddress, 5}});
+                  .deadline = UINT64_MAX});
     Chunker chunker;
     chunker.add(as_bytes(value));
     wire::Encoder{requests_.append(value)}(chunker.digest());
@@ -134,108 +128,33 @@ class Pair : public testing::Test {
     head_hears();
   }
 
-  std::string_view racks_;  // A letter for each member, or none.
   Node head_{0};
   Node tail_{1};
   std::shared_ptr<Connection> to_head_ = Connection::to(head_, wire::Role::kControl);
-  std::shared_ptr<Connection> to_tail_ = Connection::to(tail_, wire::Role::kControl, kAddress);
   std::shared_ptr<Connection> link_ = Connection::to(tail_, wire::Role::kPeer);
   std::string requests_;
   uint32_t ids_ = 0;
 };
 
-TEST_F(Pair, TheLastCopyAloneAnswersAPutAndEachCountOfIt) {
-  put("key", {.reads = 2});
-  wire::Outcome stored;
-  to_tail_->for_each_reply([&](const wire::Frame& frame) { wire::decode(frame.body, stored); });
-  for (const uint64_t id : {8, 9}) {
-    ask(wire::Count{.key = "key",
-                    .version = stored.version,
-                    .reads_left = 2,
-                    .id = id,
-                    .return_to = {kAddress, 6}});
-    link_->take(head_.sent);
-    EXPECT_EQ(to_tail_->replies(), kOk);
-    head_hears();
-  }
-  EXPECT_EQ(to_head_->replies(), Statuses{});
-  EXPECT_EQ(tail_.store->counters()[store::kConsumed], 1U);
-}
-
-TEST_F(Pair, TheHeadAnswersIfTheLastCopyHasLapsedOrHasNoSuchConnection) {
-  tail_.engine.serve_until(tail_.clock.now());
-  put("first");
-  EXPECT_EQ(to_tail_->replies(), Statuses{});
-  EXPECT_EQ(to_head_->replies(), kOk);
-  tail_.engine.serve_until(kNever);
-  to_tail_.reset();
-  put("second");
-  EXPECT_EQ(to_head_->replies(), kOk);
-}
-
-TEST_F(Pair, AJoinerAnswersNoClient) {
-  adopt(3, {1, {{0, CopyState::kInSync, 1}, {1, CopyState::kJoining, 1}}});
-  put("key");
-  EXPECT_EQ(to_tail_->replies(), Statuses{});
-  EXPECT_EQ(to_head_->replies(), kOk);
-}
-
-TEST_F(Pair, AHeadShowsNoOlderStateBeforeTheAcknowledgement) {
+TEST_F(Pair, APutIsAnsweredOnlyOnceTheHeadCanServeIt) {
   begin_put("key");
-  ASSERT_EQ(to_tail_->replies(), kOk);
+  EXPECT_EQ(to_head_->replies(), Statuses{});
   ask(wire::Contains{"key"});
   EXPECT_EQ(to_head_->replies(), Statuses{Status::kBusy});
   head_hears();
   ask(wire::Contains{"key"});
-  EXPECT_EQ(to_head_->replies(), kOk);
-}
-
-TEST_F(Pair, TheHeadAnswersWithNoSpareMachineOrRoom) {
-  adopt(2);
-  put("first");
-  EXPECT_EQ(to_head_->replies(), kOk);
-  adopt(3);
-  begin_put("large", std::string(950 * kKiB, 'v'), {.keep = true});
-  head_hears();
-  EXPECT_EQ(to_tail_->replies(), kOk);
-  head_.pass(20ms);
-  put("third");
-  EXPECT_EQ(to_head_->replies(), kOk);
-  EXPECT_EQ(to_tail_->replies(), Statuses{});
-}
-
-TEST_F(Pair, TheHeadAnswersWithNoSpareRack) {
-  racks_ = "ABAB";
-  adopt(4);
-  put("first");
-  EXPECT_EQ(to_head_->replies(), kOk);
-  racks_ = "ABAC";
-  adopt(4);
-  put("second");
-  EXPECT_EQ(to_tail_->replies(), kOk);
-}
-
-TEST_F(Pair, AHeadIsNotFullOfAPutThatHasBeenAnswered) {
-  const std::string large(600 * kKiB, 'v');
-  begin_put("first", large);
-  ASSERT_EQ(to_tail_->replies(), kOk);
-  begin_put("second", large);
-  ask(wire::Reserve{.id = 99, .size = large.size()});
-  EXPECT_EQ(to_head_->replies(), Statuses(2, Status::kBusy));
-  head_hears();
-  for (const uint64_t id : {98, 99}) ask(wire::Reserve{.id = id, .size = large.size()});
-  EXPECT_EQ(to_head_->replies(), (Statuses{Status::kOk, Status::kFull}));
+  EXPECT_EQ(to_head_->replies(), Statuses(2, Status::kOk));
 }
 
 // One for each call into the engine, and one for each lock of a shard.
 TEST_F(Pair, APutReadsTheClockTwiceForEachMessage) {
   // The first puts of a burst are timed, which takes one more reading.
   for (int i = 0; i < 200; ++i) put("first");
-  to_tail_->out.clear();
+  to_head_->out.clear();
   put("first");
   head_.clock.readings = tail_.clock.readings = 0;
   put("second");
-  EXPECT_EQ(to_tail_->replies(), Statuses(2, Status::kOk));
+  EXPECT_EQ(to_head_->replies(), Statuses(2, Status::kOk));
   EXPECT_LE(head_.clock.readings, 5U);  // The value comes in a call of its own.
   EXPECT_LE(tail_.clock.readings, 2U);
 }
@@ -247,8 +166,8 @@ TEST_F(Pair, APutAllocatesNothingOnEitherNode) {
   for (int i = 0; i < 200; ++i) {
     if (i == 100) before = allocations;
     put(key);
-    ASSERT_FALSE(to_tail_->out.empty());
-    to_tail_->out.clear();
+    ASSERT_FALSE(to_head_->out.empty());
+    to_head_->out.clear();
   }
   EXPECT_EQ(allocations - before, 0U);
 }

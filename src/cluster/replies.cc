@@ -11,7 +11,6 @@ constexpr int64_t kMaxDeferred = 4096;
 void Replies::send(uint32_t id, Status status, Version version, std::string message) {
   timer_.on_reply(id);
   const bool tentative = !tentative_.empty() && tentative_.erase(id) > 0;
-  if (status == Status::kAnswered && !to_peer()) return;
   if (!to_peer() && !tentative && (status == Status::kFull || status == Status::kCopyFull))
     ++engine_.puts_refused;
   wire::append_frame(out_, {.status = status, .id = id, .epoch = engine_.replica.epoch()},

@@ -75,7 +75,7 @@ Result<std::shared_ptr<control::Lifeline>> tie_lifeline(const wire::Credentials&
     LH_TRY(size);
   }
   std::shared_ptr<control::Lifeline> lifeline;
-  if (direct[0] == std::byte{0} || !sign_packets(dialed->socket, dialed->welcome.return_address))
+  if (direct[0] == std::byte{0} || !sign_packets(dialed->socket, dialed->welcome.lifeline_key))
     return lifeline;
   lifeline = std::make_shared<TcpLifeline>(std::move(dialed->socket));
   if (lifeline->state() != control::Lifeline::State::kHolds)
@@ -87,7 +87,7 @@ void HeldLifelines::hold(wire::Channel channel, const wire::Hello& hello) {
   bool direct = hello.route == wire::route_of(channel.socket(), wire::End::kListener);
   const iovec byte{&direct, 1};
   if (channel.send({&byte, 1}) != 1 || !direct) return;
-  if (!sign_packets(channel.socket(), hello.return_address))
+  if (!sign_packets(channel.socket(), hello.lifeline_key))
     spdlog::debug("cannot sign a lifeline's packets, so its close will go unseen");
   held_.push_back(std::move(channel));
   if (held_.size() <= kMostHeld) return;

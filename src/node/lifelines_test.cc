@@ -20,7 +20,7 @@ class Lifelines : public testing::Test {
     address_ = listener->address.text();
     const auto admit = [this](wire::Channel channel, wire::Hello hello) {
       if (relayed_) hello.route += " by a relay";
-      if (forged_) ++hello.return_address;
+      if (forged_) ++hello.lifeline_key;
       held_->hold(std::move(channel), hello);
       admitted_.release();
     };

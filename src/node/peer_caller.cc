@@ -36,8 +36,7 @@ class Request final : public rpc::Flow {
 
  private:
   std::optional<bool> advance(Time /*now*/) override { return false; }
-  void on_reply(uint32_t /*number*/, const wire::Frame& frame, rpc::Stream& /*from*/,
-                Time /*now*/) override {
+  void on_reply(uint32_t /*number*/, const wire::Frame& frame, Time /*now*/) override {
     Result<wire::Outcome> outcome = wire::reply_to<wire::Admin>(frame.header.status, frame.body);
     answer_ =
         outcome.ok() ? Result(std::move(outcome->message)) : Result<std::string>(outcome.error());

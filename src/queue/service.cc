@@ -131,7 +131,6 @@ bool Service::screen(const Locked& at, cluster::Upload& write) {
   if ((!is_part && !wire::ItemKey::parse(op.key)) || !at.partition.ready || !at.role().is_head() ||
       op.term != at.role().term)
     return true;
-  op.return_to = {};  // A take that follows the put must find it at the head.
   if (op.kind == cluster::Kind::kRemove) {
     if (std::optional<AssemblyName> item = AssemblyName::of(op.key, at.id))
       return Dismantler(registry_, *std::move(item)).screen(at, write);

@@ -16,8 +16,4 @@ void answer(const Locked& at, const Waiter& waiter, const Operation& op, Status 
 // Says what holds the memory.
 std::string why_full(const store::Store& store, uint64_t size);
 
-// Whether a refusal for lack of room must wait. A put whose client has had its answer may be about
-// to free some, or to become evictable.
-inline bool may_soon_have_room(Replica& replica) { return replica.pause_delegations(1s); }
-
 }  // namespace leasehold::replication

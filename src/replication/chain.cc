@@ -42,33 +42,6 @@ Verdict apply(const Locked& at, Upload& upload, Pending& pending) {
   return std::nullopt;
 }
 
-// See returns.h.
-bool may_answer_from_the_end(const Locked& at, const Operation& op) {
-  const Role& role = at.role();
-  return op.return_to.address != 0 && !op.resent && at.answers_reads() && role.enough_copies &&
-         !role.has_past_holders && role.filled_others == role.others.size();
-}
-
-// Were the last copy lost with its acknowledgement, the others would serve the write only once a
-// new copy had it. This node's room stands for that of the rest.
-bool may_delegate(const Locked& at, const Operation& op) {
-  const Delegations& delegations = at.replica.delegations;
-  return may_answer_from_the_end(at, op) && delegations.has_spare_machine &&
-         delegations.has_spare_room;
-}
-
-void answer_from_the_end(const Locked& at, Pending& pending) {
-  const Operation& op = pending.op;
-  if (pending.origin != Origin::kChain || pending.result != Status::kOk || at.replica.stopping ||
-      !may_answer_from_the_end(at, op))
-    return;
-  const std::shared_ptr<Outlet> client = at.replica.return_addresses.find(op.return_to.address);
-  if (!client) return;
-  LH_PROBE("chain.answered_from_the_end");
-  client->answer_behind_acknowledgement(op.return_to.id, op.version);
-  pending.answered = true;
-}
-
 void finish(const Locked& at, Pending& pending, Status status, std::string_view why = {}) {
   if (pending.repair) {
     finish_fill(at, pending, status);
@@ -78,13 +51,12 @@ void finish(const Locked& at, Pending& pending, Status status, std::string_view 
     status = record_miss(at, pending);
   const Status outcome = std::exchange(status, finish_write(at, pending, status));
   end_operation(at, pending, outcome);
-  if (status == Status::kOk && !at.role().next) answer_from_the_end(at, pending);
   // A node that is a map behind would take this for the word of its own chain, which may be longer.
   if (pending.origin != Origin::kClient && pending.asked_in != at.role().term) {
     LH_PROBE("chain.outlasted_its_term");
     status = Status::kUnsure;
   }
-  answer(at, pending.waiter, pending.op, pending.answered ? Status::kAnswered : status, why);
+  answer(at, pending.waiter, pending.op, status, why);
 }
 
 void send_on(const Locked& at, Entry pending, bool in_pieces = false) {
@@ -113,9 +85,6 @@ void start(const Locked& at, Upload&& upload) {
     at.replica.repair_bytes_in_flight += repair_cost(pending.op.size);
   } else {
     pending.op.origin = Origin::kChain;
-    if (may_delegate(at, pending.op))
-      pending.delegation = at.replica.delegations.add(at.replica.ticks());
-    if (!pending.delegation) pending.op.return_to = {};
   }
   std::list<Pending>& all = at.partition.pending;
   if (spares.empty()) spares.emplace_back();
@@ -179,7 +148,6 @@ void pump_one(const Locked& at, Entry pending) {
   const Role& role = at.role();
   Operation& op = pending->op;
   const bool new_term = op.term != role.term;
-  if (at.shard.now() - pending->attempt.since > Delegations::kLongest) pending->delegation.reset();
   if (!pending->repair && role.duty == Duty::kSuspended && at.partition.ready) {
     // The chain may resume as it is, and then the next copy still needs this.
     if (pending->waiter.outlet) LH_PROBE("chain.suspended_with_a_write");
@@ -235,8 +203,6 @@ void on_reply(const Locked& at, uint32_t id, Status status, Version version,
   const auto pending = *found;
   if (pending->op.term != at.role().term) return;
   note_lag(at, *pending);
-  pending->answered = status == Status::kAnswered;
-  if (pending->answered) status = Status::kOk;
   if (status == Status::kInvalid && pending->hold != Hold::kNothing &&
       !pending->attempt.of_pieces && !pending->op.damaged && begin_mend(at, pending))
     return;

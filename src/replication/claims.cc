@@ -154,8 +154,7 @@ bool take_count(const Locked& at, const Key& key, Object object, uint64_t token,
                      .floor = count.floor,
                      .key = key.text,
                      .resent = count.resent,
-                     .counting = counting,
-                     .return_to = count.return_to},
+                     .counting = counting},
               .hash = key.hash,
               .waiter = std::move(waiter)});
   return was_last;

@@ -58,11 +58,6 @@ class Outlet {
  public:
   virtual ~Outlet() = default;
   virtual void reply(uint32_t id, wire::Status status, Version version, std::string message) = 0;
-  // A last copy's kOk. It leaves only after what the calling thread is about to reply to peers, so
-  // that a copy which is killed has acknowledged all that it has answered.
-  virtual void answer_behind_acknowledgement(uint32_t id, Version version) {
-    reply(id, wire::Status::kOk, version, {});
-  }
   virtual bool closed() const = 0;
 };
 

@@ -18,8 +18,7 @@ Operation opened(Kind kind, const wire::Envelope& envelope) {
           .key = envelope.key,
           .version = envelope.version,
           .link = envelope.link,
-          .resent = envelope.resent,
-          .return_to = envelope.return_to};
+          .resent = envelope.resent};
 }
 
 Version first_floor_of(const auto& write) {
@@ -88,8 +87,7 @@ Operation operation_of(const wire::Put& message) {
           .retention = message.retention,
           .if_absent = message.if_absent,
           .deadline = message.deadline,
-          .deliveries = message.deliveries,
-          .return_to = message.return_to};
+          .deliveries = message.deliveries};
 }
 
 Operation operation_of(const wire::Remove& message) {
@@ -167,8 +165,7 @@ void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, At
 
   Links& links = at.context.links;
   const auto frame = [&](const auto& message) { return frame_of(at.context, attempt.id, message); };
-  const wire::Envelope envelope{
-      op.origin, op.term, op.link, op.key, op.version, op.resent, std::exchange(op.return_to, {})};
+  const wire::Envelope envelope{op.origin, op.term, op.link, op.key, op.version, op.resent};
   switch (op.kind) {
     case Kind::kRemove:
       return links.send(

@@ -7,7 +7,7 @@
 #include "base/checksum.h"
 #include "replication/environment.h"
 #include "replication/key_text.h"
-#include "replication/returns.h"
+#include "replication/unconfirmed_bytes.h"
 #include "wire/peer_messages.h"
 
 namespace leasehold::replication {
@@ -63,7 +63,6 @@ struct Operation {
   bool room_was_set_aside = false;  // For repair, on this node. It is not sent.
   bool may_be_declined = false;
   wire::Deliveries deliveries;
-  wire::ReturnTo return_to;
 };
 
 // An operation whose bytes, if it has any, have arrived.
@@ -117,9 +116,7 @@ struct Pending {
   std::optional<Mend> mend;  // While this is set, the attempt is for that.
   std::list<Upload> behind;
   UnconfirmedBytes::Share unconfirmed;
-  Delegations::Share delegation;
-  bool answered = false;  // The last copy has told the client.
-  bool indexed = false;   // See PendingIndex.
+  bool indexed = false;  // See PendingIndex.
 
   Key key() const { return {op.key, hash}; }
   // Until it settles, this copy cannot tell which value readers of the last copy see.

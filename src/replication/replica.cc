@@ -54,21 +54,6 @@ Time followed_from(const Role& was, const Role& role, Time before, Time now) {
                   was.joining() && was.filled_others == 1 ? now : now + control::kFenceWait);
 }
 
-// With several racks, it must be in a spare one, since a whole rack may be lost.
-bool has_spare_machine(const PartitionMap& map) {
-  absl::flat_hash_set<std::string_view> machines;
-  absl::flat_hash_set<std::string_view> racks;
-  size_t members = 0;
-  for (const Member& member : map.members) {
-    if (!member.up || member.draining || member.full) continue;
-    machines.insert(member.host);
-    racks.insert(member.rack);
-    ++members;
-  }
-  if (racks.size() > 1 && !racks.contains("")) return racks.size() > map.copies;
-  return (machines.size() == 1 ? members : machines.size()) > map.copies;
-}
-
 }  // namespace
 
 Replica::Replica(store::Store& store, const Clock& clock, Member self,
@@ -169,7 +154,6 @@ void Replica::adopt(const std::shared_ptr<const PartitionMap>& map) {
   if (foreign_) return;
   if (!alone_) tick_origin_ = ticks_in(map->sequence_origin);
   const Peers peers = update_peers(*map);
-  delegations.has_spare_machine = has_spare_machine(*map);
   const std::optional<uint16_t> self = map->find(self_.id);
   const bool listed = self && map->members[*self].incarnation == self_.incarnation;
   if (listed) note_catching_up(*map, *self);

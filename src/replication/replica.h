@@ -188,13 +188,6 @@ class Replica {
   std::atomic<uint64_t> requests_shed{0};
   std::atomic<uint64_t> note_bytes{0};  // Of all the shards' KeyNotes.
   UnconfirmedBytes unconfirmed;
-  ReturnAddresses return_addresses;
-  Delegations delegations;
-  // For so long, it answers its clients itself. Says whether earlier delegations are still open.
-  bool pause_delegations(Duration time) {
-    delegations.pause_until(ticks() + ticks_in(time));
-    return delegations.any();
-  }
 
  private:
   using Peers = std::vector<std::shared_ptr<Peer>>;

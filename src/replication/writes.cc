@@ -234,7 +234,6 @@ Status answer_for_client(const Locked& at, const Pending& pending, Status status
     LH_PROBE("chain.refusal_in_doubt");
     return Status::kUnsure;
   }
-  if (status == Status::kFull && may_soon_have_room(at.replica)) return Status::kBusy;
   return status == Status::kCrowded ? Status::kBusy : status;
 }
 

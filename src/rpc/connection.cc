@@ -24,9 +24,6 @@ constexpr Duration kResetSlowAfter = 8s;
 constexpr Duration kSurelyOpenFor = 10ms;
 constexpr Duration kDoubtFarEndAfter = 1s;
 constexpr Duration kTrimAfter = 1s;
-// A twin's node is pinged after the first of these, and given up if that takes the second.
-constexpr Duration kDoubtTwinAfter = 200ms;
-constexpr Duration kLongestPing = kTwinsPatience - kDoubtTwinAfter;
 
 bool worth_resetting(wire::Channel& channel, Duration silence) {
   return silence >= kResetSlowAfter || (silence >= kResetCutAfter && channel.rings() == nullptr &&
@@ -42,11 +39,6 @@ void fail_flow(Flow& flow, const Endpoint& node, const Error& why, bool was_open
   flow.failure =
       fail(why.code, "{}{}: {}", was_open ? "" : "cannot connect to ", node.address(), why.message);
   flow.wake();
-}
-
-void ping(Stream& stream, uint32_t id) {
-  ++stream.replies_due;
-  wire::append_request(stream.out.text(), id, wire::Ping{});
 }
 
 Error given_up() { return {Errc::kUnavailable, "another call gave up on the connection"}; }
@@ -85,16 +77,9 @@ void Connection::detach(Flow& flow, Time now) {
     held_up_.front()->wake();
   }
   if (flow.unanswered > 0) {
-    // The reply to a request with a twin may never come here. One ping stands in for them all.
-    const size_t awaited = requests_.size();
-    requests_.for_each([&](uint32_t id, Request& request) {
-      if (request.flow != &flow) return;
-      const bool replaced = request.twin != nullptr && turn_ == nullptr;
-      drop_twin(request);
-      request.flow = nullptr;
-      if (replaced && requests_.complete(id)->prompt) --stream_.replies_due;
+    requests_.for_each([&](uint32_t /*id*/, Request& request) {
+      if (request.flow == &flow) request.flow = nullptr;
     });
-    if (requests_.size() < awaited) ping(stream_, requests_.submit({.prompt = true}));
   }
   // Only a request with a lasting effect has bytes that are not the connection's own.
   const bool lasting = flow.effect == Effect::kLasting;
@@ -163,43 +148,6 @@ uint32_t Connection::submit(Flow& flow, uint32_t number) {
       {.flow = &flow, .number = number, .effect = flow.effect, .prompt = prompt});
 }
 
-bool Connection::takes_twins(Time now) const {
-  return open() && !needs_probe_ &&
-         (stream_.replies_due == 0 || now - stream_.silent_since < kDoubtTwinAfter);
-}
-
-uint32_t Connection::add_twin(uint32_t id, Connection& other) {
-  Request* const request = requests_.find(id);
-  LH_CHECK(request != nullptr && request->twin == nullptr && &other != this);
-  ++other.twins_;
-  request->twin = &other;
-  request->had_twin = true;
-  return request->twin_id = other.requests_.submit({.twin = this, .twin_id = id});
-}
-
-void Connection::drop_twin(Request& request) {
-  Connection* const other = std::exchange(request.twin, nullptr);
-  if (other == nullptr) return;
-  LH_CHECK(other->requests_.complete(request.twin_id));
-  --other->twins_;
-}
-
-void Connection::check_twins(Flow& flow, Time now) {
-  if (now - flow.moved_at < kDoubtTwinAfter || flow.effect == Effect::kLease || flow.parked) return;
-  requests_.find_if([&](uint32_t /*id*/, const Request& request) {
-    if (request.flow != &flow || request.twin == nullptr) return false;
-    Connection& other = *request.twin;
-    Stream& stream = other.stream_;
-    if (stream.replies_due == 0 && other.turn_ == nullptr) {
-      stream.silent_since = now;
-      ping(stream, other.requests_.submit({.prompt = true}));
-    } else if (stream.replies_due > 0 && now - stream.silent_since >= kLongestPing) {
-      fail_flow(flow, *stream.endpoint, {Errc::kUnavailable, "no answer"}, true);
-    }
-    return flow.failure.has_value();
-  });
-}
-
 void Connection::check_far_end(const Flow& flow, Time now) {
   if (role_ != wire::Role::kControl || flow.silence_timeout != kNever || !open() || has_rings() ||
       turn_ != nullptr || has_output() || now - moved_at_ < kDoubtFarEndAfter)
@@ -250,7 +198,6 @@ bool Connection::receive(Time now) {
   return true;
 }
 
-// A reply that nobody awaits is the second of a request that had a twin.
 bool Connection::dispatch(const wire::Frame& frame, Time now) {
   if (frame.header.type != wire::Type::kReply) {
     wire::StreamClosed notice;
@@ -260,16 +207,13 @@ bool Connection::dispatch(const wire::Frame& frame, Time now) {
     return true;
   }
   stream_.silent_since = now;
-  const Request* const request = requests_.find(frame.header.id);
-  if (request == nullptr) return frame.header.id != 0;
-  request->is_twin() ? request->twin->complete(request->twin_id, frame, stream_, now)
-                     : complete(frame.header.id, frame, stream_, now);
+  if (requests_.find(frame.header.id) == nullptr) return frame.header.id != 0;
+  complete(frame.header.id, frame, now);
   return true;
 }
 
-void Connection::complete(uint32_t id, const wire::Frame& frame, Stream& from, Time now) {
+void Connection::complete(uint32_t id, const wire::Frame& frame, Time now) {
   Request request = requests_.complete(id).value();
-  drop_twin(request);
   if (request.prompt) --stream_.replies_due;
   if (request.effect == Effect::kLease) --stream_.grants_due;
   stream_.silent_since = now;
@@ -279,7 +223,7 @@ void Connection::complete(uint32_t id, const wire::Frame& frame, Stream& from, T
     // A Busy may stand for a node that has stopped.
     if (flow->releases != 0 && frame.header.status != wire::Status::kBusy)
       stream_.endpoint->releases.confirm(stream_.id, std::exchange(flow->releases, 0));
-    flow->on_reply(request.number, frame, from, now);
+    flow->on_reply(request.number, frame, now);
     if (flow->finished()) flow->wake();
   } else if (request.effect == Effect::kLease && frame.header.status == wire::Status::kOk) {
     wire::Release release;
@@ -289,12 +233,10 @@ void Connection::complete(uint32_t id, const wire::Frame& frame, Stream& from, T
   }
 }
 
-std::array<int, 2> Connection::sockets_of_last_reply() {
+int Connection::socket_of_last_reply() {
   const Request* const last = requests_.find_if(
       [](uint32_t /*id*/, const Request& each) { return each.flow != nullptr && each.prompt; });
-  if (last == nullptr || has_rings() || (last->twin != nullptr && last->twin->has_rings()))
-    return {-1, -1};
-  return {channel_.fd(), last->twin != nullptr ? last->twin->channel_.fd() : -1};
+  return last == nullptr || has_rings() ? -1 : channel_.fd();
 }
 
 pollfd Connection::interest() {
@@ -377,12 +319,11 @@ Duration Connection::tidy(Time now) {
 }
 
 // Where the node has settled its writes, those that it has not answered are as good as refused.
-// That does not hold for one with a twin, which it may have left to that node to answer.
 void Connection::on_closed_by_node(const wire::StreamClosed& notice, Time now) {
   const std::string body = wire::encode(wire::Outcome{.message = notice.why});
   requests_.for_each([&](uint32_t id, const Request& request) {
-    if (notice.settled && request.effect == Effect::kLasting && !request.had_twin)
-      complete(id, {{.status = wire::Status::kBusy, .id = id}, body}, stream_, now);
+    if (notice.settled && request.effect == Effect::kLasting)
+      complete(id, {{.status = wire::Status::kBusy, .id = id}, body}, now);
   });
   close({Errc::kUnavailable, notice.why}, true);
 }
@@ -396,12 +337,7 @@ void Connection::close(const Error& why, bool nodes_fault) {
   Endpoint& node = *stream_.endpoint;
   node.releases.send_again(stream_.id);
   stream_.replies_due = stream_.grants_due = 0;
-  requests_.for_each([&](uint32_t id, Request& request) {
-    Request& asked = request.is_twin() ? *request.twin->requests_.find(request.twin_id) : request;
-    if (&asked != &request && !asked.flow->failure) fail_flow(*asked.flow, node, why, true);
-    drop_twin(asked);
-    requests_.complete(id);
-  });
+  requests_.for_each([&](uint32_t id, const Request& /*request*/) { requests_.complete(id); });
   for (Flow* flow : flows_) {
     if (flow->failure || (was_open && flow->finished())) continue;
     fail_flow(*flow, node, why, was_open);

@@ -30,7 +30,6 @@ void Connection::move_to(Endpoint& endpoint) {
 void Connection::opened(const wire::Welcome& welcome, Time now) {
   stream_.state = Stream::State::kOpen;
   stream_.incarnation = welcome.incarnation;
-  stream_.return_address = welcome.return_address;
   stream_.note_ticks(welcome.ticks, now);
   stream_.endpoint->note_incarnation(welcome.incarnation);
   for (Flow* flow : flows_) {

@@ -42,8 +42,7 @@ struct Waiting : Flow {
   std::optional<bool> advance(Time /*now*/) override { return false; }
   bool finished() const override { return false; }
   bool sending() const override { return has_more; }
-  void on_reply(uint32_t number, const wire::Frame& /*frame*/, Stream& /*from*/,
-                Time /*now*/) override {
+  void on_reply(uint32_t number, const wire::Frame& /*frame*/, Time /*now*/) override {
     replies.push_back(number);
   }
 
@@ -125,77 +124,6 @@ TEST_F(Connections, OneThatDiedWhileIdleDisplacesItsFlowAndBlamesNoNode) {
   connection.on_probed(POLLIN, kNow + 1s);
   EXPECT_TRUE(flow_.displaced);
   EXPECT_FALSE(endpoint_.suspect(boot_time()));
-}
-
-class Twins : public Connections {
- protected:
-  void SetUp() override {
-    head_.attach(flow_, kNow);
-    id_ = head_.submit(flow_, 7);
-    twin_id_ = head_.add_twin(id_, tail_);
-  }
-
-  Endpoint other_{"node:2", 2, credentials_, Transport::kTcp};
-  Paired head_{endpoint_, wire::Role::kControl};
-  Paired tail_{other_, wire::Role::kControl};
-  uint32_t id_ = 0;
-  uint32_t twin_id_ = 0;
-};
-
-TEST_F(Twins, GiveOneReplyThoughBothNodesAnswer) {
-  EXPECT_TRUE(tail_.in_use());
-  tail_.deliver({.id = twin_id_}, wire::Outcome{});
-  EXPECT_EQ(flow_.replies, std::vector{7U});
-  head_.deliver({.id = id_}, wire::Outcome{});
-  const uint32_t next = head_.submit(flow_, 8);
-  const uint32_t its_twin = head_.add_twin(next, tail_);
-  head_.deliver({.id = next}, wire::Outcome{});
-  tail_.deliver({.id = its_twin}, wire::Outcome{});
-  EXPECT_EQ(flow_.replies, (std::vector{7U, 8U}));
-  EXPECT_TRUE(head_.open() && tail_.open());
-  EXPECT_FALSE(tail_.in_use());
-}
-
-TEST_F(Twins, FailTheirFlowWhenTheOtherConnectionBreaksAndDoNotBlameTheHead) {
-  tail_.node = Fd();
-  tail_.receive(kNow);
-  EXPECT_TRUE(flow_.failure);
-  EXPECT_FALSE(endpoint_.suspect(boot_time()));
-}
-
-TEST_F(Twins, AreNotTakenForRefusedWhenTheHeadStops) {
-  head_.deliver({.type = wire::Type::kStreamClosed}, wire::StreamClosed{.settled = true});
-  EXPECT_TRUE(flow_.failure);
-  EXPECT_TRUE(flow_.replies.empty());
-  EXPECT_FALSE(tail_.in_use());
-}
-
-TEST_F(Twins, EndWithTheirFlow) {
-  head_.detach(flow_, kNow);
-  EXPECT_FALSE(tail_.in_use());
-  tail_.deliver({.id = twin_id_}, wire::Outcome{});
-  EXPECT_TRUE(flow_.replies.empty());
-}
-
-TEST_F(Twins, ThatAreInterruptedLeaveNothingAwaitedThatTheHeadWillNotAnswer) {
-  flow_.failure = Error{Errc::kInterrupted, "interrupted"};
-  head_.detach(flow_, kNow);
-  tail_.deliver({.id = twin_id_}, wire::Outcome{});
-  EXPECT_TRUE(head_.flush(kNow));
-  EXPECT_EQ(head_.idle_for(kNow + 1s), 0s);
-  head_.deliver({.id = id_ + 1}, wire::Outcome{});
-  EXPECT_EQ(head_.idle_for(kNow + 1s), 1s);
-  EXPECT_TRUE(head_.takes_twins(kNow + 1s));
-}
-
-TEST_F(Twins, AreAwaitedOnlyWhileTheirNodeAnswersPings) {
-  head_.check_twins(flow_, kNow + 1s);
-  tail_.deliver({.id = twin_id_ + 1}, wire::Outcome{});
-  head_.check_twins(flow_, kNow + 3s);
-  EXPECT_FALSE(flow_.failure);
-  head_.check_twins(flow_, kNow + 3s + kTwinsPatience);
-  EXPECT_TRUE(flow_.failure);
-  EXPECT_FALSE(tail_.takes_twins(kNow + 3s + kTwinsPatience));
 }
 
 }  // namespace

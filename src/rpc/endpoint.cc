@@ -7,7 +7,6 @@ namespace leasehold::rpc {
 namespace {
 
 constexpr Duration kGiveUpReleases = 60s;  // After their leases have expired.
-constexpr uint32_t kWorthADial = 4;
 
 }  // namespace
 
@@ -34,12 +33,6 @@ Stream* Endpoint::open_stream(Reactor& reactor, Time now) {
   Connection* connection = reactor.find(control_, false, now);
   return connection != nullptr ? &connection->stream() : nullptr;
 }
-
-void Endpoint::listen(Reactor& reactor, Time now) {
-  if (!suspect(now) && reactor.find(control_, false, now) == nullptr) ++wanted_;
-}
-
-bool Endpoint::take_wanted() { return wanted_ >= kWorthADial && wanted_.exchange(0) > 0; }
 
 std::string Endpoint::why_tcp() const {
   const Lock lock(mutex_);

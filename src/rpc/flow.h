@@ -40,10 +40,8 @@ class Flow {
   // Does what it can without waiting. Gives whether anything moved, or nothing if the stream
   // failed.
   virtual std::optional<bool> advance(Time now) = 0;
-  // It must not wait. `number` is what was given to Connection::submit(). `from` is its own stream,
-  // or a twin's.
-  virtual void on_reply(uint32_t /*number*/, const wire::Frame& /*frame*/, Stream& /*from*/,
-                        Time /*now*/) {}
+  // It must not wait. `number` is what was given to Connection::submit().
+  virtual void on_reply(uint32_t /*number*/, const wire::Frame& /*frame*/, Time /*now*/) {}
   // Its call was interrupted. It may queue requests that undo the ones that have no reply yet.
   virtual void withdraw() {}
   virtual bool finished() const = 0;

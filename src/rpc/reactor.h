@@ -24,8 +24,6 @@ class Reactor {
   // An open connection of that pool which can take a request now, or one that is being dialled if
   // `may_wait`. Null if a new one should be made.
   Connection* find(Pool& pool, bool may_wait, Time now, Effect effect = Effect::kNone);
-  // One of that pool which it has already, and which takes twins, or null.
-  Connection* find_for_twin(const Pool& pool, Time now) const;
   Connection& adopt(std::unique_ptr<Connection> connection);
 
   // How many nodes the cluster has, which decides how long it polls.

@@ -28,7 +28,6 @@ struct Stream {
   void add_claims_before_counts(Time now);
 
   void note_ticks(uint64_t heard, Time now);
-  Time ticks_heard_at() const { return ticks_at_; }
   // The node's sequence clock as of a moment ago, judged from when it was last heard.
   uint64_t ticks(Time now, Duration tick) const;
   // What that clock will have passed once a caller with that deadline has surely given up.
@@ -40,14 +39,12 @@ struct Stream {
   State state = State::kOpening;
   const uint64_t id;  // Unique in the process.
   uint64_t incarnation = 0;
-  uint64_t return_address = 0;
   std::shared_ptr<const segment::Reader> segment;  // Null over TCP.
   uint32_t replies_due = 0;  // To the requests that the node answers without waiting.
   uint32_t grants_due = 0;   // To those that ask for a lease.
   Time silent_since{0};      // If any reply is due.
-  // For the request that is being queued: the time of its turn, and who else may answer it.
+  // For the request that is being queued: the time of its turn.
   Time queued_at{0};
-  wire::ReturnTo return_to;
   // How much of the value that is being sent has been queued.
   struct Sending {
     bool begun = false;

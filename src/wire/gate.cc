@@ -100,7 +100,7 @@ class Gate::Greeting final : public Connection {
   void admit() {
     if (!gate_.begin_welcome(hello_.role))
       return refuse(Status::kBusy, "the node has as many connections as --max-connections allows");
-    hello_.return_address = random_value<uint64_t>();
+    hello_.lifeline_key = random_value<uint64_t>();
     Result<Channel> channel = welcome();
     hello_.name.resize(std::min(hello_.name.size(), kMaxName));
     if (!channel.ok()) refuse(Status::kBusy, channel.error().message);
@@ -123,7 +123,7 @@ class Gate::Greeting final : public Connection {
       if (options.segment_file >= 0) files.push_back(options.segment_file);
     }
     Welcome welcome{{}, options.node, options.incarnation, options.ticks(), gate_.local_socket_};
-    welcome.return_address = hello_.return_address;
+    welcome.lifeline_key = hello_.lifeline_key;
     welcome.proof = prove(secret_, medium_, challenge_, hello_, welcome);
     const std::string frame = last_frame(Status::kOk, welcome);
     Fd socket = detach();

@@ -99,7 +99,6 @@ enum class Status : uint8_t {
   kAskHead = 16,       // The object has `reads`, so only the head grants it.
   kBeingRead = 17,     // Reads that are still to be counted may have used the object up.
   kReserveFirst = 18,  // The put was not stored. It may find room if it reserves on every copy.
-  kAnswered = 19,      // Between nodes: kOk, and the last copy has told the client.
 };
 
 struct Header {
@@ -152,7 +151,7 @@ struct Hello {
   std::string route;  // As route_of() gives it to the caller. Empty on a Unix socket.
   bool wants_tls = false;
   JobTicket job;
-  uint64_t return_address = 0;  // It is not sent. The gate notes here what its Welcome said.
+  uint64_t lifeline_key = 0;  // It is not sent. The gate notes here what its Welcome said.
   LH_FIELDS(m.protocol, m.role, m.nonce, m.proof, m.name, m.route, m.wants_tls, m.job)
 };
 
@@ -162,16 +161,8 @@ struct Welcome {
   uint64_t incarnation = 0;
   uint64_t ticks = 0;  // As in an Outcome.
   LocalSocket local_socket;
-  uint64_t return_address = 0;  // Of this connection. See ReturnTo.
-  LH_FIELDS(m.proof, m.node, m.incarnation, m.ticks, m.local_socket, m.return_address)
-};
-
-// A client's connection to the last copy of a write's partition, or 0, and a request id there. That
-// copy may then send the kOk, and the head sends nothing. Any other answer comes from the head.
-struct ReturnTo {
-  uint64_t address = 0;
-  uint32_t id = 0;
-  LH_FIELDS(m.address, m.id)
+  uint64_t lifeline_key = 0;  // With which a lifeline's packets are signed.
+  LH_FIELDS(m.proof, m.node, m.incarnation, m.ticks, m.local_socket, m.lifeline_key)
 };
 
 // The body of every reply that has no other, failures included.
@@ -280,9 +271,8 @@ struct Count {
   bool verified = true;  // It is a read, and releases the lease. Otherwise the lease is spent.
   Claim claim = Claim::kNone;  // The highest that was made of the lease before.
   bool heard = false;  // It only says that this read was acknowledged, so its id may be dropped.
-  ReturnTo return_to;
   LH_FIELDS(m.token, m.key, m.version, m.reads_left, m.floor, m.id, m.resent, m.verified, m.claim,
-            m.heard, m.return_to)
+            m.heard)
 };
 
 struct Renew {
@@ -380,11 +370,10 @@ struct Put {
   Term first_term = 0;     // No attempt took effect in an earlier one. See RecentWrites.
   bool tentative = false;  // If there is no room it will ask again, so that is no refusal yet.
   KeyKind kind = KeyKind::kValue;  // Nodes still go by the form of the key.
-  ReturnTo return_to;
-  Deliveries deliveries;  // Of an item or a part that is being loaded.
+  Deliveries deliveries;           // Of an item or a part that is being loaded.
   LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key, m.size, m.retention.keep,
             m.retention.reads, m.retention.ttl, m.if_absent, m.deadline, m.first_term, m.tentative,
-            m.kind, m.return_to, m.deliveries)
+            m.kind, m.deliveries)
 };
 
 struct Remove {  // Its fields are a Put's.

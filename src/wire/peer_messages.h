@@ -24,8 +24,7 @@ struct Envelope {
   std::string_view key;
   Version version = 0;
   bool resent = false;  // It may have been applied, and read, further down the chain.
-  ReturnTo return_to;
-  LH_FIELDS(m.origin, m.term, m.link, m.key, m.version, m.resent, m.return_to)
+  LH_FIELDS(m.origin, m.term, m.link, m.key, m.version, m.resent)
 };
 
 // The frame is followed by `size` bytes and their 4-byte digest.

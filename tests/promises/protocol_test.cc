@@ -158,11 +158,10 @@ TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {
   const uint64_t floor = (uint64_t{term} << 44) + pong.number(64);
 
   const std::string value = test_value(1, 150'001);
-  const std::string no_return_address = pack(uint64_t{0}, 0);
   const std::string write =
       pack(term, uint64_t{99}, floor, uint64_t{0}) + str("key") +
       pack(uint64_t{value.size()}, false, 2, int64_t{0}, false, uint64_t{0}, 0, false, uint8_t{0}) +
-      no_return_address + pack(uint16_t{0}, uint16_t{0}, false, 0);
+      pack(uint16_t{0}, uint16_t{0}, false, 0);
   const uint32_t digest = crc32c(as_bytes(chunk_checksums(value)));
   const uint64_t version = control.call(11, write, value + pack(digest)).number(64);
   EXPECT_TRUE(get("key") == value);
@@ -187,7 +186,7 @@ TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {
   fetch.call(16, pack<uint32_t>(extents.size() / 16) + extents + pack(false));
   EXPECT_TRUE(fetch.bytes(value.size() + 4) == value + stamp);
   control.call(20, token + str("key") + pack(version, 1) + count_floor +
-                       pack(uint64_t{7}, false, true, uint8_t{0}, false) + no_return_address);
+                       pack(uint64_t{7}, false, true, uint8_t{0}, false));
   EXPECT_TRUE(stat_becomes("consumed", 1));
 }
 

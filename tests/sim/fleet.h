@@ -77,7 +77,6 @@ class Fleet {
   World& world;
   const Setting& setting;
   Network network;
-  uint64_t return_addresses = 0;  // That have been given out.
   History history;
   Grants grants{world, history};
   control::FakeEtcd etcd{world};

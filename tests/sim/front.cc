@@ -31,11 +31,10 @@ void Front::at_node(std::function<void(Pipe& replies)> answer) {
   });
 }
 
-void Front::welcome(const wire::Hello& hello, uint64_t return_address) {
-  at_node([process = process_, challenge = challenge_, hello, return_address](Pipe& replies) {
+void Front::welcome(const wire::Hello& hello) {
+  at_node([process = process_, challenge = challenge_, hello](Pipe& replies) {
     wire::Welcome welcome{
         {}, challenge.node, challenge.incarnation, process->engine().replica.ticks()};
-    welcome.return_address = return_address;
     welcome.proof = wire::prove(kSecret, wire::Medium::kTcp, challenge, hello, welcome);
     replies.send(frame_of(wire::Type::kReply, welcome));
   });

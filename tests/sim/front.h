@@ -13,7 +13,7 @@ class Front {
   // `socket` is the client's side. This has the challenge sent.
   Front(const Machine& machine, const Socket& socket);
 
-  void welcome(const wire::Hello& hello, uint64_t return_address);
+  void welcome(const wire::Hello& hello);
   void fetch(const wire::Fetch& fetch);
   void say_busy(uint32_t id);
   uint64_t incarnation() const { return challenge_.incarnation; }

@@ -19,8 +19,6 @@ struct Host {
   std::string name = "apart";
   Time clock_origin = 1h;
   std::map<int, std::shared_ptr<Descriptor>> descriptors;
-  // The writes that a last copy may answer, by their return addresses and ids.
-  std::map<std::pair<uint64_t, uint32_t>, Request> returning;
   int next_descriptor = kFirstDescriptor;
 };
 

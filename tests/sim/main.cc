@@ -16,7 +16,6 @@ namespace {
 
 // A few hundred seeds reach all of these. If they stop doing so, the simulator has gone blind.
 constexpr std::array kRequiredProbes{"chain.absence_passed_on",
-                                     "chain.answered_from_the_end",
                                      "chain.became_the_end",
                                      "chain.blind_remove",
                                      "chain.copy_owed",

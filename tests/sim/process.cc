@@ -131,11 +131,10 @@ class Process::Accepted final : public cluster::Outlet,
         worker_(*process.workers_[world_.below(kWorkers - 1)]),
         socket_(std::move(socket)) {}
 
-  void open(wire::Role role, uint64_t return_address) {
-    session_.emplace(
-        *process_.engine_, role,
-        cluster::Session::Ports{out_, weak_from_this(), [] { return false; },
-                                std::bind_front(&Accepted::delegate, this), "", return_address});
+  void open(wire::Role role) {
+    session_.emplace(*process_.engine_, role,
+                     cluster::Session::Ports{out_, weak_from_this(), [] { return false; },
+                                             std::bind_front(&Accepted::delegate, this)});
     socket_->in->listen({[this](std::string_view bytes) { on_bytes(bytes); }, [this] { close(); }});
   }
 
@@ -245,12 +244,10 @@ control::FakeLink::Wiring Process::wiring() {
       .travel_time = std::bind_front(&Fleet::travel_to_etcd, &fleet_, machine_.host)};
 }
 
-Socket Process::accept(const std::shared_ptr<Life>& dialer, wire::Role role,
-                       uint64_t return_address) {
+Socket Process::accept(const std::shared_ptr<Life>& dialer, wire::Role role) {
   auto requests = std::make_shared<Pipe>(fleet_.network, dialer->host, life_);
   auto replies = std::make_shared<Pipe>(fleet_.network, life_->host, dialer);
-  accepted_.emplace_back(std::make_shared<Accepted>(*this, Socket(requests, replies)))
-      ->open(role, return_address);
+  accepted_.emplace_back(std::make_shared<Accepted>(*this, Socket(requests, replies)))->open(role);
   return {replies, requests};
 }
 

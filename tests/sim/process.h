@@ -21,7 +21,7 @@ class Process final : public control::Peers {
   ~Process() override;
 
   // Gives the dialer's side of a new connection.
-  Socket accept(const std::shared_ptr<Life>& dialer, wire::Role role, uint64_t return_address = 0);
+  Socket accept(const std::shared_ptr<Life>& dialer, wire::Role role);
   void call(const Member& member, std::string json, control::Callback<std::string> done) override;
   void tie(const Member& member,
            control::Callback<std::shared_ptr<control::Lifeline>> done) override;

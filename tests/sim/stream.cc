@@ -13,13 +13,6 @@ ssize_t failure(int code) {
   return -1;
 }
 
-std::pair<uint64_t, uint32_t> return_of(const Request& request) {
-  wire::ReturnTo to;
-  if (request.header.type == Type::kPut) to = request.as<wire::Put>().return_to;
-  if (request.header.type == Type::kCount) to = request.as<wire::Count>().return_to;
-  return {to.address, to.id};
-}
-
 }  // namespace
 
 void Stream::after(Duration delay, void (Stream::*step)()) {
@@ -41,8 +34,7 @@ void Stream::try_to_connect() {
     return after(kConnectAgain, &Stream::try_to_connect);
   }
   if (!machine_->process) return hang_up();
-  return_address_ = ++host_.fleet.return_addresses;
-  socket_.emplace(machine_->process->accept(host_.life, wire::Role::kControl, return_address_));
+  socket_.emplace(machine_->process->accept(host_.life, wire::Role::kControl));
   socket_->in->listen({[this](std::string_view bytes) {
                          unread_.append(bytes);
                          changed();
@@ -114,7 +106,7 @@ void Stream::pass_on() {
     noted_ = false;
     if (header.type == Type::kHello) {
       role_ = request_.as<wire::Hello>().role;
-      front_->welcome(request_.as<wire::Hello>(), return_address_);
+      front_->welcome(request_.as<wire::Hello>());
     } else if (role_ == wire::Role::kFetch) {
       front_->fetch(request_.as<wire::Fetch>());
     } else if (header.type == Type::kMap && request_.as<wire::MapRequest>().since != 0 &&
@@ -135,7 +127,6 @@ void Stream::note_sent() {
   if (std::exchange(noted_, true)) return;
   host_.wiretap.sent(request_);
   if (request_.header.id != 0) unanswered_[request_.header.id] = request_;
-  if (const auto to = return_of(request_); to.first != 0) host_.returning[to] = request_;
 }
 
 ssize_t Stream::receive(std::span<const iovec> parts) {
@@ -152,17 +143,9 @@ ssize_t Stream::receive(std::span<const iovec> parts) {
 void Stream::note_heard(std::string_view bytes) {
   for (Bytes rest = as_bytes(bytes); const auto reply = replies_.next(rest);) {
     if (value_left_ > 0 && reply->header.id == request_.header.id) note_sent();  // Refused early.
-    Request asked;
-    if (auto here = unanswered_.extract(reply->header.id)) {
-      asked = std::move(here.mapped());
-      // If both ends of the chain answer, the second says nothing new.
-      if (const auto to = return_of(asked); to.first != 0 && host_.returning.erase(to) == 0)
-        continue;
-    } else if (auto elsewhere = host_.returning.extract({return_address_, reply->header.id})) {
-      asked = std::move(elsewhere.mapped());
-    } else {
-      continue;  // The front has answered.
-    }
+    const auto entry = unanswered_.extract(reply->header.id);
+    if (!entry) continue;  // The front has answered.
+    const Request& asked = entry.mapped();
     world_.trace("client {} hears from {}: type {} of {:.6f} has status {}", host_.life->host,
                  machine_->host, static_cast<int>(asked.header.type), World::seconds(asked.sent),
                  static_cast<int>(reply->header.status));

@@ -35,7 +35,6 @@ class Stream final : public Descriptor, public std::enable_shared_from_this<Stre
   std::optional<Socket> socket_;
   std::optional<Front> front_;
   std::optional<wire::Role> role_;  // Once it has said hello.
-  uint64_t return_address_ = 0;
   bool ended_ = false;
   bool full_ = false;
   std::string unsent_;  // The front of a frame.

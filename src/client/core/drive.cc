@@ -136,7 +136,6 @@ void check_silence(Call& call, Flow& flow, Time now) {
   flow.moved_at = connection.moved_at(flow);
   const Duration silence = now - flow.moved_at;
   if (silence < 1ms) return;
-  connection.check_twins(flow, now);
   if (flow.failure) return;
   connection.check_far_end(flow, now);
   const bool late = is_open(flow) ? call.out_of_time(now, silence, flow.moved_at - flow.began_at)

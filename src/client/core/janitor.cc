@@ -272,8 +272,7 @@ Duration Janitor::tidy() {
   const std::shared_ptr<const Routes> routes = core_.router.current();
   for (Endpoint* node : core_.router.endpoints()) {
     later = std::min(later, node->tidy(now));
-    if (!node->take_wanted() && !node->releases.has_unsent() &&
-        !node->releases.has_sent_before(now - kConfirmAfter))
+    if (!node->releases.has_unsent() && !node->releases.has_sent_before(now - kConfirmAfter))
       continue;
     later = std::min(later, kLookEvery);
     // Every client has releases for a node that has died, and would dial it at each look.

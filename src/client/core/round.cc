@@ -8,8 +8,6 @@ namespace leasehold::client {
 namespace {
 
 constexpr size_t kUsualNodes = 64;
-// A write's floor and deadline are reckoned from its head's ticks, so that answers now and then.
-constexpr Duration kHearHeadEvery = 10s;
 
 }  // namespace
 
@@ -28,15 +26,12 @@ Round::Exchange& Round::exchange_with(Endpoint& endpoint) {
   return exchanges_.emplace_back(*this, endpoint);
 }
 
-void Round::add(Endpoint& endpoint, size_t item, Duration silence_timeout, Endpoint* tail) {
+void Round::add(Endpoint& endpoint, size_t item, Duration silence_timeout) {
   Exchange& exchange = exchange_with(endpoint);
   exchange.bytes += conversation_.value_size(item);
   exchange.upload |= rpc::Task::current() != nullptr && conversation_.is_upload(item);
   exchange.silence_timeout = std::min(exchange.silence_timeout, silence_timeout);
-  // There must be time to try again, should this client be cut off from the tail alone.
-  const bool patient = !call_.brief() && call_.core().options.timeout >= 2 * rpc::kTwinsPatience;
-  exchange.items.push_back(
-      {.number = static_cast<uint32_t>(item), .tail = patient ? tail : nullptr});
+  exchange.items.push_back({.number = static_cast<uint32_t>(item)});
 }
 
 void Round::run() {
@@ -62,22 +57,7 @@ void Round::begin(Driver& driver) {
   std::ranges::sort(flows, {}, [](const Flow* flow) {
     return std::pair(~static_cast<const Exchange*>(flow)->bytes, flow);
   });
-  listen_to_tails();
   driver.add(flows);
-}
-
-void Round::listen_to_tails() {
-  if (call_.core().inherited()) return;
-  const rpc::Reactor::Scope reactor;
-  const Endpoint* last = nullptr;
-  Time now{0};
-  for (const Exchange& exchange : exchanges_) {
-    for (const Exchange::Item& item : exchange.items) {
-      if (item.tail == nullptr || item.tail == last) continue;
-      if (std::exchange(last, item.tail) == nullptr) now = boot_time();
-      item.tail->listen(*reactor, now);
-    }
-  }
 }
 
 bool Round::over() const {
@@ -111,7 +91,7 @@ std::optional<bool> Round::Exchange::advance(Time now) {
   // Half a request could be given up only by closing the connection under other calls.
   const bool whole = signal->task != nullptr && !upload;
   while (sending() && !failure && (connection.has_room() || (id_ != 0 && whole))) {
-    if (id_ == 0) submit_next(now);
+    if (id_ == 0) id_ = connection.submit(*this, emitted_);
     if (!round_->conversation_.emit(items[emitted_].number, id_, *stream)) continue;
     id_ = 0;
     ++emitted_;
@@ -122,16 +102,6 @@ std::optional<bool> Round::Exchange::advance(Time now) {
   return true;
 }
 
-void Round::Exchange::submit_next(Time now) {
-  id_ = stream->connection.submit(*this, emitted_);
-  stream->return_to = {};
-  Endpoint* const tail = items[emitted_].tail;
-  if (tail == nullptr || now - stream->ticks_heard_at() >= kHearHeadEvery) return;
-  if (rpc::Connection* const other =
-          rpc::this_thread.reactor->find_for_twin(tail->pool(wire::Role::kControl), now))
-    stream->return_to = {other->stream().return_address, stream->connection.add_twin(id_, *other)};
-}
-
 void Round::Exchange::withdraw() {
   for (size_t i = 0; i < items.size(); ++i) {
     const Question* const undo = round_->conversation_.undo(items[i].number);
@@ -140,12 +110,12 @@ void Round::Exchange::withdraw() {
   }
 }
 
-void Round::Exchange::on_reply(uint32_t number, const wire::Frame& frame, Stream& from, Time now) {
+void Round::Exchange::on_reply(uint32_t number, const wire::Frame& frame, Time now) {
   items[number].answered = true;
   ++answered_;
-  round_->call_.core().router.note_epoch(*from.endpoint, frame.header.epoch);
-  round_->conversation_.on_reply(items[number].number,
-                                 {*from.endpoint, from, frame.header.status, frame.body, now});
+  round_->call_.core().router.note_epoch(*stream->endpoint, frame.header.epoch);
+  round_->conversation_.on_reply(
+      items[number].number, {*stream->endpoint, *stream, frame.header.status, frame.body, now});
   if (parked) wake();
 }
 

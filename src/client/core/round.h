@@ -55,10 +55,7 @@ class Round {
  public:
   Round(Call& call, Conversation& conversation) : call_(call), conversation_(conversation) {}
 
-  // For a first attempt at a write, `tail` may be the last copy, which can then answer it. emit()
-  // must pass Stream::return_to on.
-  void add(Endpoint& endpoint, size_t item, Duration silence_timeout = kNever,
-           Endpoint* tail = nullptr);
+  void add(Endpoint& endpoint, size_t item, Duration silence_timeout = kNever);
   void run();
   // The same in steps, for a caller that has other work meanwhile. end() reports the failures.
   void begin(Driver& driver);
@@ -74,7 +71,7 @@ class Round {
    public:
     Exchange(Round& round, Endpoint& endpoint) : Flow(endpoint), round_(&round) {}
     std::optional<bool> advance(Time now) override;
-    void on_reply(uint32_t number, const wire::Frame& frame, Stream& from, Time now) override;
+    void on_reply(uint32_t number, const wire::Frame& frame, Time now) override;
     void withdraw() override;
     // A put may be refused before all of its value has been sent.
     bool finished() const override {
@@ -86,14 +83,11 @@ class Round {
     struct Item {
       uint32_t number;
       bool answered = false;
-      Endpoint* tail = nullptr;
     };
     absl::InlinedVector<Item, 6> items;
     uint64_t bytes = 0;  // Of their values.
 
    private:
-    void submit_next(Time now);
-
     Round* round_;
     size_t emitted_ = 0;
     size_t answered_ = 0;
@@ -101,7 +95,6 @@ class Round {
   };
 
   Exchange& exchange_with(Endpoint& endpoint);
-  void listen_to_tails();
 
   Call& call_;
   Conversation& conversation_;

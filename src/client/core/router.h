@@ -47,7 +47,6 @@ struct Routes {
     return member == Way::kNone ? nullptr : endpoints[member];
   }
   Endpoint* head_of(PartitionId id) const { return endpoint(way(id).head); }
-  Endpoint* tail_of(PartitionId id) const { return endpoint(way(id).tail); }
   // Whether the map lists that process as up.
   bool lists(const Endpoint& endpoint, uint64_t incarnation) const;
 };

@@ -103,8 +103,7 @@ bool Counts::predate_outage(const Tickets& tickets) const {
   return true;
 }
 
-void Counts::emit(Ticket ticket, const rpc::Endpoint& node, uint32_t id, std::string& out,
-                  wire::ReturnTo return_to) {
+void Counts::emit(Ticket ticket, const rpc::Endpoint& node, uint32_t id, std::string& out) {
   const Lock lock(mutex_);
   const auto found = entries_.find(ticket);
   if (found == entries_.end()) {
@@ -114,7 +113,6 @@ void Counts::emit(Ticket ticket, const rpc::Endpoint& node, uint32_t id, std::st
   Entry& entry = found->second;
   wire::Count count = entry.count;
   count.key = entry.key;
-  count.return_to = return_to;
   count.resent = entry.unrefused++ > 0 && entry.stale_since != kNever &&
                  std::chrono::abs(boot_time() - entry.stale_since) >= kWaitForRefusals;
   wire::append_request(out, id, count);

@@ -19,14 +19,14 @@ class Attempts final : public Conversation {
   Attempts(Call& call, const Routes& routes, const Counts::Tickets& tickets)
       : call_(call), counts_(call.core().counts), routes_(routes), tickets_(tickets) {}
 
-  void run(bool tail_may_answer) {
+  void run() {
     for (size_t next = 0; next < tickets_.size();) {
       Round round(call_, *this);
       for (size_t added = 0; next < tickets_.size() && added < kWindow; ++next) {
         const std::optional<PartitionId> id = partition_of(next);
         Endpoint* const head = id && !refusing_[*id] ? routes_.head_of(*id) : nullptr;
         if (head == nullptr || failed_.contains(head)) continue;
-        round.add(*head, next, kNever, tail_may_answer ? routes_.tail_of(*id) : nullptr);
+        round.add(*head, next);
         ++added;
       }
       round.run();
@@ -40,7 +40,7 @@ class Attempts final : public Conversation {
   }
 
   bool emit(size_t i, uint32_t id, Stream& stream) override {
-    counts_.emit(tickets_[i], *stream.endpoint, id, stream.out.text(), stream.return_to);
+    counts_.emit(tickets_[i], *stream.endpoint, id, stream.out.text());
     return true;
   }
   void on_reply(size_t i, const Reply& reply) override {
@@ -69,7 +69,7 @@ void deliver_new_counts(Core& core, const Counts::Tickets& tickets) {
   Stopwatch watch(call, "count", "", tickets.size());
   if (core.counts.predate_outage(tickets)) {
     Call brief = call.briefly(kTryInOutage);
-    return Attempts(brief, *core.router.current(), tickets).run(false);
+    return Attempts(brief, *core.router.current(), tickets).run();
   }
   const Result<> delivered = deliver_counts(call, tickets);
   if (!delivered.ok() && delivered.error().code != Errc::kInterrupted)
@@ -94,7 +94,7 @@ Result<> deliver_counts(Call& call, Counts::Tickets tickets) {
     if (!is_first) LH_TRY(call.pause());
     const Result<std::shared_ptr<const Routes>> routes = core.router.routes(call);
     LH_TRY(routes);
-    Attempts(call, **routes, tickets).run(is_first);
+    Attempts(call, **routes, tickets).run();
   }
 }
 

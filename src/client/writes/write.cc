@@ -171,8 +171,7 @@ class Writes final : public Conversation {
                         false);
     }
     state.floors.enter(routes.way(partition).term);
-    const bool plain = kind_ == WriteKind::kPut && !state.floors.in_doubt() && !state.needs_room;
-    round.add(*head, i, kNever, plain ? routes.tail_of(partition) : nullptr);
+    round.add(*head, i);
   }
 
   uint64_t value_size(size_t i) const override { return states_[i].size; }
@@ -207,7 +206,7 @@ class Writes final : public Conversation {
           wire::Put{state.floors.term(), state.id, state.floors.floor(), state.floors.first_floor(),
                     item.key, state.size, item.options.retention, item.options.if_absent, deadline,
                     state.floors.first_term(), tentative, leasehold::kind_of(item.key),
-                    stream.return_to, deliveries_.empty() ? wire::Deliveries{} : deliveries_[i]});
+                    deliveries_.empty() ? wire::Deliveries{} : deliveries_[i]});
     }
     if (sending.bytes < state.size) stream.add_value(next_slice(item, sending));
     if (sending.bytes < state.size) return false;
