@@ -70,7 +70,7 @@ services+=("$init")
 
 export LEASEHOLD_SECRET_FILE=$work/secret
 each=(srun --overlap --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none
-  --ntasks="${#machines[@]}" --ntasks-per-node=1 --cpus-per-task="$SLURM_CPUS_ON_NODE")
+  --ntasks="${#machines[@]}" --ntasks-per-node=1 --whole --job-name=leasehold-nodes)
 # A leaf switch stands for a rack. But the machines outside a rack hold half of the copies or more,
 # so racks are used only if none has over half of the machines.
 racks_are_even() {
@@ -83,8 +83,10 @@ if [[ ${SLURM_TOPOLOGY_ADDR_PATTERN-} == *switch.node ]]; then
   racks_are_even && racks=yes || echo "Most machines share a switch, so racks are not used." >&2
 fi
 # A node may take minutes to start, and says nothing if it is killed. So each has a heartbeat.
+# Slurm's warnings go to every step of the job, and are not meant for the nodes.
 # shellcheck disable=SC2016 # Each machine puts in its own name.
-node='(while kill -0 $$ && [[ ! -e $started ]]; do
+node='trap "" HUP USR1 USR2
+  (while kill -0 $$ && [[ ! -e $started ]]; do
     echo "starting $SLURMD_NODENAME"
     sleep 1
   done 2>/dev/null &)
@@ -123,9 +125,20 @@ addresses=$(printf "%s:$port," "${machines[@]}")
 LEASEHOLD_ADDRESS=${addresses%,} env --default-signal=INT,QUIT "$@" <&0 &
 command=$!
 # Slurm's warning of the time limit is for the command, which needs the cluster to save.
+# srun itself answers some signals by killing its tasks, so they go straight to those.
+program=${1##*/}
+# shellcheck disable=SC2317 # The traps call it.
+pass_on() {
+  local steps=()
+  [[ $program != srun ]] || mapfile -t steps < <(
+    squeue --steps --jobs "$SLURM_JOB_ID" --noheader --format '%i %j' |
+      awk '$1 ~ /\.[0-9]+$/ && $2 != "leasehold-nodes" { print $1 }'
+  )
+  if ((${#steps[@]})); then scancel --signal "$1" "${steps[@]}"; else kill "-$1" "$command"; fi
+}
 for signal in HUP INT TERM USR1 USR2; do
   # shellcheck disable=SC2064 # Each trap has its own signal.
-  trap "interrupted=yes; kill -$signal $command 2>/dev/null || true" $signal
+  trap "interrupted=yes; pass_on $signal 2>/dev/null || true" $signal
 done
 interrupted=yes
 while [[ $interrupted ]]; do

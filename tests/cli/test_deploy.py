@@ -125,8 +125,8 @@ wait
 """
 
 
-def slurm_job(folder, srun, hurried=False):
-    tools = {"srun": srun, "scontrol": "#!/bin/sh\necho m1; echo m2"}
+def slurm_job(folder, srun, hurried=False, **tools):
+    tools |= {"srun": srun, "scontrol": "#!/bin/sh\necho m1; echo m2"}
     if hurried:
         tools["sleep"] = "#!/bin/sh\nexec /bin/sleep 0.05"
     for name, text in tools.items():
@@ -180,3 +180,26 @@ def test_a_slurm_job_gets_a_cluster_and_leaves_nothing_behind(isolated, tmp_path
     """)
     assert re.search(r"all 2 +2 up +2 ", output)
     assert re.search(r"code 7\n.*'lots'.*did not start.*code 1\nleft:\n", output, re.S)
+
+
+def test_a_slurm_jobs_nodes_outlast_the_warning_that_goes_to_every_step(isolated, tmp_path):
+    (tmp_path / "warn").write_text("""
+        for node in $(cat nodes); do kill -USR1 $node; kill -USR2 $node; done
+        leasehold put key --value x --timeout 5s
+    """)
+    srun = SRUN.replace("&& exec", "&& echo $$ >>nodes && exec")
+    isolated(f"{slurm_job(tmp_path, srun)} 16MiB sh -e warn")
+
+
+def test_a_slurm_job_signals_the_tasks_of_its_srun(isolated, tmp_path):
+    """A real srun would answer SIGTERM by killing them."""
+    own_step = "[[ $1 == train ]] && { mkfifo told; kill -TERM $PPID; cat told; exit; }\nwhile"
+    steps = r"printf '1.0 leasehold-nodes\n1.1 train\n1.batch batch\n'"
+    tools = {"squeue": f"#!/bin/sh\n{steps}", "scancel": '#!/bin/sh\necho "$@" >told'}
+    job = slurm_job(tmp_path, SRUN.replace("while", own_step, 1), **tools)
+    assert "--signal TERM 1.1\n" in isolated(f"{job} 16MiB srun train")
+
+
+def test_a_slurm_job_asks_no_machine_for_the_first_ones_processors(isolated, tmp_path):
+    srun = SRUN.replace("while", "[[ $* == *--cpus-per-task=2* ]] && exit 1\nwhile", 1)
+    isolated(f"{slurm_job(tmp_path, srun)} 16MiB leasehold put key --value x")

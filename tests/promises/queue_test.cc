@@ -454,10 +454,12 @@ TEST_P(WorkQueue, OutlivesItsNodeAndOnlyOneDoneSucceeds) {
   node_->restart();
   Batch rest = take_exactly(queue(), 14);
   EXPECT_EQ(values_of(rest), Texts(values.begin() + 6, values.end()));
+  EXPECT_TRUE(std::ranges::none_of(rest.items(), &TakenItem::redelivered));
   EXPECT_EQ(peek({.wait = 200ms}), Texts());
 
   const Raw raw(node_->address(), wire::Role::kControl);
-  raw.call(wire::Hold{take.queue, {}, {kClaim}});
+  const wire::ItemId item{lost.items.at(0).partition, lost.items.at(0).grant.version};
+  raw.call(wire::Hold{take.queue, {{item, kClaim}}});
   Batch after = take_exactly(queue(), 1);
   EXPECT_EQ(values_of(after), Texts{values[5]});
   EXPECT_TRUE(after.items()[0].redelivered);
