@@ -12,7 +12,9 @@ A batch of 4,000 still missed 8 of 10 keys that lived 0.2 s.
 **Fix.** The watches stay on their connections while the call reads, so none is abandoned, and only a key whose watch has answered is looked up. The short rounds are gone.
 The caller's buffer callback now runs while the call holds connections, so it is kept from them, as a signal handler is.
 
-**What remains.** One call watches 8,192 keys, and looks for the rest once a second, since a node bounds what a client may make it hold. A key that goes before its lookup arrives is missed, as by a single `get`.
+**Third fix.** One call watched only 8,192 keys, and missed 7 of 10 beyond those. It now watches them all, since a node keeps its own bound: `clients/batch_of_over_8192_misses_a_brief_key`.
+
+**What remains.** A node holds a million watches, and an event loop has up to about 16,000 on one node. Keys beyond those are looked for in turn. A key that goes before its lookup arrives is missed, as by a single `get`.
 
 **Rejected.** A lookup that waits on the node and leases at once: it needs rounds too, and has gaps between them.
 

@@ -10,8 +10,6 @@ using wire::Status;
 
 constexpr Duration kLongestWatch = 1s;
 constexpr Duration kWatchTimeout = 1s;
-// Of one call. If all are on one node, they fill four connections.
-constexpr size_t kMostWatches = 8 * kWindow;
 
 }  // namespace
 
@@ -52,7 +50,7 @@ Result<> KeyWait::watch() {
 
 // A round that begins once the last has been sent finds that connection full, and takes another.
 bool KeyWait::may_watch_more() const {
-  return !unwatched_.empty() && watched_.size() < kMostWatches && !driver_.sending() && !failed_;
+  return !unwatched_.empty() && !driver_.sending() && !failed_;
 }
 
 Result<> KeyWait::watch_more() {
