@@ -15,6 +15,7 @@ constexpr Duration kPollEvery = 20ms;
 constexpr Duration kLongestNap = 160ms;
 constexpr Duration kCheckMapAfter = 2ms;
 constexpr Duration kAfterGivingUp = 100ms;
+constexpr Duration kLastAnswer = 100ms;  // For a request that has left just before the deadline.
 constexpr Duration kLastTry = 2 * kLongestPause;
 
 }  // namespace
@@ -76,7 +77,10 @@ void Call::progressed(Time now) {
 bool Call::out_of_time(Time now, Duration silence, Duration transfer) const {
   if (silence_timeout_) return now >= deadline_ && silence >= *silence_timeout_;
   const Duration timeout = core_->options.timeout;
-  return now >= deadline_ && (brief_ || silence >= std::min(timeout, timeout / 16 + 2 * transfer));
+  const bool has_moved = transfer > kLastAnswer / 10 || moved_at_ != Time(0) || gave_up_;
+  const Duration patience = has_moved ? std::min(timeout, timeout / 16 + 2 * transfer)
+                                      : std::min(timeout / 16, kLastAnswer);
+  return now >= deadline_ && (brief_ || silence >= patience);
 }
 
 bool Call::interrupted(Time now) {

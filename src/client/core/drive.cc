@@ -1,6 +1,7 @@
 #include "client/core/drive.h"
 
 #include "base/error.h"
+#include "client/core/round.h"
 #include "client/core/stopwatch.h"
 #include "rpc/executor.h"
 
@@ -18,6 +19,7 @@ constexpr Duration kAskOthersAfter = 200ms;
 constexpr Duration kAskOthersEvery = 160ms;  // On average.
 constexpr Duration kAskOthersWhileParked = 2s;
 constexpr Duration kDoubtReachAfter = 1s;
+constexpr size_t kWitnesses = 3;
 
 bool is_open(const Flow& flow) { return flow.stream->state == Stream::State::kOpen; }
 
@@ -37,6 +39,12 @@ Duration timeout_of(const Flow& flow) {
 bool is_due(const Flow& flow, Time now) {
   return is_open(flow) && !is_over(flow) &&
          (flow.ready || (is_fetch(flow) && now - flow.moved_at >= kAdvanceAfter));
+}
+
+// An answer that was only slow to come is none, and earns its call no more time.
+bool is_long_transfer(const Flow& flow) {
+  const bool is_sending = flow.queued_to > (flow.sending() ? 0 : flow.stream->out.sent());
+  return flow.moved_at - flow.began_at > kAdvanceAfter && (is_fetch(flow) || is_sending);
 }
 
 // Thousands of fetches may be in line for a connection. Each is woken when its turn comes.
@@ -110,6 +118,23 @@ void ask_others(Call& call, Flow& flow, Time now) {
              now - flow.moved_at >= kDoubtReachAfter &&
              flow.endpoint->stopped_heading_since(flow.began_at)) {
     note_failure(flow, "it has handed over its chains", now);
+  }
+}
+
+// A node that refuses a secret which another member accepts is at fault itself, and as good as
+// down.
+void check_refusal(Call& call, Flow& flow) {
+  const std::shared_ptr<const Routes> routes = call.core().router.current();
+  if (!routes || call.map_follower() == nullptr) return;
+  const size_t first = call.random();
+  for (size_t step = 0, asked = 0; step < routes->endpoints.size() && asked < kWitnesses; ++step) {
+    const size_t i = (first + step) % routes->endpoints.size();
+    if (!routes->map.members[i].up || routes->endpoints[i] == flow.endpoint) continue;
+    ++asked;
+    Call brief = call.briefly(kDialTimeout);
+    if (!ask(brief, *routes->endpoints[i], wire::Ping{}).ok()) continue;
+    flow.failure->code = Errc::kUnavailable;
+    return;
   }
 }
 
@@ -226,12 +251,14 @@ Time Driver::move_flows(bool begun) {
                   : check_silence(call_, *flow, looked_at_);
       if (forked()) return kNever;
     }
-    if (flow->moved_at - flow->began_at > kAdvanceAfter) call_.bytes_moved(flow->moved_at);
+    if (is_long_transfer(*flow)) call_.bytes_moved(flow->moved_at);
     if (is_over(*flow)) {
       abandoned_ |= flow->failure.has_value();
       if (Stopwatch* watch = call_.stopwatch())
         watch->note_exchange(*flow->endpoint, now - flow->began_at);
       flow->stream->connection.detach(*flow, now);
+      if (flow->failure && flow->failure->code == Errc::kUnauthorized) check_refusal(call_, *flow);
+      if (forked()) return kNever;
     } else {
       until = std::min(until, now + nap_for(call_, *flow, now));
     }

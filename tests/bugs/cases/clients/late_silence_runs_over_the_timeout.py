@@ -4,7 +4,7 @@ The call's node has no second copy to write to, and refuses it again and again. 
 that node running.
 """
 
-# marks: open, racing, cores=2
+# marks: cores=2
 
 import threading
 import time
