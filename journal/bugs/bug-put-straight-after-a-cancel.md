@@ -10,7 +10,7 @@
 
 **Rejected.** Fencing or awaiting every earlier write of the key, cancelled or not. N gathered writes of one key would cost N² fences, and a put that waits for room would block a remove.
 
-**What remains.** A cancel that has not yet reached the task which awaits the write is unknown to the client. Before Python 3.12, `wait_for` passes one on a turn later.
+**What remains.** A cancel that has not yet reached the task which awaits the write is unknown to the client. One that comes [through `wait_for`](bug-cancel-through-wait-for.md) is looked for.
 
 **Tests.** `clients/put_straight_after_cancel_is_replaced` and `clients/put_after_timed_out_gather_is_replaced`.
 

@@ -8,8 +8,11 @@ private names below are those of 3.10 and 3.11, which no longer change.
 import asyncio
 import functools
 import sys
+import threading
 from collections.abc import Callable, Iterator
 from typing import Any
+
+from leasehold._native import _before_each_call
 
 _LONGEST_DELAY = 1.0  # Of the cancellation itself, in seconds.
 
@@ -29,6 +32,43 @@ def _waiters_on(future: Any) -> Iterator[Any]:
             yield from _waiters_on(cell.cell_contents)
 
 
+def _is_in_wait_for(task: Any) -> bool:
+    awaited = task.get_coro() if isinstance(task, asyncio.Task) else None
+    while awaited and getattr(awaited, "cr_code", None) is not asyncio.tasks.wait_for.__code__:
+        awaited = getattr(awaited, "cr_await", None)
+    return awaited is not None
+
+
+class _Watch(threading.local):
+    """Nothing tells of a `wait_for` that is put around a task later. So each call of this thread
+    first looks whether one has been cancelled, among the callbacks that its loop has yet to run."""
+
+    def __init__(self) -> None:
+        self.relays: set[Relay] = set()
+        self._last_seen: Any = None
+
+    def look(self) -> None:
+        ready = getattr(asyncio._get_running_loop(), "_ready", None) if self.relays else None
+        if not ready:
+            return
+        cancelled = set()
+        newest = len(ready) - 1  # Other threads may append.
+        for place in range(newest, -1, -1):
+            if (handle := ready[place]) is self._last_seen:
+                break
+            waiter = handle._args[0] if handle._args else None
+            if type(waiter) is asyncio.Future and waiter.cancelled():
+                task = getattr(handle._callback, "__self__", None)
+                cancelled.update([waiter] if _is_in_wait_for(task) else [])
+        self._last_seen = ready[newest]
+        for relay in [*self.relays] if cancelled else []:
+            relay.hear_from(cancelled)
+
+
+_watch = _Watch()
+pass_cancellations_on = _watch.look
+
+
 class _Cancel:
     """Takes the place of one waiter's `cancel`."""
 
@@ -38,25 +78,29 @@ class _Cancel:
 
     def __call__(self, msg: Any = None) -> Any:
         for relay in self.relays:
-            relay.hear_from(self._waiter)
+            relay.hear_from({self._waiter})
         return type(self._waiter).cancel(self._waiter, msg)
 
 
 class Relay:
     """Runs `stop` as soon as the current task's cancellation has begun its way down."""
 
-    def __init__(self, stop: Callable[[], None], waiters: list[Any]) -> None:
+    def __init__(self, stop: Callable[[], None]) -> None:
         self._stop = stop
         self._task = asyncio.current_task()
-        self._waiters = set(waiters)
+        self._waiters = set(_waiters_on(self._task))
         self._has_stopped = False
+        _watch.relays.add(self)
+        self._among = _watch.relays
+        _before_each_call(pass_cancellations_on, True)
         for waiter in self._waiters:
             if not isinstance(waiter.cancel, _Cancel):
                 waiter.cancel = _Cancel(waiter)
             waiter.cancel.relays.add(self)
 
-    def hear_from(self, waiter: Any) -> None:
-        if waiter in _waiters_on(self._task):  # A gather that has raised leaves its other tasks.
+    def hear_from(self, cancelled: set[Any]) -> None:
+        # A gather that has raised leaves its other tasks.
+        if not cancelled.isdisjoint(_waiters_on(self._task)):
             self._has_stopped = True
             self._stop()
 
@@ -67,6 +111,8 @@ class Relay:
             raise asyncio.CancelledError
 
     def close(self) -> None:
+        self._among.remove(self)
+        _before_each_call(pass_cancellations_on, False)
         for waiter in self._waiters:
             waiter.cancel.relays.remove(self)
             if not waiter.cancel.relays:
@@ -75,5 +121,4 @@ class Relay:
 
 def relay_to(stop: Callable[[], None]) -> Relay | None:
     """None if there is no need of one."""
-    waiters = [*_waiters_on(asyncio.current_task())] if sys.version_info < (3, 12) else []
-    return Relay(stop, waiters) if waiters else None
+    return Relay(stop) if sys.version_info < (3, 12) else None

@@ -54,6 +54,7 @@ async def _in_worker(
     """It is given the `settings`, since a task may begin after their `with` blocks have ended."""
     scope = _CallScope(kind != "consumer")
     scope.begin()
+    _wait_for.pass_cancellations_on()
     context = contextvars.copy_context()
     loop = asyncio.get_running_loop()
     done = _pending.Wait(loop=loop)

@@ -14,6 +14,17 @@ namespace {
 
 thread_local CallScope* worker_scope = nullptr;
 
+// What every call runs first, while anyone wants that. The GIL guards it.
+struct {
+  nb::handle function;  // It is never dropped.
+  int wanted = 0;
+} prelude;
+
+void before_each_call(nb::handle function, bool wanted) {
+  if (!prelude.function) prelude.function = function.inc_ref();
+  prelude.wanted += wanted ? 1 : -1;
+}
+
 // No signal handler may run meanwhile, since its exception would drop values that have counted.
 void await_counts_without_gil(absl::FunctionRef<void()> wait) {
   if (Py_IsInitialized() == 0 || Unlocked::inside() || PyGILState_GetThisThreadState() == nullptr ||
@@ -93,6 +104,7 @@ void begin_call() {
 }
 
 void begin_call(const Client& client, const Discarded& discarded) {
+  if (prelude.wanted > 0) call_back(prelude.function);
   begin_call();
   if (worker_scope != nullptr) worker_scope->note_use_of(client);
   if (discarded.replaced) return refuse_if_used_up(client, discarded.keys);
@@ -125,6 +137,7 @@ void bind_hand_over(nb::module_& module) {
       .def("__reduce__", [](nb::handle self) { return nb::getattr(self, "__qualname__"); });
   module.def("_getter", [](nb::handle function) { return make_getter(function, true); })
       .def("_batch_getter", [](nb::handle function) { return make_getter(function, false); });
+  module.def("_before_each_call", before_each_call);
   struct Block {
     std::optional<rpc::OwnSteps> steps;
   };

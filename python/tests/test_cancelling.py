@@ -214,6 +214,35 @@ def test_a_cancel_reaches_a_put_at_once_through_wait_for(awaited, client, wrappe
     assert client.get("key") == b"later"
 
 
+async def in_a_coroutine(write):
+    async def wait():
+        await write
+
+    await asyncio.wait_for(wait(), 60)
+
+
+@pytest.mark.parametrize("in_thread", [False, True])
+@pytest.mark.parametrize("wrap", [*WRAPPERS.values(), in_a_coroutine], ids=[*WRAPPERS, "coroutine"])
+def test_so_it_does_if_the_put_began_before_the_wait_for(awaited, client, wrap, in_thread):
+    client.put("filler", bytes(total(client, "free_bytes") - MIB // 2), keep=True)
+
+    async def main():
+        put = functools.partial(aio.call, awaited.client.put) if in_thread else awaited.put
+        write = await start_waiting(put("key", bytes(MIB), wait=50), client, "room_waiters", 1)
+        doomed = asyncio.create_task(wrap(write))
+        for _ in range(4):  # Each task on the way takes a turn to begin.
+            await asyncio.sleep(0)
+        doomed.cancel()
+        awaited.client.put("key", b"later")
+        until_total(client, "room_waiters", 0)  # The loop has had no turn.
+        client.remove("filler")
+        await asyncio.wait([doomed, write])
+        assert doomed.cancelled()
+
+    asyncio.run(main())
+    assert client.get("key") == b"later"
+
+
 @pytest.mark.parametrize("nested", [False, True])
 def test_a_cancel_stops_what_the_function_awaits_in_its_own_loop(awaited, client, nested):
     client.put("filler", bytes(total(client, "free_bytes") - MIB // 2), keep=True)
