@@ -13,7 +13,7 @@ segment anew if it calls that node.
 **Test.** `test_a_child_inherits_a_nodes_memory_only_for_an_open_view`.
 
 **Cost.** A lock and an allocation for each zero-copy view. A child that inherits an open view still
-keeps that node's memory for as long as it lives.
+keeps that node's memory for as long as it lives. The kernel keeps a whole file while any page of it is mapped, and the child may yet read the view.
 
 **Ideas that were dropped.** `MADV_DONTFORK` would crash a child that reads an inherited view. A check
 by the child's own janitor would miss a worker that never calls the client.

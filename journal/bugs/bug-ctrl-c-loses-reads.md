@@ -19,4 +19,8 @@ fork. `aio.call` ends with one native call that gives the result and hands its r
 **Cost.** A pin for each whole read of a counted object under a lease.
 
 **What remains.** Once a value has reached the caller, it has counted. Ctrl-C can still drop it in the
-caller's own code, as at the return of a function that wraps the get.
+caller's own code, as at the return of a function that wraps the get. `python/ctrl_c_in_a_wrapper_drops_a_counted_value` shows that.
+
+No fix exists. A read must count at some instruction, and Python may raise at a later one, before the program has done anything that lasts.
+Only the program knows when that is. To follow the value one frame further only moves the instruction, and to hold the signal back needs the same knowledge.
+A program says when it is done with a value by releasing a lease, or by a queue's `done`.

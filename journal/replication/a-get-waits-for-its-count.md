@@ -90,3 +90,7 @@ With a node paused for 1 s between a read and its count, on Python 3.11:
 | Ctrl-C meets `wait_for(get)`, or `run_until_complete` | **Lost** | Has the value |
 
 A fault may cost time but not a value. `cancel_during_a_count_drops_the_value` checks that, and `a_count_blocks_the_event_loop` is an open bug. `async with lease:` has gone with the wait that it was for.
+
+No design frees the loop and keeps both promises. While a count is unanswered, it may have been taken. If other tasks run then, one can cancel the reader or end the loop, and the value is dropped.
+If the get returns first, its process can end before the count has arrived. A count that could be withdrawn needs the same silent node to hear the withdrawal.
+The same holds for Ctrl-C, which therefore waits too.
