@@ -169,12 +169,12 @@ class Client {
                                        HandOver when = HandOver::kOnReturn) const;
   // Lease::read_into and Lease::release for many of this client's leases at once.
   std::vector<Result<uint64_t>> read_many(std::span<const ReadItem> items) const;
-  void release_many(std::span<Lease> leases) const;
-  void release_many(std::span<Lease* const> leases) const;
+  bool release_many(std::span<Lease> leases) const;
+  bool release_many(std::span<Lease* const> leases) const;
   // Verified reads of parts of leased objects. Little more than those bytes crosses the network.
   Result<> read_slices(std::span<const SliceItem> items) const;
   // Sends any token, from any client, any number of times. A damaged one releases nothing.
-  void release(std::string_view token) const;
+  bool release(std::string_view token) const;
 
   // These take no lease.
   Result<bool> contains(std::string_view key) const;

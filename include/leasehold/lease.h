@@ -72,7 +72,9 @@ class Lease {
   void hand_over();  // See HandOver. It does not wait, and repeating it is harmless.
 
   Result<> renew();
-  void release();         // Waits only for a read to count. Repeating it is harmless.
+  // Waits only for a read to count. Repeating it is harmless. False if the nodes have not confirmed
+  // the count within the client's timeout, so that another reader may be given the object too.
+  bool release();
   void release_unread();  // forget_read(), then release().
   void abandon();         // Forgets the lease without releasing it, as a crashed reader would.
 

@@ -22,8 +22,10 @@ void CallScope::begin_call() {
 }
 
 void CallScope::note_use_of(const Client& client) {
-  if (std::ranges::none_of(beliefs_, [&](const auto& each) { return each.is_of(client); }))
+  if (std::ranges::none_of(beliefs_, [&](const auto& each) { return each.is_of(client); })) {
     beliefs_.emplace_back(client);
+    held_.add_client(client);
+  }
   if (outer_) outer()->note_use_of(client);
 }
 

@@ -101,14 +101,15 @@ nb::object PyLease::view() {
   return view;
 }
 
-void PyLease::release() {
+bool PyLease::release() {
   OwedCheck owed;
   for (const nb::object& each : views_) {
     if (PyView& view = *nb::inst_ptr<PyView>(each); !view.is_in_use())
       owed.take_over(view.owed_check);
   }
-  lease_.release();
+  const bool confirmed = lease_.release();
   owed.make();
+  return confirmed;
 }
 
 // One check covers every view, since they share a lease.
@@ -138,7 +139,7 @@ void bind_lease(nb::module_& module) {
       .def("view", &PyLease::view, "A read-only View, zero-copy on the node's host.")
       .def("renew", renew, "Starts the TTL again, on the same version.")
       .def("release", &PyLease::release,
-           "Ends the lease, and waits only for a read to count. Repeating it is harmless.")
+           "Ends the lease, and waits only for a read to count. False if no node confirmed that.")
       .def(
           "release_unread", [](PyLease& self) { self.lease().release_unread(); },
           "release(), but what was read does not count towards `reads`.")

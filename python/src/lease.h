@@ -20,7 +20,7 @@ class PyLease {
   const std::string& key() const { return key_; }
   nanobind::object view();
   // It first makes the check that is owed for views no longer in use, which would hold it up.
-  void release();
+  bool release();
   void enter() { entered_ = true; }
   // Checks and closes the views made inside the `with` block, and releases.
   void leave(nanobind::handle raised);

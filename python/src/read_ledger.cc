@@ -19,6 +19,11 @@ uint64_t half_of_smallest_node(const client::Core& core) {
   return least;
 }
 
+void tell_of(const client::Holding& lease, const std::weak_ptr<client::Core>& client) {
+  const std::shared_ptr<client::Core> core = client.lock();
+  if (core && core.get() != &lease.core) core->own_leases.note_unreleased(lease);
+}
+
 }  // namespace
 
 Result<> ReadLedger::check_room(const HeldReads& reads) const {
@@ -38,16 +43,25 @@ Result<> ReadLedger::check_room(const HeldReads& reads) const {
 void ReadLedger::add(HeldReads reads) {
   const client::Core* last = nullptr;
   reads.deal_out([&](const std::string& key, const Lease& lease) -> HeldReads& {
-    const client::Holding& holding = client::Internals::holding(lease);
+    client::Holding& holding = client::Internals::holding(lease);
+    holding.share();  // The function may look it up again, from a task or a thread of its own.
     if (std::exchange(last, &holding.core) != &holding.core)
       most_bytes_ = std::min(most_bytes_, half_of_smallest_node(holding.core));
     OfKey& held = by_key_[key];
     if (held.leases.insert(&holding).second) {
+      for (const auto& client : clients_) tell_of(holding, client);
       ++leases_;
       bytes_ += lease.size();
     }
     return held.reads;
   });
+}
+
+void ReadLedger::add_client(const Client& client) {
+  clients_.emplace_back(client::Internals::core(client));
+  for (const auto& [key, held] : by_key_) {
+    for (const client::Holding* lease : held.leases) tell_of(*lease, clients_.back());
+  }
 }
 
 size_t ReadLedger::whole_reads(std::string_view key, Version version) const {

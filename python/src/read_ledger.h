@@ -17,6 +17,8 @@ class ReadLedger {
   // only for more reads under the leases that it holds.
   Result<> check_room(const HeldReads& reads) const;
   void add(HeldReads reads);
+  // The function has begun to use it. Its lookups must not wait for these reads.
+  void add_client(const Client& client);
 
   bool has(std::string_view key) const { return by_key_.contains(key); }
   size_t whole_reads(std::string_view key, Version version) const;
@@ -38,6 +40,7 @@ class ReadLedger {
   };
 
   std::map<std::string, OfKey, std::less<>> by_key_;
+  std::vector<std::weak_ptr<client::Core>> clients_;
   size_t leases_ = 0;
   uint64_t bytes_ = 0;
   uint64_t most_bytes_ = kMostBytes;

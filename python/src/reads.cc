@@ -160,26 +160,18 @@ class ReadMany {
 };
 
 // Skips the misses and failures of a lease_many() result.
-void release_many(const PyClient& self, nb::handle leases) {
+bool release_many(const PyClient& self, nb::handle leases) {
   const nb::tuple items = to_tuple(leases);
   std::vector<Lease*> held;
   for (const nb::handle item : items) {
     if (!item.is_none() && !PyExceptionInstance_Check(item.ptr())) held.push_back(&to_lease(item));
   }
-  const auto release = [&](const Client& c) {
-    c.release_many(std::span<Lease* const>(held));
-    return true;
-  };
-  self.run(release);
+  return self.run([&](const Client& c) { return c.release_many(std::span<Lease* const>(held)); });
 }
 
-void release(const PyClient& self, nb::handle token) {
+bool release(const PyClient& self, nb::handle token) {
   const Buffer bytes = Buffer::to_read(token);
-  const auto release = [&](const Client& c) {
-    c.release(as_text(bytes.bytes()));
-    return true;
-  };
-  self.run(release);
+  return self.run([&](const Client& c) { return c.release(as_text(bytes.bytes())); });
 }
 
 }  // namespace

@@ -1,8 +1,8 @@
 // How often a `reads` object has been read, and by which counts.
 //
 // Invariant: no number is ever too high, and `latest` has every count that was added with a version
-// above `horizon`, and every read whose reader may not know that it was. A tally is stored and sent
-// whole, so whoever has one can tell what is in it.
+// above `horizon`, and every read above given_up_to() whose reader may not know that it was. A
+// tally is stored and sent whole, so whoever has one can tell what is in it.
 #pragma once
 
 #include <algorithm>
@@ -17,6 +17,8 @@ namespace leasehold {
 struct [[gnu::packed, gnu::aligned(4)]] AddedCount {
   // In `id`: it is a read, and its reader has not said that it has heard the answer.
   static constexpr uint64_t kUnheard = uint64_t{1} << 63;
+  // The `id` of an entry that stands for the reads that were given up, to its `version`.
+  static constexpr uint64_t kGivenUp = UINT64_MAX;
 
   uint64_t id = 0;
   uint64_t version = 0;  // Of the write that added it.
@@ -46,6 +48,25 @@ struct Tally {
 
   void note_heard(uint64_t id) {
     for (AddedCount& count : latest) count.id &= count.is(id) ? ~AddedCount::kUnheard : UINT64_MAX;
+  }
+
+  // Takes the readers for dead who have yet to say that they have heard, up to that version.
+  void give_up_to(uint64_t version) {
+    AddedCount* newest = nullptr;
+    for (AddedCount& count : latest) {
+      if (!count.must_stay() || count.version > version) continue;
+      count.id &= ~AddedCount::kUnheard;
+      if (newest == nullptr || count.version > newest->version) newest = &count;
+    }
+    if (newest != nullptr) newest->id = AddedCount::kGivenUp;
+  }
+
+  uint64_t given_up_to() const {
+    uint64_t version = 0;
+    for (const AddedCount count : latest) {
+      if (count.id == AddedCount::kGivenUp) version = std::max(version, uint64_t{count.version});
+    }
+    return version;
   }
 
   // False if more than `most` must stay. The first takes the place of each one that goes, so that

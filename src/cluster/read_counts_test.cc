@@ -31,7 +31,7 @@ class ReadCounts : public OneNode {
   }
 
   lease::Token lease() {
-    EXPECT_EQ(look_up({.has_waited = true}), Status::kOk);
+    EXPECT_EQ(look_up({.has_waited = true, .own_leases = UINT32_MAX}), Status::kOk);
     return std::bit_cast<lease::Token>(grant_.token);
   }
 
@@ -263,6 +263,25 @@ TEST_F(ReadCounts, ALookupWaitsWhileUnreleasedLeasesCouldUseTheReadsThatAreLeft)
   EXPECT_EQ(look_up(), Status::kOk);
 }
 
+TEST_F(ReadCounts, ALookupWaitsForAsLongAsSuchALeaseLasts) {
+  store_as_head({.reads = 1});
+  lease();
+  run_for(30s);
+  EXPECT_EQ(look_up({.has_waited = true}), Status::kBeingRead);
+  run_for(1s);
+  EXPECT_EQ(look_up(), Status::kOk);
+}
+
+TEST_F(ReadCounts, ALookupPassesAGrantThatItMayHaveLostButNoLeaseThatACallerHas) {
+  store_as_head({.reads = 1});
+  const lease::Token token = claim(lease());
+  EXPECT_EQ(look_up({.has_waited = true, .lost_leases = 9}), Status::kBeingRead);
+  release(token);
+  lease();
+  EXPECT_EQ(look_up({.has_waited = true, .lost_leases = 1}), Status::kOk);
+  EXPECT_EQ(look_up({.has_waited = true, .lost_leases = 1}), Status::kBeingRead);
+}
+
 TEST_F(ReadCounts, ALookupWaitsForACountThatIsQueuedBehindAnother) {
   store_as_head({.reads = 2});
   begin(count_of(lease()));
@@ -323,6 +342,22 @@ TEST_F(ReadCounts, AReadWaitsWhileNoListedReaderHasHeard) {
   for (const uint64_t id : {kAdded + 1, 1U, 78U})
     EXPECT_EQ(deliver(earlier_count(id, 9000)), Status::kOk);
   EXPECT_EQ(tally().verified, kAdded + 1);
+}
+
+TEST_F(ReadCounts, AReadThatHasWaitedTakesThePlaceOfSilentReadersWhoAreNotAddedAgain) {
+  constexpr uint32_t kAdded = Tally::kMostListed;
+  store_as_head({.reads = 9000});
+  for (uint64_t id = 1; id <= kAdded; ++id) complete(earlier_count(id, 9000));
+  ids_ = kAdded;
+  for (int i = 0; i < 10; ++i) {
+    wire::Count count = count_of(lease());
+    count.reads_left = 9000;
+    count.has_waited = i == 0;
+    EXPECT_EQ(complete(count), Status::kOk);
+  }
+  for (const uint64_t id : {1U, 77U, kAdded})
+    EXPECT_EQ(deliver(earlier_count(id, 9000)), Status::kOk);
+  EXPECT_EQ(tally().verified, kAdded + 10);
 }
 
 TEST_F(ReadCounts, AnObjectNeedsNoMoreOfTheTableToListAllItsReads) {

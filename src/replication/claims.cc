@@ -79,6 +79,8 @@ Counting counting_of(const Locked& at, const wire::Count& count) {
   if (count.verified) {
     counting.verified = 1;
     counting.heard = count.heard;
+    counting.in_doubt = count.in_doubt;
+    counting.has_waited = count.has_waited;
     if (count.reads_left > 0) counting.most_left = count.reads_left - 1;
   } else {
     counting.was_last_caller = count.reads_left == 1;

@@ -28,8 +28,10 @@ struct Counting {
   uint32_t most_left = UINT32_MAX;  // Of its reads.
   bool was_last_caller = false;     // All the others had read it before this one's lease.
   bool is_first = false;            // No other attempt can have been taken.
-  bool heard = false;               // See wire::Count.
-  Duration hold{0};                 // No copy evicts it within so long.
+  bool heard = false;               // For these three, see wire::Count.
+  bool in_doubt = false;
+  bool has_waited = false;
+  Duration hold{0};  // No copy evicts it within so long.
 };
 
 // wire/messages.h and wire/peer_messages.h explain the fields.

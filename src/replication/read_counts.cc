@@ -24,15 +24,42 @@ void pass_on_tally(const Locked& at, Operation& count, Object object) {
   count.counting.hold = object.terms().hold_until() - at.shard.now();
 }
 
-// A holder that has said that it will never release has no read to tell of.
-bool may_have_had_its_reads(const Locked& at, const Key& key, Object object, uint32_t own_leases) {
+// For another copy's tally, which may list more than this one has room for. To refuse it would keep
+// those readers from hearing their answers.
+bool store_what_fits(const Locked& at, Object object, const Tally& tally, Duration hold) {
+  if (store_tally(at, object, tally, hold)) return true;
+  std::vector<Version> unheard;
+  for (const AddedCount count : tally.latest) {
+    if (count.must_stay()) unheard.push_back(Version{count.version});
+  }
+  std::ranges::sort(unheard, std::greater());
+  const size_t kept = std::max(object.ledger_capacity(), 2U) - 2;
+  Tally shorter = tally;
+  if (kept < unheard.size()) shorter.give_up_to(unheard[kept]);
+  return store_tally(at, object, shorter, hold);
+}
+
+// The leases that may yet be read. A holder that has said that it will never release has no read to
+// tell of. Nor can one of an earlier process begin a read, and its release would be ignored.
+uint64_t leases_to_wait_for(const Locked& at, Object object, const wire::Search& search) {
   const store::Terms& terms = object.terms();
-  const bool all_spent =
-      terms.ended >= terms.reads && object.slot().lease.expiry() <= terms.hold_until() + 1ms;
+  const Time expiry = object.slot().lease.expiry();
+  if (terms.ended >= terms.reads && expiry <= terms.hold_until() + 1ms) return 0;
+  const uint64_t holders = at.shard.holders(object);
+  if (!search.has_waited) return holders;
+  const Duration age = at.shard.now() + at.replica.store().options().timing.span() - expiry;
+  if (age > at.replica.uptime()) return 0;
+  const auto claims = at.extras.counts.claims.find({at.id, object.version()});
+  const uint64_t claimed = claims != at.extras.counts.claims.end() ? claims->second.count : 0;
+  return holders - std::min<uint64_t>(search.lost_leases, holders - std::min(holders, claimed));
+}
+
+bool may_have_had_its_reads(const Locked& at, const Key& key, Object object,
+                            const wire::Search& search) {
   const Pending* pending = at.pending_for(key);
   const uint64_t queued = pending != nullptr ? pending->behind.size() : 0;
-  return (all_spent ? 0 : at.shard.holders(object)) + queued >=
-         uint64_t{reads_left(object)} + own_leases;
+  return leases_to_wait_for(at, object, search) + queued >=
+         uint64_t{reads_left(object)} + search.own_leases;
 }
 
 // The object has gone from the head, and must not stay on a later copy, which evicts by itself, or
@@ -73,6 +100,8 @@ std::optional<bool> is_to_be_added(const Operation& count, const Tally& tally, u
       changes_nothing)
     return false;
   if (count.counting.is_first) return true;
+  // It may be among those, and to add it twice would free the object early.
+  if (count.counting.in_doubt && count.floor < tally.given_up_to()) return false;
   const std::optional<bool> was_added = tally.has(count.id, count.floor);
   if (!was_added) return std::nullopt;
   if (*was_added) LH_PROBE("counts.added_before");
@@ -89,6 +118,15 @@ void add(const Operation& count, Tally& tally) {
   tally.known = std::max(tally.known, tally.verified);
   const uint64_t id = count.id & ~AddedCount::kUnheard;
   tally.latest.push_back({counting.verified > 0 ? id | AddedCount::kUnheard : id, count.version});
+}
+
+// Those have been silent since before this count's grant. It takes two steps, so that a kill in
+// either leaves every read added.
+bool store_over_dead_readers(const Locked& at, Object object, Tally tally, const Operation& count) {
+  Tally stored = tally_of(at, object);
+  stored.give_up_to(count.floor);
+  tally.give_up_to(count.floor);
+  return store_tally(at, object, stored, {}) && store_tally(at, object, tally, count.counting.hold);
 }
 
 Verdict count_at_head(const Locked& at, Pending& pending) {
@@ -123,7 +161,9 @@ Verdict count_at_head(const Locked& at, Pending& pending) {
     return std::nullopt;
   }
   if (op.id == 0 && tally == tally_of(at, object)) return Status::kOk;
-  if (!store_tally(at, object, tally, counting.hold)) return Status::kBusy;
+  if (!store_tally(at, object, tally, counting.hold) &&
+      !(counting.has_waited && store_over_dead_readers(at, object, tally, op)))
+    return Status::kBusy;
   pass_on_tally(at, op, object);
   return std::nullopt;
 }
@@ -155,8 +195,7 @@ Verdict withhold(const Locked& at, const Key& key, Object object, const wire::Se
     return Status::kBusy;
   }
   const bool is_awaited = object.version() <= awaited.up_to && at.shard.now() < awaited.until;
-  if (search.has_waited ||
-      !(is_awaited || may_have_had_its_reads(at, key, object, search.own_leases)))
+  if ((search.has_waited || !is_awaited) && !may_have_had_its_reads(at, key, object, search))
     return std::nullopt;
   LH_PROBE("counts.lookup_waited");
   return Status::kBeingRead;
@@ -197,11 +236,11 @@ bool bring_value_along(const Locked& at, Pending& pending) {
 // What was added here alone is in no other tally, and will be added again.
 bool adopt_tally(const Locked& at, Object object, const Tally& tally, Duration hold) {
   const uint32_t known = object.terms().known();
-  if (known <= tally.known) return store_tally(at, object, tally, hold);
+  if (known <= tally.known) return store_what_fits(at, object, tally, hold);
   owe_reads(at, object.key(), object.version(), reads_left(object));
   Tally raised = tally;
   raised.known = known;
-  return store_tally(at, object, raised, hold);
+  return store_what_fits(at, object, raised, hold);
 }
 
 bool keep_for_head(const Locked& at, const Key& key, Version version, uint32_t most_left) {
@@ -228,7 +267,7 @@ Verdict merge_tally(const Locked& at, Pending& pending) {
   higher.known = std::max(own.known, op.tally.known);
   if (higher == own) return Status::kOk;
   LH_PROBE("counts.merged");
-  if (!store_tally(at, object, higher, at.replica.store().options().timing.span()))
+  if (!store_what_fits(at, object, higher, at.replica.store().options().timing.span()))
     return Status::kFull;
   op.kind = Kind::kCount;
   op.counting.of = object.version();

@@ -3,8 +3,8 @@
 // until it is acknowledged.
 //
 // Invariant: a read is on `copies` machines, or its reader is still sending it. A tally is never
-// too high, and lacks no read that was acknowledged: it lists a read until its reader has heard so.
-// A read that some copy has no room to list waits.
+// too high. It lists a read until its reader has heard so, or has been silent while another waited
+// for its place. It can lack an acknowledged read only if that was in doubt at such a time.
 #pragma once
 
 #include "replication/replica.h"

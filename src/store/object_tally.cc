@@ -28,8 +28,9 @@ void write_counts(const Tally& tally, Terms& terms, Ledger& ledger) {
     if (ledger.at(n) == count_at(n)) continue;
     const uint32_t held = terms.verified + ledger.spent;
     const AddedCount old = ledger.at(n);
-    const bool may_go =
-        n == held || old.is(count_at(n).id) || (!old.must_stay() && old.version <= ledger.horizon);
+    const bool is_given_up = count_at(n) == AddedCount{AddedCount::kGivenUp, old.version};
+    const bool may_go = n == held || old.is(count_at(n).id) || is_given_up ||
+                        (!old.must_stay() && old.version <= ledger.horizon);
     if (!may_go || added - held > 1) {
       ledger.callers = terms.ended = 0;
       in_order();

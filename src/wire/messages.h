@@ -201,11 +201,13 @@ struct Search {
   // The Outcome::version with which the head has said kAbsent in this term, or 0. A `reads` object
   // up to there has gone from the only copy that grants it, so this copy drops it too.
   Version gone_up_to = 0;
-  bool has_waited = false;       // For as long as it will after a kBeingRead.
+  bool has_waited = false;       // Long enough for the counts of leases that are not the head's.
   bool head_is_damaged = false;  // Its bytes have failed their checksum, so any copy may grant.
-  // The program's own on the version of a kBeingRead. They have not ended, and are not waited for.
+  // The reader's own on the version of a kBeingRead. They have not ended, and are not waited for.
   uint32_t own_leases = 0;
-  LH_FIELDS(m.waited_for, m.gone_up_to, m.has_waited, m.head_is_damaged, m.own_leases)
+  uint32_t lost_leases = 0;  // Its lookups that had no answer. No caller can have claimed those.
+  LH_FIELDS(m.waited_for, m.gone_up_to, m.has_waited, m.head_is_damaged, m.own_leases,
+            m.lost_leases)
 
   bool operator==(const Search&) const = default;
 };
@@ -270,9 +272,11 @@ struct Count {
   bool resent = false;   // Not `verified`, after kStale: an attempt was never refused.
   bool verified = true;  // It is a read, and releases the lease. Otherwise the lease is spent.
   Claim claim = Claim::kNone;  // The highest that was made of the lease before.
-  bool heard = false;  // It only says that this read was acknowledged, so its id may be dropped.
+  bool heard = false;     // It only says that this read was acknowledged, so its id may be dropped.
+  bool in_doubt = false;  // An earlier attempt was never refused.
+  bool has_waited = false;  // For room in the tally, until the readers there must have died.
   LH_FIELDS(m.token, m.key, m.version, m.reads_left, m.floor, m.id, m.resent, m.verified, m.claim,
-            m.heard)
+            m.heard, m.in_doubt, m.has_waited)
 };
 
 struct Renew {

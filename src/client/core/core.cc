@@ -7,7 +7,6 @@
 #include "base/host.h"
 #include "base/random.h"
 #include "client/presence.h"
-#include "client/reads/holding.h"
 #include "client/reads/own_reads.h"
 #include "wire/secret.h"
 
@@ -58,33 +57,6 @@ void Core::send_releases(std::span<Endpoint* const> endpoints, bool counts_follo
   const bool left = std::any_of(endpoints.begin(), endpoints.end(),
                                 [](const Endpoint* each) { return each->releases.has_unsent(); });
   left ? janitor.wake() : janitor.look_later();
-}
-
-void Core::list_own(Holding& holding, bool held) {
-  const std::pair entry(holding.key_hash, &holding);
-  const Lock lock(mutex_);
-  held ? void(own_.insert(entry)) : void(own_.erase(entry));
-}
-
-uint32_t Core::own_leases(uint64_t hash, Version version, uint64_t incarnation) {
-  const Time now = boot_time();
-  uint32_t leases = 0;
-  const Lock lock(mutex_);
-  for (auto each = own_.lower_bound({hash, nullptr}); each != own_.end() && each->first == hash;
-       ++each) {
-    const Holding& held = *each->second;
-    if (held.grant.version == version && held.incarnation == incarnation && held.check(now).ok())
-      ++leases;
-  }
-  return leases;
-}
-
-std::optional<Counts::Ticket> Core::count_by(const wire::TokenBytes& token) {
-  const Lock lock(mutex_);
-  for (const auto& [hash, each] : own_) {
-    if (each->count_by(token)) return each->take_count();
-  }
-  return std::nullopt;
 }
 
 PerProcess::PerProcess(std::vector<std::string> seeds, ClientOptions options)

@@ -2,8 +2,6 @@
 // the sockets, locks and leases in it are the parent's.
 #pragma once
 
-#include <absl/container/btree_set.h>
-
 #include "client/core/hedging.h"
 #include "client/core/janitor.h"
 #include "client/core/router.h"
@@ -11,6 +9,7 @@
 #include "client/queue/queue_renewer.h"
 #include "client/reads/counts.h"
 #include "client/reads/damaged_copies.h"
+#include "client/reads/own_leases.h"
 #include "client/reads/read_patterns.h"
 #include "client/writes/abandoned_writes.h"
 #include "client/writes/task_writes.h"
@@ -28,14 +27,6 @@ class Core {
   void release(Endpoint& endpoint, std::span<const wire::Release> releases);
   void send_releases(std::span<Endpoint* const> endpoints, bool counts_follow = false);
 
-  // Leases of `reads=` objects that the program has been handed, or has read.
-  void list_own(Holding& holding, bool held);
-  // How many of those are in force on that version, in that process of a node.
-  uint32_t own_leases(uint64_t hash, Version version, uint64_t incarnation);
-  // Releasing one by its token is a read, if it has been read in full.
-  // Gives the count that it has added, if any, which then stands for the release.
-  std::optional<Counts::Ticket> count_by(const wire::TokenBytes& token);
-
   const ClientOptions options;
   const bool has_job_secret;
   const uint64_t salt;  // Spreads clients over the copies of a hot object.
@@ -46,6 +37,7 @@ class Core {
   TaskWrites task_writes;
   ReadPatterns read_patterns;
   DamagedCopies damaged_copies;
+  OwnLeases own_leases;
   Placement placement{salt};
   uint64_t closing_job = 0;  // Only a node's own client sets it. See wire::Remove.
 
@@ -54,8 +46,6 @@ class Core {
  private:
   uint64_t forks_;
   std::atomic<uint64_t> write_ids_;
-  Mutex mutex_;
-  absl::btree_set<std::pair<uint64_t, Holding*>> own_ ABSL_GUARDED_BY(mutex_);
 
  public:
   // Last, so that they stop first.

@@ -11,6 +11,9 @@ constexpr size_t kUsualCapacity = 1 << 14;
 // A head that cannot tell whether a spent lease was added does not add it, once told that it may
 // have been. An attempt that is unanswered has usually just been refused too.
 constexpr Duration kWaitForRefusals = 300ms;
+// A reader that lives says that it has heard within a round trip, or a failover.
+constexpr Duration kWaitForRoom = 2s;
+constexpr size_t kGrantersOfAWideOutage = 3;  // More than a chain has.
 
 }  // namespace
 
@@ -29,7 +32,8 @@ Counts::Ticket Counts::add(rpc::Endpoint& granter, Time granted_at, uint64_t has
 }
 
 void Counts::forget(Ticket ticket, uint64_t hash) {
-  in_outage_ -= entries_.extract(ticket).mapped().met_outage ? 1 : 0;
+  const Entry entry = std::move(entries_.extract(ticket).mapped());
+  if (entry.met_outage && --in_outage_[entry.granter] == 0) in_outage_.erase(entry.granter);
   if (const auto same = per_hash_.find(hash); --same->second == 0) per_hash_.erase(same);
   size_.store(entries_.size(), std::memory_order_relaxed);
   if (!entries_.empty() || entries_.capacity() <= kUsualCapacity) return;
@@ -41,6 +45,13 @@ bool Counts::has_any_for(uint64_t hash) const {
   if (empty()) return false;
   const Lock lock(mutex_);
   return per_hash_.contains(hash);
+}
+
+bool Counts::is_acknowledged(Ticket ticket) const {
+  if (empty()) return true;
+  const Lock lock(mutex_);
+  const auto found = entries_.find(ticket);
+  return found == entries_.end() || found->second.count.heard;
 }
 
 std::optional<uint64_t> Counts::hash_of(Ticket ticket) const {
@@ -89,16 +100,21 @@ void Counts::note_outage(const Tickets& tickets, Time now) {
   outage_at_ = now;
   for (const Ticket ticket : tickets) {
     const auto found = entries_.find(ticket);
-    if (found != entries_.end() && !std::exchange(found->second.met_outage, true)) ++in_outage_;
+    if (found != entries_.end() && !std::exchange(found->second.met_outage, true))
+      ++in_outage_[found->second.granter];
   }
 }
 
 bool Counts::predate_outage(const Tickets& tickets) const {
   const Lock lock(mutex_);
-  if (in_outage_ == 0) return false;
+  if (in_outage_.empty()) return false;
   for (const Ticket ticket : tickets) {
     const auto found = entries_.find(ticket);
-    if (found != entries_.end() && found->second.granted_at >= outage_at_) return false;
+    if (found == entries_.end()) continue;
+    const Entry& entry = found->second;
+    if (entry.granted_at >= outage_at_ ||
+        (in_outage_.size() < kGrantersOfAWideOutage && !in_outage_.contains(entry.granter)))
+      return false;
   }
   return true;
 }
@@ -113,8 +129,12 @@ void Counts::emit(Ticket ticket, const rpc::Endpoint& node, uint32_t id, std::st
   Entry& entry = found->second;
   wire::Count count = entry.count;
   count.key = entry.key;
-  count.resent = entry.unrefused++ > 0 && entry.stale_since != kNever &&
-                 std::chrono::abs(boot_time() - entry.stale_since) >= kWaitForRefusals;
+  const auto has_passed = [](Duration wait, Time since) {
+    return since != kNever && std::chrono::abs(boot_time() - since) >= wait;
+  };
+  count.in_doubt = entry.unrefused++ > 0;
+  count.resent = count.in_doubt && has_passed(kWaitForRefusals, entry.stale_since);
+  count.has_waited = !count.heard && has_passed(kWaitForRoom, entry.busy_since);
   wire::append_request(out, id, count);
   if (&node == entry.granter || std::exchange(entry.granter_was_told, true)) return;
   rpc::Releases::List told;
@@ -134,6 +154,7 @@ bool Counts::on_reply(Ticket ticket, Status status, std::string_view body) {
     forget(ticket, entry.hash);
     return false;
   }
+  entry.busy_since = status == Status::kBusy ? std::min(entry.busy_since, boot_time()) : kNever;
   if (status != Status::kBusy && status != Status::kWrongNode && status != Status::kUnknown &&
       status != Status::kStale)
     return false;

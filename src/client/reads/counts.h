@@ -2,8 +2,9 @@
 // thread may use it.
 //
 // Invariant: a count stays until it is acknowledged. Only then does it say that it has heard, if
-// its grant wanted that. Until then a tally that has a read lists it, so a read's floor may always
-// rise. That of a spent lease rises only if every attempt has been refused.
+// its grant wanted that. Until then a tally that has a read lists it, or does not call it stale, so
+// a read's floor may always rise. That of a spent lease rises only if every attempt has been
+// refused.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -27,7 +28,8 @@ class Counts {
              bool wants_heard = false);
   bool empty() const { return size_.load(std::memory_order_relaxed) == 0; }
   bool has_any_for(uint64_t hash) const;
-  // Nothing once it has been acknowledged.
+  bool is_acknowledged(Ticket ticket) const;
+  // Nothing once it has no more to send.
   std::optional<uint64_t> hash_of(Ticket ticket) const;
   Tickets find(absl::FunctionRef<bool(std::string_view key, uint64_t hash)> chosen) const;
 
@@ -36,7 +38,8 @@ class Counts {
   void put_back(const Tickets& tickets);
   // For those that have been waited for in vain.
   void note_outage(const Tickets& tickets, Time now);
-  // Whether all their leases are from before such a wait, whose counts are still here.
+  // Whether all their leases are from before such a wait, whose counts are still here and are of
+  // the same granter, or of several.
   bool predate_outage(const Tickets& tickets) const;
 
   // Appends an attempt for `node` to `out`, or a no-op if the count has just been acknowledged. If
@@ -57,6 +60,7 @@ class Counts {
     bool met_outage = false;
     uint32_t unrefused = 0;  // Attempts.
     Time stale_since = kNever;
+    Time busy_since = kNever;
     bool granter_was_told = false;
   };
 
@@ -65,7 +69,7 @@ class Counts {
   mutable Mutex mutex_;
   absl::flat_hash_map<Ticket, Entry> entries_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_map<uint64_t, uint32_t> per_hash_ ABSL_GUARDED_BY(mutex_);
-  size_t in_outage_ ABSL_GUARDED_BY(mutex_) = 0;
+  absl::flat_hash_map<const rpc::Endpoint*, size_t> in_outage_ ABSL_GUARDED_BY(mutex_);
   Time outage_at_ ABSL_GUARDED_BY(mutex_){0};
   Ticket last_ticket_ ABSL_GUARDED_BY(mutex_) = 0;
   std::atomic<size_t> size_{0};

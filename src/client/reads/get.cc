@@ -26,11 +26,41 @@ Duration bounded(Duration wait) { return std::clamp<Duration>(wait, 0s, wire::kM
 
 using Indices = client::KeyWait::Indices;
 
+// Only a call whose results are leases holds any while it waits. See client::GiveWay.
+template <typename T>
+void give_back(client::Core& core, std::vector<Result<T>>& results, uint64_t above,
+               Indices& given) {
+  if constexpr (std::is_same_v<T, std::optional<Lease>>) {
+    std::vector<Lease> leases;
+    std::vector<client::Holding*> holdings;
+    for (size_t i = 0; i < results.size(); ++i) {
+      if (!results[i].ok() || !*results[i]) continue;
+      client::Holding& holding = client::Internals::holding(**results[i]);
+      if (!holding.grant.counted || holding.key_hash <= above) continue;
+      holding.forget_read();
+      holdings.push_back(&holding);
+      leases.push_back(*std::exchange(*results[i], std::nullopt));
+      given.push_back(i);
+    }
+    client::release_all(core, holdings);
+  }
+}
+
+// The keys that a call must come back to.
+struct Unsettled {
+  Indices missing;  // Before the end of its wait.
+  Indices given_back;
+};
+
 // Hands those of the keys that are present to `use`, which leaves in its list the ones to look up
-// again. Errors go into `results`. Keys that are missing before `until` are added to `missing`.
+// again. Errors go into `results`.
 template <typename T, typename Use>
 void settle_window(Call& call, Keys keys, std::span<const size_t> window, Want want, Time until,
-                   std::vector<Result<T>>& results, Indices& missing, Use& use) {
+                   std::vector<Result<T>>& results, Unsettled& left, Use& use) {
+  Indices& missing = left.missing;
+  const auto give_way = [&](uint64_t above) {
+    give_back(call.core(), results, above, left.given_back);
+  };
   FoundList todo(window.size());
   for (size_t i = 0; i < todo.size(); ++i) todo[i].index = window[i];
   Result<> going;
@@ -38,7 +68,7 @@ void settle_window(Call& call, Keys keys, std::span<const size_t> window, Want w
     // A miss is final only if its lookup began after the wait. Another key may hold that up.
     const bool waiting = until > call.started() && boot_time() < until;
     client::CarriedValues values;
-    client::look_up(call, keys, todo, want, &values);
+    client::look_up(call, keys, todo, want, &values, give_way);
     const size_t unsettled = todo.size() + missing.size();
     for (const Found& item : todo) {
       if (item.error) {
@@ -67,15 +97,17 @@ void for_each_present(Call& call, Keys keys, Want want, Duration wait,
   std::iota(due.begin(), due.end(), 0);
   Result<> going = client::check_wait(wait);
   while (!due.empty() && going.ok()) {
-    Indices missing;
-    for (std::span<const size_t> rest(due); !rest.empty();) {
-      const std::span window = rest.first(std::min(client::kWindow, rest.size()));
-      settle_window(call, keys, window, want, until, results, missing, use);
-      rest = rest.subspan(window.size());
+    Unsettled left;
+    for (; !due.empty(); due = std::exchange(left.given_back, {})) {
+      for (std::span<const size_t> rest(due); !rest.empty();) {
+        const std::span window = rest.first(std::min(client::kWindow, rest.size()));
+        settle_window(call, keys, window, want, until, results, left, use);
+        rest = rest.subspan(window.size());
+      }
     }
-    if (!key_wait && missing.empty()) return;
+    if (!key_wait && left.missing.empty()) return;
     if (!key_wait) key_wait = std::make_unique<client::KeyWait>(call, keys, until);
-    going = key_wait->wait(missing, due);
+    going = key_wait->wait(left.missing, due);
   }
   for (const size_t index : due) results[index] = going.error();
 }
@@ -174,7 +206,8 @@ std::vector<Maybe<Lease>> Client::get_leased(Keys keys, const BufferSource& buff
   std::vector<client::Pin> renewed_while_waiting;
   const auto take = [&](std::shared_ptr<client::Holding>& holding, uint64_t /*size*/) {
     if (held == Leases::kCounted && !holding->grant.counted) return Lease(holding);  // To release.
-    if (wait > 0s && keys.size() > 1) renewed_while_waiting.emplace_back(*holding);
+    if (wait > 0s && keys.size() > 1 && !holding->grant.counted)
+      renewed_while_waiting.emplace_back(*holding);
     return Lease(std::move(holding));
   };
   const Want want = held == Leases::kAll ? Want::kLeasedValue : Want::kValue;
@@ -238,7 +271,7 @@ std::vector<Maybe<Lease>> Client::lease_many(Keys keys, Duration wait, HandOver 
   client::Stopwatch watch(call, "lease", keys);
   for_each_present(call, keys, Want::kLease, wait, leases, [&](FoundList& present) {
     for (Found& item : present) {
-      if (wait > 0s && present.size() < keys.size())
+      if (wait > 0s && present.size() < keys.size() && !item.holding->grant.counted)
         renewed_while_waiting.emplace_back(*item.holding);
       item.holding->owner = core;
       leases[item.index] = std::optional(Lease(std::move(item.holding)));

@@ -81,7 +81,7 @@ Holding::~Holding() {
   if (core.inherited()) return;
   release();
   if (renewal_asked) core.janitor.forget(*this);
-  if (listed_) core.list_own(*this, false);
+  if (listed_) core.own_leases.list(*this, false);
 }
 
 wire::TokenBytes Holding::token() const {
@@ -130,28 +130,33 @@ void Holding::replace(const wire::TokenBytes& old, const wire::TokenBytes& fresh
     token_ = fresh;
     if (read_.is_claimed()) due.push_back({fresh, Claim::kOpen});
   }
-  if (core.options.release) due.push_back({taken ? old : fresh});
+  core.options.release ? due.push_back({taken ? old : fresh})
+                       : core.own_leases.note_unreleased(*this);
 }
 
 void Holding::count_under(std::string_view looked_up) {
   key = looked_up;
   pin();
-  on_its_way_ = true;
+  on_its_way_ = listed_ = true;
+  reader_ = this_reader();
+  of_a_task_ = rpc::this_thread.task != nullptr;
+  core.own_leases.list(*this, true);
 }
 
 std::optional<wire::Release> Holding::arrive() {
   return on_its_way_.exchange(false) ? drop_pin() : std::nullopt;
 }
 
-void Holding::list_as_own() {
-  if (!listed_.load(std::memory_order_relaxed) && !listed_.exchange(true))
-    core.list_own(*this, true);
+bool Holding::is_this_readers() const {
+  if (reader_ == nullptr || reader_ == this_reader()) return true;
+  const Lock lock(mutex_);
+  return rpc::this_thread.task != nullptr && read_.is_with_caller();
 }
 
 std::optional<wire::Release> Holding::hand_over() {
   if (!grant.counted || core.inherited()) return std::nullopt;
   if (const std::optional<wire::Release> release = arrive()) return release;
-  list_as_own();
+  if (of_a_task_) share();
   const Lock lock(mutex_);
   if (stage_ != Stage::kHeld || !check(boot_time()).ok() || !read_.hand_over() || spend_if_due() ||
       !read_.open_claim())
@@ -184,16 +189,16 @@ void Holding::take_back_if_due() {
 
 void Holding::queue_count(bool verified, Claim claim, uint32_t reads_left) {
   if (added_) core.counts.put_back({*added_});
-  added_ = core.counts.add(endpoint, granted_at_, key_hash,
-                           {.token = token_,
-                            .key = key,
-                            .version = grant.version,
-                            .reads_left = reads_left,
-                            .floor = grant.floor,
-                            .id = core.next_write_id(),
-                            .verified = verified,
-                            .claim = claim},
-                           grant.wants_heard);
+  last_count_ = added_ = core.counts.add(endpoint, granted_at_, key_hash,
+                                         {.token = token_,
+                                          .key = key,
+                                          .version = grant.version,
+                                          .reads_left = reads_left,
+                                          .floor = grant.floor,
+                                          .id = core.next_write_id(),
+                                          .verified = verified,
+                                          .claim = claim},
+                                         grant.wants_heard);
 }
 
 void Holding::note_read(const Runs& runs) {
@@ -204,7 +209,6 @@ void Holding::note_read(const Runs& runs) {
     if (!read_.is_whole()) return;
     spend_if_due();
   }
-  if (owner) list_as_own();
   if (!core.options.release) send(std::nullopt);
 }
 
@@ -298,6 +302,7 @@ std::optional<wire::Release> Holding::take_release() {
 
 // For a lease that ends with no release.
 std::optional<wire::Release> Holding::last_claim() {
+  core.own_leases.note_unreleased(*this);
   add_count(false);
   take_back_if_due();
   if (read_.must_withdraw_claim()) return wire::Release{token_, Claim::kWithdrawn};
@@ -321,6 +326,12 @@ std::optional<wire::Release> Holding::end() {
 
 void Holding::release() {
   if (deadline_ != 0) send(end());
+}
+
+bool Holding::is_count_in_doubt() const {
+  if (!grant.counted || core.inherited()) return false;
+  const Lock lock(mutex_);
+  return last_count_ && !core.counts.is_acknowledged(*last_count_);
 }
 
 void Holding::abandon() {

@@ -50,6 +50,10 @@ class Holding : public std::enable_shared_from_this<Holding> {
 
   // For a `reads` object, as its grant comes.
   void count_under(std::string_view looked_up);
+  // It is its thread's or task's. One that a task hands over, or that is shared, is any reader's,
+  // and a task may be working for any caller.
+  bool is_this_readers() const;
+  void share() { reader_ = nullptr; }
   // Gives the claim to send, if there is one.
   std::optional<wire::Release> hand_over();
   // Ranges that cover the value, in any order, add up to one whole read. See CountedRead.
@@ -73,6 +77,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   // Sends what one of the above has given, and awaits what it has added.
   void send(const std::optional<wire::Release>& release);
   void release();
+  bool is_count_in_doubt() const;  // It has been added, and no head has acknowledged it.
   void abandon();
 
   Core& core;
@@ -95,7 +100,6 @@ class Holding : public std::enable_shared_from_this<Holding> {
     kGone,    // Released, or abandoned.
   };
 
-  void list_as_own();
   bool add_count(bool verified) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void take_back_if_due() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void queue_count(bool verified, Claim claim, uint32_t reads_left)
@@ -109,13 +113,16 @@ class Holding : public std::enable_shared_from_this<Holding> {
   const Time granted_at_;
   std::atomic<int64_t> deadline_;        // 0 once it has gone.
   std::atomic<bool> on_its_way_{false};  // To a caller. One of the pins is then for that.
-  std::atomic<bool> listed_{false};      // See Core::list_own().
+  bool listed_ = false;                  // In OwnLeases.
+  bool of_a_task_ = false;
+  std::atomic<Reader> reader_{nullptr};
   mutable Mutex mutex_;
   wire::TokenBytes token_ ABSL_GUARDED_BY(mutex_);
   Stage stage_ ABSL_GUARDED_BY(mutex_) = Stage::kHeld;
   int pins_ ABSL_GUARDED_BY(mutex_) = 0;
   CountedRead read_ ABSL_GUARDED_BY(mutex_);  // It stays unread unless the object has `reads`.
   std::optional<Counts::Ticket> added_ ABSL_GUARDED_BY(mutex_);
+  std::optional<Counts::Ticket> last_count_ ABSL_GUARDED_BY(mutex_);
   std::mutex pinning_;  // Keeps the janitor's set in step with pins_.
 };
 

@@ -129,8 +129,10 @@ Result<> Lease::renew() {
   }
 }
 
-void Lease::release() {
-  if (holding_) holding_->release();
+bool Lease::release() {
+  if (!holding_) return true;
+  holding_->release();
+  return !holding_->is_count_in_doubt();
 }
 
 bool Lease::will_count() const { return holding_->grant.counted && holding_->whole_read(); }
@@ -172,42 +174,48 @@ std::vector<Result<uint64_t>> Client::read_many(std::span<const ReadItem> items)
   return results;
 }
 
-void Client::release_many(std::span<Lease> leases) const {
+bool Client::release_many(std::span<Lease> leases) const {
   std::vector<Lease*> pointers;
   pointers.reserve(leases.size());
   for (Lease& lease : leases) pointers.push_back(&lease);
-  release_many(pointers);
+  return release_many(pointers);
 }
 
-void Client::release_many(std::span<Lease* const> leases) const {
+bool Client::release_many(std::span<Lease* const> leases) const {
   std::vector<Holding*> holdings;
   holdings.reserve(leases.size());
   for (const Lease* lease : leases) {
     if (lease != nullptr && lease->holding_) holdings.push_back(lease->holding_.get());
   }
   client::release_all(*cores_->core(), holdings);
+  return std::ranges::none_of(holdings, &Holding::is_count_in_doubt);
 }
 
 // A token begins with the incarnation that made it, which is how it finds its node.
-void Client::release(std::string_view token) const {
+bool Client::release(std::string_view token) const {
   client::Core& core = *cores_->core();
   wire::Release release;
   uint64_t incarnation = 0;
-  if (!wire::decode(token, release.token)) return;
+  if (!wire::decode(token, release.token)) return true;
   wire::Decoder{token}(incarnation);
-  if (const auto count = core.count_by(release.token)) return client::await_counts(core, {*count});
+  if (const auto count = core.own_leases.count_by(release.token)) {
+    client::await_counts(core, {*count});
+    return core.inherited() || core.counts.is_acknowledged(*count);
+  }
   client::Call call(core);
   for (int attempt = 0; attempt < 2; ++attempt) {
     const Result<std::shared_ptr<const client::Routes>> routes =
         core.router.routes_of_any_cluster(call);
-    if (!routes.ok()) return;
+    if (!routes.ok()) break;
     const PartitionMap& map = (*routes)->map;
     for (size_t i = 0; i < map.members.size(); ++i) {
       if (map.cluster != 0 && map.members[i].incarnation != incarnation) continue;
-      return core.release(*(*routes)->endpoints[i], {&release, 1});
+      core.release(*(*routes)->endpoints[i], {&release, 1});
+      return true;
     }
     core.router.refresh(call);
   }
+  return true;
 }
 
 }  // namespace leasehold

@@ -16,8 +16,10 @@ using wire::Status;
 
 constexpr Duration kTimeout = 1s;
 constexpr Duration kLastTimeout = 4s;  // Every copy has failed of late, so all may just be busy.
-// After that, the other reader may be slow or dead, and to withhold the object would lose it.
+// For leases that an earlier head gave, or that this client has lost or left to expire.
 constexpr Duration kWaitForCounts = 1s;
+constexpr Duration kGiveWayAfter = 20ms;  // A reader that waits for nothing has counted by then.
+constexpr uint64_t kNoHash = UINT64_MAX;
 constexpr uint64_t kGolden = 0x9e3779b97f4a7c15;
 
 // A node decides for each run of lookups whether they had better be fetched. More than that surely
@@ -43,18 +45,39 @@ class Lookups final : public Conversation {
     for (const Found& item : items_)
       prefetch_to_read(&routes.way(routes.map.partition_of(item.hash)));
     for (size_t i = 0; i < items_.size(); ++i) {
-      if (!items_[i].done && !route_straight(routes, i)) route(routes, i);
+      if (!items_[i].done && !is_put_off(items_[i]) && !route_straight(routes, i)) route(routes, i);
     }
+    lowest_withheld_ = put_off_above_ = kNoHash;
     round_.run();
     if (answered_at_ > asked_at_) call_.core().hedging.note_round(answered_at_ - asked_at_);
     stuck = stuck_;
     return std::any_of(items_.begin(), items_.end(), [](const Found& item) { return !item.done; });
   }
 
+  // Before a pause. What the caller has is dearer to read again, and so is kept for longer.
+  void give_way(GiveWay callers) {
+    if (lowest_withheld_ == kNoHash || answered_at_ - withheld_at_ < kGiveWayAfter ||
+        call_.gave_up())
+      return;
+    put_off_above_ = lowest_withheld_;
+    std::vector<std::shared_ptr<Holding>> given;
+    std::vector<Holding*> to_release;
+    for (Found& item : items_) {
+      if (!item.holding || !item.holding->grant.counted || item.hash <= put_off_above_) continue;
+      to_release.push_back(given.emplace_back(std::move(item.holding)).get());
+      item = {.index = item.index, .hash = item.hash, .contended = given.back()->grant.version};
+    }
+    release_all(call_.core(), to_release);
+    if (asked_at_ >= waits_until_) callers(put_off_above_);
+  }
+
   // Whether it has waited for another reader's count, and has yet to ask as one that has.
   bool is_owed_an_attempt() const {
     return asked_at_ < waits_until_ && waits_until_ <= boot_time();
   }
+
+  // As the call runs out of time. Gives whether some keys may have been waiting for their turn.
+  bool stop_putting_off() { return std::exchange(put_off_above_, kNoHash) != kNoHash; }
 
   // The others may have had no second attempt while these were waited for, and get a moment more.
   bool give_up_unanswered(const Error& why) {
@@ -75,6 +98,10 @@ class Lookups final : public Conversation {
     uint32_t copies = 0;             // A bit for each.
     const Endpoint* node = nullptr;  // Null if the one to ask is down.
   };
+
+  bool is_put_off(const Found& item) const {
+    return item.contended != 0 && item.hash > put_off_above_;
+  }
 
   Path path_of(size_t i) const { return asked_[i].node != nullptr ? Path{asked_[i].node} : Path(); }
 
@@ -183,9 +210,10 @@ class Lookups final : public Conversation {
     const std::string_view key = keys_[items_[i].index];
     const Found& item = items_[i];
     const bool head_lacks = (item.lacking & 1) != 0 && item.up_to >= first_version(item.term);
-    const wire::Search search{item.waited_for, head_lacks ? item.up_to : 0,
-                              asked_at_ >= waits_until_, item.head_is_damaged,
-                              std::exchange(items_[i].own_leases, 0)};
+    wire::Search search{item.waited_for, head_lacks ? item.up_to : 0, asked_at_ >= waits_until_,
+                        item.head_is_damaged};
+    if (item.contended != 0)
+      call_.core().own_leases.tell(search, item.hash, item.contended, stream);
     if (item.conceding) {
       wire::append_request(stream.out.text(), id, wire::Concede{key, item.term, item.up_to});
     } else if (want_ == Want::kPresence) {
@@ -213,10 +241,10 @@ class Lookups final : public Conversation {
     } else if (reply.status != Status::kOk || item.conceding) {
       const Error error = reply.error();
       call_.note(error);
-      on_failure(i, error, true);
+      try_again(item, error);
     } else if (want_ != Want::kPresence &&
                !(item.holding = hold(call_, reply, asked_at_, &item.carried))) {
-      on_failure(i, {Errc::kUnavailable, "the node sent a malformed grant"}, true);
+      try_again(item, {Errc::kUnavailable, "the node sent a malformed grant"});
     } else {
       item.done = item.present = true;
       if (grants_are_progress_) call_.progressed(reply.now);
@@ -237,16 +265,21 @@ class Lookups final : public Conversation {
   // The first way to the head needs no pause. A node that the map wrongly has as the head does.
   void on_withheld(Found& item, const Reply& reply) {
     call_.core().read_patterns.note(keys_[item.index], ReadPattern::kCounted);
-    if (reply.status == Status::kBeingRead && waits_until_ == kNever)
-      waits_until_ = reply.now + std::clamp<Duration>((call_.deadline() - reply.now) * 3 / 4, 1ns,
-                                                      kWaitForCounts);
-    if (wire::Outcome of; reply.status == Status::kBeingRead && wire::decode(reply.body, of))
-      item.own_leases = call_.core().own_leases(item.hash, of.version, reply.stream.incarnation);
+    if (reply.status == Status::kBeingRead) on_being_read(item, reply);
     item.at_head = !item.head_is_damaged;
     if (std::exchange(item.lacking, 0) == 0 && reply.status == Status::kAskHead && item.asked != 0)
       return;
     call_.note(reply.error());
     stuck_ = true;
+  }
+
+  void on_being_read(Found& item, const Reply& reply) {
+    if (wire::Outcome of; wire::decode(reply.body, of)) item.contended = of.version;
+    lowest_withheld_ = std::min(lowest_withheld_, item.hash);
+    if (waits_until_ != kNever) return;
+    withheld_at_ = reply.now;
+    waits_until_ = reply.now + std::clamp<Duration>((call_.deadline() - reply.now) * 3 / 4, 1ns,
+                                                    kWaitForCounts);
   }
 
   void on_busy(Found& item, const Reply& reply) {
@@ -262,7 +295,7 @@ class Lookups final : public Conversation {
     Found& item = items_[i];
     wire::Outcome outcome;
     if (!wire::decode(reply.body, outcome) || outcome.version >> kTermShift > item.term)
-      return on_failure(i, {Errc::kUnavailable, "the key's partition has changed"}, true);
+      return try_again(item, {Errc::kUnavailable, "the key's partition has changed"});
     if (!item.conceding)
       item.up_to = item.lacking == 0 ? outcome.version : std::min(item.up_to, outcome.version);
     // The value may have passed from this copy to a later one since that answered.
@@ -270,8 +303,17 @@ class Lookups final : public Conversation {
     item.done = (asked_[i].copies & ~item.lacking) == 0;
   }
 
-  void on_failure(size_t i, const Error& error, bool /*sent*/) override {
-    Found& item = items_[i];
+  void on_failure(size_t i, const Error& error, bool sent) override {
+    // A node that was only passed over as slow keeps its connection, where a late grant is
+    // released.
+    const Endpoint& node = *asked_[i].node;
+    if (sent && want_ != Want::kPresence && error.code == Errc::kUnavailable &&
+        (node.failed_at() >= asked_at_ || !node.slow(boot_time())))
+      call_.core().own_leases.note_lost(items_[i].hash, node);
+    try_again(items_[i], error);
+  }
+
+  void try_again(Found& item, const Error& error) {
     if (item.conceding) item.lacking = 0;
     item.turn = item.next_turn();
     if (error.code == Errc::kUnavailable) {
@@ -294,6 +336,9 @@ class Lookups final : public Conversation {
   Duration tick_{1};
   Time asked_at_{0};
   Time answered_at_{0};
+  Time withheld_at_{0};                 // For the first time.
+  uint64_t lowest_withheld_ = kNoHash;  // In the last attempt.
+  uint64_t put_off_above_ = kNoHash;
   Time waits_until_ = kNever;  // For the counts of other readers.
   bool stuck_ = false;
 };
@@ -336,7 +381,8 @@ std::shared_ptr<Holding> hold(Call& call, const Reply& reply, Time asked_at, Byt
                                        reply.stream, std::move(grant), asked_at);
 }
 
-void look_up(Call& call, Keys keys, std::span<Found> items, Want want, CarriedValues* values) {
+void look_up(Call& call, Keys keys, std::span<Found> items, Want want, CarriedValues* values,
+             GiveWay give_way) {
   bool any = false;
   for (Found& item : items) {
     item = {.index = item.index, .hash = hash_key(keys[item.index]), .turn = item.turn};
@@ -351,9 +397,10 @@ void look_up(Call& call, Keys keys, std::span<Found> items, Want want, CarriedVa
     const Result<std::shared_ptr<const Routes>> routes = call.core().router.routes(call);
     bool stuck = false;
     if (routes.ok() && !lookups.attempt(**routes, stuck)) return;
+    lookups.give_way(give_way);
     going = !routes.ok() ? Result<>(routes.error()) : stuck ? call.pause() : Result<>();
     if (!going.ok() && going.error().code == Errc::kUnavailable && routes.ok() &&
-        lookups.is_owed_an_attempt())
+        (lookups.stop_putting_off() || lookups.is_owed_an_attempt()))
       going = {};
     if (!going.ok() && lookups.give_up_unanswered(going.error())) {
       call.progressed(boot_time());

@@ -1,6 +1,9 @@
 // Finds keys. Any in-sync copy may answer, but each evicts on its own, so a key is a miss only when
 // every one of them lacks it. Only the head grants a `reads` object, and it may ask the lookup to
-// wait for the counts of other readers.
+// wait for other readers.
+//
+// Invariant: a call that has waited long for a key holds no `reads` object with a higher hash. So
+// no two calls wait for each other.
 #pragma once
 
 #include "client/core/round.h"
@@ -24,9 +27,9 @@ struct Found {
   Term term = 0;
   uint32_t lacking = 0;    // A bit for each copy that has said so, in that term.
   Version up_to = 0;       // See wire::Concede.
-  Version waited_for = 0;  // For these two, see wire::Search.
-  uint32_t own_leases = 0;
-  bool at_head = false;  // A copy has said that the object has `reads`.
+  Version waited_for = 0;  // See wire::Search.
+  Version contended = 0;   // The last that was withheld for other readers, or given back to them.
+  bool at_head = false;    // A copy has said that the object has `reads`.
   bool head_is_damaged = false;
   bool conceding = false;
   uint8_t asked = 0;
@@ -46,9 +49,13 @@ enum class Want : uint8_t {
 
 Result<> check_wait(Duration wait);
 
+// Has the caller give back the `reads` objects that it has had already, above that hash.
+using GiveWay = absl::FunctionRef<void(uint64_t hash)>;
+
 // Settles each item as present, missing or failed. To want a value, it needs `values`.
-void look_up(Call& call, Keys keys, std::span<Found> items, Want want,
-             CarriedValues* values = nullptr);
+void look_up(
+    Call& call, Keys keys, std::span<Found> items, Want want, CarriedValues* values = nullptr,
+    GiveWay give_way = [](uint64_t /*hash*/) {});
 
 // Null if the node's grant makes no sense. `value` is set to what it carried, within the reply.
 std::shared_ptr<Holding> hold(Call& call, const Reply& reply, Time asked_at,

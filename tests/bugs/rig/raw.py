@@ -45,11 +45,15 @@ class Connection:
         self.send(kind, body)
         return self.receive()
 
-    def lookup(self, key):
-        """Gives the grant's stamp_offset and extents."""
-        status, grant = self.call(LOOKUP, text(key) + bytes(struct.calcsize("<I?QQQ??I")))
+    def grant(self, key):
+        status, grant = self.call(LOOKUP, text(key) + bytes(struct.calcsize("<I?QQQ??II")))
         if status:
             raise OSError(f"the lookup got status {status}")
+        return grant
+
+    def lookup(self, key):
+        """Gives the grant's stamp_offset and extents."""
+        grant = self.grant(key)
         stamp_offset, *_, count = struct.unpack_from("<QI????IQI", grant, 56)
         return stamp_offset, [struct.unpack_from("<QQ", grant, 88 + 16 * i) for i in range(count)]
 

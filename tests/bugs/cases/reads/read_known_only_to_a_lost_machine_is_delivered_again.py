@@ -1,6 +1,7 @@
 """A consumer leases reads=1 objects from the node on its machine, which then loses its network.
-Nothing outside can tell whether it has read them, so another consumer must get them all from their
-other copy. To withhold one could lose it. --control leaves out the cut, and none may come again.
+It reads and releases them. Nothing outside can hear of that, so another consumer must get them all
+from their other copy, and the release must not say that they have counted. --control leaves out the
+cut: it must say so, and none may come again.
 """
 
 import sys
@@ -31,8 +32,7 @@ def consumer(address, tag):
     rig.say("ready")
     sys.stdin.readline()
     read = sum(lease.read() == b"rollout" for lease in leases)
-    client.release_many(leases)
-    rig.say(read)
+    rig.say(read, read if client.release_many(leases) is not False else 0)
     sys.stdin.readline()
 
 
@@ -53,12 +53,15 @@ def main():
             }}; }}"""
         )
     rig.tell(first)
-    once = int(rig.hear(first, 20) or rig.setup_failed("the first consumer did not read"))
+    said = rig.hear(first, 20) or rig.setup_failed("the first consumer did not read")
+    once, counted = map(int, said.split())
     time.sleep(1)
     again = sum(each is not None for each in second.get_many(keys_of(tag)))
-    return again == (
-        0 if rig.CONTROL else once
-    ), f"{again} of {once} consumed objects were delivered again"
+    is_right = again == once - counted == (0 if rig.CONTROL else once)
+    return (
+        is_right,
+        f"of {once} objects, {counted} were said to have counted, and {again} came again",
+    )
 
 
 rig.run(main, {"consumer": consumer})

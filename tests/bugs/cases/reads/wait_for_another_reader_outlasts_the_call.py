@@ -1,5 +1,5 @@
 """A lease on a reads=1 object is held up for most of its timeout, as while etcd has no leader. It
-then meets another reader's lease, and waits a whole second for that one's count, which it has no
+then meets a lease that its client has abandoned, and waits a whole second for that, which it has no
 time for. --control holds nothing up.
 """
 
@@ -18,13 +18,13 @@ def hold_up(data):
 listen = rig.free_address()
 proxy = rig.Proxy(listen)
 node = rig.Node(32, listen=listen, advertise=proxy.address, lease_ttl="60s", **rig.LEAN)
-first, second = (leasehold.Client(proxy.address, "tcp", TIMEOUT) for _ in range(2))
-second.put("rollout", b"rollout", reads=1)
-held = first.lease("rollout")
+client = leasehold.Client(proxy.address, "tcp", TIMEOUT)
+client.put("rollout", b"rollout", reads=1)
+client.lease("rollout").abandon()
 began = time.monotonic()
 proxy.on_request = hold_up
 try:
-    assert second.lease("rollout")
+    assert client.lease("rollout")
     failure = ""
 except leasehold.Unavailable as error:
     failure = str(error)

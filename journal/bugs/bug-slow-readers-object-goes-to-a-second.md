@@ -1,0 +1,23 @@
+# A slow reader's object went to a second reader
+
+**Found by** a model, by reading. The guarantees had been worded to allow it.
+
+**How it showed.** With no fault, a `reads=1` object reached two readers if the first took over 1 s: under a lease, in `decode`, or in a batch that waited for another key. Threads that shared a client did not even wait that second.
+Four batches that asked for the same 5,000 objects got 15,240 values.
+
+**Cause.** A lookup waited 1 s for other leases and was then granted, lest a dead reader keep the object from everyone. Any lease of the same client counted as the caller's own.
+
+**Fix.** The head withholds the object for as long as those leases last. Their expiry deals with dead readers. Three things had rested on the old limit:
+
+| What | Now |
+|---|---|
+| Leases that nobody will release | After 1 s a lookup passes those that its own client abandoned, or may have lost with a connection, and those from before the node's restart. A lost grant never stands for a lease that a caller has claimed |
+| Batches that each hold what another wants | One that has waited 20 ms for a key gives back its `reads` objects with a higher hash, and asks again once it has that key. What it has read already goes back after 1 s |
+| A get under the program's own lease | A lease belongs to its thread or task. One that an event loop was given, or that `aio.call` holds, is the whole client's, since nothing tells which coroutine has it |
+
+**Rejected, by reasoning.** To grant both and let the counts decide: a lease's holder has the bytes before it counts. To answer with a miss: the object comes back if the holder gives it up. To wait only for claimed leases: a get claims none, and may stall.
+
+**Cost.** A crashed reader keeps its objects from the others for up to the TTL, not 1 s. A get with less time than that is `Unavailable`, and says why. So may one be behind a client that never releases. Each counted get enters and leaves one more table.
+
+**Tests.** `reads/slow_readers_object_goes_to_a_second`, `reads/competing_batches_both_get_the_objects`, and the `ReadCounts.ALookup*` tests.
+`reads/wait_for_another_reader_outlasts_the_call` required the second grant. It now waits for a lease that its own client abandoned.

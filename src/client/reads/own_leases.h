@@ -1,0 +1,53 @@
+// A client's leases on `reads` objects. A head withholds such an object while leases could use its
+// last reads, and cannot tell whose they are. So a reader says which it need not wait for. Any
+// thread may use this.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "base/recent.h"
+#include "client/reads/counts.h"
+
+namespace leasehold::client {
+
+class Holding;
+
+// The task that is running, or else the thread.
+using Reader = const void*;
+Reader this_reader();
+
+class OwnLeases {
+ public:
+  void list(Holding& holding, bool held);
+  // A lookup has had no answer, and may have been granted.
+  void note_lost(uint64_t hash, const rpc::Endpoint& node);
+  // One of its tokens is left to expire, or to another client of the same reader.
+  void note_unreleased(const Holding& holding);
+  // Sets those that this reader has on that version, in that process of a node.
+  void tell(wire::Search& search, uint64_t hash, Version version, const rpc::Stream& node);
+
+  // Releasing one by its token is a read, if it has been read in full.
+  // Gives the count that it has added, if any, which then stands for the release.
+  std::optional<Counts::Ticket> count_by(const wire::TokenBytes& token);
+
+ private:
+  // The leases on one key that no Holding stands for.
+  struct Strays {
+    Version version = 0;
+    uint32_t lost = 0;
+    uint32_t unreleased = 0;
+    uint32_t just_lost = 0;  // These are taken to be on the next version that is heard of.
+
+    void hear_of(Version latest) {
+      if (std::exchange(version, latest) != latest) lost = unreleased = 0;
+      lost += std::exchange(just_lost, 0);
+    }
+  };
+
+  Mutex mutex_;  // A holding's lock may be taken under it.
+  absl::btree_set<std::pair<uint64_t, Holding*>> held_ ABSL_GUARDED_BY(mutex_);
+  Mutex strays_mutex_;
+  Recent<std::pair<uint64_t, NodeId>, Strays> strays_ ABSL_GUARDED_BY(strays_mutex_){32'768};
+};
+
+}  // namespace leasehold::client

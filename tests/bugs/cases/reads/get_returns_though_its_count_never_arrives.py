@@ -1,0 +1,25 @@
+"""A reader is cut off for good between its read of a reads=1 object and its count. Its get returns
+the value, and so does another reader's once the lease has ended.
+
+--control cuts only the answers. To the reader that is the same, but the count has arrived: a get
+that failed there would lose the object.
+"""
+
+# marks: open
+
+import leasehold
+from tests.bugs import rig
+
+
+def cut(value):
+    setattr(proxy, "on_reply" if rig.CONTROL else "on_request", lambda data: False)
+    return value
+
+
+node = rig.Node(32, lease_ttl="3s", **rig.LEAN)
+proxy = rig.Proxy(node.address)
+second = node.client(timeout=20)
+second.put("key", b"rollout", reads=1)
+first = leasehold.Client(proxy.address, "tcp", 2)
+got = [*first.get_many(["key"], decode=cut, return_exceptions=True), second.get("key")]
+rig.verdict(got.count(b"rollout") != 1, f"the two readers got {got}")
