@@ -62,7 +62,7 @@ std::optional<Subject> Subject::of(const wire::Frame& request) {
     return about(marks_its_prefix(each) ? each.marked_prefix : each.key);
   });
   read_as<wire::List, wire::FindVacant, wire::Snapshot, wire::ReadSnapshot, wire::LockPrefix,
-          wire::MeasurePrefix, wire::EvictCopies>(
+          wire::MeasurePrefix, wire::EvictCopies, wire::PromiseRoom>(
       request, subject, [&](const auto& each) { return about(each.prefix); });
   read_as<wire::Take, wire::Hold, wire::Confirm, wire::Admit, wire::Inspect>(
       request, subject, [&](const auto& each) { return about(wire::queue_prefix(each.queue)); });

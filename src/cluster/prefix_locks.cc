@@ -6,68 +6,112 @@ namespace {
 using enum wire::LockPrefix::Use;
 
 constexpr size_t kMostPrefixLocks = 1024;
+constexpr size_t kMostLocksOfAJob = 128;
 
 }  // namespace
 
-PrefixLocks::Answer PrefixLocks::apply(const wire::LockPrefix& request, Time now) {
+PrefixLocks::Answer PrefixLocks::apply(const wire::LockPrefix& request, Time now, uint64_t asker) {
   const Lock lock(mutex_);
   const auto own = std::ranges::find_if(all_, [&](const Held& each) {
     return each.id == request.id && each.prefix == request.prefix;
   });
   const bool is_new = own == all_.end();
-  if (!is_new && own->use == kEnded) return {wire::Status::kLeaseInvalid};
+  if (!is_new && own->ended) return {wire::Status::kLeaseInvalid};
   const auto is_rival = [&](const Held& each) {
-    return request.use == kLoad && each.use == kLoad && each.id != request.id &&
-           overlap(each.prefix, request.prefix);
+    return request.use == kLoad && !request.ends && each.use == kLoad && !each.ended &&
+           each.id != request.id && overlap(each.prefix, request.prefix);
   };
   for (const Held& each : all_) {
     if (is_rival(each) && now < each.expiry) return {.rival_lasts = each.expiry - now};
   }
-  if (is_new && all_.size() == kMostPrefixLocks) {
-    // Those of loads are remembered longest.
-    const auto over = std::ranges::min_element(all_, {}, [&](const Held& each) {
-      return std::pair(now < each.expiry, each.era != 0 || each.unmarked);
-    });
-    if (now < over->expiry) return {wire::Status::kBusy};
-    all_.erase(over);
-  }
+  if (is_new && !make_room(asker, now)) return {wire::Status::kBusy};
   for (Held& each : all_) {
-    if (is_rival(each)) each.use = kEnded;
-    if (each.expiry <= now && each.prefix.starts_with(request.prefix) &&
-        (request.use == kRemove || request.era != 0))
-      each.unmarked = false;
+    if (is_rival(each)) end(each);
   }
-  Held& held = is_new ? all_.emplace_back() : *own;
-  held = {std::string(request.prefix),
-          request.id,
-          request.use,
-          request.use == kEnded ? Time(0) : now + wire::kPrefixLockTtl,
-          request.era,
-          request.era == 0 && (held.unmarked || request.unmarked)};
+  Held& held =
+      is_new ? all_.emplace_back(Held{std::string(request.prefix), request.id, request.use, asker})
+             : *own;
+  held.expiry = now + wire::kPrefixLockTtl;
+  held.era = request.era;
+  held.unfinished |= request.unmarked;
+  if (request.ends) end(held);
+  if (request.ends && request.is_whole) note_whole(held, now);
   return {};
+}
+
+// Those that a save or a late write may ask about are remembered longest.
+bool PrefixLocks::make_room(uint64_t asker, Time now) {
+  const auto count = static_cast<size_t>(std::ranges::count(all_, asker, &Held::asker));
+  if (count < (asker == 0 ? kMostPrefixLocks : kMostLocksOfAJob)) return true;
+  const auto over = std::ranges::min_element(all_, {}, [&](const Held& each) {
+    return std::tuple(each.asker != asker, now < each.expiry, each.use == kLoad || each.unfinished);
+  });
+  if (now < over->expiry) return false;
+  all_.erase(over);
+  return true;
+}
+
+void PrefixLocks::end(Held& held) {
+  held.ended = true;
+  held.expiry = Time(0);
+  if (held.use == kLoad) may_have_ended_[wire::load_of(held.id) % may_have_ended_.size()] = true;
+}
+
+void PrefixLocks::note_whole(const Held& done, Time now) {
+  for (Held& each : all_) {
+    if (!each.prefix.starts_with(done.prefix) || (each.use == kLoad && now < each.expiry)) continue;
+    each.unfinished = false;
+    each.expiry = Time(0);
+  }
+}
+
+void PrefixLocks::forget_askers(uint32_t edition, absl::FunctionRef<bool(uint64_t)> has_gone) {
+  const Lock lock(mutex_);
+  if (std::exchange(edition_, edition) == edition) return;
+  all_.remove_if([&](const Held& each) { return each.asker != 0 && has_gone(each.asker); });
+}
+
+bool PrefixLocks::is_held(std::string_view prefix, uint64_t id) const {
+  const Lock lock(mutex_);
+  return std::ranges::any_of(all_, [&](const Held& each) {
+    return each.id == id && each.prefix == prefix && each.use == kLoad && !each.ended;
+  });
+}
+
+bool PrefixLocks::fences(std::string_view key, uint64_t write) const {
+  if (write == 0 || !may_have_ended_[wire::load_of(write) % may_have_ended_.size()]) return false;
+  const Lock lock(mutex_);
+  return std::ranges::any_of(all_, [&](const Held& each) {
+    return wire::load_of(each.id) == wire::load_of(write) && each.use == kLoad && each.ended &&
+           key.starts_with(each.prefix);
+  });
 }
 
 uint64_t PrefixLocks::era_of_last_load(std::string_view prefix) const {
   const Lock lock(mutex_);
   uint64_t era = 0;
   for (const Held& each : all_) {
-    if (each.era != 0 && overlap(each.prefix, prefix)) era = each.era;
+    if (each.era != 0 && prefix.starts_with(each.prefix)) era = each.era;
   }
   return era;
 }
 
-bool PrefixLocks::has_unfinished_load(std::string_view prefix) const {
+bool PrefixLocks::is_unfinished(std::string_view prefix, wire::LockPrefix::Use use) const {
   const Lock lock(mutex_);
-  return std::ranges::any_of(
-      all_, [&](const Held& each) { return each.unmarked && overlap(each.prefix, prefix); });
+  return std::ranges::any_of(all_, [&](const Held& each) {
+    return each.unfinished && each.use == use && each.tears(prefix);
+  });
 }
 
 bool PrefixLocks::is_changing(std::string_view prefix, Time now) const {
   const Lock lock(mutex_);
-  return std::ranges::any_of(all_, [&](const Held& each) {
-    return now < each.expiry &&
-           (each.use == kLoad ? overlap(each.prefix, prefix) : prefix.starts_with(each.prefix));
-  });
+  return std::ranges::any_of(
+      all_, [&](const Held& each) { return now < each.expiry && each.tears(prefix); });
+}
+
+// A job removes parts of its prefix in its ordinary work.
+bool PrefixLocks::Held::tears(std::string_view saved) const {
+  return use == kLoad ? overlap(prefix, saved) : saved.starts_with(prefix);
 }
 
 }  // namespace leasehold::cluster

@@ -1,8 +1,11 @@
 // The prefixes that are being loaded or removed, as their clients have told this node.
 //
 // Invariant: no two loads of overlapping prefixes have a lock at once. A lock that has ended, or
-// that another load has taken over, is not renewed while it is remembered.
+// that another load has taken over, is not renewed while it is remembered, and its load's writes
+// are refused.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <list>
 
@@ -22,23 +25,39 @@ class PrefixLocks {
     Duration rival_lasts{0};
   };
 
-  Answer apply(const wire::LockPrefix& request, Time now);
+  // `asker` is the nonce of the prefix's job, or 0. Each has locks of its own.
+  Answer apply(const wire::LockPrefix& request, Time now, uint64_t asker = 0);
+  // It looks only if `edition` is another than last time.
+  void forget_askers(uint32_t edition, absl::FunctionRef<bool(uint64_t)> has_gone);
+
+  bool is_held(std::string_view prefix, uint64_t id) const;  // By a load.
+  bool fences(std::string_view key, uint64_t write) const;   // Whether its load has ended.
   // Whether a save of the prefix would have only a part of it.
   bool is_changing(std::string_view prefix, Time now) const;
-  uint64_t era_of_last_load(std::string_view prefix) const;  // Or 0.
-  bool has_unfinished_load(std::string_view prefix) const;
+  bool is_unfinished(std::string_view prefix, wire::LockPrefix::Use use) const;
+  uint64_t era_of_last_load(std::string_view prefix) const;  // Of all of it, or else 0.
 
  private:
   struct Held {
+    bool tears(std::string_view saved) const;
+
     std::string prefix;
     uint64_t id = 0;
     wire::LockPrefix::Use use{};
+    uint64_t asker = 0;
     Time expiry{0};
     uint64_t era = 0;
-    bool unmarked = false;
+    bool unfinished = false;
+    bool ended = false;
   };
 
+  bool make_room(uint64_t asker, Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void end(Held& held);
+  void note_whole(const Held& done, Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  std::array<std::atomic<bool>, 16384> may_have_ended_{};  // So that most writes take no lock.
   mutable Mutex mutex_;
+  uint32_t edition_ ABSL_GUARDED_BY(mutex_) = 0;
   std::list<Held> all_ ABSL_GUARDED_BY(mutex_);  // Oldest first.
 };
 

@@ -34,12 +34,12 @@ TEST_F(PrefixLocksTest, ALapsedLockIsRenewedOnlyIfNoOtherLoadHasCome) {
   EXPECT_TRUE(takes({"a/", 1}));
   now_ += wire::kPrefixLockTtl;
   EXPECT_TRUE(takes({"a/", 2}));
-  EXPECT_TRUE(takes({"a/", 2, kEnded}));
+  EXPECT_TRUE(takes({"a/", 2, kLoad, true}));
   EXPECT_FALSE(takes({"a/", 1}));
 }
 
 TEST_F(PrefixLocksTest, ARequestThatItsEndHasOvertakenLocksNothing) {
-  EXPECT_TRUE(takes({"a/", 1, kEnded}));
+  EXPECT_TRUE(takes({"a/", 1, kLoad, true}));
   EXPECT_FALSE(takes({"a/", 1}));
   EXPECT_FALSE(locks_.is_changing("a/", now_));
 }
@@ -49,6 +49,25 @@ TEST_F(PrefixLocksTest, ARemovalHoldsUpOnlySavesThatItWouldEmpty) {
   EXPECT_TRUE(locks_.is_changing("a/b/c/", now_));
   EXPECT_FALSE(locks_.is_changing("a/", now_));
   EXPECT_TRUE(takes({"a/b/", 2}));
+}
+
+TEST_F(PrefixLocksTest, ALoadsWritesAreFencedOnceAnotherHasItsLock) {
+  constexpr uint64_t kFirst = 7 * wire::kWritesOfALoad;
+  constexpr uint64_t kSecond = 8 * wire::kWritesOfALoad;
+  EXPECT_TRUE(takes({"a/", kFirst}));
+  now_ += wire::kPrefixLockTtl;
+  EXPECT_FALSE(locks_.fences("a/key", kFirst + 5));
+  EXPECT_TRUE(takes({"a/", kSecond}));
+  EXPECT_TRUE(locks_.fences("a/key", kFirst + 5));
+  EXPECT_FALSE(locks_.fences("b/key", kFirst + 5));
+  EXPECT_FALSE(locks_.fences("a/key", kSecond + 5));
+}
+
+TEST_F(PrefixLocksTest, OneJobsLocksNeitherShutOutNorDisplaceOthers) {
+  EXPECT_TRUE(takes({.prefix = "a/", .id = 1, .use = kRemove, .ends = true, .unmarked = true}));
+  for (uint64_t id = 2; id < 2000; ++id) locks_.apply({"job/", id, kRemove}, now_, 77);
+  EXPECT_TRUE(takes({"b/", 1}));
+  EXPECT_TRUE(locks_.is_unfinished("a/", kRemove));
 }
 
 }  // namespace

@@ -109,8 +109,6 @@ std::optional<wire::Footprint> measure_prefix(Engine& engine, Context& context,
     ++page.partition;
     page.from = 0;
   }
-  if (engine.rooms.waiting() > 0)  // Those puts would get what the removal frees.
-    page.held.bytes += std::exchange(page.removable.bytes, 0);
   return page;
 }
 

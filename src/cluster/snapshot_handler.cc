@@ -6,6 +6,7 @@
 namespace leasehold::cluster {
 namespace {
 
+using LockUse = wire::LockPrefix::Use;
 using SnapshotStep = wire::Snapshot::Step;
 
 constexpr size_t kSnapshotPage = 256;
@@ -76,6 +77,13 @@ bool had_ended(const store::Past& past, Time then) {
          (past.object.counted() && past.reads_left == 0);
 }
 
+// Its nonce, or 0.
+uint64_t job_charged_for(Engine& engine, std::string_view prefix) {
+  const std::shared_ptr<const JobTable> jobs = engine.jobs.current();
+  const JobRecord* job = job_of(jobs->records, prefix);
+  return job == nullptr ? 0 : job->nonce;
+}
+
 bool is_being_replaced(Engine& engine, std::string_view prefix, Time now) {
   const std::shared_ptr<const JobTable> jobs = engine.jobs.current();
   const JobRecord* job = job_of(jobs->records, prefix);
@@ -106,14 +114,15 @@ bool SnapshotHandler::serve(Context& context, const wire::Frame& frame) {
     return true;
   };
   return handle(wire::Snapshot{}) || handle(wire::ReadSnapshot{}) || handle(wire::LockPrefix{}) ||
-         handle(wire::MeasurePrefix{}) || handle(wire::EvictCopies{});
+         handle(wire::MeasurePrefix{}) || handle(wire::EvictCopies{}) ||
+         handle(wire::PromiseRoom{});
 }
 
 Status SnapshotHandler::take_step(Context& context, uint32_t shard, const wire::Snapshot& request,
-                                  wire::Cut& cut) {
+                                  uint64_t job, wire::Cut& cut) {
   store::Shard& locked = context.guard.lock(shard);
   const bool begins = request.step == SnapshotStep::kHold;
-  store::Snapshot* snapshot = begins ? locked.snapshots().open(request.id, request.prefix)
+  store::Snapshot* snapshot = begins ? locked.snapshots().open(request.id, request.prefix, job)
                                      : locked.snapshots().find(request.id, request.prefix);
   if (snapshot == nullptr) return begins ? Status::kBusy : Status::kLeaseInvalid;
   if (request.step == SnapshotStep::kEnd) {
@@ -151,13 +160,16 @@ void SnapshotHandler::on(Context& context, uint32_t id, const wire::Snapshot& re
   context.guard.unlock();
   if (request.step <= SnapshotStep::kCut && is_being_replaced(engine_, request.prefix, cut.now))
     return replies_.send(id, Status::kBusy, 0, "the prefix is being loaded or removed");
+  const uint64_t job = job_charged_for(engine_, request.prefix);
   Status worst = Status::kOk;
   for (uint32_t shard = 0; shard < store::kShards; ++shard)
-    worst = std::max(worst, take_step(context, shard, request, cut));
+    worst = std::max(worst, take_step(context, shard, request, job, cut));
   context.guard.unlock();
   if (worst != Status::kOk) return replies_.send(id, worst, 0, why_no_snapshot(worst));
   if (request.step != SnapshotStep::kCut) return replies_.send(id, Status::kOk);
-  cut.unfinished_load = engine_.prefix_locks.has_unfinished_load(request.prefix);
+  cut.unfinished_load = engine_.prefix_locks.is_unfinished(request.prefix, LockUse::kLoad);
+  cut.unfinished_removal = engine_.prefix_locks.is_unfinished(request.prefix, LockUse::kRemove);
+  cut.was_upgraded = engine_.replica.store().follows_an_upgrade();
   cut.loaded_in = engine_.prefix_locks.era_of_last_load(request.prefix);
   cut.load_mark = load_mark_over(engine_, context, request.prefix);
   context.guard.unlock();
@@ -188,10 +200,15 @@ void SnapshotHandler::on(Context& context, uint32_t id, const wire::ReadSnapshot
 }
 
 void SnapshotHandler::on(Context& /*context*/, uint32_t id, const wire::LockPrefix& request) {
-  if (request.use > wire::LockPrefix::Use::kEnded || request.prefix.size() > kMaxKeySize)
+  if (request.use > LockUse::kRemove || request.prefix.size() > kMaxKeySize)
     return replies_.send(id, Status::kInvalid, 0, "a field of the lock is out of range");
-  const auto [status, rival_lasts] =
-      engine_.prefix_locks.apply(request, engine_.replica.clock().now());
+  const std::shared_ptr<const JobTable> jobs = engine_.jobs.current();
+  engine_.prefix_locks.forget_askers(engine_.jobs.changes(),
+                                     [&](uint64_t nonce) { return !jobs->with_nonce(nonce); });
+  if (request.ends && engine_.prefix_locks.is_held(request.prefix, request.id))
+    engine_.load_rooms.end(request.id);
+  const auto [status, rival_lasts] = engine_.prefix_locks.apply(
+      request, engine_.replica.clock().now(), job_charged_for(engine_, request.prefix));
   if (status != Status::kOk)
     return replies_.send(id, status, 0, "the prefix's lock has ended, or the node has too many");
   replies_.send(id, Status::kOk, 0, wire::encode(rival_lasts));
@@ -202,6 +219,16 @@ void SnapshotHandler::on(Context& context, uint32_t id, const wire::MeasurePrefi
   if (!page)
     return replies_.send(id, Status::kBusy, 0, "the node cannot yet tell what room it has");
   replies_.send(id, Status::kOk, 0, wire::encode(*page));
+}
+
+void SnapshotHandler::on(Context& context, uint32_t id, const wire::PromiseRoom& request) {
+  context.guard.unlock();
+  if (!engine_.prefix_locks.is_held(request.prefix, request.id))
+    return replies_.send(id, Status::kBusy, 0, "the node does not have the load's lock");
+  if (engine_.load_rooms.promise(request, job_charged_for(engine_, request.prefix)))
+    return replies_.send(id, Status::kOk);
+  replies_.note_tentative(id);
+  replies_.send(id, Status::kFull, 0, "the save does not fit: other puts have taken its room");
 }
 
 void SnapshotHandler::on(Context& context, uint32_t id, const wire::EvictCopies& request) {

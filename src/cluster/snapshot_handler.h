@@ -17,7 +17,7 @@ class SnapshotHandler {
   static bool serves(wire::Type type) {
     return type == wire::Snapshot::kType || type == wire::ReadSnapshot::kType ||
            type == wire::LockPrefix::kType || type == wire::MeasurePrefix::kType ||
-           type == wire::EvictCopies::kType;
+           type == wire::EvictCopies::kType || type == wire::PromiseRoom::kType;
   }
   bool serve(Context& context, const wire::Frame& frame);  // False if it is malformed.
 
@@ -27,7 +27,9 @@ class SnapshotHandler {
   void on(Context& context, uint32_t id, const wire::LockPrefix& request);
   void on(Context& context, uint32_t id, const wire::MeasurePrefix& request);
   void on(Context& context, uint32_t id, const wire::EvictCopies& request);
-  Status take_step(Context& context, uint32_t shard, const wire::Snapshot& request, wire::Cut& cut);
+  void on(Context& context, uint32_t id, const wire::PromiseRoom& request);
+  Status take_step(Context& context, uint32_t shard, const wire::Snapshot& request, uint64_t job,
+                   wire::Cut& cut);
 
   Engine& engine_;
   Replies& replies_;

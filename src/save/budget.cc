@@ -7,7 +7,6 @@
 #include "store/table.h"
 
 namespace leasehold::save {
-namespace {
 
 uint64_t record_size_of(const Entry& entry) {
   const bool has_terms =
@@ -26,6 +25,8 @@ uint64_t cost_to_job(const Entry& entry, const NodeRoom& node) {
 bool is_evictable(const Entry& entry) {
   return !entry.retention.keep && entry.retention.reads == 0;
 }
+
+namespace {
 
 bool is_overfull(const wire::TableRoom& shard) { return shard.slots < 0 || shard.record_bytes < 0; }
 
@@ -85,8 +86,9 @@ bool Budget::take_if_free(const Entry& entry, PartitionId partition, Chain copie
 }
 
 // Takes room for every copy that cannot be evicted, and for the head's of each that can.
-Result<> Budget::place(Entries& entries, const Entries& last,
-                       absl::FunctionRef<uint64_t()> new_id) {
+Result<> Budget::place(Entries& entries, const Entries& last, absl::FunctionRef<uint64_t()> new_id,
+                       bool items_stay) {
+  reset(entries);
   for (const Entry& entry : last) add(entry, -1);
   const Hashing hashing = census_.routes->map.hashing;
   for (const Entry& entry : entries) {
@@ -108,7 +110,10 @@ Result<> Budget::place(Entries& entries, const Entries& last,
     std::optional<wire::ItemKey> item = whole_item(entry);
     if (!item) continue;
     const auto take = [&](PartitionId id) { return take_if_free(entry, id, chain_of(id)); };
-    const std::optional<PartitionId> found = fits ? dealer_.deal(item->queue, take) : std::nullopt;
+    if (!entry.home) entry.home = partition_of(entry);
+    std::optional<PartitionId> found;
+    if (fits)
+      found = items_stay && take(*entry.home) ? entry.home : dealer_.deal(item->queue, take);
     fits = found.has_value();
     const PartitionId partition = found ? *found : dealer_.any();
     if (!fits) add(entry, partition, chain_of(partition), -1);
@@ -133,7 +138,16 @@ Budget::Surplus Budget::place_other_copies(const Entries& entries) {
 // If the entry does not fit yet, it begins a stage.
 Result<> Budget::take_in_turn(const Entry& entry, const std::optional<Entry>& mark,
                               std::vector<Stage>& stages) {
-  if (add(entry, -1) || is_seal(entry)) return {};
+  if (add(entry, -1)) return {};
+  if (is_seal(entry)) {
+    // It overdraws a node as its last part arrives, so that part must overtake no other put.
+    const size_t end = stages.back().end;
+    if (stages[stages.size() - 2].end + 1 < end) {
+      --stages.back().end;
+      stages.push_back({end});
+    }
+    return {};
+  }
   for (const auto& [stored, copy] : std::exchange(to_evict_, {})) {
     add(*stored, partition_of(*stored), {&copy, 1}, 1);
     stages.back().surplus[census_.routes->endpoints[copy.member]].emplace_back(stored->key);
@@ -149,8 +163,8 @@ Result<> Budget::take_in_turn(const Entry& entry, const std::optional<Entry>& ma
 Result<std::vector<Stage>> Budget::plan(Entries& entries, const Entries& last,
                                         const std::optional<Entry>& mark,
                                         absl::FunctionRef<uint64_t()> new_id) {
-  reset(entries);
-  LH_TRY(place(entries, last, new_id));
+  // Items that are dealt out evenly may not fit on nodes that had room for them where they were.
+  if (!place(entries, last, new_id, false).ok()) LH_TRY(place(entries, last, new_id, true));
   if (mark) add(*mark, -1);  // It comes before any copy that the load can do without.
   const Surplus surplus = place_other_copies(entries);
   std::stable_partition(entries.begin(), entries.end(),

@@ -11,6 +11,10 @@
 
 namespace leasehold::save {
 
+uint64_t record_size_of(const Entry& entry);
+uint64_t cost_to_job(const Entry& entry, const NodeRoom& node);
+bool is_evictable(const Entry& entry);
+
 // A load stores the entries before `end`, and then makes room for those that follow.
 struct Stage {
   size_t end = 0;
@@ -43,7 +47,8 @@ class Budget {
   bool add(const Entry& entry, PartitionId partition, Chain copies, int64_t times);
   bool add(const Entry& entry, int64_t times);
   bool take_if_free(const Entry& entry, PartitionId partition, Chain copies);
-  Result<> place(Entries& entries, const Entries& last, absl::FunctionRef<uint64_t()> new_id);
+  Result<> place(Entries& entries, const Entries& last, absl::FunctionRef<uint64_t()> new_id,
+                 bool items_stay);
   Surplus place_other_copies(const Entries& entries);
   Result<> take_in_turn(const Entry& entry, const std::optional<Entry>& mark,
                         std::vector<Stage>& stages);

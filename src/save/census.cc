@@ -20,7 +20,8 @@ struct Walk {
   }
 
   NodeRoom room() const {
-    NodeRoom room{least, most, last.sheltered, {last.memory, last.slots, last.heap_bytes}};
+    NodeRoom room{
+        least, most, last.sheltered, {last.memory, last.slots, last.heap_bytes}, last.removable};
     room.sure.merge(last.removable, std::plus());
     for (const wire::Space* more : {&last.removable, &last.held, &last.leased})
       room.at_best.merge(*more, std::plus());

@@ -12,6 +12,7 @@ struct NodeRoom {
   wire::Space at_best;    // Were all leases to end as well.
   wire::Space sheltered;  // Of either, evictable keys cannot have so much.
   segment::Geometry geometry;
+  wire::Space removable;  // The part of `sure` that the removal frees.
 };
 
 struct Census {

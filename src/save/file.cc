@@ -69,6 +69,20 @@ Maybe<Index> FileWriter::last_save() const {
   return std::optional(std::move(*index));
 }
 
+Result<std::vector<Source>> FileWriter::loads() const {
+  const Result<std::vector<std::string>> notes = folder_.notes();
+  LH_TRY(notes);
+  std::vector<Source> all;
+  for (const std::string& note : *notes) {
+    if (Source where; wire::decode(note, where)) all.push_back(std::move(where));
+  }
+  return all;
+}
+
+void FileReader::note_load(const Source& where) const {
+  leave_note(path_.parent_path(), where.era, wire::encode(where));
+}
+
 Result<> FileWriter::clear() {
   end_ = kHeaderSize;
   if (ftruncate(file_.get(), 0) != 0) return cannot("write to", folder_.path());

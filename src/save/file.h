@@ -22,9 +22,10 @@ struct Entry {
   uint32_t digest = 0;
   Retention retention;
   wire::Deliveries deliveries;
-  // These two are not stored.
-  Duration age{0};    // In its queue.
-  uint16_t head = 0;  // The member that it was saved from.
+  // These three are not stored.
+  Duration age{0};                  // In its queue.
+  uint16_t head = 0;                // The member that it was saved from.
+  std::optional<PartitionId> home;  // An item's in the save, once its key may have changed.
   LH_FIELDS(m.key, m.offset, m.size, m.digest, m.retention.keep, m.retention.reads, m.retention.ttl,
             m.deliveries.count, m.deliveries.limit)
 };
@@ -45,7 +46,8 @@ struct Source {
   uint64_t era = 0;  // See Losses.
   uint64_t client = 0;
   std::vector<NarrowQueue> narrow_queues;
-  LH_FIELDS(m.cluster, m.era, m.client, m.narrow_queues)
+  std::vector<std::string> addresses;  // The nodes', as they and the client name them.
+  LH_FIELDS(m.cluster, m.era, m.client, m.narrow_queues, m.addresses)
 };
 
 struct Index {
@@ -62,7 +64,8 @@ class FileWriter {
   explicit FileWriter(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
   Result<> open();
-  Maybe<Index> last_save() const;  // Of the folder.
+  Maybe<Index> last_save() const;             // Of the folder.
+  Result<std::vector<Source>> loads() const;  // Where that has been loaded.
   Result<> clear();
   // Any thread may call these two.
   uint64_t reserve(uint64_t size) { return end_.fetch_add(size); }
@@ -80,6 +83,8 @@ class FileReader {
  public:
   Result<Index> open(const std::filesystem::path& folder);
   Result<Index> open(Fd file, const std::filesystem::path& path);
+  // For FileWriter::loads(). A folder that cannot be written to goes without.
+  void note_load(const Source& where) const;
   // Gives their values, end to end, in `buffer`. Any thread may call it.
   Result<> read(std::span<const Entry* const> entries, std::string& buffer) const;
 

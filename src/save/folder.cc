@@ -15,6 +15,8 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kDraftName = "leasehold.save.partial";
 constexpr std::string_view kReplacedName = "leasehold.save.replaced";
+constexpr std::string_view kNoteName = "leasehold.save.loaded";
+constexpr size_t kLongestNote = kMiB;
 constexpr int kTriesForTheFolder = 4;
 
 std::string unique_name(std::string_view start) {
@@ -44,6 +46,14 @@ void lock_for_reading(const Fd& file) {
   struct flock whole {};
   whole.l_type = F_RDLCK;
   fcntl(file.get(), F_OFD_SETLK, &whole);
+}
+
+void leave_note(const fs::path& folder, uint64_t number, std::string_view text) {
+  const fs::path path = folder / fmt::format("{}.{:016x}", kNoteName, number);
+  const Fd file(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!file) return;
+  if (write(file.get(), text.data(), text.size()) != std::ssize(text) || fsync(file.get()) != 0)
+    unlink(path.c_str());
 }
 
 Folder::~Folder() {
@@ -98,7 +108,7 @@ Result<bool> Folder::remove_unless_locked(const std::string& name) const {
   return true;
 }
 
-Result<bool> Folder::sweep() const {
+Result<std::vector<std::string>> Folder::names() const {
   dirent** listed = nullptr;
   const int count = scandirat(fd_.get(), ".", &listed, nullptr, nullptr);
   if (count < 0) return cannot("list", path_);
@@ -108,8 +118,30 @@ Result<bool> Folder::sweep() const {
     free(each);
   }
   free(static_cast<void*>(listed));
-  bool is_busy = std::ranges::count(names, draft_) == 0;  // It was swept before it had its lock.
-  for (const std::string& name : names) {
+  return names;
+}
+
+Result<std::vector<std::string>> Folder::notes() const {
+  const Result<std::vector<std::string>> all = names();
+  LH_TRY(all);
+  std::vector<std::string> texts;
+  std::string buffer(kLongestNote, '\0');
+  for (const std::string& name : *all) {
+    if (!name.starts_with(kNoteName)) continue;
+    const Fd file(openat(fd_.get(), name.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+    if (!file && (errno == ENOENT || errno == EACCES || errno == ELOOP)) continue;
+    const ssize_t size = file ? read(file.get(), buffer.data(), buffer.size()) : -1;
+    if (size < 0) return cannot("read a file in", path_);
+    texts.push_back(buffer.substr(0, size));
+  }
+  return texts;
+}
+
+Result<bool> Folder::sweep() const {
+  const Result<std::vector<std::string>> all = names();
+  LH_TRY(all);
+  bool is_busy = std::ranges::count(*all, draft_) == 0;  // It was swept before it had its lock.
+  for (const std::string& name : *all) {
     const bool is_draft = name.starts_with(kDraftName);
     if (name == draft_ || !(is_draft || name.starts_with(kReplacedName))) continue;
     const Result<bool> removed = remove_unless_locked(name);
@@ -150,6 +182,11 @@ Result<> Folder::publish_draft() {
   if (cause != 0) return cannot("replace the save in", path_, cause);
   draft_.clear();
   if (fsync(fd_.get()) != 0) return cannot("sync", path_);
+  const Result<std::vector<std::string>> all = names();
+  if (!all.ok()) return {};  // The next save removes the notes.
+  for (const std::string& name : *all) {
+    if (name.starts_with(kNoteName)) unlinkat(fd_.get(), name.c_str(), 0);
+  }
   return {};
 }
 

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <filesystem>
+#include <vector>
 
 #include "base/fd.h"
 #include "leasehold/result.h"
@@ -16,6 +17,8 @@ inline constexpr const char* kFileName = "leasehold.save";
 Error cannot(std::string_view verb, const std::filesystem::path& path, int cause = errno);
 // Keeps a saver on another host from freeing the file while it is open here.
 void lock_for_reading(const Fd& file);
+// It lasts until the save is replaced. A note that has that number already stays as it is.
+void leave_note(const std::filesystem::path& folder, uint64_t number, std::string_view text);
 
 class Folder {
  public:
@@ -26,7 +29,8 @@ class Folder {
 
   // Makes it if need be, and gives a new file in it, unless another saver has one.
   Result<Fd> create_draft();
-  Result<Fd> open_last_save() const;  // A closed one if there is none.
+  Result<Fd> open_last_save() const;               // A closed one if there is none.
+  Result<std::vector<std::string>> notes() const;  // Those that this user can read.
   Result<> publish_draft();
   const std::filesystem::path& path() const { return path_; }
 
@@ -35,6 +39,7 @@ class Folder {
   Result<Fd> create_locked();
   void drop_draft();
   Result<bool> remove_unless_locked(const std::string& name) const;
+  Result<std::vector<std::string>> names() const;
   // Says whether another saver is at work.
   Result<bool> sweep() const;
 

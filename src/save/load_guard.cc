@@ -26,16 +26,24 @@ Result<> LoadGuard::lock() {
                 printable(prefix_));
   }
   renewals_.emplace(core_, [this] {
-    while (!rpc::Task::current()->interrupted() && lock_.renew())
+    while (!rpc::Task::current()->interrupted() && lock_.renew()) {
+      room_.renew();
       rpc::sleep(PrefixLock::kRenewEvery);
+    }
   });
   return {};
+}
+
+Result<> LoadGuard::persist(absl::FunctionRef<Result<>()> step) const {
+  return through_failovers(
+      core_, [&](client::Call& /*call*/) { return step(); }, kLoadsPatience);
 }
 
 Result<> LoadGuard::put_mark(Duration wait) {
   LH_TRY(check_lock());
   if (mark_)
-    LH_TRY(put_all(core_, {{mark_->key, {}, {.retention = mark_->retention, .wait = wait}}}));
+    LH_TRY(
+        put_all(core_, lock_, {{mark_->key, {}, {.retention = mark_->retention, .wait = wait}}}));
   return {};
 }
 
@@ -43,7 +51,7 @@ Result<> LoadGuard::put_mark() { return put_mark(core_.options.timeout); }
 
 Result<bool> LoadGuard::has_mark() const {
   Result<bool> is_there = false;
-  LH_TRY(through_failovers(core_, [&](client::Call& /*call*/) -> Result<> {
+  LH_TRY(persist([&]() -> Result<> {
     if (mark_) is_there = client_.contains(mark_->key);
     return is_there.ok() ? Result<>() : is_there.error();
   }));
@@ -59,7 +67,7 @@ Result<> LoadGuard::put_mark_and_remove_the_rest() {
     lock_.note_unmarked();
     waiter.emplace(core_, [this] { std::ignore = put_mark(); });
   }
-  LH_TRY(through_failovers(core_, [&](client::Call& /*call*/) -> Result<> {
+  LH_TRY(persist([&]() -> Result<> {
     LH_TRY(client::remove_prefix_but(client_, core_, prefix_, mark_.value_or(Entry()).key, lock_));
     return {};
   }));
@@ -72,13 +80,14 @@ Result<> LoadGuard::put_mark_and_remove_the_rest() {
 
 Result<> LoadGuard::remove_mark() {
   LH_TRY(check_lock());
-  LH_TRY(losses_.check_none_since(core_));
+  LH_TRY(losses_.check_none_since(core_, kLoadsPatience));
   if (!mark_ || std::exchange(has_removed_mark_, true)) return {};
-  const std::string& key = mark_->key;
+  const PutItem remove{mark_->key};
   const Result<bool> was_there = has_mark();
   LH_TRY(was_there);
-  LH_TRY(through_failovers(core_, [&](client::Call& /*call*/) -> Result<> {
-    LH_TRY(client_.remove(key));
+  LH_TRY(persist([&]() -> Result<> {
+    for (const auto& removed : lock_.write(client::WriteKind::kRemove, {&remove, 1}))
+      LH_TRY(removed);
     return {};
   }));
   if (*was_there) return {};

@@ -6,6 +6,7 @@
 #include "client/listing/prefix_lock.h"
 #include "save/file.h"
 #include "save/losses.h"
+#include "save/promised_room.h"
 
 namespace leasehold::save {
 
@@ -20,6 +21,11 @@ class LoadGuard {
     lock_.note_unmarked();
   }
 
+  client::PrefixLock& held_lock() { return lock_; }
+  PromisedRoom& room() { return room_; }  // It is renewed with the lock.
+
+  const Losses& losses() const { return losses_; }  // When it was locked.
+
   // These come in this order. Only the first changes nothing.
   Result<> lock();
   Result<> put_mark();
@@ -27,13 +33,14 @@ class LoadGuard {
   Result<> check_lock() { return lock_.check(); }  // Any thread may call it.
   // Fails if some of what was stored may have gone. It may be called again.
   Result<> remove_mark();
-  void note_whole() { lock_.note_loaded(losses_.era()); }
+  void note_whole() { lock_.note_whole(losses_.era()); }
   // For a load that has failed. Its mark may have gone with what it had stored.
   void restore_mark();
 
  private:
   Result<bool> has_mark() const;
   Result<> put_mark(Duration wait);
+  Result<> persist(absl::FunctionRef<Result<>()> step) const;
 
   const Client& client_;
   client::Core& core_;
@@ -42,6 +49,7 @@ class LoadGuard {
   bool has_removed_mark_ = false;
   Losses losses_;
   client::PrefixLock lock_;
+  PromisedRoom room_{core_, prefix_, lock_.id()};
   std::optional<client::Sideline> renewals_;
 };
 

@@ -5,6 +5,7 @@
 #include "client/core/round.h"
 #include "client/writes/write.h"
 #include "save/queues.h"
+#include "wire/snapshot_messages.h"
 
 namespace leasehold::save {
 namespace {
@@ -37,15 +38,15 @@ std::vector<const Entry*> pointers_to(std::span<const Entry> entries) {
 
 }  // namespace
 
-Result<std::vector<Version>> put_all(client::Core& core, std::vector<PutItem> puts,
+Result<std::vector<Version>> put_all(client::Core& core, client::PrefixLock& lock,
+                                     std::vector<PutItem> puts,
                                      std::vector<wire::Deliveries> deliveries) {
   deliveries.resize(puts.size());
   std::vector<Version> versions(puts.size());
   std::vector<size_t> numbers(puts.size());
   std::iota(numbers.begin(), numbers.end(), 0);
-  for (client::Call call(core);;) {
-    const auto results =
-        client::write_all(core, client::WriteKind::kPut, puts, client::Reading::kFirst, deliveries);
+  for (client::Call call(core, kLoadsPatience);;) {
+    const auto results = lock.write(client::WriteKind::kPut, puts, deliveries);
     size_t left = 0;
     for (size_t i = 0; i < results.size(); ++i) {
       if (results[i].ok()) {
@@ -97,23 +98,27 @@ Result<> Loader::check(const Entries& entries) {
   return for_each_batch(in_order, false, [](Run, Bytes) { return Result<>(); });
 }
 
-Result<> Loader::store(std::span<const Entry> entries, absl::FunctionRef<Result<>()> may_go_on) {
+Result<> Loader::store(std::span<const Entry> entries, client::PrefixLock& lock,
+                       PromisedRoom& room) {
   if (began_ == Time(0)) began_ = boot_time();
   return for_each_batch(pointers_to(entries), true, [&](Run batch, Bytes values) -> Result<> {
-    LH_TRY(may_go_on());
-    return store_batch(batch, values);
+    LH_TRY(lock.check());
+    LH_TRY(store_batch(batch, values, lock));
+    room.note_stored(batch);
+    return {};
   });
 }
 
 // Readers may still hold the room of what the load has removed.
 PutItem Loader::put_of(const Entry& entry, Bytes value) const {
-  PutOptions options{entry.retention, !overwrites_ || is_queued(entry), core_.options.timeout};
+  PutOptions options{entry.retention, !overwrites_ || is_queued(entry),
+                     core_.options.timeout + wire::kSnapshotTtl};
   if (Duration& ttl = options.retention.ttl; ttl > 0s)
     ttl = std::clamp<Duration>(ttl - (boot_time() - began_), 1ns, ttl);
   return {entry.key, value, options};
 }
 
-Result<> Loader::store_batch(Run batch, Bytes values) const {
+Result<> Loader::store_batch(Run batch, Bytes values, client::PrefixLock& lock) const {
   std::vector<PutItem> puts;
   std::vector<wire::Deliveries> deliveries;
   std::vector<const Entry*> entries;
@@ -124,16 +129,17 @@ Result<> Loader::store_batch(Run batch, Bytes values) const {
     deliveries.push_back(entry->deliveries);
   }
   const Result<std::vector<Version>> versions =
-      put_all(core_, std::move(puts), std::move(deliveries));
+      put_all(core_, lock, std::move(puts), std::move(deliveries));
   LH_TRY(versions);
   confirm_items(core_, entries, *versions);
   return {};
 }
 
-Result<Version> Loader::store(const Entry& entry, std::string_view value) const {
+Result<Version> Loader::store(const Entry& entry, std::string_view value,
+                              client::PrefixLock& lock) const {
   PutItem put = put_of(entry, as_bytes(value));
   put.options.if_absent = false;  // Else a repeat would not give the version.
-  const Result<std::vector<Version>> versions = put_all(core_, {put});
+  const Result<std::vector<Version>> versions = put_all(core_, lock, {put});
   LH_TRY(versions);
   return versions->front();
 }

@@ -1,7 +1,8 @@
 // Reads a save's values in batches, to check them or to store them.
 #pragma once
 
-#include "save/file.h"
+#include "client/listing/prefix_lock.h"
+#include "save/promised_room.h"
 #include "save/workers.h"
 
 namespace leasehold::save {
@@ -15,8 +16,8 @@ class Loader {
 
   Result<> check(const Entries& entries);
   // Queues' items arrive in their order. Every ttl counts from the first call.
-  Result<> store(std::span<const Entry> entries, absl::FunctionRef<Result<>()> may_go_on);
-  Result<Version> store(const Entry& entry, std::string_view value) const;
+  Result<> store(std::span<const Entry> entries, client::PrefixLock& lock, PromisedRoom& room);
+  Result<Version> store(const Entry& entry, std::string_view value, client::PrefixLock& lock) const;
 
  private:
   using Run = std::span<const Entry* const>;
@@ -24,7 +25,7 @@ class Loader {
 
   Result<> for_each_batch(Run entries, bool items_in_order, Use use);
   PutItem put_of(const Entry& entry, Bytes value) const;
-  Result<> store_batch(Run batch, Bytes values) const;
+  Result<> store_batch(Run batch, Bytes values, client::PrefixLock& lock) const;
 
   client::Core& core_;
   const FileReader& file_;
@@ -35,7 +36,8 @@ class Loader {
 };
 
 // Tries again after a fault, so the puts must bear repeating. A version is 0 if the key existed.
-Result<std::vector<Version>> put_all(client::Core& core, std::vector<PutItem> puts,
+Result<std::vector<Version>> put_all(client::Core& core, client::PrefixLock& lock,
+                                     std::vector<PutItem> puts,
                                      std::vector<wire::Deliveries> deliveries = {});
 
 }  // namespace leasehold::save

@@ -6,22 +6,25 @@
 namespace leasehold::save {
 
 // A lone node's map never changes, so the node itself is asked.
-Result<Losses> Losses::so_far(client::Core& core) {
+Result<Losses> Losses::so_far(client::Core& core, Duration patience) {
   Losses losses;
-  LH_TRY(through_failovers(core, [&](client::Call& call) -> Result<> {
-    LH_TRY(core.router.routes(call));
-    if (core.router.current()->map.cluster != 0) LH_TRY(core.router.bring_up_to_date(call));
-    const std::shared_ptr<const client::Routes> routes = core.router.current();
-    losses = {.cluster = routes->map.cluster, .lost_partitions = routes->map.lost_partitions};
-    if (losses.cluster == 0) {
-      LH_TRY(client::ask(call, *routes->endpoints[0], wire::Ping{}));
-      losses.lone_node = routes->endpoints[0]->answering_node();
-    }
-    for (PartitionId id = 0; id < kPartitions; ++id) {
-      if (has_lost_layer(routes->partition(id))) ++losses.lost_partitions;
-    }
-    return {};
-  }));
+  LH_TRY(through_failovers(
+      core,
+      [&](client::Call& call) -> Result<> {
+        LH_TRY(core.router.routes(call));
+        if (core.router.current()->map.cluster != 0) LH_TRY(core.router.bring_up_to_date(call));
+        const std::shared_ptr<const client::Routes> routes = core.router.current();
+        losses = {.cluster = routes->map.cluster, .lost_partitions = routes->map.lost_partitions};
+        if (losses.cluster == 0) {
+          LH_TRY(client::ask(call, *routes->endpoints[0], wire::Ping{}));
+          losses.lone_node = routes->endpoints[0]->answering_node();
+        }
+        for (PartitionId id = 0; id < kPartitions; ++id) {
+          if (has_lost_layer(routes->partition(id))) ++losses.lost_partitions;
+        }
+        return {};
+      },
+      patience));
   return losses;
 }
 
@@ -29,8 +32,8 @@ uint64_t Losses::era() const {
   return hash_bytes(wire::encode(std::array{cluster, lone_node, lost_partitions}));
 }
 
-Result<> Losses::check_none_since(client::Core& core) const {
-  const Result<Losses> now = so_far(core);
+Result<> Losses::check_none_since(client::Core& core, Duration patience) const {
+  const Result<Losses> now = so_far(core, patience);
   LH_TRY(now);
   if (now->era() == era()) return {};
   return Error{Errc::kUnavailable, lone_node != 0 ? "the node has started again without its objects"

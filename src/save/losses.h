@@ -6,9 +6,9 @@
 namespace leasehold::save {
 
 struct Losses {
-  static Result<Losses> so_far(client::Core& core);
+  static Result<Losses> so_far(client::Core& core, Duration patience = 0s);
   // Gives kUnavailable if there has been one since.
-  Result<> check_none_since(client::Core& core) const;
+  Result<> check_none_since(client::Core& core, Duration patience = 0s) const;
   uint64_t era() const;  // It changes with each.
 
   uint64_t cluster = 0;

@@ -47,6 +47,8 @@ bool is_seal(const Entry& entry) { return item_of(entry).value_or(wire::ItemKey{
 
 bool is_receipt(const Entry& entry) { return receipt_of(entry).has_value(); }
 
+bool has_nothing(const Index& index) { return std::ranges::all_of(index.entries, is_receipt); }
+
 bool is_queued(const Entry& entry) { return item_of(entry) || wire::PartKey::parse(entry.key); }
 
 // A standby counts if its item's key has a receipt that names it. If that key has nothing, one of
@@ -102,13 +104,22 @@ std::vector<NarrowQueue> narrow_queues(const Entries& entries, size_t heads) {
 }
 
 void pass_seals_to_parts(Entries& entries) {
-  absl::flat_hash_map<std::string, wire::Deliveries> seals;
+  absl::flat_hash_map<std::string, Entries> parts;  // By their seal.
   for (const Entry& entry : entries) {
-    if (is_seal(entry)) seals[entry.key] = entry.deliveries;
+    if (is_seal(entry)) parts[entry.key];
   }
-  for (Entry& entry : entries) {
-    if (const auto seal = seals.find(decider_of(entry)); seal != seals.end())
-      entry.deliveries = seal->second;
+  if (parts.empty()) return;
+  Entries others;
+  for (Entry& entry : std::exchange(entries, {})) {
+    const auto own = parts.find(decider_of(entry));
+    (own != parts.end() ? own->second : others).push_back(std::move(entry));
+  }
+  for (Entry& entry : others) {
+    if (auto own = parts.extract(entry.key)) {
+      for (Entry& part : own.mapped())
+        entries.emplace_back(std::move(part)).deliveries = entry.deliveries;
+    }
+    entries.push_back(std::move(entry));
   }
 }
 

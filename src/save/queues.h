@@ -11,6 +11,7 @@ namespace leasehold::save {
 std::optional<wire::ItemKey> whole_item(const Entry& entry);
 bool is_receipt(const Entry& entry);
 bool is_seal(const Entry& entry);
+bool has_nothing(const Index& index);  // But receipts.
 bool is_queued(const Entry& entry);
 
 // Leaves one entry for each item that has not ended, and moves items to the back, oldest first.
@@ -19,6 +20,7 @@ void settle_queues(Entries& entries);
 std::vector<NarrowQueue> narrow_queues(const Entries& entries, size_t heads);
 
 // Its head makes a seal anew, so a load takes only its state, which goes with the item's parts.
+// They then come just before it.
 void pass_seals_to_parts(Entries& entries);
 // For entries that a load has just put, with those versions.
 void confirm_items(client::Core& core, std::span<const Entry* const> entries,

@@ -31,8 +31,9 @@ Result<> Workers::run(absl::FunctionRef<Result<>()> work) {
 
 bool Workers::going() const { return !failed_ && !rpc::Task::current()->interrupted(); }
 
-Result<> through_failovers(client::Core& core, absl::FunctionRef<Result<>(client::Call&)> step) {
-  for (client::Call call(core);;) {
+Result<> through_failovers(client::Core& core, absl::FunctionRef<Result<>(client::Call&)> step,
+                           Duration patience) {
+  for (client::Call call(core, patience);;) {
     Result<> result = step(call);
     if (result.ok() || result.error().code != Errc::kUnavailable) return result;
     call.note(result.error());

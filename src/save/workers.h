@@ -21,7 +21,11 @@ class Workers {
   std::atomic<bool> failed_{false};
 };
 
-// Runs it again while it gives kUnavailable, for as long as a call may take.
-Result<> through_failovers(client::Core& core, absl::FunctionRef<Result<>(client::Call&)> step);
+// A load that has begun to change its prefix outlasts a node's restart, whatever its timeout.
+inline constexpr Duration kLoadsPatience = 90s;
+
+// Runs it again while it gives kUnavailable, for as long as a call may take and `patience` more.
+Result<> through_failovers(client::Core& core, absl::FunctionRef<Result<>(client::Call&)> step,
+                           Duration patience = 0s);
 
 }  // namespace leasehold::save

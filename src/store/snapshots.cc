@@ -5,6 +5,7 @@
 namespace leasehold::store {
 namespace {
 
+constexpr size_t kSureSnapshots = 4;  // For each job, whatever others hold.
 constexpr size_t kMostSnapshots = 64;
 
 }  // namespace
@@ -94,9 +95,14 @@ Snapshot* Snapshots::find(uint64_t id, std::string_view prefix) {
   return nullptr;
 }
 
-Snapshot* Snapshots::open(uint64_t id, std::string_view prefix) {
+Snapshot* Snapshots::open(uint64_t id, std::string_view prefix, uint64_t asker) {
   if (Snapshot* known = find(id, prefix)) return known;
-  return all_.size() < kMostSnapshots ? &all_.emplace_back(id, prefix) : nullptr;
+  const auto own = static_cast<size_t>(std::ranges::count(all_, asker, &Snapshot::asker));
+  if (own >= kMostSnapshots ||
+      (own >= kSureSnapshots && asker != 0 && all_.size() >= kMostSnapshots))
+    return nullptr;
+  all_.emplace_back(id, prefix).asker = asker;
+  return &all_.back();
 }
 
 std::vector<Object> Snapshots::expire_one(Time now) {

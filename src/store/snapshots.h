@@ -66,6 +66,7 @@ class Snapshot {
   const uint64_t id;
   const std::string prefix;
   Time expiry{0};
+  uint64_t asker = 0;  // The prefix's job, or 0.
 
  private:
   friend class Snapshots;
@@ -95,7 +96,8 @@ class Snapshots {
  public:
   bool empty() const { return all_.empty(); }
   Snapshot* find(uint64_t id, std::string_view prefix);
-  Snapshot* open(uint64_t id, std::string_view prefix);  // Null if there are too many.
+  // Null if that asker has too many.
+  Snapshot* open(uint64_t id, std::string_view prefix, uint64_t asker = 0);
   // Ends one that has expired, and gives the objects that it had noted.
   std::vector<Object> expire_one(Time now);
 

@@ -8,20 +8,29 @@ namespace leasehold::wire {
 // An empty, kept key that ends so says that the prefix before it is only partly loaded.
 inline constexpr std::string_view kLoadMark = "~loading";
 inline constexpr Duration kPrefixLockTtl = std::chrono::seconds(5);
+inline constexpr const char* kLoadOvertaken =
+    "this load was held up, and another has taken its place";
 
 // Takes, renews or ends a lock. The message is a Duration: what is left of a lock that is in the
 // way, or 0 if there is none. kLeaseInvalid means that the lock has ended, or passed to another.
 struct LockPrefix {
   static constexpr Type kType{58};
-  enum class Use : uint8_t { kLoad, kRemove, kEnded };
+  enum class Use : uint8_t { kLoad, kRemove };
 
   std::string_view prefix;
   uint64_t id = 0;
   Use use = Use::kLoad;
+  bool ends = false;
+  bool is_whole = false;  // It ends, and has done all of its work.
   uint64_t era = 0;       // At the end of a whole load. It changes whenever the nodes lose data.
-  bool unmarked = false;  // The load is changing the prefix, which may have no mark.
-  LH_FIELDS(m.prefix, m.id, m.use, m.era, m.unmarked)
+  bool unmarked = false;  // It is changing the prefix, which may have no mark.
+  LH_FIELDS(m.prefix, m.id, m.use, m.ends, m.is_whole, m.era, m.unmarked)
 };
+
+// A load's lock stands for a range of write ids. So every copy knows the load's writes, and their
+// reservations, from any other's.
+inline constexpr uint64_t kWritesOfALoad = uint64_t{1} << 32;
+constexpr uint64_t load_of(uint64_t id) { return id / kWritesOfALoad; }
 
 struct TableRoom {
   int64_t slots = 0;
@@ -81,6 +90,18 @@ struct Footprint {
   Duration lease_span{0};  // The longest that a lease lasts unless it is renewed.
   LH_FIELDS(m.partition, m.from, m.key, m.removable, m.held, m.open, m.sheltered, m.leased,
             m.memory, m.slots, m.heap_bytes, m.lease_span)
+};
+
+// Has a node keep room from other puts, for as long as a lock would last. It says kFull if that is
+// not there, and kBusy if it does not have the load's lock.
+struct PromiseRoom {
+  static constexpr Type kType{61};
+  std::string_view prefix;
+  uint64_t id = 0;  // Of the lock.
+  Space needed;
+  Space freed;             // So much will come from the prefix's removal.
+  bool has_begun = false;  // It is too late to refuse, so the node keeps what it can.
+  LH_FIELDS(m.prefix, m.id, m.needed, m.freed, m.has_begun)
 };
 
 // Has a node evict those of the keys that are evictable, have the prefix, and have another head.

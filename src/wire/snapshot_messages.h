@@ -23,12 +23,14 @@ struct Cut {
   std::vector<PartitionId> headed;    // Since the hold. Only these are cut.
   std::vector<PartitionId> occupied;  // The others have no key with the prefix.
   Time now{0};
-  std::string load_mark;   // Of the prefix or a shorter one, if the node heads any.
-  uint64_t loaded_in = 0;  // The `era` of the last load of an overlapping prefix that it recalls.
+  std::string load_mark;         // Of the prefix or a shorter one, if the node heads any.
+  uint64_t loaded_in = 0;        // The `era` of the last load of the whole prefix that it recalls.
   bool awaits_writes = false;    // The step must be repeated.
   bool unfinished_load = false;  // One that was `unmarked` has failed or died.
+  bool unfinished_removal = false;
+  bool was_upgraded = false;  // The node has the objects that an earlier release left.
   LH_FIELDS(m.headed, m.occupied, m.now, m.load_mark, m.loaded_in, m.awaits_writes,
-            m.unfinished_load)
+            m.unfinished_load, m.unfinished_removal, m.was_upgraded)
 };
 
 // The reply is an Outcome, whose message is a SnapshotPage.

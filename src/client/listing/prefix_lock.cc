@@ -11,9 +11,10 @@ constexpr Duration kTimeToTellOfALock = 250ms;
 
 // A node that does not hear of it lets the lock run out.
 PrefixLock::~PrefixLock() {
-  if (core_.inherited() || told_.empty()) return;
+  if (core_.inherited()) return;
+  if (told_.empty() && is_whole_) told_ = nodes();  // They may recall one that was unfinished.
   Call call = Call::in_background(core_, kTimeToTellOfALock);
-  std::ignore = tell(call, std::exchange(told_, {}), Use::kEnded);
+  std::ignore = tell(call, std::exchange(told_, {}), true);
 }
 
 std::vector<Endpoint*> PrefixLock::nodes() const {
@@ -22,15 +23,16 @@ std::vector<Endpoint*> PrefixLock::nodes() const {
   for (size_t member = 0; member < routes->endpoints.size(); ++member) {
     if (routes->map.members[member].up) up.push_back(routes->endpoints[member]);
   }
-  if (request_.use == Use::kLoad) return up;
+  if (request_.use == Use::kLoad || up.size() == 1) return up;
   std::erase_if(up, [now = boot_time()](const Endpoint* each) {
     return each->suspect(now) || each->slow(now);
   });
-  return up.empty() ? up : std::vector{up[request_.id % up.size()]};
+  return up;
 }
 
-Result<Duration> PrefixLock::tell(Call& call, std::span<Endpoint* const> nodes, Use use) {
-  const wire::LockPrefix request{request_.prefix, request_.id, use, era_, unmarked_ && era_ == 0};
+Result<Duration> PrefixLock::tell(Call& call, std::span<Endpoint* const> nodes, bool ends) {
+  const wire::LockPrefix request{request_.prefix, request_.id, request_.use, ends,
+                                 is_whole_,       era_,        unmarked_};
   Questions questions(call);
   for (Endpoint* node : nodes) {
     questions.add(*node, request, 2 * kRenewEvery);
@@ -58,8 +60,8 @@ Result<bool> PrefixLock::take() {
     LH_TRY(core_.router.routes(call));
     const std::vector<Endpoint*> all = nodes();
     const Time asked = boot_time();
-    Result<Duration> rival = tell(call, std::span(all).first(all.empty() ? 0 : 1), Use::kLoad);
-    if (rival.ok() && *rival == 0s) rival = tell(call, all, Use::kLoad);
+    Result<Duration> rival = tell(call, std::span(all).first(all.empty() ? 0 : 1));
+    if (rival.ok() && *rival == 0s) rival = tell(call, all);
     if (lost_) return false;
     if (!rival.ok()) {
       if (rival.error().code != Errc::kUnavailable) return rival.error();
@@ -79,7 +81,7 @@ Result<bool> PrefixLock::take() {
 bool PrefixLock::renew(Duration after) {
   if (const Time now = boot_time(); !lost_ && now - renewed_at_.load() >= after) {
     Call call = Call::in_background(core_, kTimeToTellOfALock);
-    std::ignore = tell(call, nodes(), request_.use);
+    std::ignore = tell(call, nodes());
     renewed_at_ = now;
   }
   return !lost_;
@@ -87,7 +89,15 @@ bool PrefixLock::renew(Duration after) {
 
 Result<> PrefixLock::check() {
   if (renew(wire::kPrefixLockTtl / 2)) return {};
-  return Error{Errc::kLeaseInvalid, "this load was held up, and another has taken its place"};
+  return Error{Errc::kLeaseInvalid, wire::kLoadOvertaken};
+}
+
+std::vector<Maybe<Version>> PrefixLock::write(WriteKind kind, std::span<const PutItem> items,
+                                              std::span<const wire::Deliveries> deliveries) {
+  constexpr uint64_t kScatter = 0x9e3779b1;  // It is odd, so no two writes get one id.
+  const uint64_t first = wire::load_of(request_.id) * wire::kWritesOfALoad;
+  return write_all(core_, kind, items, kind == WriteKind::kPut ? Reading::kFirst : Reading::kLatest,
+                   deliveries, [&] { return first + ++writes_ * kScatter % wire::kWritesOfALoad; });
 }
 
 }  // namespace leasehold::client

@@ -2,7 +2,7 @@
 // whole, and no two loads mix. It lasts while it is renewed, and until this object ends.
 #pragma once
 
-#include "client/core/call.h"
+#include "client/writes/write.h"
 #include "wire/load_messages.h"
 
 namespace leasehold::client {
@@ -12,7 +12,6 @@ class PrefixLock {
   using Use = wire::LockPrefix::Use;
   static constexpr Duration kRenewEvery = wire::kPrefixLockTtl / 10;
 
-  // A load tells every node. A removal tells one, since a save asks them all.
   PrefixLock(Core& core, std::string_view prefix, Use use)
       : core_(core), request_{prefix, core.next_write_id(), use} {}
   PrefixLock(const PrefixLock&) = delete;
@@ -26,23 +25,30 @@ class PrefixLock {
   bool renew(Duration after = kRenewEvery);
   // Fails if it had passed to another when this was called.
   Result<> check();
-  // The nodes remember it, unless note_loaded() follows.
-  void note_unmarked() {
-    unmarked_ = true;
-    renew(0s);
+  // The nodes remember it, unless note_whole() follows.
+  void note_unmarked() { renew(unmarked_.exchange(true) ? kRenewEvery : 0s); }
+  void note_whole(uint64_t era = 0) {
+    era_ = era;
+    is_whole_ = true;
   }
-  void note_loaded(uint64_t era) { era_ = era; }
+
+  uint64_t id() const { return request_.id; }
+  // For a load. The nodes refuse these writes once the lock has ended or passed to another.
+  std::vector<Maybe<Version>> write(WriteKind kind, std::span<const PutItem> items,
+                                    std::span<const wire::Deliveries> deliveries = {});
 
  private:
   std::vector<Endpoint*> nodes() const;
   // Gives what is left of the longest lock that is in the way, or else any error.
-  Result<Duration> tell(Call& call, std::span<Endpoint* const> nodes, Use use);
+  Result<Duration> tell(Call& call, std::span<Endpoint* const> nodes, bool ends = false);
 
   Core& core_;
   const wire::LockPrefix request_;
   std::atomic<Time> renewed_at_{Time(0)};
   std::atomic<uint64_t> era_{0};
   std::atomic<bool> unmarked_{false};
+  std::atomic<bool> is_whole_{false};
+  std::atomic<uint32_t> writes_{0};
   std::atomic<bool> lost_{false};
   Mutex mutex_;
   std::vector<Endpoint*> told_;  // Guarded by the mutex until the end.

@@ -20,11 +20,6 @@ namespace {
 using client::PrefixWalk;
 using Step = PrefixWalk::Step;
 
-void make_unique(std::vector<std::string_view>& keys) {
-  std::sort(keys.begin(), keys.end());
-  keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
-}
-
 class Removal {
  public:
   Removal(const Client& client, client::Core& core, std::string_view prefix,
@@ -49,11 +44,18 @@ class Removal {
       while (!due_.empty()) LH_TRY(take_pages());
       if (!to_mark_.empty()) LH_TRY(write_marks());
       if (due_.empty() && !stuck_.empty()) {
+        if (failure_) return *failure_;
         LH_TRY(surveyor_.pause());
         due_.swap(stuck_);
       }
     }
-    LH_TRY(remove({abandoned.begin(), abandoned.end()}));
+    std::vector<std::string_view> keys(abandoned.begin(), abandoned.end());
+    std::erase(keys, spared_);
+    for (const Result<bool>& existed : remove(keys)) {
+      LH_TRY(existed);
+      removed_ += *existed ? 1 : 0;
+    }
+    if (load_ == nullptr) lock_.note_whole();
     return removed_;
   }
 
@@ -65,8 +67,7 @@ class Removal {
     for (size_t i = 0; i < std::min(due_.size(), client::kMaxPagesAtOnce); ++i)
       pages.push_back({due_[i].partition, due_[i].from});
     LH_TRY(surveyor_.fetch(pages));
-    if (load_ != nullptr) LH_TRY(remove_as_surveyed(pages));
-    lock_.renew();
+    if (load_ != nullptr) LH_TRY(load_->check());
     LH_TRY(remove_keys_of(pages));
     for (const client::Page& page : pages) {
       PrefixWalk walk = due_.front();
@@ -77,6 +78,7 @@ class Removal {
         stuck_.push_back(walk);
         continue;
       }
+      partial_ |= page.survey.partial;
       walk.advance(page.survey);
       if (walk.step != Step::kMark) call_.progressed(boot_time());
       if (walk.step != Step::kDone) (walk.step == Step::kMark ? to_mark_ : due_).push_back(walk);
@@ -84,49 +86,68 @@ class Removal {
     return {};
   }
 
-  // A load that is held up here may wake after another has ended.
-  Result<> remove_as_surveyed(std::vector<client::Page>& pages) {
-    LH_TRY(load_->check());
-    std::vector<PutItem> items;
-    for (const client::Page& page : pages) {
-      for (const wire::Listed& object : page.survey.listing.objects) {
-        if (!page.error && object.key != spared_)
-          items.push_back(
-              {.key = object.key, .header = std::as_bytes(std::span(&object.version, 1))});
-      }
-    }
-    for (const auto& removed : write_all(call_.core(), client::WriteKind::kRemove, items))
-      LH_TRY(removed);
-    for (client::Page& page : pages) page.survey.listing.objects.clear();
-    return load_->check();
-  }
+  struct Target {
+    client::Page* page = nullptr;
+    bool counts = true;  // No listing shows a receipt.
+  };
 
-  Result<> remove_keys_of(const std::vector<client::Page>& pages) {
-    std::vector<std::string_view> keys;
-    std::vector<std::string_view> receipts;  // No listing has shown them, so they do not count.
-    for (const client::Page& page : pages) {
+  std::map<std::string_view, Target> targets_in(std::vector<client::Page>& pages) const {
+    std::map<std::string_view, Target> targets;
+    for (client::Page& page : pages) {
+      if (failure_ && silent_.contains(chain_of(page))) page.error = failure_;
       if (page.error) continue;
-      partial_ |= page.survey.partial;
-      for (const wire::Listed& object : page.survey.listing.objects) keys.emplace_back(object.key);
-      for (const std::string_view key : page.survey.unsettled)
-        (wire::is_seal(key) ? receipts : keys).push_back(key);
+      for (const wire::Listed& object : page.survey.listing.objects) targets[object.key] = {&page};
+      for (const std::string& key : page.survey.unsettled)
+        targets.try_emplace(key, Target{&page, !wire::is_seal(key)});
     }
-    LH_TRY(remove(std::move(keys)));
-    make_unique(receipts);
-    for (const Result<bool>& existed : client_.remove_many(receipts)) LH_TRY(existed);
+    targets.erase(spared_);
+    return targets;
+  }
+
+  // A remove that gets no answer fails only its own page.
+  Result<> remove_keys_of(std::vector<client::Page>& pages) {
+    const std::map<std::string_view, Target> targets = targets_in(pages);
+    if (targets.empty()) return {};
+    if (load_ == nullptr) lock_.note_unmarked();
+    std::vector<std::string_view> keys;
+    keys.reserve(targets.size());
+    for (const auto& [key, target] : targets) keys.push_back(key);
+    const Time began = boot_time();
+    const std::vector<Result<bool>> results = remove(keys);
+    const bool is_late = boot_time() - began >= call_.core().options.timeout;
+    auto result = results.begin();
+    for (const auto& [key, target] : targets) {
+      const Result<bool>& existed = *result++;
+      if (existed.ok()) {
+        // The keys of an item of parts all go with the first.
+        if (target.counts && (*existed || wire::is_seal(key) || wire::PartKey::parse(key)))
+          ++removed_;
+        continue;
+      }
+      if (existed.error().code != Errc::kUnavailable) return existed.error();
+      target.page->error = failure_ = existed.error();
+      if (is_late) silent_.insert(chain_of(*target.page));
+    }
     return {};
   }
 
-  Result<> remove(std::vector<std::string_view> keys) {
-    std::erase(keys, spared_);
-    make_unique(keys);
-    const std::vector<Result<bool>> existed = client_.remove_many(keys);
-    for (size_t i = 0; i < keys.size(); ++i) {
-      LH_TRY(existed[i]);
-      // The keys of an item of parts all go with the first.
-      removed_ += *existed[i] || wire::is_seal(keys[i]) || wire::PartKey::parse(keys[i]) ? 1 : 0;
-    }
-    return {};
+  client::Path chain_of(const client::Page& page) const {
+    const std::shared_ptr<const client::Routes> routes = call_.core().router.current();
+    client::Path chain;
+    for (const Copy& copy : routes->partition(page.partition).chain)
+      chain.push_back(routes->endpoints[copy.member]);
+    std::ranges::sort(chain);
+    return chain;
+  }
+
+  std::vector<Result<bool>> remove(Keys keys) const {
+    if (load_ == nullptr) return client_.remove_many(keys);
+    std::vector<PutItem> items;
+    for (const std::string_view key : keys) items.push_back({key});
+    std::vector<Result<bool>> existed;
+    for (const Maybe<Version>& each : load_->write(client::WriteKind::kRemove, items))
+      existed.push_back(each.ok() ? Result<bool>(each->has_value()) : each.error());
+    return existed;
   }
 
   Result<> write_marks() {
@@ -169,6 +190,8 @@ class Removal {
   std::deque<PrefixWalk> due_;
   std::deque<PrefixWalk> to_mark_;
   std::deque<PrefixWalk> stuck_;
+  std::set<client::Path> silent_;  // Removes have waited a whole timeout for each of these chains.
+  std::optional<Error> failure_;   // Of a remove. It ends the call once all else is done.
   uint64_t removed_ = 0;
   bool partial_ = false;
 };

@@ -83,13 +83,12 @@ class Writes final : public Conversation {
         states_(items.size()),
         left_(items.size()) {}
 
-  void run(Reading reading = Reading::kLatest, std::span<const wire::Deliveries> deliveries = {}) {
+  void run(absl::FunctionRef<uint64_t()> new_id, Reading reading = Reading::kLatest,
+           std::span<const wire::Deliveries> deliveries = {}) {
     reading_ = reading;
     deliveries_ = deliveries;
     for (size_t i = 0; i < items_.size(); ++i) {
-      states_[i] = {.id = call_.core().next_write_id(),
-                    .hash = hash_key(items_[i].key),
-                    .size = items_[i].size()};
+      states_[i] = {.id = new_id(), .hash = hash_key(items_[i].key), .size = items_[i].size()};
       states_[i].needs_room = states_[i].size >= kReserveFirst;
       if (const Result<> valid = check_item(items_[i]); !valid.ok()) settle(i, valid.error());
     }
@@ -544,12 +543,12 @@ size_t window_size(std::span<const PutItem> items) {
 
 std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<const PutItem> items,
                                       Reading reading) {
-  return write_all(core, kind, items, reading, {});
+  return write_all(core, kind, items, reading, {}, [&] { return core.next_write_id(); });
 }
 
 std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<const PutItem> items,
-                                      Reading reading,
-                                      std::span<const wire::Deliveries> deliveries) {
+                                      Reading reading, std::span<const wire::Deliveries> deliveries,
+                                      absl::FunctionRef<uint64_t()> new_id) {
   std::vector<Maybe<Version>> results(items.size());
   Duration wait{0};
   for (const PutItem& item : items)
@@ -571,7 +570,7 @@ std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<cons
     count = window_size(items.subspan(first));
     Writes window(call, kind, items.subspan(first, count),
                   std::span(results).subspan(first, count));
-    window.run(reading, deliveries.subspan(deliveries.empty() ? 0 : first));
+    window.run(new_id, reading, deliveries.subspan(deliveries.empty() ? 0 : first));
     if (kind == WriteKind::kPut) window.give_way_to(items.subspan(first + count));
     if (const Maybe<Version>& last = results[first + count - 1];
         !last.ok() && last.error().code == Errc::kInterrupted) {
@@ -586,7 +585,7 @@ std::vector<Attempted> put_once(Call& call, std::span<const PutItem> items, bool
                                 Time send_by, bool tentative) {
   std::vector<Maybe<Version>> results(items.size());
   Writes writes(call, WriteKind::kPut, items, results, keys_are_new, send_by, tentative);
-  writes.run();
+  writes.run([&] { return call.core().next_write_id(); });
   std::vector<Attempted> attempts;
   attempts.reserve(items.size());
   for (size_t i = 0; i < items.size(); ++i) attempts.push_back({results[i], writes.in_doubt(i)});

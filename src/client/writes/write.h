@@ -3,6 +3,8 @@
 // tell.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "client/core/call.h"
 #include "wire/deliveries.h"
 
@@ -21,10 +23,10 @@ enum class Reading : uint8_t {
 // remove is its wire::Remove::marked_prefix, and its `header` is its up_to, encoded, if any.
 std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<const PutItem> items,
                                       Reading reading = Reading::kLatest);
-// For a load, which has `deliveries` for each item.
+// For a load, which has ids of its own, and may have `deliveries` for each item.
 std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<const PutItem> items,
-                                      Reading reading,
-                                      std::span<const wire::Deliveries> deliveries);
+                                      Reading reading, std::span<const wire::Deliveries> deliveries,
+                                      absl::FunctionRef<uint64_t()> new_id);
 
 struct Attempted {
   Maybe<Version> result;

@@ -4,8 +4,6 @@ The link between the two is cut, so they list their keys and cannot remove them.
 nodes are sound. In the control nothing is cut.
 """
 
-# marks: open
-
 import leasehold
 from tests.bugs import rig
 

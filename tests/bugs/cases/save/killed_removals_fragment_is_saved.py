@@ -1,5 +1,5 @@
-"""A remove_prefix is killed half-way. Looks for a save that takes what is left for the whole, and for
-one that is still refused once the removal has been finished. --control lets it end.
+"""A remove_prefix is killed half-way. Looks for a save that takes what is left for the whole, and
+for one that is still refused once the removal has been finished. --control lets it end.
 """
 
 import threading
@@ -7,12 +7,14 @@ import threading
 import leasehold
 from tests.bugs import rig
 
-node, folder = rig.Node(64, **rig.LEAN), rig.folder()
+from ._relayed import RelayedNode
+
+node, folder = RelayedNode(), rig.folder()
 c = node.client()
 values = rig.keep_all(c, [f"job/{n}" for n in range(20_000)], 64)
 c.save("job/", folder)
 
-proxy, half_way, sent = rig.Proxy(node.address), threading.Event(), []
+half_way, sent = threading.Event(), []
 
 
 def cut_off(data):
@@ -22,8 +24,7 @@ def cut_off(data):
     return rig.CONTROL or not half_way.is_set()
 
 
-proxy.on_request = cut_off
-remover = rig.python(f"import leasehold; leasehold.Client('{proxy.address}').remove_prefix('job/')")
+remover = node.run("remove_prefix('job/')", cut_off)
 if not half_way.wait(30):
     rig.setup_failed("the removal did not get half-way")
 if not rig.CONTROL:

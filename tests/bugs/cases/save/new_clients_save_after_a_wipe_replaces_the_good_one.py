@@ -3,8 +3,6 @@ puts one more item. Looks for a save that replaces the good one by that fragment
 the node alone.
 """
 
-# marks: open
-
 import leasehold
 from tests.bugs import rig
 

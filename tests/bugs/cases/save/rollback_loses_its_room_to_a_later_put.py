@@ -27,8 +27,7 @@ def roll_back(c, count, size, rival):
         rig.say(repr(error))
     lost = len(values) - rig.tally(c, values)["right"]
     c.remove_prefix("job/state/")
-    rig.keep_all(c, [f"{rival}later/{n}" for n in range(count // 4)], size)
-    return lost
+    return lost or rig.fill(c, [f"{rival}-{n}" for n in range(count // 4)], bytes(size), keep=True)
 
 
 def job():
@@ -40,7 +39,7 @@ def job():
 lost = {
     "memory": roll_back(rig.Cluster(3, 32, **rig.LEAN).client(timeout=5), 400, 64 * rig.KiB, "b/"),
     "large values": roll_back(rig.Node(64, **rig.LEAN).client(timeout=5), 8, 5 * rig.MiB, "b/"),
-    "table": roll_back(rig.Node(64, max_objects=8192, **rig.LEAN).client(timeout=5), 4000, 32, "b/"),
+    "table": roll_back(rig.Node(64, max_objects=1, **rig.LEAN).client(timeout=5), 20_000, 32, "b/"),
     "share": roll_back(job(), 300, 64 * rig.KiB, "job/other/"),
 }
-rig.verdict(any(lost.values()), f"keys lost: {lost}")
+rig.verdict(any(lost.values()), f"keys lost, or else refused later: {lost}")

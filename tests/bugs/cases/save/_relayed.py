@@ -1,0 +1,25 @@
+"""A node behind a proxy, which can hold up one program's requests."""
+
+import threading
+
+from tests.bugs import rig
+
+
+class RelayedNode(rig.Node):
+    def __init__(self):
+        listen = rig.free_address()
+        self._proxy = rig.Proxy(listen)
+        super().__init__(64, listen=listen, advertise=self._proxy.address, **rig.LEAN)
+
+    def run(self, call, on_request):
+        """Starts a program that makes that call of a client. See `Proxy` for `on_request`."""
+        connection = threading.local()
+
+        def screen(data):
+            if b"the relayed program" in data:
+                connection.is_watched = True
+            return not hasattr(connection, "is_watched") or on_request(data)
+
+        self._proxy.on_request = screen
+        client = f"Client('{self.address}', transport='tcp', name='the relayed program')"
+        return rig.python(f"from leasehold import Client; {client}.{call}")
