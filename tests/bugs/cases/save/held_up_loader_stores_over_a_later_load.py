@@ -33,4 +33,6 @@ if rig.CONTROL:
 released.set()
 first.wait()
 after = rig.tally(c, wanted | {"job/~loading": None})
-rig.verdict(after["right"] <= len(wanted), f"{dict(after)}; the first exited with {first.returncode}")
+rig.verdict(
+    after["right"] <= len(wanted), f"{dict(after)}; the first exited with {first.returncode}"
+)

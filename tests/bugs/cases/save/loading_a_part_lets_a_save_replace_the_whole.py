@@ -28,4 +28,6 @@ cluster.cli(*words).check_returncode()
 saved = cluster.cli("save", "job/", whole)
 cluster.cli("load", whole, "--replace").check_returncode()
 counts = rig.tally(cluster.client(), stored)
-rig.verdict(counts["right"] < len(stored), f"save exits {saved.returncode}; after a load: {dict(counts)}")
+rig.verdict(
+    counts["right"] < len(stored), f"save exits {saved.returncode}; after a load: {dict(counts)}"
+)

@@ -28,4 +28,6 @@ except leasehold.Unavailable:
     outcome = "refused"
 cluster.c.load(folder, replace=True)
 counts = rig.tally(cluster.c, stored)
-rig.verdict(counts["right"] < len(stored), f"{lost} partitions lost; save: {outcome}; then {dict(counts)}")
+rig.verdict(
+    counts["right"] < len(stored), f"{lost} partitions lost; save: {outcome}; then {dict(counts)}"
+)
