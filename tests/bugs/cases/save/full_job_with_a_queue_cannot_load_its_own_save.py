@@ -1,5 +1,6 @@
-"""A job on three nodes has a queue, and fills the rest of its limit with kept keys. Its save is then
-refused as Full by the same job on the same nodes, even once it is empty. --control has no queue.
+"""A job on three nodes has a queue, and fills the rest of its limit with kept keys. Its save is
+then refused as Full by the same job on the same nodes, even once it is empty. --control has no
+queue.
 """
 
 import leasehold

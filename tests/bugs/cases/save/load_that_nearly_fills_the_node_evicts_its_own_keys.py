@@ -1,5 +1,5 @@
-"""A save of plain keys takes 99.5% of a node, which has since filled with other plain keys. The load
-succeeds, but has evicted some of its own, though all fit. --control loads on an empty node.
+"""A save of plain keys takes 99.5% of a node, which has since filled with other plain keys. The
+load succeeds, but has evicted some of its own, though all fit. --control loads on an empty node.
 """
 
 # marks: open

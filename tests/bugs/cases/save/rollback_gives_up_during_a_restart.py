@@ -1,6 +1,6 @@
-"""A rollback has removed its prefix, and its node is then away for longer than the client's timeout.
-Looks for a load that gives up, with neither the old contents nor the new. --control leaves the node
-alone.
+"""A rollback has removed its prefix, and its node is then away for longer than the client's
+timeout. Looks for a load that gives up, with neither the old contents nor the new. --control leaves
+the node alone.
 """
 
 import threading

@@ -1,6 +1,6 @@
 """A job fills its limit with whole items and items of parts, is saved, and is rolled back. Nothing
-else runs, and nothing fails. The load passes its check, removes the job's objects, and is then Full.
---control raises the limit by 4 KiB before each load.
+else runs, and nothing fails. The load passes its check, removes the job's objects, and is then
+Full. --control raises the limit by 4 KiB before each load.
 """
 
 import contextlib
