@@ -65,8 +65,10 @@ void add_chain(Role& role, const PartitionMap& map, const Partition& partition, 
   role.next = peers[next.member];
   role.next_since = next.since;
   role.next_returned = partition.fallback.find(next.member) != nullptr;
+  // A handover is about to put another copy before the joiner.
   if (role.in_chain() && !role.joining() && next.state == CopyState::kJoining &&
-      !partition.fallback.unchecked(next.member) && !fill_is_put_off(map, partition))
+      !partition.handover && !partition.fallback.unchecked(next.member) &&
+      !fill_is_put_off(map, partition))
     role.repairs = wire::Origin::kFill;
 }
 

@@ -40,7 +40,8 @@ void apply_report(Draft& draft, MemberIndex from, const Report& report) {
     if (!is_current(draft, claim)) continue;
     // An empty partition is filled without a word from the joiner, which may be dead.
     Copy* joiner = filled_by(map.partitions[claim.partition], from);
-    if (joiner != nullptr && draft.has_agreed(claim.partition, *joiner)) {
+    if (joiner != nullptr && draft.has_agreed(claim.partition, *joiner) &&
+        !donor_is_out_of_place(map, map.partitions[claim.partition])) {
       joiner->state = CopyState::kInSync;
       joiner->sparse = std::prev(joiner)->sparse;
       std::erase_if(map.partitions[claim.partition].fallback.old_copies,

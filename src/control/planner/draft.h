@@ -42,6 +42,13 @@ struct Draft {
   bool has_agreed(PartitionId id, const Copy& copy) const {
     return agreed.contains({map.members[copy.member].incarnation, id, map.partitions[id].term});
   }
+  // Whether a handover's head has said that it has no write pending, and has kept to that.
+  bool may_reorder(PartitionId id) const {
+    const Partition& partition = map.partitions[id];
+    const Presence* head = presence(map.members[partition.chain[0].member]);
+    return !situation.handovers_waived && head != nullptr &&
+           std::ranges::count(head->report.quiet, PartitionTerm{id, partition.term}) > 0;
+  }
   // For how long the stored map has shown the member as up, or as down.
   Duration time_in_state(const Member& member) const;
   // Likewise as suspected, or 0.
@@ -151,10 +158,14 @@ void retire_stand_in_chains(Draft& draft);  // stand_ins.cc
 void release_old_copies(Draft& draft);      // old_copies.cc
 void place_copies(Draft& draft);            // placement.cc
 void retire_replaced(Draft& draft);         // chains.cc
+void put_donors_last(Draft& draft);         // donors.cc
 void order_chains(Draft& draft);            // heads.cc
 
 void place_first_copies(Draft& draft);       // first_map.cc
 void order_first_chains(PartitionMap& map);  // heads.cc
+
+// Whether a move's joiner would be filled by another copy than the one that it replaces.
+bool donor_is_out_of_place(const PartitionMap& map, const Partition& partition);  // donors.cc
 
 // Whether the member heads no chain and is about to be given some, or is being given them.
 bool awaits_first_heads(const PartitionMap& map, MemberIndex member);  // heads.cc

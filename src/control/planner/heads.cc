@@ -90,15 +90,11 @@ class ChainOrder {
 // A handover that the head does not complete is called off, so that writes go on.
 void finish_handover(Draft& draft, ChainOrder& order, PartitionId id) {
   Partition& partition = draft.map.partitions[id];
-  const Presence* head = draft.presence(draft.map.members[partition.chain[0].member]);
-  const PartitionTerm claim{id, partition.term};
-  const bool waived = draft.situation.handovers_waived;
-  if (!waived && head != nullptr &&
-      std::count(head->report.quiet.begin(), head->report.quiet.end(), claim) > 0) {
+  if (draft.may_reorder(id)) {
     LH_PROBE("control.head_handed_over");
     if (order.is_out_of_order(partition.chain)) partition.chain = order.arrange(partition.chain);
     draft.new_term(id);
-  } else if (waived ||
+  } else if (draft.situation.handovers_waived ||
              draft.timers.age(Timers::Kind::kHandover, id, partition.term) >= kHandoverTimeout) {
     LH_PROBE("control.handover_called_off");
     draft.new_term(id);

@@ -38,5 +38,21 @@ TEST(Planner, ANewNodeTakesOverRepairsThatHaveNoRoomBeforeAnythingMovesForBalanc
   EXPECT_EQ(cluster.settle().recruits, 0);
 }
 
+TEST(Planner, AMovesJoinerIsFilledByTheCopyThatItReplaces) {
+  for (const uint8_t copies : {2, 3}) {
+    IdealCluster cluster = cluster_of(4, copies);
+    const NodeId added = cluster.add();
+    for (int step = 0; step < 200; ++step) {
+      cluster.handovers_waived = step % 7 == 0;
+      cluster.step();
+      for (const Partition& each : cluster.map().partitions) {
+        if (each.chain.size() == copies || is_joining(each.chain.back())) continue;
+        ASSERT_TRUE(each.chain[copies - 1].replaced);
+      }
+    }
+    EXPECT_NEAR(cluster.load(added), kPartitions * copies / 5.0, 1);
+  }
+}
+
 }  // namespace
 }  // namespace leasehold::control

@@ -157,6 +157,7 @@ PartitionMap plan(const PartitionMap& map, const Situation& situation, Timers& t
   place_copies(draft);
   release_old_copies(draft);
   retire_replaced(draft);
+  put_donors_last(draft);
   order_chains(draft);
   return std::move(draft.map);
 }

@@ -4,8 +4,6 @@ The tail has evicted them, and the head could not. An empty node joins, the head
 nothing more is put. The keys are listed before, and miss after. The control drains the tail.
 """
 
-# marks: open
-
 from tests.bugs import rig
 
 cluster = rig.Cluster(2, 16, lease_ttl="300s", **rig.LEAN)
