@@ -118,5 +118,20 @@ TEST_F(QueueItems, AreCopiedWithTheirDeliveries) {
   EXPECT_EQ(sent_.deliveries.limit, 4);
 }
 
+TEST_F(OneNode, AFullNodeEvictsForItsCopiesUntilClientsHavePutAsMuch) {
+  adopt({2, {in_sync(1), in_sync(2), joining(0, 2)}});
+  Version version = first_version(2);
+  const auto evicts_after = [&](Origin origin) {
+    EXPECT_EQ(write({.origin = origin, .version = ++version})->status, Status::kOk);
+    pass(20ms);
+    return engine_.report().evicts_for_copies;
+  };
+  EXPECT_FALSE(evicts_after(Origin::kFill));
+  const std::optional<store::Room> most = store_->reserve(1000 * kKiB, evictor_);
+  ASSERT_TRUE(most);
+  EXPECT_TRUE(evicts_after(Origin::kFill));
+  EXPECT_FALSE(evicts_after(Origin::kChain));
+}
+
 }  // namespace
 }  // namespace leasehold::cluster

@@ -30,6 +30,7 @@ struct Report {
   // more. It is told to peers, and not to etcd.
   uint64_t kept_bytes = 0;
   bool roomy = false;  // Over half of its memory and of its table are free. Stored by Presence.
+  bool evicts_for_copies = false;  // See replication/fill_debt.h. Stored by RoomReport.
 
   bool operator==(const Report&) const = default;
   LH_FIELDS(m.filled, m.restored, m.no_room, m.unreachable, m.quiet, m.checked, m.can_group,

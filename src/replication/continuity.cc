@@ -5,7 +5,6 @@ namespace {
 
 using store::Object;
 
-constexpr double kNearlyFull = 15.0 / 16;
 constexpr uint64_t kLeastForNotes = 256 * kMiB;
 constexpr uint64_t kMemoryPerByteOfNotes = 32;
 
@@ -173,11 +172,7 @@ bool predates_old_copies(const Locked& at, Object value) {
 
 // A node with room to spare takes it, since it costs nothing.
 bool has_evicted_before(const Locked& at, Version version) {
-  if (version > at.partition.continuity.had_up_to) return false;
-  const store::Store& store = at.replica.store();
-  const uint64_t taken = store.capacity() - store.usage().free;
-  return static_cast<double>(taken) > kNearlyFull * static_cast<double>(store.capacity()) ||
-         at.shard.table().share_of(at.shard.counters()[store::kObjects]) > kNearlyFull;
+  return version <= at.partition.continuity.had_up_to && at.replica.is_nearly_full(at);
 }
 
 }  // namespace leasehold::replication

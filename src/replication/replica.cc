@@ -10,6 +10,7 @@ namespace leasehold::replication {
 namespace {
 
 constexpr size_t kSweepPage = 128;
+constexpr double kNearlyFull = 15.0 / 16;
 // Their pages are never given back, so tombstones may take about a tenth of the node's memory, or
 // as much as its objects' own metadata.
 constexpr uint64_t kMemoryForATombstone = 1024;
@@ -220,6 +221,12 @@ void Replica::note_catching_up(const PartitionMap& map, uint16_t self) {
 uint64_t Replica::kept_bytes() const {
   const store::Usage usage = store_.usage();
   return std::max(usage.kept, usage.until_removed);
+}
+
+bool Replica::is_nearly_full(const Locked& at) const {
+  const uint64_t taken = store_.capacity() - store_.usage().free;
+  return static_cast<double>(taken) > kNearlyFull * static_cast<double>(store_.capacity()) ||
+         at.shard.table().share_of(at.shard.counters()[store::kObjects]) > kNearlyFull;
 }
 
 // Past the ceiling, room that is merely free is what puts go on in. Repair may have only what

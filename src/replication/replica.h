@@ -6,6 +6,7 @@
 #include <bitset>
 
 #include "replication/count_books.h"
+#include "replication/fill_debt.h"
 #include "replication/key_notes.h"
 #include "replication/partition.h"
 #include "replication/pending_index.h"
@@ -144,6 +145,9 @@ class Replica {
                : static_cast<uint64_t>((1 - kRepairCeiling) * memory);
   }
   RepairRoom& repair_room() { return repair_room_; }
+  // Whether it evicts for a new value, or soon will.
+  bool is_nearly_full(const Locked& at) const;
+  FillDebt& fill_debt() { return fill_debt_; }
   void advance_ticks();
 
   Version next_version(const Locked& at);
@@ -206,6 +210,7 @@ class Replica {
   std::vector<Partition> partitions_;
   std::array<ShardExtras, store::kShards> extras_;
   RepairRoom repair_room_{store_};
+  FillDebt fill_debt_{store_.capacity()};
 
   Mutex clock_mutex_;
   ForwardTime tick_clock_ ABSL_GUARDED_BY(clock_mutex_);

@@ -195,7 +195,13 @@ void publish(const Locked& at, const Pending& pending) {
   ++at.shard.counters()[store::kPuts];
   at.shard.counters()[store::kPutBytes] += pending.op.size;
   const bool is_void = at.is_void(pending.object);
-  if (pending.origin == Origin::kFill) at.replica.store().newcomers().note_copy(pending.object);
+  const uint64_t size = pending.op.size + key.text.size();
+  if (pending.origin == Origin::kFill) {
+    at.replica.store().newcomers().note_copy(pending.object);
+    if (at.replica.is_nearly_full(at)) at.replica.fill_debt().add(size);
+  } else {
+    at.replica.fill_debt().pay(size);
+  }
   at.shard.publish(key, pending.object);
   at.shard.backdate(pending.object, pending.op.idle);
   at.extras.watchers.wake(pending.hash);

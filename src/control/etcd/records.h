@@ -107,7 +107,8 @@ struct RoomReport {
   bool has_freed = false;            // Since it was marked as full.
   uint64_t bytes = 0;                // That repair may take here. 0 while no repair lacks room.
   std::vector<PartitionSize> large;  // Of those that it is sending, and that have no room.
-  LH_FIELDS(m.has_freed, m.bytes, m.large)
+  bool evicts_for_copies = false;
+  LH_FIELDS(m.has_freed, m.bytes, m.large, m.evicts_for_copies)
 };
 
 // See membership/survey.h.

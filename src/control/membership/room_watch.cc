@@ -33,7 +33,7 @@ RoomReport RoomWatch::assess(Report& report) {
       static_cast<uint64_t>(static_cast<double>(context_.self.memory) * kRepairCeiling);
   const uint64_t room = (ceiling - std::min(ceiling, report.kept_bytes)) / step() * step();
   return {has_freed(report.kept_bytes) && room > 0, some_are_stuck_ ? room : 0,
-          find_large(report.no_room)};
+          find_large(report.no_room), report.evicts_for_copies};
 }
 
 bool RoomWatch::has_freed(uint64_t kept_bytes) {

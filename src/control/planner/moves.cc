@@ -13,8 +13,9 @@ namespace leasehold::control {
 namespace {
 
 constexpr double kRounding = 1e-6;
-// How much more than its share a member holds while it regroups. A full one evicts that much.
-constexpr double kRegroupShare = 1.0 / 32;
+// How many more partitions than its share a member holds while it regroups. A full one evicts for
+// them, and they may be larger than most.
+constexpr double kRegroupShare = 1.0 / 64;
 // Each round takes several edits, however few bytes it moves. So one with room takes fewer.
 constexpr double kRoomyRegroupShare = 1.0 / 2;
 
@@ -191,7 +192,8 @@ bool can_regroup(const Draft& draft, const Ledger& ledger, MemberIndex member) {
   const double most = is_roomy(draft, member) ? kRoomyRegroupShare : kRegroupShare;
   const double extra = std::max(ledger.incoming(member), ledger.outgoing(member)) +
                        std::max(0.0, std::floor(ledger.excess(member)));
-  return !draft.map.members[member].full &&
+  const Presence* node = draft.presence(draft.map.members[member]);
+  return !draft.map.members[member].full && (node == nullptr || !node->room.evicts_for_copies) &&
          extra + 1 <= std::max(1.0, most * ledger.shares().target[member]);
 }
 

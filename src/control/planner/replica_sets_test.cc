@@ -168,6 +168,16 @@ TEST(ReplicaSets, RegroupingWaitsWhileMembersAreFull) {
   expect_perfect_sets(cluster);
 }
 
+TEST(ReplicaSets, RegroupingWaitsWhileMembersEvictForTheirCopies) {
+  IdealCluster cluster = cluster_of(8);
+  scatter(cluster);
+  for (const bool evicts : {true, false}) {
+    for (NodeId id = 1; id <= 8; ++id) cluster.node(id).room.evicts_for_copies = evicts;
+    EXPECT_EQ(cluster.settle().recruits == 0, evicts);
+  }
+  expect_perfect_sets(cluster);
+}
+
 TEST(ReplicaSets, MembersOfOneSizeAreMatchedInWhateverOrderTheyCome) {
   IdealCluster cluster = cluster_of(6);
   for (const uint64_t memory : {4, 1, 2, 4, 2, 1}) {
