@@ -148,7 +148,12 @@ bool has_been_replaced(const Draft& draft) {
   for (size_t index = 0; index < draft.map.members.size(); ++index) {
     const Member& member = draft.map.members[index];
     if (draft.time_in_state(member) >= kLongestLapse) continue;
-    if (member.up && member.untried) ++spare;
+    // An heir needs its room for its predecessor's copies.
+    const auto inherits = [index](const Partition& each) {
+      return std::ranges::count(each.fallback.heirs, index) > 0;
+    };
+    if (member.up && member.untried && std::ranges::none_of(draft.map.partitions, inherits))
+      ++spare;
     // Once its copies have been made, the node that took them is no longer untried.
     const auto has_part = [index](const Partition& each) { return has_data(each, index); };
     if (!member.up && !member.awaited() && std::ranges::any_of(draft.map.partitions, has_part))
