@@ -228,6 +228,8 @@ bool can_revive_oldest_layer(const Draft& draft, const Partition& partition);  /
 void put_oldest_layer_first(Partition& partition);                             // stand_ins.cc
 // Whether the chain is to become a layer.
 bool must_give_way(const Draft& draft, const Partition& partition);  // stand_ins.cc
+// For a partition that may have fresh copies, where every member that is up has a part in it.
+void restart_on_old_copies(Draft& draft, PartitionId id);  // stand_ins.cc
 // For merges whose head has no room, and that can go to no other member.
 void turn_merges_round(Draft& draft, const std::vector<PartitionId>& stuck);  // stand_ins.cc
 

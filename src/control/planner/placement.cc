@@ -92,13 +92,15 @@ bool is_about_to_reopen(const Draft& draft, Partition partition) {
          });
 }
 
-// A fresh chain is worth starting if it can take writes. Above layers, only one ever is.
-bool may_start_chain(const Draft& draft, const Ledger& ledger, PartitionId id) {
+// Above layers, only one chain is started in an outage.
+bool may_start_chain(const Draft& draft, const Partition& partition) {
+  return partition.dormant.empty() ||
+         !(partition.fallback.had_fresh_copies || is_about_to_reopen(draft, partition));
+}
+
+// A fresh chain is worth starting if it can take writes.
+bool has_members_for_fresh_chain(const Draft& draft, const Ledger& ledger, PartitionId id) {
   const PartitionMap& map = draft.map;
-  const Partition& partition = map.partitions[id];
-  if (!partition.dormant.empty() &&
-      (partition.fallback.had_fresh_copies || is_about_to_reopen(draft, partition)))
-    return false;
   size_t free = 0;
   for (size_t i = 0; i < map.members.size() && free < map.copies; ++i) {
     free += ledger.fits(id, i, Fit::kEvenIfDraining, {}) ? 1 : 0;
@@ -127,7 +129,12 @@ void recruit(Draft& draft, Ledger& ledger, PartitionId id, bool fresh_copies) {
   Partition& partition = draft.map.partitions[id];
   bool fresh = partition.chain.empty();
   if (!fresh_copies && !partition.dormant.empty() && (fresh || partition.chain[0].sparse)) return;
-  if (fresh && !may_start_chain(draft, ledger, id)) return;
+  if (fresh && !may_start_chain(draft, partition)) return;
+  if (fresh && !has_members_for_fresh_chain(draft, ledger, id)) {
+    if (!partition.dormant.empty())
+      ledger.change(id, [&](auto& /*chain*/) { restart_on_old_copies(draft, id); });
+    return;
+  }
   // A copy that was on its way out already has the data, but may be beside its successor.
   ledger.change(id, [&](auto& each) {
     for (Copy& copy : each)

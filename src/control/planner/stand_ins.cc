@@ -129,6 +129,40 @@ void retire_stand_in_chains(Draft& draft) {
   }
 }
 
+// What an old copy has may be out of date, so it heads a chain only as the start of a merge. That
+// can do without as many holders as could be lost, so the older keys wait for no further member.
+void restart_on_old_copies(Draft& draft, PartitionId id) {
+  Partition& partition = draft.map.partitions[id];
+  Fallback& fallback = partition.fallback;
+  std::vector<OldCopy> present;
+  std::vector<OldCopy> away;
+  std::vector<Copy> takers;
+  for (const OldCopy& old : fallback.old_copies) {
+    const bool up = draft.map.members[old.member].up;
+    if (up && old.stopped_in != 0) return;  // It has yet to say what it had.
+    // What a fill has brought may be too much to merge.
+    if (up && (!old.sparse || draft.map.members[old.member].refusals > 0)) return;
+    (up ? present : away).push_back(old);
+    takers.push_back({.member = old.member});
+  }
+  for (const Layer& layer : partition.dormant) {
+    if (!draft.is_back(layer)) continue;
+    if (!layer[0].sparse) return;
+    std::ranges::copy(layer, std::back_inserter(takers));
+  }
+  if (!fallback.covers() || away.size() > fallback.margin || has_lost_layer(partition) ||
+      count_apart(draft.map, takers, fallback.spread, std::bind_front(&Draft::is_up, &draft)) <
+          draft.map.copies)
+    return;
+  LH_PROBE("control.restarted_on_old_copies");
+  draft.new_term(id);
+  fallback.old_copies = std::move(present);
+  fall_back(partition);
+  fallback.old_copies = std::move(away);
+  std::ranges::stable_partition(partition.dormant, std::bind_front(&Draft::is_back, &draft));
+  announce_fresh_copies(draft, id);
+}
+
 // A few at a time, since each needs room at both ends until it is done, and then frees some for
 // the rest.
 void turn_merges_round(Draft& draft, const std::vector<PartitionId>& stuck) {

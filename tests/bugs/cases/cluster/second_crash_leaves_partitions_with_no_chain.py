@@ -4,8 +4,6 @@ though the same two nodes are up and empty. --control: it does not return in bet
 puts come after the --rejoin-wait.
 """
 
-# marks: open, racing
-
 import sys
 import time
 
