@@ -15,6 +15,7 @@ Operation opened(Kind kind, const wire::Envelope& envelope) {
   return {.kind = kind,
           .origin = envelope.origin,
           .term = envelope.term,
+          .highest_floor = envelope.highest_floor,
           .key = envelope.key,
           .version = envelope.version,
           .link = envelope.link,
@@ -165,7 +166,13 @@ void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, At
 
   Links& links = at.context.links;
   const auto frame = [&](const auto& message) { return frame_of(at.context, attempt.id, message); };
-  const wire::Envelope envelope{op.origin, op.term, op.link, op.key, op.version, op.resent};
+  const wire::Envelope envelope{op.origin,
+                                op.term,
+                                op.link,
+                                op.key,
+                                op.version,
+                                op.resent,
+                                std::exchange(op.highest_floor, 0)};
   switch (op.kind) {
     case Kind::kRemove:
       return links.send(

@@ -42,6 +42,7 @@ struct Operation {
   uint64_t id = 0;
   Version floor = 0;
   Version first_floor = 0;
+  Version highest_floor = 0;
   KeyText key;
   uint64_t size = 0;
   Retention retention;

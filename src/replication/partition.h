@@ -11,6 +11,7 @@
 
 #include "replication/checkpoint_page.h"
 #include "replication/fence.h"
+#include "replication/floor_history.h"
 #include "replication/operation.h"
 #include "replication/request_ids.h"
 #include "replication/role.h"
@@ -103,12 +104,14 @@ struct alignas(kCacheLine) Partition {
   Term head_since = 0;       // This process has been the head in that term and in each one since.
   uint64_t newest_link = 0;  // Of the copy before this one, or of the restorer.
   Fence fence;
+  Version highest_floor = 0;  // That this head has taken, or has asked for.
   Continuity continuity;
 
   // A usual write needs none of the rest.
   uint64_t sweep_cursor = kEndPosition;  // Of erasing, or of clearing out tombstones and marks.
   // From then on, no head has admitted a write in a term before this copy's `since`.
   Time followed_from = kNever;
+  FloorHistory floors;
   AwaitedCounts awaited_counts;
   std::optional<std::vector<Version>> last_reads;  // From the write log, while it is an old copy.
   RepairJob repair;

@@ -9,6 +9,26 @@ namespace {
 
 using store::Object;
 
+// The clock passes a smaller lead within a tenth of a second.
+constexpr Version kLeadOfABusyPartition = 4096;
+
+Version version_by_clock(const Locked& at) {
+  return first_version(at.role().term) + at.replica.ticks();
+}
+
+// Clients take it for their floor, so it keeps to the clock however far ahead the versions are.
+void raise_fence(const Locked& at, uint64_t id) {
+  at.replica.next_version(at);
+  Version& height = at.partition.highest_floor;
+  height = std::max(height, version_by_clock(at)) + 1;
+  at.partition.fence.raise(id, height, at.shard.now());
+}
+
+// Whether a write with that floor may have taken effect, and have left the log since.
+bool is_beyond_the_log(const Locked& at, Version floor) {
+  return at.partition.floors.version_at(floor) < at.state().horizon;
+}
+
 // The chain may have changed since a write was done here, and none is acknowledged on too few
 // nodes. So the write, or what has replaced it, goes down the chain again.
 Verdict repeat(const Locked& at, Pending& pending) {
@@ -31,8 +51,7 @@ Verdict repeat(const Locked& at, Pending& pending) {
 // A write that has its version already comes before any that follows.
 Status fence_off(const Locked& at, const wire::Recall& write) {
   if (at.role().term != write.term || !at.role().is_head()) return Status::kWrongNode;
-  if (at.replica.logged(at, write.id) == 0)
-    at.partition.fence.raise(write.id, at.replica.next_version(at), at.shard.now());
+  if (at.replica.logged(at, write.id) == 0) raise_fence(at, write.id);
   return Status::kOk;
 }
 
@@ -48,8 +67,9 @@ Verdict give_version(const Locked& at, Pending& pending) {
     op.version = fence;
     return Status::kStale;
   }
+  at.partition.highest_floor = std::max(at.partition.highest_floor, op.floor);
   if (op.first_floor != 0) {
-    at.partition.fence.raise(op.id, replica.next_version(at), at.shard.now());
+    raise_fence(at, op.id);
     op.version = replica.logged(at, op.id);
     if (op.version != 0) {
       LH_PROBE("chain.retry_found_done");
@@ -57,7 +77,7 @@ Verdict give_version(const Locked& at, Pending& pending) {
       return repeat(at, pending);
     }
     const bool blind = op.kind == Kind::kRemove && replica.logged(at, blind_id(op.id)) != 0;
-    if (blind || op.first_floor < at.state().horizon) {
+    if (blind || is_beyond_the_log(at, op.first_floor)) {
       LH_PROBE("chain.retry_too_old");
       return Status::kTooOld;
     }
@@ -68,6 +88,8 @@ Verdict give_version(const Locked& at, Pending& pending) {
     if (at.shard.readable(entry) && entry.version() > op.up_to) return Status::kExists;
   }
   op.version = replica.next_version(at);
+  if (op.version > version_by_clock(at) + kLeadOfABusyPartition)
+    op.highest_floor = at.partition.highest_floor;
   return std::nullopt;
 }
 
@@ -75,7 +97,7 @@ Verdict give_version(const Locked& at, Pending& pending) {
 void carry_forward(const Locked& at, Upload& write) {
   Operation& op = write.op;
   if (op.term >= at.role().term || op.term < at.partition.head_since || op.first_floor != 0 ||
-      op.origin != Origin::kClient || op.floor < at.state().horizon)
+      op.origin != Origin::kClient || is_beyond_the_log(at, op.floor))
     return;
   LH_PROBE("chain.write_carried_forward");
   op.term = at.role().term;
@@ -91,7 +113,7 @@ std::pair<Status, Version> recall(const Locked& at, const wire::Recall& write) {
   if (role.incomplete() || at.replica.logged(at, blind_id(write.id)) != 0)
     return {Status::kTooOld, 0};
   const Version version = at.replica.logged(at, write.id);
-  if (version == 0 && write.first_floor < at.state().horizon)
+  if (version == 0 && is_beyond_the_log(at, write.first_floor))
     return {Status::kTooOld, recent_writes(at).encode()};
   if (!role.enough_copies || role.filled_others != role.others.size() || role.may_fall_back)
     return {Status::kBusy, 0};  // It will be able to tell.

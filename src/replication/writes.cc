@@ -254,6 +254,8 @@ Verdict apply_write(const Locked& at, Upload& upload, Pending& pending) {
   } else if (pending.origin != Origin::kChain) {
     if (const Verdict verdict = screen_fill(at, pending)) return verdict;
   }
+  if (pending.op.highest_floor != 0)
+    at.partition.floors.note(pending.op.highest_floor, pending.op.version);
   if (pending.op.kind == Kind::kCount) return std::nullopt;
   if (pending.op.kind == Kind::kPut) return apply_put(at, upload, pending);
   return admit_mark(at, pending) ? apply_remove(at, pending) : Status::kFull;

@@ -24,7 +24,9 @@ struct Envelope {
   std::string_view key;
   Version version = 0;
   bool resent = false;  // It may have been applied, and read, further down the chain.
-  LH_FIELDS(m.origin, m.term, m.link, m.key, m.version, m.resent)
+  // Of the writes up to this version, if that is ahead of the head's clock. Otherwise 0.
+  Version highest_floor = 0;
+  LH_FIELDS(m.origin, m.term, m.link, m.key, m.version, m.resent, m.highest_floor)
 };
 
 // The frame is followed by `size` bytes and their 4-byte digest.

@@ -4,8 +4,6 @@ has read it ends in Unavailable at once, with its timeout and its wait unspent.
 --control: the burst goes to another group.
 """
 
-# marks: open
-
 import time
 
 import leasehold
