@@ -49,5 +49,22 @@ TEST_F(BusyPartition, ItsNextHeadCanTellToo) {
   EXPECT_EQ(retry(after), Status::kOk);
 }
 
+TEST_F(BusyPartition, ALongLineOfPutsOfOneKeyEndsAsItsLastDoes) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  for (const Status status : {Status::kOk, Status::kFull}) {
+    std::vector<std::shared_ptr<Answer>> answers(100);
+    for (auto& answer : answers) answer = write({.id = ++ids_});
+    const auto conditional = write({.id = ++ids_, .if_absent = true});
+    next_copy_answers(Status::kOk);
+    EXPECT_FALSE(answers[1]->status);
+    next_copy_answers(status);
+    EXPECT_EQ(conditional->status, Status::kExists);
+    const bool stored = status == Status::kOk;
+    for (size_t i = 1; i + 1 < answers.size(); ++i)
+      ASSERT_EQ(answers[i]->status, stored ? Status::kOk : Status::kBusy);
+    EXPECT_EQ(entry().version() == sent_.version, stored);
+  }
+}
+
 }  // namespace
 }  // namespace leasehold::cluster

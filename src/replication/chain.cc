@@ -9,6 +9,7 @@
 #include "replication/mending.h"
 #include "replication/messages.h"
 #include "replication/misses.h"
+#include "replication/overwrites.h"
 #include "replication/read_counts.h"
 #include "replication/writes.h"
 
@@ -56,6 +57,7 @@ void finish(const Locked& at, Pending& pending, Status status, std::string_view 
     LH_PROBE("chain.outlasted_its_term");
     status = Status::kUnsure;
   }
+  answer_overwritten(pending.overwritten, status == Status::kOk);
   answer(at, pending.waiter, pending.op, status, why);
 }
 
@@ -123,6 +125,18 @@ void start_or_queue(const Locked& at, Upload&& upload) {
   }
 }
 
+void submit_next(const Locked& at, const Key& key, std::list<Upload>& line) {
+  std::vector<Overwritten> skipped = skip_overwritten(at, line);
+  start_or_queue(at, std::move(line.front()));
+  line.pop_front();
+  if (Pending* started = at.pending_for(key)) {
+    started->overwritten = std::move(skipped);
+  } else {
+    answer_overwritten(skipped, false);
+  }
+  start_follow_ups(at);
+}
+
 void settle(const Locked& at, Entry entry, Status status, std::string_view why = {}) {
   at.extras.pending.remove(entry);
   Pending pending = std::move(*entry);
@@ -137,10 +151,10 @@ void settle(const Locked& at, Entry entry, Status status, std::string_view why =
     at.partition.repair.keys.emplace_back(pending.op.key);
   finish(at, pending, status, why);
 
-  for (; !pending.behind.empty(); pending.behind.pop_front()) {
+  while (!pending.behind.empty()) {
     if (Pending* started = at.pending_for(pending.key()))
       return started->behind.splice(started->behind.end(), pending.behind);
-    submit(at, std::move(pending.behind.front()));
+    submit_next(at, pending.key(), pending.behind);
   }
 }
 

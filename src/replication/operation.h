@@ -101,6 +101,12 @@ struct Mend {
   size_t source = 0;
 };
 
+// See overwrites.h.
+struct Overwritten {
+  Waiter waiter;
+  Version version = 0;
+};
+
 // An operation that is done here, and waits for the next node.
 struct Pending {
   Operation op;  // As the next node gets it.
@@ -118,6 +124,7 @@ struct Pending {
   Attempt attempt;
   std::optional<Mend> mend;  // While this is set, the attempt is for that.
   std::list<Upload> behind;
+  std::vector<Overwritten> overwritten;
   UnconfirmedBytes::Share unconfirmed;
   bool indexed = false;  // See PendingIndex.
 
