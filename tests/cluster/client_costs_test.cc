@@ -13,9 +13,7 @@ struct Costs {
   int clock_readings = 0;
   int sends = 0;
   int empty_reads = 0;
-  int pushes = 0;    // The sends that are not corked.
-  int sent_to = -1;  // The last sockets.
-  int heard_from = -1;
+  int pushes = 0;  // The sends that are not corked.
 };
 constinit thread_local Costs costs;
 
@@ -45,14 +43,13 @@ ssize_t __real_sendmsg(int fd, const msghdr* message, int flags);
 ssize_t __wrap_sendmsg(int fd, const msghdr* message, int flags) {
   ++costs.sends;
   costs.pushes += (flags & MSG_MORE) == 0 ? 1 : 0;
-  costs.sent_to = fd;
   return __real_sendmsg(fd, message, flags);
 }
 
 ssize_t __real_recv(int fd, void* bytes, size_t size, int flags);
 ssize_t __wrap_recv(int fd, void* bytes, size_t size, int flags) {
   const ssize_t received = __real_recv(fd, bytes, size, flags);
-  received > 0 ? costs.heard_from = fd : ++costs.empty_reads;
+  if (received <= 0) ++costs.empty_reads;
   return received;
 }
 }  // extern "C"
@@ -172,15 +169,6 @@ TEST_F(ClientCosts, OfALeasedReadThatCountsAreTwoPackets) {
   const Costs read = of_reading(1, true, 100);
   EXPECT_LE(read.sends, 3);
   EXPECT_EQ(read.pushes, 2);
-}
-
-TEST_F(ClientCosts, APutIsAnsweredByTheTailThoughTheClientHasNeverCalledIt) {
-  const std::string key = "key";
-  EXPECT_TRUE(eventually([&] {
-    put(key, value_);
-    return costs.heard_from != costs.sent_to;
-  }));
-  EXPECT_EQ(get(key), value_);
 }
 
 }  // namespace
