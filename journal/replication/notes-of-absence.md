@@ -77,3 +77,6 @@ Exact notes need log2(U/n) bits a key at least, about 40 of the 72 that a slot h
 
 While the only copy is away, a get of such a key or a listing of its prefix must answer. It can wait or fail, which breaks the promise of service through a restart. It can say
 that the key is absent and later serve it, which is a wrong answer. Or the key goes. It goes: one copy had evicted it already, and the other was about to.
+
+With full notes and a copy that is still awaited, a listing of a new prefix waits. By the same count, the head could answer it only by giving up that copy's unrelated objects, or by letting a key that it left out return.
+Waiting is the one choice that loses nothing, and `--rejoin-wait` bounds it.
