@@ -128,10 +128,13 @@ void JobLimits::reserve(store::Evictor& evictor, const JobRecord& job, store::Ac
   if (request.charge) return pass_on(evictor, request);
   if (could_wait && asked.only_ask && asked.held_up <= 0s)
     return request.waiter.reply(Status::kAbsent);
-  const bool only_promised =
-      account.promised > 0 && account.used + request.cost + account.claimed <=
-                                  account.share + account.sum(&store::Account::Part::evictable);
-  if (only_promised)
+  const bool could_evict = account.used + request.cost + account.claimed <=
+                           account.share + account.sum(&store::Account::Part::evictable);
+  if (could_evict && account.unsaved > 0)
+    return request.waiter.reply(
+        Status::kBusy, 0,
+        "old values that a save has yet to reach have the rest of the job's room");
+  if (could_evict && account.promised > 0)
     return request.waiter.reply(Status::kBusy, 0, "puts that are in flight may free the job room");
   request.asked.tentative |= asked.wait > 0s;  // Its client asks again until the wait is over.
   refuse_for_job(job, account, request.asked, request.waiter);

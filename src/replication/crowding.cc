@@ -73,7 +73,8 @@ bool lacks_slot(const Locked& at, const Key& key, uint64_t size, uint32_t reads)
   const store::Description entry{.key = key.text,
                                  .flags = reads > 0 ? store::kHasTerms : uint8_t{0},
                                  .terms = {.reads = reads}};
-  return !at.shard.could_create(need, store::record_size(entry, size, size > 0 ? 1 : 0)) &&
+  const uint64_t pieces = at.replica.store().expected_pieces(size);
+  return !at.shard.could_create(need, store::record_size(entry, size, pieces)) &&
          !ask_for_slots(at);
 }
 

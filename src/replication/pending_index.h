@@ -56,8 +56,9 @@ class PendingIndex {
   }
 
  private:
+  // Keys can be made to share their own hash.
   struct Hash {
-    size_t operator()(const Key& key) const { return absl::Hash<uint64_t>()(key.hash); }
+    size_t operator()(const Key& key) const { return absl::Hash<std::string_view>()(key.text); }
   };
   struct Equal {
     bool operator()(const Key& a, const Key& b) const { return a.text == b.text; }

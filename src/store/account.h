@@ -34,7 +34,7 @@ struct Account {
   }
   // How much of the share a put could have, by evicting.
   uint64_t open() const {
-    const uint64_t room = share + sum(&Part::evictable);
+    const uint64_t room = share + (unsaved > 0 ? 0 : sum(&Part::evictable));
     return room - std::min<uint64_t>(room, used + promised);
   }
   uint64_t excess() const {
@@ -56,6 +56,7 @@ struct Account {
   std::atomic<uint64_t> waiting{0};   // Puts.
   std::atomic<uint64_t> claimed{0};   // What later puts must leave for the first of those.
   std::atomic<uint64_t> promised{0};  // Other puts must leave this too. Nothing is evicted for it.
+  std::atomic<uint64_t> unsaved{0};   // Objects that only a save needs. Nor is anything for them.
   std::atomic<bool> overcommitted{false};
   alignas(kCacheLine) std::atomic<uint64_t> used{0};
   std::atomic<uint64_t> refusals{0};

@@ -60,9 +60,16 @@ uint64_t Arena::free_in_last(size_t count) const {
 }
 
 uint64_t Arena::holes() const {
-  uint64_t holes = 0;
+  uint64_t holes = piled_pieces_;
   for (const Region& region : regions_) holes += region.holes.load(std::memory_order_relaxed);
   return holes;
+}
+
+uint64_t Arena::largest_hole() const {
+  uint64_t largest = 0;
+  for (const Region& region : regions_)
+    largest = std::max(largest, region.largest.load(std::memory_order_relaxed));
+  return largest;
 }
 
 void Arena::note_change(Region& region, uint64_t freed) {
@@ -82,6 +89,7 @@ bool Arena::take_from_count(uint64_t length) {
 
 bool Arena::allocate(uint64_t length, Fit fit, uint64_t near, Extents& out, size_t spared) {
   if (length == 0) return true;
+  sort_in(length / kGranule > max_extents(length) ? UINT64_MAX : length);
   const uint64_t least = shortest_piece(length, fit);
   const size_t regions = regions_.size() - spared;
   if (largest_hole(regions) < least || !take_from_count(length)) return false;
@@ -113,6 +121,7 @@ bool Arena::gather(uint64_t length, uint64_t least, size_t regions, Extents& out
       break;
     const uint64_t taken = take_pieces(roomiest(regions), missing, length >= kAlignedObject, out);
     missing -= taken;
+    if (taken == 0) sort_in(missing);
     misses = taken > 0 ? 0 : misses + 1;
     LH_CHECK(misses < kMostMisses);  // Or the count has bytes that are nowhere.
   }
@@ -156,7 +165,32 @@ uint64_t Arena::take_pieces(Region& region, uint64_t wanted, bool align, Extents
   return taken;
 }
 
+void Arena::pile_up(std::vector<Extent> pieces) {
+  const uint64_t bytes = bytes_in(pieces);
+  const Lock lock(pile_mutex_);
+  piled_pieces_ += pieces.size();
+  pile_.push_back(std::move(pieces));
+  free_ += bytes;
+}
+
+void Arena::sort_in(uint64_t bytes, size_t most_pieces) {
+  if (piled_pieces_ == 0) return;
+  const Lock lock(pile_mutex_);
+  for (; !pile_.empty() && bytes > 0 && most_pieces > 0; --most_pieces, --piled_pieces_) {
+    std::vector<Extent>& pieces = pile_.back();
+    add_to_trees(pieces.back());
+    bytes -= std::min(bytes, pieces.back().length);
+    pieces.pop_back();
+    if (pieces.empty()) pile_.pop_back();
+  }
+}
+
 void Arena::free(Extent extent) {
+  add_to_trees(extent);
+  free_ += extent.length;
+}
+
+void Arena::add_to_trees(Extent extent) {
   while (extent.length > 0) {
     const size_t index = region_of(extent.offset);
     const uint64_t region_end = bounds_.offset + (index + 1) * region_size_;
@@ -167,7 +201,6 @@ void Arena::free(Extent extent) {
       region.space.add({extent.offset, length});
       note_change(region, length);
     }
-    free_ += length;
     extent = {extent.offset + length, extent.length - length};
   }
 }

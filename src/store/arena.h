@@ -2,9 +2,12 @@
 // wherever they lie. The arena is cut into regions, each with its own lock and its own trees of
 // holes.
 //
-// Invariant: the count of free bytes never exceeds what the trees hold. Bytes leave the count
-// before they leave the trees, so an allocation that has taken its bytes from the count is sure to
-// find them.
+// Invariant: the count of free bytes never exceeds what the trees and the pile hold. Bytes leave
+// the count before they leave the trees, so an allocation that has taken its bytes from the count
+// is sure to find them.
+//
+// The pieces of a very scattered value would take long to put into the trees. They go on a pile,
+// which counts as free, and from which each allocation first sorts in as much as it needs.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -12,6 +15,7 @@
 #include <atomic>
 #include <deque>
 #include <span>
+#include <vector>
 
 #include "base/fd.h"
 #include "base/mutex.h"
@@ -53,9 +57,21 @@ class Arena {
   // Nothing is taken from the `spared` last regions.
   bool allocate(uint64_t length, Fit fit, uint64_t near, Extents& out, size_t spared = 0);
   void free(Extent extent);
+  void free_all(size_t count, const auto& piece) {
+    if (count < kPiledPieces) {
+      for (size_t i = 0; i < count; ++i) free(piece(i));
+      return;
+    }
+    std::vector<Extent> pieces;
+    pieces.reserve(count);
+    while (count > 0) pieces.push_back(piece(--count));  // The largest come first, and leave first.
+    pile_up(std::move(pieces));
+  }
+  void sort_in_some() { sort_in(UINT64_MAX, kPiledPieces / 4); }  // Call it now and then.
 
   uint64_t free_bytes() const { return free_; }
   uint64_t holes() const;
+  uint64_t largest_hole() const;
   uint64_t capacity() const { return bounds_.length; }
   size_t regions() const { return regions_.size(); }
   uint64_t region_size() const { return region_size_; }
@@ -66,6 +82,8 @@ class Arena {
   }
 
  private:
+  static constexpr size_t kPiledPieces = 4096;
+
   struct alignas(kCacheLine) Region {
     Mutex mutex;
     FreeSpace space ABSL_GUARDED_BY(mutex);
@@ -79,6 +97,9 @@ class Arena {
   uint64_t largest_hole(size_t regions) {
     return roomiest(regions).largest.load(std::memory_order_relaxed);
   }
+  void add_to_trees(Extent extent);
+  void pile_up(std::vector<Extent> pieces);
+  void sort_in(uint64_t bytes, size_t most_pieces = SIZE_MAX);
   bool take_from_count(uint64_t length);
   bool gather(uint64_t length, uint64_t least, size_t regions, Extents& out);
   static void note_change(Region& region, uint64_t freed)
@@ -91,6 +112,9 @@ class Arena {
   uint64_t page_size_;
   uint64_t region_size_;
   std::deque<Region> regions_;
+  Mutex pile_mutex_;  // Regions are locked under it.
+  std::vector<std::vector<Extent>> pile_ ABSL_GUARDED_BY(pile_mutex_);
+  std::atomic<uint64_t> piled_pieces_{0};
   alignas(kCacheLine) std::atomic<uint64_t> free_{0};
 };
 
@@ -103,7 +127,8 @@ class Room {
       : arena_(other.arena_),
         extents_(std::move(other.extents_)),
         size_(other.size_),
-        charge_(std::move(other.charge_)) {
+        charge_(std::move(other.charge_)),
+        has_promised_slot_(other.has_promised_slot_) {
     other.keep();
   }
   Room& operator=(Room&& other) noexcept {
@@ -111,6 +136,7 @@ class Room {
     std::swap(extents_, other.extents_);
     size_ = other.size_;
     charge_ = std::move(other.charge_);
+    has_promised_slot_ = other.has_promised_slot_;
     return *this;
   }
   ~Room() {
@@ -121,12 +147,15 @@ class Room {
   const Extents& extents() const { return extents_; }  // They add up to footprint(size()).
   void keep() { extents_.clear(); }
   Charge& charge() { return charge_; }  // Against the job that it is for, if any.
+  void note_promised_slot() { has_promised_slot_ = true; }
+  bool has_promised_slot() const { return has_promised_slot_; }
 
  private:
   Arena* arena_;
   Extents extents_;
   uint64_t size_;
   Charge charge_;
+  bool has_promised_slot_ = false;
 };
 
 }  // namespace leasehold::store

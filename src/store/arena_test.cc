@@ -148,5 +148,31 @@ TEST(Arena, ThreadsThatShareItLoseNoByte) {
   EXPECT_EQ(arena.free_bytes(), kMemory);
 }
 
+TEST(Arena, AScatteredValueIsFreeAtOnceAndIsSortedInOnlyAsItIsNeeded) {
+  constexpr uint64_t kPieces = 20'000;
+  Arena arena({kBase, kPieces * kKiB});
+  arena.free_all(kPieces, [](size_t i) { return Extent{kBase + i * kKiB, kKiB}; });
+  EXPECT_EQ(arena.free_bytes(), arena.capacity());
+  std::array<std::vector<Extents>, 4> got;
+  ASSERT_TRUE(arena.allocate(4 * kKiB, Fit::kWhole, kBase, got[0].emplace_back()));
+  EXPECT_EQ(arena.holes(), kPieces - 4);
+  {
+    std::vector<std::jthread> threads;
+    threads.reserve(got.size());
+    for (std::vector<Extents>& own : got) {
+      threads.emplace_back([&] {
+        while (arena.allocate(4 * kKiB, Fit::kPieces, kBase, own.emplace_back())) {
+        }
+      });
+    }
+  }
+  Taken taken;
+  for (const std::vector<Extents>& own : got) {
+    for (const Extents& extents : own)
+      std::ranges::for_each(extents, [&](Extent each) { taken.add(each); });
+  }
+  EXPECT_EQ(taken.bytes, arena.capacity());
+}
+
 }  // namespace
 }  // namespace leasehold::store

@@ -164,13 +164,30 @@ bool Store::could_fit(uint64_t length, uint32_t first_shard) const {
   return evictable + arena_.free_bytes() >= length;
 }
 
+uint64_t Store::queued_pieces() const {
+  uint64_t queued = 0;
+  for (uint32_t shard = 0; shard < kShards; ++shard)
+    queued += occupancy(shard).queued_pieces.load(kRelaxed);
+  return queued;
+}
+
+// It is twice what pieces of the mean size would take. A few count as one, or a shard that is full
+// of evictable records would be searched for each put.
+uint64_t Store::expected_pieces(uint64_t size) const {
+  constexpr uint64_t kFewPieces = 64;
+  const uint64_t length = footprint(size);
+  if (length < kManyVictims || arena_.largest_hole() >= length) return size > 0 ? 1 : 0;
+  const uint64_t all = std::max<uint64_t>(queued_pieces() + arena_.holes(), 1);
+  const uint64_t mean = std::max(vacancy() / all, kGranule);
+  const uint64_t pieces = std::min({2 * length / mean, all, max_extents(length)});
+  return pieces > kFewPieces && vacancy() >= length ? pieces : 1;
+}
+
 // The largest of some pieces hold at least their share of the bytes. Pieces that touch only help.
 bool Store::may_need_too_many_pieces(uint64_t length) const {
   if (length / kGranule <= max_extents(length)) return false;
   const Usage now = usage();
-  int64_t queued = 0;
-  for (uint32_t shard = 0; shard < kShards; ++shard)
-    queued += occupancy(shard).queued_pieces.load(kRelaxed);
+  const uint64_t queued = queued_pieces();
   const auto suffice = [&](uint64_t bytes, uint64_t pieces) {
     const double share = static_cast<double>(max_extents(length)) / static_cast<double>(pieces + 1);
     return static_cast<double>(bytes) * std::min(share, 1.0) >= static_cast<double>(length);

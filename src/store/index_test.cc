@@ -12,6 +12,10 @@
 namespace leasehold::store {
 namespace {
 
+Key at(uint32_t position, std::string_view text = "key") {
+  return {text, uint64_t{position} << 32};
+}
+
 // A quarter of the positions collide, at either end of the table.
 uint32_t random_position(std::mt19937& random) {
   return random() % 4 == 0 ? static_cast<uint32_t>(random() % 16) - 8 : random();
@@ -25,13 +29,13 @@ TEST(Index, AgreesWithAMapAsItGrowsAndShrinks) {
     const uint32_t id = random() % 1000;
     const bool growing = step / 10'000 % 2 == 0;
     const uint32_t position = positions.contains(id) ? positions[id] : random_position(random);
-    const auto found = index.find(position, [id](uint32_t slot) { return slot == id; });
+    const auto found = index.find(at(position), [id](uint32_t slot) { return slot == id; });
     ASSERT_EQ(found.has_value(), positions.contains(id));
     if (found && (!growing || random() % 8 == 0)) {
-      index.erase(position, id);
+      index.erase(at(position), id);
       positions.erase(id);
     } else if (!found && growing) {
-      index.insert(positions[id] = position, id);
+      index.insert(at(positions[id] = position), id);
     }
     ASSERT_EQ(index.size(), positions.size());
   }
@@ -42,7 +46,7 @@ TEST(Index, AScanSeesEachLastingEntryOnceThroughResizes) {
   std::mt19937 random(2);
   Index index;
   constexpr uint32_t kLasting = 200;
-  for (uint32_t id = 0; id < kLasting; ++id) index.insert(random_position(random), id);
+  for (uint32_t id = 0; id < kLasting; ++id) index.insert(at(random_position(random)), id);
   std::vector<uint32_t> seen;
   std::map<uint32_t, uint32_t> passing;
   for (uint64_t from = 0; from < kEndPosition;) {
@@ -50,8 +54,8 @@ TEST(Index, AScanSeesEachLastingEntryOnceThroughResizes) {
     ASSERT_GT(next, from);
     from = next;
     const uint32_t wanted = passing.empty() ? random() % 3000 : 0;
-    for (const auto& [id, position] : std::exchange(passing, {})) index.erase(position, id);
-    for (uint32_t id = kLasting; id < wanted; ++id) index.insert(passing[id] = random(), id);
+    for (const auto& [id, position] : std::exchange(passing, {})) index.erase(at(position), id);
+    for (uint32_t id = kLasting; id < wanted; ++id) index.insert(at(passing[id] = random()), id);
   }
   for (uint32_t id = 0; id < kLasting; ++id) EXPECT_EQ(std::count(seen.begin(), seen.end(), id), 1);
 }
@@ -79,14 +83,36 @@ TEST(Index, EntriesThatComeAndGoInOrderOfPositionMakeNoLongRunAndNoLongPage) {
   };
   for (uint32_t id = 0; id < kEntries && !HasFailure(); ++id) {
     if (id % 6000 == 0) check(0, id);
-    index.insert(positions[id], id);
+    index.insert(at(positions[id]), id);
   }
   EXPECT_LT(index.bytes() / 8, kEntries * 3);
   for (uint32_t id = 0; id < kEntries && !HasFailure(); ++id) {
     if (id % 6000 == 0) check(id, kEntries);
-    index.erase(positions[id], id);
+    index.erase(at(positions[id]), id);
   }
   EXPECT_LT(index.bytes(), 1000U);
+}
+
+TEST(Index, KeysThatWereMadeToCrowdAreEachFoundInAFewTries) {
+  constexpr uint32_t kEntries = 6000;
+  for (const uint32_t at_each : {kEntries, 10U, 1U}) {
+    Index index;
+    std::vector<std::string> texts;
+    const auto key = [&](uint32_t id) { return at(UINT32_MAX - id / at_each, texts[id]); };
+    for (uint32_t id = 0; id < kEntries; ++id) {
+      texts.push_back(std::to_string(id));
+      index.insert(key(id), id);
+    }
+    std::vector<uint32_t> ids;
+    for (uint64_t from = 0; from < kEndPosition;) from = index.scan(from, 1024, ids);
+    ASSERT_EQ(ids.size(), kEntries);
+    for (const uint32_t id : ids) {
+      int tries = 0;
+      ASSERT_EQ(index.find(key(id), [&](uint32_t slot) { return ++tries <= 9 && slot == id; }), id);
+      index.erase(key(id), id);
+    }
+    EXPECT_LT(index.bytes(), 1000U);
+  }
 }
 
 }  // namespace

@@ -98,6 +98,10 @@ struct NodeState {
   // See queue/saved_counts.h for these two.
   std::array<std::atomic<uint8_t>, kPartitions> highest_deliveries;
   std::array<std::atomic<uint64_t>, 1024> named_deliveries;
+  // See SegmentClock. Both are 0 until they are known.
+  int64_t last_time;
+  int64_t lead_over_running;
+  Check last_time_check;
 };
 static_assert(sizeof(NodeState) <= segment::kStateSize);
 

@@ -8,6 +8,12 @@ void add(std::atomic<T>& counter, int64_t delta) {
   counter.store(counter.load(std::memory_order_relaxed) + delta, std::memory_order_relaxed);
 }
 
+uint64_t whole_ledger(Object object) {
+  if (!object.counted()) return 0;
+  const Description copy{.terms = object.terms()};
+  return Ledger::size_for(std::max(object.ledger_capacity(), copy.ledger_capacity()));
+}
+
 // It is 0 for a new object.
 uint16_t sum_of(Object object) {
   const Slot& slot = object.slot();
@@ -110,18 +116,18 @@ void Places::account(Object object, int64_t sign) {
   add(occupancy_.bytes[place], bytes);
   const size_t pieces = object.extents().size();
   const uint64_t before_ledger = object.extents_at() + pieces * sizeof(PackedExtent);
-  const uint32_t capacity = object.ledger_capacity();
-  const uint64_t record = before_ledger + Ledger::size_for(capacity);
+  const uint64_t record = before_ledger + Ledger::size_for(object.ledger_capacity());
   if (is_owned(object)) account_to_owner(object, sign, record);
   if (object.place() == Place::kLeased) head(object.slot().queued).leased_bytes += bytes;
-  if (!is_queue(object.place())) {
-    const Description copy{.terms = object.has(kHasTerms) ? object.terms() : Terms{}};
-    return held_.add(sign,
-                     before_ledger + Ledger::size_for(std::max(capacity, copy.ledger_capacity())));
-  }
+  if (!is_queue(object.place())) return;
+  held_.add(-sign, before_ledger + whole_ledger(object));
   evictable_.add(sign, record);
   add(occupancy_.objects[place], sign);
   add(occupancy_.queued_pieces, sign * static_cast<int64_t>(pieces));
+}
+
+void Places::note_live(Object object, int64_t sign) {
+  held_.add(sign, object.ledger_at() + whole_ledger(object));
 }
 
 void Places::account_to_owner(Object object, int64_t sign, uint64_t record) {
@@ -159,8 +165,14 @@ void Places::disown(Object object) {
   Account& owner = *tenant_of(object)->account;
   add(owner.parts[shard_].objects, -1);
   tenant_of(object)->slots -= owned_[object.id()].slots;
+  if (owned_[object.id()].unsaved != 0) --owner.unsaved;
   owner.give_back(cost_of(object));
   owned_[object.id()] = {};
+}
+
+void Places::note_unsaved(Object owned) {
+  if (owned_[owned.id()].unsaved == 0) ++tenant_of(owned)->account->unsaved;
+  owned_[owned.id()].unsaved = 1;
 }
 
 void Places::set_owner(Object object, Account* owner, Charge charge) {

@@ -55,12 +55,16 @@ class Places {
     return prices_.cost(owned.size(), owned_[owned.id()].slots);
   }
 
+  void note_unsaved(Object owned);  // See Account.
   void pin(Object object, bool pinned);
   // For a change to the size of its record.
   auto resize(Object object, const auto& change) {
     check(object);
+    const int64_t live = object.state() == State::kLive ? 1 : 0;
+    note_live(object, -live);
     account(object, -1);
     const auto result = change();
+    note_live(object, live);
     account(object, 1);
     return result;
   }
@@ -96,7 +100,9 @@ class Places {
   TableRoom evictable(const Account& owner) const {
     return owner.number < tenants_.size() ? tenants_[owner.number].evictable : TableRoom{};
   }
-  // The kept and leased objects, each with the whole ledger that a new copy would give it.
+  void note_live(Object object, int64_t sign);
+  // The live objects that are in no queue, each with the whole ledger that a new copy would give
+  // it.
   TableRoom held() const { return held_; }
   // The next in its list, if its link is sound. That is checked only once it moves.
   Object behind(Object object) const {
@@ -140,8 +146,9 @@ class Places {
     Backdated backdated;
   };
   struct Owned {
-    uint16_t tenant = 0;  // The account's number, or 0.
-    uint16_t slots = 0;   // See Prices.
+    uint16_t tenant = 0;     // The account's number, or 0.
+   uint16_t slots : 15 = 0;  // See Prices.
+    uint16_t unsaved : 1 = 0;
   };
 
   Tenant* tenant_of(Object object) {

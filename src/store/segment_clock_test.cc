@@ -30,5 +30,22 @@ TEST(SegmentClock, GoesOnInTheNextProcessFromTheStepsThatTheLastOneSaw) {
   EXPECT_EQ(SegmentClock(second, state).now(), before.now());
 }
 
+TEST(SegmentClock, ShowsNeitherAStepBetweenTwoProcessesNorItsCorrection) {
+  NodeState state{};
+  ASSERT_TRUE(state.verify().ok());
+  Time machine = 10h;
+  const ProcessClock clock(machine);
+  ManualClock running;
+  const Time before = SegmentClock(clock, state, &running).now();
+  running.advance(5s);
+  machine += 5s - 1h;
+  EXPECT_EQ(SegmentClock(clock, state, &running).now(), before + 5s);
+  running.advance(-10min);
+  const SegmentClock after(clock, state, &running);
+  EXPECT_EQ(after.now(), before + 5s);
+  machine += 1h;
+  EXPECT_EQ(after.now(), before + 5s);
+}
+
 }  // namespace
 }  // namespace leasehold::store

@@ -30,7 +30,8 @@ struct Options {
   std::function<void(std::string_view key, Version)> before_eviction;
   // An object with kKeep has become its key's value, or is ceasing to be. The shard is locked.
   std::function<void(const Shard&, Object, bool live)> on_kept;
-  Newcomers* newcomers = nullptr;  // The store sets these two.
+  const Clock* running_clock = nullptr;  // See SegmentClock.
+  Newcomers* newcomers = nullptr;        // The store sets these two.
   Account* commons = nullptr;
 
   // How often Shard::expire() must run, and how coarse its timers are.
@@ -131,7 +132,7 @@ class alignas(kCacheLine) Shard {
   // If it has just joined a queue, it goes where it would be had it joined so long ago.
   void backdate(Object object, Duration idle);
   // Of the slots or the records that new keys may have: how much its unevictable values take.
-  double kept_share_of_table() const;
+  double kept_share_of_table() const { return table_.share_of(places_.held()); }
   // What the new keys of that job, or of none, could have. See vacancy.h.
   TableRoom vacancy(const Account* owner = nullptr) const;
   TableRoom evictable() const { return places_.evictable(); }
@@ -261,8 +262,14 @@ class alignas(kCacheLine) Shard {
   std::array<Version, kOwnPartitions + 1> traceless_below_{};
   std::array<uint32_t, kOwnPartitions> tombstone_counts_{};
   bool (*is_left_behind_)(Object) = nullptr;  // See Store::set_owners().
-  // Until then, no search is made for a record of that size or more.
-  std::pair<uint64_t, Time> hopeless_record_{0, Time::min()};
+  // The last search that found no run. None is made for as large a record `until` then, except for
+  // a few once more can be evicted.
+  struct HopelessSearch {
+    uint64_t record = 0;
+    Time until = Time::min();
+    int64_t vacancy = 0;
+    int early = 0;
+  } hopeless_;
 };
 
 }  // namespace leasehold::store

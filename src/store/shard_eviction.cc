@@ -14,6 +14,7 @@ constexpr uint64_t kScatteredRecords = 4;
 constexpr uint64_t kNeighbourhood = 64;
 // A search reads every slot. After one that finds nothing, the next waits a few times as long.
 constexpr Duration kRestForEachSlot = 500ns;
+constexpr int kBitsPerEarlySearch = 4;
 
 uint64_t start_of_record(Object object) { return uint64_t{object.slot().record} * 4; }
 
@@ -56,9 +57,18 @@ bool Shard::could_create(Need need, uint64_t record) {
   const int64_t victims = evictable().slots;
   if (victims == 0 || (victims == 1 && !table_.has_room(need, 0, 1))) return false;
   if (has_hole || oldest_hold(record)) return true;
-  if (record >= hopeless_record_.first && now_ < hopeless_record_.second) return false;
-  if (find_neighbours(record)) return true;
-  hopeless_record_ = {record, now_ + kRestForEachSlot * table_.slots_used()};
+  const int64_t room = vacancy().record_bytes;
+  const bool is_early = record >= hopeless_.record && now_ < hopeless_.until;
+  // Each needs much more to have been freed than the last, so that they stay few.
+  const int early = is_early ? hopeless_.early + 1 : 0;
+  if (is_early &&
+      (room - hopeless_.vacancy) >> std::min(kBitsPerEarlySearch * hopeless_.early, 62) <= 0)
+    return false;
+  if (find_neighbours(record)) {
+    hopeless_ = {};
+    return true;
+  }
+  hopeless_ = {record, now_ + kRestForEachSlot * table_.slots_used(), room, early};
   return false;
 }
 
@@ -163,11 +173,6 @@ bool Shard::evict_neighbours(uint64_t record) {
   if (!run) return false;
   for (const Object victim : *run) evict(victim);
   return true;
-}
-
-double Shard::kept_share_of_table() const {
-  const int64_t kept = static_cast<int64_t>(counters_[kObjects]) - evictable().slots;
-  return kept > 0 ? table_.share_of({kept, places_.held().record_bytes}) : 0;
 }
 
 TableRoom Shard::vacancy(const Account* owner) const {

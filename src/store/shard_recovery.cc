@@ -104,7 +104,7 @@ void Shard::recover_entry(Object object) {
     }
     rival.state() == State::kLive ? note_live(rival, key.hash, false)
                                   : count_tombstone(rival, key.hash, -1);
-    index.erase(position_of(key.hash), rival.id());
+    index.erase(key, rival.id());
     lose(rival);
   }
   add_to_index(key, object);

@@ -26,7 +26,7 @@ Store::Store(segment::Memory& memory, const Clock& clock, Options options)
       base_(memory.base()),
       options_(std::move(options)),
       state_(*memory.at<NodeState>(segment::kStateOffset)),
-      clock_(clock, state_),
+      clock_(clock, state_, options_.running_clock),
       bounds_{memory.geometry().arena_offset(), memory.geometry().memory},
       arena_(bounds_),
       turnover_(bounds_.length) {
@@ -94,6 +94,7 @@ Result<> Store::recover(unsigned threads) {
 // waits for the next call, since the caller has other work.
 void Store::expire() {
   clock_.note_steps();
+  arena_.sort_in_some();
   const Time began = clock_.now();
   std::bitset<kShards> due = ~std::bitset<kShards>();
   do {

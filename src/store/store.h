@@ -64,6 +64,8 @@ class Store {
   uint64_t evict_bytes(uint64_t wanted, Evictor& evictor);
   // The free bytes that a value of that size may use.
   uint64_t free_for(uint64_t size) const;
+  // How many pieces to find a record for, before anything is evicted for a value of that size.
+  uint64_t expected_pieces(uint64_t size) const;
   // Whether only a survey of its holes can tell that a value of that footprint fits.
   bool may_need_too_many_pieces(uint64_t length) const;
   // False if it would need too many whatever is evicted, or while `effort` has a survey under way.
@@ -123,6 +125,7 @@ class Store {
 
   Result<> recover(unsigned threads);
   const Occupancy& occupancy(uint32_t shard) const { return shards_[shard]->places_.occupancy(); }
+  uint64_t queued_pieces() const;
   bool could_fit(uint64_t length, uint32_t first_shard) const;
   bool survey(Evictor& evictor, std::bitset<kShards> passed_over) const;
   struct Demand {

@@ -24,7 +24,7 @@ bool can_evict(const Account& account, uint64_t bytes) {
 bool could_hold(const Account& account, uint64_t bytes) {
   const uint64_t share = account.share;
   const uint64_t wanted = bytes + account.promised;
-  return wanted <= share || can_evict(account, wanted - share);
+  return wanted <= share || (account.unsaved == 0 && can_evict(account, wanted - share));
 }
 
 }  // namespace
@@ -86,11 +86,14 @@ void Shard::find_owner_of_older(Object object) {
   places_.set_owner(object, is_inherited ? nullptr : owner);
 }
 
-// Otherwise the job would evict, for what only a save still needs, other values that it needs.
+// The job must not evict, for what only a save still needs, other values that it needs.
 void Shard::relieve_owner_of(Object unsaved) {
   Account& commons = *options_.commons;
-  if (commons.used + places_.cost_of(unsaved) <= commons.share)
+  if (commons.used + places_.cost_of(unsaved) <= commons.share) {
     places_.set_owner(unsaved, &commons);
+  } else {
+    places_.note_unsaved(unsaved);
+  }
 }
 
 bool Shard::crowds_other_jobs(std::string_view key, uint32_t reads) const {

@@ -44,6 +44,12 @@ TEST_F(Vacancy, OfRecordsGoesByEachObjectsOwn) {
   EXPECT_GT(kept_share(), 0.98);
   ASSERT_TRUE(store_.restart().ok());
   EXPECT_GT(kept_share(), 0.98);
+  for (int n = 0; n < 100; ++n) {
+    Guard guard(*store_);
+    Shard& shard = guard.lock(shard_);
+    shard.pin(shard.find(Key(key('k', n, 16))), true);
+  }
+  EXPECT_GT(kept_share(), 0.98);
 }
 
 }  // namespace

@@ -102,19 +102,37 @@ TEST_P(VictimsOfRandomPuts, InAFullShardAreNoneOfAJobThatKeepsToItsPart) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, VictimsOfRandomPuts, testing::Range(1, 4));
 
+std::string key_of_length(int digits, int number = 0) {
+  return fmt::format("{{group}}{:0{}}", number, digits);
+}
+
+std::vector<TestLease> lease_until_full(TestStore& store) {
+  EXPECT_TRUE(store->hash_by(Hashing::kByGroup));
+  std::vector<TestLease> leases;
+  for (int n = 0; store.put_size(key_of_length(300, n), 1); ++n)
+    leases.push_back(store.lease(key_of_length(300, n)).value());
+  return leases;
+}
+
 TEST(FullRecords, ServeALongerKeySoonAfterTheirRelease) {
   TestStore store(64 * kMiB);  // A smaller one runs out of slots first.
-  ASSERT_TRUE(store->hash_by(Hashing::kByGroup));
-  std::vector<TestLease> leases;
-  for (int n = 0; store.put_size(fmt::format("{{group}}{:0300}", n), 1); ++n)
-    leases.push_back(store.lease(fmt::format("{{group}}{:0300}", n)).value());
-  const std::string longer = fmt::format("{{group}}{:01000}", 0);
+  const std::vector<TestLease> leases = lease_until_full(store);
+  const std::string longer = key_of_length(1000);
   store.release(leases.front());
   ASSERT_FALSE(store.put_size(longer, 1));
   EXPECT_EQ(store.count(kEvictions), 0);
   for (const TestLease& lease : leases) store.release(lease);
   store.pass(20ms);
   EXPECT_TRUE(store.put_size(longer, 1));
+}
+
+TEST(FullRecords, ServeALongerKeyAsSoonAsEnoughNeighboursAreReleased) {
+  TestStore store(64 * kMiB);
+  const std::vector<TestLease> leases = lease_until_full(store);
+  store.release(leases.front());
+  ASSERT_FALSE(store.put_size(key_of_length(1000), 1));
+  for (size_t n = 100; n < 104; ++n) store.release(leases[n]);
+  EXPECT_TRUE(store.put_size(key_of_length(1000), 1));
 }
 
 }  // namespace
