@@ -8,11 +8,11 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "store/store.h"
+#include "wire/slot_promise.h"
 
 namespace leasehold::cluster {
 
-// A read may wait so long for a put whose client has stopped.
-inline constexpr Duration kEarmarkTime = 1s;
+using wire::kEarmarkTime;  // A read may wait so long for a put whose client has stopped.
 
 class Earmarks {
  public:

@@ -5,6 +5,9 @@
 
 namespace leasehold::wire {
 
+// For so long after it has promised room, a node keeps readers from leasing it.
+inline constexpr Duration kEarmarkTime = std::chrono::seconds(1);
+
 // kExists says that the put repeats a queue's part, and so needs no room.
 struct PromiseSlot {
   static constexpr Type kType{36};

@@ -105,7 +105,9 @@ Result<> Reservations::reserve(Call& call, const Put& put, Time until) {
   }
   Time met_full = kNever;
   Members awaited;
+  Duration fresh_for = wire::kEarmarkTime / 2;
   for (Duration patience = kFirstPatience;;) {
+    const Time asked_at = boot_time();
     const Result<Promises> promises = ask_for_promises(call, put, until, members);
     LH_TRY(promises);
     if (promises->needs_no_room) return {};
@@ -119,6 +121,10 @@ Result<> Reservations::reserve(Call& call, const Put& put, Time until) {
         return each.put.id == put.id && !std::ranges::binary_search(awaited, each.member);
       });
       LH_TRY(await_promise(call, put, until, met_full, awaited, patience));
+    } else if (time_since(asked_at) > fresh_for) {
+      // It might evict after a promise has lapsed. But a link that is always slow must pass.
+      fresh_for = 2 * time_since(asked_at);
+      call.progressed(boot_time());
     } else {
       const Result<bool> taken =
           take_room(call, members,
