@@ -16,6 +16,9 @@ namespace {
 constexpr uint64_t kRunsInAShare = 8;
 constexpr uint64_t kLongestRun = 16 * kMiB;
 constexpr size_t kFullChains = 6;  // That are tried before the cluster counts as full.
+// Tiny items fill tables, and a table fills shard by shard. So they try that many more partitions.
+constexpr uint64_t kTinyItem = kKiB;
+constexpr size_t kFullShards = 48;
 // A put waits in one place after each pass over them all. It loses its place in line when it
 // leaves, so each wait is twice the last, or a large item would never gather its room.
 constexpr Duration kFirstWait = 500ms;
@@ -158,8 +161,9 @@ class Run {
     if (stored.ok()) return {};
 
     if (stored.error().code == Errc::kFull) {
-      ++refusals_;
       failing_since_ = kNever;
+      if (admitted && may_fit_another_shard(stored.error())) return {};
+      ++refusals_;
       // The holders of a limit are not avoided for being full, since the next would not be one.
       if (limit.share == 0) avoid_chain(routes, target->partition, kAvoidFull);
       if (last_place) longest_wait_ = std::min(2 * longest_wait_, wire::kMaxDuration);
@@ -173,6 +177,13 @@ class Run {
                           boot_time() - failing_since_ < placement_.silence_timeout(0);
     if (target->sound) avoid_the_silent(routes, target->partition, is_brief);
     return call_.pause();
+  }
+
+  // A node names that option only if it had the bytes.
+  bool may_fit_another_shard(const Error& refusal) {
+    return size_of(*left_.front().item) <= kTinyItem &&
+           refusal.message.find("--max-objects") != std::string::npos &&
+           full_shards_++ < kFullShards;
   }
 
   Result<> admit(const Routes& routes, const Target& target, const Limit& limit, Duration wait,
@@ -253,7 +264,10 @@ class Run {
       left.push_back(std::move(entry));
     }
     const Time now = boot_time();
-    if (left.size() < left_.size()) call_.progressed(now);
+    if (left.size() < left_.size()) {
+      call_.progressed(now);
+      full_shards_ = 0;
+    }
     if (left.empty() && wait == 0s) {
       confirm.took = now - attempt.started();
       placement_.note_put(size, confirm.took);
@@ -295,6 +309,7 @@ class Run {
   Time doubt_since_{0};
   Time failing_since_ = kNever;
   size_t refusals_ = 0;
+  size_t full_shards_ = 0;
   bool last_pass_ = false;    // It sees every place as it is at the end of the wait.
   bool last_chance_ = false;  // If this attempt finds no room, the put is refused.
   Duration longest_wait_ = kFirstWait;

@@ -2,8 +2,6 @@
 Looks for `Full` under 90% of its limit. --control leaves out the empty job.
 """
 
-# marks: open
-
 import leasehold
 from tests.bugs import rig
 
