@@ -60,9 +60,12 @@ class _Save:
         _archive.write(self._namespace, self.rows, self.folder / COPY_FILE, self._check_whole)
 
     def _check_whole(self, found: set[Cell]) -> None:
-        """A `ttl` accounts for some missing rows, but a checkpoint without any is of no use."""
+        """A `ttl` or a load accounts for some missing rows, but one without any is of no use."""
+        if not (lacked := {*cells(self.rows)} - found):
+            return
         gone = json.loads(self._namespace.client.get(self._namespace.prefix + _GONE_KEY) or "[]")
         wanted = {*cells(self.rows)} - {Cell(*each) for each in gone}
+        self._check_nothing_is_given_up(lacked)
         if not (missing := wanted - found):
             return
         if not self.pause.has_held():
@@ -72,6 +75,15 @@ class _Save:
             raise Unavailable(
                 f"the cluster no longer has {len(samples)} samples, such as those of the indexes "
                 f"{samples[:8]}, so nothing was saved; clear them, or load a checkpoint"
+            )
+
+    def _check_nothing_is_given_up(self, lacked: set[Cell]) -> None:
+        """`tq.save_checkpoint` renames its draft over the checkpoint that is there."""
+        replaced = self.folder.with_name(self.folder.name.removesuffix(".tmp"))
+        if samples := sorted({cell.sample for cell in _those_in(replaced / COPY_FILE, lacked)}):
+            raise Unavailable(
+                f"{replaced} has {len(samples)} samples that the cluster no longer has, such as "
+                f"those of the indexes {samples[:8]}; load it, clear them, or save elsewhere"
             )
 
     def end(self) -> None:
@@ -162,7 +174,7 @@ class Loader:
         self._offered, self._lacks_copy = copy, False
 
     async def load_controller(self, path: str) -> None:
-        """All that needs room comes before the controller's one step, and all removals after it."""
+        """Samples are stored before the controller's one step, and taken or removed after it."""
         job, ledger = self._job, self._ledger
         offered, self._offered = self._offered, None
         recorded, is_old = await ledger.call("inspect", path)
@@ -181,6 +193,7 @@ class Loader:
                 await aio.call(_discard, job, new)
             raise
         self._lacks_copy = not has_copy
+        await aio.call(job.take, new)
         if job.at(old).prefix != new.prefix:
             await aio.call(job.leave, job.at(old))
         if not has_copy:
@@ -190,14 +203,18 @@ class Loader:
                 await aio.call(new.remove, [c for c in later if not c.put.startswith(generation)])
 
 
-def _has_all(path: Path, rows: Rows) -> bool:
+def _those_in(copy: Path, wanted: set[Cell]) -> set[Cell]:
     """A row of an earlier release names no put, so the copy's may be another value."""
-    wanted = [*cells(rows)]
-    if not (wanted and path.exists()):
-        return False
-    with zipfile.ZipFile(path) as file:
+    if not zipfile.is_zipfile(copy):
+        return set()
+    with zipfile.ZipFile(copy) as file:
         names = {*file.namelist()}
-    return all(cell.put and _archive.name_of(cell) in names for cell in wanted)
+    return {cell for cell in wanted if cell.put and _archive.name_of(cell) in names}
+
+
+def _has_all(copy: Path, rows: Rows) -> bool:
+    wanted = {*cells(rows)}
+    return bool(wanted) and _those_in(copy, wanted) == wanted
 
 
 def _fill(namespace: Namespace, rows: Rows, copy: Path | None) -> None:
@@ -239,7 +256,6 @@ def _take_over(
     namespace = job.enter(note["namespace"])
     rows = _old_checkpoints.in_place(namespace, note, recorded) if is_old else recorded
     _fill(namespace, rows, copy)
-    job.take(namespace)
     return namespace, rows
 
 

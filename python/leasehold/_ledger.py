@@ -259,6 +259,10 @@ class Ledger:
             removals |= self._hand_over(self._removing.pop(overdue)[1])
         return removals
 
+    def leftovers(self) -> dict[str, Rows]:
+        """Rows that their callers have yet to remove, and may have failed to."""
+        return {removal: rows for removal, (_, rows) in self._removing.items()}
+
     def _hand_over(self, rows: Rows) -> dict[str, Rows]:
         if not rows:
             return {}

@@ -15,7 +15,7 @@ from transfer_queue.utils.zmq_utils import ZMQMessage, create_zmq_socket, format
 from leasehold._ledger import REQUEST, Ledger
 
 SIDE_SOCKET = "leasehold_socket"
-SIDE_CALLS = ("look_up", "begin", "take_turn")
+SIDE_CALLS = ("look_up", "begin", "take_turn", "leftovers")
 
 
 def attach(controller: Any) -> Any:

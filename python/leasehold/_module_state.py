@@ -53,14 +53,25 @@ def _place(tensor: Any) -> Any:
 
 
 def _widen(state: Any, copies: list[Any], tensors: dict[Words, Any]) -> None:
-    """A hook may rename too, so a copy may stand for any tensor of its size."""
-    dtypes = collections.defaultdict(set)
-    for tensor in filter(_is_unquantized, tensors.values()):
-        dtypes[tensor.numel()].add(tensor.dtype)
+    """A hook may rename, split or join too.
+
+    So a copy may stand for any tensor of its size, and one with no namesake for any that has none.
+    """
+    named = {
+        name
+        for key, each in state.items()
+        if (name := words(key)) in tensors and getattr(each, "shape", None) == tensors[name].shape
+    }
+    dtypes, of_unnamed = collections.defaultdict(set), set()
+    for name, tensor in tensors.items():
+        if _is_unquantized(tensor):
+            dtypes[tensor.numel()].add(tensor.dtype)
+            of_unnamed.update([] if name in named else [tensor.dtype])
     for key in copies:
         if _is_unquantized(copy := state[key]):
+            possible = dtypes[copy.numel()] | (set() if words(key) in named else of_unnamed)
             promote = sys.modules["torch"].promote_types
-            state[key] = copy.to(functools.reduce(promote, dtypes[copy.numel()], copy.dtype))
+            state[key] = copy.to(functools.reduce(promote, possible, copy.dtype))
 
 
 def _is_unquantized(tensor: Any) -> bool:

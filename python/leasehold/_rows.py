@@ -143,6 +143,8 @@ class Samples:
         self, namespace: Namespace, put: str, batch: _Batch, shortage: _Shortage
     ) -> None:
         """Only the put whose turn it is waits for room while it holds any."""
+        if shortage.row is not None and (leftovers := await self._ledger.call("leftovers")):
+            await self._try_to_remove(namespace, leftovers)
         has_turn = shortage.row is not None and await self._ledger.call(
             "take_turn", put, shortage.seconds_left()
         )
@@ -166,7 +168,13 @@ class Samples:
         return [*more]
 
     async def _remove(self, namespace: Namespace, removals: dict[str, Rows]) -> None:
-        """What is out of reach is left to a later clear."""
+        """What is out of reach is left to a later clear, or to a put that lacks room."""
+        with contextlib.suppress(Unavailable):
+            while removals and not await self._try_to_remove(namespace, removals):
+                await asyncio.sleep(_POLL_SECONDS)
+
+    async def _try_to_remove(self, namespace: Namespace, removals: dict[str, Rows]) -> bool:
+        """False if a save holds that off."""
 
         @own_steps()
         def attempt() -> bool:
@@ -176,10 +184,9 @@ class Samples:
             namespace.remove(cell for rows in removals.values() for cell in cells(rows))
             return True
 
-        with contextlib.suppress(Unavailable):
-            while removals and not await aio.call(attempt):
-                await asyncio.sleep(_POLL_SECONDS)
+        if is_done := await aio.call(attempt):
             self._ledger.settle([*removals])
+        return is_done
 
     async def _await_save(self, namespace: Namespace) -> bool:
         """Waits while any process saves a checkpoint, and says whether one did."""

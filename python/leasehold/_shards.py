@@ -88,7 +88,8 @@ class Local(NamedTuple):
             memory = data.__array_interface__["data"][0], data.strides
         else:
             memory = (id(data),)
-        return memory, self.spec.kind, self.spec.dtype, tuple(self.spec.shape), self.box
+        dtypes = getattr(data, "dtype", None), self.spec.dtype  # They differ if it is to be cast.
+        return memory, self.spec.kind, dtypes, tuple(self.spec.shape), self.box
 
 
 def item_size(spec: Spec) -> int:

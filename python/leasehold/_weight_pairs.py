@@ -5,6 +5,7 @@ the iterator may fill one buffer again and again. Equal values at one address ar
 are tied only if they are tensors of one storage, which has not been written in between.
 """
 
+import sys
 import weakref
 from collections.abc import Hashable, Iterator, Sequence
 from typing import Any
@@ -41,10 +42,20 @@ def are_to_come(offers: Sequence[Offer]) -> bool:
 
 
 def _writes_to(part: Local) -> int | None:
-    """By PyTorch's version counters, if it has any."""
+    """By PyTorch's version counters, if it has any. Those miss collective calls, so all count."""
     tensors = [*filter(_arrays.is_tensor, (part.given, part.data))]
-    is_counted = tensors and not any(each.is_inference() for each in tensors)
-    return sum(each._version for each in tensors) if is_counted else None
+    if not tensors or any(each.is_inference() for each in tensors):
+        return None
+    c10d = sys.modules.get("torch.distributed.distributed_c10d")
+    calls = sum(map(_collective_calls, c10d._world.pg_map if c10d else ()))
+    return calls + sum(int(each._version) for each in tensors)
+
+
+def _collective_calls(group: Any) -> int:
+    try:
+        return int(group._get_sequence_number_for_group())
+    except RuntimeError:  # Only some backends count them.
+        return 0
 
 
 class PairWriter:

@@ -42,7 +42,8 @@ class LeaseholdCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
         **client_settings: Any,
     ) -> None:
         self._client = Client(addresses, **client_settings)
-        self._is_master = is_master
+        patient: dict[str, Any] = {**client_settings, "timeout": sync_timeout}
+        self._publisher = Client(addresses, **patient) if is_master else None
         self._prefix = prefix
         self._wait = wait
         self._sync_timeout = sync_timeout
@@ -64,7 +65,7 @@ class LeaseholdCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
 
     def finalize(self) -> None:
         name, self._name = self._name, ""
-        if self._is_master and name:
+        if self._publisher and name:
             with own_steps(Unavailable):  # It has a ttl.
                 weights.remove(self._client, name)
 
@@ -72,18 +73,18 @@ class LeaseholdCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
         """It runs on the caller's thread, since the iterator makes collective calls."""
         pairs = iter(weights)
         try:
-            if self._is_master:
-                self._publish(pairs, step=global_steps)
+            if self._publisher:  # Its calls outlast an outage, since no tensor comes twice.
+                self._publish(self._publisher, pairs, step=global_steps)
         except Exception as error:
             with own_steps(Error):
-                self._publish({}, metadata=repr(error)[:1000])
+                self._publish(self._client, {}, metadata=repr(error)[:1000])
             raise
         finally:
             collections.deque(pairs, maxlen=0)
 
-    def _publish(self, state: Any, **options: Any) -> None:
+    def _publish(self, client: Client, state: Any, **options: Any) -> None:
         weights.publish(
-            self._client, self._name, state, ttl=self._sync_timeout, wait=self._wait, **options
+            client, self._name, state, ttl=self._sync_timeout, wait=self._wait, **options
         )
 
     async def receive_weights(self, global_steps: int | None = None) -> AsyncIterator[Any]:
