@@ -80,7 +80,8 @@ void publish(const Request& request, const std::function<Report()>& produce) {
     std::fflush(stdout);
     for (const Row& row : report.rows) {
       if (row.tally.count("wrong") + row.tally.count("failed") > 0) {
-        give_up("there were wrong or failed answers (seed {})", report.settings.text("seed"));
+        give_up("{} answers were wrong, and {} failed (seed {})", row.tally.count("wrong"),
+                row.tally.count("failed"), report.settings.text("seed"));
       }
     }
   } catch (const std::exception& error) {

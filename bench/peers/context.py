@@ -46,6 +46,4 @@ class Context:
         if not report:
             return [("did not finish", {})]
         rows = json.loads(report)["rows"]
-        for figures in (row["figures"] for row in rows):
-            figures["faults"] = figures["wrong"] + figures["failed"] + figures["lost"]
         return [(row["label"], row["figures"]) for row in rows]

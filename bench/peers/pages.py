@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import TypedDict
 
 from context import Figures
-from parts import PARTS
+from parts import FAULT_COLUMNS, PARTS
 
 
 class Result(TypedDict):
@@ -28,7 +28,7 @@ def cell(column: str, turns: list[Figures], with_range: bool) -> str:
     values = [turn[column] for turn in turns if turn.get(column) is not None]
     if not values:
         return "-"
-    text = readable(sum(values) if column == "faults" else statistics.median(values))
+    text = readable(sum(values) if column in FAULT_COLUMNS else statistics.median(values))
     if with_range and len(values) > 1:
         text += f" ({readable(min(values))} to {readable(max(values))})"
     return text + (f" in {len(values)} of {len(turns)}" if len(values) < len(turns) else "")

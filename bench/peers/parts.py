@@ -12,6 +12,10 @@ from servers import Options, running
 
 GIB = 1 << 30
 
+FAULTS = ("wrong", "failed", "lost")
+# Some stored results have only their sum.
+FAULT_COLUMNS = {kind: kind.capitalize() for kind in FAULTS} | {"faults": "Wrong, failed or lost"}
+
 
 def tune(context: Context) -> Lines:
     """The closed-loop relay rate of every candidate setting."""
@@ -21,7 +25,7 @@ def tune(context: Context) -> Lines:
             for index, clients in enumerate(setups.CLIENT_CANDIDATES):
                 figures = context.bench("relay", options | clients | {"duration": "3s"})[0][1]
                 rates[f"clients_{index}"] = figures.get("relayed_per_second")
-                rates["faults"] = rates.get("faults", 0) + figures.get("faults", 0)
+                rates |= {kind: rates.get(kind, 0) + figures.get(kind, 0) for kind in FAULTS}
                 if setup.store != "leasehold":
                     options["fill"] = "none"
         shape = f"{setup.processes}x{setup.threads} {setup.lease_ttl} {setup.extra}"
@@ -37,8 +41,11 @@ def relay(context: Context) -> Lines:
             rows = context.bench("relay", options | setup.relay | search)
         label, figures = rows[-1]
         closed = rows[0][1]
-        peak = {"closed_loop": closed.get("relayed_per_second"), "faults": closed.get("faults")}
-        yield setup.label, peak | (figures if label == "sustained" else {})
+        peak = {"closed_loop": closed.get("relayed_per_second")}
+        faults = {
+            kind: sum(each.get(kind, 0) for _, each in rows) for kind in FAULTS if kind in closed
+        }
+        yield setup.label, peak | (figures if label == "sustained" else {}) | faults
 
 
 def each_store(context: Context, workload: str, memory: int, extra: Options) -> Lines:
@@ -181,4 +188,4 @@ PARTS = {
     "copies": Part(second_copy, {"relayed_per_second": "Closed loop puts/s"} | CPU),
 }
 for part in PARTS.values():
-    part.columns["faults"] = "Wrong, failed or lost"
+    part.columns.update(FAULT_COLUMNS)

@@ -6,8 +6,8 @@
 
 **Cause.** An inherited item leaves a receipt. On a joiner that lacks the item that is a new key, and its full table refuses it.
 
-**Fix.** None yet, and none was built. Two nodes cannot hold receipts for what filled three, so no reserve would do. Leaving no receipt could let a late standby, or a second `done`, succeed. [That must be solved first](bug-queue-full-of-receipts.md).
+**Fix.** Two nodes cannot hold receipts for what filled three, so no reserve would do. [A confirmed item now leaves none](bug-queue-full-of-receipts.md), whichever copy heads it.
 
-**Test.** The case `done_fails_in_a_full_table_while_a_node_is_down`, which is expected to fail.
+**Test.** The case `done_fails_in_a_full_table_while_a_node_is_down`.
 
-**Cost.** None.
+**Cost.** That of the other fix.

@@ -1,16 +1,21 @@
-# A finished queue is `Full` of receipts
+# A finished queue was `Full` of receipts
 
 **Found by** a model tester of the work queues.
 
 **How it showed.** Tiny items filled `--max-objects`, the node restarted, and all were done. Puts to the empty queue were then `Full`.
 
-**Cause.** A restart or a failover forgets which items their writers confirmed, so each leaves a receipt in its slot.
+**Cause.** A restart or a failover forgot which items their writers had confirmed, so each left a receipt in its slot.
 
-**Open.** Receipts now go after 10 minutes, not an hour, but `clear()` no longer removes them. Keeping the confirmation in the item's record would cure a
-lone node. In a cluster, an item that has changed heads needs its receipt anyway, to tell a `done` at the old head that it has lost.
+**Fix.** The confirmation is a bit of the item's record, and the head tells its copies of it. A new copy hears of a whole backlog in a few entries, one for each run of items that are alike.
+The receipt of an item that had changed heads also kept [two `done` calls from succeeding after a merge](bug-queue-done-twice-after-a-merge.md). So a head no longer believes its log
+of a `done` from before a merge, and that retry ends in `Unavailable`.
 
-**An attempt** told each confirmation to the copies, and kept it through a change of head. It passed 3,000 simulated seeds, and was not kept. It costs a letter for each
-put, and does nothing for a restart. And a confirmed item would leave no receipt, which is all that stops [two `done` calls from succeeding after a merge](bug-queue-done-twice-after-a-merge.md).
-That is by reading: no run showed it. A sound fix must first make a head distrust its own log for a `done` that it logged before it was away.
+**An earlier attempt** told the copies but not the segment, and lacked that last rule. It was not kept.
 
-**Test.** `tests/bugs/cases/queue/finished_queue_is_full_of_receipts.py`, which is expected to fail.
+**A mistake on the way.** A joiner took a run whose last item it lacked for a count, with a `max_deliveries` of 0, and later set the item aside. 12 of 425 simulated seeds showed it.
+
+**What is left.** An item that was loaded, or put by an earlier release, has no confirmation, and leaves a receipt. So does every item of parts, whose name must stay shut.
+
+**Test.** The case `finished_queue_is_full_of_receipts`, and `Backlog.TellsOfAWholeBacklogsConfirmationsInFewEntries`.
+
+**Cost.** For each item, one more entry in a letter, and one more turn of its shard's lock on each copy.

@@ -82,7 +82,7 @@ class _Save:
         replaced = self.folder.with_name(self.folder.name.removesuffix(".tmp"))
         if samples := sorted({cell.sample for cell in _those_in(replaced / COPY_FILE, lacked)}):
             raise Unavailable(
-                f"{replaced} has {len(samples)} samples that the cluster no longer has, such as "
+                f"the cluster no longer has {len(samples)} samples that {replaced} has, such as "
                 f"those of the indexes {samples[:8]}; load it, clear them, or save elsewhere"
             )
 
@@ -185,7 +185,7 @@ class Loader:
         if has_copy := copy.exists():
             new, rows = await aio.call(_unpack, job, copy, recorded, is_old)
         else:
-            new, rows = await aio.call(_take_over, job, note, recorded, is_old, offered)
+            new, rows = await aio.call(_find_in_place, job, note, recorded, is_old, offered)
         try:
             generation = await ledger.call("load", path, new.prefix, rows if is_old else None)
         except Refused:  # With no answer it may have loaded, so the copy stays until the job ends.
@@ -249,7 +249,7 @@ def _unpack(job: Job, path: Path, recorded: Rows, is_old: bool) -> tuple[Namespa
     return namespace, rows
 
 
-def _take_over(
+def _find_in_place(
     job: Job, path: Path, recorded: Rows, is_old: bool, copy: Path | None = None
 ) -> tuple[Namespace, Rows]:
     note = json.loads(path.read_text())

@@ -261,14 +261,20 @@ def _merged_across_types(own: Any, other: Any, others: list[Spec], specs: list[S
     """As of a dict and an OrderedDict. The type is that of `own`."""
     ((kind, content),), ((other_kind, other_content),) = own.items(), other.items()
     if other_kind not in _PLAIN_KINDS:
-        return _merged(own, other_content[0], others, specs)
+        merged = _merged(own, other_content[0], others, specs)
+        _check_adds_nothing(other_kind, own, merged)
+        return merged
     if kind in _PLAIN_KINDS:
         are_sequences = {kind, other_kind} == {"list", "tuple"}
         return _merged(own, {kind: other_content}, others, specs) if are_sequences else own
     inner = _merged(content[0], other, others, specs)
-    if inner != content[0] and kind not in _DICTS:
-        raise InvalidArgument(f"one state has a {kind} where another has other items in a dict")
+    _check_adds_nothing(kind, content[0], inner)
     return {kind: [inner, content[1]]}
+
+
+def _check_adds_nothing(kind: str, before: Any, after: Any) -> None:
+    if after != before and kind not in _DICTS:
+        raise InvalidArgument(f"one state has a {kind} where another has other items in a dict")
 
 
 def _renumbered(outline: Any, others: list[Spec], specs: list[Spec]) -> Any:

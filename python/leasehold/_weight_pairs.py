@@ -71,6 +71,7 @@ class PairWriter:
         self._first_in: dict[Hashable, int | None] = {}
         self._storages: dict[int, tuple[weakref.ref[Any], int]] = {}  # With their writes so far.
         self._repeats: list[tuple[int, Hashable, bool]] = []  # Array, memory, and if it seems tied.
+        self._footprints: dict[Hashable, tuple[int, int]] = {}  # The bytes that each memory spans.
         # For each array:
         self._held: list[Held] = []
         self._starts: list[int | None] = []
@@ -82,7 +83,7 @@ class PairWriter:
         self._batch.flush()
         held = [h._replace(may_differ=h.may_differ and self._has_dtensors) for h in self._held]
         offer = Offer(this_host(), _tree.join_dicts(self._layouts.values()), held)
-        untied = [n for n, at, tied in self._repeats if not tied or self._first_in[at] is None]
+        untied = [n for n, at, tied in self._repeats if not tied or self._was_reused(at)]
         return Written(self._writer.receipt(), self._checksums, [offer, self._starts, untied])
 
     def _add_pair(self, pair: Any) -> None:
@@ -123,6 +124,10 @@ class PairWriter:
         first = self._first_in.setdefault(identity, number)
         if first == number:
             if (writes := _writes_to(part)) is not None:
+                self._footprints[identity] = (
+                    (start := part.data.data_ptr()),
+                    start + part.data.nbytes,
+                )
                 self._storages[number] = weakref.ref(part.data.untyped_storage()), writes
         elif first is not None and self._is_stored_as(first, array):
             self._repeats.append((number, identity, self._is_untouched(first, part)))
@@ -130,6 +135,17 @@ class PairWriter:
         else:
             self._first_in[identity] = None
         return number
+
+    def _was_reused(self, memory: Hashable) -> bool:
+        """A write through `.data` is not counted either, but its buffer soon has other values."""
+        if (first := self._first_in[memory]) is None:
+            return True
+        storage, (start, end) = self._storages[first][0], self._footprints[memory]
+        return any(
+            (its := self._first_in[other]) is None or self._storages[its][0] is storage
+            for other, (begins, ends) in self._footprints.items()
+            if other != memory and begins < end and start < ends
+        )
 
     def _is_untouched(self, earlier: int, part: Local) -> bool:
         if earlier not in self._storages:

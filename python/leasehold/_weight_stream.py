@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import threading
 from collections.abc import Callable
 from typing import Any
 
@@ -31,6 +32,7 @@ class Stream:
         probe = None if device == "cpu" else _imports.load("torch").empty(0, device=device)
         self._device, self._gpu = getattr(probe, "device", device), _gpus.of(probe)
         self._only = only
+        self._lock = threading.RLock()
         self._held: Snapshot | None = None
         # Items that are read together, and the number of their first range.
         self._groups: collections.deque[tuple[Reading, int]] = collections.deque()
@@ -61,14 +63,15 @@ class Stream:
         return self
 
     def __next__(self) -> Any:
-        if not self._ready and self._groups:
-            self._ready += self._read(*self._groups[0])
-            self._groups.popleft()
-        if not self._groups:
-            self.close()
-        if not self._ready:
-            raise StopIteration
-        name, value = self._ready.popleft()
+        with self._lock:
+            if not self._ready and self._groups:
+                self._ready += self._read(*self._groups[0])
+                self._groups.popleft()
+            if not self._groups:
+                self.close()
+            if not self._ready:
+                raise StopIteration
+            name, value = self._ready.popleft()
         return name, value.to(self._device) if is_tensor(value) else value
 
     def __enter__(self) -> "Stream":

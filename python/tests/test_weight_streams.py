@@ -1,6 +1,8 @@
+import dataclasses
 import os
 import re
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -10,6 +12,7 @@ import torch
 import leasehold
 from leasehold import (
     InvalidArgument,
+    _tree,
     _weight_reader,
     _weight_stream,
     _weight_writer,
@@ -233,3 +236,36 @@ def test_an_iterators_value_may_have_the_same_offsets_twice(client):
     state = {"both": [shared, shared], "next": torch.ones(3)}
     weights.publish(client, "policy", iter(state.items()))
     torch.testing.assert_close(weights.fetch(client, "policy").state, state, rtol=0, atol=0)
+
+
+def test_threads_that_share_a_stream_get_each_item_once(client, monkeypatch):
+    monkeypatch.setattr("leasehold._weight_stream.AHEAD_BYTES", 0)
+    state = {number: np.full(1 << 14, number) for number in range(64)}
+    weights.publish(client, "policy", state)
+    stream = weights.stream(client, "policy")
+    with ThreadPoolExecutor(4) as pool:
+        shares = pool.map(list, [stream] * 4)
+    assert sorted(name for share in shares for name, _ in share) == [*state]
+
+
+def test_a_buffer_that_is_filled_unseen_ties_nothing(client):
+    def pairs(buffer):
+        for name, size in ("a", 4), ("wide", 8), ("b", 4):
+            buffer.data.fill_(1)
+            yield name, buffer[:size]
+
+    weights.publish(client, "policy", pairs(torch.empty(8)))
+    state = weights.fetch(client, "policy").state
+    assert state["a"].data_ptr() != state["b"].data_ptr()
+
+
+@dataclasses.dataclass
+class Stage:
+    second: np.ndarray
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_one_ranks_dict_takes_no_field_of_anothers_dataclass(order):
+    states = [{"first": np.ones(1)}, Stage(np.ones(1))][::order]
+    with pytest.raises(leasehold.InvalidArgument, match="other items in a dict"):
+        _tree.merge([_tree.split(state)[0] for state in states])

@@ -258,7 +258,8 @@ def test_a_load_that_fails_leaves_the_job_as_it_was(node, client, tmp_path):
 def take_over(client, folder):
     """As another job's load does."""
     note = folder / "controller_state.pkl.leasehold.json"
-    _checkpoints._take_over(_samples.Job(client, "third", "job", {}), note, {}, False)
+    job = _samples.Job(client, "third", "job", {})
+    job.take(_checkpoints._find_in_place(job, note, {}, False)[0])
     client.remove_prefix("third/")
 
 

@@ -113,7 +113,7 @@ TEST_F(QueueItems, AreCopiedWithTheirDeliveries) {
          .version = first_version(1) + 10,
          .deliveries = {3, 4}});
   next_copy_answers(Status::kOk);
-  EXPECT_EQ(terms().verified, 3);
+  EXPECT_EQ(terms().verified & UINT16_MAX, 3);
   EXPECT_EQ(sent_.deliveries.count, 3);
   EXPECT_EQ(sent_.deliveries.limit, 4);
 }

@@ -97,8 +97,7 @@ void Backlog::save(ItemId id, Item& item) {
 
 // Until an item is open, a copy may know better who holds it. But this node may not last so long.
 void Backlog::tell(ItemId id, const Item& item) {
-  if (!item.led || item.lease == Lease::kUnsent ||
-      (item.claim == 0 && item.deliveries == 0 && !item.seen))
+  if (!item.led || item.lease == Lease::kUnsent || (item.claim == 0 && item.deliveries == 0))
     return;
   if (item.closed) return news_.push_back(count_of(id, item, true));
   const Time until = item.claimed() ? item.held_until : Time(0);
@@ -109,7 +108,41 @@ void Backlog::tell(ItemId id, const Item& item) {
                    .seen = item.seen});
 }
 
+// A whole backlog may have these flags, so neighbours that are alike share one entry.
+void Backlog::add_runs(PartitionId partition, std::vector<wire::Passed>& runs) {
+  bool in_run = false;
+  each_in(partition, [&](ItemId id, const Item& item) {
+    in_run = in_run && runs.back().seen == item.seen && runs.back().confirmed == item.confirmed;
+    if (in_run) return void(runs.back().lease.item = id);
+    in_run = item.seen || item.confirmed;
+    if (in_run)
+      runs.push_back(
+          {.lease = {id}, .seen = item.seen, .confirmed = item.confirmed, .from = id.version});
+  });
+}
+
+void Backlog::inherit_flags(const wire::Passed& passed) {
+  if (!passed.seen && !passed.confirmed) return;
+  const ItemId last = passed.lease.item;
+  const Version from = passed.from != 0 ? passed.from : last.version;
+  bool is_news = false;
+  for (auto entry = items_.lower_bound({last.partition, from});
+       entry != items_.end() && entry->first <= last; ++entry) {
+    auto& [id, item] = *entry;
+    if ((item.seen || !passed.seen) && (item.confirmed || !passed.confirmed)) continue;
+    item.saved_seen = item.seen |= passed.seen;
+    item.confirmed |= passed.confirmed;
+    unsaved_.push_back(id);
+    is_news |= item.led;
+  }
+  if (is_news) {
+    news_.push_back(
+        {.lease = {last}, .seen = passed.seen, .confirmed = passed.confirmed, .from = from});
+  }
+}
+
 void Backlog::retell(PartitionId partition) {
+  add_runs(partition, news_);
   each_in(partition, [&](ItemId id, const Item& item) { tell(id, item); });
 }
 
@@ -151,7 +184,7 @@ void Backlog::add(ItemId id, const Item& item) {
 void Backlog::confirm(ItemId id) {
   Item* item = find(id);
   if (item == nullptr || item->parts > 0) return;
-  item->confirmed = true;
+  inherit_flags({.lease = {id}, .confirmed = true});
   if (item->state == State::kArriving) release(id, *item);
 }
 
@@ -291,7 +324,6 @@ void Backlog::lead(PartitionId partition, Time renewed_until, bool stale) {
   each_in(partition, [&](ItemId id, Item& item) {
     item.inherited = item.closed = true;
     item.take = Item::Take::kMayHaveEnded;
-    item.confirmed = false;  // Only a receipt can tell a done at the other head that it has lost.
     set_led(item, true);
     if (stale || !item.claimed()) return release(id, item);
     move(id, item, State::kHeld, std::max(item.held_until, renewed_until));
@@ -305,6 +337,7 @@ void Backlog::open(PartitionId partition, bool briefed) {
     std::exchange(item.closed, false) && !item.claimed() ? release(id, item) : save(id, item);
     tell(id, item);
   });
+  add_runs(partition, news_);
 }
 
 void Backlog::set_stalled(PartitionId partition, Version below) {
@@ -327,7 +360,7 @@ std::vector<wire::Passed> Backlog::resign(PartitionId partition, Time now, Term 
     }
     // One that never opened the item has nothing to add to what its last head said.
     if (!std::exchange(item.closed, false)) item.term = term;
-    if (lease.claim != 0 || item.deliveries > 0 || item.seen)
+    if (lease.claim != 0 || item.deliveries > 0)
       passed.push_back({.lease = lease,
                         .max_deliveries = item.max_deliveries,
                         .term = item.term,
@@ -336,19 +369,18 @@ std::vector<wire::Passed> Backlog::resign(PartitionId partition, Time now, Term 
     // It keeps a lease as any copy does, since the next head may fail before it has heard of it.
     lease.claim != 0 ? move(id, item, State::kIdle, item.held_until) : release(id, item);
   });
+  add_runs(partition, passed);
   return passed;
 }
 
 // The taker's own word may have come first. So may that of an earlier taker, who has woken late.
 void Backlog::inherit(const wire::Passed& passed, Time now) {
   const wire::Held& held = passed.lease;
+  inherit_flags(passed);
   Item* item = find(held.item);
-  if (item == nullptr) return;
-  if (passed.seen && !std::exchange(item->seen, true)) {
-    save(held.item, *item);
-    tell(held.item, *item);
-  }
-  if (passed.unsure && item->claim != 0 && held.deliveries <= item->deliveries + 1) return;
+  if (item == nullptr || passed.from != 0 ||
+      (passed.unsure && item->claim != 0 && held.deliveries <= item->deliveries + 1))
+    return;
   if (passed.max_deliveries != UINT16_MAX) item->max_deliveries = passed.max_deliveries;
   if (held.claim == 0) {
     if (held.deliveries > item->deliveries) {

@@ -155,6 +155,8 @@ class Backlog {
   void extend(ItemId id, Item& item, Time until);
   void end_lease(ItemId id, Item& item, wire::Return why);
   void tell(ItemId id, const Item& item);
+  void add_runs(PartitionId partition, std::vector<wire::Passed>& runs);
+  void inherit_flags(const wire::Passed& passed);
   void save(ItemId id, Item& item);
   void release(ItemId id, Item& item);
   template <typename Visit>

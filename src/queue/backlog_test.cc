@@ -7,6 +7,11 @@ namespace {
 
 using wire::Return;
 
+std::vector<wire::Passed> without_runs(std::vector<wire::Passed> passed) {
+  std::erase_if(passed, [](const wire::Passed& each) { return each.from != 0; });
+  return passed;
+}
+
 class OneItem : public testing::Test {
  protected:
   static constexpr ItemId kId{3, 1};
@@ -47,10 +52,26 @@ TEST(Backlog, PassesOnOnlyTheLeasesThatATakerIsToldOf) {
   ASSERT_EQ(backlog.pick({.claim = kClaim, .max_deliveries = 10}, 2, 1s, 30s).taken.size(), 2U);
   EXPECT_TRUE(backlog.commit(sent, kClaim, false));
 
-  const std::vector<wire::Passed> passed = backlog.resign(kPartition, 2s);
+  const std::vector<wire::Passed> passed = without_runs(backlog.resign(kPartition, 2s));
   ASSERT_EQ(passed.size(), 1U);
   EXPECT_EQ(passed[0].lease.item, sent);
   EXPECT_FALSE(backlog.commit(unsent, kClaim, false));
+}
+
+TEST(Backlog, TellsOfAWholeBacklogsConfirmationsInFewEntries) {
+  constexpr Version kUnconfirmed = 500;
+  Backlog head;
+  Backlog next;
+  for (Version version = 1; version < 1000; ++version) {
+    head.add({3, version}, {.led = true, .confirmed = version != kUnconfirmed});
+    next.add({3, version}, {});
+  }
+  const std::vector<wire::Passed> passed = head.resign(3, 1s);
+  EXPECT_EQ(passed.size(), 2U);
+  for (const wire::Passed& each : passed) next.inherit(each, 1s);
+  next.lead(3);
+  for (Version version = 1; version < 1000; ++version)
+    ASSERT_EQ(next.find({3, version})->confirmed, version != kUnconfirmed);
 }
 
 // A walk over the held items for each claim would take minutes.
@@ -146,7 +167,7 @@ TEST_F(OneItem, AHeadThatWithholdsItTellsItsCountOnlyToACopyThatKnowsNoBetter) {
   backlog_.take_news(1s);
   backlog_.lead(kId.partition);
   backlog_.retell(kId.partition);
-  const std::vector<wire::Passed> news = backlog_.take_news(2s);
+  const std::vector<wire::Passed> news = without_runs(backlog_.take_news(2s));
   ASSERT_EQ(news.size(), 1U);
   for (const bool knows_better : {false, true}) {
     Backlog copy;

@@ -20,6 +20,7 @@ inline void load_record(store::Object object, Item& item) {
   const wire::Deliveries stored = replication::deliveries_in(terms);
   item.arrived -= std::chrono::milliseconds(stored.waited_ms);
   item.seen = item.saved_seen = stored.again;
+  item.confirmed = (terms.verified & replication::kConfirmedBit) != 0;
   if (stored.count == 0 && terms.claim() == 0) return;
   item.deliveries = item.saved = stored.count;
   item.max_deliveries = stored.limit;
@@ -39,6 +40,7 @@ inline void save_record(store::Object object, const Item& item) {
     stored.limit = item.max_deliveries;
     stored.again |= item.seen;
     replication::set_deliveries(terms, stored);
+    terms.verified |= item.confirmed ? replication::kConfirmedBit : 0;
     terms.set_claim(item.claimed() ? item.claim : 0);
   });
 }

@@ -291,8 +291,8 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
 void Registry::follow(const Heads::Change& change, std::string_view name, Queue& queue,
                       Time leases_end, Time now) {
   if (change.was.self) {
-    const std::vector<wire::Passed> passed =
-        queue.backlog.resign(change.partition, now, change.was.term);
+    std::vector<wire::Passed> passed = queue.backlog.resign(change.partition, now, change.was.term);
+    for (wire::Passed& each : passed) each.confirmed &= change.was.whole;
     if (change.now.up && !change.now.self) outbox_.add(change.now.node, name, passed, now);
     for (const wire::Passed& each : passed) {
       if (!change.now.whole) succession_.note_unpassed(change.partition, now + each.lease.time);
@@ -310,6 +310,7 @@ void Registry::tell_copies(std::string_view name, Queue& queue, Time now) {
   for (wire::Passed& news : queue.backlog.take_news(now)) {
     const PartitionId partition = news.lease.item.partition;
     news.term = heads_.of(partition).term;
+    news.confirmed &= heads_.of(partition).whole;  // A run may span items that it lacks.
     for (const Copies::Other& copy : copies_.of(partition)) {
       if (copy.up) outbox_.add(copy.node, name, {&news, 1}, now);
     }
@@ -373,7 +374,8 @@ uint32_t Registry::inherit(const wire::Handover& handover) {
   for (const auto& [name, items] : handover.queues) {
     Queue* known = find(name);
     for (const wire::Passed& passed : items) {
-      if (known == nullptr || known->backlog.find(passed.lease.item) == nullptr)
+      if (passed.from == 0 &&
+          (known == nullptr || known->backlog.find(passed.lease.item) == nullptr))
         loose_counts_->note(name, passed, handover.epoch);
     }
     if (known == nullptr) continue;

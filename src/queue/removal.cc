@@ -94,6 +94,11 @@ bool spare_namesake(const cluster::Locked& at, const wire::Finish& request,
   return !may_be_newer;
 }
 
+bool may_be_overruled(const cluster::Locked& at, const wire::Finish& retry) {
+  const Version logged = retry.first_floor == 0 ? 0 : at.replica.logged(at, retry.id);
+  return logged != 0 && logged < at.state().horizon;
+}
+
 wire::Finish own_request(const cluster::Locked& at, std::string_view key) {
   return {.term = at.role().term,
           .id = (hash_key(key) ^ at.shard.now().count()) | 1,

@@ -52,6 +52,10 @@ void spare_receipt(const cluster::Locked& at, cluster::Upload& remove);
 bool spare_namesake(const cluster::Locked& at, const wire::Finish& request,
                     const cluster::Waiter& waiter);
 
+// Whether an earlier attempt at this removal is logged from before a merge. It may have reached no
+// other copy, so that another taker's succeeded there.
+bool may_be_overruled(const cluster::Locked& at, const wire::Finish& retry);
+
 // For a write that the head makes by itself.
 wire::Finish own_request(const cluster::Locked& at, std::string_view key);
 

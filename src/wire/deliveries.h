@@ -6,7 +6,7 @@
 namespace leasehold::wire {
 
 struct Deliveries {
-  static constexpr uint32_t kLongestWait = INT32_MAX;
+  static constexpr uint32_t kLongestWait = (1U << 30) - 1;
 
   uint16_t count = 0;
   uint16_t limit = 0;

@@ -129,12 +129,15 @@ struct Hold {
 struct Passed {
   Held lease;  // Its claim may be 0 if no one holds it.
   uint16_t max_deliveries = 0;
-  bool returned = false;  // That claim has been handed back, and `deliveries` is what came of it.
-  bool lapsed = false;    // It was not renewed. One whose time has only run out on the way may be.
-  Term term = 0;          // In which the sender headed the partition.
-  bool unsure = false;    // It is only a count, whose last a copy may know to be taken back.
-  bool seen = false;      // A caller may have had it, whatever the count.
-  LH_FIELDS(m.lease, m.max_deliveries, m.returned, m.lapsed, m.term, m.unsure, m.seen)
+  bool returned = false;   // That claim has been handed back, and `deliveries` is what came of it.
+  bool lapsed = false;     // It was not renewed. One whose time has only run out on the way may be.
+  Term term = 0;           // In which the sender headed the partition.
+  bool unsure = false;     // It is only a count, whose last a copy may know to be taken back.
+  bool seen = false;       // A caller may have had it, whatever the count.
+  bool confirmed = false;  // See Confirm.
+  Version from = 0;  // If set, it says only those two, of the queue's items from there to this one.
+  LH_FIELDS(m.lease, m.max_deliveries, m.returned, m.lapsed, m.term, m.unsure, m.seen, m.confirmed,
+            m.from)
 };
 
 struct PassedItems {

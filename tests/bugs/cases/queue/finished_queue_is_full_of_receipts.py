@@ -2,8 +2,6 @@
 slot, so the empty queue takes few new items. --control: no restart.
 """
 
-# marks: open
-
 import contextlib
 
 import leasehold as lh
