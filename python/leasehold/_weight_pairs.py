@@ -58,6 +58,25 @@ def _collective_calls(group: Any) -> int:
         return 0
 
 
+class _View:
+    """Where a tensor lay in its storage, and the dtype that it was stored in."""
+
+    def __init__(self, tensor: Any, stored: Any) -> None:
+        self._place = tensor.storage_offset(), tensor.shape, tensor.stride()
+        self.storage_bytes = tensor.untyped_storage().nbytes()
+        self._dtypes = tensor.dtype, stored.dtype
+        self._start: int = tensor.storage_offset() * tensor.itemsize
+        self._end: int = self._start + tensor.nbytes
+
+    def overlaps(self, start: int, size: int) -> bool:
+        return start < self._end and self._start < start + size
+
+    def of(self, other: Any) -> _weight_writer.Cast:
+        """What it has now, given another tensor of that storage."""
+        now = other.new_empty(0, dtype=self._dtypes[0]).set_(other.untyped_storage(), *self._place)
+        return _weight_writer.Cast(now, self._dtypes[1])
+
+
 class PairWriter:
     def __init__(self, writer: Writer, dtype: Any, world_size: int) -> None:
         self._writer = writer
@@ -71,7 +90,7 @@ class PairWriter:
         self._first_in: dict[Hashable, int | None] = {}
         self._storages: dict[int, tuple[weakref.ref[Any], int]] = {}  # With their writes so far.
         self._repeats: list[tuple[int, Hashable, bool]] = []  # Array, memory, and if it seems tied.
-        self._footprints: dict[Hashable, tuple[int, int]] = {}  # The bytes that each memory spans.
+        self._views = weakref.WeakKeyDictionary[Any, dict[Hashable, _View]]()  # By storage.
         # For each array:
         self._held: list[Held] = []
         self._starts: list[int | None] = []
@@ -83,7 +102,7 @@ class PairWriter:
         self._batch.flush()
         held = [h._replace(may_differ=h.may_differ and self._has_dtensors) for h in self._held]
         offer = Offer(this_host(), _tree.join_dicts(self._layouts.values()), held)
-        untied = [n for n, at, tied in self._repeats if not tied or self._was_reused(at)]
+        untied = [n for n, at, tied in self._repeats if not tied or self._first_in[at] is None]
         return Written(self._writer.receipt(), self._checksums, [offer, self._starts, untied])
 
     def _add_pair(self, pair: Any) -> None:
@@ -124,10 +143,9 @@ class PairWriter:
         first = self._first_in.setdefault(identity, number)
         if first == number:
             if (writes := _writes_to(part)) is not None:
-                self._footprints[identity] = (
-                    (start := part.data.data_ptr()),
-                    start + part.data.nbytes,
-                )
+                self._note_reuse(part.data)
+                views = self._views.setdefault(part.data.untyped_storage(), {})
+                views[identity] = _View(part.data, array)
                 self._storages[number] = weakref.ref(part.data.untyped_storage()), writes
         elif first is not None and self._is_stored_as(first, array):
             self._repeats.append((number, identity, self._is_untouched(first, part)))
@@ -136,16 +154,16 @@ class PairWriter:
             self._first_in[identity] = None
         return number
 
-    def _was_reused(self, memory: Hashable) -> bool:
-        """A write through `.data` is not counted either, but its buffer soon has other values."""
-        if (first := self._first_in[memory]) is None:
-            return True
-        storage, (start, end) = self._storages[first][0], self._footprints[memory]
-        return any(
-            (its := self._first_in[other]) is None or self._storages[its][0] is storage
-            for other, (begins, ends) in self._footprints.items()
-            if other != memory and begins < end and start < ends
-        )
+    def _note_reuse(self, tensor: Any) -> None:
+        """A write through `.data` is not counted either, but shows in the views it overlaps."""
+        storage, start = tensor.untyped_storage(), tensor.storage_offset() * tensor.itemsize
+        for memory, view in self._views.get(storage, {}).items():
+            if (first := self._first_in[memory]) is None or not view.overlaps(start, tensor.nbytes):
+                continue
+            if view.storage_bytes != storage.nbytes() or not self._is_stored_as(
+                first, view.of(tensor)
+            ):
+                self._first_in[memory] = None
 
     def _is_untouched(self, earlier: int, part: Local) -> bool:
         if earlier not in self._storages:

@@ -251,7 +251,7 @@ def test_threads_that_share_a_stream_get_each_item_once(client, monkeypatch):
 def test_a_buffer_that_is_filled_unseen_ties_nothing(client):
     def pairs(buffer):
         for name, size in ("a", 4), ("wide", 8), ("b", 4):
-            buffer.data.fill_(1)
+            buffer.data.fill_(size)
             yield name, buffer[:size]
 
     weights.publish(client, "policy", pairs(torch.empty(8)))
