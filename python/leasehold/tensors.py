@@ -8,7 +8,7 @@ Earlier releases stored "LHT1", with one length, and the whole value's layout as
 import functools
 import json
 import struct
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -111,10 +111,15 @@ def put_many(
     client: Client, items: Mapping[Any, Any] | Iterable[tuple[Any, Any]], **options: Any
 ) -> list[Any]:
     """`put` for each item of a mapping, or each (key, value) tuple, in one batch."""
-    pairs = [*(items.items() if hasattr(items, "items") else items)]
-    if not all(isinstance(pair, tuple) and len(pair) == 2 for pair in pairs):
+    pairs = items.items() if hasattr(items, "items") else items
+    encoded = map(_encode_pair, pairs)
+    return client.put_many(encoded if isinstance(pairs, Iterator) else [*encoded], **options)
+
+
+def _encode_pair(pair: Any) -> tuple[Any, Any]:
+    if not (isinstance(pair, tuple) and len(pair) == 2):
         raise TypeError("put_many takes a mapping or (key, value) tuples")
-    return client.put_many([(key, encode_parts(value)) for key, value in pairs], **options)
+    return pair[0], encode_parts(pair[1])
 
 
 def _get_many(client: Client, keys: Iterable[str | bytes], wait: float) -> Callable[[], list[Any]]:

@@ -22,17 +22,38 @@ struct Entry {
   Value value;
 };
 
-std::vector<Entry> to_entries(nb::handle items) {
-  const nb::tuple pairs =
-      to_tuple(nb::hasattr(items, "items") ? call_back(items.attr("items")) : items);
-  std::vector<Entry> entries;
-  entries.reserve(pairs.size());
-  for (const nb::handle item : pairs) {
-    if (!nb::isinstance<nb::tuple>(item) || nb::len(item) != 2) {
-      raise_type_error("put_many takes a mapping or (key, data) tuples", item);
-    }
-    entries.emplace_back(PyTuple_GET_ITEM(item.ptr(), 0), PyTuple_GET_ITEM(item.ptr(), 1));
+Entry to_entry(nb::handle item) {
+  if (!nb::isinstance<nb::tuple>(item) || nb::len(item) != 2) {
+    raise_type_error("put_many takes a mapping or (key, data) tuples", item);
   }
+  return {PyTuple_GET_ITEM(item.ptr(), 0), PyTuple_GET_ITEM(item.ptr(), 1)};
+}
+
+Entry to_copied_entry(nb::handle item) {
+  Entry entry = to_entry(item);
+  if (PyBytes_CheckExact(PyTuple_GET_ITEM(item.ptr(), 1))) return entry;
+  const PutItem given = entry.value.item();
+  const nb::object copy = new_bytes(given.size());
+  std::byte* end = std::ranges::copy(given.header, contents(copy).data()).out;
+  end = std::ranges::copy(given.data, end).out;
+  for (const Bytes part : given.rest) end = std::ranges::copy(part, end).out;
+  return {PyTuple_GET_ITEM(item.ptr(), 0), copy};
+}
+
+// An iterator may fill one buffer again and again, so each of its values is copied as it comes.
+std::vector<Entry> to_entries(nb::handle items) {
+  const nb::object pairs =
+      nb::hasattr(items, "items") ? call_back(items.attr("items")) : nb::borrow(items);
+  std::vector<Entry> entries;
+  if (PyIter_Check(pairs.ptr()) == 0) {
+    const nb::tuple all = to_tuple(pairs);
+    entries.reserve(all.size());
+    for (const nb::handle item : all) entries.push_back(to_entry(item));
+    return entries;
+  }
+  while (PyObject* item = may_run_python([&] { return PyIter_Next(pairs.ptr()); }))
+    entries.push_back(to_copied_entry(nb::steal(item)));
+  if (PyErr_Occurred() != nullptr) throw nb::python_error();
   return entries;
 }
 
