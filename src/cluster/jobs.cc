@@ -9,6 +9,7 @@ using Part = store::Account::Part;
 
 constexpr Duration kTimeToReconnect = 10s;
 constexpr Duration kLongestTickGap = 1s;
+constexpr size_t kConnectionsForEachLeft = 7;
 constexpr uint64_t kTrimmedInATick = 4096;
 
 uint32_t partitions_in_sync(const PartitionMap& map, std::optional<uint16_t> self) {
@@ -55,14 +56,13 @@ void Jobs::adopt(const PartitionMap& map) {
       .accounts = shares_.adopt(map),
       .any_may_expire =
           std::ranges::any_of(map.jobs, [](const JobRecord& job) { return job.idle_ttl > 0s; }),
-      .is_first = first != map.members.end() && first->incarnation == replica_.self().incarnation});
+      .is_first = first != map.members.end() && first->incarnation == replica_.self().incarnation,
+      .membership = wire::membership_of(map)});
 
-  wire::JobReport report{.cluster = map.cluster, .epoch = map.epoch};
+  wire::JobReport report{
+      .cluster = map.cluster, .epoch = map.epoch, .membership = table->membership};
   if (!map.jobs.empty()) report.partitions = partitions_in_sync(map, map.find(replica_.self().id));
-  for (const Member& member : map.members) {
-    report.membership += member.up ? member.incarnation + member.changed : 0;
-    report.members_up += member.up ? 1 : 0;
-  }
+  report.members_up = std::ranges::count_if(map.members, &Member::up);
   {
     const Lock lock(mutex_);
     members_changed_ = report.membership != blank_report_.membership;
@@ -70,7 +70,8 @@ void Jobs::adopt(const PartitionMap& map) {
     blank_report_ = report;
     for (const JobRecord& job : map.jobs)
       table->requests.push_back(activities_[job.nonce].requests);
-    const bool changed = std::exchange(table_, table)->records != map.jobs;
+    const bool changed = table_->is_lost || table_->records != map.jobs;
+    table_ = table;
     if (changed) {
       std::erase_if(activities_, [&](const auto& each) { return !table->with_nonce(each.first); });
       ++changes_;
@@ -79,6 +80,12 @@ void Jobs::adopt(const PartitionMap& map) {
     if (!changed) return;
   }
   if (on_change) on_change();
+}
+
+void Jobs::lose() {
+  const Lock lock(mutex_);
+  table_ = std::make_shared<JobTable>(JobTable{.is_lost = true});
+  ++changes_;
 }
 
 void Jobs::note_activity() {
@@ -129,6 +136,13 @@ std::shared_ptr<void> Jobs::visit(uint64_t nonce) {
   Activity& activity = activities_.at(nonce);
   activity.idle_from = std::max(activity.idle_from, clock_.now() + grace_for_clients_of(*job));
   return job->state == JobState::kOpen ? activity.visits : nullptr;
+}
+
+bool Jobs::is_crowding(uint64_t nonce, size_t places_left) const {
+  const Lock lock(mutex_);
+  const auto own = activities_.find(nonce);
+  return own != activities_.end() && std::cmp_greater(own->second.visits.use_count() - 1,
+                                                      kConnectionsForEachLeft * places_left);
 }
 
 wire::JobReport Jobs::describe(uint64_t nonce) {

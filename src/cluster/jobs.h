@@ -15,6 +15,9 @@
 
 namespace leasehold::cluster {
 
+inline constexpr const char* kJobsAreLost =
+    "the node's list of jobs is damaged; run `leasehold recover`, and then create them again";
+
 // Requests under a job's prefix, since they were last taken note of. See Subject.
 struct JobRequests {
   std::atomic<bool> brief{false};
@@ -37,6 +40,8 @@ struct JobTable {
   std::vector<std::shared_ptr<JobRequests>> requests;
   bool any_may_expire = false;
   bool is_first = false;  // Among the members that are up.
+  uint64_t membership = 0;
+  bool is_lost = false;  // Any key may be a job's, so none is served.
 };
 
 class Jobs {
@@ -45,6 +50,7 @@ class Jobs {
 
   // Only one thread at a time may call this.
   void adopt(const PartitionMap& map);
+  void lose();  // For a node on its own, whose list is damaged. It lasts until adopt().
   void tick();
 
   std::shared_ptr<const JobTable> current() const;
@@ -52,6 +58,8 @@ class Jobs {
   uint32_t changes() const { return changes_; }
   // Counts a client of the job for as long as it is held. Null unless the job is open.
   std::shared_ptr<void> visit(uint64_t nonce);
+  // Whether the job must leave the node's last free connections to others.
+  bool is_crowding(uint64_t nonce, size_t places_left) const;
   // Of one job, or with 0 of all.
   wire::JobReport describe(uint64_t nonce = 0);
 

@@ -56,10 +56,29 @@ bool MirrorHandler::serve(Context& context, const wire::Frame& frame) {
          handle<wire::EndFeed>(context, frame) || handle<wire::Gather>(context, frame);
 }
 
+// A mirror cannot be evicted while it is being filled or is leased.
+bool MirrorHandler::would_take_other_jobs_room(uint64_t size) const {
+  constexpr uint64_t kFreeShare = 16;  // Of the memory. Jobs' limits leave more than that.
+  const store::Store& store = engine_.replica.store();
+  if (job_ == 0) return false;
+  if (const store::Usage usage = store.usage();
+      usage.leased + usage.writing + size <= store.capacity() / kFreeShare)
+    return false;
+  const std::shared_ptr<const JobTable> jobs = engine_.jobs.current();
+  uint64_t theirs = 0;
+  for (const JobRecord& job : jobs->records) {
+    const store::Account& account = jobs->account_of(job);
+    if (job.nonce != job_ && !account.overcommitted) theirs += account.open();
+  }
+  return theirs + size > store.vacancy();
+}
+
 void MirrorHandler::on(Context& context, uint32_t id, const wire::FindMirror& request) {
   store::Object object;
   const Status status = engine_.mirrors.find(context, request, replies_.outlet(), object);
   if (status != Status::kOk) return replies_.send(id, status);
+  if (store::is_queue(object.place()) && would_take_other_jobs_room(object.size()))
+    return replies_.send(id, Status::kFull);
   wire::Grant grant;
   const Key key = Mirrors::key_of(request.piece);
   if (!engine_.reads.grant_lease(engine_.replica.lock(context, key), object, grant))
@@ -75,6 +94,10 @@ void MirrorHandler::on(Context& context, uint32_t id, const wire::AwaitMirror& r
 }
 
 void MirrorHandler::on(Context& context, uint32_t id, const wire::FillMirror& request) {
+  if (request.offset == 0 && request.size > 0 && would_take_other_jobs_room(request.size)) {
+    engine_.mirrors.fill(context, {request.piece}, replies_.outlet());  // That ends its claim.
+    return replies_.send(id, Status::kFull);
+  }
   replies_.send(id, engine_.mirrors.fill(context, request, replies_.outlet()));
 }
 

@@ -15,6 +15,7 @@ class MirrorHandler {
   bool serve(Context& context, const wire::Frame& frame);
 
  private:
+  bool would_take_other_jobs_room(uint64_t size) const;
   template <typename Request>
   bool handle(Context& context, const wire::Frame& frame);
   void on(Context& context, uint32_t id, const wire::FindMirror& request);

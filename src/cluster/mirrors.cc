@@ -5,10 +5,14 @@
 namespace leasehold::cluster {
 namespace {
 
-constexpr size_t kMaxClaims = 256;    // For each shard.
-constexpr size_t kMaxWaiters = 4096;  // Likewise.
+constexpr size_t kMaxClaims = 256;    // For each job, in each shard.
+constexpr size_t kMaxWaiters = 4096;  // For each shard.
 constexpr Duration kClaimTime = 6s;
 constexpr Duration kLongestAwait = 250ms;
+
+size_t count_of(const auto& claims, uint64_t job) {
+  return std::ranges::count_if(claims, [job](const auto& each) { return each.second.job == job; });
+}
 
 }  // namespace
 
@@ -21,8 +25,10 @@ Status Mirrors::find(Context& context, const wire::FindMirror& request,
   Claims& claims = claims_[at.shard.number()];
   if (claims.contains(key.hash)) return Status::kBusy;
   if (!request.claim) return Status::kAbsent;
-  if (claims.size() >= kMaxClaims) return Status::kFull;
-  claims.emplace(key.hash, Claim{asker, at.shard.now() + kClaimTime});
+  if (count_of(claims, request.piece.job) >= kMaxClaims) return Status::kFull;
+  claims.emplace(
+      key.hash,
+      Claim{.outlet = asker, .until = at.shard.now() + kClaimTime, .job = request.piece.job});
   return Status::kAbsent;
 }
 
@@ -48,7 +54,8 @@ Status Mirrors::fill(Context& context, const wire::FillMirror& request,
   Claims& claims = claims_[at.shard.number()];
   if (!sound) return end_claim(at, key.hash, request.size == 0 ? Status::kOk : Status::kInvalid);
   if (request.offset == 0) {
-    if (!room || claims.size() > kMaxClaims) return end_claim(at, key.hash, Status::kFull);
+    if (!room || count_of(claims, request.piece.job) > kMaxClaims)
+      return end_claim(at, key.hash, Status::kFull);
     claims[key.hash] = {filler, at.shard.now() + kClaimTime, request.size,
                         Landing(std::move(*room)), request.piece.job};
   }

@@ -34,7 +34,7 @@ class Mirrors {
     Time until;
     uint64_t size = 0;               // Of the mirror, once its first bytes have come.
     std::optional<Landing> landing;  // Likewise.
-    uint64_t job = 0;  // Likewise. Another job's piece may have been given the same hash.
+    uint64_t job = 0;                // Another job's piece may have been given the same hash.
   };
   using Claims = absl::flat_hash_map<uint64_t, Claim>;
 

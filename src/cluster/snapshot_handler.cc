@@ -42,7 +42,7 @@ Status cut_partition(const Locked& at, store::Snapshot& snapshot, QueueService* 
     std::vector<store::ItemState> items;
     if (queues != nullptr) items = queues->item_states(at.id, snapshot.prefix);
     snapshot.cut(at.id, first_version(at.role().void_before), at.state().last_version, now,
-                 std::move(items));
+                 std::move(items), at.role().term);
   }
   for (const std::string& text : snapshot.in_flight(at.id)) {
     const Key key(text);
@@ -97,8 +97,8 @@ std::string load_mark_over(Engine& engine, Context& context, std::string_view pr
     const Key key(text);
     const Locked at = engine.replica.lock(context, key);
     const store::Object mark = at.find(key);
-    if (at.role().is_head() && at.shard.readable(mark) && mark.has(store::kKeep) &&
-        mark.size() == 0)
+    if (at.role().reads() && at.shard.readable(mark) && !at.is_void(mark) &&
+        mark.has(store::kKeep) && mark.size() == 0)
       return text;
   }
   return {};
@@ -131,23 +131,24 @@ Status SnapshotHandler::take_step(Context& context, uint32_t shard, const wire::
     return Status::kOk;
   }
   snapshot->expiry = locked.now() + wire::kSnapshotTtl;
+  if (request.step == SnapshotStep::kLetGo) snapshot->stop_holding_uncut();
   const auto occupied = request.step == SnapshotStep::kCut ? locked.partitions_with(request.prefix)
                                                            : store::PrefixIndex::Partitions();
   Status worst = Status::kOk;
   for (PartitionId id = 0; id < kPartitions && request.step <= SnapshotStep::kCut; ++id) {
     if (store::shard_of(id) != shard) continue;
+    if (begins) snapshot->hold(id, locked.now() + wire::kLongestHold);
+    if (begins || std::ranges::binary_search(request.cut_elsewhere, id)) continue;
     const bool has_keys = occupied[id / store::kShards];
     if (!snapshot->is_cut(id) || !snapshot->in_flight(id).empty()) {
       const Locked at = engine_.replica.lock(context, id);
       if (!at.answers_reads() || !at.role().is_head()) continue;
       if (at.role().incomplete()) return Status::kUnknown;
-      if (begins) snapshot->hold(id, at.role().term, locked.now() + wire::kLongestHold);
-      const std::optional<Term> held_in = snapshot->held_in(id);
-      if (begins || !held_in || *held_in < at.partition.head_since) continue;
       worst = std::max(worst, cut_partition(at, *snapshot, has_keys ? engine_.queues : nullptr));
       cut.awaits_writes |= !snapshot->in_flight(id).empty();
     }
     cut.headed.push_back(id);
+    cut.terms.push_back(snapshot->cut_in(id));
     if (has_keys || snapshot->has_noted(id)) cut.occupied.push_back(id);
   }
   return worst;
@@ -166,7 +167,10 @@ void SnapshotHandler::on(Context& context, uint32_t id, const wire::Snapshot& re
     worst = std::max(worst, take_step(context, shard, request, job, cut));
   context.guard.unlock();
   if (worst != Status::kOk) return replies_.send(id, worst, 0, why_no_snapshot(worst));
-  if (request.step != SnapshotStep::kCut) return replies_.send(id, Status::kOk);
+  if (request.step > SnapshotStep::kCut) return replies_.send(id, Status::kOk);
+  cut.membership = engine_.jobs.current()->membership;
+  if (request.step == SnapshotStep::kHold)
+    return replies_.send(id, Status::kOk, 0, wire::encode(cut));
   cut.unfinished_load = engine_.prefix_locks.is_unfinished(request.prefix, LockUse::kLoad);
   cut.unfinished_removal = engine_.prefix_locks.is_unfinished(request.prefix, LockUse::kRemove);
   cut.was_upgraded = engine_.replica.store().follows_an_upgrade();

@@ -1,7 +1,8 @@
 // Serves the requests of saves and loads. All of a snapshot's state is in the shards.
 //
 // Invariant: a partition is cut only while it is held, and has every write that had begun by then.
-// So if a client has every partition held before it has any cut, it sees them as at one instant.
+// A node holds all partitions, since it may come to head any. So if a client has every node held
+// before it has any cut, the first cuts of all partitions are of one instant.
 #pragma once
 
 #include "cluster/replies.h"

@@ -9,9 +9,12 @@ namespace leasehold::node {
 
 class LoneJobs {
  public:
-  LoneJobs(cluster::Engine& engine, std::string name, control::Storage storage);
+  LoneJobs(cluster::Engine& engine, std::string name, control::Storage storage,
+           bool is_damaged = false);
 
   Result<> obey(const JobRecord& order);
+  // Until then, a node whose list is damaged serves no key. Says whether it was.
+  Result<bool> accept_loss();
 
  private:
   struct Saved {
@@ -26,6 +29,7 @@ class LoneJobs {
   Mutex mutex_;
   control::SavedState state_ ABSL_GUARDED_BY(mutex_);
   JobEditor editor_ ABSL_GUARDED_BY(mutex_);
+  bool is_lost_ ABSL_GUARDED_BY(mutex_) = false;
   Saved saved_ ABSL_GUARDED_BY(mutex_);
 };
 

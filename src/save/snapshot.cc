@@ -14,6 +14,9 @@ constexpr Duration kSilence = wire::kLongestHold / 2;
 constexpr Duration kRenewEvery = wire::kSnapshotTtl / 10;
 constexpr int kMostRestarts = 5;
 constexpr size_t kMostCursors = 32;  // For each worker.
+constexpr uint16_t kNoHead = UINT16_MAX;
+
+bool is_no_partition(PartitionId id) { return id >= kPartitions; }
 
 bool may_pass(const Error& error) {
   return error.code == Errc::kUnavailable || error.code == Errc::kLeaseInvalid;
@@ -99,7 +102,7 @@ Result<> Snapshot::hold_and_cut(Call& call) {
   LH_TRY(ping(call));
   id_ = core_.next_write_id();
   const Time began = boot_time();
-  for (const Result<std::string>& held : tell(call, Step::kHold, members_)) LH_TRY(held);
+  for (const Result<std::string>& held : tell(call, Step::kHold, members_)) LH_TRY(cut_in(held));
   renewals_.emplace(core_, [this] {
     for (rpc::sleep(kRenewEvery); !rpc::Task::current()->interrupted(); rpc::sleep(kRenewEvery)) {
       Call call = Call::in_background(core_, kSilence);
@@ -107,36 +110,69 @@ Result<> Snapshot::hold_and_cut(Call& call) {
     }
   });
   cuts_.assign(routes_->endpoints.size(), {});
-  for (std::vector<uint16_t> left = members_; !left.empty();) {
-    const std::vector<uint16_t> asked = std::exchange(left, {});
-    const std::vector<Result<std::string>> answers = tell(call, Step::kCut, asked);
-    for (size_t i = 0; i < asked.size(); ++i) {
-      LH_TRY(answers[i]);
-      wire::Cut& cut = cuts_[asked[i]];
-      if (!wire::decode(*answers[i], cut))
-        return Error{Errc::kUnavailable, "the node sent a malformed reply"};
-      if (cut.awaits_writes) left.push_back(asked[i]);
+  std::ranges::fill(heads_, kNoHead);
+  for (std::vector<uint16_t> asked = members_;;) {
+    const bool had_all = has_all_heads();
+    LH_TRY(gather_cuts(call, asked));
+    // No hold may have run out before the last partition was cut.
+    if (!had_all && boot_time() - began >= wire::kLongestHold)
+      return Error{Errc::kUnavailable, "the partition of some keys is changing heads"};
+    if (has_all_heads()) {
+      if (!had_all && members_.size() > 1) tell(call, Step::kLetGo, members_);
+      std::erase_if(asked, [&](uint16_t member) { return !cuts_[member].awaits_writes; });
     }
-    if (left.empty()) break;
+    if (asked.empty()) return {};
     if (call.remaining() <= 0s || call.interrupted(boot_time()))
-      return Error{Errc::kUnavailable, "writes of the prefix are still in flight"};
-    rpc::sleep(std::clamp<Duration>((boot_time() - began) / 4, 1ms, 100ms));
+      return Error{Errc::kUnavailable,
+                   "writes of the prefix are still in flight, or it has no head"};
+    rpc::sleep(
+        std::clamp<Duration>((boot_time() - began) / 4, 1ms, has_all_heads() ? 100ms : 10ms));
   }
-  return find_heads();
 }
 
-// The nodes say who heads what, since moves can outdate every map before a client has used it.
-Result<> Snapshot::find_heads() {
-  std::vector<int> claims(kPartitions);
-  for (const uint16_t member : members_) {
-    for (const PartitionId id : cuts_[member].headed) {
-      if (id >= kPartitions) return Error{Errc::kUnavailable, "the node sent a malformed reply"};
-      heads_[id] = member;
-      ++claims[id];
+bool Snapshot::has_all_heads() const { return std::ranges::count(heads_, kNoHead) == 0; }
+
+// A node that has come up since the hold might have taken writes.
+Result<wire::Cut> Snapshot::cut_in(const Result<std::string>& answer) const {
+  LH_TRY(answer);
+  wire::Cut cut;
+  if (!wire::decode(*answer, cut) || cut.terms.size() != cut.headed.size() ||
+      std::ranges::any_of(cut.headed, is_no_partition) ||
+      std::ranges::any_of(cut.occupied, is_no_partition))
+    return Error{Errc::kUnavailable, "the node sent a malformed reply"};
+  if (cut.membership != wire::membership_of(routes_->map))
+    return Error{Errc::kUnavailable, "a node has come or gone as the save began"};
+  return cut;
+}
+
+// The nodes say who heads what, since moves can outdate every map before a client has used it. Of
+// two that cut a partition, the later head may have writes that the earlier took after its cut.
+Result<> Snapshot::gather_cuts(Call& call, std::span<const uint16_t> members) {
+  client::Questions questions(call);
+  for (const uint16_t member : members) {
+    wire::Snapshot request{prefix_, id_, Step::kCut};
+    for (PartitionId id = 0; id < kPartitions; ++id) {
+      if (heads_[id] != kNoHead && heads_[id] != member) request.cut_elsewhere.push_back(id);
     }
+    questions.add(*routes_->endpoints[member], request, kSilence);
   }
-  if (std::ranges::count(claims, 1) == kPartitions) return {};
-  return Error{Errc::kUnavailable, "the partition of some keys is changing heads"};
+  const std::vector<Result<std::string>> answers = questions.ask();
+  std::vector<Term> earliest(kPartitions, std::numeric_limits<Term>::max());
+  for (size_t i = 0; i < members.size(); ++i) {
+    Result<wire::Cut> cut = cut_in(answers[i]);
+    LH_TRY(cut);
+    for (size_t n = 0; n < cut->headed.size(); ++n) {
+      if (cut->terms[n] >= earliest[cut->headed[n]]) continue;
+      earliest[cut->headed[n]] = cut->terms[n];
+      heads_[cut->headed[n]] = members[i];
+    }
+    cuts_[members[i]] = *std::move(cut);
+  }
+  for (const uint16_t member : members) {
+    for (std::vector<PartitionId>* ids : {&cuts_[member].headed, &cuts_[member].occupied})
+      std::erase_if(*ids, [&](PartitionId id) { return heads_[id] != member; });
+  }
+  return {};
 }
 
 Result<> Snapshot::take() {

@@ -43,7 +43,9 @@ class Snapshot {
                                         std::span<const uint16_t> members) const;
   Result<> ping(client::Call& call) const;
   Result<> hold_and_cut(client::Call& call);
-  Result<> find_heads();
+  Result<> gather_cuts(client::Call& call, std::span<const uint16_t> members);
+  Result<wire::Cut> cut_in(const Result<std::string>& answer) const;
+  bool has_all_heads() const;
   client::Endpoint& head_of(PartitionId id) const { return *routes_->endpoints[heads_[id]]; }
   void end();
   Result<> fetch(std::span<Cursor> cursors);

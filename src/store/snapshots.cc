@@ -16,16 +16,21 @@ Past Past::of(Object object) {
   return {object, object.version(), reads - std::min(object.terms().known(), reads)};
 }
 
-void Snapshot::hold(PartitionId partition, uint32_t term, Time until) {
+void Snapshot::hold(PartitionId partition, Time until) {
   if (is_cut(partition) || part(partition).held_until != Time(0)) return;
-  part(partition).held_in = term;
   part(partition).held_until = until;
 }
 
+void Snapshot::stop_holding_uncut() {
+  for (Part& each : parts_) {
+    if (each.cut_at == kNever) each.held_until = Time(0);
+  }
+}
+
 void Snapshot::cut(PartitionId partition, Version first, Version last, Time now,
-                   std::vector<ItemState> items) {
+                   std::vector<ItemState> items, uint32_t term) {
   std::ranges::sort(items, {}, &ItemState::version);
-  part(partition) = {.held_in = held_in(partition),
+  part(partition) = {.cut_in = term,
                      .cut_at = now,
                      .first = first,
                      .last = last,

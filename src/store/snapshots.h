@@ -39,9 +39,9 @@ class Snapshot {
   Snapshot(uint64_t number, std::string_view start) : id(number), prefix(start) {}
 
   // A partition goes through these three, in this order.
-  void hold(PartitionId partition, uint32_t term, Time until);
+  void hold(PartitionId partition, Time until);
   void cut(PartitionId partition, Version first, Version last, Time now,
-           std::vector<ItemState> items = {});
+           std::vector<ItemState> items = {}, uint32_t term = 0);
   // Gives the objects that are no longer noted.
   std::vector<Object> saved_below(PartitionId partition, uint64_t position);
 
@@ -54,7 +54,8 @@ class Snapshot {
 
   ItemState item(PartitionId partition, Version version) const;  // At the cut. Version 0 if none.
   bool is_held(PartitionId partition, Time now) const { return now < part(partition).held_until; }
-  std::optional<uint32_t> held_in(PartitionId partition) const { return part(partition).held_in; }
+  void stop_holding_uncut();
+  uint32_t cut_in(PartitionId partition) const { return part(partition).cut_in; }
   bool is_cut(PartitionId partition) const { return cut_at(partition) != kNever; }
   Time cut_at(PartitionId partition) const { return part(partition).cut_at; }
   bool has_noted(PartitionId partition) const;
@@ -73,7 +74,7 @@ class Snapshot {
   using Order = std::tuple<PartitionId, uint64_t, uint32_t>;  // With a position and a slot.
 
   struct Part {
-    std::optional<uint32_t> held_in;  // The term.
+    uint32_t cut_in = 0;  // The term.
     Time held_until{0};
     Time cut_at = kNever;
     Version first = 0;

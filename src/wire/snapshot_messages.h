@@ -8,29 +8,40 @@ namespace leasehold::wire {
 inline constexpr Duration kLongestHold = std::chrono::seconds(2);
 inline constexpr Duration kSnapshotTtl = std::chrono::seconds(10);
 
-// The reply is an Outcome. For kCut, its message is a Cut.
+// It changes whenever a member comes up or goes down.
+inline uint64_t membership_of(const PartitionMap& map) {
+  uint64_t sum = 0;
+  for (const Member& member : map.members)
+    sum += (member.up ? member.incarnation : 0) + member.changed;
+  return map.cluster == 0 ? 0 : sum;
+}
+
+// The reply is an Outcome. For kHold and kCut, its message is a Cut.
 struct Snapshot {
   static constexpr Type kType{50};
-  enum class Step : uint8_t { kHold, kCut, kRenew, kEnd };
+  enum class Step : uint8_t { kHold, kCut, kLetGo, kRenew, kEnd };
 
   std::string_view prefix;
   uint64_t id = 0;
   Step step = Step::kHold;
-  LH_FIELDS(m.prefix, m.id, m.step)
+  std::vector<PartitionId> cut_elsewhere;  // In order. The node leaves these out of a cut.
+  LH_FIELDS(m.prefix, m.id, m.step, m.cut_elsewhere)
 };
 
 struct Cut {
-  std::vector<PartitionId> headed;    // Since the hold. Only these are cut.
+  std::vector<PartitionId> headed;    // Only these are cut,
+  std::vector<Term> terms;            // each in this term.
+  uint64_t membership = 0;            // See membership_of().
   std::vector<PartitionId> occupied;  // The others have no key with the prefix.
   Time now{0};
-  std::string load_mark;         // Of the prefix or a shorter one, if the node heads any.
+  std::string load_mark;         // Of the prefix or a shorter one, if the node serves any.
   uint64_t loaded_in = 0;        // The `era` of the last load of the whole prefix that it recalls.
   bool awaits_writes = false;    // The step must be repeated.
   bool unfinished_load = false;  // One that was `unmarked` has failed or died.
   bool unfinished_removal = false;
   bool was_upgraded = false;  // The node has the objects that an earlier release left.
-  LH_FIELDS(m.headed, m.occupied, m.now, m.load_mark, m.loaded_in, m.awaits_writes,
-            m.unfinished_load, m.unfinished_removal, m.was_upgraded)
+  LH_FIELDS(m.headed, m.terms, m.membership, m.occupied, m.now, m.load_mark, m.loaded_in,
+            m.awaits_writes, m.unfinished_load, m.unfinished_removal, m.was_upgraded)
 };
 
 // The reply is an Outcome, whose message is a SnapshotPage.
