@@ -1,4 +1,6 @@
 // Listing. A cursor is a partition and a position in it.
+#include <map>
+
 #include "base/error.h"
 #include "client/listing/survey.h"
 #include "client/listing/vacancy.h"
@@ -28,8 +30,39 @@ bool are_mostly_empty(std::span<const client::Page> pages) {
          std::ssize(pages);
 }
 
+uint32_t place_of(std::string_view key) { return position_of(hash_key(key)); }
+
+// Keys that their pages left out, and that have been found present since.
+using LateKeys = std::map<client::Page*, std::vector<std::string_view>>;
+
+// A second survey describes them. It cannot replace the first, since it may have late keys too.
+Result<> add_late_keys(client::Surveyor& surveyor, const LateKeys& late) {
+  std::vector<client::Page> again;
+  for (const auto& [page, keys] : late) again.push_back({page->partition, page->from});
+  LH_TRY(surveyor.fetch(again));
+  auto second = again.begin();
+  for (const auto& [page, keys] : late) {
+    const wire::Survey& now = second->survey;
+    if (second->error) page->error = second->error;
+    ++second;
+    std::vector<wire::Listed>& objects = page->survey.listing.objects;
+    for (const std::string_view key : keys) {
+      if (page->error || std::ranges::count(objects, key, &wire::Listed::key) > 0) continue;
+      const auto found = std::ranges::find(now.listing.objects, key, &wire::Listed::key);
+      if (found != now.listing.objects.end()) {
+        const auto place = [](const wire::Listed& each) { return place_of(each.key); };
+        objects.insert(std::ranges::upper_bound(objects, place_of(key), {}, place), *found);
+      } else if (now.partial || place_of(key) >= now.listing.next ||
+                 std::ranges::count(now.unsettled, key) > 0) {
+        page->error = {Errc::kUnavailable, "a key is on its way between copies"};
+      }
+    }
+  }
+  return {};
+}
+
 // Surveys the pages. A key that they leave out, and that some holder may yet bring, is made to
-// miss.
+// miss, or else is added.
 Result<> fetch(client::Call& call, client::Surveyor& surveyor, std::span<client::Page> pages) {
   LH_TRY(surveyor.fetch(pages));
   std::vector<std::string_view> keys;
@@ -45,10 +78,14 @@ Result<> fetch(client::Call& call, client::Surveyor& surveyor, std::span<client:
   std::vector<client::Found> found(keys.size());
   for (size_t i = 0; i < keys.size(); ++i) found[i].index = i;
   if (!keys.empty()) client::look_up(call, keys, found, client::Want::kPresence);
+  LateKeys late;
   for (size_t i = 0; i < keys.size(); ++i) {
     if (found[i].error) owners[i]->error = found[i].error;
+    const uint32_t place = place_of(keys[i]);
+    if (found[i].present && place >= owners[i]->from && place < owners[i]->survey.listing.next)
+      late[owners[i]].push_back(keys[i]);
   }
-  return {};
+  return late.empty() ? Result<>() : add_late_keys(surveyor, late);
 }
 
 // Lengthens the pages side by side, until each ends with its partition, they have `wanted` objects
