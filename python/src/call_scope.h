@@ -55,6 +55,7 @@ class CallScope {
   void forget_tasks() { told_.clear(); }
 
   void cancel();  // Gives the reads back.
+  bool is_cancelled() const { return cancelled_.raised || (outer_ && outer()->is_cancelled()); }
   void raise_if_cancelled();
   // For a call that is beginning. It is null for one that cleans up after a cancellation.
   const rpc::Cancelled* cancellation() const { return is_cleaning_up() ? nullptr : &cancelled_; }

@@ -38,13 +38,15 @@ struct PyBatch {
   PyBatch(PyBatch&&) = default;
   PyBatch& operator=(PyBatch&&) = delete;
   ~PyBatch() {
+    const bool is_cut_off = scope && nb::inst_ptr<CallScope>(scope)->is_cancelled();
     // It cannot tell whether an exception has dropped it.
-    seen ? hand_back(read) : batch.hand_back_unread();
+    read || (seen && !is_cut_off) ? hand_back(read) : batch.hand_back_unread();
   }
 
   void hand_back(bool failed) { failed ? batch.hand_back_failed() : batch.hand_back(); }
 
   Batch batch;
+  nb::object scope;  // Of the aio.call whose function took it.
   bool seen = false;
   bool read = false;  // Its caller has asked for the values.
 };
@@ -252,7 +254,11 @@ void bind_queue(nb::module_& module, ClientClass& client) {
   using nb::handle;
   using std::optional;
   nb::class_<PyBatch>(module, "_Batch")
-      .def("mark_seen", [](PyBatch& self) { self.seen = true; })
+      .def("mark_seen",
+           [](PyBatch& self) {
+             self.seen = true;
+             if (current_scope() != nullptr) self.scope = nb::find(*current_scope());
+           })
       .def("mark_read", [](PyBatch& self) { self.read = true; })
       .def("holds_any", [](PyBatch& self) { return self.batch.holds_any(); })
       .def("key",
