@@ -47,8 +47,10 @@ uint64_t leases_to_wait_for(const Locked& at, Object object, const wire::Search&
   if (terms.ended >= terms.reads && expiry <= terms.hold_until() + 1ms) return 0;
   const uint64_t holders = at.shard.holders(object);
   if (!search.has_waited) return holders;
-  const Duration age = at.shard.now() + at.replica.store().options().timing.span() - expiry;
-  if (age > at.replica.uptime()) return 0;
+  const lease::Timing& timing = at.replica.store().options().timing;
+  const Duration age = at.shard.now() + timing.span() - expiry;
+  // Until its window has closed, a new lease would join it, and be passed too.
+  if (age > timing.window() && age > at.replica.uptime()) return 0;
   const auto claims = at.extras.counts.claims.find({at.id, object.version()});
   const uint64_t claimed = claims != at.extras.counts.claims.end() ? claims->second.count : 0;
   return holders - std::min<uint64_t>(search.lost_leases, holders - std::min(holders, claimed));

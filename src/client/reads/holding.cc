@@ -143,6 +143,12 @@ void Holding::count_under(std::string_view looked_up) {
   core.own_leases.list(*this, true);
 }
 
+void Holding::hold_place(std::string_view looked_up, Reader reader) {
+  is_placeholder_ = true;
+  count_under(looked_up);
+  reader_ = reader;
+}
+
 std::optional<wire::Release> Holding::arrive() {
   return on_its_way_.exchange(false) ? drop_pin() : std::nullopt;
 }
@@ -150,7 +156,7 @@ std::optional<wire::Release> Holding::arrive() {
 bool Holding::is_this_readers() const {
   if (reader_ == nullptr || reader_ == this_reader()) return true;
   const Lock lock(mutex_);
-  return rpc::this_thread.task != nullptr && read_.is_with_caller();
+  return rpc::this_thread.task != nullptr && (read_.is_with_caller() || is_placeholder_);
 }
 
 std::optional<wire::Release> Holding::hand_over() {

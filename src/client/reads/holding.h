@@ -43,6 +43,8 @@ class Holding : public std::enable_shared_from_this<Holding> {
   Time renew_at() const;
   // Whether the lease has been in force from its grant until `now`.
   Result<> check(Time now) const;
+  bool is_in_force(Time now) const { return now.count() < deadline_; }
+  Time granted_at() const { return granted_at_; }
   Result<> renew(Call& call);
   // Takes the token that a renewal of `old` gave, and adds to `due` what its node must be told.
   void replace(const wire::TokenBytes& old, const wire::TokenBytes& fresh, Time asked_at,
@@ -50,6 +52,10 @@ class Holding : public std::enable_shared_from_this<Holding> {
 
   // For a `reads` object, as its grant comes.
   void count_under(std::string_view looked_up);
+  // The same, for one that is never read. See new_heads.h.
+  void hold_place(std::string_view looked_up, Reader reader);
+  bool is_placeholder() const { return is_placeholder_; }
+  Reader reader() const { return reader_; }
   // It is its thread's or task's. One that a task hands over, or that is shared, is any reader's,
   // and a task may be working for any caller.
   bool is_this_readers() const;
@@ -115,6 +121,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   std::atomic<bool> on_its_way_{false};  // To a caller. One of the pins is then for that.
   bool listed_ = false;                  // In OwnLeases.
   bool of_a_task_ = false;
+  bool is_placeholder_ = false;
   std::atomic<Reader> reader_{nullptr};
   mutable Mutex mutex_;
   wire::TokenBytes token_ ABSL_GUARDED_BY(mutex_);

@@ -15,6 +15,19 @@ void OwnLeases::list(Holding& holding, bool held) {
   held ? void(held_.insert(entry)) : void(held_.erase(entry));
 }
 
+bool OwnLeases::empty() {
+  const Lock lock(mutex_);
+  return held_.empty();
+}
+
+void OwnLeases::for_each(absl::FunctionRef<void(const Holding&)> visit) {
+  const Time now = boot_time();
+  const Lock lock(mutex_);
+  for (const auto& [hash, lease] : held_) {
+    if (!lease->is_placeholder() && lease->is_in_force(now)) visit(*lease);
+  }
+}
+
 void OwnLeases::note_lost(uint64_t hash, const rpc::Endpoint& node) {
   const Lock lock(strays_mutex_);
   ++strays_.update({hash, node.id()}).just_lost;
@@ -44,7 +57,7 @@ void OwnLeases::tell(wire::Search& search, uint64_t hash, Version version,
        ++each) {
     const Holding& held = *each->second;
     if (held.grant.version == version && held.incarnation == node.incarnation &&
-        held.check(now).ok() && held.is_this_readers())
+        held.is_in_force(now) && held.is_this_readers())
       ++search.own_leases;
   }
 }

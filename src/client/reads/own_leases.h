@@ -19,6 +19,9 @@ Reader this_reader();
 class OwnLeases {
  public:
   void list(Holding& holding, bool held);
+  bool empty();
+  // Over the readers' leases that are in force. `visit` runs under a lock.
+  void for_each(absl::FunctionRef<void(const Holding&)> visit);
   // A lookup has had no answer, and may have been granted.
   void note_lost(uint64_t hash, const rpc::Endpoint& node);
   // One of its tokens is left to expire, or to another client of the same reader.
