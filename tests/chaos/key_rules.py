@@ -71,13 +71,26 @@ class KeyCheck:
         ]
         self.violations.append(Violation(promise, f"{op.key}: {message}", "\n".join(lines)))
 
+    def _is_held(self, op: Op) -> bool:
+        """Whether it blames another reader, and one may have had a lease as it ended."""
+        span = self.setting.lease_ttl + self.setting.skew + self.blur
+        return "another reader holds" in op.error and any(
+            other is not op
+            and other.start <= op.end <= (other.end if other.end < math.inf else other.start) + span
+            for kind in ("get", "range", "lease", "renew", "view")
+            for other in self.kinds[kind]
+            if other.status in ("ok", "pending")
+        )
+
     def _check_status(self, op: Op) -> None:
         if op.status == "corrupt":
             self._fail("P1", "bytes of no single put were returned as valid", op)
         elif op.status == "error" or (op.status == "full" and op.kind != "put"):
             self._fail("errors", f"an error that the call may not give: {op.error}", op)
         elif op.status in ("unavailable", "invalid") and op.kind not in _UNDER_LEASE:
-            if op.status == "invalid" or not self.setting.excuses_failure(op):
+            if op.status == "invalid" or not (
+                self.setting.excuses_failure(op) or self._is_held(op)
+            ):
                 self._fail("service", f"a call failed with no fault to blame: {op.error}", op)
         elif op.status in ("miss", "full") and op.end - op.start < 0.9 * op.wait:
             if self.setting.calm(op.start, op.end):
