@@ -11,4 +11,4 @@ endfunction()
 
 fuzz_target(decoders leasehold_wire)
 fuzz_target(recovery leasehold_store)
-fuzz_target(requests leasehold_cluster)
+fuzz_target(requests leasehold_queue)

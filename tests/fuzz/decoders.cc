@@ -2,8 +2,11 @@
 // gives the same frames wherever it is cut.
 #include "base/check.h"
 #include "wire/frame_reader.h"
+#include "wire/job_messages.h"
 #include "wire/mirror_messages.h"
 #include "wire/peer_messages.h"
+#include "wire/queue_messages.h"
+#include "wire/snapshot_messages.h"
 
 namespace leasehold::wire {
 namespace {
@@ -49,7 +52,9 @@ void fuzz(std::string_view input) {
                  Watch, List, Listing, Put, Remove, CopyValue, Piece, CopyPieces, CopyRemove,
                  RecordMiss, OfferValue, CheckValue, Notice, Reserve, Cancel, Fetch, Hint, Count,
                  CopyCount, Concede, Recall, PartitionMap, FindMirror, AwaitMirror, FillMirror,
-                 AskFeeder, EndFeed, Gather, Gathered>(choice, input);
+                 AskFeeder, EndFeed, Gather, Gathered, Take, Delivery, Hold, Handover, Finish,
+                 Confirm, Admit, Inspection, QueueNotice, Snapshot, Cut, SnapshotPage, LockPrefix,
+                 Footprint, PromiseRoom, EvictCopies, JobReport>(choice, input);
   LH_CHECK(frames_of(as_bytes(input), 1 + choice) == frames_of(as_bytes(input), input.size()));
 }
 

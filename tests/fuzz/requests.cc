@@ -4,7 +4,10 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "../support/value.h"
+#include "arbitrary.h"
 #include "cluster/session.h"
+#include "queue/service.h"
+#include "wire/snapshot_messages.h"
 
 namespace leasehold::cluster {
 namespace {
@@ -49,7 +52,7 @@ class Run {
     if (action == 31 && restarts_++ < 2) return restart();
     if (action == 30) return reconnect(who);
     if (action >= 28) return tick(below(200) * 200ms);
-    const std::string bytes = request(action % 14);
+    const std::string bytes = action < 14 ? request(action) : request_in_a_job(action % 2 == 0);
     const size_t cut = below(bytes.size() + 1);
     feed(who, as_bytes(bytes).first(cut));
     feed(who, as_bytes(bytes).subspan(cut));
@@ -110,8 +113,27 @@ class Run {
                frame(wire::Concede{key(), 0, version_}) +
                frame(wire::Recall{key(), 0, below(4), version_});
       default:
-        return kind == 13 ? write_of_a_peer() : write();
+        return kind == 13 ? write_of_a_peer() : write(key());
     }
+  }
+
+  template <typename... Requests>
+  std::string any_of() {
+    const std::array<std::string (*)(wire::Arbitrary&), sizeof...(Requests)> makers{
+        [](wire::Arbitrary& arbitrary) { return frame(arbitrary.make<Requests>()); }...};
+    return makers.at(below(makers.size()))(arbitrary_);
+  }
+
+  std::string request_in_a_job(bool writes) {
+    using namespace wire;
+    if (!writes) {
+      return any_of<Take, wire::Hold, Finish, Confirm, Admit, Inspect, Handover, Supersede,
+                    QueueNotice, Snapshot, ReadSnapshot, LockPrefix, MeasurePrefix, PromiseRoom,
+                    EvictCopies, ListJobs, List, Remove, Reserve>();
+    }
+    const std::string name(arbitrary_.text());
+    arbitrary_.remember(Key(name).partition());
+    return write(name) + frame(Lookup{name}, kLookupId);
   }
 
   std::string mirror_request() {
@@ -135,8 +157,7 @@ class Run {
 
   Retention retention() { return {below(4) == 1, static_cast<uint32_t>(below(3)), time()}; }
 
-  std::string write() {
-    const std::string name = key();
+  std::string write(const std::string& name) {
     const wire::Put put{
         0,           below(4),     engine_->replica.ticks(), below(2) * version_, name, size(),
         retention(), below(4) == 1};
@@ -188,7 +209,7 @@ class Run {
 
   void check(const wire::Grant& grant) {
     tokens_.push_back(grant.token);
-    version_ = grant.version;
+    arbitrary_.remember(version_ = grant.version);
     // Later requests in the same bytes may have released it.
     if (*memory_.at<uint32_t>(grant.stamp_offset) != grant.stamp) return;
     std::string value;
@@ -223,10 +244,18 @@ class Run {
       if (connection) connection->session.reset();
     }
     engine_.reset();
-    store_ = *store::Store::open(memory_, clock_, {});
+    store_.reset();
+    store::Options options;
+    queues_.emplace(clock_).observe(options);
+    store_ = *store::Store::open(memory_, clock_, options);
     const auto boot = static_cast<unsigned char>(restarts_ + 1);
     engine_ = std::make_unique<Engine>(
         *store_, clock_, EngineOptions{{.id = 1, .incarnation = boot}, clock_.now(), {boot}});
+    queues_->attach(*engine_);
+    PartitionMap map = lone_map(engine_->replica.self());
+    map.jobs.push_back({.prefix = std::string(wire::kFuzzedJob), .limit = kGeometry.memory / 2});
+    map.jobs.back().nonce = 1;
+    engine_->jobs.adopt(map);
     for (size_t i = 0; i < connections_.size(); ++i) reconnect(i);
   }
 
@@ -235,6 +264,8 @@ class Run {
   ManualClock clock_;
   NoPeers links_;
   store::Evictor evictor_;
+  wire::Arbitrary arbitrary_{input_};
+  std::optional<queue::Service> queues_;
   std::unique_ptr<store::Store> store_;
   std::unique_ptr<Engine> engine_;
   std::array<std::shared_ptr<Connection>, 3> connections_;

@@ -1,0 +1,83 @@
+// Makes any message from a fuzzer's input. Its names and numbers are mostly from a few, so that
+// requests meet each other's jobs, queues, locks and items.
+#pragma once
+
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "wire/item_key.h"
+#include "wire/load_messages.h"
+
+namespace leasehold::wire {
+
+inline constexpr std::string_view kFuzzedJob = "j/";
+
+class Arbitrary {
+ public:
+  explicit Arbitrary(FuzzedDataProvider& input) : input_(input) {}
+
+  // It may come again in any later field.
+  void remember(uint64_t number) { numbers_.push_back(number); }
+  std::string_view text() { return texts().at(below(texts().size())); }
+
+  template <typename T>
+  T make() {
+    T message{};
+    fill(message);
+    return message;
+  }
+  template <typename... Fields>
+  void operator()(Fields&... fields) {
+    (fill(fields), ...);
+  }
+
+ private:
+  static const std::vector<std::string>& texts() {
+    constexpr std::string_view kQueue = "j/q";
+    static const std::string item = ItemKey{kQueue, 1, 1}.in(1, Hashing::kByGroup);
+    static const std::vector<std::string> all{std::string(kQueue),
+                                              std::string(kFuzzedJob),
+                                              "",
+                                              "j/a",
+                                              std::string(kFuzzedJob).append(kLoadMark),
+                                              queue_prefix(kQueue),
+                                              item,
+                                              ItemKey{kQueue, 2, 2}.in(1, Hashing::kByGroup),
+                                              standby_key(item, 2, Hashing::kByGroup),
+                                              PartKey{kQueue, "i", "x", 2, 1}.text(),
+                                              PartKey{kQueue, "i", "y", 2, 2}.text(),
+                                              PartKey{kQueue, "i", "z", 1, 1}.text(),
+                                              seal_key(kQueue, AssemblyId::of(kQueue, "i"))};
+    return all;
+  }
+
+  size_t below(size_t limit) { return input_.ConsumeIntegralInRange<size_t>(0, limit - 1); }
+  uint64_t number() {
+    const size_t which = below(numbers_.size() + 1);
+    return which < numbers_.size() ? numbers_[which] : input_.ConsumeIntegral<uint64_t>();
+  }
+
+  template <Plain T>
+  void fill(T& value) {
+    std::array<uint64_t, sizeof(T) / sizeof(uint64_t) + 1> words{};
+    for (size_t at = 0; at < sizeof(T); at += sizeof(uint64_t))
+      words.at(at / sizeof(uint64_t)) = number();
+    std::memcpy(static_cast<void*>(&value), words.data(), sizeof value);
+  }
+  template <Message T>
+  void fill(T& message) {
+    T::fields(message, *this);
+  }
+  void fill(bool& flag) { flag = input_.ConsumeBool(); }
+  void fill(std::string_view& name) { name = text(); }
+  void fill(std::string& name) { name = text(); }
+  template <typename List, typename = typename List::value_type>
+  requires(!Plain<List>) void fill(List& list) {
+    for (size_t left = below(3); left > 0; --left) fill(list.emplace_back());
+  }
+
+  FuzzedDataProvider& input_;
+  std::vector<uint64_t> numbers_{
+      0, 1, 2, 3, 5'000'000'000, INT64_MAX, uint64_t{INT64_MAX} + 1, UINT64_MAX};
+};
+
+}  // namespace leasehold::wire
