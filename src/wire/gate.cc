@@ -76,6 +76,8 @@ class Gate::Greeting final : public Connection {
       refuse(Status::kUnauthorized, "the secret's job has been removed, or is another cluster's");
     } else if (local_ && access != JobAccess::kSharedMemory) {
       refuse(Status::kUnauthorized, "the job is not allowed shared memory");
+    } else if (gate_.options_.is_crowding(hello_.job.nonce, gate_.places_for_clients())) {
+      refuse(Status::kBusy, "the job has its part of the node's --max-connections");
     } else {
       return true;
     }
@@ -220,6 +222,12 @@ void Gate::accept_one(const Fd& listener, bool local) {
   if (greeter.connections() >= options_.max_connections / kGreeters + 1024) return;
   if (!local) tune_tcp(socket);
   greeter.add(std::make_shared<Greeting>(*this, std::move(socket), local));
+}
+
+size_t Gate::places_for_clients() const {
+  const size_t all =
+      options_.max_connections + std::min(options_.peers(), options_.peer_allowance());
+  return all - std::min(all, options_.connections());
 }
 
 bool Gate::begin_welcome(Role role) {

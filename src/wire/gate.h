@@ -20,6 +20,8 @@ class Gate {
     std::string secret;
     bool require_tls = false;  // Otherwise only a TCP connection that is relayed, or asks, has it.
     std::function<JobAccess(const JobTicket&)> access_of = [](auto&) { return JobAccess::kNone; };
+    // Whether the job must leave so many free connections to others.
+    std::function<bool(uint64_t job, size_t left)> is_crowding = [](auto, auto) { return false; };
     NodeId node = 0;
     uint64_t incarnation = 0;
     std::string local_name;  // Of the abstract socket. The default is made from the incarnation.
@@ -44,6 +46,7 @@ class Gate {
 
   void accept_all();
   void accept_one(const Fd& listener, bool local);
+  size_t places_for_clients() const;  // That are free.
   // Holds one of the `max_connections` while a welcome is sent. Each true needs one end_welcome().
   bool begin_welcome(Role role);
   void end_welcome(Result<Channel> channel, const Hello& hello);

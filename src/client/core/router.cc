@@ -285,9 +285,10 @@ void Router::install(std::shared_ptr<Routes> routes, Endpoint& from, const Route
     announced_ = ~routes->map.cluster;  // It has gone back in time, so it is as good as another.
   }
   for (const Member& member : routes->map.members) {
+    const std::string& address =
+        member.address == own_address_ ? seeds_[0]->address() : member.address;
     // A lone node may not know the address by which it is reached.
-    routes->endpoints.push_back(routes->map.cluster == 0 ? &from
-                                                         : &endpoint(member.address, member.id));
+    routes->endpoints.push_back(routes->map.cluster == 0 ? &from : &endpoint(address, member.id));
     routes->endpoints.back()->adopt_connection(from);
     routes->on_this_host.push_back(transport_ != Transport::kTcp && member.host == host);
   }

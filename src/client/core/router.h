@@ -57,6 +57,9 @@ class Router {
   Router(const std::vector<std::string>& seeds, wire::Credentials credentials, Transport transport,
          uint64_t cluster);
 
+  // For a node's own client, before its first call. The node may not reach its advertised address.
+  void reach_by_first_seed(std::string address) { own_address_ = std::move(address); }
+
   // Null before the first map has been fetched.
   std::shared_ptr<const Routes> current() const;
   // The current routes, fetched first if there are none, or if a node has shown a newer epoch and
@@ -100,6 +103,7 @@ class Router {
   const wire::Credentials credentials_;
   const Transport transport_;
   std::vector<Endpoint*> seeds_;
+  std::string own_address_;
   std::atomic<uint64_t> cluster_;
   std::atomic<uint64_t> announced_;
   std::atomic<uint32_t> epoch_{0};
