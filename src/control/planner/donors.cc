@@ -29,7 +29,7 @@ void put_donors_last(Draft& draft) {
            draft.timers.age(Timers::Kind::kRest, id, partition.term) >= kHandoverPause);
     } else if (draft.may_reorder(id)) {
       LH_PROBE("control.donor_put_last");
-      std::ranges::stable_partition(chain.begin(), joiner, std::not_fn(&Copy::replaced));
+      std::stable_partition(chain.begin(), joiner, std::not_fn(&Copy::replaced));
       draft.new_term(id);
     }
   }

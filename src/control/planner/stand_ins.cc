@@ -159,7 +159,8 @@ void restart_on_old_copies(Draft& draft, PartitionId id) {
   fallback.old_copies = std::move(present);
   fall_back(partition);
   fallback.old_copies = std::move(away);
-  std::ranges::stable_partition(partition.dormant, std::bind_front(&Draft::is_back, &draft));
+  std::stable_partition(partition.dormant.begin(), partition.dormant.end(),
+                        std::bind_front(&Draft::is_back, &draft));
   announce_fresh_copies(draft, id);
 }
 
