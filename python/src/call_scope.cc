@@ -86,6 +86,7 @@ bool CallScope::is_cleaning_up() const {
 void CallScope::adopt(InnerCall& call, std::function<void()> stop) {
   if (is_cleaning_up()) return;
   raise_if_cancelled();
+  held_.share();
   call.join(inner_calls_, std::move(stop));
 }
 

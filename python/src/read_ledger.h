@@ -19,6 +19,8 @@ class ReadLedger {
   void add(HeldReads reads);
   // The function has begun to use it. Its lookups must not wait for these reads.
   void add_client(const Client& client);
+  // The same for the awaited calls that it makes, which cannot be told from any others.
+  void share();
 
   bool has(std::string_view key) const { return by_key_.contains(key); }
   size_t whole_reads(std::string_view key, Version version) const;
@@ -36,11 +38,12 @@ class ReadLedger {
 
   struct OfKey {
     HeldReads reads;
-    absl::flat_hash_set<const client::Holding*> leases;  // Those reads keep them.
+    absl::flat_hash_set<client::Holding*> leases;  // Those reads keep them.
   };
 
   std::map<std::string, OfKey, std::less<>> by_key_;
   std::vector<std::weak_ptr<client::Core>> clients_;
+  bool is_shared_ = false;
   size_t leases_ = 0;
   uint64_t bytes_ = 0;
   uint64_t most_bytes_ = kMostBytes;

@@ -54,6 +54,7 @@ void ReturnedReads::count(const nb::list& results) {
   keys.reserve(reads.size());
   for (const Read& read : reads) keys.push_back(read.key);
   begin_call();
+  const Cancellable as_the_function;
   ReadAgain again;
   Unlocked::run([&] { return again.get(*client_, keys); });
   hide_used_up(keys, again.leases);

@@ -33,6 +33,7 @@ void hide_used_up(const Client& client, Keys keys, std::span<Result<bool>> found
     answers.push_back(&found[i]);
   }
   if (read.empty()) return;
+  const Cancellable as_the_function;
   std::vector<Maybe<Lease>> leases =
       Unlocked::run([&] { return client.lease_many(read, {}, HandOver::kLater); });
   hide_used_up(read, leases);
@@ -55,6 +56,7 @@ void refuse_if_used_up(const Client& client, Keys keys) {
   std::erase_if(read, [&](std::string_view key) { return !scope->has_read(key); });
   if (read.empty()) return;
   const rpc::OwnSteps own_steps;
+  const Cancellable as_the_function;
   const std::vector<Maybe<Lease>> leases =
       Unlocked::run([&] { return client.lease_many(read, {}, HandOver::kLater); });
   for (size_t i = 0; i < read.size(); ++i) {

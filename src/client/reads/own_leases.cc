@@ -6,7 +6,9 @@
 namespace leasehold::client {
 
 Reader this_reader() {
-  return rpc::this_thread.task != nullptr ? Reader{rpc::this_thread.task} : &rpc::this_thread;
+  const rpc::Cancelled* caller = rpc::this_thread.cancelled;
+  while (caller != nullptr && caller->outer != nullptr) caller = caller->outer;
+  return caller != nullptr ? Reader{caller} : &rpc::this_thread;
 }
 
 void OwnLeases::list(Holding& holding, bool held) {

@@ -12,7 +12,7 @@ namespace leasehold::client {
 
 class Holding;
 
-// The task that is running, or else the thread.
+// The awaited call or function that this thread works for, or else the thread.
 using Reader = const void*;
 Reader this_reader();
 
