@@ -7,7 +7,11 @@
 **Cause.** Each shard has a fixed 1/32 of the table. Placement balances a node's partitions, and not each shard's: those nodes had from 53 to 75 in a shard.
 Small tables also keep 6% for overwrites and checkpoints. The partitions with no room were not seen again; a shard that is past repair's 90% would explain them.
 
-**Not changed.** The put is refused with its true cause, and nothing is lost. The default table has a slot for each 64 B, up to 2^28, which is 17 times what a node of
-15 million objects needs. The manual now says to leave room.
+**In a large cluster** it was worse. With 48 nodes, a shard had over twice its part, and the first refusal came with no node at half of its table.
 
-**Test.** None.
+**Fix.** The first map is dealt one shard after another, so each node has as many partitions in each, to within one. The first refusal of 48 nodes now comes at 79%.
+
+**Left.** A node that joins later gets its partitions by lot. The put is refused with its true cause, and nothing is lost. The default table has a slot for each 64 B, up to 2^28, which is 17 times what a node of
+15 million objects needs. The manual says to leave room.
+
+**Test.** `load/large_cluster_is_full_at_half_of_max_objects`.

@@ -13,4 +13,9 @@
 **Cost.** A put of a job, or on a full node, takes its shard's lock once more.
 After a search of a shard's records that finds nothing, such puts are refused for half a microsecond a slot. A fixed 250 ms made a model tester's put that late after a release.
 
-**Still open,** by reading. The record is reckoned for a value in one piece. One that lands in very many pieces may still find its shard's records too full.
+## A value in very many pieces
+
+The record was reckoned for a value in one piece. So where long keys nearly filled a shard, a put of 8 MiB evicted 33,024 small objects, and then had no room to list its pieces.
+A value of 1 MiB or more that finds no hole is now reckoned at twice what pieces of the mean size would take. The test is `store/put_in_many_pieces_evicts_and_finds_no_record`.
+
+The worst case, a piece for each 16 bytes, was not chosen: it would refuse every large put in such a shard. So a put whose victims are far smaller than the mean can still evict and be refused.

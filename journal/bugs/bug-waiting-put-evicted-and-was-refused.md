@@ -31,4 +31,18 @@ No order of steps prevents that.
 Such a read is told to try again. It is held back only if nearly all that could be evicted is needed, and for at most 1 s after the put's client was last heard of.
 With no earmark, a lease costs one more load. `Victims` in `room_queue_test.cc` tests it.
 
-**Left, by reading.** A put that has begun to evict still fails if a copy or its own client fails, or the client stalls for over 1 s while readers lease the victims.
+## Stalls, slots and jobs
+
+A model wrote `RandomWriters` in `src/cluster`, a seeded test of waiting and stalling writers beside jobs and a full shard. It found the second and the last of these.
+
+| A put had evicted, and was refused, when | Fix |
+|---|---|
+| Its client stalled for over 1 s after the promises, and readers leased one copy's victims (`store/put_of_a_stalled_client_evicts_and_is_refused`) | A client whose promises are 0.5 s old asks for them again. That time doubles, so that a slow link passes |
+| A reader leased the one object that it was to evict for its slot | A put with a promise may then take one of the slots for overwrites |
+| Its client stalled for over 2 s with its room, and the promise of its slot lapsed | That promise lasts as long as the room |
+| On a lone node, its job evicted for it, and it then waited in vain for the node's memory | An only copy promises bytes like any other |
+
+**Cost.** On a lone node too, a wait now ends with two more round trips.
+
+**What no fix reaches.** On a full node, a value's bytes can land only where its victims were. A copy or the client may fail after that, or the client may stall between two sends.
+Undoing the eviction would need free memory for all that is in flight, which is the same objects evicted sooner.

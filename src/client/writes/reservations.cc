@@ -137,15 +137,10 @@ Result<> Reservations::reserve(Call& call, const Put& put, Time until) {
   }
 }
 
-// Asking again renews them. A put's only copy need promise no bytes, unless a wait for them might
-// end by evicting the key that should stop the put.
+// Asking again renews them. Even an only copy promises bytes, or a job would evict for a put that
+// then waits for the node's memory.
 auto Reservations::ask_for_promises(Call& call, const Put& put, Time until, const Members& members)
     -> Result<Promises> {
-  if (members.size() == 1 && !put.if_absent) {
-    const Result<bool> needed = ask_for_slot(call, put, until, members[0]);
-    LH_TRY(needed);
-    return Promises{.needs_no_room = !*needed};
-  }
   for (;;) {
     const Duration wait = left_until(until);
     const bool tentative = tentative_ || until == kOnlyTry;

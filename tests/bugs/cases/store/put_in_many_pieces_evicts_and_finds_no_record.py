@@ -1,5 +1,5 @@
 """Plain objects of 256 B lie between kept ones, and long kept keys nearly fill one shard's records.
-A put of 8 MiB there has no room to list its pieces. Looks for what it has evicted when it is refused.
+A put of 8 MiB there has no room to list its pieces. Looks for evictions before its refusal.
 --control: its key is in another shard.
 """
 

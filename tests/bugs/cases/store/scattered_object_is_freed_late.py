@@ -5,7 +5,7 @@ is leased, and a rollout's put waits. This is timed from the release, five times
 one hole for it.
 """
 
-# marks: open
+# marks: open, racing
 
 import statistics
 import time
