@@ -15,3 +15,16 @@ Leases, writes in flight and waits count for as long as they last. A model teste
 A program that polls a job's key now keeps the job.
 
 **Ruled out.** Counting a connection as a client once it has touched the prefix: one put by an operator would keep the job for good.
+
+## Not fixed: a client that is paused while its node restarts
+
+The case is `jobs/paused_clients_job_is_removed_after_a_restart`. Nothing was built for it.
+
+A client that is cut off sends and answers exactly what one on a dead machine does. So no rule keeps the first one's job and removes the second's, which is what `idle_ttl` is for.
+A paused client, or a forked child that has made no call, differs only in that its kernel is alive.
+
+| Design | Why it was left |
+|---|---|
+| Record in the map that a job has clients, and remove it only once they are seen to end | A job that dies with its nodes would never be removed |
+| Have a restarted node dial its former clients | Every client would need a port that nodes can reach, and nodes a lasting list of them |
+| Start a thread in each forked child | A child with threads cannot enter a user namespace |

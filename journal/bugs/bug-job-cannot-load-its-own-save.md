@@ -13,3 +13,12 @@ A model tester broke the first fix in three ways. The key was put twice, which t
 **Tests.** The cases `job_with_a_replay_buffer_cannot_load_its_own_save` and `loads_own_key_does_not_fit_beside_a_full_save`, `test_evictable_keys_that_fit_only_with_fewer_copies_all_come_back` and `test_the_longest_prefix_loads_without_replace`.
 
 **Cost.** After such a load, some evictable keys have one copy.
+
+## Queues in a full job
+
+A model tester found two more.
+
+| How it showed | Cause | Fix | Case |
+|---|---|---|---|
+| A rollback removed the job, and was then `Full` for one put | A seal may overdraw a share. It came with its last part, which had overtaken an earlier put of its batch | Parts come just before their seal, and the last is sent alone if that seal overdraws | `rollback_of_a_full_job_with_parts_erases_and_is_full` |
+| An empty job refused its own save | Items were dealt out evenly, which left the last room on one node | If that does not fit, each item tries the partition that it was saved from | `full_job_with_a_queue_cannot_load_its_own_save` |

@@ -9,3 +9,8 @@
 **Test.** `clients/remove_prefix_outlasts_timeout`: 3.5 s for a `timeout` of 2 s, which is one `timeout` after the last progress. It ran past 8 s before.
 
 **Cost.** A node that takes over 1 s to answer a survey is asked twice.
+
+## A pair that lists its keys and cannot remove them
+
+The first remove that timed out ended the call, with the sound partitions' keys in place. It now fails only its own page, and its chain is passed over until all else is done.
+The case is `recorded/remove_prefix_waits_before_it_clears_sound_partitions`. The sound partitions may still be cleared one `timeout` late: a remove with a shorter one would be left in doubt, and the count with it.

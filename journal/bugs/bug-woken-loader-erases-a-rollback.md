@@ -11,3 +11,16 @@
 **Tests.** The case `woken_loader_erases_a_finished_rollback`.
 
 **Cost.** None.
+
+## Its puts
+
+**How it showed.** A proxy held a loader's batch while another rollback ran. All 200 keys then had the first save's values.
+
+**Fix.** A load's writes take their ids from a range that its lock names. A head refuses them once that lock has ended or passed to another. That covers its removes and its mark too, so removes no longer name versions.
+The ids travel down the chain and in reservations, which a new field of a put would not have.
+
+**Test.** The case `held_up_loader_stores_over_a_later_load`.
+
+Locks are in memory, and a restart before the loader woke broke that first fix. So the lock is checked before each attempt, and one that has ever lapsed is not renewed by a node that does not recall it.
+
+**What stays.** A loader that was cut off, and not paused, is not fenced if every node has restarted since the other load.

@@ -529,6 +529,13 @@ def test_a_save_of_format_1_is_loaded_and_replaced(client, tmp_path):
     assert drain(client.queue("job/q"), set_aside=True) == [{"a": b"aside"}]
 
 
+def test_nodes_that_started_empty_replace_no_save_of_format_1(client, tmp_path):
+    (tmp_path / "leasehold.save").write_bytes(FORMAT_1)
+    client.put("job/other", b"", keep=True)
+    with pytest.raises(leasehold.Unavailable, match="lost data since"):
+        client.save("job/", tmp_path)
+
+
 def test_items_keep_their_ages_through_saves(client, other, tmp_path):
     client.queue("job/whole").put(b"x")
     client.queue("job/parts").put(b"x", item="a", part="b", parts=1)

@@ -16,7 +16,7 @@ PrefixLocks::Answer PrefixLocks::apply(const wire::LockPrefix& request, Time now
     return each.id == request.id && each.prefix == request.prefix;
   });
   const bool is_new = own == all_.end();
-  if (!is_new && own->ended) return {wire::Status::kLeaseInvalid};
+  if (is_new ? request.has_lapsed : own->ended) return {wire::Status::kLeaseInvalid};
   const auto is_rival = [&](const Held& each) {
     return request.use == kLoad && !request.ends && each.use == kLoad && !each.ended &&
            each.id != request.id && overlap(each.prefix, request.prefix);

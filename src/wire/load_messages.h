@@ -8,8 +8,7 @@ namespace leasehold::wire {
 // An empty, kept key that ends so says that the prefix before it is only partly loaded.
 inline constexpr std::string_view kLoadMark = "~loading";
 inline constexpr Duration kPrefixLockTtl = std::chrono::seconds(5);
-inline constexpr const char* kLoadOvertaken =
-    "this load was held up, and another has taken its place";
+inline constexpr const char* kLoadOvertaken = "this load was held up, and has lost its lock";
 
 // Takes, renews or ends a lock. The message is a Duration: what is left of a lock that is in the
 // way, or 0 if there is none. kLeaseInvalid means that the lock has ended, or passed to another.
@@ -21,10 +20,11 @@ struct LockPrefix {
   uint64_t id = 0;
   Use use = Use::kLoad;
   bool ends = false;
-  bool is_whole = false;  // It ends, and has done all of its work.
-  uint64_t era = 0;       // At the end of a whole load. It changes whenever the nodes lose data.
-  bool unmarked = false;  // It is changing the prefix, which may have no mark.
-  LH_FIELDS(m.prefix, m.id, m.use, m.ends, m.is_whole, m.era, m.unmarked)
+  bool is_whole = false;    // It ends, and has done all of its work.
+  uint64_t era = 0;         // At the end of a whole load. It changes whenever the nodes lose data.
+  bool unmarked = false;    // It is changing the prefix, which may have no mark.
+  bool has_lapsed = false;  // A node that does not recall it may have forgotten a later one too.
+  LH_FIELDS(m.prefix, m.id, m.use, m.ends, m.is_whole, m.era, m.unmarked, m.has_lapsed)
 };
 
 // A load's lock stands for a range of write ids. So every copy knows the load's writes, and their

@@ -31,8 +31,12 @@ std::vector<Endpoint*> PrefixLock::nodes() const {
 }
 
 Result<Duration> PrefixLock::tell(Call& call, std::span<Endpoint* const> nodes, bool ends) {
+  const Time renewed = renewed_at_;
+  if (request_.use == Use::kLoad && renewed != Time(0) &&
+      boot_time() - renewed >= wire::kPrefixLockTtl)
+    has_lapsed_ = true;
   const wire::LockPrefix request{request_.prefix, request_.id, request_.use, ends,
-                                 is_whole_,       era_,        unmarked_};
+                                 is_whole_,       era_,        unmarked_,    has_lapsed_};
   Questions questions(call);
   for (Endpoint* node : nodes) {
     questions.add(*node, request, 2 * kRenewEvery);
@@ -96,8 +100,10 @@ std::vector<Maybe<Version>> PrefixLock::write(WriteKind kind, std::span<const Pu
                                               std::span<const wire::Deliveries> deliveries) {
   constexpr uint64_t kScatter = 0x9e3779b1;  // It is odd, so no two writes get one id.
   const uint64_t first = wire::load_of(request_.id) * wire::kWritesOfALoad;
-  return write_all(core_, kind, items, kind == WriteKind::kPut ? Reading::kFirst : Reading::kLatest,
-                   deliveries, [&] { return first + ++writes_ * kScatter % wire::kWritesOfALoad; });
+  return write_all(
+      core_, kind, items, kind == WriteKind::kPut ? Reading::kFirst : Reading::kLatest, deliveries,
+      [&] { return first + ++writes_ * kScatter % wire::kWritesOfALoad; },
+      [this] { return check(); });
 }
 
 }  // namespace leasehold::client

@@ -49,6 +49,7 @@ class PrefixLock {
   std::atomic<bool> unmarked_{false};
   std::atomic<bool> is_whole_{false};
   std::atomic<uint32_t> writes_{0};
+  std::atomic<bool> has_lapsed_{false};
   std::atomic<bool> lost_{false};
   Mutex mutex_;
   std::vector<Endpoint*> told_;  // Guarded by the mutex until the end.

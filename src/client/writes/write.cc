@@ -58,6 +58,8 @@ Result<> check_item(const PutItem& item) {
   return {};
 }
 
+Result<> always_send() { return {}; }
+
 struct State {
   uint64_t id = 0;
   uint64_t hash = 0;
@@ -83,8 +85,8 @@ class Writes final : public Conversation {
         states_(items.size()),
         left_(items.size()) {}
 
-  void run(absl::FunctionRef<uint64_t()> new_id, Reading reading = Reading::kLatest,
-           std::span<const wire::Deliveries> deliveries = {}) {
+  void run(absl::FunctionRef<uint64_t()> new_id, absl::FunctionRef<Result<>()> may_send,
+           Reading reading = Reading::kLatest, std::span<const wire::Deliveries> deliveries = {}) {
     reading_ = reading;
     deliveries_ = deliveries;
     for (size_t i = 0; i < items_.size(); ++i) {
@@ -94,6 +96,7 @@ class Writes final : public Conversation {
     }
     Result<> going;
     while (left_ > 0 && going.ok()) {
+      if (going = may_send(); !going.ok()) break;
       const Result<std::shared_ptr<const Routes>> routes = call_.core().router.routes(call_);
       stuck_ = false;
       if (routes.ok()) attempt(**routes);
@@ -543,12 +546,14 @@ size_t window_size(std::span<const PutItem> items) {
 
 std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<const PutItem> items,
                                       Reading reading) {
-  return write_all(core, kind, items, reading, {}, [&] { return core.next_write_id(); });
+  return write_all(
+      core, kind, items, reading, {}, [&] { return core.next_write_id(); }, always_send);
 }
 
 std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<const PutItem> items,
                                       Reading reading, std::span<const wire::Deliveries> deliveries,
-                                      absl::FunctionRef<uint64_t()> new_id) {
+                                      absl::FunctionRef<uint64_t()> new_id,
+                                      absl::FunctionRef<Result<>()> may_send) {
   std::vector<Maybe<Version>> results(items.size());
   Duration wait{0};
   for (const PutItem& item : items)
@@ -570,7 +575,7 @@ std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<cons
     count = window_size(items.subspan(first));
     Writes window(call, kind, items.subspan(first, count),
                   std::span(results).subspan(first, count));
-    window.run(new_id, reading, deliveries.subspan(deliveries.empty() ? 0 : first));
+    window.run(new_id, may_send, reading, deliveries.subspan(deliveries.empty() ? 0 : first));
     if (kind == WriteKind::kPut) window.give_way_to(items.subspan(first + count));
     if (const Maybe<Version>& last = results[first + count - 1];
         !last.ok() && last.error().code == Errc::kInterrupted) {
@@ -585,7 +590,7 @@ std::vector<Attempted> put_once(Call& call, std::span<const PutItem> items, bool
                                 Time send_by, bool tentative) {
   std::vector<Maybe<Version>> results(items.size());
   Writes writes(call, WriteKind::kPut, items, results, keys_are_new, send_by, tentative);
-  writes.run([&] { return call.core().next_write_id(); });
+  writes.run([&] { return call.core().next_write_id(); }, always_send);
   std::vector<Attempted> attempts;
   attempts.reserve(items.size());
   for (size_t i = 0; i < items.size(); ++i) attempts.push_back({results[i], writes.in_doubt(i)});

@@ -24,9 +24,11 @@ enum class Reading : uint8_t {
 std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<const PutItem> items,
                                       Reading reading = Reading::kLatest);
 // For a load, which has ids of its own, and may have `deliveries` for each item.
+// `may_send` is asked before each attempt.
 std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<const PutItem> items,
                                       Reading reading, std::span<const wire::Deliveries> deliveries,
-                                      absl::FunctionRef<uint64_t()> new_id);
+                                      absl::FunctionRef<uint64_t()> new_id,
+                                      absl::FunctionRef<Result<>()> may_send);
 
 struct Attempted {
   Maybe<Version> result;
