@@ -16,9 +16,9 @@ constexpr segment::Geometry kGeometry{
     .memory = 160 * kKiB, .slots = 256, .heap_bytes = 32 * kKiB, .log_entries = 2};
 
 struct NoPeers final : Links {
-  void send(const std::shared_ptr<Peer>& /*peer*/, Traffic /*traffic*/, std::string_view /*frame*/,
+  void send(const std::shared_ptr<Peer>& peer, Traffic /*traffic*/, std::string_view /*frame*/,
             std::span<const Bytes> /*value*/, std::string_view /*trailer*/) override {
-    LH_CHECK(!"a node on its own has no peers");
+    LH_CHECK(peer->member.id == 1);  // A node on its own asks only itself, about a standby.
   }
 };
 
