@@ -5,17 +5,19 @@
 #include "replication/checkpoints.h"
 #include "replication/messages.h"
 #include "replication/owed_counts.h"
+#include "replication/stuck_merges.h"
 
 namespace leasehold::cluster {
-namespace {
 
 using wire::Notice;
 using What = Notice::What;
 
 void restore_now(const Locked& at, const Key& key) {
-  if (!at.partition.ready || at.role().repairs != Origin::kRestore || !at.shard.find(key) ||
+  if (!at.partition.ready || at.role().repairs != Origin::kRestore ||
       at.pending_for(key) != nullptr)
     return;
+  note_wanted(at, key);
+  if (!at.shard.find(key)) return report_restore(at, key, 0, Status::kOk);
   LH_PROBE("queries.restored_on_demand");
   std::erase(at.partition.repair.keys, key.text);  // Each try that is refused puts it back there.
   ++at.partition.repair.outstanding;
@@ -25,13 +27,6 @@ void restore_now(const Locked& at, const Key& key) {
           .repair = true});
 }
 
-}  // namespace
-
-void ask_for_restore(const Locked& at, const Key& key) {
-  const Role& role = at.role();
-  if (role.layers.restorer) tell(at, role.layers.restorer, Notice{What::kWanted, key.text});
-}
-
 void take_notice(const Locked& at, const Key& key, const Notice& notice) {
   switch (notice.what) {
     case What::kLeasesEnded:
@@ -39,6 +34,8 @@ void take_notice(const Locked& at, const Key& key, const Notice& notice) {
       return take_count_notice(at, key, notice);
     case What::kWanted:
       return restore_now(at, key);
+    case What::kLeftOnLayer:
+      return take_restorers_word(at, notice);
     case What::kCrowded:
       if (at.role().is_head()) ask_for_checkpoint(at, key.text);
       return start_follow_ups(at);

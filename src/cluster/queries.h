@@ -7,7 +7,7 @@
 namespace leasehold::cluster {
 
 // Asks the holder of the newest layer to restore this key next.
-void ask_for_restore(const Locked& at, const Key& key);
+void restore_now(const Locked& at, const Key& key);
 void take_notice(const Locked& at, const Key& key, const wire::Notice& notice);
 
 }  // namespace leasehold::cluster

@@ -6,6 +6,7 @@
 #include "replication/owed_counts.h"
 #include "replication/range_tombstones.h"
 #include "replication/read_counts.h"
+#include "replication/stuck_merges.h"
 
 namespace leasehold::replication {
 namespace {
@@ -72,6 +73,7 @@ void finish_fill(const Locked& at, Pending& pending, Status status) {
     }
   }
   if (op.term != at.role().term) return;
+  report_restore(at, pending.key(), op.version, status);
   if (!took_effect(status)) {
     job.keys.emplace_back(op.key);
     if (!refused(status)) return;

@@ -4,6 +4,7 @@
 // on different keys need no order between them, and may travel over different connections.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <optional>
@@ -68,7 +69,13 @@ struct RepairJob {
   bool probing = false;  // Since a refusal, one value goes at a time until one is taken.
   std::optional<Version> newest_when_done;            // Of the writes that were then in flight.
   std::optional<std::vector<RangeTombstone>> ranges;  // On a restore's head, once it has looked.
+  // See stuck_merges.h. On the head, each has the version that is left on the layer, or 0.
+  absl::flat_hash_map<std::string, Version> asked_for;
 
+  bool has_merged(std::string_view key) const {
+    const auto found = asked_for.find(std::string(key));
+    return found != asked_for.end() && found->second == 0;
+  }
   bool is_done() const {
     return cursor == kEndPosition && !comparison && keys.empty() && wanted.empty() &&
            checks.empty();

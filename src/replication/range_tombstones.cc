@@ -130,4 +130,10 @@ Verdict apply_range_tombstones(const Locked& at, Pending& pending) {
   return std::nullopt;
 }
 
+bool is_under_a_range(const Locked& at, const Key& key, Version version) {
+  return std::ranges::any_of(ranges_of(at), [&](const RangeTombstone& range) {
+    return remove_for(range, key, version, /*if_absent=*/true) != 0;
+  });
+}
+
 }  // namespace leasehold::replication

@@ -16,5 +16,7 @@ namespace leasehold::replication {
 bool admit_mark(const Locked& at, const Pending& remove);
 // For an operation that a restore or a merge brings to the head.
 Verdict apply_range_tombstones(const Locked& at, Pending& pending);
+// Whether one that this copy has could cover a value of that version.
+bool is_under_a_range(const Locked& at, const Key& key, Version version);
 
 }  // namespace leasehold::replication

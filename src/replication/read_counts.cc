@@ -4,6 +4,7 @@
 #include "replication/checks.h"
 #include "replication/messages.h"
 #include "replication/owed_counts.h"
+#include "replication/stuck_merges.h"
 #include "replication/tallies.h"
 
 namespace leasehold::replication {
@@ -70,6 +71,7 @@ Verdict count_on_nothing(const Locked& at, Pending& pending, Object entry) {
   Operation& op = pending.op;
   if (!entry && at.role().incomplete()) {
     expect_counts(at.partition, op.counting.of, at.shard.now());
+    ask_for_restore(at, pending.key());
     return Status::kUnknown;
   }
   if (op.id == 0) return Status::kOk;

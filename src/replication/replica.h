@@ -74,8 +74,9 @@ struct Locked {
   // The key's entry, unless a layer that is still to be merged, or was lost, may have a newer one.
   store::Object find(const Key& key) const {
     const store::Object entry = shard.find(key);
-    const bool hidden =
-        entry && (entry.version() < first_version(role().merging) || is_void(entry));
+    if (!entry || is_void(entry)) return {};
+    const bool hidden = entry.version() < first_version(role().merging) &&
+                        !(role().is_head() && partition.repair.has_merged(key.text));
     return hidden ? store::Object{} : entry;
   }
   // That value, even if it is staged: the last copy serves one before the others have published it.

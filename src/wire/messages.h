@@ -206,8 +206,10 @@ struct Search {
   // The reader's own on the version of a kBeingRead. They have not ended, and are not waited for.
   uint32_t own_leases = 0;
   uint32_t lost_leases = 0;  // Its lookups that had no answer. No caller can have claimed those.
+  // To the holder of a layer: the Outcome::version with which the head has just said kUnknown.
+  Version on_layer = 0;
   LH_FIELDS(m.waited_for, m.gone_up_to, m.has_waited, m.head_is_damaged, m.own_leases,
-            m.lost_leases)
+            m.lost_leases, m.on_layer)
 
   bool operator==(const Search&) const = default;
 };

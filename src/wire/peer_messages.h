@@ -154,6 +154,7 @@ struct Notice {
     kCrowded,      // To the head: the sender needs a checkpoint of this key's partition.
     kLeasesEnded,  // To the head: `number` claimed leases on this version, within `hold`.
     kReadsLeft,    // To the head: this version has at most `number`.
+    kLeftOnLayer,  // To the head of a merge: all that has yet to come is this version, or nothing.
   };
   What what{};
   std::string_view key;

@@ -127,11 +127,23 @@ class Lookups final : public Conversation {
     return true;
   }
 
+  bool route_to_layer(const Routes& routes, const leasehold::Partition& partition, size_t i) {
+    const std::optional<uint16_t> holder = restorer_of(routes.map, partition);
+    if (!holder || call_.gave_up()) {
+      items_[i].on_layer = 0;
+      return false;
+    }
+    asked_[i].node = routes.endpoints[*holder];
+    round_.add(*routes.endpoints[*holder], i, kTimeout);
+    return true;
+  }
+
   void route(const Routes& routes, size_t i) {
     Found& item = items_[i];
     const PartitionId id = routes.map.partition_of(item.hash);
     const leasehold::Partition& partition = routes.partition(id);
     if (std::exchange(item.term, partition.term) != partition.term) item.lacking = 0;
+    if (item.on_layer != 0 && route_to_layer(routes, partition, i)) return;
     const size_t copies = std::min<size_t>(partition.chain.size(), 32);
     const size_t first =
         (item.lacking != 0 ? 0 : (call_.core().salt ^ id * kGolden >> 32) % 720) + item.turn;
@@ -212,6 +224,7 @@ class Lookups final : public Conversation {
     const bool head_lacks = (item.lacking & 1) != 0 && item.up_to >= first_version(item.term);
     wire::Search search{item.waited_for, head_lacks ? item.up_to : 0, asked_at_ >= waits_until_,
                         item.head_is_damaged};
+    search.on_layer = std::exchange(items_[i].on_layer, 0);
     if (item.contended != 0)
       call_.core().own_leases.tell(search, item.hash, item.contended, stream);
     if (item.conceding) {
@@ -242,6 +255,8 @@ class Lookups final : public Conversation {
       const Error error = reply.error();
       call_.note(error);
       try_again(item, error);
+      if (wire::Outcome left; reply.status == Status::kUnknown && wire::decode(reply.body, left))
+        item.on_layer = left.version;
     } else if (want_ != Want::kPresence &&
                !(item.holding = hold(call_, reply, asked_at_, &item.carried))) {
       try_again(item, {Errc::kUnavailable, "the node sent a malformed grant"});

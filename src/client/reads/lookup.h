@@ -29,6 +29,7 @@ struct Found {
   Version up_to = 0;       // See wire::Concede.
   Version waited_for = 0;  // See wire::Search.
   Version contended = 0;   // The last that was withheld for other readers, or given back to them.
+  Version on_layer = 0;    // For its next attempt only. See wire::Search.
   bool at_head = false;    // A copy has said that the object has `reads`.
   bool head_is_damaged = false;
   bool conceding = false;

@@ -3,8 +3,6 @@ nodes. The holders come back. No node has room for both lots, so the old keys st
 --control: both lots fit on one node.
 """
 
-# marks: open
-
 from tests.bugs import rig
 
 cluster = rig.Cluster(4, 16, **rig.LEAN)
