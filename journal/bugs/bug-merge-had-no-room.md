@@ -22,9 +22,15 @@ room for the partition, it still waits until kept objects are removed or a node 
 **Not built.** The head could evict its old values and leave no tombstone. But it may be one of the only two holders of a write, and a later loss
 would then bring back an old copy's value.
 
-**Still open** where the old and new kept objects of a partition fit on no node: `cluster/merge_that_fits_on_no_node_never_ends` is expected to fail. A merge now gets
-[a share of the room that readers free](bug-repair-starved-by-writers.md), which does not help there. Nothing else was tried. The head would have to keep, for each value that it has no room for,
-a note of its version and its holder, and send readers there. Reads, read counts and the loss of that holder would all have to know of such notes.
+## A merge that fits on no node
 
-No placement can end that case. A copy of a partition lies on one node, and there its kept values take 19 MiB on nodes of 16 MiB. The newer puts could not have been refused either, since nobody who is up
-knows the size of the older ones, and the design has such a partition take puts. So only a partition that spans nodes would do, and that was not attempted.
+The old and new kept objects of one group took 19 MiB on nodes of 16 MiB, and all 1,200 keys stayed `Unavailable`. No placement ends that merge, since a copy lies on one node.
+Nor could the newer puts have been refused, since nobody who was up knew the size of the older ones.
+
+**Fix.** Such a merge now serves its keys one by one (`replication/stuck_merges.h`). The head asks the last layer's holder about a key that a reader wants. If the layer has nothing more for it, the head's own entry is final.
+If the layer's value has no room, the head sends the reader there, with its version.
+
+**Tests.** `cluster/merge_that_fits_on_no_node_never_ends` and `cluster/merge_without_room_serves_only_newest_values`.
+
+**Still open.** The merge itself waits for room, and so do listings, queue items, and objects with `reads` that are on the layer, since only the head counts. So does everything if two layers are left.
+Where every node has a part in the partition, its chain is short, so misses and counted reads wait too. A shard whose records are full of long keys is not helped by removing them, since each leaves a tombstone.

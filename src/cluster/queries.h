@@ -6,7 +6,7 @@
 
 namespace leasehold::cluster {
 
-// Asks the holder of the newest layer to restore this key next.
+// For the holder of the newest layer: restores this key next.
 void restore_now(const Locked& at, const Key& key);
 void take_notice(const Locked& at, const Key& key, const wire::Notice& notice);
 
