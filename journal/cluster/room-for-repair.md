@@ -18,3 +18,20 @@ That costs 5% of the room for them on sixty machines, 27% on four and 35% on thr
 | **Fix only [the restart that took the headroom](../bugs/bug-restart-takes-the-headroom.md)** | Chosen |
 
 A reserve ends the two hangs only by refusing their jobs on a healthy cluster. They need copies that do not fit at all: about 80% kept on four nodes, and over 98% on sixty. They remain known issues.
+
+## The margin, built
+
+A later model built the third option. Repair stayed under 90% of a node, and what was set aside had to make that tenth free first. If no put got room for 1 s, or for twice the longest pause seen so far, the puts got it all back
+and sharing rested. That told a stuck job from a trainer between steps. It was run on `cluster/repair_stops_a_job_whose_episodes_wait_in_a_queue`, for up to a minute, on a busy machine.
+
+| Variant | Outcome |
+|---|---|
+| A margin of a thirtieth | The job all but stopped, in 2 runs of 2 |
+| A tenth, given back when puts stand still | It stopped in 3 of 4. By reading, each node took a stall that another caused for the job's own pause |
+| Given back when puts wait at that node | It stopped in 5 of 5. A queue's put tries most nodes without waiting |
+| Given back when puts are refused there too, with a rest of 30 s that doubles | It ran on in 3 of 4, and crawled with `Full` in the fourth |
+
+A queue's items may be put on any node. So a node that sets room aside pushes the episodes to the others, sees the job run, and gives the room to repair. The others do the same in turn, until all three are 96% full of what cannot go.
+One node's trial proves nothing of the cluster. The margin also took `cluster/repair_never_ends_on_full_nodes` from 12 s to between 23 and 42 s, which is time on one copy for the main job. So it was dropped, and the hang remains.
+
+That case could also pass by mistake: its trainer carried a count over from an earlier period. It no longer does.

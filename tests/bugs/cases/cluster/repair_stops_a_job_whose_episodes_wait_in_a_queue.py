@@ -50,7 +50,8 @@ def sample():
 
 def train():
     time.sleep(0.002)
-    done["rollouts"] += client.get(written.get()) is not None
+    value = client.get(written.get())  # It may wait past a clearing of the counts.
+    done["rollouts"] += value is not None
 
 
 def loop(step):
