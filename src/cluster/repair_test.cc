@@ -133,5 +133,25 @@ TEST_F(OneNode, AFullNodeEvictsForItsCopiesUntilClientsHavePutAsMuch) {
   EXPECT_FALSE(evicts_after(Origin::kChain));
 }
 
+TEST_F(OneNode, AnObjectWithReadsCountsAsKeptWhileRepairSendsIt) {
+  adopt({1, {in_sync(1), in_sync(0)}});
+  {
+    Upload put{.op = {.origin = Origin::kChain,
+                      .term = 1,
+                      .key = key_.text,
+                      .size = kKiB,
+                      .retention = {.reads = 1},
+                      .version = first_version(1) + 1},
+               .hash = key_.hash,
+               .room = store_->reserve(kKiB, evictor_)};
+    put.chunker.add(as_bytes(std::string(kKiB, '\0')));
+    Context here = context();
+    submit(engine_.replica.lock(here, key_), std::move(put));
+  }
+  adopt({2, {in_sync(0), joining(2, 2)}});
+  ASSERT_EQ(sent_.origin, Origin::kFill);
+  EXPECT_EQ(engine_.replica.kept_bytes(), kKiB);
+}
+
 }  // namespace
 }  // namespace leasehold::cluster

@@ -220,7 +220,8 @@ void Replica::note_catching_up(const PartitionMap& map, uint16_t self) {
 // The store does not file an object as kept while it is leased, or is being sent.
 uint64_t Replica::kept_bytes() const {
   const store::Usage usage = store_.usage();
-  return std::max(usage.kept, usage.until_removed);
+  const uint64_t held = usage.kept + usage.leased + usage.writing;
+  return std::max(usage.kept, std::min(held, usage.until_removed + usage.counted));
 }
 
 bool Replica::is_nearly_full(const Locked& at) const {
