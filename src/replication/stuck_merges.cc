@@ -35,7 +35,7 @@ void note_wanted(const Locked& at, const Key& key) {
 
 void report_restore(const Locked& at, const Key& key, Version version, Status status) {
   auto& keys = at.partition.repair.asked_for;
-  if (keys.empty() || keys.erase(std::string(key.text)) == 0) return;
+  if (at.role().repairs != Origin::kRestore || keys.erase(std::string(key.text)) == 0) return;
   const bool is_merged = took_effect(status);
   if (is_merged ? is_under_a_range(at, key, 0)
                 : !refused(status) || !find_on_layer(at, key, version))
