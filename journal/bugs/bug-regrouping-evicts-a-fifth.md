@@ -14,3 +14,4 @@ which is now 1/64 of a share, and a busy one only what its puts were about to ev
 **Cost.** A full cluster with no puts does not finish regrouping. A node that is over half full takes twice as many rounds.
 
 **Tests.** `ReplicaSets.RegroupingWaitsWhileMembersEvictForTheirCopies`, and `OneNode.AFullNodeEvictsForItsCopiesUntilClientsHavePutAsMuch`.
+The tester's upgrade was not run again. When a small sixth node made five such nodes regroup, they evicted 16, 18 and 21 objects in all before, and 3, 5 and 11 after. That varies too much for a case.
