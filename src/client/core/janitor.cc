@@ -7,6 +7,7 @@
 #include "client/core/unreached.h"
 #include "client/presence.h"
 #include "client/reads/holding.h"
+#include "client/reads/new_heads.h"
 #include "client/reads/own_reads.h"
 
 namespace leasehold::client {
@@ -202,6 +203,7 @@ void Janitor::run() {
     mutex_.unlock();
     renew_due();
     watch_for_cuts();
+    watch_for_new_heads();
     const Duration later = tidy();
     resend_counts();
     fence_old_writes();
@@ -323,6 +325,15 @@ void Janitor::watch_for_cuts() {
       watched_.erase(node);
     });
   }
+}
+
+void Janitor::watch_for_new_heads() {
+  if (!core_.options.release || core_.own_leases.empty() || std::exchange(following_heads_, true))
+    return;
+  executor_.start([this] {
+    follow_new_heads(core_);
+    following_heads_ = false;
+  });
 }
 
 void Janitor::confirm_releases(Endpoint& node, Time cutoff) {

@@ -55,6 +55,7 @@ class Janitor {
   void resend_counts();
   void fence_old_writes();
   void watch_for_cuts();
+  void watch_for_new_heads();
   // Also sends again those from before `cutoff` that its reply did not confirm.
   void confirm_releases(rpc::Endpoint& node, Time cutoff);
 
@@ -75,6 +76,7 @@ class Janitor {
   absl::flat_hash_set<rpc::Endpoint*> renewing_;
   absl::flat_hash_set<rpc::Endpoint*> releasing_;
   absl::flat_hash_set<rpc::Endpoint*> watched_;
+  bool following_heads_ = false;
   rpc::Executor executor_;
 };
 

@@ -1,17 +1,36 @@
-"""A reader has read a reads=1 object under a lease, and still holds that as the head stops. The
-next head knows of no lease, and gives the object to a second reader. --control releases first.
+"""A reader has read a reads=1 object under a lease, and still holds that as the head stops, or as a
+lone node restarts. The next knows of no lease, and gives the object to a second reader, however
+much later. --control stops nothing.
 """
 
-# marks: open
-
+import leasehold
 from tests.bugs import rig
 
-cluster = rig.Cluster(3, 16, **rig.LEAN)
-cluster.c.put("key", b"rollout", reads=1)
-lease = cluster.client(transport="tcp").lease("key")
-assert lease.read() == b"rollout"
-if rig.CONTROL:
-    lease.release()
-next(node for node in cluster.nodes if node.address == lease.node).stop()
-again = cluster.client(timeout=30).get("key")
-rig.verdict(again, f"the second reader got {again}")
+SETTINGS = {"lease_ttl": "120s", **rig.LEAN}
+
+
+def is_delivered_twice(nodes, replace_head):
+    first, second = nodes.client(transport="tcp"), nodes.client(timeout=3)
+    first.put("key", b"rollout", reads=1)
+    with first.lease("key") as lease:
+        assert lease.read() == b"rollout"
+        if not rig.CONTROL:
+            replace_head(lease.node)
+            rig.until(lambda: any(each.get("grants") for each in second.stats()), 10)
+        [again] = second.get_many(["key"], return_exceptions=True)
+    assert not first.contains("key")
+    return not isinstance(again, leasehold.Unavailable)
+
+
+def stop(address):
+    next(node for node in cluster.nodes if node.address == address).stop()
+
+
+def restart(address):
+    lone.stop()
+    lone.start()
+
+
+cluster, lone = rig.Cluster(3, 16, **SETTINGS), rig.Node(16, **SETTINGS)
+twice = is_delivered_twice(cluster, stop), is_delivered_twice(lone, restart)
+rig.verdict(any(twice), f"delivered twice in a cluster, and by a lone node: {twice}")
