@@ -9,6 +9,8 @@
 **Fix.** In a small job, the limit is split so finely that each share is about a sixteenth of what the job has for a head, or else over all heads. A writer does not know the job's limit.
 So its request says how small a job would need more holders, and the node of such a job answers with the limit. Puts that are larger than a share keep to fewer nodes, since an empty node admits any one put.
 
-**Test.** The case `queue_fills_one_share_of_its_job_and_stops_the_trainer`.
+A model tester of the fix found that small shares wasted most of a large item each, so that a queue held 4 of its 7 items. Some holders now have room for one put more.
+
+**Test.** The case `queue_fills_one_share_of_its_job_and_stops_the_trainer`, and the tester's.
 
 **Cost.** One more round trip for each put, where the job has under 256 MiB for each head and the queue's limit is not on all heads already.

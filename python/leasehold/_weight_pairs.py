@@ -5,6 +5,7 @@ the iterator may fill one buffer again and again. Equal values at one address ar
 are tied only if they are tensors of one storage, which has not been written in between.
 """
 
+import bisect
 import sys
 import weakref
 from collections.abc import Hashable, Iterator, Sequence
@@ -61,15 +62,13 @@ def _collective_calls(group: Any) -> int:
 class _View:
     """Where a tensor lay in its storage, and the dtype that it was stored in."""
 
-    def __init__(self, tensor: Any, stored: Any) -> None:
+    def __init__(self, tensor: Any, stored: Any, memory: Hashable) -> None:
+        self.memory = memory
         self._place = tensor.storage_offset(), tensor.shape, tensor.stride()
         self.storage_bytes = tensor.untyped_storage().nbytes()
         self._dtypes = tensor.dtype, stored.dtype
-        self._start: int = tensor.storage_offset() * tensor.itemsize
-        self._end: int = self._start + tensor.nbytes
-
-    def overlaps(self, start: int, size: int) -> bool:
-        return start < self._end and self._start < start + size
+        self.start: int = tensor.storage_offset() * tensor.itemsize
+        self.end: int = self.start + tensor.nbytes
 
     def of(self, other: Any) -> _weight_writer.Cast:
         """What it has now, given another tensor of that storage."""
@@ -90,7 +89,7 @@ class PairWriter:
         self._first_in: dict[Hashable, int | None] = {}
         self._storages: dict[int, tuple[weakref.ref[Any], int]] = {}  # With their writes so far.
         self._repeats: list[tuple[int, Hashable, bool]] = []  # Array, memory, and if it seems tied.
-        self._views = weakref.WeakKeyDictionary[Any, dict[Hashable, _View]]()  # By storage.
+        self._views = weakref.WeakKeyDictionary[Any, list[_View]]()  # In order, with no overlap.
         # For each array:
         self._held: list[Held] = []
         self._starts: list[int | None] = []
@@ -143,9 +142,7 @@ class PairWriter:
         first = self._first_in.setdefault(identity, number)
         if first == number:
             if (writes := _writes_to(part)) is not None:
-                self._note_reuse(part.data)
-                views = self._views.setdefault(part.data.untyped_storage(), {})
-                views[identity] = _View(part.data, array)
+                self._note_reuse(part.data, array, identity)
                 self._storages[number] = weakref.ref(part.data.untyped_storage()), writes
         elif first is not None and self._is_stored_as(first, array):
             self._repeats.append((number, identity, self._is_untouched(first, part)))
@@ -154,16 +151,21 @@ class PairWriter:
             self._first_in[identity] = None
         return number
 
-    def _note_reuse(self, tensor: Any) -> None:
+    def _note_reuse(self, tensor: Any, stored: Any, memory: Hashable) -> None:
         """A write through `.data` is not counted either, but shows in the views it overlaps."""
-        storage, start = tensor.untyped_storage(), tensor.storage_offset() * tensor.itemsize
-        for memory, view in self._views.get(storage, {}).items():
-            if (first := self._first_in[memory]) is None or not view.overlaps(start, tensor.nbytes):
-                continue
-            if view.storage_bytes != storage.nbytes() or not self._is_stored_as(
-                first, view.of(tensor)
+        storage = tensor.untyped_storage()
+        views = self._views.setdefault(storage, [])
+        view = _View(tensor, stored, memory)
+        begin = bisect.bisect_right(views, view.start, key=lambda each: each.end)
+        end = bisect.bisect_left(views, view.end, key=lambda each: each.start)
+        for earlier in views[begin:end]:
+            if (first := self._first_in[earlier.memory]) is not None and (
+                earlier.storage_bytes != storage.nbytes()
+                or not self._is_stored_as(first, earlier.of(tensor))
             ):
-                self._first_in[memory] = None
+                self._first_in[earlier.memory] = None
+        intact = [each for each in views[begin:end] if self._first_in[each.memory] is not None]
+        views[begin:end] = intact or [view]
 
     def _is_untouched(self, earlier: int, part: Local) -> bool:
         if earlier not in self._storages:

@@ -25,7 +25,10 @@ Limit::Limit(uint64_t limit, uint64_t job_limit, uint64_t bytes, const Routes& r
       job_limit == 0 ? fewest : std::clamp(capped(weight / job_limit), fewest, heads);
   share = limit / all;
   // A node with none of the queue admits more than a share, so large puts keep to fewer nodes.
-  holders = std::clamp(limit / std::max<uint64_t>(bytes, 1), fewest, all);
+  const uint64_t puts = limit / std::max<uint64_t>(bytes, 1);
+  holders = std::clamp(puts, fewest, all);
+  larger = all > fewest ? puts % holders : 0;
+  larger_share = (puts / holders + 1) * bytes;
   if (job_limit == 0 && fewest < heads) small_job = capped(weight / (fewest + 1));
 }
 

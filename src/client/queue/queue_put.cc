@@ -90,7 +90,8 @@ class Run {
   struct Target {
     uint16_t head;
     PartitionId partition;
-    bool sound;  // None of its chain is being avoided.
+    bool sound;   // None of its chain is being avoided.
+    size_t rank;  // Among the holders of a limit.
   };
 
   Duration wait_left() const { return call_.started() + task_.options.wait - boot_time(); }
@@ -117,12 +118,15 @@ class Run {
         limit.share == 0 ? placement_.homes(routes)
                          : placement_.homes_within_limit(routes, task_.queue, limit.holders);
     if (homes.empty()) return std::nullopt;
-    const size_t among = limit.share == 0 ? homes.size() : limit.holders;
+    const size_t among = limit.share == 0 ? homes.size() : std::min(limit.holders, homes.size());
     std::rotate(homes.begin(), homes.begin() + refusals_ % among, homes.begin() + among);
     for (const bool wary : {true, false}) {
       for (const uint16_t head : homes) {
-        if (const auto partition = placement_.partition_on(routes, head, call_.random(), wary))
-          return Target{head, *partition, wary};
+        const auto partition = placement_.partition_on(routes, head, call_.random(), wary);
+        if (!partition) continue;
+        const size_t rank = std::ranges::count_if(std::span(homes).first(among),
+                                                  [&](uint16_t other) { return other < head; });
+        return Target{head, *partition, wary, rank};
       }
     }
     return std::nullopt;
@@ -194,7 +198,7 @@ class Run {
     const Question request(wire::Admit{task_.queue,
                                        confirm.admission,
                                        bytes(),
-                                       limit.share,
+                                       limit.share_of(target.rank),
                                        wait,
                                        !last_chance_,
                                        {},
