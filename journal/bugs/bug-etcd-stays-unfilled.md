@@ -23,3 +23,7 @@ Each row has two histories that leave the voters with the same segments, the sam
 | One member that is up is absent, and so is one that is down | The first was lost with etcd, and the second long ago | While the voters were cut off, the second came back and took writes with the first. It is slow to start |
 
 `etcd/absent_member_keeps_etcd_unfilled_after_a_restart_of_all` shows the first, and is expected to fail.
+
+Witnesses have since kept a lone member from admitting a stranger, but the first row stands. That member can still admit a node at a voter's address, as after a start on a wrong path, and the voter's own segment has no trace of that.
+
+`etcd/init_while_all_members_are_down_founds_a_rival` is expected to fail too. An empty etcd, nodes with no segments and `init` are all the inputs of a first start, which must succeed.

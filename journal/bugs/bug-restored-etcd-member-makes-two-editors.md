@@ -8,4 +8,13 @@
 
 **Tests.** `etcd/etcd_member_restored_from_snapshot_splits_cluster` and `ControllerTest.AnEtcdThatHoldsAnothersHeadIsNotBelieved`.
 
-**What remains.** A restore that comes out with the same cluster id is not told apart by this.
+## With the same cluster id
+
+`--force-new-cluster` keeps the id. A node that reached only such a member, and no peer, served 89 of 300 overwritten keys as they had been.
+The head now also has the number of etcd's members, and a head that was written for several is a copy on an etcd of one. Each node asks for that number in each Raft term, and every 5 s.
+
+**Test.** `etcd/etcd_member_forced_to_stand_alone_splits_cluster`. **Cost.** If etcd is shrunk to one member on purpose, the nodes put their map back once.
+
+**Wrong guess:** that turning to that URL is enough. A node that reaches any peer hears of the newer map, and leaves.
+
+**What remains.** A copy that is given more members before any node reads it, or one behind a proxy that hides its members, looks just like the original.

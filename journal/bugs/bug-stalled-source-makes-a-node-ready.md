@@ -6,8 +6,15 @@
 
 **Cause.** A partition whose last complete copy is down counted as under no repair, and readiness is never taken back.
 
-**Fix.** A node that came empty waits for a source that went down while the cluster ran. It does not wait for one that was down before it joined, once that one's machine refuses a connection, so two nodes can still be started in turn.
+**Fix.** A node that came empty waits for a source that went down while the cluster ran.
 
 **Tests.** `stall_of_its_source_makes_an_empty_node_ready`.
 
 **Cost.** Such a node is not ready until the source is back or forgotten.
+
+## A source that had exited
+
+The first fix did not wait for a source that had exited before the node joined. A rollout then rebooted that source, and 187 of 600 kept keys were lost (`cluster/empty_node_is_ready_while_its_source_is_down`).
+That exception is gone. So where two partners of a running cluster are down and one is empty, both must be started before the empty one is ready.
+
+A cluster that was wholly down still starts one node at a time. There, all were ready while a rebooted node had 1 of its 335 objects. Its source now waits for that refill (`cluster/started_cluster_is_ready_before_a_refill`).

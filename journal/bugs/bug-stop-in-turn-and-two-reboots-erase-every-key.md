@@ -18,3 +18,11 @@ The same holds for [a stop of 0.2.0](bug-upgrade-and-a-reboot-lose-every-key.md)
 
 **Open.** A model tester of this fix found that a listing makes a stand-in count as used, since it takes a checkpoint. Beside a job that only listed, 25 to 62% of the keys were lost, and counted.
 `cluster/listing_in_a_stop_in_turn_and_two_reboots` showed it. Such partitions now [keep their older copies](../cluster/reopening.md).
+
+## What no fix can keep
+
+`cluster/writes_in_a_stop_in_turn_go_with_two_reboots` is expected to fail. The last two nodes acknowledge a write, which is then on those two machines alone, since no other runs. Both lose their memory.
+Only refusing the write would prevent that, and to the two it is the same as any outage of the rest, in which service is promised.
+
+The other keys of such a partition must wait. Two histories that differ only in which key was overwritten leave the same bytes behind, so serving any older value is wrong in one of them.
+A listing counts as a write, since a key that it left out must never come back. The case also checks that the loss is counted, and that `recover` brings back every other key.

@@ -9,3 +9,8 @@
 - **With a limit of 2 to 4** that pool itself still hung or aborted. The metrics server now has a pool of its own, which unwinds.
 - **Test:** `thread_limit_hangs_or_aborts_start` in `tests/bugs`.
 - **Cost:** it asks for a few more threads than it uses.
+
+## A limit that a running node meets
+
+By reading, this was thought to abort the node. On real processes it hung every call to etcd for good, after etcd's next outage. Dropping the last connection shut gRPC down, which waited for a thread that had never started.
+`serve` now keeps gRPC running. `operator/thread_limit_hangs_a_running_node` shows it.

@@ -44,7 +44,7 @@ It gave an overwritten value in four runs of four. In a fifth it was still shut 
 | Compare the SYN's timestamp or TTL | A relay may copy them |
 | **Have both kernels sign the lifeline's packets (`TCP_MD5SIG`)** | The watcher's kernel drops a relay's FIN. It needs no privilege and no extra message. Where signatures do not get through, the fence applies |
 
-The key is no secret from a relay that reads the handshake, so this guards against honest relays only.
+At first the key was no secret from a relay that read the handshake. It now [comes from the cluster's secret](../bugs/bug-lifeline-key-in-the-clear.md).
 
 ## What it gains
 

@@ -43,12 +43,12 @@ json find_member(const json& cluster, const std::string& node) {
 }
 
 // etcd may have lost the order before the map had it.
-void repeat_drain(const Session& session, const std::string& id) {
+void check_drain(const Session& session, const std::string& id) {
   const Result<std::string> sent =
       session.client.admin(json{{"op", "drain"}, {"node", id}, {"repeats", true}}.dump());
   if (sent.ok() || sent.error().code == Errc::kUnavailable) return;
   if (absl::StrContains(sent.error().message, control::kDrainUndone))
-    quit(Exit::kInterrupted, "{}", control::kDrainUndone);
+    quit(Exit::kInterrupted, "{}", sent.error().message);
   quit(sent.error());
 }
 
@@ -121,7 +121,7 @@ void wait_until_drained(const Session& session, const std::string& node) {
     const bool draining = member.at("draining").get<bool>();
     if (seen_draining && !draining) quit(Exit::kInterrupted, "{}", control::kDrainUndone);
     seen_draining = draining;
-    if (!draining && ++polls % kPollsForAnOrder == 0) repeat_drain(session, name);
+    if (!draining && ++polls % kPollsForAnOrder == 0) check_drain(session, name);
     const auto left = member.at("partitions").get<uint64_t>();
     if (draining && left == 0) return;
     const auto no_room = cluster.at("partitions_no_room").get<uint64_t>();

@@ -80,8 +80,12 @@ void recover(const Session& session, bool empty) {
     must(session.client.admin(json{{"op", "recover"}, {"empty", empty}}.dump()));
     cluster =
         await(session, kWaitForEditor, [](const json& each) { return to_recover(each) == 0; });
-    if (to_recover(cluster) > 0)
-      quit(Exit::kUnavailable, "the order is recorded, but has not been carried out yet");
+    if (to_recover(cluster) > 0) {
+      quit(
+          Exit::kUnavailable,
+          "the order is recorded, but has not been carried out yet. Nodes that are back are merged "
+          "once every other holder of their partitions is up, or has been replaced or forgotten");
+    }
     print(fmt::format("Opened {} partitions {}, and counted them as lost.\n", closed,
                       empty ? "without their older copies" : "on their older copies"));
   }

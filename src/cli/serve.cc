@@ -7,6 +7,7 @@
 #include "cli/file_limit.h"
 #include "cli/log.h"
 #include "cli/signals.h"
+#include "control/etcd/etcd_client.h"
 #include "metrics/server.h"
 #include "wire/secret.h"
 
@@ -52,6 +53,7 @@ void serve(const Settings& settings) {
     spdlog::info("metrics at http://{}/metrics", metrics->address());
   }
   node = must(node::Node::start(options));
+  if (!options.cluster.etcd.empty()) control::keep_grpc_running();
   if (metrics) metrics->watch(*node);
   catch_stop_signals();
 

@@ -42,9 +42,14 @@ Controller::Controller(const ClusterOptions& options, const Member& self, const 
       clock_(clock),
       data_(data),
       room_(context_, storage.kept_bytes_of),
+      is_swept_(storage.is_swept),
       saved_(options.name, self, std::move(storage), data),
       registration_(context_, [this](const Error& error) { note_failure(error); }),
-      editor_(context_, [this] { poll_soon(); }),
+      editor_(
+          context_, [this] { poll_soon(); },
+          [this](const std::vector<Member>& admitted) {
+            return survives(saved_.note_admissions(admitted));
+          }),
       freshness_(context_,
                  [this](PartitionMap map) {
                    if (active()) adopt(std::move(map));
@@ -88,6 +93,9 @@ void Controller::tick(Duration overslept) {
     const bool may_be_roomy = presence_.report.roomy || repairing_;
     presence_.report = data_.report();
     presence_.report.roomy &= may_be_roomy;
+    presence_.swept = awaiting_displaced(*context_.map, context_.self.id);
+    std::erase_if(presence_.swept,
+                  [this](PartitionTerm each) { return !is_swept_(each.partition); });
     presence_.room = room_.assess(presence_.report);
     for (const NodeId peer : presence_.report.unreachable) complained_at_[peer] = now;
     std::erase_if(complained_at_,
@@ -170,6 +178,7 @@ Result<> Controller::digest(Time sent, const PartitionMap& base, Outcome outcome
 
   Reading reading{.sent = sent,
                   .etcd = outcome.etcd,
+                  .etcd_members = outcome.etcd_members,
                   .head = only(outcome.reads[kHead]),
                   .seat = only(outcome.reads[kSeat]),
                   .complete = outcome.reads.size() > kOrders};
@@ -184,12 +193,14 @@ Result<> Controller::digest(Time sent, const PartitionMap& base, Outcome outcome
                 context_.keys.head());
   }
   reading.log_bytes = head->log_bytes;
+  reading.etcd_has_grown = head->etcd_members <= 1 && outcome.etcd_members > 1;
   if (sent < peers_checked_) {  // It may be behind a peer's map, through no fault of etcd's.
     polling_.hurry();
     return {};
   }
   recovery_.note_objects_of(data_.report().objects_of);
-  if (recovery_.judge(*head, outcome.etcd, sent) == Recovery::Verdict::kGood) {
+  if (recovery_.judge(*head, outcome.etcd, outcome.etcd_members, sent) ==
+      Recovery::Verdict::kGood) {
     recovery_.end(sent);
     LH_TRY(follow(*head, base, outcome.reads[kLog]));
     if (head->epoch > context_.map->epoch) return {};  // The map is being held back.

@@ -78,6 +78,7 @@ class Controller {
   const Clock& clock_;
   DataPlane& data_;
   RoomWatch room_;
+  const std::function<bool(PartitionId)> is_swept_;
   SavedState saved_;
   Recovery recovery_{context_, saved_, [this] { poll_soon(); }};
   Registration registration_;

@@ -322,13 +322,56 @@ TEST_F(ControllerTest, NodesVouchForEachOtherWithoutEtcdUntilTheGraceEnds) {
   EXPECT_EQ(sim.stored_map().epoch, 1);
 }
 
-TEST_F(ControllerTest, VouchingStopsWhenOneMemberIsSilent) {
-  SimCluster& sim = form(3);
-  sim.set_etcd_down(true);
-  sim.pause(follower(), 10s);
-  sim.run_for(kFenceWait);
-  for (size_t node = 0; node < 3; ++node) EXPECT_FALSE(sim.serving(node));
+TEST_F(ControllerTest, VouchingStopsWhenTheSilentCouldGoOnByThemselves) {
+  for (const size_t nodes : {2, 4}) {
+    SimCluster& sim = form(nodes);
+    sim.set_etcd_down(true);
+    for (size_t nth = 1; nth <= nodes / 2; ++nth) sim.pause(follower(nth), 10s);
+    sim.run_for(kFenceWait);
+    for (size_t node = 0; node < nodes; ++node) EXPECT_FALSE(sim.serving(node));
+    sim.run_for(3s);
+    for (size_t node = 0; node < nodes; ++node) EXPECT_FALSE(sim.serving(node));
+    EXPECT_TRUE(heals());
+    ASSERT_EQ(sim.violation(), "");
+  }
+}
+
+TEST_F(ControllerTest, WithThreeCopiesOneIsLeftOutThoughAnotherIsDown) {
+  SimCluster& sim = form(6, 3, 1, 1h);
+  const size_t editor = follower(0);
+  const size_t down = follower(1);
+  const size_t staying = follower(2);
+  sim.kill(down);
+  sim.run_for(5s);
+  // Only the editor and the member that is down reach etcd, and each other.
+  for (size_t node = 0; node < nodes_; ++node) {
+    if (node == editor || node == down) continue;
+    sim.cut_from_etcd(node, true);
+    for (const size_t other : {editor, down}) {
+      sim.cut(node, other);
+      sim.cut(other, node);
+    }
+  }
+  sim.start(down);
+  sim.run_for(30s);
+  EXPECT_TRUE(sim.serving(staying));
+  sim.heal();
   EXPECT_TRUE(heals());
+}
+
+TEST_F(ControllerTest, AnEditThatNeedsATermBeyondTheLastIsNotMade) {
+  SimCluster& sim = form(4);
+  PartitionMap worn = sim.stored_map();
+  worn.lineage = extended(worn.lineage, {1, ++worn.epoch});
+  for (Partition& partition : worn.partitions) partition.term = kMaxTerm;
+  ASSERT_TRUE(sim.etcd().transact(store_map(Keys("default"), {}, 0, worn)).ok());
+  sim.run_for(2s);
+  sim.excuse_violation();  // The leap in the terms.
+  const size_t editor = follower(0);
+  sim.kill(follower());
+  sim.run_for(10s);
+  EXPECT_TRUE(sim.serving(editor));
+  EXPECT_EQ(top_term(sim.stored_map()), kMaxTerm);
 }
 
 TEST_F(ControllerTest, WithoutEtcdTheRestGoOnWhenOneOfSixDiesOrFallsSilent) {

@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "control/membership/pings.h"
 #include "control/planner/draft.h"
+#include "control/recovery/votes.h"
 #include "control/status.h"
 
 namespace leasehold::control {
@@ -13,6 +15,7 @@ constexpr size_t kMaxOrdersPerEdit = 32;  // etcd allows 128 operations in a tra
 constexpr size_t kMaxErasesPerEdit = 96;
 // Every node reads every edit, so routine ones are spaced in proportion to the cluster's size.
 constexpr Duration kEditGapPerMember = 2ms;
+constexpr Term kFewTerms = kMaxTerm / 16;
 
 bool is_carried_out(const Entry& entry, const PartitionMap& map, const Situation& situation) {
   Order order;
@@ -133,6 +136,7 @@ void Editor::edit(const Reading& reading, const Situation& situation) {
   const PartitionMap& map = context_.map->epoch == 0 ? blank : *context_.map;
   timers_.begin_round(now);
   PartitionMap next = plan(map, situation, timers_);
+  if (!has_terms_for(next)) return;
   next.author = context_.self.id;
   const bool urgent = next.epoch == 0 || holds_up_calls(map) || holds_up_calls(next) ||
                       is_handing_over(map) || count_up(next) < count_up(map);
@@ -150,23 +154,25 @@ void Editor::edit(const Reading& reading, const Situation& situation) {
   // An edit that changes nothing still settles an earlier attempt, or gives the map a spokesman.
   const bool restores_vouching =
       context_.attempt || (spokesman(map) == nullptr && spokesman(next) != nullptr);
-  if (!differ(map, next) && finished.empty() && !restores_vouching) return;
+  if (!differ(map, next) && finished.empty() && !restores_vouching && !reading.etcd_has_grown)
+    return;
   const Time due = last_edit_ + kEditGapPerMember * static_cast<int64_t>(map.members.size());
   if (!urgent && now < due) {
     wake_ = due;
     return;
   }
-  // The map that was sent under that charter may have served, and etcd have gone back since.
-  if (map.epoch == 0 && reading.charter.value == spent_charter_.value &&
-      reading.charter.revision <= spent_charter_.revision)
-    return;
+  if (map.epoch == 0 && !may_use_charter(reading.charter)) return;
   if (!sending_.start(now)) return;
 
   sign(map, next, situation);
-  Transaction transaction = store_map(context_.keys, map, reading.log_bytes, next, reading.etcd);
+  Transaction transaction =
+      store_map(context_.keys, map, reading.log_bytes, next, reading.etcd, reading.etcd_members);
   transaction.guards = {{.key = context_.keys.head(), .revision = reading.head.revision},
                         reading.seat};
-  if (map.epoch == 0) finished.push_back(spent_charter_ = reading.charter);
+  if (map.epoch == 0) {
+    finished.push_back(spent_charter_ = reading.charter);
+    founders_ = next.members;
+  }
   for (const Entry& order : finished) {
     transaction.guards.push_back(order);
     transaction.erases.push_back({order.key});
@@ -177,7 +183,36 @@ void Editor::edit(const Reading& reading, const Situation& situation) {
   }
   note_attempt(map, next);
   last_edit_ = now;
-  send(std::move(transaction));
+  if (note_admissions_(context_.attempt.value().admitted)) send(std::move(transaction));
+}
+
+// The map that was sent under a charter may have served, and etcd have gone back since. It has not
+// if each process that it lists is still running, and has never had a map.
+bool Editor::may_use_charter(const Entry& charter) {
+  if (charter.value != spent_charter_.value || charter.revision > spent_charter_.revision)
+    return true;
+  if (!asking_founders_.start(context_.now())) return false;
+  std::erase_if(founders_, [this](const Member& each) { return each.id == context_.self.id; });
+  ping_each(context_, founders_, [this, sent = last_sent_](const std::vector<Pong>& pongs) {
+    asking_founders_.finish(context_.now() + kPeerTimeout);
+    const auto has_no_map = [](const Pong& pong) {
+      return pong.kind == Pong::Kind::kRunning && pong.map.last == 0;
+    };
+    if (sent == last_sent_ && std::ranges::all_of(pongs, has_no_map)) spent_charter_ = {};
+  });
+  return false;
+}
+
+bool Editor::has_terms_for(const PartitionMap& next) {
+  const Term top = top_term(next);
+  if (top > kMaxTerm - kFewTerms && context_.now() >= next_complaint_) {
+    next_complaint_ = context_.now() + 1min;
+    top > kMaxTerm
+        ? spdlog::error(kOutOfTerms)
+        : spdlog::warn("a partition has only {} terms left; stop any node that keeps restarting",
+                       kMaxTerm - top);
+  }
+  return top <= kMaxTerm;
 }
 
 // Adds what is worth no edit of its own. A run goes on only from its last edit, so that one which

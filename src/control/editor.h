@@ -17,9 +17,11 @@ namespace leasehold::control {
 // One linearizable read of etcd. An absent key has revision 0.
 struct Reading {
   Time sent{0};
-  uint64_t etcd = 0;  // See Outcome.
+  uint64_t etcd = 0;  // For these two, see Outcome.
+  uint32_t etcd_members = 0;
   Entry head;
   uint64_t log_bytes = 0;
+  bool etcd_has_grown = false;  // From one member, since the head was written.
   Entry seat;
   bool complete = false;  // Whether the following were read too.
   std::vector<Entry> nodes;
@@ -29,9 +31,13 @@ struct Reading {
 
 class Editor {
  public:
-  // `look_again` asks for a new reading soon.
-  Editor(Context& context, std::function<void()> look_again)
-      : context_(context), look_again_(std::move(look_again)) {}
+  using NoteAdmissions = std::function<bool(const std::vector<Member>&)>;
+
+  // `look_again` asks for a new reading soon. No edit is sent unless `note_admissions` succeeds.
+  Editor(Context& context, std::function<void()> look_again, NoteAdmissions note_admissions)
+      : context_(context),
+        look_again_(std::move(look_again)),
+        note_admissions_(std::move(note_admissions)) {}
 
   // Takes note of a reading whose map has been adopted. Readings must come in order.
   void observe(const Reading& reading);
@@ -65,17 +71,23 @@ class Editor {
   bool should_campaign() const;
   bool may_edit(const Situation& situation);
   void edit(const Reading& reading, const Situation& situation);
+  bool may_use_charter(const Entry& charter);
+  bool has_terms_for(const PartitionMap& next);
   void sign(const PartitionMap& map, PartitionMap& next, const Situation& situation);
   void note_attempt(const PartitionMap& map, const PartitionMap& next);
   void send(Transaction transaction);
 
   Context& context_;
   std::function<void()> look_again_;
+  NoteAdmissions note_admissions_;
   std::optional<Member> holder_;
   std::optional<Seat> seat_;
   Timers timers_;
   Pacer sending_;
   Entry spent_charter_;
+  std::vector<Member> founders_;  // Of the map that was sent under it.
+  Pacer asking_founders_;
+  Time next_complaint_{0};
   EditRun last_sent_;
   Time last_edit_{0};
   Time wake_ = kNever;

@@ -83,6 +83,15 @@ Result<> check_room(PartitionMap map, const std::vector<Order>& orders, uint64_t
               format_size(room), format_size(kept_bytes));
 }
 
+// An order that etcd has lost is not given again, since an undo may have been lost with it.
+Result<> check_drain_stands(const PartitionMap& map, const std::vector<Entry>& orders, NodeId id) {
+  const auto index = map.find(id);
+  Member member = index ? map.members[*index] : Member{};
+  obey(member, decode_all<Order>(orders));
+  if (member.draining) return {};
+  return fail(Errc::kInvalidArgument, "{}, or etcd has lost the order", kDrainUndone);
+}
+
 // Or its undoing.
 void record_drain(Context& context, const Order& order, uint64_t kept_bytes, Callback<> done) {
   enum Read : uint8_t { kLog, kOrders, kLastDrain };
@@ -98,6 +107,7 @@ void record_drain(Context& context, const Order& order, uint64_t kept_bytes, Cal
     if (!wire::decode(last.value, undone)) undone.clear();
     if (std::erase(undone, order.node) > 0 && order.repeats)
       return done(Error{Errc::kInvalidArgument, kDrainUndone});
+    if (order.repeats) return done(check_drain_stands(*map, outcome->reads[kOrders], order.node));
     std::erase_if(undone, [&](NodeId id) { return !map->find(id); });
     if (order.verb == Verb::kUndrain) {
       undone.push_back(order.node);
@@ -168,7 +178,7 @@ Result<Order> stop_order(const Context& context, bool forced) {
 }
 
 void record_order(Context& context, const Order& order, uint64_t kept_here, Callback<> done) {
-  if (order.verb == Verb::kDrain) {
+  if (order.verb == Verb::kDrain && !order.repeats) {
     return ping_all(context, [&context, order, kept_here, done](const std::vector<Pong>& pongs) {
       uint64_t kept = kept_here;
       for (const Pong& pong : pongs) {
@@ -180,7 +190,8 @@ void record_order(Context& context, const Order& order, uint64_t kept_here, Call
     });
   }
   if (order.verb == Verb::kJob) return write_order(context, order, std::move(done));
-  if (order.verb == Verb::kUndrain) return record_drain(context, order, 0, std::move(done));
+  if (order.verb == Verb::kDrain || order.verb == Verb::kUndrain)
+    return record_drain(context, order, 0, std::move(done));
   auto checked = [&context, order, done = std::move(done)](const Result<Outcome>& outcome) {
     if (!outcome.ok()) return done(outcome.error());
     if (std::any_of(outcome->reads[0].begin(), outcome->reads[0].end(), is_running)) {

@@ -7,7 +7,7 @@
 
 namespace leasehold::control {
 
-// Why a drain that has "repeats": true may be refused.
+// A drain that has "repeats": true only asks whether the order stands. If not, the error has this.
 inline constexpr const char* kDrainUndone = "the drain was undone";
 
 // The order that a request such as {"op": "drain", "node": ADDRESS_OR_ID} stands for.

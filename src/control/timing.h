@@ -13,7 +13,7 @@ inline constexpr Duration kFenceWait = kFreshness + kFreshness / 10;
 // Without etcd, nodes serve on each other's word for this long.
 inline constexpr Duration kVouchGrace = 5min;
 // Among this many members, they may do so though one is silent.
-inline constexpr size_t kFewestToLeaveOneOut = 4;
+inline constexpr size_t kFewestToLeaveOneOut = 3;
 // A node that the others would not ask for its word holds the editor's seat this long first.
 inline constexpr Duration kOutsiderWait = kVouchGrace + kVouchGrace / 10;
 

@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "wire/secret.h"
 
 namespace leasehold::node {
 namespace {
@@ -17,7 +18,7 @@ constexpr size_t kMostHeld = 8;
 
 // From now on the kernel signs each packet that it sends, and drops any that arrives unsigned
 // (RFC 2385). Those that are dropped until both ends have the key are sent again.
-bool sign_packets(const Fd& socket, uint64_t key) {
+bool sign_packets(const Fd& socket, const wire::Proof& key) {
   tcp_md5sig option{.tcpm_keylen = sizeof key};
   std::memcpy(option.tcpm_key, &key, sizeof key);
   socklen_t size = sizeof option.tcpm_addr;
@@ -75,19 +76,19 @@ Result<std::shared_ptr<control::Lifeline>> tie_lifeline(const wire::Credentials&
     LH_TRY(size);
   }
   std::shared_ptr<control::Lifeline> lifeline;
-  if (direct[0] == std::byte{0} || !sign_packets(dialed->socket, dialed->welcome.lifeline_key))
-    return lifeline;
+  const wire::Proof key = wire::lifeline_key(credentials.secret, dialed->welcome.lifeline_key);
+  if (direct[0] == std::byte{0} || !sign_packets(dialed->socket, key)) return lifeline;
   lifeline = std::make_shared<TcpLifeline>(std::move(dialed->socket));
   if (lifeline->state() != control::Lifeline::State::kHolds)
     return fail(Errc::kUnavailable, "the connection was closed before its packets were signed");
   return lifeline;
 }
 
-void HeldLifelines::hold(wire::Channel channel, const wire::Hello& hello) {
+void HeldLifelines::hold(wire::Channel channel, const wire::Hello& hello, std::string_view secret) {
   bool direct = hello.route == wire::route_of(channel.socket(), wire::End::kListener);
   const iovec byte{&direct, 1};
   if (channel.send({&byte, 1}) != 1 || !direct) return;
-  if (!sign_packets(channel.socket(), hello.lifeline_key))
+  if (!sign_packets(channel.socket(), wire::lifeline_key(secret, hello.lifeline_key)))
     spdlog::debug("cannot sign a lifeline's packets, so its close will go unseen");
   held_.push_back(std::move(channel));
   if (held_.size() <= kMostHeld) return;

@@ -5,7 +5,8 @@
 //
 // A firewall can send a reset or refuse a connection, so those prove nothing. A relay can send a
 // FIN, even from the node's own address and port, so only one that the node's kernel has signed
-// gets through. The signature covers the addresses and ports, so both ends must see the same.
+// gets through. The signature covers the addresses and ports, so both ends must see the same. Its
+// key comes from the secret, so a relay that reads the handshake cannot sign.
 #pragma once
 
 #include <deque>
@@ -24,7 +25,7 @@ Result<std::shared_ptr<control::Lifeline>> tie_lifeline(const wire::Credentials&
 class HeldLifelines {
  public:
   // For one thread at a time.
-  void hold(wire::Channel channel, const wire::Hello& hello);
+  void hold(wire::Channel channel, const wire::Hello& hello, std::string_view secret);
 
  private:
   std::deque<wire::Channel> held_;

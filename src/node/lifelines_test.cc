@@ -21,7 +21,7 @@ class Lifelines : public testing::Test {
     const auto admit = [this](wire::Channel channel, wire::Hello hello) {
       if (relayed_) hello.route += " by a relay";
       if (forged_) ++hello.lifeline_key;
-      held_->hold(std::move(channel), hello);
+      held_->hold(std::move(channel), hello, lacks_secret_ ? "another" : "");
       admitted_.release();
     };
     auto gate =
@@ -51,6 +51,7 @@ class Lifelines : public testing::Test {
   std::string address_;
   std::atomic<bool> relayed_ = false;
   std::atomic<bool> forged_ = false;
+  std::atomic<bool> lacks_secret_ = false;
   std::counting_semaphore<> admitted_{0};
   std::optional<HeldLifelines> held_{std::in_place};
   std::unique_ptr<wire::Gate> gate_;
@@ -73,6 +74,15 @@ TEST_F(Lifelines, OneThatIsResetToMakeRoomProvesNothing) {
 TEST_F(Lifelines, ACloseThatLacksTheSignatureProvesNothing) {
   const auto genuine = tie();
   forged_ = true;
+  const auto forged = tie();
+  held_.reset();
+  EXPECT_EQ(last_state(*genuine), Lifeline::State::kEnded);
+  EXPECT_EQ(forged->state(), Lifeline::State::kHolds);
+}
+
+TEST_F(Lifelines, ACloseByOneWhoHasOnlyReadTheHandshakeProvesNothing) {
+  const auto genuine = tie();
+  lacks_secret_ = true;
   const auto forged = tie();
   held_.reset();
   EXPECT_EQ(last_state(*genuine), Lifeline::State::kEnded);

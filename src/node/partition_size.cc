@@ -19,4 +19,10 @@ uint64_t kept_bytes_of(store::Store& store, PartitionId id) {
   return static_cast<uint64_t>(static_cast<double>(bytes) / share * kMargin);
 }
 
+bool is_swept(store::Store& store, PartitionId id) {
+  store::Guard guard(store);
+  const store::Shard& shard = guard.lock(store::shard_of(id));
+  return shard.tombstones(id) == 0 && shard.pages() == 0;
+}
+
 }  // namespace leasehold::node

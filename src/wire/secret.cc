@@ -17,6 +17,7 @@ namespace {
 // A proof's text begins with a side, which is 0 or 1.
 constexpr uint8_t kTlsLabel = 2;
 constexpr uint8_t kJobLabel = 3;
+constexpr uint8_t kLifelineLabel = 4;
 constexpr std::string_view kJobSecretTag = "leasehold-job-";
 
 template <typename... Fields>
@@ -95,6 +96,10 @@ Proof prove(std::string_view secret, Medium medium, const Challenge& challenge, 
 
 bool same_proof(const Proof& a, const Proof& b) {
   return crypto_verify_32(a.data(), b.data()) == 0;
+}
+
+Proof lifeline_key(std::string_view secret, uint64_t nonce) {
+  return hmac(secret, kLifelineLabel, nonce);
 }
 
 std::unique_ptr<Tls> tls_for(Side own, std::string_view secret, const Challenge& challenge,

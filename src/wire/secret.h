@@ -32,6 +32,9 @@ Proof prove(std::string_view secret, Medium medium, const Challenge& challenge, 
             Welcome welcome);
 bool same_proof(const Proof& a, const Proof& b);
 
+// The key that signs a lifeline's packets. `nonce` may have been seen by anyone.
+Proof lifeline_key(std::string_view secret, uint64_t nonce);
+
 // For one end, once the hello has passed. Its key is good for that connection alone.
 std::unique_ptr<Tls> tls_for(Side own, std::string_view secret, const Challenge& challenge,
                              const Hello& hello);

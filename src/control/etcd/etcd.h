@@ -53,6 +53,7 @@ struct Outcome {
   Revision revision = 0;
   std::vector<std::vector<Entry>> reads;  // If applied, one list for each range, in key order.
   uint64_t etcd = 0;  // Its cluster id. One that is restored from a snapshot usually has another.
+  uint32_t etcd_members = 0;  // 0 if that is not known.
 };
 
 struct Search {
@@ -71,7 +72,7 @@ class Etcd {
   virtual void transact(Transaction transaction, Callback<Outcome> done) = 0;
   // The URLs may not all lead to one etcd. This reads `key` at each, and turns to one whose value
   // suits. Failing that, it turns to the first etcd that answers, so that all nodes meet there.
-  using Suits = std::function<bool(const std::string& value, uint64_t etcd)>;
+  using Suits = std::function<bool(const std::string& value, uint64_t etcd, uint32_t etcd_members)>;
   virtual void search(std::string key, Suits suits, Callback<Search> done) = 0;
   // Replaces the previous watch. It is only a hint: calls of `changed` may be lost or needless.
   virtual void watch(KeyRange range, std::function<void()> changed) = 0;

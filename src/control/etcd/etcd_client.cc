@@ -8,6 +8,7 @@
 #include "base/blocking_pool.h"
 #include "base/error.h"
 #include "control/etcd/etcd_endpoints.h"
+#include "control/etcd/etcd_sizes.h"
 #include "control/timing.h"
 
 namespace leasehold::control {
@@ -111,6 +112,7 @@ class EtcdClient final : public Etcd {
   };
   struct Answer {
     uint64_t etcd = 0;
+    uint32_t members = 0;
     std::string value;
   };
   using Answers = std::vector<std::optional<Answer>>;  // One for each URL.
@@ -132,13 +134,14 @@ class EtcdClient final : public Etcd {
   Result<Reply> call(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Reply*),
                      const Request& request, Failures& failures) {
     Reply reply;
-    const Result<> called =
+    const Result<size_t> called =
         endpoints_.call(failures >= kFailuresWhenSlow ? kSlowTimeout : kTimeout,
                         [&](const auto& channel, auto& context) {
                           return (Stub(channel).*method)(&context, request, &reply);
                         });
     failures = called.ok() ? 0 : std::min(failures + 1, kFailuresWhenSlow);
     LH_TRY(called);
+    if constexpr (requires { reply.header(); }) LH_TRY(sizes_.learn(reply.header(), *called));
     return reply;
   }
 
@@ -175,7 +178,8 @@ class EtcdClient final : public Etcd {
     LH_TRY(reply);
     Outcome outcome{.applied = reply->succeeded() || transaction.guards.empty(),
                     .revision = reply->header().revision(),
-                    .etcd = reply->header().cluster_id()};
+                    .etcd = reply->header().cluster_id(),
+                    .etcd_members = sizes_.of(reply->header())};
     if (!outcome.applied) return outcome;
     const size_t first = transaction.erases.size() + transaction.writes.size();
     if (std::cmp_not_equal(reply->responses_size(), first + transaction.reads.size()))
@@ -210,6 +214,7 @@ class EtcdClient final : public Etcd {
       LH_TRY(reply);
       if (outcome.revision == 0) outcome.revision = reply->header().revision();
       outcome.etcd = reply->header().cluster_id();
+      outcome.etcd_members = sizes_.of(reply->header());
       outcome.reads.push_back(entries_in(*reply));
     }
     return outcome;
@@ -221,11 +226,14 @@ class EtcdClient final : public Etcd {
     request.set_key(key);
     for (size_t url = 0; url < answers.size(); ++url) {
       pb::RangeResponse reply;
-      if (!endpoints_.call_at(url, kTimeout, [&](const auto& channel, auto& context) {
-            return pb::KV::Stub(channel).Range(&context, request, &reply);
-          }))
+      if (!endpoints_.call_at(url, kTimeout,
+                              [&](const auto& channel, auto& context) {
+                                return pb::KV::Stub(channel).Range(&context, request, &reply);
+                              }) ||
+          !sizes_.learn(reply.header(), url).ok())
         continue;
-      answers[url] = {reply.header().cluster_id(), reply.kvs().empty() ? "" : reply.kvs(0).value()};
+      answers[url] = {reply.header().cluster_id(), sizes_.of(reply.header()),
+                      reply.kvs().empty() ? "" : reply.kvs(0).value()};
     }
     return answers;
   }
@@ -233,7 +241,7 @@ class EtcdClient final : public Etcd {
   // It stays with the URL in use if that will do, so that the nodes stay spread over the members.
   Result<Search> choose(const Answers& answers, const Suits& suits) {
     const auto is_good = [&](const auto& answer) {
-      return answer && suits(answer->value, answer->etcd);
+      return answer && suits(answer->value, answer->etcd, answer->members);
     };
     const auto has_answered = [](const auto& answer) { return answer.has_value(); };
     const Search search{std::ranges::any_of(answers, is_good),
@@ -301,6 +309,7 @@ class EtcdClient final : public Etcd {
   }
 
   Endpoints endpoints_;
+  EtcdSizes sizes_{endpoints_};
   Deliver deliver_;
   Failures failed_writes_ = 0;
   Failures failed_reads_ = 0;

@@ -28,6 +28,8 @@ constexpr Duration kTokenDoubt = 2s;
 constexpr Duration kLongestSilence = 1s;
 constexpr size_t kMaxQuotedReply = 200;
 
+Time steady_time() { return std::chrono::steady_clock::now().time_since_epoch(); }
+
 bool is_secure(std::string_view url) { return url.starts_with("https://"); }
 
 std::string address_in(const std::string& url) {
@@ -107,6 +109,8 @@ Result<> check_etcd_options(const ClusterOptions& options) {
   return has_files ? check_tls_files(options) : Result<>();
 }
 
+void keep_grpc_running() { grpc_init(); }
+
 Endpoints::Endpoints(ClusterOptions options, size_t first)
     : options_(std::move(options)), members_(options_.etcd.size()), turn_(first % members_.size()) {
   // gRPC's threads outlive static objects, so this reference is never dropped.
@@ -115,12 +119,12 @@ Endpoints::Endpoints(ClusterOptions options, size_t first)
       [](gpr_log_func_args* line) { (*logger)->debug("gRPC: {}", line->message); });
 }
 
-Result<> Endpoints::call(Duration timeout, const Rpc& rpc) {
+Result<size_t> Endpoints::call(Duration timeout, const Rpc& rpc) {
   const Result<std::string> current = token();
   LH_TRY(current);
   const Attempt made = attempt(timeout, *current, rpc);
   note(made);
-  if (made.status.ok()) return {};
+  if (made.status.ok()) return made.turn % urls();
   if (may_blame_token(made.status.error_code()) ||
       (!current->empty() && made.status.error_code() == StatusCode::DEADLINE_EXCEEDED &&
        answers_only_without_token(timeout)))
@@ -129,7 +133,7 @@ Result<> Endpoints::call(Duration timeout, const Rpc& rpc) {
 }
 
 // A simple token names an index in the log of the etcd that gave it. One that has lost its data
-// waits to reach that index before it judges the token. A call with no token it refuses at once.
+// waits to reach that index before it judges the token. A call with no token it answers at once.
 bool Endpoints::answers_only_without_token(Duration timeout) {
   {
     const Lock lock(mutex_);
@@ -143,7 +147,7 @@ bool Endpoints::answers_only_without_token(Duration timeout) {
     return etcdserverpb::KV::Stub(channel).Range(&context, request, &reply);
   });
   const StatusCode code = made.status.error_code();
-  return may_blame_token(code) || code == StatusCode::PERMISSION_DENIED;
+  return may_blame_token(code) || code == StatusCode::PERMISSION_DENIED || code == StatusCode::OK;
 }
 
 // Another etcd does not know the token in use.
@@ -179,6 +183,7 @@ void Endpoints::stream(const Rpc& rpc) {
 Endpoints::Attempt Endpoints::attempt(Duration timeout, const std::string& token, const Rpc& rpc,
                                       std::optional<size_t> url) {
   grpc::ClientContext context;
+  const Time deadline = timeout == kNever ? kNever : steady_time() + timeout;
   if (timeout != kNever) {
     context.set_deadline(gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
                                       gpr_time_from_nanos(timeout.count(), GPR_TIMESPAN)));
@@ -195,14 +200,27 @@ Endpoints::Attempt Endpoints::attempt(Duration timeout, const std::string& token
     Member& member = members_[made.turn % members_.size()];
     if (!member.channel) member = {connect(url_of(made.turn), options_), boot_time()};
     channel = member.channel;
-    calls_.insert(&context);
+    calls_.emplace(&context, deadline);
     if (timeout == kNever) stream_ = &context;
   }
   made.status = rpc(channel, context);
+  if (made.status.error_code() == StatusCode::CANCELLED && steady_time() >= deadline)
+    made.status = {StatusCode::DEADLINE_EXCEEDED, "Deadline Exceeded"};
   const Lock lock(mutex_);
   calls_.erase(&context);
   if (stream_ == &context) stream_ = nullptr;
   return made;
+}
+
+// gRPC's own timers sleep by the wall clock, which may step back.
+void Endpoints::cancel_overdue(const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    std::this_thread::sleep_for(2 * kTick);
+    const Lock lock(mutex_);
+    for (const auto& [context, deadline] : calls_) {
+      if (steady_time() >= deadline) context->TryCancel();
+    }
+  }
 }
 
 void Endpoints::note(const Attempt& attempt) {
@@ -257,6 +275,9 @@ Endpoints::Attempt Endpoints::log_in(std::string& token, std::optional<size_t> u
   const bool late = made.status.error_code() == StatusCode::DEADLINE_EXCEEDED;
   late_logins_ = late ? std::min(late_logins_ + 1, kMostLateLogins) : 0;
   token = reply.token();
+  // An etcd that has lost its data has no users. Each call then asks again, until it has.
+  if (made.status.error_message() == "etcdserver: authentication is not enabled")
+    made.status = grpc::Status::OK;
   return made;
 }
 
@@ -282,7 +303,7 @@ void Endpoints::end_stream() {
 void Endpoints::close() {
   const Lock lock(mutex_);
   closed_ = true;
-  for (grpc::ClientContext* context : calls_) context->TryCancel();
+  for (const auto& [context, deadline] : calls_) context->TryCancel();
 }
 
 }  // namespace leasehold::control

@@ -6,7 +6,8 @@
 
 #include <atomic>
 #include <functional>
-#include <set>
+#include <map>
+#include <thread>
 
 #include "base/clock.h"
 #include "base/mutex.h"
@@ -22,8 +23,8 @@ class Endpoints {
 
   Endpoints(ClusterOptions options, size_t first);
 
-  // kFull means that etcd has run out of space.
-  Result<> call(Duration timeout, const Rpc& rpc);
+  // Gives the URL that answered. kFull means that etcd has run out of space.
+  Result<size_t> call(Duration timeout, const Rpc& rpc);
   // To that URL, whichever is in use.
   bool call_at(size_t url, Duration timeout, const Rpc& rpc);
   size_t urls() const { return members_.size(); }
@@ -49,6 +50,7 @@ class Endpoints {
   const std::string& url_of(size_t turn) const { return options_.etcd[turn % members_.size()]; }
   Attempt attempt(Duration timeout, const std::string& token, const Rpc& rpc,
                   std::optional<size_t> url = std::nullopt);
+  void cancel_overdue(const std::stop_token& stop);
   void note(const Attempt& attempt);
   Error explain(const Attempt& attempt, bool logged_in);
   Attempt log_in(std::string& token, std::optional<size_t> url);
@@ -61,13 +63,14 @@ class Endpoints {
   Mutex mutex_;
   std::vector<Member> members_;          // One for each URL. `mutex_` guards their contents.
   size_t turn_ ABSL_GUARDED_BY(mutex_);  // Modulo their number, the member in use.
-  std::set<grpc::ClientContext*> calls_ ABSL_GUARDED_BY(mutex_);
+  std::map<grpc::ClientContext*, Time> calls_ ABSL_GUARDED_BY(mutex_);  // With their deadlines.
   grpc::ClientContext* stream_ ABSL_GUARDED_BY(mutex_) = nullptr;
   bool closed_ ABSL_GUARDED_BY(mutex_) = false;
   Time token_trusted_at_ ABSL_GUARDED_BY(mutex_){0};
   std::atomic<int> late_logins_ = 0;  // In a row.
   Mutex token_mutex_;
   std::string token_ ABSL_GUARDED_BY(token_mutex_);
+  std::jthread watchdog_{std::bind_front(&Endpoints::cancel_overdue, this)};
 };
 
 }  // namespace leasehold::control

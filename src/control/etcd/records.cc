@@ -234,6 +234,7 @@ std::optional<Head> decode_head(std::string_view value) {
   decoder(head.format, head.cluster, head.epoch, head.log_bytes);
   head.lineage = {{.last = head.epoch}};
   if (head.format >= 4) decoder(head.lineage, head.etcd);
+  if (!decoder.finished()) decoder(head.etcd_members);
   const bool sound =
       decoder.finished() && head.format <= kRecordFormat && epoch_of(head.lineage) == head.epoch;
   return sound ? std::optional(std::move(head)) : std::nullopt;
@@ -276,7 +277,7 @@ std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
 }
 
 Transaction store_map(const Keys& keys, const PartitionMap& from, uint64_t log_bytes,
-                      const PartitionMap& to, uint64_t etcd) {
+                      const PartitionMap& to, uint64_t etcd, uint32_t etcd_members) {
   Transaction transaction;
   std::string edit = encode_edit(from, to);
   log_bytes += edit.size() + kEntryOverhead;
@@ -290,7 +291,8 @@ Transaction store_map(const Keys& keys, const PartitionMap& from, uint64_t log_b
                   .epoch = to.epoch,
                   .log_bytes = log_bytes,
                   .lineage = to.lineage,
-                  .etcd = etcd};
+                  .etcd = etcd,
+                  .etcd_members = etcd_members};
   transaction.writes = {{keys.head(), wire::encode(head)},
                         {keys.log(to.epoch), compress_entry(edit)}};
   return transaction;

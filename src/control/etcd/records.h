@@ -86,6 +86,8 @@ struct Vote {
   bool proposes = false;         // It is ready to put its map back.
   uint64_t unused = 0;           // These keep the layout of the farewells that 0.3.0 left in etcd.
   uint16_t unused_too = 0;
+  // The members that its edits of that map, of unknown outcome, bring up. Stored by Presence.
+  std::vector<NodeId> admitting;
   LH_FIELDS(m.cast, m.lineage, m.floor, m.top_term, m.lost_partitions, m.changed, m.in_touch,
             m.proposes, m.unused, m.unused_too)
 };
@@ -157,6 +159,8 @@ struct Presence {
   uint32_t outstays = 0;  // It has not obeyed the stop that found it down since this epoch.
   RoomReport room;
   SurveyReport survey;
+  // Of the partitions that displaced members have lost, those in which it has no tombstone.
+  std::vector<PartitionTerm> swept;
 
   bool goes_on() const { return !stopped && !evidence.departing; }
 
@@ -167,7 +171,8 @@ struct Presence {
           m.ancestry, m.progress, m.last_versions, m.vote);
     if (is_at_end(coder)) return;  // The farewells of 0.3.0 end here.
     coder(m.damage.partitions, m.evidence, m.member.rack, m.report.roomy);
-    if (!is_at_end(coder)) coder(m.outstays, m.room, m.survey);  // Those of format 5 lack these.
+    if (is_at_end(coder)) return;  // And those of format 5 here.
+    coder(m.outstays, m.room, m.survey, m.vote.admitting, m.swept);
   }
 };
 
@@ -188,7 +193,7 @@ inline bool recovers(Verb verb) { return verb == Verb::kRecover || verb == Verb:
 struct Order {
   NodeId node = 0;  // For a stop, the incarnation of the process that took the order.
   Verb verb = Verb::kDrain;
-  bool repeats = false;  // A drain that was accepted before, which etcd may have lost. Not stored.
+  bool repeats = false;  // It only asks after a drain that was accepted before. Not stored.
   JobRecord job;         // For kJob, whose `node` is a hash of this.
 
   using IsMessage = void;
@@ -226,7 +231,8 @@ struct Head {
   uint64_t log_bytes = 0;  // Of the changes since the last whole map.
   Lineage lineage;
   uint64_t etcd = 0;  // The id of the etcd that it was written for, or 0 if that is not known.
-  LH_FIELDS(m.format, m.cluster, m.epoch, m.log_bytes, m.lineage, m.etcd)
+  uint32_t etcd_members = 0;  // How many that had. Likewise.
+  LH_FIELDS(m.format, m.cluster, m.epoch, m.log_bytes, m.lineage, m.etcd, m.etcd_members)
 };
 
 // Of any format up to this release's. An empty value is an absent head, whose epoch is 0.
@@ -261,7 +267,7 @@ std::string encode_edit(const PartitionMap& from, const PartitionMap& to);
 // The writes that take etcd from `from`, whose head counts `log_bytes`, to `to`. From a map of
 // epoch 0, or once the log is long, they replace the log with a whole map.
 Transaction store_map(const Keys& keys, const PartitionMap& from, uint64_t log_bytes,
-                      const PartitionMap& to, uint64_t etcd = 0);
+                      const PartitionMap& to, uint64_t etcd = 0, uint32_t etcd_members = 0);
 
 // A whole map with its lineage, for a peer or for the segment.
 std::string pack_map(const PartitionMap& map);

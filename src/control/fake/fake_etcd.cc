@@ -191,12 +191,13 @@ void FakeLink::transact(Transaction transaction, Callback<Outcome> done) {
 }
 
 void FakeLink::search(std::string key, Suits suits, Callback<Search> done) {
-  transact({.reads = {{std::move(key)}}},
-           [suits = std::move(suits), done = std::move(done)](const Result<Outcome>& outcome) {
-             if (!outcome.ok()) return done(outcome.error());
-             const std::vector<Entry>& entries = outcome->reads[0];
-             done(Search{!entries.empty() && suits(entries[0].value, outcome->etcd), true});
-           });
+  transact({.reads = {{std::move(key)}}}, [suits = std::move(suits),
+                                           done = std::move(done)](const Result<Outcome>& outcome) {
+    if (!outcome.ok()) return done(outcome.error());
+    const std::vector<Entry>& entries = outcome->reads[0];
+    done(Search{!entries.empty() && suits(entries[0].value, outcome->etcd, outcome->etcd_members),
+                true});
+  });
 }
 
 void FakeLink::watch(KeyRange range, std::function<void()> changed) {

@@ -42,10 +42,10 @@ void FailureDetector::tend(const std::shared_ptr<Watch>& watch) {
          {.full_sized = full_sized_});
   }
   tend_lifeline(watch);
-  const Duration limit =
-      watch->is_silent()
-          ? std::max(context_.suspect_after - kPingTimeout, kSlowAnswers / 2 * watch->slowest)
-          : std::max(context_.suspect_after, kSlowAnswers * watch->slowest);
+  const Duration limit = watch->is_silent()
+                             ? std::max(context_.suspect_after - kPingTimeout,
+                                        kSlowAnswers / 2 * watch->longest_silence)
+                             : std::max(context_.suspect_after, kSlowAnswers * watch->slowest);
   const bool overdue = watch->asked_at && now - *watch->asked_at >= limit;
   if (watch->state == State::kTrusted && (overdue || watch->is_refusing() || has_ended(*watch)))
     watch->state = State::kSuspected;
@@ -71,17 +71,25 @@ void FailureDetector::tend_lifeline(const std::shared_ptr<Watch>& watch) {
   ended_.push_back(watch->member.incarnation);
 }
 
+// A slow network excuses a silence. A process that has stalled does not, since its kernel answered.
+void FailureDetector::Watch::end_silence(Time now) {
+  if (!knocks.empty())
+    longest_silence = std::max(longest_silence, std::min(now - first_knock + kTick, kLeaseTtl));
+  knocks.clear();
+}
+
 // Only while a ping is late.
 void FailureDetector::knock(Watch& watch) {
   const Time now = context_.now();
   if (std::ranges::any_of(watch.knocks,
                           [](const Lifeline::Knock& answered) { return answered(); })) {
-    watch.knocks.clear();
+    watch.end_silence(now);
     watch.next_knock = now + kPingPeriod;
   }
   if (!watch.asked_at || now < std::max(*watch.asked_at + kTick / 2, watch.next_knock)) return;
   if (watch.is_silent())
     watch.knocks.erase(watch.knocks.begin() + 1);  // The first has had longest.
+  if (watch.knocks.empty()) watch.first_knock = now;
   watch.knocks.push_back(watch.lifeline->knock());
   watch.next_knock = now + kTick / 2;
 }
@@ -100,7 +108,8 @@ void FailureDetector::take(const std::shared_ptr<Watch>& watch, const Pong& pong
     watch->slowest = std::max(watch->slowest - watch->slowest / kFadingPings,
                               std::min<Duration>(took, kLeaseTtl));
     heard_(pong);
-    watch->knocks.clear();
+    watch->longest_silence -= watch->longest_silence / kFadingPings;
+    watch->end_silence(now);
     watch->has_answered = true;
     watch->state = State::kTrusted;
   } else if (watches_.contains(watch->member.incarnation)) {

@@ -42,15 +42,18 @@ class FailureDetector {
     int refusals = 0;              // In a row.
     std::optional<Time> asked_at;  // The first ping that has had no answer.
     Duration slowest{0};           // Of its answers, fading with time.
+    Duration longest_silence{0};   // Of its machine, likewise.
     Pacer pinging;
     Pacer challenging;
     Pacer tying;
     std::shared_ptr<Lifeline> lifeline;
     std::vector<Lifeline::Knock> knocks;  // The last few, if none has been answered.
+    Time first_knock{0};
     Time next_knock{0};
 
     bool is_refusing() const { return has_answered && refusals >= 2; }
     bool is_silent() const { return knocks.size() == kKnocks; }
+    void end_silence(Time now);
   };
 
   void tend(const std::shared_ptr<Watch>& watch);

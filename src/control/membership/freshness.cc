@@ -30,7 +30,7 @@ std::string bytes_in(const json& field) {
 
 bool may_leave_one_out(const PartitionMap& map) {
   return is_large_enough_to_leave_one_out(map) &&
-         std::all_of(map.members.begin(), map.members.end(), std::mem_fn(&Member::up));
+         std::ranges::count(map.members, false, &Member::up) + 1 < map.copies;
 }
 
 }  // namespace
@@ -108,8 +108,10 @@ void Freshness::call_back(NodeId caller) {
 const Member* Freshness::gatherer() const {
   const Member* speaker = spokesman(*context_.map);
   if (speaker == nullptr || speaker->id != left_out_) return speaker;
-  const std::vector<Member>& members = context_.map->members;
-  return &members[speaker == members.data() ? 1 : 0];
+  for (const Member& member : context_.map->members) {
+    if (member.up && &member != speaker) return &member;
+  }
+  return nullptr;
 }
 
 void Freshness::gather_word() {

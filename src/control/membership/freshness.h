@@ -8,10 +8,10 @@
 // node. Whoever finds a peer with a newer map takes it, so that they come to vouch for the same
 // one.
 //
-// One member may be left out if no other is down, and all the rest promise to adopt no newer map
-// for a while. That member may have edited the map. But it is then the only node to have adopted
-// the edit, and no write is acknowledged by one node. The planner sees to it that it admits no new
-// node to help it.
+// One member may be left out if it and those that are down are fewer than `copies`, and all the
+// rest promise to adopt no newer map for a while. That member may have edited the map. But only
+// those few have then adopted the edit, and they can acknowledge no write. The planner sees to it
+// that they admit no new node to help them.
 #pragma once
 
 #include <map>

@@ -39,6 +39,13 @@ bool can_bring_copy_back(const PartitionMap& map, const Partition& partition, Me
   return true;
 }
 
+bool fills_an_heir(const Partition& partition, MemberIndex member) {
+  return !partition.no_room && holds(partition.chain, member) &&
+         std::ranges::any_of(partition.chain, [&](const Copy& copy) {
+           return is_joining(copy) && std::ranges::count(partition.fallback.heirs, copy.member) > 0;
+         });
+}
+
 }  // namespace
 
 size_t partitions_to_wait_for(const PartitionMap& map, uint16_t member, bool untried, bool heir) {
@@ -47,7 +54,7 @@ size_t partitions_to_wait_for(const PartitionMap& map, uint16_t member, bool unt
       machines.limit(), [](const Member& each) { return each.up && !each.draining; });
   return std::ranges::count_if(map.partitions, [&](const Partition& each) {
     if (is_under_repair(map, each, untried && !heir) &&
-        (untried || can_bring_copy_back(map, each, member)))
+        (untried || can_bring_copy_back(map, each, member) || fills_an_heir(each, member)))
       return true;
     // Its copies have come together on a machine or in a rack, and are being moved apart.
     return !each.fallback.spread.is_within(machines.limit()) && is_whole(map, each) &&
@@ -64,34 +71,18 @@ void Readiness::note_predecessor() {
   });
 }
 
-void Readiness::note_absent_sources(MemberIndex self) {
+bool Readiness::awaits_a_source(MemberIndex self) const {
   const PartitionMap& map = *context_.map;
   std::set<MemberIndex> absent;
   for (const Partition& each : map.partitions) {
     if (heir_ && !is_meant_for(each, self)) continue;
     for (const MemberIndex index : absent_from_last_chains(map, each)) absent.insert(index);
   }
-  absent_sources_.clear();
-  for (const MemberIndex index : absent) {
-    const Member& source = map.members[index];
-    const auto saw_it_go = [&](const Member& each) {
-      return each.up && each.changed < source.changed;
-    };
+  return std::ranges::any_of(absent, [&](MemberIndex source) {
     // Otherwise the whole cluster has been down since.
-    if (std::ranges::any_of(map.members, saw_it_go)) absent_sources_.push_back(source);
-  }
-}
-
-// Silence proves nothing, since it may be paused or cut off.
-void Readiness::look_for_sources() {
-  const auto source = std::ranges::find_if(absent_sources_, [this](const Member& each) {
-    return each.changed <= context_.listed()->changed && !ended_.contains(each.incarnation);
-  });
-  if (source == absent_sources_.end() || !looking_.start(context_.now())) return;
-  ping(context_, *source, [this, incarnation = source->incarnation](const Pong& pong) {
-    const bool ended = pong.error && nothing_listens(*pong.error);
-    if (ended) ended_.insert(incarnation);
-    looking_.finish(context_.now() + (ended ? 0s : kPingPeriod));
+    return std::ranges::any_of(map.members, [&](const Member& each) {
+      return each.up && each.changed < map.members[source].changed;
+    });
   });
 }
 
@@ -107,14 +98,11 @@ void Readiness::update(bool want_heads) {
     const auto index = static_cast<MemberIndex>(self - map.members.data());
     waiting_for_ = partitions_to_wait_for(map, index, untried_, heir_);
     awaits_heads_ = awaits_first_heads(map, index);
-    if (untried_) note_absent_sources(index);
+    awaits_source_ = untried_ && awaits_a_source(index);
   }
-  look_for_sources();
-  const bool awaits_source = std::ranges::any_of(
-      absent_sources_, [this](const Member& each) { return !ended_.contains(each.incarnation); });
   all_running_ |= !untried_;
   caught_up_ =
-      all_running_ && waiting_for_ == 0 && !awaits_source && !(want_heads && awaits_heads_);
+      all_running_ && waiting_for_ == 0 && !awaits_source_ && !(want_heads && awaits_heads_);
   if (caught_up_ && !self->rack.empty() && (map.copies == 1 || Machines(map).racks() < 2)) {
     spdlog::warn(
         "ready, but the loss of a rack would lose data; safety takes --rack on every node, two "
@@ -134,7 +122,8 @@ void Readiness::update(bool want_heads) {
   spdlog::info(
       "serving, but not ready: {} partitions are under repair, or have copies to move apart{}{}",
       waiting_for_, all_running_ ? "" : ", and a member that is listed as up does not answer",
-      awaits_source ? "; others wait for a member that is down, which `leasehold stat` names" : "");
+      awaits_source_ ? "; others wait for a member that is down, which `leasehold stat` names"
+                     : "");
 }
 
 }  // namespace leasehold::control

@@ -27,8 +27,36 @@ bool is_at_hand(const Draft& draft, const Partition& partition) {
                              [&](const Layer& layer) { return has_running_holder(draft, layer); });
 }
 
+// Beside an old copy, a miss leaves a tombstone and a listing a checkpoint. In a merge those would
+// remove the very keys that it is to bring back. They go once the partition is whole.
+bool may_hide_older_keys(const Draft& draft, PartitionId id) {
+  const Partition& partition = draft.map.partitions[id];
+  if (partition.dormant.empty() && !partition.fallback.old_copies.empty() &&
+      are_enough(draft.map, partition, [](const Copy&) { return true; }))
+    return true;
+  for (size_t i = 0; i < draft.map.members.size(); ++i) {
+    if (!has_data(partition, i)) continue;
+    const Presence* node = draft.presence(draft.map.members[i]);
+    if (node == nullptr) return true;
+    const auto claim = std::ranges::lower_bound(node->swept, id, {}, &PartitionTerm::partition);
+    if (claim == node->swept.end() || *claim != PartitionTerm{id, partition.term}) return true;
+  }
+  return false;
+}
+
+// For each partition, whether a member is back with a copy that was counted as lost.
+std::vector<bool> lost_and_returned(const PartitionMap& map) {
+  std::vector<bool> returned(map.partitions.size());
+  for (const Displaced& member : map.displaced) {
+    if (member.state == State::kAway) continue;
+    for (const PartitionId id : member.lost) returned[id] = true;
+  }
+  return returned;
+}
+
 bool must_wait(const Draft& draft, const Displaced& member) {
   return (member.state != State::kToBeMerged && !member.lost.empty()) ||
+         std::ranges::any_of(member.lost, std::bind_front(may_hide_older_keys, std::cref(draft))) ||
          std::ranges::any_of(member.held, [&](PartitionId id) {
            return !is_at_hand(draft, draft.map.partitions[id]);
          });
@@ -117,12 +145,22 @@ void settle_displaced(Draft& draft) {
                 [](const Displaced& member) { return member.held.empty() && member.lost.empty(); });
 }
 
+std::vector<PartitionTerm> awaiting_displaced(const PartitionMap& map, NodeId node) {
+  std::vector<PartitionTerm> own;
+  const auto index = map.find(node);
+  if (!index || map.displaced.empty()) return own;
+  const std::vector<bool> returned = lost_and_returned(map);
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    if (returned[id] && has_data(map.partitions[id], *index))
+      own.push_back({id, map.partitions[id].term});
+  }
+  return own;
+}
+
 size_t count_to_recover(const PartitionMap& map) {
-  std::vector<bool> waits(map.partitions.size());
-  std::transform(map.partitions.begin(), map.partitions.end(), waits.begin(), has_lost_layer);
-  for (const Displaced& member : map.displaced) {
-    if (member.state == State::kAway) continue;
-    for (const PartitionId id : member.lost) waits[id] = true;
+  std::vector<bool> waits = lost_and_returned(map);
+  for (size_t id = 0; id < waits.size(); ++id) {
+    if (has_lost_layer(map.partitions[id])) waits[id] = true;
   }
   return std::count(waits.begin(), waits.end(), true);
 }

@@ -16,10 +16,10 @@ using MemberIndex = uint16_t;
 struct Draft {
   Draft(const PartitionMap& current, const Situation& seen, Timers& editor_timers);
 
-  // Must accompany every change that the data plane acts on. Returns the new term.
+  // Must accompany every change that the data plane acts on. Returns the new term. The editor
+  // stores no map with one above kMaxTerm.
   Term new_term(PartitionId id) {
     const Term last = std::max(old.partitions[id].term, terms_above);
-    LH_CHECK(last < kMaxTerm);
     map.partitions[id].no_room = map.partitions[id].handover = false;
     return map.partitions[id].term = last + 1;
   }
@@ -205,6 +205,9 @@ bool others_have_all_of(const Draft& draft, MemberIndex member);  // displaced.c
 // For one that is about to be written off for its address.
 void note_displaced(Draft& draft, MemberIndex member);  // displaced.cc
 void note_loss(PartitionMap& map, PartitionId id);      // displaced.cc
+// Those of the node's partitions whose lost copies have returned, in their order.
+std::vector<PartitionTerm> awaiting_displaced(const PartitionMap& map,
+                                              NodeId node);  // displaced.cc
 // The partitions that have a lost layer, or whose lost copies have returned.
 size_t count_to_recover(const PartitionMap& map);  // displaced.cc
 
@@ -217,6 +220,8 @@ void inherit(Draft& draft, MemberIndex heir, MemberIndex predecessor);  // arriv
 
 // Whether the cluster is running, so that chains may be started or kept up above layers.
 bool allows_fresh_copies(const PartitionMap& map);  // quorums.cc
+// Whether enough members are back from a stop of every node for layers to be used.
+bool allows_reopening(const Draft& draft);  // quorums.cc
 // For a partition whose chain has just been started above its layers.
 void announce_fresh_copies(Draft& draft, PartitionId id);  // quorums.cc
 

@@ -125,7 +125,7 @@ void doubt_layers_of(Draft& draft, MemberIndex member) {
 }
 
 void compare_last_chains(Draft& draft) {
-  if (draft.map.cold_since != 0) return;
+  if (!allows_reopening(draft)) return;
   for (PartitionId id = 0; id < kPartitions; ++id) {
     hear_joiners(draft, id);
     for (Layer& layer : draft.map.partitions[id].dormant) compare_holders(draft, id, layer);

@@ -67,10 +67,10 @@ void update_notes(Draft& draft, Member& member) {
 bool outlived(const Presence& node, const Member& member) { return node.adopted >= member.changed; }
 
 // The new node that has the member's address, if any.
-const Member* successor_of(const Draft& draft, const Member& member) {
+const Presence* successor_of(const Draft& draft, const Member& member) {
   for (const auto& [id, node] : draft.newest) {
     if (node->member.address == member.address && !draft.map.find(id) && outlived(*node, member))
-      return &node->member;
+      return node;
   }
   return nullptr;
 }
@@ -84,13 +84,16 @@ bool all_are_replaced(const Draft& draft) {
 }
 
 // Whether the member's data is taken to be gone: an operator says so, or its machine came back
-// without it. Another machine may only have been handed its address, so that must cost no data.
+// without it. Another machine may only have been handed its address, and a node that has objects
+// shows that its machine has lost nothing. So those must cost no data.
 bool is_written_off(const Draft& draft, MemberIndex index) {
   const Member& member = draft.map.members[index];
   if (draft.situation.forgets(member.id)) return true;
-  const Member* successor = successor_of(draft, member);
-  return successor != nullptr && (same_machine(*successor, member) ||
-                                  others_have_all_of(draft, index) || all_are_replaced(draft));
+  const Presence* successor = successor_of(draft, member);
+  if (successor == nullptr) return false;
+  return (successor->report.objects_of == 0 &&
+          (same_machine(successor->member, member) || all_are_replaced(draft))) ||
+         others_have_all_of(draft, index);
 }
 
 // Moves the last member into the place of one that holds nothing.

@@ -39,6 +39,20 @@ bool allows_fresh_copies(const PartitionMap& map) {
   return map.cold_since == 0 && !is_outnumbered(map) && !is_stopped(map);
 }
 
+// Half will do once no more are arriving, if the map shows that the rest were ordered to stop.
+// Those would have needed more than half to make fresh copies since.
+bool allows_reopening(const Draft& draft) {
+  if (draft.map.cold_since == 0) return true;
+  const Count count = count_who_saved(draft, draft.map.cold_since);
+  for (size_t i = 0; i < draft.map.members.size(); ++i) {
+    const Member& member = draft.map.members[i];
+    if (member.up ? draft.time_in_state(member) < kColdStartWait
+                  : !member.stopped && is_in_use(draft.map, i))
+      return false;
+  }
+  return count.saved >= count.others;
+}
+
 void announce_fresh_copies(Draft& draft, PartitionId id) {
   Fallback& fallback = draft.map.partitions[id].fallback;
   fallback.had_fresh_copies = true;

@@ -1,7 +1,5 @@
 #include "control/recovery/founding.h"
 
-#include <future>
-
 #include "base/error.h"
 #include "base/random.h"
 #include "base/units.h"
@@ -15,14 +13,6 @@ namespace {
 // By then members that can put their map back have done so, and dead ones' leases have ended.
 constexpr Duration kRefusalWait = 2 * kLeaseTtl;
 constexpr Duration kLastCharterWait = 1min;  // No other can be written, but that one may suffice.
-
-template <typename T, typename Start>
-Result<T> await(Start start) {
-  const auto promise = std::make_shared<std::promise<Result<T>>>();
-  std::future<Result<T>> result = promise->get_future();
-  start([promise](Result<T> value) { promise->set_value(std::move(value)); });
-  return result.get();
-}
 
 class Founder {
  public:
@@ -39,7 +29,7 @@ class Founder {
     const std::optional<Time> since = std::exchange(answers_since_, std::nullopt);
     const Result<Search> search = await<Search>([&](Callback<Search> done) {
       etcd_->search(
-          keys_.head(), [](const std::string& head, uint64_t) { return !head.empty(); },
+          keys_.head(), [](const std::string& head, uint64_t, uint32_t) { return !head.empty(); },
           std::move(done));
     });
     // Unlike the search, this tells wrong settings from an outage.

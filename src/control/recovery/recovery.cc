@@ -42,12 +42,15 @@ bool Recovery::note_peers_map(EditRun tip) {
   return true;
 }
 
-// A head that was written for another etcd is a copy, and the original may still be in use. One of
-// a higher epoch than a peer's map need not follow from it: it may have been put back.
-Recovery::Verdict Recovery::judge(const Head& head, uint64_t etcd, Time sent) const {
+// A head that was written for another etcd is a copy, and the original may still be in use. So is
+// one on a member that has been made an etcd by itself, which keeps its id. A head of a higher
+// epoch than a peer's map need not follow from it: it may have been put back.
+Recovery::Verdict Recovery::judge(const Head& head, uint64_t etcd, uint32_t etcd_members,
+                                  Time sent) const {
   if (head.epoch == 0) return Verdict::kEmpty;
   if (cluster() != 0 && head.cluster != cluster()) return Verdict::kForeign;
-  const bool is_a_copy = head.etcd != 0 && etcd != 0 && head.etcd != etcd;
+  const bool is_a_copy = (head.etcd != 0 && etcd != 0 && head.etcd != etcd) ||
+                         (head.etcd_members > 1 && etcd_members == 1);
   const bool is_behind_a_peer = std::ranges::any_of(heard_, [&](const Heard& heard) {
     return heard.cluster == head.cluster && heard.at < sent && head.epoch <= heard.tip.last &&
            !includes(head.lineage, {heard.tip});
@@ -72,7 +75,7 @@ bool Recovery::may_start_cluster(const Reading& reading) const {
 }
 
 Result<> Recovery::act(const Head& head, const Reading& reading) {
-  const Verdict verdict = judge(head, reading.etcd, reading.sent);
+  const Verdict verdict = judge(head, reading.etcd, reading.etcd_members, reading.sent);
   if (!began_) {
     began_ = context_.now();
     searching_.hurry();
@@ -102,7 +105,8 @@ Result<> Recovery::act(const Head& head, const Reading& reading) {
            .top_term = top_term(map),
            .lost_partitions = map.lost_partitions,
            .changed = saved_.last_change(),
-           .in_touch = last_good_ && *began_ - *last_good_ < kVouchGrace};
+           .in_touch = last_good_ && *began_ - *last_good_ < kVouchGrace,
+           .admitting = saved_.admitting()};
   if (!reading.complete) return {};
   if (cluster() == 0) {
     if (verdict == Verdict::kEmpty) await_cluster(reading);
@@ -138,9 +142,10 @@ Result<> Recovery::act(const Head& head, const Reading& reading) {
 
 void Recovery::search() {
   if (!searching_.start(context_.now())) return;
-  const auto is_good = [this, sent = context_.now()](const std::string& value, uint64_t etcd) {
+  const auto is_good = [this, sent = context_.now()](const std::string& value, uint64_t etcd,
+                                                     uint32_t members) {
     const std::optional<Head> head = decode_head(value);
-    return head && judge(*head, etcd, sent) == Verdict::kGood;
+    return head && judge(*head, etcd, members, sent) == Verdict::kGood;
   };
   context_.etcd.search(context_.keys.head(), is_good,
                        [this, began = began_](const Result<Search>& search) {
@@ -231,7 +236,8 @@ void Recovery::put_back(const Votes& votes, const Reading& reading) {
   LH_PROBE("control.map_put_back");
   const Keys& keys = context_.keys;
   const PartitionMap map = votes.recovered_map(put_back_id(context_.new_run()));
-  Transaction transaction = store_map(keys, {}, 0, map, reading.etcd);
+  if (top_term(map) > kMaxTerm) return complain(kOutOfTerms);
+  Transaction transaction = store_map(keys, {}, 0, map, reading.etcd, reading.etcd_members);
   transaction.guards = {{.key = keys.head(), .revision = reading.head.revision}};
   transaction.erases.insert(transaction.erases.end(),
                             {keys.log_after(map.epoch), {keys.seat()}, {keys.charter()}});

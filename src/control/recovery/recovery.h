@@ -36,7 +36,7 @@ class Recovery {
   uint64_t cluster() const { return saved_.map().epoch != 0 ? saved_.map().cluster : objects_of_; }
 
   // For a head from that etcd, asked for at that time.
-  Verdict judge(const Head& head, uint64_t etcd, Time sent) const;
+  Verdict judge(const Head& head, uint64_t etcd, uint32_t etcd_members, Time sent) const;
   // For a reading that is not good. An error means that this node must not take part.
   Result<> act(const Head& head, const Reading& reading);
   // For one that is.

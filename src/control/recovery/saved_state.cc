@@ -17,6 +17,11 @@ SavedState::SavedState(std::string name, Member self, Storage storage, DataPlane
       data_(data),
       record_{.name = name_, .ancestry = {.unrecorded_boots = storage_.unrecorded_boots}} {}
 
+bool SavedState::is_of_an_earlier_release(std::string_view found) {
+  Record record;
+  return wire::decode(found, record) && record.format < kRecordFormat;
+}
+
 Result<> SavedState::open() {
   const std::string found = std::exchange(storage_.found, {});
   const Error unreadable =
@@ -60,6 +65,7 @@ Result<> SavedState::keep(std::shared_ptr<const PartitionMap> map) {
   record_.changed = ordered ? tip_of(map->lineage) : last_change(versions);
   record_.versions = versions;
   record_.name = name_;
+  if (map->lineage != map_->lineage) record_.admitting.clear();
   record_.map = packer_.pack(*map_, *map);
   map_ = std::move(map);
   Ancestry& ancestry = record_.ancestry;
@@ -75,8 +81,22 @@ Result<> SavedState::raise_floor(uint32_t epoch, bool ordered) {
   return save();
 }
 
+Result<> SavedState::note_admissions(const std::vector<Member>& admitted) {
+  std::vector<NodeId>& noted = record_.admitting;
+  const size_t before = noted.size();
+  for (const Member& member : map_->members) {
+    const auto takes_its_place = [&](const Member& each) {
+      return each.id == member.id || each.address == member.address;
+    };
+    if (std::ranges::any_of(admitted, takes_its_place) && std::ranges::count(noted, member.id) == 0)
+      noted.push_back(member.id);
+  }
+  return noted.size() == before ? Result<>() : save();
+}
+
 Result<> SavedState::save() {
   if (enlisted_) record_.ancestry.processes.back().progress = progress_ + 1;
+  record_.format = kRecordFormat;
   LH_TRY(storage_.save(wire::encode(record_)));
   if (enlisted_) ++progress_;
   return {};

@@ -13,6 +13,8 @@ class SavedState {
  public:
   SavedState(std::string name, Member self, Storage storage, DataPlane& data);
 
+  static bool is_of_an_earlier_release(std::string_view found);
+
   // Reads what the last process left.
   Result<> open();
   // Notes this process. It must come before the process registers.
@@ -21,6 +23,8 @@ class SavedState {
   // Promises to adopt no further map of a lower epoch. If the next map is `ordered` by an operator,
   // it counts as one under which the copies have changed.
   Result<> raise_floor(uint32_t epoch, bool ordered);
+  // It must come before an edit of the saved map is sent that brings those processes up.
+  Result<> note_admissions(const std::vector<Member>& admitted);
   // Each save counts as progress, by which a copy of the segment from before it is known.
   Result<> save();
   // A node on its own has no map to keep its jobs in.
@@ -41,6 +45,7 @@ class SavedState {
   const std::shared_ptr<const PartitionMap>& shared_map() const { return map_; }
   const PartitionMap& map() const { return *map_; }                 // Of epoch 0 if there is none.
   const std::string& cluster_name() const { return record_.name; }  // That the map was under.
+  const std::vector<NodeId>& admitting() const { return record_.admitting; }
   uint32_t floor() const { return record_.floor; }
   const Ancestry& ancestry() const { return ancestry_; }  // As it was found.
   uint64_t progress() const { return progress_; }
@@ -55,12 +60,15 @@ class SavedState {
     uint64_t versions = 0;  // Their sum when that map was saved.
     Lineage changed;        // The last change before then.
     bool ordered = false;
-    std::string lone_jobs;  // 0.3.0 lacks it.
+    std::string lone_jobs;          // 0.3.0 lacks it.
+    uint32_t format = 0;            // Its writer's kRecordFormat, from 6 on.
+    std::vector<NodeId> admitting;  // See Vote.
 
     using IsMessage = void;
     static void fields(auto& m, auto& coder) {
       coder(m.name, m.floor, m.ancestry, m.map, m.versions, m.changed, m.ordered);
       if (!is_at_end(coder)) coder(m.lone_jobs);
+      if (!is_at_end(coder)) coder(m.format, m.admitting);
     }
   };
 

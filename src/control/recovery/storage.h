@@ -20,6 +20,8 @@ struct Storage {
   std::function<bool()> would_lose_objects = [] { return false; };
   // About how many bytes of that partition no eviction would free. It takes a bounded time.
   std::function<uint64_t(PartitionId)> kept_bytes_of = [](PartitionId) { return 0; };
+  // Whether that partition has no tombstone or checkpoint here.
+  std::function<bool(PartitionId)> is_swept = [](PartitionId) { return true; };
 };
 
 }  // namespace leasehold::control

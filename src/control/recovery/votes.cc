@@ -13,7 +13,8 @@ constexpr Term kTermGap = 8;  // For edits that no voter has seen.
 bool has_seen_no_map(const Member& member, const Situation& situation) {
   return std::ranges::any_of(situation.nodes, [&](const Presence& node) {
     return node.member.id == member.id && node.vote.cast && node.cluster == 0 &&
-           (is_candidate(member) || node.member.incarnation == member.incarnation);
+           (is_candidate(member) || node.member.incarnation == member.incarnation ||
+            (member.progress != 0 && node.ancestry.continues(member)));
   });
 }
 
@@ -120,9 +121,14 @@ Turnout Votes::turnout() const {
   }
   const bool too_few = !could_take_writes(unknown);
   const bool none_can_tell = turnout.absent.empty() && voted > unknown.size();
-  // A candidate may have been admitted by an edit that no voter heard of.
+  // By an edit that no voter heard of.
+  const auto may_be_up = [&](const Member& member) {
+    return is_candidate(member) || std::ranges::any_of(voters_, [&](const Presence* voter) {
+             return std::ranges::count(voter->vote.admitting, member.id) > 0;
+           });
+  };
   const bool none_went_on = all_up_voted && one_kept_in_touch && !is_outnumbered(map_) &&
-                            std::ranges::none_of(silent, is_candidate);
+                            std::ranges::none_of(silent, may_be_up);
   turnout.suffices = unknown.empty() || none_went_on || (one_ran_on && too_few) ||
                      (none_can_tell && (one_ran_on || too_few));
   turnout.may_hide_writes = !none_went_on && could_take_writes(silent);
@@ -163,7 +169,6 @@ PartitionMap Votes::recovered_map(uint64_t run) const {
     loses_writes |= !map_.find(voter->member.id) &&
                     std::ranges::count(map_.members, voter->member.address, &Member::address) == 0;
   }
-  LH_CHECK(term <= kMaxTerm);
   map.lineage = extended(std::move(map.lineage), {run, map.epoch});
   for (Partition& partition : map.partitions) {
     partition.term = term;

@@ -45,5 +45,8 @@ class Votes {
 
 std::vector<Member> those_up(std::vector<Member> members);
 Term top_term(const PartitionMap& map);
+inline constexpr const char* kOutOfTerms =
+    "a partition has used up its terms, so the map cannot change; save each job, and found the "
+    "cluster anew";
 
 }  // namespace leasehold::control

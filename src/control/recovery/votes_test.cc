@@ -6,8 +6,9 @@ namespace leasehold::control {
 namespace {
 
 // A letter for each member's host, and one for its part: it Ran on, ran on in Touch with etcd,
-// Started again, did so on an Old copy of its segment, came back Empty, is Absent, or is Forgotten.
-// All are listed as up, but for one that is absent and Down, or an absent Candidate.
+// Started again, did so on an Old copy of its segment, came back Empty, restarted with No map yet,
+// is Absent, or is Forgotten. All are listed as up, but for one that is absent and Down, or an
+// absent Candidate.
 Turnout turnout(std::string_view hosts, std::string_view parts, uint8_t per_machine = 1) {
   PartitionMap map{.cluster = 1,
                    .epoch = 1,
@@ -23,12 +24,14 @@ Turnout turnout(std::string_view hosts, std::string_view parts, uint8_t per_mach
                                                   .host = std::string(1, hosts[i]),
                                                   .up = parts[i] != 'D' && parts[i] != 'C'}),
         .vote = {.cast = true, .in_touch = parts[i] == 'T'}};
-    if (parts[i] == 'O') map.members.back().progress = 1;
+    if (parts[i] == 'O' || parts[i] == 'N') map.members.back().progress = 1;
     if (parts[i] == 'F') situation.orders.push_back({i + 1, Verb::kForget});
     if (parts[i] == 'A' || parts[i] == 'F' || !node.member.up) continue;
     if (parts[i] != 'R' && parts[i] != 'T') node.member.incarnation += 100;
     if (parts[i] == 'E') {
       node.member.id += 100;
+    } else if (parts[i] == 'N') {
+      node.ancestry.processes = {{i + 1, 1}};
     } else {
       node.cluster = map.cluster;
       node.vote.lineage = map.lineage;
@@ -56,6 +59,11 @@ TEST(Votes, AMachineThatIsLostCountsOnce) {
   EXPECT_FALSE(suffices("aabb", "EESS"));
   EXPECT_FALSE(suffices("abcd", "EERR"));
   EXPECT_FALSE(suffices("aaaa", "EERR"));
+}
+
+TEST(Votes, AMemberThatRestartedBeforeItSawAMapHasTakenNoWrite) {
+  EXPECT_FALSE(turnout("abcde", "ENRRR").may_hide_writes);
+  EXPECT_TRUE(turnout("abcde", "EERRR").may_hide_writes);
 }
 
 // It may have been the last to stop, and be the last to start.

@@ -56,6 +56,11 @@ class Cluster:
         command = [BINARY, *words, "--address", self.addresses]
         return subprocess.run(command, capture_output=True, text=True, timeout=80, check=False)
 
+    def stop(self):
+        self.cli("stop").check_returncode()
+        for node in self.nodes:
+            node.process.wait(60)
+
     def recover(self, *words):
         """Runs `leasehold recover`, once no partition waits for a node."""
         self.until(lambda view: all(member["up"] for member in view["members"]))

@@ -12,8 +12,8 @@ from .etcd import Etcd
 from .programs import folder
 
 
-def upgraded_cluster(release, *, segments=True):
-    """That release's three nodes, at their old addresses, running this build."""
+def unpack_release(release):
+    """An etcd with that release's records, and its three nodes' addresses and segments."""
     old, etcd, stored = Path(folder()), Etcd(), b""
     archive = f"tests/fixtures/release-{release}.tar.gz"
     subprocess.run(["tar", "--no-same-owner", "-xzf", archive, "-C", old], check=True)
@@ -22,8 +22,14 @@ def upgraded_cluster(release, *, segments=True):
         stored += base64.b64decode(record["value"])
     addresses = sorted({each.decode() for each in re.findall(rb"127\.0\.0\.1:\d{5}", stored)})
     assert len(addresses) == len(NODES), addresses
+    return etcd, addresses, [old / name for name in NODES]
+
+
+def upgraded_cluster(release, *, segments=True):
+    """That release's three nodes, at their old addresses, running this build."""
+    etcd, addresses, paths = unpack_release(release)
 
     def each(i):
-        return {"listen": addresses[i], "segment": old / NODES[i] if segments else None}
+        return {"listen": addresses[i], "segment": paths[i] if segments else None}
 
     return Cluster(len(NODES), 1, etcd=etcd, each=each, max_objects=1, **LEAN)

@@ -3,8 +3,6 @@ key between them.
 --control: there are four nodes.
 """
 
-# marks: open
-
 import time
 
 from tests.bugs import rig

@@ -3,8 +3,6 @@
 Its stalls were too short for a failover, and ended 2 s before. The control has no stalls.
 """
 
-# marks: open
-
 import time
 
 from tests.bugs import rig
