@@ -3,8 +3,6 @@ copies of objects with a ttl of 8 s stay for that hour, though the other copies 
 --control: the same step comes just before the kill, so the old process sees it.
 """
 
-# marks: open
-
 import time
 
 from tests.bugs import rig

@@ -3,7 +3,7 @@ so one of a node's 32 gets over twice its part of the partitions, and the first 
 no node at half of `--max-objects`. --control has three nodes.
 """
 
-# marks: open
+# marks: cores=2
 
 import itertools
 
