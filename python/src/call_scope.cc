@@ -36,8 +36,12 @@ void CallScope::hold(HeldReads reads) {
   held_.add(std::move(reads));
 }
 
-void CallScope::refuse(std::string_view why) {
+void CallScope::note_refusal() {
   for (CallScope* scope = this; scope != nullptr; scope = scope->outer()) scope->refused_ = true;
+}
+
+void CallScope::refuse(std::string_view why) {
+  note_refusal();
   raise(fail(Errc::kInvalidArgument,
              "{}. None of its reads has counted. Return sooner, or use aio.consume, which counts "
              "each read at once",

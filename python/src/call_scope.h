@@ -37,6 +37,7 @@ class CallScope {
   // Raises, for a call that cannot be made while reads are held. If the function then fails, none
   // of its reads is to count.
   [[noreturn]] void refuse(std::string_view why);
+  void note_refusal();  // The same, for a call that fails by itself.
   bool has_refused() const { return refused_; }
 
   // These cover the functions that this one runs under.

@@ -355,8 +355,11 @@ TEST_F(ReadCounts, AReadThatHasWaitedTakesThePlaceOfSilentReadersWhoAreNotAddedA
     count.has_waited = i == 0;
     EXPECT_EQ(complete(count), Status::kOk);
   }
-  for (const uint64_t id : {1U, 77U, kAdded})
-    EXPECT_EQ(deliver(earlier_count(id, 9000)), Status::kOk);
+  for (const uint64_t id : {1U, 77U, kAdded}) {
+    wire::Count again = earlier_count(id, 9000);
+    again.in_doubt = true;
+    EXPECT_EQ(deliver(again), Status::kOk);
+  }
   EXPECT_EQ(tally().verified, kAdded + 10);
 }
 

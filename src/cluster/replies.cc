@@ -23,7 +23,7 @@ void Replies::send_read(uint32_t id, Reads::Answer answer) {
        status == Status::kWrongNode   ? "the node does not serve that partition now"
        : status == Status::kUnknown   ? "no complete copy of the key's partition is up"
        : status == Status::kAskHead   ? "only the head of its partition grants an object with reads"
-       : status == Status::kBeingRead ? "another reader holds the object's last read"
+       : status == Status::kBeingRead ? wire::kWhyBeingRead
        : status == Status::kBusy      ? "a write to the key is in flight, or its miss or its read "
                                         "cannot be recorded on enough copies yet"
                                       : "");

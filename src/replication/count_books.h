@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/clock.h"
+#include "base/recent.h"
 #include "wire/peer_messages.h"
 
 namespace leasehold::replication {
@@ -45,8 +46,17 @@ struct UnrecordedTally {
   Tally tally;
 };
 
+// The last grant that a wire::Search has had.
+struct LastGrant {
+  uint32_t unanswered = 0;
+  uint32_t slot = 0;
+  uint32_t stamp = 0;
+  uint64_t token = 0;
+};
+
 struct CountBooks {
-  absl::flat_hash_map<uint32_t, UnrecordedTally> unrecorded;  // By slot.
+  Recent<std::pair<uint64_t, uint64_t>, LastGrant> grants{1024};  // By its id and the key's hash.
+  absl::flat_hash_map<uint32_t, UnrecordedTally> unrecorded;      // By slot.
   absl::flat_hash_map<CountedId, OpenClaims> claims;
   absl::btree_set<std::pair<Time, CountedId>> lapses;
   Attendance attendance;

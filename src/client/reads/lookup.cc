@@ -65,10 +65,15 @@ class Lookups final : public Conversation {
     for (Found& item : items_) {
       if (!item.holding || !item.holding->grant.counted || item.hash <= put_off_above_) continue;
       to_release.push_back(given.emplace_back(std::move(item.holding)).get());
-      item = {.index = item.index, .hash = item.hash, .contended = given.back()->grant.version};
+      item = {.index = item.index,
+              .hash = item.hash,
+              .contended = given.back()->grant.version,
+              .lost = item.lost};
     }
     release_all(call_.core(), to_release);
-    if (asked_at_ >= waits_until_) callers(put_off_above_);
+    if (asked_at_ < waits_until_) return;
+    callers(put_off_above_);
+    if (call_.remaining() < call_.core().options.timeout / 4) fail_if_out_of_order();
   }
 
   // Whether it has waited for another reader's count, and has yet to ask as one that has.
@@ -98,6 +103,21 @@ class Lookups final : public Conversation {
     uint32_t copies = 0;             // A bit for each.
     const Endpoint* node = nullptr;  // Null if the one to ask is down.
   };
+
+  // What its reader has had from earlier calls cannot be given back. Of two such readers that wait
+  // for each other, this one fails first, so that the other need not.
+  void fail_if_out_of_order() {
+    bool holds_higher = false;
+    call_.core().own_leases.for_each([&](const Holding& lease) {
+      holds_higher |= lease.reader() == this_reader() && lease.key_hash > lowest_withheld_;
+    });
+    for (Found& item : items_) {
+      if (!holds_higher || item.done || item.hash != lowest_withheld_) continue;
+      item.error =
+          fail(Errc::kUnavailable, "{}, and may be waiting for this one", wire::kWhyBeingRead);
+      item.done = true;
+    }
+  }
 
   bool is_put_off(const Found& item) const {
     return item.contended != 0 && item.hash > put_off_above_;
@@ -225,6 +245,8 @@ class Lookups final : public Conversation {
     wire::Search search{item.waited_for, head_lacks ? item.up_to : 0, asked_at_ >= waits_until_,
                         item.head_is_damaged};
     search.on_layer = std::exchange(items_[i].on_layer, 0);
+    search.id = id_;
+    search.unanswered = item.lost;
     if (item.contended != 0)
       call_.core().own_leases.tell(search, item.hash, item.contended, stream);
     if (item.conceding) {
@@ -325,6 +347,8 @@ class Lookups final : public Conversation {
     if (sent && want_ != Want::kPresence && error.code == Errc::kUnavailable &&
         (node.failed_at() >= asked_at_ || !node.slow(boot_time())))
       call_.core().own_leases.note_lost(items_[i].hash, node);
+    // The node cannot tell two items of one key apart, and the other may have had its grant.
+    if (sent && std::ranges::count(items_, items_[i].hash, &Found::hash) == 1) ++items_[i].lost;
     try_again(items_[i], error);
   }
 
@@ -344,6 +368,7 @@ class Lookups final : public Conversation {
   std::span<Found> items_;
   // They are not if the keys are being looked up again, since their reads may fail for ever.
   const bool grants_are_progress_ = items_.size() > 1 && items_[0].turn == 0;
+  const uint64_t id_ = call_.core().next_write_id();
   Want want_;
   CarriedValues* values_;
   absl::InlinedVector<Asked, 4> asked_;

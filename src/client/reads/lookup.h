@@ -2,8 +2,8 @@
 // every one of them lacks it. Only the head grants a `reads` object, and it may ask the lookup to
 // wait for other readers.
 //
-// Invariant: a call that has waited long for a key holds no `reads` object with a higher hash. So
-// no two calls wait for each other.
+// Invariant: a call that has waited long for a key has taken no `reads` object with a higher hash.
+// So no two calls wait for each other.
 #pragma once
 
 #include "client/core/round.h"
@@ -30,6 +30,7 @@ struct Found {
   Version waited_for = 0;  // See wire::Search.
   Version contended = 0;   // The last that was withheld for other readers, or given back to them.
   Version on_layer = 0;    // For its next attempt only. See wire::Search.
+  uint32_t lost = 0;       // Attempts that may have been granted. It never falls.
   bool at_head = false;    // A copy has said that the object has `reads`.
   bool head_is_damaged = false;
   bool conceding = false;

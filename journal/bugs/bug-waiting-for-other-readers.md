@@ -1,0 +1,28 @@
+# Two faults of waiting for other readers
+
+**Found by** a model tester, trying [the fix that made lookups wait](bug-slow-readers-object-goes-to-a-second.md).
+
+## A lost grant shut out the last reader
+
+**How it showed.** One reader's connection was reset as its lookups were answered. It asked again and read. The second reader of those `reads=2` objects was `Unavailable` for 28 of 100.
+
+**Cause.** Only the client that had lost a grant passed it.
+
+**Fix.** A lookup has an id, and says how many of its attempts had no answer. The node remembers each shard's last thousand grants of such objects, and releases one whose reader has asked again.
+An attempt that arrives late has a lower number, and releases nothing. A key that a batch has twice, or whose call ends first, is still left to expiry.
+
+**Cost.** 12 bytes in each lookup, and one entry for each counted grant.
+
+**Test.** `reads/one_lost_grant_shuts_out_the_last_reader`.
+
+## Two functions waited for each other, and lost both objects
+
+**How it showed.** Two functions under `aio.call` read two `reads=1` keys in opposite orders. Both raised `Unavailable`, which counted their first reads.
+
+**Cause.** A call can give back only what it has taken itself.
+
+**Fix.** A function that fails after such a refusal uses no read. The reader that holds the higher hash gives up a quarter of its `timeout` early, so the other goes on.
+One must fail: each has seen a value that only one may have.
+
+**Tests.** `python/crossed_aio_calls_use_up_objects`. `python/two_aio_calls_both_get_one_object` checks that functions which share a client are two readers.
+Coroutines that share one are not, for leases: `python/two_coroutines_both_lease_one_object`.
