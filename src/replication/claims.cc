@@ -14,8 +14,8 @@ using store::Object;
 constexpr Duration kShortStall = 300ms;  // It may cost the node its membership,
 constexpr Duration kTimeToRejoin = 3s;   // for so long.
 constexpr Duration kStall = 1s;
-constexpr Duration kLongStall = 4s;  // Clients give their connections up after twice this.
-constexpr int kLapsesPerTick = 1024;
+constexpr Duration kLongStall = 4s;          // Clients give their connections up after twice this.
+constexpr size_t kMostUntoldLapses = 16384;  // They are told after each tick.
 
 // Every reader's own deadline has passed by then, and the other copies hear before the lease ends.
 Duration lead_of_a_lapse(const Locked& at) { return at.replica.store().options().timing.skew / 4; }
@@ -176,7 +176,7 @@ void lapse_claims(const Locked& any) {
   CountBooks& books = any.extras.counts;
   const Time now = any.shard.now();
   note_attendance(books.attendance, now, any.fresh());
-  for (int i = 0; i < kLapsesPerTick && !books.lapses.empty(); ++i) {
+  for (size_t i = books.owed.size(); i < kMostUntoldLapses && !books.lapses.empty(); ++i) {
     if (books.lapses.begin()->first > now) return;
     const CountedId id = books.lapses.extract(books.lapses.begin()).value().second;
     const OpenClaims claims = std::move(books.claims.extract(id).mapped());

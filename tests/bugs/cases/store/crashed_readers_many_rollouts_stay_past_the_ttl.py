@@ -5,8 +5,6 @@ A reader leases 400,000 of them, and is killed. The TTL is 10 s, and the skew bo
 needs all their memory waits. --control uses keys of no group.
 """
 
-# marks: open
-
 import time
 
 import leasehold as lh
