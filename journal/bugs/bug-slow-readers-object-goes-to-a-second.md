@@ -12,7 +12,7 @@ Four batches that asked for the same 5,000 objects got 15,240 values.
 | What | Now |
 |---|---|
 | Leases that nobody will release | After 1 s a lookup passes those that its own client abandoned, or may have lost with a connection, and those from before the node's restart. A lost grant never stands for a lease that a caller has claimed |
-| Batches that each hold what another wants | One that has waited 20 ms for a key gives back its `reads` objects with a higher hash, and asks again once it has that key. What it has read already goes back after 1 s |
+| Batches that each hold what another wants | One that has waited 20 ms for a key gives back its `reads` objects with a higher hash, and asks again once it has that key. That includes what it has read already |
 | A get under the program's own lease | A lease belongs to its thread or task. One that an event loop was given, or that `aio.call` holds, is the whole client's, since nothing tells which coroutine has it |
 
 **Rejected, by reasoning.** To grant both and let the counts decide: a lease's holder has the bytes before it counts. To answer with a miss: the object comes back if the holder gives it up. To wait only for claimed leases: a get claims none, and may stall.

@@ -1,4 +1,4 @@
-# Two faults of waiting for other readers
+# Faults of waiting for other readers
 
 **Found by** a model tester, trying [the fix that made lookups wait](bug-slow-readers-object-goes-to-a-second.md).
 
@@ -26,3 +26,11 @@ One must fail: each has seen a value that only one may have.
 
 **Tests.** `python/crossed_aio_calls_use_up_objects`. `python/two_aio_calls_both_get_one_object` checks that functions which share a client are two readers.
 Coroutines that share one are not, for leases: `python/two_coroutines_both_lease_one_object`.
+
+## Batches, and a cancellation
+
+| How it showed | Cause | Fix | Test, in `reads/` |
+|---|---|---|---|
+| A waiting batch missed a key that was stored for 3 s, and gave leases that had expired | A held key kept its lookup from returning, so nothing was watched or renewed | During its `wait`, a batch takes a held key for missing. It gives nothing back until the `wait` is over, so two such batches may wait for each other that long | `batch_behind_a_held_key_*` |
+| Of eight batches of the same 8,000 keys, three were `Unavailable` | Each window waited 1 s before earlier ones gave way | They do so after 20 ms. A batch may thus read its objects again after a failover | `competing_large_batches_time_out` |
+| A get was cancelled as its node stalled, its client closed, and the next reader was `Unavailable` | The late grants came after the close | The node counts as slow, so closing waits 0.5 s for them. After a longer stall they are left to expire | `cancelled_get_then_close_shuts_out_the_next_reader` |

@@ -210,8 +210,8 @@ struct Search {
   uint32_t lost_leases = 0;  // Its lookups that had no answer. No caller can have claimed those.
   // To the holder of a layer: the Outcome::version with which the head has just said kUnknown.
   Version on_layer = 0;
-  uint64_t id = 0;           // Random, and the same in each attempt.
-  uint32_t unanswered = 0;   // Attempts. The grant of one that had fewer was lost, and is released.
+  uint64_t id = 0;          // Random, and the same in each attempt.
+  uint32_t unanswered = 0;  // Attempts. The grant of one that had fewer was lost, and is released.
   LH_FIELDS(m.waited_for, m.gone_up_to, m.has_waited, m.head_is_damaged, m.own_leases,
             m.lost_leases, m.on_layer, m.id, m.unanswered)
 

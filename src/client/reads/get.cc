@@ -50,6 +50,7 @@ void give_back(client::Core& core, std::vector<Result<T>>& results, uint64_t abo
 struct Unsettled {
   Indices missing;  // Before the end of its wait.
   Indices given_back;
+  Time waits_until = kNever;  // See client::Contention.
 };
 
 // Hands those of the keys that are present to `use`, which leaves in its list the ones to look up
@@ -68,7 +69,9 @@ void settle_window(Call& call, Keys keys, std::span<const size_t> window, Want w
     // A miss is final only if its lookup began after the wait. Another key may hold that up.
     const bool waiting = until > call.started() && boot_time() < until;
     client::CarriedValues values;
-    client::look_up(call, keys, todo, want, &values, give_way);
+    const client::Contention contention{give_way,
+                                        waiting && keys.size() > 1 ? &left.waits_until : nullptr};
+    client::look_up(call, keys, todo, want, &values, &contention);
     const size_t unsettled = todo.size() + missing.size();
     for (const Found& item : todo) {
       if (item.error) {
@@ -96,8 +99,9 @@ void for_each_present(Call& call, Keys keys, Want want, Duration wait,
   Indices due(keys.size());
   std::iota(due.begin(), due.end(), 0);
   Result<> going = client::check_wait(wait);
+  Unsettled left;
   while (!due.empty() && going.ok()) {
-    Unsettled left;
+    left.missing.clear();
     for (; !due.empty(); due = std::exchange(left.given_back, {})) {
       for (std::span<const size_t> rest(due); !rest.empty();) {
         const std::span window = rest.first(std::min(client::kWindow, rest.size()));

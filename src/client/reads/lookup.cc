@@ -54,8 +54,10 @@ class Lookups final : public Conversation {
     return std::any_of(items_.begin(), items_.end(), [](const Found& item) { return !item.done; });
   }
 
-  // Before a pause. What the caller has is dearer to read again, and so is kept for longer.
-  void give_way(GiveWay callers) {
+  // Before a pause.
+  void give_way(const Contention* callers) {
+    if (callers != nullptr && callers->waits_until != nullptr)
+      return leave_withheld(*callers->waits_until);
     if (lowest_withheld_ == kNoHash || answered_at_ - withheld_at_ < kGiveWayAfter ||
         call_.gave_up())
       return;
@@ -71,9 +73,9 @@ class Lookups final : public Conversation {
               .lost = item.lost};
     }
     release_all(call_.core(), to_release);
-    if (asked_at_ < waits_until_) return;
-    callers(put_off_above_);
-    if (call_.remaining() < call_.core().options.timeout / 4) fail_if_out_of_order();
+    if (callers != nullptr) callers->give_way(put_off_above_);
+    if (asked_at_ >= waits_until_ && call_.remaining() < call_.core().options.timeout / 4)
+      fail_if_out_of_order();
   }
 
   // Whether it has waited for another reader's count, and has yet to ask as one that has.
@@ -100,9 +102,15 @@ class Lookups final : public Conversation {
  private:
   // An item's, in the last attempt.
   struct Asked {
-    uint32_t copies = 0;             // A bit for each.
-    const Endpoint* node = nullptr;  // Null if the one to ask is down.
+    uint32_t copies = 0;       // A bit for each.
+    Endpoint* node = nullptr;  // Null if the one to ask is down.
   };
+
+  void leave_withheld(Time& waits_until) {
+    waits_until = waits_until_ = std::min(waits_until, waits_until_);
+    for (Found& item : items_)
+      item.done |= std::exchange(item.withheld, false) && asked_at_ - withheld_at_ >= kGiveWayAfter;
+  }
 
   // What its reader has had from earlier calls cannot be given back. Of two such readers that wait
   // for each other, this one fails first, so that the other need not.
@@ -313,8 +321,9 @@ class Lookups final : public Conversation {
   void on_being_read(Found& item, const Reply& reply) {
     if (wire::Outcome of; wire::decode(reply.body, of)) item.contended = of.version;
     lowest_withheld_ = std::min(lowest_withheld_, item.hash);
+    item.withheld = true;
+    if (withheld_at_ == Time(0)) withheld_at_ = reply.now;
     if (waits_until_ != kNever) return;
-    withheld_at_ = reply.now;
     waits_until_ = reply.now + std::clamp<Duration>((call_.deadline() - reply.now) * 3 / 4, 1ns,
                                                     kWaitForCounts);
   }
@@ -343,10 +352,13 @@ class Lookups final : public Conversation {
   void on_failure(size_t i, const Error& error, bool sent) override {
     // A node that was only passed over as slow keeps its connection, where a late grant is
     // released.
-    const Endpoint& node = *asked_[i].node;
+    Endpoint& node = *asked_[i].node;
     if (sent && want_ != Want::kPresence && error.code == Errc::kUnavailable &&
         (node.failed_at() >= asked_at_ || !node.slow(boot_time())))
       call_.core().own_leases.note_lost(items_[i].hash, node);
+    // A client that closes gives a slow node a moment to send such grants.
+    if (sent && error.code == Errc::kInterrupted && boot_time() - asked_at_ >= kGiveWayAfter)
+      node.note_slow(boot_time());
     // The node cannot tell two items of one key apart, and the other may have had its grant.
     if (sent && std::ranges::count(items_, items_[i].hash, &Found::hash) == 1) ++items_[i].lost;
     try_again(items_[i], error);
@@ -422,7 +434,7 @@ std::shared_ptr<Holding> hold(Call& call, const Reply& reply, Time asked_at, Byt
 }
 
 void look_up(Call& call, Keys keys, std::span<Found> items, Want want, CarriedValues* values,
-             GiveWay give_way) {
+             const Contention* contention) {
   bool any = false;
   for (Found& item : items) {
     item = {.index = item.index, .hash = hash_key(keys[item.index]), .turn = item.turn};
@@ -437,7 +449,8 @@ void look_up(Call& call, Keys keys, std::span<Found> items, Want want, CarriedVa
     const Result<std::shared_ptr<const Routes>> routes = call.core().router.routes(call);
     bool stuck = false;
     if (routes.ok() && !lookups.attempt(**routes, stuck)) return;
-    lookups.give_way(give_way);
+    lookups.give_way(contention);
+    if (std::ranges::all_of(items, &Found::done)) return;
     going = !routes.ok() ? Result<>(routes.error()) : stuck ? call.pause() : Result<>();
     if (!going.ok() && going.error().code == Errc::kUnavailable && routes.ok() &&
         (lookups.stop_putting_off() || lookups.is_owed_an_attempt()))

@@ -3,7 +3,7 @@
 // wait for other readers.
 //
 // Invariant: a call that has waited long for a key has taken no `reads` object with a higher hash.
-// So no two calls wait for each other.
+// So no two calls wait for each other, once their `wait` is over.
 #pragma once
 
 #include "client/core/round.h"
@@ -31,6 +31,7 @@ struct Found {
   Version contended = 0;   // The last that was withheld for other readers, or given back to them.
   Version on_layer = 0;    // For its next attempt only. See wire::Search.
   uint32_t lost = 0;       // Attempts that may have been granted. It never falls.
+  bool withheld = false;   // In its last attempt.
   bool at_head = false;    // A copy has said that the object has `reads`.
   bool head_is_damaged = false;
   bool conceding = false;
@@ -51,13 +52,18 @@ enum class Want : uint8_t {
 
 Result<> check_wait(Duration wait);
 
-// Has the caller give back the `reads` objects that it has had already, above that hash.
-using GiveWay = absl::FunctionRef<void(uint64_t hash)>;
+// What a call with several lookups does about keys that other readers hold.
+struct Contention {
+  // Gives back the `reads` objects that it has had already, above that hash.
+  absl::FunctionRef<void(uint64_t hash)> give_way;
+  // Set while it waits for other keys too, which it must not lose sight of. Such a key is then
+  // missing for now, and nothing is given back. This keeps the end of the wait for counts.
+  Time* waits_until = nullptr;
+};
 
 // Settles each item as present, missing or failed. To want a value, it needs `values`.
-void look_up(
-    Call& call, Keys keys, std::span<Found> items, Want want, CarriedValues* values = nullptr,
-    GiveWay give_way = [](uint64_t /*hash*/) {});
+void look_up(Call& call, Keys keys, std::span<Found> items, Want want,
+             CarriedValues* values = nullptr, const Contention* contention = nullptr);
 
 // Null if the node's grant makes no sense. `value` is set to what it carried, within the reply.
 std::shared_ptr<Holding> hold(Call& call, const Reply& reply, Time asked_at,

@@ -1,0 +1,28 @@
+"""A reader holds live leases on reads=1 objects while a node joins. The new heads know nothing of
+them and give the objects to a second reader. The first still reads them, and its release says True.
+No fault. --control: no node joins.
+"""
+
+from tests.bugs import rig
+
+cluster = rig.Cluster(3, 64, **rig.FEW_THREADS)
+keys = [f"rollout/{i}" for i in range(200)]
+cluster.c.put_many(dict.fromkeys(keys, b"value"), reads=1)
+leases = cluster.client().lease_many(keys)
+if not rig.CONTROL:
+    cluster.add()
+    cluster.settle()
+second = cluster.client(timeout=3).get_many(keys, return_exceptions=True)
+twice = [lease for lease, got in zip(leases, second, strict=True) if got == b"value"]
+both = confirmed = 0
+for lease in twice:
+    try:
+        both += lease.read() == b"value"
+        confirmed += lease.release() is True
+    except Exception as error:
+        rig.say(repr(error))
+rig.verdict(
+    both,
+    f"a second reader got {len(twice)} of 200; the holder then read {both} of those, "
+    f"and {confirmed} releases gave True",
+)
