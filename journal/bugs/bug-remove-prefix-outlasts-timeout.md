@@ -14,3 +14,9 @@
 
 The first remove that timed out ended the call, with the sound partitions' keys in place. It now fails only its own page, and its chain is passed over until all else is done.
 The case is `recorded/remove_prefix_waits_before_it_clears_sound_partitions`. The sound partitions may still be cleared one `timeout` late: a remove with a shorter one would be left in doubt, and the count with it.
+
+## A slow merge
+
+A call with a `timeout` of 5 s took 38 to 65 s. Each partition whose merge ended was progress, and earned the rest a new `timeout`.
+The call now waits one `timeout` in all for such partitions. That alone failed in 6 runs of 8, since the batch of range tombstones waited in the same way. Each of those now gets four attempts at a time.
+The case is `cluster/remove_prefix_outlasts_its_timeout_in_a_merge`. Such a call now ends in `Unavailable`, where it had succeeded late.

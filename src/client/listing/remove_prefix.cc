@@ -45,7 +45,7 @@ class Removal {
       if (!to_mark_.empty()) LH_TRY(write_marks());
       if (due_.empty() && !stuck_.empty()) {
         if (failure_) return *failure_;
-        LH_TRY(surveyor_.pause());
+        LH_TRY(pause());
         due_.swap(stuck_);
       }
     }
@@ -62,6 +62,18 @@ class Removal {
   bool partial() const { return partial_; }
 
  private:
+  // Each partition that a merge gives back is progress, but the call must not wait for them all.
+  Result<> pause() {
+    const std::shared_ptr<const client::Routes> routes = call_.core().router.current();
+    const bool awaits_merge = std::ranges::any_of(stuck_, [&](const PrefixWalk& walk) {
+      return !routes->partition(walk.partition).dormant.empty();
+    });
+    const Duration timeout = call_.core().options.timeout;
+    if (awaits_merge) merge_ends_by_ = std::min(merge_ends_by_, boot_time() + timeout);
+    if (!awaits_merge || boot_time() < merge_ends_by_) return surveyor_.pause();
+    return fail(Errc::kUnavailable, "gave up after {}: {}", format_duration(timeout), call_.why());
+  }
+
   Result<> take_pages() {
     std::vector<client::Page> pages;
     for (size_t i = 0; i < std::min(due_.size(), client::kMaxPagesAtOnce); ++i)
@@ -159,13 +171,40 @@ class Removal {
     std::vector<PutItem> items;
     for (const PrefixWalk& walk : to_mark_)
       items.push_back({marks[walk.partition], as_bytes(prefix_)});
-    for (const auto& written : write_all(call_.core(), client::WriteKind::kRemove, items)) {
+    for (const auto& written : try_to_write(items)) {
       if (!written.ok()) LH_TRY(note_unmarked(written.error()));
       to_mark_.front().tried_mark(written.ok());
       (written.ok() ? due_ : stuck_).push_back(to_mark_.front());
       to_mark_.pop_front();
     }
     return {};
+  }
+
+  // A merge may hold a mark up for as long as it lasts. It then waits with the other stuck walks.
+  std::vector<Maybe<Version>> try_to_write(std::span<const PutItem> marks) const {
+    constexpr int kAttempts = 4;
+    client::Core& core = call_.core();
+    std::vector<Maybe<Version>> results;
+    while (results.size() < marks.size()) {
+      const std::span<const PutItem> left = marks.subspan(results.size());
+      int attempts = 0;
+      const auto may_send = [&]() -> Result<> {
+        if (++attempts <= kAttempts) return {};
+        return Error{Errc::kUnavailable, "a repair cannot record the prefix's removal yet"};
+      };
+      std::ranges::move(
+          write_all(
+              core, client::WriteKind::kRemove, left.first(std::min(left.size(), client::kWindow)),
+              client::Reading::kLatest, {}, [&] { return core.next_write_id(); }, may_send),
+          std::back_inserter(results));
+      // Or each window would wait for the same silent node.
+      const auto failed =
+          std::ranges::find_if(results, [](const auto& each) { return !each.ok(); });
+      if (failed != results.end() &&
+          (call_.remaining() <= 0s || failed->error().code == Errc::kInterrupted))
+        results.resize(marks.size(), Error(failed->error()));
+    }
+    return results;
   }
 
   // Fails unless the mark is to be tried again. One that is in doubt does no harm if it is
@@ -192,6 +231,7 @@ class Removal {
   std::deque<PrefixWalk> stuck_;
   std::set<client::Path> silent_;  // Removes have waited a whole timeout for each of these chains.
   std::optional<Error> failure_;   // Of a remove. It ends the call once all else is done.
+  Time merge_ends_by_ = kNever;
   uint64_t removed_ = 0;
   bool partial_ = false;
 };
