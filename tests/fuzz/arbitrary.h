@@ -58,10 +58,9 @@ class Arbitrary {
 
   template <Plain T>
   void fill(T& value) {
-    std::array<uint64_t, sizeof(T) / sizeof(uint64_t) + 1> words{};
-    for (size_t at = 0; at < sizeof(T); at += sizeof(uint64_t))
-      words.at(at / sizeof(uint64_t)) = number();
-    std::memcpy(static_cast<void*>(&value), words.data(), sizeof value);
+    std::string bytes;
+    while (bytes.size() < sizeof value) bytes += encode(number());
+    std::memcpy(static_cast<void*>(&value), bytes.data(), sizeof value);
   }
   template <Message T>
   void fill(T& message) {

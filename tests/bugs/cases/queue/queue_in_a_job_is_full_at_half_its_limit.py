@@ -1,5 +1,5 @@
-"""A queue's limit has room for 7 items, and its job for far more. It is Full at 4, so a trainer that
-needs 6 never has a batch. --control: no job.
+"""A queue's limit has room for 7 items, and its job for far more. It is Full at 4, so a trainer
+that needs 6 never has a batch. --control: no job.
 """
 
 import contextlib
