@@ -167,8 +167,9 @@ TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {
   EXPECT_TRUE(get("key") == value);
   ASSERT_TRUE(stat_becomes("leased_bytes", 0));
 
-  Fields grant = control.call(5, str("key") + pack(0, false, uint64_t{0}, uint64_t{0}, uint64_t{0},
-                                                   false, false, 0, 0, uint64_t{0}));
+  Fields grant =
+      control.call(5, str("key") + pack(0, false, uint64_t{0}, uint64_t{0}, uint64_t{0}, false,
+                                        false, 0, 0, uint64_t{0}, uint64_t{0}, 0));
   const std::string token = grant.bytes(32);
   EXPECT_EQ(token.substr(0, 8), control.incarnation);
   EXPECT_EQ(grant.number(64), version);
