@@ -15,6 +15,11 @@ cluster = Machines(4, 32, each=lambda i: {"rack": "ab"[i % 2]}, **rig.LEAN)
 sound = list(cluster.nodes)
 rack = [cluster.add(rack="c"), cluster.add(rack="c")]  # So they are neighbours in the map.
 cluster.settle(quiet=2)
+if all(chain[0] is not rack[0] for chain in cluster.chains()):
+    head = next(chain[0] for chain in cluster.chains() if rack[0] in chain)
+    head.stop()  # It comes back as the tail.
+    head.start()
+    cluster.settle(quiet=2)
 stored = rig.keep_all(cluster.c, [f"k{i}" for i in range(900)], 100)
 tail = next(chain[1] for chain in cluster.chains() if chain[0] is rack[0])
 key = cluster.tags()(4, cluster.nodes.index(tail))
