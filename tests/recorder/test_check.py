@@ -61,6 +61,7 @@ class Script:
             "scan", prefix="ledger/", partial=False, found=[["ledger/0", 64, version, True, 0]]
         )
         self.call("remove", key="ledger/0")
+        self.call("claim", promise="K12 rows", holds=True, what="a listing is wrong")
 
     def leases(self):
         data = self.put("held/0")

@@ -1,0 +1,149 @@
+"""The promises of jobs."""
+
+import bisect
+from collections import defaultdict
+
+from .linear import INF
+
+LARGEST_PUTS = 9 << 20  # a batch of two
+
+
+def check_jobs(c):
+    limits = c.run_info["jobs"]
+    for op in c.unkeyed["jobs"]:
+        if op["res"] == "ok":
+            removed = [
+                prefix
+                for prefix in op["limits"]
+                if any(
+                    o["via"] == "remove_job" and o["res"] == "ok" and o["t1"] < op["t0"]
+                    for o in c.clears.get(prefix, ())
+                )
+            ]
+            c.expect(
+                "J2",
+                limits.items() <= op["limits"].items() and not removed,
+                "a job was forgotten, or came back",
+                op,
+            )
+    for op in c.unkeyed["trespass"]:
+        c.expect(
+            "J4",
+            op["res"] in ("Unauthorized", "Unavailable"),
+            "a job's secret reached a key outside it",
+            op,
+        )
+    # "Repair is never refused for a limit", so the shares add up only while nothing has moved.
+    first_move = min((f["t"] for f in c.faults if f["victims"]), default=INF)
+    _limit(c, "flood/", limits["flood/"], min(first_move, c.final["t0"] if c.final else INF))
+    _limit(c, "flood/last/", limits["flood/"], INF)
+    nodes = Nodes(c)
+    _shares(c, nodes, "flood/")
+    for key in (key for key in c.keys if key.startswith("calm/")):
+        _spared(c, nodes, key)
+
+
+class Nodes:
+    """What each node said of its memory, and the plain objects of no job that it evicted."""
+
+    def __init__(self, c):
+        self.c, self.samples, self.fillers = c, defaultdict(list), defaultdict(list)
+        for e in c.h.of["memory"]:
+            for node, (free, evictable, _, _, jobs) in e["nodes"].items():
+                shares = {job["name"]: job["share_bytes"] for job in jobs or ()}
+                self.samples[node].append(
+                    (e.get("asked", e["t"]), e["t"], free + evictable, shares)
+                )
+        for e in c.h.of["evicted"]:
+            put = c.keys.get(e["key"], [{}])[0]
+            filler = e["key"].startswith("fill/") and put.get("version") == e["version"]
+            if filler and not _repeats(c, e):
+                self.fillers[e["node"]].append((put["t1"], e))
+
+    def around(self, node, t0, t1):
+        """Its room and its shares, from the last sample before that time to the first after."""
+        samples = self.samples[node]
+        first = bisect.bisect(samples, t0, key=lambda s: s[1]) - 1
+        last = bisect.bisect(samples, t1, key=lambda s: s[0])
+        return [s[2:] for s in samples[max(first, 0) : last + 1]]
+
+    def choice(self, e):
+        """What shows that the node could have spared this object, or None."""
+        node = e["node"]
+        room = min((room for room, _ in self.around(node, e["t"], e["by"])), default=INF)
+        if room >= LARGEST_PUTS:
+            return f"{room} bytes were free or evictable"
+        # Nobody leases a filler, and one that it evicted later was still there.
+        return next(
+            (
+                f"{other['key']} stayed until {other['t']:.3f}"
+                for stored, other in self.fillers[node]
+                if stored < e["t"]
+                and e["by"] < other["t"]
+                and node in self.c.chains.always(other["key"], stored, other["t"])
+            ),
+            None,
+        )
+
+
+def _repeats(c, e):
+    lines = c.evicted[e["key"]][e["version"]]
+    return any(o["node"] == e["node"] and o["t"] < e["t"] for o in lines)
+
+
+def _declined(c, e):
+    """A copy that rejoins a chain logs what it lacks, and declines to be sent."""
+    faults = c.in_force(e["t"] - 1, e["by"])
+    since = min([e["t"] - 1, *(f["t"] for f in faults)])
+    left = not all(e["node"] in chain for chain in c.chains.during(e["key"], since, e["by"]))
+    is_back = e["node"] in c.chains.ever(e["key"], e["t"], e["by"])
+    return is_back and (left or (faults and _repeats(c, e)))
+
+
+def _spared(c, nodes, key):
+    forced = INF
+    for e in (e for lines in c.evicted.get(key, {}).values() for e in lines):
+        choice = nodes.choice(e)
+        if not choice:
+            forced = min(forced, e["t"])
+        what = "a job under its limit had an object evicted"
+        c.expect("J3", not choice or _declined(c, e), what, e, choice)
+    put = None
+    for op in c.keys[key]:
+        if (op["op"], op["res"]) == ("put", "ok"):
+            put = op
+        elif put and op["t1"] < min(forced, c.lost_between(key, put["t0"], INF)):
+            c.expect("J3", op["res"] != "miss", "a job under its limit lost an object", op)
+
+
+def _kept(c, prefix):
+    """Each acknowledged put, with those whose objects were surely there as it returned."""
+    lives, live = [], []
+    for key, ops in c.keys.items():
+        put = ops[0]
+        if key.startswith(prefix) and (put["op"], put["res"]) == ("put", "ok"):
+            ends = [op for op in ops if op["op"] == "remove"]
+            ends += [op for op in c.clears.get("flood/", ()) if op["t1"] > put["t0"]]
+            lost = c.lost_between(key, put["t0"], INF)
+            lives.append((put, min([lost, *(op["t0"] for op in ends)])))
+    for put, gone in sorted(lives, key=lambda life: life[0]["t1"]):
+        live = [life for life in [*live, (put, gone)] if life[1] > put["t1"]]
+        yield put, [other for other, _ in live]
+
+
+def _limit(c, prefix, limit, until):
+    for put, live in _kept(c, prefix):
+        if put["t1"] < until:
+            held = sum(other["size"] for other in live)
+            c.expect("J1", held <= limit, "a job passed its limit", put, held)
+
+
+def _shares(c, nodes, prefix):
+    for put, live in _kept(c, prefix):
+        holders = [c.chains.always(other["key"], other["t0"], put["t1"]) for other in live]
+        for node in c.chains.always(put["key"], put["t0"], put["t1"]):
+            held = sum(o["size"] for o, at in zip(live, holders, strict=True) if node in at)
+            shares = [s.get(prefix, INF) for _, s in nodes.around(node, put["t0"], put["t1"])]
+            share = max(shares, default=INF)
+            what = "a put took a job past its share of a node"
+            c.expect("J1 share", held <= share, what, put, (node, held, share))
