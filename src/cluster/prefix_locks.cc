@@ -98,9 +98,13 @@ uint64_t PrefixLocks::era_of_last_load(std::string_view prefix) const {
 
 bool PrefixLocks::is_unfinished(std::string_view prefix, wire::LockPrefix::Use use) const {
   const Lock lock(mutex_);
-  return std::ranges::any_of(all_, [&](const Held& each) {
-    return each.unfinished && each.use == use && each.tears(prefix);
-  });
+  bool is_torn = false;
+  for (const Held& each : all_) {
+    const bool was_whole = each.use == kLoad ? each.era != 0 : each.ended && !each.unfinished;
+    if (was_whole && prefix.starts_with(each.prefix)) is_torn = false;
+    is_torn |= each.unfinished && each.use == use && each.tears(prefix);
+  }
+  return is_torn;
 }
 
 bool PrefixLocks::is_changing(std::string_view prefix, Time now) const {

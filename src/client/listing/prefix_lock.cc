@@ -45,14 +45,17 @@ Result<Duration> PrefixLock::tell(Call& call, std::span<Endpoint* const> nodes, 
   }
   Duration longest{0};
   std::optional<Error> failure;
+  bool is_recalled = false;
   for (const Result<std::string>& answer : questions.ask()) {
     if (Duration left{0}; answer.ok() && wire::decode(*answer, left)) {
       longest = std::max(longest, left);
+      is_recalled = true;
     } else if (!answer.ok()) {
       failure = answer.error();
       if (failure->code == Errc::kLeaseInvalid) lost_ = true;
     }
   }
+  if (request.has_lapsed && is_recalled) has_lapsed_ = false;  // No other load came meanwhile.
   if (longest == 0s && failure) return *failure;
   return longest;
 }
