@@ -63,6 +63,7 @@ struct Context {
   // The epoch whose author has promised to call its handovers off, so that writes may go on.
   uint32_t waived = 0;
   Time handover_began = kNever;  // When the map was adopted, if it has one.
+  Time adopted_at{0};
   uint64_t runs = 0;
 };
 

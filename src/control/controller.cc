@@ -296,6 +296,7 @@ void Controller::adopt(PartitionMap map) {
         "down, or `leasehold forget` each that is gone");
   }
   context_.map = std::move(next);
+  context_.adopted_at = context_.now();
   context_.handover_began = is_handing_over(*context_.map) ? context_.now() : kNever;
   data_.adopt(context_.map);
   note_last_versions();

@@ -113,9 +113,13 @@ void Editor::act(const Reading& reading, LeaseId lease, Duration registered_for)
   std::erase_if(nodes, [&](const Presence& node) {
     return map.epoch != 0 && node.cluster != 0 && node.cluster != map.cluster;
   });
-  const Situation situation{std::move(nodes),      decode_all<Order>(reading.orders),
-                            registered_for,        !wrote_it || context_.waived == map.epoch,
-                            context_.wall_clock(), standing_of(context_.self) != Standing::kMember};
+  const Situation situation{std::move(nodes),
+                            decode_all<Order>(reading.orders),
+                            registered_for,
+                            !wrote_it || context_.waived == map.epoch,
+                            context_.wall_clock(),
+                            standing_of(context_.self) != Standing::kMember,
+                            context_.now() - context_.adopted_at};
   if (may_edit(situation)) edit(reading, situation);
 }
 

@@ -81,8 +81,8 @@ struct Member {
   std::string rack;     // Empty if it was given none.
   uint16_t set = 0;     // Its replica set, or 0 for none. See control/planner/replica_sets.h.
   bool forced = false;  // It is `stopped`, and exits even if its kept objects end with it.
-  // Since 1970, by an editor's clock: since when a running cluster has awaited it. Otherwise 0.
-  Duration awaited_since{0};
+  // For how long a running cluster had awaited it when this map was made.
+  Duration waited{0};
 
   bool awaited() const { return !up && rejoin_wait > Duration{0}; }
 

@@ -130,17 +130,17 @@ void code_marks(auto& coder, auto& partition) {
 
 // What format 6 adds after the jobs, for each member. The displaced members may follow.
 struct MemberAbsence {
-  static MemberAbsence of(const Member& member) { return {member.forced, member.awaited_since}; }
+  static MemberAbsence of(const Member& member) { return {member.forced, member.waited}; }
   bool give_to(Member& member) const {
     member.forced = forced;
-    member.awaited_since = awaited_since;
+    member.waited = waited;
     return true;
   }
 
   bool forced = false;
-  Duration awaited_since{0};
+  Duration waited{0};
   bool operator==(const MemberAbsence&) const = default;
-  LH_FIELDS(m.forced, m.awaited_since)
+  LH_FIELDS(m.forced, m.waited)
 };
 
 template <typename Notes, typename T>

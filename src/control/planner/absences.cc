@@ -1,5 +1,5 @@
-// Times the wait for a member that is down. The map has its start by the wall clock, so that a new
-// editor goes on with it. A wrong clock only makes a repair early, or as late as a new wait would.
+// Times the wait for a member that is down. Each map has the time so far, and a new editor adds how
+// long it has held that map. No two clocks are compared, so the wait is never cut short.
 #include "control/planner/draft.h"
 
 namespace leasehold::control {
@@ -16,11 +16,10 @@ bool has_kept_running(const Draft& draft) {
 
 Duration time_awaited(const Draft& draft, const Member& member) {
   if (member.changed == draft.map.epoch) return 0s;
-  const Duration before = member.awaited_since != 0s && has_kept_running(draft)
-                              ? draft.situation.unix_time - member.awaited_since
+  const Duration before = has_kept_running(draft) && !is_stopped(draft.old)
+                              ? member.waited + draft.situation.map_age
                               : 0s;
-  return draft.timers.age(Timers::Kind::kAwaited, member.id, member.changed,
-                          std::max<Duration>(before, 0s));
+  return draft.timers.age(Timers::Kind::kAwaited, member.id, member.changed, before);
 }
 
 // Members that went down together come back one after another. So each return starts the wait
@@ -36,14 +35,12 @@ void await_companions(Draft& draft, const Member& returned, Duration wait) {
   }
 }
 
+// This is worth no edit of its own.
 void time_absences(Draft& draft) {
+  if (!differ(draft.old, draft.map)) return;
   const bool running = has_kept_running(draft) && !is_stopped(draft.old);
   for (Member& member : draft.map.members) {
-    if (!member.awaited() || !running) {
-      member.awaited_since = 0s;
-    } else if (member.awaited_since == 0s) {
-      member.awaited_since = draft.situation.unix_time;
-    }
+    member.waited = member.awaited() && running ? time_awaited(draft, member) : 0s;
   }
 }
 

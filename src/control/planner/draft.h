@@ -152,7 +152,6 @@ void count_quorums(Draft& draft);           // quorums.cc
 void compare_last_chains(Draft& draft);     // last_chains.cc
 void settle_lost_layers(Draft& draft);      // lost_layers.cc
 void settle_displaced(Draft& draft);        // displaced.cc
-void time_absences(Draft& draft);           // absences.cc
 void note_arrivals(Draft& draft);           // arrivals.cc
 void retire_stand_in_chains(Draft& draft);  // stand_ins.cc
 void release_old_copies(Draft& draft);      // old_copies.cc
@@ -160,6 +159,7 @@ void place_copies(Draft& draft);            // placement.cc
 void retire_replaced(Draft& draft);         // chains.cc
 void put_donors_last(Draft& draft);         // donors.cc
 void order_chains(Draft& draft);            // heads.cc
+void time_absences(Draft& draft);           // absences.cc
 
 void place_first_copies(Draft& draft);       // first_map.cc
 void order_first_chains(PartitionMap& map);  // heads.cc

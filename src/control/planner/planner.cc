@@ -150,7 +150,6 @@ PartitionMap plan(const PartitionMap& map, const Situation& situation, Timers& t
   compare_last_chains(draft);
   settle_lost_layers(draft);
   settle_displaced(draft);
-  time_absences(draft);
   note_arrivals(draft);
   retire_stand_in_chains(draft);
   release_old_copies(draft);
@@ -159,6 +158,7 @@ PartitionMap plan(const PartitionMap& map, const Situation& situation, Timers& t
   retire_replaced(draft);
   put_donors_last(draft);
   order_chains(draft);
+  time_absences(draft);
   return std::move(draft.map);
 }
 

@@ -40,6 +40,7 @@ struct Situation {
   bool handovers_waived = false;  // Their heads may have gone on writing since they were quiet.
   Duration unix_time{0};          // No promise rests on it.
   bool editor_is_new = false;     // The map does not list its process as up.
+  Duration map_age{0};            // How long the editor has held the map.
 };
 
 // A new node is first listed as down, with no incarnation, as witnesses.h explains.

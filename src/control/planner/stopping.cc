@@ -21,7 +21,7 @@ bool stop_if_ordered(Draft& draft) {
     if (member.up) draft.set_up(member, false);
     member.stopped = true;
     member.forced = order->verb == Verb::kForceStop;
-    member.awaited_since = 0s;
+    member.waited = 0s;
   }
   return true;
 }
