@@ -3,8 +3,6 @@ segment during that refill. The first is given more than its share and fills up,
 missing, though the cluster has room for them. --control: no node restarts during the refill.
 """
 
-# marks: open, racing
-
 import time
 
 from tests.bugs import rig
