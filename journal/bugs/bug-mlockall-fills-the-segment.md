@@ -6,8 +6,8 @@
 
 **Cause.** The kernel fills each readable mapping of such a process.
 
-**Fix.** The segment is mapped with no access, unlocked, and only then made readable. A client also leaves the heaps and notes unreadable. An `mlockall(MCL_CURRENT)` after the client has connected still fills the slot tables, whose stamps it must read.
+**Fix.** The segment is mapped with no access, unlocked, and only then made readable. A client leaves all that lies past the arena unreadable, or an `mlockall(MCL_CURRENT)` would fill that. It opens each shard's slots only up to the last stamp that it has had to read.
 
 **Test.** `field/client_that_locks_its_memory_fills_the_segment`.
 
-**Cost.** None.
+**Cost.** One `mprotect` whenever a client reads further into a shard than before, and up to 64 more mappings for each segment.

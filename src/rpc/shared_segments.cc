@@ -55,11 +55,7 @@ Result<Segment> map_client_segment(Fd file) {
   const std::lock_guard lock(mapped_segments().mutex);
   Result<Segment> opened = segment::Reader::open(std::move(file));
   LH_TRY(opened);
-  // A client reads nothing past the slots, and a later mlockall() would fill those holes.
-  const segment::Geometry& geometry = (*opened)->geometry();
-  const uint64_t used = round_up(geometry.heap_offset(0), kPageSize);
-  if (used < geometry.total())
-    mprotect(const_cast<std::byte*>((*opened)->base()) + used, geometry.total() - used, PROT_NONE);
+  (*opened)->hide_tables();
   mapped_segments().entries[opened->get()].file = number;
   return Segment(opened->get(), [owner = *opened](const segment::Reader* reader) mutable {
     const std::lock_guard at_its_end(mapped_segments().mutex);

@@ -106,8 +106,28 @@ bool Reader::alive(uint64_t incarnation) const {
          header->incarnation.load(std::memory_order_acquire) == incarnation;
 }
 
+void Reader::hide_tables() const {
+  const uint64_t start = geometry_.slots_offset(0);
+  mprotect(mapping_.get() + start, geometry_.total() - start, PROT_NONE);
+  for (uint32_t shard = 0; shard < kShards; ++shard)
+    hidden_from_[shard] = geometry_.slots_offset(shard);
+}
+
+// A table has no hole below a slot that is in use.
 uint32_t Reader::stamp(uint64_t offset) const {
   read_fence();
+  const auto shard =
+      static_cast<uint32_t>((offset - geometry_.slots_offset(0)) / (geometry_.slots * kSlotSize));
+  if (const uint64_t hidden = hidden_from_[shard]; hidden != 0 && offset >= hidden) {
+    const uint64_t start = hidden / kPageSize * kPageSize;
+    const uint64_t end = round_up(offset + kSlotSize, kPageSize);
+    if (mprotect(mapping_.get() + start, end - start, PROT_READ) != 0) {
+      uint32_t stamp = UINT32_MAX;  // The process has too many mappings.
+      std::ignore = pread(file_.get(), &stamp, sizeof stamp, static_cast<off_t>(offset));
+      return stamp;
+    }
+    hidden_from_[shard] = end;
+  }
   return reinterpret_cast<const std::atomic<uint32_t>*>(base() + offset)
       ->load(std::memory_order_acquire);
 }

@@ -33,6 +33,10 @@ class Reader {
   const std::byte* base() const { return mapping_.get(); }
   const Geometry& geometry() const { return geometry_; }
 
+  // For a client, whose later mlockall() would fill every hole that it can read. From then on,
+  // nothing past the arena can be read but through stamp().
+  void hide_tables() const;
+
   // Whether that process still runs. A mapping outlives its node with every old byte intact.
   bool alive(uint64_t incarnation) const;
   // Reads a stamp, after all the reads that come before it in program order.
@@ -45,6 +49,7 @@ class Reader {
   Fd file_;
   Geometry geometry_;
   Mapping mapping_;
+  mutable std::array<std::atomic<uint64_t>, kShards> hidden_from_{};  // In its slots, or 0.
 };
 
 }  // namespace leasehold::segment
