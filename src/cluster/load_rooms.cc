@@ -97,6 +97,12 @@ void LoadRooms::expire() {
   any_ = !promises_.empty();
 }
 
+bool LoadRooms::covers(uint64_t write) {
+  if (!any_) return false;
+  const Lock lock(mutex_);
+  return promises_.contains(wire::load_of(write));
+}
+
 auto LoadRooms::cost_of(const Locked& at, const Put& put, const JobTable& jobs) const -> Amounts {
   Amounts cost;
   cost[{Unit::kBytes, 0}] = static_cast<int64_t>(store::footprint(put.size));

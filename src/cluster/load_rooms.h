@@ -38,6 +38,7 @@ class LoadRooms {
   void expire();
 
   bool any() const { return any_; }
+  bool covers(uint64_t write);
   // With no `ticket`, it only asks.
   bool admit(const Locked& at, const Put& put, Ticket* ticket = nullptr);
 

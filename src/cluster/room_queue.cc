@@ -58,7 +58,8 @@ std::optional<store::Room> RoomQueue::take(store::Evictor& evictor, uint64_t id,
     if (more > 0 && !may_pass(queue_.end(), more, obstacle_of(retention))) return std::nullopt;
   }
   store::Effort effort{.victims = unreserved.may_evict ? UINT64_MAX : 0,
-                       .spares_jobs = unreserved.spares_jobs};
+                       .spares_jobs = unreserved.spares_jobs,
+                       .tidies = !is_a_loads(id)};
   const bool unpromised = leaves_promised(size);
   std::optional<store::Room> room =
       unpromised ? store_.reserve(size, evictor, effort) : std::nullopt;
@@ -119,8 +120,10 @@ void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, W
     plenty = !holds_locked(request.id) && earmark(request.id, request.size);
   }
   const bool surveyed = surveys_.end(request.id, request.size);
-  store::Effort effort{
-      .victims = kOwnVictims, .bytes = kMostEvicted * request.size, .few_enough_pieces = surveyed};
+  store::Effort effort{.victims = kOwnVictims,
+                       .bytes = kMostEvicted * request.size,
+                       .few_enough_pieces = surveyed,
+                       .tidies = !is_a_loads(request.id)};
   std::optional<store::Room> room =
       plenty ? store_.reserve(request.size, evictor, effort) : std::nullopt;
   const Lock lock(mutex_);
@@ -370,7 +373,8 @@ bool RoomQueue::try_to_serve(store::Evictor& evictor, std::list<Request>::iterat
   }
   request->began = clock_.now();
   store::Effort effort{.victims = kLockedVictims,
-                       .few_enough_pieces = request->effort.few_enough_pieces};
+                       .few_enough_pieces = request->effort.few_enough_pieces,
+                       .tidies = !is_a_loads(request->id)};
   std::optional<store::Room> room = store_.reserve(request->size, evictor, effort);
   return conclude(*request, std::move(room), std::move(effort));
 }

@@ -82,6 +82,9 @@ class RoomQueue {
   // Leaves out those whose room is only being evicted.
   size_t without_room();
 
+  // Such a write evicts only what it needs, or a load would evict what it has just stored.
+  std::function<bool(uint64_t id)> is_a_loads = [](uint64_t) { return false; };
+
  private:
   static constexpr size_t kClaims = 64;  // Only so many at the front of the queue have a say.
   static constexpr int kIdBits = 10;

@@ -68,7 +68,7 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, Effort& effo
   if (evictor.near == 0) evictor.near = bounds_.offset + evictor.random % bounds_.length;
   const uint64_t length = footprint(size);
   bool may_evict = true;
-  Wish wish = Wish::kWholeHole;
+  Wish wish = effort.tidies ? Wish::kWholeHole : Wish::kNone;
   std::bitset<kShards> passed_over;
   QueueTime latest_out_of_turn = 0;
   bool checked = false;

@@ -44,6 +44,7 @@ struct Effort {
   std::unique_ptr<HoleSurvey> holes;  // While it is under way.
   bool few_enough_pieces = false;     // Evicting is known to lead there.
   bool spares_jobs = false;           // The room is for something that can be done without.
+  bool tidies = true;                 // It may evict more than it needs, to keep holes large.
 };
 
 class Store {

@@ -2,8 +2,6 @@
 load succeeds, but has evicted some of its own, though all fit. --control loads on an empty node.
 """
 
-# marks: open
-
 import random
 
 from tests.bugs import rig
