@@ -267,6 +267,12 @@ bool RoomQueue::holds(uint64_t id) {
   return holds_locked(id);
 }
 
+bool RoomQueue::may_evict_for(uint64_t id) {
+  const Lock lock(mutex_);
+  const auto waiting = answered_.find(id);
+  return holds_locked(id) || (waiting != answered_.end() && !waiting->second->only_ask);
+}
+
 // Room that is lent may never come back.
 bool RoomQueue::holds_locked(uint64_t id) const {
   const auto found = reserved_.find(id);

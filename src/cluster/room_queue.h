@@ -60,6 +60,7 @@ class RoomQueue {
   void reserve(store::Evictor& evictor, const wire::Reserve& request, Waiter waiter);
   void cancel(uint64_t id);
   bool holds(uint64_t id);
+  bool may_evict_for(uint64_t id);  // It has its room, or would be given it with no more asking.
 
   // Lends the room of write `id`, if the piece fits and is its first or its next. The borrower owns
   // the memory, so nothing that ends the reservation meanwhile can free it under the copy.

@@ -5,6 +5,8 @@
 #include "replication/admission.h"
 #include "replication/crowding.h"
 
+#include "cluster/room_queue.h"
+
 namespace leasehold::cluster {
 namespace {
 
@@ -81,6 +83,13 @@ bool SlotPromises::take(const Locked& at, const Key& key, uint64_t id) {
   return end(id) || leaves_promised(at, key);
 }
 
+bool SlotPromises::holds(const Locked& at, uint64_t id) {
+  if (counts_[at.shard.number()] == 0) return false;
+  const Lock lock(mutex_);
+  const auto found = promises_.find(id);
+  return found != promises_.end() && found->second.shard == at.shard.number();
+}
+
 void SlotPromises::renew(uint64_t id) {
   const Lock lock(mutex_);
   if (const auto found = promises_.find(id); found != promises_.end())
@@ -98,7 +107,19 @@ void SlotPromises::cancel(uint64_t id) {
   }
 }
 
-void SlotPromises::expire() {
+std::vector<uint64_t> SlotPromises::overdue() {
+  std::vector<uint64_t> ids;
+  const Lock lock(mutex_);
+  const Time now = clock_.now();
+  for (const auto& [id, promise] : promises_) {
+    if (now >= promise.deadline) ids.push_back(id);
+  }
+  return ids;
+}
+
+void SlotPromises::expire(RoomQueue& rooms) {
+  std::vector<uint64_t> lapsed = overdue();
+  std::erase_if(lapsed, [&](uint64_t id) { return rooms.may_evict_for(id); });
   const Lock lock(mutex_);
   if (promises_.empty() && awaited_ == 0) return;
   const Time now = clock_.now();
@@ -108,11 +129,9 @@ void SlotPromises::expire() {
       return now >= request.deadline || request.waiter.outlet->closed();
     });
   }
-  absl::erase_if(promises_, [&](const auto& entry) {
-    if (now < entry.second.deadline) return false;
-    --counts_[entry.second.shard];
-    return true;
-  });
+  for (const uint64_t id : lapsed) {
+    if (promises_.contains(id) && now >= promises_.at(id).deadline) end(id);
+  }
 }
 
 bool SlotPromises::end(uint64_t id) {

@@ -14,6 +14,8 @@
 
 namespace leasehold::cluster {
 
+class RoomQueue;
+
 class SlotPromises {
  public:
   explicit SlotPromises(const Clock& clock) : clock_(clock) {}
@@ -26,10 +28,12 @@ class SlotPromises {
   void serve(Replica& replica, Context& context);
   // Ends the put's promise. False if it has none, and the slots that are left are promised.
   bool take(const Locked& at, const Key& key, uint64_t id);
+  bool holds(const Locked& at, uint64_t id);
   // Call as the put's value arrives.
   void renew(uint64_t id);
   void cancel(uint64_t id);
-  void expire();
+  // A promise does not lapse while its put has room, or waits for it.
+  void expire(RoomQueue& rooms);
 
  private:
   struct Promise {
@@ -51,6 +55,7 @@ class SlotPromises {
   // Takes those for which it is true out of the shard's line.
   template <typename Leaves>
   void dequeue_if(uint32_t shard, Leaves leaves) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  std::vector<uint64_t> overdue();
   bool end(uint64_t id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool leaves_promised(const Locked& at, const Key& key) const;
 
