@@ -17,6 +17,8 @@
 namespace leasehold::client {
 namespace {
 
+// The pieces of an attempt that its head has turned back may hold their room on a copy for so long.
+constexpr Duration kOwnRoomTime = 1s;
 using wire::Status;
 
 // From this size on, room is reserved first, so that a refusal comes before the bytes are sent.
@@ -67,6 +69,7 @@ struct State {
   Floors floors;
   bool unanswered = false;  // In its last attempt.
   bool needs_room = false;
+  Time own_room_by{0};
   bool done = false;
 };
 
@@ -276,6 +279,7 @@ class Writes final : public Conversation {
         turned_back_ = true;
         return;
       case Status::kStale:
+        state.own_room_by = reply.now + kOwnRoomTime;
         if (const Version before = state.floors.on_stale(outcome.version); before != 0)
           stuck_ |= !is_chasing_a_fence(before, outcome, reply.now);
         return;
@@ -498,7 +502,8 @@ class Writes final : public Conversation {
 
   bool wait_for_room(Reservations& rooms, const Reservations::Put& put) {
     const Stopwatch::During phase(call_, Stopwatch::Phase::kRoom);
-    const Result<> got = rooms.reserve(put, wait_ends(put.item));
+    const Result<> got =
+        rooms.reserve(put, std::max(wait_ends(put.item), states_[put.item].own_room_by));
     if (got.ok()) return true;
     const bool has_lost = put.if_absent && got.error().code == Errc::kFull && is_present(put.item);
     if (has_lost || states_[put.item].done) return false;  // The next attempt settles it.
