@@ -10,4 +10,6 @@
 
 **Tests.** The `zeroed_page_*` cases, and `DamagedState` in `src/store`.
 
-**Cost.** Zeros from before that first start still pass. Another sum for zeros was rejected, since the last release would take it for damage and mark the segment.
+**Zeros from before that first start** look like an unused partition. But a copy is erased before its numbers are, so that start takes zeros for damage where the partition has entries.
+
+**Cost.** Such zeros still pass if the segment is from before there were checks. Another sum for zeros was rejected, since the last release would take it for damage and mark the segment.

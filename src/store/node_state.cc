@@ -29,7 +29,7 @@ void blank(PartitionState& partition) {
 // Each check is set afresh, since a kill may have left it open.
 Result<> NodeState::verify() {
   const bool checked = !has_checks.accepts(0);
-  const bool zeros_are_damage = checked && !has_checks.accepts(Check::sum(1));
+  const bool zeros_are_damage = checked && !zeros_pass_its_checks();
   const auto came_after_checks = [](const ShardState& shard) {
     return shard.table_format == kCheckedTableFormat;
   };

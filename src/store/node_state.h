@@ -40,7 +40,7 @@ struct PartitionState {
   void change(Change make) {
     verify();
     check.during([&] {
-      if (horizon == kBlank && last_version == 0 && since == 0) horizon = 0;
+      if (is_blank()) horizon = 0;
       make();
       if (is_zeros()) horizon = kBlank;
       return sum();
@@ -59,6 +59,7 @@ struct PartitionState {
     if (is_zeros() || !check.accepts(sum()))
       exit_for_damage("the state of a partition, last at version", last_version);
   }
+  bool is_blank() const { return last_version == 0 && horizon == kBlank && since == 0; }
   bool is_zeros() const { return last_version == 0 && horizon == 0 && since == 0; }
   uint32_t sum() const {
     return Check::sum(last_version, horizon, since.load(std::memory_order_relaxed));
@@ -74,6 +75,7 @@ static_assert(sizeof(PartitionState) == 24);
 struct NodeState {
   // Checks what the last process left, and gives checks to a segment from before there were any.
   Result<> verify();
+  bool zeros_pass_its_checks() const { return has_checks.accepts(Check::sum(1)); }  // Until that.
   void set_keys_of(uint64_t new_cluster, Hashing new_hashing);
   void set_clock_offset(int64_t offset);
   bool is_unbroken(PartitionId id) const;

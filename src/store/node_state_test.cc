@@ -81,6 +81,19 @@ TEST_F(DamagedState, AnEarlierReleasesPartitionOfZerosIsOnlyUnused) {
   EXPECT_FALSE(state_.is_damaged(1));
 }
 
+TEST_F(DamagedState, AnEarlierReleasesPartitionOfZerosIsDamagedIfItHasKeys) {
+  TestStore store(kMiB);
+  const PartitionId id = Key("key").partition();
+  ASSERT_TRUE(store.put("key", "value"));
+  NodeState& state = store->state();
+  std::fill_n(reinterpret_cast<char*>(&state.partitions[id]), sizeof partition_, 0);
+  state.has_checks.set(Check::sum(1));
+  EXPECT_FALSE(store.restart().ok());
+  state.set_keys_of(5, Hashing::kByGroup);
+  ASSERT_TRUE(store.restart().ok());
+  EXPECT_TRUE(state.is_damaged(shard_of(id)));
+}
+
 TEST_F(DamagedState, ZerosDoNotTurnTheChecksOff) {
   state_.has_checks.set(0);
   EXPECT_FALSE(store_.restart().ok());

@@ -125,6 +125,7 @@ class Store {
       64;  // Of the memory, which may stay free to keep holes large.
 
   Result<> recover(unsigned threads);
+  Result<> check_blank_partitions();
   const Occupancy& occupancy(uint32_t shard) const { return shards_[shard]->places_.occupancy(); }
   uint64_t queued_pieces() const;
   bool could_fit(uint64_t length, uint32_t first_shard) const;
