@@ -36,6 +36,8 @@ json await(const Session& session, Duration limit, const std::function<bool(cons
 void recover_alone(const Session& session) {
   const json answer = json::parse(must(session.client.admin(R"({"op": "recover"})")));
   const uint64_t opened = answer.at("opened");
+  if (answer.at("lost_jobs") == true)
+    print("Dropped the damaged list of jobs. Create them again.\n");
   print(opened == 0 ? "No partition is damaged.\n"
                     : fmt::format("Opened {} partitions without their damaged keys.\n", opened));
 }

@@ -29,9 +29,11 @@ JobState next_state(const JobCensus& census, const JobRecord& job, bool any_is_c
 
 }  // namespace
 
-JobReaper::JobReaper(cluster::Jobs& jobs, std::string address, std::string secret)
+JobReaper::JobReaper(cluster::Jobs& jobs, std::string address, std::string listens,
+                     std::string secret)
     : jobs_(jobs),
       address_(std::move(address)),
+      listens_(std::move(listens)),
       options_{.transport = Transport::kTcp,
                .secret = std::move(secret),
                .name = "node " + address_,
@@ -81,9 +83,10 @@ bool JobReaper::has_work() const {
 
 Result<> JobReaper::look() {
   if (!client_) {
-    Result<Client> opened = Client::open(address_, options_);
+    Result<Client> opened = Client::open(listens_, options_);
     LH_TRY(opened);
     client_ = *std::move(opened);
+    client::Internals::core(*client_)->router.reach_by_first_seed(address_);
   }
   client::Call call(*client::Internals::core(*client_));
   const Result<JobCensus> census = JobCensus::take(call);

@@ -15,7 +15,8 @@ namespace leasehold::node {
 
 class JobReaper {
  public:
-  JobReaper(cluster::Jobs& jobs, std::string address, std::string secret);
+  // It reaches its own node, which advertises `address`, where that `listens`.
+  JobReaper(cluster::Jobs& jobs, std::string address, std::string listens, std::string secret);
   ~JobReaper() { stop(); }
 
   // Call when the jobs change. The first call starts its thread.
@@ -30,6 +31,7 @@ class JobReaper {
 
   cluster::Jobs& jobs_;
   const std::string address_;
+  const std::string listens_;
   ClientOptions options_;
   std::optional<Client> client_;  // While there is work.
   std::atomic<bool> stopping_{false};
