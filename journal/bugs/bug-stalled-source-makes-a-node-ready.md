@@ -15,6 +15,6 @@
 ## A source that had exited
 
 The first fix did not wait for a source that had exited before the node joined. A rollout then rebooted that source, and 187 of 600 kept keys were lost (`cluster/empty_node_is_ready_while_its_source_is_down`).
-That exception is gone. So where two partners of a running cluster are down and one is empty, both must be started before the empty one is ready.
+That exception is gone. So where two partners of a running cluster are down and one is empty, both must be started before the empty one is ready. With one copy there is no source to wait for, which a first version missed.
 
 A cluster that was wholly down still starts one node at a time. There, all were ready while a rebooted node had 1 of its 335 objects. Its source now waits for that refill (`cluster/started_cluster_is_ready_before_a_refill`).

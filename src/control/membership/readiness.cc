@@ -73,6 +73,7 @@ void Readiness::note_predecessor() {
 
 bool Readiness::awaits_a_source(MemberIndex self) const {
   const PartitionMap& map = *context_.map;
+  if (map.copies == 1) return false;  // No member has what another has lost.
   std::set<MemberIndex> absent;
   for (const Partition& each : map.partitions) {
     if (heir_ && !is_meant_for(each, self)) continue;
