@@ -44,12 +44,13 @@ bool Accounts::assign(Owners& owners, uint64_t room) {
     old.account->share = 0;
     spare_.push_back(old.account);
   }
+  const uint64_t beyond = room / 18;  // Half of the tenth of the memory that shelters no job.
   std::ranges::stable_sort(by_share, {}, [](const Account* each) { return each->share.load(); });
   for (Account* account : by_share) {
     account->overcommitted = account->share > room;
     room -= std::min<uint64_t>(room, account->share);
   }
-  commons_.share = room;
+  commons_.share = room + beyond;
   stirred = true;
   if (changed) ++edition_;
   return changed;
