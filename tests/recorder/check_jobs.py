@@ -87,17 +87,16 @@ class Nodes:
 
 
 def _repeats(c, e):
+    """A copy logs again what it has evicted, if it is offered or sent that once more."""
     lines = c.evicted[e["key"]][e["version"]]
     return any(o["node"] == e["node"] and o["t"] < e["t"] for o in lines)
 
 
 def _declined(c, e):
     """A copy that rejoins a chain logs what it lacks, and declines to be sent."""
-    faults = c.in_force(e["t"] - 1, e["by"])
-    since = min([e["t"] - 1, *(f["t"] for f in faults)])
-    left = not all(e["node"] in chain for chain in c.chains.during(e["key"], since, e["by"]))
-    is_back = e["node"] in c.chains.ever(e["key"], e["t"], e["by"])
-    return is_back and (left or (faults and _repeats(c, e)))
+    since = min([e["t"] - 1, *(f["t"] for f in c.in_force(e["t"] - 1, e["by"]))])
+    changed = c.chains.next_change(e["key"], since) < e["by"]
+    return changed and e["node"] in c.chains.ever(e["key"], e["t"], e["by"])
 
 
 def _spared(c, nodes, key):
@@ -107,7 +106,7 @@ def _spared(c, nodes, key):
         if not choice:
             forced = min(forced, e["t"])
         what = "a job under its limit had an object evicted"
-        c.expect("J3", not choice or _declined(c, e), what, e, choice)
+        c.expect("J3", not choice or _repeats(c, e) or _declined(c, e), what, e, choice)
     put = None
     for op in c.keys[key]:
         if (op["op"], op["res"]) == ("put", "ok"):

@@ -81,7 +81,7 @@ def put_gives_two_items(ops, events):
 
 @lie("queue plain", "Q4")
 def done_twice(ops, events):
-    after(ops, find(ops, op="qdone", res="ok")[0])
+    after(ops, only_item(ops).done)
 
 
 @lie("queue plain", "Q4")
