@@ -11,6 +11,8 @@
 **Fix.** That word is gone. Whether a caller may have had an item is now a bit of its record, which goes to every copy with its lease, and with the item in a repair.
 The stored bit says *unseen*, so items of an earlier release count as seen with no migration. A new head flags its items only if it was not [briefed](../../src/queue/briefings.h), or gets them by a merge.
 
+The recorder then found that a put which was in flight as etcd was refilled passed for a merge's, since the terms jump. Only a head that has layers to merge now flags what comes (`items_put_as_etcd_is_refilled_say_redelivered`).
+
 **What cannot be had.** A copy that was away cannot know what a lost head gave out. Nor can a head tell a taker that died with an item from one that died before the reply came. Both must say `redelivered`.
 
 **Test.** The case `moved_items_say_redelivered`, `Handovers.AMovedItemIsRedeliveredOnlyIfACallerHasHadIt` and `Handovers.AFailoverSaysRedeliveredOnlyIfTheCopyMayHaveMissedADelivery`. The simulator checks that no second delivery lacks the flag.

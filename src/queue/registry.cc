@@ -114,8 +114,7 @@ void Registry::add(const wire::ItemKey& key, ItemId id, store::Object object) {
             .stalled = id.version < stalled_below(id.partition),
             .standby = key.standby};
   load_record(object, item);
-  item.seen |=
-      head.self && inherited;  // It comes by a merge, from a copy that may have missed that.
+  item.seen |= head.self && inherited && !head.whole;  // Its layer may have missed a delivery.
   if (!briefings_ && !has_record(object)) unrecorded_.set(id.partition);
   queue.backlog.add(id, item);
   if (key.seal) {
@@ -280,6 +279,7 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
     }
   }
   for (PartitionId id = 0; id < kPartitions; ++id) {
+    if (new_copies[id]) tell_of_loose_counts(id, now);
     if (new_copies[id] && !succession_.closed(id)) brief_copies(id);
   }
   outbox_.keep_only(peers_);
@@ -313,6 +313,15 @@ void Registry::tell_copies(std::string_view name, Queue& queue, Time now) {
     news.confirmed &= heads_.of(partition).whole;  // A run may span items that it lacks.
     for (const Copies::Other& copy : copies_.of(partition)) {
       if (copy.up) outbox_.add(copy.node, name, {&news, 1}, now);
+    }
+  }
+}
+
+// The merge that is to bring their items may end without this node.
+void Registry::tell_of_loose_counts(PartitionId partition, Time now) {
+  for (const auto& [name, count] : loose_counts_->in(partition)) {
+    for (const Copies::Other& copy : copies_.of(partition)) {
+      if (copy.up) outbox_.add(copy.node, name, {&count, 1}, now);
     }
   }
 }

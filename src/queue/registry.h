@@ -107,6 +107,7 @@ class Registry {
   void follow(const Heads::Change& change, std::string_view name, Queue& queue, Time leases_end,
               Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void raise_counts(const wire::Resigned& word, Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void tell_of_loose_counts(PartitionId partition, Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void brief_copies(PartitionId partition) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Version stalled_below(PartitionId partition) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void set_stalled(const PartitionSet& changed) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -471,6 +471,21 @@ TEST_P(WorkQueue, OutlivesItsNodeAndOnlyOneDoneSucceeds) {
   EXPECT_EQ(stat("payload_bytes"), 0);
 }
 
+TEST_P(WorkQueue, AnswersATakeThatWouldWaitForOlderItemsThanItHas) {
+  put_all(queue(), {"young"});
+  const wire::Take take{.queue = "job/rollouts",
+                        .taker = 1,
+                        .claim = 1,
+                        .count = 1,
+                        .max_deliveries = 1,
+                        .wait = wire::kLongestPark,
+                        .least_age = 1h};
+  const Time began = boot_time();
+  EXPECT_EQ(Raw(node_->address(), wire::Role::kControl).call(take).header.status,
+            wire::Status::kOk);
+  EXPECT_LT(boot_time() - began, wire::kLongestPark);
+}
+
 TEST_P(WorkQueue, GoesWithItsPrefixAndNoOtherQueueDoes) {
   start();
   const Queue nested = must(client_->queue("job/rollouts/hard"));
