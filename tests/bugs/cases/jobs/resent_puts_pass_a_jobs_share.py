@@ -2,8 +2,6 @@
 come down a chain to it. Looks for more kept bytes there than the share. --control resets none.
 """
 
-# marks: open
-
 import threading
 
 from tests.bugs import rig
