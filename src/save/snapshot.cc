@@ -171,6 +171,9 @@ Result<> Snapshot::gather_cuts(Call& call, std::span<const uint16_t> members) {
   for (const uint16_t member : members) {
     for (std::vector<PartitionId>* ids : {&cuts_[member].headed, &cuts_[member].occupied})
       std::erase_if(*ids, [&](PartitionId id) { return heads_[id] != member; });
+    // One that it had cut with a write in flight would otherwise pass for empty.
+    if (std::ranges::count(heads_, member) != std::ssize(cuts_[member].headed))
+      return Error{Errc::kUnavailable, "a partition has lost its head as the save began"};
   }
   return {};
 }
