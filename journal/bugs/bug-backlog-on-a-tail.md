@@ -17,3 +17,5 @@
 **Test.** The cases `backlog_on_a_tail_is_not_repaired` and `backlog_on_a_tail_fills_four_shards`. `hosts_of_tails_get_no_fair_share` and the planner's tests are again as they were before the trick.
 
 **Cost.** Where samplers run on the nodes' own hosts and the links are the limit, a queue is about a third as fast: 2,000 items a second against 6,400 on 8 hosts, as measured when the trick came in. It was not measured again. Remote clients never used the four.
+
+**What it broke.** A save took half of the heads for half of the nodes, so a few tails that had missed a removal's end refused it. A model tester of the fix found that (`finished_removal_refuses_saves_after_a_cut`).

@@ -54,6 +54,7 @@ TEST_F(SnapshotSteps, WhatAnEarlierHeadHasCutIsOnlyLetGo) {
   take(kHold);
   adopt({3, {in_sync(0), in_sync(1)}});
   EXPECT_TRUE(take(kCut, {key_.partition()}).empty());
+  EXPECT_TRUE(holds());
   take(kLetGo);
   EXPECT_FALSE(holds());
 }

@@ -29,14 +29,14 @@ Result<std::vector<wire::Cut>> copy_snapshot(client::Core& core, const save::Los
   }
   // A few nodes may only have missed its end.
   const auto count = [&](auto test) { return std::ranges::count_if(snapshot.cuts(), test); };
-  const auto heads = count([](const wire::Cut& cut) { return !cut.headed.empty(); });
-  if (2 * count(&wire::Cut::unfinished_removal) > heads) {
+  const auto nodes = count([](const wire::Cut& cut) { return cut.now != Time(0); });
+  if (2 * count(&wire::Cut::unfinished_removal) > nodes) {
     return fail(Errc::kInvalidArgument,
                 "'{}' is only partly removed, so nothing was saved. Repeat its removal, or load it "
                 "with 'replace'",
                 printable(index.prefix));
   }
-  if (2 * count(&wire::Cut::unfinished_load) > heads) {
+  if (2 * count(&wire::Cut::unfinished_load) > nodes) {
     return fail(Errc::kInvalidArgument,
                 "'{}' is only partly loaded, so nothing was saved. Load it again, with 'replace'",
                 printable(index.prefix));

@@ -74,12 +74,21 @@ class KeyCheck:
     def _is_held(self, op: Op) -> bool:
         """Whether it blames another reader, and one may have had a lease as it ended."""
         span = self.setting.lease_ttl + self.setting.skew + self.blur
+        releases = {(o.client, o.first_granted) for o in self.kinds["release"] if o.end < op.start}
+        unreleased = sum(o.status == "ok" for o in self.kinds["lease"]) > len(releases)
         return "another reader holds" in op.error and any(
             other is not op
             and other.start <= op.end <= (other.end if other.end < math.inf else other.start) + span
             for kind in ("get", "range", "lease", "renew", "view")
             for other in self.kinds[kind]
-            if other.status in ("ok", "pending")
+            if other.status == "pending"
+            or (
+                other.status == "ok"
+                and (
+                    not self.setting.calm(other.start, op.end)
+                    or (unreleased and kind in ("lease", "renew", "view"))
+                )
+            )
         )
 
     def _check_status(self, op: Op) -> None:

@@ -471,6 +471,18 @@ TEST_P(WorkQueue, OutlivesItsNodeAndOnlyOneDoneSucceeds) {
   EXPECT_EQ(stat("payload_bytes"), 0);
 }
 
+TEST_P(WorkQueue, AClaimThatIsAbandonedAfterARestartWasNoDelivery) {
+  put_all(queue(), {"item"});
+  constexpr uint64_t kClaim = 7;
+  const wire::Take take{"job/rollouts", wire::Take::Via::kSweep, 0, 1, kClaim, 1, 0, 10};
+  Raw(node_->address(), wire::Role::kControl).call(take);
+  node_->kill();
+  node_->restart();
+  EXPECT_EQ(peek({.wait = 200ms}), Texts());
+  Raw(node_->address(), wire::Role::kControl).call(wire::Hold{take.queue, {}, {kClaim}});
+  EXPECT_FALSE(take_exactly(queue(), 1).items()[0].redelivered);
+}
+
 TEST_P(WorkQueue, AnswersATakeThatWouldWaitForOlderItemsThanItHas) {
   put_all(queue(), {"young"});
   const wire::Take take{.queue = "job/rollouts",

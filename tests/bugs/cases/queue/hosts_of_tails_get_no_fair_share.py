@@ -4,6 +4,8 @@ that others leave. A writer there puts to another pair, which fills first.
 """
 
 import threading
+import time
+from collections import Counter
 
 from tests.bugs import rig
 
@@ -39,7 +41,24 @@ for taker in takers:
 at_heads = rig.until(lambda: sum(count(head, "empty", "takers") for head, _ in pairs) == 3, 20)
 while any(taker.is_alive() for taker in takers):
     k.c.queue("empty").put(b"end")
+
+
+def take_a_share(client, kind):
+    while not ended.is_set():
+        taken.extend(kind for _ in client.queue("shared").take(1, wait=1).done())
+
+
+ended, taken = threading.Event(), []
+for pair in pairs:
+    for kind, client in ("head", k.client_on(k.nodes.index(pair[0]))), ("tail", beside(pair)):
+        threading.Thread(target=take_a_share, args=[client, kind]).start()
+while len(taken) < 600:
+    k.c.queue("shared").put(bytes(32 << 10), wait=60)
+    time.sleep(0.005)
+ended.set()
+shares = Counter(taken)
 rig.verdict(
-    not (puts_stay and at_heads),
-    f"puts stay in their host's pair: {bool(puts_stay)}; takers wait at heads: {bool(at_heads)}",
+    not (puts_stay and at_heads) or min(shares["head"], shares["tail"]) < len(taken) / 4,
+    f"puts stay in their host's pair: {bool(puts_stay)}; takers wait at heads: {bool(at_heads)}, "
+    f"and got {dict(shares)}",
 )

@@ -4,6 +4,7 @@ Looks for a save that fails or is not whole. --control adds no node.
 
 # marks: cores=2
 
+import itertools
 import threading
 import time
 
@@ -34,11 +35,32 @@ saver.save("job/", rig.folder())
 for _ in range(0 if rig.CONTROL else 2):
     cluster.add(wait=False, **relayed())
 first = cluster.view()["epoch"]
+lone, ended = rig.Node(64).client(), threading.Event()
+
+
+def count_along_the_keys(client):
+    for count in itertools.takewhile(lambda _: not ended.wait(0.01), itertools.count(1)):
+        for key in values:
+            client.put(key, b"%d" % count, keep=True)
+
+
+def is_of_one_instant(folder):
+    lone.load(folder, replace=True)
+    counts = [*map(int, lone.get_many([*values]))]
+    return counts == sorted(counts, reverse=True) and counts[0] - counts[-1] <= 1
+
+
+cluster.c.put_many(dict.fromkeys(values, b"0"), keep=True)
+writer = threading.Thread(target=count_along_the_keys, args=[cluster.client(timeout=60)])
+writer.start()
 for _ in range(6):
     try:
-        outcomes.append(saver.save("job/", rig.folder())["objects"])
+        saved = saver.save("job/", folder := rig.folder())["objects"]
+        outcomes.append(saved if saved < len(values) or is_of_one_instant(folder) else "torn")
     except leasehold.Unavailable as error:
         outcomes.append(str(error))
     rig.say(cluster.view()["epoch"])
+ended.set()
+writer.join()
 edits = cluster.view()["epoch"] - first
 rig.verdict(set(outcomes) != {len(values)}, f"through {edits} edits of the map: {outcomes}")
