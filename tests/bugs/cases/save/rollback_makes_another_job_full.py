@@ -1,0 +1,44 @@
+"""The prefix a/, which has no limit and takes 3/4 of the node, is rolled back while the job b/
+relays one rollout at a time, and so holds 1 MiB of its 40.
+Looks for a put of b/ that is Full. --control removes a/ and puts it again
+without a load.
+"""
+
+# marks: open, racing, cores=2
+
+import collections
+import threading
+
+import leasehold
+from tests.bugs import rig
+
+node, folder = rig.Node(512, **rig.FEW_THREADS), rig.folder()
+c, other = node.client(), node.client()
+c.create_job("b/", limit=40 * rig.MiB)
+values = dict.fromkeys((f"a/{n}" for n in range(190_000)), b"x" * 2048)
+c.put_many(values, keep=True)
+c.save("a/", folder)
+outcomes, done = collections.Counter(), threading.Event()
+
+
+def relay():
+    data = bytes(rig.MiB)
+    while not done.is_set():
+        try:
+            other.put("b/rollout", data, reads=1)
+            other.get("b/rollout")
+            outcomes["relayed"] += 1
+        except leasehold.Error as error:
+            outcomes[type(error).__name__] += 1
+
+
+(thread := threading.Thread(target=relay)).start()
+for _ in range(2):
+    if rig.CONTROL:
+        c.remove_prefix("a/")
+        c.put_many(values, keep=True)
+    else:
+        c.load(folder, replace=True)
+done.set()
+thread.join()
+rig.verdict(outcomes["Full"], str(dict(outcomes)))
