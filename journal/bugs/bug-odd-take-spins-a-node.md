@@ -6,6 +6,6 @@
 
 **Cause.** A take with both a wait and a least age, which no client of ours sends, was given no item and parked. The ready item woke it at once, and so on.
 
-**Fix.** A take whose lead is out of date is answered, and never parked.
+**Fix.** A take with a least age is answered, and never parked. A first fix covered only takes that follow a lead, as its test showed.
 
 **Test.** `WorkQueue.AnswersATakeThatWouldWaitForOlderItemsThanItHas`.

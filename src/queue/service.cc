@@ -271,8 +271,8 @@ void Service::on(Context& context, const wire::Take& request, Waiter& waiter) {
     delivery.again = plan.cold && queue.backlog.ready() > 0;
     const bool sweeps = delivery.again || (plan.cold && request.waited == 0s && request.count > 1);
     delivery.again |= plan.outdated;
-    parked =
-        request.wait > 0s && plan.here == 0 && delivery.leads.empty() && !sweeps && !plan.outdated;
+    parked = request.wait > 0s && plan.here == 0 && delivery.leads.empty() && !sweeps &&
+             request.least_age <= 0s;
     if (parked) queue.matcher.park(request, waiter, now);
     if (request.via == wire::Take::Via::kLead)
       queue.matcher.advertise_to(request.home, plan.here == 0, queue.supply(now), now);

@@ -472,6 +472,7 @@ TEST_P(WorkQueue, OutlivesItsNodeAndOnlyOneDoneSucceeds) {
 }
 
 TEST_P(WorkQueue, AClaimThatIsAbandonedAfterARestartWasNoDelivery) {
+  start_durable();
   put_all(queue(), {"item"});
   constexpr uint64_t kClaim = 7;
   const wire::Take take{"job/rollouts", wire::Take::Via::kSweep, 0, 1, kClaim, 1, 0, 10};
@@ -484,6 +485,7 @@ TEST_P(WorkQueue, AClaimThatIsAbandonedAfterARestartWasNoDelivery) {
 }
 
 TEST_P(WorkQueue, AnswersATakeThatWouldWaitForOlderItemsThanItHas) {
+  start();
   put_all(queue(), {"young"});
   const wire::Take take{.queue = "job/rollouts",
                         .taker = 1,

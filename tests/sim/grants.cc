@@ -46,11 +46,12 @@ void Grants::overhear(const Server& server, std::string_view requests, std::stri
     if (first.type == Type::kRelease) on_release(server, read<wire::Release>(request->body));
     if (first.type == Type::kCount) on_count(server, read<wire::Count>(request->body));
     const auto reply = granted.find(request->header.id);
-    if (reply == granted.end() || first.type == Type::kCount) continue;
     if (first.type == Type::kLookup) {
-      on_grant(server, read<wire::Lookup>(request->body).key, read<wire::Grant>(reply->second));
-      continue;
+      on_lookup(server, read<wire::Lookup>(request->body),
+                reply == granted.end() ? nullptr : &reply->second);
     }
+    if (reply == granted.end() || first.type == Type::kCount || first.type == Type::kLookup)
+      continue;
     const wire::TokenBytes old = read<wire::Renew>(request->body).token;
     const auto fresh = read<wire::TokenBytes>(reply->second);
     server.leases->renewed(old, fresh);
@@ -58,6 +59,23 @@ void Grants::overhear(const Server& server, std::string_view requests, std::stri
       add(fresh, {server, was->second.grant, was->second.key, was->second.value});
   }
   if (first.type == Type::kRelease || first.type == Type::kCount) server.leases->check(false);
+}
+
+// A search that says that an attempt had no answer releases what that attempt was granted. Its
+// client must then never count a read under it.
+void Grants::on_lookup(const Server& server, const wire::Lookup& lookup,
+                       const std::string_view* granted) {
+  const std::tuple search(server.incarnation, lookup.search.id, std::string(lookup.key));
+  if (const auto last = searches_.find(search);
+      last != searches_.end() && last->second.second < lookup.search.unanswered) {
+    on_release(server, {last->second.first});
+    forbid_counting(last->second.first);
+  }
+  if (granted == nullptr) return;
+  const auto grant = read<wire::Grant>(*granted);
+  on_grant(server, lookup.key, grant);
+  if (grant.counted && lookup.search.id != 0)
+    searches_[search] = {grant.token, lookup.search.unanswered};
 }
 
 void Grants::on_grant(const Server& server, std::string_view key, wire::Grant grant) {
