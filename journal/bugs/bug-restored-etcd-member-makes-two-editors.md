@@ -18,3 +18,6 @@ The head now also has the number of etcd's members, and a head that was written 
 **Wrong guess:** that turning to that URL is enough. A node that reaches any peer hears of the newer map, and leaves.
 
 **What remains.** A copy that is given more members before any node reads it, or one behind a proxy that hides its members, looks just like the original.
+
+A model tester of the fix found that nodes erased a sound map when etcd grew from one member: the editor wrote the new size while others still had the old one.
+A node now says nothing of such a growth for twice the time that a size is kept (`nodes_erase_their_map_when_etcd_gains_a_member`). An editor that starts within those seconds can still cause it.

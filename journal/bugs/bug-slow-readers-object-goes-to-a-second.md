@@ -25,3 +25,13 @@ To end that, every grant would have to be replicated, and each failover would wi
 
 **Tests.** `reads/holder_is_unknown_to_the_next_head`, `reads/slow_readers_object_goes_to_a_second`, `reads/competing_batches_both_get_the_objects`, and the `ReadCounts.ALookup*` tests.
 `reads/wait_for_another_reader_outlasts_the_call` required the second grant. It now waits for a lease that its own client abandoned.
+
+## What a second tester of the fix found
+
+It was a model too.
+
+| Find | State | Case |
+|---|---|---|
+| A lookup that had waited at the old head skipped the new head's 0.5 s, and passed the holder | Fixed: only the holder skips it | `waiting_reader_passes_the_holder_at_a_new_head` |
+| Batches with a `wait` give nothing back, so two that want the same objects take their whole wait. Before, they took 1 s and both got them | Open, and not tried. They could give way once no key is truly missing | `waiting_batches_deadlock_for_their_whole_wait` |
+| A function under `aio.call` does not wait for its client's leases | Open, and not tried | `two_aio_functions_both_lease_one_object` |

@@ -19,6 +19,8 @@ Of the recorder it read the checkers and the load, but not the rig or the new fa
 | Recorder, A1: a get of a `reads` object has a second `timeout` | It follows the code, where the value is progress. It applies with no fault too | Allow it only during a fault |
 | `store/scattered_object_is_freed_late` is also `racing` | Its limit is the same and it stays open, but no outcome now fails it | Fix the bug, and remove both marks |
 
+The first six have since been repaired in those ways, but for the planner's test and the demand that both crossed values are delivered.
+
 ## As strict
 
 | Change | Why |

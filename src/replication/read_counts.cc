@@ -199,7 +199,9 @@ Verdict withhold(const Locked& at, const Key& key, Object object, const wire::Se
     return Status::kBusy;
   }
   const bool is_awaited = object.version() <= awaited.up_to && at.shard.now() < awaited.until;
-  if ((search.has_waited || !is_awaited) && !may_have_had_its_reads(at, key, object, search))
+  // Only a holder that keeps its place at a new head asks so, outside any search.
+  const bool is_a_holders = search.has_waited && search.id == 0;
+  if ((is_a_holders || !is_awaited) && !may_have_had_its_reads(at, key, object, search))
     return std::nullopt;
   LH_PROBE("counts.lookup_waited");
   return Status::kBeingRead;

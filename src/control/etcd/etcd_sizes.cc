@@ -27,11 +27,16 @@ Result<> EtcdSizes::learn(const etcdserverpb::Header& answer, size_t url) {
   // A proxy lists only itself, and names no member as having answered.
   const uint32_t members = reply.header().member_id() != 0 ? reply.members_size() : 0;
   const Lock lock(mutex_);
-  sizes_[answer.member_id()] = {answer.raft_term(), members, boot_time() + kSizeLife};
+  Size& size = sizes_[answer.member_id()];
+  if (size.members == 1 && members > 1) size.hidden_until = boot_time() + 2 * kSizeLife;
+  size = {answer.raft_term(), members, boot_time() + kSizeLife, size.hidden_until};
   return {};
 }
 
-uint32_t EtcdSizes::of(const etcdserverpb::Header& answer) { return known(answer).members; }
+uint32_t EtcdSizes::of(const etcdserverpb::Header& answer) {
+  const Size size = known(answer);
+  return size.members > 1 && boot_time() < size.hidden_until ? 0 : size.members;
+}
 
 EtcdSizes::Size EtcdSizes::known(const etcdserverpb::Header& answer) {
   const Lock lock(mutex_);

@@ -18,7 +18,7 @@ class EtcdSizes {
 
   // It may block, to ask the URL that gave the answer. After an error the answer is of no use.
   Result<> learn(const etcdserverpb::Header& answer, size_t url);
-  // 0 if that etcd does not say.
+  // 0 if that etcd does not say, or has grown so lately that other nodes may think it has one.
   uint32_t of(const etcdserverpb::Header& answer);
 
  private:
@@ -26,6 +26,7 @@ class EtcdSizes {
     uint64_t term = 0;
     uint32_t members = 0;
     Time good_until{0};
+    Time hidden_until{0};
   };
 
   Size known(const etcdserverpb::Header& answer);

@@ -2,7 +2,7 @@
 until it returns. Looks for one that is `Unavailable`. --control: the same order.
 """
 
-# marks: open
+# marks: open, racing
 
 import asyncio
 import time

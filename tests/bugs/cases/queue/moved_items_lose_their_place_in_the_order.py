@@ -2,7 +2,7 @@
 third of their age. --control drains no node.
 """
 
-# marks: open
+# marks: open, racing
 
 import time
 
