@@ -37,10 +37,9 @@ def check_jobs(c):
     first_move = min((f["t"] for f in c.faults if f["victims"]), default=INF)
     _limit(c, "flood/", limits["flood/"], min(first_move, c.final["t0"] if c.final else INF))
     _limit(c, "flood/last/", limits["flood/"], INF)
-    nodes = Nodes(c)
-    _shares(c, nodes, "flood/")
+    _shares(c, "flood/")
     for key in (key for key in c.keys if key.startswith("calm/")):
-        _spared(c, nodes, key)
+        _spared(c, key)
 
 
 class Nodes:
@@ -99,10 +98,10 @@ def _declined(c, e):
     return changed and e["node"] in c.chains.ever(e["key"], e["t"], e["by"])
 
 
-def _spared(c, nodes, key):
+def _spared(c, key):
     forced = INF
     for e in (e for lines in c.evicted.get(key, {}).values() for e in lines):
-        choice = nodes.choice(e)
+        choice = c.nodes.choice(e)
         if not choice:
             forced = min(forced, e["t"])
         what = "a job under its limit had an object evicted"
@@ -137,12 +136,12 @@ def _limit(c, prefix, limit, until):
             c.expect("J1", held <= limit, "a job passed its limit", put, held)
 
 
-def _shares(c, nodes, prefix):
+def _shares(c, prefix):
     for put, live in _kept(c, prefix):
         holders = [c.chains.always(other["key"], other["t0"], put["t1"]) for other in live]
         for node in c.chains.always(put["key"], put["t0"], put["t1"]):
             held = sum(o["size"] for o, at in zip(live, holders, strict=True) if node in at)
-            shares = [s.get(prefix, INF) for _, s in nodes.around(node, put["t0"], put["t1"])]
+            shares = [s.get(prefix, INF) for _, s in c.nodes.around(node, put["t0"], put["t1"])]
             share = max(shares, default=INF)
             what = "a put took a job past its share of a node"
             c.expect("J1 share", held <= share, what, put, (node, held, share))

@@ -70,7 +70,7 @@ class Script:
         facts.update(granted=grant["t1"], first_granted=grant["t1"])
         self.call("held", via="read", **facts, **data)
         self.call("held", via="view", looked=self.t, **facts, **data)
-        self.call("release", counts=True, **facts)
+        self.call("release", counts=True, confirmed=True, **facts)
 
     def queue(self, name):
         data = {**self.value(), "step": 5}

@@ -337,3 +337,18 @@ def fails_for_blows_to_other_nodes(ops, events):
     blow = {"kind": "kill", "node": "x", "cut_hosts": [], "t": put["t0"], "until": put["t1"]}
     events += [chain(put["key"], 0, "y", "z"), fault(put, "storm", blows=[blow, blow])]
     put["res"] = "Unavailable"
+
+
+@lie("held/", "K15 release")
+def release_gives_false_for_no_cause(ops, events):
+    releases = find(ops, op="release", res="ok", counts=True)
+    next(op for op in releases if op["t0"] < op["asked"] + 1)["confirmed"] = False
+
+
+@lie("probe/writer/", "C4")
+def failover_refuses_puts_that_have_room(ops, events):
+    assert find(events, event="run")[0]["copies"] > 1
+    put = only_put(ops)
+    events.append(fault(put, "kill"))
+    after(ops, put, id=1, res="Full")
+    after(ops, put, delay=1.2, id=2, version=put["version"] + 1)

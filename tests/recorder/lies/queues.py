@@ -33,7 +33,7 @@ def only_item(ops):
         for got in take["items"]
         if (put := puts.get(got["id"]))
         and (done := dones.get((take["batch"], got["item"])))
-        and put["t1"] < done["t0"] < put["t0"] + 5
+        and put["t1"] < done["t0"] < put["t0"] + 60
     )
     figures = [{**op, "t0": 0, "t1": 0} for op in find(ops, op="qstats", res="ok")]
     assert find(figures, queue=item.put["queue"])
