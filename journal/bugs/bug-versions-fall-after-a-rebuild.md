@@ -4,7 +4,7 @@
 - **Shows** as lower versions for 200 of 200 keys, when a cluster has had three failovers and is then built anew with no etcd and no segments.
 - **Cause:** nothing but the clock outlives both. A new cluster's first term counts half hours, and a young cluster uses terms faster than that.
 - **Narrowed:** a cluster whose nodes keep their segments [keeps its map and its terms](bug-emptied-etcd-strands-objects.md). One that displaces [a rival](bug-rebooted-machine-starts-a-rival.md) goes above the rival's terms too.
-- **Test:** `versions_fall_after_rebuild` in `tests/bugs`, which is expected to fail.
+- **Test:** `versions_fall_in_a_cluster_founded_anew` in `tests/bugs`, which is expected to fail.
 
 ## Why no fix keeps the promise
 
