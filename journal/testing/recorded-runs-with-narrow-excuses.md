@@ -30,6 +30,7 @@ a failed call on a partition with two blows; and one reader more, if it waited 1
 
 A lie changed the first call of some kind, which could leave the record true. A cancelled get has no time limit, and an old token in a save may be one whose remove had failed.
 Each lie now picks or builds calls for which it must be false. The doctor also took a planted eviction for a real one that had the same words.
+Planted at six places of one record, 587 of 588 lies were then caught. The other had put a slow put into its own fault, which excuses it, and now has its fault earlier.
 
 ## The runs
 
@@ -42,8 +43,10 @@ Each is `--faults all` on eight cores, which checks, builds and scripts shared. 
 | 5303 | 5 | Just before a578c29a | Share, order |
 | 5404 | 6, in 3 racks | Just before a578c29a | Save, share, flag, order, figure, late put |
 | 5505 | 5 | b7768e71 | Share, flag, order |
+| 5606 | 6, in 3 racks | 8e053b14, with the four fixes | Order, handover, release |
 
-None has wrong bytes, a revived key, two takers, a late failover, or a loss from the nodes that was not counted.
+None has wrong bytes, a revived key, two takers, or a loss from the nodes that was not counted.
+The last ran beside a full CI, so three kinds of lateness in it were not judged: one get of 0.15 s, 2 s after a kill; six empty takes just as etcd died; and two passed-over items that had not moved.
 
 | Bug | Cause | State |
 |---|---|---|
@@ -56,6 +59,8 @@ None has wrong bytes, a revived key, two takers, a late failover, or a loss from
 | Order: takes passed over much older items | Ages start again at a move or a restart. By reading, a client also avoids a node for 4 s after it was silent, which fits the one item that had neither | Open |
 | Figure: `unfinished` was 2 of 6 after a merge. No part was lost | By reading, a returning copy's old seal marks a name that has been used again. A script showed it in one run of four | Open |
 | Late put: one to a queue took 1.6 s in a pause | Its event loop ran nothing for that long, with gets of `reads` objects open: [a count holds the loop](../../docs/python.md#when-a-read-counts) | Known |
+| Handover: 14 calls of 1.5 s failed while etcd was down | It died as their partitions were changing heads. `etcd/etcd_lost_in_a_handover_stalls_puts` | Known |
+| Release: one gave false within 0.3 s, as its tail was replaced. Its read had counted | Not traced | Open |
 
 | False alarm | Cause |
 |---|---|
@@ -65,3 +70,9 @@ None has wrong bytes, a revived key, two takers, a late failover, or a loss from
 | Two takers; an empty take | The taker whose call ended last had been frozen. The item was changing heads |
 | A queue passed its limit in a split | First attempts landed after their writers had gone on to the next node, as its page allows |
 | Saves and fetches failed in a whole cluster | They reported a counted loss, as promised |
+
+## The simulator's oracle and lost grants
+
+The same model read c81f1a75, which has the oracle release a search's earlier grant, and ran nothing. It is as strict. Only a grant with a lower `unanswered` is released.
+The client raises that only when an attempt has failed, and an attempt has one reply or one failure, so a caller's grant always has the highest.
+If a client did hand over such a grant, the oracle would notice only its count.

@@ -221,4 +221,4 @@ def false_redelivery_after_a_failover(ops, events):
 @lie("queue limited", "Q9")
 def over_the_limit_after_a_fault(ops, events):
     over_the_limit(ops, events)
-    events += [chain(ops[2]["item"], 0, "y", "z"), fault(ops[0], "kill")]
+    events += [chain(ops[2]["item"], 0, "y", "z"), fault({"t0": 1, "t1": 1}, "kill")]
