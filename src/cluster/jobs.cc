@@ -65,7 +65,8 @@ void Jobs::adopt(const PartitionMap& map) {
   report.members_up = std::ranges::count_if(map.members, &Member::up);
   {
     const Lock lock(mutex_);
-    members_changed_ = report.membership != blank_report_.membership;
+    members_changed_ |= report.membership != blank_report_.membership ||
+                        report.members_up != blank_report_.members_up;
     member_is_awaited_ = std::ranges::any_of(map.members, &Member::awaited);
     blank_report_ = report;
     for (const JobRecord& job : map.jobs)
