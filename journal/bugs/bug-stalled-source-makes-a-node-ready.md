@@ -18,3 +18,5 @@ The first fix did not wait for a source that had exited before the node joined. 
 That exception is gone. So where two partners of a running cluster are down and one is empty, both must be started before the empty one is ready. With one copy there is no source to wait for, which a first version missed.
 
 A cluster that was wholly down still starts one node at a time. There, all were ready while a rebooted node had 1 of its 335 objects. Its source now waits for that refill (`cluster/started_cluster_is_ready_before_a_refill`).
+
+**Undone for a node at a new address.** With that wait, replacements for two lost machines never became ready, as `tests/cli/test_replacement.py` showed. Such a node again does not wait for a source that had ended before it joined.
