@@ -54,11 +54,15 @@ class Ledger {
   }
   int incoming(MemberIndex member) const { return tallies_[member].incoming; }
   int outgoing(MemberIndex member) const { return tallies_[member].outgoing; }
-  bool can_receive(MemberIndex member) const { return incoming(member) < move_limit_; }
+  bool is_roomy(MemberIndex member) const {
+    const Presence* node = draft_.presence(draft_.map.members[member]);
+    return node != nullptr && node->report.roomy;
+  }
+  bool can_receive(MemberIndex member) const { return incoming(member) < limit_of(member); }
   // One that holds several shares, because most of the cluster came after it, sheds them faster.
   bool can_give(MemberIndex member) const {
     const double surplus = takes_copies(member) ? excess(member) - shares_.target[member] : 0;
-    return tallies_[member].outgoing < std::max<double>(move_limit_, surplus);
+    return tallies_[member].outgoing < std::max<double>(limit_of(member), surplus);
   }
   const Shares& shares() const { return shares_; }
   size_t draw(size_t bound) { return random_() % bound; }
@@ -74,6 +78,9 @@ class Ledger {
 
   void count(const Partition& partition, int sign);
   bool suits(PartitionId id, MemberIndex member, Fit fit, std::optional<MemberIndex> donor) const;
+
+  // A round takes several edits, however few bytes it moves. So a member with room takes fewer.
+  int limit_of(MemberIndex member) const { return move_limit_ * (is_roomy(member) ? 3 : 1); }
 
   Draft& draft_;
   Shares shares_;

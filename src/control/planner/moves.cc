@@ -182,14 +182,9 @@ class Movable {
   std::vector<std::vector<Alike*>> held_;
 };
 
-bool is_roomy(const Draft& draft, MemberIndex member) {
-  const Presence* node = draft.presence(draft.map.members[member]);
-  return node != nullptr && node->report.roomy;
-}
-
 // A copy arrives before the one that makes room for it leaves.
 bool can_regroup(const Draft& draft, const Ledger& ledger, MemberIndex member) {
-  const double most = is_roomy(draft, member) ? kRoomyRegroupShare : kRegroupShare;
+  const double most = ledger.is_roomy(member) ? kRoomyRegroupShare : kRegroupShare;
   const double extra = std::max(ledger.incoming(member), ledger.outgoing(member)) +
                        std::max(0.0, std::floor(ledger.excess(member)));
   const Presence* node = draft.presence(draft.map.members[member]);
@@ -244,7 +239,7 @@ class Balancer {
         draft_.map.members[receiver].full)
       return std::nullopt;
     const auto stray = movable_.take_stray(receiver, [&](MemberIndex donor) {
-      const bool regroups = (at_rest_ || !is_roomy(draft_, receiver)) &&
+      const bool regroups = (at_rest_ || !ledger_.is_roomy(receiver)) &&
                             can_regroup(draft_, ledger_, receiver) &&
                             can_regroup(draft_, ledger_, donor);
       const double lead = regroups ? 1 - kRounding : 1 + kRounding;
