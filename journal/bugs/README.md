@@ -5,18 +5,22 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A seed of the simulator did not replay](bug-a-seed-did-not-replay.md)
 - [A cancelled put on a slow link replaced a later one](bug-abandoned-write-forgotten.md)
 - [A node erased its intact segment, since another had had its address](bug-address-taken-for-identity.md)
+- [A function under `aio.call` holds the room that its producer needs (no fix exists)](bug-aio-call-holds-its-producers-room.md)
 - [`aio.call` did not end when it was cancelled](bug-aio-call-ignores-cancellation.md)
 - [A background base freed the weights that a rollback had restored](bug-background-base-frees-a-rollback.md)
+- [A backlog on a tail's host could not be repaired](bug-backlog-on-a-tail.md)
 - [One rank's refused `wait` hung the others](bug-bad-wait-hangs-other-ranks.md)
 - [A new node never became ready among nodes that are full of kept objects](bug-balance-takes-the-room-that-repair-needs.md)
 - [A stuck put, or a cancelled take, had healthy nodes blamed](bug-batch-blamed-a-healthy-node.md)
 - [A batch waited for a dead node once for each window](bug-batch-outlasts-its-timeout.md)
 - [A batch could not be finished once its client was closed](bug-batch-unusable-after-close.md)
 - [Huge batches dropped releases and counts](bug-bounds-dropped-releases.md)
+- [A burst of puts of one key ran into its timeout](bug-burst-on-one-key-collapses.md)
 - [A busy `AsyncClient` never gave up a dial that got no greeting](bug-busy-client-never-dials-again.md)
 - [Busy cores held up a node's start for seconds](bug-busy-cores-held-up-a-start.md)
 - [A get beside a busy event loop failed, and lost its object](bug-busy-loop-loses-unread-objects.md)
 - [Three more rules of `aio.call` stopped at a function's own event loop](bug-calls-in-a-functions-own-loop.md)
+- [Calls ran over their timeout](bug-calls-run-over-their-timeout.md)
 - [Cancelling one asyncio call harmed the others](bug-cancel-closes-shared-connection.md)
 - [A cancelled function's own event loop went on writing](bug-cancel-misses-an-inner-loop.md)
 - [A get that was cancelled before its client closed lost its objects](bug-cancel-then-close-loses-reads.md)
@@ -28,6 +32,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A cancelled `aio.call` used up reads](bug-cancelled-function-uses-reads.md)
 - [A cancelled write under `aio.call` undid a later put](bug-cancelled-function-write-lands-late.md)
 - [A cancelled publish committed late, or left its keys](bug-cancelled-publish.md)
+- [A take under `aio.call` that was cancelled counted as a delivery](bug-cancelled-take-under-aio-call.md)
 - [A cancelled put replaced a later put that was confirmed](bug-cancelled-write-lands-late.md)
 - [A read error on etcd's certificate aborted every node](bug-certificate-read-error-aborts.md)
 - [The simulator's checker mistook a waiting put for an old value](bug-checker-mistook-a-waiting-put.md)
@@ -40,9 +45,12 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A running client never followed a cluster whose etcd was restored](bug-client-ignores-a-restored-cluster.md)
 - [An idle client never found a large cluster that had restarted on new segments](bug-client-never-finds-restarted-cluster.md)
 - [A pause and a step back gave stale reads](bug-clock-step-hides-a-pause.md)
+- [After a step back of the wall clock, calls to etcd never timed out](bug-clock-step-stops-etcd-timeouts.md)
 - [Clock steps that were put right ended leases and a ttl early](bug-clock-steps-add-up.md)
+- [A clock that stepped back between two processes of a node](bug-clock-steps-between-two-processes.md)
 - [A node on a clone of a segment displaced the running member](bug-cloned-segment-displaces-its-member.md)
 - [A merge could confuse keys whose hashes collide](bug-colliding-keys-in-a-merge.md)
+- [A confirmed put was unreadable until the failover](bug-confirmed-put-is-unreadable.md)
 - [Consumed objects came back when old copies were merged](bug-consumed-objects-return-in-a-merge.md)
 - [A consumed value stayed on another copy, and was served again](bug-consumed-value-served-again.md)
 - [32 consumers hung every `AsyncClient`'s own calls](bug-consumers-take-every-thread.md)
@@ -59,11 +67,13 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [While a node was cut from its peers, both copies served the one read](bug-cut-copies-both-serve-a-read.md)
 - [A copy that was cut off delivered what its crashed partner had consumed](bug-cut-copy-serves-consumed-objects.md)
 - [A cut node comes back before a client has noticed that it was out](bug-cut-node-comes-back-too-soon.md)
+- [A lone node with a damaged list of jobs served with no limits](bug-damaged-list-of-jobs-lifts-limits.md)
 - [Repair lost a key whose record was damaged](bug-damaged-record-is-lost-in-repair.md)
 - [A dataclass with a converting setter came back changed](bug-dataclass-setter-runs-twice.md)
 - [A dead joiner replaced a live copy of an empty partition](bug-dead-joiner-replaces-a-copy.md)
 - [A dead publisher's mark, or its shards, stayed](bug-dead-publishers-leftovers.md)
 - [A dead rank was noticed late behind a slow one](bug-dead-rank-behind-a-slow-one.md)
+- [Dead readers stopped an object's counts](bug-dead-readers-stop-counts.md)
 - [A reader of deltas did not outlast a remove](bug-delta-reader-loses-its-base.md)
 - [A stream of deltas took 386 MiB, not 256](bug-delta-stream-overruns-its-memory.md)
 - [A drain was accepted with no slots, or no room on its machine, and never ended](bug-drain-ignored-slots-and-machines.md)
@@ -74,6 +84,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A drain that could not fit was accepted after a restart](bug-drain-without-room.md)
 - [A waiting batch missed a key that was put during its wait](bug-early-miss-stands.md)
 - [An emptied etcd stranded every object](bug-emptied-etcd-strands-objects.md)
+- [A queue of tiny items was `Full` beside an empty job](bug-empty-job-makes-a-queue-full.md)
 - [Empty nodes erased a restored etcd, and started a rival cluster](bug-empty-nodes-erase-a-restored-etcd.md)
 - [An error's `results` gave values that had not counted](bug-error-results-uncounted.md)
 - [A restarted node believed a backup of etcd](bug-etcd-backup-is-believed.md)
@@ -89,6 +100,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A fetch filled copies in a TensorDict, in pairs or of buffers](bug-fetch-misses-copies.md)
 - [Fetches of unused stamps filled `/dev/shm`, and killed the node](bug-fetch-of-unused-stamps.md)
 - [A program crashed at exit beside a thread that decoded](bug-finalizer-in-the-decoder-at-exit.md)
+- [A first map that was lost in a stall of etcd founded nothing](bug-first-map-lost-in-a-stall.md)
 - [The first node of a rebooted machine ended the wait for the others](bug-first-node-back-ended-every-wait.md)
 - [A flipped bit was acted on before it was mended](bug-flipped-bit-is-used-before-it-is-mended.md)
 - [A fork that waited for an import released another's lock](bug-fork-runs-half-a-hook.md)
@@ -108,10 +120,12 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A batch of leases timed out while its grants still came](bug-grants-are-no-progress.md)
 - [A cluster from 0.1 with no segments never got groups](bug-groups-stay-off-without-segments.md)
 - [The GRPO example paired rewards with other answers](bug-grpo-example-mixes-rewards.md)
+- [Half of a stopped cluster served nothing](bug-half-of-a-stopped-cluster-serves-nothing.md)
 - [A write on a half-open connection took its whole timeout, and failed](bug-half-open-connection.md)
 - [Four more ways in which Python's reads were miscounted](bug-held-reads-second-look.md)
 - [A batch that one key held up lost the other keys' objects](bug-held-up-batch-loses-unread-objects.md)
 - [A waiting put that could not be served got other puts refused](bug-hopeless-waiter-refused-others.md)
+- [Every retry in a group that had been busy failed at once](bug-hot-groups-retries-fail.md)
 - [Idle connections were never closed, and shut out other clients](bug-idle-connections.md)
 - [After an idle weekend, each put evicted the one before](bug-idle-node-evicted-newest.md)
 - [`idle_ttl` missed clients that were there, and counted one that was closed](bug-idle-ttl-miscounted-clients.md)
@@ -122,12 +136,14 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [An iterator's NumPy records were all stored as the last](bug-iterator-of-records.md)
 - [An iterator's equal tensors came back as one memory](bug-iterator-ties-equal-tensors.md)
 - [A job could not load its own save](bug-job-cannot-load-its-own-save.md)
+- [A job evicted its keys for old values that only a save needed](bug-job-evicts-during-a-save.md)
 - [A job within its limit lost objects to other keys](bug-job-within-its-limit-lost-objects.md)
 - [`jobs()` was empty during a restart, and `create_job` waited for other jobs](bug-jobs-answered-before-the-map.md)
 - [A job's room was promised many times over](bug-jobs-promise-was-not-kept.md)
 - [A joining node served consumed values again](bug-join-revives-consumed-objects.md)
 - [The first call to a peer that had restarted always failed](bug-kept-connection-fails-a-call.md)
 - [A key that changed in the request ring ended the node and its segment](bug-key-changed-in-the-ring.md)
+- [Keys that share a hash stopped other clients](bug-keys-that-share-a-hash.md)
 - [A killed rollback of a job over its limit left no mark](bug-killed-rollback-leaves-no-mark.md)
 - [One partition that fitted nowhere filled every node](bug-large-partition-fills-every-node.md)
 - [A large put among tiny objects stopped its node](bug-large-put-froze-the-node.md)
@@ -138,6 +154,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [Each new lease went back to a damaged copy](bug-lease-returns-to-a-damaged-copy.md)
 - [Leaving a lease's `with` did not check a view that was still in use](bug-lease-with-skips-a-view.md)
 - [Three ways in which a lease's memory was said to come back late](bug-leases-past-their-bound.md)
+- [A relay could sign a lifeline's close](bug-lifeline-key-in-the-clear.md)
+- [A whole listing left out a returning copy's keys](bug-listing-omits-a-returning-copys-keys.md)
 - [A whole listing left out an acknowledged key](bug-listing-omits-put-answered-by-lost-copy.md)
 - [A client that only listed got empty listings for ever after a restart of all nodes](bug-listing-stays-empty.md)
 - [With two of three nodes down, `ls` listed nothing](bug-listing-with-an-empty-chain.md)
@@ -157,9 +175,12 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [With long keys, a node that was all evictable refused puts](bug-long-keys-refused-puts.md)
 - [A long run of overlapping reads forgot a lost release](bug-long-run-of-reads-forgets-a-lost-release.md)
 - [A failed publisher's ttl ended the winner's weights](bug-losers-ttl-on-a-full-table.md)
+- [A loss was counted for a member that had never had a map](bug-loss-counted-for-a-member-with-no-map.md)
 - [A grant that no caller got used up a read](bug-lost-grant-uses-a-read.md)
 - [A lost release of one of several reads allowed one more](bug-lost-release-allows-one-more-read.md)
 - [A renewal whose reply was lost used up a read](bug-lost-renewal-uses-a-read.md)
+- [A drain was repeated though its undo had been lost with it](bug-lost-undo-is-overridden.md)
+- [A crashed reader's large group stayed for seconds past the TTL](bug-many-claims-lapse-late.md)
 - [33,000 gathered calls aborted the process](bug-many-gathered-calls-abort.md)
 - [While millions of `ttl`s ended, abandoned leases did not](bug-mass-expiry-held-up-leases.md)
 - [A merge into a returning node with no room never ended](bug-merge-had-no-room.md)
@@ -169,9 +190,12 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [One reader's writes to its own buffer were served to others](bug-mirror-filled-from-callers-buffer.md)
 - [A lease passed its check after its node's restart, if the object was mirrored](bug-mirrored-lease-outlives-its-node.md)
 - [Four command lines exited 0 with the wrong result](bug-misread-command-lines.md)
+- [Misses and listings made `recover` erase what it was to bring back](bug-misses-make-recover-erase-keys.md)
 - [A client that had called `mlockall` filled the node's sparse segment](bug-mlockall-fills-the-segment.md)
 - [`into=model` checked only the state dict's copies](bug-module-is-checked-by-its-copies.md)
 - [A put that fitted evicted half a node, or the wrong object](bug-more-evicted-than-needed.md)
+- [A move dropped the keys that only its donor had](bug-move-drops-keys-that-only-its-donor-has.md)
+- [Items that move lose their place in the order](bug-moved-items-lose-their-age.md)
 - [A drain failed the puts of clients with an old map](bug-moves-fail-puts-with-an-old-map.md)
 - [A drain or a join evicted a job's objects, or made it `Full`](bug-moves-shrank-a-jobs-share.md)
 - [Two waiting nodes started a new cluster in an emptied etcd, and the real members exited](bug-new-cluster-stops-the-real-one.md)
@@ -179,14 +203,20 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [Each new editor put a repair off again](bug-new-editor-restarts-the-wait.md)
 - [A new node took itself for a rival, and exited](bug-new-node-takes-itself-for-a-rival.md)
 - [A node that had yet to join let two heads give out one item](bug-newcomer-as-a-queues-witness.md)
+- [A node behind a NAT removed no job](bug-node-cannot-dial-itself.md)
 - [A node that only clients could not reach kept its partitions](bug-node-cut-from-clients.md)
 - [Old values are served when nothing that is running remembers the newer ones (open)](bug-nothing-remembers-the-last-writes.md)
+- [A node forgot the objects that it was sending](bug-objects-being-sent-are-not-kept.md)
+- [An odd take kept a node's thread spinning](bug-odd-take-spins-a-node.md)
 - [An old map was put back over acknowledged writes](bug-old-map-is-put-back.md)
 - [A node that missed the upgrade held the rest up in silence](bug-old-node-holds-upgrade-in-silence.md)
 - [An older copy of a segment was believed after one failed start](bug-old-segment-believed-after-failed-start.md)
 - [With a user, nodes never logged in again to an emptied etcd](bug-old-token-hangs-in-emptied-etcd.md)
-- [Open: without etcd, one death stops a cluster of three](bug-one-death-without-etcd.md)
+- [Without etcd, one death stopped a cluster of three](bug-one-death-without-etcd.md)
+- [One job took a node's saves, connections or memory](bug-one-job-takes-what-others-need.md)
 - [One lost machine counted as two losses](bug-one-machine-counted-as-two.md)
+- [One node's wrong secret failed reads that other copies could serve](bug-one-nodes-wrong-secret-fails-reads.md)
+- [Keys wait though one of two crashed copies is back](bug-one-of-two-crashed-copies-returns.md)
 - [One put of 13 MiB evicted the whole node](bug-one-put-evicted-the-node.md)
 - [Reads counted though nobody had the value, or never counted though somebody did](bug-one-record-of-a-read.md)
 - [`get` and `queue take` used up what never reached the disk](bug-output-is-not-flushed.md)
@@ -202,7 +232,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A publish threw if its heartbeat's thread could not start](bug-publish-thread-cannot-start.md)
 - [A put evicted, and was then refused for its record, its slot or its copies](bug-put-evicted-before-its-checks.md)
 - [A put failed after one crash, if the next copy had restarted since the client's map](bug-put-fails-if-next-copy-restarted.md)
+- [`put_many` stored a generator's last value for every key](bug-put-many-of-a-reused-buffer.md)
 - [A cancelled put still replaced a put that followed the cancel closely](bug-put-straight-after-a-cancel.md)
+- [A put that timed out between its copies is stored (no fix exists)](bug-put-that-timed-out-is-stored.md)
 - [A put timed out while its room was being made](bug-put-times-out-while-room-is-made.md)
 - [A put took effect twice as its head stopped](bug-put-twice-as-its-head-stops.md)
 - [`puts_refused` counted puts that were then stored](bug-puts-refused-counted-stored-puts.md)
@@ -222,8 +254,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A drained node kept its share of a limit](bug-queue-drained-node-keeps-share.md)
 - [A take timed out while it dropped old steps](bug-queue-dropping-times-out.md)
 - [A failover gave held items to a second taker](bug-queue-failover-loses-leases.md)
+- [A queue filled its job's share of one node](bug-queue-fills-one-share-of-its-job.md)
 - [A frozen writer's item was done twice](bug-queue-frozen-writer.md)
-- [A finished queue is `Full` of receipts](bug-queue-full-of-receipts.md)
+- [A finished queue was `Full` of receipts](bug-queue-full-of-receipts.md)
 - [Items that were handed back after a move stayed held if the taker exited](bug-queue-hand-back-at-exit-after-a-move.md)
 - [Items that were handed back to a dead head waited for the TTL](bug-queue-hand-back-dies-with-head.md)
 - [A C++ taker inside a `catch` block set untried items aside](bug-queue-hand-back-in-a-catch-block.md)
@@ -278,10 +311,11 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A woken head revived leases that had ended](bug-queue-woken-head.md)
 - [A value that was read in ranges, out of order, never counted](bug-ranges-out-of-order-never-count.md)
 - [Word of a last read queued behind puts](bug-read-counts-queue-behind-puts.md)
-- [A read that only a lost machine knows of is delivered again (open)](bug-read-known-only-to-a-lost-machine.md)
+- [A read that only a lost machine knows of is delivered again](bug-read-known-only-to-a-lost-machine.md)
 - [Read objects stayed kept after moves and restarts](bug-read-objects-leak-in-moves.md)
 - [Objects that were read and never released stayed for ever after a restart or a pause](bug-read-objects-stay-after-a-hiccup.md)
 - [A reader forgot its reads when their only copy restarted](bug-reader-forgets-at-a-restart.md)
+- [Writes of readmitted members were lost uncounted](bug-readmitted-members-lost-with-etcd.md)
 - [Reads before the last were lost with the only complete copy](bug-reads-before-the-last-lost-with-the-only-copy.md)
 - [Reads from a node that died or restarted were never reported, so consumed objects came again](bug-reads-from-a-lost-node-never-count.md)
 - [After an upgrade, a full table never counted a read](bug-reads-need-room-after-upgrade.md)
@@ -293,8 +327,12 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A rebooted machine started a rival cluster, and one put kept the real one out](bug-rebooted-machine-starts-a-rival.md)
 - [One empty node kept a stopped cluster from starting one node at a time](bug-rebooted-node-holds-up-a-cold-start.md)
 - [Recalls took a node's memory without bound](bug-recalls-take-memory.md)
+- [The recipe failed in three ways on a real Slurm](bug-recipe-on-a-real-slurm.md)
+- [`recover` by `admin` wrote off only copies](bug-recover-by-admin-writes-off-only-copies.md)
 - [A partition that waited for `recover` stopped every move](bug-recover-holds-up-moves.md)
 - [Puts that the tail refused had evicted at the head](bug-refused-puts-evicted-at-the-head.md)
+- [A node migrated its segment before it was refused](bug-refused-upgrade-changes-the-segment.md)
+- [Regrouping evicted up to a fifth of a full node](bug-regrouping-evicts-a-fifth.md)
 - [Whoever held a port could take a connection over](bug-relayed-handshake.md)
 - [A release that could not leave for a minute was dropped](bug-release-dropped-after-a-minute.md)
 - [A release that had returned was lost at exit](bug-release-lost-at-exit.md)
@@ -318,25 +356,33 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [Repair cost the square of a partition's objects, and could stop for ever](bug-repair-was-quadratic.md)
 - [A replacement said `ready` with no copy made](bug-replacement-is-ready-too-early.md)
 - [Another write's reply acknowledged a slow put](bug-request-ids-wrap.md)
+- [Puts that were sent again passed a job's share](bug-resent-puts-pass-a-jobs-share.md)
+- [A restart during a refill left copies missing](bug-restart-during-a-refill.md)
 - [A clean restart sent a node's data to full nodes, which evicted](bug-restart-moves-everything.md)
 - [A restart dropped plain objects that their other copy had evicted](bug-restart-of-full-tables-evicts.md)
 - [A restart beside a stuck repair took the headroom](bug-restart-takes-the-headroom.md)
 - [With a full object table, a clean restart evicted six times what its puts needed](bug-restart-with-a-full-table-evicted-much.md)
 - [With etcd down, one node's restart stopped the whole cluster](bug-restart-without-etcd-stops-cluster.md)
+- [A lone node that restarted removed a job before its clients could return](bug-restarted-lone-node-gives-no-grace.md)
 - [One member of etcd that was restored from a snapshot made a second editor](bug-restored-etcd-member-makes-two-editors.md)
 - [A retried put evicted its own value, and was acknowledged](bug-retried-put-evicted-itself.md)
 - [A node that returned waited behind another's stand-in](bug-returned-copy-behind-a-stand-in.md)
 - [A read that returned normally did not count](bug-returned-reads-never-count.md)
 - [A rollback erased the job, and then was `Full`](bug-rollback-erases-and-is-full.md)
 - [A rollback gave its room to another program's waiting put](bug-rollback-loses-room-to-waiting-puts.md)
+- [Repair, drains and loads misjudged a table whose records differ in size](bug-room-was-reckoned-by-the-mean-record.md)
 - [Root could not wipe a node's segment](bug-root-cannot-wipe.md)
+- [A save counted the items of a waiting take as delivered](bug-save-counts-a-waiting-takes-items.md)
 - [On NFS, a save could free the file that a load was reading](bug-save-frees-the-file-of-a-load.md)
 - [A save had counts of deliveries from after its instant](bug-save-has-later-deliveries.md)
 - [A save held all writes behind one slow put](bug-save-holds-writes-behind-a-slow-put.md)
 - [Saves kept a crashed reader's objects for ever](bug-save-loses-word-of-an-expired-lease.md)
+- [A save left out a partition whose head was cut off](bug-save-omits-a-partition.md)
 - [A save shuffled the items that were done meanwhile](bug-save-shuffles-done-items.md)
 - [A failover ended every node whose /dev/shm was full](bug-saved-map-outgrows-its-room.md)
 - [Savers shared one partial file](bug-savers-share-one-partial-file.md)
+- [Saves failed while heads moved](bug-saves-fail-while-heads-move.md)
+- [An object in very many pieces was freed late](bug-scattered-object-is-freed-late.md)
 - [A large put evicted every scattered object, and was refused](bug-scattered-put-evicted-and-was-refused.md)
 - [A second crash left partitions with no chain](bug-second-crash-leaves-no-chain.md)
 - [A second `init` ended the first one's order](bug-second-init-ends-the-first.md)
@@ -353,18 +399,21 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A value that took a TTL to reach its caller was delivered twice](bug-slow-hand-over-delivers-twice.md)
 - [A cluster took 20 to 27 s to be whole after a cut](bug-slow-healing-after-a-cut.md)
 - [A hello that came byte by byte was never timed out](bug-slow-hello.md)
+- [A slow reader's object went to a second reader](bug-slow-readers-object-goes-to-a-second.md)
 - [Slurm's warning ended the cluster under its command](bug-slurm-signal-ends-the-cluster.md)
 - [The Slurm script waited for ever for a node that was killed before it was ready](bug-slurm-waits-for-a-dead-node.md)
 - [Small puts beside a large one emptied the node](bug-small-puts-emptied-the-node.md)
+- [Sound items were set aside after a joiner restarted](bug-sound-items-set-aside-after-a-joiners-restart.md)
 - [A cut had the sound nodes taken out](bug-sound-nodes-taken-out.md)
 - [With `release=False`, `release_unread` did not give a read back](bug-spent-lease-cannot-be-given-back.md)
 - [A stall of its source made an empty node ready](bug-stalled-source-makes-a-node-ready.md)
 - [A replacement node was passed over, and the others evicted to hold its share](bug-stand-in-displaces-new-node.md)
+- [A paused stand-in took counts of deliveries with it](bug-stand-in-keeps-its-counts-to-itself.md)
 - [A stop of the cluster, node by node, brought consumed objects back](bug-stand-ins-forget-reads-in-a-restart.md)
 - [A cluster that was started one node at a time evicted](bug-start-in-turn-outlasts-the-wait.md)
 - [`stat` said safe with no evidence](bug-stat-says-safe.md)
 - [After a step back, SIGTERM did not end a node](bug-stop-after-clock-step.md)
-- [A stop in turn, and a reboot of one machine, evicted](bug-stop-in-turn-and-a-reboot-evicts.md)
+- [ stop in turn, and a reboot of one machine, evicted](bug-stop-in-turn-and-a-reboot-evicts.md)
 - [A stop in turn, and a reboot of the last two machines, erased every key](bug-stop-in-turn-and-two-reboots-erase-every-key.md)
 - [`stop` ended the only copies of kept objects](bug-stop-trusts-a-guess.md)
 - [A cluster that was stopped node by node took 5.5 minutes to start](bug-stopped-in-turn-does-not-start.md)
@@ -372,6 +421,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A repair with no room sent its values again each second](bug-stuck-repair-sends-everything-again.md)
 - [Resizing a tensor during a call crashed](bug-tensor-resized-during-a-call.md)
 - [`tensors` changed four kinds of value](bug-tensors-round-trip.md)
+- [The end of a partition's terms aborted each editor](bug-terms-run-out.md)
 - [Tests that failed when a thread stalled](bug-tests-that-failed-after-a-stall.md)
 - [A low limit on threads hung or aborted a member's start](bug-thread-limit-hangs-start.md)
 - [A `BufferSource` that threw led to a use after free](bug-throwing-buffer-source.md)
@@ -379,6 +429,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [Open: with every complete copy down, new keys end as `Full`](bug-tombstones-above-absent-holders.md)
 - [`load_storage_checkpoint` restored nothing from a folder of its own](bug-tq-copy-apart-is-not-loaded.md)
 - [A failed load spoiled the next one](bug-tq-failed-load.md)
+- [Three gaps around TransferQueue's loads and clears](bug-tq-gaps-around-loads-and-clears.md)
 - [After Ctrl-C in a TransferQueue save, the samples stayed for ever](bug-tq-interrupted-save-keeps-samples.md)
 - [A TransferQueue put that had timed out replaced a later put](bug-tq-late-commit.md)
 - [A put of a job that was taken over became another sample](bug-tq-late-put.md)
@@ -427,6 +478,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [An upgrade lost every key if the last machine to stop was rebooted](bug-upgrade-and-a-reboot-lose-every-key.md)
 - [An upgrade of near-full nodes evicted objects, or left kept keys unavailable](bug-upgrade-of-full-nodes.md)
 - [An upgrade on a full file system migrated the segment, and exited](bug-upgrade-without-room.md)
+- [Nodes with an etcd user never refilled an empty etcd](bug-user-never-refills-an-empty-etcd.md)
 - [A whole, valid slot in the wrong place went unnoticed](bug-valid-slot-in-the-wrong-place.md)
 - [One failed read stopped verl's generation for good](bug-verl-gives-up-on-one-read.md)
 - [Versions can fall after a rebuild (open)](bug-versions-fall-after-a-rebuild.md)
@@ -434,10 +486,12 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A view lapsed while its client waited at a crowded node](bug-view-beside-a-waiting-call.md)
 - [A waiting batch gave misses long before its `wait` was over](bug-waiting-batch-gives-up-early.md)
 - [A waiting batch missed a key that was there during its wait](bug-waiting-batch-misses-a-key.md)
+- [Faults of waiting for other readers](bug-waiting-for-other-readers.md)
 - [Puts that one node refused emptied a healthy one](bug-waiting-put-emptied-its-other-copy.md)
 - [A put waited at one copy, evicted there, and was refused by the other](bug-waiting-put-evicted-and-was-refused.md)
 - [A put that waited at both copies kept losing the first's room](bug-waiting-put-lost-its-room.md)
 - [A waiting put starved, or held up others](bug-waiting-puts-starved-or-harmed.md)
+- [An offset between wall clocks ended `--rejoin-wait`](bug-wall-clock-ends-the-rejoin-wait.md)
 - [A fetch never tried the intact copy of a shard](bug-weights-damaged-copy.md)
 - [Ranks raised Full, and their set was current](bug-weights-full-after-the-commit.md)
 - [A group whose ranks had different versions could not fetch](bug-weights-group-with-different-versions.md)
@@ -455,6 +509,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A fast trainer starved a sampler](bug-weights-slow-reader-starves.md)
 - [Shards that were put after their set was freed stayed for ever](bug-weights-stray-shards.md)
 - [A rank that outlived a restart in its first publish joined the next run](bug-weights-survivor-of-first-publish.md)
+- [Four more gaps in weights](bug-weights-ties-casts-and-outages.md)
 - [Weights with a `ttl` left three kept keys](bug-weights-ttl-leaves-keys.md)
 - [Ranks of two runs made one set](bug-weights-two-runs-make-one-set.md)
 - [FSDP2 over tensor parallelism failed on uneven rows](bug-weights-uneven-strided-shards.md)

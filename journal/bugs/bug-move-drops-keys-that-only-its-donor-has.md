@@ -13,3 +13,5 @@
 **Cost.** A move of any copy but the last takes one more edit, and that partition's puts wait for it, as in any handover. A drained node now sends all of its copies itself.
 
 **Tests.** `recorded/move_drops_leased_keys_that_only_its_head_has`, and `Planner.AMovesJoinerIsFilledByTheCopyThatItReplaces`.
+
+With the handovers, six nodes under ThreadSanitizer took 25 to 36 s to share out their copies, where their test allows 30. A member that is under half full now has three times as many moves in flight.
