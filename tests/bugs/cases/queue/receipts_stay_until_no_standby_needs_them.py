@@ -1,5 +1,6 @@
-"""Items that are done after a failover leave receipts, which clear() must spare. They must go by
-themselves once they are old. --control: no failover, and so no receipts.
+"""Items with no confirmation, as after a load, leave receipts when they are done after a failover.
+clear() must spare those, and they must go by themselves once they are old.
+--control: no load and no failover, and so no receipts.
 """
 
 from tests.bugs import rig
@@ -12,6 +13,8 @@ queue = client.queue("job/rollouts")
 for number in range(50):
     queue.put(b"%d" % number)
 if not rig.CONTROL:
+    client.save("job/", folder := rig.folder())
+    client.load(folder, replace=True)
     cluster.nodes[0].kill()
     cluster.nodes[0].start()
     cluster.settle()
