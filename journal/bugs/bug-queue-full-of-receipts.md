@@ -14,7 +14,7 @@ of a `done` from before a merge, and that retry ends in `Unavailable`.
 
 **A mistake on the way.** A joiner took a run whose last item it lacked for a count, with a `max_deliveries` of 0, and later set the item aside. 12 of 425 simulated seeds showed it.
 
-**What is left.** An item that was loaded, or put by an earlier release, has no confirmation, and leaves a receipt. So does every item of parts, whose name must stay shut.
+**What is left.** An item that an earlier release stored has no confirmation, and leaves a receipt. So does every item of parts, whose name must stay shut.
 
 **Test.** The case `finished_queue_is_full_of_receipts`, and `Backlog.TellsOfAWholeBacklogsConfirmationsInFewEntries`.
 

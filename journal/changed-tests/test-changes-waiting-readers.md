@@ -68,3 +68,14 @@ The first six have since been repaired in those ways, but for the planner's test
 | A put that took effect twice, after `recover` | As strict | The excuse is exact and has bad twins. With the trace lost, nothing shows that it explains that failure |
 | `cluster/repair_takes_the_room_that_a_queues_limit_leaves` | Still weaker | It is `open, racing`, so it guards nothing. Fix the bug, and remove both marks |
 | Fixes with little proof | Still so | No test was found for the second save of a map, or for a take's news of a new cluster. The cause of the fifth deliveries is unproved. `Handovers.AnItemIsNotReadyWhileAMergeHidesIt` does test its cause |
+
+## Later changes
+
+Other models judged these, by reading.
+
+| Change | Verdict |
+|---|---|
+| The simulator knows that a repeated search releases its lost grant | As strict. It would notice a caller's use of such a grant only by its count |
+| The recorder's `same_copy` takes one node's two evictions for two copies after any change of the chain | **Weaker, and not repaired.** It should also require an eviction from each node that was always in the chain |
+| Its other mends of false alarms, and of K15, A1 and C4 | As strict, stricter, or as the docs have it |
+| Two cases of receipts now lose a confirmation, since a failover or a restart no longer leaves any. The case of the first map begins again if its trigger is missed | Their verdicts are unchanged |

@@ -2,6 +2,8 @@
 ever. --control: etcd does not stall.
 """
 
+# marks: attempts=8
+
 import signal
 import threading
 import time
@@ -25,7 +27,9 @@ if not rig.CONTROL:
 nodes = [rig.Node(8, wait=False, etcd=f"http://{route.address}", **rig.LEAN) for _ in range(2)]
 init = rig.spawn(rig.BINARY, "init", "--wait", f"--etcd={etcd.url}")
 if not rig.CONTROL:
-    rig.until(stalled.is_set, 60, "the first map")
+    rig.until(lambda: stalled.is_set() or init.poll() == 0, 60, "the first map")
+    if not stalled.is_set():
+        rig.missed_moment("the first map passed the relay unseen")
     time.sleep(5)
     etcd.process.send_signal(signal.SIGCONT)
 founded = all(node.is_ready(30) for node in nodes) and init.wait(60) == 0

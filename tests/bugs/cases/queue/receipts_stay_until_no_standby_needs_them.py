@@ -1,20 +1,19 @@
-"""Items with no confirmation, as after a load, leave receipts when they are done after a failover.
-clear() must spare those, and they must go by themselves once they are old.
---control: no load and no failover, and so no receipts.
+"""Items whose confirmation was lost leave receipts when they are done after a failover. clear()
+must spare those, and they must go by themselves once they are old. --control: nothing is lost and
+no node fails, so there are no receipts.
 """
 
 from tests.bugs import rig
 from tests.bugs.rig.clocks import Clock
 
+from ._unconfirmed import behind_a_relay
+
 clock = Clock()
-cluster = rig.Cluster(3, 32, clock=clock, **rig.FEW_THREADS)
-client = cluster.client_on(0)
+cluster = rig.Cluster(3, 32, clock=clock, each=lambda _: behind_a_relay(), **rig.FEW_THREADS)
+client = cluster.client_on(0, transport="tcp")
 queue = client.queue("job/rollouts")
-for number in range(50):
-    queue.put(b"%d" % number)
+queue.put_many([b"%d" % number for number in range(50)])
 if not rig.CONTROL:
-    client.save("job/", folder := rig.folder())
-    client.load(folder, replace=True)
     cluster.nodes[0].kill()
     cluster.nodes[0].start()
     cluster.settle()
