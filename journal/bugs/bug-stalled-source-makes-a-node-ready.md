@@ -19,4 +19,9 @@ That exception is gone. So where two partners of a running cluster are down and 
 
 A cluster that was wholly down still starts one node at a time. There, all were ready while a rebooted node had 1 of its 335 objects. Its source now waits for that refill (`cluster/started_cluster_is_ready_before_a_refill`).
 
-**Undone for a node at a new address.** With that wait, replacements for two lost machines never became ready, as `tests/cli/test_replacement.py` showed. Such a node again does not wait for a source that had ended before it joined.
+## At a new address
+
+That wait was once undone for a node at a new address, so that replacements for two lost machines would be `ready`. That was a wrong guess: a lost machine looks just like a process that has exited
+on an intact segment, which a rollout would replace next (`cluster/node_at_a_new_address_is_ready_while_its_source_is_down`).
+
+So every empty node waits. Replacements for all of a chain's machines serve at once, and are `ready` once the lost members are forgotten. `tests/cli/test_replacement.py` checks both.

@@ -27,11 +27,12 @@ def test_new_work_goes_on_and_only_the_old_keys_of_the_lost_partitions_wait(
     cluster = service("up", "--nodes=5", "--memory=16MiB", env={"TMPDIR": str(tmp_path)})
     client = leasehold.Client(cluster.address, timeout=3)
     client.put_many({f"old/{number}": b"old" for number in range(200)}, keep=True)
-    for address in cluster.address.split(",")[-2:]:
+    lost = cluster.address.split(",")[-2:]
+    for address in lost:
         kill_node(cluster, address)
     (etcd,) = re.findall(r"address (http\S+)", cluster.log)
-    for _ in range(2):
-        serve(f"--etcd={etcd}", "--segment=none", memory="16MiB")
+    options = f"--etcd={etcd}", "--segment=none"
+    replacements = [serve(*options, memory="16MiB", wait=False) for _ in range(2)]
     wait_for(lambda: has_settled(client, 5))
 
     new = {f"new/{number}": b"new" for number in range(200)}
@@ -48,3 +49,8 @@ def test_new_work_goes_on_and_only_the_old_keys_of_the_lost_partitions_wait(
     for step in range(3):
         weights.publish(client, "policy", {"w": bytes([step]) * (4 << 20)})
         assert weights.fetch(client, "policy").state == {"w": bytes([step]) * (4 << 20)}
+
+    for address in lost:
+        cluster("forget", address)
+    for node in replacements:
+        node.wait_until_ready()

@@ -71,35 +71,19 @@ void Readiness::note_predecessor() {
   });
 }
 
-void Readiness::note_absent_sources(MemberIndex self) {
+bool Readiness::awaits_a_source(MemberIndex self) const {
   const PartitionMap& map = *context_.map;
-  if (map.copies == 1) return;  // No member has what another has lost.
+  if (map.copies == 1) return false;  // No member has what another has lost.
   std::set<MemberIndex> absent;
   for (const Partition& each : map.partitions) {
     if (heir_ && !is_meant_for(each, self)) continue;
     for (const MemberIndex index : absent_from_last_chains(map, each)) absent.insert(index);
   }
-  absent_sources_.clear();
-  for (const MemberIndex index : absent) {
-    const Member& source = map.members[index];
-    const auto saw_it_go = [&](const Member& each) {
-      return each.up && each.changed < source.changed;
-    };
+  return std::ranges::any_of(absent, [&](MemberIndex source) {
     // Otherwise the whole cluster has been down since.
-    if (std::ranges::any_of(map.members, saw_it_go)) absent_sources_.push_back(source);
-  }
-}
-
-// Silence proves nothing, since it may be paused or cut off.
-void Readiness::look_for_sources() {
-  const auto source = std::ranges::find_if(absent_sources_, [this](const Member& each) {
-    return each.changed <= context_.listed()->changed && !ended_.contains(each.incarnation);
-  });
-  if (heir_ || source == absent_sources_.end() || !looking_.start(context_.now())) return;
-  ping(context_, *source, [this, incarnation = source->incarnation](const Pong& pong) {
-    const bool ended = pong.error && nothing_listens(*pong.error);
-    if (ended) ended_.insert(incarnation);
-    looking_.finish(context_.now() + (ended ? 0s : kPingPeriod));
+    return std::ranges::any_of(map.members, [&](const Member& each) {
+      return each.up && each.changed < map.members[source].changed;
+    });
   });
 }
 
@@ -115,14 +99,11 @@ void Readiness::update(bool want_heads) {
     const auto index = static_cast<MemberIndex>(self - map.members.data());
     waiting_for_ = partitions_to_wait_for(map, index, untried_, heir_);
     awaits_heads_ = awaits_first_heads(map, index);
-    if (untried_) note_absent_sources(index);
+    awaits_source_ = untried_ && awaits_a_source(index);
   }
-  look_for_sources();
-  const bool awaits_source = std::ranges::any_of(
-      absent_sources_, [this](const Member& each) { return !ended_.contains(each.incarnation); });
   all_running_ |= !untried_;
   caught_up_ =
-      all_running_ && waiting_for_ == 0 && !awaits_source && !(want_heads && awaits_heads_);
+      all_running_ && waiting_for_ == 0 && !awaits_source_ && !(want_heads && awaits_heads_);
   if (caught_up_ && !self->rack.empty() && (map.copies == 1 || Machines(map).racks() < 2)) {
     spdlog::warn(
         "ready, but the loss of a rack would lose data; safety takes --rack on every node, two "
@@ -142,7 +123,8 @@ void Readiness::update(bool want_heads) {
   spdlog::info(
       "serving, but not ready: {} partitions are under repair, or have copies to move apart{}{}",
       waiting_for_, all_running_ ? "" : ", and a member that is listed as up does not answer",
-      awaits_source ? "; others wait for a member that is down, which `leasehold stat` names" : "");
+      awaits_source_ ? "; others wait for a member that is down, which `leasehold stat` names"
+                     : "");
 }
 
 }  // namespace leasehold::control

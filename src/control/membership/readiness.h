@@ -5,8 +5,7 @@
 // includes one that is put off, unless its address shows whom it stands for. Any other waits only
 // for its own copies. A repair is not over because its source has gone down. But neither kind needs
 // a node that has been down since the whole cluster was, so that can start one node at a time. The
-// source then waits for that repair instead. Nor does a node at a new address need one that had
-// ended before it came up, so that lost machines can be replaced.
+// source then waits for that repair instead.
 // Both wait for copies that share a machine or a rack to move apart, and to head some chains, or a
 // rolling restart would pile those on a few nodes.
 #pragma once
@@ -32,19 +31,16 @@ class Readiness {
 
  private:
   void note_predecessor();
-  void note_absent_sources(uint16_t self);
-  void look_for_sources();
+  bool awaits_a_source(uint16_t self) const;
 
   Context& context_;
   Pacer pinging_;
-  Pacer looking_;
-  std::vector<Member> absent_sources_;  // Members that are down, and that a repair needs.
-  std::set<uint64_t> ended_;            // The incarnations of those that need not be waited for.
-  uint32_t judged_ = 0;                 // The epoch that `waiting_for_` is of.
+  uint32_t judged_ = 0;  // The epoch that `waiting_for_` is of.
   size_t waiting_for_ = 0;
   bool untried_ = false;  // When it came up.
   bool heir_ = false;     // Its address was that of another member, which had copies.
   bool awaits_heads_ = false;
+  bool awaits_source_ = false;
   bool all_running_ = false;
   bool caught_up_ = false;
   Time next_note_{0};
