@@ -134,14 +134,14 @@ class EtcdClient final : public Etcd {
   Result<Reply> call(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Reply*),
                      const Request& request, Failures& failures) {
     Reply reply;
-    const Result<size_t> called =
-        endpoints_.call(failures >= kFailuresWhenSlow ? kSlowTimeout : kTimeout,
-                        [&](const auto& channel, auto& context) {
-                          return (Stub(channel).*method)(&context, request, &reply);
-                        });
+    const Duration timeout = failures >= kFailuresWhenSlow ? kSlowTimeout : kTimeout;
+    const Result<size_t> called = endpoints_.call(timeout, [&](const auto& channel, auto& context) {
+      return (Stub(channel).*method)(&context, request, &reply);
+    });
     failures = called.ok() ? 0 : std::min(failures + 1, kFailuresWhenSlow);
     LH_TRY(called);
-    if constexpr (requires { reply.header(); }) LH_TRY(sizes_.learn(reply.header(), *called));
+    if constexpr (requires { reply.header(); })
+      LH_TRY(sizes_.learn(reply.header(), *called, timeout));
     return reply;
   }
 
@@ -230,7 +230,7 @@ class EtcdClient final : public Etcd {
                               [&](const auto& channel, auto& context) {
                                 return pb::KV::Stub(channel).Range(&context, request, &reply);
                               }) ||
-          !sizes_.learn(reply.header(), url).ok())
+          !sizes_.learn(reply.header(), url, kTimeout).ok())
         continue;
       answers[url] = {reply.header().cluster_id(), sizes_.of(reply.header()),
                       reply.kvs().empty() ? "" : reply.kvs(0).value()};

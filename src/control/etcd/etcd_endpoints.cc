@@ -75,9 +75,10 @@ bool is_answer(StatusCode code) {
 }
 
 // Versions of etcd differ in the code that they give a token from before a change of roles.
-bool may_blame_token(StatusCode code) {
+// A call with none is judged by the name in its certificate, which may have no rights.
+bool may_blame_token(StatusCode code, const std::string& token) {
   return code == StatusCode::UNAUTHENTICATED || code == StatusCode::INVALID_ARGUMENT ||
-         code == StatusCode::UNKNOWN;
+         code == StatusCode::UNKNOWN || (token.empty() && code == StatusCode::PERMISSION_DENIED);
 }
 
 }  // namespace
@@ -125,11 +126,11 @@ Result<size_t> Endpoints::call(Duration timeout, const Rpc& rpc) {
   const Attempt made = attempt(timeout, *current, rpc);
   note(made);
   if (made.status.ok()) return made.turn % urls();
-  if (may_blame_token(made.status.error_code()) ||
+  if (may_blame_token(made.status.error_code(), *current) ||
       (!current->empty() && made.status.error_code() == StatusCode::DEADLINE_EXCEEDED &&
        answers_only_without_token(timeout)))
     forget_token(*current);
-  return explain(made, !current->empty());
+  return explain(made, !options_.etcd_user.empty());
 }
 
 // A simple token names an index in the log of the etcd that gave it. One that has lost its data
@@ -147,7 +148,7 @@ bool Endpoints::answers_only_without_token(Duration timeout) {
     return etcdserverpb::KV::Stub(channel).Range(&context, request, &reply);
   });
   const StatusCode code = made.status.error_code();
-  return may_blame_token(code) || code == StatusCode::PERMISSION_DENIED || code == StatusCode::OK;
+  return may_blame_token(code, "") || code == StatusCode::OK;
 }
 
 // Another etcd does not know the token in use.
@@ -155,11 +156,12 @@ bool Endpoints::call_at(size_t url, Duration timeout, const Rpc& rpc) {
   const Result<std::string> current = token();
   if (!current.ok()) return false;
   Attempt made = attempt(timeout, *current, rpc, url);
-  if (!current->empty() && may_blame_token(made.status.error_code())) {
+  if (!options_.etcd_user.empty() && may_blame_token(made.status.error_code(), *current)) {
     std::string own;
     if (log_in(own, url).status.ok()) made = attempt(timeout, own, rpc, url);
   }
   if (made.status.ok()) return true;
+  if (!is_answer(made.status.error_code())) note(made);
   const Lock lock(mutex_);
   if (url != turn_ % urls()) members_[url].channel.reset();
   return false;
@@ -196,7 +198,7 @@ Endpoints::Attempt Endpoints::attempt(Duration timeout, const std::string& token
   {
     const Lock lock(mutex_);
     if (closed_) return {grpc::Status::CANCELLED};
-    made.turn = url.value_or(turn_);
+    made.turn = !url || *url == turn_ % urls() ? turn_ : *url;
     Member& member = members_[made.turn % members_.size()];
     if (!member.channel) member = {connect(url_of(made.turn), options_), boot_time()};
     channel = member.channel;
@@ -275,7 +277,7 @@ Endpoints::Attempt Endpoints::log_in(std::string& token, std::optional<size_t> u
   const bool late = made.status.error_code() == StatusCode::DEADLINE_EXCEEDED;
   late_logins_ = late ? std::min(late_logins_ + 1, kMostLateLogins) : 0;
   token = reply.token();
-  // An etcd that has lost its data has no users. Each call then asks again, until it has.
+  // An etcd that has lost its data has no users. No token is then sent, until it asks for one.
   if (made.status.error_message() == "etcdserver: authentication is not enabled")
     made.status = grpc::Status::OK;
   return made;
@@ -283,16 +285,18 @@ Endpoints::Attempt Endpoints::log_in(std::string& token, std::optional<size_t> u
 
 Result<std::string> Endpoints::token() {
   const Lock lock(token_mutex_);
-  if (options_.etcd_user.empty() || !token_.empty()) return token_;
-  const Attempt made = log_in(token_, std::nullopt);
+  if (options_.etcd_user.empty() || token_) return token_.value_or("");
+  std::string given;
+  const Attempt made = log_in(given, std::nullopt);
   note(made);
   if (!made.status.ok()) return explain(made, false);
-  return token_;
+  token_ = given;
+  return given;
 }
 
 void Endpoints::forget_token(const std::string& rejected) {
   const Lock lock(token_mutex_);
-  if (token_ == rejected) token_.clear();
+  if (token_ == rejected) token_.reset();
 }
 
 void Endpoints::end_stream() {

@@ -25,7 +25,7 @@ class Endpoints {
 
   // Gives the URL that answered. kFull means that etcd has run out of space.
   Result<size_t> call(Duration timeout, const Rpc& rpc);
-  // To that URL, whichever is in use.
+  // To that URL, whichever is in use. If it is that one, a failure leaves it, as in `call`.
   bool call_at(size_t url, Duration timeout, const Rpc& rpc);
   size_t urls() const { return members_.size(); }
   size_t url_in_use();
@@ -69,7 +69,7 @@ class Endpoints {
   Time token_trusted_at_ ABSL_GUARDED_BY(mutex_){0};
   std::atomic<int> late_logins_ = 0;  // In a row.
   Mutex token_mutex_;
-  std::string token_ ABSL_GUARDED_BY(token_mutex_);
+  std::optional<std::string> token_ ABSL_GUARDED_BY(token_mutex_);  // "" if etcd has no users.
   std::jthread watchdog_{std::bind_front(&Endpoints::cancel_overdue, this)};
 };
 

@@ -1,7 +1,6 @@
 #include "control/etcd/etcd_sizes.h"
 
 #include "base/error.h"
-#include "control/timing.h"
 
 namespace leasehold::control {
 namespace {
@@ -10,7 +9,7 @@ constexpr Duration kSizeLife = 5s;  // Members are added within a term.
 
 }  // namespace
 
-Result<> EtcdSizes::learn(const etcdserverpb::Header& answer, size_t url) {
+Result<> EtcdSizes::learn(const etcdserverpb::Header& answer, size_t url, Duration timeout) {
   if (const Size size = known(answer);
       size.term == answer.raft_term() && boot_time() < size.good_until)
     return {};
@@ -22,7 +21,7 @@ Result<> EtcdSizes::learn(const etcdserverpb::Header& answer, size_t url) {
                               status.error_code() == grpc::StatusCode::PERMISSION_DENIED;
     return will_not_say ? grpc::Status::OK : status;
   };
-  if (!endpoints_.call_at(url, kLeaseTtl, ask))
+  if (!endpoints_.call_at(url, timeout, ask))
     return fail(Errc::kUnavailable, "it has not said how many members it has");
   // A proxy lists only itself, and names no member as having answered.
   const uint32_t members = reply.header().member_id() != 0 ? reply.members_size() : 0;

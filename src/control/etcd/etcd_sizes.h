@@ -17,7 +17,7 @@ class EtcdSizes {
   explicit EtcdSizes(Endpoints& endpoints) : endpoints_(endpoints) {}
 
   // It may block, to ask the URL that gave the answer. After an error the answer is of no use.
-  Result<> learn(const etcdserverpb::Header& answer, size_t url);
+  Result<> learn(const etcdserverpb::Header& answer, size_t url, Duration timeout);
   // 0 if that etcd does not say, or has grown so lately that other nodes may think it has one.
   uint32_t of(const etcdserverpb::Header& answer);
 
