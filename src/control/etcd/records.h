@@ -88,6 +88,7 @@ struct Vote {
   uint16_t unused_too = 0;
   // The members that its edits of that map, of unknown outcome, bring up. Stored by Presence.
   std::vector<NodeId> admitting;
+  uint64_t holdings = 0;  // See digest_of_holdings(). Stored by Presence too.
   LH_FIELDS(m.cast, m.lineage, m.floor, m.top_term, m.lost_partitions, m.changed, m.in_touch,
             m.proposes, m.unused, m.unused_too)
 };
@@ -172,7 +173,7 @@ struct Presence {
     if (is_at_end(coder)) return;  // The farewells of 0.3.0 end here.
     coder(m.damage.partitions, m.evidence, m.member.rack, m.report.roomy);
     if (is_at_end(coder)) return;  // And those of format 5 here.
-    coder(m.outstays, m.room, m.survey, m.vote.admitting, m.swept);
+    coder(m.outstays, m.room, m.survey, m.vote.admitting, m.vote.holdings, m.swept);
   }
 };
 

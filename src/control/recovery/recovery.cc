@@ -106,7 +106,8 @@ Result<> Recovery::act(const Head& head, const Reading& reading) {
            .lost_partitions = map.lost_partitions,
            .changed = saved_.last_change(),
            .in_touch = last_good_ && *began_ - *last_good_ < kVouchGrace,
-           .admitting = saved_.admitting()};
+           .admitting = saved_.admitting(),
+           .holdings = digest_of_holdings(map, context_.self.id)};
   if (!reading.complete) return {};
   if (cluster() == 0) {
     if (verdict == Verdict::kEmpty) await_cluster(reading);

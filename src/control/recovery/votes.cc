@@ -18,7 +18,28 @@ bool has_seen_no_map(const Member& member, const Situation& situation) {
   });
 }
 
+bool has_whole_copy(const Partition& partition, MemberIndex member) {
+  if (partition.dormant.size() != (partition.chain.empty() ? 1 : 0)) return false;
+  const std::vector<Copy>& copies =
+      partition.chain.empty() ? partition.dormant[0] : partition.chain;
+  return std::ranges::any_of(copies, [member](const Copy& copy) {
+    return copy.member == member && !is_joining(copy) && !copy.sparse;
+  });
+}
+
 }  // namespace
+
+uint64_t digest_of_holdings(const PartitionMap& map, NodeId node) {
+  const auto member = map.find(node);
+  if (!member) return 0;
+  std::vector<PartitionId> held;
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    if (!has_data(map.partitions[id], *member)) continue;
+    if (!has_whole_copy(map.partitions[id], *member)) return 0;
+    held.push_back(id);
+  }
+  return hash_bytes(wire::encode(held)) | 1;
+}
 
 std::vector<Member> those_up(std::vector<Member> members) {
   std::erase_if(members, [](const Member& member) { return !member.up; });
@@ -150,6 +171,18 @@ bool Votes::all_are_bound() const {
   });
 }
 
+// Whether this map has at rest just the copies that the voter has in its own. They are compared
+// with their chain-mates before they are used, so what they have taken meanwhile prevails.
+bool Votes::keeps_copies_of(const Presence& voter) const {
+  const auto member = map_.find(voter.member.id);
+  const auto has_gone_on = [&](const Partition& each) {
+    return !each.chain.empty() && has_data(each, member.value());
+  };
+  return member && voter.ancestry.continues(map_.members[*member]) && voter.vote.holdings != 0 &&
+         voter.vote.holdings == digest_of_holdings(map_, voter.member.id) &&
+         std::ranges::none_of(map_.partitions, has_gone_on);
+}
+
 PartitionMap Votes::recovered_map(uint64_t run) const {
   PartitionMap map = map_;
   Term term = 0;
@@ -164,7 +197,7 @@ PartitionMap Votes::recovered_map(uint64_t run) const {
     map.lineage.insert(map.lineage.end(), vote.lineage.begin(), vote.lineage.end());
     map.lost_partitions = std::max(map.lost_partitions, vote.lost_partitions);
     overruled += includes(map_.lineage, vote.lineage) ? 0 : 1;
-    if (includes(map_.lineage, vote.changed)) continue;
+    if (includes(map_.lineage, vote.changed) || keeps_copies_of(*voter)) continue;
     undoes_a_change = true;
     loses_writes |= !map_.find(voter->member.id) &&
                     std::ranges::count(map_.members, voter->member.address, &Member::address) == 0;
