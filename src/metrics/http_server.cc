@@ -51,10 +51,12 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
   bool is_head() const { return request_.get().method() == http::verb::head; }
 
-  Page page() const {
+  Page page() const try {
     if (request_.get().method() != http::verb::get && !is_head()) return {405, "use GET\n"};
     const std::string target(request_.get().target());
     return pages_(target.substr(0, target.find('?')));
+  } catch (const std::exception& error) {
+    return {500, fmt::format("{}\n", error.what())};
   }
 
   void answer(Page page) {
