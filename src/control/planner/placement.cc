@@ -151,6 +151,26 @@ void recruit(Draft& draft, Ledger& ledger, PartitionId id, bool fresh_copies) {
   }
 }
 
+// Each was the emptiest in its turn, but the last few partitions may have had little choice. Those
+// that this edit adds have no data yet, so they can be changed at no cost.
+void even_out_new_stand_ins(Draft& draft, Ledger& ledger) {
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    const Partition& partition = draft.map.partitions[id];
+    if (partition.term == draft.old.partitions[id].term || partition.chain.empty() ||
+        !fill_is_put_off(draft.map, partition))
+      continue;
+    const Copy last = partition.chain.back();
+    if (!is_joining(last) || last.since != partition.term || partition.no_room ||
+        partition.fallback.find(last.member) != nullptr || !partition.fallback.heirs.empty() ||
+        std::ranges::any_of(draft.old.partitions[id].chain, is_joining))
+      continue;
+    const auto other = ledger.pick(id, Fit::kGood, last.member);
+    if (!other || ledger.excess(last.member) - ledger.excess(*other) < 2) continue;
+    ledger.change(id, [](auto& chain) { chain.pop_back(); });
+    ledger.append(id, *other, CopyState::kJoining);
+  }
+}
+
 void drop_joiner(Draft& draft, Ledger& ledger, PartitionId id, Copy joiner) {
   ledger.change(id, [&](auto& chain) {
     set_aside(draft.map.partitions[id], joiner, /*stand_in=*/true);
@@ -342,6 +362,7 @@ void place_copies(Draft& draft) {
     if (!relieve_full_head(draft, ledger, id)) stuck_merges.push_back(id);
     awaiting |= awaits_holders(draft, draft.map.partitions[id]);
   }
+  even_out_new_stand_ins(draft, ledger);
   turn_merges_round(draft, stuck_merges);
   if (draft.membership_has_settled() && !awaiting) start_moves(draft, ledger);
 }
