@@ -13,3 +13,5 @@ instant, and the second cluster must choose as the first did. So its first versi
 
 A design that trusted clocks could make this rarer. It was not tried in code. A term would have to count seconds, which takes 32 bits where it has 20. The other 44 hold ticks of 16 µs, by which retries
 are judged, and 32 would last 19 hours. So ticks would have to start again in each term, in nodes and clients, and every stored term would have to be migrated.
+
+A shorter period does not mend it even with right clocks. A failover takes several terms within a second, and 20 bits of seconds last 12 days.

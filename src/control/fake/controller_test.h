@@ -15,9 +15,10 @@ class ControllerTest : public testing::Test {
   ~ControllerTest() override { spdlog::set_level(spdlog::level::info); }
   void TearDown() override { EXPECT_EQ(sim_->violation(), ""); }
 
-  SimCluster& form(size_t nodes, uint8_t copies = 2, uint64_t seed = 1, Duration rejoin_wait = 0s) {
+  SimCluster& form(size_t nodes, uint8_t copies = 2, uint64_t seed = 1, Duration rejoin_wait = 0s,
+                   size_t racks = 0) {
     nodes_ = nodes;
-    sim_ = std::make_unique<SimCluster>(nodes, copies, seed, rejoin_wait);
+    sim_ = std::make_unique<SimCluster>(nodes, copies, seed, rejoin_wait, racks);
     EXPECT_TRUE(heals());
     sim_->run_for(kColdStartWait);
     return *sim_;

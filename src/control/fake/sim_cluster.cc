@@ -174,11 +174,13 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
   Controller controller_;
 };
 
-SimCluster::SimCluster(size_t nodes, uint8_t copies, uint64_t seed, Duration rejoin_wait)
+SimCluster::SimCluster(size_t nodes, uint8_t copies, uint64_t seed, Duration rejoin_wait,
+                       size_t racks)
     : random_(seed),
       options_{
           .copies = copies, .rejoin_wait = rejoin_wait, .wall_clock = [] { return Duration{0}; }},
-      machines_(nodes) {
+      machines_(nodes),
+      racks_(racks) {
   etcd_.init();
   for (size_t node = 0; node < nodes; ++node) {
     wipe(node);
@@ -376,6 +378,7 @@ void SimCluster::wipe(size_t node) {
   const std::string address = std::to_string(node);
   machines_[node].member = {
       .id = random_(), .address = address, .host = address, .memory = kMemory};
+  if (racks_ != 0) machines_[node].member.rack = std::to_string(node % racks_);
   machines_[node].segment = {};
   machines_[node].notes.clear();
   machines_[node].objects_of = 0;

@@ -14,7 +14,9 @@ namespace leasehold::control {
 
 class SimCluster {
  public:
-  SimCluster(size_t nodes, uint8_t copies, uint64_t seed, Duration rejoin_wait = 0s);
+  // With `racks`, the nodes are dealt to that many in turn.
+  SimCluster(size_t nodes, uint8_t copies, uint64_t seed, Duration rejoin_wait = 0s,
+             size_t racks = 0);
   ~SimCluster();
 
   void run_for(Duration duration);
@@ -121,6 +123,7 @@ class SimCluster {
   FakeEtcd etcd_{clock_};
   ClusterOptions options_;
   std::vector<Machine> machines_;
+  size_t racks_;
   std::set<std::pair<size_t, size_t>> cuts_;
   bool etcd_down_ = false;
   double flakiness_ = 0;

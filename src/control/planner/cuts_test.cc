@@ -51,5 +51,66 @@ TEST_F(ControllerTest, ALastCompleteCopyIsNotTakenOutForACut) {
   }
 }
 
+struct CutHistory {
+  static constexpr size_t kNodes = 6;
+  static constexpr size_t kRacks = 3;
+
+  // They may fail in one direction only, and not all at once.
+  void cut_off(const std::set<size_t>& side) {
+    const size_t ways = sim.draw(4);
+    const size_t longest_gap = sim.draw(2) == 0 ? 1 : 2000;
+    const bool from_etcd = sim.draw(3) == 0;
+    for (const size_t inside : side) {
+      sim.cut_from_etcd(inside, from_etcd);
+      for (size_t outside = 0; outside < kNodes; ++outside) {
+        if (side.contains(outside)) continue;
+        if (ways != 0) sim.cut(inside, outside);
+        if (ways != 1) sim.cut(outside, inside);
+        sim.run_for(1ms * sim.draw(longest_gap));
+      }
+    }
+  }
+  std::set<size_t> some_rack() {
+    const size_t rack = sim.draw(kRacks);
+    return {rack, rack + kRacks};
+  }
+  std::set<size_t> some_pair() {
+    const PartitionMap& map = sim.stored_map();
+    std::set<size_t> pair;
+    for (const Copy& copy : map.partitions[sim.draw(kPartitions)].chain)
+      pair.insert(std::stoul(map.members[copy.member].address));
+    return pair;
+  }
+
+  SimCluster& sim;
+};
+
+// In turn: a rack is cut off, a chain's two nodes are cut off, and those are cut from each other.
+TEST_F(ControllerTest, RandomCutsLeaveTheSoundNodesUpAndTakingWrites) {
+  constexpr uint64_t kHistories = 9;
+  const uint64_t batch =
+      GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0;
+  for (uint64_t seed = batch * kHistories; seed < (batch + 1) * kHistories; ++seed) {
+    SCOPED_TRACE(seed);
+    SimCluster& sim =
+        form(CutHistory::kNodes, 2, seed, seed % 2 == 0 ? 0s : 1h, CutHistory::kRacks);
+    CutHistory history{sim};
+    const std::set<size_t> side = seed % 3 == 0 ? history.some_rack() : history.some_pair();
+    const bool within = seed % 3 == 2;
+    within ? sever(sim, *side.begin(), *side.rbegin()) : history.cut_off(side);
+    sim.run_for(20s);
+    // A last copy stays in, and its puts wait: journal/bugs/bug-cut-pair-takes-no-puts.md.
+    const bool last_copy_stays = seed % 3 == 1 && members_down() == 1;
+    EXPECT_TRUE(last_copy_stays ? sim.partly_writable() : writes_go_on_for(10s));
+    EXPECT_LE(members_down(), within ? 1 : side.size());
+    for (size_t node = 0; node < nodes_; ++node)
+      EXPECT_TRUE(side.contains(node) || sim.serving(node)) << node;
+    sim.heal();
+    ASSERT_TRUE(heals());
+    ASSERT_EQ(sim.violation(), "");
+    ASSERT_EQ(lost(), 0);
+  }
+}
+
 }  // namespace
 }  // namespace leasehold::control

@@ -1,0 +1,8 @@
+# Open: a node that starts just at a `stop` keeps running
+
+**Found by** a model. `operator/node_that_starts_at_a_stop_keeps_running` is expected to fail.
+
+**Why no node can mend it.** A process that has met a running member stops with it. One that first gets to run after the stop finds the same segment, etcd and silent peers as the first node of the next start,
+which must keep running. Only their start times differ, and no promise rests on two machines' clocks.
+
+**Not built.** `stop` could knock at the addresses of members that are down, and name any that listens. That misses a process which has yet to bind its port.
