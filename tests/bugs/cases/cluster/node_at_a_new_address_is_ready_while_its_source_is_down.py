@@ -1,6 +1,6 @@
 """A machine is replaced by one at a new address, and its partner's process exits before that joins.
-The new node says `ready` with none of their keys, so a rollout goes on to replace the partner, which
-has the only copy. --control: the partner keeps running.
+The new node says `ready` with none of their keys, so a rollout goes on to replace the partner,
+which has the only copy. --control: the partner keeps running.
 """
 
 from tests.bugs import rig
