@@ -15,4 +15,12 @@ So a lookup reads at most nine entries, whether keys share a position or only li
 
 **Cost.** 32 more bytes for each partition.
 
-**Left, by reading.** One page of a listing or a repair holds all the keys at a position. A checkpoint cannot pass a position with more than 64 values.
+## Checkpoints and listings
+
+A model's reading showed that neither could stop within a position. So a checkpoint never passed one with more than 64 values, and a listing put them all on one page.
+
+**Fix.** A checkpoint covers such a position in slices, each for a range of a strong hash. A listing's cursor has 18 bits of such a hash, in bits that were unused.
+
+**Tests.** `Checkpoints.PassAPositionWithMoreValuesThanAPageHolds` and `field/keys_that_share_a_hash_come_in_one_page`.
+
+**Cost.** Each slice, and each page of a listing, reads all the keys at its position. Keys that agree in the 18 bits too still share a page, which takes about 260,000 tries for each.

@@ -81,7 +81,6 @@ that the key is absent and later serve it, which is a wrong answer. Or the key g
 With full notes and a copy that is still awaited, a listing of a new prefix waits. By the same count, the head could answer it only by giving up that copy's unrelated objects, or by letting a key that it left out return.
 Waiting is the one choice that loses nothing, and `--rejoin-wait` bounds it.
 
-## Open: a second failure
+## A second failure
 
-The notes end with the head's process. If it restarts after a listing or a checkpoint, the copy that was away drops all that the head had evicted: `cluster/second_failure_drops_what_only_a_returning_node_has`.
-No fix was built. The notes would have to be in the segment, which has no place for 256 MiB of them, and on another node for the loss of the head's machine. To keep only the prefixes there would help no job that also removes keys.
+The notes [outlast the head's process](../bugs/bug-notes-ended-with-their-process.md), and not its machine.

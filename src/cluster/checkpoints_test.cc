@@ -84,6 +84,41 @@ TEST_F(Checkpoints, EachReplacesTheTombstonesMarksAndPagesBeforeIt) {
   }
 }
 
+TEST_F(Checkpoints, PassAPositionWithMoreValuesThanAPageHolds) {
+  // XXH3 multiplies the last 8 bytes by zero.
+  const auto name = [](int number) {
+    return "________________\xde\xd4\x6d\xe9\x83\x90\x97\xdb" + std::to_string(10000000 + number);
+  };
+  key_ = Key(text_ = name(0));
+  ASSERT_EQ(key_.hash, hash_key(name(1)));
+  adopt(with_old_copy(2, {in_sync(0), joining(2, 2)}));
+  std::vector<Version> versions;
+  for (int i = 0; i < 400; ++i) {
+    key_ = Key(text_ = name(i));
+    write({.id = ++keys_});
+    next_copy_answers(Status::kOk);
+    versions.push_back(entry().version());
+    if (i % 2 == 0) continue;
+    write({.kind = Kind::kRemove, .id = ++keys_});
+    next_copy_answers(Status::kOk);
+  }
+  for (int round = 0; round < 2; ++round) {
+    hear(What::kCrowded, 0, 0);
+    next_copy_answers(Status::kOk);  // For the positions before.
+    std::vector<int> voided(versions.size());
+    for (int slice = 0; slice < 4; ++slice) {
+      const CheckpointPage sent = CheckpointPage::in(sent_.key).value_or(CheckpointPage{});
+      for (int i = 0; i < 400; ++i)
+        voided[i] += sent.remove_for(name(i), versions[i], false) != 0 ? 1 : 0;
+      next_copy_answers(Status::kOk);
+    }
+    next_copy_answers(Status::kOk);  // For those after.
+    for (int i = 0; i < 400; ++i) ASSERT_EQ(voided[i], i % 2) << i;
+    EXPECT_EQ(tombstones(), 0);
+    EXPECT_EQ(pages(), 6);
+  }
+}
+
 TEST_F(Checkpoints, NoBurstOfTombstonesRefusesAPutWhilePagesCome) {
   adopt(with_old_copy(2, {in_sync(2), joining(0, 2)}));
   remove_other_keys(2 * limit());

@@ -73,6 +73,13 @@ class Continuity : public OneNode {
     return answer->status == Status::kOk;
   }
 
+  // What a process would say that started on the segment as it is now.
+  bool next_process_vouches() {
+    Replica next(*store_, clock_, {}, std::nullopt);
+    Context here = context();
+    return was_only_evicted(next.lock(here, key_), key_);
+  }
+
   PartitionId id() const { return key_.partition(); }
 
   Version version_ = 0;
@@ -242,6 +249,46 @@ TEST_F(Continuity, ARestartInheritsItUnlessAWriteWasInFlight) {
   EXPECT_FALSE(store_->state().is_unbroken(id()));
   next_copy_answers(Status::kOk);
   EXPECT_TRUE(store_->state().is_unbroken(id()));
+}
+
+TEST_F(Continuity, ARestartInheritsTheNotesOfKeys) {
+  evict_what_the_other_copy_has();
+  other_copy_leaves();
+  take_checkpoint();
+  EXPECT_GT(misses_until_refused(1000), 1000);
+  EXPECT_TRUE(next_process_vouches());
+  EXPECT_EQ(contains(), Status::kAbsent);
+  EXPECT_FALSE(next_process_vouches());
+}
+
+TEST_F(Continuity, ARestartInheritsTheNotesOfPrefixesThoughAnotherKeyIsBeingPut) {
+  evict_what_the_other_copy_has();
+  other_copy_leaves();
+  survey(false, Status::kOk, "other");
+  const std::string other = next_key();
+  const Key usual = std::exchange(key_, Key(other));
+  ASSERT_FALSE(write({.id = ++ids_})->status);
+  key_ = usual;
+  EXPECT_TRUE(next_process_vouches());
+  survey(false, Status::kOk, "k");
+  EXPECT_FALSE(next_process_vouches());
+}
+
+TEST_F(Continuity, ARestartTrustsNoLogThatIsDamaged) {
+  evict_what_the_other_copy_has();
+  other_copy_leaves();
+  survey(false, Status::kOk, "k");
+  *memory_.at<uint8_t>(memory_.geometry().note_log_offset(16)) ^= 1U;
+  EXPECT_FALSE(next_process_vouches());
+}
+
+TEST_F(Continuity, NorOneThatHasRunOutOfRoom) {
+  evict_what_the_other_copy_has();
+  other_copy_leaves();
+  survey(false, Status::kOk, "k");
+  for (uint64_t i = 0; i < segment::kNoteLogRoom / 16; ++i) engine_.replica.note_log().add(id(), i);
+  survey(false, Status::kOk, "other");
+  EXPECT_FALSE(next_process_vouches());
 }
 
 TEST_F(Continuity, AnEvictionLeavesATombstoneOnlyForAValueThatAnOldCopyMissed) {

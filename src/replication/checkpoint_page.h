@@ -3,6 +3,9 @@
 //
 // A page is the tombstone of a key that spells it out, and that is longer than any client's. So it
 // is recovered, restored and swept like any other. It lies at the last position of its range.
+//
+// Keys can be made to share a position. One with more values than a page holds is covered by
+// slices. Each is for a range of id_of(), whose ends it has in place of its last two values.
 #pragma once
 
 #include <algorithm>
@@ -19,6 +22,8 @@ namespace leasehold::replication {
 
 struct CheckpointPage {
   static constexpr size_t kCapacity = LEASEHOLD_PAGE_VALUES;
+  static constexpr size_t kSliceCapacity = std::min<size_t>(kCapacity, 62);
+  static constexpr uint8_t kSlice = 2;  // In `exhaustive`.
 
   struct Value {
     uint64_t key = 0;     // See id_of().
@@ -45,6 +50,20 @@ struct CheckpointPage {
 
   uint64_t to() const { return uint64_t{position_of(hash)} + 1; }
 
+  void make_slice(uint64_t first_id, uint64_t last_id) {
+    exhaustive = kSlice;
+    values[62].key = first_id;
+    values[63].key = last_id;
+  }
+  // Where the next slice of its position begins, or 0 if it leaves nothing of its range out.
+  uint64_t next_id() const { return exhaustive == kSlice ? values[63].key + 1 : 0; }
+  // For a key in its range: whether it would list a value.
+  bool speaks_of(std::string_view key) const {
+    if (exhaustive != kSlice) return exhaustive != 0;
+    const uint64_t id = id_of(key);
+    return values[62].key <= id && id <= values[63].key;
+  }
+
   std::optional<Version> version_of(std::string_view key) const {
     const std::span listed(values.data(), count);
     const auto found = std::ranges::find(listed, id_of(key), &Value::key);
@@ -57,7 +76,7 @@ struct CheckpointPage {
   // value, and so it stays, unless it was `if_absent` and found none.
   Version remove_for(std::string_view key, Version value, bool was_if_absent) const {
     const std::optional<Version> listed = version_of(key);
-    if (!listed) return exhaustive != 0 && value <= version ? version : 0;
+    if (!listed) return speaks_of(key) && value <= version ? version : 0;
     if (value < *listed) return *listed - 1;
     const bool of_earlier_term = value >> kTermShift < version >> kTermShift;
     return was_if_absent && value > *listed && of_earlier_term ? value : 0;

@@ -37,7 +37,7 @@ bool may_send(const Locked& at) {
 }
 
 void send_page(const Locked& at, std::string_view text) {
-  note_page(at);
+  note_page(at, text);
   const uint64_t hash = hash_key(text);
   at.follow_up({.op = {.kind = Kind::kRecordMiss,
                        .origin = Origin::kRestore,
@@ -84,6 +84,24 @@ bool add_staged(const Locked& at, uint64_t from, uint64_t to, Values& values) {
   return true;
 }
 
+CheckpointPage next_slice(const Locked& at, const Values& values) {
+  const Checkpoint& checkpoint = at.partition.checkpoint;
+  CheckpointPage page{.hash = hash_at(at.id, checkpoint.next),
+                      .version = checkpoint.version,
+                      .from = static_cast<uint32_t>(checkpoint.next)};
+  std::vector<CheckpointPage::Value> left;
+  for (const auto& [position, key, version] : values) {
+    const uint64_t id = page.id_of(key);
+    if (position == page.from && id >= checkpoint.next_id) left.push_back({id, version});
+  }
+  page.count = std::min(left.size(), CheckpointPage::kSliceCapacity);
+  std::ranges::partial_sort(left, left.begin() + page.count, {}, &CheckpointPage::Value::key);
+  std::copy_n(left.begin(), page.count, page.values.begin());
+  page.make_slice(checkpoint.next_id,
+                  page.count < left.size() ? left[page.count - 1].key : UINT64_MAX);
+  return page;
+}
+
 std::optional<CheckpointPage> next_page(const Locked& at) {
   const Checkpoint& checkpoint = at.partition.checkpoint;
   Values values;
@@ -91,7 +109,7 @@ std::optional<CheckpointPage> next_page(const Locked& at) {
   if (!to || !add_staged(at, checkpoint.next, *to, values)) return std::nullopt;
   std::ranges::sort(values, {}, &Placed::position);
   if (values.size() > CheckpointPage::kCapacity) to = values[CheckpointPage::kCapacity].position;
-  if (*to == checkpoint.next) return std::nullopt;
+  if (*to == checkpoint.next || checkpoint.next_id != 0) return next_slice(at, values);
   CheckpointPage page{.hash = hash_at(at.id, *to - 1),
                       .version = checkpoint.version,
                       .from = static_cast<uint32_t>(checkpoint.next),
@@ -140,11 +158,15 @@ void drop_old_values(const Locked& at, const CheckpointPage& page) {
 // The head keeps the tombstone of a value that the page lists, since its misses rest on that. So
 // does a copy that has evicted a counted one, since an old copy's tally may lack some reads.
 bool replaces(const Locked& at, const CheckpointPage& page, Object tombstone) {
-  if (const auto earlier = CheckpointPage::in(tombstone.key()))
-    return earlier->version <= page.version;
   const std::optional<Version> listed = page.version_of(tombstone.key());
   const bool stays = at.role().is_head() || tombstone.counted();
   return tombstone.version() < (listed ? *listed + (stays ? 0 : 1) : page.version);
+}
+
+// The slices of a position replace what came before only all together.
+bool replaces(const CheckpointPage& page, const CheckpointPage& earlier) {
+  if (page.exhaustive != CheckpointPage::kSlice) return earlier.version <= page.version;
+  return page.next_id() == 0 && earlier.version < page.version;
 }
 
 // An earlier page that ends in this one's range is wholly covered, since the pages come in order.
@@ -155,13 +177,15 @@ void drop_tombstones(const Locked& at, const CheckpointPage& page, std::string_v
     if (entry.key() == text) continue;
     if (entry.kind() == KeyKind::kMark) {
       marks.emplace_back(entry.key());
-    } else if (replaces(at, page, entry)) {
+    } else if (const auto earlier = CheckpointPage::in(entry.key());
+               earlier ? replaces(page, *earlier)
+                       : page.speaks_of(entry.key()) && replaces(at, page, entry)) {
       LH_PROBE("checkpoint.tombstone_dropped");
       note_erasure(at, entry);
       at.shard.erase(entry);
     }
   }
-  if (page.to() < kEndPosition) return;
+  if (page.to() < kEndPosition || page.next_id() != 0) return;
   for (const std::string& key : std::exchange(marks, {})) {
     const Object mark = at.shard.find(Key(key));
     if (!mark || mark.state() == store::State::kLive || !replaces(at, page, mark)) continue;
@@ -222,10 +246,13 @@ void take_page(const Locked& at, const CheckpointPage& page, std::string_view te
   drop_tombstones(at, page, text);
   checkpoint.overdue_at = kNever;
   if (page.version != checkpoint.version) return;
-  checkpoint.covered = std::max(checkpoint.covered, page.to());
-  checkpoint.next = page.to() % kEndPosition;
   checkpoint.retry_at = Time(0);
-  if (checkpoint.next == 0) checkpoint.version = 0;
+  checkpoint.next_id = page.next_id();
+  if (checkpoint.next_id == 0) {
+    checkpoint.covered = std::max(checkpoint.covered, page.to());
+    checkpoint.next = page.to() % kEndPosition;
+    if (checkpoint.next == 0) checkpoint.version = 0;
+  }
   advance(at);
 }
 

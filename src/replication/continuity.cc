@@ -30,11 +30,17 @@ Version needs_no_tombstone_below(const Partition& partition) {
              : 0;
 }
 
-void save(store::Shard& shard, store::NodeState& state, PartitionId id,
-          const Partition& partition) {
-  const Continuity& continuity = partition.continuity;
-  state.set_unbroken(id, continuity.unbroken && !continuity.sent_a_page && !continuity.has_notes &&
-                             partition.pending.empty());
+// Other copies may also be storing a page, which ends their records.
+bool leaves_entries(const Role& role) {
+  return role.is_head() && role.missed_writes() && !role.incomplete();
+}
+
+void save(store::Shard& shard, store::NodeState& state, PartitionId id, Partition& partition) {
+  Continuity& continuity = partition.continuity;
+  continuity.may_lack_an_entry = !partition.pending.empty() &&
+                                 (continuity.may_lack_an_entry || !leaves_entries(partition.role));
+  state.set_unbroken(id, continuity.unbroken && !continuity.may_lack_an_entry,
+                     continuity.has_notes);
   shard.evict_without_trace(id, needs_no_tombstone_below(partition));
 }
 
@@ -51,6 +57,7 @@ void drop_notes(Replica& replica, KeyNotes& notes, PartitionId id, Continuity& c
   if (!std::exchange(continuity.has_notes, false)) return;
   const uint64_t before = notes.bytes();
   notes.clear(id);
+  replica.note_log().close(id);
   replica.note_bytes -= before - notes.bytes();
 }
 
@@ -63,22 +70,34 @@ bool are_notes_full(const Replica& replica) {
 }
 
 // What is already under way is noted even if the notes are full.
-void note(const Locked& at, const auto& key_or_prefix) {
+void note(const Locked& at, const auto& hash_or_prefix) {
   if (!takes_notes(at)) return;
   if (are_notes_full(at.replica) && !at.role().awaits_old_copy) return break_continuity(at);
   KeyNotes& notes = at.extras.notes;
   const uint64_t before = notes.bytes();
-  notes.add(at.id, key_or_prefix);
+  const bool is_new = notes.add(at.id, hash_or_prefix);
   if (notes.bytes() != before) at.replica.note_bytes += notes.bytes() - before;
-  at.partition.continuity.has_notes = true;
+  if (!std::exchange(at.partition.continuity.has_notes, true)) at.replica.note_log().open(at.id);
+  if (is_new) at.replica.note_log().add(at.id, hash_or_prefix);
   save(at);
+}
+
+void note(const Locked& at, const Key& key) {
+  if (takes_notes(at)) note(at, KeyNotes::hash_of(key));
+}
+
+// A head notes this as if it were a key's hash, and so knows its own pages when a merge brings
+// them.
+uint64_t term_of_page(std::string_view text) {
+  return CheckpointPage::in(text).value_or(CheckpointPage{}).version >> kTermShift;
 }
 
 void account_for(const Locked& at, const Pending& write) {
   const Key key = write.key();
   if (is_page_key(key.text)) {
-    const bool is_own = write.op.kind == Kind::kRecordMiss && write.origin != Origin::kChain;
-    is_own ? note_page(at) : break_continuity(at);
+    const bool is_own = (write.op.kind == Kind::kRecordMiss && write.origin != Origin::kChain) ||
+                        at.extras.notes.has(at.id, term_of_page(key.text));
+    is_own ? note_page(at, key.text) : break_continuity(at);
   } else if (const auto mark = wire::PrefixMark::in(key.text)) {
     note(at, *mark);
   } else if (!at.role().missed_writes() || !at.shard.find(key)) {
@@ -94,6 +113,26 @@ uint64_t room_for_notes(const Replica& replica) {
 
 bool may_take_notes(const Locked& at) {
   return !(takes_notes(at) && at.role().awaits_old_copy && are_notes_full(at.replica));
+}
+
+void recover_continuity(Replica& replica, std::span<Partition> partitions,
+                        std::span<ShardExtras> extras) {
+  store::NodeState& state = replica.store().state();
+  for (const auto& logged : replica.note_log().recover()) {
+    const PartitionId id = logged.first;
+    if (!state.is_unbroken(id, /*with_notes=*/true)) {
+      replica.note_log().close(id);
+      continue;
+    }
+    partitions[id].continuity.has_notes = true;
+    for (const NoteLog::Note& each : logged.second)
+      std::visit([&](const auto& one) { extras[store::shard_of(id)].notes.add(id, one); }, each);
+  }
+  for (const ShardExtras& each : extras) replica.note_bytes += each.notes.bytes();
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    Continuity& continuity = partitions[id].continuity;
+    continuity.unbroken = continuity.has_notes || state.is_unbroken(id);
+  }
 }
 
 void review_continuity(Replica& replica, store::Shard& shard, ShardExtras& extras, PartitionId id,
@@ -136,14 +175,18 @@ void note_erasure(const Locked& at, Object tombstone) {
   if (!is_page_key(key) && !wire::PrefixMark::in(key)) note(at, Key(key));
 }
 
-void note_page(const Locked& at) {
+void note_page(const Locked& at, std::string_view text) {
   if (is_intact(at.role())) return;
   at.partition.continuity.sent_a_page = true;
+  note(at, term_of_page(text));
   save(at);
 }
 
 void begin_operation(const Locked& at) {
-  if (at.partition.continuity.unbroken) at.replica.store().state().set_unbroken(at.id, false);
+  Continuity& continuity = at.partition.continuity;
+  if (!continuity.unbroken || leaves_entries(at.role())) return;
+  continuity.may_lack_an_entry = true;
+  at.replica.store().state().set_unbroken(at.id, false);
 }
 
 void end_operation(const Locked& at, const Pending& operation, Status status) {

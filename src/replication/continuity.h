@@ -7,9 +7,8 @@
 // said to be absent. So where it has neither, any value that an old copy knows to be confirmed is
 // still the key's.
 //
-// Notes are in memory, so a record that needs one ends with its process. After a page of a
-// checkpoint, only the head knows what is said to be absent, so the other copies' records end
-// there.
+// Notes are logged in the segment, so a record outlasts its process. After a page of a checkpoint,
+// only the head knows what is said to be absent, so the other copies' records end there.
 //
 // No number of notes ends a record that an old copy is expected to need. If they fill their share
 // of memory, the head refuses what would need more, until that copy is back or is being replaced.
@@ -23,6 +22,9 @@ namespace leasehold::replication {
 uint64_t room_for_notes(const Replica& replica);
 bool may_take_notes(const Locked& at);
 
+// Takes over the records of the segment's last process.
+void recover_continuity(Replica& replica, std::span<Partition> partitions,
+                        std::span<ShardExtras> extras);
 // Call whenever the node is given a role by a map that lists it.
 void review_continuity(Replica& replica, store::Shard& shard, ShardExtras& extras, PartitionId id,
                        Partition& partition);
@@ -33,10 +35,11 @@ void break_continuity(const Locked& at);
 [[nodiscard]] bool note_absent_under(const Locked& at, std::string_view prefix);
 // Call these before a tombstone is erased, and before the head sends a page.
 void note_erasure(const Locked& at, store::Object tombstone);
-void note_page(const Locked& at);
+void note_page(const Locked& at, std::string_view text);
 
 // Call the first before an operation changes anything, and the second once it has finished. An
-// operation that a crash cuts short may have reached no other copy, and have left no entry here.
+// operation that a crash cuts short may have reached no other copy. It has left an entry here only
+// if tombstones were being kept.
 void begin_operation(const Locked& at);
 void end_operation(const Locked& at, const Pending& operation, Status status);
 

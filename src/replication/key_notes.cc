@@ -5,8 +5,6 @@
 namespace leasehold::replication {
 namespace {
 
-uint64_t hash_of(const Key& key) { return strong_hash(key.text, 0); }
-
 template <typename Table>
 uint64_t bytes_of(const Table& table) {
   return table.empty() ? 0 : table.capacity() * (sizeof(typename Table::value_type) + 1);
@@ -14,18 +12,22 @@ uint64_t bytes_of(const Table& table) {
 
 }  // namespace
 
-void KeyNotes::add(PartitionId id, const Key& key) {
+bool KeyNotes::add(PartitionId id, uint64_t hash) {
   auto& keys = keys_[id];
   bytes_ -= bytes_of(keys);
-  keys.insert(hash_of(key));
+  const bool is_new = keys.insert(hash).second;
   bytes_ += bytes_of(keys);
+  return is_new;
 }
 
-void KeyNotes::add(PartitionId id, const wire::PrefixMark& prefix) {
+bool KeyNotes::add(PartitionId id, const wire::PrefixMark& prefix) {
   auto& prefixes = prefixes_[{prefix.size, prefix.term, prefix.keyed}];
   bytes_ -= bytes_of(prefixes);
-  prefixes[prefix.hash].set(id / store::kShards);
+  Partitions& partitions = prefixes[prefix.hash];
   bytes_ += bytes_of(prefixes);
+  const bool is_new = !partitions[id / store::kShards];
+  partitions.set(id / store::kShards);
+  return is_new;
 }
 
 void KeyNotes::clear(PartitionId id) {
@@ -40,10 +42,13 @@ void KeyNotes::clear(PartitionId id) {
   std::erase_if(prefixes_, [](const auto& each) { return each.second.empty(); });
 }
 
-bool KeyNotes::covers(PartitionId id, const Key& key) const {
+bool KeyNotes::has(PartitionId id, uint64_t hash) const {
   const auto keys = keys_.find(id);
-  return (keys != keys_.end() && keys->second.contains(hash_of(key))) ||
-         covers_all_under(id, key.text);
+  return keys != keys_.end() && keys->second.contains(hash);
+}
+
+bool KeyNotes::covers(PartitionId id, const Key& key) const {
+  return has(id, hash_of(key)) || covers_all_under(id, key.text);
 }
 
 bool KeyNotes::covers_all_under(PartitionId id, std::string_view prefix) const {

@@ -17,10 +17,14 @@ namespace leasehold::replication {
 
 class KeyNotes {
  public:
-  void add(PartitionId id, const Key& key);
-  void add(PartitionId id, const wire::PrefixMark& prefix);
+  static uint64_t hash_of(const Key& key) { return strong_hash(key.text, 0); }
+
+  // These say whether it is new.
+  bool add(PartitionId id, uint64_t hash);
+  bool add(PartitionId id, const wire::PrefixMark& prefix);
   void clear(PartitionId id);
 
+  bool has(PartitionId id, uint64_t hash) const;
   bool covers(PartitionId id, const Key& key) const;
   bool covers_all_under(PartitionId id, std::string_view prefix) const;
   uint64_t bytes() const { return bytes_; }

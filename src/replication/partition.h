@@ -39,6 +39,7 @@ struct RangeTombstone {
 struct Checkpoint {
   Version version = 0;   // Of the one that is under way, or 0.
   uint64_t next = 0;     // Where its next page begins.
+  uint64_t next_id = 0;  // Within that position, if it takes several pages.
   uint64_t covered = 0;  // Every copy has pages up to here.
   std::string last_page;
   Time retry_at{0};
@@ -93,7 +94,8 @@ struct Continuity {
   Version missed_from = UINT64_MAX;  // The first put that an old copy may lack.
   Version had_up_to = 0;  // When this copy became an old one, if it was whole until then.
   bool sent_a_page = false;
-  bool has_notes = false;  // They are in ShardExtras.
+  bool has_notes = false;          // They are in ShardExtras.
+  bool may_lack_an_entry = false;  // For an operation that is under way.
 };
 
 // See expect_counts().

@@ -73,15 +73,35 @@ Replica::Replica(store::Store& store, const Clock& clock, Member self,
     for (uint32_t number = 0; number < store::kShards; ++number)
       recover_read_notes(store::Guard(store).lock(number), extras_[number].counts);
     if (store.follows_an_upgrade()) return;
-    for (PartitionId id = 0; id < kPartitions; ++id) {
-      partitions_[id].continuity.unbroken = store.state().is_unbroken(id);
-    }
+    recover_continuity(*this, partitions_, extras_);
     return;
   }
   auto map = std::make_shared<PartitionMap>(lone_map(self_));
   if (store.had_grouped_keys()) map->hashing = store.state().hashing;
+  if (store.state().cluster == 0) replace_damaged_versions(*map);
   adopt(map);
   serve_until(kNever);
+}
+
+// A member gets a new term. On its own, a node takes all its partitions' versions from one clock.
+void Replica::replace_damaged_versions(const PartitionMap& map) {
+  store::NodeState& node = store_.state();
+  Version newest = ticks();
+  for (const store::PartitionState& state : node.partitions)
+    newest = std::max(newest, state.last_version);
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    store::PartitionState& state = node.partitions[id];
+    if (!state.is_blank() || !node.is_damaged(store::shard_of(id))) continue;
+    store::Guard guard(store_);
+    const store::Shard& shard = guard.lock(store::shard_of(id));
+    std::vector<store::Object> entries;
+    for (uint64_t from = 0; from < kEndPosition;) from = shard.scan(id, from, kSweepPage, entries);
+    for (const store::Object entry : entries) newest = std::max(newest, entry.version());
+    state.change([&] {
+      state.last_version = state.horizon = newest;
+      state.since = map.partitions[id].chain[0].since;
+    });
+  }
 }
 
 Time Replica::uptime() {

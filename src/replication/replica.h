@@ -8,6 +8,7 @@
 #include "replication/count_books.h"
 #include "replication/fill_debt.h"
 #include "replication/key_notes.h"
+#include "replication/note_log.h"
 #include "replication/partition.h"
 #include "replication/pending_index.h"
 #include "replication/repair_room.h"
@@ -149,6 +150,7 @@ class Replica {
   // Whether it evicts for a new value, or soon will.
   bool is_nearly_full(const Locked& at) const;
   FillDebt& fill_debt() { return fill_debt_; }
+  NoteLog& note_log() { return note_log_; }
   void advance_ticks();
 
   Version next_version(const Locked& at);
@@ -197,6 +199,7 @@ class Replica {
  private:
   using Peers = std::vector<std::shared_ptr<Peer>>;
 
+  void replace_damaged_versions(const PartitionMap& map);
   Peers update_peers(const PartitionMap& map);
   void note_catching_up(const PartitionMap& map, uint16_t self);
   void assume(store::Shard& shard, PartitionId id, Role role, bool listed);
@@ -211,6 +214,7 @@ class Replica {
   std::vector<Partition> partitions_;
   std::array<ShardExtras, store::kShards> extras_;
   RepairRoom repair_room_{store_};
+  NoteLog note_log_{store_};
   FillDebt fill_debt_{store_.capacity()};
 
   Mutex clock_mutex_;

@@ -28,6 +28,9 @@ inline constexpr uint64_t kStateOffset = 4 * kKiB;
 inline constexpr uint64_t kStateSize = 124 * kKiB;
 inline constexpr uint64_t kHugePage = 2 * kMiB;
 inline constexpr uint64_t kNotesRoom = 16 * kMiB;  // For each of their two places.
+inline constexpr uint64_t kLargestNotes = 4 * kMiB;
+// The rest of both places. See replication/note_log.h.
+inline constexpr uint64_t kNoteLogRoom = 2 * (kNotesRoom - kLargestNotes);
 inline constexpr uint64_t kMinMemory = 4 * kKiB;
 inline constexpr uint64_t kMaxMemory = 2048 * kGiB;
 
@@ -51,6 +54,9 @@ struct Geometry {
   }
   uint64_t heap_offset(uint32_t shard) const { return slots_offset(kShards) + shard * heap_bytes; }
   uint64_t notes_offset(uint32_t place) const { return heap_offset(kShards) + place * kNotesRoom; }
+  uint64_t note_log_offset(uint64_t byte) const {
+    return notes_offset(0) + byte + (byte < kNoteLogRoom / 2 ? 1 : 2) * kLargestNotes;
+  }
   uint64_t seals_offset(uint32_t shard) const {
     return notes_offset(2) + shard * slots * kSealSize;
   }

@@ -402,7 +402,7 @@ Result<std::string> Segment::notes() const {
 // Room is taken ahead, so that a file system which fills up later does not keep the node from
 // following its cluster.
 bool Segment::reserve_notes(uint64_t size) {
-  const uint64_t room = std::min(round_up(2 * size + 1, kNotesStep), kNotesRoom);
+  const uint64_t room = std::min(round_up(2 * size + 1, kNotesStep), kLargestNotes);
   if (room > notes_room_ && allocate(geometry_.notes_offset(0), room) &&
       allocate(geometry_.notes_offset(1), room))
     notes_room_ = room;
@@ -414,7 +414,7 @@ Result<> Segment::replace_notes(std::string_view notes) {
   const NotesEntry entry{.size = static_cast<uint32_t>(notes.size()),
                          .place = header.notes.load().place == 0 ? 1U : 0U,
                          .check = crc32c(as_bytes(notes))};
-  if (notes.size() > kNotesRoom)
+  if (notes.size() > kLargestNotes)
     return refusal(path_, {Errc::kFull, "the cluster's map is too large for it"});
   reserve_notes(notes.size());
   const auto offset = static_cast<off_t>(geometry_.notes_offset(entry.place));

@@ -11,6 +11,7 @@ namespace {
 constexpr uint32_t kHasChecks = Check::sum(2);
 constexpr uint32_t kCheckedTableFormat = 3;  // A segment had its checks before any such table.
 constexpr uint8_t kSet = 0xa5;               // No flipped bit makes it of 0.
+constexpr uint8_t kSetWithNotes = 0x3c;
 
 uint32_t keys_sum(const NodeState& state) {
   return Check::sum(state.cluster, static_cast<uint64_t>(state.hashing.load()));
@@ -49,9 +50,6 @@ Result<> NodeState::verify() {
         holds(partition.check, 0))
       blank(partition);
     if (!partition.is_zeros() && holds(partition.check, partition.sum())) continue;
-    // Only a new term can make up for these numbers, and a node on its own has none.
-    if (cluster == 0)
-      return fail(Errc::kInvalidArgument, "the state of partition {} fails its check", id);
     set_damaged(shard_of(id), true);
     blank(partition);
   }
@@ -74,14 +72,15 @@ void NodeState::set_clock_offset(int64_t offset) {
   clock_check.during([&] { return Check::sum(clock_offset = offset); });
 }
 
-bool NodeState::is_unbroken(PartitionId id) const {
-  return unbroken[shard_of(id)][id / kShards] == kSet;
+bool NodeState::is_unbroken(PartitionId id, bool with_notes) const {
+  return unbroken[shard_of(id)][id / kShards] == (with_notes ? kSetWithNotes : kSet);
 }
 
 // A kill falls between instructions, so only the compiler has to be kept in order.
-void NodeState::set_unbroken(PartitionId id, bool is) {
+void NodeState::set_unbroken(PartitionId id, bool is, bool with_notes) {
+  const uint8_t set = with_notes ? kSetWithNotes : kSet;
   std::atomic_signal_fence(std::memory_order_seq_cst);
-  unbroken[shard_of(id)][id / kShards].store(is ? kSet : 0, std::memory_order_relaxed);
+  unbroken[shard_of(id)][id / kShards].store(is ? set : 0, std::memory_order_relaxed);
   std::atomic_signal_fence(std::memory_order_seq_cst);
 }
 

@@ -72,14 +72,20 @@ struct PartitionState {
 };
 static_assert(sizeof(PartitionState) == 24);
 
+// It is replaced in one store, once the entry that it adds is whole.
+struct alignas(8) LogEnd {
+  uint32_t entries;
+  uint32_t check;  // Their CRC-32C.
+};
+
 struct NodeState {
   // Checks what the last process left, and gives checks to a segment from before there were any.
   Result<> verify();
   bool zeros_pass_its_checks() const { return has_checks.accepts(Check::sum(1)); }  // Until that.
   void set_keys_of(uint64_t new_cluster, Hashing new_hashing);
   void set_clock_offset(int64_t offset);
-  bool is_unbroken(PartitionId id) const;
-  void set_unbroken(PartitionId id, bool is);
+  bool is_unbroken(PartitionId id, bool with_notes = false) const;
+  void set_unbroken(PartitionId id, bool is, bool with_notes = false);
   // It may have lost an entry, and neither the map nor an operator has taken note of that.
   bool is_damaged(uint32_t shard) const { return damaged[shard] != 0; }
   void set_damaged(uint32_t shard, bool is);
@@ -104,6 +110,7 @@ struct NodeState {
   int64_t last_time;
   int64_t lead_over_running;
   Check last_time_check;
+  std::atomic<LogEnd> note_log;  // See replication/note_log.h.
 };
 static_assert(sizeof(NodeState) <= segment::kStateSize);
 

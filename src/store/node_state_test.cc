@@ -36,12 +36,10 @@ class DamagedState : public testing::Test {
   PartitionState& partition_ = state_.partitions[0];
 };
 
-TEST_F(DamagedState, AFlippedBitInTheClusterTheClockOrALoneNodesPartitionIsRefused) {
+TEST_F(DamagedState, AFlippedBitInTheClusterOrTheClockIsRefused) {
   state_.set_keys_of(0, Hashing::kByGroup);
-  const std::vector<std::pair<void*, size_t>> fields{{&state_.cluster, 8},
-                                                     {&state_.hashing, 1},
-                                                     {&state_.clock_offset, 8},
-                                                     {&partition_, sizeof partition_}};
+  const std::vector<std::pair<void*, size_t>> fields{
+      {&state_.cluster, 8}, {&state_.hashing, 1}, {&state_.clock_offset, 8}};
   for (const auto& [field, size] : fields) {
     for (size_t bit = 0; bit < 8 * size; ++bit) {
       flip(field, bit);
@@ -49,6 +47,17 @@ TEST_F(DamagedState, AFlippedBitInTheClusterTheClockOrALoneNodesPartitionIsRefus
       flip(field, bit);
     }
     ASSERT_TRUE(store_.restart().ok());
+  }
+}
+
+TEST_F(DamagedState, AFlippedBitInALoneNodesPartitionClosesItsShard) {
+  state_.set_keys_of(0, Hashing::kByGroup);
+  for (size_t bit = 0; bit < 8 * sizeof partition_; ++bit) {
+    flip(&partition_, bit);
+    ASSERT_TRUE(store_.restart().ok());
+    ASSERT_TRUE(state_.is_damaged(0) && partition_.is_blank()) << bit;
+    state_.set_damaged(0, false);
+    partition_.set_since(1);
   }
 }
 
@@ -82,16 +91,17 @@ TEST_F(DamagedState, AnEarlierReleasesPartitionOfZerosIsOnlyUnused) {
 }
 
 TEST_F(DamagedState, AnEarlierReleasesPartitionOfZerosIsDamagedIfItHasKeys) {
-  TestStore store(kMiB);
-  const PartitionId id = Key("key").partition();
-  ASSERT_TRUE(store.put("key", "value"));
-  NodeState& state = store->state();
-  std::fill_n(reinterpret_cast<char*>(&state.partitions[id]), sizeof partition_, 0);
-  state.has_checks.set(Check::sum(1));
-  EXPECT_FALSE(store.restart().ok());
-  state.set_keys_of(5, Hashing::kByGroup);
-  ASSERT_TRUE(store.restart().ok());
-  EXPECT_TRUE(state.is_damaged(shard_of(id)));
+  for (const uint64_t cluster : {0, 5}) {
+    TestStore store(kMiB);
+    const PartitionId id = Key("key").partition();
+    ASSERT_TRUE(store.put("key", "value"));
+    NodeState& state = store->state();
+    std::fill_n(reinterpret_cast<char*>(&state.partitions[id]), sizeof partition_, 0);
+    state.has_checks.set(Check::sum(1));
+    state.set_keys_of(cluster, Hashing::kByGroup);
+    ASSERT_TRUE(store.restart().ok());
+    EXPECT_TRUE(state.is_damaged(shard_of(id)));
+  }
 }
 
 TEST_F(DamagedState, ZerosDoNotTurnTheChecksOff) {

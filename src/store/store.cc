@@ -46,21 +46,18 @@ Result<std::unique_ptr<Store>> Store::open(segment::Memory& memory, const Clock&
   auto store = std::make_unique<Store>(memory, clock, std::move(options));
   LH_TRY(store->recover(threads));
   if (zeros_pass) {
-    LH_TRY(store->check_blank_partitions());
+    store->check_blank_partitions();
     LH_TRY(state.verify());
   }
   return store;
 }
 
 // An earlier release's unused partition is zeros, so only its entries show that it was not unused.
-Result<> Store::check_blank_partitions() {
+void Store::check_blank_partitions() {
   for (PartitionId id = 0; id < kPartitions; ++id) {
     if (!state_.partitions[id].is_blank() || Guard(*this).lock(shard_of(id)).empty(id)) continue;
-    if (state_.cluster == 0)
-      return fail(Errc::kInvalidArgument, "the state of partition {} is gone", id);
     state_.set_damaged(shard_of(id), true);
   }
-  return {};
 }
 
 Result<> Store::recover(unsigned threads) {

@@ -110,6 +110,7 @@ class Store {
   uint64_t vacancy(const Account* owner = nullptr) const;
   Counters counters();
   std::byte* base() const { return base_; }
+  segment::Memory& memory() const { return memory_; }
   bool out_of_space() const { return memory_.out_of_space(); }
   uint64_t capacity() const { return arena_.capacity(); }
   uint64_t slack() const { return capacity() / kSlackShare; }
@@ -125,7 +126,7 @@ class Store {
       64;  // Of the memory, which may stay free to keep holes large.
 
   Result<> recover(unsigned threads);
-  Result<> check_blank_partitions();
+  void check_blank_partitions();
   const Occupancy& occupancy(uint32_t shard) const { return shards_[shard]->places_.occupancy(); }
   uint64_t queued_pieces() const;
   bool could_fit(uint64_t length, uint32_t first_shard) const;
@@ -142,7 +143,7 @@ class Store {
   Victims evict_from(Account& account, QueueTime before, const Demand& demand);
   Victims noted(Evictor& evictor, const Victims& victims);
 
-  const segment::Memory& memory_;
+  segment::Memory& memory_;
   std::byte* base_;
   Options options_;
   NodeState& state_;

@@ -1,9 +1,7 @@
 """A node has plain keys that its partner has evicted, and goes down. Another prefix is listed, and
-the partner restarts, which ends its notes of what was called absent. The first node then drops
-those keys as it returns. --control: the partner does not restart.
+the partner restarts. Looks for the first node dropping those keys as it returns, or keeping any
+that have missed meanwhile. --control: the partner does not restart.
 """
-
-# marks: open
 
 from tests.bugs import rig
 
@@ -20,11 +18,15 @@ if [node.stats()["objects"] for node in cluster.nodes] != [len(stored), 0, 0]:
 holder.kill()
 rig.until(lambda: not any(holder in chain for chain in cluster.chains()), 40, "the failover")
 rig.until(lambda: not c.list("other/").partial, 40, "a whole listing")
+missed = [*stored][:10]
+if any(c.get_many(missed)):
+    rig.setup_failed("a key was served while its node was down")
+stored |= dict.fromkeys(missed)
 if not rig.CONTROL:
     partner.kill()
     partner.start()
 holder.start()
 cluster.settle()
 counts = rig.tally(c, stored)
-rig.allow_only(counts, "right", "missing")
-rig.verdict(counts["missing"], f"keys that nobody had asked for: {dict(counts)}")
+rig.allow_only(counts, "right", "missing", "came back")
+rig.verdict(counts["right"] < len(stored), f"after its return: {dict(counts)}")

@@ -1,0 +1,20 @@
+# A partner's restart cost a returning node the objects that only it had
+
+**Found by** a model that read the manual, and then shown on real nodes.
+
+**How it showed.** A node was down with plain objects that its partner had evicted. Another prefix was listed, and the partner restarted. The first node dropped them all as it returned.
+
+**Cause.** The head's [notes of what it had called absent](../replication/notes-of-absence.md) were in its private memory. Without them it could vouch for no key.
+
+**Fix.** Each note is also logged in the segment, in a part of the map's two places that was never used, so the format is the same. A partition's byte in the node state has a new value for "whole, given the log", which earlier releases take for broken.
+Two more things would have ended the record, by reading.
+
+- A merge brings the head its own pages back, and it took those for another head's. It now notes the terms in which it has sent any.
+- A kill with any write in flight. A head that keeps tombstones has an entry for each such write, so that no longer counts.
+
+**Tests.** `cluster/second_failure_drops_what_only_a_returning_node_has`, and the tests of `Continuity` that ask the next process.
+
+**Cost.** Up to 24 MiB more of `/dev/shm`, taken as needed, and a lock for each new note.
+
+**Still open,** by reading, with no attempt made. The objects still go if the head's machine is lost or another copy takes over, since no other node has the notes.
+They also go at a restart once the log has passed its 1.5 million notes, or has found its file system full, and at a kill in the middle of a merge.
