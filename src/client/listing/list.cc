@@ -1,4 +1,8 @@
-// Listing. A cursor is a partition and a position in it.
+// Listing. A cursor is a partition and a position in it. Keys can be made to share a position, so
+// one that lies between such keys also has a rank, which comes from a strong hash.
+//
+//  62      45 44       32 31         0
+//  | rank    | partition | position   |
 #include <map>
 
 #include "base/error.h"
@@ -10,11 +14,13 @@ namespace leasehold {
 namespace {
 
 constexpr uint64_t kEndCursor = uint64_t{kPartitions} << 32;
+constexpr uint64_t kFirstRank = uint64_t{1} << 45;
 
 // The next few partitions that are not vacant, each from its start or from the cursor.
 std::vector<client::Page> pages_from(uint64_t cursor, size_t count,
                                      const client::Partitions& vacant) {
   std::vector<client::Page> pages;
+  cursor %= kFirstRank;
   for (uint64_t id = cursor >> 32; id < kPartitions && pages.size() < count; ++id) {
     const uint32_t from = id == cursor >> 32 ? static_cast<uint32_t>(cursor) : 0;
     if (!vacant[id]) pages.push_back({static_cast<PartitionId>(id), from});
@@ -116,13 +122,32 @@ Result<> lengthen(client::Call& call, client::Surveyor& surveyor, std::span<clie
   }
 }
 
+// The page's objects in order, each with the cursor that begins at it.
+std::vector<std::pair<uint64_t, wire::Listed*>> with_cursors(client::Page& page, uint64_t from) {
+  std::vector<std::pair<uint64_t, wire::Listed*>> all;
+  for (wire::Listed& object : page.survey.listing.objects)
+    all.emplace_back((uint64_t{page.partition} << 32) + place_of(object.key), &object);
+  for (auto first = all.begin(), end = first; first != all.end(); first = end) {
+    const uint64_t place = first->first;
+    while (end != all.end() && end->first == place) ++end;
+    if (end - first == 1 && place != from % kFirstRank) continue;
+    for (auto each = first; each != end; ++each)
+      each->first += strong_hash(each->second->key, place) / 2 / kFirstRank * kFirstRank;
+    std::sort(first, end);
+  }
+  std::erase_if(all, [&](const auto& each) {
+    return each.first % kFirstRank == from % kFirstRank && each.first < from;
+  });
+  return all;
+}
+
 // Takes the page's objects and moves `cursor` past it, or else sets `listed.next`.
 void take(client::Page& page, size_t limit, uint64_t& cursor, ListPage& listed) {
   const uint64_t start = uint64_t{page.partition} << 32;
   listed.partial |= page.survey.partial;
-  for (wire::Listed& object : page.survey.listing.objects) {
-    const uint64_t place = start + position_of(hash_key(object.key));
-    // Keys at one position stay on one page, since no cursor lies between them.
+  for (const auto& [place, found] : with_cursors(page, cursor)) {
+    wire::Listed& object = *found;
+    // Keys stay on one page if no cursor lies between them.
     if (listed.objects.size() >= limit && place != cursor) {
       listed.next = place;
       return;
@@ -137,7 +162,8 @@ void take(client::Page& page, size_t limit, uint64_t& cursor, ListPage& listed) 
 }  // namespace
 
 Result<ListPage> Client::list(std::string_view prefix, uint64_t cursor, size_t limit) const {
-  if (prefix.size() > kMaxKeySize || limit == 0 || cursor > kEndCursor) {
+  if (prefix.size() > kMaxKeySize || limit == 0 || cursor > INT64_MAX ||
+      cursor % kFirstRank > kEndCursor) {
     return Error{Errc::kInvalidArgument,
                  "a listing needs a prefix of at most 1024 bytes, a limit above 0, and a cursor "
                  "from an earlier page"};
