@@ -8,8 +8,8 @@
 
 **Fix.** From 4,096 pieces on, they go on a pile that counts as free. An allocation sorts in as much as it needs, and the timer the rest.
 
-**Still open.** The record is still checked and copied, which takes time for each piece. The case's median was 2.8 ms in one run and 7.1 ms in another, on a busy machine. A million pieces would miss the 5 ms on any.
+**Still open.** The record is still checked and copied, which takes time for each piece. The case's median was 2.8 ms in one run and 7.1 ms in another, on a busy machine. With 786,432 pieces, which the case now has, it is 13.5 ms on an idle one.
 
-**Tests.** `Arena.AScatteredValueIsFreeAtOnceAndIsSortedInOnlyAsItIsNeeded`, and `store/scattered_object_is_freed_late`, which may still show it.
+**Tests.** `Arena.AScatteredValueIsFreeAtOnceAndIsSortedInOnlyAsItIsNeeded`, and `store/scattered_object_is_freed_late`, which is open.
 
 **Cost.** One more load in each allocation.

@@ -2,7 +2,7 @@
 objects that were evicted for it, though it failed. --control cuts it off before the put.
 """
 
-# marks: open, racing
+# marks: open
 
 import contextlib
 

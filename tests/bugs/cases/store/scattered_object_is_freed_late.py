@@ -1,21 +1,21 @@
 """The memory of a large object in many pieces serves a put long after its last release.
 
-A shard of 1 GiB is stored in the holes that consumed rollouts of 8 KiB have left in a full node. It
-is leased, and a rollout's put waits. This is timed from the release, five times. --control leaves
+A shard of 192 MiB is stored in the holes that consumed rollouts of 256 B have left in a full node.
+It is leased, and a rollout's put waits. This is timed from the release, five times. --control leaves
 one hole for it.
 """
 
-# marks: open, racing
+# marks: open, cores=2
 
 import statistics
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from tests.bugs import rig
-from tests.bugs.rig import KiB, MiB
+from tests.bugs.rig import MiB
 
-ROLLOUT, SHARD = bytes(8 * KiB), bytes(1024 * MiB)
-node = rig.Node(2048, **rig.FEW_THREADS)
+ROLLOUT, SHARD = bytes(256), bytes(192 * MiB)
+node = rig.Node(384, max_objects=2_000_000, **rig.FEW_THREADS)
 reader, writer = node.client(), node.client()
 keys = [f"rollout/{number}" for number in range(2 * len(SHARD) // len(ROLLOUT))]
 if rig.fill(writer, keys, ROLLOUT, batch=1000, reads=1):
