@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "replication/admission.h"
+#include "wire/verdict_key.h"
 
 namespace leasehold::cluster {
 namespace {
@@ -17,9 +18,34 @@ constexpr size_t kMostOvertaken = 64;
 // A request that waits is told to ask again, so that its client renews what it has elsewhere.
 constexpr Duration kAskAgainAfter = 500ms;
 constexpr Duration kPlaceIsKept = 2s;
+// A full job may borrow the room of so many records, for puts that give it back.
+constexpr uint64_t kLargestRecord = 4 * kKiB;
+constexpr uint64_t kMostBorrowed = 16;
 
 uint64_t unevictable(const store::Account& account) {
   return account.sum(&store::Account::Part::kept) + account.sum(&store::Account::Part::leased);
+}
+
+// A heartbeat frees the kept value that it replaces, and an empty verdict frees a set of weights.
+bool frees_its_cost(store::Store& store, const Upload& put, uint64_t cost) {
+  if (put.op.size == 0 && wire::is_verdict_key(put.op.key)) return true;
+  store::Guard guard(store);
+  const store::Object old =
+      guard.lock(store::shard_of(store.partition_of(put.hash))).find(put.key());
+  if (!old || old.state() != store::State::kLive || old.place() != store::Place::kKept)
+    return false;
+  return cost <= store.prices().cost(old.size(), store.prices().slots(put.op.key, 0));
+}
+
+// Gives none unless the put is small, and leaves the job no larger than it was.
+store::Charge borrow(store::Store& store, store::Account& account, const Upload& put,
+                     uint64_t cost) {
+  if (put.op.size > kLargestRecord || account.unsaved > 0 || !frees_its_cost(store, put, cost))
+    return {};
+  const uint64_t used = account.used += cost;
+  store::Charge charge(account, cost);
+  if (used > account.share + kMostBorrowed * store.prices().cost(kLargestRecord, 1)) return {};
+  return charge;
 }
 
 std::string why_job_is_full(const JobRecord& job, const store::Account& account, uint64_t size) {
@@ -81,6 +107,9 @@ store::Charge JobLimits::admit(const JobRecord& job, store::Account& account, Up
   const uint64_t cost = prices.cost(op.size, prices.slots(op.key, op.retention.reads));
   if (store::Charge charge = store.charge(account, cost, account.claimed, kVictimsOfAPut))
     return charge;
+  if (job.state != JobState::kClosing) {
+    if (store::Charge charge = borrow(store, account, put, cost)) return charge;
+  }
   // Only puts in flight are in its way. They may be its own batch's, which then slows down.
   put.must_reserve = account.claimed == 0 && unevictable(account) + cost <= account.share;
   if (!put.must_reserve && !tentative) ++account.refusals;

@@ -23,6 +23,7 @@
 #include <vector>
 
 #include "leasehold/client.h"
+#include "wire/verdict_key.h"
 
 namespace leasehold::weights {
 
@@ -46,7 +47,7 @@ struct Set {
   std::string prefix() const { return shards_of(name) + id + "/"; }  // Of all its shards.
   std::string mark() const { return marks_of(name) + id; }
   std::string slot() const { return slots_of(name) + id; }
-  std::string verdict() const { return name + "/.verdict/" + id; }
+  std::string verdict() const { return wire::verdict_key(name, id); }
   std::string claim() const { return claims_of(name) + id; }
   static std::string claims_of(const std::string& name) { return name + "/.writing/"; }
   static std::string marks_of(const std::string& name) { return name + "/.exists/"; }

@@ -3,8 +3,6 @@ then take the last bytes. Looks for later publishes that are `Full`, though they
 place of the dead one's shards. --control puts no items.
 """
 
-# marks: open
-
 import time
 
 import numpy as np

@@ -1,0 +1,17 @@
+# In a full job, ranks took each other for dead, and a dead publisher's shards stayed
+
+**Found by** a model tester.
+
+**How it showed.** Tiny items took the last bytes of a job's limit. Two live ranks that waited for room then each said that the other had gone. A killed publisher's shards held two thirds of the limit, and every later publish was `Full`.
+
+**Cause.** A heartbeat overwrites its key, and the job paid for the new value before the old one went. A dead set may be freed only once a verdict has condemned it, and that is a put.
+
+**Fix.** A full job borrows the room for a put of up to 4 KiB that gives it back. That is one which replaces an unleased kept value of at least its cost, or an empty verdict. A node lends a job at most the cost of 16 values of 4 KiB.
+
+**Not chosen.** A reserve for all small puts would be filled by those tiny items. To condemn a set by removing its mark needs no room, but does not decide a race with a reader that confirms it. Only the verdict's `if_absent` does.
+
+**Cost.** A job can be over its share by that much for a moment, or for good if a program puts verdicts' keys itself. A small put that its job refuses takes its shard's lock once more.
+
+**Not covered.** A publish's other records are new keys, and need room as its shards do. Nothing is lent while a save holds the job's old values, or to a job that is further over its share already. A verdict still needs a slot in a full table.
+
+**Tests.** `training/ranks_that_wait_for_room_take_each_other_for_dead`, `training/full_job_keeps_a_dead_publishers_shards` and `jobs/full_job_refuses_small_overwrites`.
