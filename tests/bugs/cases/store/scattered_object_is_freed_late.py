@@ -1,8 +1,8 @@
 """The memory of a large object in many pieces serves a put long after its last release.
 
 A shard of 192 MiB is stored in the holes that consumed rollouts of 256 B have left in a full node.
-It is leased, and a rollout's put waits. This is timed from the release, five times. --control leaves
-one hole for it.
+It is leased, and a rollout's put waits. This is timed from the release, five times.
+--control leaves one hole for it.
 """
 
 # marks: open, cores=2
