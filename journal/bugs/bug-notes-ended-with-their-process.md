@@ -16,5 +16,5 @@ Two more things would have ended the record, by reading.
 
 **Cost.** Up to 24 MiB more of `/dev/shm`, taken as needed, and a lock for each new note.
 
-**Still open,** by reading, with no attempt made. The objects still go if the head's machine is lost or another copy takes over, since no other node has the notes.
-They also go at a restart once the log has passed its 1.5 million notes, or has found its file system full, and at a kill in the middle of a merge.
+**Still open,** with no attempt made. The objects still go if the head's machine is lost (`cluster/lost_partner_costs_what_only_a_returning_node_has`) or another copy takes over, since no other node has the notes.
+By reading, they also go at a restart once the log has passed its 1.5 million notes, or has found its file system full, and at a kill in the middle of a merge.

@@ -1,0 +1,21 @@
+"""Plain keys that only a node which is down has."""
+
+from tests.bugs import rig
+
+
+def leave_on_a_dead_node(cluster):
+    """Node 1 evicts them, node 0 is killed, and another prefix is listed. Gives the values."""
+    c, tag, holder = cluster.c, cluster.tags()(0, 1), cluster.nodes[0]
+    stored = {key: rig.value(key, 9000) for key in (f"model/{tag}/{i}" for i in range(100))}
+    c.put_many(stored)
+    leases = cluster.client_on(0).lease_many([*stored])
+    rig.churn(c, 96)
+    c.remove_prefix("churn/")
+    if [node.stats()["objects"] for node in cluster.nodes] != [len(stored), 0, 0]:
+        rig.setup_failed("the keys are not on one node alone")
+
+    holder.kill()
+    del leases
+    rig.until(lambda: not any(holder in chain for chain in cluster.chains()), 40, "the failover")
+    rig.until(lambda: not c.list("other/").partial, 40, "a whole listing")
+    return stored
