@@ -12,6 +12,6 @@
 
 **Cost.** A job can be over its share by that much for a moment, or for good if a program puts verdicts' keys itself. A small put that its job refuses takes its shard's lock once more.
 
-**Not covered.** A publish's other records are new keys, and need room as its shards do. Nothing is lent while a save holds the job's old values, or to a job that is further over its share already. A verdict still needs a slot in a full table.
+**Not covered.** A publish's other records are new keys, and need room as its shards do. Nothing is lent while a save holds the job's old values. A job that is further over its share already gets no verdict in, and no overwrite while more than that loan is leased. A verdict still needs a slot in a full table.
 
 **Tests.** `training/ranks_that_wait_for_room_take_each_other_for_dead`, `training/full_job_keeps_a_dead_publishers_shards` and `jobs/full_job_refuses_small_overwrites`.

@@ -26,9 +26,7 @@ uint64_t unevictable(const store::Account& account) {
   return account.sum(&store::Account::Part::kept) + account.sum(&store::Account::Part::leased);
 }
 
-// A heartbeat frees the kept value that it replaces, and an empty verdict frees a set of weights.
-bool frees_its_cost(store::Store& store, const Upload& put, uint64_t cost) {
-  if (put.op.size == 0 && wire::is_verdict_key(put.op.key)) return true;
+bool replaces_as_much(store::Store& store, const Upload& put, uint64_t cost) {
   store::Guard guard(store);
   const store::Object old =
       guard.lock(store::shard_of(store.partition_of(put.hash))).find(put.key());
@@ -37,14 +35,20 @@ bool frees_its_cost(store::Store& store, const Upload& put, uint64_t cost) {
   return cost <= store.prices().cost(old.size(), store.prices().slots(put.op.key, 0));
 }
 
-// Gives none unless the put is small, and leaves the job no larger than it was.
+// For a small put that leaves the job no larger. A heartbeat frees the kept value that it replaces,
+// and an empty verdict frees a set of weights. Only the first is certain, so only it is lent to a
+// job that is far over its share.
 store::Charge borrow(store::Store& store, store::Account& account, const Upload& put,
                      uint64_t cost) {
-  if (put.op.size > kLargestRecord || account.unsaved > 0 || !frees_its_cost(store, put, cost))
-    return {};
+  if (put.op.size > kLargestRecord || account.unsaved > 0) return {};
+  const bool replaces = replaces_as_much(store, put, cost);
+  if (!replaces && (put.op.size > 0 || !wire::is_verdict_key(put.op.key))) return {};
+  const uint64_t kept = replaces ? account.sum(&store::Account::Part::kept) : 0;
+  const uint64_t most = std::max<uint64_t>(account.share, kept) +
+                        kMostBorrowed * store.prices().cost(kLargestRecord, 1);
   const uint64_t used = account.used += cost;
   store::Charge charge(account, cost);
-  if (used > account.share + kMostBorrowed * store.prices().cost(kLargestRecord, 1)) return {};
+  if (used > most) return {};
   return charge;
 }
 
