@@ -6,9 +6,11 @@
 
 **Cause.** Any change to a copy under an overruled map counted as undone. But the winning map had those very copies at rest, and took them up with their writes.
 
-**Fix.** A vote has a digest of the partitions that its node holds, if it has all of each. Its changes are not undone if the winning map has just those at rest on it.
+**Fix.** A vote has a digest of the partitions that its node holds. Its changes are not undone if the winning map has just those at rest on it.
+A copy that was rejoining can have the last version and lack older writes. So the vote lists those, and the map that is put back sets them aside, if each has a whole mate among the overruled voters.
 
-**Test.** `etcd/halves_that_ran_alone_count_a_loss`.
+A loss is still counted if the overruled half had put copies on other nodes, since those are erased and may have the only trace of a write.
 
-**Open.** The loss is still counted if the overruled half stopped while a copy was rejoining. Such a copy can have the last version and lack older writes, and the winning map takes it for complete.
-The case's first form stopped at that moment, and is `etcd/half_that_stopped_in_a_repair_counts_a_loss`, expected to fail. Setting that copy aside in the map that is put back was not tried.
+**Tests.** `etcd/halves_that_ran_alone_count_a_loss` and `etcd/half_that_stopped_in_a_repair_counts_a_loss`.
+
+**Wrong guess:** that whole copies were enough. A half takes puts while its second copies are still rejoining, and may be stopped then.

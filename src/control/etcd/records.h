@@ -74,6 +74,13 @@ struct Ancestry {
   LH_FIELDS(m.processes, m.unrecorded_boots)
 };
 
+// What a node holds under some map.
+struct Custody {
+  uint64_t digest = 0;  // Of the set of partitions. 0 if it has never had all of one of them.
+  std::vector<PartitionId> outdated;  // Those of which it has an old copy, in order.
+  LH_FIELDS(m.digest, m.outdated)
+};
+
 // What a node says while it finds no etcd that has its cluster's map. See recovery.h.
 struct Vote {
   bool cast = false;
@@ -88,7 +95,7 @@ struct Vote {
   uint16_t unused_too = 0;
   // The members that its edits of that map, of unknown outcome, bring up. Stored by Presence.
   std::vector<NodeId> admitting;
-  uint64_t holdings = 0;  // See digest_of_holdings(). Stored by Presence too.
+  Custody custody;  // Stored by Presence too.
   LH_FIELDS(m.cast, m.lineage, m.floor, m.top_term, m.lost_partitions, m.changed, m.in_touch,
             m.proposes, m.unused, m.unused_too)
 };
@@ -173,7 +180,7 @@ struct Presence {
     if (is_at_end(coder)) return;  // The farewells of 0.3.0 end here.
     coder(m.damage.partitions, m.evidence, m.member.rack, m.report.roomy);
     if (is_at_end(coder)) return;  // And those of format 5 here.
-    coder(m.outstays, m.room, m.survey, m.vote.admitting, m.vote.holdings, m.swept);
+    coder(m.outstays, m.room, m.survey, m.vote.admitting, m.vote.custody, m.swept);
   }
 };
 

@@ -107,7 +107,7 @@ Result<> Recovery::act(const Head& head, const Reading& reading) {
            .changed = saved_.last_change(),
            .in_touch = last_good_ && *began_ - *last_good_ < kVouchGrace,
            .admitting = saved_.admitting(),
-           .holdings = digest_of_holdings(map, context_.self.id)};
+           .custody = custody_of(map, context_.self.id)};
   if (!reading.complete) return {};
   if (cluster() == 0) {
     if (verdict == Verdict::kEmpty) await_cluster(reading);

@@ -27,18 +27,36 @@ bool has_whole_copy(const Partition& partition, MemberIndex member) {
   });
 }
 
+void set_outdated_aside(PartitionMap& map, const Presence& voter) {
+  const MemberIndex member = map.find(voter.member.id).value();
+  for (const PartitionId id : voter.vote.custody.outdated) {
+    Partition& partition = map.partitions[id];
+    Layer& layer = partition.dormant[0];
+    const auto holder = std::ranges::find(layer, member, &Copy::member);
+    if (holder == layer.end()) continue;
+    set_aside(partition, *holder);
+    layer.erase(holder);
+  }
+}
+
 }  // namespace
 
-uint64_t digest_of_holdings(const PartitionMap& map, NodeId node) {
+Custody custody_of(const PartitionMap& map, NodeId node) {
   const auto member = map.find(node);
-  if (!member) return 0;
+  if (!member) return {};
+  Custody custody;
   std::vector<PartitionId> held;
   for (PartitionId id = 0; id < kPartitions; ++id) {
-    if (!has_data(map.partitions[id], *member)) continue;
-    if (!has_whole_copy(map.partitions[id], *member)) return 0;
+    const Partition& partition = map.partitions[id];
+    if (!has_data(partition, *member)) continue;
     held.push_back(id);
+    if (has_whole_copy(partition, *member)) continue;
+    const OldCopy* old = partition.fallback.find(*member);
+    if (old == nullptr || !old->has_claim()) return {};
+    custody.outdated.push_back(id);
   }
-  return hash_bytes(wire::encode(held)) | 1;
+  custody.digest = hash_bytes(wire::encode(held)) | 1;
+  return custody;
 }
 
 std::vector<Member> those_up(std::vector<Member> members) {
@@ -171,16 +189,36 @@ bool Votes::all_are_bound() const {
   });
 }
 
-// Whether this map has at rest just the copies that the voter has in its own. They are compared
-// with their chain-mates before they are used, so what they have taken meanwhile prevails.
-bool Votes::keeps_copies_of(const Presence& voter) const {
-  const auto member = map_.find(voter.member.id);
-  const auto has_gone_on = [&](const Partition& each) {
-    return !each.chain.empty() && has_data(each, member.value());
+// The overruled on which this map has at rest just the copies that they have in their own. These
+// are compared with their chain-mates before they are used, so what they have taken meanwhile
+// prevails. There are none unless each copy that has become outdated has a mate among them that has
+// not.
+std::vector<const Presence*> Votes::voters_at_rest() const {
+  std::vector<const Presence*> resting;
+  for (const Presence* voter : voters_) {
+    const auto member = map_.find(voter->member.id);
+    const uint64_t digest = voter->vote.custody.digest;
+    if (!member || digest == 0 || includes(map_.lineage, voter->vote.lineage) ||
+        !voter->ancestry.continues(map_.members[*member]))
+      continue;
+    const auto has_gone_on = [index = *member](const Partition& each) {
+      return !each.chain.empty() && has_data(each, index);
+    };
+    const Custody here = custody_of(map_, voter->member.id);
+    if (here.digest == digest && here.outdated.empty() &&
+        std::ranges::none_of(map_.partitions, has_gone_on))
+      resting.push_back(voter);
+  }
+  const auto is_whole_on_one = [&](PartitionId id) {
+    return id < kPartitions && std::ranges::any_of(resting, [&](const Presence* voter) {
+             return has_data(map_.partitions[id], map_.find(voter->member.id).value()) &&
+                    !std::ranges::binary_search(voter->vote.custody.outdated, id);
+           });
   };
-  return member && voter.ancestry.continues(map_.members[*member]) && voter.vote.holdings != 0 &&
-         voter.vote.holdings == digest_of_holdings(map_, voter.member.id) &&
-         std::ranges::none_of(map_.partitions, has_gone_on);
+  for (const Presence* voter : resting) {
+    if (!std::ranges::all_of(voter->vote.custody.outdated, is_whole_on_one)) return {};
+  }
+  return resting;
 }
 
 PartitionMap Votes::recovered_map(uint64_t run) const {
@@ -190,6 +228,8 @@ PartitionMap Votes::recovered_map(uint64_t run) const {
   bool undoes_a_change = false;
   const Turnout members = turnout();
   bool loses_writes = members.may_hide_writes;
+  const std::vector<const Presence*> resting = voters_at_rest();
+  for (const Presence* voter : resting) set_outdated_aside(map, *voter);
   for (const Presence* voter : voters_) {
     const Vote& vote = voter->vote;
     map.epoch = std::max(map.epoch, vote.floor);
@@ -197,7 +237,7 @@ PartitionMap Votes::recovered_map(uint64_t run) const {
     map.lineage.insert(map.lineage.end(), vote.lineage.begin(), vote.lineage.end());
     map.lost_partitions = std::max(map.lost_partitions, vote.lost_partitions);
     overruled += includes(map_.lineage, vote.lineage) ? 0 : 1;
-    if (includes(map_.lineage, vote.changed) || keeps_copies_of(*voter)) continue;
+    if (includes(map_.lineage, vote.changed) || std::ranges::count(resting, voter) > 0) continue;
     undoes_a_change = true;
     loses_writes |= !map_.find(voter->member.id) &&
                     std::ranges::count(map_.members, voter->member.address, &Member::address) == 0;

@@ -37,15 +37,14 @@ class Votes {
 
  private:
   bool could_take_writes(const std::vector<Member>& members) const;
-  bool keeps_copies_of(const Presence& voter) const;
+  std::vector<const Presence*> voters_at_rest() const;
 
   const PartitionMap& map_;
   const Situation& situation_;
   std::vector<const Presence*> voters_;  // That remember a map of this cluster.
 };
 
-// Stands for the set of partitions that the node holds. 0 unless it has all of each.
-uint64_t digest_of_holdings(const PartitionMap& map, NodeId node);
+Custody custody_of(const PartitionMap& map, NodeId node);
 std::vector<Member> those_up(std::vector<Member> members);
 Term top_term(const PartitionMap& map);
 inline constexpr const char* kOutOfTerms =

@@ -3,8 +3,6 @@ its copies are rejoining. Every key is right, but a loss is counted. --control: 
 restored.
 """
 
-# marks: open, racing
-
 from ._halves import run_halves
 
 run_halves(repairs_end=False)
