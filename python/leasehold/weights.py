@@ -251,8 +251,12 @@ def stream(
 
 def remove(client: Client, name: str) -> None:
     """Removes the weights called `name`. Readers who have begun still finish."""
-    _weight_deltas.forget(client, name)  # It may be storing a base.
+    _weight_deltas.forget(client, _as_text(name))  # It may be storing a base.
     remove_weights(client, name)
+
+
+def _as_text(name: str | bytes) -> str:
+    return name.decode(errors="surrogateescape") if isinstance(name, bytes) else name
 
 
 def _check_waiting(newer_than: int, wait: float) -> int:
@@ -282,9 +286,8 @@ def _seat(
     rank, world_size = _rank_and_size(rank, world_size, mesh_ranks)
     if world_size > 1 and step is None:
         raise InvalidArgument("ranks that publish together need a step, so that no two are mixed")
-    name = name.decode(errors="surrogateescape") if isinstance(name, bytes) else name
     run = identify(run, world_size, mesh_ranks, timeout)
-    return Seat(name, run, step, rank, world_size, timeout, wait)
+    return Seat(_as_text(name), run, step, rank, world_size, timeout, wait)
 
 
 def _tell_other_ranks(client: Client, seat: Seat, refusal: str) -> None:

@@ -233,6 +233,13 @@ def test_a_remove_ends_a_base_that_is_on_its_way(node, client, is_own):
     until(lambda: not [*client.scan("policy")])
 
 
+@pytest.mark.parametrize("name", ["policy", b"policy"])
+def test_a_remove_frees_the_publishers_copy(client, name):
+    Trainer(client).step()
+    weights.remove(client, name)
+    assert not weights._weight_deltas._baselines[client]
+
+
 @pytest.mark.filterwarnings("ignore:.*fork")
 def test_a_child_leaves_its_parents_base_alone(client):
     trainer = with_a_base_that_waits_for_room(client)
