@@ -234,7 +234,8 @@ bool Assembler::tend(cluster::Context& context, std::string_view queue, Assembly
     // Each part of an item that is being loaded has the item's state.
     const store::Object part = at.find(Key(step.keys[0]));
     put_seal(at, seal.text,
-             has_record(part) ? replication::deliveries_in(part.terms()) : wire::Deliveries{},
+             has_record(part) ? replication::deliveries_in(part.terms(), at.shard.now())
+                              : wire::Deliveries{},
              std::move(room), {});
   } else if (step.kind == Kind::kLeaveReceipt) {
     submit(at, own_request(at, seal.text), Receipt{.room = std::move(room)},

@@ -133,5 +133,21 @@ TEST_F(NewHead, FinishesARemovalThatTheOldOneBegan) {
   EXPECT_EQ(objects(), 0U);
 }
 
+TEST(Assemblies, AnItemIsUnfinishedThoughItsNamesakeWasSealed) {
+  Assemblies all;
+  const AssemblyId id{0, 1};
+  const auto add = [&](std::string_view name, Version version) {
+    all.add(id, true, {"q", "item", name, 2}, {std::string(name), version, 2, wire::kNoStep}, 1);
+  };
+  add("a", 1);
+  add("b", 2);
+  all.add_seal(id, true, 3);
+  add("c", 4);
+  all.remove_seal(id, 3);
+  all.remove(id, "a", 1, 1);
+  all.remove(id, "b", 2, 1);
+  EXPECT_EQ(all.stats().unfinished, 1);
+}
+
 }  // namespace
 }  // namespace leasehold::queue

@@ -47,6 +47,15 @@ void describe_by_parts(Assembly& assembly) {
   assembly.step = step;
 }
 
+// Parts that are all newer than a seal that has gone are of another item with the same name.
+void note_seal(Assembly& assembly) {
+  const auto is_newer = [&](const auto& each) { return each.second.version > assembly.last_seal; };
+  if (assembly.seal != 0 && assembly.complete()) assembly.last_seal = assembly.seal;
+  if (assembly.seal == 0 && assembly.was_sealed() && !assembly.parts.empty() &&
+      std::ranges::all_of(assembly.parts, is_newer))
+    assembly.last_seal = 0;
+}
+
 }  // namespace
 
 std::vector<std::string> Assembly::newest_keys() const {
@@ -71,7 +80,7 @@ std::vector<std::string> Assembly::all_keys() const {
 
 void Assemblies::count(AssemblyId id, const Assembly& assembly, bool in) {
   if (!assembly.led || assembly.names == 0) return;
-  const bool unsealed = !assembly.was_sealed && assembly.ending == Ending::kNone;
+  const bool unsealed = !assembly.was_sealed() && assembly.ending == Ending::kNone;
   const bool grows = unsealed && !assembly.complete();
   const uint64_t expected =
       grows ? assembly.bytes * assembly.wanted / assembly.names : assembly.bytes;
@@ -87,14 +96,14 @@ void Assemblies::change(AssemblyId id, absl::FunctionRef<void(Assembly&)> work) 
   Assembly& assembly = entry->second;
   count(id, assembly, false);
   work(assembly);
-  assembly.was_sealed |= assembly.seal != 0 && assembly.complete();
+  note_seal(assembly);
   count(id, assembly, true);
   if (!assembly.parts.empty() || !assembly.coming.empty() || assembly.seal != 0 ||
       assembly.removed || awaits_receipt(assembly)) {
     if (assembly.led) changed_.insert(id);
     return;
   }
-  if (assembly.led && !assembly.was_sealed) {  // The Backlog counts the others.
+  if (assembly.led && !assembly.was_sealed()) {  // The Backlog counts the others.
     counts_.expired += assembly.ending == Ending::kExpired ? 1 : 0;
     counts_.dropped += assembly.ending == Ending::kDropped ? 1 : 0;
   }
@@ -222,7 +231,8 @@ void Assemblies::set_led(const Heads& heads, Time now) {
     change(id, [&](Assembly& assembly) {
       assembly.led = heads.of(id.partition).self;
       assembly.coming.clear();
-      assembly.was_sealed = assembly.no_slot = false;
+      assembly.last_seal = 0;
+      assembly.no_slot = false;
       if (assembly.expired_at == kNever || !heads.of(id.partition).in_sync) {
         forget_ending(assembly);
       } else if (now - assembly.expired_at >= wire::kReceiptLasts) {

@@ -35,8 +35,8 @@ struct Assembly {
   uint32_t wanted = 0;
   uint64_t bytes = 0;
   uint64_t step = wire::kNoStep;
-  Version seal = 0;  // Or 0 if it has none.
-  bool was_sealed = false;
+  Version seal = 0;           // Or 0 if it has none.
+  Version last_seal = 0;      // That it has had while it was complete.
   bool no_slot = false;       // For the receipt that was last tried.
   bool wants_receipt = true;  // If it expires or is dropped, it is known until it has one.
   bool removed = false;       // It has the receipt that says so.
@@ -44,6 +44,7 @@ struct Assembly {
   Ending ending = Ending::kNone;
   Time expired_at = kNever;
 
+  bool was_sealed() const { return last_seal != 0; }
   bool complete() const { return names > 0 && names >= wanted && ending == Ending::kNone; }
   std::vector<std::string> newest_keys() const;  // One for each name, in their order.
   std::vector<std::string> all_keys() const;

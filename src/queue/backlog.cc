@@ -13,6 +13,7 @@ using State = Item::State;
 
 constexpr Duration kTimeToDrop = 200ms;
 constexpr Duration kLookAgainAfter = 100ms;
+constexpr Duration kRefreshRecordsEvery = 12h;
 // A reply lists a checksum for each 64 KiB, so this bounds it.
 constexpr uint64_t kMostBytesInATake = 16 * kGiB;
 
@@ -294,7 +295,17 @@ bool Backlog::abandon(uint64_t claim) {
   }
 }
 
+// A record's time wraps, so that of a very old item is moved up before it can.
+void Backlog::refresh_old_records(Time now) {
+  if (now < next_refresh_) return;
+  next_refresh_ = now + kRefreshRecordsEvery;
+  for (const auto& [id, item] : items_) {
+    if ((now - item.arrived) / 1ms > wire::Deliveries::kLongestWait) unsaved_.push_back(id);
+  }
+}
+
 void Backlog::expire(Time now) {
+  refresh_old_records(now);
   admit_arrivals(now - kConfirmTime);
   while (!held_.empty() && held_.begin()->time <= now) {
     const ItemId id = held_.begin()->id();
@@ -331,9 +342,9 @@ void Backlog::lead(PartitionId partition, Time renewed_until, bool stale) {
 }
 
 // The old head may be a copy now, and may not know how the leases that it passed on have ended.
-void Backlog::open(PartitionId partition, bool briefed) {
+void Backlog::open(PartitionId partition, Version known_from) {
   each_in(partition, [&](ItemId id, Item& item) {
-    item.seen |= item.closed && !briefed;
+    item.seen |= item.closed && id.version < known_from;
     std::exchange(item.closed, false) && !item.claimed() ? release(id, item) : save(id, item);
     tell(id, item);
   });

@@ -107,8 +107,8 @@ class Backlog {
   // This node now heads the partition. Its items are withheld until open(). The leases that it
   // knows of may have been renewed until then. If `stale`, they may have given way to others.
   void lead(PartitionId partition, Time renewed_until = {}, bool stale = false);
-  // Unless `briefed`, this node may have missed deliveries of the items that it has taken over.
-  void open(PartitionId partition, bool briefed = true);
+  // This node may have missed deliveries of the items that it has taken over, below that version.
+  void open(PartitionId partition, Version known_from = 0);
   // Its items that are older than `below` are stalled, and no others.
   void set_stalled(PartitionId partition, Version below);
   // It no longer does, after that term. Gives what the next head must know.
@@ -158,6 +158,7 @@ class Backlog {
   void add_runs(PartitionId partition, std::vector<wire::Passed>& runs);
   void inherit_flags(const wire::Passed& passed);
   void save(ItemId id, Item& item);
+  void refresh_old_records(Time now);
   void release(ItemId id, Item& item);
   template <typename Visit>
   void each_in(PartitionId partition, Visit visit) {
@@ -175,6 +176,7 @@ class Backlog {
   absl::btree_set<std::pair<uint64_t, ItemId>> claimed_;
   std::vector<wire::Passed> news_;  // Each has the end of its lease for its time.
   std::vector<ItemId> unsaved_;
+  Time next_refresh_{0};
   QueueStats counts_;
 };
 

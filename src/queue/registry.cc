@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kMostQueues = 4096;  // Of one job, with no items. Those with items have no bound.
 constexpr size_t kAssembliesInATick = 256;  // Of each queue.
 constexpr Duration kForgetAfter = 10min;
+// Two readings of the time may be so far apart, and an item no older than this is new.
+constexpr Duration kMoment = 250ms;
 
 // Its items will come from holders that may each have missed deliveries, so all tell it theirs.
 bool gathers_counts(const Heads::Head& head) { return head.up && !head.whole && !head.self; }
@@ -37,7 +39,7 @@ void Registry::Queue::describe_seal(AssemblyId id) {
 
 void Registry::Queue::note_expiring(AssemblyId id) {
   const Assembly* assembly = assemblies.find(id);
-  if (assembly == nullptr || !assembly->was_sealed) return;
+  if (assembly == nullptr || !assembly->was_sealed()) return;
   if (Item* seal = backlog.find({id.partition, assembly->seal})) seal->fate = Item::Fate::kExpired;
 }
 
@@ -96,7 +98,17 @@ void Registry::remove(std::string_view name, ItemId id, bool ttl_ended) {
   queue.quota.serve(queue.bytes_for_limit(), queue.used_at);
 }
 
-void Registry::add(const wire::ItemKey& key, ItemId id, store::Object object) {
+// The lead changes only when a clock has stepped, so that records keep their exact order.
+Time Registry::arrival_of(store::Object object, Time segment_now, Time now) {
+  const std::optional<Time> recorded = recorded_arrival(object, segment_now);
+  if (!recorded) return has_map_ ? now : started_;
+  if (has_map_ && segment_now - *recorded <= kMoment) return now;
+  if (std::chrono::abs(now - segment_now - lead_over_segment_) > kMoment)
+    lead_over_segment_ = now - segment_now;
+  return std::min(*recorded + lead_over_segment_, now);
+}
+
+void Registry::add(const wire::ItemKey& key, ItemId id, store::Object object, Time segment_now) {
   const Lock lock(mutex_);
   Queue& queue = *open(key.queue, true);
   const Heads::Head& head = heads_.of(id.partition);
@@ -106,14 +118,14 @@ void Registry::add(const wire::ItemKey& key, ItemId id, store::Object object) {
             .stamp = object.slot().stamp.load(std::memory_order_relaxed),
             .size = object.size(),
             .step = key.step,
-            .arrived = has_map_ ? now : started_,
+            .arrived = arrival_of(object, segment_now, now),
             .parts = key.seal ? 1U : 0U,
             .led = head.self,
             .inherited = inherited,
             .closed = inherited && succession_.closed(id.partition),
             .stalled = id.version < stalled_below(id.partition),
             .standby = key.standby};
-  load_record(object, item);
+  load_record(object, item, segment_now);
   item.seen |= head.self && inherited && !head.whole;  // Its layer may have missed a delivery.
   if (!briefings_ && !has_record(object)) unrecorded_.set(id.partition);
   queue.backlog.add(id, item);
@@ -212,7 +224,7 @@ void Registry::save(std::string_view queue, ItemId id, const store::Shard& shard
   const Lock lock(mutex_);
   const auto known = queues_.find(queue);
   if (const Item* item = known == queues_.end() ? nullptr : known->second.backlog.find(id))
-    save_record(shard.holder_of(item->slot, item->stamp), *item);
+    save_record(shard.holder_of(item->slot, item->stamp), *item, shard.now());
 }
 
 Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration lease_time) {
@@ -275,7 +287,11 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
     } else if (change.now.up) {
       const Duration unsure_for =
           std::max<Duration>(succession_.unsure_until(change.partition) - now, 0s);
-      outbox_.add(change.now.node, {change.partition, change.now.term, unsure_for, forgotten}, now);
+      const Version known_from = change.was.self && change.planned
+                                     ? succession_.known_from(change.partition, change.was.since)
+                                     : UINT64_MAX;
+      outbox_.add(change.now.node,
+                  {change.partition, change.now.term, unsure_for, forgotten, known_from}, now);
     }
   }
   for (PartitionId id = 0; id < kPartitions; ++id) {
@@ -355,8 +371,10 @@ void Registry::tend_handovers(Time now) {
   if (const std::vector<PartitionId> opened = succession_.open(now); !opened.empty()) {
     for (auto& [name, queue] : queues_) {
       for (const PartitionId partition : queue.backlog.partitions()) {
-        if (std::ranges::binary_search(opened, partition))
-          queue.backlog.open(partition, briefings_->knows(partition) && heads_.of(partition).whole);
+        if (!std::ranges::binary_search(opened, partition)) continue;
+        const Heads::Head& head = heads_.of(partition);
+        const bool briefed = briefings_->knows(partition) && head.whole;
+        queue.backlog.open(partition, briefed ? 0 : succession_.known_from(partition, head.since));
       }
       tell_copies(name, queue, now);
     }

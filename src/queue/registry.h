@@ -50,7 +50,7 @@ class Registry {
   using JobOf = std::function<uint64_t(std::string_view)>;
   void tell_jobs_by(JobOf job_of);
   // An item has come into the store, or is leaving it.
-  void add(const wire::ItemKey& key, ItemId id, store::Object object);
+  void add(const wire::ItemKey& key, ItemId id, store::Object object, Time segment_now);
   void remove(std::string_view name, ItemId id, bool ttl_ended);
   void add_part(const wire::PartKey& key, store::Object object);
   // `overdue` is how long ago its ttl has ended, if it has.
@@ -113,6 +113,8 @@ class Registry {
   void set_stalled(const PartitionSet& changed) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void tell_copies(std::string_view name, Queue& queue, Time now)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Time arrival_of(store::Object object, Time segment_now, Time now)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool make_room(uint64_t job) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void tend_handovers(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void send_letters(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -120,6 +122,7 @@ class Registry {
   Mutex mutex_;
   ForwardTime clock_ ABSL_GUARDED_BY(mutex_);
   const Time started_;
+  Duration lead_over_segment_ ABSL_GUARDED_BY(mutex_){0};
   bool has_map_ ABSL_GUARDED_BY(mutex_) = false;  // Until then, items come from the segment.
   std::map<std::string, Queue, std::less<>> queues_ ABSL_GUARDED_BY(mutex_);
   JobOf job_of_ ABSL_GUARDED_BY(mutex_);

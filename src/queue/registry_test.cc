@@ -107,10 +107,10 @@ class Handovers : public testing::Test {
     return taken;
   }
 
-  bool is_seen(size_t node) {
+  bool is_seen(size_t node, ItemId id = kItem) {
     bool seen = false;
-    nodes_[node].with(
-        "q", [&](Registry::Queue& queue, Time) { seen = queue.backlog.find(kItem)->seen; });
+    nodes_[node].with("q",
+                      [&](Registry::Queue& queue, Time) { seen = queue.backlog.find(id)->seen; });
     return seen;
   }
 
@@ -172,6 +172,23 @@ TEST_F(Handovers, AFailoverSaysRedeliveredOnlyIfTheCopyMayHaveMissedADelivery) {
   fail_over(1, {2});
   run(kLeaseTime + 1s, true);
   EXPECT_TRUE(is_seen(2));
+}
+
+TEST_F(Handovers, AHeadThatWasNeverBriefedAnswersForItsOwnItems) {
+  join(0, 1, {1, 2, 3});
+  fail_over(0, {1});
+  const ItemId fresh{0, first_version(map_.partitions[0].term)};
+  for (const size_t node : {1, 2, 3}) {
+    nodes_[node].with(
+        "q", [&](Registry::Queue& queue, Time) { queue.backlog.add(fresh, {.led = node == 1}); });
+  }
+  for (const uint16_t head : {2, 3}) {
+    move_to(head, {1, 2, 3});
+    run(100ms, true);
+  }
+  run(2 * kLeaseTime, true);
+  EXPECT_TRUE(is_seen(3));
+  EXPECT_FALSE(is_seen(3, fresh));
 }
 
 TEST_F(Handovers, ALeaseHoldsThroughAHeadThatNeverHeardOfIt) {
@@ -362,7 +379,7 @@ TEST_F(Handovers, ALeaseHoldsThatIsRenewedBeforeASlowMergeBringsItsItem) {
   }
   run(1s, true);
   store::Slot slot{};
-  nodes_[1].add({.queue = "q"}, kItem, {0, &slot, nullptr, nullptr});
+  nodes_[1].add({.queue = "q"}, kItem, {0, &slot, nullptr, nullptr}, clock_.now());
   map_.partitions[0].dormant.clear();
   move_to(1, {1, 2, 3});
   run(28s, true);

@@ -33,7 +33,7 @@ void Service::observe(store::Options& options) {
     if (cluster::is_receipt(object) && key->seal)
       registry_.note_receipt(*key, id.partition, object, live);
     if (!is_item(object)) return;
-    live ? registry_.add(*key, id, object)
+    live ? registry_.add(*key, id, object, shard.now())
          : registry_.remove(key->queue, id, !shard.readable(object));
     if (key->standby) standbys_.observe(id, object, live);
     if (!key->seal || live) return;
@@ -310,7 +310,7 @@ void Service::deliver(Context& context, const wire::Take& request, const Backlog
       withheld.push_back(picked.id);
       continue;
     }
-    save_record(object, picked.item);
+    save_record(object, picked.item, at.shard.now());
     wire::Delivered& item = delivery.items.emplace_back(
         wire::Delivered{std::string(object.key()), at.id, picked.item.deliveries,
                         picked.item.deliveries > 1 || picked.item.seen});

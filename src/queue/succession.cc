@@ -88,9 +88,17 @@ void Succession::hear(NodeId from, const wire::Resigned& word, Time now) {
   if (word.partition >= kPartitions) return;
   Term& term = words_[{word.partition, from}];
   term = std::max(term, word.term);
+  if (word.known_from != UINT64_MAX && word.term >= known_from_[word.partition].first)
+    known_from_[word.partition] = {word.term, word.known_from};
   Time& until = unsure_until_[word.partition];
   if (word.unsure_for > 0s)
     until = std::max(until, now + std::min<Duration>(word.unsure_for, wire::kMaxDuration));
+}
+
+Version Succession::known_from(PartitionId partition, Term since) const {
+  const auto word = known_from_.find(partition);
+  return word != known_from_.end() && word->second.first == since ? word->second.second
+                                                                  : first_version(since);
 }
 
 Time Succession::unsure_until(PartitionId partition) const {

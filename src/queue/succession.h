@@ -40,6 +40,8 @@ class Succession {
   Duration longest_lease() const;
 
   void hear(NodeId from, const wire::Resigned& word, Time now);
+  // This node, which became the head in that term, knows every delivery of the items from this on.
+  Version known_from(PartitionId partition, Term since) const;
   // Another member has a map of that epoch. A node that has yet to join is no witness, since the
   // others vouch without it.
   void witness(uint64_t epoch) { witnessed_ = std::max(witnessed_, epoch); }
@@ -64,6 +66,7 @@ class Succession {
 
   std::map<PartitionId, Closed> closed_;
   std::map<std::pair<PartitionId, NodeId>, Term> words_;  // One may come before its map.
+  std::map<PartitionId, std::pair<Term, Version>> known_from_;
   std::vector<Time> unsure_until_ = std::vector<Time>(kPartitions);
   std::map<NodeId, Duration> lease_times_;
   std::vector<NodeId> members_;  // Sorted.

@@ -36,7 +36,7 @@ void describe_value(Operation& put, Object value, Time now) {
   const store::Terms terms = value.terms();
   put.retention.reads = terms.reads;
   if (!value.counted()) {  // See queue/item_record.h.
-    put.deliveries = deliveries_in(terms);
+    put.deliveries = deliveries_in(terms, now);
     put.deliveries.count += terms.claim() != 0 ? 1 : 0;
   }
   if (terms.deadline != 0)

@@ -18,11 +18,16 @@ namespace {
 
 using store::Object;
 
+bool is_item(const Operation& put) { return put.retention.keep && wire::ItemKey::parse(put.key); }
+
 store::Terms terms_of(const Operation& put, Time now, const lease::Timing& timing) {
   store::Terms terms{.reads = put.retention.reads,
                      .deadline = put.retention.ttl > 0s ? (now + put.retention.ttl).count() : 0};
   if (put.tally.ended > put.tally.verified) terms.set_hold_until(now + timing.span());
-  if (put.retention.reads == 0) set_deliveries(terms, put.deliveries);
+  if (put.retention.reads > 0) return terms;
+  set_counts(terms, put.deliveries);
+  if (put.deliveries.waited_ms > 0 || is_item(put))
+    set_waited(terms, put.deliveries.waited_ms, now);
   return terms;
 }
 
@@ -31,8 +36,7 @@ store::Description describe(const Operation& put, const Chunker& chunker, Time n
   const Retention& retention = put.retention;
   // A queue's item keeps its count of deliveries in them.
   const bool has_terms = retention.reads > 0 || retention.ttl > 0s ||
-                         put.deliveries != wire::Deliveries{} ||
-                         (retention.keep && wire::ItemKey::parse(put.key));
+                         put.deliveries != wire::Deliveries{} || is_item(put);
   return {.key = put.key,
           .version = put.version,
           .flags = static_cast<uint8_t>(

@@ -6,12 +6,12 @@
 namespace leasehold::wire {
 
 struct Deliveries {
-  static constexpr uint32_t kLongestWait = (1U << 30) - 1;
+  static constexpr uint32_t kLongestWait = 1U << 29;  // Six days.
 
   uint16_t count = 0;
   uint16_t limit = 0;
   bool again = false;      // A caller may have had it, whatever the count.
-  uint32_t waited_ms = 0;  // In its queue, until it was saved. Only a load sets it.
+  uint32_t waited_ms = 0;  // In its queue, until it was saved or sent on.
 
   bool operator==(const Deliveries&) const = default;
   LH_FIELDS(m.count, m.limit, m.again, m.waited_ms)

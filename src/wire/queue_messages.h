@@ -168,7 +168,9 @@ struct Resigned {
   Term term = 0;
   Duration unsure_for{0};  // Leases that it cannot pass on last this long.
   CountBounds forgotten;   // The counts that it cannot pass on.
-  LH_FIELDS(m.partition, m.term, m.unsure_for, m.forgotten)
+  // The sender was the last head, and has told of every delivery of the items from this one on.
+  Version known_from = UINT64_MAX;
+  LH_FIELDS(m.partition, m.term, m.unsure_for, m.forgotten, m.known_from)
 };
 
 // The sender heads the partition in `term`, and has told the receiver of every lease there.

@@ -2,8 +2,6 @@
 third of their age. --control drains no node.
 """
 
-# marks: open, racing
-
 import time
 
 from tests.bugs import rig
