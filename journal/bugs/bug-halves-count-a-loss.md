@@ -11,6 +11,6 @@ A copy that was rejoining can have the last version and lack older writes. So th
 
 A loss is still counted if the overruled half had put copies on other nodes, since those are erased and may have the only trace of a write.
 
-**Tests.** `etcd/halves_that_ran_alone_count_a_loss` and `etcd/half_that_stopped_in_a_repair_counts_a_loss`.
+**Tests.** `Votes.ACopyThatWasRejoiningUnderAnOverruledMapIsSetAsideAndCountsNoLoss`, `etcd/halves_that_ran_alone_count_a_loss` and `etcd/half_that_stopped_in_a_repair_counts_a_loss`.
 
 **Wrong guess:** that whole copies were enough. A half takes puts while its second copies are still rejoining, and may be stopped then.

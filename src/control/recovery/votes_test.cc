@@ -124,6 +124,53 @@ TEST(Votes, AMapThatIsOverruledCountsAsALossOnlyIfCopiesChangedUnderIt) {
   EXPECT_EQ(lost({{5, 11}}), 1);
 }
 
+// Members 1 and 2 have every partition at rest in the map that is put back. Under a map that is
+// overruled they ran alone, and stopped while each was rejoining these partitions.
+PartitionMap after_a_half_ran_alone(const std::vector<std::vector<PartitionId>>& rejoining) {
+  const Layer both{{.member = 1, .since = 1}, {.member = 2, .since = 1}};
+  const PartitionMap map{.cluster = 1,
+                         .epoch = 20,
+                         .copies = 2,
+                         .members = {{.id = 1}, {.id = 2}, {.id = 3}},
+                         .partitions = std::vector(kPartitions, Partition{.dormant = {both}}),
+                         .lineage = {{1, 20}}};
+  Situation situation{{{.member = {.id = 1}, .cluster = 1, .vote = {.lineage = map.lineage}}}};
+  for (const uint16_t member : {1, 2}) {
+    PartitionMap overruled = map;
+    overruled.partitions.assign(kPartitions, {.chain = both});
+    for (const PartitionId id : rejoining[member - 1]) {
+      overruled.partitions[id] = {.chain = {both[2 - member], {member, CopyState::kJoining, 5}},
+                                  .fallback = {.old_copies = {{.member = member, .since = 1}}}};
+    }
+    situation.nodes.push_back({.member = map.members[member],
+                               .cluster = 1,
+                               .vote = {.lineage = {{1, 10}, {5, 12}},
+                                        .changed = {{5, 11}},
+                                        .custody = custody_of(overruled, map.members[member].id)}});
+  }
+  return Votes(map, situation).recovered_map(2);
+}
+
+TEST(Votes, ACopyThatWasRejoiningUnderAnOverruledMapIsSetAsideAndCountsNoLoss) {
+  const PartitionMap map = after_a_half_ran_alone({{0}, {1}});
+  EXPECT_EQ(map.lost_partitions, 0);
+  for (const PartitionId id : {0, 1}) {
+    const Partition& partition = map.partitions[id];
+    const auto rejoining = static_cast<uint16_t>(id + 1);
+    const Layer mate{{.member = static_cast<uint16_t>(3 - rejoining), .since = 1}};
+    EXPECT_EQ(partition.dormant, std::vector<Layer>{mate});
+    EXPECT_EQ(partition.fallback.old_copies, (std::vector<OldCopy>{{rejoining, 1}}));
+  }
+  EXPECT_EQ(map.partitions[2].dormant[0].size(), 2);
+  EXPECT_TRUE(map.partitions[2].fallback.old_copies.empty());
+}
+
+TEST(Votes, RejoiningCopiesWithNoWholeMateStayInTheirLayerAndCountALoss) {
+  const PartitionMap map = after_a_half_ran_alone({{0}, {0}});
+  EXPECT_EQ(map.lost_partitions, 1);
+  EXPECT_EQ(map.partitions[0].dormant[0].size(), 2);
+}
+
 TEST(Votes, WhereCopiesChangedUnderBothTheMapThatWasPutBackStands) {
   const Vote put_back{.lineage = {{1, 10}, {put_back_id(3), 1034}},
                       .changed = {{put_back_id(3), 1034}}};
