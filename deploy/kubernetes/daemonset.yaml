@@ -39,7 +39,8 @@ metadata:
 spec:
   selector:
     matchLabels: {app: leasehold}
-  # A node is ready only once it has caught up, so this loses nothing.
+  # A node is ready only once it has caught up, so this loses nothing. A new one may wait for a
+  # member that is down: start that, or `leasehold forget` it.
   updateStrategy:
     type: RollingUpdate
     rollingUpdate: {maxUnavailable: 1}
