@@ -142,6 +142,8 @@ class Snapshot {
   Version version() const;
   const Contents& contents() const;
   bool patches() const;  // Whether read() gains from what the buffers hold.
+  // For a reader that cannot begin again with a newer set: this one then outlasts a node's failure.
+  Result<> hold_every_copy();
   // Fills each buffer with a range's runs, end to end, beginning with range number `first`. No two
   // buffers may overlap. After kLeaseInvalid, hold the set again.
   Result<> read(std::span<const MutableBytes> buffers, size_t first = 0) const;

@@ -41,6 +41,7 @@ class Stream:
     def _open(self, newer_than: int, wait: float) -> bool:
         self._held = Snapshot.hold(self._client, self._name, newer_than, wait, self._choose, False)
         if self._held is not None:
+            self._held.hold_every_copy()
             self.version, self.step = self._held.version(), self._index.step
             self.metadata = _tree.Layout(self._index.metadata, []).build([])
         return self._held is not None
@@ -98,6 +99,7 @@ class Stream:
                 )
             if self._held is None or self._held.version() != self.version:
                 break
+            self._held.hold_every_copy()
         self.close()
         raise Unavailable(f"the rest of this version of {self._name!r} is gone; stream it again")
 

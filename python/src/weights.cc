@@ -197,6 +197,10 @@ void bind_weights(nb::module_& module) {
       .def_static("hold", hold, "client"_a, "name"_a, "newer_than"_a, "wait"_a, "choose"_a,
                   "slow_choice"_a, "in_buffers"_a = nb::none())
       .def("patches", [](Scoped<Snapshot>& self) { return self.open().patches(); })
+      .def("hold_every_copy",
+           [](Scoped<Snapshot>& self) {
+             self.run([](Snapshot& held) { return held.hold_every_copy(); });
+           })
       .def("read_to_gpu", read_to_gpu)
       .def("version", [](Scoped<Snapshot>& self) { return self.open().version(); })
       .def("read", [](Scoped<Snapshot>& self, nb::handle targets, size_t first) {

@@ -169,12 +169,18 @@ def test_a_stream_outlives_a_node_but_never_goes_on_in_another_version(monkeypat
         for name in ("kept", "replaced"):
             weights.publish(client, name, layers(1, 4, 100_000))
             streams[name] = weights.stream(client, name)
-        weights.publish(client, "replaced", layers(2, 4, 100_000))
+        weights.publish(client, "lone", layers(1, 4, 100_000))
+        with monkeypatch.context() as patch:  # As if its other copies had gone first.
+            patch.setattr(_weight_stream.Snapshot, "hold_every_copy", lambda _: None)
+            lone = weights.stream(client, "lone")
+        for name in ("replaced", "lone"):
+            weights.publish(client, name, layers(2, 4, 100_000))
         busiest = max(client.stats(), key=lambda node: node["leased_bytes"])["address"]
         os.kill(cluster.pids[cluster.addresses.split(",").index(busiest)], signal.SIGKILL)
-        assert [set(each) for _, each in streams["kept"]] == [{1}] * 4
+        for stream in streams.values():
+            assert [set(each) for _, each in stream] == [{1}] * 4
         with pytest.raises(leasehold.Unavailable, match="stream it again"):
-            for _, each in streams["replaced"]:
+            for _, each in lone:
                 assert set(each) == {1}
 
 

@@ -199,6 +199,14 @@ Result<bool> Holder::lease(Histories histories, std::optional<Version> in_buffer
   return failed_with(rest, Errc::kInterrupted) ? rest : true;
 }
 
+Result<> Holder::hold_every_copy() {
+  const rpc::OwnSteps own_steps;
+  client::Call call(*core_);
+  client::Call brief = call.briefly(kLeaseAllLimit);
+  const Result<> leased = leases_.add_other_copies(brief);
+  return failed_with(leased, Errc::kInterrupted) ? leased : Result<>();
+}
+
 Result<> Holder::read(std::span<const MutableBytes> buffers, size_t first) const {
   const rpc::OwnSteps own_steps;
   return reader_->read(leases_, buffers, first);

@@ -11,9 +11,10 @@ namespace {
 constexpr uint8_t kMostTurns = 8;  // At the other copies of an object.
 
 // Leaves in `reads` those whose copies were damaged or out of reach.
-Result<> attempt(const ShardLeases& held, const ShardLeases& own, std::vector<ObjectRead>& reads) {
+Result<> attempt(const ShardLeases& held, const ShardLeases& own, std::vector<ObjectRead>& reads,
+                 uint8_t turn) {
   const auto lease_of = [&](const ObjectRead& read) -> client::Holding& {
-    return (own.has(read.key) ? own : held).of(read.key);
+    return own.has(read.key) ? own.of(read.key) : held.of(read.key, turn);
   };
   std::vector<client::Piece> pieces;
   for (ObjectRead& read : reads) {
@@ -44,20 +45,20 @@ Result<> attempt(const ShardLeases& held, const ShardLeases& own, std::vector<Ob
 
 Result<> read_objects(const ShardLeases& held, std::vector<ObjectRead> reads) {
   for (const ObjectRead& read : reads) {
-    if (held.has(read.key)) LH_TRY(held.of(read.key).check(boot_time()));
+    if (held.has(read.key)) LH_TRY(held.check(read.key));
   }
   Result<> result = Error{Errc::kLeaseInvalid, "a shard of the weights has been replaced"};
   for (uint8_t turn = 0; turn <= kMostTurns && failed_with(result, Errc::kLeaseInvalid); ++turn) {
     std::vector<std::string> keys;
     for (const ObjectRead& read : reads) {
-      if (turn > 0 || !held.has(read.key)) keys.push_back(read.key);
+      if (turn >= held.copies(read.key)) keys.push_back(read.key);
     }
     ShardLeases own(held.core());
     client::Call call(held.core());
     const Result<bool> leased = own.add(call, keys, turn);
     if (!failed_with(leased, Errc::kUnavailable)) LH_TRY(leased);
     if (!leased.ok() || !*leased) break;
-    result = attempt(held, own, reads);
+    result = attempt(held, own, reads, turn);
   }
   return result;
 }

@@ -18,10 +18,16 @@ class ShardLeases {
   // Leases those that it lacks, and gives false if one is missing. Each `turn` starts with another
   // copy, and 0 with this host's.
   Result<bool> add(client::Call& call, std::span<const std::string> keys, uint8_t turn = 0);
+  // Leases the other copies of all that it has, as far as they are there and answer.
+  Result<> add_other_copies(client::Call& call);
   void keep_only(std::span<const std::string> keys);
   client::Core& core() const { return core_; }
   bool has(const std::string& key) const { return held_.contains(key); }
-  client::Holding& of(const std::string& key) const { return *held_.at(key)->holding; }
+  size_t copies(const std::string& key) const { return has(key) ? held_.at(key).size() : 0; }
+  client::Holding& of(const std::string& key, size_t copy = 0) const {
+    return *held_.at(key)[copy]->holding;
+  }
+  Result<> check(const std::string& key) const;  // Fails if no lease on it is valid.
 
  private:
   struct Held {
@@ -29,8 +35,11 @@ class ShardLeases {
     client::Pin pin{*holding};
   };
 
+  // Gives false if one is missing.
+  Result<bool> lease(client::Call& call, std::span<const std::string_view> keys, uint8_t turn);
+
   client::Core& core_;
-  absl::flat_hash_map<std::string, std::unique_ptr<Held>> held_;
+  absl::flat_hash_map<std::string, std::vector<std::unique_ptr<Held>>> held_;
 };
 
 }  // namespace leasehold::weights
