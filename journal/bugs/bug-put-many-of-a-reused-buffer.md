@@ -8,6 +8,9 @@
 
 **Fix.** They copy an iterator's values as they come, unless those are `bytes`. To refuse values that share memory would also refuse one value that is put under many keys.
 
-**Test.** The case `generator_with_one_buffer_stores_its_last_value`.
+That first fix asked whether it had an *iterator*. Another model tester then gave it an `IterableDataset` and a `DataLoader`, which are as lazy, and got the same wrong data.
+So the question is turned round: only a list, a tuple or a dict's view is known to hold its items, and all else is copied.
 
-**Cost.** One more copy of a batch that is given as an iterator, such as a `zip`.
+**Test.** The cases `generator_with_one_buffer_stores_its_last_value` and `iterable_with_one_buffer_stores_its_last_value`.
+
+**Cost.** One more copy of a batch that is given in another form, such as a `zip` or a `deque`.

@@ -142,6 +142,8 @@ class Client:
         ttl: float | None = None,
         if_absent: bool = False,
     ) -> int | None: ...
+    @staticmethod
+    def _holds_its_items(items: object) -> bool: ...
     def put_many(
         self,
         items: _Items,

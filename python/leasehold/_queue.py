@@ -40,7 +40,7 @@ def _is_one_value(given: object) -> bool:
 def encode_all(values: Iterable[Any]) -> list[tuple[Any, int]]:
     if _is_one_value(values) or isinstance(values, array.array):
         raise TypeError(f"put_many takes a list of items, not one {type(values).__name__}")
-    if isinstance(values, Iterator):  # It may fill one buffer again and again.
+    if not Client._holds_its_items(values):  # It may fill one buffer again and again.
         return [(_copied(data), form) for data, form in map(encode, values)]
     return [encode(value) for value in values]
 

@@ -8,7 +8,7 @@ Earlier releases stored "LHT1", with one length, and the whole value's layout as
 import functools
 import json
 import struct
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
 import numpy as np
@@ -113,7 +113,7 @@ def put_many(
     """`put` for each item of a mapping, or each (key, value) tuple, in one batch."""
     pairs = items.items() if hasattr(items, "items") else items
     encoded = map(_encode_pair, pairs)
-    return client.put_many(encoded if isinstance(pairs, Iterator) else [*encoded], **options)
+    return client.put_many([*encoded] if Client._holds_its_items(pairs) else encoded, **options)
 
 
 def _encode_pair(pair: Any) -> tuple[Any, Any]:

@@ -40,18 +40,26 @@ Entry to_copied_entry(nb::handle item) {
   return {PyTuple_GET_ITEM(item.ptr(), 0), copy};
 }
 
-// An iterator may fill one buffer again and again, so each of its values is copied as it comes.
+// Any other iterable may fill one buffer again and again, so its values are copied as they come.
+bool holds_its_items(nb::handle items) {
+  PyObject* const object = items.ptr();
+  return PyList_CheckExact(object) || PyTuple_CheckExact(object) || PyDictItems_Check(object) ||
+         PyDictValues_Check(object);
+}
+
 std::vector<Entry> to_entries(nb::handle items) {
   const nb::object pairs =
       nb::hasattr(items, "items") ? call_back(items.attr("items")) : nb::borrow(items);
   std::vector<Entry> entries;
-  if (PyIter_Check(pairs.ptr()) == 0) {
+  if (holds_its_items(pairs)) {
     const nb::tuple all = to_tuple(pairs);
     entries.reserve(all.size());
     for (const nb::handle item : all) entries.push_back(to_entry(item));
     return entries;
   }
-  while (PyObject* item = may_run_python([&] { return PyIter_Next(pairs.ptr()); }))
+  const nb::object each = nb::steal(may_run_python([&] { return PyObject_GetIter(pairs.ptr()); }));
+  if (!each.is_valid()) throw nb::python_error();
+  while (PyObject* item = may_run_python([&] { return PyIter_Next(each.ptr()); }))
     entries.push_back(to_copied_entry(nb::steal(item)));
   if (PyErr_Occurred() != nullptr) throw nb::python_error();
   return entries;
@@ -165,6 +173,7 @@ class RemovePrefix {
 void bind_writes(ClientClass& client) {
   using nb::handle;
   using std::optional;
+  client.def_static("_holds_its_items", holds_its_items, "items"_a.none());
   define<Put, handle, handle, double, bool, optional<int64_t>, optional<double>, bool>(
       client, "put", "key"_a.none(), "data"_a.none(), nb::kw_only(), "wait"_a = 0.0,
       "keep"_a = false, "reads"_a = nb::none(), "ttl"_a = nb::none(), "if_absent"_a = false,
