@@ -33,5 +33,5 @@ It was a model too.
 | Find | State | Case |
 |---|---|---|
 | A lookup that had waited at the old head skipped the new head's 0.5 s, and passed the holder | Fixed: only the holder skips it | `waiting_reader_passes_the_holder_at_a_new_head` |
-| Batches with a `wait` give nothing back, so two that want the same objects take their whole wait. Before, they took 1 s and both got them | Open, and not tried. They could give way once no key is truly missing | `waiting_batches_deadlock_for_their_whole_wait` |
-| A function under `aio.call` does not wait for its client's leases | Open, and not tried | `two_aio_functions_both_lease_one_object` |
+| Batches with a `wait` give nothing back, so two that want the same objects take their whole wait. Before, they took 1 s and both got them | [Fixed](bug-waiting-batches-deadlock.md) | `waiting_batches_deadlock_for_their_whole_wait` |
+| A function under `aio.call` does not wait for its client's leases | [Fixed](bug-two-functions-lease-one-object.md) | `two_aio_functions_both_lease_one_object` |

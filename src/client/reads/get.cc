@@ -1,5 +1,6 @@
 // The calls that look keys up: get, lease and contains.
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <numeric>
 
@@ -50,7 +51,8 @@ void give_back(client::Core& core, std::vector<Result<T>>& results, uint64_t abo
 struct Unsettled {
   Indices missing;  // Before the end of its wait.
   Indices given_back;
-  Time waits_until = kNever;  // See client::Contention.
+  Time waits_until = kNever;                // See client::Contention.
+  absl::flat_hash_set<size_t> not_lacking;  // During a batch's wait: settled, or held by others.
 };
 
 // Hands those of the keys that are present to `use`, which leaves in its list the ones to look up
@@ -69,8 +71,12 @@ void settle_window(Call& call, Keys keys, std::span<const size_t> window, Want w
     // A miss is final only if its lookup began after the wait. Another key may hold that up.
     const bool waiting = until > call.started() && boot_time() < until;
     client::CarriedValues values;
-    const client::Contention contention{give_way,
-                                        waiting && keys.size() > 1 ? &left.waits_until : nullptr};
+    client::Contention contention{give_way};
+    if (waiting && keys.size() > 1) {
+      for (const Found& item : todo) left.not_lacking.insert(item.index);
+      contention.waits_until = &left.waits_until;
+      contention.lacks_others = left.not_lacking.size() < keys.size();
+    }
     client::look_up(call, keys, todo, want, &values, &contention);
     const size_t unsettled = todo.size() + missing.size();
     for (const Found& item : todo) {
@@ -78,6 +84,7 @@ void settle_window(Call& call, Keys keys, std::span<const size_t> window, Want w
         results[item.index] = *item.error;
       } else if (!item.present && waiting) {
         missing.push_back(item.index);
+        if (item.is_a_miss()) left.not_lacking.erase(item.index);
       }
     }
     const auto is_not_there = [](const Found& item) { return !item.present; };

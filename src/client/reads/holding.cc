@@ -139,7 +139,7 @@ void Holding::count_under(std::string_view looked_up) {
   pin();
   on_its_way_ = listed_ = true;
   reader_ = this_reader();
-  of_a_task_ = rpc::this_thread.cancelled != nullptr;
+  of_a_task_ = rpc::this_thread.task != nullptr;
   core.own_leases.list(*this, true);
 }
 
@@ -156,7 +156,7 @@ std::optional<wire::Release> Holding::arrive() {
 bool Holding::is_this_readers() const {
   if (reader_ == nullptr || reader_ == this_reader()) return true;
   const Lock lock(mutex_);
-  return rpc::this_thread.cancelled != nullptr && (read_.is_with_caller() || is_placeholder_);
+  return rpc::this_thread.task != nullptr && (read_.is_with_caller() || is_placeholder_);
 }
 
 std::optional<wire::Release> Holding::hand_over() {

@@ -1,5 +1,9 @@
 #include "client/reads/lookup.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
 #include <bit>
 
 #include "base/checksum.h"
@@ -42,6 +46,7 @@ class Lookups final : public Conversation {
     stuck_ = false;
     tick_ = wire::tick_of(routes.map);
     asked_.resize(items_.size());
+    if (unanswered_ > 0) disown_earlier_grants();
     for (const Found& item : items_)
       prefetch_to_read(&routes.way(routes.map.partition_of(item.hash)));
     for (size_t i = 0; i < items_.size(); ++i) {
@@ -56,7 +61,8 @@ class Lookups final : public Conversation {
 
   // Before a pause.
   void give_way(const Contention* callers) {
-    if (callers != nullptr && callers->waits_until != nullptr)
+    if (callers != nullptr && callers->waits_until != nullptr &&
+        (callers->lacks_others || std::ranges::any_of(items_, needs_tending)))
       return leave_withheld(*callers->waits_until);
     if (lowest_withheld_ == kNoHash || answered_at_ - withheld_at_ < kGiveWayAfter ||
         call_.gave_up())
@@ -67,15 +73,20 @@ class Lookups final : public Conversation {
     for (Found& item : items_) {
       if (!item.holding || !item.holding->grant.counted || item.hash <= put_off_above_) continue;
       to_release.push_back(given.emplace_back(std::move(item.holding)).get());
-      item = {.index = item.index,
-              .hash = item.hash,
-              .contended = given.back()->grant.version,
-              .lost = item.lost};
+      item = {.index = item.index, .hash = item.hash, .contended = given.back()->grant.version};
     }
     release_all(call_.core(), to_release);
     if (callers != nullptr) callers->give_way(put_off_above_);
     if (asked_at_ >= waits_until_ && call_.remaining() < call_.core().options.timeout / 4)
       fail_if_out_of_order();
+  }
+
+  // Later calls cannot name these grants to their nodes.
+  void note_lost_grants() {
+    for (const auto& [asked, attempts] : maybe_granted_) {
+      for (uint32_t n = 0; n < attempts; ++n)
+        call_.core().own_leases.note_lost(items_[asked.first].hash, *asked.second);
+    }
   }
 
   // Whether it has waited for another reader's count, and has yet to ask as one that has.
@@ -105,6 +116,20 @@ class Lookups final : public Conversation {
     uint32_t copies = 0;       // A bit for each.
     Endpoint* node = nullptr;  // Null if the one to ask is down.
   };
+
+  // A node cannot tell two items of one key apart, so none may say so once another has its grant.
+  void disown_earlier_grants() {
+    absl::flat_hash_set<uint64_t> held;
+    for (const Found& item : items_) {
+      if (item.holding) held.insert(item.hash);
+    }
+    for (Found& item : items_) item.lost = held.contains(item.hash) ? 0 : unanswered_;
+  }
+
+  // A waiting call must watch a missing key, and renew a plain object's lease.
+  static bool needs_tending(const Found& item) {
+    return item.is_a_miss() || (item.holding && !item.holding->grant.counted);
+  }
 
   void leave_withheld(Time& waits_until) {
     waits_until = waits_until_ = std::min(waits_until, waits_until_);
@@ -275,6 +300,9 @@ class Lookups final : public Conversation {
   void on_reply(size_t i, const Reply& reply) override {
     Found& item = items_[i];
     answered_at_ = reply.now;
+    // The node has released what it granted to this item's earlier attempts.
+    if (item.lost > 0 && !item.conceding && reply.status != Status::kBusy)
+      maybe_granted_.erase({i, &reply.endpoint});
     if (reply.status == Status::kAbsent) {
       on_absent(i, reply);
     } else if (reply.status == Status::kBusy && !item.conceding) {
@@ -355,12 +383,11 @@ class Lookups final : public Conversation {
     Endpoint& node = *asked_[i].node;
     if (sent && want_ != Want::kPresence && error.code == Errc::kUnavailable &&
         (node.failed_at() >= asked_at_ || !node.slow(boot_time())))
-      call_.core().own_leases.note_lost(items_[i].hash, node);
+      ++maybe_granted_[{i, &node}];
     // A client that closes gives a slow node a moment to send such grants.
     if (sent && error.code == Errc::kInterrupted && boot_time() - asked_at_ >= kGiveWayAfter)
       node.note_slow(boot_time());
-    // The node cannot tell two items of one key apart, and the other may have had its grant.
-    if (sent && std::ranges::count(items_, items_[i].hash, &Found::hash) == 1) ++items_[i].lost;
+    if (sent) ++unanswered_;
     try_again(items_[i], error);
   }
 
@@ -384,6 +411,7 @@ class Lookups final : public Conversation {
   Want want_;
   CarriedValues* values_;
   absl::InlinedVector<Asked, 4> asked_;
+  absl::flat_hash_map<std::pair<size_t, Endpoint*>, uint32_t> maybe_granted_;  // By item and node.
   Round round_{call_, *this};
   Duration tick_{1};
   Time asked_at_{0};
@@ -392,6 +420,7 @@ class Lookups final : public Conversation {
   uint64_t lowest_withheld_ = kNoHash;  // In the last attempt.
   uint64_t put_off_above_ = kNoHash;
   Time waits_until_ = kNever;  // For the counts of other readers.
+  uint32_t unanswered_ = 0;    // Requests, of any item.
   bool stuck_ = false;
 };
 
@@ -444,6 +473,7 @@ void look_up(Call& call, Keys keys, std::span<Found> items, Want want, CarriedVa
   }
   if (!call.core().counts.empty()) await_own_counts(call, items);
   Lookups lookups(call, keys, items, want, values);
+  const absl::Cleanup at_end = [&] { lookups.note_lost_grants(); };
   Result<> going;
   while (any && going.ok()) {
     const Result<std::shared_ptr<const Routes>> routes = call.core().router.routes(call);

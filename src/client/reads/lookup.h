@@ -3,7 +3,7 @@
 // wait for other readers.
 //
 // Invariant: a call that has waited long for a key has taken no `reads` object with a higher hash.
-// So no two calls wait for each other, once their `wait` is over.
+// So no two calls wait for each other, unless one still waits for a key that is not stored.
 #pragma once
 
 #include "client/core/round.h"
@@ -16,6 +16,7 @@ struct Found {
   // It is never 0 again, since the first turn prefers this host. Any usual number of copies divides
   // 120.
   uint8_t next_turn() const { return turn % 120 + 1; }
+  bool is_a_miss() const { return done && !present && !error && lacking != 0; }
 
   size_t index = 0;  // Into the caller's keys.
   std::optional<Error> error;
@@ -30,7 +31,7 @@ struct Found {
   Version waited_for = 0;  // See wire::Search.
   Version contended = 0;   // The last that was withheld for other readers, or given back to them.
   Version on_layer = 0;    // For its next attempt only. See wire::Search.
-  uint32_t lost = 0;       // Attempts that may have been granted. It never falls.
+  uint32_t lost = 0;       // Its wire::Search::unanswered.
   bool withheld = false;   // In its last attempt.
   bool at_head = false;    // A copy has said that the object has `reads`.
   bool head_is_damaged = false;
@@ -56,9 +57,11 @@ Result<> check_wait(Duration wait);
 struct Contention {
   // Gives back the `reads` objects that it has had already, above that hash.
   absl::FunctionRef<void(uint64_t hash)> give_way;
-  // Set while it waits for other keys too, which it must not lose sight of. Such a key is then
-  // missing for now, and nothing is given back. This keeps the end of the wait for counts.
+  // Set during its `wait`. This keeps the end of the wait for counts.
   Time* waits_until = nullptr;
+  // Whether it may lack keys besides these. It must not lose sight of one that it lacks, so a held
+  // key is then missing for now, and nothing is given back.
+  bool lacks_others = false;
 };
 
 // Settles each item as present, missing or failed. To want a value, it needs `values`.

@@ -3,8 +3,6 @@ object. The other does not wait for it, and is given the object too. So is a pla
 No fault. --control: both are plain threads.
 """
 
-# marks: open
-
 import asyncio
 import time
 

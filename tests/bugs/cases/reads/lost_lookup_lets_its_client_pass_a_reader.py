@@ -2,8 +2,6 @@
 that client asks again. Looks for both being given the object. --control loses no lookup.
 """
 
-# marks: open, racing
-
 import threading
 from concurrent import futures
 

@@ -3,8 +3,6 @@ takes some, and neither gives way until its wait is over, so nobody has a value 
 No fault. --control: they do not pass `wait`.
 """
 
-# marks: open, racing
-
 import time
 
 import leasehold

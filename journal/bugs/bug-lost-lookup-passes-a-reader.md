@@ -1,0 +1,15 @@
+# A lost lookup let its call pass another reader
+
+**Found by** a model, by reading.
+
+**How it showed.** A get's request was lost while another reader's grant was on its way. After 1 s both had the `reads=1` object.
+
+**Cause.** The client guessed that its lost request had been granted, and the node took the other reader's lease for that grant.
+
+**Fix.** A call that asks again makes no guess, since the node releases exactly what it granted to that call. That now covers a key that a batch has twice, but only one of its grants.
+
+**Cost.** If the node has forgotten the lost grant, after a thousand more in its shard, the call waits for its expiry like any other reader.
+
+**Left.** The guess is still made for later calls, if this one ends with no answer from that node. The client could instead name such a call to the node in the background. That has not been built.
+
+**Test.** `reads/lost_lookup_lets_its_client_pass_a_reader`.
