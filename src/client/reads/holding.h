@@ -44,6 +44,10 @@ class Holding : public std::enable_shared_from_this<Holding> {
   // Whether the lease has been in force from its grant until `now`.
   Result<> check(Time now) const;
   bool is_in_force(Time now) const { return now.count() < deadline_; }
+  // A value that has been read stays on its way to a caller, though the lease expires.
+  bool may_reach_its_reader(Time now) const {
+    return is_in_force(now) || (on_its_way_ && whole_read());
+  }
   Time granted_at() const { return granted_at_; }
   Result<> renew(Call& call);
   // Takes the token that a renewal of `old` gave, and adds to `due` what its node must be told.

@@ -11,18 +11,13 @@ namespace {
 constexpr Duration kLookEvery = 100ms;  // Several times within a new head's wait.
 constexpr Duration kLongestLook = 500ms;
 
-bool is_running(const Routes& routes, const Holding& lease) {
-  return routes.map.cluster == 0 ? lease.endpoint.incarnation() == lease.incarnation
-                                 : routes.lists(lease.endpoint, lease.incarnation);
-}
-
 Endpoint* head_of(const Routes& routes, const Holding& lease) {
   return routes.head_of(routes.map.partition_of(lease.key_hash));
 }
 
 bool is_the_heads(const Routes& routes, const Holding& lease) {
   const uint16_t head = routes.way(routes.map.partition_of(lease.key_hash)).head;
-  return routes.map.cluster == 0 ? is_running(routes, lease)
+  return routes.map.cluster == 0 ? lease.endpoint.incarnation() == lease.incarnation
                                  : head != Routes::Way::kNone &&
                                        routes.map.members[head].incarnation == lease.incarnation;
 }
@@ -44,7 +39,7 @@ class Placeholders final : private Conversation {
     std::map<wire::TokenBytes, Entry> old = std::exchange(entries_, {});
     asked_.clear();
     core_.own_leases.for_each([&](const Holding& lease) {
-      if (is_the_heads(routes, lease) || !(lease.whole_read() || is_running(routes, lease))) return;
+      if (is_the_heads(routes, lease)) return;
       entries_.insert(old.extract(lease.grant.token));
       Entry& entry = entries_.try_emplace(lease.grant.token, lease).first->second;
       entry.head = head_of(routes, lease);

@@ -26,7 +26,7 @@ void OwnLeases::for_each(absl::FunctionRef<void(const Holding&)> visit) {
   const Time now = boot_time();
   const Lock lock(mutex_);
   for (const auto& [hash, lease] : held_) {
-    if (!lease->is_placeholder() && lease->is_in_force(now)) visit(*lease);
+    if (!lease->is_placeholder() && lease->may_reach_its_reader(now)) visit(*lease);
   }
 }
 

@@ -20,7 +20,7 @@ class OwnLeases {
  public:
   void list(Holding& holding, bool held);
   bool empty();
-  // Over the readers' leases that are in force. `visit` runs under a lock.
+  // Over the readers' leases whose value may yet reach them. `visit` runs under a lock.
   void for_each(absl::FunctionRef<void(const Holding&)> visit);
   // A lookup has had no answer, and may have been granted.
   void note_lost(uint64_t hash, const rpc::Endpoint& node);

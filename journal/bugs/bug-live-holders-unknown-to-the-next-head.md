@@ -1,0 +1,18 @@
+# Live holders were unknown to the next head
+
+**Found by** a model tester.
+
+**How it showed.** After one fault of a head, a `reads=1` object reached two readers, of which neither was paused or cut off.
+
+| The first reader | Why it kept no place at the new head | Test, in `reads/` |
+|---|---|---|
+| A batch that had values with its grants, and waited for another key | Its leases were unread and their node was down, so they were thought unreadable | `held_up_batch_is_unknown_to_the_next_head` |
+| The holder of an unread lease at a paused head | The same, though a paused node wakes | `holder_is_forgotten_while_its_head_is_paused` |
+| A batch that had read a value, and waited for over a TTL | The dead head's lease had expired | `waiting_batch_gives_up_its_place_and_keeps_the_value` |
+
+**Fix.** A client keeps a place for every lease that is in force, and for every value that it has read and has yet to hand over.
+
+**Cost.** A lease from a dead head keeps other readers waiting until it is released or expires, as it would have with no fault.
+
+**Left, and not tried.** A place ends up to 0.3 s after its lease. If the process exits sooner without closing, the place is left to expire: `reads/place_at_a_new_head_outlives_its_reader`.
+More leases now have a place, so more can meet that.
