@@ -1,9 +1,22 @@
-# Open: a pair that is cut from the other nodes takes no puts
+# A pair that was cut from the other nodes took no puts
 
 **Found by** a model, with `ControllerTest.RandomCutsLeaveTheSoundNodesUpAndTakingWrites`. That cuts off a rack or a chain's two nodes, or cuts those from each other, in one direction or both.
 
-**Cause.** If the pair still reaches etcd, one of them is taken out. The other then has last copies, so it stays, and it can reach no second copy.
+**Cause.** The only remedy for a cut link was to take one end out of the cluster. A last complete copy cannot go, so its puts waited, also where two such nodes were cut from each other.
 
-**Not built.** Taking it out too would let puts go on above it, but its stored keys could then not be read. Bringing its partner back for their shared partitions needs members that are only partly up.
+**Fix.**
 
-**Test,** expected to fail: `cluster/pair_that_is_cut_from_the_rest_takes_no_puts`.
+- Members on the far side of a cut that have all of a partition between them stay in, and one that is out returns. So does a member that is cut only from those that stay.
+- A link that a write has waited 5 s for is taken out of each chain that has it. One end stops answering reads, and becomes an old copy. This replaces the rule for stand-ins alone.
+- No copy is placed across a link on which pings fail, if there is any other place.
+
+**Tests.** `cluster/pair_that_is_cut_from_the_rest_takes_no_puts`, `cluster/puts_wait_between_two_last_copies`, `cluster/chains_go_round_a_cut_and_keep_every_write`,
+`ControllerTest.APairThatIsCutFromTheRestServesItsOwnPartitions` and `ControllerTest.ChainsGoRoundACutLinkBetweenTwoLastCopies`. The random test no longer excuses a last copy.
+
+**Wrong guesses,** both found by further seeds. A sound node that went out on partial evidence could never reach the pair, and so never returned. And the two took turns at being out,
+since each was judged while the other's registration had been challenged.
+
+**Cost.** Chains that lose a copy are repaired at once, with no `--rejoin-wait`. Where the head leaves, its queue items wait for one lease's time, since it cannot pass its leases on.
+A node that was out returns only once no member's last ping of it has failed.
+
+**No fix** for a last copy that reaches no other node. A put needs `copies` nodes, and fresh copies elsewhere would close the keys that only it can serve.

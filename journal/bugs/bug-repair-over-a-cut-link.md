@@ -10,4 +10,4 @@
 
 **Tests.** `repair_over_a_cut_link_keeps_puts_failing`.
 
-**Cost.** Puts over that link still wait until the first node's `--rejoin-wait` is over and it is repaired: `cluster/puts_wait_between_two_last_copies`.
+Puts over that link still waited for the first node's repair, until [chains went round cuts](bug-cut-pair-takes-no-puts.md).

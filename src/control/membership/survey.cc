@@ -18,7 +18,10 @@ void Survey::tick(bool has_trouble) {
   if (!has_trouble) last_calm_ = context_.now();
   // An ordinary failover is over by then.
   has_trouble &= context_.now() - last_calm_ >= kAbsenceWait + kPingPeriod;
-  if (has_trouble) take_request();
+  const auto is_up = [&](const auto& each) {
+    return map.find(each.first) && map.members[*map.find(each.first)].up;
+  };
+  if (has_trouble || std::ranges::any_of(missed_, is_up)) take_request();
   if (context_.now() >= until_) return missed_.clear();
   const auto has_gone = [&](NodeId id) {
     return !map.find(id) || !is_of_interest(map.members[*map.find(id)]);

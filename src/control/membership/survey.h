@@ -1,6 +1,7 @@
 // Finds out which members this node cannot reach, so that the editor sees the whole of a cut and
-// not only the link on which a write has stuck. It runs only while this node has trouble, or a peer
-// that has asks it to. One ping is under way at a time, so silent peers hold up no other call.
+// not only the link on which a write has stuck. It runs only while this node has trouble, a peer
+// that has asks it to, or it misses a member that is up. One ping is under way at a time, so silent
+// peers hold up no other call.
 #pragma once
 
 #include <map>

@@ -187,7 +187,7 @@ void drop_down_copies(Draft& draft) {
 void retire_replaced(Draft& draft) {
   for (PartitionId id = 0; id < kPartitions; ++id) {
     Partition& partition = draft.map.partitions[id];
-    if (must_give_way(draft, partition)) continue;
+    if (must_give_way(draft, partition) || draft.detoured.contains(id)) continue;
     std::vector<Copy>& chain = partition.chain;
     const auto old =
         std::find_if(chain.begin(), chain.end(), [](const Copy& copy) { return copy.replaced; });

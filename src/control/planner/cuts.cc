@@ -7,6 +7,10 @@
 //
 // A member with a last complete copy stays, and the other ends of its links go if they are few. It
 // goes only if they are many, and its partner was taken out in its place.
+//
+// Members of the set that are cut from most others, and have all the complete copies of a partition
+// between them, stay together. Any of them that is out returns, and so does a member that is cut
+// only from those that stay. Chains go round the cut links that are left: see detours.cc.
 #include <set>
 
 #include "control/planner/draft.h"
@@ -36,14 +40,16 @@ class Cuts {
       if (takes_part(i)) hear(i, *draft.presence(map_.members[i]));
     }
     left_ = all_;
+    find_islanders();
   }
 
   std::optional<MemberIndex> next_to_go() {
     for (size_t i = 0; i < all_.size(); ++i) {
       if (!all_[i].cut.empty() && map_.members[i].up) last_copies_[i] = last_copy_on(i);
     }
+    for (const MemberIndex member : spared_ = islanders_) drop_links(member);
     for (const auto& [member, kind] : last_copies_) {
-      if (kind != LastCopy::kNone) spare(member, kind);
+      if (kind != LastCopy::kNone && !islanders_.contains(member)) spare(member, kind);
     }
     choose_the_rest();
     for (const auto& [member, urgency] : chosen_) {
@@ -53,10 +59,20 @@ class Cuts {
       const auto stays = [&, goes = member](MemberIndex other) {
         return other != goes && (map_.members[other].up || is_to_return(other));
       };
-      if (is_due && can_take_writes(map_, stays)) return member;
+      if (is_due && can_take_writes(map_, stays) && !awaits_a_companion(member)) return member;
       if (urgency == Urgency::kWritesWait) break;
     }
     return std::nullopt;
+  }
+
+  // Call after next_to_go().
+  std::vector<MemberIndex> to_recall() const {
+    std::vector<MemberIndex> out;
+    for (size_t i = 0; i < all_.size(); ++i) {
+      if (!map_.members[i].up && (islanders_.contains(i) || is_cut_only_from_spared(i)))
+        out.push_back(i);
+    }
+    return out;
   }
 
  private:
@@ -134,6 +150,52 @@ class Cuts {
     return kind;
   }
 
+  // Those that would go if no copy mattered, and are cut from most of the rest.
+  std::set<MemberIndex> far_side() {
+    choose_the_rest();
+    std::set<MemberIndex> side;
+    for (const auto& [member, urgency] : std::exchange(chosen_, {})) side.insert(member);
+    left_ = all_;
+    size_t rest = 0;
+    for (size_t i = 0; i < all_.size(); ++i) rest += takes_part(i) && !side.contains(i) ? 1 : 0;
+    std::erase_if(side, [&](MemberIndex member) {
+      return 2 * all_[member].cut.size() <= rest ||
+             has_another_secret(draft_, map_.members[member]);
+    });
+    return side;
+  }
+
+  // Those that are to hold the partition on that side, if they are enough and it has no complete
+  // copy elsewhere.
+  std::vector<MemberIndex> island_of(const Partition& partition,
+                                     const std::set<MemberIndex>& side) const {
+    std::vector<MemberIndex> island;
+    const auto admit = [&](MemberIndex member) {
+      const auto is_apart = [&](MemberIndex other) {
+        return other == member || all_[member].cut.contains(other);
+      };
+      if (!side.contains(member) || std::ranges::any_of(island, is_apart)) return false;
+      island.push_back(member);
+      return true;
+    };
+    for (const Copy& copy : partition.chain) {
+      if (draft_.is_up(copy) && !is_joining(copy) && !admit(copy.member)) return {};
+    }
+    if (island.empty()) return {};
+    for (const OldCopy& old : partition.fallback.old_copies) {
+      if (old.has_claim()) admit(old.member);
+    }
+    return island.size() >= map_.copies ? island : std::vector<MemberIndex>{};
+  }
+
+  void find_islanders() {
+    const std::set<MemberIndex> side = far_side();
+    if (side.size() < map_.copies) return;
+    for (const Partition& partition : map_.partitions) {
+      for (const MemberIndex member : island_of(partition, side)) islanders_.insert(member);
+    }
+  }
+
   void drop_links(MemberIndex member) {
     for (const auto& [other, urgency] : std::exchange(left_[member].cut, {}))
       left_[other].cut.erase(member);
@@ -177,8 +239,30 @@ class Cuts {
   }
 
   bool is_to_return(MemberIndex member) const {
-    return map_.members[member].shunned && takes_part(member) &&
+    return map_.members[member].shunned && takes_part(member) && !islanders_.contains(member) &&
            std::ranges::count(chosen_, member, &Choice::first) == 0;
+  }
+
+  bool is_cut_only_from_spared(MemberIndex member) const {
+    bool found = false;
+    for (const auto& [other, urgency] : all_[member].cut) {
+      if (!map_.members[other].up) continue;
+      if (!spared_.contains(other)) return false;
+      found = true;
+    }
+    return found && is_to_return(member);
+  }
+
+  // One that is missed across the same cut is challenged, and says nothing until it has registered
+  // again or is down.
+  bool awaits_a_companion(MemberIndex member) const {
+    return std::ranges::any_of(map_.members, [&](const Member& other) {
+      return other.up && draft_.presence(other) == nullptr &&
+             std::ranges::any_of(all_[member].cut, [&](const auto& link) {
+               const Presence* node = draft_.presence(map_.members[link.first]);
+               return std::ranges::count(node->survey.missed, other.id) > 0;
+             });
+    });
   }
 
   bool has_been_in_the_way(MemberIndex member) const {
@@ -206,13 +290,17 @@ class Cuts {
   std::vector<Links> all_;
   std::vector<Links> left_;  // Without the links of those that have been chosen.
   std::map<MemberIndex, LastCopy> last_copies_;
+  std::set<MemberIndex> islanders_;
   std::set<MemberIndex> spared_;
   std::vector<Choice> chosen_;
 };
 
 }  // namespace
 
-std::optional<MemberIndex> find_cut_off(const Draft& draft) { return Cuts(draft).next_to_go(); }
+CutRemedy remedy_cuts(const Draft& draft) {
+  Cuts cuts(draft);
+  return {cuts.next_to_go(), cuts.to_recall()};
+}
 
 bool has_another_secret(const Draft& draft, const Member& member) {
   const size_t denied = std::ranges::count_if(draft.newest, [&](const auto& node) {

@@ -51,6 +51,39 @@ TEST_F(ControllerTest, ALastCompleteCopyIsNotTakenOutForACut) {
   }
 }
 
+TEST_F(ControllerTest, APairThatIsCutFromTheRestServesItsOwnPartitions) {
+  for (const Duration gap : {0s, 10s}) {
+    SimCluster& sim = form(5, 2, 1, 1h);
+    for (const size_t inside : {0, 1}) {
+      for (size_t other = 2; other < nodes_; ++other) sever(sim, inside, other);
+      sim.run_for(gap);
+    }
+    sim.run_for(15s);
+    const std::vector<Partition> settled = sim.stored_map().partitions;
+    EXPECT_TRUE(writes_go_on_for(20s));
+    EXPECT_EQ(members_down(), 0);
+    EXPECT_TRUE(sim.stored_map().partitions == settled);
+    EXPECT_TRUE(sim.healthy());
+    sim.heal();
+    EXPECT_TRUE(heals());
+    ASSERT_EQ(sim.violation(), "");
+  }
+}
+
+TEST_F(ControllerTest, ChainsGoRoundACutLinkBetweenTwoLastCopies) {
+  SimCluster& sim = form(5, 2, 1, 1h);
+  sim.kill(4);
+  sim.run_for(2s);
+  sever(sim, 1, 2);
+  sim.run_for(8s);
+  EXPECT_TRUE(writes_go_on_for(10s));
+  EXPECT_EQ(members_down(), 1);
+  sim.heal();
+  sim.start(4);
+  EXPECT_TRUE(heals());
+  EXPECT_EQ(lost(), 0);
+}
+
 struct CutHistory {
   static constexpr size_t kNodes = 6;
   static constexpr size_t kRacks = 3;
@@ -99,9 +132,7 @@ TEST_F(ControllerTest, RandomCutsLeaveTheSoundNodesUpAndTakingWrites) {
     const bool within = seed % 3 == 2;
     within ? sever(sim, *side.begin(), *side.rbegin()) : history.cut_off(side);
     sim.run_for(20s);
-    // A last copy stays in, and its puts wait: journal/bugs/bug-cut-pair-takes-no-puts.md.
-    const bool last_copy_stays = seed % 3 == 1 && members_down() == 1;
-    EXPECT_TRUE(last_copy_stays ? sim.partly_writable() : writes_go_on_for(10s));
+    EXPECT_TRUE(writes_go_on_for(10s));
     EXPECT_LE(members_down(), within ? 1 : side.size());
     for (size_t node = 0; node < nodes_; ++node)
       EXPECT_TRUE(side.contains(node) || sim.serving(node)) << node;

@@ -78,6 +78,7 @@ struct Draft {
   std::set<uint64_t> ended;  // Incarnations. For these two, see Evidence.
   std::set<uint64_t> silent;
   std::vector<PartitionId> stuck;  // Their first joiner has no room.
+  std::set<PartitionId> detoured;  // A copy is leaving them for a cut link.
 };
 
 inline bool holds(const std::vector<Copy>& copies, MemberIndex member) {
@@ -178,8 +179,12 @@ bool can_be_spared(const PartitionMap& map, MemberIndex member);  // outcasts.cc
 // Whether the members that pass the test are enough to take writes.
 bool can_take_writes(const PartitionMap& map,
                      absl::FunctionRef<bool(MemberIndex)> test);  // outcasts.cc
-// The next member to take out, so that the rest can reach each other.
-std::optional<MemberIndex> find_cut_off(const Draft& draft);  // cuts.cc
+// What to do next, so that the copies of each chain can reach each other.
+struct CutRemedy {
+  std::optional<MemberIndex> goes;
+  std::vector<MemberIndex> returning;  // Though they are still cut from some that are up.
+};
+CutRemedy remedy_cuts(const Draft& draft);  // cuts.cc
 // Whether most of the other nodes say so.
 bool has_another_secret(const Draft& draft, const Member& member);  // cuts.cc
 // For a shunned member whose process is registered.

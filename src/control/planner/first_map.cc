@@ -19,7 +19,7 @@ void deal(Draft& draft, Ledger& ledger) {
     const std::vector<Copy>& chain = draft.map.partitions[id].chain;
     while (chain.size() < draft.map.copies) {
       auto member = ledger.pick(id, Ledger::Fit::kGood);
-      if (!member) member = ledger.pick(id, Ledger::Fit::kEvenIfDraining);
+      if (!member) member = ledger.pick(id, Ledger::Fit::kEvenIfCut);
       ledger.append(id, member.value(), CopyState::kInSync);
       for (const MemberIndex mate : mates[*member]) {
         if (chain.size() < draft.map.copies && ledger.excess(mate) < 0 &&

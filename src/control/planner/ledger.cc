@@ -33,12 +33,29 @@ uint64_t room_of(const Draft& draft, MemberIndex member) {
   return node == nullptr ? 0 : node->room.bytes;
 }
 
+std::vector<std::set<MemberIndex>> cut_links_of(const Draft& draft) {
+  const std::vector<Member>& members = draft.map.members;
+  std::vector<std::set<MemberIndex>> cut(members.size());
+  for (size_t from = 0; from < members.size(); ++from) {
+    const Presence* node = draft.presence(members[from]);
+    if (node == nullptr || !members[from].up) continue;
+    for (const NodeId id : node->survey.missed) {
+      const std::optional<MemberIndex> to = draft.map.find(id);
+      if (!to || !members[*to].up) continue;
+      cut[from].insert(*to);
+      cut[*to].insert(from);
+    }
+  }
+  return cut;
+}
+
 }  // namespace
 
 Ledger::Ledger(Draft& draft)
     : draft_(draft),
       shares_(shares_of(draft.map)),
       tallies_(draft.map.members.size()),
+      cut_(cut_links_of(draft)),
       move_limit_(move_limit(draft.map, shares_)),
       random_(draft.map.cluster + draft.map.epoch) {
   for (const Partition& partition : draft.map.partitions) count(partition, 1);
@@ -73,6 +90,21 @@ void Ledger::append(PartitionId id, MemberIndex member, CopyState state) {
   });
 }
 
+void Ledger::set_aside(PartitionId id, Copy copy) {
+  change(id, [&](auto& chain) {
+    control::set_aside(draft_.map.partitions[id], copy, /*stand_in=*/is_joining(copy));
+    std::erase(chain, copy);
+  });
+  draft_.new_term(id);
+}
+
+bool Ledger::reaches(PartitionId id, MemberIndex member, std::optional<MemberIndex> without) const {
+  return cut_[member].empty() ||
+         std::ranges::none_of(draft_.map.partitions[id].chain, [&](const Copy& copy) {
+           return copy.member != without && are_cut_apart(member, copy.member);
+         });
+}
+
 bool Ledger::is_crowded(PartitionId id, MemberIndex member, std::optional<MemberIndex> without,
                         Fit fit) const {
   const Partition& partition = draft_.map.partitions[id];
@@ -86,7 +118,13 @@ bool Ledger::is_crowded(PartitionId id, MemberIndex member, std::optional<Member
 
 bool Ledger::suits(PartitionId id, MemberIndex member, Fit fit,
                    std::optional<MemberIndex> donor) const {
-  return draft_.map.members[member].up && !holds(draft_.map.partitions[id], member) &&
+  const Partition& partition = draft_.map.partitions[id];
+  // A donor that is complete fills its successor.
+  const bool donor_leaves_at_once = std::ranges::any_of(
+      partition.chain, [&](const Copy& copy) { return copy.member == donor && is_joining(copy); });
+  return draft_.map.members[member].up && !holds(partition, member) &&
+         (fit >= Fit::kEvenIfCut ||
+          reaches(id, member, donor_leaves_at_once ? donor : std::nullopt)) &&
          (fit >= Fit::kEvenIfDraining || takes_copies(member)) &&
          (fit >= Fit::kEvenIfFull || !draft_.map.members[member].full) &&
          !is_crowded(id, member, donor, fit);

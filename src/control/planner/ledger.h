@@ -19,7 +19,7 @@ class Ledger {
 
   // How particular to be about a receiver. Each level gives up one wish of the level before. None
   // puts more copies in one place than the partition's `spread` allows.
-  enum class Fit : uint8_t { kGood, kEvenIfFull, kEvenIfCrowded, kEvenIfDraining };
+  enum class Fit : uint8_t { kGood, kEvenIfFull, kEvenIfCrowded, kEvenIfDraining, kEvenIfCut };
 
   // Whether `member` could take a new copy of the partition, in place of `donor`'s if that is
   // given.
@@ -40,6 +40,14 @@ class Ledger {
 
   void change(PartitionId id, absl::FunctionRef<void(std::vector<Copy>& chain)> edit);
   void append(PartitionId id, MemberIndex member, CopyState state);
+  // Takes a copy that answers no reads out of its chain. It keeps its data.
+  void set_aside(PartitionId id, Copy copy);
+
+  // Both go by the last pings between members that are up.
+  bool are_cut_apart(MemberIndex one, MemberIndex other) const { return cut_[one].contains(other); }
+  size_t count_cut_links(MemberIndex member) const { return cut_[member].size(); }
+  // Whether the member is cut from none of the chain's other copies.
+  bool reaches(PartitionId id, MemberIndex member, std::optional<MemberIndex> without) const;
 
   bool takes_copies(MemberIndex member) const { return shares_.target[member] > 0; }
   // Whether the other staying copies use up the allowance of that member's machine or rack.
@@ -85,6 +93,7 @@ class Ledger {
   Draft& draft_;
   Shares shares_;
   std::vector<Tally> tallies_;
+  std::vector<std::set<MemberIndex>> cut_;
   int move_limit_;
   std::mt19937_64 random_;
 };
@@ -92,5 +101,7 @@ class Ledger {
 // Starts moves: off draining members and crowded places, then from fuller members to emptier ones,
 // and then into replica sets.
 void start_moves(Draft& draft, Ledger& ledger);  // moves.cc
+// Takes a copy out of the chain if a link to it stays cut.
+void go_round_a_cut(Draft& draft, Ledger& ledger, PartitionId id);  // detours.cc
 
 }  // namespace leasehold::control

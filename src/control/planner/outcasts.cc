@@ -44,6 +44,22 @@ std::optional<MemberIndex> find_staller(const Draft& draft) {
   return std::nullopt;
 }
 
+bool has_served_its_wait(const Draft& draft, const Member& member) {
+  return draft.time_in_state(member) >=
+         std::min(back_off(kFirstShunWait, member.shuns), kLongestShunWait);
+}
+
+// Its own copies would not be given back to it across such a link.
+bool is_missed(const Draft& draft, const Member& member) {
+  const auto misses = [&](const Member& from, const Member& to) {
+    const Presence* node = draft.presence(from);
+    return node != nullptr && std::ranges::count(node->survey.missed, to.id) > 0;
+  };
+  return std::ranges::any_of(draft.map.members, [&](const Member& other) {
+    return other.up && (misses(other, member) || misses(member, other));
+  });
+}
+
 // They return in the edit that takes their opponent out. Otherwise too few would be up for fresh
 // copies when its chains stop.
 void recall_those_needed(Draft& draft) {
@@ -84,7 +100,13 @@ size_t most_outcasts(const PartitionMap& map) {
 }
 
 void shun_worst(Draft& draft) {
-  std::optional<MemberIndex> worst = find_cut_off(draft);
+  auto [worst, returning] = remedy_cuts(draft);
+  for (const MemberIndex index : returning) {
+    Member& member = draft.map.members[index];
+    if (!has_served_its_wait(draft, member) || is_better_left_out(draft, index)) continue;
+    LH_PROBE("control.recalled_in_a_cut");
+    member.shunned = false;
+  }
   if (!worst) worst = find_staller(draft);
   if (!worst) return;
   LH_PROBE("control.shunned");
@@ -98,8 +120,7 @@ void shun_worst(Draft& draft) {
 bool may_end_shunning(const Draft& draft, MemberIndex index) {
   const Member& member = draft.map.members[index];
   return draft.presence(member)->reconnected == member.changed &&
-         draft.time_in_state(member) >=
-             std::min(back_off(kFirstShunWait, member.shuns), kLongestShunWait) &&
+         has_served_its_wait(draft, member) && !is_missed(draft, member) &&
          !is_better_left_out(draft, index);
 }
 

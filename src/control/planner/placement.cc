@@ -103,7 +103,7 @@ bool has_members_for_fresh_chain(const Draft& draft, const Ledger& ledger, Parti
   const PartitionMap& map = draft.map;
   size_t free = 0;
   for (size_t i = 0; i < map.members.size() && free < map.copies; ++i) {
-    free += ledger.fits(id, i, Fit::kEvenIfDraining, {}) ? 1 : 0;
+    free += ledger.fits(id, i, Fit::kEvenIfCut, {}) ? 1 : 0;
   }
   const std::vector<OldCopy>& old = map.partitions[id].fallback.old_copies;
   const size_t returning = std::count_if(
@@ -140,7 +140,8 @@ void recruit(Draft& draft, Ledger& ledger, PartitionId id, bool fresh_copies) {
     for (Copy& copy : each)
       copy.replaced &= ledger.is_crowded(id, copy.member, {}, Fit::kEvenIfCrowded);
   });
-  for (const Fit fit : {Fit::kGood, Fit::kEvenIfFull, Fit::kEvenIfCrowded, Fit::kEvenIfDraining}) {
+  for (const Fit fit :
+       {Fit::kGood, Fit::kEvenIfFull, Fit::kEvenIfCrowded, Fit::kEvenIfDraining, Fit::kEvenIfCut}) {
     while (!enough_stay(draft, id)) {
       const auto member = next_recruit(draft, ledger, id, fit);
       if (!member) break;
@@ -171,14 +172,6 @@ void even_out_new_stand_ins(Draft& draft, Ledger& ledger) {
   }
 }
 
-void drop_joiner(Draft& draft, Ledger& ledger, PartitionId id, Copy joiner) {
-  ledger.change(id, [&](auto& chain) {
-    set_aside(draft.map.partitions[id], joiner, /*stand_in=*/true);
-    std::erase(chain, joiner);
-  });
-  draft.new_term(id);
-}
-
 // Joiners that stood in for a member make way once it is back, since it lacks less than they do, or
 // once its heir has come, which has the room. If it is waited for no longer, they make way for a
 // member that is much emptier.
@@ -206,12 +199,12 @@ void relieve_stand_ins(Draft& draft, Ledger& ledger, PartitionId id) {
     if ((back != nullptr && back->since < (own != nullptr ? own->since : joiner.since)) ||
         (is_stranger && ledger.pick_heir(id, joiner.member))) {
       LH_PROBE("control.stand_in_relieved");
-      drop_joiner(draft, ledger, id, joiner);
+      ledger.set_aside(id, joiner);
     } else if (wait_is_over && back == nullptr && is_stranger) {
       const auto other = ledger.pick(id, Fit::kGood, joiner.member);
       if (!other || ledger.lasting_excess(joiner.member) - ledger.lasting_excess(*other) < 2)
         continue;
-      drop_joiner(draft, ledger, id, joiner);
+      ledger.set_aside(id, joiner);
       ledger.append(id, *other, CopyState::kJoining);
     }
   }
@@ -232,7 +225,7 @@ void put_returned_first(Draft& draft, Ledger& ledger, PartitionId id) {
     return inherits && &joiner == &*first && !partition.no_room ? 0 : kMaxTerm;
   });
   for (const Copy& joiner : std::vector(first, best)) {
-    drop_joiner(draft, ledger, id, joiner);
+    ledger.set_aside(id, joiner);
     ledger.append(id, joiner.member, CopyState::kJoining);
   }
 }
@@ -273,43 +266,8 @@ void reroute(Draft& draft, Ledger& ledger, PartitionId id) {
   }
   LH_PROBE("control.full_joiner_dropped");
   ledger.change(id, [&](auto& /*chain*/) { std::erase(partition.fallback.heirs, joiner); });
-  drop_joiner(draft, ledger, id, full);
+  ledger.set_aside(id, full);
   if (other) ledger.append(id, *other, CopyState::kJoining);
-}
-
-bool are_cut_apart(const Draft& draft, MemberIndex one, MemberIndex other) {
-  const auto misses = [&](MemberIndex from, MemberIndex to) {
-    const Presence* node = draft.presence(draft.map.members[from]);
-    return node != nullptr && std::ranges::count(node->survey.missed, draft.map.members[to].id) > 0;
-  };
-  return misses(one, other) || misses(other, one);
-}
-
-// Both ends of a cut link stay in if each has a last copy. Once a repair has gone round it, one can
-// go. A joiner with a place of its own would only be brought back.
-void go_round_a_cut(Draft& draft, Ledger& ledger, PartitionId id) {
-  const Partition& partition = draft.map.partitions[id];
-  const std::vector<Member>& members = draft.map.members;
-  const auto first = std::ranges::find_if(partition.chain, is_joining);
-  if (first == partition.chain.end() || !draft.is_up(*first) || !draft.is_up(first[-1])) return;
-  const Copy joiner = *first;
-  const MemberIndex source = first[-1].member;
-  const OldCopy* old = partition.fallback.find(joiner.member);
-  if (!are_cut_apart(draft, source, joiner.member) || (old != nullptr && old->has_claim()) ||
-      std::ranges::count(partition.fallback.heirs, joiner.member) > 0 ||
-      draft.timers.age(Timers::Kind::kInTheWay, members[source].id, members[joiner.member].id) <
-          2 * kComplaintWait)
-    return;
-  const auto returning = ledger.pick_old(id, Fit::kGood, joiner.member);
-  std::optional<MemberIndex> best;
-  for (size_t i = 0; i < members.size(); ++i) {
-    if ((i == returning || ledger.fits(id, i, Fit::kGood, joiner.member)) &&
-        !are_cut_apart(draft, source, i) && (!best || ledger.excess(i) < ledger.excess(*best)))
-      best = i;
-  }
-  if (!best) return;
-  drop_joiner(draft, ledger, id, joiner);
-  ledger.append(id, *best, CopyState::kJoining);
 }
 
 // Until a merge ends, older keys cannot be read, and so may never make room for it. If the head has

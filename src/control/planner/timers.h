@@ -23,6 +23,7 @@ class Timers {
     kSuspicion,
     kComplaint,
     kInTheWay,
+    kDetour,
     kFull,
     kNoRoom,
     kHandover,

@@ -3,8 +3,6 @@ out, and the other stays for its last copies. It reaches no second copy, so its 
 --control: only one is cut.
 """
 
-# marks: open, racing
-
 from tests.bugs import rig
 
 rig.needs_root()

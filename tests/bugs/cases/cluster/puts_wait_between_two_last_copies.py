@@ -2,8 +2,6 @@
 other. Looks for puts that still fail 20 s later. --control: no node is down.
 """
 
-# marks: open
-
 import time
 
 from tests.bugs import rig
