@@ -16,6 +16,11 @@ After a search of a shard's records that finds nothing, such puts are refused fo
 ## A value in very many pieces
 
 The record was reckoned for a value in one piece. So where long keys nearly filled a shard, a put of 8 MiB evicted 33,024 small objects, and then had no room to list its pieces.
-A value of 1 MiB or more that finds no hole is now reckoned at twice what pieces of the mean size would take. The test is `store/put_in_many_pieces_evicts_and_finds_no_record`.
+The first fix reckoned a value of 1 MiB or more at twice what pieces of the mean size would take. Its victims could be far smaller than the mean, and smaller values were not covered.
 
-The worst case, a piece for each 16 bytes, was not chosen: it would refuse every large put in such a shard. So a put whose victims are far smaller than the mean can still evict and be refused.
+Each shard now counts its evictable pieces by their sizes (`PieceSizes`), and a value that finds no hole is reckoned as if the node's smallest were its victims.
+The tests are `store/put_in_many_pieces_evicts_and_finds_no_record` and `store/put_whose_victims_are_tiny_evicts_and_finds_no_record`.
+
+**Cost.** One more counter is written as an object joins or leaves a queue. Where long keys fill a shard of a full node that has many tiny objects, a large put can be refused although its actual victims would have been few enough.
+
+**Left.** Up to 64 pieces still count as one if over 1/64 of the shard's entries can be evicted: counting them would have each put of such a shard read all its slots. If no two of those entries lie together, the put can evict and be refused. Other keys can also take the record's room while a value arrives.

@@ -23,6 +23,5 @@ the copies survey side by side, and a reservation takes over its question's verd
 but a question would then have claimed room from other puts.
 
 **Not covered.** Kept objects that arrive between the question and the reservation can still have a copy refuse.
-A shard may also lack room for the record of a value in very many pieces, if long keys fill its heap.
 
 **Tests.** `Dust.*` in `src/cluster`, and the case `store/large_put_evicts_scattered_objects_and_is_refused`.

@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kStarvedTime = 1s;
 constexpr uint64_t kSlackShareOfSlots = 64;
+constexpr uint64_t kSmallValue = kMiB;
+constexpr uint64_t kFewPieces = 64;
 
 // Those of the shard that a sweep or a checkpoint is about to drop.
 uint64_t passing_tombstones(const Locked& at) {
@@ -61,6 +63,21 @@ bool would_evict_on_trust(const Locked& at, const Pending& put) {
   return !at.shard.table().has_room(need_of(at, put.key()), put.op.key.view().size());
 }
 
+// How many pieces a value's record must have room to list. A small value needs no estimate while
+// the records can grow by any list. A few count as one where many records can be evicted, or the
+// shard would be searched for each put.
+uint64_t pieces_to_list(const Locked& at, const store::Description& entry, uint64_t size) {
+  const store::Store& store = at.replica.store();
+  const uint64_t most = store::max_extents(store::footprint(size));
+  if (size < kSmallValue && !store.out_of_space() &&
+      at.shard.table().can_grow_by(store::record_size(entry, size, most)))
+    return std::min<uint64_t>(most, 1);
+  const uint64_t pieces = store.expected_pieces(size);
+  const bool has_victims =
+      at.shard.evictable().slots * kSlackShareOfSlots > at.shard.table().slots_used();
+  return pieces <= kFewPieces && has_victims ? std::min<uint64_t>(pieces, 1) : pieces;
+}
+
 }  // namespace
 
 bool lacks_slot(const Locked& at, const Key& key, uint64_t size, uint32_t reads) {
@@ -73,7 +90,7 @@ bool lacks_slot(const Locked& at, const Key& key, uint64_t size, uint32_t reads)
   const store::Description entry{.key = key.text,
                                  .flags = reads > 0 ? store::kHasTerms : uint8_t{0},
                                  .terms = {.reads = reads}};
-  const uint64_t pieces = at.replica.store().expected_pieces(size);
+  const uint64_t pieces = pieces_to_list(at, entry, size);
   return !at.shard.could_create(need, store::record_size(entry, size, pieces)) &&
          !ask_for_slots(at);
 }

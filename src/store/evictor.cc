@@ -171,16 +171,18 @@ uint64_t Store::queued_pieces() const {
   return queued;
 }
 
-// It is twice what pieces of the mean size would take. A few count as one, or a shard that is full
-// of evictable records would be searched for each put.
+// Any objects may be next in turn, so its victims count as the smallest. The arena takes no hole
+// while it has one that is twice as large.
 uint64_t Store::expected_pieces(uint64_t size) const {
-  constexpr uint64_t kFewPieces = 64;
   const uint64_t length = footprint(size);
-  if (length < kManyVictims || arena_.largest_hole() >= length) return size > 0 ? 1 : 0;
-  const uint64_t all = std::max<uint64_t>(queued_pieces() + arena_.holes(), 1);
-  const uint64_t mean = std::max(vacancy() / all, kGranule);
-  const uint64_t pieces = std::min({2 * length / mean, all, max_extents(length)});
-  return pieces > kFewPieces && vacancy() >= length ? pieces : 1;
+  if (arena_.largest_hole() >= length || !could_fit(length, 0)) return size > 0 ? 1 : 0;
+  PieceSizes victims;
+  for (const auto& shard : shards_) victims.add(shard->places_.queued_sizes());
+  const uint64_t holes = arena_.holes();
+  const uint64_t mean_hole = std::max(arena_.free_bytes() / std::max<uint64_t>(holes, 1), kGranule);
+  const uint64_t pieces = std::min(holes, 2 * divide_up(length, mean_hole)) +
+                          victims.most_for(length - std::min(length, free_for(size)));
+  return std::clamp<uint64_t>(pieces, 1, max_extents(length));
 }
 
 // The largest of some pieces hold at least their share of the bytes. Pieces that touch only help.

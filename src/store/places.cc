@@ -124,6 +124,7 @@ void Places::account(Object object, int64_t sign) {
   evictable_.add(sign, record);
   add(occupancy_.objects[place], sign);
   add(occupancy_.queued_pieces, sign * static_cast<int64_t>(pieces));
+  queued_sizes_.add(sign, footprint(object.size()), pieces);
 }
 
 void Places::note_live(Object object, int64_t sign) {

@@ -18,6 +18,7 @@
 #include "base/prefetch.h"
 #include "store/accounts.h"
 #include "store/newcomers.h"
+#include "store/piece_sizes.h"
 #include "store/table.h"
 
 namespace leasehold::store {
@@ -117,6 +118,7 @@ class Places {
   size_t timers() const { return timers_.size() + (newest_ != 0 ? 1 : 0); }
   const Prices& prices() const { return prices_; }
   const Occupancy& occupancy() const { return occupancy_; }
+  const PieceSizes& queued_sizes() const { return queued_sizes_; }
 
  private:
   // Lists are rings through a head. A link is 0, a slot's id plus one, or kHead plus a head's
@@ -185,6 +187,7 @@ class Places {
   void note_front_of_queue(Object queued);
 
   Occupancy occupancy_;
+  PieceSizes queued_sizes_;
   std::array<Head, kQueues + 1> queues_;  // The last is that of the timer that most leases join.
   TableRoom evictable_;
   TableRoom held_;

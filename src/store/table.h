@@ -78,6 +78,9 @@ class Table {
   // Whether create() would find these. They grow the table, if its file system lets them.
   bool has_free_slot() { return first_free_ != 0 || grow_slots(); }
   bool has_hole(Need need, uint64_t record);
+  bool can_grow_by(uint64_t record) const {
+    return heap_used() + record <= records_.reserve_start();
+  }
   uint64_t slots_for_new_keys() const;
 
   double share_of(TableRoom entries) const;  // Of the room for new keys.
