@@ -11,7 +11,6 @@
 **Tests.** `store/tiny_refused_puts_empty_the_node`, `store/put_with_too_few_copies_evicts_and_fails`, `store/large_put_on_a_full_file_system_evicts_and_is_refused`, `replication/large_put_with_a_long_key_evicts_and_is_refused`, `training/repeated_large_part_needs_room` and `VictimsOfRandomPuts`.
 
 **Cost.** A put of a job, or on a full node, takes its shard's lock once more.
-After a search of a shard's records that finds nothing, such puts are refused for half a microsecond a slot. A fixed 250 ms made a model tester's put that late after a release.
 
 ## A value in very many pieces
 

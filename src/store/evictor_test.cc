@@ -406,6 +406,25 @@ TEST(Eviction, AHeapOfScatteredRecordsMakesRoomForALongerOne) {
   EXPECT_TRUE(store.put_size("{group}large", 64 * kMiB));
 }
 
+// The clock stands still.
+TEST(Eviction, ALongerRecordHasRoomAsSoonAsEnoughNeighboursAreReleasedOrRemoved) {
+  TestStore store(kMiB);
+  store->hash_by(Hashing::kByGroup);
+  const auto key = [](uint64_t i, size_t size) { return fmt::format("{{group}}{:0{}}", i, size); };
+  std::vector<TestLease> leases;
+  while (store.put(key(leases.size(), 800), ""))
+    leases.push_back(store.lease(key(leases.size(), 800)).value());
+  for (uint64_t first = 0; first < 1000; first += 100) {
+    for (uint64_t alone = first; alone < first + 40; alone += 2) {
+      store.release(leases[alone]);
+      ASSERT_FALSE(store.put(key(first, 1000), "", {.keep = true}));
+    }
+    if (first % 200 != 0) store.remove(key(first + 39, 800));
+    store.release(leases[first + 39]);
+    ASSERT_TRUE(store.put(key(first, 1000), "", {.keep = true}));
+  }
+}
+
 TEST(Eviction, AHeapThatIsFullOfKeptRecordsTakesOverwrites) {
   TestStore store(kMiB);
   store->hash_by(Hashing::kByGroup);

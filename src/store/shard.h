@@ -17,6 +17,7 @@
 #include "store/places.h"
 #include "store/policy.h"
 #include "store/prefix_index.h"
+#include "store/record_gaps.h"
 #include "store/snapshots.h"
 #include "store/write_log.h"
 
@@ -203,6 +204,13 @@ class alignas(kCacheLine) Shard {
   bool make_ledger_hold(Object object, Tally& tally);
   bool oldest_hold(uint64_t record);
   using Run = std::optional<std::vector<Object>>;
+  bool gives_up_record(Object entry) const;                    // If it were evicted now.
+  using Records = std::vector<std::pair<uint32_t, uint32_t>>;  // (record, slot)
+  Records records_between(uint64_t from, uint64_t to);
+  void measure_gaps();
+  void note_in_gaps(Object entry);
+  void move(Object object, Place place, Time wake);
+  void destroy(Object entry);
   Run find_neighbours(uint64_t record);
   Run find_run(uint64_t length, uint64_t from, uint64_t to, const auto& may_go);
   bool evict_neighbours(uint64_t record);
@@ -245,6 +253,8 @@ class alignas(kCacheLine) Shard {
   uint64_t all_tombstones_ = 0;
   uint64_t pages_ = 0;
   std::shared_ptr<const Owners> owners_;  // Null if there is no job.
+  // For a while after a search has found no run, these say whether another would.
+  std::unique_ptr<RecordGaps> gaps_;
   Snapshots snapshots_;
   Counters counters_{};
 
@@ -262,14 +272,7 @@ class alignas(kCacheLine) Shard {
   std::array<Version, kOwnPartitions + 1> traceless_below_{};
   std::array<uint32_t, kOwnPartitions> tombstone_counts_{};
   bool (*is_left_behind_)(Object) = nullptr;  // See Store::set_owners().
-  // The last search that found no run. None is made for as large a record `until` then, except for
-  // a few once more can be evicted.
-  struct HopelessSearch {
-    uint64_t record = 0;
-    Time until = Time::min();
-    int64_t vacancy = 0;
-    int early = 0;
-  } hopeless_;
+  Time gaps_until_{0};
 };
 
 }  // namespace leasehold::store

@@ -12,11 +12,14 @@ namespace {
 // and how far the search for neighbours then goes.
 constexpr uint64_t kScatteredRecords = 4;
 constexpr uint64_t kNeighbourhood = 64;
-// A search reads every slot. After one that finds nothing, the next waits a few times as long.
+// A search reads every slot. After one that finds nothing, the gaps are followed for a few times as
+// long. They miss only a change in which values leave tombstones.
 constexpr Duration kRestForEachSlot = 500ns;
-constexpr int kBitsPerEarlySearch = 4;
 
 uint64_t start_of_record(Object object) { return uint64_t{object.slot().record} * 4; }
+
+// Holes are found only to within their bin.
+uint64_t run_for(uint64_t record) { return record + record / 16; }
 
 }  // namespace
 
@@ -29,6 +32,7 @@ Object Shard::create(const Description& description, uint64_t size, std::span<co
   const auto create_if = [&](bool may) {
     const Object object = may ? table_.create(description, size, extents, need) : Object{};
     if (object) leases_.reset(object.slot().lease);
+    if (object && gaps_) note_in_gaps(object);
     return object;
   };
   for (int evicted = 0; evicted < kEvictionsForASlot; ++evicted) {
@@ -57,19 +61,31 @@ bool Shard::could_create(Need need, uint64_t record) {
   const int64_t victims = evictable().slots;
   if (victims == 0 || (victims == 1 && !table_.has_room(need, 0, 1))) return false;
   if (has_hole || oldest_hold(record)) return true;
-  const int64_t room = vacancy().record_bytes;
-  const bool is_early = record >= hopeless_.record && now_ < hopeless_.until;
-  // Each needs much more to have been freed than the last, so that they stay few.
-  const int early = is_early ? hopeless_.early + 1 : 0;
-  if (is_early &&
-      (room - hopeless_.vacancy) >> std::min(kBitsPerEarlySearch * hopeless_.early, 62) <= 0)
-    return false;
-  if (find_neighbours(record)) {
-    hopeless_ = {};
-    return true;
-  }
-  hopeless_ = {record, now_ + kRestForEachSlot * table_.slots_used(), room, early};
+  if (gaps_ && gaps_->longest() < run_for(record)) return false;
+  if (find_neighbours(record)) return true;
+  measure_gaps();
   return false;
+}
+
+void Shard::measure_gaps() {
+  gaps_ = std::make_unique<RecordGaps>(table_.end_of_open_heap());
+  gaps_until_ = now_ + kRestForEachSlot * table_.slots_used();
+  for (const auto& [record, id] : records_between(0, table_.end_of_open_heap()))
+    note_in_gaps(table_.at(id));
+}
+
+void Shard::note_in_gaps(Object entry) {
+  gives_up_record(entry) ? gaps_->may_go(start_of_record(entry))
+                         : gaps_->stays(start_of_record(entry), entry.record_size());
+}
+
+bool Shard::gives_up_record(Object entry) const {
+  return is_queue(entry.place()) && !leaves_tombstone(entry, hash_key(entry.key()));
+}
+
+void Shard::destroy(Object entry) {
+  if (gaps_) gaps_->may_go(start_of_record(entry));
+  table_.destroy(entry);
 }
 
 // Whether one of the next few victims has a record that is as large.
@@ -92,8 +108,11 @@ bool Shard::make_ledger_hold(Object object, Tally& tally) {
                                : std::ranges::none_of(tally.latest, &AddedCount::must_stay);
   };
   const auto grow = [&](bool must) {
-    return places_.resize(object,
-                          [&] { return table_.grow_ledger(object, tally.latest.size(), must); });
+    if (gaps_) gaps_->may_go(start_of_record(object));
+    const uint64_t lacking = places_.resize(
+        object, [&] { return table_.grow_ledger(object, tally.latest.size(), must); });
+    if (gaps_) note_in_gaps(object);
+    return lacking;
   };
   if (!tally.latest.empty() && tally.latest.size() >= object.ledger_capacity()) grow(false);
   if (fits()) return true;
@@ -125,7 +144,7 @@ Shard::Run Shard::find_neighbours(uint64_t record) {
   const Object oldest = victim_for_slot();
   if (!oldest) return std::nullopt;
   mender_.check(oldest);
-  const uint64_t wanted = record + record / 16;  // Holes are found only to within their bin.
+  const uint64_t wanted = run_for(record);
   const uint64_t end = table_.end_of_open_heap();
   const uint64_t reach = kNeighbourhood * wanted;
   const uint64_t from = start_of_record(oldest) + reach <= end ? start_of_record(oldest) : 0;
@@ -139,12 +158,12 @@ Shard::Run Shard::find_neighbours(uint64_t record) {
   return run;
 }
 
-// No index leads from a record to its slot, so it reads all the slots.
-Shard::Run Shard::find_run(uint64_t length, uint64_t from, uint64_t to, const auto& may_go) {
+// In order. No index leads from a record to its slot, so it reads all the slots.
+Shard::Records Shard::records_between(uint64_t from, uint64_t to) {
   const auto is_near = [&](Object object) {
     return start_of_record(object) >= from && start_of_record(object) < to;
   };
-  std::vector<std::pair<uint32_t, uint32_t>> near;  // (record, slot)
+  Records near;
   for (uint32_t id = 0; id < table_.slots_used(); ++id) {
     const Object object = table_.at(id);
     if (object.is_vacant() || !is_near(object)) continue;
@@ -153,15 +172,17 @@ Shard::Run Shard::find_run(uint64_t length, uint64_t from, uint64_t to, const au
     if (is_near(object)) near.emplace_back(object.slot().record, id);
   }
   std::ranges::sort(near);
+  return near;
+}
+
+Shard::Run Shard::find_run(uint64_t length, uint64_t from, uint64_t to, const auto& may_go) {
   std::vector<Object> run;
   uint64_t run_start = from;
-  for (const auto& [record, id] : near) {
+  for (const auto& [record, id] : records_between(from, to)) {
     const Object object = table_.at(id);
     if (start_of_record(object) >= run_start + length) break;
     run.push_back(object);
-    if (is_queue(object.place()) && may_go(object) &&
-        !leaves_tombstone(object, hash_key(object.key())))
-      continue;
+    if (gives_up_record(object) && may_go(object)) continue;
     run.clear();
     run_start = start_of_record(object) + object.record_size();
   }
