@@ -39,6 +39,7 @@ _SAMPLE = (
 )
 _REMOVAL_SECONDS = 30.0  # After this, a caller that was to remove rows may have died.
 
+TagChange = tuple[dict[str, Any], bool]  # Tags, and whether the sample keeps its others.
 # A sample's index, partition and stamp. One with no stamp is whichever has that index now.
 Named = tuple[int, str, str | None]
 Record = dict[str, str]
@@ -138,7 +139,7 @@ class Ledger:
         return True
 
     def commit(
-        self, put: str, samples: list[Named], schema: dict[str, Any], tags: list[dict[str, Any]]
+        self, put: str, samples: list[Named], schema: dict[str, Any], tags: list[TagChange]
     ) -> dict[str, Rows] | None:
         """Gives rows to remove. The put counts as earlier than any clear that it overlapped.
 
@@ -164,8 +165,7 @@ class Ledger:
             if not self._controller.update_production_status(partition, [*own], fields):
                 raise RuntimeError("the put could not be recorded; see the controller's log")
             if tags:
-                by_index = {index: tags[at] for index, at in own.items()}
-                self._controller.set_custom_meta({partition: by_index})
+                self._change_tags(partition, {index: tags[at] for index, at in own.items()})
             for index in own:
                 record = self._record(index, partition)
                 if replaced := {field: record[field] for field in schema if field in record}:
@@ -200,11 +200,16 @@ class Ledger:
     def _name(self, index: int, partition: str) -> Named:
         return index, partition, self._generation + self._record(index, partition)[_SAMPLE]
 
-    def tag(self, samples: list[Named], tags: list[dict[str, Any]]) -> None:
+    def tag(self, samples: list[Named], tags: list[TagChange]) -> None:
         self._check_generation(stamp for _, _, stamp in samples)
         for (index, partition, stamp), tag in zip(samples, tags, strict=True):
             if self._find(index, partition, stamp):
-                self._controller.set_custom_meta({partition: {index: tag}})
+                self._change_tags(partition, {index: tag})
+
+    def _change_tags(self, partition: str, changes: dict[int, TagChange]) -> None:
+        old = self._controller.partitions[partition].custom_meta
+        new = {i: old.get(i, {}) | tag if adds else tag for i, (tag, adds) in changes.items()}
+        self._controller.set_custom_meta({partition: new})
 
     def clear(self, samples: list[Named]) -> tuple[str | None, dict[str, Rows]]:
         """The namespace, and rows to remove."""

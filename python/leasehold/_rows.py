@@ -16,7 +16,7 @@ from transfer_queue.storage.simple_storage import StorageKeyNotFoundError
 from leasehold import _columns, aio
 from leasehold._errors import Error, Full, InvalidArgument, LeaseInvalid, Unavailable
 from leasehold._leased import Leased
-from leasehold._ledger import Named
+from leasehold._ledger import Named, TagChange
 from leasehold._ledger_link import LedgerLink
 from leasehold._own_steps import own_steps
 from leasehold._samples import Cell, Job, Namespace, Rows, cells
@@ -28,7 +28,7 @@ _LONGEST_PAUSE = 1.0  # Between the attempts of a put that lacks room.
 _SHAPES = "per_sample_shapes"
 
 Reader = Callable[[Leased, dict[str, Any]], dict[str, Any]]
-Tags = Sequence[dict[str, Any]]  # By sample. With none, the samples keep theirs.
+Tags = Sequence[TagChange]  # By sample. With none, the samples keep theirs.
 
 
 class _Batch(NamedTuple):

@@ -14,7 +14,7 @@ import contextlib
 import logging
 import uuid
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple
 
 from leasehold._errors import InvalidArgument, Unauthorized
@@ -89,24 +89,30 @@ class Namespace:
         return any(scan(self.client, self._checkpointed, whole=True))
 
 
-def _with_fewest_braces(client: Client, prefix: str) -> str:
-    """Braces would make one group of all samples. But a job's secret admits only its own prefix."""
-    escaped = prefix.translate(_BRACES)
-    if escaped != prefix:
+def job_with_braces(connect: Callable[[], Client], prefix: str) -> str:
+    """If the prefix has braces, the cluster's job that it lies in. Otherwise it is empty."""
+    jobs = connect().jobs() if prefix.translate(_BRACES) != prefix else {}
+    return next((job for job in jobs if prefix.startswith(job)), "")
+
+
+def _with_fewest_braces(client: Client, prefix: str, job: str) -> str:
+    """Braces would make one group of all samples. But without its own, they would leave `job`."""
+    if not job and (escaped := prefix.translate(_BRACES)) != prefix:
         with own_steps():
             try:
                 client.contains(escaped)
             except Unauthorized:
-                own = next((job for job in client.jobs() if prefix.startswith(job)), "")
-                return own + prefix.removeprefix(own).translate(_BRACES)
-    return escaped
+                job = job_with_braces(lambda: client, prefix)
+    return job + prefix.removeprefix(job).translate(_BRACES)
 
 
 class Job:
     """The namespaces of one job. Its ledger says which of them it is in."""
 
-    def __init__(self, client: Client, prefix: str, name: str, options: dict[str, Any]) -> None:
-        self._prefix = _with_fewest_braces(client, f"{prefix}/{name}")
+    def __init__(
+        self, client: Client, prefix: str, name: str, options: dict[str, Any], within: str = ""
+    ) -> None:
+        self._prefix = _with_fewest_braces(client, f"{prefix}/{name}", within)
         self._client = client
         self._options = options
         self._entered = f"{self._prefix}.entered/"

@@ -21,12 +21,12 @@ from transfer_queue.storage.bootstrap import StorageBootstrapProvider
 from transfer_queue.storage.managers.base import StorageManager, StorageManagerFactory
 from transfer_queue.utils import serial_utils
 
-from leasehold import _checkpoints, _columns, _dumps, _ledger_service, aio
+from leasehold import _checkpoints, _columns, _dumps, _ledger_service, _tags, aio
 from leasehold._errors import Error, InvalidArgument
 from leasehold._ledger_link import LedgerLink, samples_of
 from leasehold._native import Client
 from leasehold._rows import Samples
-from leasehold._samples import Job
+from leasehold._samples import Job, job_with_braces
 
 __all__ = ["LeaseholdStorageManager", "attach"]
 
@@ -40,6 +40,8 @@ class _Importer:
 
     Unpickling it imports this module, so a worker needs only a plain `tq.init()`.
     """
+
+    job = ""  # See `job_with_braces`. It is looked up once, so that all workers agree.
 
 
 # Jobs that a process has started, by controller and process id, until `tq.init()` makes its client.
@@ -56,6 +58,14 @@ def _check(settings: Any) -> None:
         raise InvalidArgument(f"backend.{_BACKEND}.addresses must be HOST:PORT[,HOST:PORT...]")
 
 
+def _client_for(settings: Any) -> Client:
+    return Client(**{name: settings[name] for name in _CLIENT_SETTINGS if name in settings})
+
+
+def _prefix_in(settings: Any) -> str:
+    return str(settings.get("prefix", "transfer-queue"))
+
+
 def attach(controller: Any) -> Any:
     """Prepares the actor of a controller for this backend, as `tq.init()` does for its own.
 
@@ -69,7 +79,9 @@ def _start_job(conf: Any) -> _Importer:
     if conf.controller.get("backend", "python") != "python":
         raise InvalidArgument(f"the {_BACKEND} backend needs controller.backend to be python")
     conf.controller.zmq_info = attach(interface._TQ_CONTROLLER)
-    conf.backend[_BACKEND]["importer"] = importer = _Importer()
+    settings, importer = conf.backend[_BACKEND], _Importer()
+    importer.job = job_with_braces(lambda: _client_for(settings), f"{_prefix_in(settings)}/")
+    settings["importer"] = importer
     _started.add((conf.controller.zmq_info.id, os.getpid()))
     return importer
 
@@ -81,10 +93,11 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
 
     def __init__(self, controller_info: Any, config: Any, zmq_context: Any = None) -> None:
         _check(config)
-        client = Client(**{name: config[name] for name in _CLIENT_SETTINGS if name in config})
+        client = _client_for(config)
         wait = config.get("wait", 60.0)
         options = {"keep": True, "wait": wait, "ttl": config.get("ttl")}
-        self._job = Job(client, config.get("prefix", "transfer-queue"), controller_info.id, options)
+        within = getattr(config.get("importer"), "job", "")
+        self._job = Job(client, _prefix_in(config), controller_info.id, options, within)
         super().__init__(controller_info, config)
         self._ledger = LedgerLink(self.zmq_context, controller_info, self.storage_manager_id)
         self._samples = Samples(self._job, self._ledger, wait)
@@ -105,7 +118,7 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
         if given == 0:
             return {}
         schema, columns = await aio.call(_columns_of, data, data_parser)
-        tags = metadata.custom_meta if _is_in_put.get() else ()
+        tags = _tags.changes_in(metadata) if _is_in_put.get() else ()
         await self._samples.put(samples_of(metadata), schema, columns, tags)
         return schema
 
@@ -180,7 +193,7 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
             return
         if _validate_tags and hasattr(serial_utils, "validate_metadata_dicts"):  # Since 0.2.
             serial_utils.validate_metadata_dicts(metadata.custom_meta, "tags")
-        await self._ledger.call("tag", samples_of(metadata), metadata.custom_meta)
+        await self._ledger.call("tag", samples_of(metadata), _tags.changes_in(metadata))
 
     async def _save_controller(self, path: str) -> None:
         await self._saver.save_controller(os.fspath(path))

@@ -449,7 +449,7 @@ def test_a_cancelled_clear_has_taken_effect_when_it_ends(cache, queue):
     cache.remove_many(samples_in(cache))  # As a clear would, half a minute later.
 
 
-@pytest.mark.parametrize("call", [("clear",), ("tag", [{"late": True}])])
+@pytest.mark.parametrize("call", [("clear",), ("tag", [({"late": True}, False)])])
 def test_a_call_with_no_answer_fails_and_takes_no_effect_after_a_later_one(queue, call):
     tq.kv_batch_put(["k"], "p", row(x=1))
     samples, manager = (

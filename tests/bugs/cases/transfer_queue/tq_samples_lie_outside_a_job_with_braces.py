@@ -2,8 +2,6 @@
 sample that the job does not count. --control has a prefix without one.
 """
 
-# marks: open
-
 from . import _tq  # isort: skip
 
 import torch

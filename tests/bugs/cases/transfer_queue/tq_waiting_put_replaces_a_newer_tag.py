@@ -2,8 +2,6 @@
 old tag once both have returned. --control leaves room, so that the first does not wait.
 """
 
-# marks: open, racing
-
 import asyncio
 
 from . import _tq  # isort: skip
