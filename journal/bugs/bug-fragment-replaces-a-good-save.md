@@ -42,4 +42,4 @@ Model testers found four more ways to lose a good save, and one wrong refusal.
 
 **Test.** The case `killed_removals_fragment_is_saved`. A model tester found that a part which had since been loaded whole was refused too: `load_after_a_wider_removal_cannot_be_saved`.
 
-**Cost.** Up to two more requests to each node for each `remove_prefix`. The record is lost once half of the nodes have restarted.
+**Cost.** Up to two more requests to each node for each `remove_prefix`. The record [outlasts restarts](bug-restart-forgets-loads-and-removals.md).

@@ -16,9 +16,9 @@ A program that polls a job's key now keeps the job.
 
 **Ruled out.** Counting a connection as a client once it has touched the prefix: one put by an operator would keep the job for good.
 
-## Not fixed: a client that is paused while its node restarts
+## A client that is paused while its node restarts
 
-The case is `jobs/paused_clients_job_is_removed_after_a_restart`. Nothing was built for it.
+The case is `jobs/paused_clients_job_is_removed_after_a_restart`.
 
 A client that is cut off sends and answers exactly what one on a dead machine does. So no rule keeps the first one's job and removes the second's, which is what `idle_ttl` is for.
 A paused client, or a forked child that has made no call, differs only in that its kernel is alive.
@@ -26,5 +26,11 @@ A paused client, or a forked child that has made no call, differs only in that i
 | Design | Why it was left |
 |---|---|
 | Record in the map that a job has clients, and remove it only once they are seen to end | A job that dies with its nodes would never be removed |
-| Have a restarted node dial its former clients | Every client would need a port that nodes can reach, and nodes a lasting list of them |
 | Start a thread in each forked child | A child with threads cannot enter a user namespace |
+
+**Fix.** A job's client holds a port open, and its nodes list that in their segments. A restarted node dials those ports before it reports the job as idle. No answer counts as death, so no job stays for ever.
+At first only the background visit told the port, and the case paused its client before that. The request for the map now carries it too.
+
+**Cost.** One listening socket in each client with a job's secret. After a restart, a job whose machines are silent goes up to 2 s later for each 128 of its clients on a node.
+
+**What stays.** A client that is cut off, which has no fix. Also a paused one that nodes cannot dial, or whose node has lost its segment.

@@ -25,6 +25,6 @@ Once it has begun, it also waits 90 s longer than its `timeout` for a node.
 
 **Tests.** The cases `rollback_loses_its_room_to_a_later_put` and `rollback_gives_up_during_a_restart`.
 
-**Cost.** During a load, a put with `keep` or `reads` takes a node-wide lock. One that the promise holds up asks again and again, and has no place in line. While the prefix is being removed, others do not get back the room that they free, and so can be `Full` with room to spare. A model tester showed that, and it is open.
+**Cost.** During a load, a put with `keep` or `reads` takes a node-wide lock. One that the promise holds up asks again and again, and has no place in line.
 
 **What stays.** Repair and leases can still take promised room. After a failure the nodes that are left may have too little, and the load is then `Full`, with the save intact.

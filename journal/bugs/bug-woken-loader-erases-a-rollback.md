@@ -24,4 +24,4 @@ The ids travel down the chain and in reservations, which a new field of a put wo
 Locks are in memory, and a restart before the loader woke broke that first fix. So the lock is checked before each attempt, and one that has lapsed is not renewed by a node that does not recall it.
 At first that held for the rest of the load, which a later restart then ended. A model tester found it: `load_that_once_paused_fails_at_a_restart`.
 
-**What stays.** A loader that was cut off, and not paused, is not fenced if every node has restarted since the other load.
+A loader that was cut off, and not paused, needed [a further fix](bug-restart-forgets-loads-and-removals.md).

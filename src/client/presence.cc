@@ -21,16 +21,16 @@ constexpr Duration kPresenceTimeout = 4s;
 constexpr Duration kFirstPresenceRetry = 50ms;
 
 // A census asks only the members that are up, so no other's connection counts.
-Result<> visit(Call& call, Endpoint& node) {
+Result<> visit(Call& call, Endpoint& node, uint16_t port) {
   Questions question(call);
-  question.add(node, wire::ListJobs{}, kNever);
+  question.add(node, wire::ListJobs{port}, kNever);
   const Result<std::string> answer = question.ask()[0];
   LH_TRY(answer);
   if (wire::JobReport report; wire::decode(*answer, report) && report.serving) return {};
   return Error{Errc::kUnavailable, "the node's membership has lapsed"};
 }
 
-Result<> visit_a_member(Core& core, uint64_t choice) {
+Result<> visit_a_member(Core& core, uint64_t choice, uint16_t port) {
   Call call = Call::following_the_map(core, kPresenceTimeout);
   const auto routes = core.router.routes_of_any_cluster(call);
   LH_TRY(routes);
@@ -39,7 +39,7 @@ Result<> visit_a_member(Core& core, uint64_t choice) {
     if ((*routes)->map.members[i].up) up.push_back((*routes)->endpoints[i]);
   }
   Result<> answer = up.empty() ? Error{Errc::kUnavailable, "no member is up"}
-                               : visit(call, *up[choice % up.size()]);
+                               : visit(call, *up[choice % up.size()], port);
   if (answer.ok()) return {};
   Call again = Call::following_the_map(core, kPresenceTimeout);
   core.router.refresh(again);
@@ -78,13 +78,16 @@ void stay_connected_apart(std::vector<std::string> seeds, ClientOptions options,
 void stay_connected(Core& core) {
   uint64_t choice = core.salt;
   Duration retry = kFirstPresenceRetry;
+  SignOfLife& sign = core.sign_of_life;
   while (!rpc::Task::current()->interrupted()) {
     if (core.closed) {
+      sign.close();
       for (Endpoint* node : core.router.endpoints()) node->disconnect();
       rpc::sleep(kPresencePeriod);
       continue;
     }
-    const Result<> reached = visit_a_member(core, choice);
+    sign.keep_open();
+    const Result<> reached = visit_a_member(core, choice, sign.port());
     if (reached.ok()) {
       retry = kFirstPresenceRetry;
       rpc::sleep(kPresencePeriod);

@@ -40,6 +40,7 @@ struct JobScope {
   uint64_t nonce = 0;
   std::string prefix;
   std::function<bool()> lasts;  // False once the job has been removed. Any thread may ask.
+  std::function<void(uint16_t)> note_port;  // See wire::ListJobs.
 };
 
 }  // namespace leasehold::cluster

@@ -139,6 +139,12 @@ std::shared_ptr<void> Jobs::visit(uint64_t nonce) {
   return job->state == JobState::kOpen ? activity.visits : nullptr;
 }
 
+void Jobs::note_former(uint64_t nonce) {
+  const Lock lock(mutex_);
+  if (const auto found = activities_.find(nonce); found != activities_.end())
+    found->second.idle_from = std::max(found->second.idle_from, clock_.now() + kTimeToReconnect);
+}
+
 bool Jobs::is_crowding(uint64_t nonce, size_t places_left) const {
   const Lock lock(mutex_);
   const auto own = activities_.find(nonce);
@@ -158,7 +164,11 @@ wire::JobReport Jobs::describe(uint64_t nonce) {
     report.jobs.push_back({job, use_of(account),
                            std::max<Duration>(noted_at_ - activity.idle_from, 0s),
                            account.overcommitted, replica_.store().is_counting(account)});
-    report.jobs.back().use.connections = activity.visits.use_count() - 1;
+    wire::ReportedJob& own = report.jobs.back();
+    own.use.connections = activity.visits.use_count() - 1;
+    own.awaits_clients = job.idle_ttl > 0s && own.idle >= job.idle_ttl && may_have_client &&
+                         may_have_client(job.nonce);
+    if (own.awaits_clients) own.idle = 0s;
   }
   return report;
 }

@@ -58,12 +58,15 @@ class Jobs {
   uint32_t changes() const { return changes_; }
   // Counts a client of the job for as long as it is held. Null unless the job is open.
   std::shared_ptr<void> visit(uint64_t nonce);
+  void note_former(uint64_t nonce);  // A client of an earlier process still lives.
   // Whether the job must leave the node's last free connections to others.
   bool is_crowding(uint64_t nonce, size_t places_left) const;
   // Of one job, or with 0 of all.
   wire::JobReport describe(uint64_t nonce = 0);
 
-  std::function<void()> on_change;  // Set before any thread uses the engine.
+  // These are set before any thread uses the engine.
+  std::function<void()> on_change;
+  std::function<bool(uint64_t nonce)> may_have_client;  // Of an earlier process.
 
  private:
   struct Activity {

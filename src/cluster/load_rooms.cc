@@ -1,6 +1,15 @@
 #include "cluster/load_rooms.h"
 
+#include "cluster/prefix_locks.h"
+
 namespace leasehold::cluster {
+namespace {
+
+int64_t held_by(const store::Account& job) {
+  return static_cast<int64_t>(job.used - job.sum(&store::Account::Part::evictable));
+}
+
+}  // namespace
 
 int64_t LoadRooms::open(Resource resource, const store::Shard& shard, const JobTable& jobs) const {
   if (resource.first == Unit::kBytes) return static_cast<int64_t>(replica_.store().vacancy());
@@ -42,6 +51,44 @@ int64_t LoadRooms::spare(Resource resource, int64_t open, int64_t needed) {
   return std::max(std::min(spare_[resource], open), open - ticketed_[resource] - needed);
 }
 
+// An account has costs, and a tiny object costs more than the bytes that it would free.
+void LoadRooms::open_debts(const JobTable& jobs) {
+  const uint64_t least_cost = replica_.store().prices().cost(0, 1);
+  debts_.clear();
+  for (const JobRecord& job : jobs.records) {
+    const auto touches = [&](const auto& each) { return overlap(each.second.prefix, job.prefix); };
+    const store::Account& account = jobs.account_of(job);
+    if (std::ranges::any_of(promises_, touches) || replica_.store().is_counting(account)) continue;
+    const auto unsure =
+        static_cast<int64_t>(account.sum(&store::Account::Part::objects) * least_cost);
+    debts_[job.nonce][{Unit::kBytes, 0}] = std::max<int64_t>(held_by(account) - unsure, 0);
+  }
+}
+
+// It comes before each spare(), which could else count the same room as open, and later as freed.
+void LoadRooms::refund(const JobTable& jobs, const store::Shard& shard) {
+  const segment::Geometry& table = shard.table().geometry();
+  for (const JobRecord& job : jobs.records) {
+    const store::Account& account = jobs.account_of(job);
+    const auto debts = debts_.find(job.nonce);
+    if (debts == debts_.end() || account.unsaved > 0) continue;
+    const store::Account::Part& part = account.parts[shard.number()];
+    const uint64_t priced = (part.kept + part.leased) / replica_.store().prices().cost(0, 1);
+    const uint64_t record_bytes =
+        std::max(priced, part.objects.load()) * (table.heap_bytes / table.slots);
+    const std::array<std::pair<Resource, int64_t>, 3> held_at_most{
+        {{{Unit::kBytes, 0}, held_by(account)},
+         {{Unit::kSlots, shard.number()}, static_cast<int64_t>(part.objects)},
+         {{Unit::kRecordBytes, shard.number()}, static_cast<int64_t>(record_bytes)}}};
+    for (const auto& [resource, held] : held_at_most) {
+      int64_t& debt = debts->second[resource];
+      const int64_t freed = std::max<int64_t>(debt - held - ticketed_[resource], 0);
+      debt -= freed;
+      spare_[resource] += freed;
+    }
+  }
+}
+
 bool LoadRooms::promise(const wire::PromiseRoom& request, uint64_t asker) {
   constexpr int64_t kMost = int64_t{1} << 48;  // So that no sum overflows.
   const std::shared_ptr<const JobTable> jobs = jobs_.current();
@@ -53,8 +100,13 @@ bool LoadRooms::promise(const wire::PromiseRoom& request, uint64_t asker) {
     const Lock lock(mutex_);
     any_ = true;
     Promise& made = promises_[wire::load_of(request.id)];
+    if (made.needed.empty()) {
+      made.prefix = request.prefix;
+      open_debts(*jobs);
+    }
     made.asker = asker;
     made.expiry = replica_.clock().now() + wire::kPrefixLockTtl;
+    refund(*jobs, shard);
     wanted = std::clamp<int64_t>(wanted, 0, kMost);
     const int64_t had = made.needed[resource] + std::clamp<int64_t>(freed, 0, kMost);
     const int64_t left =
@@ -127,6 +179,7 @@ bool LoadRooms::admit(const Locked& at, const Put& put, Ticket* ticket) {
   {
     const Lock lock(mutex_);
     if (promises_.contains(wire::load_of(put.id))) return true;
+    refund(*jobs, at.shard);
     Amounts left;
     for (const auto& [resource, amount] : cost) {
       const bool is_reserved =
@@ -137,9 +190,12 @@ bool LoadRooms::admit(const Locked& at, const Put& put, Ticket* ticket) {
       if (left[resource] < 0 && promised > 0 && amount > 0) return false;
     }
     if (ticket == nullptr) return true;
+    const JobRecord* job = job_of(jobs->records, put.key.text);
+    const auto debts = debts_.find(job == nullptr ? 0 : job->nonce);
     for (const auto& [resource, amount] : cost) {
       spare_[resource] = left[resource];
       ticketed_[resource] += amount;
+      if (debts != debts_.end()) debts->second[resource] += amount;
     }
   }
   *ticket = Ticket(this, [cost](LoadRooms* self) {

@@ -2,7 +2,8 @@
 //
 // Invariant: another put that eviction cannot undo either leaves open all that the loads still
 // need, or is paid for out of what was spare beside them. So it never gets what a load frees by
-// removing its prefix, and yet need not wait for that removal.
+// removing its prefix, and yet need not wait for that removal. What a job that no load touches
+// has freed meanwhile is spare again.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -44,6 +45,7 @@ class LoadRooms {
 
  private:
   struct Promise {
+    std::string prefix;
     uint64_t asker = 0;
     Time expiry{0};
     Amounts needed;
@@ -56,6 +58,9 @@ class LoadRooms {
   int64_t most_for(const store::Account& job, Unit unit, const store::Shard& shard) const;
   int64_t spare(Resource resource, int64_t open, int64_t needed)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void refund(const JobTable& jobs, const store::Shard& shard)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void open_debts(const JobTable& jobs) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Amounts cost_of(const Locked& at, const Put& put, const JobTable& jobs) const;
 
   Replica& replica_;
@@ -65,6 +70,8 @@ class LoadRooms {
   absl::flat_hash_map<uint64_t, Promise> promises_ ABSL_GUARDED_BY(mutex_);  // By wire::load_of().
   Amounts spare_ ABSL_GUARDED_BY(mutex_);
   Amounts ticketed_ ABSL_GUARDED_BY(mutex_);
+  // By job: at least so much is counted as its own, and so not as spare.
+  absl::flat_hash_map<uint64_t, Amounts> debts_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace leasehold::cluster

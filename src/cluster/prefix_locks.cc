@@ -10,13 +10,38 @@ constexpr size_t kMostLocksOfAJob = 128;
 
 }  // namespace
 
+void PrefixLocks::keep_in(segment::Memory& memory) {
+  const Lock lock(mutex_);
+  std::vector<Held> found;
+  if (!wire::decode(memo_.emplace(memory, segment::Memo::Topic::kPrefixLocks).text(), found))
+    return;
+  for (Held& each : found) {
+    if (each.ended) end(each);
+    all_.push_back(std::move(each));
+  }
+}
+
+// A finished removal matters only as a part of something unfinished.
+void PrefixLocks::keep() {
+  std::vector<Held> kept;
+  std::vector<std::string_view> torn;
+  for (const Held& each : all_) {
+    const auto is_around = [&](std::string_view wider) { return each.prefix.starts_with(wider); };
+    if (each.use == kLoad || each.unfinished || std::ranges::any_of(torn, is_around))
+      kept.push_back(each);
+    if (each.unfinished) torn.push_back(each.prefix);
+  }
+  if (memo_) memo_->replace(wire::encode(kept));
+}
+
 PrefixLocks::Answer PrefixLocks::apply(const wire::LockPrefix& request, Time now, uint64_t asker) {
   const Lock lock(mutex_);
   const auto own = std::ranges::find_if(all_, [&](const Held& each) {
     return each.id == request.id && each.prefix == request.prefix;
   });
   const bool is_new = own == all_.end();
-  if (is_new ? request.has_lapsed : own->ended) return {wire::Status::kLeaseInvalid};
+  if (is_new && request.has_lapsed) return {.rival_lasts = wire::kLockNotRecalled};
+  if (!is_new && own->ended) return {wire::Status::kLeaseInvalid};
   const auto is_rival = [&](const Held& each) {
     return request.use == kLoad && !request.ends && each.use == kLoad && !each.ended &&
            each.id != request.id && overlap(each.prefix, request.prefix);
@@ -31,11 +56,13 @@ PrefixLocks::Answer PrefixLocks::apply(const wire::LockPrefix& request, Time now
   Held& held =
       is_new ? all_.emplace_back(Held{std::string(request.prefix), request.id, request.use, asker})
              : *own;
+  const bool is_news = is_new || request.ends || (request.unmarked && !held.unfinished);
   held.expiry = now + wire::kPrefixLockTtl;
   held.era = request.era;
   held.unfinished |= request.unmarked;
   if (request.ends) end(held);
   if (request.ends && request.is_whole) note_whole(held, now);
+  if (is_news) keep();
   return {};
 }
 

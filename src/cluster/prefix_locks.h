@@ -2,7 +2,7 @@
 //
 // Invariant: no two loads of overlapping prefixes have a lock at once. A lock that has ended, or
 // that another load has taken over, is not renewed while it is remembered, and its load's writes
-// are refused.
+// are refused. What a save or a late write may ask about is in the segment before it is answered.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -10,6 +10,7 @@
 #include <list>
 
 #include "base/mutex.h"
+#include "segment/memo.h"
 #include "wire/load_messages.h"
 
 namespace leasehold::cluster {
@@ -25,6 +26,8 @@ class PrefixLocks {
     Duration rival_lasts{0};
   };
 
+  // Takes over what the last process knew, as locks that have lapsed. Call it first.
+  void keep_in(segment::Memory& memory);
   // `asker` is the nonce of the prefix's job, or 0. Each has locks of its own.
   Answer apply(const wire::LockPrefix& request, Time now, uint64_t asker = 0);
   // It looks only if `edition` is another than last time.
@@ -49,15 +52,18 @@ class PrefixLocks {
     uint64_t era = 0;
     bool unfinished = false;
     bool ended = false;
+    LH_FIELDS(m.prefix, m.id, m.use, m.asker, m.era, m.unfinished, m.ended)
   };
 
   bool make_room(uint64_t asker, Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void end(Held& held);
+  void keep() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void note_whole(const Held& done, Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   std::array<std::atomic<bool>, 16384> may_have_ended_{};  // So that most writes take no lock.
   mutable Mutex mutex_;
   uint32_t edition_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::optional<segment::Memo> memo_ ABSL_GUARDED_BY(mutex_);
   std::list<Held> all_ ABSL_GUARDED_BY(mutex_);  // Oldest first.
 };
 

@@ -173,7 +173,7 @@ void SnapshotHandler::on(Context& context, uint32_t id, const wire::Snapshot& re
     return replies_.send(id, Status::kOk, 0, wire::encode(cut));
   cut.unfinished_load = engine_.prefix_locks.is_unfinished(request.prefix, LockUse::kLoad);
   cut.unfinished_removal = engine_.prefix_locks.is_unfinished(request.prefix, LockUse::kRemove);
-  cut.was_upgraded = engine_.replica.store().follows_an_upgrade();
+  cut.was_upgraded = engine_.replica.store().began_in_an_earlier_release();
   cut.loaded_in = engine_.prefix_locks.era_of_last_load(request.prefix);
   cut.load_mark = load_mark_over(engine_, context, request.prefix);
   context.guard.unlock();
@@ -206,8 +206,9 @@ void SnapshotHandler::on(Context& context, uint32_t id, const wire::ReadSnapshot
 void SnapshotHandler::on(Context& /*context*/, uint32_t id, const wire::LockPrefix& request) {
   if (request.use > LockUse::kRemove || request.prefix.size() > kMaxKeySize)
     return replies_.send(id, Status::kInvalid, 0, "a field of the lock is out of range");
+  const uint32_t edition = engine_.jobs.changes();  // An older table would lack some live jobs.
   const std::shared_ptr<const JobTable> jobs = engine_.jobs.current();
-  engine_.prefix_locks.forget_askers(engine_.jobs.changes(),
+  engine_.prefix_locks.forget_askers(edition,
                                      [&](uint64_t nonce) { return !jobs->with_nonce(nonce); });
   if (request.ends && engine_.prefix_locks.is_held(request.prefix, request.id))
     engine_.load_rooms.end(request.id);

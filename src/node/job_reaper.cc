@@ -29,9 +29,10 @@ JobState next_state(const JobCensus& census, const JobRecord& job, bool any_is_c
 
 }  // namespace
 
-JobReaper::JobReaper(cluster::Jobs& jobs, std::string address, std::string listens,
-                     std::string secret)
+JobReaper::JobReaper(cluster::Jobs& jobs, FormerClients& former, std::string address,
+                     std::string listens, std::string secret)
     : jobs_(jobs),
+      former_(former),
       address_(std::move(address)),
       listens_(std::move(listens)),
       options_{.transport = Transport::kTcp,
@@ -62,6 +63,7 @@ void JobReaper::stop() {
 
 void JobReaper::run() {
   while (!stopping_) {
+    former_.look();
     if (!has_work()) {
       client_.reset();
     } else if (const Result<> looked = look(); !looked.ok() && !stopping_) {

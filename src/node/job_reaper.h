@@ -9,14 +9,15 @@
 #include <thread>
 
 #include "client/jobs/job_census.h"
-#include "cluster/jobs.h"
+#include "node/former_clients.h"
 
 namespace leasehold::node {
 
 class JobReaper {
  public:
   // It reaches its own node, which advertises `address`, where that `listens`.
-  JobReaper(cluster::Jobs& jobs, std::string address, std::string listens, std::string secret);
+  JobReaper(cluster::Jobs& jobs, FormerClients& former, std::string address, std::string listens,
+            std::string secret);
   ~JobReaper() { stop(); }
 
   // Call when the jobs change. The first call starts its thread.
@@ -30,6 +31,7 @@ class JobReaper {
   Result<> remove_objects(const Client& client, const JobRecord& job) const;
 
   cluster::Jobs& jobs_;
+  FormerClients& former_;
   const std::string address_;
   const std::string listens_;
   ClientOptions options_;

@@ -97,7 +97,8 @@ nlohmann::json engine_statistics(cluster::Engine& engine, int segment_file) {
 
 nlohmann::json job_statistics(cluster::Jobs& jobs) {
   nlohmann::json listed = nlohmann::json::array();
-  for (const auto& [record, use, idle, overcommitted, counting] : jobs.describe().jobs) {
+  for (const auto& [record, use, idle, overcommitted, counting, awaits_clients] :
+       jobs.describe().jobs) {
     listed.push_back({{"name", printable(record.prefix)},
                       {"limit_bytes", record.limit},
                       {"share_bytes", use.share_bytes},

@@ -29,8 +29,11 @@ inline constexpr uint64_t kStateSize = 124 * kKiB;
 inline constexpr uint64_t kHugePage = 2 * kMiB;
 inline constexpr uint64_t kNotesRoom = 16 * kMiB;  // For each of their two places.
 inline constexpr uint64_t kLargestNotes = 4 * kMiB;
+inline constexpr uint64_t kMemoRoom = kMiB;  // Each place goes on with one for each topic.
+inline constexpr uint32_t kMemoTopics = 2;
 // The rest of both places. See replication/note_log.h.
-inline constexpr uint64_t kNoteLogRoom = 2 * (kNotesRoom - kLargestNotes);
+inline constexpr uint64_t kNoteLogStart = kLargestNotes + kMemoTopics * kMemoRoom;
+inline constexpr uint64_t kNoteLogRoom = 2 * (kNotesRoom - kNoteLogStart);
 inline constexpr uint64_t kMinMemory = 4 * kKiB;
 inline constexpr uint64_t kMaxMemory = 2048 * kGiB;
 
@@ -54,8 +57,11 @@ struct Geometry {
   }
   uint64_t heap_offset(uint32_t shard) const { return slots_offset(kShards) + shard * heap_bytes; }
   uint64_t notes_offset(uint32_t place) const { return heap_offset(kShards) + place * kNotesRoom; }
+  uint64_t memo_offset(uint32_t place, uint32_t topic) const {
+    return notes_offset(place) + kLargestNotes + topic * kMemoRoom;
+  }
   uint64_t note_log_offset(uint64_t byte) const {
-    return notes_offset(0) + byte + (byte < kNoteLogRoom / 2 ? 1 : 2) * kLargestNotes;
+    return notes_offset(0) + byte + (byte < kNoteLogRoom / 2 ? 1 : 2) * kNoteLogStart;
   }
   uint64_t seals_offset(uint32_t shard) const {
     return notes_offset(2) + shard * slots * kSealSize;
@@ -99,6 +105,7 @@ struct Header {
   // Format 2 adds these.
   uint64_t boots_in_format_1;
   std::atomic<NotesEntry> notes;
+  uint32_t edition;  // 0 if it was made by a release whose saves had format 1, or else 1.
 
   bool ever_used() const { return formatted != 0 || boots != 0; }
 };

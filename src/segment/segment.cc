@@ -244,7 +244,8 @@ Result<> Segment::format() {
                 .format = kFormat,
                 .geometry = geometry_,
                 .node_id = random_value<uint64_t>(),
-                .machine_boot = machine_boot()};
+                .machine_boot = machine_boot(),
+                .edition = 1};
   header.check = header_check(header);
   if (fchmod(file_.get(), 0600) != 0 || ftruncate(file_.get(), 0) != 0 ||
       pwrite(file_.get(), &header, sizeof header, 0) != sizeof header) {

@@ -110,7 +110,8 @@ struct NodeState {
   int64_t last_time;
   int64_t lead_over_running;
   Check last_time_check;
-  std::atomic<LogEnd> note_log;  // See replication/note_log.h.
+  std::atomic<LogEnd> note_log;           // See replication/note_log.h.
+  std::atomic<uint64_t> accepted_losses;  // Of partitions, by `recover` on a node with no etcd.
 };
 static_assert(sizeof(NodeState) <= segment::kStateSize);
 

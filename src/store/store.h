@@ -102,6 +102,7 @@ class Store {
   bool had_grouped_keys() const;
   // Whether the last process on this segment was of an earlier release.
   bool follows_an_upgrade() const;
+  bool began_in_an_earlier_release() const { return memory_.at<segment::Header>(0)->edition == 0; }
   // Changes the Hashing, before the store is served from. False if that might lose a key.
   bool hash_by(Hashing hashing);
 

@@ -24,8 +24,9 @@ struct ReportedJob {
   JobUse use;
   Duration idle{0};  // For so long it has surely had no client that needed this node.
   bool overcommitted = false;
-  bool counting = false;  // The node has yet to find some of its older objects.
-  LH_FIELDS(m.record, m.use, m.idle, m.overcommitted, m.counting)
+  bool counting = false;        // The node has yet to find some of its older objects.
+  bool awaits_clients = false;  // It would be idle, but for those of an earlier process.
+  LH_FIELDS(m.record, m.use, m.idle, m.overcommitted, m.counting, m.awaits_clients)
 };
 
 struct JobReport {
@@ -39,6 +40,11 @@ struct JobReport {
   LH_FIELDS(m.cluster, m.epoch, m.membership, m.members_up, m.partitions, m.serving, m.jobs)
 };
 
-using ListJobs = Bare<Type{38}>;  // The reply's message is a JobReport.
+// The reply's message is a JobReport.
+struct ListJobs {
+  static constexpr Type kType{38};
+  uint16_t port = 0;  // A job's client holds it open while it lives. See node/former_clients.h.
+  LH_FIELDS(m.port)
+};
 
 }  // namespace leasehold::wire

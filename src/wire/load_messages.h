@@ -8,6 +8,7 @@ namespace leasehold::wire {
 // An empty, kept key that ends so says that the prefix before it is only partly loaded.
 inline constexpr std::string_view kLoadMark = "~loading";
 inline constexpr Duration kPrefixLockTtl = std::chrono::seconds(5);
+inline constexpr Duration kLockNotRecalled{-1};  // A node's answer to one that `has_lapsed`.
 inline constexpr const char* kLoadOvertaken = "this load was held up, and has lost its lock";
 
 // Takes, renews or ends a lock. The message is a Duration: what is left of a lock that is in the

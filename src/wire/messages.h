@@ -184,7 +184,8 @@ using StatsRequest = Bare<Type::kStats>;  // The reply's message is JSON.
 struct MapRequest {
   static constexpr Type kType = Type::kMap;
   uint32_t since = 0;  // The epoch of the client's map, or 0.
-  LH_FIELDS(m.since)
+  uint16_t port = 0;   // As in ListJobs. So a node has it before the first call returns.
+  LH_FIELDS(m.since, m.port)
 };
 
 struct Admin {

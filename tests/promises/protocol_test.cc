@@ -85,7 +85,7 @@ class PageConnection {
     send(type, body, trailer);
     return receive(0);
   }
-  Fields map_since(uint32_t epoch) const { return call(4, pack(epoch)); }
+  Fields map_since(uint32_t epoch) const { return call(4, pack(epoch, uint16_t{0})); }
   std::string bytes(size_t size) const { return socket_.receive(size).value(); }
 
   std::string incarnation;

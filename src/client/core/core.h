@@ -5,6 +5,7 @@
 #include "client/core/hedging.h"
 #include "client/core/janitor.h"
 #include "client/core/router.h"
+#include "client/core/sign_of_life.h"
 #include "client/queue/queue_placement.h"
 #include "client/queue/queue_renewer.h"
 #include "client/reads/counts.h"
@@ -29,6 +30,7 @@ class Core {
 
   const ClientOptions options;
   const bool has_job_secret;
+  SignOfLife sign_of_life{has_job_secret};
   const uint64_t salt;  // Spreads clients over the copies of a hot object.
   Counts counts;        // It outlives the router's connections.
   Router router;

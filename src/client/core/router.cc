@@ -26,7 +26,8 @@ constexpr size_t kMostWitnesses = 8;  // Of the seeds, and as many of the member
 constexpr int kFailuresForASeed = 3;
 
 Result<wire::MapReply> ask_for_map(Call& call, Endpoint& from, uint32_t since) {
-  const Result<std::string> body = ask(call, from, Question(wire::MapRequest{since}));
+  const Result<std::string> body =
+      ask(call, from, Question(wire::MapRequest{since, call.core().sign_of_life.port()}));
   LH_TRY(body);
   wire::MapReply reply;
   if (reply.decode(*body)) return reply;

@@ -30,13 +30,15 @@ std::vector<Endpoint*> PrefixLock::nodes() const {
   return up;
 }
 
+bool PrefixLock::has_lapsed() const {
+  const Time confirmed = confirmed_at_;
+  return confirmed != Time(0) && boot_time() - confirmed >= wire::kPrefixLockTtl;
+}
+
 Result<Duration> PrefixLock::tell(Call& call, std::span<Endpoint* const> nodes, bool ends) {
-  const Time renewed = renewed_at_;
-  if (request_.use == Use::kLoad && renewed != Time(0) &&
-      boot_time() - renewed >= wire::kPrefixLockTtl)
-    has_lapsed_ = true;
+  const Time asked = boot_time();
   const wire::LockPrefix request{request_.prefix, request_.id, request_.use, ends,
-                                 is_whole_,       era_,        unmarked_,    has_lapsed_};
+                                 is_whole_,       era_,        unmarked_,    has_lapsed()};
   Questions questions(call);
   for (Endpoint* node : nodes) {
     questions.add(*node, request, 2 * kRenewEvery);
@@ -45,17 +47,22 @@ Result<Duration> PrefixLock::tell(Call& call, std::span<Endpoint* const> nodes, 
   }
   Duration longest{0};
   std::optional<Error> failure;
-  bool is_recalled = false;
+  size_t recalled = 0;
+  size_t forgotten = 0;
   for (const Result<std::string>& answer : questions.ask()) {
     if (Duration left{0}; answer.ok() && wire::decode(*answer, left)) {
       longest = std::max(longest, left);
-      is_recalled = true;
+      recalled += left == 0s ? 1 : 0;
+      forgotten += left == wire::kLockNotRecalled ? 1 : 0;
     } else if (!answer.ok()) {
       failure = answer.error();
       if (failure->code == Errc::kLeaseInvalid) lost_ = true;
     }
   }
-  if (request.has_lapsed && is_recalled) has_lapsed_ = false;  // No other load came meanwhile.
+  // Another load has told every node that was up, so one that was down does not speak for all.
+  if (2 * forgotten > nodes.size()) lost_ = true;
+  if (confirmed_at_.load() != Time(0) && recalled > 0 && 2 * recalled >= nodes.size())
+    confirmed_at_ = asked;
   if (longest == 0s && failure) return *failure;
   return longest;
 }
@@ -74,7 +81,7 @@ Result<bool> PrefixLock::take() {
       if (rival.error().code != Errc::kUnavailable) return rival.error();
       call.note(rival.error());
     } else if (*rival == 0s) {
-      renewed_at_ = asked;
+      renewed_at_ = confirmed_at_ = asked;
       return !rival_ends || boot_time() + 2 * kRenewEvery >= *rival_ends;  // Or it has finished.
     } else {
       if (!rival_ends) rival_ends = boot_time() + *rival;
@@ -99,6 +106,18 @@ Result<> PrefixLock::check() {
   return Error{Errc::kLeaseInvalid, wire::kLoadOvertaken};
 }
 
+Result<> PrefixLock::confirm() {
+  LH_TRY(check());
+  if (!has_lapsed()) return {};
+  for (Call call(core_);;) {
+    const Result<Duration> told = tell(call, nodes());
+    LH_TRY(check());
+    if (!has_lapsed()) return {};
+    if (!told.ok()) call.note(told.error());
+    LH_TRY(call.pause());
+  }
+}
+
 std::vector<Maybe<Version>> PrefixLock::write(WriteKind kind, std::span<const PutItem> items,
                                               std::span<const wire::Deliveries> deliveries) {
   constexpr uint64_t kScatter = 0x9e3779b1;  // It is odd, so no two writes get one id.
@@ -106,7 +125,7 @@ std::vector<Maybe<Version>> PrefixLock::write(WriteKind kind, std::span<const Pu
   return write_all(
       core_, kind, items, kind == WriteKind::kPut ? Reading::kFirst : Reading::kLatest, deliveries,
       [&] { return first + ++writes_ * kScatter % wire::kWritesOfALoad; },
-      [this] { return check(); });
+      [this] { return confirm(); });
 }
 
 }  // namespace leasehold::client

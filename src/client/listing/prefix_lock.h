@@ -39,17 +39,20 @@ class PrefixLock {
 
  private:
   std::vector<Endpoint*> nodes() const;
+  bool has_lapsed() const;
+  // Fails unless half of the nodes have lately said that the lock is still this load's.
+  Result<> confirm();
   // Gives what is left of the longest lock that is in the way, or else any error.
   Result<Duration> tell(Call& call, std::span<Endpoint* const> nodes, bool ends = false);
 
   Core& core_;
   const wire::LockPrefix request_;
   std::atomic<Time> renewed_at_{Time(0)};
+  std::atomic<Time> confirmed_at_{Time(0)};  // It is 0 until a load has taken the lock.
   std::atomic<uint64_t> era_{0};
   std::atomic<bool> unmarked_{false};
   std::atomic<bool> is_whole_{false};
   std::atomic<uint32_t> writes_{0};
-  std::atomic<bool> has_lapsed_{false};
   std::atomic<bool> lost_{false};
   Mutex mutex_;
   std::vector<Endpoint*> told_;  // Guarded by the mutex until the end.

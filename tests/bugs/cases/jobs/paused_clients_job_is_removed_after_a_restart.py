@@ -2,8 +2,6 @@
 --control leaves the node alone.
 """
 
-# marks: open
-
 import subprocess
 
 from tests.bugs import rig

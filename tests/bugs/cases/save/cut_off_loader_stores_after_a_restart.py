@@ -3,8 +3,6 @@ The node restarts before the first is back. Looks for values of the first in the
 --control has no restart.
 """
 
-# marks: open, racing
-
 import threading
 
 from tests.bugs import rig

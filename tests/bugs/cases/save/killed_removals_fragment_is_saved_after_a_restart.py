@@ -2,8 +2,6 @@
 left for the whole, and replaces the good one. --control has no restart.
 """
 
-# marks: open
-
 import threading
 
 import leasehold

@@ -2,8 +2,6 @@
 Looks for a save to the first folder that is refused. --control has no restart.
 """
 
-# marks: open
-
 from tests.bugs import rig
 
 cluster, first, second = rig.Cluster(2, 32, **rig.LEAN), rig.folder(), rig.folder()

@@ -4,7 +4,7 @@ Looks for a put of b/ that is Full. --control removes a/ and puts it again
 without a load.
 """
 
-# marks: open, racing, cores=2
+# marks: cores=2
 
 import collections
 import threading

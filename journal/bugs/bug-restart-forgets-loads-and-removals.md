@@ -1,0 +1,17 @@
+# A restart forgot loads and unfinished removals
+
+**Found by** model testers.
+
+**How it showed.** After a restart, a save took the fragment of a killed `remove_prefix` for the whole, a loader that had been cut off stored over a later load, and nodes that had been loaded from one folder refused to save to another.
+
+**Cause.** `PrefixLocks` lived only in memory. A loader also counted a renewal that it had merely tried.
+
+**Fix.** A node writes its loads and unfinished removals to its segment before it answers. A loader writes only while half of the nodes have confirmed its lock in the last 5 s, since one that was down during another load would still vouch for it. It has lost the lock if any node says so, or if most do not recall it.
+
+**Rejected.** The node's state has under 6 KiB left, and the notes belong to the membership's thread. Room in the notes' places needs no new format. The log of absences beside it only grows, and may be forgotten, so the two share no code.
+
+**Tests.** `save/killed_removals_fragment_is_saved_after_a_restart`, `save/cut_off_loader_stores_after_a_restart` and `save/restart_forgets_a_load_from_another_folder`.
+
+**Cost.** Four more pages in a segment, and two small writes to it for each `remove_prefix`. The log of absences has 20 MiB in place of 24.
+
+**What stays.** An unfinished removal is forgotten once half of the nodes have started without their segments. No fix was tried.
