@@ -260,7 +260,7 @@ class Cuts {
       return other.up && draft_.presence(other) == nullptr &&
              std::ranges::any_of(all_[member].cut, [&](const auto& link) {
                const Presence* node = draft_.presence(map_.members[link.first]);
-               return std::ranges::count(node->survey.missed, other.id) > 0;
+               return node != nullptr && std::ranges::count(node->survey.missed, other.id) > 0;
              });
     });
   }
