@@ -12,7 +12,18 @@ from typing import Any
 
 from leasehold import _fsdp2
 from leasehold._arrays import bytes_of
-from leasehold._modules import Words, by_name, fsdp1_units, is_plain, local, storage_of, tree, words
+from leasehold._modules import (
+    Words,
+    by_name,
+    fsdp1_units,
+    is_plain,
+    local,
+    storage_of,
+    tensors_of,
+    tree,
+    words,
+)
+from leasehold._pairing import is_extra_state
 from leasehold._tree import Layout, paths
 
 
@@ -37,6 +48,20 @@ def narrow(state: Any, widened: set[Any], published: Layout) -> None:
     for path, spec in zip(paths(published), published.specs, strict=True) if widened else ():
         if path[0] in widened:
             state[path[0]] = state[path[0]].to(getattr(sys.modules["torch"], spec.dtype))
+
+
+def load(module: Any, state: Any) -> None:
+    """A module that saves only some of its tensors, as with a frozen base, keeps the others."""
+    saved_by_default = {
+        f"{path}.{name}".removeprefix(".")
+        for path, part in tree(module)
+        for name, _ in tensors_of(part)
+        if name not in vars(part).get("_non_persistent_buffers_set", ())
+    }
+    if {key for key in state if not is_extra_state(key)} < saved_by_default:
+        module.load_state_dict(state, strict=False)
+    else:
+        module.load_state_dict(state)
 
 
 def places(module: Any) -> list[Any]:

@@ -106,14 +106,17 @@ class Into:
             self._targets = targets
         return self._targets
 
+    def to_load(self, fetched: Any) -> dict[str, Any]:
+        return {key: fetched[key] for key in self.state} if is_module(self.given) else {}
+
     def load(self, fetched: Any, published: Layout) -> None:
         if is_module(self.given):
-            self.state.update({key: fetched[key] for key in self.state})
+            self.state.update(self.to_load(fetched))
             _module_state.narrow(self.state, self._widened, published)
             was_made_in_mode = any(each.is_inference() for each in self.given.parameters())
             mode = sys.modules["torch"].inference_mode
             with mode() if was_made_in_mode else contextlib.nullcontext():
-                self.given.load_state_dict(self.state)
+                _module_state.load(self.given, self.state)
 
 
 _recent = _signatures.Recent[Form]()

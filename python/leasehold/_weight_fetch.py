@@ -8,7 +8,8 @@ from typing import Any
 from leasehold import _errors
 from leasehold._errors import Error, InvalidArgument, LeaseInvalid, Unavailable
 from leasehold._native import Client, Snapshot
-from leasehold._targets import Into
+from leasehold._targets import Into, Targets
+from leasehold._tree import Layout
 from leasehold._weight_index import Index
 from leasehold._weight_reader import Reading, Runs
 
@@ -36,10 +37,19 @@ class Fetch:
         self._into = into
         self._all_gather = all_gather
         self._chosen: tuple[Index, Reading] | None = None
+        self._begun = False  # Some rank may have written.
 
     def run(self, newer_than: int, deadline: float) -> tuple[int, Any, Index] | None:
         """The version, the state and the index."""
-        begun, in_targets = False, newer_than
+        try:
+            return self._run(newer_than, deadline)
+        except InvalidArgument as error:
+            if not self._begun:
+                raise
+            raise Unavailable(f"the fetch of {self._name!r} ended part way: {error}") from error
+
+    def _run(self, newer_than: int, deadline: float) -> tuple[int, Any, Index] | None:
+        in_targets = newer_than
         for attempt in range(_ATTEMPTS):
             with contextlib.ExitStack() as stack:
                 with errors_shared(self._all_gather):
@@ -57,7 +67,7 @@ class Fetch:
                         stack.enter_context(held)
                     fill = self._prepare(held) if held is not None else None
                 versions = self._agree(held and (held.version() if fill else _AGAIN))
-                if versions == {None} and begun:
+                if versions == {None} and self._begun:
                     raise Unavailable(f"the weights {self._name!r} were removed during the fetch")
                 if versions == {None}:
                     return None
@@ -66,7 +76,7 @@ class Fetch:
                     continue
                 assert self._chosen is not None
                 version, (index, _) = held.version(), self._chosen
-                begun, in_targets, state, whole = True, 0, None, False
+                self._begun, in_targets, state, whole = True, 0, None, False
                 with errors_shared(self._all_gather), contextlib.suppress(LeaseInvalid):
                     state, whole = fill(), True
                     in_targets = version
@@ -79,10 +89,20 @@ class Fetch:
         assert self._chosen is not None
         (index, chosen), targets = self._chosen, self._into.look()
         reading = Reading.of(index, targets.form) if targets else chosen
+        if targets:
+            self._rehearse(reading, targets, index)
         if reading.ranges == chosen.ranges:
             with contextlib.suppress(LeaseInvalid):
                 return reading.prepare(held, targets)
         return None
+
+    def _rehearse(self, reading: Reading, targets: Targets, index: Index) -> None:
+        """Builds what the fetch gives back. That needs the publisher's classes, and can fail."""
+        try:
+            Layout(index.metadata, []).build([])
+            self._into.to_load(reading.unread_state(targets))
+        except (TypeError, ValueError, RuntimeError, LookupError) as error:
+            raise InvalidArgument(f"the weights {self._name!r} cannot be built: {error}") from error
 
     def _agree(self, vote: object) -> set[object]:
         votes = self._all_gather(vote)

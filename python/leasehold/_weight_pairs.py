@@ -203,8 +203,9 @@ class LatePlan:
 def _index_of(written: Sequence[Written], step: int | None, metadata: Any) -> Index:
     """Raises as `place` does, or if two ranks have different values for one block."""
     offers = [Offer.from_json(each.contents[0]) for each in written]
-    if not any(offer.layout.outline["dict"] for offer in offers):
-        raise InvalidArgument("the iterator gave nothing; was it used already?")
+    for rank, offer in enumerate(offers):
+        if not offer.layout.outline["dict"]:
+            raise InvalidArgument(f"rank {rank}'s iterator gave nothing; was it used already?")
     stored = {
         (rank, array): Block(rank, start, offers[rank].held[array].box)
         for rank, each in enumerate(written)

@@ -252,16 +252,26 @@ class Reading:
 
         return fill
 
+    def unread_state(self, targets: Targets) -> Any:
+        """The state as `read` would give it, with the targets as they are and no new arrays."""
+        return self._layout.build(self._given_values(targets))
+
+    def _given_values(self, targets: Targets | None) -> list[Any]:
+        values: list[Any] = [None] * len(self._layout.specs)
+        if targets:
+            for number, own in self._given.items():
+                given = targets.given[own]
+                values[number] = targets.data[own] if isinstance(given, Shard) else given
+        return values
+
     def _state(self, targets: Targets | None, arrays: list[Any]) -> Any:
-        specs = self._layout.specs
-        values: list[Any] = [None] * len(specs)
+        values = self._given_values(targets)
         for number, own in self._new.items():
-            values[number] = new = arrays[own]
-            if not is_tensor(new):
-                values[number] = _arrays.from_raw(specs[number], _arrays.to_raw(new))
-        given = targets.given if targets else []
-        for number, own in self._given.items():
-            values[number] = arrays[own] if isinstance(given[own], Shard) else given[own]
+            if values[number] is None:
+                spec, new = self._layout.specs[number], arrays[own]
+                values[number] = (
+                    new if is_tensor(new) else _arrays.from_raw(spec, _arrays.to_raw(new))
+                )
         return self._layout.build(values)
 
     def _check(self, memory: dict[_Copy, Raw], arrays: list[Any]) -> None:

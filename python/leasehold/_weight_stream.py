@@ -82,7 +82,8 @@ class Stream:
         self.close()
 
     def close(self) -> None:
-        held, self._held = self._held, None
+        with self._lock:
+            held, self._held = self._held, None
         if held is not None:
             held.__exit__()
 

@@ -26,17 +26,19 @@ struct Snapshot : weights::Snapshot {
   Client client;
 };
 
-// A context manager for a value whose destructor may wait for nodes.
+// A context manager for a value whose destructor may wait for nodes. A call that is under way when
+// it ends keeps the value until it returns.
 template <typename T>
 class Scoped {
  public:
-  explicit Scoped(T value) : value_(std::move(value)) {}
+  explicit Scoped(T value) : value_(std::make_shared<T>(std::move(value))) {}
 
   static nb::class_<Scoped> bind(nb::module_& module, const char* name) {
     return nb::class_<Scoped>(module, name)
         .def("__enter__", [](nb::object self) { return self; })
         .def("__exit__", [](Scoped& self, const nb::args& /*raised*/) {
-          Unlocked::run([&] { return std::exchange(self.value_, std::nullopt).has_value(); });
+          std::shared_ptr<T> last = std::move(self.value_);
+          Unlocked::run([&] { return std::exchange(last, nullptr) != nullptr; });
         });
   }
 
@@ -46,12 +48,13 @@ class Scoped {
   }
   template <typename Call>
   auto run(Call call) {
-    T& value = open();
-    return unwrap(Unlocked::run([&] { return call(value); }));
+    open();
+    std::shared_ptr<T> kept = value_;
+    return unwrap(Unlocked::run([&] { return call(*std::exchange(kept, nullptr)); }));
   }
 
  private:
-  std::optional<T> value_;
+  std::shared_ptr<T> value_;
 };
 
 template <typename Span>

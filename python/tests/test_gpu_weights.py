@@ -141,6 +141,6 @@ def test_a_tensor_that_moves_during_a_copy_keeps_its_memory_and_fails_the_fetch(
         return current_stream(gpu)
 
     monkeypatch.setattr(_gpus, "_current_stream", offload)
-    with pytest.raises(leasehold.InvalidArgument, match="moved"):
+    with pytest.raises(leasehold.Unavailable, match="moved"):
         weights.fetch(client, "policy", into=[sampler])
     assert was_held == [True]
