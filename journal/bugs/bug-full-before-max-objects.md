@@ -11,7 +11,12 @@ Small tables also keep 6% for overwrites and checkpoints. The partitions with no
 
 **Fix.** The first map is dealt one shard after another, so each node has as many partitions in each, to within one. The first refusal of 48 nodes now comes at 79%.
 
-**Left.** A node that joins later gets its partitions by lot. The put is refused with its true cause, and nothing is lost. The default table has a slot for each 64 B, up to 2^28, which is 17 times what a node of
+**Nodes that joined later** still got their partitions by lot, and in a cluster that grew to 60 were full at 36% to 61%. The planner now counts what each member has in each shard.
+That decides among the partitions that a move could take. Those clusters now reach 61% to 85%, where a new one of 60 reaches 71%.
+
+**Not kept.** The same count could decide among receivers that are equally empty, in repairs, drains and the first map, which then reached 85%. But the drain in `ADrainedNodeStaysEmptyThroughARestartUntilUndrained` then made one move too many. That is chance: 2 of 20 seeds did so with it, and 1 without.
+
+**Left.** Nothing moves only to even the shards out, and repairs go by lot. So a node of 60 can be full at about 60%. The put is refused with its true cause, and nothing is lost. The default table has a slot for each 64 B, up to 2^28, which is 17 times what a node of
 15 million objects needs. The manual says to leave room.
 
-**Test.** `load/large_cluster_is_full_at_half_of_max_objects`.
+**Tests.** `load/large_cluster_is_full_at_half_of_max_objects` and `Planner.MembersThatJoinLaterHoldAboutAsMuchInEachShard`.

@@ -58,26 +58,27 @@ Ledger::Ledger(Draft& draft)
       cut_(cut_links_of(draft)),
       move_limit_(move_limit(draft.map, shares_)),
       random_(draft.map.cluster + draft.map.epoch) {
-  for (const Partition& partition : draft.map.partitions) count(partition, 1);
+  for (size_t id = 0; id < draft.map.partitions.size(); ++id) count(id, 1);
 }
 
-void Ledger::count(const Partition& partition, int sign) {
+void Ledger::count(PartitionId id, int sign) {
+  const Partition& partition = draft_.map.partitions[id];
   for (const MemberIndex member : lasting_holders(draft_.map, partition))
     tallies_[member].lasting += sign;
   bool head = true;
   for (const Copy& copy : partition.chain) {
     Tally& tally = tallies_[copy.member];
     (copy.replaced ? tally.outgoing : tally.load) += sign;
+    if (!copy.replaced) tally.by_shard[id % segment::kShards] += sign;
     if (is_joining(copy)) tally.incoming += sign;
     if (!copy.replaced && std::exchange(head, false)) tally.heads += sign;
   }
 }
 
 void Ledger::change(PartitionId id, absl::FunctionRef<void(std::vector<Copy>&)> edit) {
-  Partition& partition = draft_.map.partitions[id];
-  count(partition, -1);
-  edit(partition.chain);
-  count(partition, 1);
+  count(id, -1);
+  edit(draft_.map.partitions[id].chain);
+  count(id, 1);
 }
 
 void Ledger::append(PartitionId id, MemberIndex member, CopyState state) {

@@ -10,6 +10,7 @@
 
 #include "control/planner/draft.h"
 #include "control/planner/shares.h"
+#include "segment/layout.h"
 
 namespace leasehold::control {
 
@@ -60,6 +61,10 @@ class Ledger {
   double head_excess(MemberIndex member) const {
     return tallies_[member].heads - shares_.target[member] / draft_.map.copies;
   }
+  // Each shard has a fixed part of a node's table.
+  int in_shard_of(PartitionId id, MemberIndex member) const {
+    return tallies_[member].by_shard[id % segment::kShards];
+  }
   int incoming(MemberIndex member) const { return tallies_[member].incoming; }
   int outgoing(MemberIndex member) const { return tallies_[member].outgoing; }
   bool is_roomy(MemberIndex member) const {
@@ -82,9 +87,10 @@ class Ledger {
     int heads = 0;
     int incoming = 0;
     int outgoing = 0;
+    std::array<int, segment::kShards> by_shard{};  // The parts of `load`.
   };
 
-  void count(const Partition& partition, int sign);
+  void count(PartitionId id, int sign);
   bool suits(PartitionId id, MemberIndex member, Fit fit, std::optional<MemberIndex> donor) const;
 
   // A round takes several edits, however few bytes it moves. So a member with room takes fewer.

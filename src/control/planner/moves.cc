@@ -158,10 +158,21 @@ class Movable {
 
   std::optional<Move> take_from(Alike* alike, MemberIndex donor, MemberIndex receiver) {
     if (alike == nullptr) return std::nullopt;
-    std::swap((*alike)[ledger_.draw(alike->size())], alike->back());
+    std::swap(most_evening(*alike, donor, receiver), alike->back());
     const Move taken{alike, alike->back(), donor, receiver, gain(*alike, donor, receiver)};
     alike->pop_back();
     return taken;
+  }
+
+  // The one whose move leaves their shards most even. Ties are drawn by lot.
+  PartitionId& most_evening(Alike& alike, MemberIndex donor, MemberIndex receiver) {
+    const auto lead = [&](PartitionId id) {
+      return ledger_.in_shard_of(id, donor) - ledger_.in_shard_of(id, receiver);
+    };
+    const int highest = lead(std::ranges::max(alike, {}, lead));
+    size_t skipped = ledger_.draw(std::ranges::count(alike, highest, lead));
+    return *std::ranges::find_if(
+        alike, [&](PartitionId id) { return lead(id) == highest && skipped-- == 0; });
   }
 
   const std::vector<Alike*>& held_by(MemberIndex member) {

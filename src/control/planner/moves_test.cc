@@ -1,8 +1,11 @@
 // IdealCluster holds every step of these tests against the rules in fake/map_rules.h.
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "control/fake/ideal_cluster.h"
 #include "control/planner/draft.h"
+#include "segment/layout.h"
 
 namespace leasehold::control {
 namespace {
@@ -51,6 +54,31 @@ TEST(Planner, AMovesJoinerIsFilledByTheCopyThatItReplaces) {
       }
     }
     EXPECT_NEAR(cluster.load(added), kPartitions * copies / 5.0, 1);
+  }
+}
+
+// The least part of its table that a member has used when the first of its shards is full.
+double least_usable_table(const PartitionMap& map) {
+  std::vector<std::array<int, segment::kShards>> held(map.members.size());
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    for (const Copy& copy : map.partitions[id].chain) ++held[copy.member][id % segment::kShards];
+  }
+  double least = 1;
+  for (const auto& shards : held) {
+    const double mean = std::reduce(shards.begin(), shards.end(), 0.0) / segment::kShards;
+    if (mean > 0) least = std::min(least, mean / std::ranges::max(shards));
+  }
+  return least;
+}
+
+TEST(Planner, MembersThatJoinLaterHoldAboutAsMuchInEachShard) {
+  for (const auto& [first, together] : {std::pair(2, 58), {30, 30}, {58, 2}, {52, 1}, {50, 5}}) {
+    IdealCluster cluster = cluster_of(first);
+    for (int members = first; members < 60; members += together) {
+      for (int i = 0; i < together; ++i) cluster.add();
+      cluster.settle();
+    }
+    EXPECT_GT(least_usable_table(cluster.map()), 0.6) << first << " and " << together;
   }
 }
 
