@@ -13,3 +13,6 @@ In a cluster those versions also took the slots for tombstones and checkpoints, 
 are `Full`: the table has `--max-objects` entries. A lease that begins while an overwrite is in flight can still take one of the four.
 
 **Tests.** `Store.ReadersOfOldVersionsLeaveAFullTableRoom...`, and the case `store/overwrite_refused_when_table_is_full`.
+
+**What has no fix.** `store/readers_of_old_versions_stop_overwrites_in_a_full_table` is open. A leased version must keep its slot, since its readers check the stamp that lies there, and the new version needs another. Readers may hold any number of versions of one key,
+so no table of a fixed size takes every overwrite. A larger reserve only moves the point, and takes its slots from new keys. The put is refused with nothing lost, and has its slot at the next release.

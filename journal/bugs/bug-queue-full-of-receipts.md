@@ -15,6 +15,8 @@ of a `done` from before a merge, and that retry ends in `Unavailable`.
 **A mistake on the way.** A joiner took a run whose last item it lacked for a count, with a `max_deliveries` of 0, and later set the item aside. 12 of 425 simulated seeds showed it.
 
 **What is left.** An item that an earlier release stored has no confirmation, and leaves a receipt. So does every item of parts, whose name must stay shut.
+That is open: `queue/names_of_done_items_of_parts_fill_the_table`. A repeated part must do nothing for 10 minutes, and names may be done at any rate, so a bounded node must at some point refuse a put or forget a name.
+To forget one would deliver an item twice. To pack names more tightly only moves the point, and the default table already has a slot for each 64 B of memory.
 
 **Test.** The case `finished_queue_is_full_of_receipts`, and `Backlog.TellsOfAWholeBacklogsConfirmationsInFewEntries`.
 
