@@ -17,3 +17,5 @@ for puts that have such a key. The key has a `ttl`, so a writer that dies no lon
 **A bug of the fix, which is open.** Another model tester found that the announcement is a new key, so an overwrite of several fields is `Full` where kept objects fill the table:
 `transfer_queue/overwrite_is_full_when_the_table_is`. To go on without it would let a save keep half of that put, unnoticed. The refusal was kept: it is clear, it stores nothing,
 and such a job can put no new sample either.
+
+Each put now stores its rows under new keys, and the ledger then switches to them, so it is the rows that find no slot. A sample may have any number of fields, and its old rows must stay until all the new ones are there. So no reserve of a fixed size takes every such overwrite. To lend the slots that are kept for overwrites has not been tried.
