@@ -106,9 +106,25 @@ Status make_lasting(const Locked& at, const wire::List& request, bool reads_keys
   return Status::kOk;
 }
 
+// Any holder tells what it has, and the client then asks about each key. See stuck_merges.h. A
+// merge that has room is waited for.
+Status survey_merge(const Locked& at, const wire::List& request, wire::Survey& survey) {
+  const Role& role = at.role();
+  if (!at.fresh()) return Status::kWrongNode;
+  if (!at.partition.ready || role.stranded() || role.layers.count > 1 ||
+      (role.repairs == wire::Origin::kRestore && !at.partition.repair.no_room))
+    return Status::kUnknown;
+  survey = {.term = role.term, .holders_outside = true};
+  add_stored(at, request, survey);
+  add_pending(at, request, survey);
+  return Status::kOk;
+}
+
 Status take_survey(const Locked& at, const wire::List& request, bool reads_keys,
                    wire::Survey& survey, QueueService* queues) {
   const Role& role = at.role();
+  if (request.lasting && reads_keys && role.incomplete() && role.merging != 0)
+    return survey_merge(at, request, survey);
   if (!role.in_chain() || !at.fresh()) return Status::kWrongNode;
   if (role.incomplete() && (!role.stranded() || role.merging != 0)) return Status::kUnknown;
   survey = {.listing = {.next = kEndPosition},

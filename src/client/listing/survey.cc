@@ -33,6 +33,24 @@ void merge(wire::Listing& listing) {
   }
 }
 
+std::vector<uint16_t> holders_of(const Partition& partition, bool merging) {
+  std::vector<uint16_t> members;
+  if (merging) {
+    for (const OldCopy& copy : partition.fallback.old_copies) members.push_back(copy.member);
+    for (const Copy& copy : partition.dormant[0]) members.push_back(copy.member);
+  }
+  for (const Copy& copy : partition.chain) {
+    std::erase(members, copy.member);
+    members.push_back(copy.member);
+  }
+  return members;
+}
+
+bool serves_reads(const PartitionMap& map, const Partition& partition, uint16_t member) {
+  return restorer_of(map, partition) == member ||
+         std::ranges::count(partition.chain, member, &Copy::member) > 0;
+}
+
 // A page that may list what this client has consumed fails.
 void await_own_counts(Call& call, const PartitionMap& map, std::string_view prefix,
                       std::span<Page> pages) {
@@ -71,6 +89,7 @@ Result<> Surveyor::fetch(std::span<Page> pages) {
   }
   pages_ = pages;
   answered_.assign(pages.size(), 0);
+  holders_.clear();
   for (Page& page : pages) {
     const Partition& partition = routes_->partition(page.partition);
     page.survey = {.listing = {.next = kEndPosition}, .term = partition.term};
@@ -78,8 +97,10 @@ Result<> Surveyor::fetch(std::span<Page> pages) {
     page.survey.partial = partition.chain.empty();
     if (page.survey.partial && !lasting_)
       page.error = {Errc::kUnavailable, "some keys have no copy up"};
-    for (const Copy& copy : partition.chain) {
-      if (!routes_->map.members[copy.member].up)
+    page.merging = lasting_ && !partition.chain.empty() && !partition.dormant.empty() &&
+                   partition.fallback.merging != 0;
+    for (const uint16_t member : holders_.emplace_back(holders_of(partition, page.merging))) {
+      if (!routes_->map.members[member].up)
         page.error = {Errc::kUnavailable, "a copy of some keys is down"};
     }
   }
@@ -99,12 +120,12 @@ Result<> Surveyor::pause() {
 }
 
 Endpoint& Surveyor::next_copy(size_t i) const {
-  return *routes_->endpoints[routes_->partition(pages_[i].partition).chain[answered_[i]].member];
+  return *routes_->endpoints[holders_[i][answered_[i]]];
 }
 
 bool Surveyor::ask(Round& round, size_t i) {
   Page& page = pages_[i];
-  if (page.error || answered_[i] == routes_->partition(page.partition).chain.size()) return false;
+  if (page.error || answered_[i] == holders_[i].size()) return false;
   Endpoint& node = next_copy(i);
   if (const auto failed = passed_over_.find(&node); failed != passed_over_.end()) {
     page.error = failed->second;
@@ -130,6 +151,11 @@ void Surveyor::on_reply(size_t i, const Reply& reply) {
   if (one.term != all.term) {
     pages_[i].error = {Errc::kUnavailable, "the partition of some keys has changed"};
     return;
+  }
+  if (pages_[i].merging && !serves_reads(routes_->map, routes_->partition(pages_[i].partition),
+                                         holders_[i][answered_[i]])) {
+    for (Listed& object : std::exchange(one.listing.objects, {}))
+      one.unsettled.push_back(std::move(object.key));
   }
   ++answered_[i];
   all.holders_outside |= one.holders_outside;

@@ -3,7 +3,7 @@
 //
 // Invariant: a page is answered only if every copy in one term's chain has told of it, each after
 // those before it. Values travel that way, so none slips from a copy that has yet to answer to one
-// that has.
+// that has. In a merge they come from the other holders, so a listing asks those first.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -22,6 +22,7 @@ struct Page {
   // highest version, in the order of their positions.
   wire::Survey survey;
   std::optional<Error> error;
+  bool merging = false;  // So a key that one holder has listed may have been removed on another.
 };
 
 class Surveyor final : private Conversation {
@@ -49,7 +50,8 @@ class Surveyor final : private Conversation {
   bool lasting_;
   std::shared_ptr<const Routes> routes_;
   std::span<Page> pages_;
-  std::vector<size_t> answered_;  // For each page, how many of its copies.
+  std::vector<size_t> answered_;                // For each page, how many of its copies.
+  std::vector<std::vector<uint16_t>> holders_;  // For each page, the members to ask, in order.
   absl::flat_hash_map<const Endpoint*, Error> passed_over_;
   absl::flat_hash_set<const Endpoint*> waited_for_;
 };

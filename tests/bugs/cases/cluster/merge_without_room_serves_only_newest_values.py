@@ -21,5 +21,9 @@ for node in cluster.nodes[2:]:
 if not rig.CONTROL:
     rig.until(lambda: cluster.view()["partitions_no_room"], 40, "a merge with no room")
 counts = rig.tally(cluster.client(timeout=40), stored)
+listed = cluster.cli("ls", f"{tag}old/")
+rig.say(f"ls exits {listed.returncode}")
+if not listed.returncode and set(listed.stdout.split()) != {k for k in stored if "old/" in k}:
+    rig.verdict(True, "the listing is wrong")
 gone = rig.tally(cluster.client(timeout=3), dict.fromkeys(removed))
 rig.verdict(set(counts) != {"right"} or gone["came back"], f"{dict(counts)}; removed: {dict(gone)}")

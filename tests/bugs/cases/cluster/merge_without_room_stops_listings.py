@@ -2,8 +2,6 @@
 return. No node has room for both lots. Looks for a listing that fails. --control: the merge fits.
 """
 
-# marks: open, racing
-
 from tests.bugs import rig
 
 cluster = rig.Cluster(4, 16, **rig.LEAN)
@@ -12,13 +10,13 @@ tag, holders = cluster.tags()(2, 3), cluster.nodes[2:]
 
 def keep(lot):
     keys = [f"{tag}{lot}/{i}" for i in range(200 if rig.CONTROL else 600)]
-    rig.keep_all(cluster.client(timeout=40), keys, 16 * rig.KiB)
+    return rig.keep_all(cluster.client(timeout=40), keys, 16 * rig.KiB)
 
 
-keep("old")
+stored = keep("old")
 for node in holders:
     node.kill()
-keep("new")
+stored |= keep("new")
 for node in holders:
     node.start(wait=False)
 if rig.CONTROL:
@@ -26,4 +24,8 @@ if rig.CONTROL:
 else:
     rig.until(lambda: cluster.view()["partitions_no_room"], 60, "a merge with no room")
 listed = cluster.cli("ls", tag)
-rig.verdict(listed.returncode, f"ls exits {listed.returncode}: {listed.stderr.strip()}")
+keys = listed.stdout.split()
+rig.verdict(
+    listed.returncode or sorted(keys) != sorted(stored),
+    f"ls exits {listed.returncode} with {len(keys)} keys: {listed.stderr.strip()}",
+)
