@@ -335,6 +335,96 @@ TEST_F(Continuity, AnOldCopyLeavesToItsCheckAPlainValueThatAPageLacks) {
   EXPECT_EQ(entry().state(), store::State::kLive);
 }
 
+// The node is not the head that made the page.
+class AnothersPage : public Continuity {
+ protected:
+  std::optional<Status> page_comes(Kind kind, Origin origin, Term of = 2) {
+    const std::string page =
+        wire::encode(replication::CheckpointPage{.hash = key_.hash | uint64_t{UINT32_MAX} << 32,
+                                                 .version = first_version(of),
+                                                 .exhaustive = 1});
+    const Key usual = std::exchange(key_, Key(page));
+    const auto answer = write({.kind = kind, .origin = origin, .version = first_version(of) + 1});
+    key_ = usual;
+    return answer->status;
+  }
+  void stand_in() {
+    adopt(with_old_copy(2, {in_sync(2), joining(0, 2)}));
+    ASSERT_EQ(page_comes(Kind::kRecordMiss, Origin::kChain), Status::kOk);
+  }
+  void head_a_merge() {
+    leasehold::Partition merge = merging(3, {in_sync(0, since_)});
+    merge.fallback.margin = 1;
+    adopt(merge);
+  }
+  bool keeps_what_a_merge_brings() {
+    head_a_merge();
+    write({.origin = Origin::kRestore, .version = kOld});
+    return entry() && entry().state() == store::State::kLive;
+  }
+  bool keeps_its_own_if_told(uint32_t only_evicted) {
+    adopt({1, {in_sync(1), in_sync(0)}});
+    write({.origin = Origin::kChain, .version = kOld});
+    since_ = 1;
+    head_a_merge();
+    for (const Term term : {2, 3}) {
+      EXPECT_EQ(page_comes(Kind::kRemove, Origin::kRestore), Status::kBusy);
+      EXPECT_EQ(std::exchange(noticed_, {}), What::kLeftOut);
+      hear(What::kEvicted, 0, term, only_evicted);
+    }
+    page_comes(Kind::kRemove, Origin::kRestore);
+    EXPECT_NE(page_comes(Kind::kRemove, Origin::kRestore), Status::kBusy);
+    return entry().state() == store::State::kLive;
+  }
+
+  Term since_ = 2;
+};
+
+TEST_F(AnothersPage, CostsAMergeNoValueThatWasOnlyEvicted) {
+  stand_in();
+  survey(true, Status::kOk, "other");
+  EXPECT_TRUE(keeps_what_a_merge_brings());
+}
+
+TEST_F(AnothersPage, DropsOneThatHasMissed) {
+  stand_in();
+  EXPECT_EQ(concede(first_version(2)), Status::kAbsent);
+  EXPECT_FALSE(keeps_what_a_merge_brings());
+}
+
+TEST_F(AnothersPage, DropsOneThatAListingLeftOut) {
+  stand_in();
+  survey(true, Status::kOk, "k");
+  EXPECT_FALSE(keeps_what_a_merge_brings());
+}
+
+TEST_F(AnothersPage, DropsAllIfAnEarlierHolderHadItToo) {
+  stand_in();
+  head_a_merge();
+  page_comes(Kind::kRemove, Origin::kRestore);
+  EXPECT_FALSE(keeps_what_a_merge_brings());
+}
+
+TEST_F(AnothersPage, DropsAllIfItCameWithAFill) {
+  adopt(with_old_copy(2, {in_sync(2), joining(0, 2)}));
+  page_comes(Kind::kRemove, Origin::kFill);
+  EXPECT_FALSE(keeps_what_a_merge_brings());
+}
+
+TEST_F(AnothersPage, SparesTheHeadsValueOnTheRestorersWord) {
+  EXPECT_TRUE(keeps_its_own_if_told(1));
+}
+TEST_F(AnothersPage, AndNotWithoutIt) { EXPECT_FALSE(keeps_its_own_if_told(0)); }
+
+TEST_F(AnothersPage, LeavesAWholeCopyAbleToVouchWhenItTakesOver) {
+  adopt({1, {in_sync(2), in_sync(0), in_sync(1)}});
+  adopt(with_old_copy(2, {in_sync(2), in_sync(0)}));
+  page_comes(Kind::kRecordMiss, Origin::kChain);
+  EXPECT_TRUE(next_process_vouches());
+  EXPECT_EQ(contains(), Status::kAbsent);
+  EXPECT_FALSE(next_process_vouches());
+}
+
 TEST_F(Continuity, AFullNodeIsNotSentWhatItHasEvicted) {
   adopt({1, {in_sync(1), in_sync(0)}});
   write({.origin = Origin::kChain, .version = kOld});

@@ -134,7 +134,7 @@ Status take_survey(const Locked& at, const wire::List& request, bool reads_keys,
             .partial = role.incomplete()};
   // What a new joiner is still erasing will never be served.
   if (!at.partition.ready) return role.returned() ? Status::kBusy : Status::kOk;
-  if (role.records_misses && role.is_head() && role.enough_copies &&
+  if (role.records_misses && (role.enough_copies || !role.is_head()) &&
       !note_absent_under(at, request.prefix))
     return Status::kBusy;
   if (request.lasting && may_lack_an_answered_put(at, request.prefix)) return Status::kBusy;

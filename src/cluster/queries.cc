@@ -5,6 +5,7 @@
 #include "replication/checkpoints.h"
 #include "replication/messages.h"
 #include "replication/owed_counts.h"
+#include "replication/range_tombstones.h"
 #include "replication/stuck_merges.h"
 
 namespace leasehold::cluster {
@@ -36,6 +37,10 @@ void take_notice(const Locked& at, const Key& key, const Notice& notice) {
       return restore_now(at, key);
     case What::kLeftOnLayer:
       return take_restorers_word(at, notice);
+    case What::kLeftOut:
+      return explain_page(at, key, notice);
+    case What::kEvicted:
+      return take_explanation(at, notice);
     case What::kCrowded:
       if (at.role().is_head()) ask_for_checkpoint(at, key.text);
       return start_follow_ups(at);

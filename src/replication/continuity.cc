@@ -19,6 +19,11 @@ bool may_continue(const Role& role) {
   return is_whole && !is_restored && (role.may_fall_back || !role.has_past_holders);
 }
 
+// A joiner that has been filled answers for what earlier holders had too.
+bool may_stand_in(const Role& role) {
+  return role.since != 0 && role.has_past_holders && (!role.reads() || role.incomplete());
+}
+
 // Other copies' tombstones stand for the misses that they have been asked about. See misses.h. A
 // page may list the value, and a miss would then wrongly rest on that page.
 Version needs_no_tombstone_below(const Partition& partition) {
@@ -30,7 +35,7 @@ Version needs_no_tombstone_below(const Partition& partition) {
              : 0;
 }
 
-// Other copies may also be storing a page, which ends their records.
+// Other copies may also be storing a page of another term, which ends their records.
 bool leaves_entries(const Role& role) {
   return role.is_head() && role.missed_writes() && !role.incomplete();
 }
@@ -62,8 +67,12 @@ void drop_notes(Replica& replica, KeyNotes& notes, PartitionId id, Continuity& c
 }
 
 bool takes_notes(const Locked& at) {
-  return !is_intact(at.role()) && at.partition.continuity.unbroken;
+  const Continuity& continuity = at.partition.continuity;
+  return !is_intact(at.role()) && (continuity.unbroken || continuity.stands_in);
 }
+
+// Only a head makes clients wait for the sake of its record.
+bool must_keep_record(const Role& role) { return role.awaits_old_copy && role.is_head(); }
 
 bool are_notes_full(const Replica& replica) {
   return replica.note_bytes >= room_for_notes(replica);
@@ -72,12 +81,14 @@ bool are_notes_full(const Replica& replica) {
 // What is already under way is noted even if the notes are full.
 void note(const Locked& at, const auto& hash_or_prefix) {
   if (!takes_notes(at)) return;
-  if (are_notes_full(at.replica) && !at.role().awaits_old_copy) return break_continuity(at);
+  if (are_notes_full(at.replica) && !must_keep_record(at.role())) return break_continuity(at);
   KeyNotes& notes = at.extras.notes;
   const uint64_t before = notes.bytes();
   const bool is_new = notes.add(at.id, hash_or_prefix);
   if (notes.bytes() != before) at.replica.note_bytes += notes.bytes() - before;
-  if (!std::exchange(at.partition.continuity.has_notes, true)) at.replica.note_log().open(at.id);
+  const bool is_first = !std::exchange(at.partition.continuity.has_notes, true);
+  if (at.partition.continuity.stands_in) return;
+  if (is_first) at.replica.note_log().open(at.id);
   if (is_new) at.replica.note_log().add(at.id, hash_or_prefix);
   save(at);
 }
@@ -86,18 +97,29 @@ void note(const Locked& at, const Key& key) {
   if (takes_notes(at)) note(at, KeyNotes::hash_of(key));
 }
 
-// A head notes this as if it were a key's hash, and so knows its own pages when a merge brings
+// A copy notes this as if it were a key's hash, and so knows its own pages when a merge brings
 // them.
 uint64_t term_of_page(std::string_view text) {
   return CheckpointPage::in(text).value_or(CheckpointPage{}).version >> kTermShift;
 }
 
+// On another holder, the same page may have replaced tombstones from before a stand-in came.
+bool is_own_page(const Locked& at, const Pending& write) {
+  const uint64_t term = term_of_page(write.op.key);
+  if (write.op.kind == Kind::kRecordMiss && (write.origin != Origin::kChain || term == write.began))
+    return true;
+  return !(at.partition.continuity.stands_in && at.role().incomplete()) &&
+         at.extras.notes.has(at.id, term);
+}
+
+bool has_no_trace_of(const Locked& at, const Key& key) {
+  return !at.shard.find(key) && !at.extras.notes.covers(at.id, key);
+}
+
 void account_for(const Locked& at, const Pending& write) {
   const Key key = write.key();
   if (is_page_key(key.text)) {
-    const bool is_own = (write.op.kind == Kind::kRecordMiss && write.origin != Origin::kChain) ||
-                        at.extras.notes.has(at.id, term_of_page(key.text));
-    is_own ? note_page(at, key.text) : break_continuity(at);
+    is_own_page(at, write) ? note_page(at, key.text) : break_continuity(at);
   } else if (const auto mark = wire::PrefixMark::in(key.text)) {
     note(at, *mark);
   } else if (!at.role().missed_writes() || !at.shard.find(key)) {
@@ -112,7 +134,7 @@ uint64_t room_for_notes(const Replica& replica) {
 }
 
 bool may_take_notes(const Locked& at) {
-  return !(takes_notes(at) && at.role().awaits_old_copy && are_notes_full(at.replica));
+  return !(takes_notes(at) && must_keep_record(at.role()) && are_notes_full(at.replica));
 }
 
 void recover_continuity(Replica& replica, std::span<Partition> partitions,
@@ -139,20 +161,25 @@ void review_continuity(Replica& replica, store::Shard& shard, ShardExtras& extra
                        Partition& partition) {
   Continuity& continuity = partition.continuity;
   store::NodeState& state = replica.store().state();
-  if (is_intact(partition.role) || !may_continue(partition.role) || partition.role.since == 0)
+  const Role& role = partition.role;
+  continuity.stands_in &= may_stand_in(role);
+  if (!continuity.stands_in &&
+      (is_intact(role) || !continuity.unbroken || !may_continue(role) || role.since == 0))
     drop_notes(replica, extras.notes, id, continuity);
-  if (is_intact(partition.role)) {
+  if (is_intact(role)) {
     continuity = {.unbroken = true, .was_intact = true};
-  } else if (!may_continue(partition.role) && std::exchange(continuity.unbroken, false)) {
+  } else if (!may_continue(role) && std::exchange(continuity.unbroken, false)) {
     continuity.had_up_to = state.partitions[id].last_version;
   }
-  if (partition.role.since == 0) continuity = {};
+  if (role.since == 0) continuity = {};
+  continuity.stands_in |= role.joining() && role.missed_writes() && !role.incomplete() &&
+                          shard.empty(id) && partition.pending.empty();
   save(shard, state, id, partition);
 }
 
 void break_continuity(const Locked& at) {
   if (is_intact(at.role())) return;
-  at.partition.continuity.unbroken = false;
+  at.partition.continuity.unbroken = at.partition.continuity.stands_in = false;
   drop_notes(at.replica, at.extras.notes, at.id, at.partition.continuity);
   save(at);
 }
@@ -200,8 +227,11 @@ void end_operation(const Locked& at, const Pending& operation, Status status) {
 }
 
 bool was_only_evicted(const Locked& at, const Key& key) {
-  const Continuity& continuity = at.partition.continuity;
-  return continuity.unbroken && !at.shard.find(key) && !at.extras.notes.covers(at.id, key);
+  return at.partition.continuity.unbroken && has_no_trace_of(at, key);
+}
+
+bool pages_only_show_eviction(const Locked& at, const Key& key) {
+  return takes_notes(at) && has_no_trace_of(at, key);
 }
 
 bool may_outlast_the_heads(const Locked& at, Object value) {

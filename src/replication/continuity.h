@@ -7,8 +7,11 @@
 // said to be absent. So where it has neither, any value that an old copy knows to be confirmed is
 // still the key's.
 //
-// Notes are logged in the segment, so a record outlasts its process. After a page of a checkpoint,
-// only the head knows what is said to be absent, so the other copies' records end there.
+// Notes are logged in the segment, so a record outlasts its process. Every copy in the chain hears
+// of each miss and listing, so it outlasts the head too.
+//
+// A stand-in has a lesser record, in memory, if it began empty and has only pages that it took as
+// they were made. It can tell which keys those pages need not drop in a merge.
 //
 // No number of notes ends a record that an old copy is expected to need. If they fill their share
 // of memory, the head refuses what would need more, until that copy is back or is being replaced.
@@ -45,6 +48,8 @@ void end_operation(const Locked& at, const Pending& operation, Status status);
 
 // Whether the head lacks the key only by an eviction that changed nothing for its readers.
 bool was_only_evicted(const Locked& at, const Key& key);
+// The same, as far as this copy's own pages go.
+bool pages_only_show_eviction(const Locked& at, const Key& key);
 // Whether an old copy's value may stay if so.
 bool may_outlast_the_heads(const Locked& at, store::Object value);
 

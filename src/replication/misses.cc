@@ -26,7 +26,7 @@ bool may_miss(const Locked& at, const Key& key) {
   const Role& role = at.role();
   if (!role.records_misses) return true;
   if (!role.enough_copies) return false;
-  if (!role.is_head()) return true;
+  if (!role.is_head()) return at.shard.find(key) || note_absent(at, key);
   // The tombstone of a remove that is still on its way says nothing of the other copies.
   if (const Pending* pending = at.pending_for(key); pending && pending->op.kind == Kind::kRemove)
     return pending->miss_was_recorded && pending->began == role.term;

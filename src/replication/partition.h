@@ -72,6 +72,8 @@ struct RepairJob {
   std::optional<std::vector<RangeTombstone>> ranges;  // On a restore's head, once it has looked.
   // See stuck_merges.h. On the head, each has the version that is left on the layer, or 0.
   absl::flat_hash_map<std::string, Version> asked_for;
+  // Plain values that a page leaves out: whether the restorer says that they were only evicted.
+  absl::flat_hash_map<std::string, std::optional<bool>> only_evicted;
 
   bool has_merged(std::string_view key) const {
     const auto found = asked_for.find(std::string(key));
@@ -90,6 +92,7 @@ struct RepairJob {
 // See continuity.h.
 struct Continuity {
   bool unbroken = false;
+  bool stands_in = false;            // Its record goes back only as far as its own pages.
   bool was_intact = false;           // In this process, so that the next field is exact.
   Version missed_from = UINT64_MAX;  // The first put that an old copy may lack.
   Version had_up_to = 0;  // When this copy became an old one, if it was whole until then.

@@ -2,12 +2,15 @@
 
 #include "base/probe.h"
 #include "replication/checkpoints.h"
+#include "replication/continuity.h"
+#include "replication/messages.h"
 
 namespace leasehold::replication {
 namespace {
 
 using store::Object;
 using wire::PrefixMark;
+using What = wire::Notice::What;
 
 constexpr size_t kScanned = 1024;
 
@@ -31,6 +34,24 @@ Version remove_for(const RangeTombstone& range, const Key& key, Version version,
     return version <= mark->version() && mark->matches(key.text) ? mark->version() : 0;
   const std::optional<CheckpointPage> page = CheckpointPage::in(range.key);
   return page && !PrefixMark::in(key.text) ? page->remove_for(key.text, version, if_absent) : 0;
+}
+
+// A page does not say whether such a key was removed, or only evicted. See continuity.h.
+bool leaves_out(const RangeTombstone& range, const Key& key) {
+  const std::optional<CheckpointPage> page = CheckpointPage::in(range.key);
+  return page && !page->version_of(key.text);
+}
+
+// For an entry of the head that the restorer's range covers. It gives nothing until that has said.
+std::optional<bool> may_stay(const Locked& at, const RangeTombstone& range, Object entry) {
+  const Key key(entry.key());
+  const std::shared_ptr<Peer>& restorer = at.role().layers.restorer;
+  if (!restorer || !at.shard.readable(entry) || !may_outlast_the_heads(at, entry) ||
+      !leaves_out(range, key))
+    return false;
+  const std::optional<bool> said = at.partition.repair.only_evicted[std::string(key.text)];
+  if (!said) tell(at, restorer, wire::Notice{What::kLeftOut, key.text, 0, at.role().term});
+  return said;
 }
 
 // What a merge hides must not become a tombstone that shows. The range's own layer may yet bring a
@@ -78,8 +99,13 @@ bool clear_some(const Locked& at, RangeTombstone& range) {
     const Key key(entry.key());
     const Version version = remove_for(range, key, entry.version(), entry.has(store::kIfAbsent));
     if (version == 0) continue;
+    const std::optional<bool> stays = may_stay(at, range, entry);
+    if (stays == true) {
+      LH_PROBE("chain.sole_value_outlasts_a_page");
+      continue;
+    }
     clear = false;
-    if (at.pending_for(key) != nullptr) {
+    if (!stays.has_value() || at.pending_for(key) != nullptr) {
       next = range.cleared;
       continue;
     }
@@ -92,7 +118,10 @@ bool clear_some(const Locked& at, RangeTombstone& range) {
                          .link = at.partition.newest_link},
                   .hash = key.hash});
   }
-  range.cleared = next;
+  if (std::exchange(range.cleared, next) != next) {
+    for (const Object entry : entries)
+      at.partition.repair.only_evicted.erase(std::string(entry.key()));
+  }
   return clear && next >= range.to;
 }
 
@@ -123,11 +152,27 @@ Verdict apply_range_tombstones(const Locked& at, Pending& pending) {
   for (const RangeTombstone& range : ranges) {
     const Version version = remove_for(range, pending.key(), op.version, op.was_if_absent);
     if (version == 0) continue;
+    if (op.kind == Kind::kPut && !op.resent && is_evictable(op.retention) &&
+        leaves_out(range, pending.key()) && pages_only_show_eviction(at, pending.key()))
+      continue;
     if (op.kind == Kind::kPut) LH_PROBE("chain.value_came_after_its_range");
     op.kind = Kind::kRemove;
     op.version = keep_hidden(at, op.version, version);
   }
   return std::nullopt;
+}
+
+void explain_page(const Locked& at, const Key& key, const wire::Notice& question) {
+  const Role& role = at.role();
+  if (role.repairs != Origin::kRestore || question.term != role.term) return;
+  const uint32_t only_evicted = pages_only_show_eviction(at, key) ? 1 : 0;
+  tell(at, role.head, wire::Notice{What::kEvicted, key.text, 0, role.term, only_evicted});
+}
+
+void take_explanation(const Locked& at, const wire::Notice& answer) {
+  auto& keys = at.partition.repair.only_evicted;
+  const auto asked = keys.find(std::string(answer.key));
+  if (asked != keys.end() && answer.term == at.role().term) asked->second = answer.number == 1;
 }
 
 bool is_under_a_range(const Locked& at, const Key& key, Version version) {

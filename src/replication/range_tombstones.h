@@ -4,7 +4,8 @@
 // Invariant: one that a client relies on is on `copies` nodes that have no value which it covers.
 // So one of them heads the merge or is merged into it. The head turns each covered value that comes
 // after it into a remove. It takes one that comes after the values only once it has removed them
-// from the whole chain.
+// from the whole chain. Only a plain value stays, if the page's holder knows that it was evicted
+// and nothing more.
 #pragma once
 
 #include "replication/replica.h"
@@ -16,6 +17,9 @@ namespace leasehold::replication {
 bool admit_mark(const Locked& at, const Pending& remove);
 // For an operation that a restore or a merge brings to the head.
 Verdict apply_range_tombstones(const Locked& at, Pending& pending);
+// The restorer's answer about a plain value that its page leaves out, and the head's taking of it.
+void explain_page(const Locked& at, const Key& key, const wire::Notice& question);
+void take_explanation(const Locked& at, const wire::Notice& answer);
 // Whether one that this copy has could cover a value of that version.
 bool is_under_a_range(const Locked& at, const Key& key, Version version);
 
