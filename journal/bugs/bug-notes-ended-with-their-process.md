@@ -16,5 +16,17 @@ Two more things would have ended the record, by reading.
 
 **Cost.** Up to 24 MiB more of `/dev/shm`, taken as needed, and a lock for each new note.
 
-**Still open,** with no attempt made. The objects still go if the head's machine is lost (`cluster/lost_partner_costs_what_only_a_returning_node_has`) or another copy takes over, since no other node has the notes.
-By reading, they also go at a restart once the log has passed its 1.5 million notes, or has found its file system full, and at a kill in the middle of a merge.
+## The partner is lost
+
+The objects also went if the head's machine was lost, or another copy took over, since no other node had the notes. A stand-in had only the pages, and those drop whatever they leave out.
+
+**Fix.** A miss and a listing already ask every copy, joiners too, so each now takes notes. A whole copy's record no longer ends at the head's page. A stand-in that began empty has a record of its own pages.
+Before the head of a merge drops a plain value that a page leaves out, it asks the page's holder, and keeps the value if that has neither an entry nor a note for it.
+A stand-in gives its record up if a fill or a merge brings a page that may have replaced other tombstones.
+
+**Tests.** `cluster/lost_partner_costs_what_only_a_returning_node_has`, `cluster/replaced_partner_costs_what_only_a_returning_node_has` and `AnothersPage`.
+
+**Cost.** Notes take memory on every copy, and a merge sends two small messages for each such value. No call takes a further message.
+
+**Still open,** by reading, and not tried. The objects go if the stand-in restarts or is itself replaced as well, or has had its fill of pages from before it came.
+They also go at a restart once the log has passed its 1.5 million notes, or has found its file system full, and at a kill in the middle of a merge.

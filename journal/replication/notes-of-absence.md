@@ -83,4 +83,4 @@ Waiting is the one choice that loses nothing, and `--rejoin-wait` bounds it.
 
 ## A second failure
 
-The notes [outlast the head's process](../bugs/bug-notes-ended-with-their-process.md), and not its machine.
+The notes [outlast the head's process and its machine](../bugs/bug-notes-ended-with-their-process.md).

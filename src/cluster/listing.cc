@@ -123,7 +123,7 @@ Status survey_merge(const Locked& at, const wire::List& request, wire::Survey& s
 Status take_survey(const Locked& at, const wire::List& request, bool reads_keys,
                    wire::Survey& survey, QueueService* queues) {
   const Role& role = at.role();
-  if (request.lasting && reads_keys && role.incomplete() && role.merging != 0)
+  if (request.merging && role.incomplete() && role.merging != 0)
     return survey_merge(at, request, survey);
   if (!role.in_chain() || !at.fresh()) return Status::kWrongNode;
   if (role.incomplete() && (!role.stranded() || role.merging != 0)) return Status::kUnknown;

@@ -336,7 +336,8 @@ struct List {  // The reply is a Survey.
   uint32_t from = 0;
   std::string_view prefix;
   bool lasting = false;  // No merge may bring a key that the Survey does not name.
-  LH_FIELDS(m.partition, m.from, m.prefix, m.lasting)
+  bool merging = false;  // The client is asking every holder of a merge's last part.
+  LH_FIELDS(m.partition, m.from, m.prefix, m.lasting, m.merging)
 };
 
 struct Listed {

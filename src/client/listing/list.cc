@@ -68,7 +68,7 @@ Result<> add_late_keys(client::Surveyor& surveyor, const LateKeys& late) {
 }
 
 // Surveys the pages. A key that they leave out, and that some holder may yet bring, is made to
-// miss, or else is added. In a merge, each key is asked for.
+// miss, or else is added. In a merge, that goes for every key.
 Result<> fetch(client::Call& call, client::Surveyor& surveyor, std::span<client::Page> pages) {
   LH_TRY(surveyor.fetch(pages));
   std::vector<std::string_view> keys;
@@ -76,13 +76,11 @@ Result<> fetch(client::Call& call, client::Surveyor& surveyor, std::span<client:
   for (client::Page& page : pages) {
     if (page.error) continue;
     if (page.merging) {
-      for (const wire::Listed& object : page.survey.listing.objects)
-        page.survey.unsettled.push_back(object.key);
+      for (wire::Listed& object : std::exchange(page.survey.listing.objects, {}))
+        page.survey.unsettled.push_back(std::move(object.key));
     }
     for (const std::string& key : page.survey.unsettled) {
-      if (!page.merging &&
-          std::ranges::count(page.survey.listing.objects, key, &wire::Listed::key) > 0)
-        continue;
+      if (std::ranges::count(page.survey.listing.objects, key, &wire::Listed::key) > 0) continue;
       keys.emplace_back(key);
       owners.push_back(&page);
     }
@@ -93,10 +91,6 @@ Result<> fetch(client::Call& call, client::Surveyor& surveyor, std::span<client:
   LateKeys late;
   for (size_t i = 0; i < keys.size(); ++i) {
     if (found[i].error) owners[i]->error = found[i].error;
-    if (owners[i]->merging && !found[i].present) {
-      std::erase_if(owners[i]->survey.listing.objects,
-                    [&](const wire::Listed& each) { return each.key == keys[i]; });
-    }
     const uint32_t place = place_of(keys[i]);
     if (found[i].present && place >= owners[i]->from && place < owners[i]->survey.listing.next)
       late[owners[i]].push_back(keys[i]);

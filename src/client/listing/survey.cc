@@ -97,7 +97,7 @@ Result<> Surveyor::fetch(std::span<Page> pages) {
     page.survey.partial = partition.chain.empty();
     if (page.survey.partial && !lasting_)
       page.error = {Errc::kUnavailable, "some keys have no copy up"};
-    page.merging = lasting_ && !partition.chain.empty() && !partition.dormant.empty() &&
+    page.merging = lasting_ && !partition.chain.empty() && partition.dormant.size() == 1 &&
                    partition.fallback.merging != 0;
     for (const uint16_t member : holders_.emplace_back(holders_of(partition, page.merging))) {
       if (!routes_->map.members[member].up)
@@ -136,8 +136,9 @@ bool Surveyor::ask(Round& round, size_t i) {
 }
 
 bool Surveyor::emit(size_t i, uint32_t id, Stream& stream) {
+  const Page& page = pages_[i];
   wire::append_request(stream.out.text(), id,
-                       wire::List{pages_[i].partition, pages_[i].from, prefix_, lasting_});
+                       wire::List{page.partition, page.from, prefix_, lasting_, page.merging});
   return true;
 }
 
