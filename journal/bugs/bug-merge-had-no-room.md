@@ -33,8 +33,9 @@ If the layer's value has no room, the head sends the reader there, with its vers
 **Tests.** `cluster/merge_that_fits_on_no_node_never_ends` and `cluster/merge_without_room_serves_only_newest_values`.
 The simulator was also run once, for 200 seeds of `--merges`, with heads that refuse kept values most of the time, and with every merge serving so. That first showed a crash of a head that took itself for the restorer. After that fix none failed.
 
-**Listings** waited too, since no one node knew the keys. A client now surveys every holder, the chain last, and asks for each key that any has. No other key can come back, so that needs no checkpoint.
+**Listings** waited too, since no one node knew the keys. A client now surveys the restorer, which names the other holders, and then those, the chain last, and asks for each key that any has. No other key can come back, so that needs no checkpoint.
 It costs a lookup for each key, and waits if one of those does or a holder is down. The test is `cluster/merge_without_room_stops_listings`.
+A first version took the holders from the client's map, which lacks the old copies and does not say that there is a merge.
 
 **Still open.** The merge itself waits for room, and so do queue items and objects with `reads` that are on the layer, since only the head counts. So does everything if two layers are left.
-Where every node has a part in the partition, its chain is short, so misses and counted reads wait too. A shard whose records are full of long keys is not helped by removing them, since each leaves a tombstone.
+Where every node has a part in the partition, its chain is short, so misses and counted reads wait too (`cluster/merge_without_room_stops_misses`). A shard whose records are full of long keys is not helped by removing them, since each leaves a tombstone.

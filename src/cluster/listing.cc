@@ -111,10 +111,11 @@ Status make_lasting(const Locked& at, const wire::List& request, bool reads_keys
 Status survey_merge(const Locked& at, const wire::List& request, wire::Survey& survey) {
   const Role& role = at.role();
   if (!at.fresh()) return Status::kWrongNode;
-  if (!at.partition.ready || role.stranded() || role.layers.count > 1 ||
+  if (!at.partition.ready || role.merging == 0 || role.stranded() || role.layers.count > 1 ||
       (role.repairs == wire::Origin::kRestore && !at.partition.repair.no_room))
     return Status::kUnknown;
   survey = {.term = role.term, .holders_outside = true};
+  for (const auto& peer : role.holders) survey.holders.push_back(peer->member.id);
   add_stored(at, request, survey);
   add_pending(at, request, survey);
   return Status::kOk;
@@ -123,8 +124,7 @@ Status survey_merge(const Locked& at, const wire::List& request, wire::Survey& s
 Status take_survey(const Locked& at, const wire::List& request, bool reads_keys,
                    wire::Survey& survey, QueueService* queues) {
   const Role& role = at.role();
-  if (request.merging && role.incomplete() && role.merging != 0)
-    return survey_merge(at, request, survey);
+  if (request.merging && role.incomplete()) return survey_merge(at, request, survey);
   if (!role.in_chain() || !at.fresh()) return Status::kWrongNode;
   if (role.incomplete() && (!role.stranded() || role.merging != 0)) return Status::kUnknown;
   survey = {.listing = {.next = kEndPosition},

@@ -364,7 +364,8 @@ struct Survey {
   Term term = 0;
   bool holders_outside = false;  // No survey reaches them. See PrefixMark.
   bool partial = false;          // Every copy of the partition's older keys is down.
-  LH_FIELDS(m.listing, m.unsettled, m.term, m.holders_outside, m.partial)
+  std::vector<NodeId> holders;   // From a merge's restorer: all the others.
+  LH_FIELDS(m.listing, m.unsettled, m.term, m.holders_outside, m.partial, m.holders)
 };
 
 // To the head. The frame is followed by `size` bytes and their 4-byte digest.

@@ -33,22 +33,17 @@ void merge(wire::Listing& listing) {
   }
 }
 
-std::vector<uint16_t> holders_of(const Partition& partition, bool merging) {
-  std::vector<uint16_t> members;
-  if (merging) {
-    for (const OldCopy& copy : partition.fallback.old_copies) members.push_back(copy.member);
-    for (const Copy& copy : partition.dormant[0]) members.push_back(copy.member);
-  }
-  for (const Copy& copy : partition.chain) {
-    std::erase(members, copy.member);
-    members.push_back(copy.member);
-  }
-  return members;
+Error copy_is_down() { return {Errc::kUnavailable, "a copy of some keys is down"}; }
+
+bool is_in_chain(const Partition& partition, uint16_t member) {
+  return std::ranges::count(partition.chain, member, &Copy::member) > 0;
 }
 
-bool serves_reads(const PartitionMap& map, const Partition& partition, uint16_t member) {
-  return restorer_of(map, partition) == member ||
-         std::ranges::count(partition.chain, member, &Copy::member) > 0;
+// The member that sends the partition's last layer to its chain, if it is up.
+std::optional<uint16_t> last_restorer(const PartitionMap& map, const Partition& partition) {
+  if (partition.chain.empty() || partition.dormant.size() != 1) return std::nullopt;
+  const std::optional<uint16_t> restorer = restorer_of(map, partition);
+  return restorer && map.members[*restorer].up ? restorer : std::nullopt;
 }
 
 // A page that may list what this client has consumed fails.
@@ -97,11 +92,13 @@ Result<> Surveyor::fetch(std::span<Page> pages) {
     page.survey.partial = partition.chain.empty();
     if (page.survey.partial && !lasting_)
       page.error = {Errc::kUnavailable, "some keys have no copy up"};
-    page.merging = lasting_ && !partition.chain.empty() && partition.dormant.size() == 1 &&
-                   partition.fallback.merging != 0;
-    for (const uint16_t member : holders_.emplace_back(holders_of(partition, page.merging))) {
-      if (!routes_->map.members[member].up)
-        page.error = {Errc::kUnavailable, "a copy of some keys is down"};
+    holders_.emplace_back();
+    const std::optional<uint16_t> restorer = last_restorer(routes_->map, partition);
+    page.merging = lasting_ && restorer.has_value();
+    if (page.merging) holders_.back().push_back(*restorer);
+    for (const Copy& copy : partition.chain) {
+      holders_.back().push_back(copy.member);
+      if (!routes_->map.members[copy.member].up) page.error = copy_is_down();
     }
   }
   if (!call_.core().counts.empty()) await_own_counts(call_, routes_->map, prefix_, pages);
@@ -121,6 +118,17 @@ Result<> Surveyor::pause() {
 
 Endpoint& Surveyor::next_copy(size_t i) const {
   return *routes_->endpoints[holders_[i][answered_[i]]];
+}
+
+void Surveyor::add_holders(size_t i, std::span<const NodeId> nodes) {
+  for (const NodeId node : nodes) {
+    const std::optional<uint16_t> member = routes_->map.find(node);
+    if (!member || !routes_->map.members[*member].up) {
+      pages_[i].error = copy_is_down();
+    } else if (std::ranges::count(holders_[i], *member) == 0) {
+      holders_[i].insert(holders_[i].begin() + 1, *member);
+    }
+  }
 }
 
 bool Surveyor::ask(Round& round, size_t i) {
@@ -153,8 +161,9 @@ void Surveyor::on_reply(size_t i, const Reply& reply) {
     pages_[i].error = {Errc::kUnavailable, "the partition of some keys has changed"};
     return;
   }
-  if (pages_[i].merging && !serves_reads(routes_->map, routes_->partition(pages_[i].partition),
-                                         holders_[i][answered_[i]])) {
+  if (pages_[i].merging && answered_[i] == 0) {
+    add_holders(i, one.holders);
+  } else if (!is_in_chain(routes_->partition(pages_[i].partition), holders_[i][answered_[i]])) {
     for (Listed& object : std::exchange(one.listing.objects, {}))
       one.unsettled.push_back(std::move(object.key));
   }

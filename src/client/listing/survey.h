@@ -39,6 +39,7 @@ class Surveyor final : private Conversation {
 
  private:
   Endpoint& next_copy(size_t i) const;
+  void add_holders(size_t i, std::span<const NodeId> nodes);  // After the restorer.
   bool ask(Round& round, size_t i);
   bool emit(size_t i, uint32_t id, Stream& stream) override;
   void on_reply(size_t i, const Reply& reply) override;

@@ -1,0 +1,25 @@
+"""A group whose old and new kept keys fit on no node together."""
+
+from tests.bugs import rig
+
+
+def stop_merge(cluster, removes=0):
+    """Gives the keys that are stored, and the old ones that were removed during the outage."""
+    tag, holders = cluster.tags()(2, 3), cluster.nodes[2:]
+
+    def keep(lot):
+        keys = [f"group/{tag}{lot}/{i}" for i in range(200 if rig.CONTROL else 600)]
+        return [*rig.keep_all(cluster.client(timeout=40), keys, 16 * rig.KiB)]
+
+    keys = keep("old")
+    for node in holders:
+        node.kill()
+    keys += keep("new")
+    cluster.c.remove_many(keys[:removes])
+    for node in holders:
+        node.start(wait=False)
+    if rig.CONTROL:
+        cluster.settle()
+    else:
+        rig.until(lambda: cluster.view()["partitions_no_room"], 60, "a merge with no room")
+    return keys[removes:], keys[:removes]
