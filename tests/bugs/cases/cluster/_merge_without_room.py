@@ -15,6 +15,7 @@ def stop_merge(cluster, removes=0):
     for node in holders:
         node.kill()
     keys += keep("new")
+    cluster.c.put_many(dict.fromkeys(keys[:removes], b""))
     cluster.c.remove_many(keys[:removes])
     for node in holders:
         node.start(wait=False)

@@ -1,6 +1,6 @@
-"""A node has plain keys that its partner has evicted, and goes down. Some miss, some are left out of
-a listing, and then the partner's machine is lost. Looks for the first node dropping any other key
-as it returns, or keeping one of those. --control: the partner is not lost.
+"""A node has plain keys that its partner has evicted, and goes down. Some are called absent, and
+then the partner's machine is lost. Looks for the first node dropping any other key as it returns,
+or keeping one of those. --control: the partner is not lost.
 """
 
 from tests.bugs import rig
