@@ -216,12 +216,17 @@ class KeyCheck {
     }
   }
 
-  // A chain goes on in its old term until it hears of the operator's choice.
+  // A chain goes on in its old term until it hears of the operator's choice. Its head may then
+  // start a put whose client has given up.
   bool reads_a_later_put(const Step& get, const Reversion& reversion) const {
     if (reversion.survivors.upper_bound(get.version) != reversion.survivors.end()) return false;
+    const bool is_of_old_term =
+        (get.version >> kTermShift) + 1 == reversion.first_after >> kTermShift;
     return std::ranges::any_of(key_.calls, [&](const Call& put) {
       const Time last_open = put.answer == Answer::kYes ? put.ended : put.began;
-      return put.kind == Kind::kPut && put.value == get.value && last_open > reversion.at;
+      const bool was_waiting = put.answer == Answer::kNone && is_of_old_term;
+      return put.kind == Kind::kPut && put.value == get.value &&
+             (last_open > reversion.at || was_waiting);
     });
   }
 

@@ -72,5 +72,22 @@ TEST(History, AChainMayWriteInItsOldTermAfterRecover) {
   EXPECT_EQ(verdict(6s, 25), "recover");
 }
 
+TEST(History, OnlyThatChainMayThenStoreAPutThatHadNoAnswer) {
+  const auto verdict = [](Version read, Version survivor) {
+    History history;
+    KeyHistory& key = history.keys["k"];
+    key.calls = {{Call::Kind::kPut, Call::Answer::kNone, 4s, 0s, 7, 0},
+                 {Call::Kind::kGet, Call::Answer::kYes, 9s, 10s, 7, read}};
+    key.losses = {5s};
+    key.reversions = {{5s, first_version(3), {survivor}}};
+    World world(1, false);
+    check(history, world);
+    return world.violation().substr(0, 7);
+  };
+  EXPECT_EQ(verdict(first_version(2) + 5, 10), "");
+  EXPECT_EQ(verdict(first_version(1) + 5, 10), "recover");
+  EXPECT_EQ(verdict(first_version(2) + 5, first_version(2) + 6), "recover");
+}
+
 }  // namespace
 }  // namespace leasehold::sim
