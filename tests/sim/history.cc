@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/probe.h"
+#include "wire/partition_map.h"
 #include "setting.h"
 
 namespace leasehold::sim {

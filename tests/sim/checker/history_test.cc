@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "wire/partition_map.h"
+
 namespace leasehold::sim {
 namespace {
 
