@@ -21,7 +21,7 @@ Faults::Faults(Fleet& fleet) : fleet_(fleet), world_(fleet.world), menu_{&Faults
                             &Faults::step_clock,     &Faults::join,
                             &Faults::drain,          &Faults::crash_then_wipe,
                             &Faults::lose_survivors, &Faults::stop_etcd_at_an_edit,
-                            &Faults::stall}) {
+                            &Faults::stall,          &Faults::lose_again}) {
     if (world_.percent(35)) menu_.push_back(fault);
   }
   if (fleet.setting.nodes_per_host > 1)
@@ -29,8 +29,8 @@ Faults::Faults(Fleet& fleet) : fleet_(fleet), world_(fleet.world), menu_{&Faults
   if (fleet.setting.loses_survivors) menu_.resize(2 * menu_.size(), &Faults::lose_survivors);
   if (!fleet.setting.loses_etcd && !fleet.setting.damages_slots) return;
   // Machines go only with etcd, one at a time. After more, the rest would wait for an operator.
-  for (const Fault loss :
-       {&Faults::wipe, &Faults::forget, &Faults::crash_then_wipe, &Faults::lose_survivors})
+  for (const Fault loss : {&Faults::wipe, &Faults::forget, &Faults::crash_then_wipe,
+                           &Faults::lose_survivors, &Faults::lose_again})
     std::erase(menu_, loss);
   menu_.resize(menu_.size() * 3 / 2 + 1,
                fleet.setting.loses_etcd ? &Faults::empty_etcd : &Faults::damage_slots);
@@ -153,6 +153,20 @@ Task<> Faults::lose_survivors() {
   }
   co_await restart_later(crashed);
   while (!restarts.finished()) co_await Sleep(world_, 100ms);
+  co_return {};
+}
+
+// A machine comes back empty, and is lost again while another has crashed.
+Task<> Faults::lose_again() {
+  Machine& machine = any();
+  Machine& crashed = any();
+  lose(machine);
+  fleet_.kill(crashed);
+  fleet_.start(machine);
+  co_await Sleep(world_, 3s + world_.up_to(3s));
+  lose(machine);
+  running_.spawn(restart_later(machine));
+  co_await restart_later(crashed);
   co_return {};
 }
 

@@ -33,6 +33,7 @@ class Faults {
   Task<> crash_all();
   Task<> crash_then_wipe();
   Task<> lose_survivors();
+  Task<> lose_again();
   Task<> stop_cleanly();
   Task<> stop_in_turn();
   Task<> wipe();

@@ -106,7 +106,7 @@ void Fleet::wipe(Machine& machine) {
 // The budget is copies - 1 machines since the cluster was last whole, and any number of other
 // faults.
 void Fleet::write_off(const Machine& machine) {
-  wiped_.try_emplace(machine.segment->header().node_id, host_of(machine), world.now());
+  wiped_.try_emplace(machine.segment->header().node_id, host_of(machine));
   count_losses();
   keys_are_safe_ &= !lost_too_many();
   within_budget_ &= keys_are_safe_;
@@ -128,10 +128,9 @@ void Fleet::count_losses() {
   enough_hosts_ &= std::ssize(hosts) >= setting.copies;
 }
 
-// Nodes that went with their host are one loss, unless there are too few hosts to keep copies
-// apart.
+// All that one host has lost is one loss, unless there are too few hosts to keep copies apart.
 bool Fleet::lost_too_many() const {
-  std::set<std::pair<size_t, Time>> losses;
+  std::set<size_t> losses;
   for (const NodeId id : lost_since_whole_) losses.insert(wiped_.at(id));
   return (enough_hosts_ ? std::ssize(losses) : std::ssize(lost_since_whole_)) >= setting.copies;
 }

@@ -98,7 +98,7 @@ class Fleet {
 
   PartitionMap map_;
   std::map<std::pair<PartitionId, Term>, std::vector<uint64_t>> chains_;
-  std::map<NodeId, std::pair<size_t, Time>> wiped_;  // On which host, and when.
+  std::map<NodeId, size_t> wiped_;  // On which host.
   std::set<NodeId> lost_since_whole_;
   bool enough_hosts_ = false;  // The cluster has had `copies` of them since it was whole.
   bool recover_was_ordered_ = false;

@@ -65,6 +65,28 @@ TEST_F(Safety, AMachineWithTwoHoldersIsOneLoss) {
   EXPECT_TRUE(is_whole(cluster_.map()));
 }
 
+// It comes back at its address, or is forgotten first.
+TEST_F(Safety, AMachineThatIsLostAgainInItsRepairIsOneLoss) {
+  for (const bool forgotten : {false, true}) {
+    cluster_ = IdealCluster(2);
+    form("WXYZ");
+    cluster_.full = {1, 2, 3, 4, 5};  // So that no fill ends.
+    kill({1});
+    if (forgotten) forget({1});
+    const NodeId heir = cluster_.replace(1);
+    cluster_.settle();
+    kill({2});
+    kill({heir});
+    cluster_.replace(heir);
+    cluster_.settle();
+    cluster_.full = {};
+    cluster_.restart(2);
+    cluster_.settle();
+    EXPECT_EQ(cluster_.map().lost_partitions, 0);
+    EXPECT_TRUE(is_whole(cluster_.map())) << forgotten;
+  }
+}
+
 TEST_F(Safety, ASecondMachineIsASecondLoss) {
   form("XXYZ");
   cluster_.full = {1, 2, 3, 4};

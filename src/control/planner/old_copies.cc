@@ -3,7 +3,8 @@
 // Invariant: each write acknowledged since the partition was whole is on `margin + 1` of its
 // holders, as a value, a tombstone or a checkpoint. So after the loss of one, the newest entry
 // among the rest is right. No more than `spread` allows are on one machine or in one rack, so one
-// that has cost the margin that much costs it no more. A stand-in that took nothing costs none.
+// that has cost the margin that much costs it no more, however often it comes back empty. A
+// stand-in that took nothing costs none.
 #include "base/probe.h"
 #include "control/planner/draft.h"
 #include "control/planner/machines.h"
@@ -38,19 +39,14 @@ bool is_paid_for(const Fallback& fallback, const Member& member) {
 }
 
 // Counts the loss of a holder, and says whether the others make up for it.
-bool spend_margin(const PartitionMap& map, Fallback& fallback, const Member& gone) {
-  if (!is_paid_for(fallback, gone)) {
-    if (fallback.margin == 0) {
-      fallback.lost.clear();
-      return false;
-    }
-    --fallback.margin;
-    fallback.lost.push_back({gone.host, gone.kernel, gone.rack});
+bool spend_margin(Fallback& fallback, const Member& gone) {
+  if (is_paid_for(fallback, gone)) return true;
+  if (fallback.margin == 0) {
+    fallback.lost.clear();
+    return false;
   }
-  const auto may_follow = [&](const Member& other) {
-    return other.id != gone.id && is_paid_for(fallback, other);
-  };
-  if (fallback.margin == 0 && std::ranges::none_of(map.members, may_follow)) fallback.lost.clear();
+  --fallback.margin;
+  fallback.lost.push_back({gone.host, gone.kernel, gone.rack});
   return true;
 }
 
@@ -132,7 +128,7 @@ void write_off(Draft& draft, PartitionId id, MemberIndex member, bool keeps_data
   const Member& gone = draft.map.members[member];
   const Presence* farewell = draft.running(gone.id) == nullptr ? draft.presence(gone) : nullptr;
   const bool unused = farewell != nullptr && stood_in_unused(draft.map, id, member, *farewell);
-  const bool covered = unused || spend_margin(draft.map, partition.fallback, gone);
+  const bool covered = unused || spend_margin(partition.fallback, gone);
   const auto is_member = [member](const auto& copy) { return copy.member == member; };
   if (!keeps_data) std::erase_if(partition.fallback.old_copies, is_member);
   const auto layer = std::ranges::find_if(

@@ -1,0 +1,13 @@
+# A machine that was lost twice in one repair counted as two
+
+**Found by** a model, in a recorded run: 415 partitions were closed as having lost their newest copies, though only one machine had lost anything.
+
+**How it showed.** The machine comes back empty, and its partner crashes before it has refilled it. The new node then has the only whole copy of the newest writes, and is lost again.
+
+**Cause.** The map forgot which machine had spent a partition's margin, unless another member was on it at that moment. The node that came in its place was not yet a member.
+
+**Fix.** The map remembers the machine until the partition is whole.
+
+**Tests.** `cluster/machine_lost_twice_in_a_repair_counts_twice` and `Safety.AMachineThatIsLostAgainInItsRepairIsOneLoss`. The simulator has the fault `lose_again`, and no longer excuses a second loss of one host: two of 1,200 seeds failed without the fix.
+
+**Cost.** After a machine's loss, a partition keeps its stand-ins' writes and its tombstones until it is whole, as it does while a node is only down.
