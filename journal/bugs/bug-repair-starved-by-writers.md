@@ -45,5 +45,12 @@ That set-up is now `cluster/small_replacement_waits_for_room`. The node serves, 
 ## Still open: a queue at its limit
 
 `cluster/repair_takes_the_room_that_a_queues_limit_leaves` failed once in a full run of the tests, and then in 5 of 24 runs side by side: a node reached 254 of 256 MiB, and a put of 4 MiB had no room.
-It fails as often before [puts shared for longer](bug-repair-crawls-behind-a-batched-reader.md) (5 of 24), and with that sharing turned off (2 of 16). So the fix above only made it rarer. The cause of the rest was not traced.
+It fails as often before [puts shared for longer](bug-repair-crawls-behind-a-batched-reader.md) (5 of 24), and with that sharing turned off (2 of 16). So the fix above only made it rarer.
 The case is unchanged, and is now marked as racing, so it no longer guards that fix. `Waiters.NothingIsSetAsideForRepairWhileNoPutHasToWait` still does.
+
+A later model traced the rest. No put waits for room before the stop, so sharing is not the cause. A node's part of the backlog swings by about 30 MiB of 256, and the whole queue dips while repair runs.
+Repair fills a dip up to its 90%, and the backlog then comes back on top.
+
+**Tried.** Once short of room, repair counted a backlog at its peak of the last 15 to 30 s, and took at most a quarter of the headroom in dips. The case failed in 1 of 24 runs with that and without it, and the fullest node had 251 MiB in both.
+By reading, repair has taken its dip before it is first short, when it knows no peak. To know one sooner, every put must take a lock throughout an outage, and a repair with no `--rejoin-wait` would still know none. That was not built.
+One node of sixty leaves each other 1.7% to take, so it cannot use up a tenth.
