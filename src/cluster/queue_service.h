@@ -4,6 +4,7 @@
 #include "cluster/types.h"
 #include "wire/frame_reader.h"
 #include "wire/item_key.h"
+#include "wire/snapshot_messages.h"
 
 namespace leasehold::cluster {
 
@@ -38,6 +39,7 @@ class QueueService {
   // Of the items and the receipts in the partition, which is locked. It has all under the prefix.
   virtual std::vector<store::ItemState> item_states(PartitionId partition,
                                                     std::string_view prefix) = 0;
+  virtual std::vector<wire::QueueLimit> limits_under(std::string_view prefix) = 0;
   // The nodes whose answers a take has had to wait for, and since how long ago.
   virtual std::vector<std::pair<NodeId, Duration>> awaited() = 0;
   virtual void on_peer_reply(Context& context, const wire::Header& header,

@@ -177,6 +177,7 @@ void SnapshotHandler::on(Context& context, uint32_t id, const wire::Snapshot& re
   cut.loaded_in = engine_.prefix_locks.era_of_last_load(request.prefix);
   cut.load_mark = load_mark_over(engine_, context, request.prefix);
   context.guard.unlock();
+  if (engine_.queues != nullptr) cut.limits = engine_.queues->limits_under(request.prefix);
   replies_.send(id, Status::kOk, 0, wire::encode(cut));
 }
 

@@ -210,6 +210,15 @@ void Registry::end_waits(std::string_view prefix) {
              [](std::string_view /*name*/, Queue& queue) { queue.matcher.end_waits_that_drop(); });
 }
 
+std::vector<wire::QueueLimit> Registry::limits_under(std::string_view prefix) {
+  const Lock lock(mutex_);
+  std::vector<wire::QueueLimit> limits;
+  each_under(prefix, [&](std::string_view name, const Queue& queue) {
+    if (queue.limit != 0 && !queue.empty()) limits.push_back({std::string(name), queue.limit});
+  });
+  return limits;
+}
+
 std::vector<std::pair<std::string, std::vector<AssemblyId>>> Registry::take_changed_assemblies() {
   const Lock lock(mutex_);
   std::vector<std::pair<std::string, std::vector<AssemblyId>>> changed;

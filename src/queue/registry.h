@@ -23,6 +23,7 @@ class Registry {
     Quota quota;
     Time used_at{0};
     uint64_t job = 0;
+    uint64_t limit = 0;  // 0 until a writer has given one.
 
     Supply supply(Time now) const { return {backlog.ready(), backlog.oldest(now)}; }
     QueueStats stats(Time now) const;
@@ -62,6 +63,7 @@ class Registry {
   void add_states(PartitionId partition, std::string_view prefix,
                   std::vector<store::ItemState>& states);
   void end_waits(std::string_view prefix);
+  std::vector<wire::QueueLimit> limits_under(std::string_view prefix);
   std::vector<std::pair<std::string, std::vector<AssemblyId>>> take_changed_assemblies();
   // Writes the item's count of deliveries, and its claim, to the store.
   void save(std::string_view queue, ItemId id, const store::Shard& shard);

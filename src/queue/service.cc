@@ -460,6 +460,7 @@ void Service::on(Context& context, const wire::Admit& request, Waiter& waiter) {
   with_queue(request.queue, waiter, [&](Queue& queue, Time now) {
     const auto is_begun = [&](AssemblyId id) { return queue.assemblies.find(id) != nullptr; };
     if (std::ranges::any_of(ids, is_begun)) return waiter.reply(Status::kOk);
+    if (request.limit != 0) queue.limit = request.limit;
     queue.quota.ask(request, waiter, queue.bytes_for_limit(), now);
   });
 }

@@ -35,6 +35,9 @@ class Service final : public cluster::QueueService {
   }
   std::vector<store::ItemState> item_states(PartitionId partition,
                                             std::string_view prefix) override;
+  std::vector<wire::QueueLimit> limits_under(std::string_view prefix) override {
+    return registry_.limits_under(prefix);
+  }
   std::vector<std::pair<NodeId, Duration>> awaited() override { return registry_.awaited(); }
   void on_peer_reply(cluster::Context& context, const wire::Header& header,
                      const wire::Outcome& outcome) override;

@@ -8,12 +8,12 @@
 
 namespace leasehold::save {
 
-// A queue's limit counts only what its first few nodes head. So a queue that was on some of the
-// nodes goes to as many of those, and any other to all.
+// A queue's limit counts only what its first few nodes head. So a queue goes to those, in equal
+// parts. If its limit is not known, it goes to as many as it was on, or to all if it was on all.
 class Dealer {
  public:
   Dealer(const client::Placement& placement, const client::Routes& routes,
-         std::span<const NarrowQueue> narrow);
+         std::span<const NarrowQueue> narrow, const std::vector<JobInfo>& jobs);
 
   // Offers partitions in turn, the queue's own first, until one is taken.
   std::optional<PartitionId> deal(std::string_view queue,

@@ -33,11 +33,13 @@ using Entries = std::vector<Entry>;
 
 bool is_load_mark(const Entry& entry);
 
-// A queue whose items only some of the nodes headed.
+// A queue that has a limit, or whose items only some of the nodes headed.
 struct NarrowQueue {
   std::string name;
   uint32_t heads = 0;
-  LH_FIELDS(m.name, m.heads)
+  uint64_t limit = 0;      // Or 0, if no node knew of one.
+  uint64_t item_size = 0;  // The mean.
+  LH_FIELDS(m.name, m.heads, m.limit, m.item_size)
 };
 
 // All 0 or empty in a save of format 1.

@@ -90,15 +90,35 @@ void settle_queues(Entries& entries) {
   std::ranges::move(queued, std::back_inserter(entries));
 }
 
-std::vector<NarrowQueue> narrow_queues(const Entries& entries, size_t heads) {
-  std::map<std::string_view, absl::flat_hash_set<uint16_t>> heads_of;
+std::vector<NarrowQueue> narrow_queues(const Entries& entries, std::span<const wire::Cut> cuts) {
+  struct Seen {
+    absl::flat_hash_set<uint16_t> heads;
+    uint64_t items = 0;
+    uint64_t bytes = 0;
+    uint64_t limit = 0;
+  };
+  std::map<std::string_view, Seen> queues;
   for (const Entry& entry : entries) {
-    if (const auto item = whole_item(entry)) heads_of[item->queue].insert(entry.head);
+    if (const auto item = whole_item(entry)) {
+      Seen& seen = queues[item->queue];
+      seen.heads.insert(entry.head);
+      ++seen.items;
+      seen.bytes += entry.size;
+    }
+  }
+  size_t heads = 0;
+  for (const wire::Cut& cut : cuts) {
+    heads += cut.headed.empty() ? 0 : 1;
+    for (const auto& [name, limit] : cut.limits) {
+      if (const auto seen = queues.find(name); seen != queues.end())
+        seen->second.limit = std::max(seen->second.limit, limit);
+    }
   }
   std::vector<NarrowQueue> narrow;
-  for (const auto& [name, its_heads] : heads_of) {
-    if (its_heads.size() < heads)
-      narrow.push_back({std::string(name), static_cast<uint32_t>(its_heads.size())});
+  for (const auto& [name, seen] : queues) {
+    if (seen.limit == 0 && seen.heads.size() >= heads) continue;
+    narrow.push_back({std::string(name), static_cast<uint32_t>(seen.heads.size()), seen.limit,
+                      seen.bytes / seen.items});
   }
   return narrow;
 }

@@ -4,6 +4,7 @@
 #include "client/core/core.h"
 #include "save/file.h"
 #include "wire/item_key.h"
+#include "wire/snapshot_messages.h"
 
 namespace leasehold::save {
 
@@ -17,7 +18,7 @@ bool is_queued(const Entry& entry);
 // Leaves one entry for each item that has not ended, and moves items to the back, oldest first.
 void settle_queues(Entries& entries);
 
-std::vector<NarrowQueue> narrow_queues(const Entries& entries, size_t heads);
+std::vector<NarrowQueue> narrow_queues(const Entries& entries, std::span<const wire::Cut> cuts);
 
 // Its head makes a seal anew, so a load takes only its state, which goes with the item's parts.
 // They then come just before it.

@@ -84,9 +84,7 @@ Result<SaveSummary> Client::save(std::string_view prefix, const std::string& fol
     return {};
   }));
   save::settle_queues(index.entries);
-  index.source.narrow_queues = save::narrow_queues(
-      index.entries,
-      std::ranges::count_if(cuts, [](const wire::Cut& cut) { return !cut.headed.empty(); }));
+  index.source.narrow_queues = save::narrow_queues(index.entries, cuts);
   LH_TRY(check_whole(index));
   LH_TRY(file.finish(index));
   SaveSummary summary = index.summary();

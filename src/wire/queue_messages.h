@@ -239,8 +239,9 @@ struct Admit {
   Others others = Others::kUnasked;
   // If the job's limit is at most this, nothing is admitted, and the reply has it for a version.
   uint64_t small_job = 0;
+  uint64_t limit = 0;  // All of it, from a writer of whole items. The node tells it to saves.
   LH_FIELDS(m.queue, m.id, m.bytes, m.share, m.wait, m.tentative, m.item, m.weak_hash, m.put_wait,
-            m.others, m.small_job)
+            m.others, m.small_job, m.limit)
 };
 
 // The sum of this over some partitions tells which they are.

@@ -28,6 +28,12 @@ struct Snapshot {
   LH_FIELDS(m.prefix, m.id, m.step, m.cut_elsewhere)
 };
 
+struct QueueLimit {
+  std::string queue;
+  uint64_t limit = 0;  // As a writer last gave it.
+  LH_FIELDS(m.queue, m.limit)
+};
+
 struct Cut {
   std::vector<PartitionId> headed;    // Only these are cut,
   std::vector<Term> terms;            // each in this term.
@@ -40,8 +46,9 @@ struct Cut {
   bool unfinished_load = false;  // One that was `unmarked` has failed or died.
   bool unfinished_removal = false;
   bool was_upgraded = false;  // The node has the objects that an earlier release left.
+  std::vector<QueueLimit> limits;
   LH_FIELDS(m.headed, m.terms, m.membership, m.occupied, m.now, m.load_mark, m.loaded_in,
-            m.awaits_writes, m.unfinished_load, m.unfinished_removal, m.was_upgraded)
+            m.awaits_writes, m.unfinished_load, m.unfinished_removal, m.was_upgraded, m.limits)
 };
 
 // The reply is an Outcome, whose message is a SnapshotPage.

@@ -205,7 +205,8 @@ class Run {
                                        0,
                                        wait,
                                        {},
-                                       limit.small_job});
+                                       limit.small_job,
+                                       task_.limit});
     const Question undo(confirm);
     const Result<std::string> answer = ask(attempt, *routes.endpoints[target.head], request, &undo);
     LH_TRY(answer);

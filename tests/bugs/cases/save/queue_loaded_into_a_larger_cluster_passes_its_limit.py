@@ -2,8 +2,6 @@
 writer goes on. Looks for a backlog far over the limit. --control loads it into one node.
 """
 
-# marks: open, racing
-
 import leasehold
 from tests.bugs import rig
 
