@@ -27,4 +27,4 @@ Once it has begun, it also waits 90 s longer than its `timeout` for a node.
 
 **Cost.** During a load, a put with `keep` or `reads` takes a node-wide lock. One that the promise holds up asks again and again, and has no place in line.
 
-**What stays.** Repair and leases can still take promised room. After a failure the nodes that are left may have too little, and the load is then `Full`, with the save intact.
+**What stays.** Repair and leases can still take promised room. After [a failure](bug-node-fails-in-a-rollback.md) the nodes that are left may have too little.

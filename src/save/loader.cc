@@ -5,7 +5,6 @@
 #include "client/core/round.h"
 #include "client/writes/write.h"
 #include "save/queues.h"
-#include "wire/snapshot_messages.h"
 
 namespace leasehold::save {
 namespace {
@@ -109,10 +108,10 @@ Result<> Loader::store(std::span<const Entry> entries, client::PrefixLock& lock,
   });
 }
 
-// Readers may still hold the room of what the load has removed.
+// Readers may still hold the room of what the load has removed, or a node that had some be away.
 PutItem Loader::put_of(const Entry& entry, Bytes value) const {
   PutOptions options{entry.retention, !overwrites_ || is_queued(entry),
-                     core_.options.timeout + wire::kSnapshotTtl};
+                     core_.options.timeout + kLoadsPatience};
   if (Duration& ttl = options.retention.ttl; ttl > 0s)
     ttl = std::clamp<Duration>(ttl - (boot_time() - began_), 1ns, ttl);
   return {entry.key, value, options};
