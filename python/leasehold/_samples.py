@@ -3,11 +3,13 @@
 A job starts in a namespace named after its controller. A checkpoint moves it to a new one that has
 the checkpoint's copy, or else to that of the job that saved it.
 
-    PREFIX/JOB.saving                    a checkpoint is being saved, so no row may be removed
-    PREFIX/JOB.entered/NAMESPACE         the job has had this namespace too
-    NAMESPACE/{GROUP}/INDEX@PUT/FIELD    a row: one field of one sample, as one put wrote it
-    NAMESPACE/owner                      the job that has taken these samples over
-    NAMESPACE/checkpointed/ID            a checkpoint needs these samples to outlive the job
+    PREFIX/JOB.saving/.record/             a checkpoint is being saved, so no row may be removed
+    PREFIX/JOB.entered/.record/NAMESPACE   the job has had this namespace too
+    NAMESPACE/{GROUP}/INDEX@PUT/FIELD      a row: one field of one sample, as one put wrote it
+    NAMESPACE/.record/owner                the job that has taken these samples over
+    NAMESPACE/checkpointed/.record/ID      a checkpoint needs these samples to outlive the job
+
+Nodes let a key with `/.record/` into a job that is at its limit.
 """
 
 import contextlib
@@ -54,7 +56,7 @@ class Namespace:
     def __init__(self, client: Client, prefix: str, options: dict[str, Any]) -> None:
         self.client = client
         self.prefix = prefix
-        self.owner_key = f"{prefix}owner"
+        self.owner_key = f"{prefix}.record/owner"
         self._checkpointed = f"{prefix}checkpointed"
         self._options = options
         self._cells = f"{prefix}{{{zlib.crc32(prefix.encode()):x}-"  # Jobs spread differently.
@@ -81,7 +83,7 @@ class Namespace:
 
     def keep_for_checkpoint(self) -> str:
         """Gives the key that keeps the samples."""
-        key = f"{self._checkpointed}/{uuid.uuid4().hex[:8]}"
+        key = f"{self._checkpointed}/.record/{uuid.uuid4().hex[:8]}"
         self.note(key, "")
         return key
 
@@ -115,8 +117,8 @@ class Job:
         self._prefix = _with_fewest_braces(client, f"{prefix}/{name}", within)
         self._client = client
         self._options = options
-        self._entered = f"{self._prefix}.entered/"
-        self.saving_key = f"{self._prefix}.saving"
+        self._entered = f"{self._prefix}.entered/.record/"
+        self.saving_key = f"{self._prefix}.saving/.record/"
 
     def at(self, prefix: str | None, **options: Any) -> Namespace:
         return Namespace(self._client, prefix or f"{self._prefix}/", self._options | options)

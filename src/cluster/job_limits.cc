@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "replication/admission.h"
+#include "wire/record_key.h"
 #include "wire/verdict_key.h"
 
 namespace leasehold::cluster {
@@ -36,13 +37,14 @@ bool replaces_as_much(store::Store& store, const Upload& put, uint64_t cost) {
 }
 
 // For a small put that leaves the job no larger. A heartbeat frees the kept value that it replaces,
-// and an empty verdict frees a set of weights. Only the first is certain, so only it is lent to a
-// job that is far over its share.
+// an empty verdict frees a set of weights, and a record lets a job save or free its samples. Only
+// the first is certain, so only it is lent to a job that is far over its share.
 store::Charge borrow(store::Store& store, store::Account& account, const Upload& put,
                      uint64_t cost) {
   if (put.op.size > kLargestRecord || account.unsaved > 0) return {};
   const bool replaces = replaces_as_much(store, put, cost);
-  if (!replaces && (put.op.size > 0 || !wire::is_verdict_key(put.op.key))) return {};
+  const bool is_verdict = put.op.size == 0 && wire::is_verdict_key(put.op.key);
+  if (!replaces && !is_verdict && !wire::is_record_key(put.op.key)) return {};
   const uint64_t kept = replaces ? account.sum(&store::Account::Part::kept) : 0;
   const uint64_t most = std::max<uint64_t>(account.share, kept) +
                         kMostBorrowed * store.prices().cost(kLargestRecord, 1);

@@ -5,8 +5,6 @@ the later samples, but needs room first, and the new job cannot clear what it ha
 --control stops short of the limit.
 """
 
-# marks: open
-
 import contextlib
 
 from . import _tq  # isort: skip
