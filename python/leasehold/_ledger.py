@@ -37,6 +37,7 @@ STAMP = "_leasehold"  # Each way of cutting and joining a BatchMeta keeps such a
 _SAMPLE = (
     "\0id"  # The key of a sample's id, beside its fields. A checkpoint may hold only str keys.
 )
+_UNWRITTEN = "\0unwritten"  # It is there too, until a put or a tag takes effect.
 _REMOVAL_SECONDS = 30.0  # After this, a caller that was to remove rows may have died.
 
 TagChange = tuple[dict[str, Any], bool]  # Tags, and whether the sample keeps its others.
@@ -92,7 +93,7 @@ class Ledger:
             partition
         ].field_custom_backend_meta
         if index not in records:
-            records[index] = {_SAMPLE: next(self._ids)}
+            records[index] = {_SAMPLE: next(self._ids), _UNWRITTEN: ""}
         return records[index]
 
     def _find(self, index: int, partition: str, stamp: str | None) -> Record | None:
@@ -129,6 +130,11 @@ class Ledger:
         rows = dict.fromkeys(fields, put)
         self._writing[put] = {index: rows for index, _, _ in samples}
         return self._namespace, put, any(not rows.keys().isdisjoint(each) for each in records)
+
+    def replaced(self, samples: list[Named], fields: list[str]) -> Rows:
+        """The rows that a put of these would replace."""
+        records = {sample[0]: self._need(sample) for sample in samples}
+        return {i: {f: each[f] for f in fields if f in each} for i, each in records.items()}
 
     def take_turn(self, put: str, seconds: float) -> bool:
         """Two puts that each held some rows could wait for each other's room."""
@@ -171,6 +177,7 @@ class Ledger:
                 if replaced := {field: record[field] for field in schema if field in record}:
                     unused[index] = replaced
                 record.update(rows)
+                record.pop(_UNWRITTEN, None)
         self._overtake(awaited, schema, put)
         self._writing.pop(put, None)
         self._count("NOTIFY_DATA_UPDATE", len(samples))
@@ -203,8 +210,17 @@ class Ledger:
     def tag(self, samples: list[Named], tags: list[TagChange]) -> None:
         self._check_generation(stamp for _, _, stamp in samples)
         for (index, partition, stamp), tag in zip(samples, tags, strict=True):
-            if self._find(index, partition, stamp):
+            if record := self._find(index, partition, stamp):
                 self._change_tags(partition, {index: tag})
+                record.pop(_UNWRITTEN, None)
+
+    def hide_unwritten(self, listing: dict[str, dict[str, Any]]) -> None:
+        """TransferQueue makes a key before its first put, which may fail."""
+        for name, tags in listing.items():
+            partition = self._controller.partitions[name]
+            for key, index in partition.keys_mapping.items():
+                if _UNWRITTEN in partition.field_custom_backend_meta.get(index, ()):
+                    tags.pop(key, None)
 
     def _change_tags(self, partition: str, changes: dict[int, TagChange]) -> None:
         old = self._controller.partitions[partition].custom_meta
@@ -305,15 +321,16 @@ class Ledger:
             raise
         self._begin_generation(namespace)
         if converted is not None:
-            for name, partition in self._controller.partitions.items():
+            for partition in self._controller.partitions.values():
                 partition.field_custom_backend_meta.clear()
                 for index in partition.global_indexes:
-                    self._record(index, name).update(converted.get(index, {}))
+                    record = {_SAMPLE: next(self._ids), **converted.get(index, {})}
+                    partition.field_custom_backend_meta[index] = record
         return self._generation
 
 
 def _rows_in(record: Record) -> dict[str, str]:
-    return {field: put for field, put in record.items() if field != _SAMPLE}
+    return {field: put for field, put in record.items() if field not in (_SAMPLE, _UNWRITTEN)}
 
 
 def _all_rows(partitions: dict[str, Any]) -> Rows:

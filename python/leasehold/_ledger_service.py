@@ -10,12 +10,17 @@ from collections.abc import Callable
 from typing import Any
 
 import zmq
-from transfer_queue.utils.zmq_utils import ZMQMessage, create_zmq_socket, format_zmq_address
+from transfer_queue.utils.zmq_utils import (
+    ZMQMessage,
+    ZMQRequestType,
+    create_zmq_socket,
+    format_zmq_address,
+)
 
 from leasehold._ledger import REQUEST, Ledger
 
 SIDE_SOCKET = "leasehold_socket"
-SIDE_CALLS = ("look_up", "begin", "take_turn", "leftovers")
+SIDE_CALLS = ("look_up", "begin", "replaced", "take_turn", "leftovers")
 
 
 def attach(controller: Any) -> Any:
@@ -36,8 +41,13 @@ class _Service:
         self._lock = threading.RLock()  # A call of the ledger may have the controller make a meta.
 
     def handle(self, handle_other: Callable[..., Any], request: Any, *rest: Any) -> Any:
-        is_ours = request.request_type == REQUEST
-        return self._answer(request) if is_ours else handle_other(request, *rest)
+        if request.request_type == REQUEST:
+            return self._answer(request)
+        answer = handle_other(request, *rest)
+        if request.request_type == ZMQRequestType.KV_LIST:
+            with self._lock:
+                self._ledger.hide_unwritten(answer.body["partition_info"])
+        return answer
 
     def stamp(self, generate: Callable[..., Any], *arguments: Any, **options: Any) -> Any:
         with self._lock:

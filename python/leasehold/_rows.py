@@ -19,6 +19,7 @@ from leasehold._leased import Leased
 from leasehold._ledger import Named, TagChange
 from leasehold._ledger_link import LedgerLink
 from leasehold._own_steps import own_steps
+from leasehold._rehearsal import Sample, rehearse
 from leasehold._samples import Cell, Job, Namespace, Rows, cells
 
 _READ_ATTEMPTS = 8
@@ -52,6 +53,12 @@ class _Batch(NamedTuple):
         }
         rows = {field: own[cut] for field, own in self.rows.items()}
         return _Batch(self.samples[cut], schema, rows, self.tags[cut])
+
+    def by_sample(self, put: str) -> list[Sample]:
+        return [
+            {Cell(index, put, field): rows[at] for field, rows in self.rows.items()}
+            for at, (index, _, _) in enumerate(self.samples)
+        ]
 
     def keyed(self, namespace: Namespace, put: str) -> dict[str, Any]:
         return {
@@ -94,27 +101,37 @@ class Samples:
     async def put(
         self, samples: list[Named], schema: Any, columns: dict[str, Any], tags: Tags = ()
     ) -> None:
-        """An overwrite that has no room for both versions makes room, some samples at a time."""
+        """An overwrite that has no room for both versions makes room, some samples at a time.
+
+        It first rehearses that, so that it does not run out of room half way.
+        """
         whole = await aio.call(_Batch.of, samples, schema, columns, tags)
         done, size, shortage = 0, len(samples), _Shortage(time.monotonic() + self._wait)
+        rehearses = False
         while done < len(samples):
             batch = whole.part(slice(done, done + size))
             prefix, put, replaces = await self._ledger.call("begin", batch.samples, [*columns])
             namespace = self._job.at(prefix)
             try:
-                await self._put(namespace, put, batch, shortage)
-                done, size = done + size, size + size // 8 + 1  # There may be more room by now.
+                if rehearses:
+                    await self._rehearse(namespace, put, batch, shortage)
+                    rehearses, size = False, size // 2
+                else:
+                    await self._put(namespace, put, batch, shortage)
+                    done, size = done + size, size + size // 8 + 1  # There may be more room by now.
             except Full:
-                may_split = replaces and len(batch.samples) > 1
+                may_split = replaces and len(batch.samples) > 1 and not rehearses
                 if not may_split and shortage.seconds_left() > 0:
                     await shortage.back_off()
                     continue
                 if await self._await_save(namespace):  # It has held the clears off.
                     shortage.deadline = time.monotonic() + self._wait
-                elif may_split:
-                    size = len(batch.samples) // 2
-                else:
+                elif not may_split:
                     raise
+                elif len(batch.samples) == len(samples):
+                    rehearses = True
+                else:
+                    size = len(batch.samples) // 2
             shortage.row = None
 
     async def _put(
@@ -132,21 +149,49 @@ class Samples:
             # Unless it was refused, a commit or a row may yet arrive. The ledger sees to those.
             was_refused = isinstance(error, Full | InvalidArgument)
             if was_refused or not is_written:
-                unused = [Cell(i, put, field) for i, _, _ in batch.samples for field in batch.rows]
-                with contextlib.suppress(Error):
-                    await aio.call(own_steps()(namespace.remove), unused)
-                    self._ledger.settle([put] if was_refused else [])
+                await self._discard(namespace, put, batch, is_over=was_refused)
             raise
         await self._remove(namespace, removals)
+
+    async def _rehearse(
+        self, namespace: Namespace, put: str, batch: _Batch, shortage: _Shortage
+    ) -> None:
+        is_over = False
+        try:
+            has_turn = await self._prepare_to_wait(namespace, put, shortage)
+            old = await self._ledger.call("replaced", batch.samples, [*batch.rows])
+
+            def attempt(wait: float) -> None:
+                rehearse(namespace, batch.by_sample(put), old, shortage.deadline if has_turn else 0)
+
+            await aio.call(attempt, wait=self._wait)
+            is_over = True
+        except Full:
+            is_over = True
+            raise
+        finally:
+            await self._discard(namespace, put, batch, is_over=is_over)
+
+    async def _discard(
+        self, namespace: Namespace, put: str, batch: _Batch, *, is_over: bool
+    ) -> None:
+        unused = [Cell(i, put, field) for i, _, _ in batch.samples for field in batch.rows]
+        with contextlib.suppress(Error):
+            await aio.call(own_steps()(namespace.remove), unused)
+            self._ledger.settle([put] if is_over else [])
+
+    async def _prepare_to_wait(self, namespace: Namespace, put: str, shortage: _Shortage) -> bool:
+        """Frees what others have left, and says whether it is this put's turn."""
+        if leftovers := await self._ledger.call("leftovers"):
+            await self._try_to_remove(namespace, leftovers)
+        return bool(await self._ledger.call("take_turn", put, shortage.seconds_left()))
 
     async def _write(
         self, namespace: Namespace, put: str, batch: _Batch, shortage: _Shortage
     ) -> None:
         """Only the put whose turn it is waits for room while it holds any."""
-        if shortage.row is not None and (leftovers := await self._ledger.call("leftovers")):
-            await self._try_to_remove(namespace, leftovers)
-        has_turn = shortage.row is not None and await self._ledger.call(
-            "take_turn", put, shortage.seconds_left()
+        has_turn = shortage.row is not None and await self._prepare_to_wait(
+            namespace, put, shortage
         )
 
         def attempt(wait: float) -> None:

@@ -6,10 +6,12 @@ the checkpoint's copy, or else to that of the job that saved it.
     PREFIX/JOB.saving/.record/             a checkpoint is being saved, so no row may be removed
     PREFIX/JOB.entered/.record/NAMESPACE   the job has had this namespace too
     NAMESPACE/{GROUP}/INDEX@PUT/FIELD      a row: one field of one sample, as one put wrote it
-    NAMESPACE/.record/owner                the job that has taken these samples over
+    NAMESPACE/.record/taken                some job has taken these samples over
+    NAMESPACE/.record/owner/PREFIX/JOB     that job
     NAMESPACE/checkpointed/.record/ID      a checkpoint needs these samples to outlive the job
 
-Nodes let a key with `/.record/` into a job that is at its limit.
+Nodes let a key with `/.record/` into a job that is at its limit. These are empty, so they also fit
+a full node.
 """
 
 import contextlib
@@ -46,6 +48,10 @@ class Cell(NamedTuple):
         return cls(int(index), at + put, field)
 
 
+def group_of(index: int) -> int:
+    return index // _GROUP
+
+
 def cells(rows: Rows) -> Iterator[Cell]:
     return (Cell(index, put, field) for index, own in rows.items() for field, put in own.items())
 
@@ -56,13 +62,14 @@ class Namespace:
     def __init__(self, client: Client, prefix: str, options: dict[str, Any]) -> None:
         self.client = client
         self.prefix = prefix
-        self.owner_key = f"{prefix}.record/owner"
+        self.taken_key = f"{prefix}.record/taken"
+        self.owners = f"{prefix}.record/owner/"
         self._checkpointed = f"{prefix}checkpointed"
         self._options = options
         self._cells = f"{prefix}{{{zlib.crc32(prefix.encode()):x}-"  # Jobs spread differently.
 
     def key(self, index: int, put: str, field: str) -> str:
-        return f"{self._cells}{index // _GROUP}}}/{index}{put}/{field}"
+        return f"{self._cells}{group_of(index)}}}/{index}{put}/{field}"
 
     def scan(self) -> dict[Cell, ObjectInfo]:
         return {
@@ -127,14 +134,17 @@ class Job:
         """That namespace or a new one, which the job's end will then see to."""
         namespace = self.at(prefix or f"{self._prefix}-{uuid.uuid4().hex[:8]}/")
         if prefix:  # Its secret may not reach there, and it could then never leave.
-            self._client.contains(namespace.owner_key)
+            self._client.contains(namespace.taken_key)
         namespace.note(self._entered + namespace.prefix, "")
         return namespace
 
+    def _has_always_had(self, namespace: Namespace) -> bool:
+        has_made = namespace.prefix.startswith(self._prefix)
+        return has_made and not self._client.contains(namespace.taken_key)
+
     def owns(self, namespace: Namespace) -> bool:
-        if (owner := self._client.get(namespace.owner_key)) is None:
-            return namespace.prefix.startswith(self._prefix)
-        return owner == self._prefix.encode()
+        own_key = namespace.owners + self._prefix
+        return self._has_always_had(namespace) or self._client.contains(own_key)
 
     def check_owns(self, namespace: Namespace) -> None:
         if not self.owns(namespace):
@@ -142,8 +152,12 @@ class Job:
 
     def take(self, namespace: Namespace) -> None:
         """From now on, the calls of any other job that had it fail."""
-        if not self.owns(namespace):
-            namespace.note(namespace.owner_key, self._prefix)
+        if self._has_always_had(namespace):
+            return
+        namespace.note(namespace.owners + self._prefix, "")
+        namespace.note(namespace.taken_key, "")
+        owners = {info.key for info in scan(self._client, namespace.owners, whole=True)}
+        self._client.remove_many([*owners - {namespace.owners + self._prefix}])
 
     def leave(self, namespace: Namespace) -> None:
         if self.owns(namespace):
