@@ -13,7 +13,14 @@
 ## A pair that lists its keys and cannot remove them
 
 The first remove that timed out ended the call, with the sound partitions' keys in place. It now fails only its own page, and its chain is passed over until all else is done.
-The case is `recorded/remove_prefix_waits_before_it_clears_sound_partitions`. The sound partitions may still be cleared one `timeout` late: a remove with a shorter one would be left in doubt, and the count with it.
+The case is `recorded/remove_prefix_waits_before_it_clears_sound_partitions`.
+
+**Not fixed.** The sound partitions may still be cleared one `timeout` late, as `recorded/remove_prefix_clears_sound_partitions_a_timeout_late` shows. Neither of these ways was built:
+
+| Way out | Why not |
+|---|---|
+| Give a remove a shorter time at first | It would be left in doubt, and the count with it |
+| Once a batch is 1 s late, clear each head's partitions beside it | A cluster that is merely slow would get its removes twice, and items of parts would be counted twice |
 
 ## A slow merge
 
