@@ -15,3 +15,10 @@
 **Cost.** Four more pages in a segment, and two small writes to it for each `remove_prefix`. The log of absences has 20 MiB in place of 24.
 
 **What stays.** An unfinished removal is forgotten once half of the nodes have started without their segments. No fix was tried.
+
+## Two more, from a model tester
+
+| How it showed | Cause | Fix | Case in `save/` |
+|---|---|---|---|
+| Two nodes grew to four, and a save took a fragment for the whole | Nodes that had joined since counted as saying that it was whole | A node notes how many members were up, and half of those are needed | `killed_removals_fragment_is_saved_after_joins` |
+| One ordinary put in 2^32, for each earlier load of its prefix, was `LeaseInvalid` | Its random id began like an ended load's | Only loads' ids have the highest bit | `put_is_taken_for_an_ended_loads_write` |

@@ -13,3 +13,5 @@
 **Test.** `transfer_queue/tq_waiting_put_replaces_a_newer_tag`.
 
 **Cost.** Two more of TransferQueue's methods are wrapped.
+
+**A bug of the fix.** A model tester appended to a list in a retrieved tag, and that was taken for no change. The tags are now also compared in pickled form, which costs two passes over them. The case is `transfer_queue/tq_tag_edited_in_place_is_lost`.

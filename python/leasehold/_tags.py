@@ -6,6 +6,7 @@ undo whatever another call has set meanwhile, so the ledger is sent only what wa
 
 import contextvars
 import functools
+import pickle
 from typing import Any, NamedTuple
 
 from transfer_queue.client import AsyncTransferQueueClient
@@ -17,6 +18,7 @@ from leasehold._ledger import TagChange
 class _Retrieved(NamedTuple):
     meta: BatchMeta
     read: list[dict[str, Any]]
+    pickled: bytes  # What was read. It shows an edit inside a value.
     given: list[dict[str, Any]]
 
 
@@ -31,7 +33,7 @@ _their_update = BatchMeta.update_custom_meta
 async def _retrieve(*arguments: Any, **options: Any) -> BatchMeta:
     meta = await _their_retrieve(*arguments, **options)
     read = [dict(tag) for tag in meta.custom_meta]
-    _last.set(_Retrieved(meta, read, [{} for _ in read]))
+    _last.set(_Retrieved(meta, read, pickle.dumps(read), [{} for _ in read]))
     return meta
 
 
@@ -49,6 +51,8 @@ def changes_in(meta: BatchMeta) -> list[TagChange]:
     if last is None or last.meta is not meta or len(tags) != len(last.read):
         return [(tag, False) for tag in tags]
     _last.set(None)
+    if pickle.dumps(last.read) != last.pickled:
+        return [(tag, False) for tag in tags]
     return [
         (given, True) if _are_the_same(tag, read | given) else (tag, False)
         for tag, read, given in zip(tags, last.read, last.given, strict=True)

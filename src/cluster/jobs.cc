@@ -57,12 +57,13 @@ void Jobs::adopt(const PartitionMap& map) {
       .any_may_expire =
           std::ranges::any_of(map.jobs, [](const JobRecord& job) { return job.idle_ttl > 0s; }),
       .is_first = first != map.members.end() && first->incarnation == replica_.self().incarnation,
-      .membership = wire::membership_of(map)});
+      .membership = wire::membership_of(map),
+      .members_up = static_cast<uint32_t>(std::ranges::count_if(map.members, &Member::up))});
 
   wire::JobReport report{
       .cluster = map.cluster, .epoch = map.epoch, .membership = table->membership};
   if (!map.jobs.empty()) report.partitions = partitions_in_sync(map, map.find(replica_.self().id));
-  report.members_up = std::ranges::count_if(map.members, &Member::up);
+  report.members_up = table->members_up;
   {
     const Lock lock(mutex_);
     members_changed_ |= report.membership != blank_report_.membership ||

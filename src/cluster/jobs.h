@@ -41,6 +41,7 @@ struct JobTable {
   bool any_may_expire = false;
   bool is_first = false;  // Among the members that are up.
   uint64_t membership = 0;
+  uint32_t members_up = 0;
   bool is_lost = false;  // Any key may be a job's, so none is served.
 };
 

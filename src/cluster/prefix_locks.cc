@@ -34,7 +34,8 @@ void PrefixLocks::keep() {
   if (memo_) memo_->replace(wire::encode(kept));
 }
 
-PrefixLocks::Answer PrefixLocks::apply(const wire::LockPrefix& request, Time now, uint64_t asker) {
+PrefixLocks::Answer PrefixLocks::apply(const wire::LockPrefix& request, Time now, uint64_t asker,
+                                       uint32_t members) {
   const Lock lock(mutex_);
   const auto own = std::ranges::find_if(all_, [&](const Held& each) {
     return each.id == request.id && each.prefix == request.prefix;
@@ -59,7 +60,8 @@ PrefixLocks::Answer PrefixLocks::apply(const wire::LockPrefix& request, Time now
   const bool is_news = is_new || request.ends || (request.unmarked && !held.unfinished);
   held.expiry = now + wire::kPrefixLockTtl;
   held.era = request.era;
-  held.unfinished |= request.unmarked;
+  if (request.unmarked && !std::exchange(held.unfinished, true))
+    held.members = std::max(members, 1U);
   if (request.ends) end(held);
   if (request.ends && request.is_whole) note_whole(held, now);
   if (is_news) keep();
@@ -123,15 +125,15 @@ uint64_t PrefixLocks::era_of_last_load(std::string_view prefix) const {
   return era;
 }
 
-bool PrefixLocks::is_unfinished(std::string_view prefix, wire::LockPrefix::Use use) const {
+uint32_t PrefixLocks::unfinished_among(std::string_view prefix, wire::LockPrefix::Use use) const {
   const Lock lock(mutex_);
-  bool is_torn = false;
+  uint32_t members = 0;
   for (const Held& each : all_) {
     const bool was_whole = each.use == kLoad ? each.era != 0 : each.ended && !each.unfinished;
-    if (was_whole && prefix.starts_with(each.prefix)) is_torn = false;
-    is_torn |= each.unfinished && each.use == use && each.tears(prefix);
+    if (was_whole && prefix.starts_with(each.prefix)) members = 0;
+    if (each.unfinished && each.use == use && each.tears(prefix)) members = each.members;
   }
-  return is_torn;
+  return members;
 }
 
 bool PrefixLocks::is_changing(std::string_view prefix, Time now) const {

@@ -28,8 +28,8 @@ class PrefixLocks {
 
   // Takes over what the last process knew, as locks that have lapsed. Call it first.
   void keep_in(segment::Memory& memory);
-  // `asker` is the nonce of the prefix's job, or 0. Each has locks of its own.
-  Answer apply(const wire::LockPrefix& request, Time now, uint64_t asker = 0);
+  // `asker` is the nonce of the prefix's job, or 0. Each has locks of its own. `members` are up.
+  Answer apply(const wire::LockPrefix& request, Time now, uint64_t asker = 0, uint32_t members = 1);
   // It looks only if `edition` is another than last time.
   void forget_askers(uint32_t edition, absl::FunctionRef<bool(uint64_t)> has_gone);
 
@@ -37,7 +37,8 @@ class PrefixLocks {
   bool fences(std::string_view key, uint64_t write) const;   // Whether its load has ended.
   // Whether a save of the prefix would have only a part of it.
   bool is_changing(std::string_view prefix, Time now) const;
-  bool is_unfinished(std::string_view prefix, wire::LockPrefix::Use use) const;
+  // How many members were up when such work was left unfinished, or 0 if none was.
+  uint32_t unfinished_among(std::string_view prefix, wire::LockPrefix::Use use) const;
   uint64_t era_of_last_load(std::string_view prefix) const;  // Of all of it, or else 0.
 
  private:
@@ -52,7 +53,8 @@ class PrefixLocks {
     uint64_t era = 0;
     bool unfinished = false;
     bool ended = false;
-    LH_FIELDS(m.prefix, m.id, m.use, m.asker, m.era, m.unfinished, m.ended)
+    uint32_t members = 1;  // That were up, when it became `unfinished`.
+    LH_FIELDS(m.prefix, m.id, m.use, m.asker, m.era, m.unfinished, m.ended, m.members)
   };
 
   bool make_room(uint64_t asker, Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -67,7 +67,7 @@ TEST_F(PrefixLocksTest, OneJobsLocksNeitherShutOutNorDisplaceOthers) {
   EXPECT_TRUE(takes({.prefix = "a/", .id = 1, .use = kRemove, .ends = true, .unmarked = true}));
   for (uint64_t id = 2; id < 2000; ++id) locks_.apply({"job/", id, kRemove}, now_, 77);
   EXPECT_TRUE(takes({"b/", 1}));
-  EXPECT_TRUE(locks_.is_unfinished("a/", kRemove));
+  EXPECT_EQ(locks_.unfinished_among("a/", kRemove), 1U);
 }
 
 }  // namespace

@@ -171,8 +171,8 @@ void SnapshotHandler::on(Context& context, uint32_t id, const wire::Snapshot& re
   cut.membership = engine_.jobs.current()->membership;
   if (request.step == SnapshotStep::kHold)
     return replies_.send(id, Status::kOk, 0, wire::encode(cut));
-  cut.unfinished_load = engine_.prefix_locks.is_unfinished(request.prefix, LockUse::kLoad);
-  cut.unfinished_removal = engine_.prefix_locks.is_unfinished(request.prefix, LockUse::kRemove);
+  cut.unfinished_load = engine_.prefix_locks.unfinished_among(request.prefix, LockUse::kLoad);
+  cut.unfinished_removal = engine_.prefix_locks.unfinished_among(request.prefix, LockUse::kRemove);
   cut.was_upgraded = engine_.replica.store().began_in_an_earlier_release();
   cut.loaded_in = engine_.prefix_locks.era_of_last_load(request.prefix);
   cut.load_mark = load_mark_over(engine_, context, request.prefix);
@@ -213,8 +213,9 @@ void SnapshotHandler::on(Context& /*context*/, uint32_t id, const wire::LockPref
                                      [&](uint64_t nonce) { return !jobs->with_nonce(nonce); });
   if (request.ends && engine_.prefix_locks.is_held(request.prefix, request.id))
     engine_.load_rooms.end(request.id);
-  const auto [status, rival_lasts] = engine_.prefix_locks.apply(
-      request, engine_.replica.clock().now(), job_charged_for(engine_, request.prefix));
+  const auto [status, rival_lasts] =
+      engine_.prefix_locks.apply(request, engine_.replica.clock().now(),
+                                 job_charged_for(engine_, request.prefix), jobs->members_up);
   if (status != Status::kOk)
     return replies_.send(id, status, 0, "the prefix's lock has ended, or the node has too many");
   replies_.send(id, Status::kOk, 0, wire::encode(rival_lasts));

@@ -10,11 +10,19 @@ namespace {
 
 constexpr size_t kDialledAtOnce = 128;
 constexpr Duration kTimeToAnswerADial = 1500ms;
+constexpr Duration kTimeToHangUp = 3s;  // A client that runs does so every 2 s.
 
 bool has_answered(const Fd& socket, Time deadline) {
   std::ignore = wire::await(socket, POLLOUT, deadline);
   pollfd entry{.fd = socket.get(), .events = POLLOUT};
   return poll(&entry, 1, 0) == 1 && entry.revents == POLLOUT;
+}
+
+// A port that speaks or hangs up is another program's, or that of a client which can come itself.
+bool stays_silent(const Fd& socket, Time deadline) {
+  std::ignore = wire::await(socket, POLLIN, deadline);
+  pollfd entry{.fd = socket.get(), .events = POLLIN};
+  return poll(&entry, 1, 0) == 0;
 }
 
 Result<Fd> begin_to_dial(const std::string& address) {
@@ -56,7 +64,7 @@ void FormerClients::count(const Port& port, int change) {
   if (stopped_) return;
   std::erase(former_, port);
   if ((connections_[port] += change) == 0) connections_.erase(port);
-  if (change > 0) keep();  // One that is listed in vain only costs a dial.
+  keep();
 }
 
 void FormerClients::keep() {
@@ -87,7 +95,9 @@ bool FormerClients::any_lives(uint64_t job) {
   }
   const Time deadline = boot_time() + kTimeToAnswerADial;
   for (const auto& [port, socket] : dials) {
-    if (socket.ok() && has_answered(*socket, deadline)) return true;
+    if (socket.ok() && has_answered(*socket, deadline) &&
+        stays_silent(*socket, deadline + kTimeToHangUp))
+      return true;
     const Lock lock(mutex_);
     std::erase(former_, port);
   }

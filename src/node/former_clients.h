@@ -2,7 +2,8 @@
 // One that is paused cannot connect again, but its kernel answers at a port that it holds open.
 //
 // Invariant: a client is listed in the segment while it is connected. If the node ends first, it
-// stays listed until its port fails to answer. Only the host that a client came from is dialled.
+// stays listed for as long as its port takes a connection and leaves it alone. Only the host
+// that a client came from is dialled.
 #pragma once
 
 #include <map>

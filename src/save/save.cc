@@ -15,6 +15,19 @@ Error partly_loaded(std::string_view mark) {
               printable(mark.substr(0, mark.size() - wire::kLoadMark.size())), printable(mark));
 }
 
+// A few nodes may only have missed the work's end. Those that have joined since know nothing of it.
+bool most_say(std::span<const wire::Cut> cuts, uint32_t wire::Cut::*unfinished_among) {
+  uint32_t nodes = 0;
+  uint32_t saying = 0;
+  uint32_t members_then = 0;
+  for (const wire::Cut& cut : cuts) {
+    nodes += cut.now != Time(0) ? 1 : 0;
+    saying += cut.*unfinished_among > 0 ? 1 : 0;
+    members_then = std::max(members_then, cut.*unfinished_among);
+  }
+  return 2 * saying > std::min(nodes, members_then);
+}
+
 // Gives what the nodes said at the cut.
 Result<std::vector<wire::Cut>> copy_snapshot(client::Core& core, const save::Losses& losses,
                                              save::FileWriter& file, save::Index& index,
@@ -27,16 +40,13 @@ Result<std::vector<wire::Cut>> copy_snapshot(client::Core& core, const save::Los
   for (const wire::Cut& cut : snapshot.cuts()) {
     if (!cut.load_mark.empty()) return partly_loaded(cut.load_mark);
   }
-  // A few nodes may only have missed its end.
-  const auto count = [&](auto test) { return std::ranges::count_if(snapshot.cuts(), test); };
-  const auto nodes = count([](const wire::Cut& cut) { return cut.now != Time(0); });
-  if (2 * count(&wire::Cut::unfinished_removal) > nodes) {
+  if (most_say(snapshot.cuts(), &wire::Cut::unfinished_removal)) {
     return fail(Errc::kInvalidArgument,
                 "'{}' is only partly removed, so nothing was saved. Repeat its removal, or load it "
                 "with 'replace'",
                 printable(index.prefix));
   }
-  if (2 * count(&wire::Cut::unfinished_load) > nodes) {
+  if (most_say(snapshot.cuts(), &wire::Cut::unfinished_load)) {
     return fail(Errc::kInvalidArgument,
                 "'{}' is only partly loaded, so nothing was saved. Load it again, with 'replace'",
                 printable(index.prefix));

@@ -31,6 +31,7 @@ struct LockPrefix {
 // A load's lock stands for a range of write ids. So every copy knows the load's writes, and their
 // reservations, from any other's.
 inline constexpr uint64_t kWritesOfALoad = uint64_t{1} << 32;
+inline constexpr uint64_t kLoadsBit = uint64_t{1} << 63;  // No other write's id has it.
 constexpr uint64_t load_of(uint64_t id) { return id / kWritesOfALoad; }
 
 struct TableRoom {

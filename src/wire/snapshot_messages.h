@@ -40,11 +40,12 @@ struct Cut {
   uint64_t membership = 0;            // See membership_of().
   std::vector<PartitionId> occupied;  // The others have no key with the prefix.
   Time now{0};
-  std::string load_mark;         // Of the prefix or a shorter one, if the node serves any.
-  uint64_t loaded_in = 0;        // The `era` of the last load of the whole prefix that it recalls.
-  bool awaits_writes = false;    // The step must be repeated.
-  bool unfinished_load = false;  // One that was `unmarked` has failed or died.
-  bool unfinished_removal = false;
+  std::string load_mark;       // Of the prefix or a shorter one, if the node serves any.
+  uint64_t loaded_in = 0;      // The `era` of the last load of the whole prefix that it recalls.
+  bool awaits_writes = false;  // The step must be repeated.
+  // If one that was `unmarked` has failed or died, the members that were up then. Or else 0.
+  uint32_t unfinished_load = 0;
+  uint32_t unfinished_removal = 0;
   bool was_upgraded = false;  // The node has the objects that an earlier release left.
   std::vector<QueueLimit> limits;
   LH_FIELDS(m.headed, m.terms, m.membership, m.occupied, m.now, m.load_mark, m.loaded_in,

@@ -8,6 +8,7 @@
 #include "base/random.h"
 #include "client/presence.h"
 #include "client/reads/own_reads.h"
+#include "wire/load_messages.h"
 #include "wire/secret.h"
 
 namespace leasehold::client {
@@ -36,7 +37,8 @@ bool Core::inherited() const { return forks_ != forks_so_far(); }
 // A client's random number plus its request's, mixed so that two clients' runs never overlap.
 uint64_t Core::next_write_id() {
   const std::array<uint64_t, 2> parts{salt, write_ids_.fetch_add(1, std::memory_order_relaxed)};
-  return std::max<uint64_t>(hash_bytes(as_text(std::as_bytes(std::span(parts)))), 1);
+  return std::max<uint64_t>(hash_bytes(as_text(std::as_bytes(std::span(parts)))) % wire::kLoadsBit,
+                            1);
 }
 
 void Core::release(Endpoint& endpoint, std::span<const wire::Release> releases) {

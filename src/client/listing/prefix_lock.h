@@ -13,7 +13,7 @@ class PrefixLock {
   static constexpr Duration kRenewEvery = wire::kPrefixLockTtl / 10;
 
   PrefixLock(Core& core, std::string_view prefix, Use use)
-      : core_(core), request_{prefix, core.next_write_id(), use} {}
+      : core_(core), request_{prefix, core.next_write_id() | wire::kLoadsBit, use} {}
   PrefixLock(const PrefixLock&) = delete;
   PrefixLock& operator=(const PrefixLock&) = delete;
   ~PrefixLock();
