@@ -95,6 +95,15 @@ TEST(Planner, AWaivedHandoverChangesNoHeadThoughItWasReportedQuiet) {
   EXPECT_EQ(cluster.loads(true), heads);
 }
 
+TEST(Planner, ADrainIsObeyedThoughAStopComesInTheSameEdit) {
+  IdealCluster cluster = cluster_of(3);
+  cluster.order(1, Verb::kDrain);
+  cluster.order(cluster.member(2).incarnation, Verb::kStop);
+  cluster.step();
+  EXPECT_TRUE(cluster.member(1).stopped);
+  EXPECT_TRUE(cluster.member(1).draining);
+}
+
 TEST(Planner, InASmallClusterEveryNodeForwardsToEveryOther) {
   for (int nodes = 2; nodes <= 5; ++nodes) {
     for (uint64_t seed = 1; seed <= 3; ++seed) {

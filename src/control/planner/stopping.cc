@@ -18,6 +18,7 @@ bool stop_if_ordered(Draft& draft) {
   const auto order = std::ranges::find_if(draft.situation.orders, is_current_stop);
   if (order == draft.situation.orders.end()) return false;
   for (Member& member : members) {
+    obey(member, draft.situation.orders);  // This edit erases those too.
     if (member.up) draft.set_up(member, false);
     member.stopped = true;
     member.forced = order->verb == Verb::kForceStop;
