@@ -21,6 +21,21 @@ TEST_F(OneNode, AChainWithAMemberDownTakesNoWrite) {
   EXPECT_EQ(contains(), Status::kAbsent);
 }
 
+TEST_F(OneNode, AHeadThatAHandoverOvertakesServesNothingUntilItHeadsAgain) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  const auto answer = write({});
+  for (const Term term : {2, 3}) {
+    adopt({term, {in_sync(1), in_sync(0)}});
+    EXPECT_EQ(answer->status, Status::kUnsure);
+    EXPECT_NE(contains(), Status::kOk);
+    EXPECT_EQ(engine_.report().overtaken,
+              (std::vector<control::PartitionTerm>{{key_.partition(), term}}));
+  }
+  adopt({4, {in_sync(0), joining(2, 4)}});
+  EXPECT_EQ(sent_.term, 4);
+  EXPECT_TRUE(engine_.report().overtaken.empty());
+}
+
 TEST_F(OneNode, AWriteStaysPendingWhileItsHeadIsMarkedDown) {
   adopt({1, {in_sync(0), in_sync(1)}});
   const auto answer = write({});

@@ -34,11 +34,6 @@ struct Context {
     return attempt && attempt->epoch == map->epoch ? &*attempt : nullptr;
   }
 
-  // Whether a handover has outlasted the editor's own limit, as it does when etcd takes no writes.
-  bool handover_is_stuck() {
-    return waived != map->epoch && now() - handover_began >= 2 * kHandoverTimeout;
-  }
-
   // The id for a new run of edits.
   uint64_t new_run() { return hash_bytes(wire::encode(++runs), self.incarnation) | 1; }
 
@@ -60,9 +55,6 @@ struct Context {
   // The map that the data plane has adopted. Epoch 0 until there is one.
   std::shared_ptr<const PartitionMap> map = std::make_shared<PartitionMap>();
   std::optional<Attempt> attempt;
-  // The epoch whose author has promised to call its handovers off, so that writes may go on.
-  uint32_t waived = 0;
-  Time handover_began = kNever;  // When the map was adopted, if it has one.
   Time adopted_at{0};
   uint64_t runs = 0;
 };

@@ -297,7 +297,7 @@ void Controller::adopt(PartitionMap map) {
   }
   context_.map = std::move(next);
   context_.adopted_at = context_.now();
-  context_.handover_began = is_handing_over(*context_.map) ? context_.now() : kNever;
+  resume_at_ = is_handing_over(*context_.map) ? context_.now() + kLongestQuiet : kNever;
   data_.adopt(context_.map);
   note_last_versions();
   room_.note_map();
@@ -380,10 +380,8 @@ void Controller::note_last_versions() {
 
 // A handover that etcd is not there to end would hold up its partition's writes for as long.
 void Controller::resume_writes() {
-  if (context_.waived != context_.map->epoch ||
-      std::exchange(resumed_, context_.waived) == context_.waived ||
-      !is_handing_over(*context_.map))
-    return;
+  if (context_.now() < resume_at_) return;
+  resume_at_ = kNever;
   LH_PROBE("control.handovers_waived");
   auto map = std::make_shared<PartitionMap>(*context_.map);
   for (Partition& partition : map->partitions) partition.handover = false;

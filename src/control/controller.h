@@ -105,7 +105,7 @@ class Controller {
   bool trusts_saved_map_ = true;  // To be one that etcd's log goes on from.
   Time next_warning_{0};
   Time last_read_{0};
-  uint32_t resumed_ = 0;      // The last epoch that was waived.
+  Time resume_at_ = kNever;   // When the handovers of this map are given up.
   bool repairing_ = false;    // Whether the map gives this node something to report on.
   bool awaits_edit_ = false;  // Whether it holds up the writes of one of its chains.
   PeerCheck peers_ = PeerCheck::kDue;

@@ -518,8 +518,11 @@ TEST_F(ControllerTest, AHandoverEndsWhenEtcdIsLostAndIsNotCompletedLater) {
   EXPECT_TRUE(sim.run_until([&] { return !sim.holding_writes(); }));
   sim.heal();
   ASSERT_TRUE(sim.run_until([&] { return sim.stored_map().epoch > before.epoch; }));
-  for (PartitionId id = 0; id < kPartitions; ++id)
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    if (!before.partitions[id].handover) continue;  // Its move goes on.
     ASSERT_EQ(sim.stored_map().partitions[id].chain, before.partitions[id].chain);
+    ASSERT_GT(sim.stored_map().partitions[id].term, before.partitions[id].term);
+  }
 }
 
 // It fills up before the heads have reported, or just before the edit that would end the handover.

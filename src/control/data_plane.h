@@ -31,6 +31,8 @@ struct Report {
   uint64_t kept_bytes = 0;
   bool roomy = false;  // Over half of its memory and of its table are free. Stored by Presence.
   bool evicts_for_copies = false;  // See replication/fill_debt.h. Stored by RoomReport.
+  // A handover has left this node's copy out of order, so it takes no part. Stored by Presence.
+  std::vector<PartitionTerm> overtaken;
 
   bool operator==(const Report&) const = default;
   LH_FIELDS(m.filled, m.restored, m.no_room, m.unreachable, m.quiet, m.checked, m.can_group,

@@ -99,15 +99,9 @@ void Editor::act(const Reading& reading, LeaseId lease, Duration registered_for)
     return send({.guards = {{.key = context_.keys.seat(), .revision = reading.seat.revision}},
                  .writes = {{context_.keys.seat(), wire::encode(context_.self), lease}}});
   }
-  // No edit in doubt can land once the seat has gone, and a full etcd still erases.
-  if (context_.doubt() != nullptr && context_.handover_is_stuck()) {
-    Transaction transaction;
-    resign(transaction);
-    if (sending_.start(context_.now())) send(std::move(transaction));
-    return;
-  }
   if (!reading.complete) return look_again_();
   const PartitionMap& map = *context_.map;
+  const Duration map_age = context_.now() - context_.adopted_at;
   const bool wrote_it = map.author == context_.self.id && context_.listed() != nullptr;
   std::vector<Presence> nodes = decode_all<Presence>(reading.nodes);
   std::erase_if(nodes, [&](const Presence& node) {
@@ -116,10 +110,10 @@ void Editor::act(const Reading& reading, LeaseId lease, Duration registered_for)
   const Situation situation{std::move(nodes),
                             decode_all<Order>(reading.orders),
                             registered_for,
-                            !wrote_it || context_.waived == map.epoch,
+                            !wrote_it || map_age >= kLatestReorder,
                             context_.wall_clock(),
                             standing_of(context_.self) != Standing::kMember,
-                            context_.now() - context_.adopted_at};
+                            map_age};
   if (may_edit(situation)) edit(reading, situation);
 }
 

@@ -43,6 +43,10 @@ inline constexpr Duration kLongestLapse = 4s;
 inline constexpr Duration kSettleTime = 500ms;
 inline constexpr Duration kHandoverPause = 200ms;
 inline constexpr Duration kHandoverTimeout = 500ms;
+// A head that has had no new map for this long goes on with its writes, and the editor gives up a
+// little sooner. Safety rests on neither: see replication::Role::overtaken.
+inline constexpr Duration kLongestQuiet = 3 * kHandoverTimeout;
+inline constexpr Duration kLatestReorder = kLongestQuiet - kHandoverTimeout;
 // When many leases end together, or the editor's own does, nodes get this long to register again.
 inline constexpr Duration kReregisterTime = 1s;
 // When no node is up, those that are back wait this long for the rest.

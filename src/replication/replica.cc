@@ -55,6 +55,13 @@ Time followed_from(const Role& was, const Role& role, Time before, Time now) {
                   was.joining() && was.filled_others == 1 ? now : now + control::kFenceWait);
 }
 
+bool is_overtaken(const Partition& partition, const Role& role) {
+  const Role& was = partition.role;
+  if (was.duty == Duty::kNone || role.place == 0 || role.since != was.since) return false;
+  return was.overtaken || (!std::ranges::all_of(partition.pending, &Pending::repair) &&
+                           has_new_predecessor(was, role));
+}
+
 }  // namespace
 
 Replica::Replica(store::Store& store, const Clock& clock, Member self,
@@ -274,6 +281,12 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
   }
   store_.state().partitions[id].verify();
   Partition& partition = partitions_[id];
+  if (is_overtaken(partition, role)) {
+    LH_PROBE("chain.overtaken");
+    role.overtaken = true;
+    role.duty = Duty::kSuspended;
+    role.repairs.reset();
+  }
   if (role.term != partition.role.term || role.repairs != partition.role.repairs)
     partition.repair = {.outstanding = partition.repair.outstanding};
   if (role.term != partition.role.term) partition.newest_link = 0;

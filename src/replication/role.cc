@@ -52,6 +52,7 @@ void add_chain(Role& role, const PartitionMap& map, const Partition& partition, 
   const std::vector<Copy>& chain = partition.chain;
   role.base = role.since = chain[place].since;
   role.holding = holding_of(chain[place]);
+  role.place = place;
   role.duty = map.members[chain[place].member].up ? Duty::kFollower : Duty::kSuspended;
   if (role.in_chain() && place == 0 && !role.joining())
     role.duty = partition.handover || is_giving_way(partition) ? Duty::kHandingOver : Duty::kHead;
@@ -107,6 +108,13 @@ void add_holders(Role& role, const Partition& partition, uint16_t self, Peers pe
 }
 
 }  // namespace
+
+bool has_new_predecessor(const Role& was, const Role& now) {
+  const auto id_of = [](const std::shared_ptr<Peer>& peer) { return peer->member.id; };
+  return std::ranges::any_of(Peers(now.others).first(now.place), [&](const auto& peer) {
+    return std::ranges::count(Peers(was.others).first(was.place), id_of(peer), id_of) == 0;
+  });
+}
 
 Role role_in(const PartitionMap& map, PartitionId id, uint16_t self, Peers peers) {
   const Partition& partition = map.partitions[id];

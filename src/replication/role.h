@@ -23,7 +23,7 @@ enum class Holding : uint8_t {
 // What it does with the chain's writes.
 enum class Duty : uint8_t {
   kNone,
-  kSuspended,  // The chain lists it, but as down. It may be marked up again as it is.
+  kSuspended,  // The chain lists it, but it is down or overtaken. It may go on again as it is.
   kFollower,
   kHead,
   kHandingOver,  // It is the head, and starts nothing, so the copies come to be alike.
@@ -57,6 +57,9 @@ struct Role {
   // An old copy is back and being checked, or no node has begun to take its place.
   bool awaits_old_copy = false;
   bool replaces_lost_copy = false;  // On a node that has its own to hold as well.
+  // A handover has put a copy before it that may lack the writes which it had in flight. It is
+  // suspended until it has left the chain, or heads it.
+  bool overtaken = false;
   Layers layers;
   Term merging = 0;  // For these two, see Fallback.
   Term void_before = 0;
@@ -67,7 +70,8 @@ struct Role {
   bool next_returned = false;
   std::optional<wire::Origin> repairs;  // kFill or kRestore, if it must send all it has to `next`.
   std::vector<std::shared_ptr<Peer>> others;  // The rest of the chain.
-  size_t filled_others = 0;                   // How many of those come before the joiners.
+  size_t place = 0;                           // How many of those come before this copy,
+  size_t filled_others = 0;                   // and before the joiners.
   // Every other node that has some of the partition: in the chain, in a layer or in an old copy.
   std::vector<std::shared_ptr<Peer>> holders;
 
@@ -86,6 +90,9 @@ struct Role {
   bool stranded() const { return incomplete() && (!layers.restorer || layers.restorer->retired); }
   bool voids(Version version) const { return version < first_version(void_before); }
 };
+
+// Whether a copy that stays in its chain now follows one that it did not follow before.
+bool has_new_predecessor(const Role& was, const Role& now);
 
 // `peers` has an entry for each of the map's members.
 Role role_in(const PartitionMap& map, PartitionId id, uint16_t self,

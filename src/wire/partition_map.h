@@ -236,7 +236,7 @@ struct Partition {
   bool no_room = false;  // Its repair is stuck on a full node. For statistics only.
   // Set within a term, and cleared only by a new one. The head admits no more writes, and says when
   // it has none pending. All copies then hold the same writes, so the next term may reorder them.
-  // If etcd is late, the map's author promises not to, and the head goes on.
+  // If that term is late, the head goes on. See replication::Role::overtaken.
   bool handover = false;
   Fallback fallback;  // Stored in etcd, and not sent to clients.
 

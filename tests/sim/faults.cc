@@ -11,17 +11,29 @@ constexpr size_t kMaxMachines = 6;
 
 // Each seed has only some kinds of fault, so that each kind meets each other often somewhere.
 Faults::Faults(Fleet& fleet) : fleet_(fleet), world_(fleet.world), menu_{&Faults::break_links} {
-  for (const Fault fault : {&Faults::crash,          &Faults::crash,
-                            &Faults::crash_all,      &Faults::stop_cleanly,
-                            &Faults::wipe,           &Faults::forget,
-                            &Faults::pause,          &Faults::isolate,
-                            &Faults::split,          &Faults::cut_one_way,
-                            &Faults::cut_from_etcd,  &Faults::stop_etcd,
-                            &Faults::revoke_leases,  &Faults::stall_messages,
-                            &Faults::step_clock,     &Faults::join,
-                            &Faults::drain,          &Faults::crash_then_wipe,
-                            &Faults::lose_survivors, &Faults::stop_etcd_at_an_edit,
-                            &Faults::stall,          &Faults::lose_again}) {
+  for (const Fault fault : {&Faults::crash,
+                            &Faults::crash,
+                            &Faults::crash_all,
+                            &Faults::stop_cleanly,
+                            &Faults::wipe,
+                            &Faults::forget,
+                            &Faults::pause,
+                            &Faults::isolate,
+                            &Faults::split,
+                            &Faults::cut_one_way,
+                            &Faults::cut_from_etcd,
+                            &Faults::stop_etcd,
+                            &Faults::revoke_leases,
+                            &Faults::stall_messages,
+                            &Faults::step_clock,
+                            &Faults::join,
+                            &Faults::drain,
+                            &Faults::crash_then_wipe,
+                            &Faults::lose_survivors,
+                            &Faults::stop_etcd_at_an_edit,
+                            &Faults::stall,
+                            &Faults::lose_again,
+                            &Faults::stop_etcd_in_a_handover}) {
     if (world_.percent(35)) menu_.push_back(fault);
   }
   if (fleet.setting.nodes_per_host > 1)
@@ -58,8 +70,7 @@ std::vector<int> Faults::all_hosts() const {
   return hosts;
 }
 
-Task<> Faults::cut(Cuts cuts) {
-  const Duration time = a_while();
+Task<> Faults::cut(Cuts cuts, Duration time) {
   for (const auto& each : cuts) {
     world_.trace("cut from {} to {} for {:.3f}", each.first, each.second, World::seconds(time));
     fleet_.network.cuts.insert(each);
@@ -288,6 +299,27 @@ Task<> Faults::empty_etcd() {
       std::ranges::all_of(fleet_.machines, has_heard) && world_.percent(30))
     co_await wipe();
   co_return {};
+}
+
+// A restart makes for handovers. The edit that ends one is stored, and no node hears of it.
+Task<> Faults::stop_etcd_in_a_handover() {
+  const auto armed = std::make_shared<bool>(true);
+  strike_after_a_handover(armed, false);
+  co_await stop_cleanly();
+  co_await Sleep(world_, 5s);
+  *armed = false;
+  co_return {};
+}
+
+void Faults::strike_after_a_handover(const std::shared_ptr<bool>& armed, bool under_way) {
+  fleet_.at_next_edit.emplace_back([this, armed, under_way] {
+    if (!*armed) return;
+    const bool goes_on = control::is_handing_over(fleet_.map());
+    if (goes_on || !under_way) return strike_after_a_handover(armed, goes_on);
+    Cuts cuts;
+    for (const Machine& machine : fleet_.machines) cuts.emplace_back(machine.host, kEtcdHost);
+    running_.spawn(cut(std::move(cuts), 2s + world_.up_to(2s)));
+  });
 }
 
 // For every node or for most, so that none, some or all of them have heard of the edit.

@@ -23,7 +23,8 @@ class Faults {
   Machine& any() { return fleet_.machines[world_.below(fleet_.machines.size())]; }
   Duration a_while() { return world_.up_to(world_.one_of<Duration>({300ms, 3s, 4s, 8s})); }
   std::vector<int> all_hosts() const;
-  Task<> cut(Cuts cuts);
+  Task<> cut(Cuts cuts, Duration time);
+  Task<> cut(Cuts cuts) { return cut(std::move(cuts), a_while()); }
   Task<> stop(Machine& machine);
   Task<> restart_later(Machine& machine);
   // Wipes the node and, as a rule, the others of its host. Those come back in their own time.
@@ -34,6 +35,8 @@ class Faults {
   Task<> crash_then_wipe();
   Task<> lose_survivors();
   Task<> lose_again();
+  Task<> stop_etcd_in_a_handover();
+  void strike_after_a_handover(const std::shared_ptr<bool>& armed, bool under_way);
   Task<> stop_cleanly();
   Task<> stop_in_turn();
   Task<> wipe();

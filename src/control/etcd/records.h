@@ -180,7 +180,8 @@ struct Presence {
     if (is_at_end(coder)) return;  // The farewells of 0.3.0 end here.
     coder(m.damage.partitions, m.evidence, m.member.rack, m.report.roomy);
     if (is_at_end(coder)) return;  // And those of format 5 here.
-    coder(m.outstays, m.room, m.survey, m.vote.admitting, m.vote.custody, m.swept);
+    coder(m.outstays, m.room, m.survey, m.vote.admitting, m.vote.custody, m.swept,
+          m.report.overtaken);
   }
 };
 

@@ -76,7 +76,7 @@ void Freshness::tick() {
   if (self == nullptr) return;
   if (self->shunned && reconnected_ != self->changed && asking_.start(now))
     return try_reconnecting(self->changed);
-  if (!(late || context_.handover_is_stuck()) || !self->up) return;
+  if (!late || !self->up) return;
   const Member* speaker = gatherer();
   if (speaker == nullptr || !asking_.start(now)) return;
   speaker == self ? gather_word() : ask_gatherer(*speaker);
@@ -116,7 +116,6 @@ const Member* Freshness::gatherer() const {
 
 void Freshness::gather_word() {
   const Time sent = context_.now();
-  waive_handovers();
   if (left_out_) promised_until_ = sent + kFenceWait;
   ask_everyone([this, sent, all = !left_out_, map = context_.map](const Tally& tally) {
     asking_.finish(tally.all_vouched ? sent + kRetryPeriod : sent + kTick);
@@ -130,13 +129,6 @@ void Freshness::gather_word() {
     if (!all) LH_PROBE("control.vouched_by_all_but_one");
     vouched_ = std::max(vouched_, std::optional(sent));
   });
-}
-
-// Only a map's author completes its handovers, and it may have done so by an edit in doubt.
-bool Freshness::waive_handovers() {
-  if (context_.doubt() == nullptr && context_.map->author == context_.self.id)
-    context_.waived = context_.map->epoch;
-  return context_.waived == context_.map->epoch;
 }
 
 void Freshness::note_epoch(const Member& peer, const json& epoch) {
@@ -203,8 +195,7 @@ void Freshness::ask_everyone(std::function<void(Tally)> done) {
 }
 
 void Freshness::ask_gatherer(const Member& peer) {
-  auto done = [this, sent = context_.now(), peer,
-               epoch = context_.map->epoch](const Result<std::string>& reply) {
+  auto done = [this, sent = context_.now(), peer](const Result<std::string>& reply) {
     asking_.finish(sent + kRetryPeriod);
     note_epoch(peer, reply_field(reply, "epoch"));
     const PartitionMap& map = *context_.map;
@@ -212,7 +203,6 @@ void Freshness::ask_gatherer(const Member& peer) {
       const bool turns_to_stand_in = peer.id == map.author && may_leave_one_out(map);
       left_out_ = turns_to_stand_in ? std::optional(peer.id) : std::nullopt;
     }
-    if (reply_field(reply, "waived") == true) context_.waived = std::max(context_.waived, epoch);
     const json age = reply_field(reply, "age_ns");
     if (!age.is_number_unsigned() || age > kFreshness.count()) return;
     LH_PROBE("control.vouched_by_spokesman");
@@ -239,9 +229,7 @@ Result<std::string> Freshness::answer(const json& request) {
   const bool vouched = same_view && harmless && !held_back_;
   if (vouched && request.value("promise", json()) == true)
     promised_until_ = context_.now() + kFenceWait;
-  json reply{{"vouched", vouched},
-             {"waived", same_view && waive_handovers()},
-             {"epoch", context_.map->epoch}};
+  json reply{{"vouched", vouched}, {"epoch", context_.map->epoch}};
   if (same_view && confirmed()) reply["age_ns"] = (context_.now() - *confirmed()).count();
   return reply.dump();
 }

@@ -57,7 +57,6 @@ class Freshness {
   void ask_gatherer(const Member& peer);
   void note_epoch(const Member& peer, const nlohmann::json& epoch);
   void catch_up();
-  bool waive_handovers();
 
   Context& context_;
   std::function<void(PartitionMap)> adopt_;

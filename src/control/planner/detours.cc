@@ -1,5 +1,6 @@
-// Takes a cut link out of the chains where neither of its ends can be taken out (cuts.cc). One end
-// leaves each such chain, and the ledger finds a member that the rest can reach.
+// Takes a copy that holds up writes out of its chain, though its member stays up. It is an end of a
+// cut link of which neither end can go (cuts.cc), and the ledger then finds a member that the rest
+// can reach. Or a handover has overtaken its writes, and it rejoins at once.
 //
 // Invariant: a complete copy leaves only once it has said that it answers no reads, and another
 // stays. It keeps its data, as one that has gone down does.
@@ -40,6 +41,12 @@ bool can_be_done_without(const Draft& draft, const Ledger& ledger, PartitionId i
   return false;
 }
 
+bool is_overtaken(const Draft& draft, PartitionId id, MemberIndex member) {
+  const Presence* node = draft.presence(draft.map.members[member]);
+  const PartitionTerm now{id, draft.map.partitions[id].term};
+  return node != nullptr && std::ranges::count(node->report.overtaken, now) > 0;
+}
+
 // Of two complete copies, the one that is cut from more members goes. The earlier stays in a tie,
 // so that the head need not change.
 std::optional<MemberIndex> find_obstacle(Draft& draft, const Ledger& ledger, PartitionId id) {
@@ -47,6 +54,7 @@ std::optional<MemberIndex> find_obstacle(Draft& draft, const Ledger& ledger, Par
   const std::vector<Copy>& chain = partition.chain;
   if (!std::ranges::all_of(chain, std::bind_front(&Draft::is_up, &draft))) return std::nullopt;
   for (size_t i = 1; i < chain.size(); ++i) {
+    if (is_overtaken(draft, id, chain[i].member)) return chain[i].member;
     if (!is_in_the_way(draft, ledger, chain[i - 1], chain[i])) continue;
     std::vector<MemberIndex> ends{chain[i].member};
     if (!is_joining(chain[i])) {
@@ -64,7 +72,7 @@ std::optional<MemberIndex> find_obstacle(Draft& draft, const Ledger& ledger, Par
 
 }  // namespace
 
-void go_round_a_cut(Draft& draft, Ledger& ledger, PartitionId id) {
+void go_round_an_obstacle(Draft& draft, Ledger& ledger, PartitionId id) {
   const std::optional<MemberIndex> obstacle = find_obstacle(draft, ledger, id);
   if (!obstacle) return;
   Partition& partition = draft.map.partitions[id];
@@ -74,7 +82,7 @@ void go_round_a_cut(Draft& draft, Ledger& ledger, PartitionId id) {
     draft.detoured.insert(id);
     return;
   }
-  LH_PROBE("control.went_round_a_cut");
+  LH_PROBE("control.went_round_an_obstacle");
   ledger.set_aside(id, *copy);
 }
 

@@ -78,7 +78,7 @@ struct Draft {
   std::set<uint64_t> ended;  // Incarnations. For these two, see Evidence.
   std::set<uint64_t> silent;
   std::vector<PartitionId> stuck;  // Their first joiner has no room.
-  std::set<PartitionId> detoured;  // A copy is leaving them for a cut link.
+  std::set<PartitionId> detoured;  // A copy that holds up their writes is leaving.
 };
 
 inline bool holds(const std::vector<Copy>& copies, MemberIndex member) {

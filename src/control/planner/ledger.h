@@ -107,7 +107,7 @@ class Ledger {
 // Starts moves: off draining members and crowded places, then from fuller members to emptier ones,
 // and then into replica sets.
 void start_moves(Draft& draft, Ledger& ledger);  // moves.cc
-// Takes a copy out of the chain if a link to it stays cut.
-void go_round_a_cut(Draft& draft, Ledger& ledger, PartitionId id);  // detours.cc
+// Takes a copy out of the chain if it holds up writes.
+void go_round_an_obstacle(Draft& draft, Ledger& ledger, PartitionId id);  // detours.cc
 
 }  // namespace leasehold::control

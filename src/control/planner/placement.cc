@@ -313,7 +313,7 @@ void place_copies(Draft& draft) {
   bool awaiting = false;
   std::vector<PartitionId> stuck_merges;
   for (PartitionId id = 0; id < kPartitions; ++id) {
-    go_round_a_cut(draft, ledger, id);
+    go_round_an_obstacle(draft, ledger, id);
     relieve_stand_ins(draft, ledger, id);
     recruit(draft, ledger, id, fresh_copies);
     put_returned_first(draft, ledger, id);

@@ -1,9 +1,9 @@
 """A restarted node is being given chains to head. etcd is lost while the edit that ends such a
-handover is on its way. The heads cannot know that it was not stored, and take no puts.
+handover is on its way. The heads cannot know that it was not stored. Looks for failed puts.
 --control: etcd is lost once the cluster is at rest.
 """
 
-# marks: open, racing, cores=2
+# marks: cores=2
 
 import threading
 import time
