@@ -26,4 +26,5 @@ Each row has two histories that leave the voters with the same segments, the sam
 
 Witnesses have since kept a lone member from admitting a stranger, but the first row stands. That member can still admit a node at a voter's address, as after a start on a wrong path, and the voter's own segment has no trace of that.
 
-`etcd/init_while_all_members_are_down_founds_a_rival` is expected to fail too. An empty etcd, nodes with no segments and `init` are all the inputs of a first start, which must succeed.
+**Tried** for the first row: putting the map back once most members have voted and the rest are too few to take writes. `ControllerTest.NodesThatStoppedFirstDoNotPutTheirMapBackWithoutTheRest` failed,
+in which the absent member was the last to run and could have admitted others. It was undone.

@@ -6,3 +6,6 @@
 which must keep running. Only their start times differ, and no promise rests on two machines' clocks.
 
 **Not built.** `stop` could knock at the addresses of members that are down, and name any that listens. That misses a process which has yet to bind its port.
+
+A lease in etcd could time the stop with no shared clock, for a process to compare with its own age. But etcd renews every lease when its leader changes, so a proper start would then exit with code 0, and stay down.
+That is worse than a node that runs on, and loses nothing.

@@ -23,3 +23,6 @@ If those members are as many as `copies`, they can take writes. So one side must
 | One is silent and `copies - 1` are down | It could readmit those, and overwrite what the rest still serve |
 | Most members are down (`etcd/last_nodes_up_stop_with_etcd`, expected to fail) | Those could start at once. To hold them back would cost 5.5 minutes after each stop in turn whose last nodes were killed |
 | Only a minority that was down starts, and waits 5.5 minutes | The majority may be serving on each other's word |
+
+**Tried** for the second row: letting an outnumbered map be vouched for. The members that were down must then wait out `kOutsiderWait`, so three tests of `outsiders_test.cc` failed, among them
+`AClusterWhoseLastNodesWereKilledStartsWithoutThem`. That only moves the outage, from a cluster that has lost most nodes and etcd to one that was merely stopped in turn. It was undone.

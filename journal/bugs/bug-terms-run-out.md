@@ -11,3 +11,5 @@
 **Tests.** `ControllerTest.AnEditThatNeedsATermBeyondTheLastIsNotMade`.
 
 **Open.** Such a cluster cannot fail over or admit a node, and must be founded anew. Versions have 64 bits and must rise, so more terms need [another layout](bug-versions-fall-after-a-rebuild.md#why-no-fix-keeps-the-promise). That was not tried.
+
+No case shows it on real processes. A wall clock set far ahead leaves a new cluster 131,071 terms, which is still tens of thousands of restarts. The test above shows the missing failover.
