@@ -6,6 +6,7 @@ so that what is checked of the copies holds for the module.
 
 import collections
 import functools
+import inspect
 import sys
 from collections.abc import Iterator
 from typing import Any
@@ -53,12 +54,13 @@ def narrow(state: Any, widened: set[Any], published: Layout) -> None:
 def load(module: Any, state: Any) -> None:
     """A module that saves only some of its tensors, as with a frozen base, keeps the others."""
     saved_by_default = {
-        f"{path}.{name}".removeprefix(".")
+        words(f"{path}.{name}")
         for path, part in tree(module)
         for name, _ in tensors_of(part)
         if name not in vars(part).get("_non_persistent_buffers_set", ())
     }
-    if {key for key in state if not is_extra_state(key)} < saved_by_default:
+    is_a_part = {words(key) for key in state if not is_extra_state(key)} < saved_by_default
+    if is_a_part and "strict" in inspect.signature(module.load_state_dict).parameters:
         module.load_state_dict(state, strict=False)
     else:
         module.load_state_dict(state)
