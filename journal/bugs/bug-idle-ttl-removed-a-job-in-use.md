@@ -37,3 +37,10 @@ At first only the background visit told the port, and the case paused its client
 
 **A bug of the fix.** A model tester had the next job's clients draw the ports of a dead job's, which then stayed. A client that ends is now struck from the segment at once, and a port counts only if it takes a connection and leaves it alone for 3 s.
 The cases are `jobs/next_jobs_ports_keep_a_dead_job` and `jobs/ports_of_clients_that_died_unseen_keep_a_job`. If clients die while their node is down, a silent server that comes to have one of their ports still keeps their job until it ends.
+
+| Another bug of the fix | Fix | Case in `jobs/` |
+|---|---|---|
+| Each dial stayed in a paused client's queue. After hours that was full, and the job was removed | A node holds one connection, with keepalives | `dials_fill_a_paused_clients_backlog` |
+| A forked child that had closed its client still had its parent's port | It closes that | `closed_forks_port_keeps_its_job_after_a_restart` |
+
+**Not fixed.** Such a child also has its parent's connections, which keep the job until it ends or the nodes restart. It cannot safely find them, since the inherited client's locks may be held. Nothing was built. The case is `jobs/closed_forked_client_keeps_its_job`.

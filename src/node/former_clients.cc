@@ -80,11 +80,17 @@ void FormerClients::look() {
     if (job.awaits_clients && any_lives(job.record.nonce)) jobs_.note_former(job.record.nonce);
   }
   const std::shared_ptr<const cluster::JobTable> table = jobs_.current();
+  std::erase_if(held_, [&](const auto& each) { return table->with_nonce(each.first) == nullptr; });
   const Lock lock(mutex_);
   std::erase_if(former_, [&](const Port& port) { return table->with_nonce(port.job) == nullptr; });
 }
 
+// Each new connection would stay in a paused client's queue, until that is full.
 bool FormerClients::any_lives(uint64_t job) {
+  if (const auto held = held_.find(job); held != held_.end()) {
+    if (stays_silent(held->second, boot_time())) return true;
+    held_.erase(held);
+  }
   std::vector<std::pair<Port, Result<Fd>>> dials;
   {
     const Lock lock(mutex_);
@@ -94,10 +100,12 @@ bool FormerClients::any_lives(uint64_t job) {
     }
   }
   const Time deadline = boot_time() + kTimeToAnswerADial;
-  for (const auto& [port, socket] : dials) {
+  for (auto& [port, socket] : dials) {
     if (socket.ok() && has_answered(*socket, deadline) &&
-        stays_silent(*socket, deadline + kTimeToHangUp))
+        stays_silent(*socket, deadline + kTimeToHangUp)) {
+      held_[job] = std::move(*socket);  // Keepalives end it if the host goes.
       return true;
+    }
     const Lock lock(mutex_);
     std::erase(former_, port);
   }

@@ -36,6 +36,8 @@ class FormerClients {
   void keep() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   cluster::Jobs& jobs_;
+  std::map<uint64_t, Fd>
+      held_;  // By job, a connection to a client that lives. Only look() uses it.
   Mutex mutex_;
   segment::Memo memo_ ABSL_GUARDED_BY(mutex_);
   std::map<Port, int> connections_ ABSL_GUARDED_BY(mutex_);

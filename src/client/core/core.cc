@@ -19,6 +19,11 @@ std::string name_of(const ClientOptions& options) {
   return fmt::format("{:.40}:{}@{}", program_invocation_short_name, getpid(), own_host_name());
 }
 
+void give_up(Core& core) {
+  core.closed = true;
+  if (core.inherited()) core.sign_of_life.close_inherited();
+}
+
 }  // namespace
 
 Core::Core(const std::vector<std::string>& seeds, const ClientOptions& client_options,
@@ -76,7 +81,7 @@ void PerProcess::attend_job() {
 // Leases may keep the core until the process has ended.
 PerProcess::~PerProcess() {
   const std::unique_ptr<std::shared_ptr<Core>> core(current_.load());
-  if (core) (*core)->closed = true;
+  if (core) give_up(**core);
   if (core && core->use_count() > 1 && !(*core)->inherited()) deliver_last_counts(**core);
 }
 
@@ -84,7 +89,7 @@ const std::shared_ptr<Core>& PerProcess::core() {
   std::shared_ptr<Core>* current = current_.load(std::memory_order_acquire);
   if (current != nullptr && !(*current)->inherited()) return *current;
   // An inherited core is leaked. Its thread does not exist here, and its locks may be held.
-  if (current != nullptr) (*current)->closed = true;
+  if (current != nullptr) give_up(**current);
   const uint64_t cluster = current != nullptr ? (*current)->router.announced() : 0;
   auto fresh =
       std::make_unique<std::shared_ptr<Core>>(new Core(seeds_, options_, cluster), [](Core* core) {

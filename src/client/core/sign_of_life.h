@@ -2,6 +2,8 @@
 // Nothing is read or sent there. See node/former_clients.h.
 #pragma once
 
+#include <sys/types.h>
+
 #include <atomic>
 #include <cstdint>
 
@@ -18,9 +20,11 @@ class SignOfLife {
   uint16_t port() const { return port_; }  // Or 0. Any thread may ask.
   void keep_open();                        // It also drops the connections that have come.
   void close();
+  void close_inherited();  // For a forked child, which may have put the descriptor to other use.
 
  private:
   Fd socket_;
+  ino_t inode_ = 0;
   std::atomic<uint16_t> port_{0};
 };
 
