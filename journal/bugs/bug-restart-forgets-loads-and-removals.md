@@ -20,5 +20,5 @@
 
 | How it showed | Cause | Fix | Case in `save/` |
 |---|---|---|---|
-| Two nodes grew to four, and a save took a fragment for the whole | Nodes that had joined since counted as saying that it was whole | A node notes how many members were up, and half of those are needed | `killed_removals_fragment_is_saved_after_joins` |
+| Two nodes grew to four, and a save took a fragment for the whole | Nodes that had joined or returned since counted as saying that it was whole | A node notes how many members were up, and half of those are needed | `killed_removals_fragment_is_saved_after_joins`, `killed_removals_fragment_is_saved_after_two_nodes_return` |
 | One ordinary put in 2^32, for each earlier load of its prefix, was `LeaseInvalid` | Its random id began like an ended load's | Only loads' ids have the highest bit | `put_is_taken_for_an_ended_loads_write` |
