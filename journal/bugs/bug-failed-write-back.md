@@ -14,8 +14,15 @@ A first version doubted every such segment without asking. A model tester showed
 
 **Cost.** A stop waits for the disk. A killed node still misses a failure if other programs took both reports, or the file system was mounted anew. The second report needs Linux 5.8.
 
-## Open: both reports are taken
+## Both reports are taken
 
-`operator/failed_writes_pass_if_another_program_took_the_error` shows it. No check of the file can tell. If every write since some moment has failed, the file is byte for byte that of a node which was killed at that moment,
-and the kernel has nothing more to say. A node must then doubt both, as the first version did, or believe both.
-What is left is to sync before each answer, or to keep a witness in `/dev/shm`, which a new container lacks. Neither was built.
+No check of the file can tell. If every write since some moment has failed, the file is byte for byte that of a node which was killed at that moment, and the kernel has nothing more to say.
+
+**Fix.** Such a segment has a witness in `/dev/shm`: a sum of each shard's seals, kept up as they change (`segment/witness.h`). A start adds the seals up again, and a shard that differs counts as damaged.
+The header's count of starts shows if some process has run without that witness, which is then forgotten.
+
+**Tests.** `operator/failed_writes_pass_if_another_program_took_the_error`, and `operator/kills_under_load_make_a_sound_disk_look_damaged` against false alarms.
+
+**Cost.** On a disk, a few multiplications for each change of a seal, and a second pass over the slots at a start. A killed node leaves 4 KiB in `/dev/shm` until its next stop or `wipe`. Each `Object` has one more pointer.
+
+**Still open.** A new container has a new `/dev/shm`: `operator/failed_writes_pass_in_a_new_container`. It has only the file to go by, and so must doubt a sound one too, as the first version did, or every answer must wait for a sync.

@@ -4,6 +4,7 @@
 #include "base/check.h"
 #include "base/fd.h"
 #include "segment/layout.h"
+#include "segment/witness.h"
 
 namespace leasehold::segment {
 
@@ -16,6 +17,8 @@ class Memory {
   virtual bool reserve(uint64_t offset, uint64_t length) = 0;
   // Whether the last reserve() found the file system full.
   virtual bool out_of_space() const { return false; }
+  // Null unless the bytes may go back in time.
+  virtual SealSum* seal_sum(uint32_t /*shard*/) const { return nullptr; }
 
   template <typename T>
   T* at(uint64_t offset) const {

@@ -181,6 +181,7 @@ Result<std::unique_ptr<Segment>> Segment::open(const std::string& path, const Ge
   }
   segment->reserve_typical_tables();
   segment->come_alive();
+  if (is_on_a_disk(segment->file_)) segment->witness_.open(segment->file_, segment->header());
   return segment;
 }
 
@@ -353,6 +354,7 @@ Segment::~Segment() {
   stopping_.set_value();
   liveness_holder_.join();
   write_back_.close();
+  if (!write_back_.is_in_doubt()) Witness::remove(file_);
 }
 
 void Segment::free_all_but(std::vector<Extent> kept) {
@@ -445,6 +447,7 @@ Result<> Segment::wipe(const std::string& path) {
     return refusal(path, {Errc::kInvalidArgument, "it is not a Leasehold segment"});
   }
   if (const Result<> gone = discard(file, path); !gone.ok()) return refusal(path, gone.error());
+  Witness::remove(file);
   free_pages(file, kStateOffset, status->st_size);
   return {};
 }

@@ -33,6 +33,7 @@ class Segment final : public Memory {
   const Geometry& geometry() const override { return geometry_; }
   bool reserve(uint64_t offset, uint64_t length) override;
   bool out_of_space() const override { return out_of_space_; }
+  SealSum* seal_sum(uint32_t shard) const override { return witness_.sum_of(shard); }
 
   const Header& header() const { return *at<Header>(0); }
   // Bytes that the node keeps beside its objects. A kill leaves the old ones or the new.
@@ -63,6 +64,7 @@ class Segment final : public Memory {
   std::string path_;
   Fd file_;
   WriteBack write_back_{file_};
+  Witness witness_;
   std::optional<ReadOnlyFile> sealed_;
   Geometry geometry_;
   Mapping mapping_;

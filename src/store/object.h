@@ -17,6 +17,7 @@
 #include "base/tally.h"
 #include "lease/folded_lease.h"
 #include "segment/layout.h"
+#include "segment/witness.h"
 #include "store/arena.h"
 
 namespace leasehold::store {
@@ -150,8 +151,9 @@ struct [[gnu::packed, gnu::aligned(4)]] PackedExtent {
 class Object {
  public:
   Object() = default;
-  Object(uint32_t id, Slot* slot, std::atomic<uint32_t>* seal_copy, std::byte* heap)
-      : id_(id), slot_(slot), seal_copy_(seal_copy), heap_(heap) {}
+  Object(uint32_t id, Slot* slot, std::atomic<uint32_t>* seal_copy, std::byte* heap,
+         segment::SealSum* sum = nullptr)
+      : id_(id), slot_(slot), seal_copy_(seal_copy), heap_(heap), sum_(sum) {}
 
   explicit operator bool() const { return slot_ != nullptr; }
   uint32_t id() const { return id_; }  // Within its shard.
@@ -244,10 +246,15 @@ class Object {
   void set_seal(uint32_t next) const { set_seals(next, next ^ seal() ^ seal_copy()); }
   // A kill falls between instructions, so only the compiler has to be kept in order.
   void set_seals(uint32_t seal, uint32_t copy) const {
+    if (sum_ != nullptr) sum_->begin_change(share_of_sum(seal) - share_of_sum(this->seal()));
     seal_copy_->store(kAmending, std::memory_order_release);
     slot_->seal.store(seal, std::memory_order_release);
     seal_copy_->store(copy, std::memory_order_release);
+    if (sum_ != nullptr) sum_->end_change();
     std::atomic_signal_fence(std::memory_order_seq_cst);
+  }
+  uint64_t share_of_sum(uint32_t seal) const {
+    return seal == 0 || seal == seal_of(State::kFree) ? 0 : segment::SealSum::term_of(id_, seal);
   }
   uint32_t mark() const { return confirmed() ? 0 : kUnconfirmed; }
   uint32_t lasting_seal() const {
@@ -280,6 +287,7 @@ class Object {
   Slot* slot_ = nullptr;
   std::atomic<uint32_t>* seal_copy_ = nullptr;
   std::byte* heap_ = nullptr;
+  segment::SealSum* sum_ = nullptr;
 };
 
 // All that describes an object to be made, but its bytes.

@@ -259,9 +259,21 @@ Result<> Table::check_marks() {
   return {};
 }
 
+void Table::check_sum() {
+  if (sum_ == nullptr) return;
+  uint64_t total = 0;
+  for (uint32_t id = 0; id < slots_used(); ++id) total += at(id).share_of_sum(at(id).seal());
+  if (sum_->contradicts(total)) {
+    spdlog::error("the segment is on a disk, and its shard {} lacks its last writes", shard_);
+    note_damage();
+  }
+  sum_->restart(total);
+}
+
 Result<> Table::recover() {
   LH_TRY(check_marks());
   LH_TRY(migrate());
+  check_sum();
   std::vector<std::pair<uint32_t, uint32_t>> records;  // (start, length), in units of 4 bytes.
   for (uint32_t id = slots_used(); id-- > 0;) {
     const Object object = at(id);

@@ -44,7 +44,7 @@ class Table {
   // Migrates an older table, frees each slot that fails its seal, and rebuilds the free lists.
   Result<> recover();
 
-  Object at(uint32_t id) const { return {id, slots_ + id, seals_ + id, heap_}; }
+  Object at(uint32_t id) const { return {id, slots_ + id, seals_ + id, heap_, sum_}; }
   void prefetch(uint32_t id) const {
     prefetch_to_write(slots_ + id);
     prefetch_to_read(seals_ + id);
@@ -108,6 +108,7 @@ class Table {
   bool grow_slots();
   std::optional<uint64_t> allocate_record(Need need, uint64_t record);
   uint64_t apparent_ledger_size(Object object, uint64_t at) const;
+  void check_sum();
   void drop_damaged(Object object) const;
   Result<> check_marks();
   Result<> migrate();
@@ -124,6 +125,7 @@ class Table {
   Slot* slots_;
   std::atomic<uint32_t>* seals_;
   std::byte* heap_;
+  segment::SealSum* sum_ = memory_.seal_sum(shard_);
   // One more than its id. Free slots are chained through `links.next`.
   uint32_t first_free_ = 0;
   uint32_t slots_taken_ = 0;
