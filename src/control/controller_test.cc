@@ -519,9 +519,15 @@ TEST_F(ControllerTest, AHandoverEndsWhenEtcdIsLostAndIsNotCompletedLater) {
   sim.heal();
   ASSERT_TRUE(sim.run_until([&] { return sim.stored_map().epoch > before.epoch; }));
   for (PartitionId id = 0; id < kPartitions; ++id) {
-    if (!before.partitions[id].handover) continue;  // Its move goes on.
-    ASSERT_EQ(sim.stored_map().partitions[id].chain, before.partitions[id].chain);
-    ASSERT_GT(sim.stored_map().partitions[id].term, before.partitions[id].term);
+    const Partition& was = before.partitions[id];
+    const Partition& now = sim.stored_map().partitions[id];
+    if (was.handover) {
+      ASSERT_EQ(now.chain, was.chain);
+      ASSERT_GT(now.term, was.term);
+    } else if (was.chain.size() == before.copies) {  // A move may begin, and add a copy at the end.
+      ASSERT_TRUE(std::ranges::equal(std::span(now.chain).first(before.copies), was.chain, {},
+                                     &Copy::member, &Copy::member));
+    }
   }
 }
 

@@ -5,8 +5,8 @@
 #include <set>
 
 #include "base/probe.h"
-#include "wire/partition_map.h"
 #include "setting.h"
+#include "wire/partition_map.h"
 
 namespace leasehold::sim {
 namespace {
@@ -218,14 +218,18 @@ class KeyCheck {
   }
 
   // A chain goes on in its old term until it hears of the operator's choice. Its head may then
-  // start a put whose client has given up.
+  // start a put whose client has given up. One that was read before the choice is no such put.
   bool reads_a_later_put(const Step& get, const Reversion& reversion) const {
     if (reversion.survivors.upper_bound(get.version) != reversion.survivors.end()) return false;
     const bool is_of_old_term =
         (get.version >> kTermShift) + 1 == reversion.first_after >> kTermShift;
+    const bool was_read = std::ranges::any_of(key_.calls, [&](const Call& read) {
+      return read.kind == Kind::kGet && read.answer == Answer::kYes &&
+             read.version == get.version && read.ended < reversion.at;
+    });
     return std::ranges::any_of(key_.calls, [&](const Call& put) {
       const Time last_open = put.answer == Answer::kYes ? put.ended : put.began;
-      const bool was_waiting = put.answer == Answer::kNone && is_of_old_term;
+      const bool was_waiting = put.answer == Answer::kNone && is_of_old_term && !was_read;
       return put.kind == Kind::kPut && put.value == get.value &&
              (last_open > reversion.at || was_waiting);
     });

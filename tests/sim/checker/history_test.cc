@@ -91,5 +91,19 @@ TEST(History, OnlyThatChainMayThenStoreAPutThatHadNoAnswer) {
   EXPECT_EQ(verdict(first_version(2) + 5, first_version(2) + 6), "recover");
 }
 
+TEST(History, APutThatWasReadBeforeRecoverWasNotStoredAfterIt) {
+  const Version version = first_version(2) + 5;
+  History history;
+  KeyHistory& key = history.keys["k"];
+  key.calls = {{Call::Kind::kPut, Call::Answer::kNone, 1s, kNever, 7, 0},
+               {Call::Kind::kGet, Call::Answer::kYes, 2s, 3s, 7, version},
+               {Call::Kind::kGet, Call::Answer::kYes, 9s, 10s, 7, version}};
+  key.losses = {5s};
+  key.reversions = {{5s, first_version(3), {10}}};
+  World world(1, false);
+  check(history, world);
+  EXPECT_EQ(world.violation().substr(0, 7), "recover");
+}
+
 }  // namespace
 }  // namespace leasehold::sim

@@ -12,7 +12,8 @@ clock = Clock()
 cluster = rig.Cluster(3, 32, clock=clock, each=lambda _: behind_a_relay(), **rig.FEW_THREADS)
 client = cluster.client_on(0, transport="tcp")
 queue = client.queue("job/rollouts")
-queue.put_many([b"%d" % number for number in range(50)])
+for number in range(50):
+    queue.put(b"%d" % number)
 if not rig.CONTROL:
     cluster.nodes[0].kill()
     cluster.nodes[0].start()
