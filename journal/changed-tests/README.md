@@ -5,6 +5,7 @@ Where a test was changed or replaced, a model that had not made the change judge
 - [Tests and promises that changed for 0.3.0](test-changes-0.3.md)
 - [Tests that changed with the last copy's answers and the list of counts](test-changes-chain.md)
 - [Tests that changed with the client's connections](test-changes-client.md)
+- [Tests that changed with the fixes of cuts, handovers and merges without room](test-changes-cuts-and-handovers.md)
 - [Checking deltas and streams](test-changes-deltas-and-streams.md)
 - [Tests that changed with failover on evidence](test-changes-failover.md)
 - [Tests that changed with `init` and with damage as a crash](test-changes-founding-and-damage.md)
