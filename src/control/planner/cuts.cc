@@ -40,7 +40,7 @@ class Cuts {
       if (takes_part(i)) hear(i, *draft.presence(map_.members[i]));
     }
     left_ = all_;
-    find_islanders();
+    if (!secrets_differ(draft)) find_islanders();
   }
 
   std::optional<MemberIndex> next_to_go() {
@@ -68,6 +68,7 @@ class Cuts {
   // Call after next_to_go().
   std::vector<MemberIndex> to_recall() const {
     std::vector<MemberIndex> out;
+    if (secrets_differ(draft_)) return out;
     for (size_t i = 0; i < all_.size(); ++i) {
       if (!map_.members[i].up && (islanders_.contains(i) || is_cut_only_from_spared(i)))
         out.push_back(i);
@@ -158,10 +159,7 @@ class Cuts {
     left_ = all_;
     size_t rest = 0;
     for (size_t i = 0; i < all_.size(); ++i) rest += takes_part(i) && !side.contains(i) ? 1 : 0;
-    std::erase_if(side, [&](MemberIndex member) {
-      return 2 * all_[member].cut.size() <= rest ||
-             has_another_secret(draft_, map_.members[member]);
-    });
+    std::erase_if(side, [&](MemberIndex member) { return 2 * all_[member].cut.size() <= rest; });
     return side;
   }
 
@@ -300,6 +298,11 @@ class Cuts {
 CutRemedy remedy_cuts(const Draft& draft) {
   Cuts cuts(draft);
   return {cuts.next_to_go(), cuts.to_recall()};
+}
+
+bool secrets_differ(const Draft& draft) {
+  return std::ranges::any_of(draft.newest,
+                             [](const auto& node) { return !node.second->survey.denied.empty(); });
 }
 
 bool has_another_secret(const Draft& draft, const Member& member) {

@@ -185,6 +185,9 @@ struct CutRemedy {
   std::vector<MemberIndex> returning;  // Though they are still cut from some that are up.
 };
 CutRemedy remedy_cuts(const Draft& draft);  // cuts.cc
+// As while the secret is changed node by node. Such cuts shift with each restart, so no copy moves
+// to go round them.
+bool secrets_differ(const Draft& draft);  // cuts.cc
 // Whether most of the other nodes say so.
 bool has_another_secret(const Draft& draft, const Member& member);  // cuts.cc
 // For a shunned member whose process is registered.

@@ -36,6 +36,7 @@ uint64_t room_of(const Draft& draft, MemberIndex member) {
 std::vector<std::set<MemberIndex>> cut_links_of(const Draft& draft) {
   const std::vector<Member>& members = draft.map.members;
   std::vector<std::set<MemberIndex>> cut(members.size());
+  if (secrets_differ(draft)) return cut;
   for (size_t from = 0; from < members.size(); ++from) {
     const Presence* node = draft.presence(members[from]);
     if (node == nullptr || !members[from].up) continue;
