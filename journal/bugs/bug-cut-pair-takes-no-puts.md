@@ -17,7 +17,9 @@ Among 60 simulated nodes, a cut pair took writes again after 4 s.
 **Wrong guesses,** both found by further seeds. A sound node that went out on partial evidence could never reach the pair, and so never returned. And the two took turns at being out,
 since each was judged while the other's registration had been challenged.
 
-**Cost.** Chains that lose a copy are repaired at once, with no `--rejoin-wait`. Where the head leaves, its queue items wait for one lease's time, since it cannot pass its leases on.
+A change of the secret node by node looks like such a cut, and the repairs round it evicted up to half of the objects (`operator/changing_the_secret_node_by_node_loses_objects`). None of this now applies while secrets differ.
+
+**Cost.** A chain whose copy is up but cut off is repaired at once, with no `--rejoin-wait`, so full nodes evict for it. Where the head leaves, its queue items wait for one lease's time, since it cannot pass its leases on.
 A node that was out returns only once no member's last ping of it has failed.
 
 **No fix** for a last copy that reaches no other node. A put needs `copies` nodes, and fresh copies elsewhere would close the keys that only it can serve.

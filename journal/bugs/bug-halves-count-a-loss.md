@@ -13,4 +13,10 @@ A loss is still counted if the overruled half had put copies on other nodes, sin
 
 **Tests.** `Votes.ACopyThatWasRejoiningUnderAnOverruledMapIsSetAsideAndCountsNoLoss`, `etcd/halves_that_ran_alone_count_a_loss` and `etcd/half_that_stopped_in_a_repair_counts_a_loss`.
 
+**A change to the jobs** is not taken up, as a model tester found: the overruled half's new job vanished, and no loss was counted. Such a change now counts as one to the copies, so that map wins
+if the other has none, and otherwise a loss is counted (`etcd/job_of_an_overruled_half_vanishes_uncounted`).
+
+**Open.** If both halves changed jobs, one's changes are still undone. An `idle_ttl` that was turned off can then return, and remove the job (`etcd/overruled_half_brings_an_idle_ttl_back`, expected to fail).
+Votes would have to carry their jobs, to be merged. That was not tried.
+
 **Wrong guess:** that whole copies were enough. A half takes puts while its second copies are still rejoining, and may be stopped then.

@@ -62,7 +62,8 @@ Lineage SavedState::last_change(uint64_t versions) const {
 Result<> SavedState::keep(std::shared_ptr<const PartitionMap> map) {
   const uint64_t versions = sum_of_versions();
   const bool ordered = map->epoch >= record_.floor && std::exchange(record_.ordered, false);
-  record_.changed = ordered ? tip_of(map->lineage) : last_change(versions);
+  const bool changes_jobs = map_->epoch != 0 && map->jobs != map_->jobs;
+  record_.changed = ordered || changes_jobs ? tip_of(map->lineage) : last_change(versions);
   record_.versions = versions;
   record_.name = name_;
   if (map->lineage != map_->lineage) record_.admitting.clear();

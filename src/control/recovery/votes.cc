@@ -55,7 +55,8 @@ Custody custody_of(const PartitionMap& map, NodeId node) {
     if (old == nullptr || !old->has_claim()) return {};
     custody.outdated.push_back(id);
   }
-  custody.digest = hash_bytes(wire::encode(held)) | 1;
+  // No merge takes up a change to the jobs.
+  custody.digest = hash_bytes(wire::encode(held) + wire::encode(map.jobs)) | 1;
   return custody;
 }
 

@@ -1,0 +1,43 @@
+"""Each half of a stopped cluster runs alone, around a restore of etcd, and creates a job. The map
+that is put back has only one of the jobs, and no loss is counted. --control: etcd is not restored.
+"""
+
+import leasehold
+from tests.bugs import rig
+
+cluster = rig.Cluster(4, 16, **rig.LEAN)
+first = [cluster.nodes.index(node) for node in cluster.chains()[0]]
+halves = first, [number for number in range(4) if number not in first]
+tag_of, secrets = cluster.tags(), {}
+cluster.stop()
+restore = cluster.etcd.back_up()
+
+
+def run_alone(half):
+    for number in halves[half]:
+        cluster.nodes[number].start(wait=False)
+    for number in halves[half]:
+        cluster.nodes[number].await_ready()
+    key = f"job{half}/{tag_of(*halves[half])}"
+    secrets[key] = cluster.client(timeout=30).create_job(f"job{half}/", limit=1 << 20)
+    cluster.client(timeout=30, secret=secrets[key]).put(key, b"kept", keep=True)
+
+
+def read(key):
+    try:
+        return cluster.client(secret=secrets[key]).get(key)
+    except leasehold.Error as error:
+        return type(error).__name__
+
+
+run_alone(0)
+cluster.stop()
+if not rig.CONTROL:
+    restore()
+run_alone(1)
+for node in cluster.nodes:
+    if not node.running:
+        node.start(wait=False)
+lost = cluster.settle()["lost_partitions"]
+got, jobs = [read(key) for key in secrets], [*cluster.client().jobs()]
+rig.verdict(got != [b"kept"] * 2 and not lost, f"jobs {jobs}, gets {got}, lost_partitions {lost}")

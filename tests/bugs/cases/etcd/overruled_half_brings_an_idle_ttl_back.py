@@ -1,0 +1,41 @@
+"""Each half of a stopped cluster runs alone, around a restore of etcd. The first turns a job's
+idle_ttl off, and the second creates other jobs. Where the second's map wins, the idle_ttl is back
+and removes the job's kept keys. --control: etcd is not restored.
+"""
+
+# marks: open, racing
+
+import time
+
+from tests.bugs import rig
+
+cluster = rig.Cluster(4, 16, **rig.LEAN)
+first = [cluster.nodes.index(node) for node in cluster.chains()[0]]
+halves = first, [number for number in range(4) if number not in first]
+cluster.c.create_job("j/", limit=1 << 20, idle_ttl=25)
+stored = rig.keep_all(cluster.c, [f"j/{i}" for i in range(200)], 50)
+cluster.stop()
+restore = cluster.etcd.back_up()
+
+
+def run_alone(half, prefixes):
+    for number in halves[half]:
+        cluster.nodes[number].start(wait=False)
+    for number in halves[half]:
+        cluster.nodes[number].await_ready()
+    for prefix in prefixes:
+        cluster.client(timeout=30).create_job(prefix, limit=1 << 20)
+
+
+run_alone(0, ["j/"])
+cluster.stop()
+if not rig.CONTROL:
+    restore()
+run_alone(1, ["a/", "b/", "c/", "d/"])
+for node in cluster.nodes:
+    if not node.running:
+        node.start(wait=False)
+lost = cluster.settle()["lost_partitions"]
+time.sleep(45)
+counts = rig.tally(cluster.client(), stored)
+rig.verdict(counts["right"] < len(stored), f"{dict(counts)}; lost_partitions {lost}")
