@@ -14,5 +14,7 @@
 
 **Cost.** A lease from a dead head keeps other readers waiting until it is released or expires, as it would have with no fault.
 
-**Left, and not tried.** A place ends up to 0.3 s after its lease. If the process exits sooner without closing, the place is left to expire: `reads/place_at_a_new_head_outlives_its_reader`.
-More leases now have a place, so more can meet that.
+## A place outlived its reader
+
+A place ended up to 0.3 s after its lease, so a process that exited at once kept the next reader out for the TTL. A release now gives up the place itself, once its read has counted.
+The test is `reads/place_at_a_new_head_outlives_its_reader`. A place whose grant is on its way at that moment still ends in the background.

@@ -8,8 +8,8 @@
 
 **Fix.** A call that asks again makes no guess, since the node releases exactly what it granted to that call. That now covers a key that a batch has twice, but only one of its grants.
 
-**Cost.** If the node has forgotten the lost grant, after a thousand more in its shard, the call waits for its expiry like any other reader.
+**Cost.** If the node has forgotten the lost grant, the call waits for its expiry like any other reader.
 
-**Left.** The guess is still made for later calls, if this one ends with no answer from that node. The client could instead name such a call to the node in the background. That has not been built.
+[Later calls](bug-grant-lost-as-its-call-ends.md) make none either.
 
 **Test.** `reads/lost_lookup_lets_its_client_pass_a_reader`.

@@ -8,9 +8,6 @@
 
 **Fix.** It applies only to awaited calls. A function's lease is its own, as a thread's is.
 
-**Cost.** A function also waits for a lease that its caller took by a blocking call.
-
-**Left.** Coroutines still pass each other. A reader is known by an address, so a new function or thread can be taken for one that has ended and left a lease.
-A number for each task, function and thread should end both. It has not been built.
+A [later fix](bug-coroutines-pass-each-other.md) removed the exception, and made a function's lease that of the task which awaits it.
 
 **Test.** `python/two_aio_functions_both_lease_one_object`.

@@ -9,7 +9,7 @@
 **Cause.** Only the client that had lost a grant passed it.
 
 **Fix.** A lookup has an id, and says how many of its attempts had no answer. The node remembers each shard's last thousand grants of such objects, and releases one whose reader has asked again.
-An attempt that arrives late has a lower number, and releases nothing. A key that a batch has twice, or whose call ends first, is still left to expiry.
+An attempt that arrives late has a lower number, and releases nothing. A call that ends first has [a fix of its own](bug-grant-lost-as-its-call-ends.md).
 
 **Cost.** 12 bytes in each lookup, and one entry for each counted grant.
 
@@ -25,7 +25,7 @@ An attempt that arrives late has a lower number, and releases nothing. A key tha
 One must fail: each has seen a value that only one may have.
 
 **Tests.** `python/crossed_aio_calls_use_up_objects`. `python/two_aio_calls_both_get_one_object` checks that functions which share a client are two readers.
-Coroutines that share one are not, for leases: `python/two_coroutines_both_lease_one_object`.
+So are [coroutines](bug-coroutines-pass-each-other.md).
 
 ## Batches, and a cancellation
 

@@ -6,7 +6,9 @@ private names below are those of 3.10 and 3.11, which no longer change.
 """
 
 import asyncio
+import collections
 import functools
+import gc
 import sys
 import threading
 from collections.abc import Callable, Iterator
@@ -39,6 +41,23 @@ def _is_in_wait_for(task: Any) -> bool:
     return awaited is not None
 
 
+def _ready_callbacks(loop: Any) -> Any:
+    """uvloop's have no name in Python, but are the only deque that it refers to."""
+    if hasattr(loop, "_ready"):
+        return loop._ready
+    return next((each for each in gc.get_referents(loop) if type(each) is collections.deque), None)
+
+
+def _cancelled_waiter(handle: Any) -> Any:
+    """That of the `wait_for` which this ready callback wakes, if any."""
+    parts = gc.get_referents(handle)  # Its function and its arguments are among these.
+    waiter = next((each[0] for each in parts if type(each) is tuple and each), None)
+    if type(waiter) is not asyncio.Future or not waiter.cancelled():
+        return None
+    tasks = (getattr(each, "__self__", None) for each in parts)
+    return waiter if any(map(_is_in_wait_for, tasks)) else None
+
+
 class _Watch(threading.local):
     """Nothing tells of a `wait_for` that is put around a task later. So each call of this thread
     first looks whether one has been cancelled, among the callbacks that its loop has yet to run."""
@@ -48,7 +67,7 @@ class _Watch(threading.local):
         self._last_seen: Any = None
 
     def look(self) -> None:
-        ready = getattr(asyncio._get_running_loop(), "_ready", None) if self.relays else None
+        ready = _ready_callbacks(asyncio._get_running_loop()) if self.relays else None
         if not ready:
             return
         cancelled = set()
@@ -56,10 +75,8 @@ class _Watch(threading.local):
         for place in range(newest, -1, -1):
             if (handle := ready[place]) is self._last_seen:
                 break
-            waiter = handle._args[0] if handle._args else None
-            if type(waiter) is asyncio.Future and waiter.cancelled():
-                task = getattr(handle._callback, "__self__", None)
-                cancelled.update([waiter] if _is_in_wait_for(task) else [])
+            if (waiter := _cancelled_waiter(handle)) is not None:
+                cancelled.add(waiter)
         self._last_seen = ready[newest]
         for relay in [*self.relays] if cancelled else []:
             relay.hear_from(cancelled)

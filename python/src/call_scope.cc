@@ -90,7 +90,6 @@ bool CallScope::is_cleaning_up() const {
 void CallScope::adopt(InnerCall& call, std::function<void()> stop) {
   if (is_cleaning_up()) return;
   raise_if_cancelled();
-  held_.share();
   call.join(inner_calls_, std::move(stop));
 }
 

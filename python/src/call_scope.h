@@ -6,6 +6,7 @@
 #pragma once
 
 #include "client/core/belief.h"
+#include "client/reads/own_leases.h"
 #include "inner_call.h"
 #include "read_ledger.h"
 #include "rpc/thread.h"
@@ -22,9 +23,12 @@ struct Discarded {
 class CallScope {
  public:
   // Unless it `holds_reads`, each counts as the function gets it.
-  explicit CallScope(bool holds_reads) : holds_reads_(holds_reads) {}
+  CallScope(bool holds_reads, client::Reader reader) : holds_reads_(holds_reads), reader_(reader) {}
   CallScope(const CallScope&) = delete;
   CallScope& operator=(const CallScope&) = delete;
+
+  bool holds_reads() const { return holds_reads_; }
+  client::Reader reader() const { return reader_; }  // The coroutine's.
 
   // The first call of each task after a cancellation raises, and later ones may clean up.
   void begin_call();
@@ -66,6 +70,7 @@ class CallScope {
   CallScope* outer() const { return outer_ ? nanobind::inst_ptr<CallScope>(outer_) : nullptr; }
 
   const bool holds_reads_;
+  const client::Reader reader_;
   ReadLedger held_;
   std::vector<client::Belief> beliefs_;  // Of each client that the function has used.
   bool refused_ = false;

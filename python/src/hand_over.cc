@@ -25,6 +25,24 @@ void before_each_call(nb::handle function, bool wanted) {
   prelude.wanted += wanted ? 1 : -1;
 }
 
+// The GIL guards these, and they are never dropped.
+struct {
+  nb::handle get_running_loop;  // Null until the program has imported asyncio.
+  nb::handle reader_of_current;
+} tasks;
+
+// 0 outside a task, where it runs no Python.
+client::Reader reader_of_task() {
+  if (!tasks.get_running_loop) {
+    static PyObject* const name = PyUnicode_InternFromString("asyncio");
+    const nb::handle asyncio = PyDict_GetItem(PyImport_GetModuleDict(), name);
+    if (!asyncio || !nb::hasattr(asyncio, "current_task")) return 0;
+    tasks.get_running_loop = nb::getattr(asyncio, "_get_running_loop").release();
+  }
+  if (call_back(tasks.get_running_loop).is_none()) return 0;
+  return nb::cast<client::Reader>(call_back(tasks.reader_of_current));
+}
+
 // No signal handler may run meanwhile, since its exception would drop values that have counted.
 void await_counts_without_gil(absl::FunctionRef<void()> wait) {
   if (Py_IsInitialized() == 0 || Unlocked::inside() || PyGILState_GetThisThreadState() == nullptr ||
@@ -121,6 +139,13 @@ void raise_if_stopped(const InnerCall& call) {
   raise_cancelled();
 }
 
+client::Reader reader_of_caller() {
+  if (worker_scope == nullptr || !worker_scope->holds_reads()) {
+    if (const client::Reader task = reader_of_task(); task != 0) return task;
+  }
+  return worker_scope != nullptr ? worker_scope->reader() : client::this_reader();
+}
+
 Cancellable::Cancellable() {
   rpc::this_thread.cancelled = worker_scope != nullptr ? worker_scope->cancellation() : nullptr;
 }
@@ -138,6 +163,8 @@ void bind_hand_over(nb::module_& module) {
   module.def("_getter", [](nb::handle function) { return make_getter(function, true); })
       .def("_batch_getter", [](nb::handle function) { return make_getter(function, false); });
   module.def("_before_each_call", before_each_call);
+  module.def("_new_reader", client::new_reader);
+  module.def("_ask_for_readers", [](nb::handle of) { tasks.reader_of_current = of.inc_ref(); });
   struct Block {
     std::optional<rpc::OwnSteps> steps;
   };
@@ -146,7 +173,10 @@ void bind_hand_over(nb::module_& module) {
       .def("__enter__", [](Block& self) { self.steps.emplace(); })
       .def("__exit__", [](Block& self, const nb::args& /*raised*/) { self.steps.reset(); });
   nb::class_<CallScope>(module, "_CallScope")
-      .def(nb::init<bool>())
+      .def("__init__",
+           [](CallScope* self, bool holds_reads) {
+             new (self) CallScope(holds_reads, reader_of_caller());
+           })
       .def("begin",
            [](CallScope& self) {
              if (worker_scope != nullptr) self.begin_under(*worker_scope);

@@ -26,8 +26,13 @@ void stop_with_outer_call(InnerCall& call, std::function<void()> stop);
 // For one that has ended.
 void raise_if_stopped(const InnerCall& call);
 
+// The present asyncio task, or the one that this thread works for, or else the thread. A function
+// that holds its reads is one reader, even with tasks of its own.
+client::Reader reader_of_caller();
+
 // While it lasts, the client hears at once if the aio.call that this thread works for is cancelled.
-// Its later writes then cannot be overtaken by those of this thread's call.
+// Its later writes then cannot be overtaken by those of this thread's call. Its leases are the
+// caller's.
 class Cancellable {
  public:
   Cancellable();
@@ -36,6 +41,7 @@ class Cancellable {
   ~Cancellable() { rpc::this_thread.cancelled = outer_; }
 
  private:
+  client::AsReader as_caller_{reader_of_caller()};
   const rpc::Cancelled* outer_ = rpc::this_thread.cancelled;
 };
 

@@ -67,11 +67,13 @@ PendingCall::~PendingCall() {
 
 void PendingCall::start(std::shared_ptr<Mailbox> mailbox, uint64_t number, rpc::Task::Kind kind) {
   unwrap(engine_->executor.prepare());
+  const client::Reader reader = reader_of_caller();
   // Not cancel(): the loop's thread may be in a callback, for which the task must go on waiting.
   stop_with_outer_call(as_inner_call_, [this] {
     if (task_) task_->interrupt();
   });
-  const auto body = [this, mailbox = std::move(mailbox), number] {
+  const auto body = [this, mailbox = std::move(mailbox), number, reader] {
+    const client::AsReader as_caller(reader);
     const auto wake_loop = [&] { mailbox->post(number); };
     if (!rpc::Task::current()->interrupted())
       steps_->run(engine_->client, [&](auto callback) { return ask_loop(callback, wake_loop); });

@@ -44,7 +44,6 @@ void ReadLedger::add(HeldReads reads) {
   const client::Core* last = nullptr;
   reads.deal_out([&](const std::string& key, const Lease& lease) -> HeldReads& {
     client::Holding& holding = client::Internals::holding(lease);
-    if (is_shared_) holding.share();
     if (std::exchange(last, &holding.core) != &holding.core)
       most_bytes_ = std::min(most_bytes_, half_of_smallest_node(holding.core));
     OfKey& held = by_key_[key];
@@ -55,12 +54,6 @@ void ReadLedger::add(HeldReads reads) {
     }
     return held.reads;
   });
-}
-
-void ReadLedger::share() {
-  if (std::exchange(is_shared_, true)) return;
-  for (const auto& [key, held] : by_key_)
-    std::ranges::for_each(held.leases, &client::Holding::share);
 }
 
 void ReadLedger::add_client(const Client& client) {

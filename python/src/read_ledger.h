@@ -19,8 +19,6 @@ class ReadLedger {
   void add(HeldReads reads);
   // The function has begun to use it. Its lookups must not wait for these reads.
   void add_client(const Client& client);
-  // The same for the awaited calls that it makes, which cannot be told from any others.
-  void share();
 
   bool has(std::string_view key) const { return by_key_.contains(key); }
   size_t whole_reads(std::string_view key, Version version) const;
@@ -43,7 +41,6 @@ class ReadLedger {
 
   std::map<std::string, OfKey, std::less<>> by_key_;
   std::vector<std::weak_ptr<client::Core>> clients_;
-  bool is_shared_ = false;
   size_t leases_ = 0;
   uint64_t bytes_ = 0;
   uint64_t most_bytes_ = kMostBytes;

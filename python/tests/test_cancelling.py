@@ -223,7 +223,9 @@ async def in_a_coroutine(write):
 
 @pytest.mark.parametrize("in_thread", [False, True])
 @pytest.mark.parametrize("wrap", [*WRAPPERS.values(), in_a_coroutine], ids=[*WRAPPERS, "coroutine"])
-def test_so_it_does_if_the_put_began_before_the_wait_for(awaited, client, wrap, in_thread):
+@pytest.mark.parametrize("loop", ["asyncio", "uvloop"])
+def test_so_it_does_if_the_put_began_before_the_wait_for(awaited, client, wrap, in_thread, loop):
+    run = pytest.importorskip(loop).run
     client.put("filler", bytes(total(client, "free_bytes") - MIB // 2), keep=True)
 
     async def main():
@@ -239,7 +241,7 @@ def test_so_it_does_if_the_put_began_before_the_wait_for(awaited, client, wrap, 
         await asyncio.wait([doomed, write])
         assert doomed.cancelled()
 
-    asyncio.run(main())
+    run(main())
     assert client.get("key") == b"later"
 
 

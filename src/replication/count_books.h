@@ -6,7 +6,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/clock.h"
-#include "base/recent.h"
 #include "wire/peer_messages.h"
 
 namespace leasehold::replication {
@@ -55,8 +54,9 @@ struct LastGrant {
 };
 
 struct CountBooks {
-  Recent<std::pair<uint64_t, uint64_t>, LastGrant> grants{1024};  // By its id and the key's hash.
-  absl::flat_hash_map<uint32_t, UnrecordedTally> unrecorded;      // By slot.
+  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, LastGrant> grants;  // By id and key's hash.
+  size_t grants_after_sweep = 0;
+  absl::flat_hash_map<uint32_t, UnrecordedTally> unrecorded;  // By slot.
   absl::flat_hash_map<CountedId, OpenClaims> claims;
   absl::btree_set<std::pair<Time, CountedId>> lapses;
   Attendance attendance;

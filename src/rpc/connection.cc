@@ -107,9 +107,9 @@ Time Connection::moved_at(const Flow& flow) const {
              : flow.moved_at;
 }
 
-bool Connection::has_turn_free() const {
-  return turn_ == nullptr && requests_.size() < kMostRequests;
-}
+bool Connection::has_turn_free() const { return turn_ == nullptr && !is_full(); }
+
+bool Connection::is_full() const { return requests_.size() >= kMostRequests; }
 
 bool Connection::turn_is_of(const Task* task) const {
   return turn_ != nullptr && turn_->signal->task == task;

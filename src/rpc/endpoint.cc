@@ -14,7 +14,7 @@ void Endpoint::attach(Reactor& reactor, Flow& flow, Time now) {
   Pool& own = flow.upload                                   ? uploads_
               : flow.queues && flow.signal->task != nullptr ? waits_
                                                             : pool(flow.role);
-  Connection* connection = reactor.find(own, true, now, flow.effect);
+  Connection* connection = reactor.find(own, true, now, flow.effect, flow.parked);
   if (connection == nullptr) {
     // A fetch must get through, to learn that its node has restarted.
     const uint64_t process = flow.role == wire::Role::kPeer ? flow.incarnation : 0;
@@ -44,8 +44,12 @@ void Endpoint::note_why_tcp(std::string why) {
   why_tcp_ = std::move(why);
 }
 
+Duration Endpoint::releases_matter_for() const {
+  return Duration(longest_ttl_.load()) + kGiveUpReleases;
+}
+
 Duration Endpoint::tidy(Time now) {
-  releases.forget(now - Duration(longest_ttl_.load()) - kGiveUpReleases);
+  releases.forget(now - releases_matter_for());
   {
     const Lock lock(mutex_);
     std::erase_if(segments_, [](const auto& each) { return !each.second->alive(each.first); });

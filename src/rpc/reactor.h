@@ -23,7 +23,8 @@ class Reactor {
 
   // An open connection of that pool which can take a request now, or one that is being dialled if
   // `may_wait`. Null if a new one should be made.
-  Connection* find(Pool& pool, bool may_wait, Time now, Effect effect = Effect::kNone);
+  Connection* find(Pool& pool, bool may_wait, Time now, Effect effect = Effect::kNone,
+                   bool parked = false);
   Connection& adopt(std::unique_ptr<Connection> connection);
 
   // How many nodes the cluster has, which decides how long it polls.

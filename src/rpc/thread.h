@@ -40,6 +40,7 @@ struct ThreadState {
   Reactor* reactor = nullptr;
   wire::Spinner spinner;
   bool own_steps = false;
+  uint64_t reader = 0;  // See client::Reader.
 };
 inline constinit thread_local ThreadState this_thread;
 

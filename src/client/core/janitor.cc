@@ -206,6 +206,8 @@ void Janitor::run() {
     watch_for_new_heads();
     const Duration later = tidy();
     resend_counts();
+    for (Endpoint* node : lost_grants.take_new_nodes())
+      executor_.start([this, node] { lost_grants.name_all(core_, *node); });
     fence_old_writes();
     quiet_looks = later != kNever ? 0 : std::min(quiet_looks + 1, 2);
     const Duration usual = quiet_looks < 2 ? kLookEvery : kIdleLookEvery;

@@ -1,7 +1,7 @@
 // A client's work in the background. It renews the leases of open views and long reads, sends the
-// releases that could not leave at once, and the counts that have no answer, fences off
-// abandoned writes, complains
-// of those that it alone cannot reach, trims idle rings, and lets go of dead nodes' segments.
+// releases that could not leave at once, and the counts that have no answer, names lost grants,
+// fences off abandoned writes, complains of those that it alone cannot reach, trims idle rings, and
+// lets go of dead nodes' segments.
 //
 // Invariant: it touches a Holding only under its own mutex, and never waits while it holds that.
 // Each node's chores are tasks of their own, so a silent node delays no other's.
@@ -12,6 +12,7 @@
 
 #include <atomic>
 
+#include "client/reads/lost_grants.h"
 #include "rpc/endpoint.h"
 #include "rpc/executor.h"
 
@@ -44,6 +45,8 @@ class Janitor {
 
   // Makes a brief attempt, on this thread, to deliver those nodes' releases.
   void confirm(std::span<rpc::Endpoint* const> nodes, Duration limit);
+
+  LostGrants lost_grants;
 
  private:
   class Renewals;

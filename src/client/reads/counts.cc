@@ -17,10 +17,9 @@ constexpr size_t kGrantersOfAWideOutage = 3;  // More than a chain has.
 
 }  // namespace
 
-Counts::Ticket Counts::add(rpc::Endpoint& granter, Time granted_at, uint64_t hash,
+Counts::Ticket Counts::add(rpc::Endpoint& granter, Tenure lease, uint64_t hash,
                            const wire::Count& count, bool wants_heard) {
-  Entry entry{count,      std::string(count.key),       hash, &granter,
-              granted_at, wants_heard && count.verified};
+  Entry entry{count, std::string(count.key), hash, &granter, lease, wants_heard && count.verified};
   entry.count.key = {};
   const Lock lock(mutex_);
   while (entries_.contains(++last_ticket_)) {
@@ -105,14 +104,14 @@ void Counts::note_outage(const Tickets& tickets, Time now) {
   }
 }
 
-bool Counts::predate_outage(const Tickets& tickets) const {
+bool Counts::expired_in_outage(const Tickets& tickets, Time now) const {
   const Lock lock(mutex_);
   if (in_outage_.empty()) return false;
   for (const Ticket ticket : tickets) {
     const auto found = entries_.find(ticket);
     if (found == entries_.end()) continue;
     const Entry& entry = found->second;
-    if (entry.granted_at >= outage_at_ ||
+    if (now < entry.lease.expires_at || entry.lease.granted_at >= outage_at_ ||
         (in_outage_.size() < kGrantersOfAWideOutage && !in_outage_.contains(entry.granter)))
       return false;
   }

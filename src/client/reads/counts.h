@@ -22,9 +22,14 @@ class Counts {
   using Ticket = uint32_t;
   using Tickets = std::vector<Ticket>;
 
+  struct Tenure {
+    Time granted_at{0};
+    Time expires_at{0};
+  };
+
   // Its caller delivers it, or calls put_back(). They need no bound: each was a lease, and a head
   // grants none while it takes no counts.
-  Ticket add(rpc::Endpoint& granter, Time granted_at, uint64_t hash, const wire::Count& count,
+  Ticket add(rpc::Endpoint& granter, Tenure lease, uint64_t hash, const wire::Count& count,
              bool wants_heard = false);
   bool empty() const { return size_.load(std::memory_order_relaxed) == 0; }
   bool has_any_for(uint64_t hash) const;
@@ -38,9 +43,9 @@ class Counts {
   void put_back(const Tickets& tickets);
   // For those that have been waited for in vain.
   void note_outage(const Tickets& tickets, Time now);
-  // Whether all their leases are from before such a wait, whose counts are still here and are of
-  // the same granter, or of several.
-  bool predate_outage(const Tickets& tickets) const;
+  // Whether all their leases have expired, and are from before such a wait, whose counts are still
+  // here and are of the same granter, or of several.
+  bool expired_in_outage(const Tickets& tickets, Time now) const;
 
   // Appends an attempt for `node` to `out`, or a no-op if the count has just been acknowledged. If
   // the granter is being passed over, it is left a release.
@@ -54,7 +59,7 @@ class Counts {
     std::string key;
     uint64_t hash = 0;
     rpc::Endpoint* granter = nullptr;
-    Time granted_at{0};
+    Tenure lease;
     bool wants_heard = false;
     bool is_due = false;  // Nobody is sending it.
     bool met_outage = false;

@@ -22,14 +22,16 @@ class CountsTest : public testing::Test {
     counts_.on_reply(ticket_, status, wire::encode(wire::Outcome{version}));
   }
   void make_it_a_spent_lease() {
-    ticket_ = counts_.add(granter_, Time(1s), 8, {.floor = 1, .id = 10, .verified = false});
+    ticket_ =
+        counts_.add(granter_, {Time(1s), Time(9s)}, 8, {.floor = 1, .id = 10, .verified = false});
   }
 
   const wire::Credentials credentials_{};
   rpc::Endpoint granter_{"127.0.0.1:1", 1, credentials_, Transport::kTcp};
   rpc::Endpoint successor_{"127.0.0.1:2", 2, credentials_, Transport::kTcp};
   Counts counts_;
-  Counts::Ticket ticket_ = counts_.add(granter_, Time(1s), 7, {.key = "key", .floor = 1, .id = 9});
+  Counts::Ticket ticket_ =
+      counts_.add(granter_, {Time(1s), Time(9s)}, 7, {.key = "key", .floor = 1, .id = 9});
   std::string frame_;
 };
 
@@ -47,19 +49,21 @@ TEST_F(CountsTest, OneStaysUntilItIsAcknowledged) {
   EXPECT_TRUE(counts_.empty());
 }
 
-TEST_F(CountsTest, AnOutageExcusesOnlyOlderLeasesAndOnlyWhileItLasts) {
-  const Counts::Ticket older = counts_.add(granter_, Time(2s), 8, {.key = "older"});
-  EXPECT_FALSE(counts_.predate_outage({older}));
+TEST_F(CountsTest, AnOutageExcusesOnlyOlderLeasesThatHaveExpiredAndOnlyWhileItLasts) {
+  const Counts::Ticket older = counts_.add(granter_, {Time(2s), Time(9s)}, 8, {.key = "older"});
+  EXPECT_FALSE(counts_.expired_in_outage({older}, Time(9s)));
   counts_.note_outage({ticket_}, Time(3s));
-  const Counts::Ticket newer = counts_.add(granter_, Time(4s), 9, {.key = "newer"});
-  EXPECT_TRUE(counts_.predate_outage({older}));
-  EXPECT_FALSE(counts_.predate_outage({older, newer}));
+  const Counts::Ticket newer = counts_.add(granter_, {Time(4s), Time(9s)}, 9, {.key = "newer"});
+  EXPECT_FALSE(counts_.expired_in_outage({older}, Time(8s)));
+  EXPECT_TRUE(counts_.expired_in_outage({older}, Time(9s)));
+  EXPECT_FALSE(counts_.expired_in_outage({older, newer}, Time(9s)));
   answer(Status::kOk);
-  EXPECT_FALSE(counts_.predate_outage({older}));
+  EXPECT_FALSE(counts_.expired_in_outage({older}, Time(9s)));
 }
 
 TEST_F(CountsTest, AReadTakesANewFloorThoughAnAttemptWasLostAndSaysWhenItHasHeard) {
-  ticket_ = counts_.add(granter_, Time(1s), 8, {.key = "read", .floor = 1, .id = 10}, true);
+  ticket_ =
+      counts_.add(granter_, {Time(1s), Time(9s)}, 8, {.key = "read", .floor = 1, .id = 10}, true);
   attempt(granter_);
   attempt(successor_);
   answer(Status::kStale, 2);

@@ -33,6 +33,20 @@ void await_counts_of(Core& core, std::span<Holding* const> holdings,
   if (!core.inherited() && std::ranges::any_of(holdings, is_owed)) core.janitor.wake();
 }
 
+// Only once a read has counted, or another reader could take its place.
+void give_up_places(Core& core, std::span<Holding* const> holdings) {
+  if (!core.own_leases.has_placeholders() || core.inherited()) return;
+  std::vector<std::shared_ptr<Holding>> kept;
+  for (const Holding* each : holdings) {
+    if (each->has_gone() && !each->is_placeholder() && !each->is_count_in_doubt())
+      core.own_leases.find_placeholders(*each, kept);
+  }
+  std::vector<Holding*> placeholders;
+  placeholders.reserve(kept.size());
+  for (const std::shared_ptr<Holding>& each : kept) placeholders.push_back(each.get());
+  if (!placeholders.empty()) release_all(core, placeholders);
+}
+
 void tell_each_node(Core& core, std::span<Holding* const> holdings,
                     std::optional<wire::Release> (Holding::*step)()) {
   const Time now = boot_time();
@@ -48,7 +62,7 @@ void tell_each_node(Core& core, std::span<Holding* const> holdings,
     }
     if (const auto count = holding->take_count()) counts.push_back(*count);
     if (!release) continue;
-    if (holding->owner && release->claim == Claim::kNone) ++released;
+    if ((holding->owner || holding->is_placeholder()) && release->claim == Claim::kNone) ++released;
     counts_follow = counts_follow && release->claim == Claim::kOpen && holding->whole_read() &&
                     holding->check(now + kOutlastsACork).ok();
     holding->endpoint.releases.add({&*release, 1}, now);
@@ -59,6 +73,7 @@ void tell_each_node(Core& core, std::span<Holding* const> holdings,
   if (!nodes.empty()) core.send_releases(nodes, counts_follow);
   if (released > 0) see_releases_off(core, nodes, released);
   if (!counts.empty()) await_counts_of(core, holdings, counts);
+  give_up_places(core, holdings);
 }
 
 }  // namespace
@@ -126,7 +141,8 @@ void Holding::replace(const wire::TokenBytes& old, const wire::TokenBytes& fresh
   const Lock lock(mutex_);
   const bool taken = stage_ != Stage::kGone && !read_.has_counted() && token_ == old;
   if (taken) {
-    deadline_ = (asked_at + grant.ttl).count();
+    expires_at_ = asked_at + grant.ttl;
+    deadline_ = expires_at_.count();
     token_ = fresh;
     if (read_.is_claimed()) due.push_back({fresh, Claim::kOpen});
   }
@@ -134,35 +150,26 @@ void Holding::replace(const wire::TokenBytes& old, const wire::TokenBytes& fresh
                        : core.own_leases.note_unreleased(*this);
 }
 
-void Holding::count_under(std::string_view looked_up) {
+void Holding::count_under(std::string_view looked_up, Reader reader) {
   key = looked_up;
   pin();
   on_its_way_ = listed_ = true;
-  reader_ = this_reader();
-  of_a_task_ = rpc::this_thread.task != nullptr;
+  reader_ = reader;
   core.own_leases.list(*this, true);
 }
 
-void Holding::hold_place(std::string_view looked_up, Reader reader) {
-  is_placeholder_ = true;
-  count_under(looked_up);
-  reader_ = reader;
+void Holding::hold_place(std::string_view looked_up, const wire::TokenBytes& of, Reader reader) {
+  place_of_ = of;
+  count_under(looked_up, reader);
 }
 
 std::optional<wire::Release> Holding::arrive() {
   return on_its_way_.exchange(false) ? drop_pin() : std::nullopt;
 }
 
-bool Holding::is_this_readers() const {
-  if (reader_ == nullptr || reader_ == this_reader()) return true;
-  const Lock lock(mutex_);
-  return rpc::this_thread.task != nullptr && (read_.is_with_caller() || is_placeholder_);
-}
-
 std::optional<wire::Release> Holding::hand_over() {
   if (!grant.counted || core.inherited()) return std::nullopt;
   if (const std::optional<wire::Release> release = arrive()) return release;
-  if (of_a_task_) share();
   const Lock lock(mutex_);
   if (stage_ != Stage::kHeld || !check(boot_time()).ok() || !read_.hand_over() || spend_if_due() ||
       !read_.open_claim())
@@ -195,7 +202,7 @@ void Holding::take_back_if_due() {
 
 void Holding::queue_count(bool verified, Claim claim, uint32_t reads_left) {
   if (added_) core.counts.put_back({*added_});
-  last_count_ = added_ = core.counts.add(endpoint, granted_at_, key_hash,
+  last_count_ = added_ = core.counts.add(endpoint, {granted_at_, expires_at_}, key_hash,
                                          {.token = token_,
                                           .key = key,
                                           .version = grant.version,
@@ -294,6 +301,7 @@ void Holding::send(const std::optional<wire::Release>& release) {
   if (release) core.release(endpoint, {&*release, 1});
   if (release && owner && release->claim == Claim::kNone) see_releases_off(core, {{&endpoint}}, 1);
   if (const auto count = take_count()) await_counts_of(core, {{this}}, {*count});
+  give_up_places(core, {{this}});
 }
 
 std::optional<wire::Release> Holding::take_release() {

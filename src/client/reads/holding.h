@@ -44,10 +44,9 @@ class Holding : public std::enable_shared_from_this<Holding> {
   // Whether the lease has been in force from its grant until `now`.
   Result<> check(Time now) const;
   bool is_in_force(Time now) const { return now.count() < deadline_; }
-  // A value that has been read stays on its way to a caller, though the lease expires.
-  bool may_reach_its_reader(Time now) const {
-    return is_in_force(now) || (on_its_way_ && whole_read());
-  }
+  // A value that has been read may reach its caller though the lease expires.
+  bool is_on_its_way() const { return on_its_way_; }
+  bool has_gone() const { return deadline_ == 0; }
   Time granted_at() const { return granted_at_; }
   Result<> renew(Call& call);
   // Takes the token that a renewal of `old` gave, and adds to `due` what its node must be told.
@@ -55,15 +54,12 @@ class Holding : public std::enable_shared_from_this<Holding> {
                rpc::Releases::List& due);
 
   // For a `reads` object, as its grant comes.
-  void count_under(std::string_view looked_up);
+  void count_under(std::string_view looked_up, Reader reader);
   // The same, for one that is never read. See new_heads.h.
-  void hold_place(std::string_view looked_up, Reader reader);
-  bool is_placeholder() const { return is_placeholder_; }
+  void hold_place(std::string_view looked_up, const wire::TokenBytes& of, Reader reader);
+  bool is_placeholder() const { return place_of_.has_value(); }
+  bool holds_place_of(const Holding& lease) const { return place_of_ == lease.grant.token; }
   Reader reader() const { return reader_; }
-  // It is its thread's or task's. One that a task hands over, or that is shared, is any reader's,
-  // and a task may be working for any caller.
-  bool is_this_readers() const;
-  void share() { reader_ = nullptr; }
   // Gives the claim to send, if there is one.
   std::optional<wire::Release> hand_over();
   // Ranges that cover the value, in any order, add up to one whole read. See CountedRead.
@@ -124,11 +120,11 @@ class Holding : public std::enable_shared_from_this<Holding> {
   std::atomic<int64_t> deadline_;        // 0 once it has gone.
   std::atomic<bool> on_its_way_{false};  // To a caller. One of the pins is then for that.
   bool listed_ = false;                  // In OwnLeases.
-  bool of_a_task_ = false;
-  bool is_placeholder_ = false;
-  std::atomic<Reader> reader_{nullptr};
+  Reader reader_ = 0;
+  std::optional<wire::TokenBytes> place_of_;  // The first token of that lease.
   mutable Mutex mutex_;
   wire::TokenBytes token_ ABSL_GUARDED_BY(mutex_);
+  Time expires_at_ ABSL_GUARDED_BY(mutex_){deadline_.load()};  // Even once it has gone.
   Stage stage_ ABSL_GUARDED_BY(mutex_) = Stage::kHeld;
   int pins_ ABSL_GUARDED_BY(mutex_) = 0;
   CountedRead read_ ABSL_GUARDED_BY(mutex_);  // It stays unread unless the object has `reads`.

@@ -8,7 +8,11 @@ namespace {
 
 using wire::Status;
 
-constexpr Duration kLongestWatch = 1s;
+constexpr Duration kUsualWatch = 1s;
+constexpr Duration kLongestWatch = 10s;
+// A key has no watch while it is looked up again, so few may be due at a time.
+constexpr size_t kMostEndingTogether = 2048;
+constexpr Duration kBetweenEnds = 25ms;
 constexpr Duration kWatchTimeout = 1s;
 
 }  // namespace
@@ -16,8 +20,7 @@ constexpr Duration kWatchTimeout = 1s;
 Result<> KeyWait::wait(std::span<const size_t> missing, Indices& due) {
   unwatched_.insert(unwatched_.end(), missing.begin(), missing.end());
   const Stopwatch::During phase(call_, Stopwatch::Phase::kKey);
-  if (const Time now = boot_time(); now >= watches_end_)
-    watches_end_ = std::min(until_, now + kLongestWatch);
+  if (boot_time() >= watches_end_) choose_next_end();
   Result<> going;
   do {
     going = watch();
@@ -32,6 +35,13 @@ Result<> KeyWait::wait(std::span<const size_t> missing, Indices& due) {
   }
   due = std::exchange(due_, {});
   return going;
+}
+
+void KeyWait::choose_next_end() {
+  const Time now = boot_time();
+  watches_end_ = std::min(until_, std::clamp<Time>(watches_end_ + kBetweenEnds, now + kUsualWatch,
+                                                   now + kLongestWatch));
+  ending_together_ = 0;
 }
 
 // After a failure it pauses instead, and so may end with no key due.
@@ -56,10 +66,12 @@ bool KeyWait::may_watch_more() const {
 Result<> KeyWait::watch_more() {
   const Result<std::shared_ptr<const Routes>> routes = call_.core().router.routes(call_);
   LH_TRY(routes);
+  if (ending_together_ >= kMostEndingTogether) choose_next_end();
   const Duration silence_timeout =
       std::max(watches_end_ - boot_time(), Duration(0)) + kWatchTimeout;
   Round& round = rounds_.emplace_back(call_, static_cast<Conversation&>(*this));
   const auto window = std::span(unwatched_).first(std::min(unwatched_.size(), kWindow));
+  ending_together_ += window.size();
   for (const size_t index : window) {
     watched_.insert(index);
     // The head is the last to publish, so once it has the key, every copy does.

@@ -20,11 +20,12 @@ class KeyWait final : private Conversation {
       : call_(call), keys_(keys), until_(until), driver_(call) {}
 
   // Adds `missing` to the keys that it waits for, and moves to `due` those to look up again: any
-  // that may have appeared, and each after a second or at `until`. None is due only if none is
-  // left. On a failure, all are.
+  // that may have appeared, and each after a second or more, or at `until`. None is due only if
+  // none is left. On a failure, all are.
   Result<> wait(std::span<const size_t> missing, Indices& due);
 
  private:
+  void choose_next_end();
   Result<> watch();
   bool may_watch_more() const;
   Result<> watch_more();
@@ -40,7 +41,8 @@ class KeyWait final : private Conversation {
   Call& call_;
   Keys keys_;
   Time until_;
-  Time watches_end_{0};  // All at once, so that their keys are looked up together.
+  Time watches_end_{0};  // Many at once, so that their keys are looked up together.
+  size_t ending_together_ = 0;
   std::vector<size_t> unwatched_;
   absl::btree_set<size_t> watched_;  // In order, so that a simulation replays.
   Indices due_;

@@ -1,10 +1,10 @@
 #include "client/reads/lookup.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <bit>
+#include <map>
 
 #include "base/checksum.h"
 #include "base/error.h"
@@ -20,7 +20,7 @@ using wire::Status;
 
 constexpr Duration kTimeout = 1s;
 constexpr Duration kLastTimeout = 4s;  // Every copy has failed of late, so all may just be busy.
-// For leases that an earlier head gave, or that this client has lost or left to expire.
+// For leases that an earlier head gave, or that this client has left to expire.
 constexpr Duration kWaitForCounts = 1s;
 constexpr Duration kGiveWayAfter = 20ms;  // A reader that waits for nothing has counted by then.
 constexpr uint64_t kNoHash = UINT64_MAX;
@@ -81,12 +81,20 @@ class Lookups final : public Conversation {
       fail_if_out_of_order();
   }
 
-  // Later calls cannot name these grants to their nodes.
+  // As it ends. A node must not be made to release a lease that has arrived.
   void note_lost_grants() {
-    for (const auto& [asked, attempts] : maybe_granted_) {
-      for (uint32_t n = 0; n < attempts; ++n)
-        call_.core().own_leases.note_lost(items_[asked.first].hash, *asked.second);
+    if (maybe_granted_.empty() || call_.core().inherited()) return;
+    absl::flat_hash_set<std::pair<uint64_t, const Endpoint*>> held;
+    for (const Found& item : items_) {
+      if (item.holding) held.insert({item.hash, &item.holding->endpoint});
     }
+    Janitor& janitor = call_.core().janitor;
+    for (const auto& [asked, node] : maybe_granted_) {
+      const Found& item = items_[asked.first];
+      if (held.contains({item.hash, node})) continue;
+      janitor.lost_grants.add(*node, {std::string(keys_[item.index]), id_, unanswered_, asked_at_});
+    }
+    janitor.wake();
   }
 
   // Whether it has waited for another reader's count, and has yet to ask as one that has.
@@ -142,7 +150,7 @@ class Lookups final : public Conversation {
   void fail_if_out_of_order() {
     bool holds_higher = false;
     call_.core().own_leases.for_each([&](const Holding& lease) {
-      holds_higher |= lease.reader() == this_reader() && lease.key_hash > lowest_withheld_;
+      holds_higher |= lease.reader() == reader_ && lease.key_hash > lowest_withheld_;
     });
     for (Found& item : items_) {
       if (!holds_higher || item.done || item.hash != lowest_withheld_) continue;
@@ -281,7 +289,7 @@ class Lookups final : public Conversation {
     search.id = id_;
     search.unanswered = item.lost;
     if (item.contended != 0)
-      call_.core().own_leases.tell(search, item.hash, item.contended, stream);
+      call_.core().own_leases.tell(search, reader_, item.hash, item.contended, stream);
     if (item.conceding) {
       wire::append_request(stream.out.text(), id, wire::Concede{key, item.term, item.up_to});
     } else if (want_ == Want::kPresence) {
@@ -302,7 +310,7 @@ class Lookups final : public Conversation {
     answered_at_ = reply.now;
     // The node has released what it granted to this item's earlier attempts.
     if (item.lost > 0 && !item.conceding && reply.status != Status::kBusy)
-      maybe_granted_.erase({i, &reply.endpoint});
+      maybe_granted_.erase({i, reply.endpoint.id()});
     if (reply.status == Status::kAbsent) {
       on_absent(i, reply);
     } else if (reply.status == Status::kBusy && !item.conceding) {
@@ -330,7 +338,7 @@ class Lookups final : public Conversation {
     const std::string_view key = keys_[item.index];
     holding.key_hash = item.hash;
     if (item.carried.empty() && worth_mirroring(holding)) holding.key = key;
-    if (holding.grant.counted) holding.count_under(key);
+    if (holding.grant.counted) holding.count_under(key, reader_);
     call_.core().read_patterns.note(key, pattern_of(holding.grant));
     item.carried = values_ != nullptr ? values_->keep(item.carried) : Bytes();
   }
@@ -383,7 +391,7 @@ class Lookups final : public Conversation {
     Endpoint& node = *asked_[i].node;
     if (sent && want_ != Want::kPresence && error.code == Errc::kUnavailable &&
         (node.failed_at() >= asked_at_ || !node.slow(boot_time())))
-      ++maybe_granted_[{i, &node}];
+      maybe_granted_[{i, node.id()}] = &node;
     // A client that closes gives a slow node a moment to send such grants.
     if (sent && error.code == Errc::kInterrupted && boot_time() - asked_at_ >= kGiveWayAfter)
       node.note_slow(boot_time());
@@ -408,10 +416,11 @@ class Lookups final : public Conversation {
   // They are not if the keys are being looked up again, since their reads may fail for ever.
   const bool grants_are_progress_ = items_.size() > 1 && items_[0].turn == 0;
   const uint64_t id_ = call_.core().next_write_id();
+  const Reader reader_ = this_reader();  // Replies are handled outside the call's task.
   Want want_;
   CarriedValues* values_;
   absl::InlinedVector<Asked, 4> asked_;
-  absl::flat_hash_map<std::pair<size_t, Endpoint*>, uint32_t> maybe_granted_;  // By item and node.
+  std::map<std::pair<size_t, NodeId>, Endpoint*> maybe_granted_;  // By item and node.
   Round round_{call_, *this};
   Duration tick_{1};
   Time asked_at_{0};

@@ -34,12 +34,15 @@ class Placeholders final : private Conversation {
  public:
   explicit Placeholders(Core& core) : core_(core) {}
 
+  bool awaits_counts() const { return !entries_.empty() && !core_.counts.empty(); }
+
   // Lets go of those that are not needed, and asks for those that are.
   void update(Call& call, const Routes& routes) {
     std::map<wire::TokenBytes, Entry> old = std::exchange(entries_, {});
     asked_.clear();
     core_.own_leases.for_each([&](const Holding& lease) {
-      if (is_the_heads(routes, lease)) return;
+      if (is_the_heads(routes, lease) || !(lease.is_in_force(call.started()) || lease.whole_read()))
+        return;
       entries_.insert(old.extract(lease.grant.token));
       Entry& entry = entries_.try_emplace(lease.grant.token, lease).first->second;
       entry.head = head_of(routes, lease);
@@ -47,7 +50,12 @@ class Placeholders final : private Conversation {
           !(entry.placeholder && is_the_heads(routes, *entry.placeholder)))
         asked_.push_back(&entry);
     });
-    old.clear();
+    // A read keeps its place until it has counted.
+    std::erase_if(old, [&](const auto& each) {
+      const std::shared_ptr<Holding>& placeholder = each.second.placeholder;
+      return !placeholder || !core_.counts.has_any_for(placeholder->key_hash);
+    });
+    entries_.merge(old);
     call_ = &call;
     for (size_t next = 0; next < asked_.size() && call.remaining() > 0s;) {
       Round round(call, *this);
@@ -62,11 +70,13 @@ class Placeholders final : private Conversation {
   struct Entry {
     explicit Entry(const Holding& lease)
         : key(lease.key),
+          token(lease.grant.token),
           version(lease.grant.version),
           reader(lease.reader()),
           granter(&lease.endpoint) {}
 
     std::string key;
+    wire::TokenBytes token;
     Version version;
     Reader reader;
     const Endpoint* granter;
@@ -90,7 +100,7 @@ class Placeholders final : private Conversation {
     unwanted_.push_back(entry.is_gone ? granted : std::exchange(entry.placeholder, granted));
     if (entry.is_gone) return;
     granted->key_hash = hash_key(entry.key);
-    granted->hold_place(entry.key, entry.reader);
+    granted->hold_place(entry.key, entry.token, entry.reader);
     // A node that has restarted still has the first lease too.
     if (entry.granter == &reply.endpoint)
       core_.own_leases.note_lost(granted->key_hash, reply.endpoint);
@@ -123,8 +133,8 @@ void follow_new_heads(Core& core) {
         [&](const Holding& lease) { oldest = std::min(oldest, lease.granted_at()); });
     // A look at a million leases takes long, and holds up the client's gets.
     rest = std::clamp<Duration>(10 * (boot_time() - now), kLookEvery, 3 * kLookEvery);
-    if (oldest == kNever) return;
-    if (now - oldest >= kLookEvery) look_for_changes(core);
+    if (oldest == kNever && !placeholders.awaits_counts()) return;
+    if (oldest <= now - kLookEvery) look_for_changes(core);
     Call call = Call::in_background(core, kLongestLook);
     placeholders.update(call, *core.router.current());
   }

@@ -5,16 +5,25 @@
 
 namespace leasehold::client {
 
-Reader this_reader() {
-  const rpc::Cancelled* caller = rpc::this_thread.cancelled;
-  while (caller != nullptr && caller->outer != nullptr) caller = caller->outer;
-  return caller != nullptr ? Reader{caller} : &rpc::this_thread;
+Reader new_reader() {
+  static constinit std::atomic<Reader> last{0};
+  return ++last;
 }
+
+Reader this_reader() {
+  if (rpc::this_thread.reader == 0) rpc::this_thread.reader = new_reader();
+  return rpc::this_thread.reader;
+}
+
+AsReader::AsReader(Reader reader) { rpc::this_thread.reader = reader; }
+
+AsReader::~AsReader() { rpc::this_thread.reader = outer_; }
 
 void OwnLeases::list(Holding& holding, bool held) {
   const std::pair entry(holding.key_hash, &holding);
   const Lock lock(mutex_);
   held ? void(held_.insert(entry)) : void(held_.erase(entry));
+  if (holding.is_placeholder()) held ? ++placeholders_ : --placeholders_;
 }
 
 bool OwnLeases::empty() {
@@ -26,7 +35,18 @@ void OwnLeases::for_each(absl::FunctionRef<void(const Holding&)> visit) {
   const Time now = boot_time();
   const Lock lock(mutex_);
   for (const auto& [hash, lease] : held_) {
-    if (!lease->is_placeholder() && lease->may_reach_its_reader(now)) visit(*lease);
+    if (!lease->is_placeholder() && (lease->is_in_force(now) || lease->is_on_its_way()))
+      visit(*lease);
+  }
+}
+
+void OwnLeases::find_placeholders(const Holding& lease,
+                                  std::vector<std::shared_ptr<Holding>>& found) {
+  const Lock lock(mutex_);
+  for (auto each = held_.lower_bound({lease.key_hash, nullptr});
+       each != held_.end() && each->first == lease.key_hash; ++each) {
+    if (!each->second->holds_place_of(lease)) continue;
+    if (auto alive = each->second->weak_from_this().lock()) found.push_back(std::move(alive));
   }
 }
 
@@ -43,7 +63,7 @@ void OwnLeases::note_unreleased(const Holding& holding) {
   ++strays.unreleased;
 }
 
-void OwnLeases::tell(wire::Search& search, uint64_t hash, Version version,
+void OwnLeases::tell(wire::Search& search, Reader reader, uint64_t hash, Version version,
                      const rpc::Stream& node) {
   if (search.has_waited) {
     const Lock lock(strays_mutex_);
@@ -59,7 +79,7 @@ void OwnLeases::tell(wire::Search& search, uint64_t hash, Version version,
        ++each) {
     const Holding& held = *each->second;
     if (held.grant.version == version && held.incarnation == node.incarnation &&
-        held.is_in_force(now) && held.is_this_readers())
+        held.is_in_force(now) && held.reader() == reader)
       ++search.own_leases;
   }
 }

@@ -12,22 +12,40 @@ namespace leasehold::client {
 
 class Holding;
 
-// The awaited call or function that this thread works for, or else the thread.
-using Reader = const void*;
+// Each thread and task is a reader of its own, unless it is made to work for another. No number is
+// used twice.
+using Reader = uint64_t;
+Reader new_reader();
 Reader this_reader();
+
+class AsReader {
+ public:
+  explicit AsReader(Reader reader);
+  AsReader(const AsReader&) = delete;
+  AsReader& operator=(const AsReader&) = delete;
+  ~AsReader();
+
+ private:
+  Reader outer_ = this_reader();
+};
 
 class OwnLeases {
  public:
   void list(Holding& holding, bool held);
   bool empty();
-  // Over the readers' leases whose value may yet reach them. `visit` runs under a lock.
+  // Over the readers' leases that are in force or on their way. `visit` runs under a lock.
   void for_each(absl::FunctionRef<void(const Holding&)> visit);
-  // A lookup has had no answer, and may have been granted.
+  bool has_placeholders() const { return placeholders_ > 0; }
+  // Appends those that keep its place. See new_heads.h.
+  void find_placeholders(const Holding& lease, std::vector<std::shared_ptr<Holding>>& found);
+  // The node may have a lease of this client's that no Holding stands for, and that cannot be
+  // named.
   void note_lost(uint64_t hash, const rpc::Endpoint& node);
   // One of its tokens is left to expire, or to another client of the same reader.
   void note_unreleased(const Holding& holding);
-  // Sets those that this reader has on that version, in that process of a node.
-  void tell(wire::Search& search, uint64_t hash, Version version, const rpc::Stream& node);
+  // Sets those that the reader has on that version, in that process of a node.
+  void tell(wire::Search& search, Reader reader, uint64_t hash, Version version,
+            const rpc::Stream& node);
 
   // Releasing one by its token is a read, if it has been read in full.
   // Gives the count that it has added, if any, which then stands for the release.
@@ -49,6 +67,7 @@ class OwnLeases {
 
   Mutex mutex_;  // A holding's lock may be taken under it.
   absl::btree_set<std::pair<uint64_t, Holding*>> held_ ABSL_GUARDED_BY(mutex_);
+  std::atomic<size_t> placeholders_{0};
   Mutex strays_mutex_;
   Recent<std::pair<uint64_t, NodeId>, Strays> strays_ ABSL_GUARDED_BY(strays_mutex_){32'768};
 };

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kLongestClose = 10s;  // It outlasts a failover or a restart.
 // Otherwise each of a thousand leases that are dropped in turn would wait for the same dead node.
+// Only a lease that has expired is given up so soon, since it no longer keeps other readers away.
 constexpr Duration kTryInOutage = 100ms;
 
 // One attempt at each count, but for those of a partition that has just refused one.
@@ -67,7 +68,7 @@ class Attempts final : public Conversation {
 void deliver_new_counts(Core& core, const Counts::Tickets& tickets) {
   Call call = Call::following_the_map(core, core.options.timeout);
   Stopwatch watch(call, "count", "", tickets.size());
-  if (core.counts.predate_outage(tickets)) {
+  if (core.counts.expired_in_outage(tickets, call.started())) {
     Call brief = call.briefly(kTryInOutage);
     return Attempts(brief, *core.router.current(), tickets).run();
   }

@@ -2,8 +2,6 @@
 reads=1 object, another is given it too. --control gives each a client.
 """
 
-# marks: open
-
 import asyncio
 
 from leasehold import aio

@@ -2,8 +2,6 @@
 back. Looks for another reader that is not given the object. --control loses the request instead.
 """
 
-# marks: open, racing
-
 import contextlib
 
 import leasehold

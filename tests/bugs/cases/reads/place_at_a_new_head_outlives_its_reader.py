@@ -4,8 +4,6 @@ It held its lease through a failover, and so took a second one at the new head t
 Its release leaves that one to a background task. The control has no failover.
 """
 
-# marks: open, racing
-
 import os
 import time
 

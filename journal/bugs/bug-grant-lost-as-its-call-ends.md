@@ -1,0 +1,16 @@
+# A grant that was lost as its call ended shut out other readers
+
+**Found by** a model tester.
+
+**How it showed.** A get heard no answer and failed. Its client lived on, and the `reads=1` object was `Unavailable` to others for the TTL.
+
+**Cause.** Only a later attempt of the same call named the lost grant to its node.
+
+**Fix.** The client names it in the background, with a `Contains`, until the node answers. Its later calls no longer guess that another reader's lease is that grant.
+The node remembers a grant while it is in force, and not only among its last thousand, since the cut may be long.
+
+**Cost.** One request for each lookup that had no answer, and a sweep that looks at each counted grant about twice.
+
+**Left to expiry.** The grants of a client that exits before the node answers, of a shard with over 8,192 in force, and one of the two grants of a key that a batch has twice.
+
+**Test.** `reads/grant_lost_as_its_get_ends_shuts_out_readers`.
