@@ -18,3 +18,14 @@
 
 A place ended up to 0.3 s after its lease, so a process that exited at once kept the next reader out for the TTL. A release now gives up the place itself, once its read has counted.
 The test is `reads/place_at_a_new_head_outlives_its_reader`. A place whose grant is on its way at that moment still ends in the background.
+
+## Two more holders had no place
+
+Another model tester found both. Each gave a `reads=k` object to k + 1 readers, whose releases all gave true.
+
+| When | Cause | Fix | Test, in `reads/` |
+|---|---|---|---|
+| A drain was undone, or a long pause ended | The granter was the head again, so its lease was trusted. That lease was on a copy that it had dropped | A lease counts only if the head's copy is no newer than its grant | `holder_loses_its_place_when_a_partition_comes_back` |
+| A node restarted under two holders | The old leases and the first holder's place kept the second from taking one | A holder's request for a place waits for no lease | `second_holder_has_no_place_after_a_restart` |
+
+**Cost.** Where the first lease has survived too, a holder counts twice until it releases, so other readers of that object may wait for it.

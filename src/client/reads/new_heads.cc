@@ -15,11 +15,13 @@ Endpoint* head_of(const Routes& routes, const Holding& lease) {
   return routes.head_of(routes.map.partition_of(lease.key_hash));
 }
 
+// A node that has left the chain and joined again has another copy, with no leases.
 bool is_the_heads(const Routes& routes, const Holding& lease) {
-  const uint16_t head = routes.way(routes.map.partition_of(lease.key_hash)).head;
-  return routes.map.cluster == 0 ? lease.endpoint.incarnation() == lease.incarnation
-                                 : head != Routes::Way::kNone &&
-                                       routes.map.members[head].incarnation == lease.incarnation;
+  if (routes.map.cluster == 0) return lease.endpoint.incarnation() == lease.incarnation;
+  const PartitionId id = routes.map.partition_of(lease.key_hash);
+  const uint16_t head = routes.way(id).head;
+  return head != Routes::Way::kNone && routes.map.members[head].incarnation == lease.incarnation &&
+         first_version(routes.partition(id).chain[0].since) <= lease.grant.floor;
 }
 
 void look_for_changes(Core& core) {
@@ -73,21 +75,25 @@ class Placeholders final : private Conversation {
           token(lease.grant.token),
           version(lease.grant.version),
           reader(lease.reader()),
-          granter(&lease.endpoint) {}
+          granter(&lease.endpoint),
+          incarnation(lease.incarnation) {}
 
     std::string key;
     wire::TokenBytes token;
     Version version;
     Reader reader;
     const Endpoint* granter;
+    uint64_t incarnation;
     Endpoint* head = nullptr;
     std::shared_ptr<Holding> placeholder;
     bool is_gone = false;
   };
 
   bool emit(size_t i, uint32_t id, Stream& stream) override {
+    // It has the object already, so it waits for nobody.
+    const wire::Search search{.has_waited = true, .own_leases = UINT32_MAX};
     wire::append_request(stream.out.text(), id,
-                         wire::Lookup{.key = asked_[i]->key, .search = {.has_waited = true}});
+                         wire::Lookup{.key = asked_[i]->key, .search = search});
     return true;
   }
 
@@ -102,7 +108,7 @@ class Placeholders final : private Conversation {
     granted->key_hash = hash_key(entry.key);
     granted->hold_place(entry.key, entry.token, entry.reader);
     // A node that has restarted still has the first lease too.
-    if (entry.granter == &reply.endpoint)
+    if (entry.granter == &reply.endpoint && entry.incarnation != granted->incarnation)
       core_.own_leases.note_lost(granted->key_hash, reply.endpoint);
   }
 

@@ -1,5 +1,5 @@
-"""Two tasks of one client each take a `reads=1` object, in every pair of ways, and hold it across an
-`await`. Looks for both having it, and for a task that waits for its own lease.
+"""Two tasks of one client each take a `reads=1` object, in every pair of ways, and hold it across
+an `await`. Looks for both having it, and for a task that waits for its own lease.
 --control runs the two in turn.
 """
 
