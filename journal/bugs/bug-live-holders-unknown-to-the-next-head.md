@@ -28,4 +28,6 @@ Another model tester found both. Each gave a `reads=k` object to k + 1 readers, 
 | A drain was undone, or a long pause ended | The granter was the head again, so its lease was trusted. That lease was on a copy that it had dropped | A lease counts only if the head's copy is no newer than its grant | `holder_loses_its_place_when_a_partition_comes_back` |
 | A node restarted under two holders | The old leases and the first holder's place kept the second from taking one | A holder's request for a place waits for no lease | `second_holder_has_no_place_after_a_restart` |
 
+The second fix at first broke `holder_is_unknown_to_the_next_head`: a place that came at once joined the old leases' window, and was passed with them. It now waits for that window to close, and other readers wait 0.5 s more.
+
 **Cost.** Where the first lease has survived too, a holder counts twice until it releases, so other readers of that object may wait for it.

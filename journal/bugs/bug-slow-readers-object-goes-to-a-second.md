@@ -22,6 +22,7 @@ Four batches that asked for the same 5,000 objects got 15,240 values.
 **A change of head.** The next head, or the same node after a restart, knew of no lease, and gave the object away once its 0.5 s were over. A client that has held such a lease for 0.1 s now pings a node ten times a second.
 When the head has changed, it takes a second lease there, which nobody reads, and releases that within 0.1 s of the first. A holder that is paused or cut off for that half second is still passed over: `reads/paused_holder_is_unknown_to_the_next_head`.
 To end that, every grant would have to be replicated, and each failover would withhold the objects of its unfinished gets for a TTL. That was not built.
+The next head hears the same from a paused holder as from one whose machine is lost, and `reads/read_known_only_to_a_lost_machine_is_delivered_again` requires that it gives the latter's objects away within the TTL. So one of the two cases must fail after a crash. A head that stops cleanly could hand its claims on. That was not built either.
 
 **Tests.** `reads/holder_is_unknown_to_the_next_head`, `reads/slow_readers_object_goes_to_a_second`, `reads/competing_batches_both_get_the_objects`, and the `ReadCounts.ALookup*` tests.
 `reads/wait_for_another_reader_outlasts_the_call` required the second grant. It now waits for a lease that its own client abandoned.

@@ -40,6 +40,14 @@ bool store_what_fits(const Locked& at, Object object, const Tally& tally, Durati
   return store_tally(at, object, shorter, hold);
 }
 
+// If an earlier process opened the object's newest window of leases, how long ago that closed. It
+// is negative while the window still takes grants.
+std::optional<Duration> since_inherited_window(const Locked& at, Object object) {
+  const lease::Timing& timing = at.replica.store().options().timing;
+  const Duration age = at.shard.now() + timing.span() - object.slot().lease.expiry();
+  return age > at.replica.uptime() ? std::optional(age - timing.window()) : std::nullopt;
+}
+
 // The leases that may yet be read. A holder that has said that it will never release has no read to
 // tell of. Nor can one of an earlier process begin a read, and its release would be ignored.
 uint64_t leases_to_wait_for(const Locked& at, Object object, const wire::Search& search) {
@@ -48,10 +56,8 @@ uint64_t leases_to_wait_for(const Locked& at, Object object, const wire::Search&
   if (terms.ended >= terms.reads && expiry <= terms.hold_until() + 1ms) return 0;
   const uint64_t holders = at.shard.holders(object);
   if (!search.has_waited) return holders;
-  const lease::Timing& timing = at.replica.store().options().timing;
-  const Duration age = at.shard.now() + timing.span() - expiry;
-  // Until its window has closed, a new lease would join it, and be passed too.
-  if (age > timing.window() && age > at.replica.uptime()) return 0;
+  // Their holders can take a place once that window has closed, and go first.
+  if (since_inherited_window(at, object) > kTimeToResend) return 0;
   const auto claims = at.extras.counts.claims.find({at.id, object.version()});
   const uint64_t claimed = claims != at.extras.counts.claims.end() ? claims->second.count : 0;
   return holders - std::min<uint64_t>(search.lost_leases, holders - std::min(holders, claimed));
@@ -201,7 +207,9 @@ Verdict withhold(const Locked& at, const Key& key, Object object, const wire::Se
   const bool is_awaited = object.version() <= awaited.up_to && at.shard.now() < awaited.until;
   // Only a holder that keeps its place at a new head asks so, outside any search.
   const bool is_a_holders = search.has_waited && search.id == 0;
-  if ((is_a_holders || !is_awaited) && !may_have_had_its_reads(at, key, object, search))
+  // Its lease would join those of an earlier process, and be passed with them.
+  const bool is_early = since_inherited_window(at, object).value_or(1s) <= 0s;
+  if (!(is_a_holders ? is_early : is_awaited) && !may_have_had_its_reads(at, key, object, search))
     return std::nullopt;
   LH_PROBE("counts.lookup_waited");
   return Status::kBeingRead;
