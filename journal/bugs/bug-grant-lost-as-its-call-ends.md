@@ -11,6 +11,7 @@ The node remembers a grant while it is in force, and not only among its last tho
 
 **Cost.** One request for each lookup that had no answer, and a sweep that looks at each counted grant about twice.
 
-**Left to expiry.** The grants of a client that exits before the node answers, of a shard with over 8,192 in force, and one of the two grants of a key that a batch has twice.
+**Left to expiry.** The grants of a client that exits before the node answers, of a shard with over 8,192 in force, and the lost grant of a key that a batch has twice, if its other arrived.
 
-**Test.** `reads/grant_lost_as_its_get_ends_shuts_out_readers`.
+**Test.** `reads/grant_lost_as_its_get_ends_shuts_out_readers`. The simulator now takes such a `Contains` for a release, as it did such a lookup, and forbids a count under that grant.
+Its seed 195 then showed that a node remembered only one grant of a key that a batch has several times. Node and simulator now keep them all.

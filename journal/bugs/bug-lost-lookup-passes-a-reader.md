@@ -6,7 +6,7 @@
 
 **Cause.** The client guessed that its lost request had been granted, and the node took the other reader's lease for that grant.
 
-**Fix.** A call that asks again makes no guess, since the node releases exactly what it granted to that call. That now covers a key that a batch has twice, but only one of its grants.
+**Fix.** A call that asks again makes no guess, since the node releases exactly what it granted to that call. That now covers a key that a batch has twice.
 
 **Cost.** If the node has forgotten the lost grant, the call waits for its expiry like any other reader.
 

@@ -32,8 +32,8 @@ class Reads {
   bool grant_lease(const Locked& at, store::Object object, wire::Grant& grant) const;
   // Grants `count` more leases like the one just `granted`, with the sequence numbers after its
   // own. The lock must have been held since.
-  void grant_more(Context& context, const Key& key, const wire::TokenBytes& granted,
-                  uint32_t count);
+  void grant_more(Context& context, const Key& key, const wire::Search& search,
+                  const wire::TokenBytes& granted, uint32_t count);
   // Also counts the lease, of an object of `size` bytes, against that account of `holders`.
   void sign(wire::TokenBytes& bytes, uint16_t account, uint64_t size);
   std::optional<lease::Token> open(const wire::TokenBytes& bytes);

@@ -4,6 +4,7 @@
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include "base/clock.h"
 #include "wire/peer_messages.h"
@@ -45,8 +46,8 @@ struct UnrecordedTally {
   Tally tally;
 };
 
-// The last grant that a wire::Search has had.
-struct LastGrant {
+// One that a wire::Search has had. A batch may have a key more than once.
+struct SearchGrant {
   uint32_t unanswered = 0;
   uint32_t slot = 0;
   uint32_t stamp = 0;
@@ -54,7 +55,8 @@ struct LastGrant {
 };
 
 struct CountBooks {
-  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, LastGrant> grants;  // By id and key's hash.
+  // By the search's id and the key's hash.
+  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, absl::InlinedVector<SearchGrant, 1>> grants;
   size_t grants_after_sweep = 0;
   absl::flat_hash_map<uint32_t, UnrecordedTally> unrecorded;  // By slot.
   absl::flat_hash_map<CountedId, OpenClaims> claims;

@@ -35,7 +35,7 @@ void Grants::overhear(const Server& server, std::string_view requests, std::stri
   wire::Header first;
   wire::Decoder{requests}(first);
   if (first.type != Type::kLookup && first.type != Type::kRenew && first.type != Type::kRelease &&
-      first.type != Type::kCount)
+      first.type != Type::kCount && first.type != Type::kContains)
     return;
   wire::FrameReader frames(wire::kMaxReply);
   std::map<uint32_t, std::string_view> granted;
@@ -45,6 +45,11 @@ void Grants::overhear(const Server& server, std::string_view requests, std::stri
   for (Bytes rest = as_bytes(requests); const auto request = frames.next(rest);) {
     if (first.type == Type::kRelease) on_release(server, read<wire::Release>(request->body));
     if (first.type == Type::kCount) on_count(server, read<wire::Count>(request->body));
+    if (first.type == Type::kContains) {
+      const auto contains = read<wire::Contains>(request->body);
+      on_search(server, contains.key, contains.search);
+      continue;
+    }
     const auto reply = granted.find(request->header.id);
     if (first.type == Type::kLookup) {
       on_lookup(server, read<wire::Lookup>(request->body),
@@ -63,19 +68,26 @@ void Grants::overhear(const Server& server, std::string_view requests, std::stri
 
 // A search that says that an attempt had no answer releases what that attempt was granted. Its
 // client must then never count a read under it.
+void Grants::on_search(const Server& server, std::string_view key, const wire::Search& search) {
+  const auto [first, end] =
+      searches_.equal_range({server.incarnation, search.id, std::string(key)});
+  for (auto each = first; each != end; ++each) {
+    const auto& [token, unanswered] = each->second;
+    if (unanswered >= search.unanswered) continue;
+    on_release(server, {token});
+    forbid_counting(token);
+  }
+}
+
 void Grants::on_lookup(const Server& server, const wire::Lookup& lookup,
                        const std::string_view* granted) {
+  on_search(server, lookup.key, lookup.search);
   const std::tuple search(server.incarnation, lookup.search.id, std::string(lookup.key));
-  if (const auto last = searches_.find(search);
-      last != searches_.end() && last->second.second < lookup.search.unanswered) {
-    on_release(server, {last->second.first});
-    forbid_counting(last->second.first);
-  }
   if (granted == nullptr) return;
   const auto grant = read<wire::Grant>(*granted);
   on_grant(server, lookup.key, grant);
   if (grant.counted && lookup.search.id != 0)
-    searches_[search] = {grant.token, lookup.search.unanswered};
+    searches_.insert({search, {grant.token, lookup.search.unanswered}});
 }
 
 void Grants::on_grant(const Server& server, std::string_view key, wire::Grant grant) {

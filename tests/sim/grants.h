@@ -42,6 +42,7 @@ class Grants {
   void note_unread(const wire::TokenBytes& token, Had had) { entries_.at(token).unread = had; }
 
  private:
+  void on_search(const Server& server, std::string_view key, const wire::Search& search);
   void on_lookup(const Server& server, const wire::Lookup& lookup, const std::string_view* granted);
   void on_grant(const Server& server, std::string_view key, wire::Grant grant);
   void on_release(const Server& server, const wire::Release& release);
@@ -52,8 +53,8 @@ class Grants {
   History& history_;
   std::map<wire::TokenBytes, Entry> entries_;
   std::map<uint64_t, Version> versions_;
-  // The last counted grant of each process, search and key, with its search's unanswered attempts.
-  std::map<std::tuple<uint64_t, uint64_t, std::string>, std::pair<wire::TokenBytes, uint32_t>>
+  // The counted grants of each process, search and key, with their unanswered attempts.
+  std::multimap<std::tuple<uint64_t, uint64_t, std::string>, std::pair<wire::TokenBytes, uint32_t>>
       searches_;
 };
 
