@@ -17,7 +17,7 @@ The caller's buffer callback now runs while the call holds connections, so it is
 **Fourth fix.** A batch of 100,000 missed 16 of 50. It had eight connections to a node, which refused the watches that did not fit on them. Watches now take as many as they need.
 It still missed 20, since all ended each second, and none was in force for the 0.25 s that their lookups took. At most 2,048 now end together, 25 ms apart: `clients/awaited_batch_of_over_16000_misses_a_brief_key`.
 
-**What remains.** A node holds a million watches. Keys beyond those are looked for in turn. A key that goes before its lookup arrives is missed, as by a single `get`.
+**What remains.** That case stays open. It missed none in eight runs, and 1 and 4 of 50 in two on an overloaded machine. The cause is not known, though a key has no watch between its lookup and its turn to be watched. A node holds a million watches. Keys beyond those are looked for in turn. A key that goes before its lookup arrives is missed, as by a single `get`.
 
 **Rejected.** A lookup that waits on the node and leases at once: it needs rounds too, and has gaps between them.
 

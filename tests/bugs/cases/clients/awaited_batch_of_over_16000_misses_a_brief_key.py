@@ -2,6 +2,8 @@
 ttl of 0.2 s. Looks for those that it misses. --control gives them no ttl.
 """
 
+# marks: open, racing
+
 import asyncio
 
 from leasehold import aio
