@@ -67,6 +67,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [While a node was cut from its peers, both copies served the one read](bug-cut-copies-both-serve-a-read.md)
 - [A copy that was cut off delivered what its crashed partner had consumed](bug-cut-copy-serves-consumed-objects.md)
 - [A cut node comes back before a client has noticed that it was out](bug-cut-node-comes-back-too-soon.md)
+- [A put whose client is cut off has evicted](bug-cut-off-put-has-evicted.md)
+- [A pair that was cut from the other nodes took no puts](bug-cut-pair-takes-no-puts.md)
 - [A lone node with a damaged list of jobs served with no limits](bug-damaged-list-of-jobs-lifts-limits.md)
 - [Repair lost a key whose record was damaged](bug-damaged-record-is-lost-in-repair.md)
 - [A dataclass with a converting setter came back changed](bug-dataclass-setter-runs-twice.md)
@@ -88,7 +90,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [Empty nodes erased a restored etcd, and started a rival cluster](bug-empty-nodes-erase-a-restored-etcd.md)
 - [An error's `results` gave values that had not counted](bug-error-results-uncounted.md)
 - [A restarted node believed a backup of etcd](bug-etcd-backup-is-believed.md)
-- [Open: etcd is lost in the middle of an edit, and puts stall](bug-etcd-lost-in-an-edit.md)
+- [etcd was lost in the middle of a handover, and puts stalled](bug-etcd-lost-in-an-edit.md)
 - [An emptied etcd is not refilled while members stay away](bug-etcd-stays-unfilled.md)
 - [Another job's large puts made a cancelled function lose its reads](bug-evicting-put-ends-the-sparing-of-reads.md)
 - [A moment without threads or files did lasting harm](bug-failed-start-of-async-thread.md)
@@ -97,6 +99,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [Failed writes took a segment on a disk back in time](bug-failed-write-back.md)
 - [After its peers' clocks stepped back, a cut node stayed in](bug-failover-after-clock-step.md)
 - [A fetch checked its targets too early, or after another rank wrote](bug-fetch-checks-before-its-wait.md)
+- [A fetch said that it had written nothing, after it had](bug-fetch-fails-after-it-wrote.md)
+- [A fetch fills tensors that a model has left behind (no fix exists)](bug-fetch-fills-what-a-model-left.md)
 - [A fetch filled copies in a TensorDict, in pairs or of buffers](bug-fetch-misses-copies.md)
 - [Fetches of unused stamps filled `/dev/shm`, and killed the node](bug-fetch-of-unused-stamps.md)
 - [A program crashed at exit beside a thread that decoded](bug-finalizer-in-the-decoder-at-exit.md)
@@ -122,6 +126,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [The GRPO example paired rewards with other answers](bug-grpo-example-mixes-rewards.md)
 - [Half of a stopped cluster served nothing](bug-half-of-a-stopped-cluster-serves-nothing.md)
 - [A write on a half-open connection took its whole timeout, and failed](bug-half-open-connection.md)
+- [Halves that ran alone counted a loss, with no key lost](bug-halves-count-a-loss.md)
 - [Four more ways in which Python's reads were miscounted](bug-held-reads-second-look.md)
 - [A batch that one key held up lost the other keys' objects](bug-held-up-batch-loses-unread-objects.md)
 - [A waiting put that could not be served got other puts refused](bug-hopeless-waiter-refused-others.md)
@@ -132,11 +137,13 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [`idle_ttl` removed a job that was in use](bug-idle-ttl-removed-a-job-in-use.md)
 - [Idle asyncio waiters stalled the client's other calls](bug-idle-waiters-stall-calls.md)
 - [Several `if_absent` puts of one key all won](bug-if-absent-puts-all-won.md)
+- [Open: `init` on an emptied etcd founds a rival while all members are down](bug-init-founds-a-rival.md)
 - [Items that await a merge block every take](bug-items-that-await-a-merge-block-takes.md)
 - [An iterator's NumPy records were all stored as the last](bug-iterator-of-records.md)
 - [An iterator's equal tensors came back as one memory](bug-iterator-ties-equal-tensors.md)
 - [A job could not load its own save](bug-job-cannot-load-its-own-save.md)
 - [A job evicted its keys for old values that only a save needed](bug-job-evicts-during-a-save.md)
+- [A job passes its limit after a node fails](bug-job-passes-its-limit-after-a-failure.md)
 - [A job within its limit lost objects to other keys](bug-job-within-its-limit-lost-objects.md)
 - [`jobs()` was empty during a restart, and `create_job` waited for other jobs](bug-jobs-answered-before-the-map.md)
 - [A job's room was promised many times over](bug-jobs-promise-was-not-kept.md)
@@ -159,6 +166,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A whole listing left out an acknowledged key](bug-listing-omits-put-answered-by-lost-copy.md)
 - [A client that only listed got empty listings for ever after a restart of all nodes](bug-listing-stays-empty.md)
 - [With two of three nodes down, `ls` listed nothing](bug-listing-with-an-empty-chain.md)
+- [Live holders were unknown to the next head](bug-live-holders-unknown-to-the-next-head.md)
 - [A live reader forgot reads that only one copy knew of](bug-live-reader-forgets-reads-that-one-copy-knows.md)
 - [A load delivered items that were set aside](bug-load-counts-deliveries-late.md)
 - [A load dropped items' ages and `redelivered`](bug-load-drops-ages-and-flags.md)
@@ -169,23 +177,30 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A load succeeded though its node was wiped](bug-load-succeeds-on-a-wiped-node.md)
 - [A load took far more memory than documented](bug-load-takes-too-much-memory.md)
 - [A loaded queue passed its limit](bug-loaded-queue-passes-its-limit.md)
+- [A node logged in before each call to an etcd with no users](bug-login-for-each-call.md)
 - [The logins of 60 nodes swamped a small etcd for good](bug-logins-swamp-etcd.md)
 - [With one copy, a node that was away for 30 s lost its keys](bug-lone-copy-written-off.md)
+- [A lone node did not start if a partition's versions were damaged](bug-lone-node-refused-damaged-versions.md)
 - [A long-dead node put its old map back alone](bug-long-dead-node-puts-its-map-back.md)
 - [With long keys, a node that was all evictable refused puts](bug-long-keys-refused-puts.md)
 - [A long run of overlapping reads forgot a lost release](bug-long-run-of-reads-forgets-a-lost-release.md)
+- [Where long keys filled a shard, a longer one was `Full` after a release had made its room](bug-longer-key-was-full-after-a-release.md)
 - [A failed publisher's ttl ended the winner's weights](bug-losers-ttl-on-a-full-table.md)
 - [A loss was counted for a member that had never had a map](bug-loss-counted-for-a-member-with-no-map.md)
 - [A grant that no caller got used up a read](bug-lost-grant-uses-a-read.md)
+- [A lost lookup let its call pass another reader](bug-lost-lookup-passes-a-reader.md)
 - [A lost release of one of several reads allowed one more](bug-lost-release-allows-one-more-read.md)
 - [A renewal whose reply was lost used up a read](bug-lost-renewal-uses-a-read.md)
 - [A drain was repeated though its undo had been lost with it](bug-lost-undo-is-overridden.md)
+- [A machine that was lost twice in one repair counted as two](bug-machine-lost-twice-counts-twice.md)
 - [A crashed reader's large group stayed for seconds past the TTL](bug-many-claims-lapse-late.md)
 - [33,000 gathered calls aborted the process](bug-many-gathered-calls-abort.md)
+- [The map outgrew etcd's limit after stops in turn](bug-map-outgrows-etcd.md)
 - [While millions of `ttl`s ended, abandoned leases did not](bug-mass-expiry-held-up-leases.md)
 - [A merge into a returning node with no room never ended](bug-merge-had-no-room.md)
 - [A merge waited behind the repair of other partitions](bug-merge-waits-behind-fills.md)
 - [A mesh out of rank order scrambled rows](bug-mesh-order-scrambles-rows.md)
+- [An exception on the metrics page aborted the node](bug-metrics-page-aborts.md)
 - [The metrics port could crash a node, fill its memory or hold it up](bug-metrics-port-is-unbounded.md)
 - [One reader's writes to its own buffer were served to others](bug-mirror-filled-from-callers-buffer.md)
 - [A lease passed its check after its node's restart, if the object was mirrored](bug-mirrored-lease-outlives-its-node.md)
@@ -195,16 +210,20 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [`into=model` checked only the state dict's copies](bug-module-is-checked-by-its-copies.md)
 - [A put that fitted evicted half a node, or the wrong object](bug-more-evicted-than-needed.md)
 - [A move dropped the keys that only its donor had](bug-move-drops-keys-that-only-its-donor-has.md)
-- [Items that move lose their place in the order](bug-moved-items-lose-their-age.md)
+- [Items that moved lost their place in the order](bug-moved-items-lose-their-age.md)
 - [A drain failed the puts of clients with an old map](bug-moves-fail-puts-with-an-old-map.md)
 - [A drain or a join evicted a job's objects, or made it `Full`](bug-moves-shrank-a-jobs-share.md)
 - [Two waiting nodes started a new cluster in an emptied etcd, and the real members exited](bug-new-cluster-stops-the-real-one.md)
 - [A client that connected while it put crashed the node](bug-new-connection-crashes-a-last-copy.md)
 - [Each new editor put a repair off again](bug-new-editor-restarts-the-wait.md)
+- [New items said `redelivered` when their partition moved just after a loss](bug-new-items-say-redelivered-after-a-loss.md)
 - [A new node took itself for a rival, and exited](bug-new-node-takes-itself-for-a-rival.md)
 - [A node that had yet to join let two heads give out one item](bug-newcomer-as-a-queues-witness.md)
 - [A node behind a NAT removed no job](bug-node-cannot-dial-itself.md)
 - [A node that only clients could not reach kept its partitions](bug-node-cut-from-clients.md)
+- [A node that failed in a rollback left the job partly loaded](bug-node-fails-in-a-rollback.md)
+- [Open: a node that starts just at a `stop` keeps running](bug-node-starts-at-a-stop.md)
+- [A partner's restart cost a returning node the objects that only it had](bug-notes-ended-with-their-process.md)
 - [Old values are served when nothing that is running remembers the newer ones (open)](bug-nothing-remembers-the-last-writes.md)
 - [A node forgot the objects that it was sending](bug-objects-being-sent-are-not-kept.md)
 - [An odd take kept a node's thread spinning](bug-odd-take-spins-a-node.md)
@@ -218,6 +237,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [One node's wrong secret failed reads that other copies could serve](bug-one-nodes-wrong-secret-fails-reads.md)
 - [Keys wait though one of two crashed copies is back](bug-one-of-two-crashed-copies-returns.md)
 - [One put of 13 MiB evicted the whole node](bug-one-put-evicted-the-node.md)
+- [One rank's spent iterator published half a model](bug-one-ranks-spent-iterator.md)
 - [Reads counted though nobody had the value, or never counted though somebody did](bug-one-record-of-a-read.md)
 - [`get` and `queue take` used up what never reached the disk](bug-output-is-not-flushed.md)
 - [Overwrites were refused while readers held old versions in a full table](bug-overwrites-refused-in-a-full-table.md)
@@ -340,6 +360,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [Released leases left their timers for a whole TTL](bug-released-leases-left-timers.md)
 - [A view by TCP never failed its check](bug-remote-view-never-fails-its-check.md)
 - [`remove_job` failed behind another job's removal](bug-removal-failed-behind-another.md)
+- [`weights.remove` with a name in bytes kept the publisher's copy](bug-remove-by-bytes-keeps-the-publishers-copy.md)
 - [`remove_prefix` and `list` took many times their `timeout` beside a silent node](bug-remove-prefix-outlasts-timeout.md)
 - [`remove_prefix` left out of its count the keys whose copies were all down, and gave no sign](bug-remove-prefix-undercounts.md)
 - [A removed job came back, or reached its successor](bug-removed-job-came-back.md)
@@ -358,6 +379,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [Another write's reply acknowledged a slow put](bug-request-ids-wrap.md)
 - [Puts that were sent again passed a job's share](bug-resent-puts-pass-a-jobs-share.md)
 - [A restart during a refill left copies missing](bug-restart-during-a-refill.md)
+- [A restart forgot loads and unfinished removals](bug-restart-forgets-loads-and-removals.md)
 - [A clean restart sent a node's data to full nodes, which evicted](bug-restart-moves-everything.md)
 - [A restart dropped plain objects that their other copy had evicted](bug-restart-of-full-tables-evicts.md)
 - [A restart beside a stuck repair took the headroom](bug-restart-takes-the-headroom.md)
@@ -370,6 +392,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A read that returned normally did not count](bug-returned-reads-never-count.md)
 - [A rollback erased the job, and then was `Full`](bug-rollback-erases-and-is-full.md)
 - [A rollback gave its room to another program's waiting put](bug-rollback-loses-room-to-waiting-puts.md)
+- [A rollback made another job `Full`](bug-rollback-makes-another-job-full.md)
 - [Repair, drains and loads misjudged a table whose records differ in size](bug-room-was-reckoned-by-the-mean-record.md)
 - [Root could not wipe a node's segment](bug-root-cannot-wipe.md)
 - [A save counted the items of a waiting take as delivered](bug-save-counts-a-waiting-takes-items.md)
@@ -377,6 +400,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A save had counts of deliveries from after its instant](bug-save-has-later-deliveries.md)
 - [A save held all writes behind one slow put](bug-save-holds-writes-behind-a-slow-put.md)
 - [Saves kept a crashed reader's objects for ever](bug-save-loses-word-of-an-expired-lease.md)
+- [A save missed one loss, and imagined another](bug-save-misjudges-a-loss.md)
 - [A save left out a partition whose head was cut off](bug-save-omits-a-partition.md)
 - [A save shuffled the items that were done meanwhile](bug-save-shuffles-done-items.md)
 - [A failover ended every node whose /dev/shm was full](bug-saved-map-outgrows-its-room.md)
@@ -393,12 +417,15 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A long dotted key crashed the reader of settings](bug-settings-that-crash-or-mislead.md)
 - [A signal handler's calls used the connections of the call that it interrupted](bug-signal-handler-shares-connections.md)
 - [A silent name server blocked calls, Ctrl-C and renewals](bug-silent-name-server.md)
+- [A silent node lets a queue pass its limit (open)](bug-silent-node-lets-a-queue-pass-its-limit.md)
 - [The simulator took an earlier call's request for a miss](bug-simulator-took-a-late-request-for-a-miss.md)
+- [Asking a silent member of etcd for its size ended the node's lease](bug-size-of-a-silent-etcd-ends-leases.md)
 - [`read_slices` counted a few bytes as a whole read, and a whole read as none](bug-slices-miscount-reads.md)
 - [A read under a live lease failed if its node was slow to greet](bug-slow-greeting-fails-a-read.md)
 - [A value that took a TTL to reach its caller was delivered twice](bug-slow-hand-over-delivers-twice.md)
 - [A cluster took 20 to 27 s to be whole after a cut](bug-slow-healing-after-a-cut.md)
 - [A hello that came byte by byte was never timed out](bug-slow-hello.md)
+- [Open: nodes do not start on a slow link to etcd](bug-slow-link-to-etcd.md)
 - [A slow reader's object went to a second reader](bug-slow-readers-object-goes-to-a-second.md)
 - [Slurm's warning ended the cluster under its command](bug-slurm-signal-ends-the-cluster.md)
 - [The Slurm script waited for ever for a node that was killed before it was ready](bug-slurm-waits-for-a-dead-node.md)
@@ -409,15 +436,20 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A stall of its source made an empty node ready](bug-stalled-source-makes-a-node-ready.md)
 - [A replacement node was passed over, and the others evicted to hold its share](bug-stand-in-displaces-new-node.md)
 - [A paused stand-in took counts of deliveries with it](bug-stand-in-keeps-its-counts-to-itself.md)
+- [Stand-ins ended uneven, so one partition moved twice](bug-stand-ins-end-uneven.md)
 - [A stop of the cluster, node by node, brought consumed objects back](bug-stand-ins-forget-reads-in-a-restart.md)
 - [A cluster that was started one node at a time evicted](bug-start-in-turn-outlasts-the-wait.md)
 - [`stat` said safe with no evidence](bug-stat-says-safe.md)
+- [In a full job, ranks took each other for dead, and a dead publisher's shards stayed](bug-staying-alive-needed-room.md)
 - [After a step back, SIGTERM did not end a node](bug-stop-after-clock-step.md)
-- [ stop in turn, and a reboot of one machine, evicted](bug-stop-in-turn-and-a-reboot-evicts.md)
+- [A stop erased a drain that had been acknowledged](bug-stop-drops-a-drain.md)
+- [A stop in turn, and a reboot of one machine, evicted](bug-stop-in-turn-and-a-reboot-evicts.md)
 - [A stop in turn, and a reboot of the last two machines, erased every key](bug-stop-in-turn-and-two-reboots-erase-every-key.md)
 - [`stop` ended the only copies of kept objects](bug-stop-trusts-a-guess.md)
 - [A cluster that was stopped node by node took 5.5 minutes to start](bug-stopped-in-turn-does-not-start.md)
 - [Stopped members, or one machine with two nodes, kept an emptied etcd unfilled](bug-stopped-members-keep-etcd-empty.md)
+- [Closing a stream beside its reader crashed](bug-stream-closed-beside-its-reader.md)
+- [A stream of a replaced set ended with one node](bug-stream-ends-with-one-node.md)
 - [A repair with no room sent its values again each second](bug-stuck-repair-sends-everything-again.md)
 - [Resizing a tensor during a call crashed](bug-tensor-resized-during-a-call.md)
 - [`tensors` changed four kinds of value](bug-tensors-round-trip.md)
@@ -429,6 +461,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [Open: with every complete copy down, new keys end as `Full`](bug-tombstones-above-absent-holders.md)
 - [`load_storage_checkpoint` restored nothing from a folder of its own](bug-tq-copy-apart-is-not-loaded.md)
 - [A failed load spoiled the next one](bug-tq-failed-load.md)
+- [A `kv_put` that failed left its key listed](bug-tq-failed-put-leaves-its-key.md)
+- [A TransferQueue job at its limit could neither save nor resume](bug-tq-full-job-cannot-save.md)
 - [Three gaps around TransferQueue's loads and clears](bug-tq-gaps-around-loads-and-clears.md)
 - [After Ctrl-C in a TransferQueue save, the samples stayed for ever](bug-tq-interrupted-save-keeps-samples.md)
 - [A TransferQueue put that had timed out replaced a later put](bug-tq-late-commit.md)
@@ -438,6 +472,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A load gave a value that was overwritten before the checkpoint](bug-tq-load-shows-hidden-row.md)
 - [With over 56 field names, a whole sample was taken for torn](bug-tq-many-fields-look-torn.md)
 - [TransferQueue's notes of failed puts leaked, or were never written](bug-tq-notes-of-failed-puts.md)
+- [A TransferQueue overwrite was `Full` half way](bug-tq-overwrite-is-full-half-way.md)
 - [A TransferQueue put that spans a load replaces another sample](bug-tq-put-across-a-load.md)
 - [A TransferQueue put wrote again over a later one](bug-tq-put-undoes-a-later-put.md)
 - [TransferQueue puts that waited for room deadlocked each other](bug-tq-puts-deadlock.md)
@@ -451,6 +486,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A save of storage alone gave up an earlier checkpoint's samples](bug-tq-storage-only-save.md)
 - [An overwritten TransferQueue sample mixed two puts](bug-tq-torn-sample.md)
 - [With two savers in a process, a TransferQueue checkpoint lacked samples](bug-tq-two-savers-lose-samples.md)
+- [A `kv_put` that waited replaced a newer tag](bug-tq-waiting-put-replaces-a-tag.md)
 - [Waiting TransferQueue puts blocked the clears that would make room](bug-tq-waiting-puts.md)
 - [A whole TransferQueue sample was taken for torn](bug-tq-whole-sample-taken-for-torn.md)
 - [A TransferQueue clear that had timed out erased a later put](bug-transfer-queue-cancelled-clear.md)
@@ -466,11 +502,13 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A ttl gained time in each repair](bug-ttl-gains-time-in-repairs.md)
 - [Two crashes within a failover revived consumed objects](bug-two-crashes-revive-consumed-objects.md)
 - [One rebuilt member of etcd gave two editors](bug-two-etcds-two-editors.md)
+- [Two functions under `aio.call` both had one object](bug-two-functions-lease-one-object.md)
 - [Two rollbacks at once doubled a queue's items](bug-two-rollbacks-double-items.md)
 - [`partitions_unavailable` was in the thousands while every key could be read](bug-unavailable-with-every-node-up.md)
 - [A slot's lease expiry and its mark of an unconfirmed write had no check](bug-unchecked-lease-expiry.md)
 - [One flipped bit in a segment's node state erased both copies, or ended every ttl](bug-unchecked-node-state.md)
 - [Nodes with different lease TTLs lost an unread object](bug-unequal-ttls-lose-unread-objects.md)
+- [`unfinished` left out an item whose name had been used before](bug-unfinished-leaves-out-a-reused-name.md)
 - [A key that a whole listing left out came back](bug-unlisted-key-came-back.md)
 - [Unread `reads=k` objects were evicted](bug-unread-objects-evicted.md)
 - [A save that could not be read was replaced](bug-unreadable-save-is-replaced.md)
@@ -486,6 +524,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A view lapsed while its client waited at a crowded node](bug-view-beside-a-waiting-call.md)
 - [A waiting batch gave misses long before its `wait` was over](bug-waiting-batch-gives-up-early.md)
 - [A waiting batch missed a key that was there during its wait](bug-waiting-batch-misses-a-key.md)
+- [Waiting batches held each other up for their whole wait](bug-waiting-batches-deadlock.md)
 - [Faults of waiting for other readers](bug-waiting-for-other-readers.md)
 - [Puts that one node refused emptied a healthy one](bug-waiting-put-emptied-its-other-copy.md)
 - [A put waited at one copy, evicted there, and was refused by the other](bug-waiting-put-evicted-and-was-refused.md)

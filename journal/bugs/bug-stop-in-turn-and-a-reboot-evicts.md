@@ -1,4 +1,4 @@
-#A stop in turn, and a reboot of one machine, evicted
+# A stop in turn, and a reboot of one machine, evicted
 
 **Found by** a model tester of the operator's tools. Nodes that were 88% full of plain objects were stopped 0.3 s apart. The last machine rebooted, and all were started.
 With no put, 21% of the objects were evicted on four nodes, and 25% on ten. Another model tester filled the nodes with kept objects: up to a tenth were then `Unavailable` for about 50 s.
