@@ -22,4 +22,4 @@ A change of the secret node by node looks like such a cut, and the repairs round
 **Cost.** A chain whose copy is up but cut off is repaired at once, with no `--rejoin-wait`, so full nodes evict for it. Where the head leaves, its queue items wait for one lease's time, since it cannot pass its leases on.
 A node that was out returns only once no member's last ping of it has failed.
 
-**No fix** for a last copy that reaches no other node. A put needs `copies` nodes, and fresh copies elsewhere would close the keys that only it can serve.
+**No fix** for a last copy that reaches no other node. A put needs `copies` nodes, and fresh copies elsewhere would close the keys that only it can serve. The case is `cluster/last_copy_that_reaches_no_other_node_takes_no_puts`.

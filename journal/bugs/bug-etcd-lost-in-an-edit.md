@@ -19,4 +19,4 @@ It compares the chains that were being handed over, and also requires their new 
 ## Still open: an edit that changes who may edit next
 
 An edit in doubt may mark the editor down, leave most holders down, or be a new editor's admission of a node. Then a node that would not be asked for its word may hold a newer map, so nobody serves until etcd is back.
-No fix was tried.
+No fix was tried. The case `etcd/etcd_lost_as_the_editor_takes_itself_out` shows the first of these.

@@ -9,7 +9,7 @@
 **Fix.** A vote has a digest of the partitions that its node holds. Its changes are not undone if the winning map has just those at rest on it.
 A copy that was rejoining can have the last version and lack older writes. So the vote lists those, and the map that is put back sets them aside, if each has a whole mate among the overruled voters.
 
-A loss is still counted if the overruled half had put copies on other nodes, since those are erased and may have the only trace of a write.
+A loss is still counted if the overruled half had put copies on other nodes, since those are erased and may have the only trace of a write. The case is `etcd/half_that_moved_copies_counts_a_loss`, in which a new node joins that half.
 
 **Tests.** `Votes.ACopyThatWasRejoiningUnderAnOverruledMapIsSetAsideAndCountsNoLoss`, `etcd/halves_that_ran_alone_count_a_loss` and `etcd/half_that_stopped_in_a_repair_counts_a_loss`.
 

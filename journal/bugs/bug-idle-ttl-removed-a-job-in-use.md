@@ -33,10 +33,10 @@ At first only the background visit told the port, and the case paused its client
 
 **Cost.** One listening socket in each client with a job's secret. After a restart, a job whose machines are silent goes up to 2 s later for each 128 of its clients on a node.
 
-**What stays.** A client that is cut off, which has no fix. Also a paused one that nodes cannot dial, or whose node has lost its segment.
+**What stays.** A client that is cut off, which has no fix: `jobs/cut_off_clients_job_is_removed_after_a_restart`. That needs no restart, since its connections break in the end. Also a paused one that nodes cannot dial, or whose node has lost its segment.
 
 **A bug of the fix.** A model tester had the next job's clients draw the ports of a dead job's, which then stayed. A client that ends is now struck from the segment at once, and a port counts only if it takes a connection and leaves it alone for 3 s.
-The cases are `jobs/next_jobs_ports_keep_a_dead_job` and `jobs/ports_of_clients_that_died_unseen_keep_a_job`. If clients die while their node is down, a silent server that comes to have one of their ports still keeps their job until it ends.
+The cases are `jobs/next_jobs_ports_keep_a_dead_job` and `jobs/ports_of_clients_that_died_unseen_keep_a_job`. If clients die while their node is down, a silent server that comes to have one of their ports still keeps their job until it ends: `jobs/silent_server_on_a_dead_clients_port_keeps_its_job`.
 
 | Another bug of the fix | Fix | Case in `jobs/` |
 |---|---|---|

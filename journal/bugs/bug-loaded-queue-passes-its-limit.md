@@ -26,4 +26,4 @@
 
 **Cost.** 8 bytes in each admission, and one listing of the jobs in a load.
 
-**What stays.** Nodes keep the limit only in memory, so a save lacks it if nobody has put since they started or loaded the queue.
+**What stays.** Nodes keep the limit only in memory, so a save lacks it if nobody has put since they started or loaded the queue. The case is `save/queue_saved_after_a_restart_passes_its_limit`.

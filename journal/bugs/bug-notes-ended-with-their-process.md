@@ -28,5 +28,5 @@ A stand-in gives its record up if a fill or a merge brings a page that may have 
 
 **Cost.** Notes take memory on every copy, and a merge sends two small messages for each such value. No call takes a further message.
 
-**Still open,** by reading, and not tried. The objects go if the stand-in restarts or is itself replaced as well, or has had its fill of pages from before it came.
+**Still open,** and no fix was tried. The objects go if the stand-in restarts as well: `cluster/restarted_stand_in_costs_what_only_a_returning_node_has`. By reading, they do if it is itself replaced, or has had its fill of pages from before it came.
 They also go at a restart once the log has passed its 1.5 million notes, or has found its file system full, and at a kill in the middle of a merge.

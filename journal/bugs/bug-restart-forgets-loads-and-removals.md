@@ -14,7 +14,7 @@
 
 **Cost.** Four more pages in a segment, and two small writes to it for each `remove_prefix`. The log of absences has 20 MiB in place of 24.
 
-**What stays.** An unfinished removal is forgotten once half of the nodes have started without their segments. No fix was tried.
+**What stays.** An unfinished removal is forgotten once half of the nodes have started without their segments. No fix was tried. The case is `save/killed_removals_fragment_is_saved_after_reboots`.
 
 ## Two more, from a model tester
 

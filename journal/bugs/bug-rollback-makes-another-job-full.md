@@ -12,4 +12,4 @@
 
 **Cost.** During a load, each put with `keep` or `reads` reads every job's account.
 
-**What stays.** Keys of no job, or of the job that is partly being loaded, get nothing back until the removal has ended.
+**What stays.** Keys of no job, or of the job that is partly being loaded, get nothing back until the removal has ended. The case is `save/rollback_makes_keys_of_no_job_full`.

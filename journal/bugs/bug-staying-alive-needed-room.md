@@ -12,6 +12,8 @@
 
 **Cost.** A job can be over its share by that much for a moment, or for good if a program puts verdicts' keys itself. A small put that its job refuses takes its shard's lock once more.
 
-**Not covered.** A publish's other records are new keys, and need room as its shards do. Nothing is lent while a save holds the job's old values. A job that is further over its share already gets no verdict in, and no overwrite while more than that loan is leased. A verdict still needs a slot in a full table.
+**Not covered.** A publish's other records are new keys, and need room as its shards do: `training/full_job_refuses_the_records_of_a_publish`. Nothing is lent while a save holds the job's old values. A job that is further over its share already gets no verdict in, and no overwrite while more than that loan is leased. A verdict still needs a slot in a full table.
+
+**Still open.** A model tester found that on three nodes about 1% of such overwrites are `Full` if each follows a get of its key. That get's lease may still be held at a copy, but this is not confirmed, and no fix was tried. The case is `jobs/full_job_refuses_an_overwrite_after_a_get`.
 
 **Tests.** `training/ranks_that_wait_for_room_take_each_other_for_dead`, `training/full_job_keeps_a_dead_publishers_shards` and `jobs/full_job_refuses_small_overwrites`.

@@ -14,4 +14,4 @@
 
 **Cost.** Such keys can take a job over its share by the cost of 16 values of 4 KiB. Two jobs that take the same samples over at the same instant may both lose them to the other, and one must load again.
 
-**What stays.** The records need slots, so they do not fit a full table.
+**What stays.** The records need slots, so they do not fit a full table. The case is `transfer_queue/tq_job_in_a_full_table_can_neither_save_nor_resume`.

@@ -3,7 +3,7 @@
 from tests.bugs import rig
 
 
-def run_halves(*, repairs_end):
+def run_halves(*, repairs_end, after_first=lambda cluster: None):
     cluster = rig.Cluster(4, 16, **rig.LEAN)
     first = [cluster.nodes.index(node) for node in cluster.chains()[0]]
     halves = first, [number for number in range(4) if number not in first]
@@ -25,6 +25,7 @@ def run_halves(*, repairs_end):
             )
 
     run_alone(0)
+    after_first(cluster)
     cluster.stop()
     if not rig.CONTROL:
         restore()
@@ -34,4 +35,5 @@ def run_halves(*, repairs_end):
             node.start(wait=False)
     lost = cluster.settle()["lost_partitions"]
     counts = rig.tally(cluster.client(), stored)
-    rig.verdict(lost or counts["right"] < len(stored), f"{dict(counts)}; lost_partitions {lost}")
+    rig.allow_only(counts, "right")
+    rig.verdict(lost, f"{dict(counts)}; lost_partitions {lost}")
