@@ -11,3 +11,6 @@
 **Tests.** `cluster/machine_lost_twice_in_a_repair_counts_twice` and `Safety.AMachineThatIsLostAgainInItsRepairIsOneLoss`. The simulator has the fault `lose_again`, and no longer excuses a second loss of one host: two of 1,200 seeds failed without the fix.
 
 **Cost.** After a machine's loss, a partition keeps its stand-ins' writes and its tombstones until it is whole, as it does while a node is only down.
+So a last copy that is cut from every other node now cannot record a miss or a listing after a loss either, and those wait.
+
+**Changed test.** That showed in `replication/listing_omits_a_put_that_the_last_copy_answered`, whose stall of 3 s had become endless: its put outlasts the timer that was to end it. The stall now has a timer of its own.
