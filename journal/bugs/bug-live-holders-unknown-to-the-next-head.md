@@ -31,3 +31,8 @@ Another model tester found both. Each gave a `reads=k` object to k + 1 readers, 
 The second fix at first broke `holder_is_unknown_to_the_next_head`: a place that came at once joined the old leases' window, and was passed with them. It now waits for that window to close, and other readers wait 0.5 s more.
 
 **Cost.** Where the first lease has survived too, a holder counts twice until it releases, so other readers of that object may wait for it.
+
+## A new head's wait ended before it could serve
+
+The same tester killed one of two nodes, and 23 of 60 objects reached two readers. The head's 0.5 s ran out while it had too few copies to grant a place.
+Each refusal of a holder now starts that wait again. The test is `reads/new_heads_wait_ends_before_it_can_serve`.

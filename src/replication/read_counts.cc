@@ -199,14 +199,17 @@ Verdict withhold(const Locked& at, const Key& key, Object object, const wire::Se
   const Role& role = at.role();
   if (!role.is_head() && !search.head_is_damaged) return Status::kAskHead;
   const AwaitedCounts& awaited = at.partition.awaited_counts;
-  if (role.is_head() ? !takes_counts(at) : !role.enough_copies) return Status::kBusy;
+  // Only a holder that keeps its place at a new head asks so, outside any search.
+  const bool is_a_holders = search.has_waited && search.id == 0;
+  if (role.is_head() ? !takes_counts(at) : !role.enough_copies) {
+    if (is_a_holders) expect_counts(at.partition, object.version(), at.shard.now());
+    return Status::kBusy;
+  }
   if (reads_left(object) == 0) {  // It heard of the last read while it took no counts.
     owe_reads(at, key.text, object.version(), 0);
     return Status::kBusy;
   }
   const bool is_awaited = object.version() <= awaited.up_to && at.shard.now() < awaited.until;
-  // Only a holder that keeps its place at a new head asks so, outside any search.
-  const bool is_a_holders = search.has_waited && search.id == 0;
   // Its lease would join those of an earlier process, and be passed with them.
   const bool is_early = since_inherited_window(at, object).value_or(1s) <= 0s;
   if (!(is_a_holders ? is_early : is_awaited) && !may_have_had_its_reads(at, key, object, search))
