@@ -59,6 +59,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A crash during a move left both copies on one machine](bug-copies-come-together-in-a-move.md)
 - [A segment's copy from before the upgrade was believed after failed starts of 0.2](bug-copy-believed-after-a-failed-rollback.md)
 - [A copy served consumed values as it woke from a pause](bug-copy-serves-consumed-values-as-it-wakes.md)
+- [Coroutines of one client passed each other's leases](bug-coroutines-pass-each-other.md)
 - [A counted get waited 11 s for a last copy that it could not hear](bug-count-waits-for-an-unheard-tail.md)
 - [Counted reads made a stand-in count as used](bug-counted-reads-use-a-stand-in.md)
 - [A process crashed at a normal exit, beside a daemon thread](bug-crash-at-exit.md)
@@ -121,6 +122,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [Awaited gets on a thin link gave up replies that were on their way](bug-gets-give-up-their-replies.md)
 - [A lease that was given back while the other copy restarted still counted](bug-give-back-missed-by-a-restarting-copy.md)
 - [Three faults of transfers to a GPU](bug-gpu-transfers.md)
+- [A grant that was lost as its call ended shut out other readers](bug-grant-lost-as-its-call-ends.md)
 - [A batch of leases timed out while its grants still came](bug-grants-are-no-progress.md)
 - [A cluster from 0.1 with no segments never got groups](bug-groups-stay-off-without-segments.md)
 - [The GRPO example paired rewards with other answers](bug-grpo-example-mixes-rewards.md)
@@ -355,6 +357,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [Regrouping evicted up to a fifth of a full node](bug-regrouping-evicts-a-fifth.md)
 - [Whoever held a port could take a connection over](bug-relayed-handshake.md)
 - [A release that could not leave for a minute was dropped](bug-release-dropped-after-a-minute.md)
+- [A release gave up after 0.1 s](bug-release-gives-up-early.md)
 - [A release that had returned was lost at exit](bug-release-lost-at-exit.md)
 - [A release that was handed to a stalled agent never went another way](bug-release-stuck-in-stalled-agent.md)
 - [Released leases left their timers for a whole TTL](bug-released-leases-left-timers.md)
