@@ -23,4 +23,9 @@ A model that wrote none of these changes judged them, by reading, and ran those 
 | `test_a_stream_outlives_a_node...` expects a replaced set's stream to finish | On purpose: a stream holds every copy | Stricter. A third stream, without those copies, keeps the old check that versions never mix. *Run* |
 | `test_a_tensor_that_moves_during_a_copy...` expects `Unavailable` | The old test was wrong: 22cea203's manual says that nothing is written before `InvalidArgument` | As strict. It needs a GPU, and was not run |
 | `operator/failed_writes_pass_if_another_program_took_the_error` shares its setup | | The same steps and verdict |
+| The simulator's `Grants` releases every lost grant of a search, also at a `Contains` | The node now does so on purpose | As strict: each such grant may never be counted, and the release is expected of the node. It still would notice a caller's use of one only by its count |
+| `etcd/_halves.py` allows only right values | An open case now shares it | Stricter: a wrong key fails even that case, and a counted loss still fails the others |
+| `replication/listing_omits_a_put_...` gives its stall a timer of its own | The test was wrong: its put takes 3.4 s, so the stall of 3 s never ended | As strict on its bug: a put that is answered early meets the old timing. But the endless stall used to pass. That a cut-off last copy's listings now wait is [a fix's cost](../bugs/bug-machine-lost-twice-counts-twice.md) |
+| `CountsTest.AnOutageExcusesOnlyOlderLeases...` also requires that they have expired | On purpose: fewer counts are excused | Stricter |
+| `test_so_it_does_if_the_put_began_before_the_wait_for` also runs on uvloop | | Stricter. Only its asyncio half was run |
 | `protocol_test.cc`, `prefix_locks_test.cc`, `registry_test.cc`, `transfer_queue_cases.py` and the fake cluster follow new fields and names | | As strict |
