@@ -1,7 +1,7 @@
 # Recorded runs with narrow excuses
 
 [The recorder](../../tests/recorder/README.md) excused more than the guarantees do, and sometimes missed a planted lie. A model that wrote none of Leasehold narrowed it,
-starting from a model tester's storms of faults and exact roles. It then showed six bugs. **`make record` still does not pass**, since items that move lose their place in a queue's order.
+starting from a model tester's storms of faults and exact roles. It then showed six bugs. `make record` did not pass then, since items that moved lost their place in a queue's order. [Later runs](runs-after-cuts-and-merges.md) have their own page.
 
 ## The excuses
 
