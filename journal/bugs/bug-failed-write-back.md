@@ -21,6 +21,8 @@ No check of the file can tell. If every write since some moment has failed, the 
 **Fix.** Such a segment has a witness in `/dev/shm`: a sum of each shard's seals, kept up as they change (`segment/witness.h`). A start adds the seals up again, and a shard that differs counts as damaged.
 The header's count of starts shows if some process has run without that witness, which is then forgotten.
 
+A model tester then copied a segment to a second new disk, where it had the same inode number. A node that was started on the copy rewrote the witness of the original, which looked damaged after its next kill. The name now has the device too (`operator/copy_on_a_second_disk_makes_the_original_look_damaged`).
+
 **Tests.** `operator/failed_writes_pass_if_another_program_took_the_error`, and `operator/kills_under_load_make_a_sound_disk_look_damaged` against false alarms.
 
 **Cost.** On a disk, a few multiplications for each change of a seal, and a second pass over the slots at a start. A killed node leaves 4 KiB in `/dev/shm` until its next stop or `wipe`. Each `Object` has one more pointer.

@@ -10,7 +10,8 @@
 
 **Test.** `transfer_queue/tq_overwrite_that_is_full_has_changed_some_samples`.
 
-**Cost.** Such an overwrite makes about three more calls for each group. A group that shrinks does not make up for one that grows, since they may be on different nodes. So a put that would only just have fitted can be `Full`.
+**Cost.** Such an overwrite makes about three more calls for each group. A group that shrinks does not make up for one that grows, since they may be on different nodes. So a put that would have fitted can be `Full`: a model tester showed one with 20% free, which 22cea203 stores (`transfer_queue/tq_overwrite_of_the_same_size_is_full`, open).
+To credit it rightly the backend would have to know which groups share nodes. The rehearsal stays, since half of a put is worse than a refused one.
 
 ## Not fixed: another writer takes the room
 

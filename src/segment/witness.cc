@@ -10,13 +10,14 @@
 namespace leasehold::segment {
 namespace {
 
-// A copy of a segment has its id, and another inode.
+// A copy of a segment has its id, and another device or inode.
 std::string witness_path(const Fd& segment) {
   struct stat status {};
   uint64_t node_id = 0;
   fstat(segment.get(), &status);
   std::ignore = pread(segment.get(), &node_id, sizeof node_id, offsetof(Header, node_id));
-  return fmt::format("/dev/shm/leasehold-sums-{:016x}-{:x}", node_id, status.st_ino);
+  return fmt::format("/dev/shm/leasehold-sums-{:016x}-{:x}-{:x}", node_id, status.st_dev,
+                     status.st_ino);
 }
 
 }  // namespace
