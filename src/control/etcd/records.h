@@ -116,7 +116,7 @@ struct PartitionSize {
 struct RoomReport {
   bool has_freed = false;            // Since it was marked as full.
   uint64_t bytes = 0;                // That repair may take here. 0 while no repair lacks room.
-  std::vector<PartitionSize> large;  // Of those that it is sending, and that have no room.
+  std::vector<PartitionSize> large;  // Of those with no room that it is sending or merging.
   bool evicts_for_copies = false;
   LH_FIELDS(m.has_freed, m.bytes, m.large, m.evicts_for_copies)
 };

@@ -74,6 +74,7 @@ Presence IdealCluster::obey(Presence node) const {
     const NodeId head = map_.members[map_.partitions[restore.partition].chain[0].member].id;
     (overfull.contains(head) ? node.report.no_room : node.report.restored).push_back(restore);
   }
+  if (rooms.contains(node.member.id)) node.room = rooms.at(node.member.id);
   node.report.quiet = work.quiet;
   node.report.checked = work.checked;
   for (const PartitionTerm& fill : work.filled) {

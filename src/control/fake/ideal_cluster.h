@@ -55,6 +55,7 @@ class IdealCluster {
   std::set<NodeId> deaf;               // These stay registered, but do nothing.
   Duration rejoin_wait{0};             // Of the nodes that are added from now on.
   std::map<NodeId, Version> versions;  // The last of each of a node's copies, where that is not 1.
+  std::map<NodeId, RoomReport> rooms;  // What each says, if anything.
   bool handovers_waived = false;
 
  private:

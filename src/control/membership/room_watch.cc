@@ -1,5 +1,7 @@
 #include "control/membership/room_watch.h"
 
+#include <set>
+
 #include "control/planner/draft.h"
 
 namespace leasehold::control {
@@ -18,6 +20,13 @@ void RoomWatch::note_map() {
   const PartitionMap& map = *context_.map;
   const auto self = map.find(context_.self.id);
   some_are_stuck_ = std::ranges::any_of(map.partitions, &Partition::no_room);
+  stuck_merges_.clear();
+  for (size_t id = 0; id < map.partitions.size(); ++id) {
+    const Partition& each = map.partitions[id];
+    if (each.no_room && each.fallback.merging != 0 && !each.chain.empty() &&
+        each.chain[0].member == self)
+      stuck_merges_.push_back(id);
+  }
   if (!self || !map.members[*self].full) {
     most_kept_ = partitions_ = 0;
     return;
@@ -48,11 +57,13 @@ std::vector<PartitionSize> RoomWatch::find_large(std::vector<PartitionTerm>& stu
   auto before = std::exchange(sizes_, {});
   size_t measured = 0;
   std::vector<PartitionSize> large;
-  for (const PartitionTerm& claim : stuck) {
-    Measurement& size = sizes_[claim.partition] = before[claim.partition];
+  std::set<PartitionId> ids(stuck_merges_.begin(), stuck_merges_.end());
+  for (const PartitionTerm& claim : stuck) ids.insert(claim.partition);
+  for (const PartitionId id : ids) {
+    Measurement& size = sizes_[id] = before[id];
     if ((!size.at || now - *size.at >= kMeasurementLife) && measured++ < kMeasuredAtOnce)
-      size = {kept_bytes_of_(claim.partition), now};
-    if (size.bytes > step()) large.push_back({claim.partition, size.bytes});
+      size = {kept_bytes_of_(id), now};
+    if (size.bytes > step()) large.push_back({id, size.bytes});
   }
   std::erase_if(stuck, [this](const PartitionTerm& claim) { return !sizes_[claim.partition].at; });
   return large;

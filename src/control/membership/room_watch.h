@@ -33,8 +33,9 @@ class RoomWatch {
   std::function<uint64_t(PartitionId)> kept_bytes_of_;
   std::map<PartitionId, Measurement> sizes_;
   bool some_are_stuck_ = false;
-  size_t partitions_ = 0;   // Of which it has data.
-  uint64_t most_kept_ = 0;  // Since it was marked as full.
+  std::vector<PartitionId> stuck_merges_;  // That it heads.
+  size_t partitions_ = 0;                  // Of which it has data.
+  uint64_t most_kept_ = 0;                 // Since it was marked as full.
 };
 
 }  // namespace leasehold::control

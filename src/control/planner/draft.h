@@ -66,6 +66,18 @@ struct Draft {
   }
   // The highest version that a member's copy has taken, if it has said so since it came up.
   std::optional<Version> last_version(MemberIndex index, PartitionId id) const;
+  // What a member says that repair may take there. See RoomReport.
+  uint64_t room_of(MemberIndex index) const {
+    const Presence* node = presence(map.members[index]);
+    return node == nullptr ? 0 : node->room.bytes;
+  }
+  // What it says that its copy of a stuck partition takes, if that is much. Otherwise 0.
+  uint64_t large_size(MemberIndex index, PartitionId id) const {
+    const Presence* node = presence(map.members[index]);
+    if (node == nullptr) return 0;
+    const auto size = std::ranges::find(node->room.large, id, &PartitionSize::partition);
+    return size == node->room.large.end() ? 0 : size->kept_bytes;
+  }
 
   const PartitionMap& old;
   const Situation& situation;

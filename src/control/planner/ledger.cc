@@ -28,11 +28,6 @@ std::vector<MemberIndex> lasting_holders(const PartitionMap& map, const Partitio
   return holders;
 }
 
-uint64_t room_of(const Draft& draft, MemberIndex member) {
-  const Presence* node = draft.presence(draft.map.members[member]);
-  return node == nullptr ? 0 : node->room.bytes;
-}
-
 std::vector<std::set<MemberIndex>> cut_links_of(const Draft& draft) {
   const std::vector<Member>& members = draft.map.members;
   std::vector<std::set<MemberIndex>> cut(members.size());
@@ -175,7 +170,7 @@ std::optional<MemberIndex> Ledger::pick(PartitionId id, Fit fit, std::optional<M
   for (size_t i = 0; i < tallies_.size(); ++i) {
     const auto member = static_cast<MemberIndex>(i);
     if (!fits(id, member, fit, donor)) continue;
-    if (room > 0 && room_of(draft_, member) < room) continue;
+    if (room > 0 && draft_.room_of(member) < room) continue;
     const auto fullness =
         static_cast<float>((tallies_[i].*load + 1) / std::max(shares_.target[i], 1e-3));
     if (emptiest && fullness > least) continue;

@@ -230,22 +230,13 @@ void put_returned_first(Draft& draft, Ledger& ledger, PartitionId id) {
   }
 }
 
-// What its source says that a stuck partition needs, if that is much. Otherwise 0.
-uint64_t room_needed(const Draft& draft, PartitionId id) {
-  const std::vector<Copy>& chain = draft.map.partitions[id].chain;
-  const Copy& source = *std::prev(std::ranges::find_if(chain, is_joining));
-  const Presence* node = draft.presence(draft.map.members[source.member]);
-  if (node == nullptr) return 0;
-  const auto size = std::ranges::find(node->room.large, id, &PartitionSize::partition);
-  return size == node->room.large.end() ? 0 : size->kept_bytes;
-}
-
 // A joiner with no room is dropped if its move was only for balance, or if another can stand in.
 void reroute(Draft& draft, Ledger& ledger, PartitionId id) {
   Partition& partition = draft.map.partitions[id];
   if (partition.term != draft.old.partitions[id].term) return;
   const std::vector<Copy>& chain = partition.chain;
-  const Copy full = *std::find_if(chain.begin(), chain.end(), is_joining);
+  const auto first_joiner = std::ranges::find_if(chain, is_joining);
+  const Copy full = *first_joiner;
   const MemberIndex joiner = full.member;
   const bool optional = std::any_of(chain.begin(), chain.end(), [&](const Copy& copy) {
     return copy.replaced && ledger.takes_copies(copy.member);
@@ -256,7 +247,7 @@ void reroute(Draft& draft, Ledger& ledger, PartitionId id) {
                         : ledger.pick_old(id, returned ? Fit::kGood : Fit::kEvenIfFull, joiner);
   if (!optional && !other) {
     // Each node that a large partition is tried on evicts for it, and keeps the part that fitted.
-    const uint64_t room = room_needed(draft, id);
+    const uint64_t room = draft.large_size(std::prev(first_joiner)->member, id);
     other = ledger.pick(id, Fit::kGood, joiner, room);
     // If every member is full, each makes room at its own pace. The last to say so must not be left
     // with all of the repair.
@@ -268,6 +259,22 @@ void reroute(Draft& draft, Ledger& ledger, PartitionId id) {
   ledger.change(id, [&](auto& /*chain*/) { std::erase(partition.fallback.heirs, joiner); });
   ledger.set_aside(id, full);
   if (other) ledger.append(id, *other, CopyState::kJoining);
+}
+
+// A merge needs what its head has, and at most its layer's size more. Each member that it is tried
+// on evicts for it, and keeps what fitted until the merge ends. So if none is sure to have room,
+// only the one with the most is tried: the head that fails there is too large for all the others.
+uint64_t room_for_merge(const Draft& draft, const Ledger& ledger, PartitionId id) {
+  const Partition& partition = draft.map.partitions[id];
+  const MemberIndex head = partition.chain[0].member;
+  const std::optional<MemberIndex> restorer = restorer_of(draft.map, partition);
+  const uint64_t merged = draft.large_size(head, id);
+  const uint64_t layer = restorer ? draft.large_size(*restorer, id) : 0;
+  uint64_t most = 0;
+  for (size_t i = 0; i < draft.map.members.size(); ++i) {
+    if (ledger.fits(id, i, Fit::kGood, head)) most = std::max(most, draft.room_of(i));
+  }
+  return std::clamp(most, std::max(merged, layer), merged + layer);
 }
 
 // Until a merge ends, older keys cannot be read, and so may never make room for it. If the head has
@@ -282,7 +289,7 @@ bool relieve_full_head(Draft& draft, Ledger& ledger, PartitionId id) {
   if (draft.timers.age(Timers::Kind::kNoRoom, id, partition.term) < kMergeRoomWait ||
       !ledger.can_give(head))
     return true;
-  const auto receiver = ledger.pick(id, Fit::kGood, head);
+  const auto receiver = ledger.pick(id, Fit::kGood, head, room_for_merge(draft, ledger, id));
   if (!receiver) return false;
   LH_PROBE("control.full_head_relieved");
   note_full(draft.map.members[head]);

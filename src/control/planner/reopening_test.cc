@@ -226,6 +226,42 @@ TEST_F(Reopening, AChainThatStopsInAMergeGetsFreshCopies) {
   }
 }
 
+TEST_F(Reopening, ALargeMergeIsTriedOnlyWhereItMayFit) {
+  const Ids holders = form(12);
+  for (NodeId id = 1; id <= 12; ++id) cluster_.rooms[id] = {.large = {{0, 100}}};
+  begin_merge(holders);
+  for (NodeId id = 1; id <= 12; ++id) {
+    cluster_.overfull.insert(id);
+    cluster_.full.insert(id);
+  }
+  const auto untouched = [&] {
+    Ids ids;
+    for (NodeId id = 1; id <= 12; ++id) {
+      if (!has_data(partition(), *cluster_.map().find(id))) ids.push_back(id);
+    }
+    return ids;
+  };
+  const auto wait = [&] {
+    for (int round = 0; round < 8; ++round) {
+      cluster_.step(10min);
+      for (int step = 0; step < 4; ++step) cluster_.step(kMergeRoomWait);
+    }
+  };
+  wait();
+  const Ids spare = untouched();
+  ASSERT_GE(spare.size(), 6);  // Of the holders and the fresh copies, each pair has had a joiner.
+  for (const NodeId id : spare) cluster_.rooms[id].bytes = 99;
+  const Ids roomy{spare[0], spare[1]};
+  for (const NodeId id : roomy) {
+    cluster_.rooms[id].bytes = 150;
+    cluster_.full.erase(id);
+    cluster_.overfull.erase(id);
+  }
+  wait();
+  EXPECT_TRUE(is_open());
+  EXPECT_TRUE(std::ranges::is_permutation(chain(), roomy));
+}
+
 TEST_F(Reopening, FreshCopiesThatWereNeverMergedOutlastTheLossOfTheOldest) {
   const Ids holders = form(12);
   const Ids fresh = begin_merge(holders);

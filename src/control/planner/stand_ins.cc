@@ -77,6 +77,17 @@ std::vector<size_t> count_turning(const PartitionMap& map) {
   return counts;
 }
 
+// Each turn fills one more member with a second copy. So a large merge goes back to a holder that
+// has refused only if it says that it has room. One whose table the merge has filled says too much.
+bool may_head_merge(const Draft& draft, PartitionId id, MemberIndex index) {
+  const Member& holder = draft.map.members[index];
+  if (holder.full) return false;
+  const MemberIndex head = draft.map.partitions[id].chain[0].member;
+  if (holder.refusals == 0 || draft.large_size(head, id) == 0) return true;
+  const uint64_t room = draft.room_of(index);
+  return room > 0 && room + draft.large_size(index, id) <= holder.memory;
+}
+
 }  // namespace
 
 bool stood_in_unused(const PartitionMap& map, PartitionId id, MemberIndex member,
@@ -173,8 +184,8 @@ void turn_merges_round(Draft& draft, const std::vector<PartitionId>& stuck) {
   std::vector<size_t> turning = count_turning(map);
   for (const PartitionId id : stuck) {
     Partition& partition = map.partitions[id];
-    const auto has_room = [&](const Copy& copy) { return !map.members[copy.member].full; };
     const MemberIndex head = partition.chain[0].member;
+    const auto has_room = [&](const Copy& copy) { return may_head_merge(draft, id, copy.member); };
     if (turning[head] >= limit || !draft.layers_are_back(partition) ||
         !std::ranges::all_of(partition.dormant[0], has_room))
       continue;
