@@ -37,5 +37,7 @@ The simulator was also run once, for 200 seeds of `--merges`, with heads that re
 It costs a lookup for each key, and waits if one of those does or a holder is down. The test is `cluster/merge_without_room_stops_listings`.
 A first version took the holders from the client's map, which lacks the old copies and does not say that there is a merge.
 
+Such a merge also [filled every node](bug-merge-filled-every-node.md), and [stopped `remove_prefix` and saves](bug-merge-stopped-remove-prefix.md).
+
 **Still open.** The merge itself waits for room, and so do queue items and objects with `reads` that are on the layer, since only the head counts. So does everything if two layers are left.
 Where every node has a part in the partition, its chain is short, so misses and counted reads wait too (`cluster/merge_without_room_stops_misses`). A shard whose records are full of long keys is not helped by removing them, since each leaves a tombstone.

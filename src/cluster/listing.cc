@@ -106,25 +106,27 @@ Status make_lasting(const Locked& at, const wire::List& request, bool reads_keys
   return Status::kOk;
 }
 
-// Any holder tells what it has, and the client then asks about each key. See stuck_merges.h. A
-// merge that has room is waited for.
-Status survey_merge(const Locked& at, const wire::List& request, wire::Survey& survey) {
+// Any holder tells what it has, and the client then asks about each key, or removes it. See
+// stuck_merges.h. No holder is left out, so it needs no mark. A merge that has room is waited for.
+Status survey_merge(const Locked& at, const wire::List& request, wire::Survey& survey,
+                    QueueService* queues) {
   const Role& role = at.role();
   if (!at.fresh()) return Status::kWrongNode;
   if (!at.partition.ready || role.merging == 0 || role.stranded() || role.layers.count > 1 ||
       (role.repairs == wire::Origin::kRestore && !at.partition.repair.no_room))
     return Status::kUnknown;
-  survey = {.term = role.term, .holders_outside = true};
+  survey = {.term = role.term};
   for (const auto& peer : role.holders) survey.holders.push_back(peer->member.id);
   add_stored(at, request, survey);
   add_pending(at, request, survey);
+  if (queues != nullptr && !request.lasting) add_keys_to_come(*queues, request, survey);
   return Status::kOk;
 }
 
 Status take_survey(const Locked& at, const wire::List& request, bool reads_keys,
                    wire::Survey& survey, QueueService* queues) {
   const Role& role = at.role();
-  if (request.merging && role.incomplete()) return survey_merge(at, request, survey);
+  if (request.merging && role.incomplete()) return survey_merge(at, request, survey, queues);
   if (!role.in_chain() || !at.fresh()) return Status::kWrongNode;
   if (role.incomplete() && (!role.stranded() || role.merging != 0)) return Status::kUnknown;
   survey = {.listing = {.next = kEndPosition},

@@ -53,6 +53,7 @@ void Clearing::on_survey(const Request& request, const wire::Survey& survey) {
   if (list.prefix != prefix_) return;
   for (const wire::Listed& object : survey.listing.objects) listed_.insert(object.key);
   listed_.insert(survey.unsettled.begin(), survey.unsettled.end());
+  if (list.merging) return;  // The holders of a merge are in no chain's order.
   const Place place = place_of(request, list.partition, survey.term);
   auto& [walk, page, answered, answered_at] = progress_[list.partition];
   if (list.from != walk.from || walk.step == Step::kMark) return;

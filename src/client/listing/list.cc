@@ -173,7 +173,7 @@ Result<ListPage> Client::list(std::string_view prefix, uint64_t cursor, size_t l
                  "from an earlier page"};
   }
   client::Call call(*cores_->core());
-  client::Surveyor surveyor(call, prefix, true);
+  client::Surveyor surveyor(call, prefix, client::Surveyor::Aim::kList);
   ListPage listed;
   std::optional<client::Partitions> vacant;
   for (size_t partitions = 4;;) {

@@ -10,6 +10,7 @@
 #include "client/listing/prefix_walk.h"
 #include "client/listing/survey.h"
 #include "client/listing/vacancy.h"
+#include "client/reads/lookup.h"
 #include "client/writes/write.h"
 #include "wire/item_key.h"
 #include "wire/prefix_mark.h"
@@ -29,7 +30,7 @@ class Removal {
         spared_(spared),
         load_(load),
         call_(core),
-        surveyor_(call_, prefix) {}
+        surveyor_(call_, prefix, client::Surveyor::Aim::kRemove) {}
 
   Result<uint64_t> run() {
     // An interrupted put of this client's may still be on its way, where no survey sees it.
@@ -100,7 +101,8 @@ class Removal {
 
   struct Target {
     client::Page* page = nullptr;
-    bool counts = true;  // No listing shows a receipt.
+    bool counts = true;      // No listing shows a receipt.
+    bool was_found = false;  // In a merge.
   };
 
   std::map<std::string_view, Target> targets_in(std::vector<client::Page>& pages) const {
@@ -116,17 +118,55 @@ class Removal {
     return targets;
   }
 
+  // A merge's head may not know whether a key was there, so that is looked up first. A lookup waits
+  // only for a value that has no room.
+  void look_up_merging(std::map<std::string_view, Target>& targets) {
+    std::vector<std::string_view> keys;
+    for (const auto& [key, target] : targets) {
+      if (target.page->merging) keys.push_back(key);
+    }
+    if (keys.empty()) return;
+    std::vector<client::Found> found(keys.size());
+    for (size_t i = 0; i < keys.size(); ++i) found[i].index = i;
+    client::Core& core = call_.core();
+    client::Call brief = client::Call::following_the_map(core, core.options.timeout / 4);
+    client::look_up(brief, keys, found, client::Want::kPresence);
+    for (size_t i = 0; i < keys.size(); ++i)
+      targets[keys[i]].was_found = found[i].present || found[i].error;
+  }
+
+  // The remove of such a key takes effect and fails. A second finds the tombstone.
+  void repeat_blind(const std::map<std::string_view, Target>& targets,
+                    std::vector<Result<bool>>& results) const {
+    std::vector<std::string_view> keys;
+    std::vector<Result<bool>*> failed;
+    auto result = results.begin();
+    for (const auto& [key, target] : targets) {
+      Result<bool>& existed = *result++;
+      if (!target.page->merging || existed.ok() || existed.error().code != Errc::kUnavailable)
+        continue;
+      keys.push_back(key);
+      failed.push_back(&existed);
+    }
+    if (keys.empty()) return;
+    const std::vector<Result<bool>> again = remove(keys);
+    for (size_t i = 0; i < keys.size(); ++i)
+      *failed[i] = again[i].ok() ? Result<bool>(targets.at(keys[i]).was_found) : again[i];
+  }
+
   // A remove that gets no answer fails only its own page.
   Result<> remove_keys_of(std::vector<client::Page>& pages) {
-    const std::map<std::string_view, Target> targets = targets_in(pages);
+    std::map<std::string_view, Target> targets = targets_in(pages);
     if (targets.empty()) return {};
     if (load_ == nullptr) lock_.note_unmarked();
+    look_up_merging(targets);
     std::vector<std::string_view> keys;
     keys.reserve(targets.size());
     for (const auto& [key, target] : targets) keys.push_back(key);
     const Time began = boot_time();
-    const std::vector<Result<bool>> results = remove(keys);
+    std::vector<Result<bool>> results = remove(keys);
     const bool is_late = boot_time() - began >= call_.core().options.timeout;
+    if (!is_late) repeat_blind(targets, results);
     auto result = results.begin();
     for (const auto& [key, target] : targets) {
       const Result<bool>& existed = *result++;

@@ -78,7 +78,7 @@ Result<> Surveyor::fetch(std::span<Page> pages) {
   const auto has_no_copy = [&](const Page& page) {
     return routes_->partition(page.partition).chain.empty();
   };
-  if (lasting_ && std::ranges::any_of(pages, has_no_copy)) {
+  if (is_lasting() && std::ranges::any_of(pages, has_no_copy)) {
     LH_TRY(call_.core().router.bring_up_to_date(call_));
     routes_ = call_.core().router.current();
   }
@@ -90,11 +90,11 @@ Result<> Surveyor::fetch(std::span<Page> pages) {
     page.survey = {.listing = {.next = kEndPosition}, .term = partition.term};
     page.error.reset();
     page.survey.partial = partition.chain.empty();
-    if (page.survey.partial && !lasting_)
+    if (page.survey.partial && !is_lasting())
       page.error = {Errc::kUnavailable, "some keys have no copy up"};
     holders_.emplace_back();
     const std::optional<uint16_t> restorer = last_restorer(routes_->map, partition);
-    page.merging = lasting_ && restorer.has_value();
+    page.merging = aim_ != Aim::kInspect && restorer.has_value();
     if (page.merging) holders_.back().push_back(*restorer);
     for (const Copy& copy : partition.chain) {
       holders_.back().push_back(copy.member);
@@ -146,7 +146,7 @@ bool Surveyor::ask(Round& round, size_t i) {
 bool Surveyor::emit(size_t i, uint32_t id, Stream& stream) {
   const Page& page = pages_[i];
   wire::append_request(stream.out.text(), id,
-                       wire::List{page.partition, page.from, prefix_, lasting_, page.merging});
+                       wire::List{page.partition, page.from, prefix_, is_lasting(), page.merging});
   return true;
 }
 

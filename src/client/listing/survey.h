@@ -3,7 +3,7 @@
 //
 // Invariant: a page is answered only if every copy in one term's chain has told of it, each after
 // those before it. Values travel that way, so none slips from a copy that has yet to answer to one
-// that has. In a merge they come from the other holders, so a listing asks those first.
+// that has. In a merge they come from the other holders, so those are asked first.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -27,9 +27,14 @@ struct Page {
 
 class Surveyor final : private Conversation {
  public:
-  // See wire::List for `lasting`.
-  Surveyor(Call& call, std::string_view prefix, bool lasting = false)
-      : call_(call), prefix_(prefix), lasting_(lasting) {}
+  enum class Aim : uint8_t {
+    kInspect,  // It waits for every merge.
+    kRemove,   // In a merge with no room, it is told of each key that any holder has.
+    kList,     // So is this, and its pages last. See wire::List.
+  };
+
+  Surveyor(Call& call, std::string_view prefix, Aim aim = Aim::kInspect)
+      : call_(call), prefix_(prefix), aim_(aim) {}
 
   // A partition that cannot answer fails only its own page. A node that falls silent is soon passed
   // over, and its pages fail at once from then on.
@@ -38,6 +43,7 @@ class Surveyor final : private Conversation {
   Result<> pause();
 
  private:
+  bool is_lasting() const { return aim_ == Aim::kList; }
   Endpoint& next_copy(size_t i) const;
   void add_holders(size_t i, std::span<const NodeId> nodes);  // After the restorer.
   bool ask(Round& round, size_t i);
@@ -48,7 +54,7 @@ class Surveyor final : private Conversation {
 
   Call& call_;
   std::string_view prefix_;
-  bool lasting_;
+  Aim aim_;
   std::shared_ptr<const Routes> routes_;
   std::span<Page> pages_;
   std::vector<size_t> answered_;                // For each page, how many of its copies.
