@@ -199,7 +199,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [33,000 gathered calls aborted the process](bug-many-gathered-calls-abort.md)
 - [The map outgrew etcd's limit after stops in turn](bug-map-outgrows-etcd.md)
 - [While millions of `ttl`s ended, abandoned leases did not](bug-mass-expiry-held-up-leases.md)
+- [One merge that fitted on no node filled every node](bug-merge-filled-every-node.md)
 - [A merge into a returning node with no room never ended](bug-merge-had-no-room.md)
+- [A merge with no room stopped every remove_prefix and every save](bug-merge-stopped-remove-prefix.md)
 - [A merge waited behind the repair of other partitions](bug-merge-waits-behind-fills.md)
 - [A mesh out of rank order scrambled rows](bug-mesh-order-scrambles-rows.md)
 - [An exception on the metrics page aborted the node](bug-metrics-page-aborts.md)
