@@ -15,3 +15,13 @@ The node remembers a grant while it is in force, and not only among its last tho
 
 **Test.** `reads/grant_lost_as_its_get_ends_shuts_out_readers`. The simulator now takes such a `Contains` for a release, as it did such a lookup, and forbids a count under that grant.
 Its seed 195 then showed that a node remembered only one grant of a key that a batch has several times. Node and simulator now keep them all.
+
+## A cancelled get's grant was never named
+
+**Found by** another model tester. A get was cancelled on a stalled link, which was then reset. Others were `Unavailable` for the TTL.
+
+**Cause.** An interrupted lookup was left to its connection's late reply, as was one at a node that was passed over as slow. Nothing named it if that connection died.
+
+**Fix.** A key that fails names every request that it had no answer to, whatever ended it. That costs one request for each lookup that is cancelled in flight.
+
+**Test.** `reads/cancelled_get_whose_grant_is_lost_shuts_out_readers`.

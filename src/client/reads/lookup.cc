@@ -89,10 +89,13 @@ class Lookups final : public Conversation {
       if (item.holding) held.insert({item.hash, &item.holding->endpoint});
     }
     Janitor& janitor = call_.core().janitor;
-    for (const auto& [asked, node] : maybe_granted_) {
+    for (const auto& [asked, silent] : maybe_granted_) {
       const Found& item = items_[asked.first];
-      if (held.contains({item.hash, node})) continue;
-      janitor.lost_grants.add(*node, {std::string(keys_[item.index]), id_, unanswered_, asked_at_});
+      // A node that was only passed over as slow keeps its connection, where a late grant is
+      // released.
+      if (held.contains({item.hash, silent.node}) || !(silent.has_failed || item.error)) continue;
+      janitor.lost_grants.add(*silent.node,
+                              {std::string(keys_[item.index]), id_, unanswered_, asked_at_});
     }
     janitor.wake();
   }
@@ -123,6 +126,12 @@ class Lookups final : public Conversation {
   struct Asked {
     uint32_t copies = 0;       // A bit for each.
     Endpoint* node = nullptr;  // Null if the one to ask is down.
+  };
+
+  // One that has left an item's request unanswered.
+  struct Silent {
+    Endpoint* node = nullptr;
+    bool has_failed = false;
   };
 
   // A node cannot tell two items of one key apart, so none may say so once another has its grant.
@@ -386,12 +395,11 @@ class Lookups final : public Conversation {
   }
 
   void on_failure(size_t i, const Error& error, bool sent) override {
-    // A node that was only passed over as slow keeps its connection, where a late grant is
-    // released.
     Endpoint& node = *asked_[i].node;
-    if (sent && want_ != Want::kPresence && error.code == Errc::kUnavailable &&
-        (node.failed_at() >= asked_at_ || !node.slow(boot_time())))
-      maybe_granted_[{i, node.id()}] = &node;
+    if (sent && want_ != Want::kPresence) {
+      Silent& silent = maybe_granted_.try_emplace({i, node.id()}, Silent{&node}).first->second;
+      silent.has_failed |= node.failed_at() >= asked_at_ || !node.slow(boot_time());
+    }
     // A client that closes gives a slow node a moment to send such grants.
     if (sent && error.code == Errc::kInterrupted && boot_time() - asked_at_ >= kGiveWayAfter)
       node.note_slow(boot_time());
@@ -420,7 +428,7 @@ class Lookups final : public Conversation {
   Want want_;
   CarriedValues* values_;
   absl::InlinedVector<Asked, 4> asked_;
-  std::map<std::pair<size_t, NodeId>, Endpoint*> maybe_granted_;  // By item and node.
+  std::map<std::pair<size_t, NodeId>, Silent> maybe_granted_;  // By item and node.
   Round round_{call_, *this};
   Duration tick_{1};
   Time asked_at_{0};
