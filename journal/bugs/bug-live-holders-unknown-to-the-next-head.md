@@ -30,7 +30,19 @@ Another model tester found both. Each gave a `reads=k` object to k + 1 readers, 
 
 The second fix at first broke `holder_is_unknown_to_the_next_head`: a place that came at once joined the old leases' window, and was passed with them. It now waits for that window to close, and other readers wait 0.5 s more.
 
-**Cost.** Where the first lease has survived too, a holder counts twice until it releases, so other readers of that object may wait for it.
+## One holder took two reads
+
+**Found by** a model tester. The fixes above caused it.
+
+**How it showed.** One reader held `reads=2` objects. After their head's pause or restart, a second reader was `Unavailable` for as long as it held them.
+
+| After | Cause | Fix | Test, in `reads/` |
+|---|---|---|---|
+| A pause | The first lease had survived beside its place | A client gives back a place that is on the very object of its lease | `one_holder_takes_two_reads_after_a_head_returns` |
+| A restart | The inherited leases count as one holder, which was passed only while there was no newer lease | The head passes that one holder beside newer leases too, and counts those | `one_holder_takes_two_reads_after_a_restart` |
+
+**Cost.** Until the inherited leases expire, a call that needs such an object's last read waits up to 1 s.
+A holder that is paused or cut off throughout a restart has no place, and the inherited one no longer happens to cover it.
 
 ## A new head's wait ended before it could serve
 

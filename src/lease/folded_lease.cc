@@ -103,6 +103,10 @@ uint64_t LeaseBook::holders(const FoldedLease& lease) {
   return count;
 }
 
+Time LeaseBook::first_expiry(const FoldedLease& lease) {
+  return lease.sealed == 0 ? lease.expiry() : window(window(lease.sealed).newer).expiry;
+}
+
 void LeaseBook::expire(FoldedLease& lease, Time now) {
   if (lease.sealed == 0 && (lease.count == 0 || lease.held(now))) return;
   while (lease.sealed != 0) {

@@ -88,6 +88,8 @@ class LeaseBook {
   bool live(FoldedLease& lease, uint64_t token, Time now);
   // How many holders have neither released nor been found to have expired.
   uint64_t holders(const FoldedLease& lease);
+  // That of the oldest window with a holder left, or zero if there is none.
+  Time first_expiry(const FoldedLease& lease);
   // These two need a live token.
   Claim claim(uint64_t token) { return spent_.claim(token); }
   void set_claim(uint64_t token, Claim claim) { spent_.set_claim(token, claim); }

@@ -40,11 +40,11 @@ bool store_what_fits(const Locked& at, Object object, const Tally& tally, Durati
   return store_tally(at, object, shorter, hold);
 }
 
-// If an earlier process opened the object's newest window of leases, how long ago that closed. It
+// If an earlier process opened the object's oldest window of leases, how long ago that closed. It
 // is negative while the window still takes grants.
 std::optional<Duration> since_inherited_window(const Locked& at, Object object) {
   const lease::Timing& timing = at.replica.store().options().timing;
-  const Duration age = at.shard.now() + timing.span() - object.slot().lease.expiry();
+  const Duration age = at.shard.now() + timing.span() - at.shard.first_expiry(object);
   return age > at.replica.uptime() ? std::optional(age - timing.window()) : std::nullopt;
 }
 
@@ -54,10 +54,10 @@ uint64_t leases_to_wait_for(const Locked& at, Object object, const wire::Search&
   const store::Terms& terms = object.terms();
   const Time expiry = object.slot().lease.expiry();
   if (terms.ended >= terms.reads && expiry <= terms.hold_until() + 1ms) return 0;
-  const uint64_t holders = at.shard.holders(object);
+  uint64_t holders = at.shard.holders(object);
   if (!search.has_waited) return holders;
-  // Their holders can take a place once that window has closed, and go first.
-  if (since_inherited_window(at, object) > kTimeToResend) return 0;
+  // The inherited leases count as one. Their holders have had time to take places, which count.
+  if (holders > 0 && since_inherited_window(at, object) > kTimeToResend) --holders;
   const auto claims = at.extras.counts.claims.find({at.id, object.version()});
   const uint64_t claimed = claims != at.extras.counts.claims.end() ? claims->second.count : 0;
   return holders - std::min<uint64_t>(search.lost_leases, holders - std::min(holders, claimed));

@@ -158,6 +158,7 @@ class alignas(kCacheLine) Shard {
   uint64_t holders(Object object) {
     return object.slot().lease.held(now_) ? leases_.holders(object.slot().lease) : 0;
   }
+  Time first_expiry(Object object) { return leases_.first_expiry(object.slot().lease); }
   // Notes that another copy granted a lease. See wire::Hint.
   void note_remote_lease(Object object);
   // For an object with `reads`. It may move the record, and so the key, and evict others to make

@@ -1,6 +1,7 @@
 #include "client/reads/new_heads.h"
 
 #include <map>
+#include <tuple>
 
 #include "client/reads/lookup.h"
 #include "rpc/executor.h"
@@ -15,13 +16,20 @@ Endpoint* head_of(const Routes& routes, const Holding& lease) {
   return routes.head_of(routes.map.partition_of(lease.key_hash));
 }
 
-// A node that has left the chain and joined again has another copy, with no leases.
-bool is_the_heads(const Routes& routes, const Holding& lease) {
+// A node that has left the chain and joined again may have another copy, with no leases. `floor` is
+// that of the latest grant that is known to be on the same object as `lease`.
+bool is_the_heads(const Routes& routes, const Holding& lease, Version floor = 0) {
   if (routes.map.cluster == 0) return lease.endpoint.incarnation() == lease.incarnation;
   const PartitionId id = routes.map.partition_of(lease.key_hash);
   const uint16_t head = routes.way(id).head;
   return head != Routes::Way::kNone && routes.map.members[head].incarnation == lease.incarnation &&
-         first_version(routes.partition(id).chain[0].since) <= lease.grant.floor;
+         first_version(routes.partition(id).chain[0].since) <= std::max(floor, lease.grant.floor);
+}
+
+// No other object, in any process of any node, has the same.
+using ObjectId = std::tuple<uint64_t, uint64_t, uint32_t>;
+ObjectId object_of(const Holding& lease) {
+  return {lease.incarnation, lease.grant.stamp_offset, lease.grant.stamp};
 }
 
 void look_for_changes(Core& core) {
@@ -48,6 +56,8 @@ class Placeholders final : private Conversation {
       entries_.insert(old.extract(lease.grant.token));
       Entry& entry = entries_.try_emplace(lease.grant.token, lease).first->second;
       entry.head = head_of(routes, lease);
+      entry.is_in_force = lease.is_in_force(call.started());
+      if (entry.is_in_force && is_the_heads(routes, lease, entry.survived_to)) return;
       if (entry.head != nullptr && !entry.is_gone &&
           !(entry.placeholder && is_the_heads(routes, *entry.placeholder)))
         asked_.push_back(&entry);
@@ -75,17 +85,17 @@ class Placeholders final : private Conversation {
           token(lease.grant.token),
           version(lease.grant.version),
           reader(lease.reader()),
-          granter(&lease.endpoint),
-          incarnation(lease.incarnation) {}
+          object(object_of(lease)) {}
 
     std::string key;
     wire::TokenBytes token;
     Version version;
     Reader reader;
-    const Endpoint* granter;
-    uint64_t incarnation;
+    ObjectId object;
+    Version survived_to = 0;  // The floor of the last grant that showed the first lease to stand.
     Endpoint* head = nullptr;
     std::shared_ptr<Holding> placeholder;
+    bool is_in_force = false;
     bool is_gone = false;
   };
 
@@ -105,11 +115,12 @@ class Placeholders final : private Conversation {
     entry.is_gone = !granted || granted->grant.version != entry.version;
     unwanted_.push_back(entry.is_gone ? granted : std::exchange(entry.placeholder, granted));
     if (entry.is_gone) return;
+    if (entry.is_in_force && object_of(*granted) == entry.object) {  // It would count twice.
+      entry.survived_to = granted->grant.floor;
+      return unwanted_.push_back(std::move(entry.placeholder));
+    }
     granted->key_hash = hash_key(entry.key);
     granted->hold_place(entry.key, entry.token, entry.reader);
-    // A node that has restarted still has the first lease too.
-    if (entry.granter == &reply.endpoint && entry.incarnation != granted->incarnation)
-      core_.own_leases.note_lost(granted->key_hash, reply.endpoint);
   }
 
   void on_failure(size_t i, const Error& /*error*/, bool sent) override {
