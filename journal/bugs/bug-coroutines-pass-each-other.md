@@ -10,6 +10,7 @@ After [functions became readers](bug-two-functions-lease-one-object.md), a task 
 **Fix.** Each thread and asyncio task has a number that is never used again. A call carries its caller's, whether it blocks, is awaited, or runs under `aio.call`.
 The task that `wait_for` starts before Python 3.12 has its caller's too. Shared leases are gone.
 
-**Cost.** A task waits for a lease that another task took for it, as under `gather`, and so does a blocking call that holds the loop. Each call looks for a running loop.
+**Cost.** A task under `gather` waits for its starter's lease, and a blocking call that holds the loop waits for another task's. Each call looks for a running loop.
+Later fixes mended [waits for one's own lease](bug-program-waits-for-its-own-lease.md), [a frozen loop](bug-blocking-get-freezes-its-loop.md) and [a task given to `wait_for`](bug-task-under-wait-for-passes-a-lease.md).
 
 **Tests.** `python/two_coroutines_both_lease_one_object`, `python/coroutines_of_one_client_pass_each_other`.

@@ -34,11 +34,28 @@ def _waiters_on(future: Any) -> Iterator[Any]:
             yield from _waiters_on(cell.cell_contents)
 
 
-def _is_in_wait_for(task: Any) -> bool:
+def _wait_for_of(task: Any) -> Any:
+    """The innermost `wait_for` coroutine that it is in, if any."""
+    found = None
     awaited = task.get_coro() if isinstance(task, asyncio.Task) else None
-    while awaited and getattr(awaited, "cr_code", None) is not asyncio.tasks.wait_for.__code__:
+    while awaited:
+        if getattr(awaited, "cr_code", None) is asyncio.tasks.wait_for.__code__:
+            found = awaited
         awaited = getattr(awaited, "cr_await", None)
-    return awaited is not None
+    return found
+
+
+def _futures_under(future: Any) -> set[Any]:
+    """It, and at least those that its cancellation would reach."""
+    found, due = set(), [future]
+    while due:
+        if not asyncio.isfuture(future := due.pop()) or future in found:
+            continue
+        found.add(future)
+        due += [getattr(future, "_fut_waiter", None), *getattr(future, "_children", ())]
+        if (waiting := _wait_for_of(future)) and waiting.cr_frame:
+            due.append(waiting.cr_frame.f_locals["fut"])
+    return found
 
 
 def _ready_callbacks(loop: Any) -> Any:
@@ -48,14 +65,14 @@ def _ready_callbacks(loop: Any) -> Any:
     return next((each for each in gc.get_referents(loop) if type(each) is collections.deque), None)
 
 
-def _cancelled_waiter(handle: Any) -> Any:
-    """That of the `wait_for` which this ready callback wakes, if any."""
+def _cancelled_wait_for(handle: Any) -> tuple[Any, Any] | None:
+    """The waiter and the task of the `wait_for` which this ready callback wakes, if any."""
     parts = gc.get_referents(handle)  # Its function and its arguments are among these.
     waiter = next((each[0] for each in parts if type(each) is tuple and each), None)
     if type(waiter) is not asyncio.Future or not waiter.cancelled():
         return None
     tasks = (getattr(each, "__self__", None) for each in parts)
-    return waiter if any(map(_is_in_wait_for, tasks)) else None
+    return next(((waiter, task) for task in tasks if _wait_for_of(task)), None)
 
 
 class _Watch(threading.local):
@@ -63,22 +80,23 @@ class _Watch(threading.local):
     first looks whether one has been cancelled, among the callbacks that its loop has yet to run."""
 
     def __init__(self) -> None:
-        self.relays: set[Relay] = set()
+        self.relays: dict[Any, set[Relay]] = {}  # By task.
         self._last_seen: Any = None
 
     def look(self) -> None:
         ready = _ready_callbacks(asyncio._get_running_loop()) if self.relays else None
         if not ready:
             return
-        cancelled = set()
+        cancelled, tasks = set(), set()
         newest = len(ready) - 1  # Other threads may append.
         for place in range(newest, -1, -1):
             if (handle := ready[place]) is self._last_seen:
                 break
-            if (waiter := _cancelled_waiter(handle)) is not None:
-                cancelled.add(waiter)
+            if found := _cancelled_wait_for(handle):
+                cancelled.add(found[0])
+                tasks |= _futures_under(found[1])
         self._last_seen = ready[newest]
-        for relay in [*self.relays] if cancelled else []:
+        for relay in [each for task in tasks for each in self.relays.get(task, ())]:
             relay.hear_from(cancelled)
 
 
@@ -107,7 +125,7 @@ class Relay:
         self._task = asyncio.current_task()
         self._waiters = set(_waiters_on(self._task))
         self._has_stopped = False
-        _watch.relays.add(self)
+        _watch.relays.setdefault(self._task, set()).add(self)
         self._among = _watch.relays
         _before_each_call(pass_cancellations_on, True)
         for waiter in self._waiters:
@@ -128,7 +146,9 @@ class Relay:
             raise asyncio.CancelledError
 
     def close(self) -> None:
-        self._among.remove(self)
+        self._among[self._task].remove(self)
+        if not self._among[self._task]:
+            del self._among[self._task]
         _before_each_call(pass_cancellations_on, False)
         for waiter in self._waiters:
             waiter.cancel.relays.remove(self)

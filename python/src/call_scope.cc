@@ -94,6 +94,7 @@ void CallScope::adopt(InnerCall& call, std::function<void()> stop) {
 }
 
 void CallScope::cancel() {
+  awaited_.end();
   cancelled_.raised = true;
   InnerCall::stop_all(*inner_calls_);
   take_reads();

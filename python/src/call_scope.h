@@ -9,6 +9,7 @@
 #include "client/reads/own_leases.h"
 #include "inner_call.h"
 #include "read_ledger.h"
+#include "readers.h"
 #include "rpc/thread.h"
 
 namespace leasehold::python {
@@ -36,7 +37,10 @@ class CallScope {
   // The function has raised, and nobody will see what.
   void drop_error() const { std::ranges::for_each(beliefs_, &client::Belief::restore); }
   void hold(HeldReads reads);
-  HeldReads take_reads() { return held_.take_all(); }
+  HeldReads take_reads() {
+    awaited_.end();
+    return held_.take_all();
+  }
 
   // Raises, for a call that cannot be made while reads are held. If the function then fails, none
   // of its reads is to count.
@@ -57,7 +61,10 @@ class CallScope {
   InnerCall& as_inner_call() { return as_inner_call_; }
 
   // The function has ended. A task's traceback may hold this scope, in a cycle that Python misses.
-  void forget_tasks() { told_.clear(); }
+  void note_end() {
+    told_.clear();
+    if (!is_cancelled()) awaited_.begin(reader_);
+  }
 
   void cancel();  // Gives the reads back.
   bool is_cancelled() const { return cancelled_.raised || (outer_ && outer()->is_cancelled()); }
@@ -71,6 +78,7 @@ class CallScope {
 
   const bool holds_reads_;
   const client::Reader reader_;
+  AwaitedHere awaited_;  // From the function's end until its reads are taken.
   ReadLedger held_;
   std::vector<client::Belief> beliefs_;  // Of each client that the function has used.
   bool refused_ = false;

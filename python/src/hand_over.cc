@@ -25,24 +25,6 @@ void before_each_call(nb::handle function, bool wanted) {
   prelude.wanted += wanted ? 1 : -1;
 }
 
-// The GIL guards these, and they are never dropped.
-struct {
-  nb::handle get_running_loop;  // Null until the program has imported asyncio.
-  nb::handle reader_of_current;
-} tasks;
-
-// 0 outside a task, where it runs no Python.
-client::Reader reader_of_task() {
-  if (!tasks.get_running_loop) {
-    static PyObject* const name = PyUnicode_InternFromString("asyncio");
-    const nb::handle asyncio = PyDict_GetItem(PyImport_GetModuleDict(), name);
-    if (!asyncio || !nb::hasattr(asyncio, "current_task")) return 0;
-    tasks.get_running_loop = nb::getattr(asyncio, "_get_running_loop").release();
-  }
-  if (call_back(tasks.get_running_loop).is_none()) return 0;
-  return nb::cast<client::Reader>(call_back(tasks.reader_of_current));
-}
-
 // No signal handler may run meanwhile, since its exception would drop values that have counted.
 void await_counts_without_gil(absl::FunctionRef<void()> wait) {
   if (Py_IsInitialized() == 0 || Unlocked::inside() || PyGILState_GetThisThreadState() == nullptr ||
@@ -63,7 +45,7 @@ nb::object run_in(CallScope& scope, nb::handle function) {
   const absl::Cleanup leave = [outer = std::exchange(worker_scope, &scope)] {
     worker_scope = outer;
   };
-  const absl::Cleanup forget = [&] { scope.forget_tasks(); };
+  const absl::Cleanup forget = [&] { scope.note_end(); };
   return call_back(function);
 }
 
@@ -143,6 +125,10 @@ client::Reader reader_of_caller() {
   if (worker_scope == nullptr || !worker_scope->holds_reads()) {
     if (const client::Reader task = reader_of_task(); task != 0) return task;
   }
+  return reader_outside_tasks();
+}
+
+client::Reader reader_outside_tasks() {
   return worker_scope != nullptr ? worker_scope->reader() : client::this_reader();
 }
 
@@ -163,8 +149,7 @@ void bind_hand_over(nb::module_& module) {
   module.def("_getter", [](nb::handle function) { return make_getter(function, true); })
       .def("_batch_getter", [](nb::handle function) { return make_getter(function, false); });
   module.def("_before_each_call", before_each_call);
-  module.def("_new_reader", client::new_reader);
-  module.def("_ask_for_readers", [](nb::handle of) { tasks.reader_of_current = of.inc_ref(); });
+  bind_readers(module);
   struct Block {
     std::optional<rpc::OwnSteps> steps;
   };

@@ -29,6 +29,7 @@ void raise_if_stopped(const InnerCall& call);
 // The present asyncio task, or the one that this thread works for, or else the thread. A function
 // that holds its reads is one reader, even with tasks of its own.
 client::Reader reader_of_caller();
+client::Reader reader_outside_tasks();
 
 // While it lasts, the client hears at once if the aio.call that this thread works for is cancelled.
 // Its later writes then cannot be overtaken by those of this thread's call. Its leases are the

@@ -79,7 +79,16 @@ std::string describe(PyLease& self) {
 }  // namespace
 
 PyLease::PyLease(Lease lease, std::string_view key) : lease_(std::move(lease)), key_(key) {
-  client::Internals::holding(lease_).holder_offers_reads = true;
+  client::Holding& holding = client::Internals::holding(lease_);
+  holding.holder_offers_reads = true;
+  if (!holding.grant.counted) return;
+  listed_ = std::make_unique<ListedLease>(holding);
+  note_lease_of_task();
+}
+
+void PyLease::enter() {
+  if (listed_) listed_->pass_to(reader_of_caller());
+  entered_ = true;
 }
 
 nb::object PyLease::view() {

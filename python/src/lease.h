@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "leasehold/lease.h"
+#include "readers.h"
 #include "view.h"
 
 namespace leasehold::python {
@@ -21,12 +22,13 @@ class PyLease {
   nanobind::object view();
   // It first makes the check that is owed for views no longer in use, which would hold it up.
   bool release();
-  void enter() { entered_ = true; }
+  void enter();  // The lease becomes its caller's.
   // Checks and closes the views made inside the `with` block, and releases.
   void leave(nanobind::handle raised);
 
  private:
   Lease lease_;
+  std::unique_ptr<ListedLease> listed_;  // If the object has `reads`.
   std::string key_;
   bool entered_ = false;
   std::vector<nanobind::object> views_;

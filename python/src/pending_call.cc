@@ -68,6 +68,7 @@ PendingCall::~PendingCall() {
 void PendingCall::start(std::shared_ptr<Mailbox> mailbox, uint64_t number, rpc::Task::Kind kind) {
   unwrap(engine_->executor.prepare());
   const client::Reader reader = reader_of_caller();
+  awaited_.begin(reader);
   // Not cancel(): the loop's thread may be in a callback, for which the task must go on waiting.
   stop_with_outer_call(as_inner_call_, [this] {
     if (task_) task_->interrupt();
@@ -147,6 +148,7 @@ void PendingCall::cancel() {
 }
 
 nb::object PendingCall::finish() {
+  awaited_.end();
   const std::unique_ptr<Steps> steps = std::move(steps_);
   if (as_inner_call_.stopped() || raised_) belief_.restore();
   raise_if_stopped(as_inner_call_);
@@ -155,6 +157,7 @@ nb::object PendingCall::finish() {
 }
 
 void PendingCall::discard() {
+  awaited_.end();
   steps_.reset();
   belief_.restore();
 }

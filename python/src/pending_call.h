@@ -13,6 +13,7 @@
 #include "client/core/belief.h"
 #include "inner_call.h"
 #include "leasehold/client.h"
+#include "readers.h"
 #include "rpc/executor.h"
 
 namespace leasehold::python {
@@ -73,6 +74,7 @@ class PendingCall {
   std::shared_ptr<rpc::Task> task_;
   std::exception_ptr raised_;  // By a callback.
   InnerCall as_inner_call_;
+  AwaitedHere awaited_;
 
   std::mutex mutex_;
   std::condition_variable has_ended_;

@@ -163,6 +163,14 @@ void Holding::hold_place(std::string_view looked_up, const wire::TokenBytes& of,
   count_under(looked_up, reader);
 }
 
+void Holding::pass_to(Reader reader) {
+  if (reader_.exchange(reader) == reader || !core.own_leases.has_placeholders() || core.inherited())
+    return;
+  std::vector<std::shared_ptr<Holding>> places;
+  core.own_leases.find_placeholders(*this, places);
+  for (const std::shared_ptr<Holding>& place : places) place->reader_ = reader;
+}
+
 std::optional<wire::Release> Holding::arrive() {
   return on_its_way_.exchange(false) ? drop_pin() : std::nullopt;
 }

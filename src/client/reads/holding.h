@@ -60,6 +60,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   bool is_placeholder() const { return place_of_.has_value(); }
   bool holds_place_of(const Holding& lease) const { return place_of_ == lease.grant.token; }
   Reader reader() const { return reader_; }
+  void pass_to(Reader reader);  // With its places.
   // Gives the claim to send, if there is one.
   std::optional<wire::Release> hand_over();
   // Ranges that cover the value, in any order, add up to one whole read. See CountedRead.
@@ -120,7 +121,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   std::atomic<int64_t> deadline_;        // 0 once it has gone.
   std::atomic<bool> on_its_way_{false};  // To a caller. One of the pins is then for that.
   bool listed_ = false;                  // In OwnLeases.
-  Reader reader_ = 0;
+  std::atomic<Reader> reader_{0};
   std::optional<wire::TokenBytes> place_of_;  // The first token of that lease.
   mutable Mutex mutex_;
   wire::TokenBytes token_ ABSL_GUARDED_BY(mutex_);

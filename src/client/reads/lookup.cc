@@ -12,6 +12,7 @@
 #include "base/recycler.h"
 #include "client/mirrors/mirror.h"
 #include "client/reads/own_reads.h"
+#include "client/reads/stalled.h"
 
 namespace leasehold::client {
 namespace {
@@ -61,6 +62,7 @@ class Lookups final : public Conversation {
 
   // Before a pause.
   void give_way(const Contention* callers) {
+    if (lowest_withheld_ != kNoHash) fail_if_stalled();
     if (callers != nullptr && callers->waits_until != nullptr &&
         (callers->lacks_others || std::ranges::any_of(items_, needs_tending)))
       return leave_withheld(*callers->waits_until);
@@ -165,6 +167,16 @@ class Lookups final : public Conversation {
       if (!holds_higher || item.done || item.hash != lowest_withheld_) continue;
       item.error =
           fail(Errc::kUnavailable, "{}, and may be waiting for this one", wire::kWhyBeingRead);
+      item.done = true;
+    }
+  }
+
+  void fail_if_stalled() {
+    const StalledReads stalled(call_.core(), reader_);
+    for (Found& item : items_) {
+      if (item.done || !stalled.are_the_last(item.hash, item.contended)) continue;
+      item.error = fail(Errc::kUnavailable, "{}", StalledReads::kWhy);
+      item.withheld = false;
       item.done = true;
     }
   }
