@@ -14,6 +14,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A stuck put, or a cancelled take, had healthy nodes blamed](bug-batch-blamed-a-healthy-node.md)
 - [A batch waited for a dead node once for each window](bug-batch-outlasts-its-timeout.md)
 - [A batch could not be finished once its client was closed](bug-batch-unusable-after-close.md)
+- [A blocking get froze its event loop behind an awaited one](bug-blocking-get-freezes-its-loop.md)
 - [Huge batches dropped releases and counts](bug-bounds-dropped-releases.md)
 - [A burst of puts of one key ran into its timeout](bug-burst-on-one-key-collapses.md)
 - [A busy `AsyncClient` never gave up a dial that got no greeting](bug-busy-client-never-dials-again.md)
@@ -34,6 +35,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A cancelled publish committed late, or left its keys](bug-cancelled-publish.md)
 - [A take under `aio.call` that was cancelled counted as a delivery](bug-cancelled-take-under-aio-call.md)
 - [A cancelled put replaced a later put that was confirmed](bug-cancelled-write-lands-late.md)
+- [Cancelling many puts under `wait_for` held the loop](bug-cancelling-many-wait-fors-is-quadratic.md)
 - [A read error on etcd's certificate aborted every node](bug-certificate-read-error-aborts.md)
 - [The simulator's checker mistook a waiting put for an old value](bug-checker-mistook-a-waiting-put.md)
 - [A checkpoint erased a stand-in's notes of reads](bug-checkpoint-erases-notes-of-reads.md)
@@ -253,6 +255,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [Pings gave a peer's proof to whoever held a member's port](bug-pings-prove-to-anyone.md)
 - [A starting node did not hold its port](bug-port-not-held-while-starting.md)
 - [A prefix's removal gave up as partitions moved](bug-prefix-removal-gives-up-as-partitions-move.md)
+- [A program with nothing concurrent waited for its own lease](bug-program-waits-for-its-own-lease.md)
 - [A publish threw if its heartbeat's thread could not start](bug-publish-thread-cannot-start.md)
 - [A put evicted, and was then refused for its record, its slot or its copies](bug-put-evicted-before-its-checks.md)
 - [A put failed after one crash, if the next copy had restarted since the client's map](bug-put-fails-if-next-copy-restarted.md)
@@ -456,6 +459,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [Closing a stream beside its reader crashed](bug-stream-closed-beside-its-reader.md)
 - [A stream of a replaced set ended with one node](bug-stream-ends-with-one-node.md)
 - [A repair with no room sent its values again each second](bug-stuck-repair-sends-everything-again.md)
+- [A task given to `wait_for` passed its waiter's lease](bug-task-under-wait-for-passes-a-lease.md)
 - [Resizing a tensor during a call crashed](bug-tensor-resized-during-a-call.md)
 - [`tensors` changed four kinds of value](bug-tensors-round-trip.md)
 - [The end of a partition's terms aborted each editor](bug-terms-run-out.md)

@@ -29,3 +29,13 @@ A model that wrote none of these changes judged them, by reading, and ran those 
 | `CountsTest.AnOutageExcusesOnlyOlderLeases...` also requires that they have expired | On purpose: fewer counts are excused | Stricter |
 | `test_so_it_does_if_the_put_began_before_the_wait_for` also runs on uvloop | | Stricter. Only its asyncio half was run |
 | `protocol_test.cc`, `prefix_locks_test.cc`, `registry_test.cc`, `transfer_queue_cases.py` and the fake cluster follow new fields and names | | As strict |
+
+## Judged afterwards
+
+Another model, which wrote none of these, read them.
+
+| Change | Verdict |
+|---|---|
+| The three repairs above | Each only adds a condition or restores the old load |
+| `tests/sim/clearing.cc` skips the order of a merge's surveys | Sound. Those holders are in no chain, no removal sent such surveys before, and their keys are still noted |
+| `python/blocking_get_freezes_a_loop_behind_an_awaited_get` accepts a quick error, which the tester's script did not | Weaker. That error is now the open case `python/blocking_get_fails_beside_an_awaited_get` |
