@@ -385,13 +385,13 @@ std::vector<wire::Passed> Backlog::resign(PartitionId partition, Time now, Term 
 }
 
 // The taker's own word may have come first. So may that of an earlier taker, who has woken late.
-void Backlog::inherit(const wire::Passed& passed, Time now) {
+bool Backlog::inherit(const wire::Passed& passed, Time now) {
   const wire::Held& held = passed.lease;
   inherit_flags(passed);
   Item* item = find(held.item);
   if (item == nullptr || passed.from != 0 ||
       (passed.unsure && item->claim != 0 && held.deliveries <= item->deliveries + 1))
-    return;
+    return true;
   if (passed.max_deliveries != UINT16_MAX) item->max_deliveries = passed.max_deliveries;
   if (held.claim == 0) {
     if (held.deliveries > item->deliveries) {
@@ -400,27 +400,33 @@ void Backlog::inherit(const wire::Passed& passed, Time now) {
       if (item->led) news_.push_back(count_of(held.item, *item));
     }
     if (item->state == State::kReady) release(held.item, *item);
-    return save(held.item, *item);
+    save(held.item, *item);
+    return true;
   }
   const bool is_new = item->claim != held.claim;
   // A head that wakes after its failover knows nothing of what has happened since.
   if (passed.term < item->term ||
       (is_new && item->lease != Lease::kNone && item->led && !item->closed))
-    return;
+    return !item->led || passed.returned || passed.lapsed;
   item->term = passed.term;
   // The count that comes with a return may leave out that claim's own delivery.
   const auto at_most = static_cast<uint16_t>(held.deliveries + (passed.returned ? 1 : 0));
   if (is_new) take_up(held.item, *item, {.claim = held.claim, .deliveries = at_most});
-  if (item->lease == Lease::kReturned) return;
+  if (item->lease == Lease::kReturned) return true;
   if (passed.returned) {
     item->deliveries =
         std::max<uint16_t>(item->deliveries - (item->counted ? 1 : 0), held.deliveries);
-    return end_lease(held.item, *item, Return::kFailed);
+    end_lease(held.item, *item, Return::kFailed);
+    return true;
   }
-  if (passed.lapsed && !item->led) return release(held.item, *item);
+  if (passed.lapsed && !item->led) {
+    release(held.item, *item);
+    return true;
+  }
   extend(held.item, *item, now + held.time);
   save(held.item, *item);
   if (is_new) tell(held.item, *item);
+  return true;
 }
 
 // A delivery that is under way has not failed, so it does not count.

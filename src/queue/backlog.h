@@ -113,8 +113,9 @@ class Backlog {
   void set_stalled(PartitionId partition, Version below);
   // It no longer does, after that term. Gives what the next head must know.
   std::vector<wire::Passed> resign(PartitionId partition, Time now, Term term = 0);
-  // Takes in the word of the head, or of an earlier one. It may come before the map.
-  void inherit(const wire::Passed& passed, Time now);
+  // Takes in the word of the head, or of an earlier one. It may come before the map. False if
+  // this node heads the item, and will not honour that lease.
+  bool inherit(const wire::Passed& passed, Time now);
 
   // For a save, where those that are taken are ready again.
   void add_states(PartitionId partition, std::vector<store::ItemState>& states);

@@ -139,11 +139,12 @@ void Outbox::send_due(const wire::Handover& heading, Time now, std::vector<Messa
   }
 }
 
-void Outbox::on_reply(uint32_t id) {
+void Outbox::on_reply(uint32_t id, bool refused) {
   const auto answered = std::ranges::find_if(
       letters_, [&](const auto& each) { return each.second.front().id == id; });
   if (answered == letters_.end()) return;
   for (const std::shared_ptr<Held>& held : answered->second.front().held) {
+    if (refused) settle(*held, settled_.unheard);
     if (--held->awaited == 0) settle(*held, settled_.heard);
   }
   answered->second.pop_front();

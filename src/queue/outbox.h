@@ -52,7 +52,7 @@ class Outbox {
 
   // `heading` says who they are from.
   void send_due(const wire::Handover& heading, Time now, std::vector<Message>& out);
-  void on_reply(uint32_t id);
+  void on_reply(uint32_t id, bool refused);
   // One that says nothing, for the sake of its reply.
   Message probe(NodeId to) { return message(to, next_id(), {}); }
 

@@ -401,10 +401,11 @@ void Registry::send_letters(Time now) {
   if (!due_.messages.empty()) has_due_ = true;
 }
 
-uint32_t Registry::inherit(const wire::Handover& handover) {
+Registry::Heard Registry::inherit(const wire::Handover& handover) {
   const Lock lock(mutex_);
   uint64_t& last = last_letters_[handover.incarnation];
-  if (handover.number < last) return epoch_;
+  Heard heard{epoch_};
+  if (handover.number < last) return heard;
   last = handover.number;
   const Time now = clock_.now();
   for (const auto& [name, items] : handover.queues) {
@@ -419,7 +420,7 @@ uint32_t Registry::inherit(const wire::Handover& handover) {
     absl::btree_set<uint64_t> claims;
     for (wire::Passed passed : items) {
       passed.lease.time = std::clamp<Duration>(passed.lease.time, 0s, wire::kMaxDuration);
-      queue.backlog.inherit(passed, now);
+      heard.refused |= !queue.backlog.inherit(passed, now);
       claims.insert(passed.lease.claim);
     }
     // A taker that has given up may have said so before the head's letter came.
@@ -437,7 +438,7 @@ uint32_t Registry::inherit(const wire::Handover& handover) {
     succession_.note_lease_time(handover.node, std::min(handover.lease_time, wire::kMaxDuration));
   if (succession_.is_member(handover.node)) succession_.witness(handover.epoch);
   tend_handovers(now);
-  return epoch_;
+  return heard;
 }
 
 void Registry::raise_counts(const wire::Resigned& word, Time now) {
@@ -449,10 +450,10 @@ void Registry::raise_counts(const wire::Resigned& word, Time now) {
   }
 }
 
-void Registry::on_handover_reply(uint32_t id, uint64_t epoch) {
+void Registry::on_handover_reply(uint32_t id, Heard heard) {
   const Lock lock(mutex_);
-  outbox_.on_reply(id);
-  succession_.witness(epoch);
+  outbox_.on_reply(id, heard.refused);
+  succession_.witness(heard.epoch);
   tend_handovers(clock_.now());
 }
 

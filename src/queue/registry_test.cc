@@ -402,6 +402,18 @@ TEST_F(Handovers, TheLetterOfAHeadThatWakesLateDoesNotUndoALaterLease) {
   EXPECT_FALSE(take(2));
 }
 
+TEST_F(Handovers, ADeposedHeadGivesOutNoLeaseThatItsSuccessorIgnores) {
+  set_chain({0, 1}, {0, 1, 2, 3});
+  run(100ms, true);
+  fail_over(0, {1, 2});
+  ASSERT_TRUE(take(1));
+  run(100ms, true);
+  ASSERT_TRUE(take(0));
+  send(0);
+  run(100ms, true);
+  EXPECT_EQ(handed_, 0);
+}
+
 TEST_F(Handovers, ALostLetterHoldsUpNoLeaseForAsLongAsATakeWaits) {
   set_chain({0, 1}, {0, 1, 2, 3});
   ASSERT_TRUE(take(0));

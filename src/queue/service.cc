@@ -196,7 +196,8 @@ void Service::on_peer_reply(Context& context, const wire::Header& header,
     return;
   }
   if (!Outbox::awaits(header.id)) return standbys_.on_reply(header);
-  if (header.status == Status::kOk) registry_.on_handover_reply(header.id, outcome.version);
+  if (header.status == Status::kOk)
+    registry_.on_handover_reply(header.id, {outcome.version, !outcome.message.empty()});
   follow_up(context);
 }
 
@@ -351,11 +352,11 @@ void Service::on(Context& context, const wire::Hold& request, Waiter& waiter) {
 
 // The sender counts on its leases outlasting this process.
 void Service::on(Context& context, const wire::Handover& request, Waiter& waiter) {
-  const uint32_t epoch = registry_.inherit(request);
+  const Registry::Heard heard = registry_.inherit(request);
   for (const auto& [queue, items] : request.queues) {
     for (const wire::Passed& passed : items) save(context, queue, passed.lease.item);
   }
-  waiter.reply(Status::kOk, epoch);
+  waiter.reply(Status::kOk, heard.epoch, heard.refused ? "this node is the head" : "");
 }
 
 void Service::on(Context& context, const wire::Finish& request, Waiter& waiter) {

@@ -181,7 +181,7 @@ struct Briefed {
 };
 
 // From a head to its copies, or to the next head. The reply's version is the epoch of the
-// receiver's map.
+// receiver's map. It has a message if the receiver heads an item whose lease it will not honour.
 struct Handover {
   static constexpr Type kType{72};
   NodeId node = 0;
