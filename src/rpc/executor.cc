@@ -16,6 +16,7 @@ constexpr size_t kSpareFibers = 64;
 constexpr size_t kMostOfAKind = 4096;         // That each executor may always have.
 constexpr size_t kMostInTheProcess = 20'480;  // Up to this, more that wait may begin.
 constexpr Duration kWhileShortOfMeans = 2ms;
+constexpr Duration kWhileStopping = 1ms;  // An interrupted task may still wait for a reply.
 
 std::atomic<size_t> waiting_in_the_process{0};
 
@@ -127,7 +128,10 @@ void Executor::run() {
     Time until = has_bell() && has_stacks ? kNever : boot_time() + kWhileShortOfMeans;
     if (!parked_.empty()) until = std::min(until, parked_.begin()->first);
     has_work_ = !runnable_.empty() || lingers();
-    if (const Lock lock(mutex_); stopping_) has_work_ = true;
+    if (const Lock lock(mutex_); stopping_) {
+      has_work_ |= parked_.empty();
+      until = std::min(until, boot_time() + kWhileStopping);
+    }
     reactor->turn(until, has_work_, bell_);
     reactor->sweep();
   }
