@@ -6,6 +6,6 @@
 
 **Fix.** While tasks are parked, a stopping executor sleeps for up to 1 ms, or until a socket is ready.
 
-**Test.** That seed, which passes now. It is outside those that CI runs.
+**Test.** That seed is `simulation_of_a_closing_client`.
 
 **Cost.** Up to 1 ms for each time that a task parks during a close.
