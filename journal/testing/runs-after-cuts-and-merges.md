@@ -18,6 +18,21 @@ The plain run's restarts took 213 s, so its `stop` came just after the load had 
 Seed 7101, five nodes, at 2a93380a: 1.2 million calls and 40 faults. No take was out of order, which had failed most earlier runs.
 The cluster did not become whole after the storm `crashes`, since [a machine that was lost twice counted twice](../bugs/bug-machine-lost-twice-counts-twice.md). That ended the run, and also explains an item that a load seemed to lack. Four calls were late or failed.
 
+Two more runs were at 46871361, on eight cores each, at a load of about 30. Each caught all 98 planted lies.
+
+| Seed | Nodes | Calls and faults | Result |
+|---|---|---|---|
+| 7202 | 5 | 2.0 million, 44 | Nothing wrong. Three calls were late |
+| 7303 | 6, in 3 racks | 2.6 million, 48 | Four calls were late or failed. In `recover-empty`, 568 partitions were counted as lost where the run expected 454, and 199 reads and listings missed their keys |
+
+That fault kills two machines of different racks in turn, and then erases the older copies. The log shows fresh chains being made in the 94 ms between the two deaths, while the second machine was still up in the map.
+A partition that was given it has lost two machines, so its loss is allowed, and was counted. The run knows such partitions by a chain that stays short, and these had full ones. No map of that moment was kept, so this is likely and not proved. The recorder is unchanged.
+
+## The simulator
+
+At 46871361, 4,000 seeds of each of nine loads gave three failures: [two takers](../bugs/bug-deposed-head-gives-out-a-lease.md), [a busy loop](../bugs/bug-closing-client-spins.md), which also ended the run of `--parts`, and memory that stayed held in seed 1466.
+CI's 500 to 1,500 seeds would have shown only the last.
+
 ## Leads that nobody has traced
 
 - `simulate --seed 3629` at 03058374 finds no order for one key's calls, around two `recover`s in 1.2 s. The search does not count `reads`, so the five gets of one value are not what it objects to. Later changes gave that seed another history.
