@@ -26,6 +26,9 @@ class Reads {
         earmarks_(earmarks),
         signer_(secret) {}
 
+  // Releases what the search's unanswered attempts were granted. It comes before each lookup, even
+  // one that is then refused.
+  void release_lost_grants(Context& context, const Key& key, const wire::Search& search);
   // The grant's token is still to be signed.
   Answer lookup(Context& context, const wire::Lookup& request, uint64_t hash, wire::Grant& grant);
   // False while a put needs the object as a victim.

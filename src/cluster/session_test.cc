@@ -210,6 +210,16 @@ TEST_F(Runs, LookupsPastTheBoundOnRepliesAreBusyTakeNoLeaseAndSucceedWhenAskedAg
   EXPECT_EQ(store_.count(store::kReleases), 64U);
 }
 
+TEST_F(Runs, ALookupThatComesTooLateStillReleasesTheGrantThatItHasLost) {
+  ASSERT_TRUE(store_.put("key", "value", {.reads = 1}));
+  clock_.advance(10s);
+  SetUp();
+  ASSERT_EQ(look_up({{.key = "key", .search = {.id = 1}}}).at(0).status, wire::Status::kOk);
+  const wire::Lookup late{.key = "key", .deadline = 1, .search = {.id = 1, .unanswered = 1}};
+  ASSERT_EQ(look_up({late}).at(0).status, wire::Status::kBusy);
+  EXPECT_FALSE(leased());
+}
+
 TEST_F(Runs, EachLookupGetsItsOwnAnswerHoweverTheStreamIsCut) {
   const std::map<std::string_view, std::string> values{{"a", test_value(1, 10)},
                                                        {"b", test_value(2, 8000)}};
