@@ -16,3 +16,8 @@ It looks the keys up first, to count them.
 
 **Still open.** A save is `Unavailable` while any partition is being merged, as `docs/save.md` says (`cluster/merge_without_room_stops_every_save`). No fix was built. A snapshot is cut on heads, and a prefix of
 any size has keys in every partition, whose newest values may be on the layer. To pass over a partition in which no holder has the prefix would help only small saves. A fix needs a snapshot that spans the head and the layer.
+
+A model tester found two removals that are still `Unavailable` with every node up. Neither cause was traced, and no fix was tried, for lack of time.
+
+- The group's small keys fill the table (`cluster/merge_that_fills_a_table_cannot_be_removed`). By the code, a key that is only on the layer needs a slot for its tombstone, and the tombstones of removed keys keep theirs until the merge ends.
+- A few keys are removed, on 4 or 5 nodes, some seconds after the merge has stopped (`cluster/part_of_a_merge_without_room_cannot_be_removed`). Probably the chain is short, with no room for a second copy, so the remove cannot be confirmed.

@@ -16,3 +16,6 @@
 **Cost.** A task that takes a lease on a `reads` object has one more callback. Finding its waiter reads asyncio's private names.
 
 **Tests.** `python/one_thread_waits_for_its_own_lease_across_runs`, `python/lease_stays_with_the_task_that_ended`.
+
+**Still open.** A model tester found that leases stay with ended tasks under `as_completed`, and under `wait(FIRST_COMPLETED)` in a loop (`python/leases_awaited_one_by_one_stay_with_ended_tasks`). Release 22cea203 passes that case.
+`_bequeath` keeps the callbacks from the time of the lease, whose waiter has ended by then, and `_future_around` does not know `as_completed`. No fix was tried, for lack of time.

@@ -41,7 +41,7 @@ Controller::Controller(const ClusterOptions& options, const Member& self, const 
                std::max(options.suspect_after.value_or(0s), kPingTimeout)},
       clock_(clock),
       data_(data),
-      room_(context_, storage.kept_bytes_of),
+      room_(context_, storage),
       is_swept_(storage.is_swept),
       saved_(options.name, self, std::move(storage), data),
       registration_(context_, [this](const Error& error) { note_failure(error); }),

@@ -4,7 +4,7 @@
 
 namespace leasehold::node {
 
-uint64_t kept_bytes_of(store::Store& store, PartitionId id) {
+control::KeptSize kept_size_of(store::Store& store, PartitionId id) {
   constexpr size_t kSample = 256;
   constexpr double kMargin = 1.125;
   constexpr double kMostOfATable = 0.5 * kMargin;
@@ -22,11 +22,17 @@ uint64_t kept_bytes_of(store::Store& store, PartitionId id) {
   const double scale = reached == kEndPosition ? 1
                                                : kMargin * static_cast<double>(kEndPosition) /
                                                      static_cast<double>(reached + 1);
-  double size = static_cast<double>(bytes) * scale;
+  control::KeptSize size{.bytes = static_cast<uint64_t>(static_cast<double>(bytes) * scale)};
   const double of_table = shard.table().share_of(records) * scale;
   if (of_table > kMostOfATable && shard.kept_share_of_table() >= kRepairCeiling)
-    size = std::max(size, of_table * static_cast<double>(store.capacity()));
-  return static_cast<uint64_t>(size);
+    size.slots =
+        static_cast<uint64_t>(of_table * static_cast<double>(shard.table().slots_for_new_keys()));
+  return size;
+}
+
+uint64_t shard_slots(store::Store& store) {
+  store::Guard guard(store);
+  return guard.lock(0).table().slots_for_new_keys();
 }
 
 bool is_swept(store::Store& store, PartitionId id) {

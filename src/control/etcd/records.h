@@ -109,7 +109,8 @@ struct PartitionVersion {
 struct PartitionSize {
   PartitionId partition = 0;
   uint64_t kept_bytes = 0;
-  LH_FIELDS(m.partition, m.kept_bytes)
+  uint64_t slots = 0;  // See KeptSize.
+  LH_FIELDS(m.partition, m.kept_bytes, m.slots)
 };
 
 // See membership/room_watch.h.
@@ -118,7 +119,8 @@ struct RoomReport {
   uint64_t bytes = 0;                // That repair may take here. 0 while no repair lacks room.
   std::vector<PartitionSize> large;  // Of those with no room that it is sending or merging.
   bool evicts_for_copies = false;
-  LH_FIELDS(m.has_freed, m.bytes, m.large, m.evicts_for_copies)
+  uint64_t shard_slots = 0;  // The size of the table of each of its shards.
+  LH_FIELDS(m.has_freed, m.bytes, m.large, m.evicts_for_copies, m.shard_slots)
 };
 
 // See membership/survey.h.

@@ -42,7 +42,7 @@ RoomReport RoomWatch::assess(Report& report) {
       static_cast<uint64_t>(static_cast<double>(context_.self.memory) * kRepairCeiling);
   const uint64_t room = (ceiling - std::min(ceiling, report.kept_bytes)) / step() * step();
   return {has_freed(report.kept_bytes) && room > 0, some_are_stuck_ ? room : 0,
-          find_large(report.no_room), report.evicts_for_copies};
+          find_large(report.no_room), report.evicts_for_copies, shard_slots_};
 }
 
 bool RoomWatch::has_freed(uint64_t kept_bytes) {
@@ -62,8 +62,9 @@ std::vector<PartitionSize> RoomWatch::find_large(std::vector<PartitionTerm>& stu
   for (const PartitionId id : ids) {
     Measurement& size = sizes_[id] = before[id];
     if ((!size.at || now - *size.at >= kMeasurementLife) && measured++ < kMeasuredAtOnce)
-      size = {kept_bytes_of_(id), now};
-    if (size.bytes > step()) large.push_back({id, size.bytes});
+      size = {kept_size_of_(id), now};
+    if (size.kept.bytes > step() || size.kept.slots > 0)
+      large.push_back({id, size.kept.bytes, size.kept.slots});
   }
   std::erase_if(stuck, [this](const PartitionTerm& claim) { return !sizes_[claim.partition].at; });
   return large;

@@ -7,13 +7,14 @@
 #include <map>
 
 #include "control/context.h"
+#include "control/recovery/storage.h"
 
 namespace leasehold::control {
 
 class RoomWatch {
  public:
-  RoomWatch(Context& context, std::function<uint64_t(PartitionId)> kept_bytes_of)
-      : context_(context), kept_bytes_of_(std::move(kept_bytes_of)) {}
+  RoomWatch(Context& context, const Storage& storage)
+      : context_(context), kept_size_of_(storage.kept_size_of), shard_slots_(storage.shard_slots) {}
 
   void note_map();
   // Takes out of the report's `no_room` the partitions that it has had no time to measure yet.
@@ -21,7 +22,7 @@ class RoomWatch {
 
  private:
   struct Measurement {
-    uint64_t bytes = 0;
+    KeptSize kept;
     std::optional<Time> at;
   };
 
@@ -30,7 +31,8 @@ class RoomWatch {
   std::vector<PartitionSize> find_large(std::vector<PartitionTerm>& stuck);
 
   Context& context_;
-  std::function<uint64_t(PartitionId)> kept_bytes_of_;
+  std::function<KeptSize(PartitionId)> kept_size_of_;
+  uint64_t shard_slots_;
   std::map<PartitionId, Measurement> sizes_;
   bool some_are_stuck_ = false;
   std::vector<PartitionId> stuck_merges_;  // That it heads.

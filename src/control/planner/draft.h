@@ -71,12 +71,18 @@ struct Draft {
     const Presence* node = presence(map.members[index]);
     return node == nullptr ? 0 : node->room.bytes;
   }
-  // What it says that its copy of a stuck partition takes, if that is much. Otherwise 0.
-  uint64_t large_size(MemberIndex index, PartitionId id) const {
-    const Presence* node = presence(map.members[index]);
+  // The room on `receiver` for a holder's copy of a stuck partition, if the holder says that it is
+  // large. Otherwise 0. A share of the receiver's table counts as that share of its memory: only an
+  // empty node is likely to have most of one shard free.
+  uint64_t large_size(MemberIndex holder, PartitionId id, MemberIndex receiver) const {
+    const Presence* node = presence(map.members[holder]);
     if (node == nullptr) return 0;
     const auto size = std::ranges::find(node->room.large, id, &PartitionSize::partition);
-    return size == node->room.large.end() ? 0 : size->kept_bytes;
+    if (size == node->room.large.end()) return 0;
+    const Presence* to = presence(map.members[receiver]);
+    if (to == nullptr || to->room.shard_slots == 0) return size->kept_bytes;
+    return std::max(size->kept_bytes,
+                    map.members[receiver].memory / to->room.shard_slots * size->slots);
   }
 
   const PartitionMap& old;

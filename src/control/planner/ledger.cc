@@ -159,7 +159,7 @@ std::optional<MemberIndex> Ledger::pick_heir(PartitionId id,
 }
 
 std::optional<MemberIndex> Ledger::pick(PartitionId id, Fit fit, std::optional<MemberIndex> donor,
-                                        uint64_t room) {
+                                        const RoomNeeded& room) {
   std::optional<MemberIndex> emptiest;
   float least = 0;  // A float, so that equal shares tie.
   size_t ties = 0;
@@ -170,7 +170,7 @@ std::optional<MemberIndex> Ledger::pick(PartitionId id, Fit fit, std::optional<M
   for (size_t i = 0; i < tallies_.size(); ++i) {
     const auto member = static_cast<MemberIndex>(i);
     if (!fits(id, member, fit, donor)) continue;
-    if (room > 0 && draft_.room_of(member) < room) continue;
+    if (room && draft_.room_of(member) < room(member)) continue;
     const auto fullness =
         static_cast<float>((tallies_[i].*load + 1) / std::max(shares_.target[i], 1e-3));
     if (emptiest && fullness > least) continue;

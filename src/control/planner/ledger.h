@@ -5,6 +5,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <functional>
 #include <optional>
 #include <random>
 
@@ -22,14 +23,16 @@ class Ledger {
   // puts more copies in one place than the partition's `spread` allows.
   enum class Fit : uint8_t { kGood, kEvenIfFull, kEvenIfCrowded, kEvenIfDraining, kEvenIfCut };
 
+  using RoomNeeded = std::function<uint64_t(MemberIndex)>;
+
   // Whether `member` could take a new copy of the partition, in place of `donor`'s if that is
   // given.
   bool fits(PartitionId id, MemberIndex member, Fit fit, std::optional<MemberIndex> donor) const;
   // The member that fits and is emptiest for its share. Ties are drawn by lot. A copy that is to be
   // filled goes by what members will hold in the end, and one that stands in by their chains.
-  // It must have said that it has `room` bytes.
+  // It must have said that it has the bytes that `room` gives for it.
   std::optional<MemberIndex> pick(PartitionId id, Fit fit, std::optional<MemberIndex> donor = {},
-                                  uint64_t room = 0);
+                                  const RoomNeeded& room = {});
 
   // A member that fits but for its old copy, with which it could return to the chain. None
   // returns during a restore. A stand-in is the last choice.

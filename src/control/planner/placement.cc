@@ -247,11 +247,12 @@ void reroute(Draft& draft, Ledger& ledger, PartitionId id) {
                         : ledger.pick_old(id, returned ? Fit::kGood : Fit::kEvenIfFull, joiner);
   if (!optional && !other) {
     // Each node that a large partition is tried on evicts for it, and keeps the part that fitted.
-    const uint64_t room = draft.large_size(std::prev(first_joiner)->member, id);
+    const MemberIndex source = std::prev(first_joiner)->member;
+    const auto room = [&](MemberIndex member) { return draft.large_size(source, id, member); };
     other = ledger.pick(id, Fit::kGood, joiner, room);
     // If every member is full, each makes room at its own pace. The last to say so must not be left
     // with all of the repair.
-    if (!other || (room == 0 && ledger.incoming(*other) >= ledger.incoming(joiner) &&
+    if (!other || (room(source) == 0 && ledger.incoming(*other) >= ledger.incoming(joiner) &&
                    ledger.excess(*other) >= ledger.excess(joiner)))
       return;
   }
@@ -264,17 +265,24 @@ void reroute(Draft& draft, Ledger& ledger, PartitionId id) {
 // A merge needs what its head has, and at most its layer's size more. Each member that it is tried
 // on evicts for it, and keeps what fitted until the merge ends. So if none is sure to have room,
 // only the one with the most is tried: the head that fails there is too large for all the others.
-uint64_t room_for_merge(const Draft& draft, const Ledger& ledger, PartitionId id) {
+std::optional<MemberIndex> pick_for_merge(const Draft& draft, Ledger& ledger, PartitionId id) {
   const Partition& partition = draft.map.partitions[id];
   const MemberIndex head = partition.chain[0].member;
   const std::optional<MemberIndex> restorer = restorer_of(draft.map, partition);
-  const uint64_t merged = draft.large_size(head, id);
-  const uint64_t layer = restorer ? draft.large_size(*restorer, id) : 0;
+  const auto bounds = [&](MemberIndex member) {
+    const uint64_t merged = draft.large_size(head, id, member);
+    const uint64_t layer = restorer ? draft.large_size(*restorer, id, member) : 0;
+    return std::pair(std::max(merged, layer), merged + layer);
+  };
   uint64_t most = 0;
   for (size_t i = 0; i < draft.map.members.size(); ++i) {
-    if (ledger.fits(id, i, Fit::kGood, head)) most = std::max(most, draft.room_of(i));
+    if (ledger.fits(id, i, Fit::kGood, head) && draft.room_of(i) >= bounds(i).first)
+      most = std::max(most, draft.room_of(i));
   }
-  return std::clamp(most, std::max(merged, layer), merged + layer);
+  return ledger.pick(id, Fit::kGood, head, [&](MemberIndex member) {
+    const auto [least, sure] = bounds(member);
+    return std::clamp(most, least, sure);
+  });
 }
 
 // Until a merge ends, older keys cannot be read, and so may never make room for it. If the head has
@@ -289,7 +297,7 @@ bool relieve_full_head(Draft& draft, Ledger& ledger, PartitionId id) {
   if (draft.timers.age(Timers::Kind::kNoRoom, id, partition.term) < kMergeRoomWait ||
       !ledger.can_give(head))
     return true;
-  const auto receiver = ledger.pick(id, Fit::kGood, head, room_for_merge(draft, ledger, id));
+  const auto receiver = pick_for_merge(draft, ledger, id);
   if (!receiver) return false;
   LH_PROBE("control.full_head_relieved");
   note_full(draft.map.members[head]);

@@ -83,9 +83,9 @@ bool may_head_merge(const Draft& draft, PartitionId id, MemberIndex index) {
   const Member& holder = draft.map.members[index];
   if (holder.full) return false;
   const MemberIndex head = draft.map.partitions[id].chain[0].member;
-  if (holder.refusals == 0 || draft.large_size(head, id) == 0) return true;
+  if (holder.refusals == 0 || draft.large_size(head, id, head) == 0) return true;
   const uint64_t room = draft.room_of(index);
-  return room > 0 && room + draft.large_size(index, id) <= holder.memory;
+  return room > 0 && room + draft.large_size(index, id, index) <= holder.memory;
 }
 
 }  // namespace

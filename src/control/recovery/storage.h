@@ -11,6 +11,12 @@
 
 namespace leasehold::control {
 
+// About how much of a partition no eviction would free.
+struct KeptSize {
+  uint64_t bytes = 0;
+  uint64_t slots = 0;  // Only if that is most of a shard's table, and the table is full.
+};
+
 // The default suits a node with no segment, whose objects end with its process.
 struct Storage {
   std::string found;              // What an earlier process saved last.
@@ -18,8 +24,9 @@ struct Storage {
   std::function<Result<>(std::string_view)> save = [](std::string_view) { return Result<>(); };
   // Whether kept objects would end with this process.
   std::function<bool()> would_lose_objects = [] { return false; };
-  // About how many bytes of that partition no eviction would free. It takes a bounded time.
-  std::function<uint64_t(PartitionId)> kept_bytes_of = [](PartitionId) { return 0; };
+  // It takes a bounded time.
+  std::function<KeptSize(PartitionId)> kept_size_of = [](PartitionId) { return KeptSize(); };
+  uint64_t shard_slots = 0;  // That one shard's table has for new keys.
   // Whether that partition has no tombstone or checkpoint here.
   std::function<bool(PartitionId)> is_swept = [](PartitionId) { return true; };
 };
