@@ -51,6 +51,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [Clock steps that were put right ended leases and a ttl early](bug-clock-steps-add-up.md)
 - [A clock that stepped back between two processes of a node](bug-clock-steps-between-two-processes.md)
 - [A node on a clone of a segment displaced the running member](bug-cloned-segment-displaces-its-member.md)
+- [A closing client spun while a task waited for a reply](bug-closing-client-spins.md)
 - [A merge could confuse keys whose hashes collide](bug-colliding-keys-in-a-merge.md)
 - [A confirmed put was unreadable until the failover](bug-confirmed-put-is-unreadable.md)
 - [Consumed objects came back when old copies were merged](bug-consumed-objects-return-in-a-merge.md)
@@ -81,6 +82,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [Dead readers stopped an object's counts](bug-dead-readers-stop-counts.md)
 - [A reader of deltas did not outlast a remove](bug-delta-reader-loses-its-base.md)
 - [A stream of deltas took 386 MiB, not 256](bug-delta-stream-overruns-its-memory.md)
+- [A deposed head gave out a lease that its successor ignored](bug-deposed-head-gives-out-a-lease.md)
 - [A drain was accepted with no slots, or no room on its machine, and never ended](bug-drain-ignored-slots-and-machines.md)
 - [`drain` left every copy on one machine](bug-drain-leaves-one-machine.md)
 - [`drain` exited 0 with the data still on the node](bug-drain-returns-early.md)
@@ -250,6 +252,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [The library's own calls took the one error that tells of a new cluster](bug-own-calls-hid-a-new-cluster.md)
 - [A client read a value again after over 64 overlapping reads of its own](bug-own-read-again-past-64.md)
 - [After a short pause, a node served consumed values again](bug-pause-revives-consumed-objects.md)
+- [A paused node keeps a holder from another new head (open)](bug-paused-node-delays-a-holders-place.md)
 - [Links between nodes shut clients out](bug-peers-use-up-connections.md)
 - [Pickles and metrics carry more than they seem to](bug-pickles-and-queue-names.md)
 - [Pings gave a peer's proof to whoever held a member's port](bug-pings-prove-to-anyone.md)
@@ -357,6 +360,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [The recipe failed in three ways on a real Slurm](bug-recipe-on-a-real-slurm.md)
 - [`recover` by `admin` wrote off only copies](bug-recover-by-admin-writes-off-only-copies.md)
 - [A partition that waited for `recover` stopped every move](bug-recover-holds-up-moves.md)
+- [A lookup that came too late left its lost grant in force](bug-refused-lookup-keeps-its-lost-grant.md)
 - [Puts that the tail refused had evicted at the head](bug-refused-puts-evicted-at-the-head.md)
 - [A node migrated its segment before it was refused](bug-refused-upgrade-changes-the-segment.md)
 - [Regrouping evicted up to a fifth of a full node](bug-regrouping-evicts-a-fifth.md)

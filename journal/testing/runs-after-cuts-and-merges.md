@@ -30,8 +30,8 @@ A partition that was given it has lost two machines, so its loss is allowed, and
 
 ## The simulator
 
-At 46871361, 4,000 seeds of each of nine loads gave three failures: [two takers](../bugs/bug-deposed-head-gives-out-a-lease.md), [a busy loop](../bugs/bug-closing-client-spins.md), which also ended the run of `--parts`, and memory that stayed held in seed 1466.
-CI's 500 to 1,500 seeds would have shown only the last.
+At 46871361, 4,000 seeds of each of nine loads gave three failures: [two takers](../bugs/bug-deposed-head-gives-out-a-lease.md), [a busy loop](../bugs/bug-closing-client-spins.md), which also ended the run of `--parts`, and [a grant that stayed held](../bugs/bug-refused-lookup-keeps-its-lost-grant.md).
+After the first was fixed, 20,000 seeds of `--queues` passed. CI's 500 to 1,500 seeds would have shown only the last.
 
 ## Leads that nobody has traced
 
