@@ -110,7 +110,11 @@ Result<> check_etcd_options(const ClusterOptions& options) {
   return has_files ? check_tls_files(options) : Result<>();
 }
 
-void keep_grpc_running() { grpc_init(); }
+// A channel holds both the library and its event engine, and dials nothing until it has a call.
+void keep_grpc_running() {
+  [[maybe_unused]] static const auto* const idle = new Endpoints::Channel(
+      grpc::CreateChannel("unix:/dev/null", grpc::InsecureChannelCredentials()));
+}
 
 Endpoints::Endpoints(ClusterOptions options, size_t first)
     : options_(std::move(options)), members_(options_.etcd.size()), turn_(first % members_.size()) {
