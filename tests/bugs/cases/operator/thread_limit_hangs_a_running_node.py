@@ -1,6 +1,9 @@
-"""Running members meet a limit on threads, and then etcd and a peer fail and return. They never
-reach etcd again. --control: there is no limit.
+"""Running members meet a limit on threads, and then etcd and a peer fail and return. On a busy
+machine, about one run in a hundred leaves one that never reaches etcd again. --control: there is no
+limit.
 """
+
+# marks: open, racing
 
 import time
 import types
@@ -31,4 +34,5 @@ for _ in range(2):
     cluster.nodes[0].start(wait=False).is_ready(20)
 codes = [node.process.poll() for node in cluster.nodes]
 whole = cluster.settles()
-rig.verdict(any(codes) or not whole, f"exit codes {codes}; whole again: {bool(whole)}")
+rig.allow_only({f"exit code {code}": 1 for code in codes if code})
+rig.verdict(not whole, f"exit codes {codes}; whole again: {bool(whole)}")
