@@ -28,5 +28,16 @@ A stand-in gives its record up if a fill or a merge brings a page that may have 
 
 **Cost.** Notes take memory on every copy, and a merge sends two small messages for each such value. No call takes a further message.
 
-**Still open,** and no fix was tried. The objects go if the stand-in restarts as well: `cluster/restarted_stand_in_costs_what_only_a_returning_node_has`. By reading, they do if it is itself replaced, or has had its fill of pages from before it came.
-They also go at a restart once the log has passed its 1.5 million notes, or has found its file system full, and at a kill in the middle of a merge.
+## The stand-in restarts
+
+They went if the stand-in then restarted, since its record was only in memory: all 75 keys that nobody had called absent, in a model's case.
+
+**Fix.** Its notes are logged too. The partition's byte has two more values for that lesser record, which earlier releases take for broken.
+
+**Tests.** `cluster/restarted_stand_in_costs_what_only_a_returning_node_has`, and `AnothersPage.AStandInsRecordOutlastsItsProcessAndStaysALesserOne`.
+A stand-in that was replaced by another, and came back, cost nothing in two runs by hand.
+
+**Cost.** Stand-ins share the log, so it fills up to twice as fast.
+
+**Still open,** by reading. The objects go at a restart once the log has passed its 1.5 million notes, or has found its file system full. A bounded record [must end somewhere](../replication/notes-of-absence.md#full-notes-during-a-repair).
+One partition's go if the last copy with a record is killed in a merge, or as a stand-in or follower during a write there. They also go if the stand-in has had its fill of earlier pages, but by then a repair has begun, and they count as evicted.

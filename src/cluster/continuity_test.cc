@@ -117,7 +117,7 @@ TEST_F(Continuity, AfterACheckpointTooUntilTheKeyMisses) {
   other_copy_leaves();
   take_checkpoint();
   EXPECT_TRUE(vouches());
-  EXPECT_FALSE(store_->state().is_unbroken(id()));
+  EXPECT_NE(store_->state().record_of(id()), store::RecordKind::kWhole);
   EXPECT_EQ(contains(), Status::kAbsent);
   EXPECT_FALSE(vouches());
 }
@@ -236,7 +236,7 @@ TEST_F(Continuity, AMergeBreaksItOnlyIfARemoveLeavesNoTombstone) {
   leasehold::Partition merge = merging(3, {in_sync(0)});
   merge.fallback.margin = 1;
   adopt(merge);
-  EXPECT_TRUE(store_->state().is_unbroken(id()));
+  EXPECT_EQ(store_->state().record_of(id()), store::RecordKind::kWhole);
   write({.kind = Kind::kRemove, .origin = Origin::kRestore, .version = first_version(2)});
   other_copy_leaves();
   EXPECT_FALSE(vouches());
@@ -244,11 +244,11 @@ TEST_F(Continuity, AMergeBreaksItOnlyIfARemoveLeavesNoTombstone) {
 
 TEST_F(Continuity, ARestartInheritsItUnlessAWriteWasInFlight) {
   evict_what_the_other_copy_has();
-  EXPECT_TRUE(store_->state().is_unbroken(id()));
+  EXPECT_EQ(store_->state().record_of(id()), store::RecordKind::kWhole);
   remove_as_head();
-  EXPECT_FALSE(store_->state().is_unbroken(id()));
+  EXPECT_NE(store_->state().record_of(id()), store::RecordKind::kWhole);
   next_copy_answers(Status::kOk);
-  EXPECT_TRUE(store_->state().is_unbroken(id()));
+  EXPECT_EQ(store_->state().record_of(id()), store::RecordKind::kWhole);
 }
 
 TEST_F(Continuity, ARestartInheritsTheNotesOfKeys) {
@@ -377,8 +377,29 @@ class AnothersPage : public Continuity {
     return entry().state() == store::State::kLive;
   }
 
+  bool next_process_spares_it() {
+    Replica next(*store_, clock_, {}, std::nullopt);
+    Context here = context();
+    return pages_only_show_eviction(next.lock(here, key_), key_);
+  }
+
   Term since_ = 2;
 };
+
+TEST_F(AnothersPage, AStandInsRecordOutlastsItsProcessAndStaysALesserOne) {
+  stand_in();
+  survey(true, Status::kOk, "other");
+  EXPECT_TRUE(next_process_spares_it());
+  EXPECT_FALSE(next_process_vouches());
+  EXPECT_EQ(concede(first_version(2)), Status::kAbsent);
+  EXPECT_FALSE(next_process_spares_it());
+}
+
+TEST_F(AnothersPage, ARestartDoesNotMendAStandInsRecord) {
+  stand_in();
+  page_comes(Kind::kRemove, Origin::kFill, 1);
+  EXPECT_FALSE(next_process_spares_it());
+}
 
 TEST_F(AnothersPage, CostsAMergeNoValueThatWasOnlyEvicted) {
   stand_in();

@@ -4,6 +4,7 @@ namespace leasehold::replication {
 namespace {
 
 using store::Object;
+using store::RecordKind;
 
 constexpr uint64_t kLeastForNotes = 256 * kMiB;
 constexpr uint64_t kMemoryPerByteOfNotes = 32;
@@ -40,12 +41,25 @@ bool leaves_entries(const Role& role) {
   return role.is_head() && role.missed_writes() && !role.incomplete();
 }
 
+RecordKind kind_to_save(const Continuity& continuity) {
+  if (!continuity.has_record() || continuity.may_lack_an_entry) return RecordKind::kNone;
+  if (continuity.stands_in)
+    return continuity.has_notes ? RecordKind::kStandInWithNotes : RecordKind::kStandIn;
+  return continuity.has_notes ? RecordKind::kWholeWithNotes : RecordKind::kWhole;
+}
+
+// One with notes counts only if the log still has them.
+void restore_record(Continuity& continuity, RecordKind kind) {
+  const bool notes = continuity.has_notes;
+  continuity.unbroken = kind == (notes ? RecordKind::kWholeWithNotes : RecordKind::kWhole);
+  continuity.stands_in = kind == (notes ? RecordKind::kStandInWithNotes : RecordKind::kStandIn);
+}
+
 void save(store::Shard& shard, store::NodeState& state, PartitionId id, Partition& partition) {
   Continuity& continuity = partition.continuity;
   continuity.may_lack_an_entry = !partition.pending.empty() &&
                                  (continuity.may_lack_an_entry || !leaves_entries(partition.role));
-  state.set_unbroken(id, continuity.unbroken && !continuity.may_lack_an_entry,
-                     continuity.has_notes);
+  state.set_record(id, kind_to_save(continuity));
   shard.evict_without_trace(id, needs_no_tombstone_below(partition));
 }
 
@@ -67,8 +81,7 @@ void drop_notes(Replica& replica, KeyNotes& notes, PartitionId id, Continuity& c
 }
 
 bool takes_notes(const Locked& at) {
-  const Continuity& continuity = at.partition.continuity;
-  return !is_intact(at.role()) && (continuity.unbroken || continuity.stands_in);
+  return !is_intact(at.role()) && at.partition.continuity.has_record();
 }
 
 // Only a head makes clients wait for the sake of its record.
@@ -87,7 +100,6 @@ void note(const Locked& at, const auto& hash_or_prefix) {
   const bool is_new = notes.add(at.id, hash_or_prefix);
   if (notes.bytes() != before) at.replica.note_bytes += notes.bytes() - before;
   const bool is_first = !std::exchange(at.partition.continuity.has_notes, true);
-  if (at.partition.continuity.stands_in) return;
   if (is_first) at.replica.note_log().open(at.id);
   if (is_new) at.replica.note_log().add(at.id, hash_or_prefix);
   save(at);
@@ -142,7 +154,8 @@ void recover_continuity(Replica& replica, std::span<Partition> partitions,
   store::NodeState& state = replica.store().state();
   for (const auto& logged : replica.note_log().recover()) {
     const PartitionId id = logged.first;
-    if (!state.is_unbroken(id, /*with_notes=*/true)) {
+    const RecordKind kind = state.record_of(id);
+    if (kind != RecordKind::kWholeWithNotes && kind != RecordKind::kStandInWithNotes) {
       replica.note_log().close(id);
       continue;
     }
@@ -151,10 +164,8 @@ void recover_continuity(Replica& replica, std::span<Partition> partitions,
       std::visit([&](const auto& one) { extras[store::shard_of(id)].notes.add(id, one); }, each);
   }
   for (const ShardExtras& each : extras) replica.note_bytes += each.notes.bytes();
-  for (PartitionId id = 0; id < kPartitions; ++id) {
-    Continuity& continuity = partitions[id].continuity;
-    continuity.unbroken = continuity.has_notes || state.is_unbroken(id);
-  }
+  for (PartitionId id = 0; id < kPartitions; ++id)
+    restore_record(partitions[id].continuity, state.record_of(id));
 }
 
 void review_continuity(Replica& replica, store::Shard& shard, ShardExtras& extras, PartitionId id,
@@ -211,9 +222,9 @@ void note_page(const Locked& at, std::string_view text) {
 
 void begin_operation(const Locked& at) {
   Continuity& continuity = at.partition.continuity;
-  if (!continuity.unbroken || leaves_entries(at.role())) return;
+  if (!continuity.has_record() || leaves_entries(at.role())) return;
   continuity.may_lack_an_entry = true;
-  at.replica.store().state().set_unbroken(at.id, false);
+  at.replica.store().state().set_record(at.id, RecordKind::kNone);
 }
 
 void end_operation(const Locked& at, const Pending& operation, Status status) {
@@ -223,7 +234,7 @@ void end_operation(const Locked& at, const Pending& operation, Status status) {
       continuity.missed_from = std::min(continuity.missed_from, operation.op.version);
     account_for(at, operation);
   }
-  if (continuity.unbroken) save(at);
+  if (continuity.has_record()) save(at);
 }
 
 bool was_only_evicted(const Locked& at, const Key& key) {

@@ -10,8 +10,8 @@
 // Notes are logged in the segment, so a record outlasts its process. Every copy in the chain hears
 // of each miss and listing, so it outlasts the head too.
 //
-// A stand-in has a lesser record, in memory, if it began empty and has only pages that it took as
-// they were made. It can tell which keys those pages need not drop in a merge.
+// A stand-in has a lesser record, which is logged too, if it began empty and has only pages that it
+// took as they were made. It can tell which keys those pages need not drop in a merge.
 //
 // No number of notes ends a record that an old copy is expected to need. If they fill their share
 // of memory, the head refuses what would need more, until that copy is back or is being replaced.

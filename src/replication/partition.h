@@ -99,6 +99,8 @@ struct Continuity {
   bool sent_a_page = false;
   bool has_notes = false;          // They are in ShardExtras.
   bool may_lack_an_entry = false;  // For an operation that is under way.
+
+  bool has_record() const { return unbroken || stands_in; }
 };
 
 // See expect_counts().

@@ -145,13 +145,13 @@ TEST_F(Unmendable, ALinkOfAFreeSlotNeverLeadsAPutIntoAnObject) {
 }
 
 TEST_F(Unmendable, AKeyEndsTheProcessAndItsShardStaysMarkedThroughRestarts) {
-  store_->state().set_unbroken(Key("{a}").partition(), true);
+  store_->state().set_record(Key("{a}").partition(), RecordKind::kWhole);
   std::memcpy(middle_.record() + 4, "???", 3);
   exits_and_restarts([&] { store_.find(keys_[1]); });
   ASSERT_TRUE(store_.restart().ok());
   for (uint32_t shard = 0; shard < kShards; ++shard)
     EXPECT_EQ(store_->state().is_damaged(shard), shard == shard_);
-  EXPECT_FALSE(store_->state().is_unbroken(Key("{a}").partition()));
+  EXPECT_EQ(store_->state().record_of(Key("{a}").partition()), RecordKind::kNone);
   for (const char* key : {keys_[0], keys_[2]}) EXPECT_EQ(store_.read(store_.find(key)), key);
   EXPECT_EQ(store_->usage().free, store_->capacity() - 2 * kGranule);
 }

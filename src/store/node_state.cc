@@ -11,7 +11,6 @@ namespace {
 constexpr uint32_t kHasChecks = Check::sum(2);
 constexpr uint32_t kCheckedTableFormat = 3;  // A segment had its checks before any such table.
 constexpr uint8_t kSet = 0xa5;               // No flipped bit makes it of 0.
-constexpr uint8_t kSetWithNotes = 0x3c;
 
 uint32_t keys_sum(const NodeState& state) {
   return Check::sum(state.cluster, static_cast<uint64_t>(state.hashing.load()));
@@ -72,20 +71,16 @@ void NodeState::set_clock_offset(int64_t offset) {
   clock_check.during([&] { return Check::sum(clock_offset = offset); });
 }
 
-bool NodeState::is_unbroken(PartitionId id, bool with_notes) const {
-  return unbroken[shard_of(id)][id / kShards] == (with_notes ? kSetWithNotes : kSet);
-}
-
 // A kill falls between instructions, so only the compiler has to be kept in order.
-void NodeState::set_unbroken(PartitionId id, bool is, bool with_notes) {
-  const uint8_t set = with_notes ? kSetWithNotes : kSet;
+void NodeState::set_record(PartitionId id, RecordKind kind) {
   std::atomic_signal_fence(std::memory_order_seq_cst);
-  unbroken[shard_of(id)][id / kShards].store(is ? set : 0, std::memory_order_relaxed);
+  records[shard_of(id)][id / kShards].store(kind, std::memory_order_relaxed);
   std::atomic_signal_fence(std::memory_order_seq_cst);
 }
 
 void NodeState::set_damaged(uint32_t shard, bool is) {
-  for (uint32_t id = shard; is && id < kPartitions; id += kShards) set_unbroken(id, false);
+  for (uint32_t id = shard; is && id < kPartitions; id += kShards)
+    set_record(id, RecordKind::kNone);
   damaged[shard] = is ? kSet : 0;
 }
 

@@ -78,14 +78,24 @@ struct alignas(8) LogEnd {
   uint32_t check;  // Their CRC-32C.
 };
 
+// Which record of replication/continuity.h a partition has. Any other value is none, and no flipped
+// bit makes one of another.
+enum class RecordKind : uint8_t {
+  kNone = 0,
+  kWhole = 0xa5,
+  kWholeWithNotes = 0x3c,
+  kStandIn = 0x5a,
+  kStandInWithNotes = 0xc3,
+};
+
 struct NodeState {
   // Checks what the last process left, and gives checks to a segment from before there were any.
   Result<> verify();
   bool zeros_pass_its_checks() const { return has_checks.accepts(Check::sum(1)); }  // Until that.
   void set_keys_of(uint64_t new_cluster, Hashing new_hashing);
   void set_clock_offset(int64_t offset);
-  bool is_unbroken(PartitionId id, bool with_notes = false) const;
-  void set_unbroken(PartitionId id, bool is, bool with_notes = false);
+  RecordKind record_of(PartitionId id) const { return records[shard_of(id)][id / kShards]; }
+  void set_record(PartitionId id, RecordKind kind);
   // It may have lost an entry, and neither the map nor an operator has taken note of that.
   bool is_damaged(uint32_t shard) const { return damaged[shard] != 0; }
   void set_damaged(uint32_t shard, bool is);
@@ -99,8 +109,9 @@ struct NodeState {
   Check keys_check;      // Of `cluster` and `hashing`.
   Check clock_check;
   Check has_checks;  // Its sum is 0 until all the others are right.
-  // By shard, and then by partition. See replication/continuity.h.
-  alignas(64) std::array<std::array<std::atomic<uint8_t>, kPartitions / kShards>, kShards> unbroken;
+  // By shard, and then by partition.
+  using Records = std::array<std::atomic<RecordKind>, kPartitions / kShards>;
+  alignas(64) std::array<Records, kShards> records;
   std::array<std::atomic<uint8_t>, kPartitions> unbriefed;  // See queue/briefings.h.
   std::array<std::atomic<uint8_t>, kShards> damaged;
   // See queue/saved_counts.h for these two.
