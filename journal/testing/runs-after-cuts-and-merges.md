@@ -26,7 +26,18 @@ Two more runs were at 46871361, on eight cores each, at a load of about 30. Each
 | 7303 | 6, in 3 racks | 2.6 million, 48 | Four calls were late or failed. In `recover-empty`, 568 partitions were counted as lost where the run expected 454, and 199 reads and listings missed their keys |
 
 That fault kills two machines of different racks in turn, and then erases the older copies. The log shows fresh chains being made in the 94 ms between the two deaths, while the second machine was still up in the map.
-A partition that was given it has lost two machines, so its loss is allowed, and was counted. The run knows such partitions by a chain that stays short, and these had full ones. No map of that moment was kept, so this is likely and not proved. The recorder is unchanged.
+A partition that was given it has lost two machines, so its loss is allowed, and was counted. The run knew such partitions only by a chain that stays short, and these had full ones.
+
+So the run's estimate was wrong. To prove that, a model repeated the fault on six nodes in three racks, and read the map between the deaths.
+
+| Then | The old estimate | Given the second machine in between | Counted as lost | Of 16,000 keys |
+|---|---|---|---|---|
+| `recover` | 456 | 151 | 607 | All were right |
+| `recover --empty` | 455 | 227 | 682 | 1,317 missed |
+
+Those partitions' keys were still on other nodes, and went only at the operator's word. The map counts lost holders, and does not know which writes each had.
+`placement` now also names those with a layer or an old copy, and the run expects exactly the partitions of which both machines were holders. In both runs those were the ones in the third column.
+Seed 7303 with that fault three times over then broke no promise.
 
 ## The simulator
 

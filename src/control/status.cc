@@ -174,11 +174,17 @@ nlohmann::json describe_placement(const PartitionMap& map) {
   std::vector<std::string> members;
   for (const Member& member : map.members) members.push_back(member.address);
   std::vector<std::vector<uint16_t>> chains;
+  std::vector<std::vector<uint16_t>> past_holders;
   for (const Partition& partition : map.partitions) {
     std::vector<uint16_t>& chain = chains.emplace_back();
     for (const Copy& copy : partition.chain) chain.push_back(copy.member);
+    std::vector<uint16_t>& past = past_holders.emplace_back();
+    for (const Layer& layer : partition.dormant) {
+      for (const Copy& copy : layer) past.push_back(copy.member);
+    }
+    for (const OldCopy& old : partition.fallback.old_copies) past.push_back(old.member);
   }
-  return {{"members", members}, {"chains", chains}};
+  return {{"members", members}, {"chains", chains}, {"past_holders", past_holders}};
 }
 
 bool is_failing_over(const PartitionMap& map) {

@@ -27,7 +27,8 @@ struct Status {
 // The "cluster" object of a node's statistics.
 nlohmann::json describe(const Status& status);
 
-// The members' addresses, and for each partition the indexes of those in its chain.
+// The members' addresses, and for each partition the indexes of those in its chain, and of those
+// with a layer or an old copy.
 nlohmann::json describe_placement(const PartitionMap& map);
 
 // Whether writes are waiting for a member to be dropped.

@@ -68,8 +68,17 @@ class Observer:
     def chains(self):
         """For each partition, the addresses in its chain, by the map of any one node. Empty if none
         answers."""
-        placement = _soonest(lambda: self.client.admin({"op": "placement"})) or {"chains": []}
-        return [{placement["members"][i] for i in chain} for chain in placement["chains"]]
+        return self._placement("chains")
+
+    def holders(self):
+        """The same, with those that have left its chain and still count towards its copies."""
+        return self._placement("chains", "past_holders")
+
+    def _placement(self, *fields):
+        if not (placement := _soonest(lambda: self.client.admin({"op": "placement"}))):
+            return []
+        rows = zip(*(placement[field] for field in fields), strict=True)
+        return [{placement["members"][i] for part in row for i in part} for row in rows]
 
     def hashes_as_assumed(self):
         """Whether each of some keys, with tags and without, is leased by a node of the chain that
