@@ -10,8 +10,19 @@
 
 **Test.** `transfer_queue/tq_overwrite_that_is_full_has_changed_some_samples`.
 
-**Cost.** Such an overwrite makes about three more calls for each group. A group that shrinks does not make up for one that grows, since they may be on different nodes. So a put that would have fitted can be `Full`: a model tester showed one with 20% free, which 22cea203 stores (`transfer_queue/tq_overwrite_of_the_same_size_is_full`, open).
-To credit it rightly the backend would have to know which groups share nodes. The rehearsal stays, since half of a put is worse than a refused one.
+**Cost.** Such an overwrite makes about three more calls for each group.
+
+## The rehearsal refused puts that fit
+
+**Found by** a model tester. A put that only changed which samples were the long ones was `Full` with 20% free. 22cea203 stores it.
+
+**Cause.** A group that shrank did not make up for one that grew, since they may be on different nodes.
+
+**Fix.** The rehearsal asks the client's map where each group lies, and keeps count of what it would have freed on each node. A group is credited what all of its nodes have been.
+
+**Test.** `transfer_queue/tq_overwrite_of_the_same_size_is_full`.
+
+**What stays.** A row takes room on all of its copies, so the rehearsal cannot try one node alone. Where two groups share only some of their nodes, it asks too much of those. Replica sets, a pair and a lone node have no such groups.
 
 ## Not fixed: another writer takes the room
 

@@ -7,6 +7,7 @@
 
 #include "arguments.h"
 #include "base/error.h"
+#include "client/core/call.h"
 #include "client/core/internals.h"
 #include "client/reads/own_reads.h"
 #include "errors.h"
@@ -76,6 +77,20 @@ nb::list transports(const PyClient& self) {
     nodes.append(entry);
   }
   return nodes;
+}
+
+// The addresses of the nodes that a put of the key would go to.
+nb::list holders_of(const PyClient& self, nb::handle name) {
+  const Key key(name);
+  const auto routes = unwrap(self.run([](const Client& c) {
+    client::Core& core = *client::Internals::core(c);
+    client::Call call(core);
+    return core.router.routes(call);
+  }));
+  nb::list holders;
+  for (const Copy& copy : routes->partition(routes->map.partition_of(hash_key(key.text()))).chain)
+    holders.append(routes->map.members[copy.member].address);
+  return holders;
 }
 
 nb::object admin(const PyClient& self, const nb::dict& request) {
@@ -168,6 +183,7 @@ ClientClass bind_client(nb::module_& module) {
            "One Page of the objects whose keys start with `prefix`, in no particular order.")
       .def("scan", scan, "prefix"_a = "", "Iterates over the objects of every page of list().")
       .def("close", &PyClient::close, "Disconnects, once running calls and leases have ended.")
+      .def("_holders_of", holders_of, "key"_a)
       .def("_is_closed", &PyClient::is_closed)
       .def("__enter__", [](nb::handle self) { return nb::borrow(self); })
       .def("__exit__", [](PyClient& self, const nb::args& /*raised*/) { self.close(); })

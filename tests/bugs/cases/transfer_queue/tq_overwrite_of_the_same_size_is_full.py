@@ -3,8 +3,6 @@ lengths, shortest first, so every part frees room or uses what was freed. Looks 
 --control keeps each sample's length.
 """
 
-# marks: open
-
 from . import _tq  # isort: skip
 
 import torch
