@@ -172,6 +172,11 @@ class Lookups final : public Conversation {
   }
 
   void fail_if_stalled() {
+    std::vector<Withheld> wanted;
+    for (const Found& item : items_) {
+      if (!item.done && item.withheld) wanted.push_back({item.hash, item.contended});
+    }
+    if (make_way != nullptr) make_way(call_.core(), reader_, wanted);
     const StalledReads stalled(call_.core(), reader_);
     for (Found& item : items_) {
       if (item.done || !stalled.are_the_last(item.hash, item.contended)) continue;

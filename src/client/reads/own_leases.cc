@@ -1,6 +1,7 @@
 #include "client/reads/own_leases.h"
 
 #include "client/reads/holding.h"
+#include "client/reads/stalled.h"
 #include "rpc/thread.h"
 
 namespace leasehold::client {
@@ -79,7 +80,7 @@ void OwnLeases::tell(wire::Search& search, Reader reader, uint64_t hash, Version
        ++each) {
     const Holding& held = *each->second;
     if (held.grant.version == version && held.incarnation == node.incarnation &&
-        held.is_in_force(now) && held.reader() == reader)
+        held.is_in_force(now) && (held.reader() == reader || held.reader() == kAnyReader))
       ++search.own_leases;
   }
 }

@@ -1,5 +1,5 @@
-// A binding's event loop cannot finish its tasks' gets while its thread blocks in a call. Such a
-// call would wait for them in vain.
+// Some of a binding's readers cannot go on until a call has ended: those that await it, and the
+// tasks of an event loop that it blocks. The call would wait for their reads in vain.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -8,15 +8,26 @@
 
 namespace leasehold::client {
 
-// Whether that reader's call cannot end until this thread's has. A binding sets it as it loads.
+// Of a lease that will never be read, which no reader of its client need wait for.
+inline constexpr Reader kAnyReader = UINT64_MAX;
+
+struct Withheld {
+  uint64_t hash = 0;
+  Version version = 0;
+};
+
+// A binding sets these as it loads.
+// Has such readers give up the reads of those objects whose values they have not seen.
+inline void (*make_way)(Core& core, Reader caller, std::span<const Withheld> wanted) = nullptr;
+// Whether that reader has seen values that cannot count until this thread's call has ended.
 inline bool (*is_stalled)(Reader reader) = nullptr;
 
 // The reads on their way to stalled readers other than `caller`, as they were when this was made.
 class StalledReads {
  public:
   static constexpr std::string_view kWhy =
-      "another task is getting the object's last read, and cannot finish while this call blocks "
-      "its event loop; await the call instead";
+      "another task's aio.call has the object's last read, and cannot finish while this call "
+      "blocks its event loop; await the call instead";
 
   StalledReads(Core& core, Reader caller);
 
