@@ -72,6 +72,8 @@ async def result_of(call: _PendingCall, *, waiting: bool, writes: bool) -> Any:
     waker.calls += 1
     try:
         await waker.until_ended(call)
+        while call.resume():
+            await waker.until_ended(call)
         if relay:
             await relay.raise_if_stopped()
     except asyncio.CancelledError:

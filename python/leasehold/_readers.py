@@ -1,19 +1,34 @@
 """Makes each asyncio task a reader of its own, which waits for the leases of the others.
 
 Steps that only follow each other are one reader. So the task that a loop is run for is its thread,
-and a task that ends leaves its leases to the one that awaits it.
+and a task that ends leaves its leases to the one that awaits it. No call waits for an unread lease
+whose reader it holds up: see making_way.h.
 
 It leaves asyncio for the program to import.
 """
 
+import collections
+import contextvars
 import functools
+import gc
 import sys
 import threading
+import weakref
+from collections.abc import Iterable, Iterator
 from typing import Any
 
-from leasehold._native import _ask_for_readers, _has_leases, _new_reader, _pass_leases
+from leasehold._native import (
+    _ask_for_readers,
+    _has_leases,
+    _leave_leases,
+    _new_reader,
+    _pass_leases,
+    _reader_outside_tasks,
+)
 
 _THREAD = 0
+# In a worker's function: the tasks that await it, each with the reader of its thread.
+_awaiting = contextvars.ContextVar[tuple[tuple[weakref.ref[Any], int], ...]]("awaiting", default=())
 
 
 class _Callbacks(threading.local):
@@ -98,25 +113,58 @@ def _bequeath(task: Any) -> None:
         return
     while task._leasehold_caller is not None:
         task = task._leasehold_caller
-    present = [*(task._callbacks or ())]
-    others = [each for each in present if getattr(each[0], "func", None) is not _on_end]
-    for callback, _ in present:
+    others = [*(task._callbacks or ())]
+    if others and others[0][0] is _on_end:
+        return
+    for callback, _ in others:
         task.remove_done_callback(callback)
-    task.add_done_callback(functools.partial(_on_end, [callback for callback, _ in others]))
+    task.add_done_callback(_on_end)
     for callback, context in others:
         task.add_done_callback(callback, context=context)
 
 
-def _on_end(callbacks: list[Any], task: Any) -> None:
-    heir = _heir(task, callbacks)
-    if heir is _THREAD:
-        _pass_leases(_reader_of(task), _THREAD)
-    elif heir is not None:
-        _pass_leases(_reader_of(task), _reader_of(heir))
+def _on_end(task: Any) -> None:
+    reader, heir = _reader_of(task), _waiter(task, _callbacks_due(task))
+    if heir is not None:
+        _pass_on(reader, heir)
+        return
+    _leave_leases(reader)
+    if not task.cancelled() and task._exception is None:
+        task.result = functools.partial(_claim, reader, task.result())
+
+
+def _pass_on(reader: int, heir: Any) -> None:
+    _pass_leases(reader, _THREAD if heir is _THREAD else _reader_of(heir))
+    if heir is not _THREAD:
         _bequeath(heir)
 
 
-def _heir(future: Any, callbacks: list[Any]) -> Any:
+def _claim(reader: int, result: Any) -> Any:
+    """The `result` of a task that has left its leases to nobody."""
+    asyncio = sys.modules["asyncio"]
+    if (heir := asyncio.current_task() if asyncio._get_running_loop() else _THREAD) is not None:
+        _pass_on(reader, heir)
+    return result
+
+
+def ready_callbacks(loop: Any) -> Any:
+    """uvloop's have no name in Python, but are the only deque that it refers to."""
+    if hasattr(loop, "_ready"):
+        return loop._ready
+    return next((each for each in gc.get_referents(loop) if type(each) is collections.deque), None)
+
+
+def _callbacks_due(future: Any) -> Iterator[Any]:
+    """For the first callback of one that is done: the others, which its loop will run next."""
+    ready = ready_callbacks(future.get_loop()) or ()
+    for place in range(len(ready)):  # Other threads may append.
+        parts = gc.get_referents(ready[place])
+        if not any(type(each) is tuple and each and each[0] is future for each in parts):
+            return
+        yield from (each for each in parts if callable(each) and not isinstance(each, type))
+
+
+def _waiter(future: Any, callbacks: Iterable[Any], *, to_the_end: bool = False) -> Any:
     """The first task that awaits the future, or the thread if its loop is run for that."""
     for callback in callbacks:
         if _stops_the_loop(callback):
@@ -124,21 +172,69 @@ def _heir(future: Any, callbacks: list[Any]) -> Any:
         if getattr(task := getattr(callback, "__self__", None), "_fut_waiter", None) is future:
             return task
         outer = _future_around(callback)
-        if outer is not None and (heir := _heir(outer, _callbacks_of(outer))) is not None:
-            return heir
+        if outer is None or (to_the_end and _may_go_on_without(future, callback)):
+            continue
+        if (found := _waiter(outer, _callbacks_of(outer), to_the_end=to_the_end)) is not None:
+            return found
     return None
 
 
 def _future_around(callback: Any) -> Any:
     """That of the `gather`, `shield`, `wait`, `wait_for` or `TaskGroup` which has the callback."""
-    if not getattr(callback, "__globals__", {}).get("__name__", "").startswith("asyncio."):
+    if not _is_asyncios(callback):
         return _waiter_of_wait_for(callback)
     if hasattr(callback, "__self__"):
         return getattr(callback.__self__, "_on_completed_fut", None)
-    for name, cell in zip(callback.__code__.co_freevars, callback.__closure__ or (), strict=True):
-        if name in ("outer", "waiter"):
-            return cell.cell_contents
-    return None
+    return _free_variable(callback, "outer") or _free_variable(callback, "waiter")
 
 
-_ask_for_readers(_of_current_task, note_leases)
+def _may_go_on_without(future: Any, callback: Any) -> bool:
+    """True of `wait_for` around a task, and of a `wait` that something else can end."""
+    if not _is_asyncios(callback):
+        return hasattr(future, "_leasehold_given")
+    return _free_variable(callback, "timeout_handle") is not None or (
+        _free_variable(callback, "return_when") == "FIRST_COMPLETED"
+        and _free_variable(callback, "counter") > 1
+    )
+
+
+def _is_asyncios(callback: Any) -> bool:
+    return bool(getattr(callback, "__globals__", {}).get("__name__", "").startswith("asyncio."))
+
+
+def _free_variable(function: Any, name: str) -> Any:
+    names = function.__code__.co_freevars
+    return function.__closure__[names.index(name)].cell_contents if name in names else None
+
+
+def context_for_worker() -> contextvars.Context:
+    """A copy of the present one, for a function that the present task will await."""
+    context = contextvars.copy_context()
+    if (task := sys.modules["asyncio"].current_task()) is not None:
+        awaiting = (*_awaiting.get(), (weakref.ref(task), _reader_outside_tasks()))
+        context.run(_awaiting.set, awaiting)
+    return context
+
+
+def _held_up(by_blocking_call: bool) -> list[int]:
+    """The readers that cannot go on until the present call has ended."""
+    readers = [each for task, thread in _awaiting.get() for each in _waiting_for(task(), thread)]
+    asyncio, thread = sys.modules.get("asyncio"), _reader_outside_tasks()
+    if asyncio is None or asyncio._get_running_loop() is None:
+        return readers
+    if not by_blocking_call:
+        return [*readers, *_waiting_for(asyncio.current_task(), thread)]
+    tasks = (getattr(task, "_leasehold_reader", _THREAD) for task in asyncio.all_tasks())
+    return [*readers, *tasks, _callbacks.reader, thread]
+
+
+def _waiting_for(task: Any, thread: int) -> Iterator[int]:
+    seen = set()
+    while task and task not in seen:
+        seen.add(task)
+        task = _waiter(task, _callbacks_of(task), to_the_end=True)
+        if task is not None:
+            yield thread if task is _THREAD else _reader_of(task) or thread
+
+
+_ask_for_readers(_of_current_task, note_leases, _held_up)

@@ -6,7 +6,6 @@ private names below are those of 3.10 and 3.11, which no longer change.
 """
 
 import asyncio
-import collections
 import functools
 import gc
 import sys
@@ -15,6 +14,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from leasehold._native import _before_each_call
+from leasehold._readers import ready_callbacks
 
 _LONGEST_DELAY = 1.0  # Of the cancellation itself, in seconds.
 
@@ -58,13 +58,6 @@ def _futures_under(future: Any) -> set[Any]:
     return found
 
 
-def _ready_callbacks(loop: Any) -> Any:
-    """uvloop's have no name in Python, but are the only deque that it refers to."""
-    if hasattr(loop, "_ready"):
-        return loop._ready
-    return next((each for each in gc.get_referents(loop) if type(each) is collections.deque), None)
-
-
 def _cancelled_wait_for(handle: Any) -> tuple[Any, Any] | None:
     """The waiter and the task of the `wait_for` which this ready callback wakes, if any."""
     parts = gc.get_referents(handle)  # Its function and its arguments are among these.
@@ -84,7 +77,7 @@ class _Watch(threading.local):
         self._last_seen: Any = None
 
     def look(self) -> None:
-        ready = _ready_callbacks(asyncio._get_running_loop()) if self.relays else None
+        ready = ready_callbacks(asyncio._get_running_loop()) if self.relays else None
         if not ready:
             return
         cancelled, tasks = set(), set()

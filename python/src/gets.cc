@@ -26,10 +26,11 @@ class Outcomes {
   ~Outcomes() { held_reads(); }
 
   template <typename Place>
-  void get(const Client& client, Keys keys, Place place, Duration wait) {
+  void get(const Client& client, Keys keys, Place place, Wait& wait) {
     keys_ = keys;
-    wait_ = wait;
-    leases_ = client.get_leased(keys, std::cref(place), wait, Leases::kCounted, HandOver::kLater);
+    wait_ = wait.whole();
+    leases_ = client.get_leased(keys, std::cref(place), wait.for_this_run(), Leases::kCounted,
+                                HandOver::kLater);
     if (std::ranges::any_of(leases_, is_counted)) client_ = client;
   }
 
@@ -98,7 +99,7 @@ class Outcomes {
 class Get {
  public:
   // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): small_ is written before it is read.
-  Get(nb::handle key, double wait) : key_(key), wait_(to_duration(wait, "wait")) {}
+  Get(nb::handle key, double wait) : key_(key), wait_(wait) {}
 
   void run(const Client& client, WithGil with_gil) {
     const auto place = [&](std::span<BufferRequest> requests) {
@@ -119,10 +120,12 @@ class Get {
   }
 
   HeldReads held_reads() { return outcomes_.held_reads(); }
+  Keys keys() const { return key_.alone(); }
+  void give_back() { outcomes_.held_reads(); }
 
  private:
   Key key_;
-  Duration wait_;
+  Wait wait_;
   nb::object value_;
   Outcomes outcomes_;
   std::array<std::byte, kSmallValue> small_;
@@ -145,7 +148,7 @@ class GetMany {
   GetMany(nb::handle keys, double wait, nb::handle allocate, nb::handle decode,
           bool return_exceptions)
       : keys_(keys),
-        wait_(to_duration(wait, "wait")),
+        wait_(wait),
         allocate_(nb::borrow(allocate)),
         decode_(nb::borrow(decode)),
         return_exceptions_(return_exceptions),
@@ -171,6 +174,8 @@ class GetMany {
   }
 
   HeldReads held_reads() { return outcomes_.held_reads(); }
+  Keys keys() const { return keys_.keys(); }
+  void give_back() { outcomes_.held_reads(); }
 
  private:
   // A leasehold.Error fails one item. Any other exception ends the call.
@@ -184,7 +189,7 @@ class GetMany {
   }
 
   KeyList keys_;
-  Duration wait_;
+  Wait wait_;
   nb::object allocate_;
   nb::object decode_;
   bool return_exceptions_;
@@ -198,7 +203,7 @@ class GetInto {
       : key_(key),
         target_(Buffer::to_write(buffer)),
         offset_(to_unsigned(offset, "offset")),
-        wait_(to_duration(wait, "wait")) {}
+        wait_(wait) {}
 
   void run(const Client& client, WithGil /*with_gil*/) {
     const auto place = [&](std::span<BufferRequest> requests) {
@@ -214,12 +219,14 @@ class GetInto {
   }
 
   HeldReads held_reads() { return outcomes_.held_reads(); }
+  Keys keys() const { return key_.alone(); }
+  void give_back() { outcomes_.held_reads(); }
 
  private:
   Key key_;
   Buffer target_;
   uint64_t offset_;
-  Duration wait_;
+  Wait wait_;
   Outcomes outcomes_;
 };
 
@@ -228,7 +235,7 @@ class GetManyInto {
   GetManyInto(nb::handle keys, nb::handle buffers, double wait, bool return_exceptions)
       : keys_(to_ordered_tuple(keys, "keys")),
         targets_(to_targets(buffers, keys_.size())),
-        wait_(to_duration(wait, "wait")),
+        wait_(wait),
         return_exceptions_(return_exceptions) {}
 
   void run(const Client& client, WithGil /*with_gil*/) {
@@ -248,11 +255,13 @@ class GetManyInto {
   }
 
   HeldReads held_reads() { return outcomes_.held_reads(); }
+  Keys keys() const { return keys_.keys(); }
+  void give_back() { outcomes_.held_reads(); }
 
  private:
   KeyList keys_;
   std::vector<Buffer> targets_;
-  Duration wait_;
+  Wait wait_;
   bool return_exceptions_;
   Outcomes outcomes_;
 };

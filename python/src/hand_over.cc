@@ -122,14 +122,17 @@ void raise_if_stopped(const InnerCall& call) {
 }
 
 client::Reader reader_of_caller() {
+  const client::Reader outside_tasks = reader_outside_tasks();
   if (worker_scope == nullptr || !worker_scope->holds_reads()) {
     if (const client::Reader task = reader_of_task(); task != 0) return task;
   }
-  return reader_outside_tasks();
+  return outside_tasks;
 }
 
 client::Reader reader_outside_tasks() {
-  return worker_scope != nullptr ? worker_scope->reader() : client::this_reader();
+  // It is first asked for before any call has made the thread work for a task.
+  static thread_local const client::Reader of_thread = client::this_reader();
+  return worker_scope != nullptr ? worker_scope->reader() : of_thread;
 }
 
 Cancellable::Cancellable() {

@@ -23,8 +23,9 @@ uint64_t size_of(const View& view) { return view.bytes().size(); }
 
 // Gives convert(what read() gave). The read is forgotten unless that reaches the caller.
 template <typename Read, typename Convert>
-nb::object read_under(PyLease& self, uint64_t offset, Read read, Convert convert) {
+nb::object read_under(PyLease& self, uint64_t offset, uint64_t bytes, Read read, Convert convert) {
   begin_call();
+  unwrap(self.begin_read(bytes));
   HeldReads held;
   if (self.lease().counted()) held.add_under(nb::find(self), offset);
   auto got = unwrap(Unlocked::run(read));
@@ -39,14 +40,16 @@ nb::object read(PyLease& self) {
   nb::object bytes = new_bytes(self.lease().size());
   const MutableBytes target = contents(bytes);
   return read_under(
-      self, 0, [&] { return self.lease().read_into(target); }, [&](uint64_t) { return bytes; });
+      self, 0, target.size(), [&] { return self.lease().read_into(target); },
+      [&](uint64_t) { return bytes; });
 }
 
 nb::object read_into(PyLease& self, nb::handle buffer, Strict<int64_t> offset) {
   const Buffer target = Buffer::to_write(buffer);
   const uint64_t start = to_unsigned(offset, "offset");
   return read_under(
-      self, start, [&] { return self.lease().read_into(target.bytes(), start); },
+      self, start, target.bytes().size(),
+      [&] { return self.lease().read_into(target.bytes(), start); },
       [](uint64_t size) { return nb::cast(size); });
 }
 
@@ -86,6 +89,11 @@ PyLease::PyLease(Lease lease, std::string_view key) : lease_(std::move(lease)), 
   note_lease_of_task();
 }
 
+Lease& PyLease::used() {
+  if (listed_) listed_->note_use();
+  return lease_;
+}
+
 void PyLease::enter() {
   if (listed_) listed_->pass_to(reader_of_caller());
   entered_ = true;
@@ -93,7 +101,7 @@ void PyLease::enter() {
 
 nb::object PyLease::view() {
   nb::object view = read_under(
-      *this, 0, [&] { return lease_.view(); },
+      *this, 0, lease_.size(), [&] { return lease_.view(); },
       [](View made) { return nb::cast(PyView(std::move(made))); });
   if (!entered_) return view;
   nb::inst_ptr<PyView>(view)->owed_check = OwedCheck(lease_);
@@ -127,7 +135,7 @@ void PyLease::leave(nb::handle raised) {
   const std::vector<nb::object> views = std::exchange(views_, {});
   const absl::Cleanup let_go = [&] {
     for (const nb::object& view : views) nb::inst_ptr<PyView>(view)->close();
-    lease_.release();
+    client::Internals::holding(lease_).release();
   };
   OwedCheck owed = std::exchange(owed_check_, {});
   for (const nb::object& view : views) owed.take_over(nb::inst_ptr<PyView>(view)->owed_check);
@@ -139,8 +147,8 @@ void bind_lease(nb::module_& module) {
       .def_prop_ro("token", token, "Opaque bytes for Client.release. A renewal changes them.")
       .def_prop_ro("node", [](PyLease& self) { return self.lease().node(); })
       .def_prop_ro("address", address, "The (offset, length) extents in the node's segment.")
-      .def_prop_ro("size", [](PyLease& self) { return self.lease().size(); })
-      .def_prop_ro("version", [](PyLease& self) { return self.lease().version(); })
+      .def_prop_ro("size", [](PyLease& self) { return self.used().size(); })
+      .def_prop_ro("version", [](PyLease& self) { return self.used().version(); })
       .def_prop_ro("remaining", remaining, "Seconds left; 0 once expired or released.")
       .def("read", read, "The verified bytes. Raises LeaseInvalid, and never takes a new lease.")
       .def("read_into", read_into, "buffer"_a.none(), "offset"_a = 0,

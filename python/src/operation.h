@@ -4,7 +4,8 @@
 //   op.run(client, gil)    calls the C++ client, without the GIL
 //   op.finish()            makes the result or raises, with the GIL
 //
-// One that reads values also has held_reads(), which gives those of its result. A write whose
+// One that reads values also has held_reads(), which gives those of its result. One that can be
+// granted `reads` objects has keys() and give_back(), after which it can run again. A write whose
 // outcome depends on which keys exist has discarded(), for begin_call().
 #pragma once
 
@@ -19,6 +20,24 @@
 #include "pending_call.h"
 
 namespace leasehold::python {
+
+// A call's `wait`, which counts from its first run.
+class Wait {
+ public:
+  explicit Wait(double seconds) : whole_(to_duration(seconds, "wait")) {}
+
+  Duration whole() const { return whole_; }
+  Duration for_this_run() {
+    if (whole_ <= Duration(0)) return whole_;
+    const Time now = boot_time();
+    began_ = std::min(began_, now);
+    return std::max(whole_ - (now - began_), Duration(0));
+  }
+
+ private:
+  Duration whole_;
+  Time began_ = kNever;
+};
 
 template <typename Op>
 Discarded discarded_by(const Op& op) {
@@ -56,6 +75,13 @@ std::unique_ptr<PendingCall> prepare(PyClient& self, StrictIfNumber<Args>... arg
     explicit Steps(Args... arguments) : op(std::in_place, arguments...) {}
     void run(const Client& client, WithGil with_gil) override { op->run(client, with_gil); }
     nb::object finish() override { return python::finish(op); }
+    Keys keys_to_read() const override {
+      if constexpr (requires(Op each) { each.give_back(); }) return op->keys();
+      return {};
+    }
+    void give_back() override {
+      if constexpr (requires(Op each) { each.give_back(); }) op->give_back();
+    }
     std::optional<Op> op;
   };
   auto steps = std::make_unique<Steps>(arguments...);

@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 
 #include "base/fd.h"
+#include "base/key.h"
 #include "errors.h"
 #include "hand_over.h"
 
@@ -44,6 +45,19 @@ struct PyMailbox {
   std::shared_ptr<Mailbox> mailbox = std::make_shared<Mailbox>();
 };
 
+// The awaited calls that read, by the number of their thread. The GIL guards it.
+auto& awaited_lookups() {
+  static auto* const calls = new absl::btree_set<std::pair<uint64_t, PendingCall*>>;
+  return *calls;
+}
+thread_local uint64_t number_of_thread = 0;  // It has none until it has awaited one.
+
+// Those that this thread runs, if it is an executor's.
+auto& calls_by_task() {
+  static thread_local absl::flat_hash_map<const rpc::Task*, PendingCall*> calls;
+  return calls;
+}
+
 }  // namespace
 
 // An inherited engine is leaked. Its thread does not exist here, and its locks may be held.
@@ -55,46 +69,108 @@ std::shared_ptr<Engine> Engine::make(const Client& client) {
 
 // The task is still running only if its coroutine was dropped, as when a loop is closed under it.
 PendingCall::~PendingCall() {
+  unlist();
   if (engine_->inherited()) {
     std::ignore = steps_.release();  // The task may have been changing it at the fork.
   } else if (task_ && steps_) {
     cancel();
-    std::unique_lock lock(mutex_);
-    has_ended_.wait(lock, [&] { return ended_; });
+    wait_for_end();
     belief_.restore();
   }
 }
 
+void PendingCall::wait_for_end() {
+  std::unique_lock lock(mutex_);
+  has_ended_.wait(lock, [&] { return ended_; });
+}
+
+void PendingCall::unlist() {
+  if (listed_under_ != 0) awaited_lookups().erase({std::exchange(listed_under_, 0), this});
+}
+
 void PendingCall::start(std::shared_ptr<Mailbox> mailbox, uint64_t number, rpc::Task::Kind kind) {
   unwrap(engine_->executor.prepare());
-  const client::Reader reader = reader_of_caller();
-  awaited_.begin(reader);
+  reader_ = reader_of_caller();
+  mailbox_ = std::move(mailbox);
+  number_ = number;
+  kind_ = kind;
   // Not cancel(): the loop's thread may be in a callback, for which the task must go on waiting.
   stop_with_outer_call(as_inner_call_, [this] {
     if (task_) task_->interrupt();
   });
-  const auto body = [this, mailbox = std::move(mailbox), number, reader] {
-    const client::AsReader as_caller(reader);
-    const auto wake_loop = [&] { mailbox->post(number); };
-    if (!rpc::Task::current()->interrupted())
-      steps_->run(engine_->client, [&](auto callback) { return ask_loop(callback, wake_loop); });
+  launch();
+}
+
+void PendingCall::launch() {
+  const bool reads = !steps_->keys_to_read().empty();
+  // Once it has ended, this object may be gone.
+  const auto body = [this, mailbox = mailbox_, number = number_, reads] {
+    const client::AsReader as_caller(reader_);
+    const rpc::Task* const task = rpc::Task::current();
+    if (reads) calls_by_task()[task] = this;
+    if (!task->interrupted())
+      steps_->run(engine_->client, [&](auto callback) { return ask_loop(callback); });
+    if (reads) calls_by_task().erase(task);
     {
       const std::lock_guard lock(mutex_);
       ended_ = true;
       has_ended_.notify_all();
       if (watched_.exchange(false)) return;
     }
-    wake_loop();
+    mailbox->post(number);
   };
-  task_ = engine_->executor.start(body, kind);
+  task_ = engine_->executor.start(body, kind_);
+  if (!reads) return;
+  if (number_of_thread == 0) number_of_thread = client::new_reader();
+  awaited_lookups().insert({listed_under_ = number_of_thread, this});
 }
 
-bool PendingCall::ask_loop(absl::FunctionRef<void()> callback,
-                           absl::FunctionRef<void()> wake_loop) {
+bool PendingCall::thread_has_awaited_lookups() { return number_of_thread != 0; }
+
+void PendingCall::suspend_lookups(client::Reader caller, std::span<const client::Withheld> wanted) {
+  absl::flat_hash_set<uint64_t> hashes;
+  for (const client::Withheld& object : wanted) hashes.insert(object.hash);
+  const auto is_wanted = [&](std::string_view key) { return hashes.contains(hash_key(key)); };
+  std::vector<PendingCall*> rivals;
+  for (auto each = awaited_lookups().lower_bound({number_of_thread, nullptr});
+       each != awaited_lookups().end() && each->first == number_of_thread; ++each) {
+    PendingCall& call = *each->second;
+    if (call.reader_ != caller && !call.engine_->inherited() &&
+        std::ranges::any_of(call.steps_->keys_to_read(), is_wanted))
+      rivals.push_back(&call);
+  }
+  for (PendingCall* call : rivals) {
+    call->unlist();
+    call->cancel();
+    call->suspended_ = true;
+  }
+  for (PendingCall* call : rivals) {
+    call->wait_for_end();
+    call->steps_->give_back();
+    call->belief_.restore();
+  }
+}
+
+bool PendingCall::resume() {
+  if (!std::exchange(suspended_, false) || raised_ || as_inner_call_.stopped()) return false;
+  {
+    const std::lock_guard lock(mutex_);
+    cancelled_ = ended_ = false;
+  }
+  launch();
+  return true;
+}
+
+void PendingCall::on_its_loop(absl::FunctionRef<void()> callback) {
+  const auto found = calls_by_task().find(rpc::Task::current());
+  if (found != calls_by_task().end()) found->second->ask_loop(callback);
+}
+
+bool PendingCall::ask_loop(absl::FunctionRef<void()> callback) {
   std::unique_lock lock(mutex_);
   if (cancelled_) return false;
   callback_ = &callback;
-  if (!watched_.exchange(false)) wake_loop();
+  if (!watched_.exchange(false)) mailbox_->post(number_);
   while (callback_ != nullptr) {
     lock.unlock();
     rpc::Task::current()->park();
@@ -148,7 +224,7 @@ void PendingCall::cancel() {
 }
 
 nb::object PendingCall::finish() {
-  awaited_.end();
+  unlist();
   const std::unique_ptr<Steps> steps = std::move(steps_);
   if (as_inner_call_.stopped() || raised_) belief_.restore();
   raise_if_stopped(as_inner_call_);
@@ -157,7 +233,7 @@ nb::object PendingCall::finish() {
 }
 
 void PendingCall::discard() {
-  awaited_.end();
+  unlist();
   steps_.reset();
   belief_.restore();
 }
@@ -175,6 +251,7 @@ void bind_pending_call(nb::module_& module) {
       .def("poll", &PendingCall::poll)
       .def("poll_briefly", &PendingCall::poll_briefly)
       .def("cancel", &PendingCall::cancel)
+      .def("resume", &PendingCall::resume)
       .def("finish", &PendingCall::finish)
       .def("discard", &PendingCall::discard);
 }

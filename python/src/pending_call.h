@@ -45,6 +45,8 @@ class PendingCall {
     virtual ~Steps() = default;
     virtual void run(const Client& client, WithGil with_gil) = 0;
     virtual nanobind::object finish() = 0;
+    virtual Keys keys_to_read() const = 0;
+    virtual void give_back() = 0;
   };
 
   PendingCall(std::shared_ptr<Engine> engine, std::unique_ptr<Steps> steps)
@@ -63,9 +65,21 @@ class PendingCall {
   // Once the task has ended, one of these lets go of the arguments.
   nanobind::object finish();
   void discard();
+  // Before those. True if it was suspended, and has now begun again.
+  bool resume();
+
+  // For a blocking call: stops other readers' calls of this thread that would read those objects,
+  // and gives back what they have had.
+  static void suspend_lookups(client::Reader caller, std::span<const client::Withheld> wanted);
+  static bool thread_has_awaited_lookups();  // Ever. It needs no GIL.
+  // For the task of a call that reads: has its coroutine run the callback.
+  static void on_its_loop(absl::FunctionRef<void()> callback);
 
  private:
-  bool ask_loop(absl::FunctionRef<void()> callback, absl::FunctionRef<void()> wake_loop);
+  void launch();
+  void wait_for_end();
+  void unlist();
+  bool ask_loop(absl::FunctionRef<void()> callback);
   bool watch_for_news();
 
   std::shared_ptr<Engine> engine_;
@@ -74,7 +88,12 @@ class PendingCall {
   std::shared_ptr<rpc::Task> task_;
   std::exception_ptr raised_;  // By a callback.
   InnerCall as_inner_call_;
-  AwaitedHere awaited_;
+  std::shared_ptr<Mailbox> mailbox_;
+  uint64_t number_ = 0;
+  rpc::Task::Kind kind_ = rpc::Task::kBusy;
+  client::Reader reader_ = 0;
+  uint64_t listed_under_ = 0;  // The number of its thread, while it can be suspended.
+  bool suspended_ = false;
 
   std::mutex mutex_;
   std::condition_variable has_ended_;

@@ -5,7 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <nanobind/nanobind.h>
 
-#include "client/reads/own_leases.h"
+#include "client/reads/stalled.h"
 
 namespace leasehold::python {
 
@@ -15,6 +15,8 @@ client::Reader reader_of_task();
 
 // Lists a lease on a `reads` object under its reader, so that it can pass to another. It needs the
 // GIL.
+//
+// Invariant: once it has yielded its read to another reader's call, nothing is read under it.
 class ListedLease {
  public:
   explicit ListedLease(client::Holding& holding);
@@ -23,15 +25,33 @@ class ListedLease {
   ~ListedLease();
 
   void pass_to(client::Reader reader);
+  void leave_unclaimed() { is_unclaimed_ = true; }  // Its task has ended, and none awaited that.
+  void note_use();                                  // An unclaimed one becomes the caller's.
+
+  Result<> begin_read(uint64_t bytes);  // It fails once the lease has yielded.
+
+  const client::Holding& holding() const { return holding_; }
+  bool may_have_been_read() const { return may_have_been_read_; }  // In full.
+  bool has_yielded() const { return holding_.reader() == client::kAnyReader; }
+  void yield() { pass_to(client::kAnyReader); }
+
+  static std::vector<ListedLease*> on(const client::Core& core, const client::Withheld& object);
+  static bool may_be_on(uint64_t hash);  // It needs no GIL.
 
  private:
   client::Holding& holding_;
+  uint64_t bytes_asked_ = 0;
+  bool may_have_been_read_ = false;
+  bool is_unclaimed_ = false;
 };
+
+// Those that cannot go on until the present call has ended. See _readers.py.
+std::vector<client::Reader> readers_held_up(bool by_blocking_call);
 
 // Has the present task, if any, leave its leases to its waiter when it ends.
 void note_lease_of_task();
 
-// Between begin() and end(), a reader's call needs the thread that made this.
+// Between begin() and end(), the reads of a reader's function need the thread that made this.
 class AwaitedHere {
  public:
   AwaitedHere() = default;

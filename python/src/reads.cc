@@ -76,31 +76,33 @@ class ContainsMany {
 
 class TakeLease {
  public:
-  TakeLease(nb::handle key, double wait) : key_(key), wait_(to_duration(wait, "wait")) {}
+  TakeLease(nb::handle key, double wait) : key_(key), wait_(wait) {}
   void run(const Client& client, WithGil /*with_gil*/) {
-    lease_ = std::move(client.lease_many(key_.alone(), wait_, HandOver::kLater)[0]);
+    lease_ = std::move(client.lease_many(key_.alone(), wait_.for_this_run(), HandOver::kLater)[0]);
   }
   nb::object finish() {
-    hide_used_up(key_.alone(), {&lease_, 1}, wait_);
+    hide_used_up(key_.alone(), {&lease_, 1}, wait_.whole());
     hand_over_leases({&lease_, 1});
     return wrap_lease(unwrap(std::move(lease_)), key_.text());
   }
+  Keys keys() const { return key_.alone(); }
+  void give_back() { lease_ = std::optional<Lease>(); }
 
  private:
   Key key_;
-  Duration wait_;
+  Wait wait_;
   Maybe<Lease> lease_;
 };
 
 class LeaseMany {
  public:
   LeaseMany(nb::handle keys, double wait, bool return_exceptions)
-      : keys_(keys), wait_(to_duration(wait, "wait")), return_exceptions_(return_exceptions) {}
+      : keys_(keys), wait_(wait), return_exceptions_(return_exceptions) {}
   void run(const Client& client, WithGil /*with_gil*/) {
-    leases_ = client.lease_many(keys_.keys(), wait_, HandOver::kLater);
+    leases_ = client.lease_many(keys_.keys(), wait_.for_this_run(), HandOver::kLater);
   }
   nb::object finish() {
-    hide_used_up(keys_.keys(), leases_, wait_);
+    hide_used_up(keys_.keys(), leases_, wait_.whole());
     hand_over_leases(leases_);
     std::vector<Result<nb::object>> wrapped;
     wrapped.reserve(leases_.size());
@@ -110,10 +112,12 @@ class LeaseMany {
     }
     return unwrap_batch(std::move(wrapped), return_exceptions_, kCast);
   }
+  Keys keys() const { return keys_.keys(); }
+  void give_back() { leases_.clear(); }
 
  private:
   KeyList keys_;
-  Duration wait_;
+  Wait wait_;
   bool return_exceptions_;
   std::vector<Maybe<Lease>> leases_;
 };
@@ -130,13 +134,20 @@ class ReadMany {
     }
     if (!offsets.is_none()) set_offsets(to_tuple(offsets, items_.size(), "offsets"));
     for (size_t i = 0; i < items_.size(); ++i) {
-      reads_.add_under(leases_[i], items_[i].offset, i);
+      const Result<> begun = nb::cast<PyLease&>(leases_[i]).begin_read(items_[i].buffer.size());
+      if (begun.ok()) {
+        reads_.add_under(leases_[i], items_[i].offset, i);
+      } else {
+        items_[i].buffer = {};
+        refused_.emplace_back(i, begun.error());
+      }
     }
   }
 
   void run(const Client& client, WithGil /*with_gil*/) { sizes_ = client.read_many(items_); }
 
   nb::object finish() {
+    for (const auto& [i, why] : refused_) sizes_[i] = why;
     reads_.note_sizes(sizes_);
     return unwrap_batch(std::move(sizes_), return_exceptions_, kCast);
   }
@@ -156,6 +167,7 @@ class ReadMany {
   bool return_exceptions_;
   std::vector<ReadItem> items_;
   std::vector<Result<uint64_t>> sizes_;
+  std::vector<std::pair<size_t, Error>> refused_;
   HeldReads reads_;
 };
 

@@ -2,8 +2,6 @@
 error, where one should have the value and the other a miss. --control awaits both.
 """
 
-# marks: open
-
 import asyncio
 
 from leasehold import aio

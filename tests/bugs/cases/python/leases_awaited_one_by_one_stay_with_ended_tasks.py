@@ -3,8 +3,6 @@ and then `wait` in a loop. Looks for its gets waiting for the leases that it now
 --control awaits them with `gather`.
 """
 
-# marks: open
-
 import asyncio
 
 from leasehold import aio
