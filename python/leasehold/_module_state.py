@@ -6,19 +6,19 @@ so that what is checked of the copies holds for the module.
 
 import collections
 import functools
-import inspect
 import sys
 from collections.abc import Iterator
 from typing import Any
 
-from leasehold import _fsdp2
-from leasehold._arrays import bytes_of
+from leasehold import _fsdp2, _own_loads
+from leasehold._arrays import bytes_of, is_tensor
 from leasehold._modules import (
     Words,
     by_name,
     fsdp1_units,
     is_plain,
     local,
+    place_of,
     storage_of,
     tensors_of,
     tree,
@@ -28,8 +28,8 @@ from leasehold._pairing import is_extra_state
 from leasehold._tree import Layout, paths
 
 
-def take(module: Any) -> tuple[Any, set[Any]]:
-    """The state, and the keys of the entries that were widened."""
+def take(module: Any) -> tuple[Any, set[Any], dict[Any, Any]]:
+    """The state, the keys of the entries that were widened, and what to fill in their place."""
     _fsdp2.reshard_module(module)
     state, tensors = module.state_dict(), by_name(module)
     own = {*map(storage_of, tensors.values())}
@@ -37,11 +37,12 @@ def take(module: Any) -> tuple[Any, set[Any]]:
         k for k, each in state.items() if is_plain(local(each)) and storage_of(each) not in own
     ]
     if not copies:
-        return state, set()
+        return state, set(), _own_loads.set_apart(module, state)
     dtypes = {key: state[key].dtype for key in copies}
     _widen(state, copies, tensors)
     _tie(state, copies, _ties(module, tensors))
-    return state, {key for key in copies if state[key].dtype != dtypes[key]}
+    widened = {key for key in copies if state[key].dtype != dtypes[key]}
+    return state, widened, _own_loads.set_apart(module, state)
 
 
 def narrow(state: Any, widened: set[Any], published: Layout) -> None:
@@ -59,11 +60,20 @@ def load(module: Any, state: Any) -> None:
         for name, _ in tensors_of(part)
         if name not in vars(part).get("_non_persistent_buffers_set", ())
     }
-    is_a_part = {words(key) for key in state if not is_extra_state(key)} < saved_by_default
-    if is_a_part and "strict" in inspect.signature(module.load_state_dict).parameters:
-        module.load_state_dict(state, strict=False)
-    else:
+    saved = {words(key) for key, each in state.items() if is_tensor(each) and not is_extra_state(key)}
+    if not (saved and saved < saved_by_default and _load_part(module, state)):
         module.load_state_dict(state)
+
+
+def _load_part(module: Any, state: Any) -> bool:
+    """False if its method takes no `strict`, or has `**options` and sets that itself."""
+    try:
+        module.load_state_dict(state, strict=False)
+    except TypeError as error:
+        if "'strict'" in str(error):
+            return False
+        raise
+    return True
 
 
 def places(module: Any) -> list[Any]:
@@ -71,12 +81,7 @@ def places(module: Any) -> list[Any]:
     if fsdp1_units(module):  # It gives only copies, and by a collective call.
         return []
     _fsdp2.reshard_module(module)
-    return [(name, _place(each)) for name, each in by_name(module).items()]
-
-
-def _place(tensor: Any) -> Any:
-    data = local(tensor)
-    return data.device, data.data_ptr(), data.dtype, data.shape, data.stride()
+    return [(name, place_of(each)) for name, each in by_name(module).items()]
 
 
 def _widen(state: Any, copies: list[Any], tensors: dict[Words, Any]) -> None:
@@ -126,7 +131,7 @@ def _are_saved_alike(one: Any, other: Any) -> bool:
 def _ties(module: Any, tensors: dict[Words, Any]) -> Iterator[tuple[Words, Words]]:
     firsts: dict[Any, Words] = {}
     for name, tensor in tensors.items():
-        if (first := firsts.setdefault(_place(tensor), name)) != name:
+        if (first := firsts.setdefault(place_of(tensor), name)) != name:
             yield first, name
     names = {id(part): path for path, part in tree(module)}
     for unit in fsdp1_units(module):

@@ -65,3 +65,8 @@ def is_plain(value: Any) -> bool:
 
 def storage_of(tensor: Any) -> Any:
     return local(tensor).untyped_storage()
+
+
+def place_of(tensor: Any) -> Any:
+    data = local(tensor)
+    return data.device, data.data_ptr(), data.dtype, data.shape, data.stride()

@@ -9,7 +9,7 @@ import numpy as np
 
 from leasehold import _arrays, _copies, _fsdp2, _gpus, _module_state, _modules, _shards, _signatures
 from leasehold._arrays import Raw, Spec, is_tensor
-from leasehold._errors import InvalidArgument
+from leasehold._errors import InvalidArgument, Unavailable
 from leasehold._overlaps import Footprint
 from leasehold._pairing import is_extra_state
 from leasehold._shards import Box, Local
@@ -51,11 +51,13 @@ class Form:
 class Targets:
     """Describing thousands takes longer than filling them, so the last few forms are kept."""
 
-    def __init__(self, state: Any, *, is_of_module: bool) -> None:
+    def __init__(self, state: Any, *, is_of_module: bool, apart: Any = ()) -> None:
+        """A module's entries, or parts of them, are filled in those of `apart` if it has them."""
         loaded: frozenset[str] = frozenset()
         if is_of_module:
             loaded = frozenset(k for k in state if is_extra_state(k) or not is_tensor(state[k]))
             state = {key: value for key, value in state.items() if key not in loaded}
+            state.update(apart)
         if signed := _signatures.sign(state):
             self.given, self.data = signed.given, signed.data
             self.form = _recent.get(
@@ -95,9 +97,9 @@ class Into:
         """As they are now. The caller may have run or moved its model since the last look."""
         if is_module(self.given):
             if self._targets is None or self._places != _module_state.places(self.given):
-                self.state, self._widened = _module_state.take(self.given)
+                self.state, self._widened, apart = _module_state.take(self.given)
                 self._places = _module_state.places(self.given)
-                self._targets = Targets(self.state, is_of_module=True)
+                self._targets = Targets(self.state, is_of_module=True, apart=apart)
         elif self.given is not None:
             targets, self._targets = Targets(self.state, is_of_module=False), None
             _fsdp2.reshard_owners(targets.data)
@@ -110,13 +112,18 @@ class Into:
         return {key: fetched[key] for key in self.state} if is_module(self.given) else {}
 
     def load(self, fetched: Any, published: Layout) -> None:
-        if is_module(self.given):
-            self.state.update(self.to_load(fetched))
-            _module_state.narrow(self.state, self._widened, published)
-            was_made_in_mode = any(each.is_inference() for each in self.given.parameters())
-            mode = sys.modules["torch"].inference_mode
+        if not is_module(self.given):
+            return
+        self.state.update(self.to_load(fetched))
+        _module_state.narrow(self.state, self._widened, published)
+        tensors = (*self.given.parameters(), *self.given.buffers())
+        was_made_in_mode = any(each.is_inference() for each in tensors)
+        mode = sys.modules["torch"].inference_mode
+        try:
             with mode() if was_made_in_mode else contextlib.nullcontext():
                 _module_state.load(self.given, self.state)
+        except Exception as error:
+            raise Unavailable(f"the module's load_state_dict ended part way: {error!r}") from error
 
 
 _recent = _signatures.Recent[Form]()

@@ -152,7 +152,7 @@ class Reading:
             self._plan_given(_pairing.pairs(form.layout, index.layout))
             if form.loaded:
                 _pairing.check_keys(form.loaded, index.layout)
-                self._plan_new(_tree.numbers_under(index.layout, form.loaded))
+                self._plan_new(_tree.numbers_under(index.layout, form.loaded) - {*self._given})
         places = sorted(self._copies, key=lambda each: (each[0].start, each[0].stream))
         copies = [self._copies.pop(place) for place in places]
         checked = [copy for copy in copies if copy.is_checked]
