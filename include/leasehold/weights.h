@@ -143,7 +143,8 @@ class Snapshot {
   const Contents& contents() const;
   bool patches() const;  // Whether read() gains from what the buffers hold.
   // For a reader that cannot begin again with a newer set: this one then outlasts a node's failure.
-  Result<> hold_every_copy();
+  // False if some copy is missing or silent, which a later call may find.
+  Result<bool> hold_every_copy();
   // Fills each buffer with a range's runs, end to end, beginning with range number `first`. No two
   // buffers may overlap. After kLeaseInvalid, hold the set again.
   Result<> read(std::span<const MutableBytes> buffers, size_t first = 0) const;

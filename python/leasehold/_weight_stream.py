@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import threading
+import time
 from collections.abc import Callable
 from typing import Any
 
@@ -15,6 +16,8 @@ from leasehold._weight_reader import Reading, Runs
 
 AHEAD_BYTES = 32 << 20
 _ATTEMPTS = 8
+_OPENINGS = 3
+_READING_PER_SEARCH = 10  # Time. A search for missing copies may wait for a silent node.
 
 
 class Stream:
@@ -34,17 +37,38 @@ class Stream:
         self._only = only
         self._lock = threading.RLock()
         self._held: Snapshot | None = None
+        self._next_search = 0.0
         # Items that are read together, and the number of their first range.
         self._groups: collections.deque[tuple[Reading, int]] = collections.deque()
         self._ready: collections.deque[Any] = collections.deque()
 
     def _open(self, newer_than: int, wait: float) -> bool:
-        self._held = Snapshot.hold(self._client, self._name, newer_than, wait, self._choose, False)
-        if self._held is not None:
-            self._held.hold_every_copy()
+        for attempt in range(_OPENINGS):
+            self.close()
+            hold = self._client, self._name, newer_than, 0 if attempt else wait
+            self._held = Snapshot.hold(*hold, self._choose, False)
+            if self._held is None:
+                return False
             self.version, self.step = self._held.version(), self._index.step
-            self.metadata = _tree.Layout(self._index.metadata, []).build([])
-        return self._held is not None
+            if self._hold_every_copy(self._held) or not self._is_replaced():
+                break
+        self.metadata = _tree.Layout(self._index.metadata, []).build([])
+        return True
+
+    def _hold_every_copy(self, held: Snapshot) -> bool:
+        began = time.monotonic()
+        has_all = held.hold_every_copy()
+        self._next_search = began + (time.monotonic() - began) * _READING_PER_SEARCH
+        return has_all
+
+    def _is_replaced(self) -> bool:
+        """The copies that it lacks have then been freed."""
+        with contextlib.suppress(Unavailable):
+            newer = Snapshot.hold(self._client, self._name, self.version, 0, lambda *_: [], False)
+            if newer is not None:
+                with newer:
+                    return True
+        return False
 
     def _choose(self, sizes: list[int], stored: bytes) -> list[Runs] | str:
         try:
@@ -90,6 +114,8 @@ class Stream:
     def _read(self, reading: Reading, first: int) -> Any:
         if self._held is None:
             raise InvalidArgument("the stream is closed")
+        if time.monotonic() >= self._next_search:  # A repair may have made more.
+            self._hold_every_copy(self._held)
         for _ in range(_ATTEMPTS):
             with contextlib.suppress(LeaseInvalid):
                 return reading.read(self._held, None, first)
@@ -100,7 +126,7 @@ class Stream:
                 )
             if self._held is None or self._held.version() != self.version:
                 break
-            self._held.hold_every_copy()
+            self._hold_every_copy(self._held)
         self.close()
         raise Unavailable(f"the rest of this version of {self._name!r} is gone; stream it again")
 

@@ -202,7 +202,7 @@ void bind_weights(nb::module_& module) {
       .def("patches", [](Scoped<Snapshot>& self) { return self.open().patches(); })
       .def("hold_every_copy",
            [](Scoped<Snapshot>& self) {
-             self.run([](Snapshot& held) { return held.hold_every_copy(); });
+             return self.run([](Snapshot& held) { return held.hold_every_copy(); });
            })
       .def("read_to_gpu", read_to_gpu)
       .def("version", [](Scoped<Snapshot>& self) { return self.open().version(); })

@@ -199,12 +199,15 @@ Result<bool> Holder::lease(Histories histories, std::optional<Version> in_buffer
   return failed_with(rest, Errc::kInterrupted) ? rest : true;
 }
 
-Result<> Holder::hold_every_copy() {
+Result<bool> Holder::hold_every_copy() {
   const rpc::OwnSteps own_steps;
   client::Call call(*core_);
   client::Call brief = call.briefly(kLeaseAllLimit);
-  const Result<> leased = leases_.add_other_copies(brief);
-  return failed_with(leased, Errc::kInterrupted) ? leased : Result<>();
+  const std::shared_ptr<const client::Routes> known = core_->router.current();
+  Result<bool> leased = leases_.add_other_copies(brief);
+  if (leased.ok() && !*leased && core_->router.refresh(brief) && core_->router.current() != known)
+    leased = leases_.add_other_copies(brief);
+  return leased.ok() || failed_with(leased, Errc::kInterrupted) ? leased : false;
 }
 
 Result<> Holder::read(std::span<const MutableBytes> buffers, size_t first) const {

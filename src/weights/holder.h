@@ -21,7 +21,7 @@ class Holder {
   Version version() const { return version_; }
   const Contents& contents() const { return plan_->contents(); }
   bool patches() const { return reader_->patches(); }
-  Result<> hold_every_copy();
+  Result<bool> hold_every_copy();
   Result<> read(std::span<const MutableBytes> buffers, size_t first) const;
 
  private:

@@ -27,7 +27,12 @@ Result<bool> ShardLeases::add(client::Call& call, std::span<const std::string> k
   return whole;
 }
 
-Result<> ShardLeases::add_other_copies(client::Call& call) {
+Result<bool> ShardLeases::add_other_copies(client::Call& call) {
+  const Time now = boot_time();
+  for (auto& [key, copies] : held_) {
+    if (check(key).ok())
+      std::erase_if(copies, [&](const auto& held) { return !held->holding->check(now).ok(); });
+  }
   const Result<std::shared_ptr<const client::Routes>> routes = core_.router.routes(call);
   LH_TRY(routes);
   const size_t all = (*routes)->map.copies;
@@ -39,7 +44,7 @@ Result<> ShardLeases::add_other_copies(client::Call& call) {
     std::vector<std::string_view> lacking(keys.begin(), keys.end());
     for (std::span rest = lacking; !rest.empty();) LH_TRY(lease(call, take_window(rest), turn));
   }
-  return {};
+  return std::ranges::all_of(held_, [&](const auto& each) { return each.second.size() >= all; });
 }
 
 Result<bool> ShardLeases::lease(client::Call& call, std::span<const std::string_view> keys,

@@ -18,8 +18,9 @@ class ShardLeases {
   // Leases those that it lacks, and gives false if one is missing. Each `turn` starts with another
   // copy, and 0 with this host's.
   Result<bool> add(client::Call& call, std::span<const std::string> keys, uint8_t turn = 0);
-  // Leases the other copies of all that it has, as far as they are there and answer.
-  Result<> add_other_copies(client::Call& call);
+  // Leases the other copies of all that it has, as far as they are there and answer. They take
+  // the place of leases that have ended. Gives whether it now has every copy.
+  Result<bool> add_other_copies(client::Call& call);
   void keep_only(std::span<const std::string> keys);
   client::Core& core() const { return core_; }
   bool has(const std::string& key) const { return held_.contains(key); }

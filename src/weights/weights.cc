@@ -149,7 +149,7 @@ Snapshot::~Snapshot() = default;
 Version Snapshot::version() const { return holder_->version(); }
 bool Snapshot::patches() const { return holder_->patches(); }
 const Contents& Snapshot::contents() const { return holder_->contents(); }
-Result<> Snapshot::hold_every_copy() { return holder_->hold_every_copy(); }
+Result<bool> Snapshot::hold_every_copy() { return holder_->hold_every_copy(); }
 Result<> Snapshot::read(std::span<const MutableBytes> buffers, size_t first) const {
   return holder_->read(buffers, first);
 }
