@@ -40,7 +40,8 @@ struct ThreadState {
   Reactor* reactor = nullptr;
   wire::Spinner spinner;
   bool own_steps = false;
-  uint64_t reader = 0;  // See client::Reader.
+  uint64_t reader = 0;          // See client::Reader.
+  Time uninterrupted_until{0};  // See CleaningUp.
 };
 inline constinit thread_local ThreadState this_thread;
 
@@ -50,15 +51,20 @@ inline bool is_cancelled(const Cancelled* flag = this_thread.cancelled) {
 }
 
 // While a plain thread undoes the work of a call that may have been cancelled. What it writes
-// meanwhile must be keys that no other call has.
+// meanwhile must be keys that no other call has. Nothing interrupts it before `until`.
 class CleaningUp {
  public:
-  CleaningUp() = default;
+  explicit CleaningUp(Time until)
+      : outer_until_(std::exchange(this_thread.uninterrupted_until, until)) {}
   CleaningUp(const CleaningUp&) = delete;
   CleaningUp& operator=(const CleaningUp&) = delete;
-  ~CleaningUp() { this_thread.cancelled = outer_; }
+  ~CleaningUp() {
+    this_thread.cancelled = outer_;
+    this_thread.uninterrupted_until = outer_until_;
+  }
 
  private:
+  Time outer_until_;
   const Cancelled* outer_ = std::exchange(this_thread.cancelled, nullptr);
 };
 

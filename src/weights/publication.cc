@@ -214,7 +214,7 @@ Result<bool> Publication::win_verdict(const Manifest& manifest) {
 Publication::~Publication() {
   heartbeats_.clear();
   const rpc::OwnSteps own_steps;
-  const rpc::CleaningUp cleaning_up;
+  const rpc::CleaningUp cleaning_up(boot_time() + kSilence);  // Its claim runs out then.
   if (!core_->inherited() && state_ != State::kUnlisted && state_ != State::kInDoubt)
     std::ignore = tidy();
 }

@@ -87,6 +87,7 @@ bool Call::interrupted(Time now) {
   if (parent_ != nullptr) return parent_->interrupted(now);
   if (const rpc::Task* task = rpc::Task::current()) return task->interrupted();
   if (interrupted_ || background_ || !core_->options.interrupted) return interrupted_;
+  if (now < rpc::this_thread.uninterrupted_until) return false;
   if (std::chrono::abs(now - polled_at_) >= kPollEvery || rpc::is_cancelled()) {
     polled_at_ = now;
     const rpc::CallersCode callers;
