@@ -36,6 +36,7 @@ Result<> Dial::connect(const Result<wire::Connector>& connector) {
 
 Result<> Dial::greet(Stage stage, Result<Fd> socket) {
   LH_TRY(socket);
+  if (credentials_.on_socket) credentials_.on_socket(socket->get());
   stage_ = stage;
   handshake_.emplace(std::move(*socket), role_, credentials_, wanted_);
   return {};

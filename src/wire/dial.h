@@ -3,6 +3,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <functional>
+
 #include "wire/channel.h"
 #include "wire/messages.h"
 #include "wire/socket.h"
@@ -12,7 +14,8 @@ namespace leasehold::wire {
 struct Credentials {
   std::string secret;
   std::string name;
-  bool wants_tls = false;  // Whatever the other end requires.
+  bool wants_tls = false;                 // Whatever the other end requires.
+  std::function<void(int fd)> on_socket;  // If set, it is told of each that a client dials with.
 };
 
 // Whom a dial is for. No proof is sent to anyone else. Zero stands for any.

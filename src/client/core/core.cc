@@ -19,9 +19,17 @@ std::string name_of(const ClientOptions& options) {
   return fmt::format("{:.40}:{}@{}", program_invocation_short_name, getpid(), own_host_name());
 }
 
+wire::Credentials credentials_of(Core& core) {
+  wire::Credentials credentials{core.options.secret, name_of(core.options)};
+  if (core.has_job_secret) credentials.on_socket = [&core](int fd) { core.sockets.add(fd); };
+  return credentials;
+}
+
 void give_up(Core& core) {
   core.closed = true;
-  if (core.inherited()) core.sign_of_life.close_inherited();
+  if (!core.inherited()) return;
+  core.sign_of_life.close_inherited();
+  core.sockets.let_go_of_inherited();
 }
 
 }  // namespace
@@ -31,7 +39,7 @@ Core::Core(const std::vector<std::string>& seeds, const ClientOptions& client_op
     : options(client_options),
       has_job_secret(wire::ticket_in(options.secret).nonce != 0),
       salt(random_value<uint64_t>()),
-      router(seeds, {options.secret, name_of(options)}, options.transport, cluster),
+      router(seeds, credentials_of(*this), options.transport, cluster),
       forks_(forks_so_far()),
       write_ids_(random_value<uint64_t>()) {
   if (has_job_secret) janitor.wake();

@@ -6,6 +6,7 @@
 #include "client/core/janitor.h"
 #include "client/core/router.h"
 #include "client/core/sign_of_life.h"
+#include "client/core/sockets.h"
 #include "client/queue/queue_placement.h"
 #include "client/queue/queue_renewer.h"
 #include "client/reads/counts.h"
@@ -31,6 +32,7 @@ class Core {
   const ClientOptions options;
   const bool has_job_secret;
   SignOfLife sign_of_life{has_job_secret};
+  Sockets sockets;      // Only a job's are listed.
   const uint64_t salt;  // Spreads clients over the copies of a hot object.
   Counts counts;        // It outlives the router's connections.
   Router router;

@@ -2,8 +2,6 @@
 Looks for the job outliving its idle_ttl. --control lets the child end.
 """
 
-# marks: open
-
 import subprocess
 
 from tests.bugs import rig
