@@ -60,7 +60,9 @@ def load(module: Any, state: Any) -> None:
         for name, _ in tensors_of(part)
         if name not in vars(part).get("_non_persistent_buffers_set", ())
     }
-    saved = {words(key) for key, each in state.items() if is_tensor(each) and not is_extra_state(key)}
+    saved = {
+        words(key) for key, each in state.items() if is_tensor(each) and not is_extra_state(key)
+    }
     if not (saved and saved < saved_by_default and _load_part(module, state)):
         module.load_state_dict(state)
 
