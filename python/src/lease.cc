@@ -135,7 +135,7 @@ void PyLease::leave(nb::handle raised) {
   const std::vector<nb::object> views = std::exchange(views_, {});
   const absl::Cleanup let_go = [&] {
     for (const nb::object& view : views) nb::inst_ptr<PyView>(view)->close();
-    client::Internals::holding(lease_).release();
+    lease_.release();
   };
   OwedCheck owed = std::exchange(owed_check_, {});
   for (const nb::object& view : views) owed.take_over(nb::inst_ptr<PyView>(view)->owed_check);

@@ -205,7 +205,7 @@ Result<bool> Holder::hold_every_copy() {
   client::Call brief = call.briefly(kLeaseAllLimit);
   const std::shared_ptr<const client::Routes> known = core_->router.current();
   Result<bool> leased = leases_.add_other_copies(brief);
-  if (leased.ok() && !*leased && core_->router.refresh(brief) && core_->router.current() != known)
+  if (leased.ok() && !*leased && core_->router.refresh(call) && core_->router.current() != known)
     leased = leases_.add_other_copies(brief);
   return leased.ok() || failed_with(leased, Errc::kInterrupted) ? leased : false;
 }
