@@ -12,3 +12,5 @@
 It still waits for a lease that another task has been handed, which any thread may release, and for another client's get.
 
 **Test.** `python/blocking_get_freezes_a_loop_behind_an_awaited_get`.
+
+A [later fix](bug-call-waits-for-a-reader-that-it-holds-up.md) has the awaited call give the object back. Only a function under `aio.call` still makes the blocking call fail.

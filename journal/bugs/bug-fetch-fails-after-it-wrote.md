@@ -19,4 +19,4 @@ Once any rank may have written, an `InvalidArgument` becomes `Unavailable`, in o
 **Test.** `weights/fetch_raises_for_a_trainers_class_after_it_wrote`, `weights/module_that_saves_a_part_fails_a_fetch_after_it_wrote` and `weights/cancelled_rank_makes_a_written_fetch_look_refused`.
 `test_a_tensor_that_moves_during_a_copy_keeps_its_memory_and_fails_the_fetch` required `InvalidArgument`, and now requires `Unavailable`.
 
-**Cost.** The state's containers are built twice. An error of the module's own `load_state_dict` still comes after the fill, as that call's own.
+**Cost.** The state's containers are built twice. The module's own `load_state_dict` has [another entry](bug-fetch-spoils-a-modules-own-load.md).

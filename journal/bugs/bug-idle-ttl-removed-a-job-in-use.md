@@ -43,4 +43,5 @@ The cases are `jobs/next_jobs_ports_keep_a_dead_job` and `jobs/ports_of_clients_
 | Each dial stayed in a paused client's queue. After hours that was full, and the job was removed | A node holds one connection, with keepalives | `dials_fill_a_paused_clients_backlog` |
 | A forked child that had closed its client still had its parent's port | It closes that | `closed_forks_port_keeps_its_job_after_a_restart` |
 
-**Not fixed.** Such a child also has its parent's connections, which keep the job until it ends or the nodes restart. It cannot safely find them, since the inherited client's locks may be held. Nothing was built. The case is `jobs/closed_forked_client_keeps_its_job`.
+Such a child also had its parent's connections, which kept the job until it ended. The inherited client's locks may be held, so a job's client now lists its sockets without a lock.
+A child that closes the client, or makes its first call, puts a socket that leads nowhere in the place of each whose inode is still the same. The case is `jobs/closed_forked_client_keeps_its_job`.

@@ -8,8 +8,12 @@
 
 **Fix.** A vote of yes binds. Later failures only end the gathering. A coroutine that is cancelled before its vote votes no. After it, the coroutine returns the batch and is cancelled at its next `await`.
 
-**Open.** That coroutine still waits for the slowest rank, however short its timeout. A barrier before the vote would let it leave. But its vote would then run in the background, out of order with the program's next collective call on that group. The case `cancelled_rank_gets_nothing_and_the_other_trains` also requires promptness, so it is still expected to fail.
+That coroutine still waited for the slowest rank, however short its timeout. Ranks of a gloo group now meet before they vote. One that is cancelled meanwhile queues its vote of no at once,
+which keeps the group's exchanges in order, and leaves (`training/cancelled_rank_gets_nothing_and_the_other_trains`).
+
+**No fix exists** for a `group` that is a function. It blocks until all have come, and if it went on in the background, the program's next exchange would overlap it. `training/cancelled_rank_waits_for_its_groups_function` shows it.
+A group with only NCCL waits too. The same meeting should serve there, but needs two GPUs to try.
 
 **Test.** The case `rank_fails_after_its_vote_and_the_others_get_items`, and `test_a_cancelled_rank_has_the_outcome_of_the_others`.
 
-**Cost.** None.
+**Cost.** A rank of a gloo group notices the last one up to 2 ms late. At exit, one that has withdrawn waits for the others.

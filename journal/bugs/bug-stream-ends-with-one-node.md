@@ -12,4 +12,14 @@
 
 **Cost.** Up to two more lookups for each shard when a stream opens, and up to 2 s if a node is silent then. A lone sampler keeps both copies of a replaced set, not one.
 
-**What is left.** A set that is replaced between the two rounds of lookups, or opened while a copy is missing, still hangs on one copy.
+## A stream that found one copy
+
+**Found by** a model, by reading. A set that was replaced between the two rounds of lookups, or opened while a copy was missing, still hung on one copy.
+
+**Fix.** A stream whose set was replaced as it opened begins again with the newer one, up to twice. One that lacks a copy looks for it again before its reads, with a fresh map.
+
+**Cost.** Those searches take up to a tenth of the time of a stream that lacks a copy.
+
+**Test.** `weights/stream_that_found_one_copy_ends_with_one_node`.
+
+**What is left.** If the set is replaced before the stream has found a repaired copy, the publish frees that. A second failure then ends the stream, as the manual says.

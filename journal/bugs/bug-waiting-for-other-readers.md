@@ -22,7 +22,8 @@ An attempt that arrives late has a lower number, and releases nothing. A call th
 **Cause.** A call can give back only what it has taken itself.
 
 **Fix.** A function that fails after such a refusal uses no read. The reader that holds the higher hash gives up a quarter of its `timeout` early, so the other goes on.
-One must fail: each has seen a value that only one may have.
+One must fail, so `python/crossed_aio_calls_deadlock` has no fix. Each has seen a value that only one may have, and neither read may count while its function can be cancelled.
+To give either the other's object is a reader too many. To tell it of a miss is wrong if the other is then cancelled, which leaves the object stored.
 
 **Tests.** `python/crossed_aio_calls_use_up_objects`. `python/two_aio_calls_both_get_one_object` checks that functions which share a client are two readers.
 So are [coroutines](bug-coroutines-pass-each-other.md).
