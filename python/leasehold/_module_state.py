@@ -10,7 +10,7 @@ import sys
 from collections.abc import Iterator
 from typing import Any
 
-from leasehold import _fsdp2, _own_loads
+from leasehold import _fsdp2
 from leasehold._arrays import bytes_of, is_tensor
 from leasehold._modules import (
     Words,
@@ -28,8 +28,8 @@ from leasehold._pairing import is_extra_state
 from leasehold._tree import Layout, paths
 
 
-def take(module: Any) -> tuple[Any, set[Any], dict[Any, Any]]:
-    """The state, the keys of the entries that were widened, and what to fill in their place."""
+def take(module: Any) -> tuple[Any, set[Any]]:
+    """The state, and the keys of the entries that were widened."""
     _fsdp2.reshard_module(module)
     state, tensors = module.state_dict(), by_name(module)
     own = {*map(storage_of, tensors.values())}
@@ -37,12 +37,11 @@ def take(module: Any) -> tuple[Any, set[Any], dict[Any, Any]]:
         k for k, each in state.items() if is_plain(local(each)) and storage_of(each) not in own
     ]
     if not copies:
-        return state, set(), _own_loads.set_apart(module, state)
+        return state, set()
     dtypes = {key: state[key].dtype for key in copies}
     _widen(state, copies, tensors)
     _tie(state, copies, _ties(module, tensors))
-    widened = {key for key in copies if state[key].dtype != dtypes[key]}
-    return state, widened, _own_loads.set_apart(module, state)
+    return state, {key for key in copies if state[key].dtype != dtypes[key]}
 
 
 def narrow(state: Any, widened: set[Any], published: Layout) -> None:

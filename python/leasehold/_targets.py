@@ -7,7 +7,17 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from leasehold import _arrays, _copies, _fsdp2, _gpus, _module_state, _modules, _shards, _signatures
+from leasehold import (
+    _arrays,
+    _copies,
+    _fsdp2,
+    _gpus,
+    _module_state,
+    _modules,
+    _own_loads,
+    _shards,
+    _signatures,
+)
 from leasehold._arrays import Raw, Spec, is_tensor
 from leasehold._errors import InvalidArgument, Unavailable
 from leasehold._overlaps import Footprint
@@ -87,6 +97,8 @@ class Into:
         self.given = self.state = given
         self._targets: Targets | None = None
         self._widened: set[Any] = set()
+        self._apart: dict[Any, Any] = {}
+        self._published: Layout | None = None
         self._places: list[Any] = []  # Of a module's tensors, when its state dict was taken.
 
     def targets(self) -> Targets | None:
@@ -97,9 +109,9 @@ class Into:
         """As they are now. The caller may have run or moved its model since the last look."""
         if is_module(self.given):
             if self._targets is None or self._places != _module_state.places(self.given):
-                self.state, self._widened, apart = _module_state.take(self.given)
+                self.state, self._widened = _module_state.take(self.given)
                 self._places = _module_state.places(self.given)
-                self._targets = Targets(self.state, is_of_module=True, apart=apart)
+                self._set_apart()
         elif self.given is not None:
             targets, self._targets = Targets(self.state, is_of_module=False), None
             _fsdp2.reshard_owners(targets.data)
@@ -107,6 +119,17 @@ class Into:
                 _copies.refuse(self.state, targets.data)
             self._targets = targets
         return self._targets
+
+    def expect(self, published: Layout) -> None:
+        """The targets that are a module's copies take that set's dtypes."""
+        self._published = published
+        if self._apart and not _own_loads.are_as_published(self._apart, published):
+            self._set_apart()
+
+    def _set_apart(self) -> None:
+        self._targets, self._apart = None, {}  # The new copies need their memory.
+        self._apart = _own_loads.set_apart(self.given, self.state, self._published)
+        self._targets = Targets(self.state, is_of_module=True, apart=self._apart)
 
     def to_load(self, fetched: Any) -> dict[str, Any]:
         return {key: fetched[key] for key in self.state} if is_module(self.given) else {}

@@ -172,6 +172,10 @@ def paths(layout: Layout) -> list[Path]:
     return [first[number] for number in range(len(first))]
 
 
+def specs_by_path(layout: Layout) -> dict[Path, Spec]:
+    return {path: layout.specs[number] for number, path in _walk(layout.outline, ())}
+
+
 def holds_array(outline: Any) -> bool:
     return any(_walk(outline, ()))
 

@@ -113,7 +113,9 @@ class Fetch:
     def _choose(self, sizes: list[int], index: bytes) -> list[Runs] | str:
         """Touches none of the caller's arrays, since the set may never be published."""
         try:
-            targets, decoded = self._into.targets(), Index.decode(index, sizes)
+            decoded = Index.decode(index, sizes)
+            self._into.expect(decoded.layout)
+            targets = self._into.targets()
             self._chosen = decoded, Reading.of(decoded, targets.form if targets else None)
         except InvalidArgument as error:
             return str(error)

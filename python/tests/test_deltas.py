@@ -154,6 +154,9 @@ def test_what_changed_throughout_is_stored_whole_and_only_once(client):
         assert sampler.fetch() < renewed / 4 + 0.02
         assert same(sampler.state, trainer.state)
         assert same(weights.fetch(client, "policy").state, trainer.state)
+        if (share, renewed) == (0, 0):  # A shard's new base is due, which a thread stores.
+            until(lambda: any(each.key.endswith(".seal") for each in client.scan("policy")))
+            until(lambda: stored(client) < 1.06)
         assert stored(client) < 1.06
 
 
