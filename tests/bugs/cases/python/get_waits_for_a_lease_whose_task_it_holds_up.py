@@ -8,7 +8,6 @@ import sys
 
 import uvloop
 
-import leasehold
 from leasehold import aio
 from tests.bugs import rig
 
@@ -76,7 +75,7 @@ WAYS = {
 async def outcome(awaitable):
     try:
         return await awaitable
-    except leasehold.Error as error:
+    except Exception as error:
         return type(error).__name__
 
 
