@@ -10,6 +10,7 @@
 #include "client/reads/key_wait.h"
 #include "client/reads/lookup.h"
 #include "client/reads/read.h"
+#include "client/reads/value_buffer.h"
 #include "rpc/thread.h"
 
 namespace leasehold {
@@ -255,12 +256,17 @@ std::vector<Maybe<std::string>> Client::get_many(Keys keys, Duration wait) const
       keys,
       [&](std::span<BufferRequest> requests) {
         for (BufferRequest& request : requests) {
-          request.data = reinterpret_cast<std::byte*>(
-              values[request.index]->emplace(request.size, '\0').data());
+          Maybe<std::string>& value = values[request.index] = std::optional<std::string>();
+          if (Result<std::string> buffer = client::value_buffer(request.size); buffer.ok()) {
+            request.data = reinterpret_cast<std::byte*>(value->emplace(*std::move(buffer)).data());
+          } else {
+            value = buffer.error();
+          }
         }
       },
       wait);
   for (size_t i = 0; i < keys.size(); ++i) {
+    if (!values[i].ok()) continue;
     if (!sizes[i].ok()) {
       values[i] = sizes[i].error();
     } else if (!*sizes[i]) {

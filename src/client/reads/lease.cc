@@ -5,6 +5,7 @@
 #include "client/core/stopwatch.h"
 #include "client/reads/own_reads.h"
 #include "client/reads/read.h"
+#include "client/reads/value_buffer.h"
 #include "rpc/shared_segments.h"
 
 namespace leasehold {
@@ -56,7 +57,7 @@ Result<> allocate_copy(client::ViewState& view, uint64_t size) {
   const bool huge = size >= segment::kHugePage;
   void* memory = nullptr;
   if (posix_memalign(&memory, huge ? segment::kHugePage : kForAnyTensor, size) != 0)
-    return fail(Errc::kUnavailable, "no memory for a copy of {}", format_size(size));
+    return client::no_memory_for(size);
   view.copy.reset(memory);
   if (huge) madvise(memory, size, MADV_HUGEPAGE);
   view.bytes = {static_cast<std::byte*>(memory), size};
@@ -98,8 +99,9 @@ Result<uint64_t> Lease::read_into(MutableBytes buffer, uint64_t offset) const {
 }
 
 Result<std::string> Lease::read() const {
-  std::string value(size(), '\0');
-  LH_TRY(read_into(std::as_writable_bytes(std::span(value))));
+  Result<std::string> value = client::value_buffer(size());
+  LH_TRY(value);
+  LH_TRY(read_into(std::as_writable_bytes(std::span(*value))));
   return value;
 }
 
