@@ -17,3 +17,9 @@
 **Still open.** A model tester found that on three nodes about 1% of such overwrites are `Full` if each follows a get of its key. That get's lease may still be held at a copy, but this is not confirmed, and no fix was tried. The case is `jobs/full_job_refuses_an_overwrite_after_a_get`.
 
 **Tests.** `training/ranks_that_wait_for_room_take_each_other_for_dead`, `training/full_job_keeps_a_dead_publishers_shards` and `jobs/full_job_refuses_small_overwrites`.
+
+## Why a publish's records have no whole fix
+
+The index of a publish from an iterator is known only at its end, and has any size, since it holds the names and all values that are no arrays. So no room can be set aside for it at the start.
+The older set must stay until the new one is whole, so its room cannot be used. A loan for it would have no bound, and would never come back after a first publish, which breaks the job's limit.
+A bounded loan for small indexes, the manifest and the verdict would help some publishes, and use up the one that heartbeats need. It was not built.

@@ -31,7 +31,7 @@ const char* explain(Status status) {
     case Status::kUnsure:
       return "the write could not be confirmed on enough copies";
     case Status::kTooOld:
-      return "the node cannot tell what the write did: it was cut off, or a copy is down";
+      return wire::kWhyTooOld;
     case Status::kReserveFirst:
       return "the put must first reserve its room on every copy";
     case Status::kUnknown:

@@ -11,6 +11,7 @@
 #include "weights/delta/shadow.h"
 #include "weights/strays.h"
 #include "weights/stream_writer.h"
+#include "wire/recent_writes.h"
 
 namespace leasehold::weights {
 namespace {
@@ -20,6 +21,7 @@ constexpr uint64_t kShards = 2048;
 constexpr uint64_t kLeastShard = 256 * kKiB;
 constexpr uint64_t kMostShard = 32 * kMiB;
 constexpr uint64_t kOpenShard = 2 * kMiB;
+constexpr int kMostRepeats = 4;
 
 uint64_t total(std::span<const uint64_t> sizes) { return std::reduce(sizes.begin(), sizes.end()); }
 
@@ -41,6 +43,21 @@ std::vector<std::string> busy_hosts(std::span<const Stream> streams, uint64_t se
 Result<> check_shards(const Set& set) {
   if (Set::decode(set.name, set.encode())) return {};
   return Error{Errc::kInvalidArgument, "the set would have too many shards"};
+}
+
+// The nodes answer, but have forgotten whether they took the write, as after a restart.
+template <typename T>
+bool is_forgotten(const Result<T>& result) {
+  return failed_with(result, Errc::kUnavailable) &&
+         result.error().message.find(wire::kWhyTooOld) != std::string::npos;
+}
+
+// For a step that does no harm if it is made twice.
+template <typename Step>
+auto until_known(Step step) {
+  auto result = step();
+  for (int repeat = 0; repeat < kMostRepeats && is_forgotten(result); ++repeat) result = step();
+  return result;
 }
 
 }  // namespace
@@ -79,18 +96,18 @@ Result<> Publication::begin(std::span<const Stream> streams, const PublishOption
     return Error{Errc::kInvalidArgument, "the name is too long for the keys of the set's shards"};
   const Maybe<Manifest> previous = make_way();
   LH_TRY(previous);
+  if (*previous) previous_ = (*previous)->version;
 
   began_ = boot_time();
   state_ = State::kWriting;
   LH_TRY(keep_alive(set_.claim(), ""));
-  LH_TRY(records_->put(set_.mark(), "",
-                       {.retention = {.keep = true, .ttl = set_.ttl}, .wait = wait_}));
+  LH_TRY(put_own(set_.mark(), "", {.retention = {.keep = true, .ttl = set_.ttl}, .wait = wait_}));
   // Where every copy is down, this is what lets a key that is new be known to be missing.
   const Result<bool> removed = records_->remove(set_.verdict());
   if (failed_with(removed, Errc::kInterrupted)) return removed.error();
   LH_TRY(list_set(*previous));
   if (!set_.is_open) LH_TRY(put_index(options.index));
-  return keep_alive(Announcement::key(set_.name, *previous ? (*previous)->version : 0),
+  return keep_alive(Announcement::key(set_.name, previous_),
                     Announcement{set_, busy_hosts(streams, total(set_.sizes))}.encode());
 }
 
@@ -112,7 +129,7 @@ Result<> Publication::list_set(const std::optional<Manifest>& last) {
     set_.needs = last->set.needs;
     set_.needs.push_back(last->set.id);
   }
-  LH_TRY(records_->put(set_.slot(), set_.encode(), {.retention = {.keep = true}, .wait = wait_}));
+  LH_TRY(put_own(set_.slot(), set_.encode(), {.retention = {.keep = true}, .wait = wait_}));
   if (set_.needs.empty()) return {};
   Maybe<Manifest> current = catalog_.last_manifest();
   if (current.ok()) current = catalog_.current(*current);
@@ -134,7 +151,7 @@ Result<> Publication::put_histories(std::span<const std::string> receipts) {
   }
   std::erase_if(set_.needs, [&](const std::string& id) { return !used.contains(id); });
   if (!used.empty())
-    LH_TRY(records_->put(delta::history_key(set_), wire::encode(texts), set_.put_options(wait_)));
+    LH_TRY(put_own(delta::history_key(set_), wire::encode(texts), set_.put_options(wait_)));
   return {};
 }
 
@@ -150,7 +167,7 @@ Result<> Publication::put_index(Bytes index) {
 
 Result<> Publication::keep_alive(const std::string& key, const std::string& value) {
   Result<std::unique_ptr<Heartbeat>> heartbeat =
-      Heartbeat::start(*records_, key, value, kSilence, wait_);
+      until_known([&] { return Heartbeat::start(*records_, key, value, kSilence, wait_); });
   LH_TRY(heartbeat);
   heartbeats_.push_back(*std::move(heartbeat));
   return {};
@@ -179,9 +196,8 @@ Result<Version> Publication::commit(std::span<const std::string> receipts, Bytes
     return fail(Errc::kInvalidArgument, "publishing took longer than the ttl of {}",
                 format_duration(set_.ttl));
   }
-  LH_TRY(catalog_.keep_name_ahead_of(set_, wait_));
-  const Maybe<Version> put = records_->put(
-      set_.name, manifest.encode(), {.retention = {.keep = true, .ttl = set_.ttl}, .wait = wait_});
+  LH_TRY(until_known([&] { return catalog_.keep_name_ahead_of(set_, wait_); }));
+  const Maybe<Version> put = put_manifest(manifest.encode());
   if (!failed_with(put, Errc::kFull)) state_ = State::kInDoubt;
   if (failed_with(put, Errc::kInterrupted)) state_ = State::kInterrupted;
   LH_TRY(put);
@@ -194,8 +210,27 @@ Result<Version> Publication::commit(std::span<const std::string> receipts, Bytes
   return fail(Errc::kUnavailable, "publishing '{}' stalled, and its shards may be gone", set_.name);
 }
 
+Result<> Publication::put_own(const std::string& key, std::string_view value,
+                              const PutOptions& options) {
+  LH_TRY(until_known([&] { return records_->put(key, value, options); }));
+  return {};
+}
+
+// A second put could come after a newer set's, so it is made only if the name is as it was.
+Maybe<Version> Publication::put_manifest(const std::string& value) {
+  const PutOptions options{.retention = {.keep = true, .ttl = set_.ttl}, .wait = wait_};
+  for (int repeat = 0;; ++repeat) {
+    Maybe<Version> put = records_->put(set_.name, value, options);
+    if (!is_forgotten(put)) return put;
+    const Maybe<Record> now = records_->get(set_.name);
+    LH_TRY(now);
+    if (*now && (*now)->value == value) return std::optional((*now)->version);
+    if (repeat == kMostRepeats || (*now && (*now)->version != previous_)) return put;
+  }
+}
+
 Result<bool> Publication::win_verdict(const Manifest& manifest) {
-  Result<bool> confirmed = catalog_.confirm(manifest, wait_);
+  Result<bool> confirmed = until_known([&] { return catalog_.confirm(manifest, wait_); });
   if (!failed_with(confirmed, Errc::kFull)) return confirmed;
   const Result<> kept = catalog_.keep_name_from(set_);
   const Result<bool> condemned = kept.ok() ? catalog_.condemn(set_) : kept.error();

@@ -36,6 +36,8 @@ class Publication {
   Result<> put_histories(std::span<const std::string> receipts);
   Result<> put_index(Bytes index);
   Result<> keep_alive(const std::string& key, const std::string& value);
+  Result<> put_own(const std::string& key, std::string_view value, const PutOptions& options);
+  Maybe<Version> put_manifest(const std::string& value);
   Result<bool> win_verdict(const Manifest& manifest);
   Result<> tidy();
 
@@ -46,6 +48,7 @@ class Publication {
   Moves moves_;  // Of the index.
   Duration wait_{0};
   Time began_{0};
+  Version previous_ = 0;  // Of the manifest that was there as it began.
   State state_ = State::kUnlisted;
   std::optional<Manifest> published_;
   std::vector<std::unique_ptr<Heartbeat>> heartbeats_;

@@ -7,6 +7,7 @@
 #include "support/fixture.h"
 #include "weights/holder.h"
 #include "weights/publication.h"
+#include "wire/recent_writes.h"
 
 namespace leasehold::support {
 namespace {
@@ -86,6 +87,36 @@ class Weights : public TcpNodeTest {
 
   void end_claims() const { must(client_->remove_prefix(kName + "/.writing/")); }
 };
+
+TEST_F(Weights, APublishGoesOnThoughTheNodesForgetWhatAnyOfItsPutsDid) {
+  for (const bool took_effect : {false, true}) {
+    for (int at = 0, puts = 1; puts > at; ++at) {
+      SCOPED_TRACE(testing::Message() << took_effect << " at " << at);
+      publish(1);
+      puts = 0;
+      const auto forget = [&](const Step& step) -> Result<> {
+        if (step.call != "put" || puts++ != at) return {};
+        if (took_effect) must(client_->put(step.key, as_bytes(step.value), {{.keep = true}}));
+        return Error{Errc::kUnavailable, wire::kWhyTooOld};
+      };
+      const Version version = must(publish(2, forget));
+      EXPECT_EQ(fetch().version, version);
+      EXPECT_EQ(fetch().step, 2);
+    }
+  }
+}
+
+TEST_F(Weights, AForgottenManifestIsNotPutAgainOverANewerOne) {
+  publish(1);
+  const auto overtake = [&](const Step& step) -> Result<> {
+    if (!step.puts_manifest()) return {};
+    must(client_->put(kName, as_bytes(step.value), {{.keep = true}}));
+    publish(3);
+    return Error{Errc::kUnavailable, wire::kWhyTooOld};
+  };
+  EXPECT_EQ(error_code(publish(2, overtake)), Errc::kUnavailable);
+  EXPECT_EQ(fetch().step, 3);
+}
 
 TEST_F(Weights, SeveralWritersFillASetInPartsOfAnySize) {
   const std::array<std::string, 3> values{test_value(1, 5 * kShard), "", test_value(2, 2345)};
