@@ -20,3 +20,4 @@ That decides among the partitions that a move could take. Those clusters now rea
 15 million objects needs. The manual says to leave room.
 
 **Tests.** `load/large_cluster_is_full_at_half_of_max_objects` and `Planner.MembersThatJoinLaterHoldAboutAsMuchInEachShard`.
+What is left shows in `load/repaired_cluster_is_full_at_60_percent_of_max_objects`: after four losses, 44 nodes were full at 60% and 61%, where the 48 reach 79%.
