@@ -39,5 +39,10 @@ A first version took the holders from the client's map, which lacks the old copi
 
 Such a merge also [filled every node](bug-merge-filled-every-node.md), and [stopped `remove_prefix` and saves](bug-merge-stopped-remove-prefix.md).
 
+**A short chain.** Where every node had a part in the partition, as on four or five, nobody could join its chain. So no miss or remove could be confirmed. Old copies were kept out of a chain under restore, since one with no room would have stopped it.
+An old copy now joins a merge that has no room. It passes over the restored entries that do not fit, and is filled afterwards. It makes way if the merge moves.
+The tests are `cluster/merge_without_room_stops_misses`, `cluster/part_of_a_merge_without_room_cannot_be_removed` and `Reopening.AnOldCopyFillsTheChainOfAMergeWithNoRoomAndMakesWayForNewNodes`.
+The simulator was also run once, for 1,200 seeds of `--merges`, with an old copy in every merge that passed over two thirds of the entries. None failed. That copy evicts for what the head has room for.
+
 **Still open.** The merge itself waits for room, and so do queue items and objects with `reads` that are on the layer, since only the head counts. So does everything if two layers are left.
-Where every node has a part in the partition, its chain is short, so misses and counted reads wait too (`cluster/merge_without_room_stops_misses`). A shard whose records are full of long keys is not helped by removing them, since each leaves a tombstone.
+A shard whose records are full of long keys is not helped by removing them, since each leaves a tombstone.

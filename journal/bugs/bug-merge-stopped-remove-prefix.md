@@ -17,7 +17,10 @@ It looks the keys up first, to count them.
 **Still open.** A save is `Unavailable` while any partition is being merged, as `docs/save.md` says (`cluster/merge_without_room_stops_every_save`). No fix was built. A snapshot is cut on heads, and a prefix of
 any size has keys in every partition, whose newest values may be on the layer. To pass over a partition in which no holder has the prefix would help only small saves. A fix needs a snapshot that spans the head and the layer.
 
-A model tester found two removals that are still `Unavailable` with every node up. Neither cause was traced, and no fix was tried, for lack of time.
+A model tester found two more removals that were `Unavailable` with every node up. One was of a few keys, on 4 or 5 nodes. Its [chain was short](bug-merge-had-no-room.md#a-merge-that-fits-on-no-node), which is fixed.
 
-- The group's small keys fill the table (`cluster/merge_that_fills_a_table_cannot_be_removed`). By the code, a key that is only on the layer needs a slot for its tombstone, and the tombstones of removed keys keep theirs until the merge ends.
-- A few keys are removed, on 4 or 5 nodes, some seconds after the merge has stopped (`cluster/part_of_a_merge_without_room_cannot_be_removed`). Probably the chain is short, with no room for a second copy, so the remove cannot be confirmed.
+In the other, the group's small keys fill the table (`cluster/merge_that_fills_a_table_cannot_be_removed`). A key that is only on the layer needs a slot for its tombstone, and the head's removed keys keep theirs until the merge ends.
+
+**Tried.** With a full chain, a second `remove_prefix` removed two lots of 4,700 keys, in 4 of 4 runs. With lots of 6,000 or 7,000 it still fails, so the case now has 7,000.
+On ten nodes, nine were then filled, with that fix or without it.
+A fix needs a removal that takes no slot for each key. A range tombstone would do, but its covered values must not reach the head between the client's last survey and its arrival, and it would cover a load's own mark. That was not built.

@@ -71,6 +71,12 @@ Past past_of(const Locked& at, const Operation& put, Object entry) {
   return put.version <= at.state().horizon ? Past::kUnknown : Past::kUnseen;
 }
 
+// An old copy that has joined a merge must not hold it up. It is filled afterwards.
+bool may_pass_over(const Locked& at, const Pending& write) {
+  return at.role().returned() && at.role().merging != 0 && write.origin == Origin::kChain &&
+         write.op.id == 0;
+}
+
 // A refusal takes the put back, which is wrong if a reader may have seen it, and it holds up
 // repair. Instead, an evictable value counts as stored and evicted. Any other waits for room: a
 // joiner is sent it again before it is in sync, and an in-sync copy keeps the sender waiting.
@@ -78,7 +84,7 @@ Verdict without_room(const Locked& at, Pending& pending) {
   Operation& op = pending.op;
   const bool repairs = op.resent && op.id == 0;
   if (!is_evictable(op.retention) || !(op.exposed || repairs)) {
-    if (!op.exposed) return Status::kFull;
+    if (!op.exposed && !may_pass_over(at, pending)) return Status::kFull;
     LH_PROBE("chain.copy_owed");
     return at.role().joining() ? Status::kNoCopy : Status::kBusy;
   }
@@ -179,6 +185,7 @@ Verdict apply_remove(const Locked& at, Pending& pending) {
     pending.result = Status::kOk;
   }
   if (!at.shard.remove(pending.key(), op.version, op.unfound ? 0 : op.id)) {
+    if (!entry && may_pass_over(at, pending)) return Status::kNoCopy;
     // A merge moves to another node only if its restorer hears that this one is full.
     return ask_for_slots(at) || pending.origin != Origin::kRestore ? Status::kBusy : Status::kFull;
   }

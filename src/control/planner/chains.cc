@@ -64,8 +64,10 @@ void apply_report(Draft& draft, MemberIndex from, const Report& report) {
     if (const Copy* joiner = filled_by(partition, from)) {
       note_full(map.members[joiner->member]);
       draft.stuck.push_back(claim.partition);
-    } else if (restores(partition, from) && set_aside_returned(partition)) {
+    } else if (restores(partition, from) && partition.fallback.merging == 0 &&
+               set_aside_returned(partition)) {
       // Its room may be taken by removed values, which it cannot find until the restore ends.
+      // A merge passes it over instead.
       draft.new_term(claim.partition);
     }
   }

@@ -114,6 +114,10 @@ inline bool has_data(const Partition& partition, MemberIndex member) {
   return holds(partition, member) || partition.fallback.find(member) != nullptr;
 }
 
+inline bool is_stuck_merge(const Partition& partition) {
+  return partition.no_room && partition.fallback.merging != 0;
+}
+
 inline bool is_meant_for(const Partition& partition, MemberIndex member) {
   return has_data(partition, member) || std::ranges::count(partition.fallback.heirs, member) > 0;
 }

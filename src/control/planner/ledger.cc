@@ -137,7 +137,8 @@ bool Ledger::fits(PartitionId id, MemberIndex member, Fit fit,
 std::optional<MemberIndex> Ledger::pick_old(PartitionId id, Fit fit,
                                             std::optional<MemberIndex> donor) const {
   const Partition& partition = draft_.map.partitions[id];
-  if (restorer_of(draft_.map, partition)) return std::nullopt;
+  // A merge with no room may last, and a short chain can confirm no remove or miss.
+  if (restorer_of(draft_.map, partition) && !is_stuck_merge(partition)) return std::nullopt;
   const auto rank = [](const OldCopy& old) { return std::pair(!old.has_claim(), old.since); };
   const OldCopy* oldest = nullptr;
   for (const OldCopy& old : partition.fallback.old_copies) {

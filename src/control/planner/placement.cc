@@ -290,7 +290,7 @@ std::optional<MemberIndex> pick_for_merge(const Draft& draft, Ledger& ledger, Pa
 // no such member.
 bool relieve_full_head(Draft& draft, Ledger& ledger, PartitionId id) {
   const Partition& partition = draft.map.partitions[id];
-  if (!partition.no_room || partition.fallback.merging == 0 || partition.chain.empty() ||
+  if (!is_stuck_merge(partition) || partition.chain.empty() ||
       std::ranges::any_of(partition.chain, &Copy::replaced))
     return true;
   const MemberIndex head = partition.chain[0].member;
@@ -301,7 +301,10 @@ bool relieve_full_head(Draft& draft, Ledger& ledger, PartitionId id) {
   if (!receiver) return false;
   LH_PROBE("control.full_head_relieved");
   note_full(draft.map.members[head]);
-  ledger.change(id, [](auto& chain) { chain[0].replaced = true; });
+  ledger.change(id, [&](auto& chain) {
+    set_aside_returned(draft.map.partitions[id]);  // Only the first joiner is filled.
+    chain[0].replaced = true;
+  });
   ledger.append(id, *receiver, CopyState::kJoining);
   return true;
 }

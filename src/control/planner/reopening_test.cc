@@ -262,6 +262,24 @@ TEST_F(Reopening, ALargeMergeIsTriedOnlyWhereItMayFit) {
   EXPECT_TRUE(std::ranges::is_permutation(chain(), roomy));
 }
 
+TEST_F(Reopening, AnOldCopyFillsTheChainOfAMergeWithNoRoomAndMakesWayForNewNodes) {
+  begin_merge(form(4));
+  cluster_.overfull = cluster_.full = {1, 2, 3, 4};
+  for (int round = 0; round < 4; ++round) {
+    cluster_.step(kMergeRoomWait);
+    cluster_.settle();
+    ASSERT_FALSE(is_open());
+    EXPECT_EQ(chain().size(), 2);
+  }
+  const Ids added{cluster_.add(4), cluster_.add(4)};
+  for (int round = 0; round < 4; ++round) {
+    cluster_.step(kMergeRoomWait);
+    cluster_.settle();
+  }
+  EXPECT_TRUE(is_open());
+  EXPECT_TRUE(std::ranges::is_permutation(chain(), added));
+}
+
 TEST_F(Reopening, FreshCopiesThatWereNeverMergedOutlastTheLossOfTheOldest) {
   const Ids holders = form(12);
   const Ids fresh = begin_merge(holders);

@@ -10,7 +10,7 @@ import time
 import leasehold
 from tests.bugs import rig
 
-count, size = (600, 16 * rig.KiB) if rig.CONTROL else (4700, 8)
+count, size = (600, 16 * rig.KiB) if rig.CONTROL else (7000, 8)
 cluster = rig.Cluster(4, 16, **rig.LEAN)
 tag, holders = cluster.tags()(2, 3), cluster.nodes[2:]
 

@@ -3,8 +3,6 @@ return. No node has room for both lots, or for a second copy. Looks for a get of
 fails. --control: the merge fits.
 """
 
-# marks: open, racing
-
 from tests.bugs import rig
 
 from ._merge_without_room import stop_merge

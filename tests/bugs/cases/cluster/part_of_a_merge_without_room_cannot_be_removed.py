@@ -2,8 +2,6 @@
 few of its keys failing, on 5 nodes. --control has 6 nodes.
 """
 
-# marks: open
-
 import time
 
 import leasehold
