@@ -16,5 +16,8 @@ The window frees nothing until a put succeeds.
 
 **Still open.** Another model tester made the window a queue: take an episode, put its next turn, and then say `done`. Those items count as spare, and the job stops in the same way, in 3 of 3 runs:
 `cluster/repair_stops_a_job_whose_episodes_wait_in_a_queue`. So judging by kind has failed for this input, and a node cannot see that an item's `done` waits for a put.
-To count no items would bring back the repair that never ends on a queue's backlog. To stop once a wait ends in `Full` is too late, since a copy that has been made is not given up.
+
+**Tried.** A model counted no items as spare. This case and the one of a queue's limit then passed in 3 of 3 runs, though the job crawled. But repair beside a plain backlog, which had taken seconds, left over 1,000 copies missing after 40 s, in 3 of 3.
+That is the commoner job, so it was not kept. No rule on a node can serve both. Take a second job that says `done` even if its put has failed. The nodes see the same calls from both until repair has taken the last room, which only the second can spare.
+To stop once a wait ends in `Full` is too late, since a copy that has been made is not given up.
 It needs copies that do not fit at all: 84% on four nodes here, and over 98% on sixty.
