@@ -39,5 +39,8 @@ A stand-in that was replaced by another, and came back, cost nothing in two runs
 
 **Cost.** Stand-ins share the log, so it fills up to twice as fast.
 
-**Still open,** by reading. The objects go at a restart once the log has passed its 1.5 million notes, or has found its file system full. A bounded record [must end somewhere](../replication/notes-of-absence.md#full-notes-during-a-repair).
-One partition's go if the last copy with a record is killed in a merge, or as a stand-in or follower during a write there. They also go if the stand-in has had its fill of earlier pages, but by then a repair has begun, and they count as evicted.
+**Still open.** On four nodes or more, the stand-in fills a second copy, and that takes over while it restarts. Its pages came by a fill, without the notes, so the objects still go: `cluster/stand_ins_successor_costs_what_only_a_returning_node_has`.
+To keep the stand-in's record through writes in flight was built, and changed nothing there, in 8 of 8 runs. A fill would have to carry the notes, or the merge ask the stand-in too. Neither was built, since a mistake there brings removed keys back.
+
+By reading, the objects also go at a restart once the log has passed its 1.5 million notes, or has found its file system full. A bounded record [must end somewhere](../replication/notes-of-absence.md#full-notes-during-a-repair).
+One partition's go if the last copy with a record is killed in a merge, or as a stand-in or follower during a write there. They go if the stand-in has had its fill of earlier pages, but by then a repair has begun, and they count as evicted.

@@ -1,0 +1,28 @@
+"""A node has plain keys that its partner has evicted, and goes down. The partner's machine is lost.
+The stand-in fills a second copy, which takes over while the stand-in restarts. Looks for the first
+node dropping those keys as it returns. --control: the stand-in does not restart.
+"""
+
+# marks: open, racing
+
+from tests.bugs import rig
+from tests.recorder.layout import partition
+
+from ._sole_values import leave_on_a_dead_node
+
+cluster = rig.Cluster(4, 16, lease_ttl="300s", rejoin_wait="10m", **rig.LEAN)
+tag, (holder, partner) = cluster.tags()(0, 1), cluster.nodes[:2]
+stored = leave_on_a_dead_node(cluster)
+stand_in = cluster.chains()[partition(tag)][1]
+partner.lose()
+stored |= rig.keep_all(cluster.client(timeout=40), [f"new/{tag}"], 100)
+if not rig.CONTROL:
+    stand_in.kill()
+    rig.until(lambda: stand_in not in cluster.chains()[partition(tag)], 40, "the failover")
+    stand_in.start(wait=False)
+partner.start(wait=False)
+holder.start()
+cluster.settle()
+counts = rig.tally(cluster.c, stored)
+rig.allow_only(counts, "right", "missing")
+rig.verdict(counts["missing"], f"after its return: {dict(counts)}")
