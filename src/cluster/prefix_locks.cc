@@ -7,23 +7,64 @@ using enum wire::LockPrefix::Use;
 
 constexpr size_t kMostPrefixLocks = 1024;
 constexpr size_t kMostLocksOfAJob = 128;
+constexpr size_t kMostWholePartsInAReport = 32;
 
 }  // namespace
 
 void PrefixLocks::keep_in(segment::Memory& memory) {
   const Lock lock(mutex_);
-  std::vector<Held> found;
+  std::vector<wire::LockRecord> found;
   if (!wire::decode(memo_.emplace(memory, segment::Memo::Topic::kPrefixLocks).text(), found))
     return;
-  for (Held& each : found) {
-    if (each.ended) end(each);
-    all_.push_back(std::move(each));
+  for (wire::LockRecord& each : found) {
+    Held& held = all_.emplace_back(Held{std::move(each)});
+    if (held.ended) end(held);
   }
+}
+
+std::list<PrefixLocks::Held>::iterator PrefixLocks::find(std::string_view prefix, uint64_t id) {
+  return std::ranges::find_if(
+      all_, [&](const Held& each) { return each.id == id && each.prefix == prefix; });
+}
+
+std::vector<wire::ReportLock> PrefixLocks::unfinished_before(uint32_t epoch) const {
+  const Lock lock(mutex_);
+  std::vector<wire::ReportLock> reports;
+  for (const Held& each : all_) {
+    if (each.unfinished && each.epoch < epoch) reports.push_back({.work = each});
+    if (!each.was_whole()) continue;
+    for (wire::ReportLock& report : reports) {
+      std::vector<wire::LockRecord>& parts = report.made_whole;
+      if (!each.prefix.starts_with(report.work.prefix)) continue;
+      std::erase_if(parts, [&](const auto& part) { return part.prefix.starts_with(each.prefix); });
+      if (parts.size() == kMostWholePartsInAReport) parts.erase(parts.begin());
+      parts.push_back(each);
+    }
+  }
+  return reports;
+}
+
+void PrefixLocks::take_on(const wire::ReportLock& report, Time now) {
+  const Lock lock(mutex_);
+  const wire::LockRecord& work = report.work;
+  if (find(work.prefix, work.id) != all_.end() || !make_room(work.asker, now)) return;
+  insert(work);
+  for (const wire::LockRecord& part : report.made_whole) {
+    if (const auto known = find(part.prefix, part.id); known != all_.end()) all_.erase(known);
+    if (make_room(part.asker, now)) insert(part);
+  }
+  keep();
+}
+
+void PrefixLocks::insert(const wire::LockRecord& record) {
+  const auto is_later = [&](const Held& each) { return each.epoch > record.epoch; };
+  Held& held = *all_.insert(std::ranges::find_if(all_, is_later), Held{record});
+  if (held.ended) end(held);
 }
 
 // A finished removal matters only as a part of something unfinished.
 void PrefixLocks::keep() {
-  std::vector<Held> kept;
+  std::vector<wire::LockRecord> kept;
   std::vector<std::string_view> torn;
   for (const Held& each : all_) {
     const auto is_around = [&](std::string_view wider) { return each.prefix.starts_with(wider); };
@@ -35,11 +76,9 @@ void PrefixLocks::keep() {
 }
 
 PrefixLocks::Answer PrefixLocks::apply(const wire::LockPrefix& request, Time now, uint64_t asker,
-                                       uint32_t members) {
+                                       uint32_t members, uint32_t epoch) {
   const Lock lock(mutex_);
-  const auto own = std::ranges::find_if(all_, [&](const Held& each) {
-    return each.id == request.id && each.prefix == request.prefix;
-  });
+  const auto own = find(request.prefix, request.id);
   const bool is_new = own == all_.end();
   if (is_new && request.has_lapsed) return {.rival_lasts = wire::kLockNotRecalled};
   if (!is_new && own->ended) return {wire::Status::kLeaseInvalid};
@@ -54,9 +93,9 @@ PrefixLocks::Answer PrefixLocks::apply(const wire::LockPrefix& request, Time now
   for (Held& each : all_) {
     if (is_rival(each)) end(each);
   }
-  Held& held =
-      is_new ? all_.emplace_back(Held{std::string(request.prefix), request.id, request.use, asker})
-             : *own;
+  Held& held = is_new ? all_.emplace_back(Held{
+                            {std::string(request.prefix), request.id, request.use, asker, epoch}})
+                      : *own;
   const bool is_news = is_new || request.ends || (request.unmarked && !held.unfinished);
   held.expiry = now + wire::kPrefixLockTtl;
   held.era = request.era;
@@ -129,8 +168,7 @@ uint32_t PrefixLocks::unfinished_among(std::string_view prefix, wire::LockPrefix
   const Lock lock(mutex_);
   uint32_t members = 0;
   for (const Held& each : all_) {
-    const bool was_whole = each.use == kLoad ? each.era != 0 : each.ended && !each.unfinished;
-    if (was_whole && prefix.starts_with(each.prefix)) members = 0;
+    if (each.was_whole() && prefix.starts_with(each.prefix)) members = 0;
     if (each.unfinished && each.use == use && each.tears(prefix)) members = each.members;
   }
   return members;
@@ -141,6 +179,8 @@ bool PrefixLocks::is_changing(std::string_view prefix, Time now) const {
   return std::ranges::any_of(
       all_, [&](const Held& each) { return now < each.expiry && each.tears(prefix); });
 }
+
+bool PrefixLocks::Held::was_whole() const { return use == kLoad ? era != 0 : ended && !unfinished; }
 
 // A job removes parts of its prefix in its ordinary work.
 bool PrefixLocks::Held::tears(std::string_view saved) const {

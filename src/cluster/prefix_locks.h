@@ -28,8 +28,14 @@ class PrefixLocks {
 
   // Takes over what the last process knew, as locks that have lapsed. Call it first.
   void keep_in(segment::Memory& memory);
-  // `asker` is the nonce of the prefix's job, or 0. Each has locks of its own. `members` are up.
-  Answer apply(const wire::LockPrefix& request, Time now, uint64_t asker = 0, uint32_t members = 1);
+  // `asker` is the nonce of the prefix's job, or 0. Each has locks of its own. `members` are up in
+  // the map of `epoch`.
+  Answer apply(const wire::LockPrefix& request, Time now, uint64_t asker = 0, uint32_t members = 1,
+               uint32_t epoch = 0);
+  // For a node that came up in that epoch.
+  std::vector<wire::ReportLock> unfinished_before(uint32_t epoch) const;
+  // As a lock that has lapsed, unless this node has heard of it first hand.
+  void take_on(const wire::ReportLock& report, Time now);
   // It looks only if `edition` is another than last time.
   void forget_askers(uint32_t edition, absl::FunctionRef<bool(uint64_t)> has_gone);
 
@@ -42,21 +48,17 @@ class PrefixLocks {
   uint64_t era_of_last_load(std::string_view prefix) const;  // Of all of it, or else 0.
 
  private:
-  struct Held {
+  struct Held : wire::LockRecord {
     bool tears(std::string_view saved) const;
+    bool was_whole() const;
 
-    std::string prefix;
-    uint64_t id = 0;
-    wire::LockPrefix::Use use{};
-    uint64_t asker = 0;
     Time expiry{0};
-    uint64_t era = 0;
-    bool unfinished = false;
-    bool ended = false;
-    uint32_t members = 1;  // That were up, when it became `unfinished`.
-    LH_FIELDS(m.prefix, m.id, m.use, m.asker, m.era, m.unfinished, m.ended, m.members)
   };
 
+  std::list<Held>::iterator find(std::string_view prefix, uint64_t id)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Puts it after all that were taken in its epoch or before.
+  void insert(const wire::LockRecord& record) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool make_room(uint64_t asker, Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void end(Held& held);
   void keep() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/lock_reports.h"
+
 namespace leasehold::cluster {
 namespace {
 
@@ -68,6 +70,41 @@ TEST_F(PrefixLocksTest, OneJobsLocksNeitherShutOutNorDisplaceOthers) {
   for (uint64_t id = 2; id < 2000; ++id) locks_.apply({"job/", id, kRemove}, now_, 77);
   EXPECT_TRUE(takes({"b/", 1}));
   EXPECT_EQ(locks_.unfinished_among("a/", kRemove), 1U);
+}
+
+TEST_F(PrefixLocksTest, ANewNodeTakesOnAnUnfinishedRemovalWithThePartsThatAreWholeAgain) {
+  locks_.apply({.prefix = "a/", .id = 1, .use = kRemove, .unmarked = true}, now_, 0, 3, 7);
+  locks_.apply({.prefix = "a/b/", .id = 2, .ends = true, .is_whole = true, .era = 9}, now_, 0, 3,
+               7);
+  EXPECT_TRUE(locks_.unfinished_before(7).empty());
+  PrefixLocks other;
+  for (const wire::ReportLock& report : locks_.unfinished_before(8)) other.take_on(report, now_);
+  EXPECT_EQ(other.unfinished_among("a/", kRemove), 3U);
+  EXPECT_EQ(other.unfinished_among("a/b/", kRemove), 0U);
+}
+
+TEST_F(PrefixLocksTest, ALateReportUndoesNothingThatANodeHasSeenSince) {
+  locks_.apply({.prefix = "a/", .id = 1, .use = kRemove, .unmarked = true}, now_, 0, 3, 7);
+  for (const uint64_t finished : {1U, 2U}) {
+    PrefixLocks other;
+    other.apply({"a/", finished, kRemove, true, true}, now_, 0, 3, 8);
+    other.take_on(locks_.unfinished_before(8).at(0), now_);
+    EXPECT_EQ(other.unfinished_among("a/", kRemove), 0U);
+  }
+}
+
+TEST(LockReportsTest, OnlyMachinesThatMayHaveBeenLostTogetherHaveNoSay) {
+  const auto is_believed = [](uint8_t copies, NodeId nodes, uint64_t boots_of_others) {
+    PartitionMap map;
+    map.copies = copies;
+    for (NodeId id = 1; id <= nodes; ++id)
+      map.members.push_back({.id = id, .boots = boots_of_others, .up = true, .changed = 8});
+    return most_report(map, {.epoch = 7, .members = static_cast<uint32_t>(nodes)}, {1});
+  };
+  EXPECT_TRUE(is_believed(2, 2, 1));
+  EXPECT_TRUE(is_believed(3, 3, 1));
+  EXPECT_FALSE(is_believed(2, 2, 2));
+  EXPECT_FALSE(is_believed(2, 3, 1));
 }
 
 }  // namespace

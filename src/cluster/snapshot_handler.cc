@@ -115,7 +115,7 @@ bool SnapshotHandler::serve(Context& context, const wire::Frame& frame) {
   };
   return handle(wire::Snapshot{}) || handle(wire::ReadSnapshot{}) || handle(wire::LockPrefix{}) ||
          handle(wire::MeasurePrefix{}) || handle(wire::EvictCopies{}) ||
-         handle(wire::PromiseRoom{});
+         handle(wire::PromiseRoom{}) || (replies_.to_peer() && handle(wire::ReportLock{}));
 }
 
 Status SnapshotHandler::take_step(Context& context, uint32_t shard, const wire::Snapshot& request,
@@ -213,12 +213,17 @@ void SnapshotHandler::on(Context& /*context*/, uint32_t id, const wire::LockPref
                                      [&](uint64_t nonce) { return !jobs->with_nonce(nonce); });
   if (request.ends && engine_.prefix_locks.is_held(request.prefix, request.id))
     engine_.load_rooms.end(request.id);
-  const auto [status, rival_lasts] =
-      engine_.prefix_locks.apply(request, engine_.replica.clock().now(),
-                                 job_charged_for(engine_, request.prefix), jobs->members_up);
+  const auto [status, rival_lasts] = engine_.prefix_locks.apply(
+      request, engine_.replica.clock().now(), job_charged_for(engine_, request.prefix),
+      jobs->members_up, jobs->epoch);
   if (status != Status::kOk)
     return replies_.send(id, status, 0, "the prefix's lock has ended, or the node has too many");
   replies_.send(id, Status::kOk, 0, wire::encode(rival_lasts));
+}
+
+void SnapshotHandler::on(Context& context, uint32_t /*id*/, const wire::ReportLock& report) {
+  context.guard.unlock();
+  engine_.lock_reports.hear(report);
 }
 
 void SnapshotHandler::on(Context& context, uint32_t id, const wire::MeasurePrefix& request) {

@@ -28,6 +28,29 @@ struct LockPrefix {
   LH_FIELDS(m.prefix, m.id, m.use, m.ends, m.is_whole, m.era, m.unmarked, m.has_lapsed)
 };
 
+// What a node remembers of a lock.
+struct LockRecord {
+  std::string prefix;
+  uint64_t id = 0;
+  LockPrefix::Use use{};
+  uint64_t asker = 0;  // The nonce of the prefix's job, or 0.
+  uint32_t epoch = 0;  // In which it was taken.
+  uint64_t era = 0;
+  bool unfinished = false;
+  bool ended = false;
+  uint32_t members = 1;  // That were up, when it became `unfinished`.
+  LH_FIELDS(m.prefix, m.id, m.use, m.asker, m.epoch, m.era, m.unfinished, m.ended, m.members)
+};
+
+// Between nodes, with no reply: the sender recalls that work as unfinished.
+struct ReportLock {
+  static constexpr Type kType{62};
+  NodeId node = 0;
+  LockRecord work;
+  std::vector<LockRecord> made_whole;  // Parts of its prefix that have been since, oldest first.
+  LH_FIELDS(m.node, m.work, m.made_whole)
+};
+
 // A load's lock stands for a range of write ids. So every copy knows the load's writes, and their
 // reservations, from any other's.
 inline constexpr uint64_t kWritesOfALoad = uint64_t{1} << 32;

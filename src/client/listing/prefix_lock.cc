@@ -12,7 +12,10 @@ constexpr Duration kTimeToTellOfALock = 250ms;
 // A node that does not hear of it lets the lock run out.
 PrefixLock::~PrefixLock() {
   if (core_.inherited()) return;
-  if (told_.empty() && is_whole_) told_ = nodes();  // They may recall one that was unfinished.
+  // Others may recall one that was unfinished, or have heard of this one from their peers.
+  for (Endpoint* node : is_whole_ ? nodes() : std::vector<Endpoint*>()) {
+    if (std::ranges::count(told_, node) == 0) told_.push_back(node);
+  }
   Call call = Call::in_background(core_, kTimeToTellOfALock);
   std::ignore = tell(call, std::exchange(told_, {}), true);
 }

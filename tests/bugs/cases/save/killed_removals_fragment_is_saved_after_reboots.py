@@ -3,8 +3,6 @@ key is lost. Looks for a save that takes what is left for the whole, and replace
 --control: they restart on their segments.
 """
 
-# marks: open
-
 import leasehold
 from tests.bugs import rig
 
