@@ -14,7 +14,19 @@
 
 **Cost.** Four more pages in a segment, and two small writes to it for each `remove_prefix`. The log of absences has 20 MiB in place of 24.
 
-**What stays.** An unfinished removal is forgotten once half of the nodes have started without their segments. No fix was tried. The case is `save/killed_removals_fragment_is_saved_after_reboots`.
+## Reboots forgot them too
+
+**How it showed.** Both nodes rebooted in turn after a killed `remove_prefix`. Repair kept every key of the fragment, and a save then replaced the good one by it.
+
+**Cause.** Only the remover told nodes of its work, so the record did not outlast them as the keys did.
+
+**Fix.** A node reports its unfinished records to each member that has come up since. That takes one on if most report it, by the rule that a save uses. Up to `copies - 1` members with new segments have no say. So the record of a node that only missed the work's end does not spread.
+
+**Rejected.** Believing any one node, since a stale record would then stop every save. A record in etcd, since each removal would need etcd.
+
+**Tests.** `save/killed_removals_fragment_is_saved_after_reboots`, `save/killed_removals_fragment_is_saved_after_all_nodes_are_replaced` and `prefix_locks_test.cc`.
+
+**Cost.** Eleven small messages to a new member for each unfinished record, and none otherwise. If one node of two misses a removal's end and the other then reboots, saves of that prefix are refused until it is removed or loaded again.
 
 ## Two more, from a model tester
 
