@@ -176,6 +176,7 @@ void Backlog::promote(ItemId standby) {
 void Backlog::add(ItemId id, const Item& item) {
   const auto [entry, added] = items_.try_emplace(id, item);
   if (!added) return;
+  bytes_by_partition_[id.partition] += item.size;
   if (item.claimed()) return void(claimed_.emplace(item.claim, id));  // From before a restart.
   set_led(entry->second, std::exchange(entry->second.led, false));
   const bool arriving = item.led && !item.standby && item.awaits_confirmation(item.arrived);
@@ -209,7 +210,18 @@ void Backlog::remove(ItemId id, bool ttl_ended) {
     counts_.expired += fate == Item::Fate::kExpired ? 1 : 0;
   }
   set_led(item, false);
+  if ((bytes_by_partition_[id.partition] -= item.size) == 0)
+    bytes_by_partition_.erase(id.partition);
   items_.erase(entry);
+}
+
+uint64_t Backlog::bytes_in(std::span<const PartitionId> partitions) const {
+  uint64_t total = 0;
+  for (const PartitionId partition : partitions) {
+    const auto found = bytes_by_partition_.find(partition);
+    if (found != bytes_by_partition_.end()) total += found->second;
+  }
+  return total;
 }
 
 Item* Backlog::find(ItemId id) {

@@ -134,6 +134,7 @@ class Backlog {
   bool empty() const { return items_.empty(); }
   size_t ready() const { return ready_.size(); }
   uint64_t bytes() const { return counts_.bytes; }
+  uint64_t bytes_in(std::span<const PartitionId> partitions) const;  // Led or not.
   Duration oldest(Time now) const { return ready_.empty() ? 0s : now - ready_.begin()->time; }
   QueueStats stats(Time now) const;
 
@@ -170,6 +171,7 @@ class Backlog {
   void set_led(Item& item, bool led);
 
   absl::btree_map<ItemId, Item> items_;
+  absl::btree_map<PartitionId, uint64_t> bytes_by_partition_;
   Places arriving_;
   Places ready_;  // By arrival.
   Places held_;   // By the end of the lease.

@@ -22,7 +22,8 @@ Outbox::Letter& Outbox::letter_with_room(NodeId to, bool for_a_word) {
   return letters.back();
 }
 
-void Outbox::add(NodeId to, std::string_view queue, std::span<const wire::Passed> items, Time now) {
+void Outbox::add(NodeId to, std::string_view queue, std::span<const wire::Passed> items, Time now,
+                 uint64_t limit) {
   for (wire::Passed item : items) {
     if (item.lease.claim != 0) LH_PROBE("queue.leases_passed_on");
     Letter& letter = letter_with_room(to);
@@ -31,6 +32,7 @@ void Outbox::add(NodeId to, std::string_view queue, std::span<const wire::Passed
       queues.push_back({std::string(queue)});
       letter.entries += kEntriesForAName;
     }
+    if (limit != 0) queues.back().limit = limit;
     item.lease.time += now;
     queues.back().items.push_back(item);
     ++letter.entries;

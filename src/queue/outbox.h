@@ -33,7 +33,8 @@ class Outbox {
   // Its requests have odd ids, and those of Standbys and Receipts even ones.
   static bool awaits(uint32_t id) { return id % 2 == 1; }
 
-  void add(NodeId to, std::string_view queue, std::span<const wire::Passed> items, Time now);
+  void add(NodeId to, std::string_view queue, std::span<const wire::Passed> items, Time now,
+           uint64_t limit = 0);
   void add(NodeId to, const wire::Resigned& word, Time now);
   void add(NodeId to, const wire::Briefed& word);
   void keep_only(std::span<const Member> up);

@@ -210,6 +210,23 @@ void Registry::end_waits(std::string_view prefix) {
              [](std::string_view /*name*/, Queue& queue) { queue.matcher.end_waits_that_drop(); });
 }
 
+void Registry::keep_limits_in(segment::Memory& memory) {
+  const Lock lock(mutex_);
+  saved_limits_.emplace(memory);
+  for (auto& [name, queue] : queues_) queue.limit = saved_limits_->of(name);
+}
+
+void Registry::note_limit(std::string_view name, uint64_t limit) {
+  const Lock lock(mutex_);
+  Queue* const known = find(name);
+  if (known == nullptr || std::exchange(known->limit, limit) == limit || !saved_limits_) return;
+  std::vector<std::pair<std::string_view, uint64_t>> limits;
+  for (const auto& [each, queue] : queues_) {
+    if (queue.limit != 0) limits.emplace_back(each, queue.limit);
+  }
+  saved_limits_->replace(limits);
+}
+
 std::vector<wire::QueueLimit> Registry::limits_under(std::string_view prefix) {
   const Lock lock(mutex_);
   std::vector<wire::QueueLimit> limits;
@@ -318,7 +335,8 @@ void Registry::follow(const Heads::Change& change, std::string_view name, Queue&
   if (change.was.self) {
     std::vector<wire::Passed> passed = queue.backlog.resign(change.partition, now, change.was.term);
     for (wire::Passed& each : passed) each.confirmed &= change.was.whole;
-    if (change.now.up && !change.now.self) outbox_.add(change.now.node, name, passed, now);
+    if (change.now.up && !change.now.self)
+      outbox_.add(change.now.node, name, passed, now, queue.limit);
     for (const wire::Passed& each : passed) {
       if (!change.now.whole) succession_.note_unpassed(change.partition, now + each.lease.time);
     }
@@ -337,7 +355,7 @@ void Registry::tell_copies(std::string_view name, Queue& queue, Time now) {
     news.term = heads_.of(partition).term;
     news.confirmed &= heads_.of(partition).whole;  // A run may span items that it lacks.
     for (const Copies::Other& copy : copies_.of(partition)) {
-      if (copy.up) outbox_.add(copy.node, name, {&news, 1}, now);
+      if (copy.up) outbox_.add(copy.node, name, {&news, 1}, now, queue.limit);
     }
   }
 }
@@ -408,7 +426,7 @@ Registry::Heard Registry::inherit(const wire::Handover& handover) {
   if (handover.number < last) return heard;
   last = handover.number;
   const Time now = clock_.now();
-  for (const auto& [name, items] : handover.queues) {
+  for (const auto& [name, items, limit] : handover.queues) {
     Queue* known = find(name);
     for (const wire::Passed& passed : items) {
       if (passed.from == 0 &&
@@ -592,7 +610,9 @@ wire::Inspection Registry::inspect(const wire::Inspect& request) {
     queue.used_at = clock_.now();
   }
   queue.assemblies.drop_unfinished(request.min_step);
-  return {queue.stats(clock_.now()), heads_.headed_whole(), queue.bytes_for_limit()};
+  return {queue.stats(clock_.now()), heads_.headed_whole(),
+          request.partitions.empty() ? queue.bytes_for_limit()
+                                     : queue.backlog.bytes_in(request.partitions)};
 }
 
 }  // namespace leasehold::queue

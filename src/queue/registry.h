@@ -10,6 +10,7 @@
 #include "queue/matcher.h"
 #include "queue/outbox.h"
 #include "queue/quota.h"
+#include "queue/saved_limits.h"
 #include "queue/succession.h"
 
 namespace leasehold::queue {
@@ -23,7 +24,7 @@ class Registry {
     Quota quota;
     Time used_at{0};
     uint64_t job = 0;
-    uint64_t limit = 0;  // 0 until a writer has given one.
+    uint64_t limit = 0;  // 0 until a writer, a loader or another node has given one.
 
     Supply supply(Time now) const { return {backlog.ready(), backlog.oldest(now)}; }
     QueueStats stats(Time now) const;
@@ -63,6 +64,8 @@ class Registry {
   void add_states(PartitionId partition, std::string_view prefix,
                   std::vector<store::ItemState>& states);
   void end_waits(std::string_view prefix);
+  void keep_limits_in(segment::Memory& memory);  // Call once the store is open.
+  void note_limit(std::string_view name, uint64_t limit);
   std::vector<wire::QueueLimit> limits_under(std::string_view prefix);
   std::vector<std::pair<std::string, std::vector<AssemblyId>>> take_changed_assemblies();
   // Writes the item's count of deliveries, and its claim, to the store.
@@ -134,6 +137,7 @@ class Registry {
   Heads heads_ ABSL_GUARDED_BY(mutex_);
   Copies copies_ ABSL_GUARDED_BY(mutex_);
   std::optional<LooseCounts> loose_counts_ ABSL_GUARDED_BY(mutex_);
+  std::optional<SavedLimits> saved_limits_ ABSL_GUARDED_BY(mutex_);
   PartitionSet unrecorded_ ABSL_GUARDED_BY(mutex_);  // They had items with no record at the start.
   std::optional<Briefings> briefings_ ABSL_GUARDED_BY(mutex_);
   Time inherited_until_ ABSL_GUARDED_BY(mutex_){0};

@@ -353,7 +353,8 @@ void Service::on(Context& context, const wire::Hold& request, Waiter& waiter) {
 // The sender counts on its leases outlasting this process.
 void Service::on(Context& context, const wire::Handover& request, Waiter& waiter) {
   const Registry::Heard heard = registry_.inherit(request);
-  for (const auto& [queue, items] : request.queues) {
+  for (const auto& [queue, items, limit] : request.queues) {
+    if (limit != 0) registry_.note_limit(queue, limit);
     for (const wire::Passed& passed : items) save(context, queue, passed.lease.item);
   }
   waiter.reply(Status::kOk, heard.epoch, heard.refused ? "this node is the head" : "");
@@ -437,6 +438,7 @@ void Service::on(Context& context, const wire::Supersede& request, Waiter& waite
 }
 
 void Service::on(Context& /*context*/, const wire::Confirm& request, Waiter& waiter) {
+  if (request.limit != 0) registry_.note_limit(request.queue, request.limit);
   const bool known = with_queue(request.queue, waiter, [&](Queue& queue, Time now) {
     for (const ItemId id : request.items) queue.backlog.confirm(id);
     queue.matcher.note_put(request.took);
@@ -461,7 +463,6 @@ void Service::on(Context& context, const wire::Admit& request, Waiter& waiter) {
   with_queue(request.queue, waiter, [&](Queue& queue, Time now) {
     const auto is_begun = [&](AssemblyId id) { return queue.assemblies.find(id) != nullptr; };
     if (std::ranges::any_of(ids, is_begun)) return waiter.reply(Status::kOk);
-    if (request.limit != 0) queue.limit = request.limit;
     queue.quota.ask(request, waiter, queue.bytes_for_limit(), now);
   });
 }

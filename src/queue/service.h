@@ -20,6 +20,7 @@ class Service final : public cluster::QueueService {
   // Call these two in this order, on either side of opening the store.
   void observe(store::Options& options);
   void attach(cluster::Engine& engine);
+  void keep_limits_in(segment::Memory& memory) { registry_.keep_limits_in(memory); }
 
   void adopt(const PartitionMap& map) override;
   void tick(cluster::Context& context) override;

@@ -130,7 +130,7 @@ Result<> Loader::store_batch(Run batch, Bytes values, client::PrefixLock& lock) 
   const Result<std::vector<Version>> versions =
       put_all(core_, lock, std::move(puts), std::move(deliveries));
   LH_TRY(versions);
-  confirm_items(core_, entries, *versions);
+  confirm_items(core_, entries, *versions, narrow_queues_);
   return {};
 }
 

@@ -10,9 +10,13 @@ namespace leasehold::save {
 class Loader {
  public:
   // `report` is given the bytes that have been checked and stored, added up.
-  Loader(client::Core& core, const FileReader& file, bool overwrites,
-         std::function<void(uint64_t)> report)
-      : core_(core), file_(file), overwrites_(overwrites), report_(std::move(report)) {}
+  Loader(client::Core& core, const FileReader& file, std::span<const NarrowQueue> narrow_queues,
+         bool overwrites, std::function<void(uint64_t)> report)
+      : core_(core),
+        file_(file),
+        narrow_queues_(narrow_queues),
+        overwrites_(overwrites),
+        report_(std::move(report)) {}
 
   Result<> check(const Entries& entries);
   // Queues' items arrive in their order. Every ttl counts from the first call.
@@ -29,6 +33,7 @@ class Loader {
 
   client::Core& core_;
   const FileReader& file_;
+  std::span<const NarrowQueue> narrow_queues_;
   bool overwrites_;
   std::function<void(uint64_t)> report_;
   std::atomic<uint64_t> done_{0};

@@ -145,7 +145,7 @@ void pass_seals_to_parts(Entries& entries) {
 
 // If it fails, the items only leave receipts.
 void confirm_items(client::Core& core, std::span<const Entry* const> entries,
-                   std::span<const Version> versions) {
+                   std::span<const Version> versions, std::span<const NarrowQueue> narrow) {
   const std::shared_ptr<const client::Routes> routes = core.router.current();
   std::map<std::pair<client::Endpoint*, std::string_view>, std::vector<wire::ItemId>> by_head;
   for (size_t i = 0; i < entries.size(); ++i) {
@@ -160,6 +160,8 @@ void confirm_items(client::Core& core, std::span<const Entry* const> entries,
   for (const auto& [to, items] : by_head) {
     wire::Confirm confirm{to.second};
     confirm.items.assign(items.begin(), items.end());
+    const auto queue = std::ranges::lower_bound(narrow, to.second, std::less(), &NarrowQueue::name);
+    if (queue != narrow.end() && queue->name == to.second) confirm.limit = queue->limit;
     questions.add(*to.first, confirm, kTimeToConfirm);
   }
   questions.ask();

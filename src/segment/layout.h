@@ -30,7 +30,7 @@ inline constexpr uint64_t kHugePage = 2 * kMiB;
 inline constexpr uint64_t kNotesRoom = 16 * kMiB;  // For each of their two places.
 inline constexpr uint64_t kLargestNotes = 4 * kMiB;
 inline constexpr uint64_t kMemoRoom = kMiB;  // Each place goes on with one for each topic.
-inline constexpr uint32_t kMemoTopics = 2;
+inline constexpr uint32_t kMemoTopics = 3;
 // The rest of both places. See replication/note_log.h.
 inline constexpr uint64_t kNoteLogStart = kLargestNotes + kMemoTopics * kMemoRoom;
 inline constexpr uint64_t kNoteLogRoom = 2 * (kNotesRoom - kNoteLogStart);

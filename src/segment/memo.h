@@ -11,8 +11,8 @@ namespace leasehold::segment {
 
 class Memo {
  public:
-  enum class Topic : uint8_t { kPrefixLocks, kClients };
-  static_assert(static_cast<uint32_t>(Topic::kClients) < kMemoTopics);
+  enum class Topic : uint8_t { kPrefixLocks, kClients, kQueueLimits };
+  static_assert(static_cast<uint32_t>(Topic::kQueueLimits) < kMemoTopics);
 
   Memo(Memory& memory, Topic topic);
 

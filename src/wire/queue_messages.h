@@ -143,7 +143,8 @@ struct Passed {
 struct PassedItems {
   std::string queue;
   std::vector<Passed> items;
-  LH_FIELDS(m.queue, m.items)
+  uint64_t limit = 0;  // See Confirm.
+  LH_FIELDS(m.queue, m.items, m.limit)
 };
 
 // Counts of one partition's deliveries, as a segment has kept them. See queue/saved_counts.h.
@@ -217,8 +218,9 @@ struct Confirm {
   std::string_view queue;
   uint64_t admission = 0;  // That it has now used, or 0.
   std::vector<ItemId> items;
-  Duration took{0};  // The put, or 0 if it may have waited for room.
-  LH_FIELDS(m.queue, m.admission, m.items, m.took)
+  Duration took{0};    // The put, or 0 if it may have waited for room.
+  uint64_t limit = 0;  // Of the whole queue, or 0. The node tells it to its copies, and to saves.
+  LH_FIELDS(m.queue, m.admission, m.items, m.took, m.limit)
 };
 
 // Asks for leave to put `bytes` more, such that the node then heads at most `share` of the queue.
@@ -239,9 +241,8 @@ struct Admit {
   Others others = Others::kUnasked;
   // If the job's limit is at most this, nothing is admitted, and the reply has it for a version.
   uint64_t small_job = 0;
-  uint64_t limit = 0;  // All of it, from a writer of whole items. The node tells it to saves.
   LH_FIELDS(m.queue, m.id, m.bytes, m.share, m.wait, m.tentative, m.item, m.weak_hash, m.put_wait,
-            m.others, m.small_job, m.limit)
+            m.others, m.small_job)
 };
 
 // The sum of this over some partitions tells which they are.
@@ -268,7 +269,9 @@ struct Inspect {
   std::string_view queue;
   uint64_t min_step = 0;  // Of the take that asks. Unfinished items below it are dropped.
   bool borrows = false;   // It asks so that another node may use what this one leaves of a limit.
-  LH_FIELDS(m.queue, m.min_step, m.borrows)
+  // With any, `bytes_for_limit` is that of the whole items in these, whichever node heads them.
+  std::vector<PartitionId> partitions;
+  LH_FIELDS(m.queue, m.min_step, m.borrows, m.partitions)
 };
 
 // Between nodes, to the head of an item's key: whether that standby counts as the item. kOk says

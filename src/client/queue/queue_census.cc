@@ -1,5 +1,7 @@
 #include "client/queue/queue_census.h"
 
+#include <map>
+
 #include "base/error.h"
 #include "client/core/questions.h"
 
@@ -30,6 +32,38 @@ Census take_census(Call& call, const Routes& routes, const wire::Inspect& questi
   static const uint64_t all = wire::mark_of_all_partitions();
   census.whole = headed == all;
   return census;
+}
+
+uint64_t bytes_headed_by(Call& call, const Routes& routes, std::string_view queue,
+                         std::span<const uint16_t> heads) {
+  Placement& placement = call.core().placement;
+  const std::vector<Member>& members = routes.map.members;
+  std::vector<bool> may_answer;
+  for (const Member& member : members)
+    may_answer.push_back(member.up && !placement.avoids(member.id));
+  std::map<uint16_t, std::vector<PartitionId>> by_copy;
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    if (std::ranges::count(heads, routes.way(id).head) == 0) continue;
+    const std::vector<Copy>& chain = routes.partition(id).chain;
+    const auto copy = std::ranges::find_if(
+        chain, [&](const Copy& each) -> bool { return may_answer[each.member]; });
+    if (copy != chain.end()) by_copy[copy->member].push_back(id);
+  }
+  Questions questions(call);
+  for (const auto& [member, partitions] : by_copy) {
+    questions.add(*routes.endpoints[member],
+                  wire::Inspect{.queue = queue, .partitions = partitions},
+                  placement.silence_timeout(0));
+  }
+  uint64_t bytes = 0;
+  auto asked = by_copy.begin();
+  for (const Result<std::string>& answer : questions.ask()) {
+    const NodeId node = members[asked++->first].id;
+    if (!answer.ok()) placement.avoid_if_silent(node, answer.error());
+    if (wire::Inspection inspection; answer.ok() && wire::decode(*answer, inspection))
+      bytes += inspection.bytes_for_limit;
+  }
+  return bytes;
 }
 
 Result<QueueStats> whole_census(Core& core, const wire::Inspect& question) {

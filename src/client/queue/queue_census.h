@@ -21,4 +21,9 @@ Census take_census(Call& call, const Routes& routes, const wire::Inspect& questi
 // Asks until a census is whole, and gives its sum.
 Result<QueueStats> whole_census(Core& core, const wire::Inspect& question);
 
+// The bytes of the queue that those members head, by the word of each partition's first copy that
+// is not being avoided. One that does not answer counts nothing.
+uint64_t bytes_headed_by(Call& call, const Routes& routes, std::string_view queue,
+                         std::span<const uint16_t> heads);
+
 }  // namespace leasehold::client

@@ -90,8 +90,9 @@ class Run {
   struct Target {
     uint16_t head;
     PartitionId partition;
-    bool sound;   // None of its chain is being avoided.
-    size_t rank;  // Among the holders of a limit.
+    bool sound;                 // None of its chain is being avoided.
+    size_t rank;                // Among the holders of a limit.
+    Placement::Members passed;  // Those holders, if it is not one.
   };
 
   Duration wait_left() const { return call_.started() + task_.options.wait - boot_time(); }
@@ -126,7 +127,10 @@ class Run {
         if (!partition) continue;
         const size_t rank = std::ranges::count_if(std::span(homes).first(among),
                                                   [&](uint16_t other) { return other < head; });
-        return Target{head, *partition, wary, rank};
+        Target target{head, *partition, wary, rank};
+        if (std::ranges::count(std::span(homes).first(among), head) == 0)
+          target.passed.assign(homes.begin(), homes.begin() + among);
+        return target;
       }
     }
     return std::nullopt;
@@ -144,6 +148,8 @@ class Run {
                                     limit.holders * (limit.share != 0), size_t{1}});
     if (refusals_ % places == 0) last_pass_ = places == 1 || wait_left() <= 0s;
     if (places == 1) longest_wait_ = wire::kMaxDuration;
+    // The holders may soon be back, with room.
+    if (!target->passed.empty()) longest_wait_ = kFirstWait;
     const bool last_place = (refusals_ + 1) % places == 0;
     const Duration wait =
         last_place ? std::clamp<Duration>(std::min(wait_left(), doubt_left()), 0s, longest_wait_)
@@ -151,7 +157,7 @@ class Run {
     last_chance_ = last_place && last_pass_;
 
     Time began = boot_time();
-    wire::Confirm confirm{task_.queue};
+    wire::Confirm confirm{.queue = task_.queue, .limit = task_.limit};
     Result<> stored;
     if (limit.share != 0 && !in_doubt()) stored = admit(routes, *target, limit, wait, confirm);
     if (limit.small_job != 0 && job_limit_ != 0) return {};
@@ -190,23 +196,31 @@ class Run {
            full_shards_++ < kFullShards;
   }
 
+  // A node that stands in for the holders has only what they have left of the limit.
+  uint64_t share_of(const Routes& routes, const Target& target, const Limit& limit) {
+    const uint64_t share = limit.share_of(target.rank);
+    if (target.passed.empty()) return share;
+    const uint64_t used = bytes_headed_by(call_, routes, task_.queue, target.passed);
+    return std::min(share, task_.limit - std::min(task_.limit, used));
+  }
+
   Result<> admit(const Routes& routes, const Target& target, const Limit& limit, Duration wait,
                  wire::Confirm& confirm) {
     const Stopwatch::During phase(call_, Stopwatch::Phase::kLimit);
+    const uint64_t share = share_of(routes, target, limit);
     confirm.admission = call_.core().next_write_id();
     Call attempt = call_.one_attempt(wait, silence_timeout(routes, 0));
     const Question request(wire::Admit{task_.queue,
                                        confirm.admission,
                                        bytes(),
-                                       limit.share_of(target.rank),
+                                       share,
                                        wait,
                                        !last_chance_,
                                        {},
                                        0,
                                        wait,
                                        {},
-                                       limit.small_job,
-                                       task_.limit});
+                                       limit.small_job});
     const Question undo(confirm);
     const Result<std::string> answer = ask(attempt, *routes.endpoints[target.head], request, &undo);
     LH_TRY(answer);

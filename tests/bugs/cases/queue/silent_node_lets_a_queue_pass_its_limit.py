@@ -2,8 +2,6 @@
 Looks for a backlog far over the limit. --control pauses no node.
 """
 
-# marks: open, racing
-
 from tests.bugs import rig
 
 LIMIT = 4 * rig.MiB

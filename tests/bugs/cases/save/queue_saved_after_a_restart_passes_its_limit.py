@@ -3,8 +3,6 @@ into four nodes, and its writer goes on. Looks for a backlog far over the limit.
 restart.
 """
 
-# marks: open
-
 import leasehold
 from tests.bugs import rig
 
