@@ -346,6 +346,7 @@ std::vector<PartitionId> Backlog::partitions() const {
 void Backlog::lead(PartitionId partition, Time renewed_until, bool stale) {
   each_in(partition, [&](ItemId id, Item& item) {
     item.inherited = item.closed = true;
+    item.vouched = false;
     item.take = Item::Take::kMayHaveEnded;
     set_led(item, true);
     if (stale || !item.claimed()) return release(id, item);
@@ -353,10 +354,14 @@ void Backlog::lead(PartitionId partition, Time renewed_until, bool stale) {
   });
 }
 
+void Backlog::vouch(PartitionId partition) {
+  each_in(partition, [](ItemId /*id*/, Item& item) { item.vouched = true; });
+}
+
 // The old head may be a copy now, and may not know how the leases that it passed on have ended.
 void Backlog::open(PartitionId partition, Version known_from) {
   each_in(partition, [&](ItemId id, Item& item) {
-    item.seen |= item.closed && id.version < known_from;
+    item.seen |= item.closed && !item.vouched && id.version < known_from;
     std::exchange(item.closed, false) && !item.claimed() ? release(id, item) : save(id, item);
     tell(id, item);
   });

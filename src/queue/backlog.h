@@ -46,6 +46,7 @@ struct Item {
   bool led = false;        // This node heads its partition.
   bool inherited = false;  // Another process has headed it.
   bool closed = false;     // That process may still have a lease on it. See Succession.
+  bool vouched = false;    // It is closed, but this node has heard of its every delivery.
   bool stalled = false;    // A copy would not hear of its lease, or it awaits a merge.
   bool standby = false;    // And undecided. See Standbys.
   bool confirmed = false;  // See wire::Confirm.
@@ -107,7 +108,9 @@ class Backlog {
   // This node now heads the partition. Its items are withheld until open(). The leases that it
   // knows of may have been renewed until then. If `stale`, they may have given way to others.
   void lead(PartitionId partition, Time renewed_until = {}, bool stale = false);
-  // This node may have missed deliveries of the items that it has taken over, below that version.
+  void vouch(PartitionId partition);  // For the items that it has now.
+  // This node may have missed deliveries of the other items that it has taken over, below that
+  // version.
   void open(PartitionId partition, Version known_from = 0);
   // Its items that are older than `below` are stalled, and no others.
   void set_stalled(PartitionId partition, Version below);
