@@ -92,10 +92,11 @@ Maybe<Version> Client::put(std::string_view key, Bytes data, const PutOptions& o
   return std::move(put_many({&item, 1})[0]);
 }
 
-std::vector<Result<bool>> Client::remove_many(Keys keys) const {
-  client::Core& core = *cores_->core();
+std::vector<Result<bool>> client::remove_keys(Core& core, Keys keys,
+                                              absl::FunctionRef<uint64_t()> new_id) {
   const auto remove = [&](std::span<const PutItem> some) {
-    return client::write_all(core, client::WriteKind::kRemove, some);
+    return write_all(core, WriteKind::kRemove, some, Reading::kLatest, {}, new_id,
+                     [] { return Result<>(); });
   };
   std::vector<PutItem> items;
   for (const std::string_view key : keys) items.push_back({key});
@@ -104,6 +105,11 @@ std::vector<Result<bool>> Client::remove_many(Keys keys) const {
     results.push_back(removed.ok() ? Result(removed->has_value()) : Result<bool>(removed.error()));
   }
   return results;
+}
+
+std::vector<Result<bool>> Client::remove_many(Keys keys) const {
+  client::Core& core = *cores_->core();
+  return client::remove_keys(core, keys, [&] { return core.next_write_id(); });
 }
 
 Result<bool> Client::remove(std::string_view key) const { return remove_many({&key, 1})[0]; }

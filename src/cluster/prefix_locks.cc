@@ -83,24 +83,33 @@ PrefixLocks::Answer PrefixLocks::apply(const wire::LockPrefix& request, Time now
   if (is_new && request.has_lapsed) return {.rival_lasts = wire::kLockNotRecalled};
   if (!is_new && own->ended) return {wire::Status::kLeaseInvalid};
   const auto is_rival = [&](const Held& each) {
-    return request.use == kLoad && !request.ends && each.use == kLoad && !each.ended &&
-           each.id != request.id && overlap(each.prefix, request.prefix);
+    if (request.ends || each.ended || each.id == request.id) return false;
+    if (request.use == kRemove) return each.use == kLoad && each.prefix.starts_with(request.prefix);
+    return each.tears(request.prefix);
   };
+  // A removal waits for nothing.
   for (const Held& each : all_) {
-    if (is_rival(each) && now < each.expiry) return {.rival_lasts = each.expiry - now};
+    if (request.use == kLoad && is_rival(each) && now < each.expiry)
+      return {.rival_lasts = each.expiry - now};
   }
   if (is_new && !make_room(asker, now)) return {wire::Status::kBusy};
+  bool is_news = is_new || request.ends;
   for (Held& each : all_) {
-    if (is_rival(each)) end(each);
+    if (!is_rival(each)) continue;
+    end(each);
+    is_news = true;
   }
   Held& held = is_new ? all_.emplace_back(Held{
                             {std::string(request.prefix), request.id, request.use, asker, epoch}})
                       : *own;
-  const bool is_news = is_new || request.ends || (request.unmarked && !held.unfinished);
   held.expiry = now + wire::kPrefixLockTtl;
   held.era = request.era;
-  if (request.unmarked && !std::exchange(held.unfinished, true))
-    held.members = std::max(members, 1U);
+  if (request.unmarked && (!held.unfinished || request.reached != 0)) {
+    const uint32_t told = std::max(request.reached != 0 ? request.reached : members, 1U);
+    is_news |= !std::exchange(held.unfinished, true);
+    is_news |= std::exchange(held.members, told) != told;
+  }
+  held.unfinished &= !(request.ends && request.is_whole);
   if (request.ends) end(held);
   if (request.ends && request.is_whole) note_whole(held, now);
   if (is_news) keep();
@@ -122,7 +131,8 @@ bool PrefixLocks::make_room(uint64_t asker, Time now) {
 void PrefixLocks::end(Held& held) {
   held.ended = true;
   held.expiry = Time(0);
-  if (held.use == kLoad) may_have_ended_[wire::load_of(held.id) % may_have_ended_.size()] = true;
+  if (held.use == kLoad || held.unfinished)
+    may_have_ended_[wire::load_of(held.id) % may_have_ended_.size()] = true;
 }
 
 void PrefixLocks::note_whole(const Held& done, Time now) {
@@ -150,7 +160,7 @@ bool PrefixLocks::fences(std::string_view key, uint64_t write) const {
   if (write == 0 || !may_have_ended_[wire::load_of(write) % may_have_ended_.size()]) return false;
   const Lock lock(mutex_);
   return std::ranges::any_of(all_, [&](const Held& each) {
-    return wire::load_of(each.id) == wire::load_of(write) && each.use == kLoad && each.ended &&
+    return wire::load_of(each.id) == wire::load_of(write) && each.ended &&
            key.starts_with(each.prefix);
   });
 }

@@ -1,8 +1,9 @@
 // The prefixes that are being loaded or removed, as their clients have told this node.
 //
-// Invariant: no two loads of overlapping prefixes have a lock at once. A lock that has ended, or
-// that another load has taken over, is not renewed while it is remembered, and its load's writes
-// are refused. What a save or a late write may ask about is in the segment before it is answered.
+// Invariant: no two loads of overlapping prefixes have a lock at once, nor a load and a removal of
+// all of its prefix. A lock that has ended, or that another has taken over, is not renewed while it
+// is remembered, and its writes are refused. What a save or a late write may ask about is in the
+// segment before it is answered.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -40,7 +41,7 @@ class PrefixLocks {
   void forget_askers(uint32_t edition, absl::FunctionRef<bool(uint64_t)> has_gone);
 
   bool is_held(std::string_view prefix, uint64_t id) const;  // By a load.
-  bool fences(std::string_view key, uint64_t write) const;   // Whether its load has ended.
+  bool fences(std::string_view key, uint64_t write) const;   // Whether its lock has ended.
   // Whether a save of the prefix would have only a part of it.
   bool is_changing(std::string_view prefix, Time now) const;
   // How many members were up when such work was left unfinished, or 0 if none was.

@@ -53,6 +53,22 @@ TEST_F(PrefixLocksTest, ARemovalHoldsUpOnlySavesThatItWouldEmpty) {
   EXPECT_TRUE(takes({"a/b/", 2}));
 }
 
+TEST_F(PrefixLocksTest, ALoadWaitsForARemovalOfItsPrefixAndEndsOneThatHasLapsed) {
+  EXPECT_TRUE(takes({"a/", 1, kRemove}));
+  EXPECT_FALSE(takes({"a/b/", 2}));
+  now_ += wire::kPrefixLockTtl;
+  EXPECT_TRUE(takes({"a/b/", 2}));
+  EXPECT_FALSE(takes({"a/", 1, kRemove}));
+}
+
+TEST_F(PrefixLocksTest, OnlyARemovalOfAllOfItsPrefixEndsALoad) {
+  EXPECT_TRUE(takes({"a/b/", 1}));
+  EXPECT_TRUE(takes({"a/b/c/", 2, kRemove}));
+  EXPECT_TRUE(takes({"a/b/", 1}));
+  EXPECT_TRUE(takes({"a/", 3, kRemove}));
+  EXPECT_FALSE(locks_.is_held("a/b/", 1));
+}
+
 TEST_F(PrefixLocksTest, ALoadsWritesAreFencedOnceAnotherHasItsLock) {
   constexpr uint64_t kFirst = 7 * wire::kWritesOfALoad;
   constexpr uint64_t kSecond = 8 * wire::kWritesOfALoad;

@@ -22,7 +22,8 @@ Result<> LoadGuard::lock() {
   const Result<bool> taken = lock_.take();
   LH_TRY(taken);
   if (!*taken) {
-    return fail(Errc::kInvalidArgument, "'{}' is not empty, since another load has begun",
+    return fail(Errc::kInvalidArgument,
+                "'{}' is not empty, since another load has begun, or it is being removed",
                 printable(prefix_));
   }
   renewals_.emplace(core_, [this] {
@@ -68,14 +69,14 @@ Result<> LoadGuard::put_mark_and_remove_the_rest() {
     waiter.emplace(core_, [this] { std::ignore = put_mark(); });
   }
   LH_TRY(persist([&]() -> Result<> {
-    LH_TRY(client::remove_prefix_but(client_, core_, prefix_, mark_.value_or(Entry()).key, lock_));
+    LH_TRY(client::remove_prefix_but(core_, prefix_, mark_.value_or(Entry()).key, lock_));
     return {};
   }));
   if (waiter) LH_TRY(waiter->await());
-  // A removal during a repair also ends what it has not seen.
+  // A removal during a repair also ends what it has not seen, at once or in a later merge.
   const Result<bool> is_there = has_mark();
   LH_TRY(is_there);
-  return *is_there ? Result<>() : put_mark();
+  return *is_there && !lock_.was_unmarked() ? Result<>() : put_mark();
 }
 
 Result<> LoadGuard::remove_mark() {

@@ -9,7 +9,8 @@ namespace leasehold::wire {
 inline constexpr std::string_view kLoadMark = "~loading";
 inline constexpr Duration kPrefixLockTtl = std::chrono::seconds(5);
 inline constexpr Duration kLockNotRecalled{-1};  // A node's answer to one that `has_lapsed`.
-inline constexpr const char* kLoadOvertaken = "this load was held up, and has lost its lock";
+inline constexpr const char* kLoadOvertaken =
+    "this load was held up, and has lost its lock, or its prefix was removed during the load";
 
 // Takes, renews or ends a lock. The message is a Duration: what is left of a lock that is in the
 // way, or 0 if there is none. kLeaseInvalid means that the lock has ended, or passed to another.
@@ -25,7 +26,8 @@ struct LockPrefix {
   uint64_t era = 0;         // At the end of a whole load. It changes whenever the nodes lose data.
   bool unmarked = false;    // It is changing the prefix, which may have no mark.
   bool has_lapsed = false;  // A node that does not recall it may have forgotten a later one too.
-  LH_FIELDS(m.prefix, m.id, m.use, m.ends, m.is_whole, m.era, m.unmarked, m.has_lapsed)
+  uint32_t reached = 0;     // The most nodes that have answered one `unmarked` request.
+  LH_FIELDS(m.prefix, m.id, m.use, m.ends, m.is_whole, m.era, m.unmarked, m.has_lapsed, m.reached)
 };
 
 // What a node remembers of a lock.
@@ -38,7 +40,7 @@ struct LockRecord {
   uint64_t era = 0;
   bool unfinished = false;
   bool ended = false;
-  uint32_t members = 1;  // That were up, when it became `unfinished`.
+  uint32_t members = 1;  // That it has reached while `unfinished`, or else that were up.
   LH_FIELDS(m.prefix, m.id, m.use, m.asker, m.epoch, m.era, m.unfinished, m.ended, m.members)
 };
 
@@ -51,7 +53,7 @@ struct ReportLock {
   LH_FIELDS(m.node, m.work, m.made_whole)
 };
 
-// A load's lock stands for a range of write ids. So every copy knows the load's writes, and their
+// A lock stands for a range of write ids. So every copy knows its writes, and a load's
 // reservations, from any other's.
 inline constexpr uint64_t kWritesOfALoad = uint64_t{1} << 32;
 inline constexpr uint64_t kLoadsBit = uint64_t{1} << 63;  // No other write's id has it.

@@ -40,8 +40,8 @@ bool PrefixLock::has_lapsed() const {
 
 Result<Duration> PrefixLock::tell(Call& call, std::span<Endpoint* const> nodes, bool ends) {
   const Time asked = boot_time();
-  const wire::LockPrefix request{request_.prefix, request_.id, request_.use, ends,
-                                 is_whole_,       era_,        unmarked_,    has_lapsed()};
+  const wire::LockPrefix request{request_.prefix, request_.id,  request_.use, ends, is_whole_, era_,
+                                 unmarked_,       has_lapsed(), reached_};
   Questions questions(call);
   for (Endpoint* node : nodes) {
     questions.add(*node, request, 2 * kRenewEvery);
@@ -62,6 +62,7 @@ Result<Duration> PrefixLock::tell(Call& call, std::span<Endpoint* const> nodes, 
       if (failure->code == Errc::kLeaseInvalid) lost_ = true;
     }
   }
+  if (request.unmarked && recalled > reached_) reached_ = static_cast<uint32_t>(recalled);
   // Another load has told every node that was up, so one that was down does not speak for all.
   if (2 * forgotten > nodes.size()) lost_ = true;
   if (confirmed_at_.load() != Time(0) && recalled > 0 && 2 * recalled >= nodes.size())
@@ -104,6 +105,14 @@ bool PrefixLock::renew(Duration after) {
   return !lost_;
 }
 
+// Until the nodes know how few were told, a save would take those for ones that had missed the end.
+bool PrefixLock::note_unmarked() {
+  if (unmarked_.exchange(true)) return renew();
+  if (!renew(0s)) return false;
+  const auto up = std::ranges::count_if(core_.router.current()->map.members, &Member::up);
+  return 4 * int64_t{reached_} > 3 * up || renew(0s);
+}
+
 Result<> PrefixLock::check() {
   if (renew(wire::kPrefixLockTtl / 2)) return {};
   return Error{Errc::kLeaseInvalid, wire::kLoadOvertaken};
@@ -121,14 +130,17 @@ Result<> PrefixLock::confirm() {
   }
 }
 
-std::vector<Maybe<Version>> PrefixLock::write(WriteKind kind, std::span<const PutItem> items,
-                                              std::span<const wire::Deliveries> deliveries) {
+uint64_t PrefixLock::next_write_id() {
   constexpr uint64_t kScatter = 0x9e3779b1;  // It is odd, so no two writes get one id.
   const uint64_t first = wire::load_of(request_.id) * wire::kWritesOfALoad;
+  return first + ++writes_ * kScatter % wire::kWritesOfALoad;
+}
+
+std::vector<Maybe<Version>> PrefixLock::write(WriteKind kind, std::span<const PutItem> items,
+                                              std::span<const wire::Deliveries> deliveries) {
   return write_all(
       core_, kind, items, kind == WriteKind::kPut ? Reading::kFirst : Reading::kLatest, deliveries,
-      [&] { return first + ++writes_ * kScatter % wire::kWritesOfALoad; },
-      [this] { return confirm(); });
+      [this] { return next_write_id(); }, [this] { return confirm(); });
 }
 
 }  // namespace leasehold::client

@@ -18,22 +18,26 @@ class PrefixLock {
   PrefixLock& operator=(const PrefixLock&) = delete;
   ~PrefixLock();
 
-  // For a load. It waits for the lock of a dead one to run out, and is false if another is alive.
+  // For a load. It waits for the lock of a dead one to run out, and is false if another load,
+  // or a removal of its prefix, is alive.
   Result<bool> take();
   // Tells the nodes again, if that was last done so long ago. One that fails is passed over. False
-  // once another load has taken the lock. Any thread may call it.
+  // once another has taken the lock. Any thread may call it.
   bool renew(Duration after = kRenewEvery);
   // Fails if it had passed to another when this was called.
   Result<> check();
-  // The nodes remember it, unless note_whole() follows.
-  void note_unmarked() { renew(unmarked_.exchange(true) ? kRenewEvery : 0s); }
+  // The nodes remember it, unless note_whole() follows. It gives what renew() does.
+  bool note_unmarked();
+  bool was_unmarked() const { return unmarked_; }
   void note_whole(uint64_t era = 0) {
     era_ = era;
     is_whole_ = true;
   }
 
   uint64_t id() const { return request_.id; }
-  // For a load. The nodes refuse these writes once the lock has ended or passed to another.
+  // The nodes refuse such a write once the lock has ended or passed to another.
+  uint64_t next_write_id();
+  // For a load, with those ids.
   std::vector<Maybe<Version>> write(WriteKind kind, std::span<const PutItem> items,
                                     std::span<const wire::Deliveries> deliveries = {});
 
@@ -51,6 +55,7 @@ class PrefixLock {
   std::atomic<Time> confirmed_at_{Time(0)};  // It is 0 until a load has taken the lock.
   std::atomic<uint64_t> era_{0};
   std::atomic<bool> unmarked_{false};
+  std::atomic<uint32_t> reached_{0};
   std::atomic<bool> is_whole_{false};
   std::atomic<uint32_t> writes_{0};
   std::atomic<bool> lost_{false};

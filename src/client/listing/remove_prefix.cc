@@ -23,10 +23,9 @@ using Step = PrefixWalk::Step;
 
 class Removal {
  public:
-  Removal(const Client& client, client::Core& core, std::string_view prefix,
-          std::string_view spared = {}, client::PrefixLock* load = nullptr)
-      : client_(client),
-        prefix_(prefix),
+  Removal(client::Core& core, std::string_view prefix, std::string_view spared = {},
+          client::PrefixLock* load = nullptr)
+      : prefix_(prefix),
         spared_(spared),
         load_(load),
         call_(core),
@@ -137,7 +136,7 @@ class Removal {
 
   // The remove of such a key takes effect and fails. A second finds the tombstone.
   void repeat_blind(const std::map<std::string_view, Target>& targets,
-                    std::vector<Result<bool>>& results) const {
+                    std::vector<Result<bool>>& results) {
     std::vector<std::string_view> keys;
     std::vector<Result<bool>*> failed;
     auto result = results.begin();
@@ -158,7 +157,9 @@ class Removal {
   Result<> remove_keys_of(std::vector<client::Page>& pages) {
     std::map<std::string_view, Target> targets = targets_in(pages);
     if (targets.empty()) return {};
-    if (load_ == nullptr) lock_.note_unmarked();
+    // No save is made of a job that is closing, and another node finishes its removal.
+    if (load_ == nullptr && call_.core().closing_job == 0 && !lock_.note_unmarked())
+      return Error{Errc::kLeaseInvalid, wire::kLoadOvertaken};
     look_up_merging(targets);
     std::vector<std::string_view> keys;
     keys.reserve(targets.size());
@@ -192,8 +193,9 @@ class Removal {
     return chain;
   }
 
-  std::vector<Result<bool>> remove(Keys keys) const {
-    if (load_ == nullptr) return client_.remove_many(keys);
+  std::vector<Result<bool>> remove(Keys keys) {
+    if (load_ == nullptr)
+      return client::remove_keys(call_.core(), keys, [this] { return lock_.next_write_id(); });
     std::vector<PutItem> items;
     for (const std::string_view key : keys) items.push_back({key});
     std::vector<Result<bool>> existed;
@@ -205,6 +207,12 @@ class Removal {
   Result<> write_marks() {
     std::map<Term, std::set<PartitionId>> by_term;
     for (const PrefixWalk& walk : to_mark_) by_term[walk.mark_term].insert(walk.partition);
+    // A merge may then take what was spared.
+    if (!spared_.empty() &&
+        std::ranges::count(to_mark_,
+                           call_.core().router.current()->map.partition_of(hash_key(spared_)),
+                           &PrefixWalk::partition) > 0)
+      load_->note_unmarked();
     std::map<PartitionId, std::string> marks;
     for (auto& [term, partitions] : by_term)
       marks.merge(wire::PrefixMark::of(prefix_, term).keys_in(std::move(partitions)));
@@ -259,7 +267,6 @@ class Removal {
     return {};
   }
 
-  const Client& client_;
   std::string_view prefix_;
   std::string_view spared_;
   client::PrefixLock* load_;
@@ -279,15 +286,16 @@ class Removal {
 Result<uint64_t> run_to_end(Removal removal, bool* partial) {
   Result<uint64_t> removed = removal.run();
   if (partial != nullptr) *partial = removal.partial();
+  if (!removed.ok() && removed.error().code == Errc::kLeaseInvalid)
+    return Error{Errc::kUnavailable, "the removal was held up, and a load has begun since"};
   return removed;
 }
 
 }  // namespace
 
-Result<uint64_t> client::remove_prefix_but(const Client& client, Core& core,
-                                           std::string_view prefix, std::string_view spared,
-                                           PrefixLock& lock) {
-  return run_to_end({client, core, prefix, spared, &lock}, nullptr);
+Result<uint64_t> client::remove_prefix_but(Core& core, std::string_view prefix,
+                                           std::string_view spared, PrefixLock& lock) {
+  return Removal(core, prefix, spared, &lock).run();
 }
 
 Result<uint64_t> Client::remove_prefix(std::string_view prefix, bool* partial) const {
@@ -295,11 +303,11 @@ Result<uint64_t> Client::remove_prefix(std::string_view prefix, bool* partial) c
     return Error{Errc::kInvalidArgument, "the prefix is empty; remove_all() removes every key"};
   if (prefix.size() > kMaxKeySize)
     return Error{Errc::kInvalidArgument, "a prefix is at most 1024 bytes"};
-  return run_to_end({*this, *cores_->core(), prefix}, partial);
+  return run_to_end({*cores_->core(), prefix}, partial);
 }
 
 Result<uint64_t> Client::remove_all(bool* partial) const {
-  return run_to_end({*this, *cores_->core(), ""}, partial);
+  return run_to_end({*cores_->core(), ""}, partial);
 }
 
 }  // namespace leasehold

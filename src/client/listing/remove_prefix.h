@@ -6,7 +6,7 @@ namespace leasehold::client {
 
 // Client::remove_prefix for a load, but for one key. It removes nothing that is put after `lock`
 // has passed to another.
-Result<uint64_t> remove_prefix_but(const Client& client, Core& core, std::string_view prefix,
-                                   std::string_view spared, PrefixLock& lock);
+Result<uint64_t> remove_prefix_but(Core& core, std::string_view prefix, std::string_view spared,
+                                   PrefixLock& lock);
 
 }  // namespace leasehold::client

@@ -41,4 +41,7 @@ struct Attempted {
 std::vector<Attempted> put_once(Call& call, std::span<const PutItem> items, bool keys_are_new,
                                 Time send_by = kNever, bool tentative = false);
 
+// Client::remove_many(), with those ids for its writes.
+std::vector<Result<bool>> remove_keys(Core& core, Keys keys, absl::FunctionRef<uint64_t()> new_id);
+
 }  // namespace leasehold::client
