@@ -26,11 +26,13 @@ std::vector<Endpoint*> PrefixLock::nodes() const {
   for (size_t member = 0; member < routes->endpoints.size(); ++member) {
     if (routes->map.members[member].up) up.push_back(routes->endpoints[member]);
   }
-  if (request_.use == Use::kLoad || up.size() == 1) return up;
-  std::erase_if(up, [now = boot_time()](const Endpoint* each) {
+  if (request_.use == Use::kLoad) return up;
+  std::vector<Endpoint*> prompt = up;
+  std::erase_if(prompt, [now = boot_time()](const Endpoint* each) {
     return each->suspect(now) || each->slow(now);
   });
-  return up;
+  // If so many seem slow, the fault may have been this client's.
+  return 2 * prompt.size() > up.size() ? prompt : up;
 }
 
 bool PrefixLock::has_lapsed() const {
