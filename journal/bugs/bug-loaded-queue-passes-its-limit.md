@@ -26,4 +26,14 @@
 
 **Cost.** 8 bytes in each admission, and one listing of the jobs in a load.
 
-**What stays.** Nodes keep the limit only in memory, so a save lacks it if nobody has put since they started or loaded the queue. The case is `save/queue_saved_after_a_restart_passes_its_limit`.
+## After a restart
+
+**How it showed.** A full queue was saved after its node had restarted, and passed its limit on a larger cluster.
+
+**Cause.** Only a head's memory had the limit, and only from a writer.
+
+**Fix.** A writer or a loader gives the limit as it confirms its items. The head passes it on in its letters, so copies and later heads have it. Each node keeps its queues' limits in its segment.
+
+**Test.** `save/queue_saved_after_a_restart_passes_its_limit`.
+
+**Cost.** The 8 bytes move from `Admit` to `Confirm`, and a letter has 8 more for each queue. The log of absences has 18 MiB in place of 20.

@@ -1,4 +1,4 @@
-# A silent node lets a queue pass its limit (open)
+# A silent node let a queue pass its limit
 
 **Found by** a model, in a run with cancelled takes that stalled a node.
 
@@ -6,13 +6,16 @@
 
 **Cause.** Only the head knows a queue's backlog. A writer that hears nothing cannot tell a full share from an empty one.
 
-**Options, none built.**
+**Fix.** Every copy keeps each queue's bytes by partition. A writer that must pass over all of a limit's holders first asks another copy of their partitions. The next node's share is only what they have left.
 
-| Option | Why not |
+| Rejected | Why |
 |---|---|
 | Wait for the holder, or for its failover | A put then takes a failover's time, where the manual promises 200 ms |
 | Admit one item at a time on other nodes | A nearly empty queue is then `Full` for as long as the node is silent |
 | Remember the holder's last refusal | It does nothing for a writer that has not asked lately |
-| Ask the other copies | They would have to keep each queue's bytes by head, and the writer would ask every one. This is the one that could be right |
 
-**Test.** `queue/silent_node_lets_a_queue_pass_its_limit`, expected to fail.
+**Test.** `queue/silent_node_lets_a_queue_pass_its_limit`: 200% of the limit before, and 102% after.
+
+**Cost.** One more round trip for each such put. A full queue stays full while its holder is silent.
+
+**What stays.** A partition with no copy that answers counts as empty. After a failover, items that were left on other nodes are not counted, as the manual says.
