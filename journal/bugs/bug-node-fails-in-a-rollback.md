@@ -21,4 +21,10 @@ The old contents and the save do not fit together, so most of the old must go be
 |---|---|
 | Refuse a rollback that would not fit with a node less | No job on nearly full nodes could be rolled back |
 | Overwrite keys in place | It leaves a mixture, which is of no more use than a fragment |
-| Store one copy of what is left | The load would confirm data that one more failure loses. A chain would have to take writes that its joining copy lacks. It was not built |
+| Store one copy of what is left | See below. It was not built |
+| Wait for ever | The keys are missing all the same, and the caller is not told |
+
+The case's save is 36 MiB, and the two nodes that are left have 64. So any load that ends there confirms keys that only one machine has.
+That breaks P7 with no further loss allowed for: the absent node may be only down, so the loss of the one holder is the first. The merge that follows counts on every write since the failover being on two machines. It would open the partition from the old copy, without the loaded keys, and count no loss.
+To be right, the load would have to forget the absent node for those partitions, and erase an intact copy of other jobs' keys, which only an operator may choose.
+The save is unharmed, and no later save replaces it by the fragment.

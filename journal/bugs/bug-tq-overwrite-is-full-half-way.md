@@ -33,3 +33,6 @@ The case is `transfer_queue/tq_overwrite_in_parts_loses_its_room_to_another_writ
 | Never commit in parts | The ledger [began so](../python/transfer-queue-ledger.md). A batch that takes most of the room could not be overwritten, as the last release says that it can |
 | Put the old rows back | That needs the room that has gone. Consumers may also have had the new values by then |
 | Have the nodes promise the room, as to a load | It needs a lock on the job's prefix, which would stop its other overwrites and saves. It was not built |
+| Hold the freed room with filler rows | A row must be removed before another can have its room. A put that waits on the node gets it first |
+
+For a fault there is no fix. With no room for both batches, some old row must go before the last new one is stored. If the writer dies then, neither batch exists whole.

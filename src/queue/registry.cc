@@ -126,10 +126,7 @@ void Registry::add(const wire::ItemKey& key, ItemId id, store::Object object, Ti
             .stalled = id.version < stalled_below(id.partition),
             .standby = key.standby};
   load_record(object, item, segment_now);
-  // Its layer may have missed a delivery. The last head's word may come until the item is opened.
-  item.seen |= head.self && inherited && !head.whole &&
-               (bereft_[id.partition] ||
-                (!item.closed && id.version < succession_.known_from(id.partition, head.since)));
+  item.seen |= head.self && inherited && !head.whole;  // Its layer may have missed a delivery.
   if (!briefings_ && !has_record(object)) unrecorded_.set(id.partition);
   queue.backlog.add(id, item);
   if (key.seal) {
@@ -273,10 +270,7 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
   const Time leases_end = std::max(now + succession_.longest_lease(), inherited_until_);
   succession_.adopt(map);
   PartitionSet knew;
-  for (PartitionId id = 0; id < kPartitions; ++id) {
-    bereft_[id] = has_lost_a_holder(map, id);
-    knew[id] = briefings_->knows(id);
-  }
+  for (PartitionId id = 0; id < kPartitions; ++id) knew[id] = briefings_->knows(id);
   briefings_->adopt(map, self.id);
   loose_counts_->adopt(map);
   PartitionSet merges_changed;
@@ -303,7 +297,8 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
       if (change != changes.end() && change->partition == partition) {
         follow(*change, name, queue, leases_end, now);
         // No item of a chain is given out while it is stopped, whoever stands in for it.
-        if (change->now.self && !change->now.whole && knew[partition] && !bereft_[partition])
+        if (change->now.self && !change->now.whole && knew[partition] &&
+            !has_lost_a_holder(map, partition))
           queue.backlog.vouch(partition);
       }
       if (new_copies[partition]) queue.backlog.retell(partition);
@@ -316,7 +311,7 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
       for (const auto& [name, count] : loose_counts_->in(change.partition))
         outbox_.add(change.now.node, name, {&count, 1}, now);
     }
-    const bool merges = !change.now.whole && bereft_[change.partition];
+    const bool merges = !change.now.whole && has_lost_a_holder(map, change.partition);
     const wire::CountBounds forgotten =
         merges ? loose_counts_->forgotten(change.partition) : wire::CountBounds{};
     if (change.now.self) {

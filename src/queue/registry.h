@@ -138,7 +138,6 @@ class Registry {
   Copies copies_ ABSL_GUARDED_BY(mutex_);
   std::optional<LooseCounts> loose_counts_ ABSL_GUARDED_BY(mutex_);
   std::optional<SavedLimits> saved_limits_ ABSL_GUARDED_BY(mutex_);
-  PartitionSet bereft_ ABSL_GUARDED_BY(mutex_);      // They have lost a holder for good.
   PartitionSet unrecorded_ ABSL_GUARDED_BY(mutex_);  // They had items with no record at the start.
   std::optional<Briefings> briefings_ ABSL_GUARDED_BY(mutex_);
   Time inherited_until_ ABSL_GUARDED_BY(mutex_){0};
