@@ -1,6 +1,6 @@
 #include "store/snapshots.h"
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 namespace leasehold::store {
 namespace {
@@ -76,15 +76,18 @@ bool Snapshot::covers(PartitionId partition, uint64_t position, Object entry) co
          entry.key().starts_with(prefix) && !own.in_flight.contains(entry.key());
 }
 
-// A partition that has left the node and come back has a value both noted and live.
+// A partition that has left the node and come back has a value both noted and live, or noted twice.
+// The one with more reads left was noted first.
 std::vector<Past> Snapshot::between(PartitionId partition, uint64_t from, uint64_t to,
                                     std::span<const Object> entries) const {
   std::vector<Past> found;
-  absl::flat_hash_set<std::string_view> keys;
+  absl::flat_hash_map<std::string_view, size_t> keys;  // With their places in `found`.
   const auto end = order_.lower_bound({partition, to, 0});
   for (auto each = order_.lower_bound({partition, from, 0}); each != end; ++each) {
     const Past& past = noted_.at(std::get<2>(*each));
-    if (keys.insert(past.object.key()).second) found.push_back(past);
+    const auto [known, is_new] = keys.try_emplace(past.object.key(), found.size());
+    if (is_new) found.push_back(past);
+    if (Past& first = found[known->second]; past.reads_left > first.reads_left) first = past;
   }
   for (const Object entry : entries) {
     if (covers(partition, from, entry) && !keys.contains(entry.key()))

@@ -81,6 +81,30 @@ TEST_F(SnapshotsTest, ThoseThatOverlapEachGiveTheirOwnInstant) {
   EXPECT_EQ(store_->usage().free, kMiB);
 }
 
+// As when a partition has left the node, been read elsewhere, and come back.
+TEST_F(SnapshotsTest, OfTwoCopiesOfAKeyItGivesTheOneWithMoreReadsWhateverTheirSlots) {
+  for (const uint32_t first : {2U, 3U}) {
+    const std::string key = fmt::format("{}{}", kPrefix, first);
+    const PartitionId partition = Key(key).partition();
+    {
+      Guard guard(*store_);
+      Shard& shard = guard.lock(shard_of(partition));
+      Snapshot& snapshot = *shard.snapshots().open(first, key);
+      snapshot.expiry = shard.now() + 1h;
+      snapshot.cut(partition, 0, UINT64_MAX, shard.now());
+    }
+    for (const uint32_t reads : {first, 5 - first}) {
+      ASSERT_TRUE(store_.put(key, "value", {.reads = reads}));
+      store_.remove(key);
+    }
+    Guard guard(*store_);
+    const Snapshot& snapshot = *guard.lock(shard_of(partition)).snapshots().find(first, key);
+    const std::vector<Past> found = snapshot.between(partition, 0, kEndPosition, {});
+    ASSERT_EQ(found.size(), 1);
+    EXPECT_EQ(found[0].reads_left, 3U);
+  }
+}
+
 TEST_F(SnapshotsTest, OneThatIsAbandonedGivesItsMemoryBack) {
   change_some();
   take(1);
