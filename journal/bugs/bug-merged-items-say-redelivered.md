@@ -12,9 +12,10 @@
 
 **Cost.** None.
 
-## Not fixed: the items that the merge brings
+## Not fixed: items that were put between the two failures
 
-Those that were put on the stand-ins still have the flag, about 2% of such a run's. So do all, if the merge's head restarts or changes. The case is `queue/items_of_stand_ins_say_redelivered`.
+They still have the flag if the first node returns before the second. The case is `queue/items_put_between_two_kills_say_redelivered`.
+By reading, the merge brings them from the node that stood in, and its head flags all that it is brought. It also flags all items if it restarts during the merge, or another takes over.
 
-**An attempt that failed** took the last head's word for them, as in a planned move. It changed nothing: the stand-ins' chain stops before the merge begins, so no head resigns to another.
+**An attempt that failed** took the last head's word for what is brought, as in a planned move. As many were flagged as before.
 Each holder would have to say for which terms it knows every delivery. That was not built, since a mistake there would leave the flag off a second delivery.

@@ -50,7 +50,8 @@ TEST_F(PrefixLocksTest, ARemovalHoldsUpOnlySavesThatItWouldEmpty) {
   EXPECT_TRUE(takes({"a/b/", 1, kRemove}));
   EXPECT_TRUE(locks_.is_changing("a/b/c/", now_));
   EXPECT_FALSE(locks_.is_changing("a/", now_));
-  EXPECT_TRUE(takes({"a/b/", 2}));
+  EXPECT_FALSE(takes({"a/b/", 2}));
+  EXPECT_TRUE(takes({"a/", 2}));
 }
 
 TEST_F(PrefixLocksTest, ALoadWaitsForARemovalOfItsPrefixAndEndsOneThatHasLapsed) {
