@@ -20,6 +20,15 @@ bool has_lost_a_holder(const PartitionMap& map, PartitionId partition) {
   return map.partitions[partition].fallback.margin + 1 < map.copies;
 }
 
+// No item of a chain is given out while it is stopped, whoever stands in for it. So a merge's head
+// that knew of its own items' deliveries still does, unless it has replaced a lost holder.
+PartitionSet known_and_intact(const Briefings& briefings, const PartitionMap& map) {
+  PartitionSet known;
+  for (PartitionId id = 0; id < kPartitions; ++id)
+    known[id] = briefings.knows(id) && !has_lost_a_holder(map, id);
+  return known;
+}
+
 }  // namespace
 
 QueueStats Registry::Queue::stats(Time now) const {
@@ -269,8 +278,7 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
   succession_.note_lease_time(self.id, lease_time);
   const Time leases_end = std::max(now + succession_.longest_lease(), inherited_until_);
   succession_.adopt(map);
-  PartitionSet knew;
-  for (PartitionId id = 0; id < kPartitions; ++id) knew[id] = briefings_->knows(id);
+  const PartitionSet vouched = known_and_intact(*briefings_, map);
   briefings_->adopt(map, self.id);
   loose_counts_->adopt(map);
   PartitionSet merges_changed;
@@ -296,9 +304,7 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
           std::ranges::lower_bound(changes, partition, {}, &Heads::Change::partition);
       if (change != changes.end() && change->partition == partition) {
         follow(*change, name, queue, leases_end, now);
-        // No item of a chain is given out while it is stopped, whoever stands in for it.
-        if (change->now.self && !change->now.whole && knew[partition] &&
-            !has_lost_a_holder(map, partition))
+        if (change->now.self && !change->now.whole && vouched[partition])
           queue.backlog.vouch(partition);
       }
       if (new_copies[partition]) queue.backlog.retell(partition);

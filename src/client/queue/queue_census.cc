@@ -39,6 +39,7 @@ uint64_t bytes_headed_by(Call& call, const Routes& routes, std::string_view queu
   Placement& placement = call.core().placement;
   const std::vector<Member>& members = routes.map.members;
   std::vector<bool> may_answer;
+  may_answer.reserve(members.size());
   for (const Member& member : members)
     may_answer.push_back(member.up && !placement.avoids(member.id));
   std::map<uint16_t, std::vector<PartitionId>> by_copy;
