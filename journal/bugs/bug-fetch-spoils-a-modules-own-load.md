@@ -13,3 +13,5 @@ Buffers of inference mode are noticed, and `strict=False` also reaches a method 
 **Cost.** Such a module takes the memory of its state again during a fetch. If a GPU lacks that, plain tensors are copied to the host, which no test covers. `new.state` has the copies.
 
 **Tests.** `weights/own_load_that_unmerges_first_gets_wrong_weights`, `weights/own_load_that_converts_gets_wrong_weights`, `weights/more_modules_fail_a_fetch_after_it_wrote`, `weights/fetch_passes_on_the_error_of_a_modules_own_load`.
+
+A second model tester found that a method under `functools.wraps` was taken for PyTorch's, and that a tensor in a plain attribute was still filled in place. Both are now copied, as are the children of a module with `set_extra_state` (`weights/own_load_still_finds_its_tensors_overwritten`).

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 
 from leasehold._arrays import is_tensor
-from leasehold._modules import is_plain, local, place_of, storage_of, tensors_of, tree
+from leasehold._modules import is_plain, local, place_of, storage_of, tree
 from leasehold._pairing import is_extra_state
 from leasehold._tree import Layout, Path, specs_by_path
 
@@ -19,13 +19,7 @@ def set_apart(module: Any, state: Any, published: Layout | None) -> dict[Any, An
 
     They have the `published` dtypes, since that code may convert them in its own way.
     """
-    tensors = [
-        each
-        for _, part in tree(module)
-        if _has_own_load(part)
-        for _, below in tree(part)
-        for _, each in tensors_of(below)
-    ]
+    tensors = [each for _, part in tree(module) for each in _seen_by_own_code(part)]
     if not tensors:
         return {}
     dtypes = _dtypes_of(published) if published else {}
@@ -52,8 +46,21 @@ def _dtypes_of(published: Layout) -> dict[Path, Any]:
     return {path: getattr(torch, spec.dtype) for path, spec in places if spec.kind == "torch"}
 
 
-def _has_own_load(part: Any) -> bool:
-    return any(not _is_pytorchs(each) for each in _loaders(part))
+def _seen_by_own_code(part: Any) -> Iterator[Any]:
+    """Extra state is set after a module's own tensors are loaded, and before its children's."""
+    has_own_load = not all(map(_is_pytorchs, _loaders(part)))
+    if has_own_load or not _is_pytorchs(part.set_extra_state):
+        for path, below in tree(part):
+            if has_own_load or path:
+                yield from _tensors_among(vars(below))
+
+
+def _tensors_among(attributes: dict[str, Any]) -> Iterator[Any]:
+    """Parameters and buffers are in dicts, and a module may save a plain attribute too."""
+    for value in [*attributes.values()]:
+        inner = [*value.values()] if isinstance(value, dict) else value
+        items = inner if isinstance(inner, list | tuple) else [inner]
+        yield from (each for each in items if is_tensor(each) and is_plain(local(each)))
 
 
 def _loaders(part: Any) -> Iterator[Any]:
@@ -65,7 +72,12 @@ def _loaders(part: Any) -> Iterator[Any]:
 def _is_pytorchs(function: Any) -> bool:
     for wrapped in "hook", "func":
         function = getattr(function, wrapped, function)
-    return str(getattr(function, "__module__", "")).startswith("torch.")
+    # A decorator gives its wrapper the `__module__` of what it wraps.
+    homes = (
+        getattr(function, "__module__", ""),
+        getattr(function, "__globals__", {}).get("__name__"),
+    )
+    return all(str(each).startswith("torch.") for each in homes)
 
 
 class _Copier:

@@ -124,7 +124,7 @@ def _bequeath(task: Any) -> None:
 
 
 def _on_end(task: Any) -> None:
-    reader, heir = _reader_of(task), _waiter(task, _callbacks_due(task))
+    reader, heir = _reader_of(task), next(_waiters(task, _callbacks_due(task)), None)
     if heir is not None:
         _pass_on(reader, heir)
         return
@@ -164,19 +164,17 @@ def _callbacks_due(future: Any) -> Iterator[Any]:
         yield from (each for each in parts if callable(each) and not isinstance(each, type))
 
 
-def _waiter(future: Any, callbacks: Iterable[Any], *, to_the_end: bool = False) -> Any:
-    """The first task that awaits the future, or the thread if its loop is run for that."""
+def _waiters(future: Any, callbacks: Iterable[Any], *, to_the_end: bool = False) -> Iterator[Any]:
+    """The tasks that await the future, and the thread if its loop is run for that."""
     for callback in callbacks:
         if _stops_the_loop(callback):
-            return _THREAD
-        if getattr(task := getattr(callback, "__self__", None), "_fut_waiter", None) is future:
-            return task
-        outer = _future_around(callback)
-        if outer is None or (to_the_end and _may_go_on_without(future, callback)):
-            continue
-        if (found := _waiter(outer, _callbacks_of(outer), to_the_end=to_the_end)) is not None:
-            return found
-    return None
+            yield _THREAD
+        elif getattr(task := getattr(callback, "__self__", None), "_fut_waiter", None) is future:
+            yield task
+        elif (outer := _future_around(callback)) is not None and not (
+            to_the_end and _may_go_on_without(future, callback)
+        ):
+            yield from _waiters(outer, _callbacks_of(outer), to_the_end=to_the_end)
 
 
 def _future_around(callback: Any) -> Any:
@@ -229,12 +227,13 @@ def _held_up(by_blocking_call: bool) -> list[int]:
 
 
 def _waiting_for(task: Any, thread: int) -> Iterator[int]:
-    seen = set()
-    while task and task not in seen:
-        seen.add(task)
-        task = _waiter(task, _callbacks_of(task), to_the_end=True)
-        if task is not None:
-            yield thread if task is _THREAD else _reader_of(task) or thread
+    seen, due = set[Any](), [task] if task else []
+    while due:
+        awaited = due.pop()
+        for waiter in {*_waiters(awaited, _callbacks_of(awaited), to_the_end=True)} - seen:
+            seen.add(waiter)
+            due += [] if waiter is _THREAD else [waiter]
+            yield thread if waiter is _THREAD else _reader_of(waiter) or thread
 
 
 _ask_for_readers(_of_current_task, note_leases, _held_up)

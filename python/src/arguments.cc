@@ -196,6 +196,7 @@ MutableBytes contents(nb::handle bytes) {
 
 std::byte* Destination::allocate(uint64_t size, nb::handle allocator) {
   if (allocator.is_none()) return contents(object = new_bytes(size)).data();
+  if (object && memory.bytes().size() == size) return memory.bytes().data();  // It reads again.
   object = call_back(allocator, size);
   memory = Buffer::to_write(object);
   if (memory.bytes().size() != size) {

@@ -9,13 +9,16 @@
 namespace leasehold::python {
 namespace {
 
-// One for each object is enough, since others' leases were within its `reads`.
-void take_over_leases(const client::Core& core, client::Reader caller,
-                      std::span<const client::Withheld> wanted, bool is_blocking) {
+// It lends one more only once the others' reads have been taken.
+void lend_leases(client::Core& core, client::Reader caller,
+                 std::span<const client::Withheld> wanted, bool is_blocking) {
   std::optional<absl::flat_hash_set<client::Reader>> held_up;
   const auto is_held_up = [&](const ListedLease* lease) {
     return lease->holding().reader() != caller && !lease->may_have_been_read() &&
            held_up->contains(lease->holding().reader());
+  };
+  const auto is_on_offer = [&](const ListedLease* lease) {
+    return lease->is_lent() && !core.loans.is_taken(lease->holding());
   };
   for (const client::Withheld& object : wanted) {
     if (!ListedLease::may_be_on(object.hash)) continue;
@@ -24,9 +27,9 @@ void take_over_leases(const client::Core& core, client::Reader caller,
       held_up.emplace(readers.begin(), readers.end());
     }
     const std::vector<ListedLease*> leases = ListedLease::on(core, object);
-    if (absl::c_any_of(leases, std::mem_fn(&ListedLease::has_yielded))) continue;
+    if (absl::c_any_of(leases, is_on_offer)) continue;
     if (const auto held = absl::c_find_if(leases, is_held_up); held != leases.end())
-      (*held)->yield();
+      (*held)->lend();
   }
 }
 
@@ -36,13 +39,12 @@ void make_way(client::Core& core, client::Reader caller, std::span<const client:
   const bool may_be_leased = absl::c_any_of(
       wanted, [](const client::Withheld& object) { return ListedLease::may_be_on(object.hash); });
   if (rpc::Task::current() != nullptr) {
-    if (may_be_leased)
-      PendingCall::on_its_loop([&] { take_over_leases(core, caller, wanted, false); });
+    if (may_be_leased) PendingCall::on_its_loop([&] { lend_leases(core, caller, wanted, false); });
   } else if (Unlocked::inside() && (may_be_leased || PendingCall::thread_has_awaited_lookups())) {
     const rpc::CallersCode callers;
     Unlocked::call_python([&] {
       PendingCall::suspend_lookups(caller, wanted);
-      take_over_leases(core, caller, wanted, true);
+      lend_leases(core, caller, wanted, true);
     });
   }
 }

@@ -1,7 +1,7 @@
 // Lets a call have a read that is held by a reader which cannot go on until the call has ended.
 //
 // Invariant: only a read whose value the program has not seen changes hands, so no object reaches a
-// reader more. An awaited call gives it back and begins again. A lease yields it for good.
+// reader more. An awaited call gives it back and begins again. A lease lends it: see loans.h.
 #pragma once
 
 #include "client/reads/stalled.h"

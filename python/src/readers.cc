@@ -80,7 +80,7 @@ ListedLease::~ListedLease() {
 }
 
 void ListedLease::pass_to(client::Reader reader) {
-  if (has_yielded()) return;
+  if (is_lent_) return;
   listed_leases().erase({holding_.reader(), this});
   holding_.pass_to(reader);
   listed_leases().insert({reader, this});
@@ -93,9 +93,20 @@ void ListedLease::note_use() {
   note_lease_of_task();
 }
 
+void ListedLease::lend() {
+  pass_to(client::new_reader());
+  is_lent_ = true;
+  holding_.core.loans.lend(holding_);
+}
+
 Result<> ListedLease::begin_read(uint64_t bytes) {
   note_use();
-  if (has_yielded()) {
+  if (is_lent_ && !holding_.core.inherited() && holding_.core.loans.take_back(holding_)) {
+    is_lent_ = false;
+    pass_to(reader_of_caller());
+    note_lease_of_task();
+  }
+  if (is_lent_) {
     return Error{Errc::kLeaseInvalid,
                  "the lease's read has gone to another task's call, which had to end before the "
                  "lease's task could go on"};

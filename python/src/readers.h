@@ -16,7 +16,7 @@ client::Reader reader_of_task();
 // Lists a lease on a `reads` object under its reader, so that it can pass to another. It needs the
 // GIL.
 //
-// Invariant: once it has yielded its read to another reader's call, nothing is read under it.
+// Invariant: while it is lent it is no reader's own, and nothing is read under it.
 class ListedLease {
  public:
   explicit ListedLease(client::Holding& holding);
@@ -28,12 +28,12 @@ class ListedLease {
   void leave_unclaimed() { is_unclaimed_ = true; }  // Its task has ended, and none awaited that.
   void note_use();                                  // An unclaimed one becomes the caller's.
 
-  Result<> begin_read(uint64_t bytes);  // It fails once the lease has yielded.
+  Result<> begin_read(uint64_t bytes);  // It fails if a loan cannot be taken back.
 
   const client::Holding& holding() const { return holding_; }
   bool may_have_been_read() const { return may_have_been_read_; }  // In full.
-  bool has_yielded() const { return holding_.reader() == client::kAnyReader; }
-  void yield() { pass_to(client::kAnyReader); }
+  bool is_lent() const { return is_lent_; }
+  void lend();
 
   static std::vector<ListedLease*> on(const client::Core& core, const client::Withheld& object);
   static bool may_be_on(uint64_t hash);  // It needs no GIL.
@@ -43,6 +43,7 @@ class ListedLease {
   uint64_t bytes_asked_ = 0;
   bool may_have_been_read_ = false;
   bool is_unclaimed_ = false;
+  bool is_lent_ = false;
 };
 
 // Those that cannot go on until the present call has ended. See _readers.py.

@@ -314,8 +314,11 @@ class Lookups final : public Conversation {
     search.on_layer = std::exchange(items_[i].on_layer, 0);
     search.id = id_;
     search.unanswered = item.lost;
-    if (item.contended != 0)
+    if (item.contended != 0) {
       call_.core().own_leases.tell(search, reader_, item.hash, item.contended, stream);
+      search.own_leases +=
+          call_.core().loans.pass(item.hash, item.contended, stream.incarnation, passes_);
+    }
     if (item.conceding) {
       wire::append_request(stream.out.text(), id, wire::Concede{key, item.term, item.up_to});
     } else if (want_ == Want::kPresence) {
@@ -446,6 +449,7 @@ class Lookups final : public Conversation {
   CarriedValues* values_;
   absl::InlinedVector<Asked, 4> asked_;
   std::map<std::pair<size_t, NodeId>, Silent> maybe_granted_;  // By item and node.
+  std::vector<Loans::Pass> passes_;
   Round round_{call_, *this};
   Duration tick_{1};
   Time asked_at_{0};

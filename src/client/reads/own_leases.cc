@@ -1,7 +1,6 @@
 #include "client/reads/own_leases.h"
 
 #include "client/reads/holding.h"
-#include "client/reads/stalled.h"
 #include "rpc/thread.h"
 
 namespace leasehold::client {
@@ -21,6 +20,8 @@ AsReader::AsReader(Reader reader) { rpc::this_thread.reader = reader; }
 AsReader::~AsReader() { rpc::this_thread.reader = outer_; }
 
 void OwnLeases::list(Holding& holding, bool held) {
+  if (!holding.is_placeholder())
+    held ? holding.core.loans.note_grant(holding) : holding.core.loans.note_end(holding);
   const std::pair entry(holding.key_hash, &holding);
   const Lock lock(mutex_);
   held ? void(held_.insert(entry)) : void(held_.erase(entry));
@@ -80,7 +81,7 @@ void OwnLeases::tell(wire::Search& search, Reader reader, uint64_t hash, Version
        ++each) {
     const Holding& held = *each->second;
     if (held.grant.version == version && held.incarnation == node.incarnation &&
-        held.is_in_force(now) && (held.reader() == reader || held.reader() == kAnyReader))
+        held.is_in_force(now) && held.reader() == reader)
       ++search.own_leases;
   }
 }

@@ -8,9 +8,6 @@
 
 namespace leasehold::client {
 
-// Of a lease that will never be read, which no reader of its client need wait for.
-inline constexpr Reader kAnyReader = UINT64_MAX;
-
 struct Withheld {
   uint64_t hash = 0;
   Version version = 0;

@@ -1,0 +1,41 @@
+"""A task holds a lease on a `reads=1` object. Another looks at the object's header with a blocking
+`get_into`, or at its size with `lease`, neither of which uses a read. Looks for the live lease then
+refusing to be read, so that nobody has the value. --control has the other task ask `contains`.
+"""
+
+import asyncio
+
+import leasehold
+from leasehold import aio
+from tests.bugs import rig
+
+c = aio.AsyncClient(rig.Node(32, **rig.LEAN).address, timeout=2)
+
+
+def size(key):
+    with c.client.lease(key) as lease:
+        return lease.size
+
+
+async def outcome(key, look):
+    async def consume():
+        with await c.lease(key) as lease:
+            has_leased.set()
+            await has_looked.wait()
+            return lease.read()
+
+    await c.put(key, b"header+rollout", reads=1)
+    has_leased, has_looked = asyncio.Event(), asyncio.Event()
+    task = asyncio.create_task(consume())
+    await has_leased.wait()
+    (c.client.contains if rig.CONTROL else look)(key)
+    has_looked.set()
+    try:
+        return await task
+    except leasehold.LeaseInvalid:
+        return "LeaseInvalid"
+
+
+looks = {"header": lambda key: c.client.get_into(key, bytearray(6)), "size": size}
+got = [asyncio.run(outcome(*each)) for each in looks.items()]
+rig.verdict("LeaseInvalid" in got, f"the lease's reads: {got}")
