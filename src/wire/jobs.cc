@@ -2,6 +2,8 @@
 
 #include <absl/strings/escaping.h>
 
+#include <tuple>
+
 #include "base/clock.h"
 #include "base/error.h"
 #include "wire/messages.h"
@@ -24,9 +26,13 @@ Result<> check_job(const JobRecord& job) {
   return {};
 }
 
+bool overlap(const std::string& a, const std::string& b) {
+  return a.starts_with(b) || b.starts_with(a);
+}
+
 Result<> check_beside(const std::vector<JobRecord>& jobs, const std::string& prefix) {
   for (const JobRecord& other : jobs) {
-    if (!other.prefix.starts_with(prefix) && !prefix.starts_with(other.prefix)) continue;
+    if (!overlap(other.prefix, prefix)) continue;
     return fail(Errc::kInvalidArgument, "the prefix '{}' overlaps that of the job '{}'",
                 printable(prefix), printable(other.prefix));
   }
@@ -40,7 +46,61 @@ uint64_t sum_of_nonces(const std::vector<JobRecord>& jobs) {
   return sum;
 }
 
+auto settings_of(const JobRecord& job) {
+  return std::tuple(job.limit, job.idle_ttl, job.shared_memory, job.state == JobState::kClosing);
+}
+
+// So that the job removes nothing that `other` would have kept, unless it is being removed already.
+void spare_keys_of(const JobRecord& other, JobRecord& job, uint32_t epoch) {
+  const bool both_expire = job.idle_ttl != 0s && other.idle_ttl != 0s;
+  job.idle_ttl = both_expire ? std::max(job.idle_ttl, other.idle_ttl) : 0s;
+  job.limit = std::max(job.limit, other.limit);
+  if (job.state == JobState::kExpiring) job.state = JobState::kOpen;
+  job.changed = epoch;
+}
+
+// For a job that has changed in the other list.
+bool take_up_change(std::vector<JobRecord>& jobs, JobRecord other, uint32_t fork, uint32_t epoch) {
+  const auto wanted = settings_of(other);
+  other.state = JobState::kOpen;
+  other.changed = epoch;
+  const auto same = std::ranges::find(jobs, other.nonce, &JobRecord::nonce);
+  if (same != jobs.end() && same->changed <= fork && same->state != JobState::kClosing) {
+    *same = std::move(other);
+    return settings_of(*same) == wanted;
+  }
+  if (same == jobs.end() && other.created > fork && check_beside(jobs, other.prefix).ok()) {
+    const auto place = std::ranges::lower_bound(jobs, other.prefix, {}, &JobRecord::prefix);
+    return settings_of(*jobs.insert(place, std::move(other))) == wanted;
+  }
+  const bool agree = same != jobs.end() && settings_of(*same) == wanted;
+  if (same != jobs.end()) same->shared_memory &= other.shared_memory;
+  for (JobRecord& job : jobs) {
+    if (overlap(job.prefix, other.prefix)) spare_keys_of(other, job, epoch);
+  }
+  return agree;
+}
+
 }  // namespace
+
+bool merge_jobs(std::vector<JobRecord>& jobs, const std::vector<JobRecord>& others, uint32_t fork,
+                uint32_t epoch) {
+  const auto was_removed = [&](const JobRecord& job) {
+    return job.created <= fork && std::ranges::count(others, job.nonce, &JobRecord::nonce) == 0;
+  };
+  // Its prefix may have other keys by now.
+  std::erase_if(jobs, [&](const JobRecord& job) {
+    return was_removed(job) && (job.changed <= fork || job.state == JobState::kClosing);
+  });
+  bool all_stand = std::ranges::none_of(jobs, was_removed);
+  for (JobRecord& job : jobs) {
+    if (was_removed(job)) spare_keys_of({}, job, epoch);
+  }
+  for (const JobRecord& other : others) {
+    if (other.changed > fork) all_stand &= take_up_change(jobs, other, fork, epoch);
+  }
+  return all_stand;
+}
 
 Result<> carry_out(std::vector<JobRecord>& jobs, JobRecord order, uint32_t epoch) {
   LH_TRY(check_job(order));

@@ -40,6 +40,12 @@ struct JobRecord {
 // one. So an order that is repeated or overtaken does nothing, and gives kUnavailable.
 Result<> carry_out(std::vector<JobRecord>& jobs, JobRecord order, uint32_t epoch);
 
+// Takes up the changes that `others` has had since the epoch `fork`, when the lists were the same.
+// It begins no removal. Where both have changed a prefix, its jobs get the longer idle_ttl and the
+// higher limit. Says whether every change stands. The result belongs to `epoch`.
+bool merge_jobs(std::vector<JobRecord>& jobs, const std::vector<JobRecord>& others, uint32_t fork,
+                uint32_t epoch);
+
 // Carries orders out for whoever edits the list. An order to create has, as its `created`, the
 // epoch in which its giver saw no such job. It is void if a job may have gone since, as that may
 // have been the very one, made by a repeat of the order.

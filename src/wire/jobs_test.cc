@@ -57,5 +57,34 @@ TEST(JobOrders, ALateOneBringsNoRemovedJobBackWhoeverEdits) {
   EXPECT_TRUE(edit(remover, creation));
 }
 
+using namespace std::chrono_literals;
+using JobList = std::vector<JobRecord>;
+
+// Of lists that were the same in epoch 10.
+std::pair<JobList, bool> merged(JobList jobs, const JobList& others) {
+  const bool all_stand = merge_jobs(jobs, others, 10, 99);
+  return {jobs, all_stand};
+}
+
+TEST(JobLists, AMergeTakesUpWhatOnlyOneListHasChanged) {
+  const JobList ours{{"a/", 1, 5, 5, 100, 9s}, {"b/", 2, 5, 5, 100}, {"e/", 5, 11, 11, 100}};
+  const JobList theirs{{"a/", 1, 5, 11, 50}, {"c/", 3, 5, 5, 100}, {"d/", 4, 12, 12, 100}};
+  const JobList both{{"a/", 1, 5, 99, 50}, {"d/", 4, 12, 99, 100}, {"e/", 5, 11, 11, 100}};
+  EXPECT_EQ(merged(ours, theirs), std::pair(both, true));
+}
+
+TEST(JobLists, AMergeOfChangesThatClashRemovesNothingThatEitherWouldKeep) {
+  const JobRecord ours{"a/", 1, 5, 11, 100, 9s, true, JobState::kExpiring};
+  const auto clash = [](const JobRecord& job) { return std::pair(JobList{job}, false); };
+  EXPECT_EQ(merged({ours}, {{"a/", 1, 5, 12, 200}}), clash({"a/", 1, 5, 99, 200}));
+  EXPECT_EQ(merged({ours}, {{"a/", 1, 5, 12, 50, 20s}}), clash({"a/", 1, 5, 99, 100, 20s}));
+  EXPECT_EQ(merged({ours}, {}), clash({"a/", 1, 5, 99, 100, 0s, true}));
+  EXPECT_EQ(merged({{"a/", 1, 11, 11, 100, 9s}}, {{"a/b/", 2, 11, 11, 200}}),
+            clash({"a/", 1, 11, 99, 200}));
+  EXPECT_EQ(merged({{"a/", 1, 5, 5, 100}}, {{"a/", 1, 5, 11, 100, 0s, false, JobState::kClosing}}),
+            clash({"a/", 1, 5, 99, 100}));
+  EXPECT_EQ(merged({}, {{"a/", 1, 5, 11, 100}}), std::pair(JobList{}, false));
+}
+
 }  // namespace
 }  // namespace leasehold

@@ -74,11 +74,12 @@ struct Ancestry {
   LH_FIELDS(m.processes, m.unrecorded_boots)
 };
 
-// What a node holds under some map.
+// The partitions of which a node has data under some map. Each list is in order.
 struct Custody {
-  uint64_t digest = 0;  // Of the set of partitions. 0 if it has never had all of one of them.
-  std::vector<PartitionId> outdated;  // Those of which it has an old copy, in order.
-  LH_FIELDS(m.digest, m.outdated)
+  std::vector<PartitionId> whole;
+  std::vector<PartitionId> outdated;  // It has an old copy, which was once whole.
+  std::vector<PartitionId> partial;
+  LH_FIELDS(m.whole, m.outdated, m.partial)
 };
 
 // What a node says while it finds no etcd that has its cluster's map. See recovery.h.
@@ -95,7 +96,10 @@ struct Vote {
   uint16_t unused_too = 0;
   // The members that its edits of that map, of unknown outcome, bring up. Stored by Presence.
   std::vector<NodeId> admitting;
-  Custody custody;  // Stored by Presence too.
+  Custody custody;  // Stored by Presence too, as are the rest.
+  // The map that is to be put back does not follow from its own. Only then does it list its jobs.
+  bool is_overruled = false;
+  std::vector<JobRecord> jobs;
   LH_FIELDS(m.cast, m.lineage, m.floor, m.top_term, m.lost_partitions, m.changed, m.in_touch,
             m.proposes, m.unused, m.unused_too)
 };
@@ -183,7 +187,7 @@ struct Presence {
     coder(m.damage.partitions, m.evidence, m.member.rack, m.report.roomy);
     if (is_at_end(coder)) return;  // And those of format 5 here.
     coder(m.outstays, m.room, m.survey, m.vote.admitting, m.vote.custody, m.swept,
-          m.report.overtaken);
+          m.report.overtaken, m.vote.is_overruled, m.vote.jobs);
   }
 };
 

@@ -37,6 +37,16 @@ inline bool surely_includes(Lineage newer, const Lineage& older) {
   return includes(newer, older);
 }
 
+// The epoch of the last map that led to both.
+inline uint32_t fork_of(const Lineage& a, const Lineage& b) {
+  uint32_t epoch = 0;
+  for (const EditRun& run : a) {
+    const auto same = std::ranges::find(b, run.id, &EditRun::id);
+    if (same != b.end()) epoch = std::max(epoch, std::min(run.last, same->last));
+  }
+  return epoch;
+}
+
 // A map that is put back is a run of its own, with an even id.
 inline uint64_t put_back_id(uint64_t run) { return run << 1; }
 

@@ -132,6 +132,8 @@ Result<> Recovery::act(const Head& head, const Reading& reading) {
   const Turnout turnout = votes.turnout();
   vote_.proposes = leader != nullptr && leader->member.incarnation == context_.self.incarnation &&
                    leader->vote.lineage == map.lineage && may_do_without(turnout);
+  vote_.is_overruled = leader != nullptr && !includes(leader->vote.lineage, map.lineage);
+  if (vote_.is_overruled) vote_.jobs = map.jobs;
   if (vote_.proposes || votes.any_proposes()) {
     LH_TRY(saved_.raise_floor(map.epoch + kRecoveryGap, !turnout.forgotten.empty()));
     vote_.floor = saved_.floor();

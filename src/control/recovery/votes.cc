@@ -18,47 +18,7 @@ bool has_seen_no_map(const Member& member, const Situation& situation) {
   });
 }
 
-bool has_whole_copy(const Partition& partition, MemberIndex member) {
-  if (partition.dormant.size() != (partition.chain.empty() ? 1 : 0)) return false;
-  const std::vector<Copy>& copies =
-      partition.chain.empty() ? partition.dormant[0] : partition.chain;
-  return std::ranges::any_of(copies, [member](const Copy& copy) {
-    return copy.member == member && !is_joining(copy) && !copy.sparse;
-  });
-}
-
-void set_outdated_aside(PartitionMap& map, const Presence& voter) {
-  const MemberIndex member = map.find(voter.member.id).value();
-  for (const PartitionId id : voter.vote.custody.outdated) {
-    Partition& partition = map.partitions[id];
-    Layer& layer = partition.dormant[0];
-    const auto holder = std::ranges::find(layer, member, &Copy::member);
-    if (holder == layer.end()) continue;
-    set_aside(partition, *holder);
-    layer.erase(holder);
-  }
-}
-
 }  // namespace
-
-Custody custody_of(const PartitionMap& map, NodeId node) {
-  const auto member = map.find(node);
-  if (!member) return {};
-  Custody custody;
-  std::vector<PartitionId> held;
-  for (PartitionId id = 0; id < kPartitions; ++id) {
-    const Partition& partition = map.partitions[id];
-    if (!has_data(partition, *member)) continue;
-    held.push_back(id);
-    if (has_whole_copy(partition, *member)) continue;
-    const OldCopy* old = partition.fallback.find(*member);
-    if (old == nullptr || !old->has_claim()) return {};
-    custody.outdated.push_back(id);
-  }
-  // No merge takes up a change to the jobs.
-  custody.digest = hash_bytes(wire::encode(held) + wire::encode(map.jobs)) | 1;
-  return custody;
-}
 
 std::vector<Member> those_up(std::vector<Member> members) {
   std::erase_if(members, [](const Member& member) { return !member.up; });
@@ -184,65 +144,38 @@ bool Votes::any_has_objects() const {
                              [](const Presence* voter) { return voter->report.objects_of != 0; });
 }
 
-bool Votes::all_are_bound() const {
-  return std::ranges::all_of(voters_, [](const Presence* voter) {
-    return voter->vote.floor >= epoch_of(voter->vote.lineage) + kRecoveryGap;
-  });
+bool Votes::overrules(const Presence* voter) const {
+  return !includes(map_.lineage, voter->vote.lineage);
 }
 
-// The overruled on which this map has at rest just the copies that they have in their own. These
-// are compared with their chain-mates before they are used, so what they have taken meanwhile
-// prevails. There are none unless each copy that has become outdated has a mate among them that has
-// not.
-std::vector<const Presence*> Votes::voters_at_rest() const {
-  std::vector<const Presence*> resting;
-  for (const Presence* voter : voters_) {
-    const auto member = map_.find(voter->member.id);
-    const uint64_t digest = voter->vote.custody.digest;
-    if (!member || digest == 0 || includes(map_.lineage, voter->vote.lineage) ||
-        !voter->ancestry.continues(map_.members[*member]))
-      continue;
-    const auto has_gone_on = [index = *member](const Partition& each) {
-      return !each.chain.empty() && has_data(each, index);
-    };
-    const Custody here = custody_of(map_, voter->member.id);
-    if (here.digest == digest && here.outdated.empty() &&
-        std::ranges::none_of(map_.partitions, has_gone_on))
-      resting.push_back(voter);
-  }
-  const auto is_whole_on_one = [&](PartitionId id) {
-    return id < kPartitions && std::ranges::any_of(resting, [&](const Presence* voter) {
-             return has_data(map_.partitions[id], map_.find(voter->member.id).value()) &&
-                    !std::ranges::binary_search(voter->vote.custody.outdated, id);
-           });
-  };
-  for (const Presence* voter : resting) {
-    if (!std::ranges::all_of(voter->vote.custody.outdated, is_whole_on_one)) return {};
-  }
-  return resting;
+bool Votes::all_are_bound() const {
+  return std::ranges::all_of(voters_, [this](const Presence* voter) {
+    return voter->vote.floor >= epoch_of(voter->vote.lineage) + kRecoveryGap &&
+           (voter->vote.is_overruled || !overrules(voter));
+  });
 }
 
 PartitionMap Votes::recovered_map(uint64_t run) const {
   PartitionMap map = map_;
   Term term = 0;
-  size_t overruled = 0;
-  bool undoes_a_change = false;
-  const Turnout members = turnout();
-  bool loses_writes = members.may_hide_writes;
-  const std::vector<const Presence*> resting = voters_at_rest();
-  for (const Presence* voter : resting) set_outdated_aside(map, *voter);
+  std::vector<const Presence*> overruled;
   for (const Presence* voter : voters_) {
     const Vote& vote = voter->vote;
     map.epoch = std::max(map.epoch, vote.floor);
     term = std::max(term, vote.top_term + kTermGap);
-    map.lineage.insert(map.lineage.end(), vote.lineage.begin(), vote.lineage.end());
     map.lost_partitions = std::max(map.lost_partitions, vote.lost_partitions);
-    overruled += includes(map_.lineage, vote.lineage) ? 0 : 1;
-    if (includes(map_.lineage, vote.changed) || std::ranges::count(resting, voter) > 0) continue;
-    undoes_a_change = true;
-    loses_writes |= !map_.find(voter->member.id) &&
-                    std::ranges::count(map_.members, voter->member.address, &Member::address) == 0;
+    if (overrules(voter)) overruled.push_back(voter);
   }
+  const Turnout members = turnout();
+  bool loses_writes = !take_up_jobs(map, overruled) || members.may_hide_writes;
+  for (const Presence* voter : take_up_copies(map, overruled)) {
+    const bool is_a_stranger =
+        !map_.find(voter->member.id) &&
+        std::ranges::count(map_.members, voter->member.address, &Member::address) == 0;
+    loses_writes |= is_a_stranger || overruled.size() >= map.copies;
+  }
+  for (const Presence* voter : voters_)
+    map.lineage.insert(map.lineage.end(), voter->vote.lineage.begin(), voter->vote.lineage.end());
   map.lineage = extended(std::move(map.lineage), {run, map.epoch});
   for (Partition& partition : map.partitions) {
     partition.term = term;
@@ -251,7 +184,7 @@ PartitionMap Votes::recovered_map(uint64_t run) const {
   // No segment continues these. One that comes back after all may have gone its own way.
   for (const Member& member : members.forgotten)
     map.members[map.find(member.id).value()].progress = UINT64_MAX;
-  if (loses_writes || (undoes_a_change && overruled >= map.copies)) ++map.lost_partitions;
+  if (loses_writes) ++map.lost_partitions;
   return map;
 }
 

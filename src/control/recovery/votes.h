@@ -3,6 +3,7 @@
 #pragma once
 
 #include "control/planner/planner.h"
+#include "control/recovery/overruled.h"
 
 namespace leasehold::control {
 
@@ -30,21 +31,21 @@ class Votes {
   Turnout turnout() const;
   bool any_proposes() const;
   bool any_has_objects() const;
-  // Whether every voter has promised to adopt no map but one that is put back.
+  // Whether every voter has promised to adopt no map but one that is put back, and has listed its
+  // jobs if this one overrules its own.
   bool all_are_bound() const;
   // The map, above every voter's epoch and terms. `run` must be new.
   PartitionMap recovered_map(uint64_t run) const;
 
  private:
   bool could_take_writes(const std::vector<Member>& members) const;
-  std::vector<const Presence*> voters_at_rest() const;
+  bool overrules(const Presence* voter) const;
 
   const PartitionMap& map_;
   const Situation& situation_;
   std::vector<const Presence*> voters_;  // That remember a map of this cluster.
 };
 
-Custody custody_of(const PartitionMap& map, NodeId node);
 std::vector<Member> those_up(std::vector<Member> members);
 Term top_term(const PartitionMap& map);
 inline constexpr const char* kOutOfTerms =

@@ -110,9 +110,10 @@ TEST(Votes, AMapThatIsOverruledCountsAsALossOnlyIfCopiesChangedUnderIt) {
                          .epoch = 20,
                          .copies = 2,
                          .members = {{.id = 1}, {.id = 2}, {.id = 3}},
+                         .partitions = {{.chain = {{.member = 0}}}},
                          .lineage = {{1, 20}}};
   const auto lost = [&](const Lineage& changed) {
-    const Vote astray{.lineage = {{1, 10}, {5, 12}}, .changed = changed};
+    const Vote astray{.lineage = {{1, 10}, {5, 12}}, .changed = changed, .custody = {.whole = {0}}};
     const Situation situation{
         {{.member = {.id = 1}, .cluster = 1, .vote = {.lineage = map.lineage}},
          {.member = {.id = 2}, .cluster = 1, .vote = astray},
@@ -169,6 +170,59 @@ TEST(Votes, RejoiningCopiesWithNoWholeMateStayInTheirLayerAndCountALoss) {
   const PartitionMap map = after_a_half_ran_alone({{0}, {0}});
   EXPECT_EQ(map.lost_partitions, 1);
   EXPECT_EQ(map.partitions[0].dormant[0].size(), 2);
+}
+
+// The map has one partition at rest on members 2 and 3. Under another, a new node has joined them.
+PartitionMap after_a_move(const std::vector<Custody>& held, uint32_t first_stopped_in = 12) {
+  const Layer both{{.member = 1, .since = 1}, {.member = 2, .since = 1}};
+  const PartitionMap map{.cluster = 1,
+                         .epoch = 20,
+                         .copies = 2,
+                         .members = {{.id = 1}, {.id = 2}, {.id = 3}},
+                         .partitions = {{.dormant = {both}, .fallback = {.margin = 1}}},
+                         .lineage = {{1, 20}}};
+  Situation situation{{{.member = {.id = 1}, .cluster = 1, .vote = {.lineage = map.lineage}}}};
+  for (size_t i = 0; i < held.size(); ++i) {
+    const Lineage lineage{{1, 10}, {5, i == 0 ? first_stopped_in : 12}};
+    situation.nodes.push_back(
+        {.member = {.id = i + 2},
+         .cluster = 1,
+         .vote = {.lineage = lineage, .changed = tip_of(lineage), .custody = held[i]}});
+  }
+  return Votes(map, situation).recovered_map(2);
+}
+
+TEST(Votes, ACopyThatMovedUnderAnOverruledMapCountsNoLossIfItsMateStayed) {
+  const Custody whole{.whole = {0}};
+  for (const Custody& left : {Custody{}, Custody{.outdated = {0}}, Custody{.partial = {0}}}) {
+    const PartitionMap map = after_a_move({whole, left, whole});
+    EXPECT_EQ(map.lost_partitions, 0);
+    EXPECT_EQ(map.partitions[0].dormant, (std::vector<Layer>{{{.member = 1, .since = 1}}}));
+    EXPECT_EQ(map.partitions[0].fallback.old_copies.size(), left.outdated.size());
+    EXPECT_FALSE(map.partitions[0].fallback.covers());
+  }
+  EXPECT_EQ(after_a_move({{}, {}, whole, whole}).lost_partitions, 1);
+  EXPECT_EQ(after_a_move({whole, {}, whole, whole}, 11).lost_partitions, 1);
+  EXPECT_EQ(after_a_move({{}, {}}).lost_partitions, 1);
+}
+
+TEST(Votes, TheJobsOfAnOverruledMapAreAwaitedAndTakenFromItsNewestVoter) {
+  const JobRecord job{"j/", 7, 5, 5, 100, 25s};
+  const PartitionMap map{.cluster = 1, .epoch = 20, .lineage = {{1, 20}}, .jobs = {job}};
+  Situation situation;
+  for (const uint32_t epoch : {11, 13, 12, 13}) {
+    const Vote vote{.lineage = {{1, 10}, {5, epoch}},
+                    .floor = 2000,
+                    .is_overruled = true,
+                    .jobs = {{"j/", 7, 5, epoch, 200 - epoch}}};
+    situation.nodes.push_back({.cluster = 1, .vote = vote});
+  }
+  EXPECT_TRUE(Votes(map, situation).all_are_bound());
+  const PartitionMap merged = Votes(map, situation).recovered_map(2);
+  EXPECT_EQ(merged.jobs, (std::vector<JobRecord>{{"j/", 7, 5, 2000, 187}}));
+  EXPECT_EQ(merged.lost_partitions, 0);
+  situation.nodes[0].vote.is_overruled = false;
+  EXPECT_FALSE(Votes(map, situation).all_are_bound());
 }
 
 TEST(Votes, WhereCopiesChangedUnderBothTheMapThatWasPutBackStands) {

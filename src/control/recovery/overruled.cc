@@ -1,0 +1,130 @@
+// Invariant: a partition is taken up only if the map has it at rest on an overruled voter whose
+// copy has every write of theirs. The holders of a layer are compared before it is used, so what
+// that one has taken meanwhile prevails.
+#include "control/recovery/overruled.h"
+
+#include "control/planner/draft.h"
+
+namespace leasehold::control {
+namespace {
+
+bool has_whole_copy(const Partition& partition, MemberIndex member) {
+  if (partition.dormant.size() != (partition.chain.empty() ? 1 : 0)) return false;
+  const std::vector<Copy>& copies =
+      partition.chain.empty() ? partition.dormant[0] : partition.chain;
+  return std::ranges::any_of(copies, [member](const Copy& copy) {
+    return copy.member == member && !is_joining(copy) && !copy.sparse;
+  });
+}
+
+struct OverruledVoter {
+  const Presence* node = nullptr;
+  std::optional<MemberIndex> member;  // In the map that is put back, if its segment is that one's.
+  bool is_undone = false;
+
+  bool has_whole(PartitionId id) const { return lists(&Custody::whole, id); }
+  bool has_outdated(PartitionId id) const { return lists(&Custody::outdated, id); }
+  bool has_any(PartitionId id) const {
+    return has_whole(id) || has_outdated(id) || lists(&Custody::partial, id);
+  }
+  bool rests_in(const Partition& partition) const {
+    return member && partition.chain.empty() && has_whole_copy(partition, *member);
+  }
+  bool lists(std::vector<PartitionId> Custody::*list, PartitionId id) const {
+    return std::ranges::binary_search(node->vote.custody.*list, id);
+  }
+};
+
+// Whether the layer is going to have none of what the voter has now.
+bool is_given_up(const OverruledVoter& voter, const Partition& partition, PartitionId id) {
+  return voter.rests_in(partition) ? !voter.has_whole(id) && !voter.has_outdated(id)
+                                   : voter.has_any(id);
+}
+
+bool take_up_partition(Partition& partition, PartitionId id,
+                       const std::vector<OverruledVoter>& voters) {
+  std::vector<const Vote*> given_up;
+  for (const OverruledVoter& voter : voters) {
+    if (is_given_up(voter, partition, id)) given_up.push_back(&voter.node->vote);
+  }
+  // Its own map may be older than those under which the others took writes.
+  const auto has_every_write = [&](const OverruledVoter& voter) {
+    return voter.rests_in(partition) && voter.has_whole(id) &&
+           std::ranges::all_of(given_up, [&](const Vote* other) {
+             return includes(voter.node->vote.lineage, other->changed);
+           });
+  };
+  if (std::ranges::none_of(voters, has_every_write)) return false;
+  for (const OverruledVoter& voter : voters) {
+    if (!voter.rests_in(partition) || voter.has_whole(id)) continue;
+    Layer& layer = partition.dormant[0];
+    const auto holder = std::ranges::find(layer, *voter.member, &Copy::member);
+    if (voter.has_outdated(id)) set_aside(partition, *holder);
+    layer.erase(holder);
+  }
+  if (!given_up.empty()) {  // Some writes may now be on one copy, so no merge is sure to be right.
+    partition.fallback.margin = 0;
+    partition.fallback.lost.clear();
+  }
+  return true;
+}
+
+}  // namespace
+
+Custody custody_of(const PartitionMap& map, NodeId node) {
+  const auto member = map.find(node);
+  Custody custody;
+  for (PartitionId id = 0; member && id < kPartitions; ++id) {
+    const Partition& partition = map.partitions[id];
+    if (!has_data(partition, *member)) continue;
+    const OldCopy* old = partition.fallback.find(*member);
+    (has_whole_copy(partition, *member)   ? custody.whole
+     : old != nullptr && old->has_claim() ? custody.outdated
+                                          : custody.partial)
+        .push_back(id);
+  }
+  return custody;
+}
+
+std::vector<const Presence*> take_up_copies(PartitionMap& map,
+                                            const std::vector<const Presence*>& overruled) {
+  std::vector<OverruledVoter> voters;
+  for (const Presence* node : overruled) {
+    const auto member = map.find(node->member.id);
+    const bool continues = member && node->ancestry.continues(map.members[*member]);
+    voters.push_back({node, continues ? member : std::nullopt});
+  }
+  for (PartitionId id = 0; id < map.partitions.size(); ++id) {
+    Partition& partition = map.partitions[id];
+    if (take_up_partition(partition, id, voters)) continue;
+    for (OverruledVoter& voter : voters)
+      voter.is_undone |= voter.has_any(id) || (voter.member && has_data(partition, *voter.member));
+  }
+  std::vector<const Presence*> undone;
+  for (const OverruledVoter& voter : voters) {
+    if (voter.is_undone && !includes(map.lineage, voter.node->vote.changed))
+      undone.push_back(voter.node);
+  }
+  return undone;
+}
+
+bool take_up_jobs(PartitionMap& map, const std::vector<const Presence*>& overruled) {
+  bool all_stand = true;
+  for (auto voter = overruled.begin(); voter != overruled.end(); ++voter) {
+    const Vote& vote = (*voter)->vote;
+    // Each way is taken up once, from its newest map.
+    const auto is_as_new = [&](const Presence* other) {
+      return includes(other->vote.lineage, vote.lineage);
+    };
+    const auto is_newer = [&](const Presence* other) {
+      return is_as_new(other) && epoch_of(other->vote.lineage) > epoch_of(vote.lineage);
+    };
+    if (std::any_of(overruled.begin(), voter, is_as_new) ||
+        std::any_of(voter, overruled.end(), is_newer))
+      continue;
+    all_stand &= merge_jobs(map.jobs, vote.jobs, fork_of(map.lineage, vote.lineage), map.epoch);
+  }
+  return all_stand;
+}
+
+}  // namespace leasehold::control
