@@ -522,6 +522,11 @@ Status Controller::status() const {
   status.stalling = presence_.pace == Pace::kStalling;
   for (const auto& [peer, time] : complained_at_) status.silent.insert(peer);
   for (const NodeId peer : detector_.unanswering()) status.silent.insert(peer);
+  for (const Member& member : context_.map->members) {  // The process that this one follows.
+    if (member.incarnation != context_.self.incarnation &&
+        (member.id == context_.self.id || member.address == context_.self.address))
+      status.silent.insert(member.id);
+  }
   return status;
 }
 

@@ -479,6 +479,53 @@ TEST_F(ControllerTest, AnEditorThatMissedTheOutcomeOfItsEditDoesNotVouch) {
   EXPECT_FALSE(sim.serving(0) || sim.serving(1));
 }
 
+TEST_F(ControllerTest, WritesGoOnThoughEtcdIsLostAsTheEditorTakesItselfOut) {
+  SimCluster& sim = form(4);
+  const size_t editor = follower(0);
+  for (const size_t nth : {1, 2, 3}) sim.cut(editor, follower(nth));
+  sim.on_next_edit([&] { sim.set_etcd_down(true); });
+  ASSERT_TRUE(sim.run_until([&] { return !sim.listed_up(editor); }));
+  for (size_t peer = 0; peer < 4; ++peer) sim.uncut(editor, peer);
+  sim.run_for(5s);
+  EXPECT_TRUE(writes_go_on_for(10s));
+  sim.heal();
+  EXPECT_TRUE(heals());
+}
+
+TEST_F(ControllerTest, WritesGoOnThoughEtcdIsLostAsANewEditorAdmitsANode) {
+  SimCluster& sim = form(4);
+  const size_t author = follower(0);
+  const size_t returning = follower();
+  sim.stop_cleanly(returning);
+  ASSERT_TRUE(heals());
+  sim.run_for(5s);
+  sim.pause(author, 200ms);
+  ASSERT_TRUE(sim.etcd().transact({.erases = {{Keys("default").seat()}}}).ok());
+  sim.run_for(2s);
+  ASSERT_NE(follower(0), author);
+  sim.on_edit([&] {
+    if (sim.listed_up(returning)) sim.set_etcd_down(true);
+  });
+  sim.start(returning);
+  ASSERT_TRUE(sim.run_until([&] { return sim.listed_up(returning); }));
+  sim.run_for(5s);
+  EXPECT_TRUE(writes_go_on_for(10s));
+}
+
+TEST_F(ControllerTest, ANodeThatRestartsDoesNotCountTheCopiesOfItsLastProcess) {
+  SimCluster& sim = form(3);
+  for (const size_t node : {0, 1, 2}) sim.kill(node);
+  sim.wipe(0);
+  for (const size_t node : {0, 1, 2}) sim.start(node);
+  const auto seems_whole = [&] {
+    return std::ranges::any_of(std::array{0, 1, 2}, [&](size_t node) {
+      return describe(sim.status(node)).at("copies_missing") == 0;
+    });
+  };
+  ASSERT_TRUE(sim.run_until(seems_whole));
+  EXPECT_GT(sim.stored_map().epoch, 1);
+}
+
 // A join takes an admission, and rounds of moves. Either no member hears of the edit, or one does.
 TEST_F(ControllerTest, WritesGoOnThoughEtcdIsLostInTheMiddleOfAnEdit) {
   for (size_t edits = 0; edits < 4; ++edits) {

@@ -102,7 +102,8 @@ void Editor::act(const Reading& reading, LeaseId lease, Duration registered_for)
   if (!reading.complete) return look_again_();
   const PartitionMap& map = *context_.map;
   const Duration map_age = context_.now() - context_.adopted_at;
-  const bool wrote_it = map.author == context_.self.id && context_.listed() != nullptr;
+  const bool wrote_it = context_.listed() != nullptr && !map.lineage.empty() &&
+                        map.lineage.back().id == last_sent_.id;
   std::vector<Presence> nodes = decode_all<Presence>(reading.nodes);
   std::erase_if(nodes, [&](const Presence& node) {
     return map.epoch != 0 && node.cluster != 0 && node.cluster != map.cluster;
@@ -135,7 +136,6 @@ void Editor::edit(const Reading& reading, const Situation& situation) {
   timers_.begin_round(now);
   PartitionMap next = plan(map, situation, timers_);
   if (!has_terms_for(next)) return;
-  next.author = context_.self.id;
   const bool urgent = next.epoch == 0 || holds_up_calls(map) || holds_up_calls(next) ||
                       is_handing_over(map) || count_up(next) < count_up(map);
   if (urgent || timers_.is_running(Timers::Kind::kAbsence))
@@ -143,15 +143,24 @@ void Editor::edit(const Reading& reading, const Situation& situation) {
   if (next.epoch == 0) return;
   urgent_ = urgent;
 
+  const bool becomes_spokesman = must_speak_before(next);
+  if (becomes_spokesman) {
+    LH_PROBE("control.spoke_before_admitting");
+    next = map;
+    ++next.epoch;
+  }
+  next.author = author_of(next);
+
   std::vector<Entry> finished;
   for (const Entry& order : reading.orders) {
-    if (finished.size() < kMaxOrdersPerEdit && is_carried_out(order, next, situation)) {
+    if (!becomes_spokesman && finished.size() < kMaxOrdersPerEdit &&
+        is_carried_out(order, next, situation)) {
       finished.push_back(order);
     }
   }
   // An edit that changes nothing still settles an earlier attempt, or gives the map a spokesman.
-  const bool restores_vouching =
-      context_.attempt || (spokesman(map) == nullptr && spokesman(next) != nullptr);
+  const bool restores_vouching = context_.attempt || becomes_spokesman ||
+                                 (spokesman(map) == nullptr && spokesman(next) != nullptr);
   if (!differ(map, next) && finished.empty() && !restores_vouching && !reading.etcd_has_grown)
     return;
   const Time due = last_edit_ + kEditGapPerMember * static_cast<int64_t>(map.members.size());
@@ -182,6 +191,26 @@ void Editor::edit(const Reading& reading, const Situation& situation) {
   note_attempt(map, next);
   last_edit_ = now;
   if (note_admissions_(context_.attempt.value().admitted)) send(std::move(transaction));
+}
+
+// While an edit is in doubt, only its sender knows to ask those whom it admits for their word.
+bool Editor::must_speak_before(const PartitionMap& next) const {
+  const Member* speaker = spokesman(*context_.map);
+  const auto is_admitted = [&](const Member& each) {
+    return each.up && each.changed == next.epoch;
+  };
+  return speaker != nullptr && speaker->id != context_.self.id &&
+         standing_of(context_.self) == Standing::kMember &&
+         std::ranges::any_of(next.members, is_admitted);
+}
+
+// A member that marks itself down names another, or nobody could vouch for either map.
+NodeId Editor::author_of(const PartitionMap& next) const {
+  const auto self = next.find(context_.self.id);
+  const auto other = std::ranges::find_if(next.members, &Member::up);
+  const bool leaves =
+      standing_of(context_.self) == Standing::kMember && self && !next.members[*self].up;
+  return leaves && other != next.members.end() ? other->id : context_.self.id;
 }
 
 // The map that was sent under a charter may have served, and etcd have gone back since. It has not

@@ -72,6 +72,8 @@ class Editor {
   bool may_edit(const Situation& situation);
   void edit(const Reading& reading, const Situation& situation);
   bool may_use_charter(const Entry& charter);
+  bool must_speak_before(const PartitionMap& next) const;
+  NodeId author_of(const PartitionMap& next) const;
   bool has_terms_for(const PartitionMap& next);
   void sign(const PartitionMap& map, PartitionMap& next, const Situation& situation);
   void note_attempt(const PartitionMap& map, const PartitionMap& next);

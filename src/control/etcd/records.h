@@ -78,8 +78,10 @@ struct Ancestry {
 struct Custody {
   std::vector<PartitionId> whole;
   std::vector<PartitionId> outdated;  // It has an old copy, which was once whole.
-  std::vector<PartitionId> partial;
-  LH_FIELDS(m.whole, m.outdated, m.partial)
+  std::vector<PartitionId> beneath;   // It has all that is older than a chain of fresh copies.
+  std::vector<PartitionId> unused;    // It is in sync in such a chain, and has taken nothing.
+  std::vector<PartitionId> partial;   // It has taken something, and is none of these.
+  LH_FIELDS(m.whole, m.outdated, m.beneath, m.unused, m.partial)
 };
 
 // What a node says while it finds no etcd that has its cluster's map. See recovery.h.

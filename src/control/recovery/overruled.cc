@@ -8,13 +8,26 @@
 namespace leasehold::control {
 namespace {
 
-bool has_whole_copy(const Partition& partition, MemberIndex member) {
-  if (partition.dormant.size() != (partition.chain.empty() ? 1 : 0)) return false;
-  const std::vector<Copy>& copies =
-      partition.chain.empty() ? partition.dormant[0] : partition.chain;
+bool has_whole_copy(const std::vector<Copy>& copies, MemberIndex member) {
   return std::ranges::any_of(copies, [member](const Copy& copy) {
     return copy.member == member && !is_joining(copy) && !copy.sparse;
   });
+}
+
+// Which of a Custody's lists, if any.
+using List = std::vector<PartitionId> Custody::*;
+
+List list_for(const Partition& partition, MemberIndex member, bool has_taken_any) {
+  if (partition.dormant.empty() && has_whole_copy(partition.chain, member)) return &Custody::whole;
+  if (partition.dormant.size() == 1 && has_whole_copy(partition.dormant[0], member)) {
+    if (partition.chain.empty()) return &Custody::whole;
+    if (partition.chain[0].sparse) return &Custody::beneath;
+  }
+  const OldCopy* old = partition.fallback.find(member);
+  if (old != nullptr && old->has_claim()) return &Custody::outdated;
+  if (has_taken_any) return &Custody::partial;
+  const auto copy = std::ranges::find(partition.chain, member, &Copy::member);
+  return copy != partition.chain.end() && !is_joining(*copy) ? &Custody::unused : nullptr;
 }
 
 struct OverruledVoter {
@@ -22,44 +35,46 @@ struct OverruledVoter {
   std::optional<MemberIndex> member;  // In the map that is put back, if its segment is that one's.
   bool is_undone = false;
 
-  bool has_whole(PartitionId id) const { return lists(&Custody::whole, id); }
-  bool has_outdated(PartitionId id) const { return lists(&Custody::outdated, id); }
-  bool has_any(PartitionId id) const {
-    return has_whole(id) || has_outdated(id) || lists(&Custody::partial, id);
-  }
-  bool rests_in(const Partition& partition) const {
-    return member && partition.chain.empty() && has_whole_copy(partition, *member);
-  }
-  bool lists(std::vector<PartitionId> Custody::*list, PartitionId id) const {
+  bool lists(List list, PartitionId id) const {
     return std::ranges::binary_search(node->vote.custody.*list, id);
+  }
+  bool has_had_all(PartitionId id) const {
+    return lists(&Custody::whole, id) || lists(&Custody::outdated, id) ||
+           lists(&Custody::beneath, id);
+  }
+  bool has_any(PartitionId id) const { return has_had_all(id) || lists(&Custody::partial, id); }
+  bool rests_in(const Partition& partition) const {
+    return member && partition.chain.empty() && partition.dormant.size() == 1 &&
+           has_whole_copy(partition.dormant[0], *member);
   }
 };
 
-// Whether the layer is going to have none of what the voter has now.
-bool is_given_up(const OverruledVoter& voter, const Partition& partition, PartitionId id) {
-  return voter.rests_in(partition) ? !voter.has_whole(id) && !voter.has_outdated(id)
-                                   : voter.has_any(id);
-}
-
 bool take_up_partition(Partition& partition, PartitionId id,
                        const std::vector<OverruledVoter>& voters) {
-  std::vector<const Vote*> given_up;
+  std::vector<const Vote*> given_up;  // The layer is going to have none of what these have.
   for (const OverruledVoter& voter : voters) {
-    if (is_given_up(voter, partition, id)) given_up.push_back(&voter.node->vote);
+    if (voter.rests_in(partition) ? !voter.has_had_all(id) : voter.has_any(id))
+      given_up.push_back(&voter.node->vote);
   }
+  const auto is_unused = [id](const auto& voter) { return voter.lists(&Custody::unused, id); };
+  const bool nothing_is_above = given_up.empty() && std::ranges::any_of(voters, is_unused);
+  const auto is_whole = [&](const OverruledVoter& voter) {
+    return voter.lists(&Custody::whole, id) ||
+           (voter.lists(&Custody::beneath, id) && nothing_is_above);
+  };
   // Its own map may be older than those under which the others took writes.
   const auto has_every_write = [&](const OverruledVoter& voter) {
-    return voter.rests_in(partition) && voter.has_whole(id) &&
+    return voter.rests_in(partition) && is_whole(voter) &&
            std::ranges::all_of(given_up, [&](const Vote* other) {
              return includes(voter.node->vote.lineage, other->changed);
            });
   };
   if (std::ranges::none_of(voters, has_every_write)) return false;
   for (const OverruledVoter& voter : voters) {
-    if (!voter.rests_in(partition) || voter.has_whole(id)) continue;
+    if (!voter.rests_in(partition) || is_whole(voter)) continue;
     Layer& layer = partition.dormant[0];
     const auto holder = std::ranges::find(layer, *voter.member, &Copy::member);
-    if (voter.has_outdated(id)) set_aside(partition, *holder);
+    if (voter.has_had_all(id)) set_aside(partition, *holder);
     layer.erase(holder);
   }
   if (!given_up.empty()) {  // Some writes may now be on one copy, so no merge is sure to be right.
@@ -71,17 +86,14 @@ bool take_up_partition(Partition& partition, PartitionId id,
 
 }  // namespace
 
-Custody custody_of(const PartitionMap& map, NodeId node) {
+Custody custody_of(const PartitionMap& map, NodeId node,
+                   absl::FunctionRef<bool(PartitionId)> has_taken_any) {
   const auto member = map.find(node);
   Custody custody;
   for (PartitionId id = 0; member && id < kPartitions; ++id) {
-    const Partition& partition = map.partitions[id];
-    if (!has_data(partition, *member)) continue;
-    const OldCopy* old = partition.fallback.find(*member);
-    (has_whole_copy(partition, *member)   ? custody.whole
-     : old != nullptr && old->has_claim() ? custody.outdated
-                                          : custody.partial)
-        .push_back(id);
+    if (!has_data(map.partitions[id], *member)) continue;
+    if (const List list = list_for(map.partitions[id], *member, has_taken_any(id)))
+      (custody.*list).push_back(id);
   }
   return custody;
 }

@@ -6,7 +6,8 @@
 
 namespace leasehold::control {
 
-Custody custody_of(const PartitionMap& map, NodeId node);
+Custody custody_of(const PartitionMap& map, NodeId node,
+                   absl::FunctionRef<bool(PartitionId)> has_taken_any);
 
 // Gives the voters some of whose writes may be undone all the same.
 std::vector<const Presence*> take_up_copies(PartitionMap& map,

@@ -99,15 +99,17 @@ Result<> Recovery::act(const Head& head, const Reading& reading) {
   if (!vote_.cast) return {};
   LH_TRY(check_segment(verdict));
   const PartitionMap& map = saved_.map();
-  vote_ = {.cast = true,
-           .lineage = map.lineage,
-           .floor = saved_.floor(),
-           .top_term = top_term(map),
-           .lost_partitions = map.lost_partitions,
-           .changed = saved_.last_change(),
-           .in_touch = last_good_ && *began_ - *last_good_ < kVouchGrace,
-           .admitting = saved_.admitting(),
-           .custody = custody_of(map, context_.self.id)};
+  vote_ = {
+      .cast = true,
+      .lineage = map.lineage,
+      .floor = saved_.floor(),
+      .top_term = top_term(map),
+      .lost_partitions = map.lost_partitions,
+      .changed = saved_.last_change(),
+      .in_touch = last_good_ && *began_ - *last_good_ < kVouchGrace,
+      .admitting = saved_.admitting(),
+      .custody = custody_of(
+          map, context_.self.id, [this](PartitionId id) { return saved_.last_version(id) != 0; })};
   if (!reading.complete) return {};
   if (cluster() == 0) {
     if (verdict == Verdict::kEmpty) await_cluster(reading);

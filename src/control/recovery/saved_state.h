@@ -41,6 +41,7 @@ class SavedState {
 
   // The last map under which this node's copies took a write, or were filled or erased.
   Lineage last_change() const { return last_change(sum_of_versions()); }
+  Version last_version(PartitionId id) const { return data_.last_version(id); }
 
   const std::shared_ptr<const PartitionMap>& shared_map() const { return map_; }
   const PartitionMap& map() const { return *map_; }                 // Of epoch 0 if there is none.

@@ -147,7 +147,8 @@ PartitionMap after_a_half_ran_alone(const std::vector<std::vector<PartitionId>>&
                                .cluster = 1,
                                .vote = {.lineage = {{1, 10}, {5, 12}},
                                         .changed = {{5, 11}},
-                                        .custody = custody_of(overruled, map.members[member].id)}});
+                                        .custody = custody_of(overruled, map.members[member].id,
+                                                              [](PartitionId) { return true; })}});
   }
   return Votes(map, situation).recovered_map(2);
 }
@@ -204,6 +205,17 @@ TEST(Votes, ACopyThatMovedUnderAnOverruledMapCountsNoLossIfItsMateStayed) {
   EXPECT_EQ(after_a_move({{}, {}, whole, whole}).lost_partitions, 1);
   EXPECT_EQ(after_a_move({whole, {}, whole, whole}, 11).lost_partitions, 1);
   EXPECT_EQ(after_a_move({{}, {}}).lost_partitions, 1);
+}
+
+TEST(Votes, FreshCopiesOfAnOverruledMapCountAsALossUnlessTheyAreKnownToHaveTakenNothing) {
+  const Custody beneath{.beneath = {0}};
+  const Custody unused{.unused = {0}};
+  const PartitionMap map = after_a_move({beneath, beneath, unused, unused});
+  EXPECT_EQ(map.lost_partitions, 0);
+  EXPECT_EQ(map.partitions[0].dormant[0].size(), 2);
+  EXPECT_TRUE(map.partitions[0].fallback.covers());
+  EXPECT_EQ(after_a_move({beneath, beneath, unused, {.partial = {0}}}).lost_partitions, 1);
+  EXPECT_EQ(after_a_move({beneath, beneath}).lost_partitions, 1);
 }
 
 TEST(Votes, TheJobsOfAnOverruledMapAreAwaitedAndTakenFromItsNewestVoter) {

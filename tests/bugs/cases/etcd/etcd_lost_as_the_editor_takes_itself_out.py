@@ -3,8 +3,6 @@ that takes that node out, and the fault ends. Looks for puts that go on failing,
 reach each other. --control: another node has the fault.
 """
 
-# marks: open
-
 import threading
 
 from tests.bugs import rig

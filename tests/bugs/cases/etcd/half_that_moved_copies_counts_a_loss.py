@@ -2,8 +2,6 @@
 and is given copies. Every key is right, but a loss is counted. --control: etcd is not restored.
 """
 
-# marks: open
-
 from tests.bugs import rig
 
 from ._halves import run_halves

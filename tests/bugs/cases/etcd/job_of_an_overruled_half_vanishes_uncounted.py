@@ -1,5 +1,5 @@
 """Each half of a stopped cluster runs alone, around a restore of etcd, and creates a job. The map
-that is put back has only one of the jobs, and no loss is counted. --control: etcd is not restored.
+that is put back has only one of the jobs, or a loss is counted. --control: etcd is not restored.
 """
 
 import leasehold
@@ -40,4 +40,4 @@ for node in cluster.nodes:
         node.start(wait=False)
 lost = cluster.settle()["lost_partitions"]
 got, jobs = [read(key) for key in secrets], [*cluster.client().jobs()]
-rig.verdict(got != [b"kept"] * 2 and not lost, f"jobs {jobs}, gets {got}, lost_partitions {lost}")
+rig.verdict(got != [b"kept"] * 2 or lost, f"jobs {jobs}, gets {got}, lost_partitions {lost}")

@@ -1,18 +1,14 @@
 """Each half of a stopped cluster runs alone, around a restore of etcd. The first turns a job's
-idle_ttl off, and the second creates other jobs. Where the second's map wins, the idle_ttl is back
-and removes the job's kept keys. --control: etcd is not restored.
+idle_ttl off, and the second creates other jobs. Looks for a change that is undone, whichever map
+wins: an idle_ttl that is back would remove the job's kept keys. --control: etcd is not restored.
 """
-
-# marks: open, racing
-
-import time
 
 from tests.bugs import rig
 
 cluster = rig.Cluster(4, 16, **rig.LEAN)
 first = [cluster.nodes.index(node) for node in cluster.chains()[0]]
 halves = first, [number for number in range(4) if number not in first]
-cluster.c.create_job("j/", limit=1 << 20, idle_ttl=25)
+cluster.c.create_job("j/", limit=1 << 20, idle_ttl=600)
 stored = rig.keep_all(cluster.c, [f"j/{i}" for i in range(200)], 50)
 cluster.stop()
 restore = cluster.etcd.back_up()
@@ -36,6 +32,8 @@ for node in cluster.nodes:
     if not node.running:
         node.start(wait=False)
 lost = cluster.settle()["lost_partitions"]
-time.sleep(45)
 counts = rig.tally(cluster.client(), stored)
-rig.verdict(counts["right"] < len(stored), f"{dict(counts)}; lost_partitions {lost}")
+rig.allow_only(counts, "right")
+ttls = {prefix: job["idle_ttl"] for prefix, job in cluster.client().jobs().items()}
+wanted = dict.fromkeys(["a/", "b/", "c/", "d/", "j/"])
+rig.verdict(ttls != wanted or lost, f"idle_ttls {ttls}; lost_partitions {lost}")
