@@ -44,10 +44,27 @@ struct OverruledVoter {
   }
   bool has_any(PartitionId id) const { return has_had_all(id) || lists(&Custody::partial, id); }
   bool rests_in(const Partition& partition) const {
-    return member && partition.chain.empty() && partition.dormant.size() == 1 &&
-           has_whole_copy(partition.dormant[0], *member);
+    return member && partition.dormant.size() == 1 && has_whole_copy(partition.dormant[0], *member);
   }
 };
+
+// Whether the map's own chain, if it has one, is of fresh copies that have taken nothing.
+bool is_untouched(const PartitionMap& map, PartitionId id,
+                  const std::vector<const Presence*>& followers) {
+  const std::vector<Copy>& chain = map.partitions[id].chain;
+  const auto is_unused = [&](const Copy& copy) {
+    const Member& member = map.members[copy.member];
+    return copy.sparse && !is_joining(copy) &&
+           std::ranges::any_of(followers, [&](const Presence* node) {
+             return node->member.id == member.id &&
+                    (node->member.incarnation == member.incarnation ||
+                     node->ancestry.continues(member)) &&
+                    std::ranges::binary_search(node->vote.custody.unused, id);
+           });
+  };
+  return chain.empty() ||
+         (map.partitions[id].fallback.merging == 0 && std::ranges::any_of(chain, is_unused));
+}
 
 bool take_up_partition(Partition& partition, PartitionId id,
                        const std::vector<OverruledVoter>& voters) {
@@ -99,6 +116,7 @@ Custody custody_of(const PartitionMap& map, NodeId node,
 }
 
 std::vector<const Presence*> take_up_copies(PartitionMap& map,
+                                            const std::vector<const Presence*>& followers,
                                             const std::vector<const Presence*>& overruled) {
   std::vector<OverruledVoter> voters;
   for (const Presence* node : overruled) {
@@ -108,7 +126,12 @@ std::vector<const Presence*> take_up_copies(PartitionMap& map,
   }
   for (PartitionId id = 0; id < map.partitions.size(); ++id) {
     Partition& partition = map.partitions[id];
-    if (take_up_partition(partition, id, voters)) continue;
+    // The oldest layer may have versions of the other map's terms.
+    if (Fallback& fallback = partition.fallback;
+        fallback.layered_in != 0 && fallback.merging == 0 &&
+        std::ranges::any_of(voters, [&](const auto& voter) { return voter.rests_in(partition); }))
+      fallback.layered_in = partition.term;
+    if (is_untouched(map, id, followers) && take_up_partition(partition, id, voters)) continue;
     for (OverruledVoter& voter : voters)
       voter.is_undone |= voter.has_any(id) || (voter.member && has_data(partition, *voter.member));
   }

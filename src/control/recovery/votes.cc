@@ -158,17 +158,22 @@ bool Votes::all_are_bound() const {
 PartitionMap Votes::recovered_map(uint64_t run) const {
   PartitionMap map = map_;
   Term term = 0;
+  std::vector<const Presence*> followers;
   std::vector<const Presence*> overruled;
   for (const Presence* voter : voters_) {
     const Vote& vote = voter->vote;
     map.epoch = std::max(map.epoch, vote.floor);
     term = std::max(term, vote.top_term + kTermGap);
     map.lost_partitions = std::max(map.lost_partitions, vote.lost_partitions);
-    if (overrules(voter)) overruled.push_back(voter);
+    (overrules(voter) ? overruled : followers).push_back(voter);
+  }
+  for (Partition& partition : map.partitions) {
+    partition.term = term;
+    partition.no_room = partition.handover = false;
   }
   const Turnout members = turnout();
   bool loses_writes = !take_up_jobs(map, overruled) || members.may_hide_writes;
-  for (const Presence* voter : take_up_copies(map, overruled)) {
+  for (const Presence* voter : take_up_copies(map, followers, overruled)) {
     const bool is_a_stranger =
         !map_.find(voter->member.id) &&
         std::ranges::count(map_.members, voter->member.address, &Member::address) == 0;
@@ -177,10 +182,6 @@ PartitionMap Votes::recovered_map(uint64_t run) const {
   for (const Presence* voter : voters_)
     map.lineage.insert(map.lineage.end(), voter->vote.lineage.begin(), voter->vote.lineage.end());
   map.lineage = extended(std::move(map.lineage), {run, map.epoch});
-  for (Partition& partition : map.partitions) {
-    partition.term = term;
-    partition.no_room = partition.handover = false;
-  }
   // No segment continues these. One that comes back after all may have gone its own way.
   for (const Member& member : members.forgotten)
     map.members[map.find(member.id).value()].progress = UINT64_MAX;

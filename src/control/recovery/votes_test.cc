@@ -218,6 +218,30 @@ TEST(Votes, FreshCopiesOfAnOverruledMapCountAsALossUnlessTheyAreKnownToHaveTaken
   EXPECT_EQ(after_a_move({beneath, beneath}).lost_partitions, 1);
 }
 
+TEST(Votes, WritesBeneathFreshCopiesCountAsALossUnlessThoseHaveTakenNothing) {
+  const Partition partition{.chain = {{.member = 0, .since = 3, .sparse = true}},
+                            .dormant = {{{.member = 1, .since = 1}}},
+                            .fallback = {.layered_in = 2}};
+  const PartitionMap map{.cluster = 1,
+                         .epoch = 20,
+                         .members = {{.id = 1}, {.id = 2}},
+                         .partitions = {partition},
+                         .lineage = {{1, 20}}};
+  const auto put_back = [&](const Custody& fresh) {
+    const Vote astray{.lineage = {{1, 10}, {5, 12}},
+                      .top_term = 9,
+                      .changed = {{5, 12}},
+                      .custody = {.whole = {0}}};
+    const Situation situation{
+        {{.member = {.id = 1}, .cluster = 1, .vote = {.lineage = map.lineage, .custody = fresh}},
+         {.member = {.id = 2}, .cluster = 1, .vote = astray}}};
+    return Votes(map, situation).recovered_map(2);
+  };
+  EXPECT_EQ(put_back({.partial = {0}}).lost_partitions, 1);
+  EXPECT_EQ(put_back({.unused = {0}}).lost_partitions, 0);
+  EXPECT_GT(put_back({.unused = {0}}).partitions[0].fallback.layered_in, 9);
+}
+
 TEST(Votes, TheJobsOfAnOverruledMapAreAwaitedAndTakenFromItsNewestVoter) {
   const JobRecord job{"j/", 7, 5, 5, 100, 25s};
   const PartitionMap map{.cluster = 1, .epoch = 20, .lineage = {{1, 20}}, .jobs = {job}};
