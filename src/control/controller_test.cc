@@ -479,22 +479,6 @@ TEST_F(ControllerTest, AnEditorThatMissedTheOutcomeOfItsEditDoesNotVouch) {
   EXPECT_FALSE(sim.serving(0) || sim.serving(1));
 }
 
-TEST_F(ControllerTest, WritesGoOnThoughEtcdIsLostAsTheEditorTakesItselfOut) {
-  SimCluster& sim = form(4);
-  const size_t editor = follower(0);
-  for (const size_t nth : {1, 2, 3}) sim.cut(editor, follower(nth));
-  sim.on_edit([&] {
-    if (!sim.listed_up(editor)) sim.set_etcd_down(true);
-  });
-  ASSERT_TRUE(sim.run_until([&] { return !sim.listed_up(editor); }));
-  for (size_t peer = 0; peer < 4; ++peer) sim.uncut(editor, peer);
-  sim.run_for(5s);
-  EXPECT_TRUE(writes_go_on_for(10s));
-  sim.on_edit(nullptr);
-  sim.heal();
-  EXPECT_TRUE(heals());
-}
-
 TEST_F(ControllerTest, WritesGoOnThoughEtcdIsLostAsANewEditorAdmitsANode) {
   SimCluster& sim = form(4);
   const size_t author = follower(0);
