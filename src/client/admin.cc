@@ -137,14 +137,16 @@ Result<std::string> Client::admin(std::string_view request) const {
     return Error{Errc::kInvalidArgument, "the request is over 64 KiB"};
   Call call(*cores_->core());
   // A node that is listed as down may be the only one that can take a `forget`.
-  return persist(call, [&](const client::Routes& routes) {
+  return persist(call, [&](const client::Routes& routes) -> Result<std::string> {
     std::vector<client::Endpoint*> nodes = call.core().router.endpoints();
     const size_t member = call.random() % routes.endpoints.size();
     const bool usable =
         routes.map.members[member].up && !routes.endpoints[member]->suspect(boot_time());
-    return message_of(ask(call,
-                          usable ? *routes.endpoints[member] : *nodes[call.random() % nodes.size()],
-                          wire::Admin{request}));
+    client::Endpoint& node =
+        usable ? *routes.endpoints[member] : *nodes[call.random() % nodes.size()];
+    // An order to a node that is paused or cut off would be carried out whenever that ends.
+    LH_TRY(ask(call, node, wire::Ping{}));
+    return message_of(ask(call, node, wire::Admin{request}));
   });
 }
 

@@ -54,6 +54,7 @@ class Controller {
   bool active() const { return !stopped_ && health_.ok(); }
   bool has_trouble() const;
   void consider_stop();
+  void note_running();
   void note_pace(Duration overslept);
   std::shared_ptr<const PartitionMap> newest_known() const;
   void poll();
@@ -104,6 +105,8 @@ class Controller {
   int slow_polls_ = 0;            // That have timed out in a row.
   bool trusts_saved_map_ = true;  // To be one that etcd's log goes on from.
   Time next_warning_{0};
+  std::optional<Time> ran_at_;
+  Time wary_until_{0};  // It takes no order before then.
   Time last_read_{0};
   Time resume_at_ = kNever;   // When the handovers of this map are given up.
   bool repairing_ = false;    // Whether the map gives this node something to report on.

@@ -14,8 +14,10 @@ namespace leasehold::control {
 namespace {
 
 // `transaction` has whatever else must hold or be written.
-void write_order(Context& context, const Order& order, Callback<> done,
+void write_order(Context& context, const Order& order, Time deadline, Callback<> done,
                  Transaction transaction = {}) {
+  if (context.now() > deadline)
+    return done(fail(Errc::kUnavailable, "the request has waited too long for etcd"));
   const Keys& keys = context.keys;
   transaction.writes.push_back(
       {recovers(order.verb) ? keys.recover_order() : keys.order(order.node), wire::encode(order)});
@@ -93,10 +95,11 @@ Result<> check_drain_stands(const PartitionMap& map, const std::vector<Entry>& o
 }
 
 // Or its undoing.
-void record_drain(Context& context, const Order& order, uint64_t kept_bytes, Callback<> done) {
+void record_drain(Context& context, const Order& order, Time deadline, uint64_t kept_bytes,
+                  Callback<> done) {
   enum Read : uint8_t { kLog, kOrders, kLastDrain };
   const Keys& keys = context.keys;
-  auto checked = [&context, order, kept_bytes, held = context.map,
+  auto checked = [&context, order, deadline, kept_bytes, held = context.map,
                   done = std::move(done)](const Result<Outcome>& outcome) {
     if (!outcome.ok()) return done(outcome.error());
     Result<PartitionMap> map = replay(*held, outcome->reads[kLog]);
@@ -117,7 +120,7 @@ void record_drain(Context& context, const Order& order, uint64_t kept_bytes, Cal
       if (const Result<> room = check_room(*std::move(map), orders, kept_bytes); !room.ok())
         return done(room);
     }
-    write_order(context, order, done,
+    write_order(context, order, deadline, done,
                 {.guards = {last}, .writes = {{last.key, wire::encode(undone)}}});
   };
   context.etcd.transact(
@@ -177,28 +180,31 @@ Result<Order> stop_order(const Context& context, bool forced) {
   return Order{context.self.incarnation, forced ? Verb::kForceStop : Verb::kStop};
 }
 
-void record_order(Context& context, const Order& order, uint64_t kept_here, Callback<> done) {
+void record_order(Context& context, const Order& order, Time deadline, uint64_t kept_here,
+                  Callback<> done) {
   if (order.verb == Verb::kDrain && !order.repeats) {
-    return ping_all(context, [&context, order, kept_here, done](const std::vector<Pong>& pongs) {
-      uint64_t kept = kept_here;
-      for (const Pong& pong : pongs) {
-        if (pong.kind != Pong::Kind::kRunning)
-          return done(fail(Errc::kUnavailable, "a member has not said how much it keeps"));
-        kept += pong.kept_bytes;
-      }
-      record_drain(context, order, kept, done);
-    });
+    return ping_all(
+        context, [&context, order, deadline, kept_here, done](const std::vector<Pong>& pongs) {
+          uint64_t kept = kept_here;
+          for (const Pong& pong : pongs) {
+            if (pong.kind != Pong::Kind::kRunning)
+              return done(fail(Errc::kUnavailable, "a member has not said how much it keeps"));
+            kept += pong.kept_bytes;
+          }
+          record_drain(context, order, deadline, kept, done);
+        });
   }
-  if (order.verb == Verb::kJob) return write_order(context, order, std::move(done));
+  if (order.verb == Verb::kJob) return write_order(context, order, deadline, std::move(done));
   if (order.verb == Verb::kDrain || order.verb == Verb::kUndrain)
-    return record_drain(context, order, 0, std::move(done));
-  auto checked = [&context, order, done = std::move(done)](const Result<Outcome>& outcome) {
+    return record_drain(context, order, deadline, 0, std::move(done));
+  auto checked = [&context, order, deadline,
+                  done = std::move(done)](const Result<Outcome>& outcome) {
     if (!outcome.ok()) return done(outcome.error());
     if (std::any_of(outcome->reads[0].begin(), outcome->reads[0].end(), is_running)) {
       return done(fail(Errc::kInvalidArgument, "node {} is up; drain it and stop it first",
                        id_text(order.node)));
     }
-    write_order(context, order, done);
+    write_order(context, order, deadline, done);
   };
   context.etcd.transact({.reads = {context.keys.incarnations(order.node)}}, std::move(checked));
 }

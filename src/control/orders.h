@@ -17,8 +17,10 @@ Result<JobRecord> job_order_in(const nlohmann::json& request);
 // The order to stop the whole cluster. Only a process that the map lists can take it.
 Result<Order> stop_order(const Context& context, bool forced);
 
-// Makes one attempt. To forget a node that is running is kInvalidArgument, and so is a drain that
-// would leave fewer than `copies` nodes, or too little room, with the orders that came before it.
-void record_order(Context& context, const Order& order, uint64_t kept_here, Callback<> done);
+// Makes one attempt, and sends no write after `deadline`. To forget a node that is running is
+// kInvalidArgument, and so is a drain that would leave fewer than `copies` nodes, or too little
+// room, with the orders that came before it.
+void record_order(Context& context, const Order& order, Time deadline, uint64_t kept_here,
+                  Callback<> done);
 
 }  // namespace leasehold::control
