@@ -16,7 +16,15 @@ It compares the chains that were being handed over, and also requires their new 
 
 **Cost.** When etcd is lost before that edit is sent, those puts wait 1.5 s, where it was about 0.3 s.
 
-## Still open: an edit that changes who may edit next
+## An edit that changes who may edit next
 
-An edit in doubt may mark the editor down, leave most holders down, or be a new editor's admission of a node. Then a node that would not be asked for its word may hold a newer map, so nobody serves until etcd is back.
-No fix was tried. The case `etcd/etcd_lost_as_the_editor_takes_itself_out` shows the first of these.
+Nobody served until etcd was back, if the edit in doubt marked the editor down, or was a new editor's admission of a node. A node that would not be asked for its word might hold a newer map.
+
+**Fix.** Neither edit is made any more. A member that marks itself down names another as the map's author, so that the map has a spokesman, and no outsider may edit it at once.
+A member that is not the spokesman stores an empty edit before it admits a node.
+
+**Tests.** `etcd/etcd_lost_as_the_editor_takes_itself_out` and `ControllerTest.WritesGoOnThoughEtcdIsLostAsANewEditorAdmitsANode`. A simulated twin of the first passed without the fix, and was dropped.
+
+**Cost.** One more edit for a new editor's first admission. An editor that has taken itself out waits like any member that is down, should all the others die just then.
+
+An edit that leaves most holders down still stalls calls, as [that map itself would](bug-one-death-without-etcd.md#what-no-design-can-add).

@@ -6,17 +6,25 @@
 
 **Cause.** Any change to a copy under an overruled map counted as undone. But the winning map had those very copies at rest, and took them up with their writes.
 
-**Fix.** A vote has a digest of the partitions that its node holds. Its changes are not undone if the winning map has just those at rest on it.
-A copy that was rejoining can have the last version and lack older writes. So the vote lists those, and the map that is put back sets them aside, if each has a whole mate among the overruled voters.
+**Fix.** A vote lists what its node has of each partition (`control/recovery/overruled.cc`). A partition loses nothing if the winning map has it at rest on an overruled voter whose copy has every write.
+A copy that was rejoining can have the last version and lack older writes, so it is set aside. One that had moved away leaves its layer. Fresh copies, of either map, do not count while they have taken nothing.
 
-A loss is still counted if the overruled half had put copies on other nodes, since those are erased and may have the only trace of a write. The case is `etcd/half_that_moved_copies_counts_a_loss`, in which a new node joins that half.
+**Tests.** `votes_test.cc`, `etcd/halves_that_ran_alone_count_a_loss`, `etcd/half_that_stopped_in_a_repair_counts_a_loss` and `etcd/half_that_moved_copies_counts_a_loss`.
+In the last, the new node is in fact given fresh copies, and its half wins. True moves are tested only on `Votes`.
 
-**Tests.** `Votes.ACopyThatWasRejoiningUnderAnOverruledMapIsSetAsideAndCountsNoLoss`, `etcd/halves_that_ran_alone_count_a_loss` and `etcd/half_that_stopped_in_a_repair_counts_a_loss`.
+**What still counts.** All copies of a partition have moved, or fresh copies have taken writes. Those may then be undone.
 
-**A change to the jobs** is not taken up, as a model tester found: the overruled half's new job vanished, and no loss was counted. Such a change now counts as one to the copies, so that map wins
-if the other has none, and otherwise a loss is counted (`etcd/job_of_an_overruled_half_vanishes_uncounted`).
+**Cost.** A partition whose copy had moved has one copy until it is repaired.
 
-**Open.** If both halves changed jobs, one's changes are still undone. An `idle_ttl` that was turned off can then return, and remove the job (`etcd/overruled_half_brings_an_idle_ttl_back`, expected to fail).
-Votes would have to carry their jobs, to be merged. That was not tried.
+## The jobs
+
+A model tester found that the overruled half's new job vanished. If both halves changed jobs, an `idle_ttl` that had been turned off returned, and removed its job. Counting a loss, the first fix, kept no key.
+
+**Fix.** An overruled voter lists its jobs, and the map is not put back before it has. Each record has the epoch of its last change, and the lineages say where the maps parted. So what one half alone has changed is taken up (`merge_jobs`).
+Where both have changed a prefix, its job gets the longer `idle_ttl`, or none, and the higher limit, and a loss is counted. A removal that the overruled half had only begun is dropped, and counted too.
+
+**Tests.** `JobLists.*`, `etcd/job_of_an_overruled_half_vanishes_uncounted` and `etcd/overruled_half_brings_an_idle_ttl_back`. The last waited 45 s for the removal, which came only if one map won. It now requires both halves' changes, and so failed either way.
 
 **Wrong guess:** that whole copies were enough. A half takes puts while its second copies are still rejoining, and may be stopped then.
+
+Two more were that only moves were at fault, and then that only the overruled map had fresh copies. The case went on failing after each.
