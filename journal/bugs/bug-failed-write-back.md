@@ -28,3 +28,6 @@ A model tester then copied a segment to a second new disk, where it had the same
 **Cost.** On a disk, a few multiplications for each change of a seal, and a second pass over the slots at a start. A killed node leaves 4 KiB in `/dev/shm` until its next stop or `wipe`. Each `Object` has one more pointer.
 
 **Still open.** A new container has a new `/dev/shm`: `operator/failed_writes_pass_in_a_new_container`. It has only the file to go by, and so must doubt a sound one too, as the first version did, or every answer must wait for a sync.
+
+**Tried, and undone.** A start doubted the segment if it was not synced, had left the cache, and had no witness. The case then passed. But the same steps on a sound disk closed 2,000 of 2,000 keys, which breaks P7 with no fault but a kill.
+The two files are the same byte for byte, so no start can tell them apart. A witness on that disk would fail with it.

@@ -9,3 +9,5 @@ which must keep running. Only their start times differ, and no promise rests on 
 
 A lease in etcd could time the stop with no shared clock, for a process to compare with its own age. But etcd renews every lease when its leader changes, so a proper start would then exit with code 0, and stay down.
 That is worse than a node that runs on, and loses nothing.
+
+**Measured** on etcd itself: a lease gives its age only in whole seconds, and one that was 13 s old had all its time again once etcd had restarted. So even with no change of leader, a start within a second of the stop cannot be placed before or after it.

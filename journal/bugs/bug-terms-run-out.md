@@ -12,4 +12,7 @@
 
 **Open.** Such a cluster cannot fail over or admit a node, and must be founded anew. Versions have 64 bits and must rise, so more terms need [another layout](bug-versions-fall-after-a-rebuild.md#why-no-fix-keeps-the-promise). That was not tried.
 
-No case shows it on real processes. A wall clock set far ahead leaves a new cluster 131,071 terms, which is still tens of thousands of restarts. The test above shows the missing failover.
+`etcd/terms_run_out_and_no_node_fails_over` shows it on real processes, and is expected to fail. A proxy raises the terms in the nodes' votes, in the place of a million changes.
+
+A way that keeps stored versions: multiply each term by 256, and give a term 36 bits of sequence. But a sequence number is at least its node's ticks, which pass 36 bits in 13 days, and would then reach into the next term.
+So nodes and clients must first count ticks from the start of each term. That changes how every retry is judged, and no code for it was written.

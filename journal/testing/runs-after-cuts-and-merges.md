@@ -44,11 +44,15 @@ Seed 7303 with that fault three times over then broke no promise.
 At 46871361, 4,000 seeds of each of nine loads gave three failures: [two takers](../bugs/bug-deposed-head-gives-out-a-lease.md), [a busy loop](../bugs/bug-closing-client-spins.md), which also ended the run of `--parts`, and [a grant that stayed held](../bugs/bug-refused-lookup-keeps-its-lost-grant.md).
 After the first was fixed, 20,000 seeds of `--queues` passed. CI's 500 to 1,500 seeds would have shown only the last.
 
+## A loss with `--copies 1` and no key lost
+
+A drained node that is killed while etcd is away, and forgotten while it is refilled, counts one. It repeats, and does not if the map has marked that node down first.
+With one copy, that node alone is enough to take writes. It could have had etcd to itself, and been told to forget the others. The voters would have seen just the same, so the count cannot go, and [the manual](../../docs/cluster.md#putting-the-map-back) gives the rule.
+
 ## Leads that nobody has traced
 
 - `simulate --seed 3629` at 03058374 finds no order for one key's calls, around two `recover`s in 1.2 s. The search does not count `reads`, so the five gets of one value are not what it objects to. Later changes gave that seed another history.
 - Under overlapping faults, a tester's soaks still gave some `reads=k` objects to one reader more. The known issues allow that, but not each instance was traced.
 - Restarts every few seconds seemed to withhold a queue's items for over 100 s.
 - A `.verdict` key outlived a load and `weights.remove`, once in 862. The save may have fallen between the removal of a slot and of its verdict.
-- With `--copies 1`, a drained node that was killed and forgotten while etcd was refilled once counted a false loss.
 - Two runs of the same 1,500 seeds differed by 8 calls, once.
