@@ -124,7 +124,7 @@ std::vector<const Presence*> take_up_copies(PartitionMap& map,
     const bool continues = member && node->ancestry.continues(map.members[*member]);
     voters.push_back({node, continues ? member : std::nullopt});
   }
-  for (PartitionId id = 0; id < map.partitions.size(); ++id) {
+  for (size_t id = 0; id < map.partitions.size(); ++id) {
     Partition& partition = map.partitions[id];
     // The oldest layer may have versions of the other map's terms.
     if (Fallback& fallback = partition.fallback;
