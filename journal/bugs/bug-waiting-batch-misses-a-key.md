@@ -17,7 +17,10 @@ The caller's buffer callback now runs while the call holds connections, so it is
 **Fourth fix.** A batch of 100,000 missed 16 of 50. It had eight connections to a node, which refused the watches that did not fit on them. Watches now take as many as they need.
 It still missed 20, since all ended each second, and none was in force for the 0.25 s that their lookups took. At most 2,048 now end together, 25 ms apart: `clients/awaited_batch_of_over_16000_misses_a_brief_key`.
 
-**What remains.** That case stays open. It missed none in eight runs, and 1 and 4 of 50 in two on an overloaded machine. The cause is not known, though a key has no watch between its lookup and its turn to be watched. A node holds a million watches. Keys beyond those are looked for in turn. A key that goes before its lookup arrives is missed, as by a single `get`.
+**Fifth fix.** With a fifth of a core, the batch missed 18 of 150, in runs. It looked up 80,000 keys a second, fell behind, and left them unwatched meanwhile. The ends of its watches are now spread over up to 10 s: `clients/large_waiting_batch_is_busy_looking_again`.
+
+**What remains has no fix.** A call cannot see a key that comes and goes before it has sent that key's first request, and a client with a part of a core needs over 1 s to send 100,000. Nor can one that is kept off its core for as long as the key lives.
+Only a node that kept expired values could mend that, and a get would then return what had gone. So the case stays open, and shows on an overloaded machine. A node holds a million watches. Keys beyond those are looked for in turn.
 
 **Rejected.** A lookup that waits on the node and leases at once: it needs rounds too, and has gaps between them.
 

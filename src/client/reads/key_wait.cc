@@ -10,9 +10,10 @@ using wire::Status;
 
 constexpr Duration kUsualWatch = 1s;
 constexpr Duration kLongestWatch = 10s;
-// A key has no watch while it is looked up again, so few may be due at a time.
+// A key has no watch while it is looked up again, so few may be due at a time, and those must be
+// done before the next are, even by a client that has only a part of a core.
 constexpr size_t kMostEndingTogether = 2048;
-constexpr Duration kBetweenEnds = 25ms;
+constexpr Duration kMostBetweenEnds = 250ms;
 constexpr Duration kWatchTimeout = 1s;
 
 }  // namespace
@@ -39,8 +40,10 @@ Result<> KeyWait::wait(std::span<const size_t> missing, Indices& due) {
 
 void KeyWait::choose_next_end() {
   const Time now = boot_time();
-  watches_end_ = std::min(until_, std::clamp<Time>(watches_end_ + kBetweenEnds, now + kUsualWatch,
-                                                   now + kLongestWatch));
+  const auto groups = static_cast<int64_t>(keys_.size() / kMostEndingTogether + 1);
+  const Duration gap = std::min(kMostBetweenEnds, (kLongestWatch - kUsualWatch) / groups);
+  watches_end_ = std::min(
+      until_, std::clamp<Time>(watches_end_ + gap, now + kUsualWatch, now + kLongestWatch));
   ending_together_ = 0;
 }
 
