@@ -25,3 +25,10 @@ Its seed 195 then showed that a node remembered only one grant of a key that a b
 **Fix.** A key that fails names every request that it had no answer to, whatever ended it. That costs one request for each lookup that is cancelled in flight.
 
 **Test.** `reads/cancelled_get_whose_grant_is_lost_shuts_out_readers`.
+
+## A client that exits while it is cut off (open, no fix)
+
+Take two clients whose links fail just after their grants have left the node. The first never gets its grant, and exits. The second gets it, and is reading. The node has heard the same from both, and has seen the same connection break.
+To free the first's object before the TTL gives the second's to one reader more. A grant that counted only once its client had confirmed it would move that doubt to the confirmation.
+
+**Test.** `reads/lost_grant_of_a_closed_client_shuts_out_readers`, expected to fail.

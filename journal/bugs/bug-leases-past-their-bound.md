@@ -9,3 +9,6 @@
 | A lease from before a restart ignores its release | The design says so, and P5 has that lease fail its check. The keyed check's secret and the spent bits die with the process. Without them a repeated release would count twice, and free an object under another reader's view |
 
 **Tests.** `FoldedLeaseTest.NoLoadWithinTheStatedLimitsEmptiesThePoolOrForgetsAToken`. The case `store/release_after_a_restart_frees_nothing` shows the last.
+
+**The last has no fix in this format of the segment.** Let A and B hold one object. In one history the node applies A's release and is killed, and A, which had no confirmation, sends it again. In the other it applies B's, is killed, and then gets A's first.
+The segment says one holder in both, and the request is the same. The first must be ignored, or B's view is overwritten. To tell them apart, every release must be recorded in the segment, with the secret that checks tokens, where local clients could read it. That was not built.
