@@ -48,3 +48,11 @@ A holder that is paused or cut off throughout a restart has no place, and the in
 
 The same tester killed one of two nodes, and 23 of 60 objects reached two readers. The head's 0.5 s ran out while it had too few copies to grant a place.
 Each refusal of a holder now starts that wait again. The test is `reads/new_heads_wait_ends_before_it_can_serve`.
+
+So it did in a merge of over 0.5 s, after both copies had crashed: another model tester saw up to 60 of 60 reach a second reader. A head that is not ready, or has yet to merge the key, refused holders before it came to that rule.
+Those refusals now start the wait again too, for the objects of earlier terms. The test is `reads/merge_outlasts_a_new_heads_wait_for_holders`.
+
+## A place that lapsed was never taken again
+
+The same tester stalled a new head for a little over a short TTL. The holder's views lasted, since another node had granted them, but its places expired, and 11 to 37 objects reached a second reader.
+A place now counts only while it is in force, and is then asked for again. The test is `reads/place_that_lapses_is_never_taken_again`.

@@ -13,6 +13,11 @@ namespace leasehold::python {
 
 class ReadLedger {
  public:
+  ReadLedger() = default;
+  ReadLedger(const ReadLedger&) = delete;
+  ReadLedger& operator=(const ReadLedger&) = delete;
+  ~ReadLedger();
+
   // Until it has reached its bound, it has room for a batch of any size. After that, it has room
   // only for more reads under the leases that it holds.
   Result<> check_room(const HeldReads& reads) const;
@@ -38,6 +43,8 @@ class ReadLedger {
     HeldReads reads;
     absl::flat_hash_set<client::Holding*> leases;  // Those reads keep them.
   };
+
+  void stop_sharing(const OfKey& held);
 
   std::map<std::string, OfKey, std::less<>> by_key_;
   std::vector<std::weak_ptr<client::Core>> clients_;

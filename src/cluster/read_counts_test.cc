@@ -31,7 +31,8 @@ class ReadCounts : public OneNode {
   }
 
   lease::Token lease() {
-    EXPECT_EQ(look_up({.has_waited = true, .own_leases = UINT32_MAX}), Status::kOk);
+    EXPECT_EQ(look_up({.has_waited = true, .own_leases = wire::Search::kKeepsItsPlace}),
+              Status::kOk);
     return std::bit_cast<lease::Token>(grant_.token);
   }
 
@@ -272,14 +273,41 @@ TEST_F(ReadCounts, ALookupWaitsForAsLongAsSuchALeaseLasts) {
   EXPECT_EQ(look_up(), Status::kOk);
 }
 
-TEST_F(ReadCounts, ALookupPassesAGrantThatItMayHaveLostButNoLeaseThatACallerHas) {
+TEST_F(ReadCounts, ALookupPassesTheLeaseThatItNamesAndNoOther) {
   store_as_head({.reads = 1});
-  const lease::Token token = claim(lease());
-  EXPECT_EQ(look_up({.has_waited = true, .lost_leases = 9}), Status::kBeingRead);
-  release(token);
+  const lease::Token left = lease();
+  const wire::Search search{.has_waited = true, .left_leases = {left.sequence}};
+  EXPECT_EQ(look_up({.has_waited = true, .left_leases = {0, UINT64_MAX}}), Status::kBeingRead);
+  EXPECT_EQ(look_up(search), Status::kOk);
+  EXPECT_EQ(look_up(search), Status::kBeingRead);
+  release(left);
+  EXPECT_EQ(look_up(search), Status::kBeingRead);
+}
+
+TEST_F(ReadCounts, ASpentLeaseHidesNoOtherOfItsWindow) {
+  store_as_head({.reads = 1});
+  wire::Count spent = count_of(lease());
+  spent.verified = false;
+  EXPECT_EQ(complete(spent), Status::kOk);
+  EXPECT_EQ(look_up(), Status::kOk);
+  const auto second = std::bit_cast<lease::Token>(grant_.token);
+  EXPECT_EQ(look_up(), Status::kBeingRead);
+  release(second);
+  EXPECT_EQ(look_up(), Status::kOk);
+}
+
+TEST_F(ReadCounts, NorOneThatIsOlder) {
+  store_as_head({.reads = 2});
   lease();
-  EXPECT_EQ(look_up({.has_waited = true, .lost_leases = 1}), Status::kOk);
-  EXPECT_EQ(look_up({.has_waited = true, .lost_leases = 1}), Status::kBeingRead);
+  run_for(1s);
+  for (int i = 0; i < 2; ++i) {
+    wire::Count spent = count_of(lease());
+    spent.verified = false;
+    EXPECT_EQ(complete(spent), Status::kOk);
+  }
+  run_for(1s);
+  EXPECT_EQ(look_up(), Status::kOk);
+  EXPECT_EQ(look_up(), Status::kBeingRead);
 }
 
 TEST_F(ReadCounts, ALookupWaitsForACountThatIsQueuedBehindAnother) {

@@ -16,6 +16,7 @@ constexpr Duration kTimeToRejoin = 3s;   // for so long.
 constexpr Duration kStall = 1s;
 constexpr Duration kLongStall = 4s;          // Clients give their connections up after twice this.
 constexpr size_t kMostUntoldLapses = 16384;  // They are told after each tick.
+constexpr size_t kClosedBetweenSweeps = 256;
 
 // Every reader's own deadline has passed by then, and the other copies hear before the lease ends.
 Duration lead_of_a_lapse(const Locked& at) { return at.replica.store().options().timing.skew / 4; }
@@ -54,6 +55,44 @@ bool close_claim(const Locked& at, Version version, uint64_t token, Time expiry)
 // Gives whether the lease, whose claim was `was`, is in the tally already.
 bool end_claim(const Locked& at, Version version, uint64_t token, Claim was, Time expiry) {
   return was == Claim::kSpent || (was == Claim::kOpen && !close_claim(at, version, token, expiry));
+}
+
+// Gives how many are left.
+size_t drop_expired(const Locked& at, uint32_t slot, ClosedClaims& closed) {
+  const Object object = at.shard.holder_of(slot, closed.stamp);
+  if (!object) closed.tokens.clear();
+  while (!closed.tokens.empty() && !at.shard.claim_of(object, *closed.tokens.begin()))
+    closed.tokens.erase(closed.tokens.begin());
+  return closed.tokens.size();
+}
+
+void sweep_closed_claims(const Locked& at) {
+  CountBooks& books = at.extras.counts;
+  if (books.closed.size() < 2 * books.closed_after_sweep + kClosedBetweenSweeps) return;
+  for (auto each = books.closed.begin(); each != books.closed.end();)
+    drop_expired(at, each->first, each->second) == 0 ? books.closed.erase(each++) : void(++each);
+  books.closed.rehash(2 * books.closed.size() + kClosedBetweenSweeps);
+  books.closed_after_sweep = books.closed.size();
+}
+
+// The lease must be in force.
+void set_claim(const Locked& at, Object object, uint64_t token, Claim claim) {
+  at.shard.set_claim(token, claim);
+  if (claim < Claim::kWithdrawn) return;
+  sweep_closed_claims(at);
+  ClosedClaims& closed = at.extras.counts.closed[object.id()];
+  drop_expired(at, object.id(), closed);
+  closed.stamp = object.slot().stamp.load(std::memory_order_relaxed);
+  closed.tokens.insert(token);
+}
+
+lease::Released release(const Locked& at, Object object, uint64_t token) {
+  auto& closed = at.extras.counts.closed;
+  if (const auto its = closed.find(object.id()); its != closed.end()) {
+    its->second.tokens.erase(token);
+    if (its->second.tokens.empty()) closed.erase(its);
+  }
+  return at.shard.release(object, token);
 }
 
 // What is sent to a node that stalls waits for it in its sockets. What is sent to one that is cut
@@ -109,8 +148,8 @@ void take_claim(const Locked& at, Object object, uint64_t token, Claim claim) {
   if (!was || *was >= claim) return;
   const Time expiry = object.slot().lease.expiry();
   if (end_claim(at, object.version(), token, *was, expiry))
-    return at.shard.set_claim(token, Claim::kSpent);
-  at.shard.set_claim(token, claim);
+    return set_claim(at, object, token, Claim::kSpent);
+  set_claim(at, object, token, claim);
   if (claim == Claim::kOpen) open_claim(at, object, token);
   if (claim == Claim::kSpent) owe_ended_leases(at, object.key(), object.version(), 1, expiry);
 }
@@ -118,7 +157,7 @@ void take_claim(const Locked& at, Object object, uint64_t token, Claim claim) {
 bool release_counted(const Locked& at, Object object, uint64_t token) {
   const Version version = object.version();
   const std::optional<Claim> was = at.shard.claim_of(object, token);
-  if (at.shard.release(object, token) != lease::Released::kCounted) return false;
+  if (release(at, object, token) != lease::Released::kCounted) return false;
   const Time expiry = object.slot().lease.expiry();
   end_claim(at, version, token, was.value_or(Claim::kNone), expiry);
   return at.shard.now() >= expiry;
@@ -130,7 +169,7 @@ bool take_count(const Locked& at, const Key& key, Object object, uint64_t token,
                 const wire::Count& count, Waiter waiter) {
   Counting counting = counting_of(at, count);
   const std::optional<Claim> was = object ? at.shard.claim_of(object, token) : std::nullopt;
-  if (object && count.verified) at.shard.release(object, token);
+  if (object && count.verified) release(at, object, token);
   bool was_last = false;
   if (was) {
     const Time now = at.shard.now();
@@ -139,7 +178,7 @@ bool take_count(const Locked& at, const Key& key, Object object, uint64_t token,
     counting.is_first =
         *was != Claim::kSpent && count.floor >= first_version(at.partition.head_since);
     if (!count.verified) {
-      at.shard.set_claim(token, Claim::kSpent);
+      set_claim(at, object, token, Claim::kSpent);
       counting.hold = expiry - now;
     }
     const bool ends =
@@ -166,10 +205,15 @@ std::optional<uint64_t> renew_counted(const Locked& at, Object object, uint64_t 
   const std::optional<Claim> was = at.shard.claim_of(object, token);
   if (!was) return std::nullopt;
   const bool in_tally = end_claim(at, object.version(), token, *was, object.slot().lease.expiry());
-  at.shard.set_claim(token, in_tally ? Claim::kSpent : Claim::kWithdrawn);
+  set_claim(at, object, token, in_tally ? Claim::kSpent : Claim::kWithdrawn);
   const std::optional<uint64_t> fresh = at.shard.renew(object, token);
-  if (fresh && in_tally) at.shard.set_claim(*fresh, Claim::kSpent);
+  if (fresh && in_tally) set_claim(at, object, *fresh, Claim::kSpent);
   return fresh;
+}
+
+uint64_t closed_claims(const Locked& at, Object object) {
+  const auto its = at.extras.counts.closed.find(object.id());
+  return its != at.extras.counts.closed.end() ? drop_expired(at, object.id(), its->second) : 0;
 }
 
 void lapse_claims(const Locked& any) {

@@ -19,6 +19,9 @@ bool release_counted(const Locked& at, store::Object object, uint64_t token);
 // It submits the count. `object` is null unless the lease is of this process.
 bool take_count(const Locked& at, const Key& key, store::Object object, uint64_t token,
                 const wire::Count& count, Waiter waiter);
+// How many of its leases are in force, but have been spent, given up or renewed.
+uint64_t closed_claims(const Locked& at, store::Object object);
+
 // Gives the new token, which its holder claims once it has it, or nothing if the lease is over.
 std::optional<uint64_t> renew_counted(const Locked& at, store::Object object, uint64_t token);
 

@@ -54,6 +54,13 @@ struct SearchGrant {
   uint64_t token = 0;
 };
 
+// The unreleased leases on one object whose Claim is kWithdrawn or kSpent, and some that have since
+// expired. Those come first.
+struct ClosedClaims {
+  uint32_t stamp = 0;  // Of its object's slot.
+  absl::btree_set<uint64_t> tokens;
+};
+
 struct CountBooks {
   // By the search's id and the key's hash.
   absl::flat_hash_map<std::pair<uint64_t, uint64_t>, absl::InlinedVector<SearchGrant, 1>> grants;
@@ -61,6 +68,8 @@ struct CountBooks {
   absl::flat_hash_map<uint32_t, UnrecordedTally> unrecorded;  // By slot.
   absl::flat_hash_map<CountedId, OpenClaims> claims;
   absl::btree_set<std::pair<Time, CountedId>> lapses;
+  absl::flat_hash_map<uint32_t, ClosedClaims> closed;  // By slot.
+  size_t closed_after_sweep = 0;
   Attendance attendance;
 
   std::vector<OwedCount> owed;

@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "replication/checks.h"
+#include "replication/claims.h"
 #include "replication/messages.h"
 #include "replication/owed_counts.h"
 #include "replication/stuck_merges.h"
@@ -48,19 +49,25 @@ std::optional<Duration> since_inherited_window(const Locked& at, Object object) 
   return age > at.replica.uptime() ? std::optional(age - timing.window()) : std::nullopt;
 }
 
-// The leases that may yet be read. A holder that has said that it will never release has no read to
-// tell of. Nor can one of an earlier process begin a read, and its release would be ignored.
+// The leases that may yet be read. Once the object has had its callers, a holder that has said that
+// it will never release has no read to tell of. Nor can one of an earlier process begin a read, and
+// its release would be ignored.
 uint64_t leases_to_wait_for(const Locked& at, Object object, const wire::Search& search) {
   const store::Terms& terms = object.terms();
-  const Time expiry = object.slot().lease.expiry();
-  if (terms.ended >= terms.reads && expiry <= terms.hold_until() + 1ms) return 0;
-  uint64_t holders = at.shard.holders(object);
-  if (!search.has_waited) return holders;
+  const bool has_had_callers = terms.ended >= terms.reads;
+  uint64_t passed = has_had_callers ? closed_claims(at, object) : 0;
+  for (const uint64_t sequence : search.left_leases) {
+    const std::optional<Claim> claim = at.shard.claim_of(object, sequence);
+    if (claim && !(has_had_callers && claim >= Claim::kWithdrawn)) ++passed;
+  }
+  const uint64_t holders = at.shard.holders(object);
+  if (holders == 0) return 0;
   // The inherited leases count as one. Their holders have had time to take places, which count.
-  if (holders > 0 && since_inherited_window(at, object) > kTimeToResend) --holders;
-  const auto claims = at.extras.counts.claims.find({at.id, object.version()});
-  const uint64_t claimed = claims != at.extras.counts.claims.end() ? claims->second.count : 0;
-  return holders - std::min<uint64_t>(search.lost_leases, holders - std::min(holders, claimed));
+  const std::optional<Duration> inherited = since_inherited_window(at, object);
+  if (inherited && ((search.has_waited && inherited > kTimeToResend) ||
+                    (has_had_callers && at.shard.first_expiry(object) <= terms.hold_until() + 1ms)))
+    ++passed;
+  return holders - std::min(holders, passed);
 }
 
 bool may_have_had_its_reads(const Locked& at, const Key& key, Object object,
@@ -199,8 +206,7 @@ Verdict withhold(const Locked& at, const Key& key, Object object, const wire::Se
   const Role& role = at.role();
   if (!role.is_head() && !search.head_is_damaged) return Status::kAskHead;
   const AwaitedCounts& awaited = at.partition.awaited_counts;
-  // Only a holder that keeps its place at a new head asks so, outside any search.
-  const bool is_a_holders = search.has_waited && search.id == 0;
+  const bool is_a_holders = search.own_leases == wire::Search::kKeepsItsPlace;
   if (role.is_head() ? !takes_counts(at) : !role.enough_copies) {
     if (is_a_holders) expect_counts(at.partition, object.version(), at.shard.now());
     return Status::kBusy;

@@ -198,6 +198,9 @@ inline constexpr const char* kWhyBeingRead = "another reader holds the object's 
 
 // What a read has learnt from its earlier requests.
 struct Search {
+  // As `own_leases`: the reader has the object from an earlier head, and keeps its place.
+  static constexpr uint32_t kKeepsItsPlace = UINT32_MAX;
+
   // The first Outcome::version, in this term, with which a copy said kBusy. Later writes of the key
   // do not hold the read up.
   Version waited_for = 0;
@@ -208,13 +211,14 @@ struct Search {
   bool head_is_damaged = false;  // Its bytes have failed their checksum, so any copy may grant.
   // The reader's own on the version of a kBeingRead. They have not ended, and are not waited for.
   uint32_t own_leases = 0;
-  uint32_t lost_leases = 0;  // Its lookups that had no answer. No caller can have claimed those.
+  // Nor are those that its client has left to expire, by their tokens' sequence numbers.
+  std::vector<uint64_t> left_leases;
   // To the holder of a layer: the Outcome::version with which the head has just said kUnknown.
   Version on_layer = 0;
   uint64_t id = 0;          // Random, and the same in each attempt.
   uint32_t unanswered = 0;  // Attempts. The grant of one that had fewer was lost, and is released.
   LH_FIELDS(m.waited_for, m.gone_up_to, m.has_waited, m.head_is_damaged, m.own_leases,
-            m.lost_leases, m.on_layer, m.id, m.unanswered)
+            m.left_leases, m.on_layer, m.id, m.unanswered)
 
   bool operator==(const Search&) const = default;
 };

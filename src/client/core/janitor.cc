@@ -333,7 +333,7 @@ void Janitor::watch_for_new_heads() {
   if (!core_.options.release || core_.own_leases.empty() || std::exchange(following_heads_, true))
     return;
   executor_.start([this] {
-    follow_new_heads(core_);
+    follow_new_heads(core_, executor_);
     following_heads_ = false;
   });
 }

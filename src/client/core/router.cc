@@ -24,6 +24,7 @@ constexpr Duration kLongestRefresh = 2s;
 constexpr Duration kSeedTime = 1s;
 constexpr size_t kMostWitnesses = 8;  // Of the seeds, and as many of the members.
 constexpr int kFailuresForASeed = 3;
+constexpr int kMostAskingBesides = 3;
 
 Result<wire::MapReply> ask_for_map(Call& call, Endpoint& from, uint32_t since) {
   const Result<std::string> body =
@@ -366,6 +367,7 @@ bool Router::refresh(Call& call, const Endpoint* avoid) {
                        : nullptr;
   if (from == nullptr) from = newer;
   if (from == nullptr) return false;
+  unanswering_ = from;
   const Duration limit =
       std::clamp(std::max(kRefreshTime * (1 << failed_refreshes_), 3 * refresh_took_.load()),
                  kRefreshTime, kLongestRefresh);
@@ -382,6 +384,21 @@ bool Router::refresh(Call& call, const Endpoint* avoid) {
   if (routes->map.cluster != 0) failed_last_ = from;
   if (brief.remaining() <= 0s) failed_refreshes_ = std::min(failed_refreshes_ + 1, 3);
   return false;
+}
+
+// The refresh may be resting, so the first of these may meet a silent node too.
+void Router::refresh_if_older(Call& call, Duration age) {
+  const int others = asking_besides_++;
+  const absl::Cleanup done = [this] { --asking_besides_; };
+  if (boot_time() - answered_at_.load() < age || others >= kMostAskingBesides) return;
+  Endpoint* const from = pick_to_ask(call, *current(), unanswering_);
+  if (from == nullptr) return;
+  const Endpoint* const earlier = unanswering_.exchange(from);
+  Call brief = call.briefly(kRefreshTime);
+  if (!ask(brief, *from, wire::Ping{}).ok()) return;
+  const Endpoint* own = from;
+  unanswering_.compare_exchange_strong(own, earlier);
+  if (has_newer_ != nullptr) (void)fetch(brief, *from, false);
 }
 
 Result<> Router::bring_up_to_date(Call& call) {

@@ -71,6 +71,8 @@ class Router {
   Result<> check_cluster(Call& call);
   // Asks some node other than `avoid` whether the map has changed. True if it answered.
   bool refresh(Call& call, const Endpoint* avoid = nullptr);
+  // Asks one if none has confirmed the map for that long, though a refresh is under way or resting.
+  void refresh_if_older(Call& call, Duration age);
   // Waits until some node has confirmed the map, or sent a newer one, since the call began.
   Result<> bring_up_to_date(Call& call);
   void note_epoch(Endpoint& from, uint32_t epoch);
@@ -110,12 +112,14 @@ class Router {
   std::atomic<size_t> nodes_{0};
   std::atomic<Endpoint*> has_newer_{nullptr};
   std::atomic<bool> fetching_{false};
+  std::atomic<int> asking_besides_{0};
   std::atomic<bool> met_a_borrower_{false};
   std::atomic<int64_t> refreshed_at_{0};
-  std::atomic<Time> answered_at_{Time(0)};  // When the last that was answered began,
-  std::atomic<Duration> refresh_took_{0s};  // and how long it took.
-  std::atomic<int> failed_refreshes_{0};    // Since then, of those that timed out.
-  std::atomic<int> failures_{0};            // And of any kind.
+  std::atomic<Time> answered_at_{Time(0)};             // When the last that was answered began,
+  std::atomic<Duration> refresh_took_{0s};             // and how long it took.
+  std::atomic<int> failed_refreshes_{0};               // Since then, of those that timed out.
+  std::atomic<int> failures_{0};                       // And of any kind.
+  std::atomic<const Endpoint*> unanswering_{nullptr};  // The last that may still owe its answer.
   std::atomic<const Endpoint*> failed_last_{nullptr};
   std::atomic<size_t> next_seed_{0};
   mutable Mutex mutex_;

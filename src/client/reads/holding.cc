@@ -146,8 +146,8 @@ void Holding::replace(const wire::TokenBytes& old, const wire::TokenBytes& fresh
     token_ = fresh;
     if (read_.is_claimed()) due.push_back({fresh, Claim::kOpen});
   }
-  core.options.release ? due.push_back({taken ? old : fresh})
-                       : core.own_leases.note_unreleased(*this);
+  const wire::TokenBytes& spare = taken ? old : fresh;
+  core.options.release ? due.push_back({spare}) : core.own_leases.note_unreleased(*this, spare);
 }
 
 void Holding::count_under(std::string_view looked_up, Reader reader) {
@@ -324,7 +324,7 @@ std::optional<wire::Release> Holding::take_release() {
 
 // For a lease that ends with no release.
 std::optional<wire::Release> Holding::last_claim() {
-  core.own_leases.note_unreleased(*this);
+  core.own_leases.note_unreleased(*this, token_);
   add_count(false);
   take_back_if_due();
   if (read_.must_withdraw_claim()) return wire::Release{token_, Claim::kWithdrawn};

@@ -3,11 +3,14 @@
 // one more there, and keeps it until the first ends. It needs none where the first has survived.
 #pragma once
 
+#include "rpc/executor.h"
+
 namespace leasehold::client {
 
 class Core;
 
-// For a task. It returns once the client has no lease on a `reads` object, or is closing.
-void follow_new_heads(Core& core);
+// For a task of `executor`. It returns once the client has no lease on a `reads` object, or is
+// closing. It waits for no node itself.
+void follow_new_heads(Core& core, rpc::Executor& executor);
 
 }  // namespace leasehold::client

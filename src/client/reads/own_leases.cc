@@ -1,9 +1,17 @@
 #include "client/reads/own_leases.h"
 
+#include <bit>
+
 #include "client/reads/holding.h"
+#include "lease/token.h"
 #include "rpc/thread.h"
 
 namespace leasehold::client {
+namespace {
+
+constexpr size_t kMostStraysOfAKey = 256;
+
+}  // namespace
 
 Reader new_reader() {
   static constinit std::atomic<Reader> last{0};
@@ -52,37 +60,41 @@ void OwnLeases::find_placeholders(const Holding& lease,
   }
 }
 
-void OwnLeases::note_lost(uint64_t hash, const rpc::Endpoint& node) {
-  const Lock lock(strays_mutex_);
-  ++strays_.update({hash, node.id()}).just_lost;
-}
-
-void OwnLeases::note_unreleased(const Holding& holding) {
+void OwnLeases::note_unreleased(const Holding& holding, const wire::TokenBytes& token) {
   if (!holding.grant.counted) return;
   const Lock lock(strays_mutex_);
   Strays& strays = strays_.update({holding.key_hash, holding.endpoint.id()});
-  strays.hear_of(holding.grant.version);
-  ++strays.unreleased;
+  if (strays.version != holding.grant.version || strays.incarnation != holding.incarnation)
+    strays = {holding.grant.version, holding.incarnation};
+  if (strays.sequences.size() == kMostStraysOfAKey)
+    strays.sequences.erase(strays.sequences.begin());
+  strays.sequences.push_back(std::bit_cast<lease::Token>(token).sequence);
+}
+
+void OwnLeases::borrow(Holding& holding, bool borrowed) {
+  const std::pair entry(holding.key_hash, &holding);
+  const Lock lock(mutex_);
+  borrowed ? void(borrowed_.insert(entry)) : void(borrowed_.erase(entry));
 }
 
 void OwnLeases::tell(wire::Search& search, Reader reader, uint64_t hash, Version version,
                      const rpc::Stream& node) {
   if (search.has_waited) {
     const Lock lock(strays_mutex_);
-    if (Strays* const strays = strays_.find({hash, node.endpoint->id()})) {
-      strays->hear_of(version);
-      search.lost_leases = strays->lost;
-      search.own_leases = strays->unreleased;
-    }
+    const Strays* const strays = strays_.find({hash, node.endpoint->id()});
+    if (strays != nullptr && strays->version == version && strays->incarnation == node.incarnation)
+      search.left_leases = strays->sequences;
   }
   const Time now = boot_time();
   const Lock lock(mutex_);
-  for (auto each = held_.lower_bound({hash, nullptr}); each != held_.end() && each->first == hash;
-       ++each) {
-    const Holding& held = *each->second;
-    if (held.grant.version == version && held.incarnation == node.incarnation &&
-        held.is_in_force(now) && held.reader() == reader)
-      ++search.own_leases;
+  for (const ByHash* leases : {&held_, &borrowed_}) {
+    for (auto each = leases->lower_bound({hash, nullptr});
+         each != leases->end() && each->first == hash; ++each) {
+      const Holding& held = *each->second;
+      if (held.grant.version == version && held.incarnation == node.incarnation &&
+          held.is_in_force(now) && held.reader() == reader)
+        ++search.own_leases;
+    }
   }
 }
 

@@ -38,11 +38,10 @@ class OwnLeases {
   bool has_placeholders() const { return placeholders_ > 0; }
   // Appends those that keep its place. See new_heads.h.
   void find_placeholders(const Holding& lease, std::vector<std::shared_ptr<Holding>>& found);
-  // The node may have a lease of this client's that no Holding stands for, and that cannot be
-  // named.
-  void note_lost(uint64_t hash, const rpc::Endpoint& node);
-  // One of its tokens is left to expire, or to another client of the same reader.
-  void note_unreleased(const Holding& holding);
+  // That token of the lease is left to expire.
+  void note_unreleased(const Holding& holding, const wire::TokenBytes& token);
+  // Another client's lease, whose reader uses this one too. It must outlive that.
+  void borrow(Holding& holding, bool borrowed);
   // Sets those that the reader has on that version, in that process of a node.
   void tell(wire::Search& search, Reader reader, uint64_t hash, Version version,
             const rpc::Stream& node);
@@ -52,21 +51,18 @@ class OwnLeases {
   std::optional<Counts::Ticket> count_by(const wire::TokenBytes& token);
 
  private:
-  // The leases on one key that no Holding stands for.
+  using ByHash = absl::btree_set<std::pair<uint64_t, Holding*>>;
+
+  // The leases on one key that no Holding stands for. Only their node knows which are in force.
   struct Strays {
     Version version = 0;
-    uint32_t lost = 0;
-    uint32_t unreleased = 0;
-    uint32_t just_lost = 0;  // These are taken to be on the next version that is heard of.
-
-    void hear_of(Version latest) {
-      if (std::exchange(version, latest) != latest) lost = unreleased = 0;
-      lost += std::exchange(just_lost, 0);
-    }
+    uint64_t incarnation = 0;
+    std::vector<uint64_t> sequences;  // Of the latest.
   };
 
   Mutex mutex_;  // A holding's lock may be taken under it.
-  absl::btree_set<std::pair<uint64_t, Holding*>> held_ ABSL_GUARDED_BY(mutex_);
+  ByHash held_ ABSL_GUARDED_BY(mutex_);
+  ByHash borrowed_ ABSL_GUARDED_BY(mutex_);
   std::atomic<size_t> placeholders_{0};
   Mutex strays_mutex_;
   Recent<std::pair<uint64_t, NodeId>, Strays> strays_ ABSL_GUARDED_BY(strays_mutex_){32'768};

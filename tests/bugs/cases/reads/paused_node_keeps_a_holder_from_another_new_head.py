@@ -2,8 +2,6 @@
 takes its heads back. Looks for second readers being given the objects. --control has no pause.
 """
 
-# marks: open, racing
-
 import contextlib
 import threading
 import time

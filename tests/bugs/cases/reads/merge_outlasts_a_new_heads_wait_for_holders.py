@@ -1,0 +1,45 @@
+"""A healthy client holds reads=1 objects. Both of their nodes crash, and return to a merge that
+takes 2 s. Looks for second readers having the objects.
+--control writes nothing during the outage, so that the merge ends at once.
+"""
+
+import contextlib
+import threading
+import time
+
+import leasehold
+from tests.bugs import rig
+
+cluster = rig.Cluster(4, 64, lease_ttl="120s", repair_rate="4MiB", **rig.LEAN)
+head, tail = cluster.nodes[:2]
+tag = cluster.tags()(0, 1)
+keys = [f"rollout/{tag}{i}" for i in range(60)]
+cluster.c.put_many(dict.fromkeys(keys, b"rollout"), reads=1)
+held = dict(zip(keys, cluster.client(transport="tcp").lease_many(keys), strict=True))
+assert all(lease.read() for lease in held.values())
+second, ended = set(), threading.Event()
+
+
+def compete(key, client):
+    while not ended.is_set():
+        with contextlib.suppress(leasehold.Unavailable):
+            if client.get(key):
+                return second.add(key)
+
+
+other = cluster.client(transport="tcp")
+readers = [threading.Thread(target=compete, args=(key, other)) for key in keys]
+for reader in readers:
+    reader.start()
+head.kill()
+tail.kill()
+time.sleep(2)
+if not rig.CONTROL:
+    rig.keep_all(cluster.client(timeout=20), [f"new/{tag}{i}" for i in range(1000)], 8000)
+for node in head, tail:
+    node.start(wait=False)
+cluster.settle()
+ended.set()
+for reader in readers:
+    reader.join()
+rig.verdict(second, f"{len(second)} of {len(keys)} held reads=1 objects reached a second reader")
