@@ -377,6 +377,28 @@ class AnothersPage : public Continuity {
     return entry().state() == store::State::kLive;
   }
 
+  void join_above_a_layer(Term term, uint16_t filler) {
+    leasehold::Partition above = merging(term, {in_sync(filler), joining(0, 2)});
+    above.dormant = {{in_sync(3)}};
+    adopt(above);
+  }
+  // As the restorer of a merge that node 3 heads. Node 2 has a layer too.
+  bool passes_the_question_on(std::optional<uint16_t> down = {}) {
+    leasehold::Partition merge = merging(5, {in_sync(3)});
+    merge.dormant = {{in_sync(0, 2)}, {in_sync(2)}};
+    adopt(merge, down);
+    hear(What::kLeftOut, 0, 5);
+    if (noticed_ == What::kLeftOut) return sent_to_->member.id == 2 && notice_number_ == 2;
+    EXPECT_EQ(noticed_, What::kEvicted);
+    EXPECT_EQ(notice_number_, 0);
+    return false;
+  }
+  bool vouches_to_a_copy_from(Term term) {
+    hear(What::kLeftOut, 0, term_, term);
+    EXPECT_EQ(std::exchange(noticed_, {}), What::kEvicted);
+    return notice_number_ == 1;
+  }
+
   bool next_process_spares_it() {
     Replica next(*store_, clock_, {}, std::nullopt);
     Context here = context();
@@ -393,6 +415,18 @@ TEST_F(AnothersPage, AStandInsRecordOutlastsItsProcessAndStaysALesserOne) {
   EXPECT_FALSE(next_process_vouches());
   EXPECT_EQ(concede(first_version(2)), Status::kAbsent);
   EXPECT_FALSE(next_process_spares_it());
+}
+
+TEST_F(AnothersPage, AStandInsRecordOutlastsAKillDuringItsWriteAboveALayerThatIsDown) {
+  stand_in();
+  leasehold::Partition above = merging(3, {in_sync(0, 2), joining(1, 3)});
+  above.dormant = {{in_sync(2)}};
+  adopt(above, /*down=*/2);
+  const std::string other = next_key();
+  const Key usual = std::exchange(key_, Key(other));
+  ASSERT_FALSE(write({})->status);
+  key_ = usual;
+  EXPECT_TRUE(next_process_spares_it());
 }
 
 TEST_F(AnothersPage, ARestartDoesNotMendAStandInsRecord) {
@@ -436,6 +470,36 @@ TEST_F(AnothersPage, SparesTheHeadsValueOnTheRestorersWord) {
   EXPECT_TRUE(keeps_its_own_if_told(1));
 }
 TEST_F(AnothersPage, AndNotWithoutIt) { EXPECT_FALSE(keeps_its_own_if_told(0)); }
+
+TEST_F(AnothersPage, IsExplainedByTheCopyThatFilledTheRestorer) {
+  join_above_a_layer(2, 2);
+  page_comes(Kind::kRemove, Origin::kFill, 1);
+  EXPECT_TRUE(passes_the_question_on());
+  EXPECT_FALSE(passes_the_question_on(/*down=*/2));
+}
+
+TEST_F(AnothersPage, IsNotIfAnotherCopyHasBroughtAPageToo) {
+  join_above_a_layer(2, 2);
+  page_comes(Kind::kRemove, Origin::kFill, 1);
+  join_above_a_layer(3, 1);
+  page_comes(Kind::kRemove, Origin::kFill, 2);
+  EXPECT_FALSE(passes_the_question_on());
+}
+
+TEST_F(AnothersPage, IsNotIfTheRestorerHasSinceBeenComplete) {
+  join_above_a_layer(2, 2);
+  page_comes(Kind::kRemove, Origin::kFill, 1);
+  adopt(with_old_copy(3, {in_sync(2), in_sync(0, 2)}));
+  EXPECT_FALSE(passes_the_question_on());
+}
+
+TEST_F(AnothersPage, AFillerVouchesOnlyToALaterCopyAndForAKeyThatHasNotMissed) {
+  stand_in();
+  EXPECT_TRUE(vouches_to_a_copy_from(3));
+  EXPECT_FALSE(vouches_to_a_copy_from(2));
+  EXPECT_EQ(concede(first_version(2)), Status::kAbsent);
+  EXPECT_FALSE(vouches_to_a_copy_from(3));
+}
 
 TEST_F(AnothersPage, LeavesAWholeCopyAbleToVouchWhenItTakesOver) {
   adopt({1, {in_sync(2), in_sync(0), in_sync(1)}});

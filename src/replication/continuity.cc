@@ -36,9 +36,10 @@ Version needs_no_tombstone_below(const Partition& partition) {
              : 0;
 }
 
-// Other copies may also be storing a page of another term, which ends their records.
+// Other copies may also be storing a page of another term, which ends their records. So may a head
+// that a layer is being restored to.
 bool leaves_entries(const Role& role) {
-  return role.is_head() && role.missed_writes() && !role.incomplete();
+  return role.is_head() && (role.incomplete() ? role.stranded() : role.missed_writes());
 }
 
 RecordKind kind_to_save(const Continuity& continuity) {
@@ -128,9 +129,18 @@ bool has_no_trace_of(const Locked& at, const Key& key) {
   return !at.shard.find(key) && !at.extras.notes.covers(at.id, key);
 }
 
+std::optional<NodeId> filler_of(const Role& role) {
+  if (!role.joining() || role.place == 0) return std::nullopt;
+  return role.others[role.place - 1]->member.id;
+}
+
 void account_for(const Locked& at, const Pending& write) {
   const Key key = write.key();
   if (is_page_key(key.text)) {
+    std::optional<NodeId>& filler = at.partition.continuity.filler;
+    if (write.origin != Origin::kFill || write.op.term != at.role().term ||
+        filler != filler_of(at.role()))
+      filler.reset();
     is_own_page(at, write) ? note_page(at, key.text) : break_continuity(at);
   } else if (const auto mark = wire::PrefixMark::in(key.text)) {
     note(at, *mark);
@@ -183,8 +193,11 @@ void review_continuity(Replica& replica, store::Shard& shard, ShardExtras& extra
     continuity.had_up_to = state.partitions[id].last_version;
   }
   if (role.since == 0) continuity = {};
-  continuity.stands_in |= role.joining() && role.missed_writes() && !role.incomplete() &&
-                          shard.empty(id) && partition.pending.empty();
+  const bool begins = role.joining() && shard.empty(id) && partition.pending.empty();
+  continuity.stands_in |= begins && role.missed_writes() && !role.incomplete();
+  if (begins) continuity.filler = filler_of(role);
+  // Only a complete copy drops tombstones, or lets a miss rest on a page.
+  if (!role.incomplete()) continuity.filler.reset();
   save(shard, state, id, partition);
 }
 
@@ -243,6 +256,14 @@ bool was_only_evicted(const Locked& at, const Key& key) {
 
 bool pages_only_show_eviction(const Locked& at, const Key& key) {
   return takes_notes(at) && has_no_trace_of(at, key);
+}
+
+std::shared_ptr<Peer> source_of_pages(const Locked& at, const Key& key) {
+  const Role& role = at.role();
+  const auto source = std::ranges::find_if(role.holders, [&](const std::shared_ptr<Peer>& peer) {
+    return peer->member.id == at.partition.continuity.filler && !peer->retired && peer != role.head;
+  });
+  return source != role.holders.end() && has_no_trace_of(at, key) ? *source : nullptr;
 }
 
 bool may_outlast_the_heads(const Locked& at, Object value) {

@@ -11,7 +11,8 @@
 // of each miss and listing, so it outlasts the head too.
 //
 // A stand-in has a lesser record, which is logged too, if it began empty and has only pages that it
-// took as they were made. It can tell which keys those pages need not drop in a merge.
+// took as they were made. It can tell which keys those pages need not drop in a merge. A copy that
+// has all of its pages from another's fill above a layer leaves that question to the other.
 //
 // No number of notes ends a record that an old copy is expected to need. If they fill their share
 // of memory, the head refuses what would need more, until that copy is back or is being replaced.
@@ -50,6 +51,8 @@ void end_operation(const Locked& at, const Pending& operation, Status status);
 bool was_only_evicted(const Locked& at, const Key& key);
 // The same, as far as this copy's own pages go.
 bool pages_only_show_eviction(const Locked& at, const Key& key);
+// The holder whose answer to that counts for this copy's pages, if there is one and it is up.
+std::shared_ptr<Peer> source_of_pages(const Locked& at, const Key& key);
 // Whether an old copy's value may stay if so.
 bool may_outlast_the_heads(const Locked& at, store::Object value);
 

@@ -99,6 +99,7 @@ struct Continuity {
   bool sent_a_page = false;
   bool has_notes = false;          // They are in ShardExtras.
   bool may_lack_an_entry = false;  // For an operation that is under way.
+  std::optional<NodeId> filler;    // All of this copy's pages have come in that one's fill.
 
   bool has_record() const { return unbroken || stands_in; }
 };

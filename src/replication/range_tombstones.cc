@@ -164,8 +164,17 @@ Verdict apply_range_tombstones(const Locked& at, Pending& pending) {
 
 void explain_page(const Locked& at, const Key& key, const wire::Notice& question) {
   const Role& role = at.role();
-  if (role.repairs != Origin::kRestore || question.term != role.term) return;
-  const uint32_t only_evicted = pages_only_show_eviction(at, key) ? 1 : 0;
+  const Term filled_from = question.number;
+  if (!role.head || question.term != role.term ||
+      (filled_from == 0 && role.repairs != Origin::kRestore))
+    return;
+  // A copy that began after the asker's is not the one that filled it.
+  const bool had_the_pages = filled_from == 0 || role.base < filled_from;
+  if (const std::shared_ptr<Peer> source = source_of_pages(at, key); source && had_the_pages) {
+    LH_PROBE("chain.page_traced_to_its_source");
+    return tell(at, source, wire::Notice{What::kLeftOut, key.text, 0, role.term, role.base});
+  }
+  const uint32_t only_evicted = had_the_pages && pages_only_show_eviction(at, key) ? 1 : 0;
   tell(at, role.head, wire::Notice{What::kEvicted, key.text, 0, role.term, only_evicted});
 }
 

@@ -18,6 +18,7 @@ bool admit_mark(const Locked& at, const Pending& remove);
 // For an operation that a restore or a merge brings to the head.
 Verdict apply_range_tombstones(const Locked& at, Pending& pending);
 // The restorer's answer about a plain value that its page leaves out, and the head's taking of it.
+// A restorer may pass the question on to the copy that filled it.
 void explain_page(const Locked& at, const Key& key, const wire::Notice& question);
 void take_explanation(const Locked& at, const wire::Notice& answer);
 // Whether one that this copy has could cover a value of that version.

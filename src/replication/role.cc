@@ -150,7 +150,7 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self, Peers peers
     role.since = std::max(role.since, role.base);
     role.holding = old->checked ? Holding::kPartialCopy : Holding::kUncheckedCopy;
   }
-  if (role.next) add_holders(role, partition, self, peers);
+  if (role.next || role.incomplete()) add_holders(role, partition, self, peers);
   return role;
 }
 

@@ -155,7 +155,8 @@ struct Notice {
     kLeasesEnded,  // To the head: `number` claimed leases on this version, within `hold`.
     kReadsLeft,    // To the head: this version has at most `number`.
     kLeftOnLayer,  // To the head of a merge: all that has yet to come is this version, or nothing.
-    kLeftOut,      // To a layer's holder: its page would drop the head's plain value.
+    kLeftOut,      // To a layer's holder: its page would drop the head's plain value. It may pass
+                   // this on to its filler, with the term that its own copy began in as `number`.
     kEvicted,      // The answer. `number` is 1 if the page lacks the key only by an eviction.
   };
   What what{};
