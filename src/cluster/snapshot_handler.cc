@@ -104,6 +104,33 @@ std::string load_mark_over(Engine& engine, Context& context, std::string_view pr
   return {};
 }
 
+// Whether this copy has nothing that a save of the prefix would need, even among what a merge
+// hides.
+bool is_vacant(const Locked& at, std::string_view prefix) {
+  if (at.shard.partitions_with(prefix)[at.id / store::kShards]) return false;
+  for (; !prefix.empty(); prefix.remove_suffix(1)) {
+    const std::string text = std::string(prefix).append(wire::kLoadMark);
+    const Key key(text);
+    if (at.replica.partition_of(key.hash) == at.id && at.shard.readable(at.shard.find(key)))
+      return false;
+  }
+  return true;
+}
+
+// A layer takes no write within a term, so what it lacks now it cannot bring later in that term.
+bool restores_only_other_keys(const Locked& at, std::string_view prefix) {
+  const Role& role = at.role();
+  return role.repairs == Origin::kRestore && role.layers.count == 1 && at.partition.ready &&
+         is_vacant(at, prefix);
+}
+
+// For a head that is above a layer.
+bool is_vacant_throughout(const Locked& at, const wire::Snapshot& request) {
+  return std::ranges::binary_search(request.vacant_layers,
+                                    wire::VacantLayer{at.id, at.role().term}) &&
+         is_vacant(at, request.prefix);
+}
+
 }  // namespace
 
 bool SnapshotHandler::serve(Context& context, const wire::Frame& frame) {
@@ -137,13 +164,19 @@ Status SnapshotHandler::take_step(Context& context, uint32_t shard, const wire::
   Status worst = Status::kOk;
   for (PartitionId id = 0; id < kPartitions && request.step <= SnapshotStep::kCut; ++id) {
     if (store::shard_of(id) != shard) continue;
-    if (begins) snapshot->hold(id, locked.now() + wire::kLongestHold);
-    if (begins || std::ranges::binary_search(request.cut_elsewhere, id)) continue;
+    if (begins) {
+      snapshot->hold(id, locked.now() + wire::kLongestHold);
+      const Locked at = engine_.replica.lock(context, id);
+      if (restores_only_other_keys(at, request.prefix))
+        cut.vacant_layers.push_back({id, at.role().term});
+      continue;
+    }
+    if (std::ranges::binary_search(request.cut_elsewhere, id)) continue;
     const bool has_keys = occupied[id / store::kShards];
     if (!snapshot->is_cut(id) || !snapshot->in_flight(id).empty()) {
       const Locked at = engine_.replica.lock(context, id);
       if (!at.answers_reads() || !at.role().is_head()) continue;
-      if (at.role().incomplete()) return Status::kUnknown;
+      if (at.role().incomplete() && !is_vacant_throughout(at, request)) return Status::kUnknown;
       worst = std::max(worst, cut_partition(at, *snapshot, has_keys ? engine_.queues : nullptr));
       cut.awaits_writes |= !snapshot->in_flight(id).empty();
     }

@@ -12,17 +12,36 @@ class SnapshotSteps : public OneNode {
   // Gives the partitions that were cut.
   std::vector<PartitionId> take(wire::Snapshot::Step step,
                                 std::vector<PartitionId> cut_elsewhere = {}) {
+    const std::optional<wire::Cut> cut = ask({"k", 7, step, std::move(cut_elsewhere)});
+    EXPECT_EQ(cut.has_value(), step <= kCut);
+    return cut.value_or(wire::Cut{}).headed;
+  }
+
+  std::optional<wire::Cut> ask(const wire::Snapshot& request) {
     std::string out;
     Replies replies(engine_, wire::Role::kControl, out, {});
-    const std::string body = wire::encode(wire::Snapshot{"k", 7, step, std::move(cut_elsewhere)});
+    const std::string body = wire::encode(request);
     Context here = context();
     EXPECT_TRUE(
         SnapshotHandler(engine_, replies).serve(here, {{.type = wire::Snapshot::kType}, body}));
     wire::Outcome outcome;
     EXPECT_TRUE(wire::decode(std::string_view(out).substr(sizeof(wire::Header)), outcome));
     wire::Cut cut;
-    EXPECT_EQ(wire::decode(outcome.message, cut), step <= kCut);
-    return cut.headed;
+    return wire::decode(outcome.message, cut) ? std::optional(cut) : std::nullopt;
+  }
+
+  void store_the_key() {
+    adopt({1, {in_sync(1), in_sync(0)}});
+    write({.origin = Origin::kChain, .version = first_version(1) + 1});
+  }
+
+  bool cuts_merge(std::string_view prefix, Term vacant_in) {
+    ask({prefix, ++id_, kHold});
+    return ask({prefix, id_, kCut, {}, {{key_.partition(), vacant_in}}}).has_value();
+  }
+
+  size_t count_vacant_layers(std::string_view prefix) {
+    return ask({prefix, ++id_, kHold}).value_or(wire::Cut{}).vacant_layers.size();
   }
 
   bool holds() {
@@ -30,7 +49,30 @@ class SnapshotSteps : public OneNode {
     const Locked at = engine_.replica.lock(here, key_);
     return at.shard.snapshots().hold(at.id, "k", at.shard.now());
   }
+
+  uint64_t id_ = 0;
 };
+
+TEST_F(SnapshotSteps, AMergeIsCutOnlyIfNeitherItsHeadNorItsLayerHasThePrefix) {
+  store_the_key();
+  adopt(merging(3, {in_sync(0)}));
+  EXPECT_TRUE(cuts_merge("other", 3));
+  EXPECT_FALSE(cuts_merge("other", 2));
+  EXPECT_FALSE(cuts_merge("k", 3));
+}
+
+TEST_F(SnapshotSteps, OnlyTheLastLayerIsCalledVacantAndOnlyForOtherPrefixes) {
+  store_the_key();
+  leasehold::Partition merge = merging(3, {in_sync(1)});
+  merge.dormant = {{in_sync(0)}};
+  adopt(merge);
+  EXPECT_EQ(count_vacant_layers("other"), 1);
+  EXPECT_EQ(count_vacant_layers("k"), 0);
+  merge.dormant.push_back({in_sync(2)});
+  ++merge.term;
+  adopt(merge);
+  EXPECT_EQ(count_vacant_layers("other"), 0);
+}
 
 TEST_F(SnapshotSteps, AHeadCutsItsPartitionThoughTheChainHasChanged) {
   adopt({2, {in_sync(0), in_sync(1)}});

@@ -22,6 +22,17 @@ bool may_pass(const Error& error) {
   return error.code == Errc::kUnavailable || error.code == Errc::kLeaseInvalid;
 }
 
+// A merge that has room is waited for. One that has none may last, so its holders are asked.
+Result<> check_heads(const client::Routes& routes, bool passes_stuck_merges) {
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    const Partition& partition = routes.partition(id);
+    const bool passes = passes_stuck_merges && partition.no_room && partition.dormant.size() == 1;
+    if (routes.head_of(id) == nullptr || !(partition.dormant.empty() || passes))
+      return Error{Errc::kUnavailable, "some keys have no complete copy up"};
+  }
+  return {};
+}
+
 }  // namespace
 
 struct Snapshot::Cursor {
@@ -90,7 +101,7 @@ std::vector<Result<std::string>> Snapshot::tell(Call& call, Step step,
 
 // So that no write is held while a connection is made, or for a node that is down.
 Result<> Snapshot::ping(Call& call) const {
-  LH_TRY(check_complete(*routes_));
+  LH_TRY(check_heads(*routes_, /*passes_stuck_merges=*/true));
   client::Questions pings(call);
   for (const uint16_t member : members_)
     pings.add(*routes_->endpoints[member], wire::Ping{}, members_.size() > 1 ? kSilence : kNever);
@@ -102,7 +113,13 @@ Result<> Snapshot::hold_and_cut(Call& call) {
   LH_TRY(ping(call));
   id_ = core_.next_write_id();
   const Time began = boot_time();
-  for (const Result<std::string>& held : tell(call, Step::kHold, members_)) LH_TRY(cut_in(held));
+  vacant_layers_.clear();
+  for (const Result<std::string>& answer : tell(call, Step::kHold, members_)) {
+    const Result<wire::Cut> held = cut_in(answer);
+    LH_TRY(held);
+    std::ranges::copy(held->vacant_layers, std::back_inserter(vacant_layers_));
+  }
+  std::ranges::sort(vacant_layers_);
   renewals_.emplace(core_, [this] {
     for (rpc::sleep(kRenewEvery); !rpc::Task::current()->interrupted(); rpc::sleep(kRenewEvery)) {
       Call call = Call::in_background(core_, kSilence);
@@ -150,7 +167,7 @@ Result<wire::Cut> Snapshot::cut_in(const Result<std::string>& answer) const {
 Result<> Snapshot::gather_cuts(Call& call, std::span<const uint16_t> members) {
   client::Questions questions(call);
   for (const uint16_t member : members) {
-    wire::Snapshot request{prefix_, id_, Step::kCut};
+    wire::Snapshot request{prefix_, id_, Step::kCut, {}, vacant_layers_};
     for (PartitionId id = 0; id < kPartitions; ++id) {
       if (heads_[id] != kNoHead && heads_[id] != member) request.cut_elsewhere.push_back(id);
     }
@@ -272,11 +289,7 @@ double Snapshot::fraction_walked() const {
 }
 
 Result<> check_complete(const client::Routes& routes) {
-  for (PartitionId id = 0; id < kPartitions; ++id) {
-    if (routes.head_of(id) == nullptr || !routes.partition(id).dormant.empty())
-      return Error{Errc::kUnavailable, "some keys have no complete copy up"};
-  }
-  return {};
+  return check_heads(routes, /*passes_stuck_merges=*/false);
 }
 
 Result<> restart_if_lost(absl::FunctionRef<Result<>()> use_a_snapshot) {

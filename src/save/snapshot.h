@@ -55,6 +55,7 @@ class Snapshot {
   uint64_t id_ = 0;
   std::shared_ptr<const client::Routes> routes_;
   std::vector<uint16_t> members_;  // That are up.
+  std::vector<wire::VacantLayer> vacant_layers_;
   std::vector<wire::Cut> cuts_;
   std::array<uint16_t, kPartitions> heads_{};  // The member that cut each.
   std::vector<PartitionId> occupied_;

@@ -16,6 +16,15 @@ inline uint64_t membership_of(const PartitionMap& map) {
   return map.cluster == 0 ? 0 : sum;
 }
 
+// In that term, the partition's one layer has no key with the prefix, and no mark of a load over
+// it.
+struct VacantLayer {
+  PartitionId partition = 0;
+  Term term = 0;
+  LH_FIELDS(m.partition, m.term)
+  auto operator<=>(const VacantLayer&) const = default;
+};
+
 // The reply is an Outcome. For kHold and kCut, its message is a Cut.
 struct Snapshot {
   static constexpr Type kType{50};
@@ -25,7 +34,8 @@ struct Snapshot {
   uint64_t id = 0;
   Step step = Step::kHold;
   std::vector<PartitionId> cut_elsewhere;  // In order. The node leaves these out of a cut.
-  LH_FIELDS(m.prefix, m.id, m.step, m.cut_elsewhere)
+  std::vector<VacantLayer> vacant_layers;  // In order. All that the holds' replies have named.
+  LH_FIELDS(m.prefix, m.id, m.step, m.cut_elsewhere, m.vacant_layers)
 };
 
 struct QueueLimit {
@@ -48,8 +58,10 @@ struct Cut {
   uint32_t unfinished_removal = 0;
   bool was_upgraded = false;  // The node has the objects that an earlier release left.
   std::vector<QueueLimit> limits;
+  std::vector<VacantLayer> vacant_layers;  // For kHold: of those that the node is restoring.
   LH_FIELDS(m.headed, m.terms, m.membership, m.occupied, m.now, m.load_mark, m.loaded_in,
-            m.awaits_writes, m.unfinished_load, m.unfinished_removal, m.was_upgraded, m.limits)
+            m.awaits_writes, m.unfinished_load, m.unfinished_removal, m.was_upgraded, m.limits,
+            m.vacant_layers)
 };
 
 // The reply is an Outcome, whose message is a SnapshotPage.
