@@ -39,8 +39,21 @@ A stand-in that was replaced by another, and came back, cost nothing in two runs
 
 **Cost.** Stand-ins share the log, so it fills up to twice as fast.
 
-**Still open.** On four nodes or more, the stand-in fills a second copy, and that takes over while it restarts. Its pages came by a fill, without the notes, so the objects still go: `cluster/stand_ins_successor_costs_what_only_a_returning_node_has`.
-To keep the stand-in's record through writes in flight was built, and changed nothing there, in 8 of 8 runs. A fill would have to carry the notes, or the merge ask the stand-in too. Neither was built, since a mistake there brings removed keys back.
+## The stand-in's successor
 
-By reading, the objects also go at a restart once the log has passed its 1.5 million notes, or has found its file system full. A bounded record [must end somewhere](../replication/notes-of-absence.md#full-notes-during-a-repair).
+On four nodes or more, the stand-in fills a second copy, and that took over while it restarted. Its pages had come by a fill, without the notes, so the objects still went, in 8 of 8 runs of a model's case.
+
+**Fix.** A copy that begins empty above a layer remembers who fills it, for as long as it has no page from elsewhere and is never complete. It passes the head's question on to that copy.
+The head cannot simply ask every holder. The same page may have replaced, on the restorer, tombstones from before the stand-in came, and the stand-in would vouch for those keys.
+
+A head above a layer that is down now keeps its record through a kill with writes in flight, since each leaves an entry and no page can come. Alone, that changed nothing.
+
+**Tests.** `cluster/stand_ins_successor_costs_what_only_a_returning_node_has`, which now also checks keys that were called absent, and five tests of `AnothersPage`.
+The simulator passed 4,000 seeds of `--merges`, but they passed on only one question, so they say little about this.
+
+**Cost.** One more message for each such value. If the filler is up but cut off from the restorer or the head, the merge waits for the cut to end.
+
+## Still open
+
+By reading, the objects still go if the successor has restarted too, or the stand-in is down when it is asked. They go at a restart once the log has passed its 1.5 million notes, or has found its file system full. A bounded record [must end somewhere](../replication/notes-of-absence.md#full-notes-during-a-repair).
 One partition's go if the last copy with a record is killed in a merge, or as a stand-in or follower during a write there. They go if the stand-in has had its fill of earlier pages, but by then a repair has begun, and they count as evicted.
