@@ -14,8 +14,21 @@ It looks the keys up first, to count them.
 
 **Cost.** A lookup and up to two removes for each key of that partition. A key whose lookup has no answer in a quarter of the timeout is counted as removed, though it may have been absent.
 
-**Still open.** A save is `Unavailable` while any partition is being merged, as `docs/save.md` says (`cluster/merge_without_room_stops_every_save`). No fix was built. A snapshot is cut on heads, and a prefix of
-any size has keys in every partition, whose newest values may be on the layer. To pass over a partition in which no holder has the prefix would help only small saves. A fix needs a snapshot that spans the head and the layer.
+## Saves
+
+A save of any prefix was `Unavailable` for as long as one such merge lasted, since a snapshot is cut on heads, and that head has only part of its partition.
+
+**Fix.** In its reply to the hold, a restorer says if the last layer has no key of the prefix, nor a load's mark over it. A layer takes no write within a term, so the head can cut the partition in that term if it has none either.
+A listing would not do for this. It hides receipts, without which a save would keep the standby of an item that is done.
+
+**Tests.** `cluster/merge_without_room_stops_every_save`, and two tests of `SnapshotSteps`.
+
+**Cost.** Two more fields on the wire. While a save that does have keys there retries, each try holds the prefix's writes until the head has refused.
+
+**Still open.** A prefix with tens of thousands of keys and no group has some in every partition, so its save still waits (`cluster/merge_without_room_stops_a_save_that_shares_its_partition`), and so does every load.
+That needs a snapshot that spans the head and the layer, with the layer's tombstones and pages applied by the client. It was not built.
+
+## Other removals
 
 A model tester found two more removals that were `Unavailable` with every node up. One was of a few keys, on 4 or 5 nodes. Its [chain was short](bug-merge-had-no-room.md#a-merge-that-fits-on-no-node), which is fixed.
 
