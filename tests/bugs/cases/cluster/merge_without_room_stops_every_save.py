@@ -5,19 +5,23 @@ that fails or lacks keys, and for a save of the group that succeeds without all 
 
 import leasehold
 from tests.bugs import rig
+from tests.recorder.layout import partition
 
 from ._merge_without_room import stop_merge
 
 cluster = rig.Cluster(4, 16, **rig.LEAN)
-other = rig.keep_all(cluster.c, [f"other/{i}" for i in range(100)], 100)
+stuck = partition(cluster.tags()(2, 3))
+names = (f"other/{i}" for i in range(100))
+other = rig.keep_all(cluster.c, [key for key in names if partition(key) != stuck], 100)
 keys, _ = stop_merge(cluster)
 folder, lone = rig.folder(), rig.Node(64).client()
-saved = cluster.cli("save", "other/", folder)
-if saved.returncode:
-    rig.verdict(True, f"save exits {saved.returncode}: {saved.stderr.strip()}")
+try:
+    cluster.client(timeout=40).save("other/", folder)
+except leasehold.Unavailable as error:
+    rig.verdict(True, f"the save failed: {error}")
 lone.load(folder)
 
-# Each key is on the head, on the layer or on both.
+# Each is on the head, on the layer or on both, and is a prefix of no other key.
 lacking, client = [], cluster.client(timeout=0.3)
 for key in keys[199::100]:
     try:
