@@ -20,6 +20,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A busy `AsyncClient` never gave up a dial that got no greeting](bug-busy-client-never-dials-again.md)
 - [Busy cores held up a node's start for seconds](bug-busy-cores-held-up-a-start.md)
 - [A get beside a busy event loop failed, and lost its object](bug-busy-loop-loses-unread-objects.md)
+- [A call waited for a reader that it held up](bug-call-waits-for-a-reader-that-it-holds-up.md)
 - [Three more rules of `aio.call` stopped at a function's own event loop](bug-calls-in-a-functions-own-loop.md)
 - [Calls ran over their timeout](bug-calls-run-over-their-timeout.md)
 - [Cancelling one asyncio call harmed the others](bug-cancel-closes-shared-connection.md)
@@ -46,6 +47,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A step back of a client's clock stopped its renewals](bug-client-clock-step.md)
 - [A running client never followed a cluster whose etcd was restored](bug-client-ignores-a-restored-cluster.md)
 - [An idle client never found a large cluster that had restarted on new segments](bug-client-never-finds-restarted-cluster.md)
+- [A client passed another reader, taking its lease for one of its own](bug-client-passes-a-reader-for-a-lease-it-had.md)
 - [A pause and a step back gave stale reads](bug-clock-step-hides-a-pause.md)
 - [After a step back of the wall clock, calls to etcd never timed out](bug-clock-step-stops-etcd-timeouts.md)
 - [Clock steps that were put right ended leases and a ttl early](bug-clock-steps-add-up.md)
@@ -60,11 +62,13 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [Two containers on one machine could hold both copies](bug-containers-count-as-machines.md)
 - [A node with a copied `--advertise` got the real member written off](bug-copied-advertise.md)
 - [A crash during a move left both copies on one machine](bug-copies-come-together-in-a-move.md)
+- [`copies_missing` was 0 just after every node had restarted](bug-copies-missing-is-stale.md)
 - [A segment's copy from before the upgrade was believed after failed starts of 0.2](bug-copy-believed-after-a-failed-rollback.md)
 - [A copy served consumed values as it woke from a pause](bug-copy-serves-consumed-values-as-it-wakes.md)
 - [Coroutines of one client passed each other's leases](bug-coroutines-pass-each-other.md)
 - [A counted get waited 11 s for a last copy that it could not hear](bug-count-waits-for-an-unheard-tail.md)
 - [Counted reads made a stand-in count as used](bug-counted-reads-use-a-stand-in.md)
+- [A C++ get threw for a large value, and dropped another that had counted](bug-cpp-get-throws-for-a-large-value.md)
 - [A process crashed at a normal exit, beside a daemon thread](bug-crash-at-exit.md)
 - [A crashed reader's object stays if its node restarts](bug-crashed-readers-lease-is-forgotten.md)
 - [Ctrl-C as a read returned lost the object](bug-ctrl-c-loses-reads.md)
@@ -108,6 +112,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A fetch fills tensors that a model has left behind (no fix exists)](bug-fetch-fills-what-a-model-left.md)
 - [A fetch filled copies in a TensorDict, in pairs or of buffers](bug-fetch-misses-copies.md)
 - [Fetches of unused stamps filled `/dev/shm`, and killed the node](bug-fetch-of-unused-stamps.md)
+- [A fetch spoiled a module's own `load_state_dict`](bug-fetch-spoils-a-modules-own-load.md)
 - [A program crashed at exit beside a thread that decoded](bug-finalizer-in-the-decoder-at-exit.md)
 - [A first map that was lost in a stall of etcd founded nothing](bug-first-map-lost-in-a-stall.md)
 - [The first node of a rebooted machine ended the wait for the others](bug-first-node-back-ended-every-wait.md)
@@ -196,6 +201,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A grant that no caller got used up a read](bug-lost-grant-uses-a-read.md)
 - [A lost lookup let its call pass another reader](bug-lost-lookup-passes-a-reader.md)
 - [A lost release of one of several reads allowed one more](bug-lost-release-allows-one-more-read.md)
+- [A renewal whose answer is lost shuts out other readers (open)](bug-lost-renewal-shuts-out-readers.md)
 - [A renewal whose reply was lost used up a read](bug-lost-renewal-uses-a-read.md)
 - [A drain was repeated though its undo had been lost with it](bug-lost-undo-is-overridden.md)
 - [A machine that was lost twice in one repair counted as two](bug-machine-lost-twice-counts-twice.md)
@@ -207,6 +213,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A merge into a returning node with no room never ended](bug-merge-had-no-room.md)
 - [A merge with no room stopped every remove_prefix and every save](bug-merge-stopped-remove-prefix.md)
 - [A merge waited behind the repair of other partitions](bug-merge-waits-behind-fills.md)
+- [First deliveries said `redelivered` after a merge](bug-merged-items-say-redelivered.md)
 - [A mesh out of rank order scrambled rows](bug-mesh-order-scrambles-rows.md)
 - [An exception on the metrics page aborted the node](bug-metrics-page-aborts.md)
 - [The metrics port could crash a node, fill its memory or hold it up](bug-metrics-port-is-unbounded.md)
@@ -252,13 +259,15 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [The library's own calls took the one error that tells of a new cluster](bug-own-calls-hid-a-new-cluster.md)
 - [A client read a value again after over 64 overlapping reads of its own](bug-own-read-again-past-64.md)
 - [After a short pause, a node served consumed values again](bug-pause-revives-consumed-objects.md)
-- [A paused node keeps a holder from another new head (open)](bug-paused-node-delays-a-holders-place.md)
+- [A paused node keeps a holder from another new head](bug-paused-node-delays-a-holders-place.md)
+- [A paused node carried out old orders](bug-paused-node-repeats-an-order.md)
 - [Links between nodes shut clients out](bug-peers-use-up-connections.md)
 - [Pickles and metrics carry more than they seem to](bug-pickles-and-queue-names.md)
 - [Pings gave a peer's proof to whoever held a member's port](bug-pings-prove-to-anyone.md)
 - [A starting node did not hold its port](bug-port-not-held-while-starting.md)
 - [A prefix's removal gave up as partitions moved](bug-prefix-removal-gives-up-as-partitions-move.md)
 - [A program with nothing concurrent waited for its own lease](bug-program-waits-for-its-own-lease.md)
+- [A publish failed on a put that restarted nodes had forgotten](bug-publish-fails-on-a-forgotten-put.md)
 - [A publish threw if its heartbeat's thread could not start](bug-publish-thread-cannot-start.md)
 - [A put evicted, and was then refused for its record, its slot or its copies](bug-put-evicted-before-its-checks.md)
 - [A put failed after one crash, if the next copy had restarted since the client's map](bug-put-fails-if-next-copy-restarted.md)
@@ -372,6 +381,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [Released leases left their timers for a whole TTL](bug-released-leases-left-timers.md)
 - [A view by TCP never failed its check](bug-remote-view-never-fails-its-check.md)
 - [`remove_job` failed behind another job's removal](bug-removal-failed-behind-another.md)
+- [A save or a load did not know of a removal](bug-removal-is-unknown-to-a-save-or-a-load.md)
 - [`weights.remove` with a name in bytes kept the publisher's copy](bug-remove-by-bytes-keeps-the-publishers-copy.md)
 - [`remove_prefix` and `list` took many times their `timeout` beside a silent node](bug-remove-prefix-outlasts-timeout.md)
 - [`remove_prefix` left out of its count the keys whose copies were all down, and gave no sign](bug-remove-prefix-undercounts.md)
@@ -410,6 +420,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A save counted the items of a waiting take as delivered](bug-save-counts-a-waiting-takes-items.md)
 - [On NFS, a save could free the file that a load was reading](bug-save-frees-the-file-of-a-load.md)
 - [A save had counts of deliveries from after its instant](bug-save-has-later-deliveries.md)
+- [A save had reads from after its instant](bug-save-has-later-reads-after-a-move.md)
 - [A save held all writes behind one slow put](bug-save-holds-writes-behind-a-slow-put.md)
 - [Saves kept a crashed reader's objects for ever](bug-save-loses-word-of-an-expired-lease.md)
 - [A save missed one loss, and imagined another](bug-save-misjudges-a-loss.md)
@@ -429,7 +440,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A long dotted key crashed the reader of settings](bug-settings-that-crash-or-mislead.md)
 - [A signal handler's calls used the connections of the call that it interrupted](bug-signal-handler-shares-connections.md)
 - [A silent name server blocked calls, Ctrl-C and renewals](bug-silent-name-server.md)
-- [A silent node lets a queue pass its limit (open)](bug-silent-node-lets-a-queue-pass-its-limit.md)
+- [A silent node let a queue pass its limit](bug-silent-node-lets-a-queue-pass-its-limit.md)
 - [The simulator took an earlier call's request for a miss](bug-simulator-took-a-late-request-for-a-miss.md)
 - [Asking a silent member of etcd for its size ended the node's lease](bug-size-of-a-silent-etcd-ends-leases.md)
 - [`read_slices` counted a few bytes as a whole read, and a whole read as none](bug-slices-miscount-reads.md)
@@ -438,6 +449,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A cluster took 20 to 27 s to be whole after a cut](bug-slow-healing-after-a-cut.md)
 - [A hello that came byte by byte was never timed out](bug-slow-hello.md)
 - [Open: nodes do not start on a slow link to etcd](bug-slow-link-to-etcd.md)
+- [A slow node cut a cancelled publish's tidying short](bug-slow-node-cuts-tidying-short.md)
 - [A slow reader's object went to a second reader](bug-slow-readers-object-goes-to-a-second.md)
 - [Slurm's warning ended the cluster under its command](bug-slurm-signal-ends-the-cluster.md)
 - [The Slurm script waited for ever for a node that was killed before it was ready](bug-slurm-waits-for-a-dead-node.md)
@@ -445,6 +457,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [Sound items were set aside after a joiner restarted](bug-sound-items-set-aside-after-a-joiners-restart.md)
 - [A cut had the sound nodes taken out](bug-sound-nodes-taken-out.md)
 - [With `release=False`, `release_unread` did not give a read back](bug-spent-lease-cannot-be-given-back.md)
+- [A lease that was never released hid other readers](bug-spent-lease-hides-other-readers.md)
 - [A stall of its source made an empty node ready](bug-stalled-source-makes-a-node-ready.md)
 - [A replacement node was passed over, and the others evicted to hold its share](bug-stand-in-displaces-new-node.md)
 - [A paused stand-in took counts of deliveries with it](bug-stand-in-keeps-its-counts-to-itself.md)
