@@ -35,3 +35,11 @@ A queue's items may be put on any node. So a node that sets room aside pushes th
 One node's trial proves nothing of the cluster. The margin also took `cluster/repair_never_ends_on_full_nodes` from 12 s to between 23 and 42 s, which is time on one copy for the main job. So it was dropped, and the hang remains.
 
 That case could also pass by mistake: its trainer carried a count over from an earlier period. It no longer does.
+
+## A wait for room that was not reproduced
+
+A model tester once had a node that was not ready in 60 s, on four full nodes of 10 MiB with `repair_rate=1MiB`. The log said that repair had no room for one partition, and the epoch rose about 30 times a second.
+
+About 20 runs of that queue load, with guessed settings, did not repeat it. Fewer than half met a full node. In one, a node waited over 24 s for room for two partitions, with the map standing still, and then became ready.
+An epoch that rises that fast is no sign of a loop: a paced repair that gets on made 80 edits a second. In about 370 random histories of the planner alone, with full nodes, the edits always came to an end.
+Those did not include nodes that keep freeing room. By reading, each 1/32 that one frees lets a refused fill be moved to it again.
