@@ -211,6 +211,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [While millions of `ttl`s ended, abandoned leases did not](bug-mass-expiry-held-up-leases.md)
 - [One merge that fitted on no node filled every node](bug-merge-filled-every-node.md)
 - [A merge into a returning node with no room never ended](bug-merge-had-no-room.md)
+- [A merge stays on a small table, though two members have room](bug-merge-stays-on-a-small-table.md)
 - [A merge with no room stopped every remove_prefix and every save](bug-merge-stopped-remove-prefix.md)
 - [A merge waited behind the repair of other partitions](bug-merge-waits-behind-fills.md)
 - [First deliveries said `redelivered` after a merge](bug-merged-items-say-redelivered.md)
