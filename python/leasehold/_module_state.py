@@ -25,13 +25,14 @@ from leasehold._modules import (
     words,
 )
 from leasehold._pairing import is_extra_state
+from leasehold._shards import is_dtensor
 from leasehold._tree import Layout, paths
 
 
 def take(module: Any) -> tuple[Any, set[Any]]:
     """The state, and the keys of the entries that were widened."""
     _fsdp2.reshard_module(module)
-    state, tensors = module.state_dict(), by_name(module)
+    state, tensors = _state_dict(module), by_name(module)
     own = {*map(storage_of, tensors.values())}
     copies = [
         k for k, each in state.items() if is_plain(local(each)) and storage_of(each) not in own
@@ -42,6 +43,17 @@ def take(module: Any) -> tuple[Any, set[Any]]:
     _widen(state, copies, tensors)
     _tie(state, copies, _ties(module, tensors))
     return state, {key for key in copies if state[key].dtype != dtypes[key]}
+
+
+def _state_dict(module: Any) -> Any:
+    """In inference mode, PyTorch cannot detach a DTensor that was made outside it."""
+    torch = sys.modules["torch"]
+    if torch.is_inference_mode_enabled() and any(
+        is_dtensor(each) and not each.is_inference() for each in by_name(module).values()
+    ):
+        with torch.inference_mode(False), torch.no_grad():
+            return module.state_dict()
+    return module.state_dict()
 
 
 def narrow(state: Any, widened: set[Any], published: Layout) -> None:
