@@ -1,19 +1,16 @@
 """Makes each asyncio task a reader of its own, which waits for the leases of the others.
 
 Steps that only follow each other are one reader. So the task that a loop is run for is its thread,
-and a task that ends leaves its leases to the one that awaits it. No call waits for an unread lease
-whose reader it holds up: see making_way.h.
+and a task that ends leaves its leases to the one that awaits it.
 
 It leaves asyncio for the program to import.
 """
 
 import collections
-import contextvars
 import functools
 import gc
 import sys
 import threading
-import weakref
 from collections.abc import Iterable, Iterator
 from typing import Any
 
@@ -23,12 +20,9 @@ from leasehold._native import (
     _leave_leases,
     _new_reader,
     _pass_leases,
-    _reader_outside_tasks,
 )
 
 _THREAD = 0
-# In a worker's function: the tasks that await it, each with the reader of its thread.
-_awaiting = contextvars.ContextVar[tuple[tuple[weakref.ref[Any], int], ...]]("awaiting", default=())
 
 
 class _Callbacks(threading.local):
@@ -124,7 +118,7 @@ def _bequeath(task: Any) -> None:
 
 
 def _on_end(task: Any) -> None:
-    reader, heir = _reader_of(task), next(_waiters(task, _callbacks_due(task)), None)
+    reader, heir = _reader_of(task), _heir(task, _callbacks_due(task))
     if heir is not None:
         _pass_on(reader, heir)
         return
@@ -164,76 +158,29 @@ def _callbacks_due(future: Any) -> Iterator[Any]:
         yield from (each for each in parts if callable(each) and not isinstance(each, type))
 
 
-def _waiters(future: Any, callbacks: Iterable[Any], *, to_the_end: bool = False) -> Iterator[Any]:
-    """The tasks that await the future, and the thread if its loop is run for that."""
+def _heir(future: Any, callbacks: Iterable[Any]) -> Any:
+    """The first task that awaits the future, or the thread if its loop is run for that."""
     for callback in callbacks:
         if _stops_the_loop(callback):
-            yield _THREAD
-        elif getattr(task := getattr(callback, "__self__", None), "_fut_waiter", None) is future:
-            yield task
-        elif (outer := _future_around(callback)) is not None and not (
-            to_the_end and _may_go_on_without(future, callback)
-        ):
-            yield from _waiters(outer, _callbacks_of(outer), to_the_end=to_the_end)
+            return _THREAD
+        if getattr(task := getattr(callback, "__self__", None), "_fut_waiter", None) is future:
+            return task
+        outer = _future_around(callback)
+        if outer is not None and (heir := _heir(outer, _callbacks_of(outer))) is not None:
+            return heir
+    return None
 
 
 def _future_around(callback: Any) -> Any:
     """That of the `gather`, `shield`, `wait`, `wait_for` or `TaskGroup` which has the callback."""
-    if not _is_asyncios(callback):
+    if not getattr(callback, "__globals__", {}).get("__name__", "").startswith("asyncio."):
         return _waiter_of_wait_for(callback)
     if hasattr(callback, "__self__"):
         return getattr(callback.__self__, "_on_completed_fut", None)
-    return _free_variable(callback, "outer") or _free_variable(callback, "waiter")
+    for name, cell in zip(callback.__code__.co_freevars, callback.__closure__ or (), strict=True):
+        if name in ("outer", "waiter"):
+            return cell.cell_contents
+    return None
 
 
-def _may_go_on_without(future: Any, callback: Any) -> bool:
-    """True of `wait_for` around a task, and of a `wait` that something else can end."""
-    if not _is_asyncios(callback):
-        return hasattr(future, "_leasehold_given")
-    return _free_variable(callback, "timeout_handle") is not None or (
-        _free_variable(callback, "return_when") == "FIRST_COMPLETED"
-        and _free_variable(callback, "counter") > 1
-    )
-
-
-def _is_asyncios(callback: Any) -> bool:
-    return bool(getattr(callback, "__globals__", {}).get("__name__", "").startswith("asyncio."))
-
-
-def _free_variable(function: Any, name: str) -> Any:
-    names = function.__code__.co_freevars
-    return function.__closure__[names.index(name)].cell_contents if name in names else None
-
-
-def context_for_worker() -> contextvars.Context:
-    """A copy of the present one, for a function that the present task will await."""
-    context = contextvars.copy_context()
-    if (task := sys.modules["asyncio"].current_task()) is not None:
-        awaiting = (*_awaiting.get(), (weakref.ref(task), _reader_outside_tasks()))
-        context.run(_awaiting.set, awaiting)
-    return context
-
-
-def _held_up(by_blocking_call: bool) -> list[int]:
-    """The readers that cannot go on until the present call has ended."""
-    readers = [each for task, thread in _awaiting.get() for each in _waiting_for(task(), thread)]
-    asyncio, thread = sys.modules.get("asyncio"), _reader_outside_tasks()
-    if asyncio is None or asyncio._get_running_loop() is None:
-        return readers
-    if not by_blocking_call:
-        return [*readers, *_waiting_for(asyncio.current_task(), thread)]
-    tasks = (getattr(task, "_leasehold_reader", _THREAD) for task in asyncio.all_tasks())
-    return [*readers, *tasks, _callbacks.reader, thread]
-
-
-def _waiting_for(task: Any, thread: int) -> Iterator[int]:
-    seen, due = set[Any](), [task] if task else []
-    while due:
-        awaited = due.pop()
-        for waiter in {*_waiters(awaited, _callbacks_of(awaited), to_the_end=True)} - seen:
-            seen.add(waiter)
-            due += [] if waiter is _THREAD else [waiter]
-            yield thread if waiter is _THREAD else _reader_of(waiter) or thread
-
-
-_ask_for_readers(_of_current_task, note_leases, _held_up)
+_ask_for_readers(_of_current_task, note_leases)

@@ -6,6 +6,7 @@ has used up no `reads`. A write may or may not have taken effect, as after `Unav
 
 import asyncio
 import contextlib
+import contextvars
 import functools
 import inspect
 from collections.abc import Callable, Coroutine
@@ -56,7 +57,7 @@ async def _in_worker(
     scope = _CallScope(kind != "consumer")
     scope.begin()
     _wait_for.pass_cancellations_on()
-    context = _readers.context_for_worker()
+    context = contextvars.copy_context()
     loop = asyncio.get_running_loop()
     done = _pending.Wait(loop=loop)
     done.call = scope

@@ -23,11 +23,10 @@ uint64_t size_of(const View& view) { return view.bytes().size(); }
 
 // Gives convert(what read() gave). The read is forgotten unless that reaches the caller.
 template <typename Read, typename Convert>
-nb::object read_under(PyLease& self, uint64_t offset, uint64_t bytes, Read read, Convert convert) {
+nb::object read_under(PyLease& self, uint64_t offset, Read read, Convert convert) {
   begin_call();
-  unwrap(self.begin_read(bytes));
   HeldReads held;
-  if (self.lease().counted()) held.add_under(nb::find(self), offset);
+  if (self.used().counted()) held.add_under(nb::find(self), offset);
   auto got = unwrap(Unlocked::run(read));
   const Result<uint64_t> size = size_of(got);
   held.note_sizes({&size, 1});
@@ -40,16 +39,14 @@ nb::object read(PyLease& self) {
   nb::object bytes = new_bytes(self.lease().size());
   const MutableBytes target = contents(bytes);
   return read_under(
-      self, 0, target.size(), [&] { return self.lease().read_into(target); },
-      [&](uint64_t) { return bytes; });
+      self, 0, [&] { return self.lease().read_into(target); }, [&](uint64_t) { return bytes; });
 }
 
 nb::object read_into(PyLease& self, nb::handle buffer, Strict<int64_t> offset) {
   const Buffer target = Buffer::to_write(buffer);
   const uint64_t start = to_unsigned(offset, "offset");
   return read_under(
-      self, start, target.bytes().size(),
-      [&] { return self.lease().read_into(target.bytes(), start); },
+      self, start, [&] { return self.lease().read_into(target.bytes(), start); },
       [](uint64_t size) { return nb::cast(size); });
 }
 
@@ -101,7 +98,7 @@ void PyLease::enter() {
 
 nb::object PyLease::view() {
   nb::object view = read_under(
-      *this, 0, lease_.size(), [&] { return lease_.view(); },
+      *this, 0, [&] { return lease_.view(); },
       [](View made) { return nb::cast(PyView(std::move(made))); });
   if (!entered_) return view;
   nb::inst_ptr<PyView>(view)->owed_check = OwedCheck(lease_);

@@ -20,7 +20,6 @@ class PyLease {
   Lease& lease() { return lease_; }
   const std::string& key() const { return key_; }
   Lease& used();  // The lease, for a caller that shows that it has it.
-  Result<> begin_read(uint64_t bytes) { return listed_ ? listed_->begin_read(bytes) : Result<>(); }
   nanobind::object view();
   // It first makes the check that is owed for views no longer in use, which would hold it up.
   bool release();

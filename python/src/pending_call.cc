@@ -6,6 +6,7 @@
 #include "base/fd.h"
 #include "base/key.h"
 #include "errors.h"
+#include "gil.h"
 #include "hand_over.h"
 
 namespace leasehold::python {
@@ -52,12 +53,6 @@ auto& awaited_lookups() {
 }
 thread_local uint64_t number_of_thread = 0;  // It has none until it has awaited one.
 
-// Those that this thread runs, if it is an executor's.
-auto& calls_by_task() {
-  static thread_local absl::flat_hash_map<const rpc::Task*, PendingCall*> calls;
-  return calls;
-}
-
 }  // namespace
 
 // An inherited engine is leaked. Its thread does not exist here, and its locks may be held.
@@ -102,15 +97,11 @@ void PendingCall::start(std::shared_ptr<Mailbox> mailbox, uint64_t number, rpc::
 }
 
 void PendingCall::launch() {
-  const bool reads = !steps_->keys_to_read().empty();
   // Once it has ended, this object may be gone.
-  const auto body = [this, mailbox = mailbox_, number = number_, reads] {
+  const auto body = [this, mailbox = mailbox_, number = number_] {
     const client::AsReader as_caller(reader_);
-    const rpc::Task* const task = rpc::Task::current();
-    if (reads) calls_by_task()[task] = this;
-    if (!task->interrupted())
+    if (!rpc::Task::current()->interrupted())
       steps_->run(engine_->client, [&](auto callback) { return ask_loop(callback); });
-    if (reads) calls_by_task().erase(task);
     {
       const std::lock_guard lock(mutex_);
       ended_ = true;
@@ -120,16 +111,19 @@ void PendingCall::launch() {
     mailbox->post(number);
   };
   task_ = engine_->executor.start(body, kind_);
-  if (!reads) return;
+  if (steps_->keys_to_read().empty()) return;
   if (number_of_thread == 0) number_of_thread = client::new_reader();
   awaited_lookups().insert({listed_under_ = number_of_thread, this});
 }
 
-bool PendingCall::thread_has_awaited_lookups() { return number_of_thread != 0; }
+void PendingCall::make_way(client::Reader caller, std::span<const uint64_t> wanted) {
+  if (rpc::Task::current() != nullptr || !Unlocked::inside() || number_of_thread == 0) return;
+  const rpc::CallersCode callers;
+  Unlocked::call_python([&] { suspend_lookups(caller, wanted); });
+}
 
-void PendingCall::suspend_lookups(client::Reader caller, std::span<const client::Withheld> wanted) {
-  absl::flat_hash_set<uint64_t> hashes;
-  for (const client::Withheld& object : wanted) hashes.insert(object.hash);
+void PendingCall::suspend_lookups(client::Reader caller, std::span<const uint64_t> wanted) {
+  const absl::flat_hash_set<uint64_t> hashes(wanted.begin(), wanted.end());
   const auto is_wanted = [&](std::string_view key) { return hashes.contains(hash_key(key)); };
   std::vector<PendingCall*> rivals;
   for (auto each = awaited_lookups().lower_bound({number_of_thread, nullptr});
@@ -159,11 +153,6 @@ bool PendingCall::resume() {
   }
   launch();
   return true;
-}
-
-void PendingCall::on_its_loop(absl::FunctionRef<void()> callback) {
-  const auto found = calls_by_task().find(rpc::Task::current());
-  if (found != calls_by_task().end()) found->second->ask_loop(callback);
 }
 
 bool PendingCall::ask_loop(absl::FunctionRef<void()> callback) {
@@ -239,6 +228,7 @@ void PendingCall::discard() {
 }
 
 void bind_pending_call(nb::module_& module) {
+  client::make_way = PendingCall::make_way;
   nb::class_<PyMailbox>(module, "_Mailbox")
       .def(nb::init<>())
       .def("fileno", [](const PyMailbox& self) { return self.mailbox->fileno(); })

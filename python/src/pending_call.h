@@ -69,13 +69,12 @@ class PendingCall {
   bool resume();
 
   // For a blocking call: stops other readers' calls of this thread that would read those objects,
-  // and gives back what they have had.
-  static void suspend_lookups(client::Reader caller, std::span<const client::Withheld> wanted);
-  static bool thread_has_awaited_lookups();  // Ever. It needs no GIL.
-  // For the task of a call that reads: has its coroutine run the callback.
-  static void on_its_loop(absl::FunctionRef<void()> callback);
+  // and gives back what they have had. The program has seen none of that, so no object reaches a
+  // reader more. It is called without the GIL.
+  static void make_way(client::Reader caller, std::span<const uint64_t> wanted);
 
  private:
+  static void suspend_lookups(client::Reader caller, std::span<const uint64_t> wanted);
   void launch();
   void wait_for_end();
   void unlist();

@@ -15,8 +15,6 @@ client::Reader reader_of_task();
 
 // Lists a lease on a `reads` object under its reader, so that it can pass to another. It needs the
 // GIL.
-//
-// Invariant: while it is lent it is no reader's own, and nothing is read under it.
 class ListedLease {
  public:
   explicit ListedLease(client::Holding& holding);
@@ -28,26 +26,10 @@ class ListedLease {
   void leave_unclaimed() { is_unclaimed_ = true; }  // Its task has ended, and none awaited that.
   void note_use();                                  // An unclaimed one becomes the caller's.
 
-  Result<> begin_read(uint64_t bytes);  // It fails if a loan cannot be taken back.
-
-  const client::Holding& holding() const { return holding_; }
-  bool may_have_been_read() const { return may_have_been_read_; }  // In full.
-  bool is_lent() const { return is_lent_; }
-  void lend();
-
-  static std::vector<ListedLease*> on(const client::Core& core, const client::Withheld& object);
-  static bool may_be_on(uint64_t hash);  // It needs no GIL.
-
  private:
   client::Holding& holding_;
-  uint64_t bytes_asked_ = 0;
-  bool may_have_been_read_ = false;
   bool is_unclaimed_ = false;
-  bool is_lent_ = false;
 };
-
-// Those that cannot go on until the present call has ended. See _readers.py.
-std::vector<client::Reader> readers_held_up(bool by_blocking_call);
 
 // Has the present task, if any, leave its leases to its waiter when it ends.
 void note_lease_of_task();

@@ -134,20 +134,14 @@ class ReadMany {
     }
     if (!offsets.is_none()) set_offsets(to_tuple(offsets, items_.size(), "offsets"));
     for (size_t i = 0; i < items_.size(); ++i) {
-      const Result<> begun = nb::cast<PyLease&>(leases_[i]).begin_read(items_[i].buffer.size());
-      if (begun.ok()) {
-        reads_.add_under(leases_[i], items_[i].offset, i);
-      } else {
-        items_[i].buffer = {};
-        refused_.emplace_back(i, begun.error());
-      }
+      nb::cast<PyLease&>(leases_[i]).used();
+      reads_.add_under(leases_[i], items_[i].offset, i);
     }
   }
 
   void run(const Client& client, WithGil /*with_gil*/) { sizes_ = client.read_many(items_); }
 
   nb::object finish() {
-    for (const auto& [i, why] : refused_) sizes_[i] = why;
     reads_.note_sizes(sizes_);
     return unwrap_batch(std::move(sizes_), return_exceptions_, kCast);
   }
@@ -167,7 +161,6 @@ class ReadMany {
   bool return_exceptions_;
   std::vector<ReadItem> items_;
   std::vector<Result<uint64_t>> sizes_;
-  std::vector<std::pair<size_t, Error>> refused_;
   HeldReads reads_;
 };
 

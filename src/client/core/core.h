@@ -11,7 +11,6 @@
 #include "client/queue/queue_renewer.h"
 #include "client/reads/counts.h"
 #include "client/reads/damaged_copies.h"
-#include "client/reads/loans.h"
 #include "client/reads/own_leases.h"
 #include "client/reads/read_patterns.h"
 #include "client/writes/abandoned_writes.h"
@@ -43,7 +42,6 @@ class Core {
   ReadPatterns read_patterns;
   DamagedCopies damaged_copies;
   OwnLeases own_leases;
-  Loans loans;
   Placement placement{salt};
   uint64_t closing_job = 0;  // Only a node's own client sets it. See wire::Remove.
 

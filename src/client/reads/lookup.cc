@@ -172,11 +172,11 @@ class Lookups final : public Conversation {
   }
 
   void fail_if_stalled() {
-    std::vector<Withheld> wanted;
+    std::vector<uint64_t> wanted;
     for (const Found& item : items_) {
-      if (!item.done && item.withheld) wanted.push_back({item.hash, item.contended});
+      if (!item.done && item.withheld) wanted.push_back(item.hash);
     }
-    if (make_way != nullptr) make_way(call_.core(), reader_, wanted);
+    if (make_way != nullptr) make_way(reader_, wanted);
     const StalledReads stalled(call_.core(), reader_);
     for (Found& item : items_) {
       if (item.done || !stalled.are_the_last(item.hash, item.contended)) continue;
@@ -314,11 +314,8 @@ class Lookups final : public Conversation {
     search.on_layer = std::exchange(items_[i].on_layer, 0);
     search.id = id_;
     search.unanswered = item.lost;
-    if (item.contended != 0) {
+    if (item.contended != 0)
       call_.core().own_leases.tell(search, reader_, item.hash, item.contended, stream);
-      search.own_leases +=
-          call_.core().loans.pass(item.hash, item.contended, stream.incarnation, passes_);
-    }
     if (item.conceding) {
       wire::append_request(stream.out.text(), id, wire::Concede{key, item.term, item.up_to});
     } else if (want_ == Want::kPresence) {
@@ -449,7 +446,6 @@ class Lookups final : public Conversation {
   CarriedValues* values_;
   absl::InlinedVector<Asked, 4> asked_;
   std::map<std::pair<size_t, NodeId>, Silent> maybe_granted_;  // By item and node.
-  std::vector<Loans::Pass> passes_;
   Round round_{call_, *this};
   Duration tick_{1};
   Time asked_at_{0};

@@ -28,8 +28,6 @@ AsReader::AsReader(Reader reader) { rpc::this_thread.reader = reader; }
 AsReader::~AsReader() { rpc::this_thread.reader = outer_; }
 
 void OwnLeases::list(Holding& holding, bool held) {
-  if (!holding.is_placeholder())
-    held ? holding.core.loans.note_grant(holding) : holding.core.loans.note_end(holding);
   const std::pair entry(holding.key_hash, &holding);
   const Lock lock(mutex_);
   held ? void(held_.insert(entry)) : void(held_.erase(entry));

@@ -1,5 +1,5 @@
-// Some of a binding's readers cannot go on until a call has ended: those that await it, and the
-// tasks of an event loop that it blocks. The call would wait for their reads in vain.
+// A binding's event loop cannot finish its tasks' gets while its thread blocks in a call. Such a
+// call would wait for them in vain.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -8,14 +8,9 @@
 
 namespace leasehold::client {
 
-struct Withheld {
-  uint64_t hash = 0;
-  Version version = 0;
-};
-
 // A binding sets these as it loads.
-// Has such readers give up the reads of those objects whose values they have not seen.
-inline void (*make_way)(Core& core, Reader caller, std::span<const Withheld> wanted) = nullptr;
+// Has such gets give back the objects with those hashes, if the program has had nothing of them.
+inline void (*make_way)(Reader caller, std::span<const uint64_t> wanted) = nullptr;
 // Whether that reader has seen values that cannot count until this thread's call has ended.
 inline bool (*is_stalled)(Reader reader) = nullptr;
 

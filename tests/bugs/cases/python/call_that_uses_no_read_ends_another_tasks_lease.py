@@ -1,20 +1,26 @@
 """A task holds a lease on a `reads=1` object. Another looks at the object's header with a blocking
-`get_into`, or at its size with `lease`, neither of which uses a read. Looks for the live lease then
-refusing to be read, so that nobody has the value. --control has the other task ask `contains`.
+`get_into` or at its size with `lease`, neither of which uses a read, or gets it. Looks for the live
+lease then refusing to be read, and for a second reader. --control has the other ask `contains`.
 """
 
 import asyncio
+import contextlib
 
 import leasehold
 from leasehold import aio
 from tests.bugs import rig
 
 c = aio.AsyncClient(rig.Node(32, **rig.LEAN).address, timeout=2)
+gotten = []
 
 
 def size(key):
     with c.client.lease(key) as lease:
         return lease.size
+
+
+def get(key):
+    gotten.append(c.client.get(key))
 
 
 async def outcome(key, look):
@@ -28,7 +34,8 @@ async def outcome(key, look):
     has_leased, has_looked = asyncio.Event(), asyncio.Event()
     task = asyncio.create_task(consume())
     await has_leased.wait()
-    (c.client.contains if rig.CONTROL else look)(key)
+    with contextlib.suppress(leasehold.Unavailable):
+        (c.client.contains if rig.CONTROL else look)(key)
     has_looked.set()
     try:
         return await task
@@ -36,6 +43,6 @@ async def outcome(key, look):
         return "LeaseInvalid"
 
 
-looks = {"header": lambda key: c.client.get_into(key, bytearray(6)), "size": size}
+looks = {"header": lambda key: c.client.get_into(key, bytearray(6)), "size": size, "get": get}
 got = [asyncio.run(outcome(*each)) for each in looks.items()]
-rig.verdict("LeaseInvalid" in got, f"the lease's reads: {got}")
+rig.verdict(got != [b"header+rollout"] * 3 or any(gotten), f"the leases: {got}; the get: {gotten}")
