@@ -16,7 +16,7 @@ other = rig.keep_all(cluster.c, [key for key in names if partition(key) != stuck
 keys, _ = stop_merge(cluster)
 folder, lone = rig.folder(), rig.Node(64).client()
 try:
-    cluster.client(timeout=40).save("other/", folder)
+    cluster.client().save("other/", folder)
 except leasehold.Unavailable as error:
     rig.verdict(True, f"the save failed: {error}")
 lone.load(folder)
