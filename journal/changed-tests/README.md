@@ -14,6 +14,7 @@ Where a test was changed or replaced, a model that had not made the change judge
 - [Tests that changed with the fixes that brought protocol 5](test-changes-protocol-5.md)
 - [Tests that racks and replica sets changed](test-changes-racks.md)
 - [Tests that changed with the read path](test-changes-reads.md)
+- [Tests and promises that changed with the fixes of removals and holders](test-changes-removals-and-holders.md)
 - [Tests that changed with the rules for reopening](test-changes-reopening.md)
 - [Tests that changed with default segments and `aio.consume`](test-changes-stop-and-aio.md)
 - [The store: a second look, and the tests that changed](test-changes-store.md)
