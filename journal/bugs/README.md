@@ -20,7 +20,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A busy `AsyncClient` never gave up a dial that got no greeting](bug-busy-client-never-dials-again.md)
 - [Busy cores held up a node's start for seconds](bug-busy-cores-held-up-a-start.md)
 - [A get beside a busy event loop failed, and lost its object](bug-busy-loop-loses-unread-objects.md)
-- [A call waited for a reader that it held up](bug-call-waits-for-a-reader-that-it-holds-up.md)
+- [A call waits for a reader that it holds up](bug-call-waits-for-a-reader-that-it-holds-up.md)
 - [Three more rules of `aio.call` stopped at a function's own event loop](bug-calls-in-a-functions-own-loop.md)
 - [Calls ran over their timeout](bug-calls-run-over-their-timeout.md)
 - [Cancelling one asyncio call harmed the others](bug-cancel-closes-shared-connection.md)
@@ -121,6 +121,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A child that was forked beside another thread hung for ever](bug-forked-child-hangs.md)
 - [An empty or half-loaded prefix replaced a good save](bug-fragment-replaces-a-good-save.md)
 - [FSDP2 went on with what it had gathered](bug-fsdp2-is-not-resharded.md)
+- [A fetch into an FSDP2 module raised in inference mode](bug-fsdp2-module-in-inference-mode.md)
 - [Puts were `Full` at 85% of `--max-objects`](bug-full-before-max-objects.md)
 - [A node stayed marked as full, whatever it freed](bug-full-mark-outlasts-the-backlog.md)
 - [A node that had been full of kept objects never got its copies back](bug-full-node-is-never-refilled.md)
@@ -149,6 +150,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [Idle asyncio waiters stalled the client's other calls](bug-idle-waiters-stall-calls.md)
 - [Several `if_absent` puts of one key all won](bug-if-absent-puts-all-won.md)
 - [Open: `init` on an emptied etcd founds a rival while all members are down](bug-init-founds-a-rival.md)
+- [An interrupted rank's process waits for the others](bug-interrupted-rank-cannot-exit.md)
 - [Items that await a merge block every take](bug-items-that-await-a-merge-block-takes.md)
 - [An iterator's NumPy records were all stored as the last](bug-iterator-of-records.md)
 - [An iterator's equal tensors came back as one memory](bug-iterator-ties-equal-tensors.md)

@@ -111,8 +111,9 @@ Result<> check_etcd_options(const ClusterOptions& options) {
 }
 
 // A channel holds both the library and its event engine, and dials nothing until it has a call.
+// The pointer must stay in memory, or the channel counts as a leak.
 void keep_grpc_running() {
-  [[maybe_unused]] static const auto* const idle = new Endpoints::Channel(
+  [[gnu::used]] static const auto* const idle = new Endpoints::Channel(
       grpc::CreateChannel("unix:/dev/null", grpc::InsecureChannelCredentials()));
 }
 
