@@ -50,7 +50,7 @@ The same tester killed one of two nodes, and 23 of 60 objects reached two reader
 Each refusal of a holder now starts that wait again. The test is `reads/new_heads_wait_ends_before_it_can_serve`.
 
 So it did in a merge of over 0.5 s, after both copies had crashed: another model tester saw up to 60 of 60 reach a second reader. A head that is not ready, or has yet to merge the key, refused holders before it came to that rule.
-Those refusals now start the wait again too, for the objects of earlier terms. The test is `reads/merge_outlasts_a_new_heads_wait_for_holders`.
+Those refusals now start the wait again too, [for the key that was asked for](bug-refused-holder-stops-other-objects.md). The test is `reads/merge_outlasts_a_new_heads_wait_for_holders`.
 
 ## A place that lapsed was never taken again
 

@@ -70,6 +70,8 @@ struct CountBooks {
   absl::btree_set<std::pair<Time, CountedId>> lapses;
   absl::flat_hash_map<uint32_t, ClosedClaims> closed;  // By slot.
   size_t closed_after_sweep = 0;
+  absl::flat_hash_map<uint64_t, Time> awaited_holders;  // Until when, by the key's hash.
+  Time holders_swept_at{0};
   Attendance attendance;
 
   std::vector<OwedCount> owed;

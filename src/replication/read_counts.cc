@@ -78,6 +78,13 @@ bool may_have_had_its_reads(const Locked& at, const Key& key, Object object,
          uint64_t{reads_left(object)} + search.own_leases;
 }
 
+bool is_awaited(const Locked& at, const Key& key, Object object) {
+  const AwaitedCounts& counts = at.partition.awaited_counts;
+  if (object.version() <= counts.up_to && at.shard.now() < counts.until) return true;
+  const auto holder = at.extras.counts.awaited_holders.find(key.hash);
+  return holder != at.extras.counts.awaited_holders.end() && at.shard.now() < holder->second;
+}
+
 // The object has gone from the head, and must not stay on a later copy, which evicts by itself, or
 // come back from an old one.
 Verdict count_on_nothing(const Locked& at, Pending& pending, Object entry) {
@@ -205,7 +212,6 @@ Verdict count_at_follower(const Locked& at, Pending& pending) {
 Verdict withhold(const Locked& at, const Key& key, Object object, const wire::Search& search) {
   const Role& role = at.role();
   if (!role.is_head() && !search.head_is_damaged) return Status::kAskHead;
-  const AwaitedCounts& awaited = at.partition.awaited_counts;
   const bool is_a_holders = search.own_leases == wire::Search::kKeepsItsPlace;
   if (role.is_head() ? !takes_counts(at) : !role.enough_copies) {
     if (is_a_holders) expect_counts(at.partition, object.version(), at.shard.now());
@@ -215,10 +221,10 @@ Verdict withhold(const Locked& at, const Key& key, Object object, const wire::Se
     owe_reads(at, key.text, object.version(), 0);
     return Status::kBusy;
   }
-  const bool is_awaited = object.version() <= awaited.up_to && at.shard.now() < awaited.until;
   // Its lease would join those of an earlier process, and be passed with them.
   const bool is_early = since_inherited_window(at, object).value_or(1s) <= 0s;
-  if (!(is_a_holders ? is_early : is_awaited) && !may_have_had_its_reads(at, key, object, search))
+  if (!(is_a_holders ? is_early : is_awaited(at, key, object)) &&
+      !may_have_had_its_reads(at, key, object, search))
     return std::nullopt;
   LH_PROBE("counts.lookup_waited");
   return Status::kBeingRead;
@@ -236,6 +242,18 @@ bool takes_counts(const Locked& at) {
 void expect_counts(Partition& partition, Version up_to, Time now) {
   AwaitedCounts& awaited = partition.awaited_counts;
   awaited = {now < awaited.until ? std::max(awaited.up_to, up_to) : up_to, now + kTimeToResend};
+}
+
+// One key may stay unknown for as long as its holder lives, so it holds up no other.
+void expect_holder(const Locked& at, const Key& key) {
+  const Time now = at.shard.now();
+  if (!at.answers_reads()) return expect_counts(at.partition, first_version(at.role().term), now);
+  CountBooks& books = at.extras.counts;
+  if (now >= books.holders_swept_at + kTimeToResend) {
+    absl::erase_if(books.awaited_holders, [&](const auto& each) { return each.second <= now; });
+    books.holders_swept_at = now;
+  }
+  books.awaited_holders[key.hash] = now + kTimeToResend;
 }
 
 Verdict apply_count(const Locked& at, Pending& pending) {

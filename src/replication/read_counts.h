@@ -20,6 +20,8 @@ bool takes_counts(const Locked& at);
 // Counts of objects up to that version may have been turned away, here or by an earlier head. They
 // get a moment to come again before those objects are granted.
 void expect_counts(Partition& partition, Version up_to, Time now);
+// The head has turned away a holder of that key, which gets a moment to ask for its place again.
+void expect_holder(const Locked& at, const Key& key);
 
 // It may turn the operation into a remove, which is then still to be applied.
 Verdict apply_count(const Locked& at, Pending& pending);
