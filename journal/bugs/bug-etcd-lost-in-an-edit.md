@@ -27,4 +27,4 @@ A member that is not the spokesman stores an empty edit before it admits a node.
 
 **Cost.** One more edit for a new editor's first admission. An editor that has taken itself out waits like any member that is down, should all the others die just then.
 
-An edit that leaves most holders down still stalls calls, as [that map itself would](bug-one-death-without-etcd.md#what-no-design-can-add).
+An edit that leaves most holders down still stalls calls, as [that map itself would](bug-one-death-without-etcd.md#what-no-design-can-add). They stall even if the node that it takes out comes back (`etcd/etcd_lost_in_an_edit_that_leaves_most_down`, expected to fail).

@@ -11,3 +11,15 @@
 **Test.** `replication/put_fails_on_a_half_open_connection`.
 
 **Cost.** One ping a second on each TCP connection where such a call waits.
+
+## Not fixed: a half-open handshake
+
+**Found by** a model tester.
+
+**How it showed.** A node's end of a new connection was reset as it greeted the client. That client's calls then failed for 7 s, while a new client was served.
+
+**Cause.** The node speaks first, so a dial sends nothing and never meets the reset. `Dial::hopeless` keeps it for 8 s, and each later call takes it from the pool.
+
+**Test.** `clients/gets_fail_on_a_half_open_handshake`, expected to fail.
+
+**No fix was tried.** Such a dial looks like one in a busy node's queue, where a new one would be last, so a shorter wait would harm those. TCP's keepalive, during the handshake alone, might tell them apart.

@@ -12,7 +12,7 @@ A copy that was rejoining can have the last version and lack older writes, so it
 **Tests.** `votes_test.cc`, `etcd/halves_that_ran_alone_count_a_loss`, `etcd/half_that_stopped_in_a_repair_counts_a_loss` and `etcd/half_that_moved_copies_counts_a_loss`.
 In the last, the new node is in fact given fresh copies, and its half wins. True moves are tested only on `Votes`.
 
-**What still counts.** All copies of a partition have moved, or fresh copies have taken writes. Those may then be undone.
+**What still counts.** All copies of a partition have moved, or fresh copies have taken writes. Those may then be undone (`etcd/halves_that_write_to_fresh_copies_lose_keys`, expected to fail).
 
 **Cost.** A partition whose copy had moved has one copy until it is repaired.
 
@@ -22,6 +22,7 @@ A model tester found that the overruled half's new job vanished. If both halves 
 
 **Fix.** An overruled voter lists its jobs, and the map is not put back before it has. Each record has the epoch of its last change, and the lineages say where the maps parted. So what one half alone has changed is taken up (`merge_jobs`).
 Where both have changed a prefix, its job gets the longer `idle_ttl`, or none, and the higher limit, and a loss is counted. A removal that the overruled half had only begun is dropped, and counted too.
+So a later, lower limit is undone (`etcd/halves_that_change_one_job_undo_the_later_change`, expected to fail).
 
 **Tests.** `JobLists.*`, `etcd/job_of_an_overruled_half_vanishes_uncounted` and `etcd/overruled_half_brings_an_idle_ttl_back`. The last waited 45 s for the removal, which came only if one map won. It now requires both halves' changes, and so failed either way.
 

@@ -15,3 +15,8 @@
 **Cost.** A load waits up to 5 s after a removal that was killed. A removal that reaches three quarters of the nodes or fewer tells them twice. While half are silent, it waits 250 ms for them in each 0.75 s.
 
 **What stays.** The record is lost if half of the nodes that have it are down at the save, or leave before any other has come up.
+`save/killed_removals_fragment_is_saved_while_a_node_is_down` shows the first, and is expected to fail.
+
+On two nodes, one that has missed a removal's end passes its record to the other when that has rebooted. Saves are then refused (`save/finished_removal_refuses_saves_after_a_reboot`, expected to fail).
+
+Both come from one rule: most of the nodes decide, since a node that missed the end has the same record as one that saw the remover killed. Believing fewer would refuse more sound saves, and believing more would accept more fragments.

@@ -23,6 +23,7 @@
 **Test.** `transfer_queue/tq_overwrite_of_the_same_size_is_full`.
 
 **What stays.** A row takes room on all of its copies, so the rehearsal cannot try one node alone. Where two groups share only some of their nodes, it asks too much of those. Replica sets, a pair and a lone node have no such groups.
+`transfer_queue/tq_overwrite_is_full_on_nodes_that_partly_coincide` shows it, and is expected to fail.
 
 ## Not fixed: another writer takes the room
 

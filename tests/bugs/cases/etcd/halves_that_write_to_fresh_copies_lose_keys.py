@@ -1,0 +1,41 @@
+"""Each half of a stopped cluster runs alone, around a restore of etcd. A new node joins each, so
+that fresh copies take the puts of the other half's partitions. Looks for kept keys that are gone
+once all nodes are back. --control: the second half does not run alone.
+"""
+
+# marks: open, racing
+
+from tests.bugs import rig
+
+cluster = rig.Cluster(4, 16, **rig.LEAN)
+first = cluster.chains()[0]
+second = [node for node in cluster.nodes if node not in first]
+tag_of, stored = cluster.tags(), {}
+cluster.stop()
+restore = cluster.etcd.back_up()
+
+
+def run_alone(half, absent):
+    for node in half:
+        node.start(wait=False)
+    for node in half:
+        node.await_ready()
+    cluster.add()
+    tag = tag_of(*map(cluster.nodes.index, absent))
+    stored.update(rig.keep_all(cluster.client(timeout=60), [f"{tag}{i}" for i in range(10)], 100))
+
+
+run_alone(first, second)
+for node in cluster.nodes:
+    if node.running:
+        node.stop()
+restore()
+if not rig.CONTROL:
+    run_alone(second, first)
+for node in cluster.nodes:
+    if not node.running:
+        node.start(wait=False)
+lost = cluster.settle()["lost_partitions"]
+counts = rig.tally(cluster.client(timeout=60), stored)
+rig.allow_only(counts, "right", *(["missing"] if lost else []))
+rig.verdict(counts["missing"], f"{dict(counts)}; lost_partitions {lost}")
