@@ -165,6 +165,12 @@ bool PrefixLocks::fences(std::string_view key, uint64_t write) const {
   });
 }
 
+bool PrefixLocks::recalls_load_within(std::string_view prefix) const {
+  const Lock lock(mutex_);
+  return std::ranges::any_of(
+      all_, [&](const Held& each) { return each.use == kLoad && each.prefix.starts_with(prefix); });
+}
+
 uint64_t PrefixLocks::era_of_last_load(std::string_view prefix) const {
   const Lock lock(mutex_);
   uint64_t era = 0;

@@ -42,6 +42,7 @@ class PrefixLocks {
 
   bool is_held(std::string_view prefix, uint64_t id) const;  // By a load.
   bool fences(std::string_view key, uint64_t write) const;   // Whether its lock has ended.
+  bool recalls_load_within(std::string_view prefix) const;
   // Whether a save of the prefix would have only a part of it.
   bool is_changing(std::string_view prefix, Time now) const;
   // How many members were up when such work was left unfinished, or 0 if none was.

@@ -251,7 +251,10 @@ void SnapshotHandler::on(Context& /*context*/, uint32_t id, const wire::LockPref
       jobs->members_up, jobs->epoch);
   if (status != Status::kOk)
     return replies_.send(id, status, 0, "the prefix's lock has ended, or the node has too many");
-  replies_.send(id, Status::kOk, 0, wire::encode(rival_lasts));
+  const bool follows_a_load = request.use == LockUse::kRemove && rival_lasts == 0s &&
+                              engine_.prefix_locks.recalls_load_within(request.prefix);
+  replies_.send(id, Status::kOk, 0,
+                wire::encode(follows_a_load ? wire::kLockFollowsALoad : rival_lasts));
 }
 
 void SnapshotHandler::on(Context& context, uint32_t /*id*/, const wire::ReportLock& report) {
@@ -268,6 +271,8 @@ void SnapshotHandler::on(Context& context, uint32_t id, const wire::MeasurePrefi
 
 void SnapshotHandler::on(Context& context, uint32_t id, const wire::PromiseRoom& request) {
   context.guard.unlock();
+  if (engine_.prefix_locks.fences(request.prefix, request.id))
+    return replies_.send(id, Status::kLeaseInvalid, 0, wire::kLoadOvertaken);
   if (!engine_.prefix_locks.is_held(request.prefix, request.id))
     return replies_.send(id, Status::kBusy, 0, "the node does not have the load's lock");
   if (engine_.load_rooms.promise(request, job_charged_for(engine_, request.prefix)))

@@ -8,7 +8,8 @@ namespace leasehold::wire {
 // An empty, kept key that ends so says that the prefix before it is only partly loaded.
 inline constexpr std::string_view kLoadMark = "~loading";
 inline constexpr Duration kPrefixLockTtl = std::chrono::seconds(5);
-inline constexpr Duration kLockNotRecalled{-1};  // A node's answer to one that `has_lapsed`.
+inline constexpr Duration kLockNotRecalled{-1};   // A node's answer to one that `has_lapsed`.
+inline constexpr Duration kLockFollowsALoad{-2};  // To a removal, in place of 0.
 inline constexpr const char* kLoadOvertaken =
     "this load was held up, and has lost its lock, or its prefix was removed during the load";
 
@@ -120,7 +121,8 @@ struct Footprint {
 };
 
 // Has a node keep room from other puts, for as long as a lock would last. It says kFull if that is
-// not there, and kBusy if it does not have the load's lock.
+// not there, kLeaseInvalid if the load's lock has ended, and kBusy if it has not heard of that
+// lock.
 struct PromiseRoom {
   static constexpr Type kType{61};
   std::string_view prefix;

@@ -57,7 +57,8 @@ Result<Duration> PrefixLock::tell(Call& call, std::span<Endpoint* const> nodes, 
   for (const Result<std::string>& answer : questions.ask()) {
     if (Duration left{0}; answer.ok() && wire::decode(*answer, left)) {
       longest = std::max(longest, left);
-      recalled += left == 0s ? 1 : 0;
+      if (left == wire::kLockFollowsALoad) follows_a_load_ = true;
+      recalled += left == 0s || left == wire::kLockFollowsALoad ? 1 : 0;
       forgotten += left == wire::kLockNotRecalled ? 1 : 0;
     } else if (!answer.ok()) {
       failure = answer.error();

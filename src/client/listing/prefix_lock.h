@@ -29,6 +29,8 @@ class PrefixLock {
   // The nodes remember it, unless note_whole() follows. It gives what renew() does.
   bool note_unmarked();
   bool was_unmarked() const { return unmarked_; }
+  // For a removal: whether a load may have stored keys until the lock was taken.
+  bool may_follow_a_load() const { return follows_a_load_ || (unmarked_ && reached_ == 0); }
   void note_whole(uint64_t era = 0) {
     era_ = era;
     is_whole_ = true;
@@ -56,6 +58,7 @@ class PrefixLock {
   std::atomic<uint64_t> era_{0};
   std::atomic<bool> unmarked_{false};
   std::atomic<uint32_t> reached_{0};
+  std::atomic<bool> follows_a_load_{false};
   std::atomic<bool> is_whole_{false};
   std::atomic<uint32_t> writes_{0};
   std::atomic<bool> lost_{false};

@@ -35,6 +35,23 @@ class Removal {
     // An interrupted put of this client's may still be on its way, where no survey sees it.
     call_.core().task_writes.await_interrupted(prefix_);
     const std::vector<std::string> abandoned = call_.core().abandoned_writes.keys_with(prefix_);
+    LH_TRY(walk_all());
+    // The lock was taken after the first surveys, which lack what a load has stored in between.
+    if (lock_.may_follow_a_load()) LH_TRY(walk_all());
+    std::vector<std::string_view> keys(abandoned.begin(), abandoned.end());
+    std::erase(keys, spared_);
+    for (const Result<bool>& existed : remove(keys)) {
+      LH_TRY(existed);
+      removed_ += *existed ? 1 : 0;
+    }
+    if (load_ == nullptr) lock_.note_whole();
+    return removed_;
+  }
+
+  bool partial() const { return partial_; }
+
+ private:
+  Result<> walk_all() {
     const Result<client::Partitions> vacant = client::vacant_partitions(call_, prefix_);
     LH_TRY(vacant);
     for (PartitionId id = 0; id < kPartitions; ++id) {
@@ -49,19 +66,9 @@ class Removal {
         due_.swap(stuck_);
       }
     }
-    std::vector<std::string_view> keys(abandoned.begin(), abandoned.end());
-    std::erase(keys, spared_);
-    for (const Result<bool>& existed : remove(keys)) {
-      LH_TRY(existed);
-      removed_ += *existed ? 1 : 0;
-    }
-    if (load_ == nullptr) lock_.note_whole();
-    return removed_;
+    return {};
   }
 
-  bool partial() const { return partial_; }
-
- private:
   // Each partition that a merge gives back is progress, but the call must not wait for them all.
   Result<> pause() {
     const std::shared_ptr<const client::Routes> routes = call_.core().router.current();
