@@ -372,6 +372,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [The recipe failed in three ways on a real Slurm](bug-recipe-on-a-real-slurm.md)
 - [`recover` by `admin` wrote off only copies](bug-recover-by-admin-writes-off-only-copies.md)
 - [A partition that waited for `recover` stopped every move](bug-recover-holds-up-moves.md)
+- [One refused holder stopped the other `reads` objects of its partition](bug-refused-holder-stops-other-objects.md)
 - [A lookup that came too late left its lost grant in force](bug-refused-lookup-keeps-its-lost-grant.md)
 - [Puts that the tail refused had evicted at the head](bug-refused-puts-evicted-at-the-head.md)
 - [A node migrated its segment before it was refused](bug-refused-upgrade-changes-the-segment.md)

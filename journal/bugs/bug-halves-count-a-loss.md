@@ -29,3 +29,10 @@ So a later, lower limit is undone (`etcd/halves_that_change_one_job_undo_the_lat
 **Wrong guess:** that whole copies were enough. A half takes puts while its second copies are still rejoining, and may be stopped then.
 
 Two more were that only moves were at fault, and then that only the overruled map had fresh copies. The case went on failing after each.
+
+## Halves that both grow (open)
+
+A model tester gave each half three or four new nodes. Then 29% of the kept keys from before the stop were gone, and a loss was counted. The code before these fixes does the same.
+By reading, the overruled map had moved both copies to nodes that the winning map does not list, and only a listed holder's copy is taken up. No fix was tried: it was found last.
+
+**Test.** `etcd/halves_that_both_grow_lose_older_keys`, expected to fail.

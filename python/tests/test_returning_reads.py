@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ctypes
+import gc
 import itertools
 import os
 import pickle
@@ -215,6 +216,7 @@ def test_a_debugger_misses_no_event_and_changes_no_count(client):
             events.append((frame.f_code.co_name, frame.f_lineno, event))
             return trace
 
+        gc.collect()  # Or the finalizers of other tests' garbage may be among the events.
         previous = sys.gettrace()
         sys.settrace(trace)
         cut_off(client.get, "dropped")

@@ -18,7 +18,7 @@ node = rig.Node(64, **rig.LEAN)
 secrets = {prefix: node.client().create_job(prefix, limit=rig.MiB) for prefix in ("a/", "b/")}
 greedy = JobConnection(node.address, secrets["a/"])
 for number in range(1 if rig.CONTROL else 100):
-    status, _ = greedy.call(SNAPSHOT, text(b"a/") + struct.pack("<QBI", number + 1, HOLD, 0))
+    status, _ = greedy.call(SNAPSHOT, text(b"a/") + struct.pack("<QBII", number + 1, HOLD, 0, 0))
     if status and number == 0:
         rig.setup_failed(f"the first save got status {status}")
 try:
