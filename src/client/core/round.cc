@@ -70,6 +70,16 @@ void Round::end() {
   exchanges_.clear();
 }
 
+bool Round::has_failures() const { return std::ranges::any_of(exchanges_, &Exchange::has_failed); }
+
+void Round::report_failures() {
+  for (Exchange& exchange : exchanges_) {
+    if (!exchange.has_failed()) continue;
+    exchange.report_failure();
+    exchange.failure.reset();
+  }
+}
+
 void Round::Exchange::report_failure() {
   if (!failure) return;
   round_->call_.note(*failure);

@@ -61,6 +61,9 @@ class Round {
   void begin(Driver& driver);
   bool over() const;
   void end();
+  // For a caller that cannot wait for the other nodes before it hears that one has failed.
+  bool has_failures() const;
+  void report_failures();
   size_t exchanges() const { return exchanges_.size(); }
   // How many items travel with the one that is being emitted.
   size_t company() const { return company_; }
@@ -78,6 +81,7 @@ class Round {
       return answered_ == items.size() && emitted_ == answered_ && stream->out.sent() >= queued_to;
     }
     bool sending() const override { return emitted_ < items.size(); }
+    bool has_failed() const { return stream == nullptr && failure; }
     void report_failure();
 
     struct Item {

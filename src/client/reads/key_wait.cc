@@ -53,7 +53,8 @@ Result<> KeyWait::watch() {
   while (going.ok() && (may_watch_more() || (due_.empty() && !watched_.empty()))) {
     if (may_watch_more()) going = watch_more();
     driver_.run([&] {
-      return !due_.empty() || may_watch_more() || std::ranges::any_of(rounds_, &Round::over);
+      return !due_.empty() || may_watch_more() || std::ranges::any_of(rounds_, &Round::over) ||
+             std::ranges::any_of(rounds_, &Round::has_failures);
     });
     end_rounds();
   }
@@ -91,6 +92,7 @@ Result<> KeyWait::watch_more() {
 void KeyWait::end_rounds() {
   for (auto round = rounds_.begin(); round != rounds_.end();) {
     if (!round->over()) {
+      round->report_failures();
       ++round;
       continue;
     }
