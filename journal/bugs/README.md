@@ -141,6 +141,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [Halves that ran alone counted a loss, with no key lost](bug-halves-count-a-loss.md)
 - [Four more ways in which Python's reads were miscounted](bug-held-reads-second-look.md)
 - [A batch that one key held up lost the other keys' objects](bug-held-up-batch-loses-unread-objects.md)
+- [A holder's batch spends one timeout on each held key (open)](bug-holders-batch-takes-a-timeout-for-each-key.md)
 - [A waiting put that could not be served got other puts refused](bug-hopeless-waiter-refused-others.md)
 - [Every retry in a group that had been busy failed at once](bug-hot-groups-retries-fail.md)
 - [Idle connections were never closed, and shut out other clients](bug-idle-connections.md)
@@ -386,6 +387,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A view by TCP never failed its check](bug-remote-view-never-fails-its-check.md)
 - [`remove_job` failed behind another job's removal](bug-removal-failed-behind-another.md)
 - [A save or a load did not know of a removal](bug-removal-is-unknown-to-a-save-or-a-load.md)
+- [A removal missed what a load had just stored](bug-removal-misses-what-a-load-has-just-stored.md)
 - [`weights.remove` with a name in bytes kept the publisher's copy](bug-remove-by-bytes-keeps-the-publishers-copy.md)
 - [`remove_prefix` and `list` took many times their `timeout` beside a silent node](bug-remove-prefix-outlasts-timeout.md)
 - [`remove_prefix` left out of its count the keys whose copies were all down, and gave no sign](bug-remove-prefix-undercounts.md)
@@ -401,6 +403,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [On full nodes, repair never ended](bug-repair-starved-by-writers.md)
 - [Repair took a job's standing window for spare room](bug-repair-took-a-window-for-spare-room.md)
 - [Repair cost the square of a partition's objects, and could stop for ever](bug-repair-was-quadratic.md)
+- [Saves are refused after a failed removal was repeated](bug-repeated-removal-still-refuses-saves.md)
 - [A replacement said `ready` with no copy made](bug-replacement-is-ready-too-early.md)
 - [Another write's reply acknowledged a slow put](bug-request-ids-wrap.md)
 - [Puts that were sent again passed a job's share](bug-resent-puts-pass-a-jobs-share.md)
@@ -554,6 +557,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A view lapsed while its client waited at a crowded node](bug-view-beside-a-waiting-call.md)
 - [A waiting batch gave misses long before its `wait` was over](bug-waiting-batch-gives-up-early.md)
 - [A waiting batch missed a key that was there during its wait](bug-waiting-batch-misses-a-key.md)
+- [A large waiting batch went on watching a head that had failed](bug-waiting-batch-watches-a-lost-head.md)
 - [Waiting batches held each other up for their whole wait](bug-waiting-batches-deadlock.md)
 - [Faults of waiting for other readers](bug-waiting-for-other-readers.md)
 - [Puts that one node refused emptied a healthy one](bug-waiting-put-emptied-its-other-copy.md)
