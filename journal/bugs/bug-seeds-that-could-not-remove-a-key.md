@@ -29,3 +29,14 @@ each 80 s round of removes, and ignored the answer. The replacement has no map a
 **Fix.** The simulator's operator turns to a node that has a map. Its limit, its draws and its checks are the same.
 
 **Again.** `--etcd-losses --seed 143` failed in the same way on a build from before that fix. Its 3,079 epochs were taken for a planner that flaps, but each map that is put back skips 1,024.
+
+## An operator who counted members in a map that was lost
+
+**Seed.** `--etcd-losses --seed 786` at `6a975f43`. A model traced it.
+
+**Cause.** The simulator's. One of two members was wiped. Epoch 2058 listed one more, and went with etcd before any node saw it. The survivor restarted, so it rightly waited,
+and its log named the member to `forget`. The simulator's operator gives that order only to a cluster of two, and counted the members of the lost map.
+
+**Fix.** It counts those of the newest map that a running node holds. Its limit and its checks are the same.
+
+**Test.** `MemberCounts.AMapThatNoNodeHoldsDoesNotCount`, which fails if the last stored map is taken.

@@ -49,7 +49,7 @@ if(NOT LEASEHOLD_SANITIZE)
   get_directory_property(simulations TESTS)
   set_tests_properties(${simulations} PROPERTIES PROCESSORS 4)
 
-  add_executable(sim_checker_test checker/history_test.cc history.cc)
+  add_executable(sim_checker_test checker/history_test.cc checker/member_counts_test.cc history.cc)
   target_link_libraries(sim_checker_test leasehold_wire GTest::gtest_main)
   add_test(NAME sim_checker COMMAND sim_checker_test)
 endif()

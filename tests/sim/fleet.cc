@@ -164,7 +164,11 @@ void Fleet::order(std::string_view op, const Machine& about) {
 // One of two members cannot know what the other did while it was down, and asks for this. The
 // newest map may have gone with etcd before any node saw it, so it does not say whom they await.
 void Fleet::forget_lost_partner() {
-  if (!setting.loses_etcd || map_.members.size() != 2) return;
+  std::vector<uint32_t> held;
+  for (const Machine& each : machines) {
+    if (each.awake()) held.push_back(each.process->engine().replica.epoch());
+  }
+  if (!setting.loses_etcd || member_counts_.in_newest_of(held) != 2) return;
   for (const auto& [id, loss] : wiped_) {
     // The command goes on to other nodes if the first has no map.
     const auto has_a_map = [](const Machine& each) {
@@ -236,6 +240,7 @@ void Fleet::follow_map() {
   if (within_budget_ && std::ranges::any_of(next.partitions, has_lost_layer))
     world.violate("P7: a partition needs an operator within the fault budget");
   note_reversions(next);
+  member_counts_.note_stored(next.epoch, next.members.size());
   map_ = std::move(next);
   for (PartitionId id = 0; id < kPartitions; ++id) {
     std::vector<uint64_t>& chain = chains_[{id, map_.partitions[id].term}] = {};

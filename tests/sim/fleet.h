@@ -3,6 +3,7 @@
 #pragma once
 
 #include "grants.h"
+#include "member_counts.h"
 #include "process.h"
 #include "setting.h"
 
@@ -97,6 +98,7 @@ class Fleet {
   void expire_leases();
 
   PartitionMap map_;
+  MemberCounts member_counts_;
   std::map<std::pair<PartitionId, Term>, std::vector<uint64_t>> chains_;
   std::map<NodeId, size_t> wiped_;  // On which host.
   std::set<NodeId> lost_since_whole_;

@@ -256,14 +256,21 @@ const char* fault_in_step(const PartitionMap& from, const PartitionMap& to, Part
   return fault_in_arrivals(before, after, partition.term);
 }
 
+// One that was put back lacks the last edits, or the last such map, if no node had adopted them.
+// Two that were put back in turn may be any number of epochs apart.
+bool is_put_back_over(const PartitionMap& from, const PartitionMap& to) {
+  const auto was_put_back = [](const PartitionMap& map) {
+    return map.epoch > kRecoveryGap && last_put_back(map.lineage) == map.epoch;
+  };
+  return was_put_back(to) && (to.epoch <= from.epoch || to.epoch > from.epoch + kRecoveryGap / 2 ||
+                              (was_put_back(from) && !includes(to.lineage, from.lineage)));
+}
+
 }  // namespace
 
 Result<> check_step(const PartitionMap& from, const PartitionMap& to,
                     std::span<const Presence> nodes) {
-  // One that was put back lacks the last edits, or the last such map, if no node had adopted them.
-  if (well_formed(to) && to.epoch > kRecoveryGap &&
-      (to.epoch <= from.epoch || to.epoch > from.epoch + kRecoveryGap / 2))
-    return {};
+  if (well_formed(to) && is_put_back_over(from, to)) return {};
   if (!well_formed(to) || to.epoch != from.epoch + 1) {
     return fail(Errc::kInvalidArgument, "epoch {} is malformed", to.epoch);
   }

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "control/fake/ideal_cluster.h"
+#include "control/fake/map_rules.h"
+
 namespace leasehold::control {
 namespace {
 
@@ -259,6 +262,28 @@ TEST(Votes, TheJobsOfAnOverruledMapAreAwaitedAndTakenFromItsNewestVoter) {
   EXPECT_EQ(merged.lost_partitions, 0);
   situation.nodes[0].vote.is_overruled = false;
   EXPECT_FALSE(Votes(map, situation).all_are_bound());
+}
+
+TEST(Votes, MapsThatArePutBackInTurnAreNotCheckedAsAnEdit) {
+  IdealCluster cluster(2);
+  for (int i = 0; i < 2; ++i) cluster.add();
+  cluster.settle();
+  const auto map_of = [&](const Lineage& lineage, bool is_swapped) {
+    PartitionMap map = cluster.map();
+    map.lineage = lineage;
+    map.epoch = epoch_of(lineage);
+    if (is_swapped) std::ranges::reverse(map.partitions[0].chain);
+    return map;
+  };
+  const PartitionMap unseen = map_of({{1, 10}, {2, 1034}}, false);
+  const auto may_follow = [&](const Lineage& lineage) {
+    return check_step(unseen, map_of(lineage, true), {}).ok();
+  };
+  EXPECT_TRUE(may_follow({{1, 11}, {4, 1035}}));
+  EXPECT_TRUE(may_follow({{1, 10}, {2, 1034}, {4, 2058}}));
+  EXPECT_FALSE(may_follow({{1, 10}, {2, 1034}, {4, 1035}}));
+  EXPECT_FALSE(may_follow({{1, 10}, {2, 1034}, {3, 1035}}));
+  EXPECT_FALSE(may_follow({{1, 10}, {2, 1034}, {3, 2058}}));
 }
 
 TEST(Votes, WhereCopiesChangedUnderBothTheMapThatWasPutBackStands) {
