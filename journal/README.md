@@ -161,6 +161,7 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [Recorded runs on the new path](testing/recorded-runs-on-the-new-path.md) | The same once tails answered, and two bugs |
 | [Recorded runs with jobs and saves](testing/recorded-runs-with-jobs-and-saves.md) | The recorder joins the tests. No loss, and saves failed while partitions moved |
 | [Runs after the fixes to cuts, merges and holders](testing/runs-after-cuts-and-merges.md) | `relay` on 60 full nodes lost nothing through faults; the recorder showed one more bug; and the leads that are left |
+| [Runs after the fixes to removals, holders and overruled maps](testing/runs-after-the-last-fixes.md) | The recorder does not pass: one reader too many, and late calls |
 | [Recorded runs with narrow excuses](testing/recorded-runs-with-narrow-excuses.md) | A stricter checker showed six bugs, of which the worst left keys out of a save |
 | [Two leads of the simulator](testing/two-leads-of-the-simulator.md) | Both were faults of the simulator |
 | [Leads that nobody has followed](testing/leads-0.3.md) | Leads that nobody has confirmed |

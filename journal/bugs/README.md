@@ -101,6 +101,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A restarted node believed a backup of etcd](bug-etcd-backup-is-believed.md)
 - [etcd was lost in the middle of a handover, and puts stalled](bug-etcd-lost-in-an-edit.md)
 - [An emptied etcd is not refilled while members stay away](bug-etcd-stays-unfilled.md)
+- [An evicted `reads` object came back with an old count](bug-evicted-object-returns-with-an-old-count.md)
 - [Another job's large puts made a cancelled function lose its reads](bug-evicting-put-ends-the-sparing-of-reads.md)
 - [A moment without threads or files did lasting harm](bug-failed-start-of-async-thread.md)
 - [If the client's thread failed to start once, views were never renewed](bug-failed-thread-start-stops-renewals.md)
@@ -113,6 +114,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A fetch filled copies in a TensorDict, in pairs or of buffers](bug-fetch-misses-copies.md)
 - [Fetches of unused stamps filled `/dev/shm`, and killed the node](bug-fetch-of-unused-stamps.md)
 - [A fetch spoiled a module's own `load_state_dict`](bug-fetch-spoils-a-modules-own-load.md)
+- [A fill waits without end for pages that free nothing](bug-fill-waits-for-pages-that-free-nothing.md)
 - [A program crashed at exit beside a thread that decoded](bug-finalizer-in-the-decoder-at-exit.md)
 - [A first map that was lost in a stall of etcd founded nothing](bug-first-map-lost-in-a-stall.md)
 - [The first node of a rebooted machine ended the wait for the others](bug-first-node-back-ended-every-wait.md)
@@ -536,6 +538,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [Two crashes within a failover revived consumed objects](bug-two-crashes-revive-consumed-objects.md)
 - [One rebuilt member of etcd gave two editors](bug-two-etcds-two-editors.md)
 - [Two functions under `aio.call` both had one object](bug-two-functions-lease-one-object.md)
+- [Two maps that were put back were checked as an edit](bug-two-maps-put-back-taken-for-an-edit.md)
 - [Two rollbacks at once doubled a queue's items](bug-two-rollbacks-double-items.md)
 - [`partitions_unavailable` was in the thousands while every key could be read](bug-unavailable-with-every-node-up.md)
 - [A slot's lease expiry and its mark of an unconfirmed write had no check](bug-unchecked-lease-expiry.md)

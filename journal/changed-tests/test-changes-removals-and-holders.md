@@ -36,3 +36,15 @@ A weaker promise is no fix, so each that is weaker is an open bug in the [known 
 | A load assumes that nobody takes new leases on what it must evict | Stronger: 22cea203 assumed that nobody takes the room in any way |
 | The assumptions of `redelivered` | They bound a new promise. 22cea203 let any failover, restart or move set it, so nothing that it promised is lost |
 | A reader's word arrives before its lease ends, `idle_ttl` heeds requests, and a folder's save is kept in more cases | Stronger |
+
+## Later changes
+
+Another model, which wrote none of them, judged these by reading.
+
+| Change | Verdict |
+|---|---|
+| `python/call_that_uses_no_read_ends_another_tasks_lease` allows the other call to fail | Stricter: it adds a get, and requires the lease's bytes |
+| `python/get_waits_for_a_lease_whose_task_it_holds_up` is shorter, and open | Weaker, and listed as a known issue. One check that still held was dropped, and is restored as `python/get_under_gather_passes_a_lease_that_was_read` |
+| `python/second_get_waits_for_a_lease_that_it_holds_up` is deleted | Rightly: it tested only the lending |
+| `test_a_debugger_misses_no_event_and_changes_no_count` collects garbage first | As strict. It had failed once, when a finalizer ran inside the trace |
+| `jobs/one_jobs_saves_shut_out_all_others` sends one more field | As strict |
