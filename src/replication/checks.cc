@@ -63,6 +63,7 @@ void confirm(const Locked& at, const Key& key) {
 
 // The head answers with its version of the key, or 0. An old copy with a newer one, which was never
 // acknowledged, has lost the value that was. So that is sent to it, as is a value that is in doubt.
+// So is a counted one, for its tally: the head may evict it before its repair gets that far.
 Verdict answer_check(const Locked& at, Pending& pending) {
   Operation& op = pending.op;
   const Object entry = at.find(pending.key());
@@ -71,7 +72,9 @@ Verdict answer_check(const Locked& at, Pending& pending) {
   const Version theirs = std::exchange(op.version, held ? entry.version() : 0);
   if (!held && theirs == 0) return begin_miss(at, pending);
   if (was_only_evicted(at, pending.key())) return Status::kAbsent;
-  if (!held || (entry.version() >= theirs && !at.in_doubt(entry))) return Status::kOk;
+  if (!held) return Status::kOk;
+  const bool shares_a_count = entry.counted() && entry.version() == theirs;
+  if (entry.version() >= theirs && !at.in_doubt(entry) && !shares_a_count) return Status::kOk;
   LH_PROBE("chain.value_confirmed");
   op.kind = Kind::kPut;
   op.resent = true;

@@ -117,8 +117,10 @@ Verdict apply_put(const Locked& at, Upload& upload, Pending& pending) {
     if (present && entry.version() == op.version) {
       LH_PROBE("chain.put_held_already");
       // An earlier fill may have landed, though its sender gave up on it, and missed some reads.
-      if (pending.origin == Origin::kFill && entry.counted() && !adopt_tally(at, entry, op.tally))
-        return Status::kFull;
+      // So may an old copy.
+      const bool may_lag = pending.origin == Origin::kFill ||
+                           (pending.origin == Origin::kChain && at.role().unchecked());
+      if (may_lag && entry.counted() && !adopt_tally(at, entry, op.tally)) return Status::kFull;
       at.pin(pending, entry);
       return std::nullopt;
     }

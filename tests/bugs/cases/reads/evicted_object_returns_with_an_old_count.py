@@ -1,9 +1,7 @@
 """reads=2 objects have had one abandoned lease each, so one read makes them evictable. Under put
-load a node is killed and restarted while each is read once. Some then reach two more readers.
+load a node is killed and restarted while each is read once. None may reach two more readers.
 --control: there is no put load, so nothing is evicted.
 """
-
-# marks: open, racing
 
 import itertools
 import random
