@@ -1,6 +1,6 @@
 # Runs after the fixes to removals, holders and overruled maps
 
-Models made these runs at `6a975f43`, on one busy machine of 32 cores. So they say nothing of speed. The later changes are to a waiting batch, to tests and to docs, unless a bug's file says otherwise.
+Models made these runs at `6a975f43`, on one busy machine of 32 cores. So they say nothing of speed. Two fixes came later: one to a waiting batch, and one to the count of an evicted object. The recorder has run on neither.
 
 ## The recorder does not pass
 
