@@ -128,6 +128,7 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [Lossless deltas](weights/lossless-deltas.md) | Only changed elements travel, and checksums prove the result |
 | [Weights as streams, and round a full node](weights/weights-streams.md) | Iterators in bounded memory, and shards that go round a full node |
 | [Weights to and from GPUs](weights/weights-gpus.md) | A ring of pinned buffers. Never measured on a GPU |
+| [Probes on a GPU](weights/probes-on-a-gpu.md) | Eight passed on one H200, and a ninth gave no verdict |
 | [What `fetch(into=)` promises](weights/weights-fetch-into.md) | A fetch returns only if the model is that version |
 | [Ranks name their run, unless their store proves it](weights/weights-ranks-name-their-run.md) | Ranks name their run, unless their store proves it |
 | [Sharded weights: who agrees on what](weights/sharded-weights.md) | How ranks agree on a set, and how readers cut it otherwise |

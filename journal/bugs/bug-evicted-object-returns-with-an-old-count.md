@@ -15,4 +15,7 @@ with it. A value whose tally matches the head's is settled by its fingerprint, a
 passed 32 of 32 with it.
 
 **Cost.** A counted value that was read while a copy was away crosses the network once more when that copy returns. The repair's rate
-limit counts only the check, and not those bytes. This was not measured.
+limit counts only the check, and not those bytes.
+
+**That is a new bug, and open.** A model tester saw 212 MiB sent where 3 MiB had been, at `--repair-rate 4MiB`. On a link of 100 Mbit/s, `ready` came after 19.5 s, for 1.6 s. No put failed.
+The fix stays, since the old bug was a wrong answer. Sending the tally alone would end this one, and was not tried. `cluster/returning_node_is_sent_counted_values_past_the_rate` shows it.
