@@ -7,6 +7,11 @@
 // pending writes on in the new term settles them. An answer between nodes speaks only for the chain
 // of the term in which it was asked for.
 //
+// Invariant: an operation that has been sent holds its key until it is answered or its term ends,
+// whatever else the map does. Its frame may otherwise still arrive, after a later operation on that
+// key has come by another link. The receiver refuses a frame of an earlier term, and one whose link
+// has been replaced.
+//
 // What an operation does on a node is in the files beside this one. They never call back into it,
 // and leave any operation that they need in Locked::follow_up().
 #pragma once
