@@ -147,6 +147,13 @@ Version Replica::logged(const Locked& at, uint64_t id) const {
   return alone_ || version >= first_version(store_.state().partitions[at.id].since) ? version : 0;
 }
 
+// Several threads may do this at once. Were the number to fall, the peer would refuse every write.
+void Replica::break_link(Peer& peer) {
+  const uint64_t link = ++links_;
+  for (uint64_t was = peer.link; was < link && !peer.link.compare_exchange_weak(was, link);) {
+  }
+}
+
 Replica::Peers Replica::update_peers(const PartitionMap& map) {
   const Lock lock(mutex_);
   absl::flat_hash_map<uint64_t, std::shared_ptr<Peer>> old;

@@ -158,7 +158,7 @@ class Replica {
   Version newest_version(const Locked& at) const;
   // The version with which the present copy took write `id`, or 0.
   Version logged(const Locked& at, uint64_t id) const;
-  void break_link(Peer& peer) { peer.link = ++links_; }
+  void break_link(Peer& peer);
 
   store::Store& store() const { return store_; }
   const Clock& clock() const { return clock_; }
