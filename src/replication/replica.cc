@@ -325,9 +325,11 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
   // every write that the joiner has.
   const bool tombstones =
       !alone_ && (!listed || !now.in_chain() || now.incomplete() || now.missed_writes());
+  // No sweep runs while they are kept, and one begins when they no longer are.
   const bool tidies = (shard.keeps_tombstones(id) && !tombstones) ||
                       (was.guarded() && !now.guarded()) || was.void_before != now.void_before;
-  if (tidies && !partition.erasing) partition.sweep_cursor = 0;
+  if (!partition.erasing && (tombstones || tidies))
+    partition.sweep_cursor = tombstones ? kEndPosition : 0;
   shard.keep_tombstones(id, tombstones);
   // The record of a node that has departed is for its next process, as if this one had stopped.
   const bool has_departed = departing_ && !now.in_chain() && now.since != 0;
@@ -364,7 +366,6 @@ size_t Replica::sweep(const Locked& at) {
   if (!partition.ready) begin_part(at.id);
   if (partition.sweep_cursor == kEndPosition || (partition.erasing && !partition.pending.empty()))
     return 0;
-  if (!partition.erasing && at.shard.keeps_tombstones(at.id)) return 0;
   std::vector<store::Object> entries;
   partition.sweep_cursor = at.shard.scan(at.id, partition.sweep_cursor, kSweepPage, entries);
   for (const store::Object entry : entries) {

@@ -1,0 +1,35 @@
+// What the timer visits, on one scripted node.
+#include "cluster/test_node.h"
+
+namespace leasehold::cluster {
+namespace {
+
+class Timer : public OneNode {
+ protected:
+  bool visits_a_partition() {
+    Context here = context();
+    return engine_.replica.lock(here, key_).extras.to_tend.any();
+  }
+};
+
+TEST_F(Timer, LeavesAloneAPartitionThatOtherNodesHaveRepaired) {
+  adopt(with_old_copy(2, {in_sync(2), joining(3, 2)}));
+  adopt({3, {in_sync(2), in_sync(3, 2)}});
+  EXPECT_FALSE(visits_a_partition());
+}
+
+TEST_F(Timer, LeavesAloneAPartitionThatTheNodeHasLeft) {
+  adopt({1, {in_sync(2), in_sync(0)}});
+  adopt(with_old_copy(2, {in_sync(2), joining(3, 2)}));
+  EXPECT_FALSE(visits_a_partition());
+}
+
+TEST_F(Timer, LeavesAloneALayerThatCannotBeSwept) {
+  adopt({1, {in_sync(2), in_sync(0)}});
+  adopt(with_old_copy(2, {in_sync(2), in_sync(0)}));
+  adopt({.term = 3, .dormant = {{in_sync(2), in_sync(0)}}});
+  EXPECT_FALSE(visits_a_partition());
+}
+
+}  // namespace
+}  // namespace leasehold::cluster
