@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "bench/crew.h"
+
 namespace leasehold::bench {
 
 void Alarm::sleep() {
@@ -9,6 +11,7 @@ void Alarm::sleep() {
   const Duration end =
       std::chrono::steady_clock::now().time_since_epoch() + std::max(left, Duration{});
   const timespec limit{.tv_sec = end / 1s, .tv_nsec = (end % 1s).count()};
+  const Idle idle;
   sem_clockwait(&bell_, CLOCK_MONOTONIC, &limit);
   time_ = Time{};
 }

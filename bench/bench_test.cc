@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "bench/alarm.h"
 #include "bench/crew.h"
+#include "bench/inbox.h"
 #include "bench/objects.h"
 #include "bench/settings.h"
 #include "bench/usage.h"
@@ -123,6 +124,42 @@ TEST(Alarm, EndsASleepAtItsTimeOrWhenAnotherProcessRings) {
   crew.add(1, [&](Worker&) { alarm->ring(); });
   crew.run();
   EXPECT_LT(boot_time(), late);
+}
+
+TEST(Inbox, KeysOfAnyLengthArriveWholeFromWritersThatLapTheRing) {
+  constexpr uint64_t kEach = 3000;
+  const auto keys_of = [](ObjectId id) {
+    return std::string(mix(id) % 2000, static_cast<char>(id));
+  };
+  const Shared<Inbox> inbox;
+  Crew crew;
+  crew.add(2, [&](Worker& worker) {
+    for (ObjectId id = worker.index; id < 2 * kEach; id += 2)
+      inbox->push({.first = id, .count = 1, .keys = keys_of(id)});
+  });
+  crew.add(1, [&](Worker& worker) {
+    std::set<ObjectId> ids;
+    std::string keys;
+    for (Stored stored; ids.size() < 2 * kEach;) {
+      if (!inbox->pop(stored, keys)) continue;
+      if (ids.insert(stored.first).second && stored.keys == keys_of(stored.first))
+        ++worker.tally.counts["whole"];
+    }
+  });
+  EXPECT_EQ(crew.run().count("whole"), 2 * kEach);
+  EXPECT_TRUE(inbox->empty());
+}
+
+TEST(Tally, TellsWhatTheSlowestWaitsHadInCommon) {
+  Tally part;
+  for (const auto& [wait, count, bytes] : {std::tuple{1ms, 980, 10}, {50ms, 20, 510}}) {
+    part.times["put_wait"].add(wait, count);
+    part.amounts["put_wait"]["bytes"].add(wait, uint64_t{1} * count * bytes);
+  }
+  Tally sum;
+  for (int machine = 0; machine < 2; ++machine) sum.add_json(part.to_json());
+  EXPECT_NEAR(sum.figures().at("put_wait_mean_bytes"), 20, 1e-6);
+  EXPECT_NEAR(sum.figures().at("put_wait_slowest_bytes"), 510, 1e-6);
 }
 
 TEST(Usage, CountsDescendants) {

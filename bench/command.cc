@@ -10,6 +10,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "base/key.h"
 #include "base/random.h"
 #include "bench/failure.h"
 #include "bench/report.h"
@@ -57,6 +58,15 @@ uint64_t room_for_nodes() {
   return std::min<uint64_t>(memory, std::filesystem::space("/dev/shm").available) / 2;
 }
 
+void count_couriers(Settings& settings) {
+  const uint64_t machines = std::ranges::count(settings.text("couriers"), ',') + 1;
+  if (machines < 2 || settings.count("machine") >= machines || settings.number("start_at") == 0)
+    give_up("couriers needs two machines or more, this one's `machine` among them, and start_at");
+  if (settings.entries().contains("search") && settings.flag("search"))
+    give_up("a search runs on one machine, so it cannot have couriers");
+  settings.choose("machines", std::to_string(machines));
+}
+
 Settings settings_for(const std::string& workload, const Request& request) {
   Settings settings(workload);
   if (!request.file.empty()) settings.choose_from_file(request.file);
@@ -64,11 +74,15 @@ Settings settings_for(const std::string& workload, const Request& request) {
   const bool starts_nodes = settings.text("address").empty();
   settings.shrink(usable_cores(),
                   starts_nodes ? room_for_nodes() / settings.positive("nodes") : UINT64_MAX);
-  if (settings.count("seed") == 0)
-    settings.choose("seed", std::to_string(random_value<uint32_t>()));
-  if (settings.text("prefix").empty()) {
-    settings.choose("prefix", fmt::format("{:08x}/", random_value<uint32_t>()));
-  }
+  const bool has_couriers = !settings.text("couriers").empty();
+  if (has_couriers) count_couriers(settings);
+  // Machines that read each other's objects must agree on them, and a start is never used twice.
+  const auto fresh = [&] {
+    return has_couriers ? static_cast<uint32_t>(hash_bytes(settings.text("start_at")))
+                        : random_value<uint32_t>();
+  };
+  if (settings.count("seed") == 0) settings.choose("seed", std::to_string(fresh()));
+  if (settings.text("prefix").empty()) settings.choose("prefix", fmt::format("{:08x}/", fresh()));
   return settings;
 }
 
@@ -132,7 +146,7 @@ void add_command(CLI::App& app) {
   for (const Workload& workload : kWorkloads) add_workload(*bench, workload, request);
 
   CLI::App* merge = bench->add_subcommand("merge", "Add up the JSON reports of several machines");
-  merge->add_option("reports", request->reports)->required()->check(CLI::ExistingFile);
+  merge->add_option("reports", request->reports)->required();
   merge->add_flag("--json", request->json, "Print every figure as JSON");
   merge->callback(
       [request] { publish(*request, [&] { return Report::merge(request->reports); }); });

@@ -41,11 +41,25 @@ class Barrier {
   Shared<pthread_barrier_t> barrier_;
 };
 
+// While one exists, this process counts as having nothing to do.
+class Idle {
+ public:
+  Idle() : began_(boot_time()) {}
+  Idle(const Idle&) = delete;
+  Idle& operator=(const Idle&) = delete;
+  ~Idle() { total() += boot_time() - began_; }
+  static Duration& total();
+
+ private:
+  Time began_;
+};
+
 // Sleeps, except for the last `spin`. Returns the time.
 Time wait_until(Time time, Duration spin = {});
 
 struct Worker {
   size_t index = 0;  // Among those of its role.
+  std::string role;  // If it sets this, its time is also counted under that name.
   Tally tally;
   // Waits until every worker has called it, and gives all of them the same starting time.
   std::function<Time()> start;

@@ -14,8 +14,15 @@ template <typename... Args>
   throw std::runtime_error(fmt::format(format, std::forward<Args>(args)...));
 }
 
+// The store did not answer, and may do so later.
+struct NoAnswer : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 template <typename T>
 T must(Result<T> result) {
+  if (!result.ok() && result.error().code == Errc::kUnavailable)
+    throw NoAnswer(result.error().message);
   if (!result.ok()) give_up("{}", result.error().message);
   return *std::move(result);
 }

@@ -1,6 +1,9 @@
 // Drives Leasehold through its public client alone.
+#include <algorithm>
+
 #include "base/units.h"
 #include "bench/failure.h"
+#include "bench/hosts.h"
 #include "bench/store.h"
 
 namespace leasehold::bench {
@@ -144,7 +147,14 @@ Client open_client(const Settings& settings) {
 }
 
 std::unique_ptr<Store> open_leasehold(const Settings& settings) {
-  return std::make_unique<LeaseholdStore>(open_client(settings), settings.flag("leases"));
+  const bool pretends = settings.count("hosts") > 0 && settings.text("transport") != "tcp";
+  const std::string host = pretends ? pretend_to_be_on(settings.count("machine")) : "";
+  Client client = open_client(settings);
+  const std::vector<NodeTransport> nodes = must(client.transports());
+  const auto shared = std::ranges::count(nodes, Transport::kShm, &NodeTransport::transport);
+  if (pretends && shared != 1)
+    give_up("hosts: a client on {} shares memory with {} nodes, and not one", host, shared);
+  return std::make_unique<LeaseholdStore>(std::move(client), settings.flag("leases"));
 }
 
 }  // namespace leasehold::bench

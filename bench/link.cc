@@ -28,7 +28,7 @@ template <typename Address>
 Fd connect_to(const Address& address, int family, const std::string& name) {
   Fd fd(socket(family, SOCK_STREAM | SOCK_CLOEXEC, 0));
   if (connect(fd.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
-    give_up("cannot connect to {}: {}", printable(name), errno_text());
+    throw NoAnswer(fmt::format("cannot connect to {}: {}", printable(name), errno_text()));
   }
   return fd;
 }
@@ -43,18 +43,22 @@ Fd connect_to(const std::string& address) {
     setsockopt(fd.get(), SOL_SOCKET, SO_SNDBUF, &size, sizeof size);
     return fd;
   }
-  const size_t colon = address.rfind(':');
-  sockaddr_in remote{.sin_family = AF_INET};
-  uint32_t port = 0;
-  if (inet_pton(AF_INET, address.substr(0, colon).c_str(), &remote.sin_addr) != 1 ||
-      !absl::SimpleAtoi(address.substr(colon + 1), &port) || port > UINT16_MAX) {
-    give_up("'{}' is neither IPV4:PORT nor the path of a socket", printable(address));
-  }
-  remote.sin_port = htons(port);
-  return connect_to(remote, AF_INET, address);
+  return connect_to(ipv4_address(address), AF_INET, address);
 }
 
 }  // namespace
+
+sockaddr_in ipv4_address(const std::string& text) {
+  const size_t colon = text.rfind(':');
+  sockaddr_in address{.sin_family = AF_INET};
+  uint32_t port = 0;
+  if (inet_pton(AF_INET, text.substr(0, colon).c_str(), &address.sin_addr) != 1 ||
+      !absl::SimpleAtoi(text.substr(colon + 1), &port) || port > UINT16_MAX) {
+    give_up("'{}' is not IPV4:PORT", printable(text));
+  }
+  address.sin_port = htons(port);
+  return address;
+}
 
 size_t pass_over(std::span<iovec> pieces, size_t sent) {
   size_t whole = 0;

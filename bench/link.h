@@ -2,6 +2,7 @@
 // so that no byte is copied in user space.
 #pragma once
 
+#include <netinet/in.h>
 #include <sys/uio.h>
 
 #include <string>
@@ -14,6 +15,8 @@ namespace leasehold::bench {
 
 // Cuts `sent` bytes from the front of the pieces, and gives how many pieces that used up.
 size_t pass_over(std::span<iovec> pieces, size_t sent);
+
+sockaddr_in ipv4_address(const std::string& text);  // From IPV4:PORT.
 
 // A free port on loopback.
 class Listener {

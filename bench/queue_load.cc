@@ -76,7 +76,7 @@ void QueueLoad::take(Worker& worker) const {
       if (!item.put_at) continue;
       item.abandon = fraction(objects_.draw(id, kLeak)) < leak_share;
       const Duration waited = std::chrono::microseconds(wall - std::min(wall, *item.put_at));
-      if (measured.holds(now - waited)) waits.add(measured, now - waited, now, 1);
+      if (measured.holds(now - waited)) waits.add(measured, now - waited, {now, now}, 1);
       lag = std::max(lag, waited);
     }
     control_->lag = lag;

@@ -25,13 +25,10 @@ Tally measure(const Stage& stage, const Settings& settings, const Objects& objec
 
 Tally trial(Stage& stage, const Settings& settings, const Objects& objects) {
   Tally tally = measure(stage, settings, objects);
-  if (settings.count("rate") == 0) {
-    // Writers can outrun readers for a moment, so count only what both have done.
-    tally.counts["relayed"] = std::min(tally.count("puts"), tally.count("objects_finished"));
-    return tally;
-  }
+  if (settings.count("rate") == 0) return tally;
   tally.counts["offered_per_second"] = settings.count("rate");
   const bool missed = tally.count("wrong") + tally.count("failed") + tally.count("lost") > 0 ||
+                      tally.count("objects_not_handed_over") > 0 ||
                       tally.count("puts") < kFewestPuts ||
                       tally.times["put_wait"].quantile(0.99) > settings.time("put_wait_limit") ||
                       tally.times["read_wait"].quantile(0.99) > settings.time("read_wait_limit");
@@ -51,7 +48,7 @@ class Search {
                               .with("readers", given.text("search_readers"));
     const Settings brief = full.with("duration", full.text("trial"));
     rows_.push_back({"closed loop", trial(stage_, closed, objects_)});
-    double high = 1.25 * rows_.back().tally.per_second("relayed");
+    double high = 1.25 * rows_.back().tally.relayed_per_second();
     const double lowest = std::max(kLowestShare * high, 1.0);
     double low = high * 0.6;
     for (; low >= lowest && !sustains(brief, low, "trial"); low *= 0.6) high = low;

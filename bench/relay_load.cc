@@ -1,17 +1,16 @@
 #include "bench/relay_load.h"
 
-#include <array>
 #include <cmath>
 #include <deque>
 
-#include "bench/alarm.h"
 #include "bench/failure.h"
+#include "bench/hosts.h"
 
 namespace leasehold::bench {
 namespace {
 
 // Purposes for Objects::draw.
-enum : uint8_t { kReads = 1, kSingle, kGap, kDelay, kLeak = kDelay + 2 };
+enum : uint8_t { kReads = 1, kSingle, kGap, kDelay, kLeak = kDelay + 2, kReader = kLeak + 2 };
 
 constexpr Duration kPause = 1ms;      // Between a writer's looks at readers that are behind.
 constexpr Duration kOverrun = 500ms;  // How long after the window late puts may still be made.
@@ -28,14 +27,21 @@ uint32_t reads_of(const Objects& objects, ObjectId id, uint64_t most) {
 
 Waits::Waits(const Settings& settings, const std::string& name, Tally& tally)
     : all_(tally.times[name]),
+      bytes_(tally.amounts[name]["call_bytes"]),
+      queued_(tally.amounts[name]["queued_us"]),
+      in_call_(tally.amounts[name]["in_call_us"]),
       timeline_(settings.flag("timeline") ? &tally.timelines[name] : nullptr) {}
 
-void Waits::add(Window window, Time due, Time done, uint64_t count) {
-  all_.add(done - due, count);
+void Waits::add(Window window, Time due, const CallNote& call, uint64_t count) {
+  const Duration wait = call.done - due;
+  all_.add(wait, count);
+  bytes_.add(wait, count * call.bytes);
+  queued_.add(wait, count * (std::max(call.began - due, Duration{}) / 1us));
+  in_call_.add(wait, count * ((call.done - std::max(call.began, due)) / 1us));
   if (timeline_ == nullptr || !window.holds(due)) return;
   const size_t second = (due - window.begin) / 1s;
   if (second >= timeline_->size()) timeline_->resize(second + 1);
-  (*timeline_)[second].add(done - due, count);
+  (*timeline_)[second].add(wait, count);
 }
 
 PacedWriter::PacedWriter(const Settings& settings, const Objects& objects, ObjectId first,
@@ -65,62 +71,35 @@ bool PacedWriter::put_next(Window window, OnStored stored) {
   const uint64_t count = fraction(objects_.draw(next_, kSingle)) < single_share_ ? 1 : batch_;
   const ObjectId first = std::exchange(next_, objects_.group_from(next_ + count));
   uint64_t refused = count;
-  if (boot_time() < window.end + kOverrun) {
+  CallNote call{.began = boot_time()};
+  if (call.began < window.end + kOverrun) {
     for (ObjectId id = first; id < first + count; ++id) {
+      call.bytes += objects_.size(id);
       const Retention retention{.reads = counted_reads_ ? reads_of(objects_, id, most_reads_) : 0};
       session_.add_put(id, {.retention = retention, .wait = room_wait_});
     }
-    wait_until(due_);
+    call.began = wait_until(due_);
     refused = session_.put(window.end + kOverrun, [&](const Stored& run) {
       stored(run);
-      if (window.holds(due_) || window.holds(run.time))
-        waits_.add(window, due_, run.time, run.count);
+      call.done = run.time;
+      if (window.holds(due_) || window.holds(run.time)) waits_.add(window, due_, call, run.count);
       if (!window.holds(run.time)) return;
       puts_ += run.count;
       for (uint64_t i = 0; i < run.count; ++i) bytes_ += objects_.size(run.first + i);
     });
   }
-  if (refused > 0) waits_.add(window, due_, boot_time(), refused);
+  call.done = boot_time();
+  if (refused > 0) waits_.add(window, due_, call, refused);
   unsent_ += refused;
   return true;
 }
 
-// A ring from all writers to one reader. A slot holds entry n once its `filled` is n + 1.
-struct RelayLoad::Inbox {
-  static constexpr uint64_t kSlots = 16384;
-  struct Slot {
-    std::atomic<uint64_t> filled;
-    Stored stored;
-  };
-
-  void push(const Stored& stored) {
-    const uint64_t entry = pushed.fetch_add(1);
-    while (entry - taken.load() >= kSlots) wait_until(boot_time() + kPause);
-    slots[entry % kSlots].stored = stored;
-    slots[entry % kSlots].filled = entry + 1;
-  }
-
-  bool pop(Stored& stored) {
-    const uint64_t entry = taken.load();
-    if (slots[entry % kSlots].filled != entry + 1) return false;
-    stored = slots[entry % kSlots].stored;
-    taken = entry + 1;
-    return true;
-  }
-
-  alignas(64) std::atomic<uint64_t> pushed;
-  alignas(64) std::atomic<uint64_t> taken;
-  std::atomic<Duration> lag;
-  alignas(64) Alarm alarm;
-  std::array<Slot, kSlots> slots;
-};
-
 class RelayLoad::Reader {
  public:
-  Reader(const RelayLoad& load, Tally& tally)
+  Reader(const RelayLoad& load, const Settings& settings, Tally& tally)
       : load_(load),
         objects_(load.objects_),
-        session_(load.settings_, objects_, tally),
+        session_(settings, objects_, tally),
         batch_(load.settings_.positive("batch")),
         tick_(load.tick_),
         leak_share_(load.settings_.number("leak_share")),
@@ -128,47 +107,65 @@ class RelayLoad::Reader {
         reads_(tally.counts["reads"]),
         bytes_(tally.counts["read_bytes"]),
         finished_(tally.counts["objects_finished"]),
+        received_(tally.counts["objects_received"]),
         lost_(tally.counts["lost"]),
         waits_(load.settings_, "read_wait", tally) {}
 
   bool idle() const { return ticks_.empty(); }
   Time first_due() const { return idle() ? kNever : first_due_; }
   Duration lag(Time now) const { return idle() ? Duration{} : now - first_due_; }
+  // How far it is bound to fall behind, at its pace so far. Reads fall due long after their puts,
+  // so lag() alone would let fast writers run far ahead.
+  Duration coming_lag() const {
+    return busy_ / std::max<int64_t>(made_, 1) * owed_ - load_.max_delay_;
+  }
 
   void schedule(const Stored& stored) {
+    received_ += stored.count;
     const ObjectId last = stored.first + stored.count;
+    std::string_view keys = stored.keys;
     for (ObjectId id = stored.first, end = 0; id < last; id = end) {
       end = std::min(objects_.group_from(id + 1), last);
-      const Time first = load_.due(id, 0, stored.time);
-      if (reads_of(objects_, id, load_.most_reads_) == 1) {
-        push({first, id, end - id, kNever});
-      } else {
-        const Time second = load_.due(id, 1, stored.time);
-        push({std::min(first, second), id, end - id, std::max(first, second)});
+      Read read{load_.due(id, 0, stored.time), id, end - id, kNever};
+      const uint32_t reads = reads_of(objects_, id, load_.most_reads_);
+      owed_ += static_cast<int64_t>(reads * read.count);
+      if (reads == 2) {
+        read.again = load_.due(id, 1, stored.time);
+        if (read.again < read.due) std::swap(read.again, read.due);
       }
+      if (!keys.empty()) {
+        read.key = keys.substr(0, keys.find('\0'));
+        keys.remove_prefix(read.key.size() + 1);
+      }
+      push(std::move(read));
     }
   }
 
   // Reads one batch of the groups that are due. False if none is.
   bool read_due(Time now, Window window) {
     taken_.clear();
+    CallNote call{.began = now};
     for (uint64_t room = batch_; !idle() && first_due_ <= now && peek().count <= room;) {
       const Read& read = taken_.emplace_back(pop());
       room -= read.count;
       for (ObjectId id = read.first; id < read.first + read.count; ++id) {
-        ReadOp& op = session_.add_read(id);
+        ReadOp& op = session_.add_read(id, read.key);
+        call.bytes += op.size;
         op.abandon = fraction(objects_.draw(id, kLeak + read.is_last())) < leak_share_;
         op.remove = deletes_ && read.is_last() && !op.abandon;
       }
     }
     auto ops = session_.read();
-    const Time done = session_.arrival();
-    for (const Read& read : taken_) {
-      if (!read.is_last()) push({read.again, read.first, read.count, kNever});
-      if (window.holds(read.due)) waits_.add(window, read.due, done, read.count);
+    call.done = session_.arrival();
+    busy_ += call.done - call.began;
+    made_ += std::ssize(ops);
+    owed_ -= std::ssize(ops);
+    for (Read& read : taken_) {
+      if (!read.is_last()) push({read.again, read.first, read.count, kNever, std::move(read.key)});
+      if (window.holds(read.due)) waits_.add(window, read.due, call, read.count);
       for (const ReadOp& op : ops.first(read.count)) {
         if (op.outcome == Outcome::kMiss) ++lost_;
-        if (op.outcome != Outcome::kDone || !window.holds(done)) continue;
+        if (op.outcome != Outcome::kDone || !window.holds(call.done)) continue;
         ++reads_;
         bytes_ += op.size;
         finished_ += read.is_last();
@@ -183,22 +180,23 @@ class RelayLoad::Reader {
     Time due;
     ObjectId first;
     uint64_t count;
-    Time again;  // When its second read is due.
+    Time again;       // When its second read is due.
+    std::string key;  // If the store named it. It is then a group of one.
     uint64_t is_last() const { return again == kNever ? 1 : 0; }
   };
 
-  void push(const Read& read) {
+  void push(Read read) {
     if (idle()) first_due_ = read.due;
     for (; read.due < first_due_; first_due_ -= tick_) ticks_.emplace_front();
     const size_t index = (read.due - first_due_) / tick_;
     if (index >= ticks_.size()) ticks_.resize(index + 1);
-    ticks_[index].push_back(read);
+    ticks_[index].push_back(std::move(read));
   }
 
   const Read& peek() const { return ticks_.front().back(); }
 
   Read pop() {
-    const Read read = peek();
+    Read read = std::move(ticks_.front().back());
     ticks_.front().pop_back();
     for (; !idle() && ticks_.front().empty(); first_due_ += tick_) ticks_.pop_front();
     return read;
@@ -214,11 +212,15 @@ class RelayLoad::Reader {
   uint64_t& reads_;
   uint64_t& bytes_;
   uint64_t& finished_;
+  uint64_t& received_;  // In the whole run.
   uint64_t& lost_;
   Waits waits_;
   std::deque<std::vector<Read>> ticks_;  // The reads that are due at each, from `first_due_` on.
   Time first_due_{};
   std::vector<Read> taken_;
+  int64_t owed_ = 0;  // Reads of objects.
+  int64_t made_ = 0;
+  Duration busy_{};  // With those.
 };
 
 RelayLoad::RelayLoad(Settings settings, const Objects& objects)
@@ -226,17 +228,25 @@ RelayLoad::RelayLoad(Settings settings, const Objects& objects)
       objects_(objects),
       writers_(settings_.positive("writers")),
       readers_(settings_.positive("readers")),
+      closed_loop_(settings_.count("rate") == 0),
       warmup_(settings_.time("warmup")),
       duration_(settings_.time("duration")),
       most_reads_(settings_.positive("most_reads")),
       max_delay_(settings_.time("read_delay")),
       tick_(std::max<Duration>(settings_.time("tick"), 1us)),
-      first_(Stage::take_lanes(writers_)),
-      inboxes_(readers_) {}
+      first_(Stage::take_own_lanes(settings_, writers_)),
+      inboxes_(readers_) {
+  if (!settings_.text("couriers").empty()) outbox_.emplace();
+  if (!settings_.flag("by_reference")) return;
+  if (settings_.count("group") > 1) give_up("by_reference leaves no key to give a group's tag");
+  if (settings_.count("machines") > 1 && !outbox_)
+    give_up("by_reference on several machines needs couriers");
+}
 
 void RelayLoad::join(Crew& crew) const {
   crew.add(writers_, [this](Worker& worker) { write(worker); });
   crew.add(readers_, [this](Worker& worker) { read(worker); });
+  if (outbox_) crew.add(1, [this](Worker& worker) { carry(worker); });
 }
 
 Window RelayLoad::window(Time start) const {
@@ -261,37 +271,84 @@ void RelayLoad::hand_over(const Stored& stored, Inbox& inbox) const {
   }
 }
 
+bool RelayLoad::keeps_up(const Inbox& inbox) const {
+  return !closed_loop_ || inbox.lag.load() <= kThrottleLag;
+}
+
+std::vector<Inbox*> RelayLoad::readers_for(const Settings& writer) const {
+  std::vector<Inbox*> readers;
+  const uint64_t hosts = settings_.count("hosts");
+  for (size_t index = 0; index < readers_; ++index) {
+    if (hosts == 0 || host_of_client(index, readers_, hosts) != writer.count("machine"))
+      readers.push_back(&inboxes_[index]);
+  }
+  if (readers.empty()) give_up("hosts: every writer needs a reader on another host");
+  return readers;
+}
+
+Inbox* RelayLoad::choose(std::span<Inbox* const> readers, uint64_t turn) const {
+  for (size_t n = 0; n < readers.size(); ++n) {
+    if (Inbox* inbox = readers[(turn + n) % readers.size()]; keeps_up(*inbox)) return inbox;
+  }
+  return nullptr;
+}
+
 void RelayLoad::write(Worker& worker) const {
-  PacedWriter writer(settings_, objects_, first_ + worker.index * Stage::kLane, worker.tally);
-  const bool closed_loop = settings_.count("rate") == 0;
+  worker.role = "writer";
+  const Settings settings = settings_of_client(settings_, worker.index, writers_);
+  const ObjectId lane = first_ + worker.index * Stage::kLane;
+  PacedWriter writer(settings, objects_, lane, worker.tally);
+  const std::vector<Inbox*> readers = readers_for(settings);
+  const bool draws = settings_.count("hosts") > 0;
   const Time start = worker.start();
   writer.begin_at(start);
-  for (size_t call = worker.index, passed_over = 0;; ++call) {
-    Inbox& inbox = inboxes_[call % readers_];
-    if (closed_loop && inbox.lag.load() > kThrottleLag) {
-      if (++passed_over % readers_ == 0) wait_until(boot_time() + kPause);
-      continue;
+  bool more = true;
+  for (uint64_t call = worker.index; more; ++call) {
+    const uint64_t turn = draws ? objects_.draw(lane + call, kReader) / 2 : call;
+    if (outbox_ && (!closed_loop_ || outbox_->backlog() < writers_)) {
+      more = writer.put_next(window(start), [&](const Stored& run) { outbox_->post(run); });
+    } else if (Inbox* inbox = outbox_ ? nullptr : choose(readers, turn)) {
+      more = writer.put_next(window(start), [&](const Stored& run) { hand_over(run, *inbox); });
+    } else {
+      more = wait_until(boot_time() + kPause) < window(start).end;
     }
-    passed_over = 0;
-    if (!writer.put_next(window(start), [&](const Stored& run) { hand_over(run, inbox); })) break;
   }
   worker.tally.values["seconds"] = seconds(window(start).end - window(start).begin);
   ++control_->writers_done;
 }
 
+void RelayLoad::carry(Worker& worker) const {
+  worker.role = "courier";
+  Courier courier(settings_, *outbox_, worker.tally);
+  const std::vector<Inbox*> readers = readers_for(settings_);
+  worker.start();
+  uint64_t turn = 0;
+  courier.run([&] { return control_->writers_done == writers_; },
+              [&](const Stored& stored) {
+                Inbox* inbox = choose(readers, turn++);
+                if (inbox != nullptr) hand_over(stored, *inbox);
+                return inbox != nullptr;
+              });
+  control_->courier_done = true;
+}
+
 void RelayLoad::read(Worker& worker) const {
-  Reader reader(*this, worker.tally);
+  worker.role = "reader";
+  Reader reader(*this, settings_of_client(settings_, worker.index, readers_), worker.tally);
   Inbox& inbox = inboxes_[worker.index];
+  std::string keys;
   const Time start = worker.start();
   for (bool finished = false; !finished;) {
-    const bool writers_done = control_->writers_done == writers_;
+    const bool all_came =
+        outbox_ ? control_->courier_done.load() : control_->writers_done == writers_;
     const Time now = boot_time();
-    for (Stored stored; reader.lag(now) < kBlockLag && inbox.pop(stored);) reader.schedule(stored);
-    finished = writers_done && reader.idle();
-    inbox.lag = reader.lag(now);
+    for (Stored stored; reader.lag(now) < kBlockLag && inbox.pop(stored, keys);)
+      reader.schedule(stored);
+    finished = all_came && reader.idle();
+    inbox.lag = std::max(reader.lag(now), reader.coming_lag());
     if (reader.read_due(now, window(start)) || finished) continue;
     inbox.alarm.set(std::min(reader.first_due(), now + kLongestSleep));
-    if (inbox.taken == inbox.pushed) inbox.alarm.sleep();
+    if (inbox.empty()) inbox.alarm.sleep();
   }
 }
 

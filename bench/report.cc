@@ -39,20 +39,55 @@ void add_report(const nlohmann::json& part, std::optional<Report>& sum) {
     sum->rows[i].label = part["rows"][i].at("label");
     sum->rows[i].tally.add_json(part["rows"][i].at("tally"));
   }
+  const uint64_t number = std::stoull(part.at("settings").value("machine", "0"));
+  sum->machines.emplace(number, Tally())->second.add_json(part["rows"].back().at("tally"));
+}
+
+nlohmann::ordered_json summary_of(uint64_t number, const Tally& tally) {
+  const nlohmann::ordered_json all = tally.figures();
+  nlohmann::ordered_json out = {{"machine", number}};
+  for (const char* name :
+       {"puts_per_second", "reads_per_second", "put_wait_p50_us", "put_wait_p99_us",
+        "read_wait_p99_us", "machine_busy_share", "late_start_s", "failed", "lost"}) {
+    if (all.contains(name)) out[name] = all[name];
+  }
+  return out;
+}
+
+// The rate that half of the machines reached, that 90% did, and that the last one did.
+std::string spread_of(const std::multimap<uint64_t, Tally>& machines) {
+  std::vector<std::pair<double, uint64_t>> rates;
+  for (const auto& [number, tally] : machines) {
+    if (tally.counts.contains("puts")) rates.emplace_back(tally.per_second("puts"), number);
+  }
+  if (rates.size() < 2) return "";
+  std::ranges::sort(rates);
+  return fmt::format(
+      "Of {} machines, half put {:.0f}/s or more, 90% {:.0f}, and the last (machine {}) {:.0f}\n",
+      rates.size(), rates[rates.size() / 2].first, rates[rates.size() / 10].first, rates[0].second,
+      rates[0].first);
 }
 
 }  // namespace
 
 Report Report::merge(const std::vector<std::string>& paths) {
   std::optional<Report> sum;
+  std::vector<std::string> missing;
   for (const std::string& path : paths) {
     try {
-      add_report(nlohmann::json::parse(std::ifstream(path)), sum);
+      const auto part = nlohmann::json::parse(std::ifstream(path), nullptr, false);
+      part.is_discarded() ? missing.push_back(path) : add_report(part, sum);
     } catch (const std::exception& error) {
       give_up("cannot merge {}: {}", path, error.what());
     }
   }
   if (!sum) give_up("no report to merge");
+  // Only couriers need machines to be numbered.
+  const bool numbered = !sum->settings.text("couriers").empty();
+  for (uint64_t number = 0; numbered && number < sum->settings.count("machines"); ++number) {
+    if (!sum->machines.contains(number)) missing.push_back(fmt::format("machine {}", number));
+  }
+  sum->missing = std::move(missing);
   return *sum;
 }
 
@@ -65,6 +100,8 @@ std::string Report::json() const {
     out["rows"].push_back(
         {{"label", row.label}, {"figures", row.tally.figures()}, {"tally", row.tally.to_json()}});
   }
+  for (const auto& [number, tally] : machines) out["machines"].push_back(summary_of(number, tally));
+  if (!machines.empty()) out["missing"] = missing;
   return out.dump() + '\n';
 }
 
@@ -104,7 +141,9 @@ std::string Report::table() const {
     text += fmt::format("\n{:<32}", title);
     for (size_t i = 0; i < shown.size(); ++i) text += cell(shown[i], readable(figures[i][name]));
   }
-  return text + '\n';
+  text += '\n' + spread_of(machines);
+  if (!missing.empty()) text += fmt::format("No report from: {}\n", absl::StrJoin(missing, ", "));
+  return text;
 }
 
 }  // namespace leasehold::bench

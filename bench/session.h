@@ -19,15 +19,18 @@ struct Window {
 
 // Consecutive objects that were acknowledged together.
 struct Stored {
+  static constexpr size_t kMostKeyBytes = 32 << 10;
+
   ObjectId first = 0;
   uint64_t count = 0;
   Time time{};
+  std::string_view keys;  // If the store named them, each key with a NUL after it.
 };
 using OnStored = absl::FunctionRef<void(const Stored&)>;
 
 class Session {
  public:
-  // Returns once the store has answered.
+  // Returns once the store has answered. With the setting `by_reference`, the store names its puts.
   Session(const Settings& settings, const Objects& objects, Tally& tally);
 
   void add_put(ObjectId id, const PutOptions& options = {}, uint64_t edition = 0);
@@ -37,17 +40,24 @@ class Session {
   // Puts what was added. A refusal that lasts is an error.
   void put_all();
 
-  ReadOp& add_read(ObjectId id);
+  // `key` is needed only if the store named the object.
+  ReadOp& add_read(ObjectId id, std::string_view key = {});
   // Reads and checks what was added. The result is valid until the next add_read().
   std::span<const ReadOp> read();
   // When the last read's bytes were all here, before they were checked.
   Time arrival() const { return arrival_; }
 
  private:
+  // Reports the first `count` puts that are done, and moves those that were refused to the front.
+  // Gives their number.
+  size_t sort_out(size_t count, Time now, OnStored stored);
+
   std::unique_ptr<Store> store_;
+  std::optional<std::string> under_;  // The prefix under which the store names objects.
   const Objects& objects_;
   uint64_t& operations_;
   uint64_t& objects_put_;  // In the whole run, as costs are.
+  uint64_t& bytes_put_;
   uint64_t& refusals_;
   uint64_t& wrong_;
   uint64_t& failed_;
@@ -55,6 +65,7 @@ class Session {
   // The ops outnumber the ids in use, so that their keys' memory is reused.
   std::vector<PutOp> puts_;
   std::vector<std::pair<ObjectId, Objects::Tag>> put_ids_;
+  std::string named_;
   std::vector<ReadOp> reads_;
   std::vector<ObjectId> read_ids_;
 };

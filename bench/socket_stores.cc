@@ -2,7 +2,8 @@
 // servers are written to before any is waited for.
 //
 // The address lists shards, as in "A+B,C+D". A key's {tag}, or else the key, picks its shard. A put
-// is done once all of the shard's servers have it, and a read asks one of them.
+// is done once all of the shard's servers have it, and a read asks one of them. Host N has the
+// Nth server of that list.
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/compile.h>
@@ -12,6 +13,7 @@
 #include "base/key.h"
 #include "base/units.h"
 #include "bench/failure.h"
+#include "bench/hosts.h"
 #include "bench/link.h"
 #include "bench/store.h"
 
@@ -93,7 +95,7 @@ struct Valkey {
 template <typename Protocol>
 class SocketStore final : public Store {
  public:
-  explicit SocketStore(const Settings& settings) {
+  explicit SocketStore(const Settings& settings) : host_(host_of(settings)) {
     std::map<std::string, size_t> known;
     for (const auto shard : absl::StrSplit(settings.text("address"), ',')) {
       shards_.emplace_back();
@@ -108,7 +110,24 @@ class SocketStore final : public Store {
     buffers_.resize(copies());
     // A reader keeps to one copy, so that its batch goes to fewer servers. Replicas cannot delete.
     const bool deletes = settings.entries().contains("delete") && settings.flag("delete");
-    first_copy_ = Protocol::kReplicates && deletes ? 0 : getpid() % copies();
+    first_copy_ = Protocol::kReplicates && deletes ? 0 : host_.value_or(getpid()) % copies();
+    tags_.resize(shards_.size());
+    for (size_t number = 0, found = 0; found < tags_.size(); ++number) {
+      const std::string tag = fmt::format("{{{}}}", number);
+      std::string& kept = tags_[&shard_of(tag) - shards_.data()];
+      if (!kept.empty()) continue;
+      kept = tag;
+      ++found;
+    }
+  }
+
+  // A client with no host takes the shards in turn.
+  void put_under(const std::string& prefix, std::span<PutOp> ops) override {
+    const std::string& tag = tags_[(host_ ? *host_ / copies() : turn_++) % tags_.size()];
+    for (PutOp& op : ops) {
+      if (group_of(op.key).empty()) op.key.insert(prefix.size(), tag);  // Unless it is a retry.
+    }
+    put(ops);
   }
 
   void put(std::span<PutOp> ops) override {
@@ -198,6 +217,9 @@ class SocketStore final : public Store {
 
   std::vector<Link> links_;
   std::vector<Shard> shards_;
+  std::vector<std::string> tags_;  // One that picks each shard.
+  std::optional<size_t> host_;
+  size_t turn_ = getpid();
   size_t first_copy_ = 0;
   std::vector<size_t> room_;                     // For each server's replies to what is queued.
   std::vector<std::vector<std::byte>> buffers_;  // One for each try at a read.

@@ -24,6 +24,8 @@ class Stage {
   Objects objects(const std::string& sizes, uint64_t group = 1) const;
   // The first id of `count` lanes that nothing has used. A lane is one writer's run of ids.
   static ObjectId take_lanes(size_t count);
+  // The same, for machines that may share a seed and a prefix, as they do with couriers.
+  static ObjectId take_own_lanes(const Settings& settings, size_t count);
   static constexpr ObjectId kLane = ObjectId{1} << 36;
 
   // The payload bytes that the store can hold, each object counted once.

@@ -33,20 +33,38 @@ void add_costs(const Tally& tally, nlohmann::ordered_json& out) {
   if (objects == 0 || !tally.counts.contains("tcp_messages")) return;
   out["messages_per_object"] = real("tcp_messages") / objects;
   out["segments_per_object"] = real("tcp_segments") / objects;
-  for (const std::string cost : {"switches", "cpu_us"}) {
-    double sum = 0;
-    for (const char* role : {"client", "server", "helper"}) {
+  if (real("link_bytes") > 0) out["crossings"] = real("link_bytes") / real("bytes_put");
+  for (const std::string cost :
+       {"switches", "cpu_us", "kernel_us", "runnable_us", "blocked_us", "idle_us"}) {
+    for (const char* role : {"client", "writer", "reader", "courier", "server", "helper"}) {
       const std::string name = fmt::format("{}_{}", role, cost);
       if (tally.counts.contains(name)) out[name + "_per_object"] = real(name) / objects;
-      sum += real(name);
     }
     // A sum that leaves out the servers would mislead.
-    if (tally.counts.contains("server_" + cost)) out[cost + "_per_object"] = sum / objects;
+    if (!tally.counts.contains("server_" + cost)) continue;
+    out[cost + "_per_object"] =
+        (real("client_" + cost) + real("server_" + cost) + real("helper_" + cost)) / objects;
   }
   const double time = real("machine_busy_us") + real("machine_idle_us") + real("machine_stolen_us");
   out["machine_cpu_us_per_object"] = real("machine_busy_us") / objects;
-  out["machine_busy_share"] = real("machine_busy_us") / time;
-  out["machine_stolen_share"] = real("machine_stolen_us") / time;
+  for (const std::string use : {"busy", "user", "interrupts", "stolen"})
+    out["machine_" + use + "_share"] = real("machine_" + use + "_us") / time;
+}
+
+// The mean of each amount over all waits, and over the slowest 1% of them.
+void add_amounts(const Tally& tally, nlohmann::ordered_json& out) {
+  for (const auto& [name, kinds] : tally.amounts) {
+    const Histogram& waits = tally.times.at(name);
+    if (waits.total() == 0) continue;
+    const Duration slow = waits.quantile(0.99);
+    for (const auto& [kind, weighted] : kinds) {
+      const double mean =
+          static_cast<double>(weighted.total()) / static_cast<double>(waits.total());
+      out[fmt::format("{}_mean_{}", name, kind)] = mean;
+      out[fmt::format("{}_slowest_{}", name, kind)] =
+          mean * weighted.share_over(slow) / waits.share_over(slow);
+    }
+  }
 }
 
 void add_timelines(const Tally& tally, nlohmann::ordered_json& out) {
@@ -111,11 +129,18 @@ nlohmann::json Tally::to_json() const {
   for (const auto& [name, timeline] : timelines) {
     for (const Histogram& second : timeline) out["timelines"][name].push_back(second.to_json());
   }
+  for (const auto& [name, kinds] : amounts) {
+    for (const auto& [kind, weighted] : kinds) out["amounts"][name][kind] = weighted.to_json();
+  }
   return out;
 }
 
 double Tally::per_second(const std::string& name) const {
   return static_cast<double>(count(name)) / values.at("seconds");
+}
+
+double Tally::relayed_per_second() const {
+  return std::min(per_second("puts"), per_second("objects_finished"));
 }
 
 void Tally::add_json(const nlohmann::json& other) {
@@ -128,6 +153,11 @@ void Tally::add_json(const nlohmann::json& other) {
     kept = std::max(kept, value);
   }
   for (const auto& item : other.at("times").items()) times[item.key()].add_json(item.value());
+  const nlohmann::json weighted = other.value("amounts", nlohmann::json::object());
+  for (const auto& item : weighted.items()) {
+    for (const auto& kind : item.value().items())
+      amounts[item.key()][kind.key()].add_json(kind.value());
+  }
   if (!other.contains("timelines")) return;
   for (const auto& item : other["timelines"].items()) {
     std::vector<Histogram>& timeline = timelines[item.key()];
@@ -146,7 +176,7 @@ nlohmann::ordered_json Tally::figures() const {
       if (!counts.contains(kind + "_bytes")) continue;
       out[kind + "_gb_per_second"] = per_second(kind + "_bytes") / 1e9;
     }
-    if (counts.contains("relayed")) out["relayed_per_second"] = per_second("relayed");
+    if (counts.contains("objects_finished")) out["relayed_per_second"] = relayed_per_second();
   }
   for (const auto& [name, histogram] : times) {
     for (const auto& [suffix, share] :
@@ -161,6 +191,7 @@ nlohmann::ordered_json Tally::figures() const {
     }
   }
   add_costs(*this, out);
+  add_amounts(*this, out);
   add_timelines(*this, out);
   for (const char* fault : {"wrong", "failed", "lost"}) out[fault] = count(fault);
   for (const auto& [name, value] : values) out[name] = value;

@@ -35,9 +35,13 @@ struct Tally {
   std::map<std::string, double> values;    // Of these, the highest is kept.
   std::map<std::string, Histogram> times;
   std::map<std::string, std::vector<Histogram>> timelines;  // Times again, for each second.
+  // For a name in `times`, the same times weighted by some amount, such as their calls' bytes.
+  std::map<std::string, std::map<std::string, Histogram>> amounts;
 
   uint64_t count(const std::string& name) const;
   double per_second(const std::string& name) const;
+  // Writers can outrun readers for a moment, so this counts only what both have done.
+  double relayed_per_second() const;
   nlohmann::json to_json() const;
   void add_json(const nlohmann::json& other);
   // Rates, percentiles and costs, followed by the plain counts and values.

@@ -34,14 +34,33 @@ std::vector<pid_t> ids_in(const std::string& folder) {
   return ids;
 }
 
-double switches_of(pid_t pid) {
-  double sum = 0;
-  for (const pid_t thread : ids_in(fmt::format("/proc/{}/task", pid))) {
-    std::ifstream status(fmt::format("/proc/{}/task/{}/status", pid, thread));
+double runnable_us_of(const std::string& thread) {
+  double running = 0;
+  double runnable = 0;
+  std::ifstream(thread + "/schedstat") >> running >> runnable;
+  return runnable / 1e3;
+}
+
+void add_threads(pid_t pid, Usage& sum) {
+  for (const pid_t id : ids_in(fmt::format("/proc/{}/task", pid))) {
+    const std::string thread = fmt::format("/proc/{}/task/{}", pid, id);
+    sum.runnable_us += runnable_us_of(thread);
+    std::ifstream status(thread + "/status");
     for (std::string line; std::getline(status, line);) {
       if (line.find("voluntary_ctxt_switches:") != std::string::npos)
-        sum += std::stod(line.substr(line.find(':') + 1));
+        sum.switches += std::stod(line.substr(line.find(':') + 1));
     }
+  }
+}
+
+double link_bytes() {
+  constexpr size_t kSentColumn = 8;
+  double sum = 0;
+  std::ifstream file("/proc/net/dev");
+  for (std::string line; std::getline(file, line);) {
+    const size_t colon = line.find(':');
+    if (colon != std::string::npos && words_of(line)[0] != "lo:")
+      sum += std::stod(words_of(line.substr(colon + 1)).at(kSentColumn));
   }
   return sum;
 }
@@ -59,11 +78,21 @@ double network_counter(const char* path, const std::string& name) {
 
 }  // namespace
 
+std::map<std::string, double> Usage::costs(const std::string& role) const {
+  return {{role + "_cpu_us", cpu_us},
+          {role + "_kernel_us", kernel_us},
+          {role + "_runnable_us", runnable_us},
+          {role + "_switches", switches}};
+}
+
 Usage own_usage() {
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
-  return {.cpu_us = static_cast<double>(std::clock()),
-          .switches = static_cast<double>(usage.ru_nvcsw + usage.ru_nivcsw)};
+  return {
+      .cpu_us = static_cast<double>(std::clock()),
+      .kernel_us = static_cast<double>(usage.ru_stime.tv_sec * 1'000'000 + usage.ru_stime.tv_usec),
+      .runnable_us = runnable_us_of("/proc/thread-self"),
+      .switches = static_cast<double>(usage.ru_nvcsw + usage.ru_nivcsw)};
 }
 
 Usage usage_of(const std::vector<pid_t>& roots) {
@@ -78,6 +107,7 @@ Usage usage_of(const std::vector<pid_t>& roots) {
     const auto field = [&](size_t number) { return std::stod(fields.at(number - 2)); };
     children.emplace(static_cast<pid_t>(field(4)), pid);
     each[pid] = {.cpu_us = microseconds(field(14) + field(15)),
+                 .kernel_us = microseconds(field(15)),
                  .resident_bytes = field(24) * kPageSize};
   }
   Usage sum;
@@ -87,7 +117,8 @@ Usage usage_of(const std::vector<pid_t>& roots) {
     if (!process) continue;
     sum.cpu_us += process.mapped().cpu_us;
     sum.resident_bytes += process.mapped().resident_bytes;
-    sum.switches += switches_of(process.key());
+    sum.kernel_us += process.mapped().kernel_us;
+    add_threads(process.key(), sum);
     for (auto [child, end] = children.equal_range(process.key()); child != end; ++child)
       left.push_back(child->second);
   }
@@ -102,6 +133,9 @@ std::map<std::string, double> machine_counters() {
   return {{"tcp_segments", network_counter("/proc/net/snmp", "OutSegs")},
           {"tcp_messages", network_counter("/proc/net/netstat", "TCPOrigDataSent")},
           {"machine_busy_us", time(1) + time(2) + time(3) + time(6) + time(7)},
+          {"machine_user_us", time(1) + time(2)},
+          {"machine_interrupts_us", time(6) + time(7)},
+          {"link_bytes", link_bytes()},
           {"machine_idle_us", time(4) + time(5)},
           {"machine_stolen_us", time(8)}};
 }

@@ -3,7 +3,9 @@
 Usage: workloads_test.py PATH_OF_LEASEHOLD
 """
 
+import contextlib
 import json
+import socket
 import socketserver
 import subprocess
 import sys
@@ -23,6 +25,22 @@ def start(workload, options):
     return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
 
 
+def merge(reports):
+    with tempfile.TemporaryDirectory() as folder:
+        paths = [Path(folder, str(number)) for number in range(len(reports))]
+        for path, report in zip(paths, reports, strict=True):
+            path.write_text(report)
+        return subprocess.check_output([PROGRAM, "bench", "merge", "--json", *paths])
+
+
+def free_udp_addresses(count):
+    with contextlib.ExitStack() as stack:
+        ports = [stack.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in range(count)]
+        for port in ports:
+            port.bind(("127.0.0.1", 0))
+        return [f"127.0.0.1:{port.getsockname()[1]}" for port in ports]
+
+
 class Workloads(unittest.TestCase):
     def finish(self, process):
         report, errors = process.communicate(timeout=120)
@@ -39,7 +57,8 @@ class Workloads(unittest.TestCase):
         return self.figures(self.finish(start(workload, options)))
 
     def test_relay_reads_everything_through_a_full_node(self):
-        for options in ("--transport shm", "--transport tcp --reads true", "--delete true"):
+        counted = "--transport tcp --reads true"
+        for options in ("--transport shm", counted, "--delete true"):
             (row,) = self.bench("relay", f"{ROLLOUTS} {options}")
             self.assertGreater(row["full_before"], 0.9)
             self.assertGreater(row["operations"], 2 * row["puts"])
@@ -134,12 +153,7 @@ class Workloads(unittest.TestCase):
             self.assertEqual(row["put_bytes"], row["puts"] << 18)
 
     def merged(self, reports):
-        with tempfile.TemporaryDirectory() as folder:
-            paths = [Path(folder, name) for name in "ab"]
-            for path, report in zip(paths, reports, strict=True):
-                path.write_text(report)
-            merged = subprocess.check_output([PROGRAM, "bench", "merge", "--json", *paths])
-        (row,) = self.figures(merged)
+        (row,) = self.figures(merge(reports))
         return row
 
     def test_closed_loop_rates_add_up(self):
@@ -162,6 +176,46 @@ class Workloads(unittest.TestCase):
         row = self.merged(reports)
         self.assertEqual(row["fetched_bytes"], 8 << 20)
         self.assertEqual(row["puts"], sum(self.figures(report)[0]["puts"] for report in reports))
+
+    def on_machines(self, roles, absent=0):
+        """Each role's report, from machines that share one node. Others never start."""
+        serve = [PROGRAM, "serve", "--listen", "127.0.0.1:0", "--memory", "256MiB"]
+        with subprocess.Popen(serve, stdout=subprocess.PIPE, text=True) as node:
+            try:
+                options = f"{ROLLOUTS} --address {node.stdout.readline().split()[1]} --fill none"
+                couriers = ",".join(free_udp_addresses(len(roles) + absent))
+                options += f" --couriers {couriers} --start-at {time.time() + 2} --duration 1s"
+                runs = [
+                    start("relay", f"{options} --machine {number} {role}")
+                    for number, role in enumerate(roles)
+                ]
+                return [self.finish(run) for run in runs]
+            finally:
+                node.terminate()
+
+    def test_every_object_is_read_on_another_machine(self):
+        for options in ("", "--reads true"):
+            reports = self.on_machines([f"--rate 300 {options}", f"--rate 1500 {options}"])
+            first, second = (self.figures(report)[0] for report in reports)
+            self.assertNotEqual(first["objects_put"], second["objects_put"])
+            self.assertEqual(first["objects_received"], second["objects_put"])
+            self.assertEqual(second["objects_received"], first["objects_put"])
+
+    def test_a_machine_that_never_starts_costs_only_its_own_report(self):
+        reports = self.on_machines(["--rate 0 --sizes 100B"] * 2, absent=1)
+        merged = json.loads(merge([*reports, ""]))
+        self.assertEqual(merged["missing"][1:], ["machine 2"])
+        self.assertEqual([machine["machine"] for machine in merged["machines"]], [0, 1])
+        row = merged["rows"][0]["figures"]
+        self.assertGreater(row["objects_put"], 0)
+        self.assertEqual(row["objects_received"], row["objects_put"])
+
+    def test_objects_that_no_machine_takes_are_counted_and_stop_a_closed_loop(self):
+        (report,) = self.on_machines(["--rate 0"], absent=1)
+        (row,) = self.figures(report)
+        self.assertIn(row["objects_put"], range(1, 17))
+        self.assertEqual(row["objects_not_handed_over"], row["objects_put"])
+        self.assertEqual(row["relayed_per_second"], 0)
 
     def test_a_jobs_secret_is_enough_under_its_prefix(self):
         serve = [PROGRAM, "serve", "--listen", "127.0.0.1:0", "--memory", "64MiB"]
