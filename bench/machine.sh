@@ -1,5 +1,6 @@
 #!/bin/bash
 # One machine's part in a benchmark on many. Run the same command on each, after bench/bundle.sh.
+# bench/series.sh runs a whole comparison with it.
 #
 #   bench/machine.sh start STORE                    the server, and on the first host etcd
 #   bench/machine.sh relay STORE START [OPTION...]  prints a report, for `leasehold bench merge`
@@ -15,22 +16,37 @@
 #   HOSTS   the cluster's machines, separated by spaces; an even number, for memcached's pairs
 #   INDEX   this machine's place among them, from 0
 #   MIB     each server's memory (512)
+#   PORT    the first of 8 ports that it uses (7400), so that stores can run side by side
 #   STATE   a folder for logs and process ids (/tmp/leasehold-machine)
 #   ETCD    the URL of an etcd that runs already, if the first host is not to have one
 #   EXTRA   more options for the server
+#
+# The relay's objects are always read on other machines than wrote them.
 set -euo pipefail
 
 [[ $# -ge 1 ]] || { sed -n '2,/^set /s/^# \?//p' "$0" >&2 && exit 2; }
 action=$1 store=${2:-}
 bundle=$(cd "$(dirname "$0")/../build/bundle" && pwd)
 export LD_LIBRARY_PATH=$bundle/lib
-state=${STATE:-/tmp/leasehold-machine} mib=${MIB:-512}
+state=${STATE:-/tmp/leasehold-machine} mib=${MIB:-512} port=${PORT:-7400}
+metrics_port=$((port + 1)) etcd_port=$((port + 2)) courier_port=$((port + 4))
 read -ra hosts <<<"${HOSTS:-}"
 read -ra extra <<<"${EXTRA:-}"
 mkdir -p "$state"
 ulimit -n "$(ulimit -Hn)"
 
 address_of() { getent ahostsv4 "${hosts[$1]}" | awk 'NR == 1 { print $1 }'; }
+
+# A list for each of HOSTS. Looking up hundreds of names takes seconds, so it is kept.
+all_addresses() {
+  local file
+  file=$state/addresses-$(cksum <<<"$HOSTS" | cut -d ' ' -f 1)
+  if [[ ! -f $file ]]; then
+    for n in "${!hosts[@]}"; do address_of "$n"; done >"$file.new"
+    mv "$file.new" "$file"
+  fi
+  cat "$file"
+}
 
 launch() {
   "$bundle/bin/$2" "${@:3}" >>"$state/$1.log" 2>&1 </dev/null &
@@ -41,41 +57,43 @@ running() { [[ -f $state/$1.pid ]] && grep -qsa "$bundle/bin/" "/proc/$(<"$state
 
 start() {
   local own etcd
-  own=$(address_of "$INDEX") etcd=${ETCD:-http://$(address_of 0):2379}
+  own=$(address_of "$INDEX") etcd=${ETCD:-http://$(address_of 0):$etcd_port}
+  all_addresses >/dev/null
   if [[ $store == memcached ]]; then # As in peers/cluster.py.
-    launch server memcached --user="$(id -un)" --listen="$own:7411" --memory-limit="$mib" --threads=1 \
-      --max-item-size=16m --max-reqs-per-event=1000 --conn-limit=4000 --enable-largepages --disable-cas \
+    launch server memcached --user="$(id -un)" --listen="$own:$port" --memory-limit="$mib" --threads=1 \
+      --max-item-size="$((mib / 4 < 128 ? mib / 4 : 128))m" --max-reqs-per-event=1000 \
+      --conn-limit=16384 --enable-largepages --disable-cas \
       --extended=hashpower=17,hash_algorithm=xxh3,no_lru_maintainer,no_lru_crawler,slab_automove=0 \
       "${extra[@]}"
     return
   fi
   if [[ $INDEX == 0 && -z ${ETCD:-} ]] && ! running etcd; then
-    launch etcd etcd --data-dir "$state/etcd" --listen-client-urls "$etcd" --advertise-client-urls "$etcd"
+    launch etcd etcd --data-dir "$state/etcd" --listen-client-urls "$etcd" \
+      --advertise-client-urls "$etcd" --listen-peer-urls "http://127.0.0.1:$((etcd_port + 1))"
   fi
-  # Release 0.3.0, which may be run for comparison, needs neither step.
-  if [[ $("$bundle/bin/$store" --help) == *" init "* ]]; then
-    if [[ $INDEX == 0 && $action == start ]]; then launch init "$store" init --etcd "$etcd" --timeout 60s; fi
-    export LEASEHOLD_SEGMENT=none
-  fi
+  if [[ $INDEX == 0 && $action == start ]]; then launch init "$store" init --etcd "$etcd" --timeout 60s; fi
   install --mode 600 "$bundle/secret" "$state/secret"
-  launch server "$store" serve --memory "${mib}MiB" --listen "$own:7400" --host "${hosts[INDEX]}" \
-    --secret-file "$state/secret" --etcd "$etcd" --metrics "$own:7401" "${extra[@]}"
+  launch server "$store" serve --memory "${mib}MiB" --listen "$own:$port" --host "${hosts[INDEX]}" \
+    --secret-file "$state/secret" --etcd "$etcd" --metrics "$own:$metrics_port" \
+    --segment none --socket-dir none "${extra[@]}"
 }
 
 relay() {
-  local program=$store address="" options=(--secret-file "$state/secret" --transport tcp)
+  local program=$store all address options=(--secret-file "$state/secret")
+  mapfile -t all < <(all_addresses)
   if [[ $store == memcached ]]; then
-    for ((n = 0; n < ${#hosts[@]}; n += 2)); do
-      address+=",$(address_of $n):7411+$(address_of $((n + 1))):7411"
-    done
+    address=$(printf "%s:$port+%s:$port," "${all[@]}")
     program=leasehold options=(--store memcached --memory "$((mib * ${#hosts[@]} / 2))MiB")
   else
-    address=",$(address_of "$INDEX"):7400,$(address_of 0):7400"
+    address="${all[INDEX]}:$port,${all[0]}:$port,"
+  fi
+  if [[ $action == relay ]]; then
+    options+=(--couriers "$(printf "%s:$courier_port\n" "${all[@]}" | paste -sd ,)")
   fi
   if running server; then options+=(--server-pids "$(<"$state/server.pid")"); fi
-  "$bundle/bin/$program" bench "$action" --json --address "${address:1}" "${options[@]}" \
-    --machines "${#hosts[@]}" --start-at "$1" --loaders 2 --writers 4 --readers 6 \
-    --warmup 2s --duration 12s "${@:2}"
+  LEASEHOLD_HOST=${hosts[INDEX]} exec "$bundle/bin/$program" bench "$action" --json \
+    --address "${address%,}" "${options[@]}" --machines "${#hosts[@]}" --machine "$INDEX" \
+    --start-at "$1" --loaders 2 --writers 4 --readers 6 --warmup 2s --duration 12s "${@:2}"
 }
 
 end() {
@@ -87,7 +105,7 @@ sleep_until() { sleep "$(awk "BEGIN { left = $1 - $EPOCHREALTIME; print (left > 
 
 # Whether the server at an address is ready, and was started after a given time.
 ready_since() {
-  (exec 3<>"/dev/tcp/$1/7401" && printf 'GET /metrics HTTP/1.0\r\n\r\n' >&3 && cat <&3) 2>/dev/null |
+  (exec 3<>"/dev/tcp/$1/$metrics_port" && printf 'GET /metrics HTTP/1.0\r\n\r\n' >&3 && cat <&3) 2>/dev/null |
     awk -v since="$2" -v now="$EPOCHREALTIME" '
       /^leasehold_cluster_caught_up / { ready = $2 }
       /^leasehold_uptime_seconds / { fresh = now - $2 > since - 1 }

@@ -1,4 +1,8 @@
-"""`relay` in the cluster's shape, on one machine: 60 servers, two copies, and clients by TCP."""
+"""`relay` in the cluster's shape, on one machine: 60 servers and two copies.
+
+With named keys, every client uses TCP. By reference, each server stands for a host, and a client
+uses shared memory with its own host's node. memcached is then placed alike.
+"""
 
 from collections.abc import Iterator
 from dataclasses import replace
@@ -9,7 +13,7 @@ from setups import clients, scaled
 
 SERVERS = 60
 MODELS = ("model", "indexed-model")  # See bench/roofline. They run only if --only names them.
-OPERATIONS_PER_OBJECT = 2.5  # One put, and one read or two.
+PLACING_STORES = ("leasehold", "memcached")
 FLAT_LRU = "--extended=hashpower=17,no_lru_maintainer,no_lru_crawler,slab_automove=0"
 
 
@@ -38,9 +42,6 @@ def relay(
             rows = replace(context, program=program).bench("relay", options | run | chosen)
             options["fill"] = "none"
             outcome, figures = rows[-1]
-            if "client_cpu_us_per_object" not in figures and figures:  # From an older program.
-                cpu = figures["client_cpu_us_per_op"] + figures["node_cpu_us_per_op"]
-                figures["cpu_us_per_object"] = OPERATIONS_PER_OBJECT * cpu
             yield label, {} if outcome == "none sustained" else figures
 
 
@@ -53,44 +54,64 @@ def variants(context: Context, setup: Setup, run: Options) -> dict[str, Options]
     return runs
 
 
-def in_turn(context: Context, run: Options, grouped: Options) -> Lines:
-    """Every store with every size of group, as many times over as there are turns."""
-    stores = [setup for setup in best() if context.wants(setup)]
-    stores += [
-        shape(name, 1, clients(16, 32)) for name in MODELS if name in context.only.split(",")
-    ]
-    stores += [
-        replace(best()[0], name=f"older build {n}", program=program, extra=extra)
+def named(context: Context, setup: Setup, run: Options, grouped: Options) -> Lines:
+    runs = {"independent keys": run} if 1 in context.groups else {}
+    if not setup.program:
+        runs |= {f"groups of {n}": grouped | {"group": n} for n in context.groups if n > 1}
+    return relay(context, setup, runs | variants(context, setup, run))
+
+
+def by_reference(context: Context, setup: Setup, run: Options) -> Lines:
+    """Every host has a writer, as every machine of a cluster has."""
+    writers = max(setup.processes, int(str((setup.relay | run)["writers"])))
+    run = run | {"by_reference": True, "writers": writers}
+    runs = {f"by reference, {label}": each for label, each in variants(context, setup, run).items()}
+    return relay(context, replace(setup, hosts=True), {"by reference": run} | runs)
+
+
+def shapes(context: Context, setup: Setup, run: Options, grouped: Options) -> Lines:
+    if "named" in context.keys:
+        yield from named(context, setup, run, grouped)
+    if "reference" in context.keys and setup.store in PLACING_STORES and not setup.program:
+        yield from by_reference(context, setup, run)
+
+
+def with_older(context: Context, stores: list[Setup]) -> list[Setup]:
+    """The stores that are wanted, and each older build, set up as the first of them."""
+    return [setup for setup in stores if context.wants(setup)] + [
+        replace(stores[0], name=f"older build {n}", program=program, extra=extra or stores[0].extra)
         for n, (program, extra) in enumerate(context.older, 1)
     ]
+
+
+def in_turn(context: Context, stores: list[Setup], run: Options, grouped: Options) -> Lines:
+    """Every store in every shape, as many times over as there are turns."""
     for turn in range(context.turns):
         for setup in stores:
-            runs = {"independent keys": run} if 1 in context.groups else {}
-            if not setup.program:
-                runs |= {f"groups of {n}": grouped | {"group": n} for n in context.groups if n > 1}
-            # Releases up to 0.3.0 start a host agent by default, which lengthens their tail.
-            direct: Options = {"agent": False} if setup.program and run.get("search") else {}
-            own = replace(context, options=direct | context.options)
-            for label, figures in relay(own, setup, runs | variants(context, setup, run)):
+            for label, figures in shapes(context, setup, run, grouped):
                 again = f", turn {turn + 1}" if context.turns > 1 else ""
                 yield f"{setup.name or setup.store}, {label}{again}", figures
 
 
+def sixty(context: Context) -> list[Setup]:
+    models = [name for name in MODELS if name in context.only.split(",")]
+    return with_older(context, best()) + [shape(name, 1, clients(16, 32)) for name in models]
+
+
 def closed_loop(context: Context) -> Lines:
-    return in_turn(context, {"duration": "5s"}, {"duration": "5s"})
+    return in_turn(context, sixty(context), {"duration": "5s"}, {"duration": "5s"})
 
 
 def sustained(context: Context) -> Lines:
     """Few readers make larger calls, but 8 cannot keep up."""
     run: Options = {"search": True, "duration": context.duration, "search_writers": scaled(64)}
-    return in_turn(
-        context, run | {"search_readers": scaled(12)}, run | {"search_readers": scaled(16)}
-    )
+    runs = (run | {"search_readers": scaled(readers)} for readers in (12, 16))
+    return in_turn(context, sixty(context), *runs)
 
 
 def fixed_rates(context: Context) -> Lines:
     """The clients of `sustained`. One unlucky trial can mislead a search, but not these."""
     for rate in (scaled(thousands * 1000) for thousands in (40, 80, 120)):
         run = clients(64, 12) | {"rate": rate, "duration": "5s"}
-        for label, figures in in_turn(context, run, run | clients(64, 16)):
+        for label, figures in in_turn(context, sixty(context), run, run | clients(64, 16)):
             yield f"{rate}/s, {label}", figures

@@ -5,6 +5,7 @@ import json
 import os
 from pathlib import Path
 
+import breakdown
 import pages
 from context import Context
 from parts import PARTS
@@ -28,7 +29,12 @@ def arguments() -> argparse.Namespace:
         "--duration", default="60s", help="of the run that confirms a relay rate; 0 for no search"
     )
     parser.add_argument("--print-only", action="store_true", help="leave the docs as they are")
-    shape = parser.add_argument_group("for the parts `cluster`, `sustained` and `rates`")
+    parser.add_argument("--breakdown", action="store_true", help="also show where the time went")
+    shape = parser.add_argument_group(
+        "for the parts `cluster`, `sustained`, `rates` and `rollouts`"
+    )
+    keys = ["named", "reference"]
+    shape.add_argument("--keys", nargs="+", default=keys, choices=keys, help="who names objects")
     shape.add_argument("--groups", type=int, nargs="+", default=[1, 16, 64], metavar="SIZE")
     shape.add_argument(
         "--variants",
@@ -78,6 +84,7 @@ def main() -> None:
         args.duration,
         args.only,
         raw,
+        args.keys,
         args.groups,
         args.variants,
         args.turns,
@@ -92,7 +99,9 @@ def main() -> None:
         summary.append("|".join([f"[{name}]", *PARTS[name].columns.values()]))
         # Lines of an earlier run are dropped, so that a table is always one side-by-side run.
         results[name] = {"conditions": conditions(name, args), "lines": {}}
+        whole = {}
         for label, figures in PARTS[name].run(context):
+            whole[label] = figures
             kept = {column: figures.get(column) for column in PARTS[name].columns}
             kept = {column: v if v is None else float(f"{v:.4g}") for column, v in kept.items()}
             results[name]["lines"][label] = kept
@@ -101,6 +110,8 @@ def main() -> None:
             cells = (pages.readable(value).replace(",", "") for value in kept.values())
             summary.append("|".join([label, *cells]))
             print(name, summary[-1], flush=True)
+        if args.breakdown:
+            print(breakdown.table(whole), flush=True)
     if not args.print_only:
         pages.write(results, ROOT / "docs/performance.md")
     print("", *summary, sep="\n")

@@ -22,6 +22,7 @@ class Context:
     only: str
     raw: Path  # Every report is appended to this file.
     # For the parts in the cluster's shape:
+    keys: list[str]
     groups: list[int]
     variants: list[str]
     turns: int

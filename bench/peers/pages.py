@@ -34,19 +34,28 @@ def cell(column: str, turns: list[Figures], with_range: bool) -> str:
     return text + (f" in {len(values)} of {len(turns)}" if len(values) < len(turns) else "")
 
 
-def table(part: str, lines: dict[str, Figures]) -> str:
+def turns_of(lines: dict[str, Figures]) -> dict[str, list[Figures]]:
     turns: dict[str, list[Figures]] = {}
     for label, line in lines.items():
         turns.setdefault(re.sub(r", turn \d+$", "", label), []).append(line)
+    return turns
+
+
+def markdown(rows: list[list[str]]) -> str:
+    rule = ["---", *["--:"] * (len(rows[0]) - 1)]
+    return "".join(f"| {' | '.join(row)} |\n" for row in (rows[0], rule, *rows[1:]))
+
+
+def table(part: str, lines: dict[str, Figures]) -> str:
     columns = {
         column: heading
         for column, heading in PARTS[part].columns.items()
         if any(line.get(column) is not None for line in lines.values())
     }
-    rows = [["", *columns.values()], ["---", *["--:"] * len(columns)]]
-    for label, each in turns.items():
+    rows = [["", *columns.values()]]
+    for label, each in turns_of(lines).items():
         rows.append([label, *(cell(column, each, n == 0) for n, column in enumerate(columns))])
-    return "".join(f"| {' | '.join(row)} |\n" for row in rows)
+    return markdown(rows)
 
 
 def write(results: Results, page: Path) -> None:

@@ -1,8 +1,8 @@
-"""`relay` with rollouts of several MiB: six servers, two copies, and clients by TCP."""
+"""`relay` with rollouts of several MiB: six servers and two copies, in the shapes of cluster.py."""
 
 from dataclasses import replace
 
-from cluster import FLAT_LRU, relay
+from cluster import FLAT_LRU, in_turn, with_older
 from context import Context, Lines
 from servers import Options, Setup
 from setups import clients, scaled
@@ -23,7 +23,5 @@ def closed_loop(context: Context) -> Lines:
     ]
     # It cannot release a lease, so a longer one would soon hold all of its memory.
     stores.append(replace(stores[0], store="mooncake", lease_ttl="1s"))
-    for turn in range(context.turns):
-        for setup in filter(context.wants, stores):
-            again = f", turn {turn + 1}" if context.turns > 1 else ""
-            yield from relay(context, setup, {setup.store + again: LOAD})
+    plain = replace(context, groups=[1], variants=[])
+    return in_turn(plain, with_older(context, stores), LOAD, LOAD)
