@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "client/queue/queue_census.h"
+#include "client/queue/queue_parts.h"
 #include "client/queue/queue_put.h"
 #include "client/queue/queue_take.h"
 #include "client/reads/lookup.h"

@@ -10,8 +10,5 @@ namespace leasehold::client {
 
 std::vector<Result<>> put_items(Core& core, std::string_view queue, uint64_t limit,
                                 std::span<const QueueItem> items, const QueuePutOptions& options);
-// These have only one place to go, and wait for its failover. They take effect once by their names.
-std::vector<Result<>> put_parts(Core& core, std::string_view queue, uint64_t limit,
-                                const QueueParts& parts, const QueuePutOptions& options);
 
 }  // namespace leasehold::client

@@ -1,0 +1,188 @@
+#include "client/queue/queue_parts.h"
+
+#include <set>
+
+#include "base/error.h"
+#include "client/core/questions.h"
+#include "client/core/stopwatch.h"
+#include "client/queue/queue_census.h"
+#include "client/queue/queue_writes.h"
+#include "client/reads/lookup.h"
+#include "client/writes/write.h"
+
+namespace leasehold::client {
+namespace {
+
+constexpr Duration kFirstWaitForAShare = 500ms;
+constexpr Duration kLongestWaitForAShare = 2s;  // Before other nodes are asked for theirs again.
+
+struct PartsTask {
+  Call& call;
+  std::string_view queue;
+  uint64_t limit;
+  const QueuePutOptions& options;
+};
+
+Result<> check_parts(const QueueParts& parts) {
+  if (parts.parts == 0 || parts.parts > wire::kMaxParts)
+    return fail(Errc::kInvalidArgument, "parts is from 1 to {}", wire::kMaxParts);
+  if (parts.names.size() != parts.values.size() || parts.names.size() > parts.parts) {
+    return fail(Errc::kInvalidArgument,
+                "{} names were given for {} values, of an item with {} parts", parts.names.size(),
+                parts.values.size(), parts.parts);
+  }
+  const auto is_name = [](std::string_view name) {
+    return !name.empty() && name.size() <= wire::kMaxPartName;
+  };
+  if (!is_name(parts.item) || !std::ranges::all_of(parts.names, is_name))
+    return fail(Errc::kInvalidArgument, "the name of an item or a part has 1 to {} bytes",
+                wire::kMaxPartName);
+  if (std::set(parts.names.begin(), parts.names.end()).size() < parts.names.size())
+    return Error{Errc::kInvalidArgument, "a part's name was given twice"};
+  for (const QueueItem& value : parts.values) LH_TRY(check_item(value, 0));
+  return {};
+}
+
+// Some parts of one item, from the first attempt until each has its result.
+class PartsPut {
+ public:
+  PartsPut(const PartsTask& task, const QueueParts& parts)
+      : task_(task),
+        call_(task.call),
+        parts_(parts),
+        id_(wire::AssemblyId::of(task.queue, parts.item)),
+        results_(parts.values.size()) {
+    for (size_t i = 0; i < parts.values.size(); ++i) {
+      const QueueItem& value = parts.values[i];
+      keys_.push_back(wire::PartKey{task.queue, parts.item, parts.names[i], parts.parts,
+                                    value.step.value_or(wire::kNoStep), value.format}
+                          .text());
+      bytes_ += size_of(value);
+      left_.push_back(i);
+    }
+  }
+
+  std::vector<Result<>> run() {
+    Result<> going;
+    while (!left_.empty() && going.ok()) {
+      const Result<std::shared_ptr<const Routes>> routes = call_.core().router.routes(call_);
+      going = routes.ok() ? step(**routes) : routes.error();
+    }
+    for (const size_t i : left_) results_[i] = going;
+    return std::move(results_);
+  }
+
+ private:
+  using Others = wire::Admit::Others;
+
+  Result<> step(const Routes& routes) {
+    if (routes.map.hashing != Hashing::kByGroup)
+      return Error{Errc::kInvalidArgument,
+                   "items of parts need a cluster that has groups of keys turned on"};
+    Endpoint* head = routes.head_of(id_.partition);
+    wire::Confirm confirm{task_.queue};
+    Result<> admitted = head == nullptr ? Error{Errc::kUnavailable,
+                                                "the node that heads the item's partition is down"}
+                                        : admit(routes, *head, confirm);
+    if (!admitted.ok() && admitted.error().code == Errc::kFull)
+      return refusals_++ > 0 && wait_left() <= 0s ? admitted : Result<>();
+    if (!admitted.ok() && admitted.error().code != Errc::kUnavailable) return admitted;
+    if (admitted.ok()) {
+      store();
+      send_confirm(call_, *head, confirm);  // It also wakes a taker.
+    } else {
+      call_.note(admitted.error());
+    }
+    return left_.empty() ? Result<>() : call_.pause();
+  }
+
+  Duration wait_left() const { return call_.started() + task_.options.wait - boot_time(); }
+
+  // Such items are spread as partitions are, and so is their limit. But names spread them unevenly,
+  // and they can go nowhere else. So a node that has refused one may use what the others do not.
+  std::pair<uint64_t, Others> share_of_head(const Routes& routes) {
+    const uint16_t head = routes.way(id_.partition).head;
+    if (refusals_ == 0) return {even_share(routes, head), Others::kUnasked};
+    uint64_t unused = task_.limit;
+    Others others = Others::kWithinTheirShares;
+    const Duration timeout = call_.core().placement.silence_timeout(0);
+    const Census census =
+        take_census(call_, routes, {.queue = task_.queue, .borrows = true}, timeout);
+    for (const Census::Node& node : census.nodes) {
+      if (node.member == head) continue;
+      unused -= std::min(unused, node.bytes_for_limit);
+      if (node.bytes_for_limit > even_share(routes, node.member)) others = Others::kMayBorrow;
+    }
+    return {unused, others};
+  }
+
+  uint64_t even_share(const Routes& routes, uint16_t member) const {
+    const uint64_t headed = routes.duties[member].heads;
+    return task_.limit / kPartitions * headed + task_.limit % kPartitions * headed / kPartitions;
+  }
+
+  Result<> admit(const Routes& routes, Endpoint& head, wire::Confirm& confirm) {
+    if (task_.limit == 0 || in_doubt_) return {};
+    const Stopwatch::During phase(call_, Stopwatch::Phase::kLimit);
+    const wire::PartKey earlier{.queue = task_.queue, .item = parts_.item, .weak_hash = true};
+    const auto [share, others] = share_of_head(routes);
+    const Duration wait = std::clamp<Duration>(
+        wait_left(), 0s,
+        std::min<Duration>(refusals_ * kFirstWaitForAShare, kLongestWaitForAShare));
+    confirm.admission = call_.core().next_write_id();
+    Call attempt = call_.one_attempt(wait, call_.core().placement.silence_timeout(0));
+    const Question request(wire::Admit{
+        task_.queue, confirm.admission, bytes_ * parts_.parts / keys_.size(), share, wait,
+        refusals_ == 0 || wait < wait_left(), id_, earlier.assembly().hash, wait_left(), others});
+    const Question undo(confirm);
+    LH_TRY(ask(attempt, head, request, &undo));
+    return {};
+  }
+
+  void store() {
+    const PutOptions options{{.keep = true, .ttl = task_.options.ttl}, true, task_.options.wait};
+    std::vector<PutItem> puts;
+    puts.reserve(left_.size());
+    for (const size_t i : left_) puts.push_back(put_of(parts_.values[i], keys_[i], options));
+    const std::vector<Attempted> attempts = put_once(call_, puts, false);
+    const std::vector<size_t> tried = std::exchange(left_, {});
+    for (size_t n = 0; n < tried.size(); ++n) {
+      if (attempts[n].result.ok()) continue;
+      const Error& error = attempts[n].result.error();
+      if (error.code == Errc::kUnavailable) {
+        left_.push_back(tried[n]);
+      } else {
+        results_[tried[n]] = in_doubt_ && error.code == Errc::kFull
+                                 ? Error{Errc::kUnavailable, error.message}
+                                 : error;
+      }
+    }
+    in_doubt_ |= std::ranges::any_of(attempts, &Attempted::in_doubt);
+  }
+
+  const PartsTask& task_;
+  Call& call_;
+  const QueueParts& parts_;
+  const wire::AssemblyId id_;
+  std::vector<std::string> keys_;
+  uint64_t bytes_ = 0;
+  std::vector<size_t> left_;
+  int refusals_ = 0;  // For the limit.
+  bool in_doubt_ = false;
+  std::vector<Result<>> results_;
+};
+
+}  // namespace
+
+std::vector<Result<>> put_parts(Core& core, std::string_view queue, uint64_t limit,
+                                const QueueParts& parts, const QueuePutOptions& options) {
+  for (const Result<>& valid : {check_wait(options.wait), check_parts(parts)}) {
+    if (!valid.ok()) return {parts.values.size(), valid};
+  }
+  Call call(core, options.wait);
+  Stopwatch watch(call, "queue put", queue, parts.values.size());
+  const PartsTask task{call, queue, limit, options};
+  return PartsPut(task, parts).run();
+}
+
+}  // namespace leasehold::client

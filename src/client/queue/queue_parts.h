@@ -1,0 +1,12 @@
+// Puts parts of an item. They have only one place to go, and wait for its failover. They take
+// effect once by their names.
+#pragma once
+
+#include "client/core/call.h"
+
+namespace leasehold::client {
+
+std::vector<Result<>> put_parts(Core& core, std::string_view queue, uint64_t limit,
+                                const QueueParts& parts, const QueuePutOptions& options);
+
+}  // namespace leasehold::client

@@ -1,0 +1,36 @@
+#include "client/queue/queue_writes.h"
+
+#include "base/error.h"
+#include "client/core/questions.h"
+
+namespace leasehold::client {
+namespace {
+
+// Sends it for no reply. False unless all of it has left.
+bool post(Endpoint& head, const wire::Confirm& confirm) {
+  const Time now = boot_time();
+  const rpc::Reactor::Scope reactor;
+  Stream* stream = head.open_stream(*reactor, now);
+  if (stream == nullptr) return false;
+  wire::append_request(stream->out.text(), 0, confirm);
+  reactor->flush(now);
+  return stream->out.empty();
+}
+
+}  // namespace
+
+Result<> check_item(const QueueItem& item, uint64_t limit) {
+  if (item.step == wire::kNoStep)
+    return fail(Errc::kInvalidArgument, "a step is below {}", wire::kNoStep);
+  if (limit == 0 || size_of(item) <= limit) return {};
+  return fail(Errc::kInvalidArgument, "an item of {} is larger than the queue's limit of {}",
+              format_size(size_of(item)), format_size(limit));
+}
+
+void send_confirm(Call& call, Endpoint& head, const wire::Confirm& confirm) {
+  if (confirm.admission == 0 && post(head, confirm)) return;
+  Call attempt = call.one_attempt(0s, call.core().placement.silence_timeout(0));
+  clean_up(attempt, head, Question(confirm));
+}
+
+}  // namespace leasehold::client

@@ -1,0 +1,21 @@
+// What the puts of whole items and those of parts have in common.
+#pragma once
+
+#include "client/core/call.h"
+#include "wire/queue_messages.h"
+
+namespace leasehold::client {
+
+inline PutItem put_of(const QueueItem& item, std::string_view key = {},
+                      const PutOptions& options = {}) {
+  return {key, item.data, options, item.header, item.rest};
+}
+
+inline uint64_t size_of(const QueueItem& item) { return put_of(item).size(); }
+
+Result<> check_item(const QueueItem& item, uint64_t limit);
+
+// If it is lost, the items only leave receipts. An admission must end before the next is asked for.
+void send_confirm(Call& call, Endpoint& head, const wire::Confirm& confirm);
+
+}  // namespace leasehold::client
