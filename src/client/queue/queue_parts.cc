@@ -68,7 +68,7 @@ class PartsPut {
       const Result<std::shared_ptr<const Routes>> routes = call_.core().router.routes(call_);
       going = routes.ok() ? step(**routes) : routes.error();
     }
-    for (const size_t i : left_) results_[i] = going;
+    for (const size_t i : left_) results_[i] = error_of_put(going.error(), in_doubt_);
     return std::move(results_);
   }
 
@@ -152,9 +152,7 @@ class PartsPut {
       if (error.code == Errc::kUnavailable) {
         left_.push_back(tried[n]);
       } else {
-        results_[tried[n]] = in_doubt_ && error.code == Errc::kFull
-                                 ? Error{Errc::kUnavailable, error.message}
-                                 : error;
+        results_[tried[n]] = error_of_put(error, in_doubt_ || attempts[n].in_doubt);
       }
     }
     in_doubt_ |= std::ranges::any_of(attempts, &Attempted::in_doubt);

@@ -49,10 +49,7 @@ class Run {
       const Result<std::shared_ptr<const Routes>> routes = call_.core().router.routes(call_);
       going = routes.ok() ? step(**routes) : routes.error();
     }
-    for (const Entry& entry : left_) {
-      const bool unsure = entry.in_doubt && going.error().code == Errc::kFull;
-      *entry.result = unsure ? Error{Errc::kUnavailable, going.error().message} : going.error();
-    }
+    for (const Entry& entry : left_) *entry.result = error_of_put(going.error(), entry.in_doubt);
     return going;
   }
 
@@ -249,7 +246,7 @@ class Run {
         confirm.items.push_back({target.partition, **result});
       if (result.ok() && (*result || entry.in_doubt)) continue;
       if (!result.ok() && result.error().code == Errc::kInvalidArgument && !entry.in_doubt) {
-        *entry.result = result.error();
+        *entry.result = error_of_put(result.error(), attempts[i].in_doubt);
         continue;
       }
       if (!result.ok() && (trouble.ok() || trouble.error().code == Errc::kFull))

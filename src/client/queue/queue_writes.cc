@@ -27,6 +27,11 @@ Result<> check_item(const QueueItem& item, uint64_t limit) {
               format_size(size_of(item)), format_size(limit));
 }
 
+Error error_of_put(const Error& last, bool in_doubt) {
+  if (!in_doubt || last.code == Errc::kUnavailable || last.code == Errc::kInterrupted) return last;
+  return {Errc::kUnavailable, "the put may have happened, and its retry failed: " + last.message};
+}
+
 void send_confirm(Call& call, Endpoint& head, const wire::Confirm& confirm) {
   if (confirm.admission == 0 && post(head, confirm)) return;
   Call attempt = call.one_attempt(0s, call.core().placement.silence_timeout(0));

@@ -15,6 +15,10 @@ inline uint64_t size_of(const QueueItem& item) { return put_of(item).size(); }
 
 Result<> check_item(const QueueItem& item, uint64_t limit);
 
+// Any error but kUnavailable and kInterrupted says that nothing was stored, which is not known once
+// an attempt is in doubt.
+Error error_of_put(const Error& last, bool in_doubt);
+
 // If it is lost, the items only leave receipts. An admission must end before the next is asked for.
 void send_confirm(Call& call, Endpoint& head, const wire::Confirm& confirm);
 
