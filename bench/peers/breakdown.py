@@ -100,7 +100,7 @@ def table(lines: dict[str, Figures]) -> str:
 
 def merged(program: Path, paths: list[Path]) -> Figures:
     """Wrong or failed answers make `merge` exit with 1, and they belong in the table."""
-    command = [program, "bench", "merge", "--json", *paths]
+    command: list[str | Path] = [program, "bench", "merge", "--json", *paths]
     output = subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout
     if not output:
         return {}
