@@ -17,9 +17,33 @@ enum class Errc : uint8_t {
   kInterrupted,      // ClientOptions::interrupted said stop. A write may or may not have happened.
 };
 
+// The cause of an error, for programs. The message is for people, and its words may change.
+// The numbers travel between nodes and clients, so a new one goes at the end of its group.
+enum class Reason : uint8_t {
+  kOther = 0,
+  // With kFull:
+  kMemory = 1,  // Objects that cannot be evicted take the node's memory.
+  kNoPlace,     // The bytes are there, but promised or scattered, or the object table is full.
+  kJobLimit,    // The key's job is at its limit.
+  kQueueLimit,  // The queue is at its limit.
+  // With kUnavailable:
+  kNothingListens = 32,  // The connection was refused.
+  kAnotherNode,          // The address now belongs to another node or process.
+  kNeverSent,            // The time ran out before the request had left.
+  kMalformedReply,
+  kBusy,            // The node answered, and did nothing.
+  kMoved,           // The node no longer serves the key's partition.
+  kNoCompleteCopy,  // Every complete copy of the key's partition is down.
+  kUnconfirmed,     // The write may be on too few copies.
+  kForgotten,       // The nodes can no longer tell whether the write happened.
+  // With kInvalidArgument:
+  kDrainUndone = 64,
+};
+
 struct Error {
   Errc code;
   std::string message;
+  Reason reason = Reason::kOther;
 };
 
 // A value or an Error. Asking for the one that is absent throws std::bad_variant_access.

@@ -15,8 +15,20 @@ Error fail(Errc code, fmt::format_string<Args...> format, Args&&... args) {
   return {code, fmt::format(format, std::forward<Args>(args)...)};
 }
 
+// The same error in other words.
+template <typename... Args>
+Error restate(const Error& cause, fmt::format_string<Args...> format, Args&&... args) {
+  return {cause.code, fmt::format(format, std::forward<Args>(args)...), cause.reason};
+}
+
 inline std::string errno_text(int number = errno) {
   return std::generic_category().message(number);
+}
+
+// For a call on a socket that has failed with that number.
+inline Error socket_error(int number = errno) {
+  return {Errc::kUnavailable, errno_text(number),
+          number == ECONNREFUSED ? Reason::kNothingListens : Reason::kOther};
 }
 
 }  // namespace leasehold

@@ -47,7 +47,7 @@ void check_drain(const Session& session, const std::string& id) {
   const Result<std::string> sent =
       session.client.admin(json{{"op", "drain"}, {"node", id}, {"repeats", true}}.dump());
   if (sent.ok() || sent.error().code == Errc::kUnavailable) return;
-  if (absl::StrContains(sent.error().message, control::kDrainUndone))
+  if (sent.error().reason == Reason::kDrainUndone)
     quit(Exit::kInterrupted, "{}", sent.error().message);
   quit(sent.error());
 }

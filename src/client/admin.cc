@@ -9,9 +9,9 @@ using client::Call;
 
 constexpr Duration kStatsTimeout = 2s;
 
-Result<std::string> message_of(Result<wire::Outcome> outcome) {
-  LH_TRY(outcome);
-  return std::move(outcome->message);
+Result<std::string> text_of(Result<wire::Json> json) {
+  LH_TRY(json);
+  return std::move(json->text);
 }
 
 // Runs `attempt` on the current routes until it gives something other than kUnavailable.
@@ -70,7 +70,7 @@ class StatsRound final : public client::Conversation {
     return true;
   }
   void on_reply(size_t member, const client::Reply& reply) override {
-    Result<std::string> json = message_of(reply.as_reply_to<wire::StatsRequest>());
+    Result<std::string> json = text_of(reply.as_reply_to<wire::StatsRequest>());
     if (!json.ok()) return on_failure(member, json.error(), true);
     nodes_[member].json = std::move(*json);
     answered_ = true;
@@ -146,7 +146,7 @@ Result<std::string> Client::admin(std::string_view request) const {
         usable ? *routes.endpoints[member] : *nodes[call.random() % nodes.size()];
     // An order to a node that is paused or cut off would be carried out whenever that ends.
     LH_TRY(ask(call, node, wire::Ping{}));
-    return message_of(ask(call, node, wire::Admin{request}));
+    return text_of(ask(call, node, wire::Admin{request}));
   });
 }
 

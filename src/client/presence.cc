@@ -22,11 +22,11 @@ constexpr Duration kFirstPresenceRetry = 50ms;
 
 // A census asks only the members that are up, so no other's connection counts.
 Result<> visit(Call& call, Endpoint& node, uint16_t port) {
-  Questions question(call);
+  Questions<wire::ListJobs> question(call);
   question.add(node, wire::ListJobs{port}, kNever);
-  const Result<std::string> answer = question.ask()[0];
+  const auto answer = question.ask()[0];
   LH_TRY(answer);
-  if (wire::JobReport report; wire::decode(*answer, report) && report.serving) return {};
+  if (answer->serving) return {};
   return Error{Errc::kUnavailable, "the node's membership has lapsed"};
 }
 

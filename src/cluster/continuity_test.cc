@@ -58,7 +58,7 @@ class Continuity : public OneNode {
     {
       Context here = context();
       engine_.on_peer_reply(here, *sent_to_, {.id = sent_header_.id},
-                            wire::encode(wire::Outcome{.message = "0"}));
+                            wire::encode(wire::Matches{{0}}));
     }
     pass(20ms);
     EXPECT_EQ(sent_header_.type, wire::Type::kCheckValue);

@@ -17,9 +17,10 @@ uint64_t hash_of(const wire::PieceId& piece) { return hash_bytes(wire::encode(pi
 void Feeders::ask(const wire::AskFeeder& request, Waiter waiter, Time now) {
   const uint64_t hash = hash_of(request.piece);
   const Lock lock(mutex_);
-  if (swarms_.size() >= kMaxSwarms && !swarms_.contains(hash)) return waiter.reply(Status::kOk);
+  if (swarms_.size() >= kMaxSwarms && !swarms_.contains(hash))
+    return waiter.reply_to<wire::AskFeeder>({});
   Swarm& swarm = swarms_[hash];
-  if (swarm.askers.size() >= kMaxNodes) return waiter.reply(Status::kOk);
+  if (swarm.askers.size() >= kMaxNodes) return waiter.reply_to<wire::AskFeeder>({});
   swarm.used_at = now;
   swarm.free_feeder_of(request.node);
   std::erase_if(swarm.holders, [&](const Holder& holder) {
@@ -85,7 +86,7 @@ void Feeders::Swarm::match(Time now) {
     const auto asker = std::ranges::min_element(askers, {}, &Asker::turn);
     *feeder->free_feed(now) = {asker->node, now};
     ++feeder->feeds;
-    asker->waiter.reply(Status::kOk, feeder->node);
+    asker->waiter.reply_to<wire::AskFeeder>({feeder->node});
     askers.erase(asker);
   }
 }

@@ -12,8 +12,11 @@ class FeedersTest : public testing::Test {
  protected:
   // A request's id is the node that asked.
   struct Answers final : Outlet {
-    void reply(uint32_t id, Status status, Version version, std::string /*message*/) override {
-      status == Status::kOk ? void(feeders[id] = version) : void(sent_away.insert(id));
+    void reply(uint32_t id, wire::Response response) override {
+      if (response.status != Status::kOk) return void(sent_away.insert(id));
+      wire::Feeder feeder;
+      EXPECT_TRUE(wire::decode(response.body.value_or(""), feeder));
+      feeders[id] = feeder.node;
     }
     bool closed() const override { return false; }
 

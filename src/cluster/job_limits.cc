@@ -72,7 +72,7 @@ void refuse_for_job(const JobRecord& job, store::Account& account, const wire::R
                     const Waiter& waiter) {
   LH_PROBE("jobs.refused");
   if (!request.tentative) ++account.refusals;
-  waiter.reply(Status::kFull, 0, why_job_is_full(job, account, request.size));
+  waiter.reply(Status::kFull, 0, {why_job_is_full(job, account, request.size), Reason::kJobLimit});
 }
 
 // Stands in for a put's outlet, to keep its charge or to explain its refusal.
@@ -86,9 +86,10 @@ class JobOutlet final : public Outlet {
     waiter.outlet = std::move(outlet);
   }
 
-  void reply(uint32_t id, Status status, Version version, std::string message) override {
-    if (status == Status::kFull && !why_full_.empty()) message = why_full_;
-    if (inner_) inner_->reply(id, status, version, std::move(message));
+  void reply(uint32_t id, wire::Response response) override {
+    if (response.status == Status::kFull && !why_full_.empty())
+      response.why = {why_full_, Reason::kJobLimit};
+    if (inner_) inner_->reply(id, std::move(response));
   }
   bool closed() const override { return !inner_ || inner_->closed(); }
 
@@ -289,7 +290,7 @@ void JobLimits::expire(Line& line) {
       return true;
     }
     if (waited >= kAskAgainAfter) {
-      std::exchange(request.waiter, {}).reply(Status::kStale, 0, "the job has no room yet");
+      std::exchange(request.waiter, {}).reply(Status::kQueued, 0, "the job has no room yet");
       request.heard_at = now;
     }
     return false;

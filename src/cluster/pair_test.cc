@@ -57,8 +57,8 @@ struct Connection final : Outlet {
     return made;
   }
 
-  void reply(uint32_t id, Status status, Version version, std::string message) override {
-    session->reply(id, status, version, std::move(message));
+  void reply(uint32_t id, wire::Response response) override {
+    session->reply(id, std::move(response));
   }
   bool closed() const override { return false; }
 

@@ -43,7 +43,7 @@ class QueueService {
   // The nodes whose answers a take has had to wait for, and since how long ago.
   virtual std::vector<std::pair<NodeId, Duration>> awaited() = 0;
   virtual void on_peer_reply(Context& context, const wire::Header& header,
-                             const wire::Outcome& outcome) = 0;
+                             std::string_view body) = 0;
 };
 
 }  // namespace leasehold::cluster

@@ -8,13 +8,21 @@ constexpr int64_t kMaxDeferred = 4096;
 
 }  // namespace
 
-void Replies::send(uint32_t id, Status status, Version version, std::string message) {
+void Replies::send(uint32_t id, wire::Response response) {
+  const Status status = response.status;
   timer_.on_reply(id);
   const bool tentative = !tentative_.empty() && tentative_.erase(id) > 0;
   if (!to_peer() && !tentative && (status == Status::kFull || status == Status::kCopyFull))
     ++engine_.puts_refused;
-  wire::append_frame(out_, {.status = status, .id = id, .epoch = engine_.replica.epoch()},
-                     wire::Outcome{version, engine_.replica.ticks(), std::move(message)});
+  wire::Header header{.status = status, .id = id, .epoch = engine_.replica.epoch()};
+  if (!response.body) {
+    return wire::append_frame(out_, header,
+                              wire::Outcome{response.version, engine_.replica.ticks(),
+                                            std::move(response.why.message), response.why.reason});
+  }
+  header.size = static_cast<uint32_t>(response.body->size());
+  wire::Encoder{out_}(header);
+  out_.append(*response.body);
 }
 
 void Replies::send_read(uint32_t id, Reads::Answer answer) {

@@ -12,7 +12,15 @@ class Replies {
   Replies(Engine& engine, wire::Role role, std::string& out, std::weak_ptr<Outlet> outlet)
       : engine_(engine), role_(role), out_(out), outlet_(std::move(outlet)) {}
 
-  void send(uint32_t id, Status status, Version version = 0, std::string message = {});
+  void send(uint32_t id, Status status, Version version = 0, wire::Why why = {}) {
+    send(id, {status, version, std::move(why)});
+  }
+  void send(uint32_t id, wire::Response response);
+  template <typename Request>
+  void reply_to(uint32_t id, const typename Request::Reply& body) {
+    timer_.on_reply(id);
+    send_body(id, body);
+  }
   template <typename Body>
   void send_body(uint32_t id, const Body& body) {
     wire::append_frame(out_, {.id = id, .epoch = engine_.replica.epoch()}, body);

@@ -14,10 +14,9 @@ namespace {
 struct Writer final : Outlet {
   enum class Step : uint8_t { kSlot, kAsk, kAwait, kRoom, kPut };
 
-  void reply(uint32_t /*id*/, Status status, Version /*version*/,
-             std::string /*message*/) override {
-    answer = status;
-    if (status == Status::kOk && step == Step::kPut) served->push_back(key);
+  void reply(uint32_t /*id*/, wire::Response response) override {
+    answer = response.status;
+    if (response.status == Status::kOk && step == Step::kPut) served->push_back(key);
   }
   bool closed() const override { return false; }
 
@@ -69,7 +68,7 @@ class RandomWriters : public testing::TestWithParam<int>, public Links {
     session.feed(context, as_bytes(in.append(rest)));
     wire::Header header;
     wire::Decoder{out}(header);
-    if (!out.empty() && writer) writer->reply(1, header.status, 0, {});
+    if (!out.empty() && writer) writer->reply(1, {header.status});
   }
 
   void ask(const std::shared_ptr<Writer>& writer) {

@@ -523,7 +523,8 @@ void RoomQueue::expire() {
     if (!request->answered &&
         silence >= (evicting ? std::min(renewal, kProgressInterval) : renewal)) {
       LH_PROBE("room.told_to_ask_again");
-      request->waiter.reply(wire::Status::kStale, evicting ? 1 : 0, "there is no room yet");
+      request->waiter.reply(evicting ? wire::Status::kMakingRoom : wire::Status::kQueued, 0,
+                            "there is no room yet");
       request->answered = true;
       request->asked_at = now;
       answered_[request->id] = request;

@@ -45,8 +45,8 @@ struct Unreserved {
 class RoomQueue {
  public:
   // A reservation that is neither used nor asked for again within `hold` is taken back. A request
-  // that waits is told kStale well before that, so that its client can renew what it has elsewhere.
-  // It keeps its place if it is then sent again.
+  // that waits is told kQueued well before that, so that its client can renew what it has
+  // elsewhere. It keeps its place if it is then sent again.
   RoomQueue(store::Store& store, const Clock& clock, Duration hold)
       : store_(store), clock_(clock), hold_(hold), surveys_(store, clock, hold) {}
 
@@ -105,7 +105,7 @@ class RoomQueue {
     Time asked_at;
     uint64_t number = 0;     // They rise along the queue.
     bool only_ask = false;   // It waits for a promise.
-    bool answered = false;   // With kStale. It is then in `answered_`.
+    bool answered = false;   // With kQueued. It is then in `answered_`.
     bool reprieved = false;  // Its deadline has been put off.
     Stage stage = Stage::kWaiting;
     store::Effort effort;  // What its last step has left for the next.

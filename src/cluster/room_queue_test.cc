@@ -148,7 +148,7 @@ TEST_F(Waiters, OneThatAsksAgainKeepsItsPlaceAndOneThatDoesNotLosesIt) {
   for (int turn = 0; turn < 5; ++turn) {
     clock_.advance(3s);
     rooms_.expire();
-    if (second) EXPECT_EQ(second->status, wire::Status::kStale);
+    if (second) EXPECT_EQ(second->status, wire::Status::kQueued);
     third = reserve(3, kSmall);
     second = reserve(2, kSmall);
   }
@@ -377,7 +377,7 @@ TEST_F(BetweenSteps, APutThatIsOnlyEvictingIsNotWithoutRoom) {
 TEST_F(BetweenSteps, TheClientSoonHearsOfProgress) {
   clock_.advance(60ms);
   rooms_.expire();
-  EXPECT_EQ(answer_->status, wire::Status::kStale);
+  EXPECT_EQ(answer_->status, wire::Status::kMakingRoom);
 }
 
 TEST_F(BetweenSteps, APutThatCannotFitEvictsNothing) {
@@ -436,9 +436,10 @@ class Dust : public testing::Test {
         rooms_.evict_for_waiter(evictor_);
         rooms_.expire();
       }
-      if (answer->status != wire::Status::kStale) return answer->status.value();
+      if (answer->status != wire::Status::kQueued && answer->status != wire::Status::kMakingRoom)
+        return answer->status.value();
     }
-    return wire::Status::kStale;
+    return wire::Status::kQueued;
   }
 
   store::TestStore store_{2 * kLarge + kSolid};
@@ -502,7 +503,7 @@ TEST_F(Rooms, WhatIsPromisedToOnePutGoesToNoOther) {
   rooms_.expire();
   rooms_.serve(evictor_);
   EXPECT_TRUE(rooms_.holds(4));
-  EXPECT_EQ(unpromised->status, wire::Status::kStale);  // So that its client renews its slot.
+  EXPECT_EQ(unpromised->status, wire::Status::kQueued);  // So that its client renews its slot.
   EXPECT_EQ(reserve(4, kMemory / 2)->status, wire::Status::kOk);
 }
 

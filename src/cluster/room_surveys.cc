@@ -65,7 +65,7 @@ std::optional<wire::Reserve> RoomSurveys::next() {
   for (Question& each : questions_) {
     if (!first && !each.fits) first = each.request;
     if (each.answered || now - each.asked_at < kProgressInterval) continue;
-    each.waiter.reply(wire::Status::kStale, 1, "the room is being surveyed");
+    each.waiter.reply(wire::Status::kMakingRoom, 0, "the room is being surveyed");
     each.answered = true;
     each.asked_at = now;
   }

@@ -20,7 +20,7 @@ class RoomSurveys {
   RoomSurveys(store::Store& store, const Clock& clock, Duration hold)
       : store_(store), clock_(clock), hold_(hold) {}
 
-  // It is told kStale now and then, and keeps its turn if it is sent again. False if it is known
+  // It is told kMakingRoom at times, and keeps its turn if it is sent again. False if it is known
   // not to fit.
   bool ask(const wire::Reserve& question, Waiter waiter);
   // Forgets the question of write `id`, and says whether a value of that size was found to fit.

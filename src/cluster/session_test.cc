@@ -78,10 +78,7 @@ class Runs : public testing::Test, public Links {
   // Feeds it all at once, and gives the statuses of the writes in it.
   std::multiset<wire::Status> write(const std::string& frames) {
     struct Statuses final : Outlet {
-      void reply(uint32_t /*id*/, wire::Status status, Version /*version*/,
-                 std::string /*message*/) override {
-        all.insert(status);
-      }
+      void reply(uint32_t /*id*/, wire::Response response) override { all.insert(response.status); }
       bool closed() const override { return false; }
       std::multiset<wire::Status> all;
     };

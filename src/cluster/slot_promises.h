@@ -47,7 +47,7 @@ class SlotPromises {
     PartitionId partition;
     Waiter waiter;
     Time deadline;
-    std::string why_full;
+    wire::Why why_full;
   };
 
   void grant(uint32_t shard, uint64_t id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -200,10 +200,9 @@ void SnapshotHandler::on(Context& context, uint32_t id, const wire::Snapshot& re
     worst = std::max(worst, take_step(context, shard, request, job, cut));
   context.guard.unlock();
   if (worst != Status::kOk) return replies_.send(id, worst, 0, why_no_snapshot(worst));
-  if (request.step > SnapshotStep::kCut) return replies_.send(id, Status::kOk);
+  if (request.step > SnapshotStep::kCut) return replies_.reply_to<wire::Snapshot>(id, {});
   cut.membership = engine_.jobs.current()->membership;
-  if (request.step == SnapshotStep::kHold)
-    return replies_.send(id, Status::kOk, 0, wire::encode(cut));
+  if (request.step == SnapshotStep::kHold) return replies_.reply_to<wire::Snapshot>(id, cut);
   cut.unfinished_load = engine_.prefix_locks.unfinished_among(request.prefix, LockUse::kLoad);
   cut.unfinished_removal = engine_.prefix_locks.unfinished_among(request.prefix, LockUse::kRemove);
   cut.was_upgraded = engine_.replica.store().began_in_an_earlier_release();
@@ -211,7 +210,7 @@ void SnapshotHandler::on(Context& context, uint32_t id, const wire::Snapshot& re
   cut.load_mark = load_mark_over(engine_, context, request.prefix);
   context.guard.unlock();
   if (engine_.queues != nullptr) cut.limits = engine_.queues->limits_under(request.prefix);
-  replies_.send(id, Status::kOk, 0, wire::encode(cut));
+  replies_.reply_to<wire::Snapshot>(id, cut);
 }
 
 void SnapshotHandler::on(Context& context, uint32_t id, const wire::ReadSnapshot& request) {
@@ -234,7 +233,7 @@ void SnapshotHandler::on(Context& context, uint32_t id, const wire::ReadSnapshot
         describe_past(shard, past, snapshot->item(partition, past.version), then));
   }
   context.guard.unlock();
-  replies_.send(id, Status::kOk, 0, wire::encode(page));
+  replies_.reply_to<wire::ReadSnapshot>(id, page);
 }
 
 void SnapshotHandler::on(Context& /*context*/, uint32_t id, const wire::LockPrefix& request) {
@@ -253,8 +252,7 @@ void SnapshotHandler::on(Context& /*context*/, uint32_t id, const wire::LockPref
     return replies_.send(id, status, 0, "the prefix's lock has ended, or the node has too many");
   const bool follows_a_load = request.use == LockUse::kRemove && rival_lasts == 0s &&
                               engine_.prefix_locks.recalls_load_within(request.prefix);
-  replies_.send(id, Status::kOk, 0,
-                wire::encode(follows_a_load ? wire::kLockFollowsALoad : rival_lasts));
+  replies_.reply_to<wire::LockPrefix>(id, follows_a_load ? wire::kLockFollowsALoad : rival_lasts);
 }
 
 void SnapshotHandler::on(Context& context, uint32_t /*id*/, const wire::ReportLock& report) {
@@ -266,7 +264,7 @@ void SnapshotHandler::on(Context& context, uint32_t id, const wire::MeasurePrefi
   const std::optional<wire::Footprint> page = measure_prefix(engine_, context, request);
   if (!page)
     return replies_.send(id, Status::kBusy, 0, "the node cannot yet tell what room it has");
-  replies_.send(id, Status::kOk, 0, wire::encode(*page));
+  replies_.reply_to<wire::MeasurePrefix>(id, *page);
 }
 
 void SnapshotHandler::on(Context& context, uint32_t id, const wire::PromiseRoom& request) {

@@ -24,10 +24,13 @@ class SnapshotSteps : public OneNode {
     Context here = context();
     EXPECT_TRUE(
         SnapshotHandler(engine_, replies).serve(here, {{.type = wire::Snapshot::kType}, body}));
-    wire::Outcome outcome;
-    EXPECT_TRUE(wire::decode(std::string_view(out).substr(sizeof(wire::Header)), outcome));
+    wire::Header header;
+    wire::Decoder{out}(header);
+    if (header.status != Status::kOk || request.step > wire::Snapshot::Step::kCut)
+      return std::nullopt;
     wire::Cut cut;
-    return wire::decode(outcome.message, cut) ? std::optional(cut) : std::nullopt;
+    EXPECT_TRUE(wire::decode(std::string_view(out).substr(sizeof header), cut));
+    return cut;
   }
 
   void store_the_key() {

@@ -105,7 +105,7 @@ class OneNode : public testing::Test, public Links {
   // The last thing sent was a question for the peer's clock, which is that far ahead.
   void peer_tells_the_time(Duration lead = 0s) {
     ASSERT_EQ(sent_header_.type, wire::Type::kPing);
-    const wire::Outcome answer{static_cast<Version>((engine_.replica.uptime() + lead).count())};
+    const wire::Pong answer{engine_.replica.uptime() + lead};
     {
       Context here = context();
       engine_.on_peer_reply(here, *sent_to_, {.id = sent_header_.id}, wire::encode(answer));

@@ -6,9 +6,9 @@
 namespace leasehold::cluster {
 
 struct Answer : Outlet {
-  void reply(uint32_t /*id*/, wire::Status given, Version with, std::string /*message*/) override {
-    status = given;
-    version = with;
+  void reply(uint32_t /*id*/, wire::Response response) override {
+    status = response.status;
+    version = response.version;
   }
   bool closed() const override { return false; }
 

@@ -91,7 +91,8 @@ Result<> check_drain_stands(const PartitionMap& map, const std::vector<Entry>& o
   Member member = index ? map.members[*index] : Member{};
   obey(member, decode_all<Order>(orders));
   if (member.draining) return {};
-  return fail(Errc::kInvalidArgument, "{}, or etcd has lost the order", kDrainUndone);
+  return Error{Errc::kInvalidArgument, fmt::format("{}, or etcd has lost the order", kDrainUndone),
+               Reason::kDrainUndone};
 }
 
 // Or its undoing.
@@ -109,7 +110,7 @@ void record_drain(Context& context, const Order& order, Time deadline, uint64_t 
     std::vector<NodeId> undone;
     if (!wire::decode(last.value, undone)) undone.clear();
     if (std::erase(undone, order.node) > 0 && order.repeats)
-      return done(Error{Errc::kInvalidArgument, kDrainUndone});
+      return done(Error{Errc::kInvalidArgument, kDrainUndone, Reason::kDrainUndone});
     if (order.repeats) return done(check_drain_stands(*map, outcome->reads[kOrders], order.node));
     std::erase_if(undone, [&](NodeId id) { return !map->find(id); });
     if (order.verb == Verb::kUndrain) {

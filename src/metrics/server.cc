@@ -27,7 +27,7 @@ Result<std::unique_ptr<Server>> Server::start(const std::string& address) {
   std::unique_ptr<Server> server(new Server);
   auto http = HttpServer::start(
       address, [&node = server->node_](std::string_view path) { return page_at(path, node); });
-  if (!http.ok()) return fail(http.error().code, "metrics: {}", http.error().message);
+  if (!http.ok()) return restate(http.error(), "metrics: {}", http.error().message);
   server->http_ = std::move(*http);
   return server;
 }

@@ -37,9 +37,8 @@ class Request final : public rpc::Flow {
  private:
   std::optional<bool> advance(Time /*now*/) override { return false; }
   void on_reply(uint32_t /*number*/, const wire::Frame& frame, Time /*now*/) override {
-    Result<wire::Outcome> outcome = wire::reply_to<wire::Admin>(frame.header.status, frame.body);
-    answer_ =
-        outcome.ok() ? Result(std::move(outcome->message)) : Result<std::string>(outcome.error());
+    Result<wire::Json> json = wire::reply_to<wire::Admin>(frame.header.status, frame.body);
+    answer_ = json.ok() ? Result(std::move(json->text)) : Result<std::string>(json.error());
   }
   bool finished() const override { return answer_.has_value(); }
   bool sending() const override { return false; }

@@ -24,21 +24,15 @@ class JointAnswer final : public cluster::Outlet {
 
   explicit JointAnswer(cluster::Waiter writer) : writer_(std::move(writer)) {}
 
-  void reply(uint32_t id, Status status, Version version, std::string message) override {
-    if (id == kPart) answer_ = {status, version, std::move(message)};
-    if (--awaited_ == 0) writer_.reply(answer_.status, answer_.version, std::move(answer_.message));
+  void reply(uint32_t id, wire::Response response) override {
+    if (id == kPart) answer_ = std::move(response);
+    if (--awaited_ == 0) writer_.reply(std::move(answer_));
   }
   bool closed() const override { return writer_.outlet && writer_.outlet->closed(); }
 
  private:
-  struct Answer {
-    Status status = Status::kOk;
-    Version version = 0;
-    std::string message;
-  };
-
   const cluster::Waiter writer_;
-  Answer answer_;
+  wire::Response answer_;
   std::atomic<int> awaited_{2};
 };
 
@@ -48,9 +42,8 @@ class ReceiptAnswer final : public cluster::Outlet {
   ReceiptAnswer(Registry& registry, std::string_view queue, AssemblyId id)
       : registry_(registry), queue_(queue), id_(id) {}
 
-  void reply(uint32_t /*id*/, Status status, Version /*version*/,
-             std::string /*message*/) override {
-    if (replication::refused(status))
+  void reply(uint32_t /*id*/, wire::Response response) override {
+    if (replication::refused(response.status))
       registry_.with(queue_, [&](Queue& its, Time /*now*/) { its.assemblies.note_no_slot(id_); });
   }
   bool closed() const override { return false; }
@@ -150,7 +143,7 @@ void Assembler::put_last_part(const Locked& at, cluster::Upload& put, const Key&
   const wire::Deliveries deliveries = put.op.deliveries;
   replication::submit(at, std::move(put));
   if (at.pending_for(Key(key)) == nullptr && !at.shard.readable(at.find(Key(key))))
-    return answer->reply(JointAnswer::kSeal, Status::kAbsent, 0, {});  // The part was refused.
+    return answer->reply(JointAnswer::kSeal, {Status::kAbsent});  // The part was refused.
   std::optional<store::Room> room = empty_room(at.replica, at.context);
   put_seal(engine_.replica.lock(at.context, seal), seal.text, deliveries, std::move(room),
            {answer, JointAnswer::kSeal});

@@ -8,9 +8,8 @@ namespace leasehold::queue {
 namespace {
 
 struct Taker final : cluster::Outlet {
-  void reply(uint32_t /*id*/, wire::Status /*status*/, Version /*version*/,
-             std::string message) override {
-    EXPECT_TRUE(wire::decode(message, delivery)) << message;
+  void reply(uint32_t /*id*/, wire::Response response) override {
+    EXPECT_TRUE(wire::decode(response.body.value_or(""), delivery)) << response.why.message;
   }
   bool closed() const override { return false; }
 
@@ -39,8 +38,10 @@ class NewHead : public testing::Test, public cluster::Links {
   void answer_all() {
     for (const auto& [peer, id] : std::exchange(unanswered_, {})) {
       cluster::Context here = context();
+      const bool is_handover = id >= cluster::QueueService::kFirstId;
       engine_.on_peer_reply(here, *peer, {.id = id},
-                            wire::encode(wire::Outcome{engine_.replica.epoch()}));
+                            is_handover ? wire::encode(wire::Heard{engine_.replica.epoch()})
+                                        : wire::encode(wire::Outcome{}));
     }
   }
 

@@ -26,13 +26,11 @@ class RemovalAnswer final : public cluster::Outlet {
     count_down();
   }
 
-  void reply(uint32_t id, Status status, Version version, std::string message) override {
+  void reply(uint32_t id, wire::Response response) override {
     if (id == kClientsOwn) {
-      status_ = status;
-      version_ = version;
-      message_ = std::move(message);
+      own_ = std::move(response);
     } else {
-      unsure_ |= !replication::took_effect(status);
+      unsure_ |= !replication::took_effect(response.status);
     }
     count_down();
   }
@@ -41,15 +39,13 @@ class RemovalAnswer final : public cluster::Outlet {
  private:
   void count_down() {
     if (--awaited_ > 0) return;
-    if (unsure_) return remover_.reply(Status::kUnsure, version_, kUnsettled);
-    remover_.reply(if_all_go_.value_or(status_), version_, if_all_go_ ? "" : std::move(message_));
+    if (unsure_) return remover_.reply(Status::kUnsure, own_.version, kUnsettled);
+    if_all_go_ ? remover_.reply(*if_all_go_, own_.version) : remover_.reply(std::move(own_));
   }
 
   const cluster::Waiter remover_;
   int awaited_ = 2;  // The client's own write, and close().
-  Status status_ = Status::kOk;
-  Version version_ = 0;
-  std::string message_;
+  wire::Response own_;
   std::optional<Status> if_all_go_;
   bool unsure_ = false;
 };
@@ -59,8 +55,9 @@ class FindsNothing final : public cluster::Outlet {
  public:
   explicit FindsNothing(cluster::Waiter remover) : remover_(std::move(remover)) {}
 
-  void reply(uint32_t /*id*/, Status status, Version version, std::string message) override {
-    remover_.reply(status == Status::kOk ? Status::kAbsent : status, version, std::move(message));
+  void reply(uint32_t /*id*/, wire::Response response) override {
+    if (response.status == Status::kOk) response.status = Status::kAbsent;
+    remover_.reply(std::move(response));
   }
   bool closed() const override { return remover_.outlet && remover_.outlet->closed(); }
 

@@ -163,7 +163,7 @@ Matcher::Line::iterator Matcher::leave(Line::iterator taker) {
 }
 
 Matcher::Line::iterator Matcher::answer(Line::iterator taker, const wire::Delivery& delivery) {
-  taker->second.waiter.reply(wire::Status::kOk, 0, wire::encode(delivery));
+  taker->second.waiter.reply_to<wire::Take>(delivery);
   return leave(taker);
 }
 

@@ -13,20 +13,22 @@ constexpr Duration kAdmissionLasts = 10s;  // For a writer that dies, or is cut 
 void Quota::refuse(const Request& request, uint64_t stored) {
   request.waiter.reply(
       wire::Status::kFull, 0,
-      fmt::format("the queue is at its limit: this node holds {} of its share of {}, and {} more "
-                  "does not fit",
-                  format_size(stored), format_size(request.share), format_size(request.bytes)));
+      {fmt::format("the queue is at its limit: this node holds {} of its share of {}, and {} more "
+                   "does not fit",
+                   format_size(stored), format_size(request.share), format_size(request.bytes)),
+       Reason::kQueueLimit});
 }
 
 void Quota::ask(const wire::Admit& request, cluster::Waiter waiter, uint64_t stored, Time now) {
   if (request.item != wire::AssemblyId{} &&
       std::ranges::count(admitted_, request.item, &Request::item) > 0)
-    return waiter.reply(wire::Status::kOk);
+    return waiter.reply_to<wire::Admit>({});
   using Others = wire::Admit::Others;
   lent_ &= request.others != Others::kWithinTheirShares;
   if (lent_ && request.item != wire::AssemblyId{} && request.others == Others::kUnasked)
-    return waiter.reply(wire::Status::kFull, 0,
-                        "other nodes may be using this one's share of the limit");
+    return waiter.reply(
+        wire::Status::kFull, 0,
+        {"other nodes may be using this one's share of the limit", Reason::kQueueLimit});
   // Its writer may have found room that other nodes do not use. Those who came before go first.
   if (request.item != wire::AssemblyId{} && !waiting_.empty())
     waiting_.front().share = std::max(waiting_.front().share, request.share);
@@ -61,7 +63,7 @@ void Quota::serve(uint64_t stored, Time now) {
     }
     if (stored > 0 && stored + first.bytes > first.share) return;
     stored += first.bytes;
-    first.waiter.reply(wire::Status::kOk);
+    first.waiter.reply_to<wire::Admit>({});
     first.deadline = now + kAdmissionLasts;
     admitted_.push_back(std::move(first));
     waiting_.pop_front();
@@ -72,7 +74,7 @@ void Quota::serve(uint64_t stored, Time now) {
 void Quota::admit_other_parts(wire::AssemblyId item) {
   if (item == wire::AssemblyId{}) return;
   std::erase_if(waiting_, [&](const Request& each) {
-    if (each.item == item) each.waiter.reply(wire::Status::kOk);
+    if (each.item == item) each.waiter.reply_to<wire::Admit>({});
     return each.item == item;
   });
 }

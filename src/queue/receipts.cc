@@ -77,7 +77,7 @@ void Receipts::tick(cluster::Engine& engine, cluster::Context& context) {
   }
 }
 
-void Receipts::on_reply(uint32_t id, const Standbys::Census& census) {
+void Receipts::on_reply(uint32_t id, const wire::StandbyCensus& census) {
   const Lock lock(mutex_);
   if (id != request_) return;
   latest_.undecided.insert(census.undecided.begin(), census.undecided.end());

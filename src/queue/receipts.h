@@ -22,7 +22,7 @@ class Receipts {
   void observe(ItemId id, store::Object object, bool live);
   void adopt(const Heads& heads);
   void tick(cluster::Engine& engine, cluster::Context& context);
-  void on_reply(uint32_t id, const Standbys::Census& census);
+  void on_reply(uint32_t id, const wire::StandbyCensus& census);
   size_t size();
   void add_states(PartitionId partition, std::vector<store::ItemState>& states);
 

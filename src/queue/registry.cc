@@ -432,10 +432,10 @@ void Registry::send_letters(Time now) {
   if (!due_.messages.empty()) has_due_ = true;
 }
 
-Registry::Heard Registry::inherit(const wire::Handover& handover) {
+wire::Heard Registry::inherit(const wire::Handover& handover) {
   const Lock lock(mutex_);
   uint64_t& last = last_letters_[handover.incarnation];
-  Heard heard{epoch_};
+  wire::Heard heard{epoch_};
   if (handover.number < last) return heard;
   last = handover.number;
   const Time now = clock_.now();
@@ -481,7 +481,7 @@ void Registry::raise_counts(const wire::Resigned& word, Time now) {
   }
 }
 
-void Registry::on_handover_reply(uint32_t id, Heard heard) {
+void Registry::on_handover_reply(uint32_t id, wire::Heard heard) {
   const Lock lock(mutex_);
   outbox_.on_reply(id, heard.refused);
   succession_.witness(heard.epoch);

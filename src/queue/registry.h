@@ -72,12 +72,8 @@ class Registry {
   void save(std::string_view queue, ItemId id, const store::Shard& shard);
   // Gives the heads by that map.
   Heads adopt(const PartitionMap& map, const Member& self, Duration lease_time);
-  struct Heard {
-    uint64_t epoch = 0;    // Of the receiver's map.
-    bool refused = false;  // It has taken the sender's place, and will not honour some lease.
-  };
-  Heard inherit(const wire::Handover& handover);
-  void on_handover_reply(uint32_t id, Heard heard);
+  wire::Heard inherit(const wire::Handover& handover);
+  void on_handover_reply(uint32_t id, wire::Heard heard);
   void tick();
 
   // Calls `work` with the queue and the time. False if the queue is new and there are too many.

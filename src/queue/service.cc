@@ -169,7 +169,7 @@ void Service::save(Context& context, std::string_view queue, ItemId id) {
 // A copy that has taken over answers a letter too, and may have given the items to another taker.
 void Service::answer(Handout& handout) {
   if (!handout.delivery.items.empty() && !engine_->replica.serving()) registry_.recall(handout);
-  handout.waiter.reply(Status::kOk, 0, wire::encode(handout.delivery));
+  handout.waiter.reply_to<wire::Take>(handout.delivery);
 }
 
 void Service::follow_up(Context& context) {
@@ -187,17 +187,15 @@ void Service::follow_up(Context& context) {
   }
 }
 
-void Service::on_peer_reply(Context& context, const wire::Header& header,
-                            const wire::Outcome& outcome) {
+void Service::on_peer_reply(Context& context, const wire::Header& header, std::string_view body) {
   if (Receipts::awaits(header.id)) {
-    Standbys::Census census{outcome.version};
-    if (header.status == Status::kOk && wire::decode(outcome.message, census.undecided))
-      receipts_.on_reply(header.id, census);
+    if (const auto census = wire::reply_to<wire::Decided>(header.status, body); census.ok())
+      receipts_.on_reply(header.id, *census);
     return;
   }
   if (!Outbox::awaits(header.id)) return standbys_.on_reply(header);
-  if (header.status == Status::kOk)
-    registry_.on_handover_reply(header.id, {outcome.version, !outcome.message.empty()});
+  if (const auto heard = wire::reply_to<wire::Handover>(header.status, body); heard.ok())
+    registry_.on_handover_reply(header.id, *heard);
   follow_up(context);
 }
 
@@ -347,17 +345,17 @@ void Service::on(Context& context, const wire::Hold& request, Waiter& waiter) {
   // The partitions may have another head by now.
   if (!engine_->replica.serving() && !request.items.empty())
     return waiter.reply(Status::kBusy, 0, kLapsed);
-  waiter.reply(Status::kOk, 0, wire::encode(engine_->replica.store().options().timing.ttl));
+  waiter.reply_to<wire::Hold>(engine_->replica.store().options().timing.ttl);
 }
 
 // The sender counts on its leases outlasting this process.
 void Service::on(Context& context, const wire::Handover& request, Waiter& waiter) {
-  const Registry::Heard heard = registry_.inherit(request);
+  const wire::Heard heard = registry_.inherit(request);
   for (const auto& [queue, items, limit] : request.queues) {
     if (limit != 0) registry_.note_limit(queue, limit);
     for (const wire::Passed& passed : items) save(context, queue, passed.lease.item);
   }
-  waiter.reply(Status::kOk, heard.epoch, heard.refused ? "this node is the head" : "");
+  waiter.reply_to<wire::Handover>(heard);
 }
 
 void Service::on(Context& context, const wire::Finish& request, Waiter& waiter) {
@@ -452,17 +450,17 @@ void Service::on(Context& /*context*/, const wire::Confirm& request, Waiter& wai
 void Service::on(Context& context, const wire::Admit& request, Waiter& waiter) {
   if (request.small_job != 0) {
     const uint64_t limit = job_of_queue(*engine_, request.queue).limit;
-    if (limit != 0 && limit <= request.small_job) return waiter.reply(Status::kOk, limit);
+    if (limit != 0 && limit <= request.small_job) return waiter.reply_to<wire::Admit>({limit});
   }
   const std::array ids{request.item, AssemblyId{request.item.partition, request.weak_hash}};
   const auto has_ended = [&](AssemblyId id) {
     return assembler().has_ended(context, request.queue, id);
   };
   if (request.item != AssemblyId{} && std::ranges::any_of(ids, has_ended))
-    return waiter.reply(Status::kOk);
+    return waiter.reply_to<wire::Admit>({});
   with_queue(request.queue, waiter, [&](Queue& queue, Time now) {
     const auto is_begun = [&](AssemblyId id) { return queue.assemblies.find(id) != nullptr; };
-    if (std::ranges::any_of(ids, is_begun)) return waiter.reply(Status::kOk);
+    if (std::ranges::any_of(ids, is_begun)) return waiter.reply_to<wire::Admit>({});
     queue.quota.ask(request, waiter, queue.bytes_for_limit(), now);
   });
 }
@@ -471,12 +469,11 @@ void Service::on(Context& /*context*/, const wire::Inspect& request, Waiter& wai
   if (const Result<> name = wire::check_queue_name(request.queue); !name.ok())
     return waiter.reply(Status::kInvalid, 0, name.error().message);
   if (!engine_->replica.serving()) return waiter.reply(Status::kBusy, 0, kLapsed);
-  waiter.reply(Status::kOk, 0, wire::encode(registry_.inspect(request)));
+  waiter.reply_to<wire::Inspect>(registry_.inspect(request));
 }
 
 void Service::on(Context& context, const wire::Decided& /*request*/, Waiter& waiter) {
-  const Standbys::Census census = standbys_.census(engine_->replica, context);
-  waiter.reply(Status::kOk, census.headed, wire::encode(census.undecided));
+  waiter.reply_to<wire::Decided>(standbys_.census(engine_->replica, context));
 }
 
 void Service::on(Context& /*context*/, const wire::QueueNotice& notice, Waiter& waiter) {

@@ -41,7 +41,7 @@ class Service final : public cluster::QueueService {
   }
   std::vector<std::pair<NodeId, Duration>> awaited() override { return registry_.awaited(); }
   void on_peer_reply(cluster::Context& context, const wire::Header& header,
-                     const wire::Outcome& outcome) override;
+                     std::string_view body) override;
 
   std::map<std::string, QueueStats, std::less<>> stats() { return registry_.stats(); }
   size_t receipts() { return receipts_.size(); }

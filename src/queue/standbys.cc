@@ -104,7 +104,7 @@ uint64_t Standbys::add_those_in_store(std::vector<wire::ItemGroup>& undecided) {
 }
 
 // One that is still being stored, or that only the head has removed, counts too.
-Standbys::Census Standbys::census(cluster::Replica& replica, cluster::Context& context) {
+wire::StandbyCensus Standbys::census(cluster::Replica& replica, cluster::Context& context) {
   std::vector<wire::ItemGroup> undecided;
   const uint64_t headed = add_those_in_store(undecided);
   for (PartitionId id = 0; id < kPartitions; ++id) {

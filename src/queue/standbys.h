@@ -23,11 +23,7 @@ class Standbys {
   void tick(cluster::Engine& engine, cluster::Context& context, Time now);
   void on_reply(const wire::Header& header);
 
-  struct Census {  // See wire::Decided.
-    uint64_t headed = 0;
-    std::vector<wire::ItemGroup> undecided;
-  };
-  Census census(cluster::Replica& replica, cluster::Context& context);
+  wire::StandbyCensus census(cluster::Replica& replica, cluster::Context& context);
 
  private:
   struct Standby {

@@ -31,7 +31,7 @@ const char* explain(Status status) {
     case Status::kUnsure:
       return "the write could not be confirmed on enough copies";
     case Status::kTooOld:
-      return wire::kWhyTooOld;
+      return "the node cannot tell what the write did: it was cut off, or a copy is down";
     case Status::kReserveFirst:
       return "the put must first reserve its room on every copy";
     case Status::kUnknown:
@@ -84,14 +84,14 @@ Verdict admit(const Locked& at, const Upload& upload) {
 }
 
 void answer(const Locked& at, const Waiter& waiter, const Operation& op, Status status,
-            std::string_view why_copy_is_full) {
+            const wire::Why& why_copy_is_full) {
   waiter.reply(status, status == Status::kTooOld ? recent_writes(at).encode() : op.version,
                status == Status::kFull       ? why_full(at.replica.store(), op.size)
-               : status == Status::kCopyFull ? std::string(why_copy_is_full)
-                                             : explain(status));
+               : status == Status::kCopyFull ? why_copy_is_full
+                                             : wire::Why(explain(status)));
 }
 
-std::string why_full(const store::Store& store, uint64_t size) {
+wire::Why why_full(const store::Store& store, uint64_t size) {
   const store::Usage usage = store.usage();
   const char* rest =
       store.out_of_space()
@@ -99,10 +99,12 @@ std::string why_full(const store::Store& store, uint64_t size) {
             "node's segment (usually /dev/shm) is full"
           : "; the rest is wanted by repair or puts that wait, is too scattered, or objects and "
             "tombstones have reached --max-objects";
-  return fmt::format("no room for {}: of {}, {} is leased, {} is kept and {} is being written{}",
-                     format_size(size), format_size(store.capacity()), format_size(usage.leased),
-                     format_size(usage.kept), format_size(usage.writing),
-                     usage.free + usage.evictable >= size ? rest : "");
+  const bool has_the_bytes = usage.free + usage.evictable >= size;
+  return {
+      fmt::format("no room for {}: of {}, {} is leased, {} is kept and {} is being written{}",
+                  format_size(size), format_size(store.capacity()), format_size(usage.leased),
+                  format_size(usage.kept), format_size(usage.writing), has_the_bytes ? rest : ""),
+      has_the_bytes ? Reason::kNoPlace : Reason::kMemory};
 }
 
 }  // namespace leasehold::replication

@@ -12,8 +12,8 @@ Verdict admit(const Locked& at, const Upload& upload);
 wire::RecentWrites recent_writes(const Locked& at);
 // `why_copy_is_full` is what a later copy has said.
 void answer(const Locked& at, const Waiter& waiter, const Operation& op, Status status,
-            std::string_view why_copy_is_full = {});
+            const wire::Why& why_copy_is_full = {});
 // Says what holds the memory.
-std::string why_full(const store::Store& store, uint64_t size);
+wire::Why why_full(const store::Store& store, uint64_t size);
 
 }  // namespace leasehold::replication

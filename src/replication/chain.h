@@ -26,7 +26,7 @@ bool pass_on_piece(const Locked& at, const Upload& upload, uint64_t offset,
                    std::span<const Bytes> bytes);
 // Takes the answer to request `id` of this partition.
 void on_reply(const Locked& at, uint32_t id, Status status, Version version,
-              std::string_view message = {});
+              const wire::Why& message = {});
 // Sends again what needs it, and settles what has no one left to wait for.
 void pump(const Locked& at);
 void start_follow_ups(const Locked& at);

@@ -54,14 +54,15 @@ void pump_comparison(const Locked& at, const std::shared_ptr<Peer>& peer) {
 }
 
 // A value that has gone from its slot since was evicted, or was replaced by way of the chain.
-bool on_comparison_reply(const Locked& at, uint32_t id, Status status, std::string_view matches) {
+bool on_comparison_reply(const Locked& at, uint32_t id, Status status, std::string_view body) {
   RepairJob& job = at.partition.repair;
   if (!job.comparison || job.comparison->attempt.id != id) return false;
   job.comparison->attempt = {};
-  if (status != Status::kOk || matches.size() != job.comparison->values.size()) return true;
-  for (size_t i = 0; i < matches.size(); ++i) {
+  const Result<wire::Matches> matches = wire::reply_to<wire::Compare>(status, body);
+  if (!matches.ok() || matches->held.size() != job.comparison->values.size()) return true;
+  for (size_t i = 0; i < matches->held.size(); ++i) {
     const auto [value, version] = job.comparison->values[i];
-    if (matches[i] == '1') {
+    if (matches->held[i] != 0) {
       LH_PROBE("repair.value_matched");
     } else if (value.state() == store::State::kLive && value.version() == version) {
       job.keys.emplace_back(value.key());
@@ -71,7 +72,7 @@ bool on_comparison_reply(const Locked& at, uint32_t id, Status status, std::stri
   return true;
 }
 
-std::optional<std::string> answer_comparison(const Locked& at, const wire::Compare& request) {
+std::optional<wire::Matches> answer_comparison(const Locked& at, const wire::Compare& request) {
   if (!at.partition.ready || !at.role().in_chain() || request.term != at.role().term)
     return std::nullopt;
   std::vector<Object> entries;
@@ -82,8 +83,9 @@ std::optional<std::string> answer_comparison(const Locked& at, const wire::Compa
   for (const Object entry : entries) {
     if (is_comparable(at, entry)) held.insert(fingerprint(entry));
   }
-  std::string matches;
-  for (const uint64_t each : request.fingerprints) matches += held.contains(each) ? '1' : '0';
+  wire::Matches matches;
+  for (const uint64_t each : request.fingerprints)
+    matches.held.push_back(held.contains(each) ? 1 : 0);
   return matches;
 }
 

@@ -12,9 +12,9 @@ size_t compare_page(const Locked& at, const std::shared_ptr<Peer>& peer);
 // Sends the page in flight again, if it needs that.
 void pump_comparison(const Locked& at, const std::shared_ptr<Peer>& peer);
 // False if `id` is not that of the page in flight.
-bool on_comparison_reply(const Locked& at, uint32_t id, Status status, std::string_view matches);
+bool on_comparison_reply(const Locked& at, uint32_t id, Status status, std::string_view body);
 
 // Empty if this node cannot answer in that term.
-std::optional<std::string> answer_comparison(const Locked& at, const wire::Compare& request);
+std::optional<wire::Matches> answer_comparison(const Locked& at, const wire::Compare& request);
 
 }  // namespace leasehold::replication

@@ -9,6 +9,7 @@
 #include "replication/peer_clock.h"
 #include "store/store.h"
 #include "wire/messages.h"
+#include "wire/replies.h"
 
 namespace leasehold::replication {
 
@@ -57,7 +58,7 @@ class Links {
 class Outlet {
  public:
   virtual ~Outlet() = default;
-  virtual void reply(uint32_t id, wire::Status status, Version version, std::string message) = 0;
+  virtual void reply(uint32_t id, wire::Response response) = 0;
   virtual bool closed() const = 0;
 };
 
@@ -66,8 +67,15 @@ struct Waiter {
   std::shared_ptr<Outlet> outlet;
   uint32_t id = 0;
 
-  void reply(wire::Status status, Version version = 0, std::string message = {}) const {
-    if (outlet) outlet->reply(id, status, version, std::move(message));
+  void reply(wire::Status status, Version version = 0, wire::Why why = {}) const {
+    reply({status, version, std::move(why)});
+  }
+  template <typename Request>
+  void reply_to(const typename Request::Reply& body) const {
+    reply(wire::Response::to<Request>(body));
+  }
+  void reply(wire::Response response) const {
+    if (outlet) outlet->reply(id, std::move(response));
   }
 };
 

@@ -87,14 +87,15 @@ void pump_mend(const Locked& at, PendingIndex::Entry put) {
   at.context.links.send(source, Traffic::kLive, frame_of(at.context, put->attempt.id, request));
 }
 
-bool on_chunk_reply(const Locked& at, uint32_t id, Status status, std::string_view bytes) {
+bool on_chunk_reply(const Locked& at, uint32_t id, Status status, std::string_view body) {
   const std::optional<PendingIndex::Entry> found =
       at.extras.pending.awaiting(at.partition.pending, id);
   if (!found || !(*found)->mend) return false;
   const auto put = *found;
   end_attempt(at, put);
   const uint64_t chunk = put->mend->chunk;
-  if (status == Status::kOk && write_chunk(at, put->object, chunk, as_bytes(bytes))) {
+  const Result<wire::Chunk> read = wire::reply_to<wire::ReadChunk>(status, body);
+  if (read.ok() && write_chunk(at, put->object, chunk, as_bytes(read->bytes))) {
     put->mend = first_damage(at, put->object, chunk + 1);
   } else {
     ++put->mend->source;

@@ -15,7 +15,7 @@ bool begin_mend(const Locked& at, PendingIndex::Entry put);
 // Asks again if it has to. The put is sent on again once its `mend` is empty.
 void pump_mend(const Locked& at, PendingIndex::Entry put);
 // False if `id` is not that of a request for a chunk.
-bool on_chunk_reply(const Locked& at, uint32_t id, Status status, std::string_view bytes);
+bool on_chunk_reply(const Locked& at, uint32_t id, Status status, std::string_view body);
 
 // Empty if this node lacks that version. The asker checks the bytes.
 std::string read_chunk(const Locked& at, const wire::ReadChunk& request);

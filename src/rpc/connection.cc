@@ -37,7 +37,7 @@ void erase_flows(absl::InlinedVector<Flow*, 2>& flows, Chosen chosen) {
 
 void fail_flow(Flow& flow, const Endpoint& node, const Error& why, bool was_open) {
   flow.failure =
-      fail(why.code, "{}{}: {}", was_open ? "" : "cannot connect to ", node.address(), why.message);
+      restate(why, "{}{}: {}", was_open ? "" : "cannot connect to ", node.address(), why.message);
   flow.wake();
 }
 

@@ -73,7 +73,7 @@ Result<bool> Dial::begin_local() {
     LH_TRY(greet(Stage::kLocal, std::move(socket)));
     return false;
   }
-  local = fail(socket.error().code, "no shared memory: {}", socket.error().message);
+  local = restate(socket.error(), "no shared memory: {}", socket.error().message);
   if (transport_ != Transport::kShm) return true;
   // A node that has just died has no socket either, and that is no reason to give up.
   untried_ = answering_;

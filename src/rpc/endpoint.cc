@@ -21,7 +21,7 @@ void Endpoint::attach(Reactor& reactor, Flow& flow, Time now) {
     auto dial = std::make_unique<Dial>(flow.role, transport_, credentials_);
     if (const Result<> begun = dial->begin(address_, {id_, process}, now); !begun.ok()) {
       flow.failure =
-          fail(begun.error().code, "cannot connect to {}: {}", address_, begun.error().message);
+          restate(begun.error(), "cannot connect to {}: {}", address_, begun.error().message);
       return note_failure(now);
     }
     connection = &reactor.adopt(std::make_unique<Connection>(*this, own, std::move(dial), now));

@@ -43,17 +43,15 @@ Result<> walk_nodes(client::Call& call, std::string_view prefix, Census& census)
     if (routes.map.members[member].up) walks.push_back({member});
   }
   while (!walks.empty()) {
-    client::Questions questions(call);
+    client::Questions<wire::MeasurePrefix> questions(call);
     for (const Walk& walk : walks) {
       const wire::MeasurePrefix request{prefix, walk.last.partition, walk.last.from};
       questions.add(*routes.endpoints[walk.member], request, 1s);
     }
-    const std::vector<Result<std::string>> answers = questions.ask();
+    auto answers = questions.ask();
     for (size_t i = 0; i < walks.size(); ++i) {
       LH_TRY(answers[i]);
-      wire::Footprint page;
-      if (!wire::decode(*answers[i], page))
-        return Error{Errc::kUnavailable, "the node sent a malformed reply"};
+      wire::Footprint& page = *answers[i];
       if (!page.key.empty()) census.key = page.key;
       census.lease_span = std::max(census.lease_span, page.lease_span);
       walks[i].add(std::move(page));

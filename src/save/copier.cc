@@ -78,7 +78,7 @@ Result<> Copier::read_again(const Range& range, client::RangeRead failed) {
       break;
     }
     if (failed.damaged) turn_to_another_copy(call, sighting);
-    call.note(fail(error.code, "'{}': {}", printable(sighting.object.key), error.message));
+    call.note(restate(error, "'{}': {}", printable(sighting.object.key), error.message));
     LH_TRY(call.pause());
     failed = {sighting.holding.get(), range.buffer, range.offset};
   }

@@ -16,11 +16,9 @@ Result<Losses> Losses::so_far(client::Core& core, Duration patience) {
         const std::shared_ptr<const client::Routes> routes = core.router.current();
         losses = {.cluster = routes->map.cluster, .lost_partitions = routes->map.lost_partitions};
         if (losses.cluster == 0) {
-          const Result<wire::Outcome> answer =
-              client::ask(call, *routes->endpoints[0], wire::Ping{});
+          const Result<wire::Pong> answer = client::ask(call, *routes->endpoints[0], wire::Ping{});
           LH_TRY(answer);
-          if (!answer->message.empty())
-            std::ignore = wire::decode(answer->message, losses.lost_partitions);
+          losses.lost_partitions = answer->accepted_losses;
           losses.lone_node = routes->endpoints[0]->answering_node();
         }
         for (PartitionId id = 0; id < kPartitions; ++id) {

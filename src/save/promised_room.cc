@@ -55,12 +55,12 @@ std::vector<wire::PromiseRoom> PromisedRoom::requests(const client::Routes& rout
 
 Result<> PromisedRoom::ask(client::Call& call, const client::Routes& routes) const {
   const std::vector<wire::PromiseRoom> all = requests(routes);
-  client::Questions questions(call);
+  client::Questions<wire::PromiseRoom> questions(call);
   for (size_t member = 0; member < all.size(); ++member) {
     if (routes.map.members[member].up)
       questions.add(*routes.endpoints[member], all[member], kSilenceOverRoom);
   }
-  for (const Result<std::string>& answer : questions.ask()) LH_TRY(answer);
+  for (const auto& answer : questions.ask()) LH_TRY(answer);
   return {};
 }
 

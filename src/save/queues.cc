@@ -156,7 +156,7 @@ void confirm_items(client::Core& core, std::span<const Entry* const> entries,
       by_head[{head, item->queue}].push_back({partition, versions[i]});
   }
   client::Call call(core);
-  client::Questions questions(call);
+  client::Questions<wire::Confirm> questions(call);
   for (const auto& [to, items] : by_head) {
     wire::Confirm confirm{to.second};
     confirm.items.assign(items.begin(), items.end());

@@ -62,15 +62,12 @@ class Snapshot::Pages final : public client::Conversation {
   }
 
   void on_reply(size_t i, const client::Reply& reply) override {
-    const Result<wire::Outcome> outcome = reply.as_reply_to<wire::ReadSnapshot>();
-    if (!outcome.ok()) return on_failure(i, outcome.error(), true);
-    wire::SnapshotPage page;
-    if (!wire::decode(outcome->message, page))
-      return on_failure(i, {Errc::kUnavailable, "the node sent a malformed reply"}, true);
+    Result<wire::SnapshotPage> page = reply.as_reply_to<wire::ReadSnapshot>();
+    if (!page.ok()) return on_failure(i, page.error(), true);
     Cursor& at = cursors_[i];
-    at.next = page.next;
+    at.next = page->next;
     const Time then = snapshot_.cuts_[snapshot_.heads_[at.partition]].now;
-    for (wire::SnapshotObject& object : page.objects) {
+    for (wire::SnapshotObject& object : page->objects) {
       object.grant.released = true;  // The snapshot keeps it, so it needs no lease or deadline.
       object.grant.ttl = wire::kMaxDuration;
       auto holding =
@@ -90,10 +87,10 @@ class Snapshot::Pages final : public client::Conversation {
   std::span<Cursor> cursors_;
 };
 
-std::vector<Result<std::string>> Snapshot::tell(Call& call, Step step,
-                                                std::span<const uint16_t> members) const {
+std::vector<Result<wire::Cut>> Snapshot::tell(Call& call, Step step,
+                                              std::span<const uint16_t> members) const {
   const wire::Snapshot request{prefix_, id_, step};
-  client::Questions questions(call);
+  client::Questions<wire::Snapshot> questions(call);
   for (const uint16_t member : members)
     questions.add(*routes_->endpoints[member], request, kSilence);
   return questions.ask();
@@ -102,10 +99,10 @@ std::vector<Result<std::string>> Snapshot::tell(Call& call, Step step,
 // So that no write is held while a connection is made, or for a node that is down.
 Result<> Snapshot::ping(Call& call) const {
   LH_TRY(check_heads(*routes_, /*passes_stuck_merges=*/true));
-  client::Questions pings(call);
+  client::Questions<wire::Ping> pings(call);
   for (const uint16_t member : members_)
     pings.add(*routes_->endpoints[member], wire::Ping{}, members_.size() > 1 ? kSilence : kNever);
-  for (const Result<std::string>& answer : pings.ask()) LH_TRY(answer);
+  for (const auto& answer : pings.ask()) LH_TRY(answer);
   return {};
 }
 
@@ -114,7 +111,7 @@ Result<> Snapshot::hold_and_cut(Call& call) {
   id_ = core_.next_write_id();
   const Time began = boot_time();
   vacant_layers_.clear();
-  for (const Result<std::string>& answer : tell(call, Step::kHold, members_)) {
+  for (const Result<wire::Cut>& answer : tell(call, Step::kHold, members_)) {
     const Result<wire::Cut> held = cut_in(answer);
     LH_TRY(held);
     std::ranges::copy(held->vacant_layers, std::back_inserter(vacant_layers_));
@@ -150,13 +147,12 @@ Result<> Snapshot::hold_and_cut(Call& call) {
 bool Snapshot::has_all_heads() const { return std::ranges::count(heads_, kNoHead) == 0; }
 
 // A node that has come up since the hold might have taken writes.
-Result<wire::Cut> Snapshot::cut_in(const Result<std::string>& answer) const {
+Result<wire::Cut> Snapshot::cut_in(const Result<wire::Cut>& answer) const {
   LH_TRY(answer);
-  wire::Cut cut;
-  if (!wire::decode(*answer, cut) || cut.terms.size() != cut.headed.size() ||
-      std::ranges::any_of(cut.headed, is_no_partition) ||
+  const wire::Cut& cut = *answer;
+  if (cut.terms.size() != cut.headed.size() || std::ranges::any_of(cut.headed, is_no_partition) ||
       std::ranges::any_of(cut.occupied, is_no_partition))
-    return Error{Errc::kUnavailable, "the node sent a malformed reply"};
+    return wire::malformed_reply();
   if (cut.membership != wire::membership_of(routes_->map))
     return Error{Errc::kUnavailable, "a node has come or gone as the save began"};
   return cut;
@@ -165,7 +161,7 @@ Result<wire::Cut> Snapshot::cut_in(const Result<std::string>& answer) const {
 // The nodes say who heads what, since moves can outdate every map before a client has used it. Of
 // two that cut a partition, the later head may have writes that the earlier took after its cut.
 Result<> Snapshot::gather_cuts(Call& call, std::span<const uint16_t> members) {
-  client::Questions questions(call);
+  client::Questions<wire::Snapshot> questions(call);
   for (const uint16_t member : members) {
     wire::Snapshot request{prefix_, id_, Step::kCut, {}, vacant_layers_};
     for (PartitionId id = 0; id < kPartitions; ++id) {
@@ -173,7 +169,7 @@ Result<> Snapshot::gather_cuts(Call& call, std::span<const uint16_t> members) {
     }
     questions.add(*routes_->endpoints[member], request, kSilence);
   }
-  const std::vector<Result<std::string>> answers = questions.ask();
+  const auto answers = questions.ask();
   std::vector<Term> earliest(kPartitions, std::numeric_limits<Term>::max());
   for (size_t i = 0; i < members.size(); ++i) {
     Result<wire::Cut> cut = cut_in(answers[i]);

@@ -39,12 +39,12 @@ class Snapshot {
   struct Cursor;
   class Pages;
 
-  std::vector<Result<std::string>> tell(client::Call& call, wire::Snapshot::Step step,
-                                        std::span<const uint16_t> members) const;
+  std::vector<Result<wire::Cut>> tell(client::Call& call, wire::Snapshot::Step step,
+                                      std::span<const uint16_t> members) const;
   Result<> ping(client::Call& call) const;
   Result<> hold_and_cut(client::Call& call);
   Result<> gather_cuts(client::Call& call, std::span<const uint16_t> members);
-  Result<wire::Cut> cut_in(const Result<std::string>& answer) const;
+  Result<wire::Cut> cut_in(const Result<wire::Cut>& answer) const;
   bool has_all_heads() const;
   client::Endpoint& head_of(PartitionId id) const { return *routes_->endpoints[heads_[id]]; }
   void end();

@@ -33,8 +33,7 @@ Result<> check_replaceable(const FileWriter& file, const std::string& folder,
                            const Candidate& next) {
   const std::string_view prefix = next.prefix;
   const Maybe<Index> found = file.last_save();
-  if (!found.ok())
-    return fail(found.error().code, "{}. It was not replaced", found.error().message);
+  if (!found.ok()) return restate(found.error(), "{}. It was not replaced", found.error().message);
   const std::optional<Index>& last = *found;
   if (last && last->prefix != prefix) {
     return fail(Errc::kInvalidArgument, "'{}' holds a save of '{}', so '{}' needs another folder",

@@ -156,7 +156,7 @@ std::string name_of(const std::string& path) {
 }
 
 Error refusal(const std::string& path, const Error& cause) {
-  return fail(cause.code, "cannot use the segment {}: {}", name_of(path), cause.message);
+  return restate(cause, "cannot use the segment {}: {}", name_of(path), cause.message);
 }
 
 }  // namespace

@@ -11,7 +11,6 @@
 #include "weights/delta/shadow.h"
 #include "weights/strays.h"
 #include "weights/stream_writer.h"
-#include "wire/recent_writes.h"
 
 namespace leasehold::weights {
 namespace {
@@ -48,8 +47,7 @@ Result<> check_shards(const Set& set) {
 // The nodes answer, but have forgotten whether they took the write, as after a restart.
 template <typename T>
 bool is_forgotten(const Result<T>& result) {
-  return failed_with(result, Errc::kUnavailable) &&
-         result.error().message.find(wire::kWhyTooOld) != std::string::npos;
+  return !result.ok() && result.error().reason == Reason::kForgotten;
 }
 
 // For a step that does no harm if it is made twice.

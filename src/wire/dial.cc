@@ -30,24 +30,8 @@ std::string other_protocol(uint32_t of_node, uint32_t of_client) {
                      of_node, of_client, of_node < of_client ? "node" : "caller");
 }
 
-Error another_is_there() { return {Errc::kUnavailable, "another node or process is there now"}; }
-
-Error error_of(Status status, std::string_view body) {
-  Outcome outcome;
-  if (!decode(body, outcome)) return not_a_node();
-  switch (status) {
-    case Status::kFull:
-    case Status::kCopyFull:
-      return {Errc::kFull, outcome.message};
-    case Status::kLeaseInvalid:
-      return {Errc::kLeaseInvalid, outcome.message};
-    case Status::kInvalid:
-      return {Errc::kInvalidArgument, outcome.message};
-    case Status::kUnauthorized:
-      return {Errc::kUnauthorized, outcome.message};
-    default:
-      return {Errc::kUnavailable, outcome.message};
-  }
+Error another_is_there() {
+  return {Errc::kUnavailable, "another node or process is there now", Reason::kAnotherNode};
 }
 
 Result<bool> Arrival::receive(absl::FunctionRef<Result<size_t>(MutableBytes)> some) {

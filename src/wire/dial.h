@@ -6,7 +6,7 @@
 #include <functional>
 
 #include "wire/channel.h"
-#include "wire/messages.h"
+#include "wire/replies.h"
 #include "wire/socket.h"
 
 namespace leasehold::wire {
@@ -89,25 +89,5 @@ std::string other_protocol(uint32_t of_node, uint32_t of_client);
 
 // How a dial fails that finds a node or a process other than the one that it is for.
 Error another_is_there();
-
-// The error that a reply other than kOk stands for.
-Error error_of(Status status, std::string_view body);
-
-template <typename Request>
-struct ReplyOf : std::type_identity<Outcome> {};
-template <typename Request>
-requires requires { typename Request::Reply; }
-struct ReplyOf<Request> : std::type_identity<typename Request::Reply> {};
-// The body of a request's kOk. It is an Outcome, unless the request names another.
-template <typename Request>
-using ReplyTo = typename ReplyOf<Request>::type;
-
-template <typename Request>
-Result<ReplyTo<Request>> reply_to(Status status, std::string_view body) {
-  if (status != Status::kOk) return error_of(status, body);
-  ReplyTo<Request> reply{};
-  if (decode(body, reply)) return reply;
-  return Error{Errc::kUnavailable, "the node sent a malformed reply"};
-}
 
 }  // namespace leasehold::wire

@@ -40,9 +40,9 @@ struct JobReport {
   LH_FIELDS(m.cluster, m.epoch, m.membership, m.members_up, m.partitions, m.serving, m.jobs)
 };
 
-// The reply's message is a JobReport.
 struct ListJobs {
   static constexpr Type kType{38};
+  using Reply = JobReport;
   uint16_t port = 0;  // A job's client holds it open while it lives. See node/former_clients.h.
   LH_FIELDS(m.port)
 };

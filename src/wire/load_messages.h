@@ -1,4 +1,4 @@
-// What a load asks of the nodes. Each reply is an Outcome. docs/protocol.md explains them.
+// What a load asks of the nodes. docs/protocol.md explains them.
 #pragma once
 
 #include "wire/peer_messages.h"
@@ -13,10 +13,11 @@ inline constexpr Duration kLockFollowsALoad{-2};  // To a removal, in place of 0
 inline constexpr const char* kLoadOvertaken =
     "this load was held up, and has lost its lock, or its prefix was removed during the load";
 
-// Takes, renews or ends a lock. The message is a Duration: what is left of a lock that is in the
+// Takes, renews or ends a lock. The reply is what is left of a lock that is in the
 // way, or 0 if there is none. kLeaseInvalid means that the lock has ended, or passed to another.
 struct LockPrefix {
   static constexpr Type kType{58};
+  using Reply = Duration;
   enum class Use : uint8_t { kLoad, kRemove };
 
   std::string_view prefix;
@@ -92,9 +93,10 @@ struct Space {
   }
 };
 
-// Asks for a page of what a prefix holds on one node, in every copy. The message is a Footprint.
+// Asks for a page of what a prefix holds on one node, in every copy.
 struct MeasurePrefix {
   static constexpr Type kType{59};
+  using Reply = struct Footprint;
   std::string_view prefix;
   uint32_t partition = 0;
   uint64_t from = 0;

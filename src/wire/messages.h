@@ -9,8 +9,10 @@
 #include <array>
 
 #include "base/claim.h"
+#include "base/clock.h"
 #include "base/key_kind.h"
 #include "base/units.h"
+#include "leasehold/result.h"
 #include "wire/codec.h"
 #include "wire/deliveries.h"
 #include "wire/local_socket.h"
@@ -18,7 +20,7 @@
 
 namespace leasehold::wire {
 
-inline constexpr uint32_t kProtocol = 5;
+inline constexpr uint32_t kProtocol = 6;
 inline constexpr uint32_t kMaxRequest = 128 * kKiB;
 inline constexpr uint32_t kMaxReply = 512 * kMiB;
 inline constexpr uint32_t kMaxInline = 512 * kKiB;
@@ -99,6 +101,8 @@ enum class Status : uint8_t {
   kAskHead = 16,       // The object has `reads`, so only the head grants it.
   kBeingRead = 17,     // Reads that are still to be counted may have used the object up.
   kReserveFirst = 18,  // The put was not stored. It may find room if it reserves on every copy.
+  kQueued = 19,        // A Reserve is still in line for room. Send it again.
+  kMakingRoom = 20,    // The same, and the node is evicting for it or surveying its room.
 };
 
 struct Header {
@@ -165,20 +169,33 @@ struct Welcome {
   LH_FIELDS(m.proof, m.node, m.incarnation, m.ticks, m.local_socket, m.lifeline_key)
 };
 
-// The body of every reply that has no other, failures included.
+// The body of every failure, and of a kOk whose request names no `Reply` of its own.
 struct Outcome {
-  Version version = 0;
-  uint64_t ticks = 0;  // No later write to this node gets a sequence number this low.
+  Version version = 0;  // Of the key that the request is about, or 0.
+  uint64_t ticks = 0;   // No later write to this node gets a sequence number this low.
   std::string message;
-  LH_FIELDS(m.version, m.ticks, m.message)
+  Reason reason = Reason::kOther;  // If the status alone does not give it.
+  LH_FIELDS(m.version, m.ticks, m.message, m.reason)
 };
 
-template <Type type>
+template <Type type, typename Body>
 struct Bare : Empty {
   static constexpr Type kType = type;
+  using Reply = Body;
 };
-using Ping = Bare<Type::kPing>;
-using StatsRequest = Bare<Type::kStats>;  // The reply's message is JSON.
+
+struct Pong {
+  Time uptime{0};                // Only to another node.
+  uint64_t accepted_losses = 0;  // The partitions that `recover` has opened on a lone node.
+  LH_FIELDS(m.uptime, m.accepted_losses)
+};
+using Ping = Bare<Type::kPing, Pong>;
+
+struct Json {
+  std::string text;
+  LH_FIELDS(m.text)
+};
+using StatsRequest = Bare<Type::kStats, Json>;
 
 // The reply is a MapReply.
 struct MapRequest {
@@ -190,6 +207,7 @@ struct MapRequest {
 
 struct Admin {
   static constexpr Type kType = Type::kAdmin;
+  using Reply = Json;
   std::string_view json;
   LH_FIELDS(m.json)
 };
@@ -334,8 +352,9 @@ struct Watch {
   LH_FIELDS(m.key, m.wait)
 };
 
-struct List {  // The reply is a Survey.
+struct List {
   static constexpr Type kType = Type::kList;
+  using Reply = struct Survey;
   PartitionId partition = 0;
   uint32_t from = 0;
   std::string_view prefix;

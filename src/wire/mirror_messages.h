@@ -47,10 +47,15 @@ struct FillMirror {
   LH_FIELDS(m.piece, m.size, m.digest, m.offset, m.bytes)
 };
 
-// To a node that has the object. The reply comes once a feeder is free, and its Outcome::version is
-// that feeder's node, or 0 for the object itself. kBusy means ask again.
+struct Feeder {
+  NodeId node = 0;  // 0 stands for the object itself.
+  LH_FIELDS(m.node)
+};
+
+// To a node that has the object. The reply comes once a feeder is free. kBusy means ask again.
 struct AskFeeder {
   static constexpr Type kType{43};
+  using Reply = Feeder;
   PieceId piece;
   NodeId node = 0;
   NodeId failed = 0;  // The feeder that was given last time, if any.
@@ -67,9 +72,10 @@ struct EndFeed {
 };
 
 // Asks for those bytes of the runs that lie in one window of a leased object. The node checks the
-// chunks that they come from. The reply is a Gathered.
+// chunks that they come from.
 struct Gather {
   static constexpr Type kType{45};
+  using Reply = struct Gathered;
   TokenBytes token{};
   uint64_t from = 0;  // Where a chunk begins.
   uint64_t to = 0;    // Where one ends.

@@ -117,10 +117,15 @@ struct CheckValue {
   LH_FIELDS(m.envelope)
 };
 
-// Between an old copy and its chain. In the reply's message, a '1' stands for each fingerprint that
-// the receiver has too, among its values from position `from` up to `to`.
+struct Matches {
+  std::vector<uint8_t> held;  // 1 for each fingerprint that the receiver has too, or else 0.
+  LH_FIELDS(m.held)
+};
+
+// Between an old copy and its chain, about the values from position `from` up to `to`.
 struct Compare {
   static constexpr Type kType = Type::kCompare;
+  using Reply = Matches;
   PartitionId partition = 0;
   Term term = 0;
   uint64_t from = 0;
@@ -129,9 +134,15 @@ struct Compare {
   LH_FIELDS(m.partition, m.term, m.from, m.to, m.fingerprints)
 };
 
-// From a node whose own bytes are damaged. The reply's message is that chunk of the value.
+struct Chunk {
+  std::string_view bytes;
+  LH_FIELDS(m.bytes)
+};
+
+// From a node whose own bytes are damaged.
 struct ReadChunk {
   static constexpr Type kType = Type::kReadChunk;
+  using Reply = Chunk;
   std::string_view key;
   Version version = 0;
   uint64_t chunk = 0;

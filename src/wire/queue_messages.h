@@ -1,5 +1,4 @@
-// The messages of work queues. docs/queue.md explains them. Every reply is an Outcome, and one that
-// has more to say carries it, encoded, as the Outcome's message.
+// The messages of work queues. docs/queue.md explains them.
 #pragma once
 
 #include "leasehold/queue_stats.h"
@@ -30,9 +29,9 @@ struct ItemId {
   LH_FIELDS(m.partition, m.version)
 };
 
-// The reply is a Delivery.
 struct Take {
   static constexpr Type kType{64};
+  using Reply = struct Delivery;
   enum class Via : uint8_t {
     kHome,   // To the taker's own node, which may send it on to others, or have it wait.
     kLead,   // To a node that `home` has named.
@@ -119,6 +118,7 @@ struct Held {
 // that is under another claim. The reply is the node's lease TTL.
 struct Hold {
   static constexpr Type kType{65};
+  using Reply = Duration;
   std::string_view queue;
   std::vector<Held> items;
   std::vector<uint64_t> abandoned;  // The claims of Takes whose replies will not be read.
@@ -181,10 +181,16 @@ struct Briefed {
   LH_FIELDS(m.partition, m.term)
 };
 
-// From a head to its copies, or to the next head. The reply's version is the epoch of the
-// receiver's map. It has a message if the receiver heads an item whose lease it will not honour.
+struct Heard {
+  uint32_t epoch = 0;    // Of the receiver's map.
+  bool refused = false;  // It has taken the sender's place, and will not honour some lease.
+  LH_FIELDS(m.epoch, m.refused)
+};
+
+// From a head to its copies, or to the next head.
 struct Handover {
   static constexpr Type kType{72};
+  using Reply = Heard;
   NodeId node = 0;
   uint64_t incarnation = 0;
   uint64_t number =
@@ -223,9 +229,15 @@ struct Confirm {
   LH_FIELDS(m.queue, m.admission, m.items, m.took, m.limit)
 };
 
+struct Admitted {
+  uint64_t small_job_limit = 0;  // If it is set, nothing was admitted. See Admit::small_job.
+  LH_FIELDS(m.small_job_limit)
+};
+
 // Asks for leave to put `bytes` more, such that the node then heads at most `share` of the queue.
 struct Admit {
   static constexpr Type kType{68};
+  using Reply = Admitted;
   // What a writer of parts knows of the other nodes, which may be using this one's share.
   enum class Others : uint8_t { kUnasked, kMayBorrow, kWithinTheirShares };
 
@@ -239,7 +251,7 @@ struct Admit {
   uint64_t weak_hash = 0;  // That of `item`, had an earlier release begun it.
   Duration put_wait{0};    // How long the put may then wait for room.
   Others others = Others::kUnasked;
-  // If the job's limit is at most this, nothing is admitted, and the reply has it for a version.
+  // If the job's limit is at most this, nothing is admitted, and the reply gives that limit.
   uint64_t small_job = 0;
   LH_FIELDS(m.queue, m.id, m.bytes, m.share, m.wait, m.tentative, m.item, m.weak_hash, m.put_wait,
             m.others, m.small_job)
@@ -263,9 +275,9 @@ struct Inspection {
   LH_FIELDS(m.stats, m.headed, m.bytes_for_limit)
 };
 
-// The reply is an Inspection.
 struct Inspect {
   static constexpr Type kType{69};
+  using Reply = Inspection;
   std::string_view queue;
   uint64_t min_step = 0;  // Of the take that asks. Unfinished items below it are dropped.
   bool borrows = false;   // It asks so that another node may use what this one leaves of a limit.
@@ -284,13 +296,17 @@ struct Supersede {
   LH_FIELDS(m.term, m.key, m.standby)
 };
 
-// Between nodes. The reply's version is the sum of the marks of the partitions that the receiver
-// heads, or 0 if it cannot say. Its message lists the groups of the undecided standbys in those.
-using Decided = Bare<Type{73}>;
-
 // An item's key shares its group with few others, and there are few enough groups to list.
 using ItemGroup = uint16_t;
 inline ItemGroup group_of_item(std::string_view key) { return hash_bytes(key) % 16384; }
+
+// Of the partitions that a node heads.
+struct StandbyCensus {
+  uint64_t headed = 0;               // The sum of their marks, or 0 if it cannot say.
+  std::vector<ItemGroup> undecided;  // The groups of their undecided standbys.
+  LH_FIELDS(m.headed, m.undecided)
+};
+using Decided = Bare<Type{73}, StandbyCensus>;  // Between nodes.
 
 // Between nodes, with no reply.
 struct QueueNotice {

@@ -6,9 +6,6 @@
 
 namespace leasehold::wire {
 
-inline constexpr const char* kWhyTooOld =
-    "the node cannot tell what the write did: it was cut off, or a copy is down";
-
 // Each write that was first sent within `span` has a version of `term` or a later one, if any.
 struct RecentWrites {
   Term term = 0;

@@ -25,9 +25,10 @@ struct VacantLayer {
   auto operator<=>(const VacantLayer&) const = default;
 };
 
-// The reply is an Outcome. For kHold and kCut, its message is a Cut.
+// The reply is empty but for kHold and kCut.
 struct Snapshot {
   static constexpr Type kType{50};
+  using Reply = struct Cut;
   enum class Step : uint8_t { kHold, kCut, kLetGo, kRenew, kEnd };
 
   std::string_view prefix;
@@ -64,9 +65,9 @@ struct Cut {
             m.vacant_layers)
 };
 
-// The reply is an Outcome, whose message is a SnapshotPage.
 struct ReadSnapshot {
   static constexpr Type kType{51};
+  using Reply = struct SnapshotPage;
   std::string_view prefix;
   uint64_t id = 0;
   PartitionId partition = 0;

@@ -34,8 +34,6 @@ struct Control {
 };
 static_assert(sizeof(Control) == CMSG_SPACE(kMaxFds * sizeof(int)));
 
-Error last_error() { return {Errc::kUnavailable, errno_text()}; }
-
 Result<Resolved> resolve(std::string_view address, int flags = 0) {
   const Result<HostPort> parsed = HostPort::parse(address);
   LH_TRY(parsed);
@@ -165,7 +163,7 @@ Result<Fd> Connector::begin_next() {
       tune_tcp(socket);
       return socket;
     }
-    if (exhausted()) return last_error();
+    if (exhausted()) return socket_error();
   }
 }
 
@@ -181,7 +179,7 @@ Result<Fd> connect_tcp(std::string_view address, Time deadline) {
     getsockopt(socket->get(), SOL_SOCKET, SO_ERROR, &code, &length);
     if (code == 0) return socket;
   }
-  return Error{Errc::kUnavailable, errno_text(code)};
+  return socket_error(code);
 }
 
 std::string route_of(const Fd& socket, End own) {
@@ -257,7 +255,7 @@ Result<> send_all(const Fd& socket, std::string_view bytes, Time deadline,
       message.msg_controllen = CMSG_SPACE(fds.size_bytes());
     }
     const ssize_t sent = sendmsg(socket.get(), &message, MSG_NOSIGNAL);
-    if (sent < 0 && errno != EAGAIN && errno != EINTR) return last_error();
+    if (sent < 0 && errno != EAGAIN && errno != EINTR) return socket_error();
     if (sent < 0) {
       LH_TRY(await(socket, POLLOUT, deadline));
     } else {
@@ -275,7 +273,7 @@ Result<size_t> receive_some(const Fd& socket, MutableBytes buffer, std::vector<F
       .msg_iov = &part, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = sizeof control};
   const ssize_t received = recvmsg(socket.get(), &message, MSG_CMSG_CLOEXEC);
   if (received == 0) return Error{Errc::kUnavailable, "the connection was closed"};
-  if (received < 0 && errno != EAGAIN && errno != EINTR) return last_error();
+  if (received < 0 && errno != EAGAIN && errno != EINTR) return socket_error();
   if (received < 0) return size_t{0};
   if (message.msg_controllen != 0 && control.type == SCM_RIGHTS) {
     for (size_t i = 0; i < (control.length - CMSG_LEN(0)) / sizeof(int); ++i)

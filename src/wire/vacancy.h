@@ -5,8 +5,9 @@
 
 namespace leasehold::wire {
 
-struct FindVacant {  // The reply is a Vacant.
+struct FindVacant {
   static constexpr Type kType = Type::kFindVacant;
+  using Reply = struct Vacant;
 
   struct Asked {
     PartitionId partition = 0;

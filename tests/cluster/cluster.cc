@@ -209,7 +209,7 @@ bool ClusterTest::holds(size_t node, std::string_view key) const {
 
 uint64_t ClusterTest::stat(size_t node, const std::string& name) const {
   const Raw raw(nodes_[node]->address(), wire::Role::kControl);
-  return nlohmann::json::parse(raw.call(wire::StatsRequest{}).message()).at(name);
+  return nlohmann::json::parse(raw.call(wire::StatsRequest{}).json()).at(name);
 }
 
 uint64_t ClusterTest::total(const std::string& name) const {

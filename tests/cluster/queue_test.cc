@@ -34,7 +34,7 @@ class QueueAcrossNodes : public ClusterTest {
   QueueStats inspect(size_t node) const {
     wire::Inspection seen;
     const Raw raw(nodes_[node]->address(), wire::Role::kControl);
-    EXPECT_TRUE(wire::decode(raw.insist(wire::Inspect{"rollouts"}).message(), seen));
+    EXPECT_TRUE(wire::decode(raw.insist(wire::Inspect{"rollouts"}).body, seen));
     return seen.stats;
   }
 
@@ -173,7 +173,7 @@ TEST_F(QueueAcrossNodes, DeliversAgainAfterAFailoverAndOneDoneSucceeds) {
   wire::Take take{"rollouts", wire::Take::Via::kSweep, 0, 1, 1, 1, 0, 10};
   wire::Delivery before;
   const Raw raw(nodes_[head]->address(), wire::Role::kControl);
-  ASSERT_TRUE(wire::decode(raw.insist(take).message(), before));
+  ASSERT_TRUE(wire::decode(raw.insist(take).body, before));
   nodes_[head]->kill();
   Batch after = take_exactly(new_client(), 1);
   EXPECT_TRUE(after.items()[0].redelivered);

@@ -15,7 +15,7 @@ class Reads : public ClusterTest {
  protected:
   bool whole() const {
     const Raw raw(nodes_[0]->address(), wire::Role::kControl);
-    const auto stats = nlohmann::json::parse(raw.call(wire::StatsRequest{}).message());
+    const auto stats = nlohmann::json::parse(raw.call(wire::StatsRequest{}).json());
     return stats.at("cluster").at("copies_missing") == 0 &&
            stats.at("cluster").at("partitions_repairing") == 0;
   }
@@ -341,7 +341,7 @@ TEST_F(Reads, ABatchThatOneKeyHoldsUpKeepsItsOtherLeases) {
     const Raw first(nodes_[0]->address(), wire::Role::kControl);
     const Raw second(nodes_[1]->address(), wire::Role::kControl);
     const auto renewals = [](const Raw& node) -> uint64_t {
-      return nlohmann::json::parse(node.call(wire::StatsRequest{}).message()).at("renewals");
+      return nlohmann::json::parse(node.call(wire::StatsRequest{}).json()).at("renewals");
     };
     EXPECT_TRUE(eventually([&] { return renewals(first) + renewals(second) >= 5; }));
   }

@@ -96,7 +96,7 @@ class Restart : public ClusterTest {
     ASSERT_TRUE(eventually([&] {
       try {
         const Raw raw(nodes_[node]->address(), wire::Role::kControl);
-        return nlohmann::json::parse(raw.call(wire::StatsRequest{}).message()).at("ready") == true;
+        return nlohmann::json::parse(raw.call(wire::StatsRequest{}).json()).at("ready") == true;
       } catch (const std::runtime_error&) {
         return false;  // It is not listening yet.
       }
@@ -128,7 +128,7 @@ class Restart : public ClusterTest {
 
   uint64_t cluster_stat(const std::string& name) const {
     const Raw raw(nodes_[0]->address(), wire::Role::kControl);
-    return nlohmann::json::parse(raw.call(wire::StatsRequest{}).message()).at("cluster").at(name);
+    return nlohmann::json::parse(raw.call(wire::StatsRequest{}).json()).at("cluster").at(name);
   }
 
   std::map<std::string, std::optional<std::string>> expected_;

@@ -26,7 +26,7 @@ class RollingRestart : public ClusterTest {
 
   uint64_t cluster_stat(const std::string& name) const {
     const Raw raw(nodes_[0]->address(), wire::Role::kControl);
-    return nlohmann::json::parse(raw.call(wire::StatsRequest{}).message()).at("cluster").at(name);
+    return nlohmann::json::parse(raw.call(wire::StatsRequest{}).json()).at("cluster").at(name);
   }
 
   // Puts values until the nodes hold that share of their memory.

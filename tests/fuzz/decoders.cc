@@ -54,7 +54,8 @@ void fuzz(std::string_view input) {
                  CopyCount, Concede, Recall, PartitionMap, FindMirror, AwaitMirror, FillMirror,
                  AskFeeder, EndFeed, Gather, Gathered, Take, Delivery, Hold, Handover, Finish,
                  Confirm, Admit, Inspection, QueueNotice, Snapshot, Cut, SnapshotPage, LockPrefix,
-                 Footprint, PromiseRoom, EvictCopies, JobReport>(choice, input);
+                 Footprint, PromiseRoom, EvictCopies, JobReport, Pong, Json, Feeder, Heard,
+                 Admitted, StandbyCensus, Matches, Chunk>(choice, input);
   LH_CHECK(frames_of(as_bytes(input), 1 + choice) == frames_of(as_bytes(input), input.size()));
 }
 

@@ -23,8 +23,8 @@ struct NoPeers final : Links {
 };
 
 struct Connection final : Outlet {
-  void reply(uint32_t id, wire::Status status, Version version, std::string message) override {
-    if (session) session->reply(id, status, version, std::move(message));
+  void reply(uint32_t id, wire::Response response) override {
+    if (session) session->reply(id, std::move(response));
   }
   bool closed() const override { return !session; }
 

@@ -55,7 +55,7 @@ TEST_P(Clients, AnInterruptedPutLeavesTheQueueThoughAChildHasItsSocket) {
   const Raw watcher(node_->address(), wire::Role::kControl);
   const auto waiters_become = [&](const std::string& count) {
     return eventually([&] {
-      return watcher.call(wire::StatsRequest{}).message().find("\"room_waiters\":" + count) !=
+      return watcher.call(wire::StatsRequest{}).json().find("\"room_waiters\":" + count) !=
              std::string::npos;
     });
   };

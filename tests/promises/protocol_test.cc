@@ -51,11 +51,11 @@ class PageConnection {
       : socket_(address), secret_(std::move(secret)) {
     Fields challenge = receive(1);
     const std::string before = '\0' + challenge.rest;  // The medium is TCP.
-    EXPECT_EQ(challenge.number(32), 5U);
+    EXPECT_EQ(challenge.number(32), 6U);
     const std::string zeros(32, '\0');
     const std::string route = route_to(address);
     const auto hello_with = [&](const std::string& proof) {
-      return pack(uint32_t{5}, role) + std::string(32, 'n') + proof + str("page") + str(route) +
+      return pack(uint32_t{6}, role) + std::string(32, 'n') + proof + str("page") + str(route) +
              pack(uint8_t{0}, uint64_t{0}, uint64_t{0}, uint32_t{0});
     };
     const std::string hello = hello_with(hmac('\0' + before + hello_with(zeros)));

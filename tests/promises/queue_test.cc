@@ -449,7 +449,7 @@ TEST_P(WorkQueue, OutlivesItsNodeAndOnlyOneDoneSucceeds) {
   constexpr uint64_t kClaim = 7;
   const wire::Take take{"job/rollouts", wire::Take::Via::kSweep, 0, 1, kClaim, 1, 0, 10};
   wire::Delivery lost;
-  ASSERT_TRUE(wire::decode(Raw(node_->address(), wire::Role::kControl).call(take).message(), lost));
+  ASSERT_TRUE(wire::decode(Raw(node_->address(), wire::Role::kControl).call(take).body, lost));
   node_->kill();
   node_->restart();
   Batch rest = take_exactly(queue(), 14);

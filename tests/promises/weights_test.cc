@@ -7,7 +7,6 @@
 #include "support/fixture.h"
 #include "weights/holder.h"
 #include "weights/publication.h"
-#include "wire/recent_writes.h"
 
 namespace leasehold::support {
 namespace {
@@ -97,7 +96,7 @@ TEST_F(Weights, APublishGoesOnThoughTheNodesForgetWhatAnyOfItsPutsDid) {
       const auto forget = [&](const Step& step) -> Result<> {
         if (step.call != "put" || puts++ != at) return {};
         if (took_effect) must(client_->put(step.key, as_bytes(step.value), {{.keep = true}}));
-        return Error{Errc::kUnavailable, wire::kWhyTooOld};
+        return Error{Errc::kUnavailable, "forgotten", Reason::kForgotten};
       };
       const Version version = must(publish(2, forget));
       EXPECT_EQ(fetch().version, version);
@@ -112,7 +111,7 @@ TEST_F(Weights, AForgottenManifestIsNotPutAgainOverANewerOne) {
     if (!step.puts_manifest()) return {};
     must(client_->put(kName, as_bytes(step.value), {{.keep = true}}));
     publish(3);
-    return Error{Errc::kUnavailable, wire::kWhyTooOld};
+    return Error{Errc::kUnavailable, "forgotten", Reason::kForgotten};
   };
   EXPECT_EQ(error_code(publish(2, overtake)), Errc::kUnavailable);
   EXPECT_EQ(fetch().step, 3);

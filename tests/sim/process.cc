@@ -138,10 +138,10 @@ class Process::Accepted final : public cluster::Outlet,
     socket_->in->listen({[this](std::string_view bytes) { on_bytes(bytes); }, [this] { close(); }});
   }
 
-  void reply(uint32_t id, wire::Status status, Version version, std::string message) override {
+  void reply(uint32_t id, wire::Response response) override {
     world_.after(world_.up_to(50us), process_.life_, [=, self = shared_from_this()] {
       if (self->closed()) return;
-      self->session_->reply(id, status, version, message);
+      self->session_->reply(id, response);
       self->socket_->out->send(std::exchange(self->out_, {}));
     });
   }

@@ -52,9 +52,8 @@ void QueueUser::heard(const Request& request, const wire::Frame& reply) {
   if (type == Type::kPut) doubt_of<wire::Put>(puts_, request).heard(status);
   if (type == wire::Finish::kType) doubt_of<wire::Finish>(finishes_, request).heard(status);
   if (type != wire::Take::kType || status != wire::Status::kOk) return;
-  wire::Outcome outcome;
   wire::Delivery delivery;
-  LH_CHECK(wire::decode(reply.body, outcome) && wire::decode(outcome.message, delivery));
+  LH_CHECK(wire::decode(reply.body, delivery));
   for (const wire::Delivered& each : delivery.items) {
     world_.trace("client {}: is given {} of partition {} in epoch {}", program_.host(), each.key,
                  each.partition, reply.header.epoch);

@@ -38,7 +38,8 @@ class Doubt {
   void heard(wire::Status status) {
     using enum wire::Status;
     if (status == kFull || status == kCopyFull || status == kReserveFirst) attempts_ = 0;
-    if (status == kBusy || status == kWrongNode || status == kStale || status == kUnknown)
+    if (status == kBusy || status == kWrongNode || status == kStale || status == kQueued ||
+        status == kMakingRoom || status == kUnknown)
       --attempts_;
   }
   bool remains() const { return attempts_ > 0; }

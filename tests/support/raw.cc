@@ -15,6 +15,12 @@ std::string Reply::message() const {
   return outcome.message;
 }
 
+std::string Reply::json() const {
+  wire::Json json;
+  EXPECT_TRUE(wire::decode(body, json));
+  return json.text;
+}
+
 Raw::Raw(const std::string& address)
     : dialed_{.socket = must(wire::connect_tcp(address, deadline()))} {}
 

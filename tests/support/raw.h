@@ -10,6 +10,7 @@ struct Reply {
   std::string body;
 
   std::string message() const;  // Of an Outcome.
+  std::string json() const;
 };
 
 class Raw {

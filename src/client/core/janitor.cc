@@ -64,7 +64,7 @@ struct Pings final : Conversation {
 void fence(Core& core, std::span<const AbandonedWrites::Write> writes) {
   Call call = Call::in_background(core, kLongestChore);
   const std::shared_ptr<const Routes> routes = core.router.current();
-  Questions fences(call);
+  Questions<wire::Recall> fences(call);
   std::vector<const AbandonedWrites::Write*> asked;
   for (const AbandonedWrites::Write& write : writes) {
     const PartitionId partition = routes->map.partition_of(hash_key(write.key));
@@ -73,7 +73,7 @@ void fence(Core& core, std::span<const AbandonedWrites::Write> writes) {
     fences.add(*head, wire::Recall{write.key, routes->partition(partition).term, write.id}, kNever);
     asked.push_back(&write);
   }
-  const std::vector<Result<std::string>> answers = fences.ask();
+  const auto answers = fences.ask();
   for (size_t i = 0; i < asked.size(); ++i) {
     if (answers[i].ok()) core.abandoned_writes.note_fenced(asked[i]->key, asked[i]->id);
   }

@@ -14,7 +14,7 @@ constexpr size_t kUsualNodes = 64;
 Error Reply::error() const {
   const Error error = wire::error_of(status, body);
   return error.code == Errc::kUnavailable
-             ? fail(error.code, "{}: {}", endpoint.address(), error.message)
+             ? restate(error, "{}: {}", endpoint.address(), error.message)
              : error;
 }
 

@@ -216,9 +216,9 @@ Result<Endpoint*> Router::confirm(Call& call, const PartitionMap& map, Endpoint&
   if (witnesses.empty()) return &found;
 
   Call brief = call.briefly(kRefreshTime);
-  Questions pings(brief);
+  Questions<wire::Ping> pings(brief);
   for (Endpoint* witness : witnesses) pings.add(*witness, wire::Ping{}, kRefreshTime);
-  const std::vector<Result<std::string>> answers = pings.ask();
+  const auto answers = pings.ask();
   const Endpoint* dissenter = nullptr;
   for (size_t i = 0; i < witnesses.size(); ++i) {
     Endpoint& witness = *witnesses[i];

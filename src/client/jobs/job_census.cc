@@ -25,14 +25,13 @@ Result<std::vector<Endpoint*>> nodes_up(Call& call) {
 Result<JobCensus> JobCensus::take(Call& call) {
   const Result<std::vector<Endpoint*>> nodes = nodes_up(call);
   LH_TRY(nodes);
-  Questions questions(call);
+  Questions<wire::ListJobs> questions(call);
   for (Endpoint* node : *nodes)
     questions.add(*node, wire::ListJobs{}, nodes->size() > 1 ? kCensusTimeout : kNever);
   JobCensus census;
-  Error failure{Errc::kUnavailable, "the node sent a malformed reply"};
-  for (const Result<std::string>& answer : questions.ask()) {
-    if (wire::JobReport report; answer.ok() && wire::decode(*answer, report))
-      census.reports_.push_back(std::move(report));
+  Error failure{Errc::kUnavailable, "no node is up"};
+  for (const auto& answer : questions.ask()) {
+    if (answer.ok()) census.reports_.push_back(*answer);
     if (!answer.ok()) failure = answer.error();
     if (failure.code != Errc::kUnavailable) return failure;
   }
@@ -78,10 +77,10 @@ Result<> order_job(Call& call, const JobRecord& order) {
   const Result<std::vector<Endpoint*>> nodes = nodes_up(call);
   LH_TRY(nodes);
   const std::string request = fmt::format(R"({{"op":"job","order":"{}"}})", job_order_text(order));
-  Questions question(call);
+  Questions<wire::Admin> question(call);
   question.add(*(*nodes)[call.random() % nodes->size()], wire::Admin{request},
                nodes->size() > 1 ? kCensusTimeout : kNever);
-  const Result<std::string> answer = question.ask()[0];
+  const auto answer = question.ask()[0];
   LH_TRY(answer);
   return {};
 }

@@ -44,7 +44,7 @@ Result<Duration> PrefixLock::tell(Call& call, std::span<Endpoint* const> nodes, 
   const Time asked = boot_time();
   const wire::LockPrefix request{request_.prefix, request_.id,  request_.use, ends, is_whole_, era_,
                                  unmarked_,       has_lapsed(), reached_};
-  Questions questions(call);
+  Questions<wire::LockPrefix> questions(call);
   for (Endpoint* node : nodes) {
     questions.add(*node, request, 2 * kRenewEvery);
     const Lock lock(mutex_);
@@ -54,13 +54,14 @@ Result<Duration> PrefixLock::tell(Call& call, std::span<Endpoint* const> nodes, 
   std::optional<Error> failure;
   size_t recalled = 0;
   size_t forgotten = 0;
-  for (const Result<std::string>& answer : questions.ask()) {
-    if (Duration left{0}; answer.ok() && wire::decode(*answer, left)) {
+  for (const auto& answer : questions.ask()) {
+    if (answer.ok()) {
+      const Duration left = *answer;
       longest = std::max(longest, left);
       if (left == wire::kLockFollowsALoad) follows_a_load_ = true;
       recalled += left == 0s || left == wire::kLockFollowsALoad ? 1 : 0;
       forgotten += left == wire::kLockNotRecalled ? 1 : 0;
-    } else if (!answer.ok()) {
+    } else {
       failure = answer.error();
       if (failure->code == Errc::kLeaseInvalid) lost_ = true;
     }

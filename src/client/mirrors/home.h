@@ -39,14 +39,16 @@ class Home {
   uint64_t memory_;
 };
 
+template <typename Request>
 struct Advice {
   wire::Status status = wire::Status::kInvalid;
-  wire::Outcome outcome;
+  wire::ReplyTo<Request> body;  // With kOk.
 };
 
 // Sends a request that does no harm if it is lost or late.
 template <typename Request>
-Advice consult(Call& call, Endpoint& node, const Request& request, Duration silence_timeout) {
+Advice<Request> consult(Call& call, Endpoint& node, const Request& request,
+                        Duration silence_timeout) {
   struct Question final : Conversation {
     explicit Question(const Request& request) : request(request) {}
     bool emit(size_t /*item*/, uint32_t id, Stream& stream) override {
@@ -54,14 +56,15 @@ Advice consult(Call& call, Endpoint& node, const Request& request, Duration sile
       return true;
     }
     void on_reply(size_t /*item*/, const Reply& reply) override {
-      if (wire::decode(reply.body, advice.outcome)) advice.status = reply.status;
+      if (reply.status != wire::Status::kOk || wire::decode(reply.body, advice.body))
+        advice.status = reply.status;
     }
     void on_failure(size_t /*item*/, const Error& /*error*/, bool /*sent*/) override {}
     rpc::Effect effect() const override { return rpc::Effect::kNone; }
     bool parked() const override { return true; }
 
     const Request& request;
-    Advice advice;
+    Advice<Request> advice;
   } question(request);
   Round round(call, question);
   round.add(node, 0, silence_timeout);

@@ -19,8 +19,8 @@ constexpr Duration kAnswerTime = 2s;  // The object's node answers within half o
 // Waits for a free feeder. 0 is the object itself, and empty means that its node did not say.
 std::optional<NodeId> ask_for_feeder(Call& call, Endpoint& node, const wire::AskFeeder& request) {
   for (;;) {
-    const Advice advice = consult(call, node, request, kAnswerTime);
-    if (advice.status == wire::Status::kOk) return advice.outcome.version;
+    const auto advice = consult(call, node, request, kAnswerTime);
+    if (advice.status == wire::Status::kOk) return advice.body.node;
     if (advice.status != wire::Status::kBusy || call.remaining() <= 0s ||
         boot_time() > call.started() + kLongestQueue)
       return std::nullopt;

@@ -10,23 +10,21 @@ namespace leasehold::client {
 Census take_census(Call& call, const Routes& routes, const wire::Inspect& question,
                    Duration silence_timeout) {
   Census census;
-  Questions questions(call);
+  Questions<wire::Inspect> questions(call);
   for (const uint16_t member : call.core().placement.nearest_first(routes)) {
     census.nodes.push_back({member});
     questions.add(*routes.endpoints[member], question, silence_timeout);
   }
-  const std::vector<Result<std::string>> answers = questions.ask();
+  const auto answers = questions.ask();
   uint64_t headed = 0;
   for (size_t i = 0; i < answers.size(); ++i) {
     Result<QueueStats>& stats = census.nodes[i].stats;
-    if (wire::Inspection inspection; !answers[i].ok()) {
+    if (!answers[i].ok()) {
       stats = answers[i].error();
-    } else if (!wire::decode(*answers[i], inspection)) {
-      stats = Error{Errc::kUnavailable, "the node sent a malformed reply"};
     } else {
-      stats = inspection.stats;
-      census.nodes[i].bytes_for_limit = inspection.bytes_for_limit;
-      headed += inspection.headed;
+      stats = answers[i]->stats;
+      census.nodes[i].bytes_for_limit = answers[i]->bytes_for_limit;
+      headed += answers[i]->headed;
     }
   }
   static const uint64_t all = wire::mark_of_all_partitions();
@@ -50,7 +48,7 @@ uint64_t bytes_headed_by(Call& call, const Routes& routes, std::string_view queu
         chain, [&](const Copy& each) -> bool { return may_answer[each.member]; });
     if (copy != chain.end()) by_copy[copy->member].push_back(id);
   }
-  Questions questions(call);
+  Questions<wire::Inspect> questions(call);
   for (const auto& [member, partitions] : by_copy) {
     questions.add(*routes.endpoints[member],
                   wire::Inspect{.queue = queue, .partitions = partitions},
@@ -58,11 +56,10 @@ uint64_t bytes_headed_by(Call& call, const Routes& routes, std::string_view queu
   }
   uint64_t bytes = 0;
   auto asked = by_copy.begin();
-  for (const Result<std::string>& answer : questions.ask()) {
+  for (const auto& answer : questions.ask()) {
     const NodeId node = members[asked++->first].id;
     if (!answer.ok()) placement.avoid_if_silent(node, answer.error());
-    if (wire::Inspection inspection; answer.ok() && wire::decode(*answer, inspection))
-      bytes += inspection.bytes_for_limit;
+    if (answer.ok()) bytes += answer->bytes_for_limit;
   }
   return bytes;
 }

@@ -54,9 +54,8 @@ Words hand_backs_for_copies(const Routes& routes, const Words& words) {
   return for_copies;
 }
 
-std::optional<Duration> ttl_in(const Result<std::string>& answer) {
-  Duration ttl{0};
-  return answer.ok() && wire::decode(*answer, ttl) ? std::optional(ttl) : std::nullopt;
+std::optional<Duration> ttl_in(const Result<Duration>& answer) {
+  return answer.ok() ? std::optional(*answer) : std::nullopt;
 }
 
 }  // namespace
@@ -211,13 +210,13 @@ Told tell_heads(Call& call, const Words& words) {
   const size_t to_heads = requests.size();
   const Words for_copies = hand_backs_for_copies(*call.core().router.current(), words);
   for (const auto& [copy, its_words] : for_copies) add_requests(copy, its_words, requests);
-  Questions questions(call);
+  Questions<wire::Hold> questions(call);
   for (const HoldRequest& request : requests) {
     if (request.node == nullptr) continue;
     questions.add(*request.node, request.hold,
                   std::clamp<Duration>(request.least_ttl / 4, 100ms, 2s));
   }
-  const std::vector<Result<std::string>> answers = questions.ask();
+  const auto answers = questions.ask();
   auto answer = answers.begin();
   Told told;
   for (const HoldRequest& request : std::span(requests).first(to_heads)) {

@@ -162,10 +162,8 @@ class Run {
     return call_.pause();
   }
 
-  // A node names that option only if it had the bytes.
   bool may_fit_another_shard(const Error& refusal) {
-    return size_of(*left_.front().item) <= kTinyItem &&
-           refusal.message.find("--max-objects") != std::string::npos &&
+    return size_of(*left_.front().item) <= kTinyItem && refusal.reason == Reason::kNoPlace &&
            full_shards_++ < kFullShards;
   }
 
@@ -197,10 +195,9 @@ class Run {
     const Question undo(confirm);
     const Result<std::string> answer = ask(attempt, *routes.endpoints[target.head], request, &undo);
     LH_TRY(answer);
-    wire::Outcome outcome;
-    if (!wire::decode(*answer, outcome))
-      return Error{Errc::kUnavailable, "the node sent a malformed reply"};
-    job_limit_ = std::max(job_limit_, outcome.version);
+    const Result<wire::Admitted> admitted = wire::reply_to<wire::Admit>(wire::Status::kOk, *answer);
+    LH_TRY(admitted);
+    job_limit_ = std::max(job_limit_, admitted->small_job_limit);
     return {};
   }
 
@@ -279,10 +276,10 @@ class Run {
   void avoid_the_silent(const Routes& routes, PartitionId partition, bool only_if_silent) {
     const std::vector<Copy>& chain = routes.partition(partition).chain;
     Call brief = call_.briefly(kPingTime);
-    Questions pings(brief);
+    Questions<wire::Ping> pings(brief);
     for (const Copy& copy : chain) pings.add(*routes.endpoints[copy.member], wire::Ping{}, kNever);
-    const std::vector<Result<std::string>> answers = pings.ask();
-    const bool all_answer = std::ranges::all_of(answers, &Result<std::string>::ok);
+    const auto answers = pings.ask();
+    const bool all_answer = std::ranges::all_of(answers, &Result<wire::Pong>::ok);
     if (all_answer && only_if_silent) return;
     const Duration time = in_doubt() ? kAvoidSilent : kAvoidBusy;
     if (all_answer) avoid_chain(routes, partition, time);

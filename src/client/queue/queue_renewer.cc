@@ -147,7 +147,7 @@ void Renewer::renew(const Words& words) {
 
 std::vector<Renewer::Abandoned> Renewer::send(std::span<const Abandoned> abandoned) {
   Call call = Call::in_background(core_, kAbandonTimeout);
-  Questions questions(call);
+  Questions<wire::Hold> questions(call);
   std::vector<Abandoned> parts;
   for (const auto& [node, by_queue] : abandoned) {
     for (const auto& [queue, claims] : by_queue) {
@@ -161,7 +161,7 @@ std::vector<Renewer::Abandoned> Renewer::send(std::span<const Abandoned> abandon
     }
   }
   std::vector<Abandoned> unheard;
-  const std::vector<Result<std::string>> answers = questions.ask();
+  const auto answers = questions.ask();
   for (size_t i = 0; i < answers.size(); ++i) {
     if (!answers[i].ok()) unheard.push_back(std::move(parts[i]));
   }

@@ -271,12 +271,9 @@ bool Taking::emit(size_t item, uint32_t id, Stream& stream) {
 
 void Taking::on_reply(size_t item, const Reply& reply) {
   if (reply.status != wire::Status::kOk) return on_failure(item, reply.error(), false);
-  const Error malformed{Errc::kUnavailable, "the node sent a malformed reply"};
-  wire::Outcome outcome;
   wire::Delivery delivery;
-  if (!wire::decode(reply.body, outcome) || !wire::decode(outcome.message, delivery) ||
-      delivery.items.size() > requests_[item].take.count)
-    return on_failure(item, malformed, true);
+  if (!wire::decode(reply.body, delivery) || delivery.items.size() > requests_[item].take.count)
+    return on_failure(item, wire::malformed_reply(), true);
   heard_.answered = true;
   heard_.again |= delivery.again;
   heard_.cold |= delivery.cold;

@@ -21,9 +21,8 @@ using Members = Reservations::Members;
 enum class Room : uint8_t { kThere, kNotThere, kNotNeeded, kAwaited, kBeingMade };
 
 Result<Room> room_in(const Reply& reply) {
-  if (wire::Outcome outcome;
-      reply.status == wire::Status::kStale && wire::decode(reply.body, outcome))
-    return outcome.version != 0 ? Room::kBeingMade : Room::kAwaited;
+  if (reply.status == wire::Status::kQueued) return Room::kAwaited;
+  if (reply.status == wire::Status::kMakingRoom) return Room::kBeingMade;
   if (reply.status == wire::Status::kOk) return Room::kThere;
   if (reply.status == wire::Status::kAbsent) return Room::kNotThere;
   if (reply.status == wire::Status::kExists) return Room::kNotNeeded;

@@ -348,7 +348,7 @@ class Writes final : public Conversation {
   std::vector<size_t> fence_abandoned(const Routes& routes) {
     AbandonedWrites& abandoned = call_.core().abandoned_writes;
     if (abandoned.empty()) return {};
-    Questions fences(call_);
+    Questions<wire::Recall> fences(call_);
     std::vector<std::pair<size_t, uint64_t>> asked;
     for (size_t i = 0; i < items_.size(); ++i) {
       const PartitionId partition = routes.map.partition_of(states_[i].hash);
@@ -361,7 +361,7 @@ class Writes final : public Conversation {
         asked.emplace_back(i, id);
       }
     }
-    const std::vector<Result<std::string>> answers = fences.ask();
+    const auto answers = fences.ask();
     std::vector<size_t> unfenced;
     for (size_t n = 0; n < asked.size(); ++n) {
       const auto [i, id] = asked[n];

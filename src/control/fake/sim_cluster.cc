@@ -223,7 +223,7 @@ void SimCluster::call_peer(size_t from, const Member& member, std::string json,
   reply(kPeerTimeout, fail(Errc::kUnavailable, "timed out"));
   if (cuts_.contains({from, to})) return;
   if (!running(to) && !cuts_.contains({to, from}))
-    return reply(1us * draw(2000), Error{Errc::kUnavailable, errno_text(ECONNREFUSED)});
+    return reply(1us * draw(2000), socket_error(ECONNREFUSED));
   const Duration travel = 1us * draw(2000);
   schedule(travel, [this, from, to, reply] {
     if (!running(to) && !cuts_.contains({to, from})) reply(0s, fail(Errc::kUnavailable, "reset"));

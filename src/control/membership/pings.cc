@@ -1,7 +1,5 @@
 #include "control/membership/pings.h"
 
-#include <absl/strings/match.h>
-
 #include <nlohmann/json.hpp>
 
 namespace leasehold::control {
@@ -20,9 +18,7 @@ std::vector<Member> others_up(const Context& context) {
 
 }  // namespace
 
-bool nothing_listens(const Error& error) {
-  return absl::StrContains(error.message, errno_text(ECONNREFUSED));
-}
+bool nothing_listens(const Error& error) { return error.reason == Reason::kNothingListens; }
 
 void pad(json& request) { request["padding"] = std::string(20'000, ' '); }
 

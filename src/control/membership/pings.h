@@ -28,9 +28,6 @@ struct PingOptions {
   bool asks_for_survey = false;
 };
 
-// Begins the error of a call that waited behind others for all of its time.
-inline constexpr std::string_view kNeverSent = "no time was left to call";
-
 // Whether a call or a dial failed because that machine has no process at the address. No other
 // failure shows that a node has ended.
 bool nothing_listens(const Error& error);

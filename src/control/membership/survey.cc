@@ -48,7 +48,7 @@ void Survey::tick(bool has_trouble) {
 void Survey::note(const Pong& pong) {
   if (!pong.error) {
     missed_.erase(pong.from);
-  } else if (!pong.error->message.starts_with(kNeverSent)) {
+  } else if (pong.error->reason != Reason::kNeverSent) {
     missed_[pong.from] = pong.denies_secret();
   }
 }

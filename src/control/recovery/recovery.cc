@@ -223,7 +223,7 @@ bool Recovery::may_do_without(const Turnout& turnout) {
     ping_each(context_, up, [this, now](const std::vector<Pong>& pongs) {
       pinging_.finish(now + kPeerTimeout);
       const auto answered = [](const Pong& pong) {
-        return !pong.error || pong.error->message == wire::another_is_there().message;
+        return !pong.error || pong.error->reason == Reason::kAnotherNode;
       };
       quiet_until_ = std::ranges::any_of(pongs, answered) ? Time{0} : now + 3 * kPeerTimeout;
     });
