@@ -11,6 +11,7 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 
 option(LEASEHOLD_TESTS "Build the tests" ON)
+option(LEASEHOLD_UNITS "Compile several files as one. Turn it off for tools that read single files" ON)
 option(LEASEHOLD_PYTHON "Build the Python extension" OFF)
 set(LEASEHOLD_SANITIZE "" CACHE STRING "Value for -fsanitize=, such as thread or address,undefined")
 
@@ -26,6 +27,9 @@ endif()
 
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
+if(LEASEHOLD_UNITS)
+  include(cmake/units.cmake)
+endif()
 
 # Each folder is one target. Its CMakeLists.txt names all that it may use.
 file(GLOB folders CONFIGURE_DEPENDS src/*/CMakeLists.txt bench/CMakeLists.txt)

@@ -192,7 +192,7 @@ lint-shell: test-packages
 	  $(shell find $(folders) -name '*.sh')
 
 configure-tidy: test-tools
-	@cmake -S . -B build/tidy --log-level=WARNING -DLEASEHOLD_PYTHON=ON \
+	@cmake -S . -B build/tidy --log-level=WARNING -DLEASEHOLD_PYTHON=ON -DLEASEHOLD_UNITS=OFF \
 	  -DPython_EXECUTABLE=$(CURDIR)/.venv/bin/python
 
 lint-cpp: configure-tidy

@@ -39,7 +39,7 @@ def targets(build: Path) -> dict[tuple[str, ...], list[str]]:
 
 def units(build: Path, only: set[str] | None) -> list[Unit]:
     """The largest come first."""
-    apart = {str(ROOT / line) for line in (ROOT / "scripts/apart.txt").read_text().splitlines()}
+    apart = {str(ROOT / line) for line in (ROOT / "cmake/apart.txt").read_text().splitlines()}
     found: list[Unit] = []
     for flags, sources in targets(build).items():
         wanted = set(sources) if only is None else only.intersection(sources)

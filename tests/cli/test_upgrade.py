@@ -30,7 +30,10 @@ from .releases import (
 )
 
 BEFORE_GROUPS = ["9552bd5", "dfb6289"]
-WITH_GROUPS = ["295c2d8", "c24f6d1", "22cea20"]
+WITH_GROUPS = ["295c2d8", "c24f6d1", "22cea20", "3f245ef"]
+WITH_SAVES = ["22cea20-with-a-save", "3f245ef-with-a-save"]
+UNDER_LOAD = ["dfb6289-under-load", "295c2d8-under-load", "3f245ef-under-load"]
+IN_AN_OUTAGE = ["c24f6d1-in-an-outage", "3f245ef-in-an-outage"]
 GROUP = [f"new/{{tag}}/{number}" for number in range(24)]
 
 
@@ -183,7 +186,7 @@ def test_a_node_that_missed_the_upgrade_rejoins_with_its_data(cluster, facts):
         assert_holds(nodes[0], facts["cluster"])
 
 
-@pytest.mark.parametrize("folder", ["dfb6289-under-load", "295c2d8-under-load"], indirect=True)
+@pytest.mark.parametrize("folder", UNDER_LOAD, indirect=True)
 @pytest.mark.parametrize("first", [NODES, NODES[::2]])
 def test_a_cluster_that_was_killed_under_load_keeps_what_it_acknowledged(cluster, facts, first):
     def found_on(node):
@@ -246,7 +249,7 @@ def test_set_aside_items_stay_so_and_sharded_weights_are_whole(cluster, facts):
         assert_reads_left(client, {key: n - done for key, (n, done) in calm.COUNTED.items()})
 
 
-@pytest.mark.parametrize("folder", ["c24f6d1-in-an-outage"], indirect=True)
+@pytest.mark.parametrize("folder", IN_AN_OUTAGE, indirect=True)
 @pytest.mark.parametrize("first", [(), outage.NODES[4:]], ids=["together", "last_two_first"])
 def test_a_cluster_in_an_outage_keeps_the_writes_and_reads_of_every_layer(cluster, facts, first):
     with cluster(first):
@@ -262,7 +265,7 @@ def test_a_cluster_in_an_outage_keeps_the_writes_and_reads_of_every_layer(cluste
         assert_reads_left(client, facts["reads_left"])
 
 
-@pytest.mark.parametrize("folder", ["22cea20-with-a-save"], indirect=True)
+@pytest.mark.parametrize("folder", WITH_SAVES, indirect=True)
 @pytest.mark.parametrize("kind", ["lone", "cluster"])
 def test_a_job_keeps_its_settings_its_secret_its_parts_and_its_deltas(cluster, folder, facts, kind):
     with (
@@ -284,7 +287,7 @@ def test_a_job_keeps_its_settings_its_secret_its_parts_and_its_deltas(cluster, f
         assert operator.create_job(saved.JOB, **saved.SETTINGS) == secret
 
 
-@pytest.mark.parametrize("folder", ["22cea20-with-a-save"], indirect=True)
+@pytest.mark.parametrize("folder", WITH_SAVES, indirect=True)
 def test_a_save_loads_whole_and_can_be_replaced(folder):
     with (
         new_cluster() as url,
