@@ -34,6 +34,7 @@ if(NOT LEASEHOLD_SANITIZE)
   add_test(NAME simulation_of_large_puts
            COMMAND simulate --seeds 1500 --large-puts --require-probes)
   add_test(NAME simulation_of_merges COMMAND simulate --seeds 500 --merges --require-probes)
+  add_test(NAME simulation_of_moves COMMAND simulate --seeds 500 --moves --require-probes)
   add_test(NAME simulation_of_hosts COMMAND simulate --seeds 500 --hosts --require-probes)
   add_test(NAME simulation_of_racks COMMAND simulate --seeds 500 --racks --require-probes)
   add_test(NAME simulation_of_damage COMMAND simulate --seeds 500 --damage --require-probes)

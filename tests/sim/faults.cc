@@ -11,34 +11,21 @@ constexpr size_t kMaxMachines = 6;
 
 // Each seed has only some kinds of fault, so that each kind meets each other often somewhere.
 Faults::Faults(Fleet& fleet) : fleet_(fleet), world_(fleet.world), menu_{&Faults::break_links} {
-  for (const Fault fault : {&Faults::crash,
-                            &Faults::crash,
-                            &Faults::crash_all,
-                            &Faults::stop_cleanly,
-                            &Faults::wipe,
-                            &Faults::forget,
-                            &Faults::pause,
-                            &Faults::isolate,
-                            &Faults::split,
-                            &Faults::cut_one_way,
-                            &Faults::cut_from_etcd,
-                            &Faults::stop_etcd,
-                            &Faults::revoke_leases,
-                            &Faults::stall_messages,
-                            &Faults::step_clock,
-                            &Faults::join,
-                            &Faults::drain,
-                            &Faults::crash_then_wipe,
-                            &Faults::lose_survivors,
-                            &Faults::stop_etcd_at_an_edit,
-                            &Faults::stall,
-                            &Faults::lose_again,
-                            &Faults::stop_etcd_in_a_handover}) {
+  for (const Fault fault :
+       {&Faults::crash,           &Faults::crash,          &Faults::crash_all,
+        &Faults::stop_cleanly,    &Faults::wipe,           &Faults::forget,
+        &Faults::pause,           &Faults::isolate,        &Faults::split,
+        &Faults::cut_one_way,     &Faults::cut_from_etcd,  &Faults::stop_etcd,
+        &Faults::revoke_leases,   &Faults::stall_messages, &Faults::lag_lanes,
+        &Faults::step_clock,      &Faults::join,           &Faults::drain,
+        &Faults::crash_then_wipe, &Faults::lose_survivors, &Faults::stop_etcd_at_an_edit,
+        &Faults::stall,           &Faults::lose_again,     &Faults::stop_etcd_in_a_handover}) {
     if (world_.percent(35)) menu_.push_back(fault);
   }
   if (fleet.setting.nodes_per_host > 1)
     menu_.insert(menu_.end(), {&Faults::stop_in_turn, &Faults::drain, &Faults::lose_survivors});
   if (fleet.setting.loses_survivors) menu_.resize(2 * menu_.size(), &Faults::lose_survivors);
+  if (fleet.setting.moves) menu_.resize(4 * menu_.size(), &Faults::move_behind_backlogs);
   if (!fleet.setting.loses_etcd && !fleet.setting.damages_slots) return;
   // Machines go only with etcd, one at a time. After more, the rest would wait for an operator.
   for (const Fault loss : {&Faults::wipe, &Faults::forget, &Faults::crash_then_wipe,
@@ -361,6 +348,29 @@ Task<> Faults::stall_messages() {
   co_await Sleep(world_, a_while());
   fleet_.network.stalls_permille -= share;
   co_return {};
+}
+
+// A frame on one link between two nodes is passed by later ones on the others. A write that lags
+// also has its handover called off.
+Task<> Faults::lag_lanes() {
+  const auto lag_all = [this](Duration most) {
+    for (const Machine& machine : fleet_.machines) {
+      if (machine.process) machine.process->lag_lanes(most);
+    }
+  };
+  const auto most = world_.one_of<Duration>({100ms, 900ms, 1500ms});
+  world_.trace("links lag by up to {:.3f}", World::seconds(most));
+  for (const Time end = world_.now() + 1s + a_while(); world_.now() < end;) {
+    lag_all(most);
+    co_await Sleep(world_, world_.up_to(600ms));
+  }
+  lag_all(0s);
+  co_return {};
+}
+
+Task<> Faults::move_behind_backlogs() {
+  running_.spawn(world_.percent(25) ? join() : drain());
+  return lag_lanes();
 }
 
 Task<> Faults::step_clock() {

@@ -54,6 +54,8 @@ class Faults {
   Task<> revoke_leases();
   Task<> break_links();
   Task<> stall_messages();
+  Task<> lag_lanes();
+  Task<> move_behind_backlogs();
   Task<> step_clock();
   Task<> join();
   Task<> drain();

@@ -85,6 +85,8 @@ constexpr std::array kRequiredProbes{"chain.absence_passed_on",
 constexpr std::array kMergeProbes{"chain.range_came_after_its_value",
                                   "chain.value_came_after_its_range",
                                   "checkpoint.page_for_one_key"};
+constexpr std::array kMoveProbes{"chain.fill_outlasted_its_repair", "control.donor_put_last",
+                                 "control.handover_called_off"};
 constexpr std::array kHostProbes{"control.stand_ins_merged", "sim.host_lost_within_budget"};
 constexpr std::array kRackProbes{"control.regrouped", "sim.host_lost_within_budget"};
 constexpr std::array kEtcdProbes{"control.map_put_back"};
@@ -114,6 +116,7 @@ struct Options {
   uint64_t max_failures = 10;
   bool large_puts = false;
   bool merges = false;
+  bool moves = false;
   bool hosts = false;
   bool racks = false;
   bool etcd_losses = false;
@@ -134,6 +137,7 @@ Verdict run(const Options& options, uint64_t seed) {
   if (options.hosts) return run_hosts_seed(seed, options.trace);
   if (options.etcd_losses) return run_etcd_seed(seed, options.trace);
   if (options.damage) return run_damage_seed(seed, options.trace);
+  if (options.moves) return run_moves_seed(seed, options.trace);
   if (options.merges) return run_merge_seed(seed, options.trace);
   return run_seed(seed, options.large_puts, options.trace);
 }
@@ -172,6 +176,7 @@ int simulate(const Options& options) {
   for (const char* name : options.queues        ? Names(kQueueProbes)
                           : options.parts       ? Names(kPartsProbes)
                           : options.merges      ? Names(kMergeProbes)
+                          : options.moves       ? Names(kMoveProbes)
                           : options.racks       ? Names(kRackProbes)
                           : options.hosts       ? Names(kHostProbes)
                           : options.etcd_losses ? Names(kEtcdProbes)
@@ -199,6 +204,7 @@ int main(int argc, char** argv) {
   app.add_flag("--large-puts", options.large_puts,
                "Have many puts reserve room, and travel in pieces");
   app.add_flag("--merges", options.merges, "Have repairs last, and most of them lose a machine");
+  app.add_flag("--moves", options.moves, "Have nodes join and drain, while their links lag");
   app.add_flag("--racks", options.racks, "Run replica sets in racks, and lose whole racks");
   app.add_flag("--hosts", options.hosts, "Run several nodes on each host, and lose them together");
   app.add_flag("--etcd-losses", options.etcd_losses, "Have etcd lose its data again and again");

@@ -43,6 +43,8 @@ class Pipe : public std::enable_shared_from_this<Pipe> {
   void abort();
   // The receiver hears no more.
   void ignore() { ignored_ = true; }
+  // What is sent from now on takes so much longer, as behind a backlog.
+  void lag_by(Duration lag) { lag_ = lag; }
 
  private:
   struct Chunk {
@@ -58,6 +60,7 @@ class Pipe : public std::enable_shared_from_this<Pipe> {
   std::shared_ptr<Life> to_;
   Receiver receiver_;
   std::deque<Chunk> chunks_;
+  Duration lag_{0};
   bool busy_ = false;
   bool ended_ = false;
   bool ignored_ = false;

@@ -16,6 +16,9 @@ constexpr Duration kStuckLink = 2s;
 constexpr Duration kStallTimeout = 2s;
 constexpr uint64_t kPieceSize = 16;
 
+// As in node::Links. A node's urgent traffic has a lane of its own only behind a backlog.
+enum class Lane : uint8_t { kLive, kBulk, kUrgent };
+
 std::string describe(std::string_view frame) {
   wire::Header header;
   wire::Envelope sent;
@@ -30,7 +33,7 @@ std::string describe(std::string_view frame) {
 
 }  // namespace
 
-// A thread of the node, with its own two links to each peer.
+// A thread of the node, with its own links to each peer.
 class Process::Worker final : public cluster::Links {
  public:
   explicit Worker(Process& process)
@@ -44,9 +47,12 @@ class Process::Worker final : public cluster::Links {
     if (world_.tracing())
       world_.trace("node {} to {}: {}", process_.self().address, peer->member.address,
                    describe(frame));
-    Link& link = link_to(peer, traffic == cluster::Traffic::kBulk);
+    process_.crossings_.sent(peer->member.incarnation, frame);
+    Link& link = link_to(peer, lane_for(traffic));
     if (is_answered(traffic) && link.unanswered++ == 0) link.moved = world_.now();
     if (!link.socket) return;
+    link.socket->out->lag_by(lags_[link.lane].out);
+    link.socket->in->lag_by(lags_[link.lane].back);
     link.socket->out->send(std::string(frame));
     if (trailer.empty()) return;
     link.socket->out->send_late([segment = process_.machine_.segment,
@@ -71,10 +77,23 @@ class Process::Worker final : public cluster::Links {
     });
   }
 
+  void lag_lanes(Duration most) {
+    const auto draw = [&](size_t chance) {
+      return world_.percent(chance) ? world_.up_to(most) : 0s;
+    };
+    for (const Lane lane : {Lane::kLive, Lane::kBulk, Lane::kUrgent})
+      lags_[lane] = {draw(lane == Lane::kBulk ? 80 : 30), draw(15)};
+  }
+
  private:
+  struct Lag {
+    Duration out{0};
+    Duration back{0};
+  };
+
   struct Link {
     std::shared_ptr<cluster::Peer> peer;
-    bool bulk = false;
+    Lane lane{};
     Time moved{0};
     std::optional<Socket> socket;  // Empty if the dial failed.
     wire::FrameReader frames{wire::kMaxRequest};
@@ -89,11 +108,17 @@ class Process::Worker final : public cluster::Links {
     return !network.passes(here, there) || !network.passes(there, here);
   }
 
-  Link& link_to(const std::shared_ptr<cluster::Peer>& peer, bool bulk) {
+  Lane lane_for(cluster::Traffic traffic) {
+    if (traffic == cluster::Traffic::kBulk) return Lane::kBulk;
+    return traffic == cluster::Traffic::kUrgent && lags_[Lane::kLive].out > 0s ? Lane::kUrgent
+                                                                               : Lane::kLive;
+  }
+
+  Link& link_to(const std::shared_ptr<cluster::Peer>& peer, Lane lane) {
     for (Link& link : links_) {
-      if (link.peer == peer && link.bulk == bulk) return link;
+      if (link.peer == peer && link.lane == lane) return link;
     }
-    Link& link = links_.emplace_back(Link{peer, bulk, world_.now()});
+    Link& link = links_.emplace_back(Link{peer, lane, world_.now()});
     Process* other = process_.fleet_.process_at(peer->member.address);
     if (other == nullptr || other->self().incarnation != peer->member.incarnation) return link;
     link.socket.emplace(other->accept(process_.life_, wire::Role::kPeer));
@@ -110,6 +135,7 @@ class Process::Worker final : public cluster::Links {
                    link.peer->member.address, frame->header.id,
                    static_cast<int>(frame->header.status));
       --link.unanswered;
+      process_.crossings_.heard(link.peer->member.incarnation, frame->header.id);
       LH_CHECK(process_.engine_->on_peer_reply(here, *link.peer, frame->header, frame->body));
     }
     process_.engine_->leave(here);
@@ -119,6 +145,7 @@ class Process::Worker final : public cluster::Links {
   World& world_;
   store::Evictor evictor_;
   std::list<Link> links_;
+  std::map<Lane, Lag> lags_;
 };
 
 // A connection that a client or a peer opened.
@@ -189,6 +216,7 @@ Process::Process(Fleet& fleet, Machine& machine)
     : fleet_(fleet),
       machine_(machine),
       life_(std::make_shared<Life>(Life{machine.host})),
+      crossings_(fleet.world),
       queues_(machine.clock),
       etcd_(fleet.etcd, wiring()) {
   World& world = fleet.world;
@@ -309,6 +337,10 @@ void Process::break_links() {
   for (const auto& each : accepted_) {
     if (fleet_.world.percent(20)) each->close();
   }
+}
+
+void Process::lag_lanes(Duration most) {
+  for (const auto& worker : workers_) worker->lag_lanes(most);
 }
 
 void Process::run_timers() {

@@ -7,6 +7,7 @@
 #include "cluster/session.h"
 #include "control/controller.h"
 #include "control/fake/fake_etcd.h"
+#include "crossing_oracle.h"
 #include "network.h"
 #include "queue/service.h"
 
@@ -27,6 +28,8 @@ class Process final : public control::Peers {
            control::Callback<std::shared_ptr<control::Lifeline>> done) override;
   void run_timers();
   void break_links();
+  // Each of the node's lanes gets a new backlog, of up to so long.
+  void lag_lanes(Duration most);
 
   const std::shared_ptr<Life>& life() const { return life_; }
   const Member& self() const { return engine_->replica.self(); }
@@ -43,6 +46,7 @@ class Process final : public control::Peers {
   Fleet& fleet_;
   Machine& machine_;
   std::shared_ptr<Life> life_;
+  CrossingOracle crossings_;
   queue::Service queues_;
   std::unique_ptr<store::Store> store_;
   std::unique_ptr<cluster::Engine> engine_;

@@ -16,6 +16,8 @@ struct Verdict {
 Verdict run_seed(uint64_t seed, bool large_puts, bool tracing);
 // The same, but repairs last, and most end in the loss of the copies that served during them.
 Verdict run_merge_seed(uint64_t seed, bool tracing);
+// The same, but partitions move again and again, while the links between nodes lag.
+Verdict run_moves_seed(uint64_t seed, bool tracing);
 // The same, but each host runs several nodes.
 Verdict run_hosts_seed(uint64_t seed, bool tracing);
 // The same, but with enough nodes for replica sets, in racks.
