@@ -6,18 +6,14 @@ It runs in namespaces of its own, so it needs root or user namespaces.
 import argparse
 import contextlib
 import dataclasses
-import os
-import sys
-import tempfile
 from pathlib import Path
 
 from tests.chaos.network import Network
 
-from .cluster import formed
+from .cluster import KEPT_SIZE, formed, own_network
 from .events import EVENTS, Event, Scene, Shape
-from .load import Probe, peak_of, relaying
+from .load import Probe, fill, peak_of, relaying
 
-_KEPT_SIZE = 256 << 10
 _SMALL_SIZE = 16
 
 
@@ -32,9 +28,10 @@ def _set_up(
         f"--lease-ttl 3s --threads {args.threads} --fetch-threads 1 {shape.flags}"
     )
     cluster = stack.enter_context(formed(args.leasehold, network, args.logs, shape.nodes, flags))
-    cluster.keep(range(int(shape.kept * memory) * shape.nodes // 2 // _KEPT_SIZE), _KEPT_SIZE)
+    cluster.keep(range(int(shape.kept * memory) * shape.nodes // 2 // KEPT_SIZE), KEPT_SIZE)
     cluster.keep(range(shape.small_objects * shape.nodes // 2), _SMALL_SIZE)
     probe = Probe(cluster)
+    fill(cluster)
     return Scene(cluster, probe, peak_of(cluster), flags)
 
 
@@ -70,12 +67,7 @@ def main() -> None:
     args = parser.parse_args()
     if unknown := set(args.events) - set(EVENTS):
         parser.error(f"there is no event {unknown.pop()}")
-    if os.getpid() != 1:
-        os.environ["PATH"] += os.pathsep + "/usr/sbin"
-        unshare = "unshare --map-root-user --net --pid --kill-child --mount-proc"
-        os.execvp("unshare", [*unshare.split(), *sys.orig_argv])
-    args.logs.mkdir(parents=True, exist_ok=True)
-    network = Network(Path(tempfile.mkdtemp(dir=args.logs)))
+    network = own_network(args.logs)
     print("| Event | Seen | Puts a second | Worst p99 of a second: put, read | ", end="")
     print("Refused, lost, failed, wrong |\n|---|---|--:|--:|--:|")
     with contextlib.ExitStack() as stack:

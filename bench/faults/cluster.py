@@ -4,8 +4,11 @@ import base64
 import contextlib
 import http.client
 import json
+import os
 import secrets
 import signal
+import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Iterator, Sequence
@@ -19,13 +22,20 @@ from tests.chaos.partitions import partition_of
 from tests.chaos.testbed import Program, found, wait_until
 from tests.rig.etcd import etcd_command
 
+KEPT_SIZE = 256 << 10
+
 _MAP_HEAD = b"/leasehold/default/map/head"
 
 
 class Cluster:
-    """It must be made in a network namespace of its own."""
+    """It must be made in a network namespace of its own. New nodes go to each rack in turn."""
 
-    def __init__(self, program: str, network: Network, scratch: Path, logs: Path) -> None:
+    def __init__(
+        self, program: str, network: Network, scratch: Path, logs: Path, racks: int
+    ) -> None:
+        self._racks = racks
+        self._rack_of: dict[Program, int] = {}
+        self._kept = range(0)
         self.program, self._network, self._scratch, self._logs = program, network, scratch, logs
         self.secret = scratch / "secret"
         self.secret.touch(0o600)
@@ -54,7 +64,27 @@ class Cluster:
                 f"{self.program} serve --listen {host.ip}:7400 --etcd {urls} --socket-dir none "
                 f"--segment {self._scratch}/{host.ip}.segment --secret-file {self.secret} {flags}"
             )
-            self.nodes.append(self._make(command, host))
+            rack = len(self._rack_of) % max(self._racks, 1)
+            place = f" --host {host.name} --rack rack{rack}" if self._racks else ""
+            self.nodes.append(self._make(command + place, host))
+            self._rack_of[self.nodes[-1]] = rack
+
+    def rack_mates(self, node: Program) -> list[Program]:
+        return [each for each in self.nodes if self._rack_of[each] == self._rack_of[node]]
+
+    @contextlib.contextmanager
+    def cut_off(self, nodes: Sequence[Program]) -> Iterator[None]:
+        """They reach only each other meanwhile."""
+
+        def plug_into(bridge: str) -> str:
+            return "".join(f"link set {node.host.name} master {bridge}\n" for node in nodes)
+
+        _ip("link add island up type bridge\n" + plug_into("island"))
+        yield
+        _ip(plug_into("hub") + "link delete island\n")
+
+    def order(self, verb: str, node: Program) -> None:
+        self.client(timeout=60).admin({"op": verb, "node": address_of(node)})
 
     def close(self) -> None:
         for program in self._started:
@@ -143,6 +173,14 @@ class Cluster:
 
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(put, numbers[::batch]))
+        self._kept = max(self._kept, numbers, key=len)
+
+    def count_missing_kept(self) -> int:
+        return self.client(timeout=60).contains_many(f"kept/{n}" for n in self._kept).count(False)
+
+
+def _ip(commands: str) -> None:
+    subprocess.run(["ip", "-batch", "-"], input=commands, text=True, check=True)
 
 
 def _ask_etcd(member: Program, path: str, **request: object) -> http.client.HTTPResponse:
@@ -157,11 +195,25 @@ def address_of(node: Program) -> str:
     return f"{node.host.ip}:7400"
 
 
+def own_network(logs: Path) -> Network:
+    """Runs this program again in namespaces of its own, which end with it, unless it is there."""
+    if os.getpid() != 1:
+        os.environ["PATH"] += os.pathsep + "/usr/sbin"
+        unshare = "unshare --map-root-user --net --pid --kill-child --mount-proc"
+        os.execvp("unshare", [*unshare.split(), *sys.orig_argv])
+    # The segments then go with it too, however it ends.
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=90%", "none", "/dev/shm"], check=True)
+    logs.mkdir(parents=True, exist_ok=True)
+    return Network(Path(tempfile.mkdtemp(dir=logs)))
+
+
 @contextlib.contextmanager
-def formed(program: str, network: Network, logs: Path, nodes: int, flags: str) -> Iterator[Cluster]:
+def formed(
+    program: str, network: Network, logs: Path, nodes: int, flags: str, racks: int = 0
+) -> Iterator[Cluster]:
     with (
         tempfile.TemporaryDirectory(dir="/dev/shm") as scratch,
-        contextlib.closing(Cluster(program, network, Path(scratch), logs)) as cluster,
+        contextlib.closing(Cluster(program, network, Path(scratch), logs, racks)) as cluster,
     ):
         cluster.add_nodes(nodes, flags)
         cluster.wait_until_whole()

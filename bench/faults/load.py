@@ -18,6 +18,8 @@ from .cluster import Cluster
 
 Figures = dict[str, Any]
 
+LEAD_IN_WINDOW = 1  # Seconds that relaying() measures before it enters.
+
 _LEAD_SECONDS = 2  # For the clients to connect.
 _WARMUP_SECONDS = 1
 
@@ -31,24 +33,31 @@ def _start_relay(cluster: Cluster, options: str) -> "subprocess.Popen[bytes]":
 
 
 def _figures_of(relay: "subprocess.Popen[bytes]") -> Figures:
-    return dict(json.loads(relay.communicate()[0])["rows"][0]["figures"])
+    """With "timelines": for each kind of wait, each second's [nanoseconds, count] pairs."""
+    row = json.loads(relay.communicate()[0])["rows"][0]
+    return {**row["figures"], "timelines": row["tally"].get("timelines")}
+
+
+def fill(cluster: Cluster) -> None:
+    """With plain objects, which have been read."""
+    _figures_of(_start_relay(cluster, "--duration 100ms"))
 
 
 def peak_of(cluster: Cluster) -> float:
-    """Fills the nodes, and gives the closed loop's rate."""
-    relay = _start_relay(cluster, "--reads true --duration 3s")
+    """The closed loop's rate."""
+    relay = _start_relay(cluster, "--fill none --reads true --duration 3s")
     return float(_figures_of(relay)["relayed_per_second"])
 
 
 @contextlib.contextmanager
 def relaying(cluster: Cluster, rate: float, seconds: float, plain: bool) -> Iterator[Figures]:
-    """Enters a second into the measured time. The figures are there after the block."""
+    """The figures are there after the block."""
     start = time.time() + _LEAD_SECONDS
     options = f"--fill none --timeline true --rate {rate:.0f} --start-at {start}"
     relay = _start_relay(
         cluster, f"{options} --duration {seconds}s --reads {str(not plain).lower()}"
     )
-    time.sleep(_LEAD_SECONDS + _WARMUP_SECONDS + 1)
+    time.sleep(_LEAD_SECONDS + _WARMUP_SECONDS + LEAD_IN_WINDOW)
     figures: Figures = {}
     try:
         yield figures
