@@ -1,5 +1,6 @@
 // Checkpoints on one scripted node.
 #include "cluster/test_node.h"
+#include "replication/crowding.h"
 
 namespace leasehold::cluster {
 namespace {
@@ -52,6 +53,12 @@ class Checkpoints : public OneNode {
 
   void evict() {
     ASSERT_TRUE(store::Guard(*store_).lock(shard_number()).evict(store::Place::kUnread));
+  }
+
+  // As a write that has found no slot asks.
+  bool expects_room() {
+    Context here = context();
+    return ask_for_slots(engine_.replica.lock(here, key_));
   }
 
   uint32_t shard_number() const { return store::shard_of(key_.partition()); }
@@ -128,6 +135,28 @@ TEST_F(Checkpoints, NoBurstOfTombstonesRefusesAPutWhilePagesCome) {
   hear_page(wire::encode(first));
   pass(20ms);
   EXPECT_EQ(put_another_key(), Status::kOk);
+}
+
+// The head repeats a page that it has no room for, and that is older than the joiner's tombstones.
+TEST_F(Checkpoints, AFillWaitsForNoPagesThatComeAgainAndFreeNothing) {
+  adopt(with_old_copy(2, {in_sync(2), joining(0, 2)}));
+  hear_page(page(2, {}));
+  const auto put_of = [&](Origin origin, Kind kind) {
+    key_ = Key(text_ = next_key());
+    const Version version = first_version(2) + 10 + keys_;
+    return write({.kind = kind, .origin = origin, .retention = {.keep = true}, .version = version})
+        ->status;
+  };
+  for (int i = 0; i < 10; ++i) put_of(Origin::kChain, Kind::kRemove);
+  while (put_of(Origin::kChain, Kind::kPut) == Status::kOk) {
+  }
+  ASSERT_TRUE(expects_room());
+  for (int i = 0; i < 20; ++i, pass(200ms)) {
+    expects_room();
+    hear_page(page(2, {}));
+  }
+  EXPECT_FALSE(expects_room());
+  EXPECT_EQ(put_of(Origin::kFill, Kind::kPut), Status::kFull);
 }
 
 TEST_F(Checkpoints, APageOfAnEarlierTermReplacesNothing) {

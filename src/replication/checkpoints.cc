@@ -213,12 +213,13 @@ void begin_checkpoint(const Locked& at) {
 void tend_checkpoint(const Locked& at, double load) {
   if (!may_checkpoint(at)) return;
   advance(at);
-  Time& overdue_at = at.partition.checkpoint.overdue_at;
+  Checkpoint& checkpoint = at.partition.checkpoint;
   if (!has_many_tombstones(at) || at.replica.tombstone_load(at) < load) {
-    overdue_at = kNever;
+    checkpoint.overdue_at = kNever;
+    checkpoint.searched = 0;
     return;
   }
-  overdue_at = std::min(overdue_at, at.shard.now() + kPageOverdue);
+  checkpoint.overdue_at = std::min(checkpoint.overdue_at, at.shard.now() + kPageOverdue);
   std::vector<Object> any;
   for (uint64_t from = 0; any.empty();) from = at.shard.scan(at.id, from, 1, any);
   ask_for_checkpoint(at, any[0].key());
@@ -243,8 +244,14 @@ void take_page(const Locked& at, const CheckpointPage& page, std::string_view te
     if (at.role().is_head()) checkpoint.lone_keys.insert(page.values[0].key);
     return;
   }
+  const uint64_t tombstones = at.shard.tombstones(at.id);
   drop_tombstones(at, page, text);
-  checkpoint.overdue_at = kNever;
+  // The head may repeat a page without end, as when it has no room for it. So it may whole
+  // checkpoints, for tombstones that must stay.
+  if (at.shard.tombstones(at.id) < tombstones || page.to() > checkpoint.searched) {
+    checkpoint.overdue_at = kNever;
+    checkpoint.searched = page.to();
+  }
   if (page.version != checkpoint.version) return;
   checkpoint.retry_at = Time(0);
   checkpoint.next_id = page.next_id();

@@ -35,7 +35,7 @@ struct RangeTombstone {
   std::string key;
 };
 
-// It lasts for one term. Only the last two fields are of use to other copies than the head.
+// It lasts for one term. Only the last three fields are of use to other copies than the head.
 struct Checkpoint {
   Version version = 0;   // Of the one that is under way, or 0.
   uint64_t next = 0;     // Where its next page begins.
@@ -46,6 +46,7 @@ struct Checkpoint {
   absl::flat_hash_set<uint64_t> lone_keys;  // Every copy has had a page for each of these.
   std::vector<std::string> marks;           // That its pages have passed.
   Time overdue_at = kNever;                 // While this copy asks for a page.
+  uint64_t searched = 0;  // How far pages have reached since one last dropped a tombstone.
 };
 
 // A page of values that another copy has been asked about.

@@ -43,9 +43,6 @@ if(NOT LEASEHOLD_SANITIZE)
   add_test(NAME simulation_of_queues COMMAND simulate --seeds 500 --queues --require-probes)
   add_test(NAME simulation_of_parts COMMAND simulate --seeds 500 --parts --require-probes)
   add_test(NAME simulation_of_a_closing_client COMMAND simulate --seed 3152 --parts)
-  # An open bug. A change that gives this seed another history needs another seed that shows it.
-  add_test(NAME simulation_of_a_stuck_fill COMMAND simulate --seed 2758 --hosts)
-  set_tests_properties(simulation_of_a_stuck_fill PROPERTIES WILL_FAIL TRUE)
   add_test(NAME simulation_of_time_limits COMMAND simulate --seeds 800 --time-limits)
   add_test(NAME simulation_of_queue_times COMMAND simulate --seeds 200 --queues --time-limits)
   add_test(NAME a_seed_replays COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_replay.sh
