@@ -72,6 +72,7 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, Effort& effo
   std::bitset<kShards> passed_over;
   QueueTime latest_out_of_turn = 0;
   bool checked = false;
+  bool only_jobs_are_left = false;
   Extents extents;
   const uint64_t most_extra = std::max(kExtraVictims, length / kBytesPerExtraVictim);
   for (uint64_t extra = 0, races = 0;;) {
@@ -114,8 +115,8 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, Effort& effo
         too_young
             ? Victims{}
             : evict_some(evictor, {effort.victims, exact ? std::min(wanted, kWorthASurvey) : wanted,
-                                   is_due ? UINT64_MAX : unused_slack, tidies || effort.spares_jobs,
-                                   passed_over});
+                                   is_due ? UINT64_MAX : unused_slack,
+                                   tidies || !only_jobs_are_left, passed_over});
     if (tidies && !freed) {
       evictor.credit = 0;
       if (passed_over.none())
@@ -126,6 +127,13 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, Effort& effo
       } else {
         wish = wish == Wish::kWholeHole && free >= length ? Wish::kOutsideZone : Wish::kNone;
       }
+      continue;
+    }
+    // Another thread may have had the last of the others, and so have made the room. Its victim's
+    // bytes are free by the time that it unlocks the shard.
+    if (!std::exchange(only_jobs_are_left, false) && !freed && !effort.spares_jobs) {
+      only_jobs_are_left = true;
+      for (uint32_t shard = 0; shard < kShards; ++shard) Guard(*this).lock(shard);
       continue;
     }
     if (passed_over.any()) out_of_turn_ += freed.bytes;

@@ -106,6 +106,27 @@ TEST_F(JobsInAStore, AFullTableGivesUpOtherKeysBeforeAJobsAndIsCountedInSteps) {
   EXPECT_EQ(owners_[0].account->sum(&Part::objects), 100);
 }
 
+TEST_F(JobsInAStore, APutTakesNoneOfAJobsObjectsIfAnotherThreadHasJustMadeRoom) {
+  set({{"a/", 100 * kKiB}});
+  for (int n = 0; n < 50; ++n) ASSERT_TRUE(store_.put_size(fmt::format("a/{}", n), kKiB));
+  ASSERT_TRUE(store_.put_size("plain", 400 * kKiB));
+  ASSERT_TRUE(store_.put_size("kept", store_->usage().free, {.keep = true}));
+  Evictor own;
+  Evictor rival;
+  store_.at_next_reading_of_the_clock(
+      [&] { EXPECT_EQ(store_->evict_bytes(1, rival), 400 * kKiB); });
+  EXPECT_TRUE(store_->reserve(40 * kKiB, own));
+  EXPECT_EQ(owners_[0].account->sum(&Part::objects), 50);
+}
+
+TEST_F(JobsInAStore, APutTakesAJobsObjectsIfThereAreNoOthers) {
+  set({{"a/", 100 * kKiB}});
+  for (int n = 0; n < 50; ++n) ASSERT_TRUE(store_.put_size(fmt::format("a/{}", n), kKiB));
+  ASSERT_TRUE(store_.put_size("kept", store_->usage().free, {.keep = true}));
+  EXPECT_TRUE(store_.put_size("plain", 10 * kKiB));
+  EXPECT_EQ(owners_[0].account->sum(&Part::objects), 40);
+}
+
 TEST_F(JobsInAStore, ThreadsTogetherGetNoMoreThanTheShare) {
   constexpr size_t kFit = 512;
   set({{"a/", kFit * kKiB}});

@@ -1,6 +1,7 @@
 // For tests only: a store on a manual clock, driven by key as a node would drive it.
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "../../tests/support/sanitized.h"
@@ -34,6 +35,18 @@ class SharedMemory final : public segment::Memory {
   segment::Geometry geometry_;
   Mapping mapping_ = map_memory(geometry_.total(), PROT_READ | PROT_WRITE,
                                 MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE);
+};
+
+// The store reads its clock between the steps of a search for room, where a thread may be
+// overtaken.
+struct InterruptingClock final : Clock {
+  Time now() const override {
+    if (interruption) std::exchange(interruption, nullptr)();
+    return time.now();
+  }
+
+  ManualClock time;
+  mutable std::function<void()> interruption;
 };
 
 class TestStore {
@@ -71,7 +84,10 @@ class TestStore {
     return {};
   }
 
-  void step_clock(Duration time) { clock_.advance(time); }
+  void step_clock(Duration time) { clock_.time.advance(time); }
+  void at_next_reading_of_the_clock(std::function<void()> action) {
+    clock_.interruption = std::move(action);
+  }
   void pass(Duration time) {
     step_clock(time);
     store_->expire();
@@ -180,7 +196,7 @@ class TestStore {
 
   std::unique_ptr<segment::Memory> memory_;
   Options options_;
-  ManualClock clock_;
+  InterruptingClock clock_;
   Evictor evictor_;
   std::unique_ptr<Store> store_;
 };
