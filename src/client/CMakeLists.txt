@@ -1,1 +1,1 @@
-leasehold_library(client USES leasehold_fetch leasehold_rpc)
+leasehold_library(client USES leasehold_fetch leasehold_rpc nlohmann_json::nlohmann_json)

@@ -1,5 +1,6 @@
 // The calls that are about nodes rather than keys: statistics, and operators' requests.
 #include "base/error.h"
+#include "client/core/admin_request.h"
 #include "client/core/round.h"
 
 namespace leasehold {
@@ -136,6 +137,7 @@ Result<std::string> Client::admin(std::string_view request) const {
   if (request.size() > wire::kMaxRequest / 2)
     return Error{Errc::kInvalidArgument, "the request is over 64 KiB"};
   Call call(*cores_->core());
+  client::AdminRequest sender(request);
   // A node that is listed as down may be the only one that can take a `forget`.
   return persist(call, [&](const client::Routes& routes) -> Result<std::string> {
     std::vector<client::Endpoint*> nodes = call.core().router.endpoints();
@@ -144,9 +146,7 @@ Result<std::string> Client::admin(std::string_view request) const {
         routes.map.members[member].up && !routes.endpoints[member]->suspect(boot_time());
     client::Endpoint& node =
         usable ? *routes.endpoints[member] : *nodes[call.random() % nodes.size()];
-    // An order to a node that is paused or cut off would be carried out whenever that ends.
-    LH_TRY(ask(call, node, wire::Ping{}));
-    return text_of(ask(call, node, wire::Admin{request}));
+    return sender.send(call, node);
   });
 }
 

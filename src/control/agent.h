@@ -40,9 +40,8 @@ class Agent {
   // answered.
   virtual void stop() = 0;
 
-  // Answers an operator's {"op": "drain"|"undrain"|"forget", "node": ADDRESS_OR_ID}, which waits a
-  // few seconds at most for etcd, or a peer's {"op": "vouch", ...}, which does not wait for it.
-  // An id is 16 hexadecimal digits. It does not block.
+  // Answers an operator's order, which waits a few seconds at most for etcd (see OrderDesk), or a
+  // peer's {"op": "vouch", ...}, which does not wait for it. It does not block.
   virtual void handle(std::string json, Callback<std::string> done) = 0;
 
   // The "cluster" object of a node's statistics.

@@ -19,6 +19,7 @@
 #include "base/error.h"
 #include "base/fd.h"
 #include "base/mutex.h"
+#include "control/fake/confirming.h"
 #include "control/fake/ideal_cluster.h"
 #include "control/fake/map_rules.h"
 #include "control/fake/standing_order.h"
@@ -29,8 +30,8 @@ namespace {
 Result<std::string> ask(Agent& agent, std::string_view json) {
   const auto promise = std::make_shared<std::promise<Result<std::string>>>();
   auto answer = promise->get_future();
-  agent.handle(std::string(json),
-               [promise](Result<std::string> each) { promise->set_value(std::move(each)); });
+  send_confirming(std::bind_front(&Agent::handle, &agent), std::string(json),
+                  [promise](Result<std::string> each) { promise->set_value(std::move(each)); });
   if (answer.wait_for(2 * kOrderTimeout) == std::future_status::ready) return answer.get();
   return fail(Errc::kUnavailable, "no answer");
 }

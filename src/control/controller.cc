@@ -6,7 +6,6 @@
 
 #include "base/error.h"
 #include "base/probe.h"
-#include "control/orders.h"
 #include "control/planner/draft.h"
 #include "control/planner/machines.h"
 #include "control/planner/witnesses.h"
@@ -14,10 +13,7 @@
 namespace leasehold::control {
 namespace {
 
-constexpr size_t kMaxPendingOrders = 64;
 constexpr int kMostSlowPolls = 5;  // Each doubles the longest wait.
-constexpr Duration kLongPause = 2s;
-constexpr Duration kTimeToCatchUp = 1s;
 constexpr Duration kWarningPeriod = 10s;
 constexpr Duration kEtcdSilence = 1s;  // After which it counts as out of reach.
 
@@ -71,16 +67,8 @@ bool Controller::survives(Result<> result) {
   return false;
 }
 
-// What comes just after a pause may have waited for all of it, and its sender may have moved on.
-void Controller::note_running() {
-  const Time now = context_.now();
-  if (ran_at_ && now - *ran_at_ > kLongPause) wary_until_ = now + kTimeToCatchUp;
-  ran_at_ = now;
-}
-
 void Controller::tick(Duration overslept) {
-  note_running();
-  for (auto pending = orders_.begin(); pending != orders_.end(); ++pending) submit(pending);
+  orders_.tick();
   extend_service();
   advance_departure();
   if (!active()) return;
@@ -463,31 +451,7 @@ void Controller::handle(std::string_view json, Callback<std::string> done) {
   if (op == "unreached") return done(reach_.take_complaint(request));
   if (op == "map") return done(freshness_.share_map());
   if (op == "placement") return done(describe_placement(*context_.map).dump());
-  const Result<Order> order =
-      op == "stop" ? stop_order(context_, request.value("force", nlohmann::json()) == true)
-                   : parse_order(request, *context_.map);
-  if (!order.ok()) return done(order.error());
-  note_running();
-  if (context_.now() < wary_until_)
-    return done(fail(Errc::kUnavailable, "this node has been paused, so the request may be old"));
-  if (orders_.size() >= kMaxPendingOrders) {
-    return done(fail(Errc::kUnavailable, "too many requests are waiting for etcd"));
-  }
-  submit(orders_.insert(orders_.end(), {*order, context_.now() + kOrderTimeout, std::move(done)}));
-}
-
-void Controller::submit(std::list<PendingOrder>::iterator pending) {
-  if (!pending->pacer.start(context_.now())) return;
-  record_order(context_, pending->order, pending->deadline, data_.report().kept_bytes,
-               [this, pending](const Result<>& recorded) {
-                 if (!recorded.ok() && recorded.error().code == Errc::kUnavailable &&
-                     context_.now() < pending->deadline) {
-                   return pending->pacer.finish(context_.now() + kRetryPeriod);
-                 }
-                 const Callback<std::string> done = std::move(pending->done);
-                 orders_.erase(pending);
-                 done(recorded.ok() ? Result<std::string>("{}") : recorded.error());
-               });
+  orders_.take(request, std::move(done));
 }
 
 void Controller::depart(const std::function<void()>& done) {

@@ -3,7 +3,6 @@
 // time to serve. All calls and callbacks must come from one thread at a time.
 #pragma once
 
-#include <list>
 #include <string_view>
 
 #include "control/editor.h"
@@ -17,6 +16,7 @@
 #include "control/membership/room_watch.h"
 #include "control/membership/survey.h"
 #include "control/options.h"
+#include "control/order_desk.h"
 #include "control/planner/succession.h"
 #include "control/recovery/recovery.h"
 #include "control/status.h"
@@ -44,17 +44,10 @@ class Controller {
 
  private:
   enum class PeerCheck : uint8_t { kDue, kUnderWay, kPassed };
-  struct PendingOrder {
-    Order order;
-    Time deadline;
-    Callback<std::string> done;
-    Pacer pacer;
-  };
 
   bool active() const { return !stopped_ && health_.ok(); }
   bool has_trouble() const;
   void consider_stop();
-  void note_running();
   void note_pace(Duration overslept);
   std::shared_ptr<const PartitionMap> newest_known() const;
   void poll();
@@ -71,7 +64,6 @@ class Controller {
   void publish();
   void extend_service();
   void advance_departure();
-  void submit(std::list<PendingOrder>::iterator pending);
   void note_failure(const Error& error);
   bool survives(Result<> result);
 
@@ -96,7 +88,7 @@ class Controller {
   Stalls stalls_;
   Pacer polling_;
   Presence presence_;
-  std::list<PendingOrder> orders_;
+  OrderDesk orders_{context_, data_};
   std::map<NodeId, Time> complained_at_;
   std::optional<bool> watching_all_;
   Time next_report_{0};
@@ -105,8 +97,6 @@ class Controller {
   int slow_polls_ = 0;            // That have timed out in a row.
   bool trusts_saved_map_ = true;  // To be one that etcd's log goes on from.
   Time next_warning_{0};
-  std::optional<Time> ran_at_;
-  Time wary_until_{0};  // It takes no order before then.
   Time last_read_{0};
   Time resume_at_ = kNever;   // When the handovers of this map are given up.
   bool repairing_ = false;    // Whether the map gives this node something to report on.

@@ -499,29 +499,6 @@ TEST_F(ControllerTest, WritesGoOnThoughEtcdIsLostAsANewEditorAdmitsANode) {
   EXPECT_TRUE(writes_go_on_for(10s));
 }
 
-TEST_F(ControllerTest, ANodeRecordsNoOrderThatHasWaitedThroughItsPause) {
-  for (const bool has_begun : {false, true}) {
-    SimCluster& sim = form(4);
-    const size_t paused = follower();
-    std::optional<bool> recorded;
-    const auto drain = [&] {
-      sim.order(paused, "drain", follower(2), [&](const auto& result) { recorded = result.ok(); });
-    };
-    if (has_begun) {
-      sim.delay_etcd(paused, 50ms);
-      drain();
-      sim.run_for(20ms);
-    }
-    sim.pause(paused, 10s);
-    sim.run_for(10s + 1ms);
-    if (!has_begun) drain();
-    ASSERT_TRUE(sim.run_until([&] { return recorded.has_value(); }));
-    EXPECT_EQ(recorded, false);
-    sim.run_for(10s);
-    EXPECT_TRUE(std::ranges::none_of(sim.stored_map().members, &Member::draining));
-  }
-}
-
 TEST_F(ControllerTest, ANodeThatRestartsDoesNotCountTheCopiesOfItsLastProcess) {
   SimCluster& sim = form(3);
   for (const size_t node : {0, 1, 2}) sim.kill(node);
@@ -669,8 +646,7 @@ TEST_F(ControllerTest, AnOutsiderTakesOverOnceTheMembersAreForgotten) {
   sim.start(1);
   sim.run_for(20s);
   EXPECT_FALSE(sim.serving(1));
-  sim.order(1, "forget", 0);
-  sim.recover_empty(1);
+  sim.order(1, "forget", 0, [&](const auto&) { sim.recover_empty(1); });
   EXPECT_TRUE(heals());
   EXPECT_GT(lost(), 0);
 }

@@ -7,24 +7,70 @@
 #include "base/error.h"
 #include "base/units.h"
 #include "control/membership/pings.h"
+#include "control/planner/losses.h"
 #include "control/planner/machines.h"
 #include "control/planner/shares.h"
 
 namespace leasehold::control {
 namespace {
 
+// A node, or 0 for the cluster's losses.
+NodeId subject_of(const Order& order) { return recovers(order.verb) ? 0 : order.node; }
+
+// What etcd says about orders at one instant.
+struct OrderBook {
+  LastOrder& last_on(NodeId subject) {
+    const auto found = std::ranges::find(last, subject, &LastOrder::subject);
+    return found != last.end() ? *found : last.emplace_back(LastOrder{subject});
+  }
+
+  PartitionMap map;
+  Situation waiting;  // With only the orders, and the processes of one node.
+  std::vector<LastOrder> last;
+  Entry stored_last;
+};
+
+// An etcd that has gone back may have a log that this node's map does not lead to. A `forget` must
+// get through even then.
+void read_order_book(Context& context, NodeId node, Callback<OrderBook> done) {
+  enum Read : uint8_t { kLog, kOrders, kLast, kProcesses };
+  const Keys& keys = context.keys;
+  auto decode = [&keys, held = context.map, done = std::move(done)](Result<Outcome> outcome) {
+    if (!outcome.ok()) return done(outcome.error());
+    const std::vector<std::vector<Entry>>& reads = outcome->reads;
+    Result<PartitionMap> map = replay(*held, reads[kLog]);
+    OrderBook book{
+        .map = map.ok() ? *std::move(map) : PartitionMap(*held),
+        .waiting = {decode_all<Presence>(reads[kProcesses]), decode_all<Order>(reads[kOrders])},
+        .stored_last = reads[kLast].empty() ? Entry{keys.last_orders()} : reads[kLast][0]};
+    if (!wire::decode(book.stored_last.value, book.last)) book.last.clear();
+    done(std::move(book));
+  };
+  context.etcd.transact({.reads = {keys.log_after(context.map->epoch),
+                                   keys.orders(),
+                                   {keys.last_orders()},
+                                   keys.incarnations(node)}},
+                        std::move(decode));
+}
+
+// etcd has no deadlines, but refuses a transaction that puts any key under a lease that has ended.
 // `transaction` has whatever else must hold or be written.
 void write_order(Context& context, const Order& order, Time deadline, Callback<> done,
                  Transaction transaction = {}) {
-  if (context.now() > deadline)
-    return done(fail(Errc::kUnavailable, "the request has waited too long for etcd"));
   const Keys& keys = context.keys;
   transaction.writes.push_back(
       {recovers(order.verb) ? keys.recover_order() : keys.order(order.node), wire::encode(order)});
-  context.etcd.transact(std::move(transaction), [done = std::move(done)](
-                                                    const Result<Outcome>& outcome) {
-    if (!outcome.ok()) return done(outcome.error());
-    done(outcome->applied ? Result<>() : fail(Errc::kUnavailable, "another drain came between"));
+  context.etcd.grant(kLeaseTtl, [&context, deadline, done = std::move(done),
+                                 transaction =
+                                     std::move(transaction)](const Result<LeaseId>& lease) mutable {
+    if (!lease.ok()) return done(lease.error());
+    if (context.now() > deadline)
+      return done(fail(Errc::kUnavailable, "the request has waited too long for etcd"));
+    transaction.writes.push_back({context.keys.order_lease(), "", *lease});
+    context.etcd.transact(std::move(transaction), [done](const Result<Outcome>& outcome) {
+      if (!outcome.ok()) return done(outcome.error());
+      done(outcome->applied ? Result<>() : fail(Errc::kUnavailable, "another order came between"));
+    });
   });
 }
 
@@ -85,48 +131,43 @@ Result<> check_room(PartitionMap map, const std::vector<Order>& orders, uint64_t
               format_size(room), format_size(kept_bytes));
 }
 
-// An order that etcd has lost is not given again, since an undo may have been lost with it.
-Result<> check_drain_stands(const PartitionMap& map, const std::vector<Entry>& orders, NodeId id) {
-  const auto index = map.find(id);
-  Member member = index ? map.members[*index] : Member{};
-  obey(member, decode_all<Order>(orders));
-  if (member.draining) return {};
-  return Error{Errc::kInvalidArgument, fmt::format("{}, or etcd has lost the order", kDrainUndone),
-               Reason::kDrainUndone};
+Result<> check_order(const OrderBook& book, const Order& order, uint64_t kept_bytes) {
+  if (order.verb == Verb::kForget && !std::ranges::all_of(book.waiting.nodes, &Presence::stopped)) {
+    return fail(Errc::kInvalidArgument, "node {} is up; drain it and stop it first",
+                id_text(order.node));
+  }
+  if (order.verb != Verb::kDrain) return {};
+  std::vector<Order> orders = book.waiting.orders;
+  orders.push_back(order);
+  return check_room(book.map, orders, kept_bytes);
 }
 
-// Or its undoing.
-void record_drain(Context& context, const Order& order, Time deadline, uint64_t kept_bytes,
-                  Callback<> done) {
-  enum Read : uint8_t { kLog, kOrders, kLastDrain };
-  const Keys& keys = context.keys;
-  auto checked = [&context, order, deadline, kept_bytes, held = context.map,
-                  done = std::move(done)](const Result<Outcome>& outcome) {
-    if (!outcome.ok()) return done(outcome.error());
-    Result<PartitionMap> map = replay(*held, outcome->reads[kLog]);
-    if (!map.ok()) return done(map.error());
-    const std::vector<Entry>& found = outcome->reads[kLastDrain];
-    const Entry last = found.empty() ? Entry{context.keys.last_drain()} : found[0];
-    std::vector<NodeId> undone;
-    if (!wire::decode(last.value, undone)) undone.clear();
-    if (std::erase(undone, order.node) > 0 && order.repeats)
-      return done(Error{Errc::kInvalidArgument, kDrainUndone, Reason::kDrainUndone});
-    if (order.repeats) return done(check_drain_stands(*map, outcome->reads[kOrders], order.node));
-    std::erase_if(undone, [&](NodeId id) { return !map->find(id); });
-    if (order.verb == Verb::kUndrain) {
-      undone.push_back(order.node);
-    } else {
-      std::vector<Order> orders = decode_all<Order>(outcome->reads[kOrders]);
-      orders.push_back(order);
-      if (const Result<> room = check_room(*std::move(map), orders, kept_bytes); !room.ok())
-        return done(room);
+// The very same order may have come between, as when the answer to an earlier attempt was lost.
+void record_as_next(Context& context, const Meaning& meaning, Time deadline, uint64_t kept_bytes,
+                    Callback<> done) {
+  auto record = [&context, meaning, deadline, kept_bytes,
+                 done = std::move(done)](Result<OrderBook> book) {
+    if (!book.ok()) return done(book.error());
+    const Order& order = meaning.order;
+    const LastOrder next{subject_of(order), meaning.follows + 1, hash_bytes(wire::encode(order))};
+    LastOrder& last = book->last_on(next.subject);
+    if (last.number > meaning.follows) {
+      if (last.hash == next.hash) return done({});
+      return done(fail(Errc::kInvalidArgument,
+                       "another order on that was given meanwhile; look at the cluster, and give "
+                       "this one again if it is still wanted"));
     }
+    if (const Result<> allowed = check_order(*book, order, kept_bytes); !allowed.ok())
+      return done(allowed);
+    last = next;
+    std::erase_if(book->last, [&](const LastOrder& each) {
+      return each.subject != 0 && each.subject != next.subject && !book->map.find(each.subject);
+    });
     write_order(context, order, deadline, done,
-                {.guards = {last}, .writes = {{last.key, wire::encode(undone)}}});
+                {.guards = {book->stored_last},
+                 .writes = {{book->stored_last.key, wire::encode(book->last)}}});
   };
-  context.etcd.transact(
-      {.reads = {keys.log_after(context.map->epoch), keys.orders(), {keys.last_drain()}}},
-      std::move(checked));
+  read_order_book(context, meaning.order.node, std::move(record));
 }
 
 Result<Order> parse_recover(const nlohmann::json& request) {
@@ -135,19 +176,27 @@ Result<Order> parse_recover(const nlohmann::json& request) {
   return Order{.verb = empty.get<bool>() ? Verb::kRecoverEmpty : Verb::kRecover};
 }
 
-bool is_running(const Entry& entry) {
-  Presence presence;
-  return wire::decode(entry.value, presence) && !presence.stopped;
+// Only a process that the map lists can take it.
+Result<Order> parse_stop(const nlohmann::json& request, const Context& context) {
+  if (context.listed() == nullptr) return fail(Errc::kUnavailable, "this node is not a member yet");
+  const bool forced = request.value("force", nlohmann::json()) == true;
+  return Order{context.self.incarnation, forced ? Verb::kForceStop : Verb::kStop};
 }
 
 }  // namespace
+
+bool is_numbered(Verb verb) {
+  return recovers(verb) || verb == Verb::kDrain || verb == Verb::kUndrain || verb == Verb::kForget;
+}
 
 Result<JobRecord> job_order_in(const nlohmann::json& request) {
   const nlohmann::json text = request.value("order", nlohmann::json());
   return parse_job_order(text.is_string() ? text.get<std::string>() : "");
 }
 
-Result<Order> parse_order(const nlohmann::json& request, const PartitionMap& map) {
+Result<Order> parse_order(const nlohmann::json& request, const Context& context) {
+  const PartitionMap& map = *context.map;
+  if (request.value("op", nlohmann::json()) == "stop") return parse_stop(request, context);
   if (request.value("op", nlohmann::json()) == "recover") return parse_recover(request);
   if (request.value("op", nlohmann::json()) == "job") {
     const Result<JobRecord> job = job_order_in(request);
@@ -167,8 +216,7 @@ Result<Order> parse_order(const nlohmann::json& request, const PartitionMap& map
   for (const Member& member : map.members) {
     if (member.address == name || id_text(member.id) == name) matches.push_back(member.id);
   }
-  const bool repeats = request.value("repeats", nlohmann::json()) == true;
-  if (matches.size() == 1) return Order{matches[0], verb->second, repeats};
+  if (matches.size() == 1) return Order{matches[0], verb->second};
   if (matches.empty()) {
     return fail(Errc::kInvalidArgument, "no member has the address or id {}", printable(name));
   }
@@ -176,38 +224,42 @@ Result<Order> parse_order(const nlohmann::json& request, const PartitionMap& map
               printable(name));
 }
 
-Result<Order> stop_order(const Context& context, bool forced) {
-  if (context.listed() == nullptr) return fail(Errc::kUnavailable, "this node is not a member yet");
-  return Order{context.self.incarnation, forced ? Verb::kForceStop : Verb::kStop};
+void name_state(Context& context, const Order& order, Callback<Meaning> done) {
+  read_order_book(context, order.node, [order, done = std::move(done)](Result<OrderBook> book) {
+    if (!book.ok()) return done(book.error());
+    Meaning meaning{order, book->last_on(subject_of(order)).number};
+    if (recovers(order.verb)) meaning.order.losses = losses_in(book->map, book->waiting);
+    done(std::move(meaning));
+  });
 }
 
-void record_order(Context& context, const Order& order, Time deadline, uint64_t kept_here,
+void record_order(Context& context, const Meaning& meaning, Time deadline, uint64_t kept_here,
                   Callback<> done) {
-  if (order.verb == Verb::kDrain && !order.repeats) {
-    return ping_all(
-        context, [&context, order, deadline, kept_here, done](const std::vector<Pong>& pongs) {
-          uint64_t kept = kept_here;
-          for (const Pong& pong : pongs) {
-            if (pong.kind != Pong::Kind::kRunning)
-              return done(fail(Errc::kUnavailable, "a member has not said how much it keeps"));
-            kept += pong.kept_bytes;
-          }
-          record_drain(context, order, deadline, kept, done);
-        });
-  }
-  if (order.verb == Verb::kJob) return write_order(context, order, deadline, std::move(done));
-  if (order.verb == Verb::kDrain || order.verb == Verb::kUndrain)
-    return record_drain(context, order, deadline, 0, std::move(done));
-  auto checked = [&context, order, deadline,
-                  done = std::move(done)](const Result<Outcome>& outcome) {
-    if (!outcome.ok()) return done(outcome.error());
-    if (std::any_of(outcome->reads[0].begin(), outcome->reads[0].end(), is_running)) {
-      return done(fail(Errc::kInvalidArgument, "node {} is up; drain it and stop it first",
-                       id_text(order.node)));
+  const Verb verb = meaning.order.verb;
+  if (!is_numbered(verb)) return write_order(context, meaning.order, deadline, std::move(done));
+  if (verb != Verb::kDrain) return record_as_next(context, meaning, deadline, 0, std::move(done));
+  ping_all(context, [&context, meaning, deadline, kept_here, done](const std::vector<Pong>& pongs) {
+    uint64_t kept = kept_here;
+    for (const Pong& pong : pongs) {
+      if (pong.kind != Pong::Kind::kRunning)
+        return done(fail(Errc::kUnavailable, "a member has not said how much it keeps"));
+      kept += pong.kept_bytes;
     }
-    write_order(context, order, deadline, done);
-  };
-  context.etcd.transact({.reads = {context.keys.incarnations(order.node)}}, std::move(checked));
+    record_as_next(context, meaning, deadline, kept, done);
+  });
+}
+
+// An order that etcd has lost is not given again, since an undo may have been lost with it.
+void check_drain_stands(Context& context, NodeId id, Callback<> done) {
+  read_order_book(context, id, [id, done = std::move(done)](const Result<OrderBook>& book) {
+    if (!book.ok()) return done(book.error());
+    const auto index = book->map.find(id);
+    Member member = index ? book->map.members[*index] : Member{};
+    obey(member, book->waiting.orders);
+    if (member.draining) return done({});
+    done(Error{Errc::kInvalidArgument, fmt::format("{}, or etcd has lost the order", kDrainUndone),
+               Reason::kDrainUndone});
+  });
 }
 
 }  // namespace leasehold::control

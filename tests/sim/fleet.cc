@@ -1,11 +1,19 @@
 #include "fleet.h"
 
 #include "base/probe.h"
+#include "control/fake/confirming.h"
 #include "control/fake/map_rules.h"
 #include "control/planner/planner.h"
 
 namespace leasehold::sim {
 namespace {
+
+void give_order(const Machine& via, const std::string& json) {
+  const auto handle = [&via](const std::string& request, control::Callback<std::string> done) {
+    if (via.awake()) via.process->controller()->handle(request, std::move(done));
+  };
+  control::send_confirming(handle, json, [](const Result<std::string>&) {});
+}
 
 std::string describe(const PartitionMap& map) {
   std::string text = fmt::format("epoch {}, {} lost", map.epoch, map.lost_partitions);
@@ -156,9 +164,7 @@ void Fleet::order(std::string_view op, const Machine& about) {
   world.trace("{} node {}", op, about.host);
   // Once its new segment has been used, the address names a member that was not wiped.
   if (op == "forget" && about.segment->header().boots > 0) write_off(about);
-  via.process->controller()->handle(
-      fmt::format(R"({{"op": "{}", "node": "{}"}})", op, about.address()),
-      [](const Result<std::string>&) {});
+  give_order(via, fmt::format(R"({{"op": "{}", "node": "{}"}})", op, about.address()));
 }
 
 // One of two members cannot know what the other did while it was down, and asks for this. The
@@ -177,9 +183,7 @@ void Fleet::forget_lost_partner() {
     auto via = machines.begin() + static_cast<ptrdiff_t>(world.below(machines.size()));
     if (!has_a_map(*via)) via = std::ranges::find_if(machines, has_a_map);
     if (via == machines.end()) continue;
-    via->process->controller()->handle(
-        fmt::format(R"({{"op": "forget", "node": "{}"}})", control::id_text(id)),
-        [](const Result<std::string>&) {});
+    give_order(*via, fmt::format(R"({{"op": "forget", "node": "{}"}})", control::id_text(id)));
   }
 }
 
@@ -196,9 +200,7 @@ void Fleet::recover() {
   if (!via.awake()) return;
   world.trace("recover{}", goes_back() ? "" : " --empty");
   recover_was_ordered_ = true;
-  via.process->controller()->handle(
-      fmt::format(R"({{"op": "recover", "empty": {}}})", !goes_back()),
-      [](const Result<std::string>&) {});
+  give_order(via, fmt::format(R"({{"op": "recover", "empty": {}}})", !goes_back()));
 }
 
 bool Fleet::whole() const {

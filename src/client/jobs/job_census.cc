@@ -1,6 +1,7 @@
 #include "client/jobs/job_census.h"
 
 #include "base/error.h"
+#include "client/core/admin_request.h"
 #include "client/core/questions.h"
 
 namespace leasehold::client {
@@ -76,12 +77,9 @@ double JobCensus::copies() const {
 Result<> order_job(Call& call, const JobRecord& order) {
   const Result<std::vector<Endpoint*>> nodes = nodes_up(call);
   LH_TRY(nodes);
-  const std::string request = fmt::format(R"({{"op":"job","order":"{}"}})", job_order_text(order));
-  Questions<wire::Admin> question(call);
-  question.add(*(*nodes)[call.random() % nodes->size()], wire::Admin{request},
-               nodes->size() > 1 ? kCensusTimeout : kNever);
-  const auto answer = question.ask()[0];
-  LH_TRY(answer);
+  AdminRequest request(fmt::format(R"({{"op":"job","order":"{}"}})", job_order_text(order)));
+  LH_TRY(request.send(call, *(*nodes)[call.random() % nodes->size()],
+                      nodes->size() > 1 ? kCensusTimeout : kNever));
   return {};
 }
 

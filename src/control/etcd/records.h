@@ -9,7 +9,8 @@
 //   orders/ID             Order     an operator's request, until it is carried out
 //   orders/recover        Order     likewise, for the partitions that have lost a layer
 //   orders/HASH           Order     likewise, for a job
-//   last-drain            ids       whose drains were undone; each drain or undo swaps it
+//   last-orders           a list    of LastOrder; each numbered order swaps it
+//   order-lease           nothing   written with each order, under a lease that limits its delay
 #pragma once
 
 #include <optional>
@@ -44,7 +45,8 @@ class Keys {
   KeyRange orders() const { return with_prefix(root_ + "orders/"); }
   std::string order(NodeId id) const { return root_ + "orders/" + id_text(id); }
   std::string recover_order() const { return root_ + "orders/recover"; }
-  std::string last_drain() const { return root_ + "last-drain"; }
+  std::string last_orders() const { return root_ + "last-orders"; }
+  std::string order_lease() const { return root_ + "order-lease"; }
 
  private:
   std::string root_;
@@ -207,17 +209,39 @@ enum class Verb : uint8_t {
 // Such an order names no node.
 inline bool recovers(Verb verb) { return verb == Verb::kRecover || verb == Verb::kRecoverEmpty; }
 
+struct LostLayers {
+  PartitionId partition = 0;
+  uint8_t layers = 0;
+  LH_FIELDS(m.partition, m.layers)
+};
+
+// See planner/losses.h.
+struct Losses {
+  std::vector<LostLayers> partitions;
+  std::vector<NodeId> displaced;
+  LH_FIELDS(m.partitions, m.displaced)
+};
+
 struct Order {
   NodeId node = 0;  // For a stop, the incarnation of the process that took the order.
   Verb verb = Verb::kDrain;
-  bool repeats = false;  // It only asks after a drain that was accepted before. Not stored.
-  JobRecord job;         // For kJob, whose `node` is a hash of this.
+  JobRecord job;  // For kJob, whose `node` is a hash of this.
+  Losses losses;  // That a recovery is meant for. One from an earlier release names none.
 
   using IsMessage = void;
   static void fields(auto& m, auto& coder) {
     coder(m.node, m.verb);
     if (m.verb == Verb::kJob) coder(m.job);
+    if (recovers(m.verb) && !is_at_end(coder)) coder(m.losses);
   }
+};
+
+// See orders.h.
+struct LastOrder {
+  NodeId subject = 0;
+  uint64_t number = 0;
+  uint64_t hash = 0;  // Of the Order.
+  LH_FIELDS(m.subject, m.number, m.hash)
 };
 
 // Sets whether a member is draining by the last order that says.

@@ -4,6 +4,7 @@
 #include "base/error.h"
 #include "control/fake/map_rules.h"
 #include "control/planner/draft.h"
+#include "control/planner/losses.h"
 #include "control/planner/replica_sets.h"
 
 namespace leasehold::control {
@@ -95,6 +96,12 @@ Presence IdealCluster::obey(Presence node) const {
     }
   }
   return node;
+}
+
+void IdealCluster::order(NodeId id, Verb verb) {
+  Order given{id, verb};
+  if (recovers(verb)) given.losses = losses_in(map_, {.orders = orders_});
+  orders_.push_back(std::move(given));
 }
 
 bool IdealCluster::step(Duration elapsed) {

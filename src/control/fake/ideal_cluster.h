@@ -31,7 +31,7 @@ class IdealCluster {
   void restart(NodeId id);
   // A new node, at that one's address.
   NodeId replace(NodeId id);
-  void order(NodeId id, Verb verb) { orders_.push_back({id, verb}); }
+  void order(NodeId id, Verb verb);
   Presence& node(NodeId id) { return nodes_.at(id - 1); }
 
   // Plans once and then lets `elapsed` pass. True if the map changed.

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "control/fake/confirming.h"
 #include "control/fake/fake_lifeline.h"
 #include "control/fake/fake_storage.h"
 #include "control/fake/ideal_cluster.h"
@@ -430,17 +431,19 @@ void SimCluster::heal() {
   for (Machine& machine : machines_) machine.etcd_cut = false;
 }
 
+void SimCluster::send(size_t via, const std::string& json, Callback<std::string> done) {
+  if (connected(via, via)) machines_[via].process->controller().handle(json, std::move(done));
+}
+
 void SimCluster::order(size_t via, const std::string& op, size_t about,
-                       Callback<std::string> done) {
-  if (!connected(via, via)) return;
+                       const Callback<std::string>& done) {
   const nlohmann::json request{{"op", op}, {"node", std::to_string(about)}};
-  machines_[via].process->controller().handle(request.dump(), std::move(done));
+  send_confirming(std::bind_front(&SimCluster::send, this, via), request.dump(), done);
 }
 
 void SimCluster::recover_empty(size_t via) {
-  if (!connected(via, via)) return;
-  machines_[via].process->controller().handle(R"({"op": "recover", "empty": true})",
-                                              [](const auto&) {});
+  send_confirming(std::bind_front(&SimCluster::send, this, via),
+                  R"({"op": "recover", "empty": true})", [](const auto&) {});
 }
 
 void SimCluster::complain(size_t via, size_t about) {

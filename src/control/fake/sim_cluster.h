@@ -47,9 +47,10 @@ class SimCluster {
   // Each message to or from etcd is lost, or held for seconds, with about this probability.
   void set_flakiness(double probability) { flakiness_ = probability; }
   void heal();
+  void send(size_t via, const std::string& json, Callback<std::string> done);
   void order(
       size_t via, const std::string& op, size_t about,
-      Callback<std::string> done = [](const auto&) {});
+      const Callback<std::string>& done = [](const auto&) {});
   void recover_empty(size_t via);
   void complain(size_t via, size_t about);  // As a client that cannot reach it.
 

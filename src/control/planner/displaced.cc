@@ -6,6 +6,7 @@
 // of that was counted as lost, it waits outside for `recover`, which makes its copies layers.
 #include "base/probe.h"
 #include "control/planner/draft.h"
+#include "control/planner/losses.h"
 
 namespace leasehold::control {
 namespace {
@@ -111,7 +112,6 @@ void note_loss(PartitionMap& map, PartitionId id) {
 }
 
 void hold_back_displaced(Draft& draft) {
-  const std::optional<Verb> choice = draft.situation.recovery();
   std::vector<NodeId> waiting;
   for (Displaced& member : draft.map.displaced) {
     const Presence* node = draft.running(member.id);
@@ -119,6 +119,7 @@ void hold_back_displaced(Draft& draft) {
       member.state = State::kAway;
       continue;
     }
+    const std::optional<Verb> choice = choice_for_displaced(draft.situation, member.id);
     if (member.state == State::kWaiting && choice == Verb::kRecoverEmpty) member.lost.clear();
     if (member.state == State::kWaiting && choice == Verb::kRecover)
       member.state = State::kToBeMerged;
@@ -135,8 +136,8 @@ void settle_displaced(Draft& draft) {
   for (Displaced& member : map.displaced) {
     const auto index = map.find(member.id);
     const bool admitted = index && !is_candidate(map.members[*index]);
-    const bool given_up =
-        member.state == State::kWaiting && draft.situation.recovery() == Verb::kRecoverEmpty;
+    const bool given_up = member.state == State::kWaiting &&
+                          choice_for_displaced(draft.situation, member.id) == Verb::kRecoverEmpty;
     if (admitted && member.state == State::kToBeMerged) merge_copies(draft, member, *index);
     if (admitted || given_up) member.lost.clear();
     if (admitted || std::ranges::all_of(member.held, whole)) member.held.clear();

@@ -9,6 +9,7 @@
 
 #include "base/probe.h"
 #include "control/planner/draft.h"
+#include "control/planner/losses.h"
 
 namespace leasehold::control {
 namespace {
@@ -70,10 +71,10 @@ void open_on_older_data(Partition& partition) {
 }  // namespace
 
 void settle_lost_layers(Draft& draft) {
-  const std::optional<Verb> choice = draft.situation.recovery();
   for (PartitionId id = 0; id < kPartitions; ++id) {
     Partition& partition = draft.map.partitions[id];
     if (!has_lost_layer(partition)) continue;
+    const std::optional<Verb> choice = choice_for_partition(draft.situation, draft.map, id);
     const bool afresh = choice == Verb::kRecoverEmpty || !may_have_older_data(draft, id);
     if (!afresh && !choice) continue;
     draft.new_term(id);

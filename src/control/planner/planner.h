@@ -22,12 +22,6 @@ struct Situation {
     });
   }
 
-  // What an operator has chosen for the partitions that wait for `recover`, if anything.
-  std::optional<Verb> recovery() const {
-    const auto order = std::ranges::find_if(orders, recovers, &Order::verb);
-    return order == orders.end() ? std::nullopt : std::optional(order->verb);
-  }
-
   bool has_stopped(const Member& member) const {
     return std::any_of(nodes.begin(), nodes.end(), [&](const Presence& node) {
       return node.stopped && node.member.incarnation == member.incarnation;

@@ -381,6 +381,20 @@ TEST_F(Reopening, RecoverLeavesAloneWhatOnlyWaitsForANode) {
   EXPECT_EQ(cluster_.settle().edits, 0);
 }
 
+TEST_F(Reopening, RecoverIsNotForALossThatCameAfterIt) {
+  const Ids holders = form(5);
+  const PartitionMap whole = cluster_.map();
+  kill(holders);
+  reboot(chain());
+  restart(holders);
+  ASSERT_TRUE(has_lost_layer(partition()));
+  const PartitionMap damaged = std::exchange(cluster_.stored_map(), whole);
+  cluster_.order(0, Verb::kRecoverEmpty);  // As if no editor had run since.
+  cluster_.stored_map() = damaged;
+  EXPECT_EQ(cluster_.settle().edits, 0);
+  EXPECT_TRUE(has_lost_layer(partition()));
+}
+
 TEST_F(Reopening, AnEmptySuccessorInheritsWheneverItStarts) {
   constexpr NodeId kNodes = 6;
   for (const auto& [copies, rebooted] :

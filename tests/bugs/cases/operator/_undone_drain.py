@@ -11,7 +11,7 @@ target, held, commands = k.nodes[0].address, [], []
 
 
 def hold_the_command(data):
-    if b"/last-drain" in data and not held:
+    if b"/order-lease" in data and not held:
         held.append(rig.pause(commands[0].pid))
     return True
 

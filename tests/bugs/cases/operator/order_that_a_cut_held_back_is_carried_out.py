@@ -2,8 +2,6 @@
 it. The stall ends. Looks for a drain that comes back. --control: that connection breaks instead.
 """
 
-# marks: open, racing
-
 import contextlib
 import threading
 
@@ -19,7 +17,7 @@ first, stall_ends = threading.Lock(), threading.Event()
 
 
 def hold_back(data):
-    if b'"drain"' in data and first.acquire(blocking=False):
+    if b'"drain"' in data and b'"within_ms"' in data and first.acquire(blocking=False):
         return stall_ends.wait() and not rig.CONTROL
     return True
 
