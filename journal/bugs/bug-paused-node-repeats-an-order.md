@@ -14,3 +14,5 @@
 
 **Left.** The network can still hold an order back, if a cut begins between the ping and the order, or just as the node sends it to etcd. To close that, etcd would have to compare the order's epoch with the map's, and orders would fail while the map is busy.
 `operator/order_that_a_cut_held_back_is_carried_out` shows the first, and is expected to fail.
+
+That gap lost data, and the fix above has been replaced: see [the orders' deadlines](bug-held-back-order.md).
