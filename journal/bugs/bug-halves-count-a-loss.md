@@ -30,9 +30,24 @@ So a later, lower limit is undone (`etcd/halves_that_change_one_job_undo_the_lat
 
 Two more were that only moves were at fault, and then that only the overruled map had fresh copies. The case went on failing after each.
 
-## Halves that both grow (open)
+## Halves that both grow
 
 A model tester gave each half three or four new nodes. Then 29% of the kept keys from before the stop were gone, and a loss was counted. The code before these fixes does the same.
 By reading, the overruled map had moved both copies to nodes that the winning map does not list, and only a listed holder's copy is taken up. No fix was tried: it was found last.
 
-**Test.** `etcd/halves_that_both_grow_lose_older_keys`, expected to fail.
+A later model found the cause, and lost 547 of 2,000 kept keys with it. New nodes counted towards the quorum, so each half made itself a majority.
+Its trial, of three lines, admitted no node and changed no job until the cold start was over. All 2,000 keys were then right, in one run.
+
+**Fix.** Half of a stopped cluster decides nothing that the other half could contradict (`lacks_quorum`). It serves its own partitions, and admits no node, moves no copy and changes no job.
+
+The trial was too little and too much:
+
+- With eight nodes, a drain or two failures move both copies of a partition inside one half, with no new node. So moves and repairs onto other nodes wait too.
+- If every old member is forgotten, nobody is left to end the cold start, and no new node could ever be admitted. So new nodes wait only while some member that holds data is away.
+
+**Rejected.** Letting the later change to a job win, by the wall clock: no promise rests on that. Refusing only changes that tighten a job: two raises of one limit still clash, and so do two jobs with one prefix.
+
+**Cost.** After a stop of every node, replacing half of the machines at new addresses needs `leasehold forget` before the new ones join. The log of each says so. A half that loses a node takes no writes in that node's partitions.
+
+**Tests.** `Reopening.NewNodesMakeNoQuorumAfterAStopOfAll`, `Reopening.HalfOfAStoppedClusterMovesNoCopy` and the three `etcd/halves_*` cases that were open.
+The cases above that change jobs or add a node in a half now accept a refusal, and require that whatever was acknowledged stands.

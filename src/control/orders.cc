@@ -201,6 +201,11 @@ Result<Order> parse_order(const nlohmann::json& request, const Context& context)
   if (request.value("op", nlohmann::json()) == "job") {
     const Result<JobRecord> job = job_order_in(request);
     LH_TRY(job);
+    if (lacks_quorum(map)) {
+      return fail(Errc::kUnavailable,
+                  "no job can change until more than half of the members are back from the stop; "
+                  "start them, or `leasehold forget` each that is gone");
+    }
     return Order{.node = hash_bytes(wire::encode(*job)), .verb = Verb::kJob, .job = *job};
   }
   static const std::map<nlohmann::json, Verb> verbs = {

@@ -42,7 +42,9 @@ class JobCall {
       order_again_at_ = boot_time() + (sent.ok() ? kOrderAgainAfter : 0s);
     }
     if (!sent.ok() && sent.error().code != Errc::kUnavailable) return sent.error();
-    return {Errc::kUnavailable, "the cluster has not recorded the change; is etcd up?"};
+    if (!sent.ok() && (refusal_.empty() || call_.remaining() > 0s)) refusal_ = sent.error().message;
+    return fail(Errc::kUnavailable, "the cluster has not recorded the change; is etcd up?{}{}",
+                refusal_.empty() ? "" : " ", refusal_);
   }
 
   // Jobs are removed in turn, so the progress of any that was closing by then counts.
@@ -67,6 +69,7 @@ class JobCall {
 
  private:
   client::Call call_;
+  std::string refusal_;  // The last reason that a node gave.
   JobRecord ordered_;
   Time order_again_at_{0};
   uint32_t awaited_since_ = UINT32_MAX;          // An epoch.

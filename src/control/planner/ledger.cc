@@ -161,6 +161,7 @@ std::optional<MemberIndex> Ledger::pick_heir(PartitionId id,
 
 std::optional<MemberIndex> Ledger::pick(PartitionId id, Fit fit, std::optional<MemberIndex> donor,
                                         const RoomNeeded& room) {
+  if (lacks_quorum(draft_.map)) return std::nullopt;
   std::optional<MemberIndex> emptiest;
   float least = 0;  // A float, so that equal shares tie.
   size_t ties = 0;

@@ -340,7 +340,8 @@ void place_copies(Draft& draft) {
   }
   even_out_new_stand_ins(draft, ledger);
   turn_merges_round(draft, stuck_merges);
-  if (draft.membership_has_settled() && !awaiting) start_moves(draft, ledger);
+  if (draft.membership_has_settled() && !awaiting && !lacks_quorum(draft.map))
+    start_moves(draft, ledger);
 }
 
 }  // namespace leasehold::control

@@ -36,6 +36,7 @@ void turn_on_groups(Draft& draft) {
 void change_jobs(Draft& draft) {
   JobEditor& editor = draft.timers.jobs;
   editor.begin(draft.old.jobs, draft.old.epoch);
+  if (lacks_quorum(draft.old) || draft.situation.editor_is_new) return;
   for (const Order& order : draft.situation.orders) {
     if (order.verb == Verb::kJob) std::ignore = editor.obey(draft.map.jobs, order.job);
   }

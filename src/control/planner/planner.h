@@ -55,6 +55,9 @@ bool is_outnumbered(const PartitionMap& map);
 // Whether at least as many members have yet to return from an ordered stop as are up.
 bool is_stopped(const PartitionMap& map);
 
+// Whether too few members are back from a stop of every node to speak for all. See quorums.cc.
+inline bool lacks_quorum(const PartitionMap& map) { return map.cold_since != 0; }
+
 // The successor of `map`, which must have been read before the timers' round began. It may differ
 // in its epoch alone. To start a cluster, pass a map with only `cluster` and `copies` set.
 PartitionMap plan(const PartitionMap& map, const Situation& situation, Timers& timers);

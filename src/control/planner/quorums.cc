@@ -4,6 +4,9 @@
 // No member of a stopped chain knows of the fresh copies above it. So if etcd were restored from a
 // backup, that whole chain could return, and serve what they had overwritten. But the two halves
 // share a member, and one that finds an older map in etcd than its own erases it.
+//
+// Half may serve their own partitions, and so may the other half, after a restore. Either map may
+// then win. So until more are back, no node is admitted, no copy moves and no job changes.
 #include "control/planner/draft.h"
 
 namespace leasehold::control {
@@ -36,7 +39,7 @@ bool cold_start_is_over(const Draft& draft) {
 // Otherwise the last few nodes of a cluster that is going down would take writes for every
 // partition, and their loss would put all of it in doubt.
 bool allows_fresh_copies(const PartitionMap& map) {
-  return map.cold_since == 0 && !is_outnumbered(map) && !is_stopped(map);
+  return !lacks_quorum(map) && !is_outnumbered(map) && !is_stopped(map);
 }
 
 // Half will do once no more are arriving, if the map shows that the rest were ordered to stop.

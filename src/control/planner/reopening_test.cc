@@ -323,6 +323,47 @@ TEST_F(Reopening, AfterAStopOfAllItTakesMoreThanHalfOfTheMembers) {
   EXPECT_TRUE(is_open());
 }
 
+TEST_F(Reopening, NewNodesMakeNoQuorumAfterAStopOfAll) {
+  for (const int forgotten : {1, 2, 4}) {
+    Ids members = form(4);
+    for (const NodeId id : {1, 2, 3, 4}) {
+      if (std::ranges::count(members, id) == 0) members.push_back(id);
+    }
+    kill(members);
+    restart({members[0], members[1]});
+    const Ids added{cluster_.add(4), cluster_.add(4), cluster_.add(4)};
+    cluster_.settle();
+    EXPECT_FALSE(is_open());
+    EXPECT_EQ(count_up(cluster_.map()), 2);
+
+    if (forgotten == 4) kill({members[0], members[1]});
+    for (int i = 0; i < forgotten; ++i) order(Verb::kForget, members[3 - i]);
+    for (const NodeId id : added) EXPECT_TRUE(cluster_.member(id).up) << forgotten;
+    EXPECT_TRUE(is_open()) << forgotten;
+  }
+}
+
+TEST_F(Reopening, HalfOfAStoppedClusterMovesNoCopy) {
+  Ids half = form(8);
+  Ids all(8);
+  std::iota(all.begin(), all.end(), 1);
+  for (const NodeId id : all) {
+    if (half.size() < 4 && std::ranges::count(half, id) == 0) half.push_back(id);
+  }
+  const Ids holders = chain();
+  order(Verb::kStop, cluster_.member(1).incarnation);
+  kill(all);
+  restart(half);
+  cluster_.step(kColdStartWait);
+  cluster_.settle();
+  ASSERT_TRUE(is_open());
+
+  for (const NodeId id : holders) order(Verb::kDrain, id);
+  EXPECT_TRUE(std::ranges::is_permutation(chain(), holders));
+  kill({holders[0]});
+  EXPECT_EQ(chain(), Ids{holders[1]});
+}
+
 TEST_F(Reopening, OlderCopiesWaitForTheOperator) {
   for (const uint8_t copies : {1, 2, 3}) {
     for (const Verb choice : {Verb::kRecover, Verb::kRecoverEmpty}) {

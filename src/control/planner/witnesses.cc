@@ -11,10 +11,16 @@ bool suffice(const PartitionMap& map, Machines::Which is_witness) {
          machines.places(machines.limit(), std::not_fn(is_candidate));
 }
 
+// New nodes know nothing of what the absent members did, and must not outnumber them.
+bool would_make_a_quorum(const PartitionMap& map) {
+  return lacks_quorum(map) && count_away_with_data(map) > 0;
+}
+
 }  // namespace
 
 std::set<NodeId> witnessed_candidates(const Draft& draft) {
   std::set<NodeId> ids;
+  if (would_make_a_quorum(draft.map)) return ids;
   for (const Member& candidate : draft.map.members) {
     const auto has_saved_it = [&](const Member& member) {
       return member.up && draft.has_adopted(member, candidate.changed);
@@ -34,7 +40,8 @@ bool is_known_through(const PartitionMap& map, MemberIndex predecessor, const Me
 
 bool lacks_witnesses(const PartitionMap& map, NodeId node) {
   const auto index = map.find(node);
-  return index && is_candidate(map.members[*index]) && !suffice(map, std::mem_fn(&Member::up));
+  return index && is_candidate(map.members[*index]) &&
+         (would_make_a_quorum(map) || !suffice(map, std::mem_fn(&Member::up)));
 }
 
 }  // namespace leasehold::control

@@ -1,5 +1,6 @@
 // A node at a new address takes no write until members in `copies` places have saved a map that
-// lists it, or in all their places if they have fewer. Until then it is a candidate.
+// lists it, or in all their places if they have fewer. Until then it is a candidate. After a stop
+// of every node, it also waits until more than half of the members are back or forgotten.
 //
 // So if etcd is lost with fewer machines than that, some member that is left knows of every node
 // that may have taken a write (votes.h). And while all members but one vouch for an older map, that

@@ -1,6 +1,15 @@
 """Each half of a stopped cluster runs alone, around a restore of etcd."""
 
+import leasehold
 from tests.bugs import rig
+
+
+def unless_refused(call, *args, **options):
+    """What the call gives. A half may refuse, but what it acknowledges must stand."""
+    try:
+        return call(*args, **options)
+    except leasehold.Unavailable:
+        return None
 
 
 def run_halves(*, repairs_end, after_first=lambda cluster: None):

@@ -1,5 +1,5 @@
 """Each half of a stopped cluster runs alone, around a restore of etcd. A new node joins the first,
-and is given copies. Every key is right, but a loss is counted. --control: etcd is not restored.
+and may get copies. Every key is right, but a loss is counted. --control: etcd is not restored.
 """
 
 from tests.bugs import rig
@@ -8,8 +8,8 @@ from ._halves import run_halves
 
 
 def grow(cluster):
-    new = cluster.add()
-    rig.until(lambda: any(new in chain for chain in cluster.chains()), 30, "a move")
+    new = cluster.add(wait=False)
+    rig.until(lambda: any(new in chain for chain in cluster.chains()), 15)
     rig.until(lambda: not cluster.view()["partitions_repairing"], 30, "the moves' end")
 
 

@@ -3,8 +3,6 @@ for kept keys from before the stop that are gone once all nodes are back. --cont
 restored, and the second half does not run alone.
 """
 
-# marks: open, racing
-
 import time
 
 from tests.bugs import rig

@@ -3,13 +3,14 @@ limit, and the second lowers it. Looks for the later change being undone. --cont
 restored.
 """
 
-# marks: open
-
 from tests.bugs import rig
+
+from ._halves import unless_refused
 
 cluster = rig.Cluster(4, 16, **rig.LEAN)
 first = cluster.chains()[0]
 cluster.client(timeout=60).create_job("j/", limit=2 * rig.MiB)
+limits = [2 * rig.MiB]
 cluster.stop()
 restore = cluster.etcd.back_up()
 
@@ -19,7 +20,8 @@ def run_alone(half, limit):
         node.start(wait=False)
     for node in half:
         node.await_ready()
-    cluster.client(timeout=60).create_job("j/", limit=limit)
+    if unless_refused(cluster.client(timeout=10).create_job, "j/", limit=limit):
+        limits.append(limit)
 
 
 run_alone(first, 3 * rig.MiB)
@@ -31,4 +33,4 @@ for node in first:
     node.start(wait=False)
 lost = cluster.settle()["lost_partitions"]
 limit = cluster.client(timeout=60).jobs()["j/"]["limit"]
-rig.verdict(limit != rig.MiB, f"the limit is {limit}; lost_partitions {lost}")
+rig.verdict(limit != limits[-1] or lost, f"the limit is {limit}; lost_partitions {lost}")

@@ -3,9 +3,9 @@ that fresh copies take the puts of the other half's partitions. Looks for kept k
 once all nodes are back. --control: the second half does not run alone.
 """
 
-# marks: open, racing
-
 from tests.bugs import rig
+
+from ._halves import unless_refused
 
 cluster = rig.Cluster(4, 16, **rig.LEAN)
 first = cluster.chains()[0]
@@ -20,9 +20,10 @@ def run_alone(half, absent):
         node.start(wait=False)
     for node in half:
         node.await_ready()
-    cluster.add()
+    cluster.add(wait=False).is_ready(15)
     tag = tag_of(*map(cluster.nodes.index, absent))
-    stored.update(rig.keep_all(cluster.client(timeout=60), [f"{tag}{i}" for i in range(10)], 100))
+    keys = [f"{tag}{i}" for i in range(10)]
+    stored.update(unless_refused(rig.keep_all, cluster.client(timeout=10), keys, 100) or {})
 
 
 run_alone(first, second)
@@ -38,4 +39,4 @@ for node in cluster.nodes:
 lost = cluster.settle()["lost_partitions"]
 counts = rig.tally(cluster.client(timeout=60), stored)
 rig.allow_only(counts, "right", *(["missing"] if lost else []))
-rig.verdict(counts["missing"], f"{dict(counts)}; lost_partitions {lost}")
+rig.verdict(counts["missing"] or lost, f"{dict(counts)}; lost_partitions {lost}")

@@ -5,6 +5,8 @@ that is put back has only one of the jobs, or a loss is counted. --control: etcd
 import leasehold
 from tests.bugs import rig
 
+from ._halves import unless_refused
+
 cluster = rig.Cluster(4, 16, **rig.LEAN)
 first = [cluster.nodes.index(node) for node in cluster.chains()[0]]
 halves = first, [number for number in range(4) if number not in first]
@@ -19,8 +21,10 @@ def run_alone(half):
     for number in halves[half]:
         cluster.nodes[number].await_ready()
     key = f"job{half}/{tag_of(*halves[half])}"
-    secrets[key] = cluster.client(timeout=30).create_job(f"job{half}/", limit=1 << 20)
-    cluster.client(timeout=30, secret=secrets[key]).put(key, b"kept", keep=True)
+    create = cluster.client(timeout=10).create_job
+    if secret := unless_refused(create, f"job{half}/", limit=1 << 20):
+        cluster.client(timeout=30, secret=secret).put(key, b"kept", keep=True)
+        secrets[key] = secret
 
 
 def read(key):
@@ -40,4 +44,6 @@ for node in cluster.nodes:
         node.start(wait=False)
 lost = cluster.settle()["lost_partitions"]
 got, jobs = [read(key) for key in secrets], [*cluster.client().jobs()]
-rig.verdict(got != [b"kept"] * 2 or lost, f"jobs {jobs}, gets {got}, lost_partitions {lost}")
+rig.verdict(
+    got != [b"kept"] * len(secrets) or lost, f"jobs {jobs}, gets {got}, lost_partitions {lost}"
+)
