@@ -31,3 +31,24 @@ A model tester then copied a segment to a second new disk, where it had the same
 
 **Tried, and undone.** A start doubted the segment if it was not synced, had left the cache, and had no witness. The case then passed. But the same steps on a sound disk closed 2,000 of 2,000 keys, which breaks P7 with no fault but a kill.
 The two files are the same byte for byte, so no start can tell them apart. A witness on that disk would fail with it.
+
+## The trial is restored
+
+A model that reread the known issues judged the other way. Keys that wait for `recover` cost time, and removed keys that return are a wrong answer. So a start now doubts a segment that was not synced, has left the cache, and has no whole witness.
+In a cluster, the other copies refill it. A lone node, or a cluster whose nodes all meet this at once, needs `leasehold recover`.
+
+**Rejected.** Doubting it though it is still in the cache. That would close a lone node's keys after each kill and restart of its container, which is one ordinary fault.
+The file's access time could show that another program has read it, but not on a mount with `noatime`.
+
+**Still open.** If both reports are lost, the pages leave the cache, another program reads all the tables back in, and the witness is gone too, the old bytes pass: `operator/failed_writes_pass_if_another_program_has_read_the_segment`.
+
+## On overlayfs no failure was ever reported
+
+A model found this in Linux's source, and showed it: 1,000 of 1,000 removed keys came back, and a running node never exited.
+`sync_file_range` and `syncfs` look at the overlay's own mapping and superblock, which have no pages. For the same reason, the mark that a segment is in use was never forced to the disk.
+
+**Fix.** A mapping belongs to the file beneath, so `msync` of the header reaches it, and reports a failure anywhere in that file. `fdatasync` would too, but writes the whole segment.
+That call can wait for the disk, so a thread of its own makes it, twice a second. Other file systems keep the cheaper call.
+By reading, the old check had one more fault: a request for `/healthz` could take the one report, and the node then ran on. The failure is now remembered.
+
+**Tests.** `operator/failed_writes_on_overlayfs_bring_removed_keys_back` and `operator/node_on_overlayfs_runs_on_after_a_failed_write`.

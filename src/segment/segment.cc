@@ -181,7 +181,10 @@ Result<std::unique_ptr<Segment>> Segment::open(const std::string& path, const Ge
   }
   segment->reserve_typical_tables();
   segment->come_alive();
-  if (is_on_a_disk(segment->file_)) segment->witness_.open(segment->file_, segment->header());
+  if (is_on_a_disk(segment->file_)) {
+    segment->witness_.open(segment->file_, segment->header());
+    segment->write_back_.watch();
+  }
   return segment;
 }
 
@@ -192,7 +195,7 @@ Result<> Segment::attach(bool with_notes) {
   if (status->st_size > 0) LH_TRY(check_existing(file_, geometry_, header));
   if (header.ever_used()) {
     geometry_ = header.geometry;  // The size of the heaps differs between releases.
-    write_back_.open(geometry_);
+    write_back_.open(geometry_, Witness::has_seen_all(file_, header));
     fchmod(file_.get(), 0600);
     LH_TRY(reserve_fixed_parts());
     return header.format == kFormat ? Result<>() : migrate(with_notes);

@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <tuple>
 
 namespace leasehold::segment {
@@ -20,15 +21,23 @@ std::string witness_path(const Fd& segment) {
                      status.st_ino);
 }
 
+Fd open_own_witness(const Fd& segment, int flags) {
+  Fd file(::open(witness_path(segment).c_str(), flags | O_CLOEXEC | O_NOFOLLOW, 0600));
+  struct stat status {};
+  return fstat(file.get(), &status) == 0 && status.st_uid == geteuid() ? std::move(file) : Fd();
+}
+
 }  // namespace
 
+bool Witness::has_seen_all(const Fd& segment, const Header& header) {
+  Page page{};
+  return pread(open_own_witness(segment, O_RDONLY).get(), &page, sizeof page, 0) == sizeof page &&
+         page.boots >= header.boots && std::ranges::all_of(page.sums, &SealSum::is_known);
+}
+
 void Witness::open(const Fd& segment, const Header& header) {
-  const Fd file(
-      ::open(witness_path(segment).c_str(), O_CREAT | O_RDWR | O_CLOEXEC | O_NOFOLLOW, 0600));
-  struct stat status {};
-  if (!file || fstat(file.get(), &status) != 0 || status.st_uid != geteuid() ||
-      posix_fallocate(file.get(), 0, sizeof(Page)) != 0)
-    return;
+  const Fd file = open_own_witness(segment, O_CREAT | O_RDWR);
+  if (!file || posix_fallocate(file.get(), 0, sizeof(Page)) != 0) return;
   page_ = map_memory(sizeof(Page), PROT_READ | PROT_WRITE, MAP_SHARED, file.get());
   if (!page_) return;
   // Some process has run on the segment without this page.

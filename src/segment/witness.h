@@ -21,6 +21,7 @@ class alignas(64) SealSum {
   }
 
   bool contradicts(uint64_t total) const { return known_ && total != last_ && total != next_; }
+  bool is_known() const { return known_; }
   void forget() { known_ = false; }
   void restart(uint64_t total) {
     forget();
@@ -39,6 +40,8 @@ class alignas(64) SealSum {
 
 class Witness {
  public:
+  // Whether the last process on the segment has left a sum for every shard.
+  static bool has_seen_all(const Fd& segment, const Header& header);
   // Call once `header` has counted this start. With no room in /dev/shm, there are no sums.
   void open(const Fd& segment, const Header& header);
   SealSum* sum_of(uint32_t shard) const { return page_ ? &page().sums[shard] : nullptr; }

@@ -3,8 +3,6 @@ program takes the kernel's reports of that. The node starts again without what i
 Looks for removed keys that are served. --control: that is still there.
 """
 
-# marks: open
-
 from pathlib import Path
 
 from tests.bugs import rig
