@@ -44,12 +44,10 @@ class TcpLifeline final : public control::Lifeline {
   // The packet is a SYN, whose answer is never delayed as an acknowledgement may be.
   Knock knock() override {
     const auto probe = std::make_shared<Fd>(
-        socket(peer_.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-    const bool sent = connect(probe->get(), reinterpret_cast<sockaddr*>(&peer_), peer_size_) != 0 &&
-                      errno == EINPROGRESS;
-    return [probe, sent] {
+        wire::begin_connection(reinterpret_cast<sockaddr&>(peer_), peer_size_));
+    return [probe] {
       pollfd watched{probe->get(), POLLOUT};
-      return !sent || poll(&watched, 1, 0) != 0;
+      return !*probe || poll(&watched, 1, 0) != 0;
     };
   }
 

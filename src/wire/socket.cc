@@ -11,6 +11,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 
 #include "base/error.h"
 #include "base/host.h"
@@ -73,6 +74,23 @@ Place place_in(const sockaddr& address, socklen_t length) {
 void stop_pacing(const Fd& socket) {
   constexpr std::string_view kReno = "reno";
   setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kReno.data(), kReno.size());
+}
+
+// An IPv4 or IPv6 address, whose port is in the same place.
+struct SocketName {
+  // `call` is getsockname or getpeername.
+  SocketName(const Fd& socket, auto* call) { call(socket.get(), generic(), &length); }
+  sockaddr* generic() { return reinterpret_cast<sockaddr*>(&address); }
+
+  sockaddr_in6 address{};
+  socklen_t length = sizeof address;
+};
+
+// A caller of a free port on its own host may be given that very port, and TCP then joins the two.
+bool is_connected_to_itself(const Fd& socket) {
+  const SocketName own(socket, getsockname);
+  const SocketName peer(socket, getpeername);
+  return own.address.sin6_port != 0 && std::memcmp(&own.address, &peer.address, own.length) == 0;
 }
 
 template <typename Call>
@@ -153,18 +171,40 @@ Result<Connector> Connector::to(std::string_view address, bool only_numeric) {
   return connector;
 }
 
+// With SO_REUSEADDR, the port that the kernel picks for it stays free for a node to listen on.
+Fd begin_connection(const sockaddr& address, socklen_t length) {
+  Fd socket(::socket(address.sa_family, kStream, 0));
+  if (!socket) return {};
+  if (is_loopback(numeric_host(address, length))) stop_pacing(socket);
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  if (connect(socket.get(), &address, length) != 0 && errno != EINPROGRESS) return {};
+  if (!is_connected_to_itself(socket)) return socket;
+  hang_up(socket.get());
+  errno = ECONNREFUSED;
+  return {};
+}
+
 Result<Fd> Connector::begin_next() {
   while (true) {
     const std::shared_ptr<const addrinfo> each = std::exchange(next_, {next_, next_->ai_next});
-    Fd socket(::socket(each->ai_family, kStream, 0));
-    if (is_loopback(numeric_host(*each->ai_addr, each->ai_addrlen))) stop_pacing(socket);
-    if (socket &&
-        (connect(socket.get(), each->ai_addr, each->ai_addrlen) == 0 || errno == EINPROGRESS)) {
+    if (Fd socket = begin_connection(*each->ai_addr, each->ai_addrlen)) {
       tune_tcp(socket);
       return socket;
     }
     if (exhausted()) return socket_error();
   }
+}
+
+Fd begin_second_connection(const Fd& first) {
+  SocketName peer(first, getpeername);
+  return begin_connection(*peer.generic(), peer.length);
+}
+
+int error_of_connect(const Fd& socket) {
+  int code = 0;
+  socklen_t length = sizeof code;
+  getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &code, &length);
+  return code;
 }
 
 Result<Fd> connect_tcp(std::string_view address, Time deadline) {
@@ -175,8 +215,7 @@ Result<Fd> connect_tcp(std::string_view address, Time deadline) {
     Result<Fd> socket = connector->begin_next();
     LH_TRY(socket);
     LH_TRY(await(*socket, POLLOUT, deadline));
-    socklen_t length = sizeof code;
-    getsockopt(socket->get(), SOL_SOCKET, SO_ERROR, &code, &length);
+    code = error_of_connect(*socket);
     if (code == 0) return socket;
   }
   return socket_error(code);
@@ -184,12 +223,9 @@ Result<Fd> connect_tcp(std::string_view address, Time deadline) {
 
 std::string route_of(const Fd& socket, End own) {
   const auto end_by = [&](auto* call) {
-    sockaddr_in6 address{};  // The port is in the same place for IPv4.
-    socklen_t length = sizeof address;
-    auto* generic = reinterpret_cast<sockaddr*>(&address);
-    call(socket.get(), generic, &length);
-    const std::string ip = place_in(*generic, length).ip;
-    return HostPort{ip.substr(0, ip.find('%')), ntohs(address.sin6_port)};
+    SocketName name(socket, call);
+    const std::string ip = place_in(*name.generic(), name.length).ip;
+    return HostPort{ip.substr(0, ip.find('%')), ntohs(name.address.sin6_port)};
   };
   HostPort caller = end_by(getsockname);
   HostPort listener = end_by(getpeername);
@@ -221,7 +257,7 @@ void tune_tcp(const Fd& socket) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   probe_when_idle(socket, false);
-  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 4);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, kVainProbes);
   // Otherwise the wait between tries doubles, and a call outlasts a cut by up to as long again.
   set_option(socket, IPPROTO_TCP, kTcpRtoMaxMs, 2000);
 }

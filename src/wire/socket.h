@@ -1,6 +1,8 @@
 // Addresses and sockets. An address is HOST:PORT, with an IPv6 host in brackets.
 #pragma once
 
+#include <sys/socket.h>
+
 #include <memory>
 #include <optional>
 #include <span>
@@ -59,6 +61,13 @@ Result<Fd> bind_local(std::string_view name);
 Result<Fd> connect_tcp(std::string_view address, Time deadline);
 Result<Fd> connect_local(std::string_view name);  // kInvalidArgument if there is no such socket.
 
+// These begin to connect, and do not wait. If they give no socket, errno says why.
+Fd begin_connection(const sockaddr& address, socklen_t length);
+Fd begin_second_connection(const Fd& first);  // To its peer.
+// For a socket that has become writable: an errno, or 0 if it has connected.
+int error_of_connect(const Fd& socket);
+
+inline constexpr int kVainProbes = 4;  // After which the kernel gives an idle connection up.
 // Sends at once, and notices a peer that has vanished within a minute or so.
 void tune_tcp(const Fd& socket);
 // The kernel gives a tuned connection up after 27 s of vain tries. This restores its 15 minutes,
