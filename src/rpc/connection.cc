@@ -23,6 +23,7 @@ constexpr Duration kResetCutAfter = 1s;
 constexpr Duration kResetSlowAfter = 8s;
 constexpr Duration kSurelyOpenFor = 10ms;
 constexpr Duration kDoubtFarEndAfter = 1s;
+constexpr Duration kWatchPathAfter = 100ms;
 constexpr Duration kTrimAfter = 1s;
 
 bool worth_resetting(wire::Channel& channel, Duration silence) {
@@ -149,8 +150,13 @@ uint32_t Connection::submit(Flow& flow, uint32_t number) {
 }
 
 void Connection::check_far_end(const Flow& flow, Time now) {
-  if (role_ != wire::Role::kControl || flow.silence_timeout != kNever || !open() || has_rings() ||
-      turn_ != nullptr || has_output() || now - moved_at_ < kDoubtFarEndAfter)
+  if (!open() || has_rings()) return;
+  if (now - flow.moved_at >= kWatchPathAfter) {
+    if (!path_) path_ = std::make_unique<wire::PathWatch>(channel_.socket());
+    if (path_->is_forgotten(now)) return close_as_forgotten(now);
+  }
+  if (role_ != wire::Role::kControl || flow.silence_timeout != kNever || turn_ != nullptr ||
+      has_output() || now - moved_at_ < kDoubtFarEndAfter)
     return;
   wire::append_request(out_.text(), requests_.submit({}), wire::Ping{});
 }
@@ -278,6 +284,7 @@ bool Connection::on_polled(int16_t events, Time now) {
 
 void Connection::rest() {
   trimmed_ = full_ = false;
+  path_.reset();
   // The node may yet read the end of a put that it has refused, but ignores it.
   if (requests_.empty()) channel_.note_all_received();
   if (out_.empty()) return;
@@ -345,6 +352,13 @@ void Connection::close(const Error& why, bool nodes_fault) {
     flow->displaced |= needs_probe_;
     if (nodes_fault && !needs_probe_) node.note_failure(boot_time());
   }
+}
+
+// The node has just answered by another way, and the idle connections to it are as old as this one.
+void Connection::close_as_forgotten(Time now) {
+  for (Flow* flow : flows_) flow->moved_at = now;
+  close({Errc::kUnavailable, "the network has dropped the connection"}, false);
+  stream_.endpoint->disconnect();
 }
 
 void Connection::lose() { close({Errc::kUnavailable, "the connection was closed"}, true); }

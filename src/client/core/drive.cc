@@ -163,6 +163,7 @@ void check_silence(Call& call, Flow& flow, Time now) {
   if (silence < 1ms) return;
   if (flow.failure) return;
   connection.check_far_end(flow, now);
+  if (flow.failure) return;
   const bool late = is_open(flow) ? call.out_of_time(now, silence, flow.moved_at - flow.began_at)
                                   : now >= std::max(call.deadline(), flow.began_at + 20ms);
   const char* const why = connection.resolving() ? "cannot resolve its name in time" : "no answer";
