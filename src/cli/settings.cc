@@ -8,12 +8,15 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <filesystem>
 #include <limits>
 #include <numeric>
 
+#include "base/error.h"
 #include "base/units.h"
 #include "cli/config_file.h"
 #include "cli/failure.h"
+#include "node/checks.h"
 
 namespace leasehold::cli {
 namespace {
@@ -108,6 +111,27 @@ size_t edit_distance(const std::string& from, const std::string& to) {
   return row.back();
 }
 
+Result<> check_access(const std::string& path, int mode) {
+  if (path.empty() || access(path.c_str(), mode) == 0) return {};
+  return fail(Errc::kInvalidArgument, "cannot use {}: {}", printable(path), errno_text());
+}
+
+Result<> check_cluster_settings(const Settings& settings) {
+  LH_TRY(check_access(settings.etcd_password_file, R_OK));
+  return control::check_each_option(settings.node.cluster);
+}
+
+Result<> check_node_settings(const Settings& settings) {
+  const node::NodeOptions& node = settings.node;
+  for (const std::string& address : {node.listen, node.advertise, settings.metrics}) {
+    if (!address.empty()) LH_TRY(wire::HostPort::parse(address));
+  }
+  for (const std::string& file : {node.segment, node.eviction_log})
+    LH_TRY(check_access(std::filesystem::path(file).parent_path(), X_OK));
+  LH_TRY(check_access(settings.secret_file, R_OK));
+  return node::check_each_option(node);
+}
+
 // Applies values to settings. A later value replaces an earlier one.
 class Loader {
  public:
@@ -154,12 +178,31 @@ class Loader {
   void set(const std::string& name, const std::string& value, const std::string& origin) {
     try {
       nearest(name)->field.set(value);
+      given_[name] = {value, origin};
     } catch (const Failure& failure) {
       quit(failure.exit, "{}: {}", origin, failure.message);
     }
   }
 
+  // Tries each value from a file or a variable alone, so that a refusal can say where it is. The
+  // checks' own words name the flags.
+  void check_each(Result<> (*check)(const Settings&)) const {
+    for (const auto& [name, given] : given_) {
+      if (given.origin.starts_with("--" + name)) continue;
+      Settings alone;
+      alone.node.memory = kGiB;
+      Loader(alone).set(name, given.value, given.origin);
+      if (const Result<> checked = check(alone); !checked.ok())
+        quit(Exit::kInvalid, "{}: {}", given.origin, checked.error().message);
+    }
+  }
+
  private:
+  struct Given {
+    std::string value;
+    std::string origin;
+  };
+
   // The setting with this name, or else the closest that is within a slip of the hand.
   const Setting* nearest(const std::string& name) const {
     const Setting* best = nullptr;
@@ -172,7 +215,21 @@ class Loader {
   }
 
   std::vector<Setting> all_;
+  std::map<std::string, Given> given_;
 };
+
+// The loader is of `settings`.
+void read_all(Loader& loader, const Settings& settings, const Flags& flags,
+              const std::string& config) {
+  if (!config.empty()) loader.read_file(config);
+  loader.read_environment();
+  for (const auto& [name, value] : flags) loader.set(name, value, "--" + name);
+
+  if (!settings.etcd_password_file.empty() && !settings.node.cluster.etcd_password.empty()) {
+    quit(Exit::kInvalid, "etcd-password and etcd-password-file are both set; keep one");
+  }
+  if (!settings.node.cluster.etcd.empty()) loader.check_each(check_cluster_settings);
+}
 
 }  // namespace
 
@@ -243,18 +300,15 @@ std::string variable_for(std::string_view name) {
 Settings read_settings(const Flags& flags, const std::string& config) {
   Settings settings;
   Loader loader(settings);
-  if (!config.empty()) loader.read_file(config);
-  loader.read_environment();
-  for (const auto& [name, value] : flags) loader.set(name, value, "--" + name);
-
-  if (!settings.etcd_password_file.empty() && !settings.node.cluster.etcd_password.empty()) {
-    quit(Exit::kInvalid, "etcd-password and etcd-password-file are both set; keep one");
-  }
+  read_all(loader, settings, flags, config);
   return settings;
 }
 
 Settings load_settings(const Flags& flags, const std::string& config) {
-  Settings settings = read_settings(flags, config);
+  Settings settings;
+  Loader loader(settings);
+  read_all(loader, settings, flags, config);
+  loader.check_each(check_node_settings);
   if (settings.node.memory == 0) {
     quit(Exit::kInvalid, "memory must be set, and above zero; for example, --memory 4GiB");
   }

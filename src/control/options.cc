@@ -9,7 +9,7 @@
 
 namespace leasehold::control {
 
-Result<> check_options(const ClusterOptions& options) {
+Result<> check_each_option(const ClusterOptions& options) {
   constexpr int kMaxCopies = 8;
   if (options.copies < 1 || options.copies > kMaxCopies) {
     return fail(Errc::kInvalidArgument, "--copies must be from 1 to {}", kMaxCopies);
@@ -26,6 +26,11 @@ Result<> check_options(const ClusterOptions& options) {
     return fail(Errc::kInvalidArgument, "--rack must be up to {} ASCII characters, with no space",
                 kLongestRack);
   }
+  return check_each_etcd_option(options);
+}
+
+Result<> check_options(const ClusterOptions& options) {
+  LH_TRY(check_each_option(options));
   return check_etcd_options(options);
 }
 

@@ -33,5 +33,7 @@ struct ClusterOptions {
 
 // As far as that is possible without etcd.
 Result<> check_options(const ClusterOptions& options);
+// Only the checks that are about one option alone. The defaults pass them.
+Result<> check_each_option(const ClusterOptions& options);
 
 }  // namespace leasehold::control

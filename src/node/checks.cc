@@ -36,17 +36,12 @@ Result<> check_advertised(const std::string& address, const wire::Listener& list
 
 }  // namespace
 
-Result<> check(const NodeOptions& options) {
+Result<> check_each_option(const NodeOptions& options) {
   constexpr Errc kInvalid = Errc::kInvalidArgument;
   if (options.memory < segment::kMinMemory || options.memory > segment::kMaxMemory) {
     return fail(kInvalid, "--memory must be from {} to {}", format_size(segment::kMinMemory),
                 format_size(segment::kMaxMemory));
   }
-  LH_TRY(wire::check_secret(options.secret));
-  if (wire::ticket_in(options.secret).nonce != 0)
-    return fail(Errc::kInvalidArgument, "the secret is a job's, and a node needs the cluster's");
-  if (options.require_tls && options.secret.empty())
-    return fail(Errc::kInvalidArgument, "--require-tls needs --secret-file, for its keys");
   if (const std::string& folder = options.socket_dir;
       folder != NodeOptions().socket_dir && folder != "none" && access(folder.c_str(), W_OK) != 0)
     return fail(kInvalid, "cannot make a socket in {}: {}", printable(folder), errno_text());
@@ -67,6 +62,16 @@ Result<> check(const NodeOptions& options) {
     return fail(kInvalid,
                 "--stall-timeout, --repair-rate and --max-connections must be above zero");
   }
+  return {};
+}
+
+Result<> check(const NodeOptions& options) {
+  LH_TRY(check_each_option(options));
+  LH_TRY(wire::check_secret(options.secret));
+  if (wire::ticket_in(options.secret).nonce != 0)
+    return fail(Errc::kInvalidArgument, "the secret is a job's, and a node needs the cluster's");
+  if (options.require_tls && options.secret.empty())
+    return fail(Errc::kInvalidArgument, "--require-tls needs --secret-file, for its keys");
   return {};
 }
 

@@ -11,6 +11,8 @@ namespace leasehold::node {
 inline constexpr unsigned kMaxThreads = 256;
 
 Result<> check(const NodeOptions& options);
+// Only the checks that are about one option alone. The defaults pass them, but for `memory`.
+Result<> check_each_option(const NodeOptions& options);
 // The folder for the node's socket, or nothing.
 std::string socket_dir(const NodeOptions& options);
 Result<> check_open_files(unsigned threads);

@@ -12,6 +12,7 @@ namespace leasehold::control {
 
 // Checks the URLs, files and credentials as far as that is possible without etcd.
 Result<> check_etcd_options(const ClusterOptions& options);
+Result<> check_each_etcd_option(const ClusterOptions& options);  // See check_each_option().
 
 // gRPC ends its threads when its last connection is dropped, and starts others for the next. Either
 // step hangs once the process has met a limit on threads. After this, it takes neither.

@@ -83,6 +83,18 @@ bool may_blame_token(StatusCode code, const std::string& token) {
 
 }  // namespace
 
+Result<> check_each_etcd_option(const ClusterOptions& options) {
+  for (const auto* file :
+       {&options.etcd_ca_file, &options.etcd_cert_file, &options.etcd_key_file}) {
+    if (!file->empty() && access(file->c_str(), R_OK) != 0)
+      return fail(Errc::kInvalidArgument, "cannot read {}: {}", *file, errno_text());
+  }
+  const auto bad = std::ranges::find_if_not(options.etcd, is_url);
+  if (bad == options.etcd.end()) return {};
+  return fail(Errc::kInvalidArgument, "the etcd URL \"{}\" is not of the form http[s]://HOST:PORT",
+              printable(*bad));
+}
+
 Result<> check_etcd_options(const ClusterOptions& options) {
   constexpr Errc kBad = Errc::kInvalidArgument;
   if (options.etcd.empty()) return fail(kBad, "a cluster needs at least one etcd URL");
@@ -92,22 +104,10 @@ Result<> check_etcd_options(const ClusterOptions& options) {
   if (options.etcd_user.empty() && !options.etcd_password.empty()) {
     return fail(kBad, "a password for etcd needs a user");
   }
-  for (const auto* file :
-       {&options.etcd_ca_file, &options.etcd_cert_file, &options.etcd_key_file}) {
-    if (!file->empty() && access(file->c_str(), R_OK) != 0) {
-      return fail(kBad, "cannot read {}: {}", *file, errno_text());
-    }
-  }
-  const bool has_files = !(options.etcd_ca_file + options.etcd_cert_file).empty();
-  for (const std::string& url : options.etcd) {
-    if (!is_url(url)) {
-      return fail(kBad, "the etcd URL \"{}\" is not of the form http[s]://HOST:PORT",
-                  printable(url));
-    }
-    if (has_files && !is_secure(url))
-      return fail(kBad, "certificates are given for etcd, but {} is not https", url);
-  }
-  return has_files ? check_tls_files(options) : Result<>();
+  if ((options.etcd_ca_file + options.etcd_cert_file).empty()) return {};
+  const auto plain = std::ranges::find_if_not(options.etcd, is_secure);
+  if (plain == options.etcd.end()) return check_tls_files(options);
+  return fail(kBad, "certificates are given for etcd, but {} is not https", *plain);
 }
 
 // A channel holds both the library and its event engine, and dials nothing until it has a call.
