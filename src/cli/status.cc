@@ -264,6 +264,15 @@ std::string place_of(const json& member) {
   return printable((rack.empty() ? "" : rack + "/") + member.value("host", ""));
 }
 
+std::string state_of_etcd(const json& nodes, const json& cluster) {
+  const auto lacks_it = [](const json& node) {
+    return node.contains("cluster") && !node["cluster"].value("etcd_reachable", false);
+  };
+  const auto count = std::count_if(nodes.begin(), nodes.end(), lacks_it);
+  if (!cluster.value("etcd_reachable", false)) return "UNREACHABLE";
+  return count == 0 ? "reachable" : fmt::format("UNREACHABLE from {} of the nodes", count);
+}
+
 std::string cluster_summary(const json& shown, const json& cluster, const json& before) {
   if (cluster.is_null()) return "";
   std::vector<Row> rows{{"MEMBER", "ID", "HOST", "STATE", "PARTITIONS",
@@ -283,10 +292,9 @@ std::string cluster_summary(const json& shown, const json& cluster, const json& 
              number(cluster, "epoch"),
              number(cluster, "copies") == 1 ? "1 copy"
                                             : fmt::format("{} copies", number(cluster, "copies")),
-             cluster.value("etcd_reachable", false) ? "reachable" : "UNREACHABLE",
-             number(cluster, "copies_missing"), number(cluster, "partitions_repairing"),
-             number(cluster, "partitions_no_room"), number(cluster, "partitions_unavailable"),
-             number(cluster, "lost_partitions")) +
+             state_of_etcd(shown, cluster), number(cluster, "copies_missing"),
+             number(cluster, "partitions_repairing"), number(cluster, "partitions_no_room"),
+             number(cluster, "partitions_unavailable"), number(cluster, "lost_partitions")) +
          rack_summary(cluster) + describe_closed(cluster);
 }
 

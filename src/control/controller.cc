@@ -492,7 +492,8 @@ void Controller::stop(const std::function<void()>& done) {
 
 Status Controller::status() const {
   const bool has_etcd = etcd_reachable_ && (!recovery_.under_way() || recovery_.cluster() == 0);
-  Status status{context_.map, context_.copies, editor_.seated() && has_etcd, has_etcd, health_};
+  Status status{context_.map, context_.copies, editor_.seated() && has_etcd,
+                has_etcd && !registration_.cannot_renew(), health_};
   status.stopped = ordered_to_stop_;
   status.stop_refused_in = presence_.outstays;
   status.caught_up = readiness_.caught_up() && contact_.made();

@@ -499,6 +499,15 @@ TEST_F(ControllerTest, WritesGoOnThoughEtcdIsLostAsANewEditorAdmitsANode) {
   EXPECT_TRUE(writes_go_on_for(10s));
 }
 
+TEST_F(ControllerTest, ANodeThatCannotRenewItsLeaseSaysThatEtcdIsOutOfReach) {
+  SimCluster& sim = form(3);
+  sim.etcd().fails_renewals = true;
+  sim.run_for(2 * kLeaseTtl);
+  EXPECT_FALSE(sim.run_until([&] { return sim.status(0).etcd_reachable; }, 10s));
+  sim.etcd().fails_renewals = false;
+  EXPECT_TRUE(sim.run_until([&] { return sim.status(0).etcd_reachable && sim.healthy(); }));
+}
+
 TEST_F(ControllerTest, ANodeThatRestartsDoesNotCountTheCopiesOfItsLastProcess) {
   SimCluster& sim = form(3);
   for (const size_t node : {0, 1, 2}) sim.kill(node);

@@ -95,7 +95,7 @@ constexpr Figure kClusterGauges[] = {
     {"caught_up", "1 once this node has caught up since its start."},
     {"stalling", "1 while this node gets to run less than half of the time."},
     {"editor", "1 on the node that edits the map."},
-    {"etcd_reachable", "1 while this node reaches etcd."},
+    {"etcd_reachable", "1 while this node reads etcd, and renews its lease there."},
     {"copies_missing", "Copies of partitions that are wanted and not in sync."},
     {"racks", "Racks that the members are in. 0 until each names its own."},
     {"fewest_copies", "Complete copies that are up, of the partition that has fewest."},

@@ -161,14 +161,19 @@ class EtcdClient final : public Etcd {
   }
 
   // A keep-alive is of use for as long as its lease, and the polls find out a silent member.
+  // etcd's gRPC proxy cancels a stream at the end of its input, so that ends only after the answer.
   Result<bool> renew(LeaseId lease) {
     pb::LeaseResponse reply;
     LH_TRY(endpoints_.call(kLeaseTtl, [&](const auto& channel, auto& context) {
       context.set_initial_metadata_corked(true);
       const auto stream = pb::Lease::Stub(channel).LeaseKeepAlive(&context);
-      stream->WriteLast(request_for(lease), {});
-      stream->Read(&reply);
-      return stream->Finish();
+      stream->Write(request_for(lease));
+      const bool answered = stream->Read(&reply);
+      stream->WritesDone();
+      const grpc::Status status = stream->Finish();
+      if (answered) return grpc::Status::OK;
+      return status.ok() ? grpc::Status(grpc::StatusCode::UNAVAILABLE, "a renewal got no answer")
+                         : status;
     }));
     return reply.ttl() > 0;
   }

@@ -180,8 +180,11 @@ void FakeLink::grant(Duration ttl, Callback<LeaseId> done) {
 }
 
 void FakeLink::keep_alive(LeaseId lease, Callback<bool> done) {
-  exchange<bool>([lease](FakeEtcd& server) { return server.keep_alive(lease); }, std::move(done),
-                 kLeaseTtl);
+  const auto renew = [lease](FakeEtcd& server) -> Result<bool> {
+    if (server.fails_renewals) return fail(Errc::kUnavailable, "context canceled");
+    return server.keep_alive(lease);
+  };
+  exchange<bool>(renew, std::move(done), kLeaseTtl);
 }
 
 void FakeLink::transact(Transaction transaction, Callback<Outcome> done) {

@@ -50,6 +50,9 @@ class FakeEtcd {
   // It then refuses every write, but still reads and erases.
   void set_full(bool full) { full_ = full; }
 
+  // As behind a proxy that cannot carry them.
+  bool fails_renewals = false;
+
   Revision revision() const { return revision_; }
   uint64_t log_bytes_read() const { return log_bytes_read_; }
   // All that were ever written, with the announcements of departures.

@@ -36,9 +36,14 @@ std::optional<Duration> Registration::age() const {
   return context_.now() - *since_;
 }
 
+bool Registration::cannot_renew() const {
+  return failing_since_ && context_.now() - *failing_since_ >= kLeaseTtl;
+}
+
 void Registration::grant() {
   context_.etcd.grant(kLeaseTtl, [this](const Result<LeaseId>& lease) {
     granting_.finish(context_.now() + kRetryPeriod);
+    if (!lease.ok() && !failing_since_) failing_since_ = context_.now();
     if (!lease.ok()) return failed_(lease.error());
     lease_ = *lease;
   });
@@ -51,6 +56,11 @@ void Registration::keep_alive() {
   ++keep_alives_;
   context_.etcd.keep_alive(lease_, [this, sent, lease = lease_](const Result<bool>& alive) {
     --keep_alives_;
+    if (alive.ok() && *alive) {
+      failing_since_.reset();
+    } else if (!failing_since_) {
+      failing_since_ = sent;
+    }
     if (!alive.ok()) {
       next_keep_alive_ = std::min(next_keep_alive_, sent + kRetryPeriod);
       return failed_(alive.error());

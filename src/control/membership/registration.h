@@ -24,6 +24,8 @@ class Registration {
   LeaseId lease() const { return lease_; }
   // How long the node has been registered under its present lease, if it is.
   std::optional<Duration> age() const;
+  // Whether its lease is not being kept alive: for kLeaseTtl, every renewal has failed.
+  bool cannot_renew() const;
 
  private:
   void grant();
@@ -34,6 +36,7 @@ class Registration {
   Failed failed_;
   Pacer granting_;
   Time next_keep_alive_{0};
+  std::optional<Time> failing_since_;
   int keep_alives_ = 0;  // In flight.
   Pacer writing_;
   LeaseId lease_ = 0;
