@@ -26,6 +26,15 @@ constexpr uint32_t kMostHeaderBytes = 16 << 10;
 constexpr Duration kLongestExchange = 10s;
 constexpr Duration kPauseAfterFailedAccept = 50ms;
 
+// A target is a path, or a whole URL (RFC 9112, 3.2.2).
+std::string path_in(std::string target) {
+  target = target.substr(0, target.find('?'));
+  const size_t scheme_end = target.find("://");
+  if (target.starts_with('/') || scheme_end == std::string::npos) return target;
+  const size_t path = target.find('/', scheme_end + 3);
+  return path == std::string::npos ? "/" : target.substr(path);
+}
+
 // One connection. It lives for as long as it has a read or a write under way.
 class Exchange : public std::enable_shared_from_this<Exchange> {
  public:
@@ -53,8 +62,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
   Page page() const try {
     if (request_.get().method() != http::verb::get && !is_head()) return {405, "use GET\n"};
-    const std::string target(request_.get().target());
-    return pages_(target.substr(0, target.find('?')));
+    return pages_(path_in(std::string(request_.get().target())));
   } catch (const std::exception& error) {
     return {500, fmt::format("{}\n", error.what())};
   }

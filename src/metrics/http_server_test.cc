@@ -20,5 +20,16 @@ TEST(HttpServer, APageThatThrowsFailsOnlyItsOwnRequest) {
   }
 }
 
+TEST(HttpServer, ATargetMayBeAWholeUrl) {
+  const auto server = HttpServer::start("127.0.0.1:0", [](std::string_view path) {
+    return Page{200, std::string(path)};
+  });
+  httplib::Client client("http://" + (*server)->address());
+  for (const auto& [target, path] :
+       {std::pair("http://node:9400/metrics?a=b/c", "/metrics"), std::pair("HTTP://node", "/"),
+        std::pair("/a://b/c", "/a://b/c")})
+    EXPECT_EQ(client.Get(target)->body, path);
+}
+
 }  // namespace
 }  // namespace leasehold::metrics
