@@ -31,22 +31,24 @@ Input::Input(const std::string& path, const Watcher& watcher)
   const Fd file(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY | O_CLOEXEC));
   struct stat status {};
   if (!file || fstat(file.get(), &status) != 0) quit_with_errno("open", name_);
-  if (S_ISREG(status.st_mode) && status.st_size >= kMapFrom) {
-    map_file(file.get(), status.st_size);
+  if (S_ISREG(status.st_mode) && status.st_size >= kMapFrom &&
+      map_file(file.get(), status.st_size)) {
     watcher(bytes_.size());
   } else {
     read_stream(file.get(), watcher);
   }
 }
 
-void Input::map_file(int fd, uint64_t size) {
+// Some file systems, such as FUSE with direct I/O, can only be read.
+bool Input::map_file(int fd, uint64_t size) {
   // Standard input may have been read in part already.
   const auto start = std::min<uint64_t>(lseek(fd, 0, SEEK_CUR), size);
   memory_ = map_memory(size, PROT_READ, MAP_SHARED, fd);
-  if (!memory_) quit_with_errno("map", name_);
+  if (!memory_) return false;
   madvise(memory_.get(), size, MADV_SEQUENTIAL);
   std::signal(SIGBUS, report_lost_pages);
   bytes_ = {memory_.get() + start, size - start};
+  return true;
 }
 
 void Input::read_stream(int fd, const Watcher& watcher) {

@@ -1,5 +1,5 @@
-// All the bytes of a file or a pipe, in one run of memory. A large file is mapped, and a pipe is
-// read into a mapping that grows by moving pages, so no byte is copied to make room.
+// All the bytes of a file or a pipe, in one run of memory. A large file is mapped if it can be.
+// The rest is read into a mapping that grows by moving pages, so no byte is copied to make room.
 #pragma once
 
 #include <functional>
@@ -21,7 +21,7 @@ class Input {
   Bytes bytes() const { return bytes_; }
 
  private:
-  void map_file(int fd, uint64_t size);
+  bool map_file(int fd, uint64_t size);
   void read_stream(int fd, const Watcher& watcher);
 
   std::string name_;
