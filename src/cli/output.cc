@@ -6,7 +6,6 @@
 
 #include <filesystem>
 
-#include "base/random.h"
 #include "base/units.h"
 #include "cli/failure.h"
 #include "cli/signals.h"
@@ -59,18 +58,12 @@ Output::Output(const std::string& path) : path_(path) {
     file_ = Fd(open(path.c_str(), O_WRONLY | O_CLOEXEC));
   } else {
     if (exists && access(path.c_str(), W_OK) != 0) quit_with_errno("write", path_);
-    const std::filesystem::path target = std::filesystem::weakly_canonical(path);
-    path_ = target;
-    partial_ = target.parent_path() / fmt::format(".leasehold-{:x}", random_value<uint64_t>());
-    file_ = Fd(open(partial_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, DEFFILEMODE));
+    path_ = std::filesystem::weakly_canonical(path);
+    file_ = Fd(dup(partial_.emplace(path_).file().get()));
     if (file_ && exists) fchmod(file_.get(), old.st_mode & ACCESSPERMS);
   }
   if (!file_) quit_with_errno("write", path_);
   fcntl(file_.get(), F_SETPIPE_SZ, kMiB);
-}
-
-Output::~Output() {
-  if (!partial_.empty()) unlink(partial_.c_str());
 }
 
 void Output::write(Bytes bytes) { write_all(file_.get(), bytes, path_); }
@@ -78,9 +71,8 @@ void Output::write(Bytes bytes) { write_all(file_.get(), bytes, path_); }
 // The caller then uses up what it has written, so a disk's failure must show here.
 void Output::commit() {
   sync(file_, path_);
-  if (partial_.empty()) return;
-  if (rename(partial_.c_str(), path_.c_str()) != 0) quit_with_errno("write", path_);
-  partial_.clear();
+  if (!partial_) return;
+  partial_->replace_target();
   const std::filesystem::path folder = std::filesystem::absolute(path_).parent_path();
   if (const Fd readable{open(folder.c_str(), O_RDONLY | O_CLOEXEC)}) sync(readable, path_);
 }

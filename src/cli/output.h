@@ -1,9 +1,11 @@
 // Where a command's result goes. A regular file is replaced whole or not at all.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/fd.h"
+#include "cli/partial_file.h"
 #include "leasehold/types.h"
 
 namespace leasehold::cli {
@@ -14,7 +16,7 @@ class Output {
   explicit Output(const std::string& path);
   Output(const Output&) = delete;
   Output& operator=(const Output&) = delete;
-  ~Output();
+  ~Output() = default;
 
   void write(Bytes bytes);
   void commit();
@@ -22,7 +24,8 @@ class Output {
 
  private:
   std::string path_;
-  std::string partial_;  // Gets the bytes until commit(). Empty for a pipe or a device.
+  std::optional<PartialFile>
+      partial_;  // Gets the bytes until commit(). None for a pipe or a device.
   Fd file_;
   bool is_standard_ = false;
 };
