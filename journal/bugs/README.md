@@ -21,6 +21,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [Busy cores held up a node's start for seconds](bug-busy-cores-held-up-a-start.md)
 - [A get beside a busy event loop failed, and lost its object](bug-busy-loop-loses-unread-objects.md)
 - [A call waits for a reader that it holds up](bug-call-waits-for-a-reader-that-it-holds-up.md)
+- [A call spent its whole timeout on one dead connection](bug-call-waits-on-a-forgotten-connection.md)
 - [Three more rules of `aio.call` stopped at a function's own event loop](bug-calls-in-a-functions-own-loop.md)
 - [Calls ran over their timeout](bug-calls-run-over-their-timeout.md)
 - [Cancelling one asyncio call harmed the others](bug-cancel-closes-shared-connection.md)
@@ -45,6 +46,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A forked worker kept a killed node's memory in use](bug-child-pins-dead-segment.md)
 - [A clean stop of a node with no segment turned open views to zeros](bug-clean-stop-zeroes-open-views.md)
 - [A step back of a client's clock stopped its renewals](bug-client-clock-step.md)
+- [A client connected to itself, and its node could not start](bug-client-holds-its-nodes-port.md)
 - [A running client never followed a cluster whose etcd was restored](bug-client-ignores-a-restored-cluster.md)
 - [An idle client never found a large cluster that had restarted on new segments](bug-client-never-finds-restarted-cluster.md)
 - [A client passed another reader, taking its lease for one of its own](bug-client-passes-a-reader-for-a-lease-it-had.md)
@@ -141,6 +143,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [Half of a stopped cluster served nothing](bug-half-of-a-stopped-cluster-serves-nothing.md)
 - [A write on a half-open connection took its whole timeout, and failed](bug-half-open-connection.md)
 - [Halves that ran alone counted a loss, with no key lost](bug-halves-count-a-loss.md)
+- [An order that a cut held back erased kept keys](bug-held-back-order.md)
 - [Four more ways in which Python's reads were miscounted](bug-held-reads-second-look.md)
 - [A batch that one key held up lost the other keys' objects](bug-held-up-batch-loses-unread-objects.md)
 - [A holder's batch spends one timeout on each held key (open)](bug-holders-batch-takes-a-timeout-for-each-key.md)
@@ -167,6 +170,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [The first call to a peer that had restarted always failed](bug-kept-connection-fails-a-call.md)
 - [A key that changed in the request ring ended the node and its segment](bug-key-changed-in-the-ring.md)
 - [Keys that share a hash stopped other clients](bug-keys-that-share-a-hash.md)
+- [Killed fetches filled the disk, and three smaller faults at the command's edges](bug-killed-fetches-fill-the-disk.md)
 - [A killed rollback of a job over its limit left no mark](bug-killed-rollback-leaves-no-mark.md)
 - [One partition that fitted nowhere filled every node](bug-large-partition-fills-every-node.md)
 - [A large put among tiny objects stopped its node](bug-large-put-froze-the-node.md)
@@ -240,6 +244,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [New items said `redelivered` when their partition moved just after a loss](bug-new-items-say-redelivered-after-a-loss.md)
 - [A new node took itself for a rival, and exited](bug-new-node-takes-itself-for-a-rival.md)
 - [A node that had yet to join let two heads give out one item](bug-newcomer-as-a-queues-witness.md)
+- [Nothing failed over behind etcd's gRPC proxy](bug-no-failover-behind-grpc-proxy.md)
 - [A node behind a NAT removed no job](bug-node-cannot-dial-itself.md)
 - [A node that only clients could not reach kept its partitions](bug-node-cut-from-clients.md)
 - [A node that failed in a rollback left the job partly loaded](bug-node-fails-in-a-rollback.md)
