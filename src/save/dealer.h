@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "client/queue/queue_placement.h"
+#include "client/placement/placement.h"
 #include "save/file.h"
 
 namespace leasehold::save {

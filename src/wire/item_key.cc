@@ -1,57 +1,20 @@
 #include "wire/item_key.h"
 
 #include <algorithm>
-#include <array>
 #include <charconv>
 
 #include "base/error.h"
 #include "base/key_kind.h"
+#include "base/partition_tag.h"
 
 namespace leasehold::wire {
 namespace {
 
+static_assert(kItemTagSize == kPartitionTagSize);
 constexpr size_t kItemTail = kItemTagSize + kItemDigits;
 constexpr size_t kPartDigits = 16 + 4 + 2 + 2;
 constexpr std::string_view kSealFormat = "FF";
 constexpr uint32_t kStrongHashFlag = 0x8000;
-
-using Tag = std::array<char, kItemTagSize>;
-
-Tag tag_number(uint32_t number, char open, char close) {
-  constexpr std::string_view kDigits =
-      "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ-_";
-  Tag tag{open, 0, 0, 0, 0, close};
-  for (size_t i = 1; i + 1 < kItemTagSize; ++i, number /= kDigits.size())
-    tag[i] = kDigits[number % kDigits.size()];
-  return tag;
-}
-
-const Tag& hash_tag_of(PartitionId partition) {
-  static const auto tags = [] {
-    std::array<Tag, kPartitions> found{};
-    for (uint32_t number = 0, left = kPartitions; left > 0; ++number) {
-      const Tag tag = tag_number(number, '{', '}');
-      Tag& first = found[partition_of(hash_key({tag.data(), tag.size()}), Hashing::kByGroup)];
-      if (first[0] != 0) continue;
-      first = tag;
-      --left;
-    }
-    return found;
-  }();
-  return tags[partition];
-}
-[[maybe_unused]] const Tag& kTagsFoundAtLoad = hash_tag_of(0);  // See base/forks.h.
-
-// Where braces mean nothing, a tag is found by trial. It has none, so that the key stays where it
-// is if the cluster turns groups on.
-void place(std::string& key, size_t tag_at, PartitionId partition, Hashing hashing) {
-  for (uint32_t number = 0;; ++number) {
-    const bool by_group = hashing == Hashing::kByGroup;
-    const Tag tag = by_group ? hash_tag_of(partition) : tag_number(number, '(', ')');
-    std::copy(tag.begin(), tag.end(), &key[tag_at]);
-    if (by_group || partition_of(hash_key(key), hashing) == partition) return;
-  }
-}
 
 void append_hex(std::string& out, uint64_t value, int digits) {
   while (digits-- > 0) out += "0123456789abcdef"[value >> (4 * digits) & 15];
@@ -109,7 +72,7 @@ std::string ItemKey::in(PartitionId partition, Hashing hashing) const {
   append_hex(key, step, 16);
   append_hex(key, id, 16);
   append_hex(key, format, 2);
-  place(key, key.size() - kItemTail, partition, hashing);
+  tag_for_partition(key, key.size() - kItemTail, partition, hashing);
   return key;
 }
 
@@ -136,14 +99,14 @@ std::optional<PartKey> PartKey::parse(std::string_view key) {
                      static_cast<uint8_t>(read_hex(fields.substr(20, 2))),
                      (parts & kStrongHashFlag) == 0};
   const bool placed =
-      std::ranges::equal(hash_tag_of(partition_of_item(queue, item)),
+      std::ranges::equal(group_tag_of(partition_of_item(queue, item)),
                          key.substr(queue.size() + kItemInfix.size(), kItemTagSize));
   if (!placed || part.parts == 0 || part.parts > kMaxParts) return std::nullopt;
   return part;
 }
 
 std::string PartKey::text() const {
-  const Tag& tag = hash_tag_of(partition_of_item(queue, item));
+  const PartitionTag& tag = group_tag_of(partition_of_item(queue, item));
   std::string key = queue_prefix(queue).append(tag.begin(), tag.end());
   append_hex(key, step, 16);
   append_hex(key, parts | (weak_hash ? 0 : kStrongHashFlag), 4);
@@ -170,7 +133,7 @@ std::string standby_key(std::string_view item_key, PartitionId partition, Hashin
   const size_t tag_at = item_key.size() - kItemTail;
   std::string key(item_key);
   key.insert(tag_at, kItemTagSize, ' ');
-  place(key, tag_at, partition, hashing);
+  tag_for_partition(key, tag_at, partition, hashing);
   return key;
 }
 

@@ -10,7 +10,7 @@ list(FILTER logic EXCLUDE REGEX
 add_library(simulated OBJECT ${logic} ${src}/control/fake/fake_etcd.cc
             ${src}/control/fake/map_rules.cc ${src}/fetch/transfer.cc ${src}/segment/reader.cc
             ${src}/base/key.cc ${src}/wire/item_key.cc ${src}/wire/map_changes.cc
-            ${src}/wire/partition_map.cc ${src}/segment/memo.cc)
+            ${src}/wire/partition_map.cc ${src}/segment/memo.cc ${src}/base/partition_tag.cc)
 target_compile_definitions(simulated PUBLIC LEASEHOLD_PARTITIONS=8 LEASEHOLD_SHARDS=2
                            LEASEHOLD_RESERVE_FIRST=1000 LEASEHOLD_PAGE_VALUES=2)
 target_compile_options(simulated PUBLIC -O1)

@@ -7,7 +7,7 @@
 #include "client/core/router.h"
 #include "client/core/sign_of_life.h"
 #include "client/core/sockets.h"
-#include "client/queue/queue_placement.h"
+#include "client/placement/placement.h"
 #include "client/queue/queue_renewer.h"
 #include "client/reads/counts.h"
 #include "client/reads/damaged_copies.h"

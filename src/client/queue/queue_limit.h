@@ -3,7 +3,7 @@
 // Invariant: writers with the same map come to the same shares, to within one put.
 #pragma once
 
-#include "client/queue/queue_placement.h"
+#include "client/placement/placement.h"
 
 namespace leasehold::client {
 

@@ -1,4 +1,4 @@
-#include "client/queue/queue_placement.h"
+#include "client/placement/placement.h"
 
 #include "base/host.h"
 
