@@ -67,6 +67,22 @@ struct PutItem {
   }
 };
 
+// For a put whose key the system chooses.
+struct PlaceOptions {
+  Retention retention;
+  Duration wait{0};
+  // The --host whose node is to hold the values. The caller's own host is used if this is empty, or
+  // if no node there can take them.
+  std::string_view near;
+};
+
+// One value, in pieces as in a PutItem.
+struct PutValue {
+  Bytes data;
+  Bytes header;
+  std::span<const Bytes> rest;
+};
+
 // A range of a leased object, and where to copy it.
 struct ReadItem {
   const Lease* lease = nullptr;
@@ -148,6 +164,14 @@ class Client {
   // Gives the new version, or nothing if `if_absent` was set and the key exists.
   Maybe<Version> put(std::string_view key, Bytes data, const PutOptions& options = {}) const;
   std::vector<Maybe<Version>> put_many(std::span<const PutItem> items) const;
+  // These give a new key that begins with `prefix`, which has no braces. The value goes to this
+  // host's node if it can, and round nodes that are full or silent. A put that fails leaves
+  // nothing.
+  Result<std::string> put_under(std::string_view prefix, Bytes data,
+                                const PlaceOptions& options = {}) const;
+  std::vector<Result<std::string>> put_many_under(std::string_view prefix,
+                                                  std::span<const PutValue> values,
+                                                  const PlaceOptions& options = {}) const;
 
   // Each get leases, copies, checks and releases, and retries a read that fails its check.
   Maybe<std::string> get(std::string_view key, Duration wait = {}) const;

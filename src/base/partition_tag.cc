@@ -6,11 +6,9 @@ namespace leasehold {
 namespace {
 
 PartitionTag tag_number(uint32_t number, char open, char close) {
-  constexpr std::string_view kDigits =
-      "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ-_";
   PartitionTag tag{open, 0, 0, 0, 0, close};
-  for (size_t i = 1; i + 1 < kPartitionTagSize; ++i, number /= kDigits.size())
-    tag[i] = kDigits[number % kDigits.size()];
+  for (size_t i = 1; i + 1 < kPartitionTagSize; ++i, number /= kKeyDigits.size())
+    tag[i] = kKeyDigits[number % kKeyDigits.size()];
   return tag;
 }
 

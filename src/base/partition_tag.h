@@ -9,6 +9,8 @@
 
 namespace leasehold {
 
+inline constexpr std::string_view kKeyDigits =
+    "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ-_";
 inline constexpr size_t kPartitionTagSize = 6;
 using PartitionTag = std::array<char, kPartitionTagSize>;
 

@@ -6,6 +6,7 @@
 #include "client/core/core.h"
 #include "client/reads/own_reads.h"
 #include "client/writes/groups.h"
+#include "client/writes/placed_put.h"
 #include "client/writes/write.h"
 #include "wire/secret.h"
 #include "wire/socket.h"
@@ -90,6 +91,18 @@ std::vector<Maybe<Version>> Client::put_many(std::span<const PutItem> items) con
 Maybe<Version> Client::put(std::string_view key, Bytes data, const PutOptions& options) const {
   const PutItem item{key, data, options};
   return std::move(put_many({&item, 1})[0]);
+}
+
+std::vector<Result<std::string>> Client::put_many_under(std::string_view prefix,
+                                                        std::span<const PutValue> values,
+                                                        const PlaceOptions& options) const {
+  return client::put_placed(*cores_->core(), prefix, values, options);
+}
+
+Result<std::string> Client::put_under(std::string_view prefix, Bytes data,
+                                      const PlaceOptions& options) const {
+  const PutValue value{data};
+  return std::move(put_many_under(prefix, {&value, 1}, options)[0]);
 }
 
 std::vector<Result<bool>> client::remove_keys(Core& core, Keys keys,

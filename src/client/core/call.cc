@@ -69,7 +69,13 @@ uint64_t Call::random() {
 
 void Call::progressed(Time now) {
   if (!brief_) deadline_ = std::max(deadline_, now + allowance_);
+  if (silence_timeout_) deadline_ = std::max(deadline_, now + *silence_timeout_);
   pauses_ = 0;
+}
+
+void Call::bytes_moved(Time now) {
+  moved_at_ = std::max(moved_at_, now);
+  if (silence_timeout_) parent_->bytes_moved(now);
 }
 
 // A transfer that is still moving may run past the deadline. The longer it has taken, the longer

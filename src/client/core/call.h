@@ -32,6 +32,7 @@ class Call {
   // The call that follows the map while this one waits, if any does.
   Call* map_follower() { return !brief_ ? this : waits_ ? parent_ : nullptr; }
   bool brief() const { return brief_; }
+  bool is_one_attempt() const { return silence_timeout_.has_value(); }
   bool background() const { return background_; }
   // Gives the first cluster that it was bound to.
   uint64_t bind_to_cluster(uint64_t id) { return cluster_ != 0 ? cluster_ : cluster_ = id; }
@@ -44,7 +45,7 @@ class Call {
 
   // Something was finished, so the rest gets its time again.
   void progressed(Time now);
-  void bytes_moved(Time now) { moved_at_ = std::max(moved_at_, now); }
+  void bytes_moved(Time now);
   void note(const Error& why) { why_ = why.message; }
   const std::string& why() const { return why_; }
 

@@ -90,6 +90,7 @@ void PerProcess::attend_job() {
 PerProcess::~PerProcess() {
   const std::unique_ptr<std::shared_ptr<Core>> core(current_.load());
   if (core) give_up(**core);
+  if (core && !(*core)->inherited()) (*core)->leftovers.close();
   if (core && core->use_count() > 1 && !(*core)->inherited()) deliver_last_counts(**core);
 }
 

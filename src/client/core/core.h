@@ -14,6 +14,7 @@
 #include "client/reads/own_leases.h"
 #include "client/reads/read_patterns.h"
 #include "client/writes/abandoned_writes.h"
+#include "client/writes/leftovers.h"
 #include "client/writes/task_writes.h"
 
 namespace leasehold::client {
@@ -42,7 +43,7 @@ class Core {
   ReadPatterns read_patterns;
   DamagedCopies damaged_copies;
   OwnLeases own_leases;
-  Placement placement{salt};
+  Placement placement{salt, router.host()};
   uint64_t closing_job = 0;  // Only a node's own client sets it. See wire::Remove.
 
   std::atomic<bool> closed{false};  // Its client has gone, and only leases keep it.
@@ -55,6 +56,7 @@ class Core {
   // Last, so that they stop first.
   Janitor janitor{*this};
   Renewer renewer{*this};
+  Leftovers leftovers{*this};
   rpc::Executor helpers;
   std::array<rpc::Executor, 8> copiers;  // Each starts its thread at first use.
 };

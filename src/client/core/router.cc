@@ -124,6 +124,7 @@ Router::Router(const std::vector<std::string>& seeds, wire::Credentials credenti
                Transport transport, uint64_t cluster)
     : credentials_(std::move(credentials)),
       transport_(transport),
+      host_(host_name()),
       cluster_(cluster),
       announced_(cluster) {
   const Lock lock(mutex_);
@@ -277,7 +278,6 @@ Result<> Router::take(wire::MapReply& reply, wire::HeldPartitions partitions, En
 }
 
 void Router::install(std::shared_ptr<Routes> routes, Endpoint& from, const Routes* replaced) {
-  const std::string host = host_name();
   routes->ways = ways_of(*routes);
   routes->duties = duties_in(*routes);
   const Lock lock(mutex_);
@@ -292,7 +292,7 @@ void Router::install(std::shared_ptr<Routes> routes, Endpoint& from, const Route
     // A lone node may not know the address by which it is reached.
     routes->endpoints.push_back(routes->map.cluster == 0 ? &from : &endpoint(address, member.id));
     routes->endpoints.back()->adopt_connection(from);
-    routes->on_this_host.push_back(transport_ != Transport::kTcp && member.host == host);
+    routes->on_this_host.push_back(transport_ != Transport::kTcp && member.host == host_);
   }
   note_heads(*routes);
   for (auto& [name, endpoint] : endpoints_) {

@@ -60,6 +60,8 @@ class Router {
   // For a node's own client, before its first call. The node may not reach its advertised address.
   void reach_by_first_seed(std::string address) { own_address_ = std::move(address); }
 
+  // The name of the caller's host, as its nodes have it.
+  const std::string& host() const { return host_; }
   // Null before the first map has been fetched.
   std::shared_ptr<const Routes> current() const;
   // The current routes, fetched first if there are none, or if a node has shown a newer epoch and
@@ -104,6 +106,7 @@ class Router {
 
   const wire::Credentials credentials_;
   const Transport transport_;
+  const std::string host_;
   std::vector<Endpoint*> seeds_;
   std::string own_address_;
   std::atomic<uint64_t> cluster_;

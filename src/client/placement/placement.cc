@@ -1,7 +1,5 @@
 #include "client/placement/placement.h"
 
-#include "base/host.h"
-
 namespace leasehold::client {
 namespace {
 
@@ -10,9 +8,6 @@ constexpr uint64_t kSlowestBytesPerMs = 20'000;
 constexpr Duration kPlaceKept = 100ms;
 constexpr uint64_t kBytesInATurn = 64 * kMiB;
 constexpr uint64_t kTurnsToFillANode = 32;  // At least.
-constexpr size_t kFewestWithTails = 6;      // See control/planner/replica_sets.h.
-constexpr double kHeadedByATail = 0.25;     // At most, of what its memory would give it.
-constexpr size_t kHeadsSampled = 9;
 
 uint64_t mix(uint64_t one, uint64_t other) {
   const std::array<uint64_t, 2> parts{one, other};
@@ -27,64 +22,6 @@ Placement::Members members_up(const PartitionMap& map) {
   return members;
 }
 
-// Clients are not told the replica sets, so a tail is a member that heads next to nothing.
-Placement::Members tails_in(const Routes& routes) {
-  const std::vector<Member>& members = routes.map.members;
-  Placement::Members tails;
-  if (members.size() < kFewestWithTails) return tails;
-  double memory = 0;
-  for (const Member& member : members) memory += static_cast<double>(member.memory);
-  for (size_t i = 0; i < members.size(); ++i) {
-    if (routes.duties[i].heads * memory <=
-        kHeadedByATail * kPartitions * static_cast<double>(members[i].memory))
-      tails.push_back(i);
-  }
-  return tails;
-}
-
-enum class Distance : uint8_t { kNear, kAway, kTail };
-
-// The member that heads most of a sample of that one's partitions.
-std::optional<uint16_t> usual_head(const Routes& routes, uint16_t member) {
-  Placement::Members heads;
-  for (PartitionId id = 0; id < kPartitions && heads.size() < kHeadsSampled; ++id) {
-    const std::vector<Copy>& chain = routes.partition(id).chain;
-    if (std::ranges::count(chain, member, &Copy::member) > 0) heads.push_back(chain[0].member);
-  }
-  if (heads.empty()) return std::nullopt;
-  return std::ranges::max(heads, {},
-                          [&](uint16_t head) { return std::ranges::count(heads, head); });
-}
-
-// For each member. A replica set's items are put and taken at its head, which is as near as any of
-// the set: a taker that waited at a tail would get only what others had left.
-absl::InlinedVector<Distance, 64> distances_from(std::string_view host, const Routes& routes) {
-  const std::vector<Member>& members = routes.map.members;
-  absl::InlinedVector<Distance, 64> distances;
-  for (const Member& member : members)
-    distances.push_back(member.host == host ? Distance::kNear : Distance::kAway);
-  std::optional<uint16_t> own_tail;
-  for (const uint16_t i : tails_in(routes)) {
-    if (distances[i] == Distance::kNear && members[i].up && !members[i].draining) own_tail = i;
-    distances[i] = Distance::kTail;
-  }
-  if (!own_tail || std::ranges::count(distances, Distance::kNear) > 0) return distances;
-  if (const auto head = usual_head(routes, *own_tail)) distances[*head] = Distance::kNear;
-  return distances;
-}
-
-bool takes_writes(const PartitionMap& map, const Partition& partition) {
-  return partition.chain.size() >= map.copies && partition.dormant.empty() && !partition.handover &&
-         partition.chain[0].state == CopyState::kInSync &&
-         std::all_of(partition.chain.begin(), partition.chain.end(),
-                     [&](const Copy& copy) { return map.members[copy.member].up; });
-}
-
-bool in_chain(const PartitionMap& map, const Partition& partition, NodeId node) {
-  return std::any_of(partition.chain.begin(), partition.chain.end(),
-                     [&](const Copy& copy) { return map.members[copy.member].id == node; });
-}
-
 }  // namespace
 
 std::vector<bool> may_hold_a_share(const Routes& routes) {
@@ -96,7 +33,12 @@ std::vector<bool> may_hold_a_share(const Routes& routes) {
   return std::ranges::count(but_tails, true) > 0 ? but_tails : may;
 }
 
-Placement::Placement(uint64_t salt) : salt_(salt), host_(host_name()) {}
+std::shared_ptr<const Chains> Placement::chains(const std::shared_ptr<const Routes>& routes) const {
+  if (const Lock lock(mutex_); chains_ && &chains_->routes() == routes.get()) return chains_;
+  auto made = std::make_shared<const Chains>(routes, host_);
+  const Lock lock(mutex_);
+  return chains_ = std::move(made);
+}
 
 bool Placement::prefer(const Routes& routes, std::span<uint16_t> members, uint64_t turn) const {
   const auto distances = distances_from(host_, routes);
@@ -143,53 +85,13 @@ Placement::Members Placement::homes_within_limit(const Routes& routes, std::stri
   return members;
 }
 
-// An odd stride visits every partition, and spreads the second copies over all of the head's peers.
-std::optional<PartitionId> Placement::partition_on(const Routes& routes, uint16_t head,
-                                                   uint64_t random, bool wary) const {
-  const PartitionMap& map = routes.map;
-  if (wary && avoids(map.members[head].id)) return std::nullopt;
-  const std::vector<Avoided> pairs = wary ? avoided() : std::vector<Avoided>();
-  const uint64_t stride = random / kPartitions | 1;
-  for (uint32_t step = 0; step < kPartitions; ++step) {
-    const PartitionId id = (random + step * stride) % kPartitions;
-    const Partition& partition = routes.partition(id);
-    if (partition.chain.empty() || partition.chain[0].member != head ||
-        !takes_writes(map, partition))
-      continue;
-    if (std::none_of(pairs.begin(), pairs.end(), [&](const Avoided& pair) {
-          return in_chain(map, partition, pair.one) && in_chain(map, partition, pair.other);
-        }))
-      return id;
-  }
-  return std::nullopt;
-}
-
-void Placement::avoid(NodeId one, NodeId other, Duration time) {
+void Placement::avoid(const NodeSet& nodes, Duration time) {
   const Time now = boot_time();
-  const Lock lock(mutex_);
-  std::erase_if(avoided_, [&](const Avoided& each) {
-    return now >= each.until || (each.one == one && each.other == other);
-  });
-  avoided_.push_back({one, other, now + time});
-  avoids_until_ = std::max(avoids_until_.load(), now + time);
+  avoided.add(nodes, now + time, now);
 }
 
 void Placement::avoid_if_silent(NodeId node, const Error& failure) {
-  if (failure.code == Errc::kUnavailable) avoid(node, node, kAvoidSilent);
-}
-
-std::vector<Placement::Avoided> Placement::avoided() const {
-  const Time now = boot_time();
-  if (now >= avoids_until_.load()) return {};
-  const Lock lock(mutex_);
-  std::vector<Avoided> current = avoided_;
-  std::erase_if(current, [&](const Avoided& each) { return now >= each.until; });
-  return current;
-}
-
-bool Placement::avoids(NodeId node) const {
-  return std::ranges::any_of(
-      avoided(), [&](const Avoided& each) { return each.one == node && each.other == node; });
+  if (failure.code == Errc::kUnavailable) avoid({node}, kAvoidSilent);
 }
 
 // A put that is made again costs twice, so under overload the timeout must grow with the

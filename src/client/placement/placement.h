@@ -1,15 +1,13 @@
-// Chooses where a process's queue items go, and where its takers wait: on its own host if that has
-// a node, and away from what has lately been silent or full.
+// What a process remembers in order to choose where its writes go, and where its takers wait: on
+// its own host if that has a node, and away from what has lately been silent or full. Nothing in
+// this folder has I/O. Any thread may use it.
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
-#include "base/mutex.h"
-#include "client/core/router.h"
+#include "client/placement/chains.h"
+#include "client/placement/fresh_keys.h"
+#include "client/placement/patience.h"
 
 namespace leasehold::client {
-
-inline constexpr Duration kAvoidSilent = 4s;
 
 // For each member, whether it may hold a share of a limit. Only heads are given items, and the few
 // partitions of a replica set's tail would grow too large to repair.
@@ -17,27 +15,26 @@ std::vector<bool> may_hold_a_share(const Routes& routes);
 
 class Placement {
  public:
-  using Members = absl::InlinedVector<uint16_t, 64>;
+  using Members = MemberList;
 
-  explicit Placement(uint64_t salt);
+  Placement(uint64_t salt, std::string host) : salt_(salt), host_(std::move(host)) {}
+
+  // They are worked out once for each map.
+  std::shared_ptr<const Chains> chains(const std::shared_ptr<const Routes>& routes) const;
 
   Members nearest_first(const Routes& routes) const;  // Those that are up.
   // The same, for a writer. The first changes from turn to turn.
   Members homes(const Routes& routes) const;
   // The same for a queue with a limit, but the first `holders` are the same for every client.
   Members homes_within_limit(const Routes& routes, std::string_view queue, size_t holders) const;
-  // One that `head` heads and that can take a write now. With `wary`, none that is avoided.
-  std::optional<PartitionId> partition_on(const Routes& routes, uint16_t head, uint64_t random,
-                                          bool wary) const;
 
-  // Avoids the chains that have both nodes, which may be the same one.
-  void avoid(NodeId one, NodeId other, Duration time);
+  void avoid(const NodeSet& nodes, Duration time);
   // For a request that has failed. One that was interrupted or refused says nothing of its node.
   void avoid_if_silent(NodeId node, const Error& failure);
-  bool avoids(NodeId node) const;
-  bool avoids_any() const { return boot_time() < avoids_until_.load(); }
+  bool avoids(NodeId node) const { return avoided.has({node}, boot_time()); }
+  bool avoids_any() const { return avoided.any(boot_time()); }
 
-  // How long a put of that size may go unanswered before it is made elsewhere.
+  // How long a queue's put of that size may go unanswered before it is made elsewhere.
   Duration silence_timeout(uint64_t bytes) const;
   void note_put(uint64_t bytes, Duration took);
 
@@ -53,13 +50,11 @@ class Placement {
   std::optional<uint16_t> where_to_wait(const Routes& routes, NodeId supplier,
                                         uint64_t random) const;
 
- private:
-  struct Avoided {
-    NodeId one;
-    NodeId other;
-    Time until;
-  };
+  Avoided avoided;
+  FreshKeys fresh_keys;
+  Patience patience;
 
+ private:
   struct LastTake {
     uint64_t queue = 0;  // The hash of its name.
     Taker taker;
@@ -68,7 +63,6 @@ class Placement {
 
   // It rises with the bytes put, so that a writer with no node of its own fills none.
   uint64_t turn(const Routes& routes) const;
-  std::vector<Avoided> avoided() const;
   // Says whether any is near.
   bool prefer(const Routes& routes, std::span<uint16_t> members, uint64_t turn) const;
 
@@ -76,9 +70,8 @@ class Placement {
   const std::string host_;
   std::atomic<Duration> slow_put_{0s};
   std::atomic<uint64_t> bytes_put_{0};
-  std::atomic<Time> avoids_until_{0s};
   mutable Mutex mutex_;
-  std::vector<Avoided> avoided_ ABSL_GUARDED_BY(mutex_);
+  mutable std::shared_ptr<const Chains> chains_ ABSL_GUARDED_BY(mutex_);
   std::array<LastTake, 16> last_takes_ ABSL_GUARDED_BY(mutex_);  // By the hash.
 };
 

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "client/core/questions.h"
 #include "client/core/stopwatch.h"
+#include "client/placement/chooser.h"
 #include "client/queue/queue_census.h"
 #include "client/queue/queue_limit.h"
 #include "client/queue/queue_writes.h"
@@ -24,8 +25,6 @@ constexpr size_t kFullShards = 48;
 // leaves, so each wait is twice the last, or a large item would never gather its room.
 constexpr Duration kFirstWait = 500ms;
 constexpr Duration kPingTime = 50ms;
-constexpr Duration kAvoidBusy = 1s;
-constexpr Duration kAvoidFull = 200ms;
 
 // Some items, from the first attempt until each has its result.
 class Run {
@@ -47,7 +46,7 @@ class Run {
     Result<> going;
     while (!left_.empty() && going.ok()) {
       const Result<std::shared_ptr<const Routes>> routes = call_.core().router.routes(call_);
-      going = routes.ok() ? step(**routes) : routes.error();
+      going = routes.ok() ? step(*placement_.chains(*routes)) : routes.error();
     }
     for (const Entry& entry : left_) *entry.result = error_of_put(going.error(), entry.in_doubt);
     return going;
@@ -87,20 +86,22 @@ class Run {
   }
 
   // Each refusal moves it on to the next node. Only a fault takes it past the holders of a limit.
-  std::optional<Target> choose(const Routes& routes, const Limit& limit) {
+  std::optional<Target> choose(const Chains& chains, const Limit& limit) {
+    const Routes& routes = chains.routes();
     Placement::Members homes =
         limit.share == 0 ? placement_.homes(routes)
                          : placement_.homes_within_limit(routes, task_.queue, limit.holders);
     if (homes.empty()) return std::nullopt;
     const size_t among = limit.share == 0 ? homes.size() : std::min(limit.holders, homes.size());
     std::rotate(homes.begin(), homes.begin() + refusals_ % among, homes.begin() + among);
+    const Chooser chooser(chains, chains.from_own_host(), placement_.avoided, {}, boot_time());
     for (const bool wary : {true, false}) {
       for (const uint16_t head : homes) {
-        const auto partition = placement_.partition_on(routes, head, call_.random(), wary);
-        if (!partition) continue;
+        const Chain* const chain = chooser.headed_by(head, wary, call_.random());
+        if (chain == nullptr) continue;
         const size_t rank = std::ranges::count_if(std::span(homes).first(among),
                                                   [&](uint16_t other) { return other < head; });
-        Target target{head, *partition, wary, rank};
+        Target target{head, chain->partition(call_.random()), wary, rank};
         if (std::ranges::count(std::span(homes).first(among), head) == 0)
           target.passed.assign(homes.begin(), homes.begin() + among);
         return target;
@@ -109,9 +110,10 @@ class Run {
     return std::nullopt;
   }
 
-  Result<> step(const Routes& routes) {
+  Result<> step(const Chains& chains) {
+    const Routes& routes = chains.routes();
     const Limit limit(task_.limit, job_limit_, bytes(), routes);
-    const std::optional<Target> target = choose(routes, limit);
+    const std::optional<Target> target = choose(chains, limit);
     if (!target) {
       call_.note({Errc::kUnavailable, "no partition has all of its copies up"});
       return call_.pause();
@@ -148,7 +150,7 @@ class Run {
       if (admitted && may_fit_another_shard(stored.error())) return {};
       ++refusals_;
       // The holders of a limit are not avoided for being full, since the next would not be one.
-      if (limit.share == 0) avoid_chain(routes, target->partition, kAvoidFull);
+      if (limit.share == 0) placement_.avoid(nodes_of(routes, target->partition), kAvoidFull);
       if (last_place) longest_wait_ = std::min(2 * longest_wait_, wire::kMaxDuration);
       return last_chance_ && wait_left() <= 0s ? stored : Result<>();
     }
@@ -265,12 +267,6 @@ class Run {
     return trouble;
   }
 
-  void avoid_chain(const Routes& routes, PartitionId partition, Duration time) {
-    const std::vector<Copy>& chain = routes.partition(partition).chain;
-    placement_.avoid(routes.map.members[chain.front().member].id,
-                     routes.map.members[chain.back().member].id, time);
-  }
-
   // A head is silent too while it waits for a later copy. If all answer, the fault is between them,
   // and a node that is in a second such chain is the likely cause.
   void avoid_the_silent(const Routes& routes, PartitionId partition, bool only_if_silent) {
@@ -282,11 +278,11 @@ class Run {
     const bool all_answer = std::ranges::all_of(answers, &Result<wire::Pong>::ok);
     if (all_answer && only_if_silent) return;
     const Duration time = in_doubt() ? kAvoidSilent : kAvoidBusy;
-    if (all_answer) avoid_chain(routes, partition, time);
+    if (all_answer) placement_.avoid(nodes_of(routes, partition), time);
     for (size_t i = 0; i < chain.size(); ++i) {
       const NodeId node = routes.map.members[chain[i].member].id;
       if (!answers[i].ok()) placement_.avoid_if_silent(node, answers[i].error());
-      if (all_answer && !suspects_.insert(node).second) placement_.avoid(node, node, time);
+      if (all_answer && !suspects_.insert(node).second) placement_.avoid({node}, time);
     }
   }
 

@@ -51,13 +51,7 @@ Bytes next_slice(const PutItem& item, Stream::Sending& sending) {
 
 Result<> check_item(const PutItem& item) {
   LH_TRY(check_key(item.key));
-  LH_TRY(check_wait(item.options.wait));
-  const Retention& retention = item.options.retention;
-  if (retention.ttl < 0s || retention.ttl > wire::kMaxDuration)
-    return Error{Errc::kInvalidArgument, "ttl must be from 0 to 50 years"};
-  if (retention.reads > wire::kMaxReads)
-    return fail(Errc::kInvalidArgument, "reads is at most {}", wire::kMaxReads);
-  return {};
+  return check_put_options(item.options);
 }
 
 Result<> always_send() { return {}; }
@@ -109,6 +103,8 @@ class Writes final : public Conversation {
       if (!going.ok() && give_up_unanswered(routes.ok() ? routes->get() : nullptr, going.error()))
         going = {};
     }
+    if (!going.ok() && call_.is_one_attempt() && going.error().code == Errc::kUnavailable)
+      going = Error{Errc::kUnavailable, going.error().message, Reason::kNeverSent};
     for (size_t i = 0; i < items_.size() && left_ > 0; ++i) {
       if (!states_[i].done) settle(i, going.error());
     }
@@ -116,6 +112,11 @@ class Writes final : public Conversation {
   }
 
   bool in_doubt(size_t i) const { return !results_[i].ok() && states_[i].floors.in_doubt(); }
+
+  Attempted take_attempt(size_t i) {
+    const bool doubt = in_doubt(i);
+    return {std::move(results_[i]), doubt, states_[i].id};
+  }
 
   // A write that has timed out may still land, and must not do so on one of the `later` items.
   void give_way_to(std::span<const PutItem> later) {
@@ -303,6 +304,10 @@ class Writes final : public Conversation {
     if (error.code != Errc::kUnavailable) return settle(i, error);
     call_.note(error);
     stuck_ = state.unanswered = true;
+    if (!call_.is_one_attempt()) return;
+    // Its caller has somewhere else to go, and each put that reserves would wait for the same node.
+    settle(i, error);
+    turned_back_ = true;
   }
 
   // The others may have had no second attempt while these were waited for, and get a moment more.
@@ -547,7 +552,42 @@ size_t window_size(std::span<const PutItem> items) {
   return keys.size();
 }
 
+void write_windows(Call& call, WriteKind kind, std::span<const PutItem> items,
+                   std::span<Maybe<Version>> results, Reading reading,
+                   std::span<const wire::Deliveries> deliveries,
+                   absl::FunctionRef<uint64_t()> new_id, absl::FunctionRef<Result<>()> may_send) {
+  for (size_t first = 0, count = 0; first < items.size(); first += count) {
+    count = window_size(items.subspan(first));
+    Writes window(call, kind, items.subspan(first, count), results.subspan(first, count));
+    window.run(new_id, may_send, reading, deliveries.subspan(deliveries.empty() ? 0 : first));
+    if (kind == WriteKind::kPut) window.give_way_to(items.subspan(first + count));
+    if (const Maybe<Version>& last = results[first + count - 1];
+        !last.ok() && last.error().code == Errc::kInterrupted) {
+      std::fill(results.begin() + static_cast<ptrdiff_t>(first + count), results.end(), last);
+      break;
+    }
+  }
+}
+
 }  // namespace
+
+Result<> check_put_options(const PutOptions& options) {
+  LH_TRY(check_wait(options.wait));
+  const Retention& retention = options.retention;
+  if (retention.ttl < 0s || retention.ttl > wire::kMaxDuration)
+    return Error{Errc::kInvalidArgument, "ttl must be from 0 to 50 years"};
+  if (retention.reads > wire::kMaxReads)
+    return fail(Errc::kInvalidArgument, "reads is at most {}", wire::kMaxReads);
+  return {};
+}
+
+std::vector<Maybe<Version>> write_all(Call& call, WriteKind kind, std::span<const PutItem> items) {
+  std::vector<Maybe<Version>> results(items.size());
+  write_windows(
+      call, kind, items, results, Reading::kLatest, {}, [&] { return call.core().next_write_id(); },
+      always_send);
+  return results;
+}
 
 std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<const PutItem> items,
                                       Reading reading) {
@@ -576,18 +616,7 @@ std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<cons
                          (kind == WriteKind::kRemove && rpc::this_thread.executor == &core.helpers);
   if (!cleans_up && rpc::is_cancelled() && call.interrupted(call.started()))
     return {items.size(), Error{Errc::kInterrupted, "interrupted"}};
-  for (size_t first = 0, count = 0; first < items.size(); first += count) {
-    count = window_size(items.subspan(first));
-    Writes window(call, kind, items.subspan(first, count),
-                  std::span(results).subspan(first, count));
-    window.run(new_id, may_send, reading, deliveries.subspan(deliveries.empty() ? 0 : first));
-    if (kind == WriteKind::kPut) window.give_way_to(items.subspan(first + count));
-    if (const Maybe<Version>& last = results[first + count - 1];
-        !last.ok() && last.error().code == Errc::kInterrupted) {
-      std::fill(results.begin() + static_cast<ptrdiff_t>(first + count), results.end(), last);
-      break;
-    }
-  }
+  write_windows(call, kind, items, results, reading, deliveries, new_id, may_send);
   return results;
 }
 
@@ -598,7 +627,7 @@ std::vector<Attempted> put_once(Call& call, std::span<const PutItem> items, bool
   writes.run([&] { return call.core().next_write_id(); }, always_send);
   std::vector<Attempted> attempts;
   attempts.reserve(items.size());
-  for (size_t i = 0; i < items.size(); ++i) attempts.push_back({results[i], writes.in_doubt(i)});
+  for (size_t i = 0; i < items.size(); ++i) attempts.push_back(writes.take_attempt(i));
   return attempts;
 }
 

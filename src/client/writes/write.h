@@ -30,14 +30,21 @@ std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<cons
                                       absl::FunctionRef<uint64_t()> new_id,
                                       absl::FunctionRef<Result<>()> may_send);
 
+// Within the caller's call, for keys that no other call writes.
+std::vector<Maybe<Version>> write_all(Call& call, WriteKind kind, std::span<const PutItem> items);
+
+Result<> check_put_options(const PutOptions& options);
+
 struct Attempted {
   Maybe<Version> result;
   bool in_doubt = false;  // It failed, and may have happened.
+  uint64_t id = 0;
 };
 // Puts at most kWindow distinct keys, within the caller's call. Keys that are new are not looked
 // for first, since during a repair each miss takes a tombstone on every copy. What leaves after
 // `send_by` is refused, wherever the caller was held up. If `tentative`, the caller will try again
-// should there be no room.
+// should there be no room. If the call is one attempt, the first failure ends it, and the puts that
+// it did not come to fail with Reason::kNeverSent.
 std::vector<Attempted> put_once(Call& call, std::span<const PutItem> items, bool keys_are_new,
                                 Time send_by = kNever, bool tentative = false);
 

@@ -1,0 +1,37 @@
+#include "client/placement/fresh_keys.h"
+
+#include <absl/numeric/int128.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "base/units.h"
+
+namespace leasehold::client {
+
+Result<> FreshKeys::check_prefix(std::string_view prefix) {
+  if (prefix.size() > kLongestPrefix) {
+    return fail(Errc::kInvalidArgument,
+                "a prefix has at most {} bytes, which leaves room for a name, not {}",
+                kLongestPrefix, prefix.size());
+  }
+  if (prefix.find_first_of("{}") == std::string_view::npos && !prefix.starts_with('\xff'))
+    return {};
+  return fail(Errc::kInvalidArgument,
+              "the prefix '{}' cannot contain braces or begin with byte 0xff, since a {{tag}} in "
+              "each name chooses its nodes",
+              printable(prefix));
+}
+
+void FreshKeys::make(std::string& key, std::string_view prefix, uint64_t number,
+                     PartitionId partition, Hashing hashing) const {
+  key.resize(prefix.size() + kNameSize + kPartitionTagSize);
+  std::ranges::copy(prefix, key.begin());
+  const std::span name(key.data() + prefix.size(), kNameSize);
+  absl::uint128 left = absl::MakeUint128(high_, number);
+  for (auto digit = name.rbegin(); digit != name.rend(); ++digit, left >>= 6)
+    *digit = kKeyDigits[absl::Uint128Low64(left) % kKeyDigits.size()];
+  tag_for_partition(key, prefix.size() + kNameSize, partition, hashing);
+}
+
+}  // namespace leasehold::client

@@ -1,0 +1,60 @@
+// How long a chain may be silent before a placed put goes elsewhere. A put that is made again costs
+// twice, so this follows the slowest of the recent puts, and a cluster that is slow all over is not
+// sent its values again and again. Any thread may use it.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+
+#include "base/clock.h"
+#include "base/units.h"
+
+namespace leasehold::client {
+
+// A put that finds no room anywhere waits in one place for this long, and then looks again. It
+// loses its place in line when it leaves, so each turn is twice the last, or a large value would
+// never gather its room.
+inline constexpr Duration kFirstTurnOfAWait = 500ms;
+
+class Patience {
+ public:
+  // What one chain is sent in an attempt.
+  struct Load {
+    void add(uint64_t size) {
+      bytes += size;
+      largest = std::max(largest, size);
+    }
+
+    uint64_t bytes = 0;
+    uint64_t largest = 0;
+  };
+
+  // The answers to a batch come one by one, so only some of it lies between two of them.
+  Duration for_load(const Load& load) const {
+    const double mib = mib_in(std::min(load.bytes, load.largest + kBuffered));
+    return kLeast + std::chrono::duration_cast<Duration>(
+                        mib * kForEachMiB + (1 + mib) * kMargin * slowest_.load(kRelaxed));
+  }
+
+  // An attempt that was given up counts too, so that the next one gets several times as long.
+  void note(const Load& load, Duration took) {
+    const Duration slowest = slowest_.load(kRelaxed);
+    const auto each = std::chrono::duration_cast<Duration>(took / (1 + mib_in(load.bytes)));
+    slowest_.store(std::max(each, slowest - slowest / kDecay), kRelaxed);
+  }
+
+ private:
+  static constexpr Duration kLeast = 20ms;
+  static constexpr Duration kForEachMiB = 4ms;
+  static constexpr uint64_t kBuffered = 4 * kMiB;
+  static constexpr int kMargin = 3;
+  static constexpr int kDecay = 16;
+  static constexpr auto kRelaxed = std::memory_order_relaxed;
+
+  static double mib_in(uint64_t bytes) { return static_cast<double>(bytes) / kMiB; }
+
+  // For each MiB, where a request counts as one more. A new client has yet to connect.
+  std::atomic<Duration> slowest_{60ms};
+};
+
+}  // namespace leasehold::client

@@ -1,0 +1,88 @@
+#include "client/writes/leftovers.h"
+
+#include <system_error>
+
+#include "base/probe.h"
+#include "client/writes/write.h"
+
+namespace leasehold::client {
+namespace {
+
+constexpr Duration kLongestSweep = 3s;
+constexpr Duration kBetweenSweeps = 100ms;
+constexpr Duration kLongestLastSweep = 10s;
+
+bool may_yet_succeed(const Error& error) {
+  return error.code != Errc::kUnauthorized && error.code != Errc::kInvalidArgument;
+}
+
+}  // namespace
+
+// In a forked child, the puts are the parent's, and may yet succeed there.
+void Leftovers::add(std::vector<Leftover> leftovers) {
+  if (leftovers.empty() || core_.inherited()) return;
+  const Time now = boot_time();
+  for (const Leftover& each : leftovers) {
+    if (each.write != 0) core_.abandoned_writes.add(each.key, each.write, kNever, now);
+  }
+  const Lock lock(mutex_);
+  std::ranges::move(leftovers, std::back_inserter(waiting_));
+  if (running_ || closed_) return;
+  try {
+    executor_.start([this] { run(); });
+    running_ = true;
+  } catch (const std::system_error&) {
+    return;  // The next that is added tries again, and so does close().
+  }
+}
+
+void Leftovers::close() {
+  {
+    const Lock lock(mutex_);
+    if (std::exchange(closed_, true)) return;
+  }
+  executor_.stop();
+  if (const Lock lock(mutex_); waiting_.empty()) return;
+  Call call = Call::following_the_map(core_, std::min(kLongestLastSweep, core_.options.timeout));
+  while (!remove_all(call) && call.pause().ok()) {
+  }
+}
+
+void Leftovers::run() {
+  while (!rpc::is_cancelled()) {
+    Call call = Call::following_the_map(core_, kLongestSweep);
+    if (!remove_all(call)) rpc::sleep(kBetweenSweeps);
+    const Lock lock(mutex_);
+    running_ = !waiting_.empty();
+    if (!running_) return;
+  }
+}
+
+// A remove first fences off the abandoned writes of its key.
+bool Leftovers::remove_all(Call& call) {
+  std::vector<Leftover> taken;
+  {
+    const Lock lock(mutex_);
+    taken.swap(waiting_);
+  }
+  std::vector<PutItem> removes;
+  removes.reserve(taken.size());
+  for (const Leftover& each : taken) removes.push_back({each.key});
+  const std::vector<Maybe<Version>> results = write_all(call, WriteKind::kRemove, removes);
+  std::vector<Leftover> left;
+  for (size_t i = 0; i < taken.size(); ++i) {
+    if (results[i].ok()) {
+      if (*results[i]) LH_PROBE("placed.leftover_removed");
+      if (!taken[i].avoided.empty()) core_.placement.avoided.remove(taken[i].avoided);
+    } else if (may_yet_succeed(results[i].error())) {
+      left.push_back(std::move(taken[i]));
+    } else {
+      core_.abandoned_writes.note_fenced(taken[i].key, taken[i].write);
+    }
+  }
+  const Lock lock(mutex_);
+  std::ranges::move(left, std::back_inserter(waiting_));
+  return left.empty();
+}
+
+}  // namespace leasehold::client

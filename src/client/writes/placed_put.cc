@@ -1,0 +1,289 @@
+#include "client/writes/placed_put.h"
+
+#include "base/probe.h"
+#include "client/core/round.h"
+#include "client/core/stopwatch.h"
+#include "client/placement/chooser.h"
+#include "client/writes/write.h"
+
+namespace leasehold::client {
+namespace {
+
+// Values travel to one chain until they have this many bytes. Among equally near chains, the next
+// may then be another, so that a large batch keeps several nodes busy.
+constexpr uint64_t kStripe = kMiB;
+// That many in a row share a partition, and so a shard of their nodes.
+constexpr size_t kValuesInAPartition = 16;
+// From that many refused attempts on, each value tries a chain of its own, so that a batch soon
+// finds what room is left.
+constexpr int kRefusalsBeforeScattering = 2;
+constexpr int kRefusalsBeforeWaiting = 6;
+// A table fills shard by shard, so a chain that has no place in one gets that many more tries.
+constexpr int kOtherShards = 3;
+constexpr int kFailuresBeforePausing = 3;
+
+// A node that has answered is well, and is only in the midst of some change.
+bool is_silence(Reason reason) {
+  return reason != Reason::kBusy && reason != Reason::kMoved && reason != Reason::kNeverSent &&
+         reason != Reason::kForgotten;
+}
+
+class PlacedPut {
+ public:
+  PlacedPut(Call& call, std::string_view prefix, const PlaceOptions& options)
+      : call_(call), placement_(call.core().placement), prefix_(prefix), options_(options) {}
+
+  // At most kWindow values. An error is that of those that were left.
+  Result<> put(std::span<const PutValue> values, std::span<Result<std::string>> keys) {
+    left_.reserve(values.size());
+    for (size_t i = 0; i < values.size(); ++i) left_.push_back({&values[i], &keys[i]});
+    search_ = {};
+    Result<> going;
+    while (!left_.empty() && going.ok()) going = step();
+    for (const Entry& entry : left_) *entry.key = going.error();
+    return going;
+  }
+
+ private:
+  struct Entry {
+    PutItem item(const PutOptions& options = {}) const {
+      return {**key, value->data, options, value->header, value->rest};
+    }
+
+    const PutValue* value;
+    Result<std::string>* key;
+    const Chain* chain = nullptr;  // In this attempt, if it is sent.
+  };
+
+  // A put looks for room without waiting, and then waits for a turn at one place. It does both
+  // again until its wait is over.
+  struct Search {
+    int refusals = 0;  // Attempts that had any.
+    int other_shards = 0;
+  };
+
+  struct Attempt {
+    enum Kind : uint8_t { kSearch, kWait, kLastChance };
+
+    Kind kind = kSearch;
+    Duration wait{0};
+    Patience::Load load;
+  };
+
+  struct Trouble {
+    bool refused = false;
+    bool full_shard = false;
+    bool failed = false;
+    std::optional<Error> final;
+    std::vector<Leftovers::Leftover> leftovers;
+  };
+
+  Result<> step() {
+    if (rpc::is_cancelled() && call_.interrupted(boot_time()))
+      return Error{Errc::kInterrupted, "interrupted"};
+    const Result<std::shared_ptr<const Routes>> routes = call_.core().router.routes(call_);
+    LH_TRY(routes);
+    const std::shared_ptr<const Chains> chains = placement_.chains(*routes);
+    if (chains->all().empty()) {
+      call_.note({Errc::kUnavailable, "no partition has all of its copies up"});
+      return call_.pause();
+    }
+    const Attempt attempt = plan(*chains);
+    const size_t before = left_.size();
+    Trouble trouble = settle(attempt, send(attempt, *chains));
+    if (left_.size() < before) note_progress();
+    if (!trouble.refused && !trouble.failed && !trouble.final) return {};
+    call_.core().leftovers.add(std::move(trouble.leftovers));
+    return recover(attempt, trouble);
+  }
+
+  Duration wait_left() const { return call_.started() + options_.wait - boot_time(); }
+
+  Attempt plan(const Chains& chains) {
+    const auto near = options_.near.empty() ? std::nullopt : chains.from(options_.near);
+    const Chooser chooser(chains, near ? *near : chains.from_own_host(), placement_.avoided,
+                          setbacks_, boot_time());
+    Attempt attempt;
+    if (search_.refusals < kRefusalsBeforeWaiting || wait_left() <= 0s) {
+      const auto choose = [&](uint64_t size) {
+        return chooser.with_room_for(size, call_.random());
+      };
+      if (deal(chains, attempt.load, choose)) return attempt;
+    }
+    // The search must have seen every chain as it is at the end of the wait.
+    const bool is_last = chains.are_one_place() || search_began_ >= call_.started() + options_.wait;
+    attempt.kind = is_last ? Attempt::kLastChance : Attempt::kWait;
+    attempt.wait = std::clamp<Duration>(wait_left(), 0s, turn_);
+    deal(chains, attempt.load, [&](uint64_t size) {
+      return chooser.last_resort(size, turn_ == kFirstTurnOfAWait, call_.random());
+    });
+    return attempt;
+  }
+
+  // Gives each value a chain and a new key, and says whether any got one.
+  bool deal(const Chains& chains, Patience::Load& load,
+            absl::FunctionRef<const Chain*(uint64_t size)> choose) {
+    const uint64_t stripe = search_.refusals < kRefusalsBeforeScattering ? kStripe : 0;
+    uint64_t number = placement_.fresh_keys.take_numbers(left_.size());
+    const Chain* chain = nullptr;
+    PartitionId partition = 0;
+    uint64_t bytes = 0;
+    size_t count = 0;
+    bool any = false;
+    for (Entry& entry : left_) {
+      const uint64_t size = entry.item().size();
+      if (chain == nullptr || bytes + size >= stripe) {
+        chain = choose(size);
+        bytes = count = 0;
+      }
+      entry.chain = chain;
+      if (chain == nullptr) continue;
+      if (count++ % kValuesInAPartition == 0) partition = chain->partition(call_.random());
+      placement_.fresh_keys.make(**entry.key, prefix_, number++, partition,
+                                 chains.routes().map.hashing);
+      bytes += size;
+      load.add(size);
+      any = true;
+    }
+    return any;
+  }
+
+  // Gives a result for each value that has a chain.
+  std::vector<Attempted> send(const Attempt& attempt, const Chains& chains) {
+    const bool tentative = attempt.kind != Attempt::kLastChance;
+    // With nowhere else to go, a put outlasts faults under its name, as any other does.
+    const bool stays = chains.are_one_place();
+    const PutOptions options{.retention = options_.retention,
+                             .wait = stays && !tentative ? options_.wait : attempt.wait};
+    absl::InlinedVector<PutItem, 1> items;
+    items.reserve(left_.size());
+    for (const Entry& entry : left_) {
+      if (entry.chain != nullptr) items.push_back(entry.item(options));
+    }
+    if (stays) return put_once(call_, items, true, kNever, tentative);
+
+    const Duration time_left = std::max(call_.remaining(), call_.core().options.timeout / 16);
+    Call once = call_.one_attempt(attempt.wait,
+                                  std::min(placement_.patience.for_load(attempt.load), time_left));
+    std::vector<Attempted> results = put_once(once, items, true, kNever, tentative);
+    if (attempt.wait == 0s) placement_.patience.note(attempt.load, boot_time() - once.started());
+    return results;
+  }
+
+  // Leaves only the values that are to be tried again.
+  Trouble settle(const Attempt& attempt, std::span<const Attempted> results) {
+    Trouble trouble;
+    auto next = results.begin();
+    const auto is_settled = [&](const Entry& entry) {
+      if (entry.chain == nullptr) return false;
+      const Attempted& attempted = *next++;
+      return attempted.result.ok() || gives_up(entry, attempt, attempted, trouble);
+    };
+    size_t kept = 0;
+    for (const Entry& entry : left_) {
+      if (!is_settled(entry)) left_[kept++] = entry;
+    }
+    left_.resize(kept);
+    return trouble;
+  }
+
+  // Learns what it can from a value that was not stored, and says whether that is its end.
+  bool gives_up(const Entry& entry, const Attempt& attempt, const Attempted& attempted,
+                Trouble& trouble) {
+    const Error& error = attempted.result.error();
+    const NodeSet& nodes = entry.chain->nodes;
+    const bool is_silent = error.code == Errc::kUnavailable && is_silence(error.reason);
+    if (attempted.in_doubt) {
+      LH_PROBE("placed.abandoned");
+      trouble.leftovers.push_back({**entry.key, attempted.id, is_silent ? nodes : NodeSet()});
+    }
+    if (error.code == Errc::kUnavailable) {
+      call_.note(error);
+      trouble.failed = true;
+      if (error.reason == Reason::kNeverSent) return false;
+      setbacks_.note_failure(nodes);
+      if (is_silent) placement_.avoid(nodes, attempted.in_doubt ? kAvoidSilent : kAvoidBusy);
+      return false;
+    }
+    if (error.code == Errc::kFull && attempt.kind != Attempt::kLastChance) {
+      LH_PROBE("placed.refused");
+      trouble.refused = true;
+      if (error.reason == Reason::kNoPlace && search_.other_shards < kOtherShards) {
+        trouble.full_shard = true;
+        return false;
+      }
+      setbacks_.note_refusal(nodes, entry.item().size());
+      placement_.avoid(nodes, kAvoidFull);
+      return false;
+    }
+    if (error.code == Errc::kInterrupted) trouble.final = error;
+    if (error.code != Errc::kInterrupted) *entry.key = error;
+    return error.code != Errc::kInterrupted;
+  }
+
+  void note_progress() {
+    if (!call_.gave_up()) call_.progressed(boot_time());
+    failures_ = 0;
+  }
+
+  Result<> recover(const Attempt& attempt, const Trouble& trouble) {
+    if (trouble.final) return *trouble.final;
+    if (attempt.kind == Attempt::kWait) {
+      if (trouble.refused) turn_ = std::min(2 * turn_, wire::kMaxDuration);
+      setbacks_.forget_refusals();
+      search_ = {};
+      search_began_ = boot_time();
+    } else if (trouble.refused) {
+      ++(trouble.full_shard ? search_.other_shards : search_.refusals);
+    }
+    if (!trouble.failed) return {};
+    if (call_.gave_up()) return *call_.gave_up();
+    return ++failures_ < kFailuresBeforePausing && call_.remaining() > 0s ? Result<>()
+                                                                          : call_.pause();
+  }
+
+  Call& call_;
+  Placement& placement_;
+  std::string_view prefix_;
+  const PlaceOptions& options_;
+  absl::InlinedVector<Entry, 1> left_;
+  Setbacks setbacks_;
+  Search search_;
+  Time search_began_ = call_.started();
+  Duration turn_ = kFirstTurnOfAWait;
+  int failures_ = 0;  // Attempts that had any, since the last that settled a value.
+};
+
+}  // namespace
+
+// Once a window has failed, the rest would only wait as long again, and fail too.
+std::vector<Result<std::string>> put_placed(Core& core, std::string_view prefix,
+                                            std::span<const PutValue> values,
+                                            const PlaceOptions& options) {
+  for (const Result<>& valid : {FreshKeys::check_prefix(prefix),
+                                check_put_options({options.retention, false, options.wait})}) {
+    if (!valid.ok()) return {values.size(), valid.error()};
+  }
+  std::vector<Result<std::string>> keys(values.size());
+  Call call(core, options.wait);
+  const Stopwatch watch(call, "put under", prefix, values.size());
+  PlacedPut put(call, prefix, options);
+  Result<> going;
+  size_t next = 0;
+  for (size_t count = 0; next < values.size() && going.ok(); next += count) {
+    count = std::min(kWindow, values.size() - next);
+    going = put.put(values.subspan(next, count), std::span(keys).subspan(next, count));
+  }
+  for (; next < keys.size(); ++next) keys[next] = going.error();
+  return keys;
+}
+
+void discard_placed(Core& core, std::span<Result<std::string>> keys) {
+  std::vector<Leftovers::Leftover> leftovers;
+  for (Result<std::string>& key : keys) {
+    if (key.ok()) leftovers.push_back({std::move(*key)});
+  }
+  core.leftovers.add(std::move(leftovers));
+}
+
+}  // namespace leasehold::client
