@@ -161,6 +161,29 @@ class Client:
         if_absent: bool = False,
         return_exceptions: bool = False,
     ) -> builtins.list[int | Any | None]: ...
+    def put_under(
+        self,
+        prefix: _Key,
+        data: _Value,
+        *,
+        wait: float = 0.0,
+        keep: bool = False,
+        reads: int | None = None,
+        ttl: float | None = None,
+        near: str | None = None,
+    ) -> str: ...
+    def put_many_under(
+        self,
+        prefix: _Key,
+        values: Iterable[_Value],
+        *,
+        wait: float = 0.0,
+        keep: bool = False,
+        reads: int | None = None,
+        ttl: float | None = None,
+        near: str | None = None,
+        return_exceptions: bool = False,
+    ) -> builtins.list[str | Any]: ...
     def get(self, key: _Key, *, wait: float = 0.0) -> bytes | None: ...
     @overload
     def get_many(

@@ -146,6 +146,8 @@ class AsyncClient:
 
     put = _awaitable(Client.put)
     put_many = _awaitable(Client.put_many)
+    put_under = _awaitable(Client.put_under)
+    put_many_under = _awaitable(Client.put_many_under)
     get = _awaitable(Client.get)
     get_many = _awaitable(Client.get_many)
     get_into = _awaitable(Client.get_into)

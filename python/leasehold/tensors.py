@@ -8,7 +8,7 @@ Earlier releases stored "LHT1", with one length, and the whole value's layout as
 import functools
 import json
 import struct
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Set
 from typing import Any
 
 import numpy as np
@@ -17,7 +17,17 @@ from leasehold import _arrays, _tree
 from leasehold._errors import InvalidArgument
 from leasehold._native import Client, View, _batch_getter, _getter, _unpack
 
-__all__ = ["decode", "encode", "encode_parts", "get", "get_many", "put", "put_many"]
+__all__ = [
+    "decode",
+    "encode",
+    "encode_parts",
+    "get",
+    "get_many",
+    "put",
+    "put_many",
+    "put_many_under",
+    "put_under",
+]
 
 _MAGIC = b"LHT2"
 _PREFIX = struct.Struct("<4sII")
@@ -114,6 +124,25 @@ def put_many(
     pairs = items.items() if hasattr(items, "items") else items
     encoded = map(_encode_pair, pairs)
     return client.put_many([*encoded] if Client._holds_its_items(pairs) else encoded, **options)
+
+
+def put_under(client: Client, prefix: str | bytes, value: Any, **options: Any) -> str:
+    """`put` under a new key that begins with `prefix`, as in `Client.put_under`."""
+    return client.put_under(prefix, encode_parts(value), **options)
+
+
+def put_many_under(
+    client: Client, prefix: str | bytes, values: Iterable[Any], **options: Any
+) -> list[Any]:
+    """`put_under` for each value, in one batch."""
+    # A mapping or a string is one value, and would otherwise be taken for its keys or characters.
+    if isinstance(values, Mapping | Set | str | bytes):
+        raise TypeError(
+            f"put_many_under takes values in order, as in a list, not {type(values).__name__}"
+        )
+    encoded = map(encode_parts, values)
+    held = [*encoded] if Client._holds_its_items(values) else encoded
+    return client.put_many_under(prefix, held, **options)
 
 
 def _encode_pair(pair: Any) -> tuple[Any, Any]:

@@ -4,6 +4,8 @@
 #include <algorithm>
 
 #include "arguments.h"
+#include "client/core/internals.h"
+#include "client/writes/placed_put.h"
 #include "errors.h"
 #include "operation.h"
 
@@ -22,22 +24,16 @@ struct Entry {
   Value value;
 };
 
-Entry to_entry(nb::handle item) {
-  if (!nb::isinstance<nb::tuple>(item) || nb::len(item) != 2) {
-    raise_type_error("put_many takes a mapping or (key, data) tuples", item);
-  }
-  return {PyTuple_GET_ITEM(item.ptr(), 0), PyTuple_GET_ITEM(item.ptr(), 1)};
-}
-
-Entry to_copied_entry(nb::handle item) {
-  Entry entry = to_entry(item);
-  if (PyBytes_CheckExact(PyTuple_GET_ITEM(item.ptr(), 1))) return entry;
-  const PutItem given = entry.value.item();
-  const nb::object copy = new_bytes(given.size());
+// A value that is not bytes is copied into some.
+nb::object snapshot_of(nb::handle value) {
+  if (PyBytes_CheckExact(value.ptr())) return nb::borrow(value);
+  const Value pinned(value);
+  const PutItem given = pinned.item();
+  nb::object copy = new_bytes(given.size());
   std::byte* end = std::ranges::copy(given.header, contents(copy).data()).out;
   end = std::ranges::copy(given.data, end).out;
   for (const Bytes part : given.rest) end = std::ranges::copy(part, end).out;
-  return {PyTuple_GET_ITEM(item.ptr(), 0), copy};
+  return copy;
 }
 
 // Any other iterable may fill one buffer again and again, so its values are copied as they come.
@@ -47,22 +43,44 @@ bool holds_its_items(nb::handle items) {
          PyDictValues_Check(object);
 }
 
+// Gives convert(item, is_passing) for each item. One that is passing must be copied.
+template <typename Convert>
+auto convert_each(nb::handle items, Convert convert) {
+  std::vector<decltype(convert(items, false))> converted;
+  if (holds_its_items(items)) {
+    const nb::tuple all = to_tuple(items);
+    converted.reserve(all.size());
+    for (const nb::handle item : all) converted.push_back(convert(item, false));
+    return converted;
+  }
+  const nb::object each = nb::steal(may_run_python([&] { return PyObject_GetIter(items.ptr()); }));
+  if (!each.is_valid()) throw nb::python_error();
+  while (PyObject* item = may_run_python([&] { return PyIter_Next(each.ptr()); }))
+    converted.push_back(convert(nb::steal(item), true));
+  if (PyErr_Occurred() != nullptr) throw nb::python_error();
+  return converted;
+}
+
 std::vector<Entry> to_entries(nb::handle items) {
   const nb::object pairs =
       nb::hasattr(items, "items") ? call_back(items.attr("items")) : nb::borrow(items);
-  std::vector<Entry> entries;
-  if (holds_its_items(pairs)) {
-    const nb::tuple all = to_tuple(pairs);
-    entries.reserve(all.size());
-    for (const nb::handle item : all) entries.push_back(to_entry(item));
-    return entries;
-  }
-  const nb::object each = nb::steal(may_run_python([&] { return PyObject_GetIter(pairs.ptr()); }));
-  if (!each.is_valid()) throw nb::python_error();
-  while (PyObject* item = may_run_python([&] { return PyIter_Next(each.ptr()); }))
-    entries.push_back(to_copied_entry(nb::steal(item)));
-  if (PyErr_Occurred() != nullptr) throw nb::python_error();
-  return entries;
+  return convert_each(pairs, [](nb::handle item, bool is_passing) -> Entry {
+    if (!nb::isinstance<nb::tuple>(item) || nb::len(item) != 2)
+      raise_type_error("put_many takes a mapping or (key, data) tuples", item);
+    const nb::handle value = PyTuple_GET_ITEM(item.ptr(), 1);
+    return {PyTuple_GET_ITEM(item.ptr(), 0), is_passing ? snapshot_of(value) : nb::borrow(value)};
+  });
+}
+
+// Each key is paired with its value by its place. A lone buffer would be taken for its elements.
+std::vector<Value> to_values(nb::handle values) {
+  PyObject* const object = values.ptr();
+  if (PyAnySet_Check(object) || PyUnicode_Check(object) || PyBytes_Check(object) ||
+      PyByteArray_Check(object) || PyMemoryView_Check(object) || PyDict_Check(object))
+    raise_type_error("put_many_under takes values in order, as in a list", values);
+  return convert_each(values, [](nb::handle value, bool is_passing) {
+    return Value(is_passing ? snapshot_of(value) : nb::borrow(value));
+  });
 }
 
 class Put {
@@ -114,6 +132,72 @@ class PutMany {
   std::vector<std::string_view> conditional_;
   bool return_exceptions_;
   std::vector<Maybe<Version>> versions_;
+};
+
+// Values whose keys have not reached the caller by its end, as after a cancellation, are removed.
+class PlacedValues {
+ public:
+  PlacedValues(nb::handle prefix, std::vector<Value> values, const PutOptions& options,
+               nb::handle near)
+      : prefix_(prefix), values_(std::move(values)), options_{options.retention, options.wait} {
+    if (!near.is_none()) options_.near = near_.emplace(near).text();
+  }
+  PlacedValues(const PlacedValues&) = delete;
+  PlacedValues& operator=(const PlacedValues&) = delete;
+  ~PlacedValues() {
+    if (core_) client::discard_placed(*core_, keys_);
+  }
+
+  void run(const Client& client, WithGil /*with_gil*/) {
+    absl::InlinedVector<PutValue, 1> values;
+    values.reserve(values_.size());
+    for (const Value& value : values_) {
+      const PutItem item = value.item();
+      values.push_back({item.data, item.header, item.rest});
+    }
+    core_ = client::Internals::core(client);
+    keys_ = client::put_placed(*core_, prefix_.text(), values, options_);
+  }
+
+ protected:
+  std::vector<Result<std::string>> take_keys() { return std::exchange(keys_, {}); }
+
+ private:
+  Key prefix_;
+  std::optional<Key> near_;
+  std::vector<Value> values_;
+  PlaceOptions options_;
+  std::shared_ptr<client::Core> core_;
+  std::vector<Result<std::string>> keys_;
+};
+
+class PutUnder : public PlacedValues {
+ public:
+  PutUnder(nb::handle prefix, nb::handle data, double wait, bool keep, std::optional<int64_t> reads,
+           std::optional<double> ttl, nb::handle near)
+      : PlacedValues(prefix, alone(data), to_put_options(wait, keep, reads, ttl, false), near) {}
+  nb::object finish() { return key_text(unwrap(std::move(take_keys()[0]))); }
+
+ private:
+  static std::vector<Value> alone(nb::handle data) {
+    std::vector<Value> values;
+    values.emplace_back(data);
+    return values;
+  }
+};
+
+class PutManyUnder : public PlacedValues {
+ public:
+  PutManyUnder(nb::handle prefix, nb::handle values, double wait, bool keep,
+               std::optional<int64_t> reads, std::optional<double> ttl, nb::handle near,
+               bool return_exceptions)
+      : PlacedValues(prefix, to_values(values), to_put_options(wait, keep, reads, ttl, false),
+                     near),
+        return_exceptions_(return_exceptions) {}
+  nb::object finish() { return unwrap_batch(take_keys(), return_exceptions_, key_text); }
+
+ private:
+  bool return_exceptions_;
 };
 
 class Remove {
@@ -182,6 +266,15 @@ void bind_writes(ClientClass& client) {
       client, "put_many", "items"_a, nb::kw_only(), "wait"_a = 0.0, "keep"_a = false,
       "reads"_a = nb::none(), "ttl"_a = nb::none(), "if_absent"_a = false,
       "return_exceptions"_a = false, "put() for each item of a mapping, or each pair.");
+  define<PutUnder, handle, handle, double, bool, optional<int64_t>, optional<double>, handle>(
+      client, "put_under", "prefix"_a.none(), "data"_a.none(), nb::kw_only(), "wait"_a = 0.0,
+      "keep"_a = false, "reads"_a = nb::none(), "ttl"_a = nb::none(), "near"_a = nb::none(),
+      "Stores any buffer under a new key that begins with `prefix`, and gives that key. The value "
+      "goes to this host's node, or to that of the host `near`.");
+  define<PutManyUnder, handle, handle, double, bool, optional<int64_t>, optional<double>, handle,
+         bool>(client, "put_many_under", "prefix"_a.none(), "values"_a, nb::kw_only(),
+               "wait"_a = 0.0, "keep"_a = false, "reads"_a = nb::none(), "ttl"_a = nb::none(),
+               "near"_a = nb::none(), "return_exceptions"_a = false, "put_under() for each value.");
   define<Remove, handle>(
       client, "remove", "key"_a.none(),
       "Hides the key at once, frees it at the last release, and says whether it existed.");

@@ -39,11 +39,13 @@ void store_value(const Session& session, const Source& source, Duration wait,
                  const std::function<void(Bytes)>& store);
 
 struct PutArgs {
-  std::string key;
+  std::string key;  // Or its prefix.
   Source source;
   PutOptions options;
+  std::string near;
 };
 void put(const Session& session, const PutArgs& args);
+void put_under(const Session& session, const PutArgs& args);
 
 struct GetArgs {
   std::string key;

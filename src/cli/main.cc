@@ -203,24 +203,33 @@ void add_source(CLI::App& command, Source& source) {
 }
 
 void add_put(CLI::App& app) {
-  auto& args = lasting<PutArgs>();
-  auto& client = lasting<ClientCommand>(app, "put", "Store a file or standard input under a key");
-  CLI::App& command = client.command;
-  command.add_option("key", args.key)->required();
-  add_source(command, args.source);
-  Retention& retention = args.options.retention;
-  command.add_flag("--keep", retention.keep, "Never evict it");
-  add_count(command, "--reads", retention.reads, 1, UINT32_MAX,
-            "Keep it for this many whole reads, then free it");
-  CLI::Option* ttl = add_time(command, "--ttl", retention.ttl, "Remove it after this long");
-  add_time(command, "--wait", args.options.wait, "Queue this long for room");
-  command.add_flag("--if-absent", args.options.if_absent, "Leave an existing key alone");
-  client.takes_keys();
-  client.on_run([&, ttl](const Session& session) {
-    if (*ttl && retention.ttl == 0s) quit(Exit::kInvalid, "--ttl must be above zero");
-    args.key = client.key(args.key);
-    put(session, args);
-  });
+  const auto add = [&](const char* name, const char* key, const char* help, auto run) {
+    auto& args = lasting<PutArgs>();
+    auto& client = lasting<ClientCommand>(app, name, help);
+    CLI::App& command = client.command;
+    command.add_option(key, args.key)->required();
+    add_source(command, args.source);
+    Retention& retention = args.options.retention;
+    command.add_flag("--keep", retention.keep, "Never evict it");
+    add_count(command, "--reads", retention.reads, 1, UINT32_MAX,
+              "Keep it for this many whole reads, then free it");
+    CLI::Option* ttl = add_time(command, "--ttl", retention.ttl, "Remove it after this long");
+    add_time(command, "--wait", args.options.wait, "Queue this long for room");
+    client.takes_keys();
+    client.on_run([&args, &client, ttl, run](const Session& session) {
+      if (*ttl && args.options.retention.ttl == 0s)
+        quit(Exit::kInvalid, "--ttl must be above zero");
+      args.key = client.key(args.key);
+      run(session, args);
+    });
+    return std::tie(command, args);
+  };
+  auto [named, named_args] = add("put", "key", "Store a file or standard input under a key", put);
+  named.add_flag("--if-absent", named_args.options.if_absent, "Leave an existing key alone");
+  auto [placed, placed_args] =
+      add("put-under", "prefix", "Store one under a new key, and print that key", put_under);
+  placed.add_option("--near", placed_args.near, "Store it on the node with this --host")
+      ->type_name("HOST");
 }
 
 void add_get(CLI::App& app) {

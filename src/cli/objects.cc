@@ -11,6 +11,8 @@
 #include "cli/progress.h"
 #include "cli/signals.h"
 #include "cli/status.h"
+#include "client/core/internals.h"
+#include "client/writes/placed_put.h"
 
 namespace leasehold::cli {
 namespace {
@@ -73,6 +75,22 @@ void put(const Session& session, const PutArgs& args) {
     if (!must(session.client.put(args.key, value, args.options)))
       quit(Exit::kExists, "'{}' exists already, and is unchanged", printable(args.key));
   });
+}
+
+// A value whose key could not be printed would be of use to no one.
+void put_under(const Session& session, const PutArgs& args) {
+  must(client::FreshKeys::check_prefix(args.key));
+  Result<std::string> key;
+  store_value(session, args.source, args.options.wait, [&](Bytes value) {
+    const PlaceOptions options{args.options.retention, args.options.wait, args.near};
+    key = must(session.client.put_under(args.key, value, options));
+  });
+  try {
+    print(printable(*key) + "\n");
+  } catch (const Failure&) {
+    client::discard_placed(*client::Internals::core(session.client), {&key, 1});
+    throw;
+  }
 }
 
 void exists(const Session& session, const std::string& key) {

@@ -1,0 +1,148 @@
+"""Puts whose keys the system chooses."""
+
+import asyncio
+import os
+import signal
+
+import numpy as np
+import pytest
+
+import leasehold
+from leasehold import aio, local, tensors
+from waiting import total, until, until_total
+
+MIB = 1 << 20
+
+
+def listed(client, prefix=""):
+    return sorted(each.key for each in client.scan(prefix))
+
+
+def test_each_value_gets_an_ordinary_key_under_the_prefix(any_client):
+    values = [os.urandom(size) for size in (0, 1, MIB, 9 * MIB)]
+    keys = [any_client.put_under("job/", values[0]), *any_client.put_many_under("job/", values[1:])]
+    assert any_client.get_many(keys) == values
+    assert listed(any_client, "job/") == sorted(keys)
+    assert all(key.isprintable() and len(key) == len("job/") + 28 for key in keys)
+    assert any_client.put_many_under("job/", []) == []
+
+
+def test_keep_reads_and_ttl_are_as_for_put(client):
+    client.put_under("kept/", b"value", keep=True)
+    assert [each.keep for each in client.scan("kept/")] == [True]
+    (counted,) = client.put_many_under("counted/", [(b"two ", b"pieces")], reads=1)
+    assert [client.get(counted), client.get(counted)] == [b"two pieces", None]
+    brief = client.put_under("brief/", b"value", keep=True, ttl=0.05)
+    until(lambda: not client.contains(brief))
+
+
+def test_a_prefix_of_any_bytes_comes_back_in_its_key(client):
+    key = client.put_under(b"\x00\xfe/", b"value")
+    assert client.get(key) == b"value"
+    assert listed(client, b"\x00\xfe/") == [key]
+
+
+def test_an_iterator_may_fill_one_buffer_again_and_again(client):
+    def filled():
+        buffer = bytearray(1)
+        for buffer[0] in range(3):
+            yield buffer
+
+    assert client.get_many(client.put_many_under("job/", filled())) == [b"\0", b"\1", b"\2"]
+
+
+@pytest.mark.parametrize("prefix", ["{group}/", "a}", "p" * 997, b"\xff"])
+def test_a_prefix_that_leaves_no_room_or_chooses_a_place_is_refused(client, prefix):
+    with pytest.raises(leasehold.InvalidArgument, match="prefix"):
+        client.put_under(prefix, b"value")
+    with pytest.raises(leasehold.InvalidArgument, match="prefix"):
+        client.put_many_under(prefix, [b"value"])
+    assert listed(client) == []
+
+
+@pytest.mark.parametrize("values", [b"ab", "ab", bytearray(2), {b"a"}, {b"key": b"a"}, [b"a", 1]])
+def test_values_that_are_no_list_of_buffers_store_nothing(client, values):
+    with pytest.raises(TypeError):
+        client.put_many_under("job/", values)
+    assert listed(client) == []
+
+
+def test_a_batch_that_fails_in_part_gives_the_keys_of_the_rest(client):
+    with pytest.raises(leasehold.Full) as raised:
+        client.put_many_under("job/", [bytes(40 * MIB)] * 2 + [b"small"], keep=True)
+    first, refused, last = raised.value.results
+    assert isinstance(refused, leasehold.Full)
+    assert listed(client) == sorted([first, last])
+
+
+def test_arrays_and_nests_of_them(client):
+    rollout = {"tokens": np.arange(5), "reward": 0.5}
+    keys = [tensors.put_under(client, "job/", rollout, reads=1)]
+    keys += tensors.put_many_under(client, "job/", [rollout] * 2)
+    for value in tensors.get_many(client, keys):
+        assert (value["tokens"].tolist(), value["reward"]) == ([0, 1, 2, 3, 4], 0.5)
+    with pytest.raises(TypeError):
+        tensors.put_many_under(client, "job/", rollout)
+
+
+def test_awaited_puts_each_get_a_key_of_their_own(node):
+    async def main():
+        async with aio.AsyncClient(node.addresses) as client:
+            values = [str(number).encode() for number in range(500)]
+            keys = await asyncio.gather(*(client.put_under("job/", value) for value in values))
+            keys += await client.put_many_under("job/", values)
+            assert await client.get_many(keys) == values * 2
+
+    asyncio.run(main())
+
+
+def test_a_batch_that_is_cancelled_leaves_none_of_its_values(node, client):
+    async def main():
+        async with aio.AsyncClient(node.addresses) as writer:
+            batch = writer.put_many_under("job/", [bytes(40 * MIB)] * 2, keep=True, wait=60)
+            task = asyncio.create_task(batch)
+            await asyncio.to_thread(until_total, client, "room_waiters", 1)
+            assert total(client, "objects") == 1
+            task.cancel()
+            with pytest.raises(asyncio.CancelledError):
+                await task
+            await asyncio.to_thread(until, lambda: listed(client) == [])
+
+    asyncio.run(main())
+
+
+def test_a_batch_that_a_signal_ends_leaves_none_of_its_values(node, client):
+    def stop_once_it_waits(*_):
+        if total(client, "room_waiters"):
+            signal.setitimer(signal.ITIMER_REAL, 0)
+            raise KeyboardInterrupt
+
+    before = signal.signal(signal.SIGALRM, stop_once_it_waits)
+    signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)
+    try:
+        with leasehold.Client(node.addresses) as writer, pytest.raises(KeyboardInterrupt):
+            writer.put_many_under("job/", [bytes(40 * MIB)] * 2, keep=True, wait=60)
+    finally:
+        signal.signal(signal.SIGALRM, before)
+    assert total(client, "puts") == 1
+    assert listed(client) == []
+
+
+def test_a_job_fills_its_share_of_every_node_and_its_save_loads_elsewhere(client, tmp_path):
+    value = bytes(MIB // 4)
+    with (
+        local.cluster(nodes=4, memory="32MiB") as cluster,
+        leasehold.Client(cluster.addresses) as admin,
+    ):
+        secret = admin.create_job("job/", limit=16 * MIB)
+        with leasehold.Client(cluster.addresses, secret=secret) as writer:
+            with pytest.raises(leasehold.Unauthorized):
+                writer.put_under("other/", value)
+            results = writer.put_many_under("job/", [value] * 99, keep=True, return_exceptions=True)
+            keys = [each for each in results if not isinstance(each, leasehold.Full)]
+            assert 56 <= len(keys) <= 64
+            writer.save("job/", tmp_path / "save")
+    client.load(tmp_path / "save")
+    keys.append(client.put_under("job/", value))
+    assert listed(client) == sorted(keys)
+    assert client.get_many(keys) == [value] * len(keys)
