@@ -98,6 +98,8 @@ constexpr std::array kQueueProbes{
     "queue.standby_not_needed", "queue.offer_withdrawn", "queue.taker_resumed",
     "sim.done_lost_the_race",   "sim.lead_followed"};
 constexpr std::array kPartsProbes{"queue.item_withheld", "queue.part_repeated"};
+constexpr std::array kPlacedProbes{"placed.abandoned", "placed.leftover_removed", "placed.refused",
+                                   "sim.put_went_round"};
 
 thread_local uint64_t running_seed = 0;
 
@@ -123,6 +125,7 @@ struct Options {
   bool damage = false;
   bool queues = false;
   bool parts = false;
+  bool placed = false;
   bool time_limits = false;
   bool trace = false;
   bool require_probes = false;
@@ -132,6 +135,7 @@ Verdict run(const Options& options, uint64_t seed) {
   if (options.queues && options.time_limits) return run_timed_queue_seed(seed, options.trace);
   if (options.queues) return run_queue_seed(seed, options.trace);
   if (options.parts) return run_parts_seed(seed, options.trace);
+  if (options.placed) return run_placed_seed(seed, options.trace);
   if (options.time_limits) return run_timed_seed(seed, options.trace);
   if (options.racks) return run_racks_seed(seed, options.trace);
   if (options.hosts) return run_hosts_seed(seed, options.trace);
@@ -175,6 +179,7 @@ int simulate(const Options& options) {
   using Names = std::span<const char* const>;
   for (const char* name : options.queues        ? Names(kQueueProbes)
                           : options.parts       ? Names(kPartsProbes)
+                          : options.placed      ? Names(kPlacedProbes)
                           : options.merges      ? Names(kMergeProbes)
                           : options.moves       ? Names(kMoveProbes)
                           : options.racks       ? Names(kRackProbes)
@@ -211,6 +216,7 @@ int main(int argc, char** argv) {
   app.add_flag("--damage", options.damage, "Have nodes restart with damaged slots");
   app.add_flag("--queues", options.queues, "Run a work queue, in place of calls on keys");
   app.add_flag("--parts", options.parts, "Run a work queue whose items are made of parts");
+  app.add_flag("--placed", options.placed, "Run puts whose keys the system names");
   app.add_flag("--time-limits", options.time_limits,
                "Time the calls through one fault or, with --queues, the deliveries");
   app.add_flag("--trace", options.trace, "Print every fault, map, message between nodes and call");
