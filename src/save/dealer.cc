@@ -16,34 +16,17 @@ size_t holders_of(const NarrowQueue& queue, const client::Routes& routes,
       .holders;
 }
 
-// One of each head's in turn, however many it has.
-std::vector<PartitionId> partitions_of(std::span<const uint16_t> heads,
-                                       const client::Routes& routes) {
-  std::map<uint16_t, std::vector<PartitionId>> by_head;
-  size_t most = 0;
-  for (PartitionId id = 0; id < kPartitions; ++id) {
-    const auto head = std::ranges::find(heads, routes.way(id).head);
-    if (head == heads.end()) continue;
-    by_head[*head].push_back(id);
-    most = std::max(most, by_head[*head].size());
-  }
-  std::vector<PartitionId> in_turn;
-  for (size_t turn = 0; turn < most; ++turn) {
-    for (const auto& [head, own] : by_head) in_turn.push_back(own[turn % own.size()]);
-  }
-  return in_turn;
-}
-
 }  // namespace
 
-Dealer::Dealer(const client::Placement& placement, const client::Routes& routes,
+Dealer::Dealer(const client::Placement& placement,
+               const std::shared_ptr<const client::Routes>& routes,
                std::span<const NarrowQueue> narrow, const std::vector<JobInfo>& jobs) {
   for (PartitionId id = 0; id < kPartitions; ++id) all_.partitions.push_back(id);
   for (const NarrowQueue& queue : narrow) {
-    const size_t holders = holders_of(queue, routes, jobs);
-    client::Placement::Members homes = placement.homes_within_limit(routes, queue.name, holders);
+    const size_t holders = holders_of(queue, *routes, jobs);
+    client::Placement::Members homes = placement.homes_within_limit(*routes, queue.name, holders);
     homes.resize(std::min(homes.size(), holders));
-    narrow_[queue.name].partitions = partitions_of(homes, routes);
+    narrow_[queue.name].partitions = placement.chains(routes)->in_turns(homes);
   }
 }
 

@@ -12,7 +12,7 @@ namespace leasehold::save {
 // parts. If its limit is not known, it goes to as many as it was on, or to all if it was on all.
 class Dealer {
  public:
-  Dealer(const client::Placement& placement, const client::Routes& routes,
+  Dealer(const client::Placement& placement, const std::shared_ptr<const client::Routes>& routes,
          std::span<const NarrowQueue> narrow, const std::vector<JobInfo>& jobs);
 
   // Offers partitions in turn, the queue's own first, until one is taken.

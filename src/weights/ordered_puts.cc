@@ -26,7 +26,8 @@ constexpr Duration kQuick = 16ms;  // For that many bytes.
 class OrderedPuts {
  public:
   OrderedPuts(Core& core, std::span<const PutItem> items)
-      : schedule(items.size(), [this](Put put) { return chain_of(put); }),
+      : schedule(
+            items.size(), [this](Put put) { return chain_of(put); }, core.placement.avoided),
         core_(core),
         items_(items) {}
 
@@ -73,14 +74,10 @@ class OrderedPuts {
  private:
   std::string key_of(Put put) const { return spare_key(items_[put.item].key, put.spare); }
 
-  uint64_t chain_of(Put put) const {
-    uint64_t chain = 0;
-    if (const std::shared_ptr<const Routes> routes = core_.router.current()) {
-      const PartitionId partition = routes->map.partition_of(hash_key(key_of(put)));
-      for (const Copy& copy : routes->partition(partition).chain)
-        chain ^= routes->map.members[copy.member].id;
-    }
-    return chain;
+  client::NodeSet chain_of(Put put) const {
+    const std::shared_ptr<const Routes> routes = core_.router.current();
+    if (!routes) return {};
+    return nodes_of(*routes, routes->map.partition_of(hash_key(key_of(put))));
   }
 
   Maybe<Version> make(Put put) const {

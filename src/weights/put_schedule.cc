@@ -19,7 +19,7 @@ constexpr int kAvoidedFor = 10;
 
 std::optional<PutSchedule::Put> PutSchedule::begin_next(Time now) {
   while (!refused_.empty()) {
-    const Choice choice = refused_.back();
+    const Choice choice = std::move(refused_.back());
     refused_.pop_back();
     if (!is_stored(choice.put.item))
       return begin(choose_key(choice.put.item, now).value_or(choice), now);
@@ -32,13 +32,12 @@ std::optional<PutSchedule::Put> PutSchedule::begin_next(Time now) {
       ++on_time;
       continue;
     }
-    Time& until = avoided_until_[attempt.chain];
-    until = std::max(until, now + kAvoidedFor * (age - late));
+    avoided_.add(attempt.chain, now + kAvoidedFor * (age - late), now);
     const bool stuck = age >= (2 + attempt.looks) * late && items_.size() - left_ >= kOnTheirWay;
     if (!stuck || attempt.hedged || is_stored(attempt.put.item)) continue;
     ++attempt.looks;
     const std::optional<Choice> other = choose_key(attempt.put.item, now);
-    if (!other || other->avoided_until >= until) continue;
+    if (!other || other->avoided_until >= avoided_.until(attempt.chain, now)) continue;
     attempt.hedged = true;
     return begin(*other, now);
   }
@@ -91,12 +90,11 @@ std::optional<PutSchedule::Choice> PutSchedule::choose_key(size_t item, Time now
   Choice best;
   int with_room = 0;
   for (Put put{item}; put.spare <= kLastSpareKey && best.avoided_until > now; ++put.spare) {
-    const uint64_t chain = chain_of_(put);
+    const client::NodeSet chain = chain_of_(put);
     if (full_.contains(chain)) continue;
     if (with_room++ > kSpareKeys) break;
     if ((items_[item].tried >> put.spare & 1) != 0) continue;
-    const auto avoided = avoided_until_.find(chain);
-    const Time until = avoided != avoided_until_.end() ? avoided->second : now;
+    const Time until = avoided_.until(chain, now);
     if (until < best.avoided_until) best = {put, chain, until};
   }
   return best.avoided_until != kNever ? std::optional(best) : std::nullopt;
@@ -105,7 +103,7 @@ std::optional<PutSchedule::Choice> PutSchedule::choose_key(size_t item, Time now
 std::optional<PutSchedule::Choice> PutSchedule::choose_wait(size_t item) const {
   std::vector<Choice> choices;  // One for each chain.
   for (Put put{item}; put.spare <= kLastSpareKey && choices.size() < kTurns; ++put.spare) {
-    const uint64_t chain = chain_of_(put);
+    const client::NodeSet chain = chain_of_(put);
     if (full_.contains(chain) && std::ranges::count(choices, chain, &Choice::chain) == 0)
       choices.push_back({put, chain});
   }
@@ -126,7 +124,7 @@ PutSchedule::Put PutSchedule::begin(const Choice& choice, Time now) {
 PutSchedule::Attempt PutSchedule::end(Put put) {
   const auto found = std::ranges::find(attempts_, put, &Attempt::put);
   LH_CHECK(found != attempts_.end());
-  const Attempt attempt = *found;
+  Attempt attempt = std::move(*found);
   attempts_.erase(found);
   return attempt;
 }

@@ -4,14 +4,13 @@
 // value waits for room only if it has nowhere else to go. No I/O.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <functional>
 #include <optional>
 #include <vector>
 
-#include "base/clock.h"
+#include "client/placement/avoided.h"
 
 namespace leasehold::weights {
 
@@ -27,11 +26,11 @@ class PutSchedule {
 
     bool operator==(const Put&) const = default;
   };
-  // Gives a number that stands for the set of nodes that hold the put's key.
-  using ChainOf = std::function<uint64_t(Put)>;
+  // Gives the nodes that hold the put's key.
+  using ChainOf = std::function<client::NodeSet(Put)>;
 
-  PutSchedule(size_t items, ChainOf chain_of)
-      : chain_of_(std::move(chain_of)), items_(items), left_(items) {}
+  PutSchedule(size_t items, ChainOf chain_of, client::Avoided& avoided)
+      : chain_of_(std::move(chain_of)), avoided_(avoided), items_(items), left_(items) {}
 
   // Each put that this gives must end in one of the next three calls.
   std::optional<Put> begin_next(Time now);
@@ -53,12 +52,12 @@ class PutSchedule {
   };
   struct Choice {
     Put put;
-    uint64_t chain = 0;
+    client::NodeSet chain;
     Time avoided_until = kNever;
   };
   struct Attempt {
     Put put;
-    uint64_t chain = 0;
+    client::NodeSet chain;
     Time begun{0};
     int looks = 0;  // For better nodes.
     bool hedged = false;
@@ -71,14 +70,14 @@ class PutSchedule {
   Attempt end(Put put);
 
   ChainOf chain_of_;
+  client::Avoided& avoided_;
   std::vector<Item> items_;
   size_t left_;
   size_t next_ = 0;
   std::vector<Attempt> attempts_;
   std::vector<Choice> refused_;  // With a key that each could go under when it was refused.
   Duration usual_ = 200ms;
-  absl::flat_hash_map<uint64_t, Time> avoided_until_;  // By chain.
-  absl::flat_hash_set<uint64_t> full_;                 // Chains whose last put found no room.
+  absl::flat_hash_set<client::NodeSet> full_;  // Chains whose last put found no room.
 };
 
 }  // namespace leasehold::weights

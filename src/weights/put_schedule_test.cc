@@ -13,6 +13,7 @@
 namespace leasehold::weights {
 namespace {
 
+using client::NodeSet;
 using Put = PutSchedule::Put;
 
 constexpr size_t kShards = 1024;
@@ -36,10 +37,12 @@ Outcome write(uint64_t seed, Duration fault_at, Duration slow, size_t nodes = kN
       next = (head + 1 + random() % 2 * 2) % nodes;
     }
   }
-  PutSchedule schedule(kShards, [&](Put put) {
+  const auto chain_of = [&](Put put) {
     const auto [head, next] = chains[put.item][put.spare];
-    return uint64_t{1} << head | uint64_t{1} << next;
-  });
+    return NodeSet{std::min(head, next), std::max(head, next)};
+  };
+  client::Avoided avoided;
+  PutSchedule schedule(kShards, chain_of, avoided);
   std::multimap<Time, Put> ends;
   Outcome outcome;
   Time link_free{0};
@@ -85,8 +88,18 @@ TEST(PutSchedule, MakesNoSecondPutWhereEveryKeyIsOnTheSameNodes) {
   EXPECT_EQ(write(1, 1s, 40ms, 2).puts, kShards);
 }
 
+TEST(PutSchedule, GoesRoundANodeThatAnotherCallHasFoundSilent) {
+  client::Avoided avoided;
+  avoided.add({0}, 4s, Time(0));
+  const auto chain_of = [](Put put) { return NodeSet{put.spare / 2U, 9}; };
+  EXPECT_EQ(PutSchedule(1, chain_of, avoided).begin_next(1s), (Put{0, 2}));
+  EXPECT_EQ(PutSchedule(1, chain_of, avoided).begin_next(4s), (Put{0, 0}));
+}
+
 TEST(PutSchedule, TriesEachKeyOfARefusedValueOnce) {
-  PutSchedule schedule(1, [](Put put) { return put.spare; });
+  client::Avoided avoided;
+  PutSchedule schedule(
+      1, [](Put put) { return NodeSet{put.spare}; }, avoided);
   for (uint8_t spare = 0; spare <= kSpareKeys; ++spare) {
     ASSERT_EQ(schedule.begin_next(Time(0)), (Put{0, spare}));
     EXPECT_EQ(schedule.note_failed({0, spare}, true), spare < kSpareKeys);
@@ -96,12 +109,15 @@ TEST(PutSchedule, TriesEachKeyOfARefusedValueOnce) {
 
 TEST(PutSchedule, GoesRoundFullNodesAfterOneRefusalFromEachChain) {
   // Two of the three chains are full, so one value in eight has all its usual keys there.
-  const auto chain_of = [](Put put) { return std::mt19937_64(put.item * 64 + put.spare)() % 3; };
-  PutSchedule schedule(kShards, chain_of);
+  const auto chain_of = [](Put put) {
+    return NodeSet{std::mt19937_64(put.item * 64 + put.spare)() % 3};
+  };
+  client::Avoided avoided;
+  PutSchedule schedule(kShards, chain_of, avoided);
   int refusals = 0;
   while (const std::optional<Put> put = schedule.begin_next(Time(0))) {
     EXPECT_EQ(put->turns, 0);
-    if (chain_of(*put) == 0) {
+    if (chain_of(*put) == NodeSet{0}) {
       schedule.note_stored(*put, Time(0));
     } else {
       ++refusals;
@@ -114,7 +130,9 @@ TEST(PutSchedule, GoesRoundFullNodesAfterOneRefusalFromEachChain) {
 
 TEST(PutSchedule, SharesTheWaitAmongChainsOnceAllAreFull) {
   for (const int chains : {1, 2, 4}) {
-    PutSchedule schedule(1, [&](Put put) { return put.spare % chains; });
+    client::Avoided avoided;
+    PutSchedule schedule(
+        1, [&](Put put) { return NodeSet{NodeId(put.spare % chains)}; }, avoided);
     std::vector<int> turns(chains);
     for (bool hope = true; hope;) {
       const Put put = schedule.begin_next(Time(0)).value();

@@ -21,9 +21,6 @@ constexpr size_t kFullChains = 6;  // That are tried before the cluster counts a
 // Tiny items fill tables, and a table fills shard by shard. So they try that many more partitions.
 constexpr uint64_t kTinyItem = kKiB;
 constexpr size_t kFullShards = 48;
-// A put waits in one place after each pass over them all. It loses its place in line when it
-// leaves, so each wait is twice the last, or a large item would never gather its room.
-constexpr Duration kFirstWait = 500ms;
 constexpr Duration kPingTime = 50ms;
 
 // Some items, from the first attempt until each has its result.
@@ -124,7 +121,7 @@ class Run {
     if (refusals_ % places == 0) last_pass_ = places == 1 || wait_left() <= 0s;
     if (places == 1) longest_wait_ = wire::kMaxDuration;
     // The holders may soon be back, with room.
-    if (!target->passed.empty()) longest_wait_ = kFirstWait;
+    if (!target->passed.empty()) longest_wait_ = kFirstTurnOfAWait;
     const bool last_place = (refusals_ + 1) % places == 0;
     const Duration wait =
         last_place ? std::clamp<Duration>(std::min(wait_left(), doubt_left()), 0s, longest_wait_)
@@ -297,7 +294,7 @@ class Run {
   size_t full_shards_ = 0;
   bool last_pass_ = false;    // It sees every place as it is at the end of the wait.
   bool last_chance_ = false;  // If this attempt finds no room, the put is refused.
-  Duration longest_wait_ = kFirstWait;
+  Duration longest_wait_ = kFirstTurnOfAWait;
   std::set<NodeId> suspects_;
 };
 
