@@ -10,13 +10,13 @@
 namespace leasehold::sim {
 namespace {
 
-constexpr std::string_view kPrefix = "job/";
-constexpr Duration kFaultyTime = 15s;
-constexpr Duration kSettleLimit = 10min;  // A node that had no room is left alone for minutes.
-constexpr Duration kQuietTime = 10s;      // A write that was given up may land this much later.
-constexpr size_t kMostValues = 300;       // The tables have room for them and their tombstones.
+constexpr std::string_view kPlacedPrefix = "job/";
+constexpr Duration kTimeOfFaults = 15s;
+constexpr Duration kEmptyingLimit = 10min;  // A node that had no room is left alone for minutes.
+constexpr Duration kLatestLanding = 10s;    // A write that was given up may land this much later.
+constexpr size_t kMostValues = 300;         // The tables have room for them and their tombstones.
 constexpr int kWarmUpPuts = 100;
-constexpr Duration kPause = 1s;
+constexpr Duration kNodesPause = 1s;
 constexpr Duration kQuickLink = 100us;
 constexpr Duration kLongestDetour = 30ms;
 
@@ -76,11 +76,11 @@ class PlacedRun final : private Wiretap {
     std::vector<PutValue> values;
     values.reserve(count);
     for (const std::string& text : texts) values.push_back({as_bytes(text)});
-    const auto keys = user.client().put_many_under(kPrefix, values, options);
+    const auto keys = user.client().put_many_under(kPlacedPrefix, values, options);
     for (size_t i = 0; i < count; ++i) {
       if (keys[i].ok()) {
         world_.trace("client {}: puts {} under {}", user.host(), value_of(texts[i]), *keys[i]);
-        if (!given_.emplace(*keys[i], texts[i]).second || !keys[i]->starts_with(kPrefix))
+        if (!given_.emplace(*keys[i], texts[i]).second || !keys[i]->starts_with(kPlacedPrefix))
           world_.violate("placed: {} is no new key under the prefix", *keys[i]);
         unread_.push_back(*keys[i]);
       } else if (user.answer_for(keys[i].error()) == Call::Answer::kRefused && setting_.roomy) {
@@ -120,7 +120,7 @@ class PlacedRun final : private Wiretap {
       user->repeat(working_, 8 * setting_.think_time, [this, user] { consume(*user); });
     }
     sleep(1s + world_.up_to(2s));
-    faults_.run(kFaultyTime);
+    faults_.run(kTimeOfFaults);
     working_ = false;
     await_idle(world_, others);
     world_.trace("the faults and the load have stopped");
@@ -134,7 +134,7 @@ class PlacedRun final : private Wiretap {
   // No one but their writers knows of the abandoned values, so only they can remove them.
   void become_empty() {
     const Time began = world_.now();
-    for (Time busy_at = began; world_.now() < busy_at + kQuietTime;) {
+    for (Time busy_at = began; world_.now() < busy_at + kLatestLanding;) {
       fleet_.operate();
       fleet_.forget_lost_partner();
       for (size_t left = unread_.size(); left > 0; --left) consume(auditor());
@@ -145,7 +145,7 @@ class PlacedRun final : private Wiretap {
       const bool is_whole = unread_.empty() && unremoved_.empty() && fleet_.whole();
       const std::optional<std::string> left = is_whole ? any_stored() : std::nullopt;
       if (!is_whole || left) busy_at = world_.now();
-      if (world_.now() - began < kSettleLimit) continue;
+      if (world_.now() - began < kEmptyingLimit) continue;
       if (left) return world_.violate("placed: {} was left behind", *left);
       if (!is_whole) return world_.violate("service: the cluster did not become whole");
     }
@@ -175,9 +175,9 @@ class PlacedRun final : private Wiretap {
       clear += std::ranges::none_of(partition.chain, has_it) ? 1 : 0;
     if (setting_.lone || clear == 0) return;
     for (int i = 0; i < kWarmUpPuts; ++i) put(auditor(), 1, 1, {{.keep = true}});
-    paused.process->life()->paused_until = world_.now() + kPause;
+    paused.process->life()->paused_until = world_.now() + kNodesPause;
     world_.trace("node {} pauses", paused.host);
-    for (const Time end = world_.now() + kPause / 2; world_.now() < end; sleep(10ms)) {
+    for (const Time end = world_.now() + kNodesPause / 2; world_.now() < end; sleep(10ms)) {
       const Time began = world_.now();
       if (!put(auditor(), 1, 1, {{.keep = true}}))
         return world_.violate("placed: a put failed for one paused node");
