@@ -18,7 +18,8 @@ constexpr size_t kMostValues = 300;         // The tables have room for them and
 constexpr int kWarmUpPuts = 100;
 constexpr Duration kNodesPause = 1s;
 constexpr Duration kQuickLink = 100us;
-constexpr Duration kLongestDetour = 30ms;
+constexpr Duration kOneDetour = 30ms;
+constexpr Duration kManyDetours = 400ms;
 
 class PlacedRun final : private Wiretap {
  public:
@@ -59,6 +60,8 @@ class PlacedRun final : private Wiretap {
   bool may_be_lost(const std::string& key) { return !fleet_.history.keys[key].losses.empty(); }
 
   void sent(const Request& request) override {
+    if (request.header.type == wire::Type::kRemove)
+      world_.trace("{} is being removed", request.as<wire::Remove>().key);
     if (request.header.type != wire::Type::kPut) return;
     const auto put = request.as<wire::Put>();
     const std::string name(put.key.substr(0, put.key.size() - kPartitionTagSize));
@@ -66,6 +69,7 @@ class PlacedRun final : private Wiretap {
     if (first.key != put.key || first.write != put.id)
       world_.violate("placed: the name {} was used for two puts", name);
     fleet_.history.keys[first.key];
+    world_.trace("{} is sent, as write {} in term {}", put.key, put.id, put.term);
   }
   void heard(const Request& /*request*/, const wire::Frame& /*reply*/) override {}
 
@@ -170,10 +174,15 @@ class PlacedRun final : private Wiretap {
     const auto has_it = [&](const Copy& copy) {
       return fleet_.map().members[copy.member].address == paused.address();
     };
-    size_t clear = 0;
-    for (const Partition& partition : fleet_.map().partitions)
-      clear += std::ranges::none_of(partition.chain, has_it) ? 1 : 0;
-    if (setting_.lone || clear == 0) return;
+    bool any_clear = false;
+    std::set<std::set<uint16_t>> struck;
+    for (const Partition& partition : fleet_.map().partitions) {
+      std::set<uint16_t> members;
+      for (const Copy& copy : partition.chain) members.insert(copy.member);
+      std::ranges::any_of(partition.chain, has_it) ? void(struck.insert(members))
+                                                   : void(any_clear = true);
+    }
+    if (setting_.lone || !any_clear) return;
     for (int i = 0; i < kWarmUpPuts; ++i) put(auditor(), 1, 1, {{.keep = true}});
     paused.process->life()->paused_until = world_.now() + kNodesPause;
     world_.trace("node {} pauses", paused.host);
@@ -183,7 +192,7 @@ class PlacedRun final : private Wiretap {
         return world_.violate("placed: a put failed for one paused node");
       const Duration took = world_.now() - began;
       if (took > 10ms) LH_PROBE("sim.put_went_round");
-      if (took > kLongestDetour)
+      if (took > (struck.size() == 1 ? kOneDetour : kManyDetours))
         return world_.violate("placed: a put took {:.3f} s for one paused node",
                               World::seconds(took));
     }

@@ -106,6 +106,8 @@ bool Call::interrupted(Time now) {
 // node that they wait for.
 Duration Call::nap(Time now, Time since, Duration silence_timeout) const {
   const Duration silence = std::max<Duration>(now - since, 0s);
+  if (silence_timeout_)
+    silence_timeout = std::min(silence_timeout, std::max(deadline_ - since, *silence_timeout_));
   return std::min(std::clamp(std::min(silence, deadline_ - now), kPollEvery, kLongestNap),
                   std::max<Duration>(silence_timeout - silence, 1ms));
 }

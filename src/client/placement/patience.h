@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cmath>
 
 #include "base/clock.h"
 #include "base/units.h"
@@ -30,13 +31,17 @@ class Patience {
   };
 
   // The answers to a batch come one by one, so only some of it lies between two of them.
-  Duration for_load(const Load& load) const {
+  //
+  // A silent chain does not say which of its nodes is at fault, so a put's second attempt may meet
+  // the same one. Only after two `silences` does the whole cluster seem slow.
+  Duration for_load(const Load& load, int silences = 0) const {
     const double mib = mib_in(std::min(load.bytes, load.largest + kBuffered));
-    return kLeast + std::chrono::duration_cast<Duration>(
-                        mib * kForEachMiB + (1 + mib) * kMargin * slowest_.load(kRelaxed));
+    const auto usual = kLeast + mib * kForEachMiB + (1 + mib) * kMargin * slowest_.load(kRelaxed);
+    const auto grown = usual * std::pow(kMargin, std::max(silences - 1, 0));
+    return grown < kLongest ? std::chrono::duration_cast<Duration>(grown) : kLongest;
   }
 
-  // An attempt that was given up counts too, so that the next one gets several times as long.
+  // For an attempt that was answered.
   void note(const Load& load, Duration took) {
     const Duration slowest = slowest_.load(kRelaxed);
     const auto each = std::chrono::duration_cast<Duration>(took / (1 + mib_in(load.bytes)));
@@ -45,6 +50,7 @@ class Patience {
 
  private:
   static constexpr Duration kLeast = 20ms;
+  static constexpr Duration kLongest = 1h;
   static constexpr Duration kForEachMiB = 4ms;
   static constexpr uint64_t kBuffered = 4 * kMiB;
   static constexpr int kMargin = 3;

@@ -18,14 +18,12 @@ TEST(Patience, IsLongForANewClientAndShortOncePutsHaveBeenQuick) {
   EXPECT_LT(patience.for_load(kSmall), 21ms);
 }
 
-TEST(Patience, GrowsSeveralTimesWithEachAttemptThatRunsOut) {
-  Patience patience;
-  note_quick_puts(patience);
-  for (int i = 0; i < 5; ++i) {
-    const Duration before = patience.for_load(kSmall);
-    patience.note(kSmall, before);
-    EXPECT_GT(patience.for_load(kSmall), 3 * before);
-  }
+TEST(Patience, GrowsFromAPutsThirdAttemptOnAndStaysInRange) {
+  const Patience patience;
+  EXPECT_EQ(patience.for_load(kSmall, 1), patience.for_load(kSmall, 0));
+  for (int silences = 1; silences < 5; ++silences)
+    EXPECT_GT(patience.for_load(kSmall, silences + 1), 2 * patience.for_load(kSmall, silences));
+  EXPECT_EQ(patience.for_load({kGiB, kGiB}, 1000), 1h);
 }
 
 TEST(Patience, FollowsTheLargestValueAndNotTheLengthOfTheBatch) {

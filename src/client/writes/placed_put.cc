@@ -23,9 +23,11 @@ constexpr int kOtherShards = 3;
 constexpr int kFailuresBeforePausing = 3;
 
 // A node that has answered is well, and is only in the midst of some change.
-bool is_silence(Reason reason) {
-  return reason != Reason::kBusy && reason != Reason::kMoved && reason != Reason::kNeverSent &&
-         reason != Reason::kForgotten;
+bool met_silence(const Attempted& attempted) {
+  if (attempted.result.ok()) return false;
+  const auto& [code, message, reason] = attempted.result.error();
+  return code == Errc::kUnavailable && reason != Reason::kBusy && reason != Reason::kMoved &&
+         reason != Reason::kNeverSent && reason != Reason::kForgotten;
 }
 
 class PlacedPut {
@@ -38,6 +40,7 @@ class PlacedPut {
     left_.reserve(values.size());
     for (size_t i = 0; i < values.size(); ++i) left_.push_back({&values[i], &keys[i]});
     search_ = {};
+    silences_ = 0;
     Result<> going;
     while (!left_.empty() && going.ok()) going = step();
     for (const Entry& entry : left_) *entry.key = going.error();
@@ -163,10 +166,14 @@ class PlacedPut {
     if (stays) return put_once(call_, items, true, kNever, tentative);
 
     const Duration time_left = std::max(call_.remaining(), call_.core().options.timeout / 16);
-    Call once = call_.one_attempt(attempt.wait,
-                                  std::min(placement_.patience.for_load(attempt.load), time_left));
+    Call once = call_.one_attempt(
+        attempt.wait, std::min(placement_.patience.for_load(attempt.load, silences_), time_left));
     std::vector<Attempted> results = put_once(once, items, true, kNever, tentative);
-    if (attempt.wait == 0s) placement_.patience.note(attempt.load, boot_time() - once.started());
+    if (std::ranges::any_of(results, met_silence)) {
+      ++silences_;
+    } else if (attempt.wait == 0s) {
+      placement_.patience.note(attempt.load, boot_time() - once.started());
+    }
     return results;
   }
 
@@ -192,7 +199,7 @@ class PlacedPut {
                 Trouble& trouble) {
     const Error& error = attempted.result.error();
     const NodeSet& nodes = entry.chain->nodes;
-    const bool is_silent = error.code == Errc::kUnavailable && is_silence(error.reason);
+    const bool is_silent = met_silence(attempted);
     if (attempted.in_doubt) {
       LH_PROBE("placed.abandoned");
       trouble.leftovers.push_back({**entry.key, attempted.id, is_silent ? nodes : NodeSet()});
@@ -251,6 +258,7 @@ class PlacedPut {
   Search search_;
   Time search_began_ = call_.started();
   Duration turn_ = kFirstTurnOfAWait;
+  int silences_ = 0;  // Attempts of this window that met any.
   int failures_ = 0;  // Attempts that had any, since the last that settled a value.
 };
 
