@@ -187,6 +187,22 @@ TEST_F(OneNode, ASecondCopyRecallsAWriteOnlyInAWholePartitionAndAsFarAsItsLogGoe
   EXPECT_EQ(recall(2, 2).first, Status::kBusy);
 }
 
+TEST_F(OneNode, AWriteWhoseFloorIsAheadOfTheClockIsFencedOffOnlyOnceThatCanStopIt) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  const Version floor = first_version(1) + engine_.replica.ticks() + 3;
+  const auto fence = [&] {
+    Context here = context();
+    return replication::recall(engine_.replica.lock(here, key_), {key_.text, 1, 1, 0, floor}).first;
+  };
+  EXPECT_EQ(fence(), Status::kBusy);
+  for (uint64_t id = 2; id < 8; ++id) {
+    write({.id = id});
+    next_copy_answers(Status::kOk);
+  }
+  EXPECT_EQ(fence(), Status::kOk);
+  EXPECT_EQ(write({.floor = floor})->status, Status::kStale);
+}
+
 TEST_F(OneNode, APromotedJoinerCannotRuleOutAnAttemptInTheLayerBelow) {
   adopt({2, {in_sync(1), joining(0, 2)}});
   adopt({3, {in_sync(0, 2), joining(2, 3)}, {{in_sync(1)}}});

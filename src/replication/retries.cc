@@ -51,7 +51,12 @@ Verdict repeat(const Locked& at, Pending& pending) {
 // A write that has its version already comes before any that follows.
 Status fence_off(const Locked& at, const wire::Recall& write) {
   if (at.role().term != write.term || !at.role().is_head()) return Status::kWrongNode;
-  if (at.replica.logged(at, write.id) == 0) raise_fence(at, write.id);
+  if (at.replica.logged(at, write.id) != 0) return Status::kOk;
+  // A client whose clock has stepped gives floors from this node's future, which no fence stops
+  // yet.
+  if (write.last_floor > at.replica.newest_version(at)) return Status::kBusy;
+  at.partition.highest_floor = std::max(at.partition.highest_floor, write.last_floor);
+  raise_fence(at, write.id);
   return Status::kOk;
 }
 

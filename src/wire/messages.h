@@ -336,13 +336,15 @@ struct Concede {
 
 // Asks the second copy about a write to which the head has answered kTooOld in that term. The reply
 // is kOk with the write's version, kAbsent if no attempt took effect, or kTooOld.
+// With no `first_floor`, it has the head fence off a write that has been given up.
 struct Recall {
   static constexpr Type kType = Type::kRecall;
   std::string_view key;
   Term term = 0;
   uint64_t id = 0;
   Version first_floor = 0;
-  LH_FIELDS(m.key, m.term, m.id, m.first_floor)
+  Version last_floor = 0;  // For a fence, that of the last attempt that was sent to this process.
+  LH_FIELDS(m.key, m.term, m.id, m.first_floor, m.last_floor)
 };
 
 struct Watch {

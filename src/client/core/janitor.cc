@@ -70,12 +70,13 @@ void fence(Core& core, std::span<const AbandonedWrites::Write> writes) {
     const PartitionId partition = routes->map.partition_of(hash_key(write.key));
     Endpoint* const head = routes->head_of(partition);
     if (head == nullptr) continue;
-    fences.add(*head, wire::Recall{write.key, routes->partition(partition).term, write.id}, kNever);
+    fences.add(*head, write.sent.fence(write.key, routes->partition(partition).term, *head),
+               kNever);
     asked.push_back(&write);
   }
   const auto answers = fences.ask();
   for (size_t i = 0; i < asked.size(); ++i) {
-    if (answers[i].ok()) core.abandoned_writes.note_fenced(asked[i]->key, asked[i]->id);
+    if (answers[i].ok()) core.abandoned_writes.note_fenced(asked[i]->key, asked[i]->sent.id);
   }
 }
 

@@ -7,11 +7,11 @@ constexpr Duration kBetweenFences = 10s;
 
 }  // namespace
 
-void AbandonedWrites::add(std::string_view key, uint64_t id, Time until, Time now) {
+void AbandonedWrites::add(std::string_view key, const SentWrite& sent, Time until, Time now) {
   const Lock lock(mutex_);
   if (by_key_.empty()) looked_at_ = now;
   OfKey& writes = by_key_[std::string(key)];
-  writes.ids.push_back(id);
+  writes.sent.push_back(sent);
   writes.until = std::max(writes.until, until);
   keys_ = by_key_.size();
 }
@@ -23,15 +23,15 @@ std::vector<AbandonedWrites::Write> AbandonedWrites::take_old(Time now) {
   looked_at_ = now;
   for (const auto& [key, writes] : by_key_) {
     if (writes.until > now) continue;
-    for (const uint64_t id : writes.ids) old.push_back({key, id});
+    for (const SentWrite& sent : writes.sent) old.push_back({key, sent});
   }
   return old;
 }
 
-std::vector<uint64_t> AbandonedWrites::ids_of(std::string_view key) const {
+std::vector<SentWrite> AbandonedWrites::writes_of(std::string_view key) const {
   const Lock lock(mutex_);
   const auto found = by_key_.find(key);
-  return found != by_key_.end() ? found->second.ids : std::vector<uint64_t>();
+  return found != by_key_.end() ? found->second.sent : std::vector<SentWrite>();
 }
 
 std::vector<std::string> AbandonedWrites::keys_with(std::string_view prefix) const {
@@ -47,8 +47,8 @@ void AbandonedWrites::note_fenced(std::string_view key, uint64_t id) {
   const Lock lock(mutex_);
   const auto found = by_key_.find(key);
   if (found == by_key_.end()) return;
-  std::erase(found->second.ids, id);
-  if (found->second.ids.empty()) by_key_.erase(found);
+  std::erase_if(found->second.sent, [id](const SentWrite& each) { return each.id == id; });
+  if (found->second.sent.empty()) by_key_.erase(found);
   keys_ = by_key_.size();
 }
 

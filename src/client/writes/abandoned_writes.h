@@ -13,28 +13,40 @@
 
 #include "base/clock.h"
 #include "base/mutex.h"
+#include "rpc/endpoint.h"
 
 namespace leasehold::client {
+
+// A write's last attempt.
+struct SentWrite {
+  wire::Recall fence(std::string_view key, Term term, const rpc::Endpoint& head) const {
+    return {key, term, id, 0, head.incarnation() == incarnation ? floor : 0};
+  }
+
+  uint64_t id = 0;
+  Version floor = 0;
+  uint64_t incarnation = 0;  // Of the process that it went to.
+};
 
 class AbandonedWrites {
  public:
   struct Write {
     std::string key;
-    uint64_t id;
+    SentWrite sent;
   };
 
   // It is old from `until`, and the janitor then fences it off.
-  void add(std::string_view key, uint64_t id, Time until, Time now);
+  void add(std::string_view key, const SentWrite& sent, Time until, Time now);
   // Each is given again after a while, unless it has been fenced off by then.
   std::vector<Write> take_old(Time now);
-  std::vector<uint64_t> ids_of(std::string_view key) const;
+  std::vector<SentWrite> writes_of(std::string_view key) const;
   std::vector<std::string> keys_with(std::string_view prefix) const;
   void note_fenced(std::string_view key, uint64_t id);
   bool empty() const { return keys_ == 0; }
 
  private:
   struct OfKey {
-    std::vector<uint64_t> ids;
+    std::vector<SentWrite> sent;
     Time until{0};
   };
 

@@ -15,6 +15,7 @@ class Floors {
   Term term() const { return term_; }
   Version floor() const { return floor_; }
   Version first_floor() const { return first_floor_; }
+  uint64_t incarnation() const { return incarnation_; }
   Term first_term() const { return first_term_; }
   // Whether an attempt may have happened, and a version that it would be above.
   bool in_doubt() const { return first_floor_ != 0; }

@@ -23,7 +23,7 @@ void Leftovers::add(std::vector<Leftover> leftovers) {
   if (leftovers.empty() || core_.inherited()) return;
   const Time now = boot_time();
   for (const Leftover& each : leftovers) {
-    if (each.write != 0) core_.abandoned_writes.add(each.key, each.write, kNever, now);
+    if (each.put) core_.abandoned_writes.add(each.key, *each.put, kNever, now);
   }
   const Lock lock(mutex_);
   std::ranges::move(leftovers, std::back_inserter(waiting_));
@@ -76,8 +76,8 @@ bool Leftovers::remove_all(Call& call) {
       if (!taken[i].avoided.empty()) core_.placement.avoided.remove(taken[i].avoided);
     } else if (may_yet_succeed(results[i].error())) {
       left.push_back(std::move(taken[i]));
-    } else {
-      core_.abandoned_writes.note_fenced(taken[i].key, taken[i].write);
+    } else if (const std::optional<SentWrite>& put = taken[i].put) {
+      core_.abandoned_writes.note_fenced(taken[i].key, put->id);
     }
   }
   const Lock lock(mutex_);

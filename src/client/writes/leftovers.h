@@ -5,6 +5,7 @@
 #pragma once
 
 #include "client/placement/avoided.h"
+#include "client/writes/abandoned_writes.h"
 #include "rpc/executor.h"
 
 namespace leasehold::client {
@@ -16,8 +17,8 @@ class Leftovers {
  public:
   struct Leftover {
     std::string key;
-    uint64_t write = 0;  // The id of its put, if that may still be on its way.
-    NodeSet avoided;     // Its chain, if that is avoided for this put's sake until it answers.
+    std::optional<SentWrite> put;  // If that may still be on its way.
+    NodeSet avoided;  // Its chain, if that is avoided for this put's sake until it answers.
   };
 
   explicit Leftovers(Core& core) : core_(core) {}

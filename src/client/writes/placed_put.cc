@@ -202,7 +202,7 @@ class PlacedPut {
     const bool is_silent = met_silence(attempted);
     if (attempted.in_doubt) {
       LH_PROBE("placed.abandoned");
-      trouble.leftovers.push_back({**entry.key, attempted.id, is_silent ? nodes : NodeSet()});
+      trouble.leftovers.push_back({**entry.key, attempted.sent, is_silent ? nodes : NodeSet()});
     }
     if (error.code == Errc::kUnavailable) {
       call_.note(error);

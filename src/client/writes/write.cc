@@ -57,6 +57,8 @@ Result<> check_item(const PutItem& item) {
 Result<> always_send() { return {}; }
 
 struct State {
+  SentWrite sent() const { return {id, floors.floor(), floors.incarnation()}; }
+
   uint64_t id = 0;
   uint64_t hash = 0;
   uint64_t size = 0;
@@ -115,7 +117,7 @@ class Writes final : public Conversation {
 
   Attempted take_attempt(size_t i) {
     const bool doubt = in_doubt(i);
-    return {std::move(results_[i]), doubt, states_[i].id};
+    return {std::move(results_[i]), doubt, states_[i].sent()};
   }
 
   // A write that has timed out may still land, and must not do so on one of the `later` items.
@@ -345,7 +347,7 @@ class Writes final : public Conversation {
   }
 
   void abandon(size_t i) {
-    call_.core().abandoned_writes.add(items_[i].key, states_[i].id,
+    call_.core().abandoned_writes.add(items_[i].key, states_[i].sent(),
                                       call_.deadline() + kTakenPastDeadline, boot_time());
   }
 
@@ -360,10 +362,10 @@ class Writes final : public Conversation {
       Endpoint* const head = routes.head_of(partition);
       if (!states_[i].done) settle_if_given_up(routes, i);
       if (states_[i].done || head == nullptr) continue;
-      for (const uint64_t id : abandoned.ids_of(items_[i].key)) {
-        fences.add(*head, wire::Recall{items_[i].key, routes.partition(partition).term, id},
+      for (const SentWrite& sent : abandoned.writes_of(items_[i].key)) {
+        fences.add(*head, sent.fence(items_[i].key, routes.partition(partition).term, *head),
                    kNever);
-        asked.emplace_back(i, id);
+        asked.emplace_back(i, sent.id);
       }
     }
     const auto answers = fences.ask();

@@ -38,7 +38,7 @@ Result<> check_put_options(const PutOptions& options);
 struct Attempted {
   Maybe<Version> result;
   bool in_doubt = false;  // It failed, and may have happened.
-  uint64_t id = 0;
+  SentWrite sent;
 };
 // Puts at most kWindow distinct keys, within the caller's call. Keys that are new are not looked
 // for first, since during a repair each miss takes a tombstone on every copy. What leaves after
