@@ -17,7 +17,11 @@ class Inbox {
   bool pop(Stored& stored, std::string& keys);
   bool empty() const { return taken_ == pushed_; }
 
-  alignas(64) std::atomic<Duration> lag;  // How far the reader is behind, or is bound to be.
+  alignas(64) std::atomic<int64_t> reads_given;
+  // The reader keeps these up to date.
+  alignas(64) std::atomic<int64_t> reads_made;
+  std::atomic<Duration> pace;  // For one read.
+  std::atomic<Duration> lag;
   alignas(64) Alarm alarm;
 
  private:

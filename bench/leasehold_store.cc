@@ -38,6 +38,29 @@ class LeaseholdStore final : public Store {
     }
   }
 
+  // A call has one `reads` for all of its values, so a batch with two counts takes two calls.
+  void put_under(const std::string& prefix, std::span<PutOp> ops) override {
+    const auto reads_of = [](const PutOp& op) { return op.options.retention.reads; };
+    const auto [least, most] = std::ranges::minmax_element(ops, {}, reads_of);
+    for (uint32_t reads = reads_of(*least); reads <= reads_of(*most); ++reads) {
+      chosen_.clear();
+      values_.clear();
+      for (size_t i = 0; i < ops.size(); ++i) {
+        if (reads_of(ops[i]) != reads) continue;
+        chosen_.push_back(i);
+        values_.push_back({.data = ops[i].body, .header = ops[i].header});
+      }
+      if (chosen_.empty()) continue;
+      const PutOptions& options = ops[chosen_[0]].options;
+      auto keys = client_.put_many_under(prefix, values_, {options.retention, options.wait});
+      for (size_t n = 0; n < keys.size(); ++n) {
+        PutOp& op = ops[chosen_[n]];
+        op.outcome = keys[n].ok() ? Outcome::kDone : outcome_of(keys[n].error());
+        if (keys[n].ok()) op.key = *std::move(keys[n]);
+      }
+    }
+  }
+
   void read(std::span<ReadOp> ops) override {
     place_values(ops, buffer_, places_);
     if (ops.size() == 1 && !ops[0].abandon) {
@@ -121,6 +144,7 @@ class LeaseholdStore final : public Store {
   bool leases_for_all_;
   bool warned_ = false;
   std::vector<PutItem> puts_;
+  std::vector<PutValue> values_;
   std::vector<std::string_view> keys_;
   std::vector<size_t> chosen_;  // The op of each key.
   std::vector<MutableBytes> buffers_;

@@ -114,11 +114,8 @@ class RelayLoad::Reader {
   bool idle() const { return ticks_.empty(); }
   Time first_due() const { return idle() ? kNever : first_due_; }
   Duration lag(Time now) const { return idle() ? Duration{} : now - first_due_; }
-  // How far it is bound to fall behind, at its pace so far. Reads fall due long after their puts,
-  // so lag() alone would let fast writers run far ahead.
-  Duration coming_lag() const {
-    return busy_ / std::max<int64_t>(made_, 1) * owed_ - load_.max_delay_;
-  }
+  Duration pace() const { return busy_ / std::max<int64_t>(made_, 1); }  // For one read.
+  int64_t made() const { return made_; }
 
   void schedule(const Stored& stored) {
     received_ += stored.count;
@@ -127,9 +124,7 @@ class RelayLoad::Reader {
     for (ObjectId id = stored.first, end = 0; id < last; id = end) {
       end = std::min(objects_.group_from(id + 1), last);
       Read read{load_.due(id, 0, stored.time), id, end - id, kNever};
-      const uint32_t reads = reads_of(objects_, id, load_.most_reads_);
-      owed_ += static_cast<int64_t>(reads * read.count);
-      if (reads == 2) {
+      if (reads_of(objects_, id, load_.most_reads_) == 2) {
         read.again = load_.due(id, 1, stored.time);
         if (read.again < read.due) std::swap(read.again, read.due);
       }
@@ -159,7 +154,6 @@ class RelayLoad::Reader {
     call.done = session_.arrival();
     busy_ += call.done - call.began;
     made_ += std::ssize(ops);
-    owed_ -= std::ssize(ops);
     for (Read& read : taken_) {
       if (!read.is_last()) push({read.again, read.first, read.count, kNever, std::move(read.key)});
       if (window.holds(read.due)) waits_.add(window, read.due, call, read.count);
@@ -218,9 +212,8 @@ class RelayLoad::Reader {
   std::deque<std::vector<Read>> ticks_;  // The reads that are due at each, from `first_due_` on.
   Time first_due_{};
   std::vector<Read> taken_;
-  int64_t owed_ = 0;  // Reads of objects.
-  int64_t made_ = 0;
-  Duration busy_{};  // With those.
+  int64_t made_ = 0;  // Reads of objects.
+  Duration busy_{};   // With those.
 };
 
 RelayLoad::RelayLoad(Settings settings, const Objects& objects)
@@ -260,6 +253,10 @@ Time RelayLoad::due(ObjectId id, uint64_t pass, Time stored) const {
 
 // The reader is woken only if it would otherwise sleep through one of these reads.
 void RelayLoad::hand_over(const Stored& stored, Inbox& inbox) const {
+  int64_t reads = 0;
+  for (ObjectId id = stored.first; id < stored.first + stored.count; ++id)
+    reads += reads_of(objects_, id, most_reads_);
+  inbox.reads_given += reads;
   inbox.push(stored);
   const Time wakes = inbox.alarm.time();
   if (wakes <= next_tick(stored.time)) return;
@@ -271,8 +268,11 @@ void RelayLoad::hand_over(const Stored& stored, Inbox& inbox) const {
   }
 }
 
+// Reads fall due long after their puts, so the lag alone would let fast writers run far ahead.
 bool RelayLoad::keeps_up(const Inbox& inbox) const {
-  return !closed_loop_ || inbox.lag.load() <= kThrottleLag;
+  if (!closed_loop_) return true;
+  const Duration work = inbox.pace.load() * (inbox.reads_given - inbox.reads_made);
+  return std::max(inbox.lag.load(), work - max_delay_) <= kThrottleLag;
 }
 
 std::vector<Inbox*> RelayLoad::readers_for(const Settings& writer) const {
@@ -305,13 +305,15 @@ void RelayLoad::write(Worker& worker) const {
   bool more = true;
   for (uint64_t call = worker.index; more; ++call) {
     const uint64_t turn = draws ? objects_.draw(lane + call, kReader) / 2 : call;
-    if (outbox_ && (!closed_loop_ || outbox_->backlog() < writers_)) {
-      more = writer.put_next(window(start), [&](const Stored& run) { outbox_->post(run); });
-    } else if (Inbox* inbox = outbox_ ? nullptr : choose(readers, turn)) {
-      more = writer.put_next(window(start), [&](const Stored& run) { hand_over(run, *inbox); });
-    } else {
-      more = wait_until(boot_time() + kPause) < window(start).end;
-    }
+    const auto pass_on = [&](const Stored& run) {
+      if (outbox_) return outbox_->post(run);
+      Inbox* free = choose(readers, turn);
+      hand_over(run, free != nullptr ? *free : *readers[turn % readers.size()]);
+    };
+    const bool held_back =
+        outbox_ ? closed_loop_ && outbox_->backlog() >= writers_ : choose(readers, turn) == nullptr;
+    more = held_back ? wait_until(boot_time() + kPause) < window(start).end
+                     : writer.put_next(window(start), pass_on);
   }
   worker.tally.values["seconds"] = seconds(window(start).end - window(start).begin);
   ++control_->writers_done;
@@ -345,7 +347,9 @@ void RelayLoad::read(Worker& worker) const {
     for (Stored stored; reader.lag(now) < kBlockLag && inbox.pop(stored, keys);)
       reader.schedule(stored);
     finished = all_came && reader.idle();
-    inbox.lag = std::max(reader.lag(now), reader.coming_lag());
+    inbox.lag = reader.lag(now);
+    inbox.pace = reader.pace();
+    inbox.reads_made = reader.made();
     if (reader.read_due(now, window(start)) || finished) continue;
     inbox.alarm.set(std::min(reader.first_due(), now + kLongestSleep));
     if (inbox.empty()) inbox.alarm.sleep();

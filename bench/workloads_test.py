@@ -58,7 +58,7 @@ class Workloads(unittest.TestCase):
 
     def test_relay_reads_everything_through_a_full_node(self):
         counted = "--transport tcp --reads true"
-        for options in ("--transport shm", counted, "--delete true"):
+        for options in ("--transport shm", counted, "--delete true", "--by-reference true"):
             (row,) = self.bench("relay", f"{ROLLOUTS} {options}")
             self.assertGreater(row["full_before"], 0.9)
             self.assertGreater(row["operations"], 2 * row["puts"])
@@ -194,7 +194,7 @@ class Workloads(unittest.TestCase):
                 node.terminate()
 
     def test_every_object_is_read_on_another_machine(self):
-        for options in ("", "--reads true"):
+        for options in ("", "--by-reference true --reads true"):
             reports = self.on_machines([f"--rate 300 {options}", f"--rate 1500 {options}"])
             first, second = (self.figures(report)[0] for report in reports)
             self.assertNotEqual(first["objects_put"], second["objects_put"])
