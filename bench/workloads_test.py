@@ -260,30 +260,48 @@ class Workloads(unittest.TestCase):
             )
             self.assertGreater(row["operations"], 2 * row["puts"])
 
+    def memcached(self, lies=False):
+        server = FakeMemcached(lies)
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.server_close)
+        self.addCleanup(server.shutdown)
+        return server
+
+    def test_memcached_by_reference_keeps_a_writers_puts_on_its_hosts_pair(self):
+        servers = [self.memcached() for _ in range(4)]
+        peer = "--store memcached --address {}+{},{}+{}".format(*(s.address for s in servers))
+        options = "--fill none --sizes 100B --by-reference true --hosts 4 --writers 1"
+        (row,) = self.bench("relay", f"{ROLLOUTS} {peer} {options}")
+        self.assertGreater(row["reads"], 0)
+        self.assertEqual([len(s.values) for s in servers], [row["objects_put"]] * 2 + [0, 0])
+
     def test_a_store_that_returns_wrong_bytes_fails_the_run(self):
-        with socketserver.ThreadingTCPServer(("127.0.0.1", 0), LyingMemcached) as server:
-            threading.Thread(target=server.serve_forever).start()
-            peer = f"--store memcached --address 127.0.0.1:{server.server_address[1]} --fill none"
-            process = start("relay", f"{ROLLOUTS} {peer} --sizes 100B")
-            report, errors = process.communicate(timeout=120)
-            server.shutdown()
+        peer = f"--store memcached --address {self.memcached(lies=True).address} --fill none"
+        process = start("relay", f"{ROLLOUTS} {peer} --sizes 100B")
+        report, errors = process.communicate(timeout=120)
         self.assertEqual(process.returncode, 1, errors)
         self.assertGreater(json.loads(report)["rows"][0]["figures"]["wrong"], 0)
 
 
-class LyingMemcached(socketserver.StreamRequestHandler):
-    """Changes the last byte of every value."""
+class FakeMemcached(socketserver.ThreadingTCPServer):
+    """One that lies changes the last byte of every value."""
 
-    values = {}  # noqa: RUF012
+    def __init__(self, lies):
+        super().__init__(("127.0.0.1", 0), MemcachedConnection)
+        self.address = f"127.0.0.1:{self.server_address[1]}"
+        self.lies = lies
+        self.values = {}
 
+
+class MemcachedConnection(socketserver.StreamRequestHandler):
     def handle(self):
         for line in self.rfile:
             verb, key, argument = line.split()
             if verb == b"ms":
                 value = self.rfile.read(int(argument) + 2)[:-2]
-                self.values[key] = value[:-1] + bytes([value[-1] ^ 1])
+                self.server.values[key] = value[:-1] + bytes([value[-1] ^ self.server.lies])
                 self.wfile.write(b"HD\r\n")
-            elif value := self.values.get(key):
+            elif value := self.server.values.get(key):
                 self.wfile.write(b"VA %d\r\n%s\r\n" % (len(value), value))
             else:
                 self.wfile.write(b"EN\r\n")
