@@ -23,6 +23,13 @@ Kind judge(Assembly& assembly, const wire::PartKey& part, Assemblies::IsPending 
   return had() + 1 == assembly.wanted ? Kind::kLast : Kind::kNew;
 }
 
+auto find_part(Assembly& assembly, std::string_view name, Version version) {
+  const auto [first, end] = assembly.parts.equal_range(name);
+  const auto part =
+      std::find_if(first, end, [&](const auto& each) { return each.second.version == version; });
+  return part == end ? assembly.parts.end() : part;
+}
+
 bool awaits_receipt(const Assembly& assembly) {
   return assembly.wants_receipt && assembly.ending != Ending::kNone;
 }
@@ -152,10 +159,8 @@ void Assemblies::add(AssemblyId id, bool led, const wire::PartKey& key, Assembly
 
 void Assemblies::remove(AssemblyId id, std::string_view name, Version version, uint64_t size) {
   change(id, [&](Assembly& assembly) {
-    const auto [first, end] = assembly.parts.equal_range(name);
-    const auto part =
-        std::find_if(first, end, [&](const auto& each) { return each.second.version == version; });
-    if (part == end) return;
+    const auto part = find_part(assembly, name, version);
+    if (part == assembly.parts.end()) return;
     assembly.parts.erase(part);
     assembly.names -= assembly.parts.contains(name) ? 0 : 1;
     assembly.bytes -= size;
@@ -184,9 +189,16 @@ void Assemblies::end(AssemblyId id, Ending ending) {
   });
 }
 
-void Assemblies::note_expired(AssemblyId id, Time when) {
-  end(id, Ending::kExpired);
-  all_.at(id).expired_at = std::min(all_.at(id).expired_at, when);
+bool Assemblies::note_expired(AssemblyId id, std::string_view name, Version version, Time when) {
+  const auto entry = all_.find(id);
+  if (entry == all_.end()) return false;
+  Assembly& assembly = entry->second;
+  const auto part = find_part(assembly, name, version);
+  if (part != assembly.parts.end() && !std::exchange(part->second.expired, true)) {
+    end(id, Ending::kExpired);
+    assembly.expired_at = std::min(assembly.expired_at, when);
+  }
+  return awaits_receipt(assembly);
 }
 
 void Assemblies::note_removed(AssemblyId id) {

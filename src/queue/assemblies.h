@@ -3,7 +3,8 @@
 // Invariant: a head admits a part only under a name that is new to its item, and only while the
 // item has fewer than all its writers have said. Whatever changes is listed for the Assembler.
 // An item's step and count of parts follow from the parts that are there now. One that has ended
-// is known until its receipt is stored: on its head, and after a ttl on every copy in sync.
+// is known until its receipt is stored: on its head, and after a ttl on every copy in sync. The
+// store keeps an expired part until then, so a process that restarts learns of it again.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -25,6 +26,7 @@ struct Assembly {
     Version version;
     uint32_t wanted;
     uint64_t step;
+    bool expired = false;
   };
   enum class Ending : uint8_t { kNone, kExpired, kDropped };
 
@@ -71,7 +73,8 @@ class Assemblies {
   void remove(AssemblyId id, std::string_view name, Version version, uint64_t size);
   void add_seal(AssemblyId id, bool led, Version version);
   void remove_seal(AssemblyId id, Version version);
-  void note_expired(AssemblyId id, Time when);
+  // Only the first call for a part ends its item. Gives whether that still awaits its receipt.
+  bool note_expired(AssemblyId id, std::string_view name, Version version, Time when);
   void note_removed(AssemblyId id);
   // For a copy: its head has freed the name.
   void note_name_freed(AssemblyId id);

@@ -159,13 +159,18 @@ void Registry::add_part(const wire::PartKey& key, store::Object object) {
   queue.describe_seal(id);
 }
 
-void Registry::remove_part(const wire::PartKey& key, store::Object object,
-                           std::optional<Duration> overdue) {
+bool Registry::note_expired(const wire::PartKey& key, store::Object object, Duration overdue) {
+  const AssemblyId id = key.assembly();
+  const Lock lock(mutex_);
+  if (has_map_ && !heads_.of(id.partition).in_sync) return false;
+  return open(key.queue, true)
+      ->assemblies.note_expired(id, key.name, object.version(), clock_.now() - overdue);
+}
+
+void Registry::remove_part(const wire::PartKey& key, store::Object object) {
   const AssemblyId id = key.assembly();
   const Lock lock(mutex_);
   Queue& queue = *open(key.queue, true);
-  if (overdue && (!has_map_ || heads_.of(id.partition).in_sync))
-    queue.assemblies.note_expired(id, clock_.now() - *overdue);
   queue.assemblies.remove(id, key.name, object.version(), object.size());
   if (queue.assemblies.find(id) != nullptr) queue.describe_seal(id);
   queue.quota.serve(queue.bytes_for_limit(), queue.used_at);

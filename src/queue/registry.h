@@ -55,8 +55,9 @@ class Registry {
   void add(const wire::ItemKey& key, ItemId id, store::Object object, Time segment_now);
   void remove(std::string_view name, ItemId id, bool ttl_ended);
   void add_part(const wire::PartKey& key, store::Object object);
-  // `overdue` is how long ago its ttl has ended, if it has.
-  void remove_part(const wire::PartKey& key, store::Object object, std::optional<Duration> overdue);
+  void remove_part(const wire::PartKey& key, store::Object object);
+  // Its ttl has ended, that long ago. Gives whether this node may yet have to leave the receipt.
+  bool note_expired(const wire::PartKey& key, store::Object object, Duration overdue);
   void note_receipt(const wire::ItemKey& seal, PartitionId partition, store::Object object,
                     bool live);
   // The keys with that prefix where a seal or a receipt may yet be put.

@@ -22,9 +22,24 @@ JobRecord job_of_queue(cluster::Engine& engine, std::string_view name) {
   return job != nullptr ? *job : JobRecord{};
 }
 
+std::optional<wire::PartKey> part_in(const store::Shard& shard, store::Object object) {
+  const std::optional<wire::PartKey> key = wire::PartKey::parse(object.key());
+  const bool is_part = key && is_item(object) &&
+                       shard.partition_of(hash_key(object.key())) == key->assembly().partition;
+  return is_part ? key : std::nullopt;
+}
+
+// How long ago its ttl has ended, if it has.
+std::optional<Duration> overdue_by(const store::Shard& shard, store::Object object) {
+  const int64_t deadline = object.has(store::kHasTerms) ? int64_t{object.terms().deadline} : 0;
+  const Duration overdue = shard.now() - Time(deadline);
+  return deadline != 0 && overdue >= 0s ? std::optional(overdue) : std::nullopt;
+}
+
 }  // namespace
 
 void Service::observe(store::Options& options) {
+  options.needs_expired = std::bind_front(&Service::needs_expired, this);
   options.on_kept = [this](const store::Shard& shard, store::Object object, bool live) {
     const std::optional<wire::ItemKey> key = wire::ItemKey::parse(object.key());
     if (!key) return observe_part(shard, object, live);
@@ -44,15 +59,23 @@ void Service::observe(store::Options& options) {
 }
 
 void Service::observe_part(const store::Shard& shard, store::Object object, bool live) {
-  const std::optional<wire::PartKey> key = wire::PartKey::parse(object.key());
-  if (!key || !is_item(object)) return;
-  const PartitionId partition = shard.partition_of(hash_key(object.key()));
-  if (partition != key->assembly().partition) return;
+  const std::optional<wire::PartKey> key = part_in(shard, object);
+  if (!key) return;
   if (live) return registry_.add_part(*key, object);
-  const int64_t deadline = object.has(store::kHasTerms) ? int64_t{object.terms().deadline} : 0;
-  const Duration overdue = shard.now() - Time(deadline);
-  registry_.remove_part(*key, object,
-                        deadline != 0 && overdue >= 0s ? std::optional(overdue) : std::nullopt);
+  if (const auto overdue = overdue_by(shard, object))
+    registry_.note_expired(*key, object, *overdue);
+  registry_.remove_part(*key, object);
+}
+
+// Until its item has a receipt, an expired part is all that would tell a new process of the name.
+bool Service::needs_expired(const store::Shard& shard, store::Object object) {
+  const std::optional<wire::PartKey> key = part_in(shard, object);
+  if (!key) return false;
+  const std::string seal_text = wire::seal_key(key->queue, key->assembly());
+  const store::Object seal = shard.find(Key(seal_text));
+  if (shard.readable(seal) && cluster::is_receipt(seal)) return false;
+  const Duration overdue = *overdue_by(shard, object);
+  return registry_.note_expired(*key, object, overdue) && overdue < wire::kReceiptLasts;
 }
 
 void Service::attach(cluster::Engine& engine) {

@@ -72,6 +72,7 @@ class Service final : public cluster::QueueService {
   enum class Leave : uint8_t { kNothing, kReceipt, kWhatIsThere };
   std::optional<Leave> what_to_leave(const cluster::Locked& at, const Key& key, Item::Fate fate);
   void observe_part(const store::Shard& shard, store::Object object, bool live);
+  bool needs_expired(const store::Shard& shard, store::Object object);
   void merge_count(const cluster::Locked& at, const cluster::Operation& restored);
   void follow_remove(const cluster::Locked& at, const cluster::Operation& remove);
   bool screen_remove(const cluster::Locked& at, cluster::Upload& write);

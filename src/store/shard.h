@@ -31,6 +31,8 @@ struct Options {
   std::function<void(std::string_view key, Version)> before_eviction;
   // An object with kKeep has become its key's value, or is ceasing to be. The shard is locked.
   std::function<void(const Shard&, Object, bool live)> on_kept;
+  // Whether such an object must stay, unreadable, though its ttl has ended. It is asked again.
+  std::function<bool(const Shard&, Object)> needs_expired;
   const Clock* running_clock = nullptr;  // See SegmentClock.
   Newcomers* newcomers = nullptr;        // The store sets these two.
   Account* commons = nullptr;
