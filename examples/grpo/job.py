@@ -5,6 +5,7 @@
 A group is one item, with all answers to a prompt and their rewards. A worker puts before it calls
 `done`, so nothing is lost. If its work is then done twice, the repeated part does nothing. Two
 samplings of a prompt differ, so answers and their rewards are one part, and stay or go together.
+The trainer's state is only in a save, so after a rank's crash the job is run again from the last.
 """
 
 import multiprocessing
@@ -47,6 +48,7 @@ class Job(NamedTuple):
     secret: str
     last_step: int
     save_to: str
+    resume_from: str | None = None
 
 
 class Report(NamedTuple):
@@ -176,7 +178,13 @@ def work(number: int, job: Job, rendezvous: str, finished: Event, reports: Any) 
 
 
 def run(job: Job) -> Iterator[Report]:
-    """Runs each worker in a process, from the start or from a loaded save, and saves at the end."""
+    """Runs each worker in a process, from the start or from a save, and saves at the end."""
+    with leasehold.Client(job.addresses, secret=job.secret) as client:
+        # What a crashed run has left would be ahead of the trainer, and its names would be taken.
+        if job.resume_from is None:
+            client.remove_prefix(PREFIX)
+        else:
+            print("Loaded:", client.load(job.resume_from, replace=True))
     context = multiprocessing.get_context("spawn")
     reports = context.SimpleQueue()
     with tempfile.TemporaryDirectory() as folder:

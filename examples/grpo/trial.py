@@ -65,6 +65,4 @@ def run(task: job.Task, steps: int, limit: int) -> Iterator[job.Report]:
             leasehold.Client(addresses, secret_file=secret_file) as operator,
         ):
             secret = operator.create_job(job.PREFIX, limit=limit)
-            with leasehold.Client(addresses, secret=secret) as client:
-                print("Loaded on another cluster:", client.load(save))
-            yield from job.run(job.Job(task, addresses, secret, steps, save))
+            yield from job.run(job.Job(task, addresses, secret, steps, save, resume_from=save))
