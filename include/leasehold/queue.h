@@ -128,9 +128,10 @@ class Queue {
   std::vector<Result<>> put_many(std::span<const QueueItem> items,
                                  const QueuePutOptions& options = {}) const;
   // The item is ready once it has all its parts. A part that it has already does nothing, and nor
-  // does any for 10 minutes after the item is done, so a put may always be repeated.
-  std::vector<Result<>> put_parts(const QueueParts& parts,
-                                  const QueuePutOptions& options = {}) const;
+  // does any for 10 minutes after the item is done, so a put may always be repeated. It gives true
+  // for a part that this call has stored, and false for a repeat.
+  std::vector<Result<bool>> put_parts(const QueueParts& parts,
+                                      const QueuePutOptions& options = {}) const;
   // Up to `count` items, roughly the oldest. It is empty if no node that is up had one ready.
   Result<Batch> take(size_t count, const TakeOptions& options = {}) const;
 

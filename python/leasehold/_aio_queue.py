@@ -95,11 +95,12 @@ class AsyncQueue:
         item: Name | None = None,
         part: Name | None = None,
         parts: int | None = None,
-    ) -> None:
+    ) -> bool | None:
         names = None if part is None else [part]
-        await self.put_many(
+        stored: list[bool | None] = await self.put_many(
             [value], step=step, wait=wait, ttl=ttl, item=item, part=names, parts=parts
         )
+        return stored[0]
 
     async def put_many(
         self,

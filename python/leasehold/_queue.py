@@ -184,13 +184,17 @@ class Queue:
         item: Name | None = None,
         part: Name | None = None,
         parts: int | None = None,
-    ) -> None:
+    ) -> bool | None:
         """Stores one item, whole or not at all: bytes, or whatever `leasehold.tensors` stores.
 
         With `item`, it is the `part` of that name, of an item that is ready once it has `parts`.
+        It then gives True if this call has stored the part, and False if it was a repeat.
         """
         named = name_parts(item, None if part is None else [part], parts)
-        self.client._queue_put(self._described, [encode(value)], named, step, wait, ttl, False)
+        stored: list[bool | None] = self.client._queue_put(
+            self._described, [encode(value)], named, step, wait, ttl, False
+        )
+        return stored[0]
 
     def put_many(
         self,
@@ -204,7 +208,7 @@ class Queue:
         parts: int | None = None,
         return_exceptions: bool = False,
     ) -> list[Any]:
-        """`put` for each value, in one message. Each result is None, or that item's error."""
+        """`put` for each value, in one message. Each result is that put's, or its error."""
         items = encode_all(values)
         return self.client._queue_put(
             self._described,

@@ -77,21 +77,25 @@ class QueuePut {
     }
   }
 
-  void run(const Client& client, WithGil /*with_gil*/) { results_ = put(client, items_); }
+  void run(const Client& client, WithGil /*with_gil*/) {
+    const Result<Queue> queue = queue_.open(client);
+    if (!queue.ok()) {
+      results_.assign(items_.size(), queue.error());
+    } else if (parts_) {
+      results_ = queue->put_parts({parts_->item, parts_->parts, names_, items_}, options_);
+    } else {
+      for (const Result<>& put : queue->put_many(items_, options_))
+        results_.push_back(put.ok() ? Result<bool>(true) : put.error());
+    }
+  }
 
   nb::object finish() {
-    return unwrap_batch(std::move(results_), return_exceptions_,
-                        [](std::monostate /*stored*/) { return nb::none(); });
+    return unwrap_batch(std::move(results_), return_exceptions_, [&](bool stored) -> nb::object {
+      return parts_ ? nb::cast(stored) : nb::none();
+    });
   }
 
  private:
-  std::vector<Result<>> put(const Client& client, std::span<const QueueItem> items) const {
-    const Result<Queue> queue = queue_.open(client);
-    if (!queue.ok()) return {items.size(), queue.error()};
-    return parts_ ? queue->put_parts({parts_->item, parts_->parts, names_, items}, options_)
-                  : queue->put_many(items, options_);
-  }
-
   QueueName queue_;
   QueuePutOptions options_;
   bool return_exceptions_;
@@ -100,7 +104,7 @@ class QueuePut {
   std::deque<Key> keys_;
   std::vector<std::string_view> names_;
   std::optional<QueueParts> parts_;
-  std::vector<Result<>> results_;
+  std::vector<Result<bool>> results_;
 };
 
 class QueueTake {

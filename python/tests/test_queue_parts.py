@@ -35,6 +35,27 @@ def test_an_item_is_ready_at_its_last_part_and_repeats_do_nothing(any_client):
     assert {"bytes": 0, "done": 1, "repeated": 3}.items() <= queue.stats().items()
 
 
+@pytest.mark.parametrize("size", [1, 5 << 20])
+def test_a_put_says_whether_it_was_a_repeat(any_client, size):
+    queue, value = any_client.queue("q"), bytes(size)
+    assert queue.put(value, item="p", part="a", parts=2) is True
+    assert queue.put(value, item="p", part="a", parts=2) is False
+    assert queue.put(value, item="p", part="a", parts=2, step=3) is False
+    assert queue.put_many([value] * 2, item="p", part=["a", "b"], parts=2) == [False, True]
+    assert queue.take().done() == [True]
+    assert queue.put(value, item="p", part="b", parts=2) is False
+    assert queue.put(value) is None
+
+
+def test_a_coroutines_put_says_whether_it_was_a_repeat(node):
+    async def put_twice():
+        async with aio.AsyncClient(node.addresses) as client:
+            queue = client.queue("q")
+            return [await queue.put(b"", item="p", part="a", parts=2) for _ in range(2)]
+
+    assert asyncio.run(put_twice()) == [True, False]
+
+
 @pytest.mark.parametrize(
     "wrong", [{"parts": 2}, {"part": "b"}, {"parts": 0}, {"item": "x" * 256}, {"part": None}]
 )

@@ -29,10 +29,10 @@ void queue_put(const Session& session, const QueueArgs& args) {
   const Queue queue = open(session, args);
   store_value(session, args.source, args.put.wait, [&](Bytes value) {
     const QueueItem item{value, args.step};
+    if (args.parts == 0) return void(must(queue.put(item, args.put)));
     const std::string_view part = args.part;
-    must(args.parts == 0
-             ? queue.put(item, args.put)
-             : queue.put_parts({args.item, args.parts, {&part, 1}, {&item, 1}}, args.put)[0]);
+    const QueueParts parts{args.item, args.parts, {&part, 1}, {&item, 1}};
+    print(must(queue.put_parts(parts, args.put)[0]) ? "stored\n" : "repeated\n");
   });
 }
 

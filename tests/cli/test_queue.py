@@ -47,3 +47,8 @@ def test_an_item_of_parts_comes_out_behind_its_index(node):
     index, values = queue(node, "take").split(b"\n")
     sizes = [{"name": "a", "size": 5}, {"name": "b", "size": 6}]
     assert (json.loads(index), values) == ({"item": "p", "parts": sizes}, b"firstsecond")
+
+
+def test_the_put_of_a_part_says_whether_it_was_a_repeat(node):
+    put = "put", "--value", "x", "--item", "p", "--part", "a", "--parts", "2"
+    assert [queue(node, *put) for _ in range(2)] == [b"stored\n", b"repeated\n"]

@@ -42,8 +42,8 @@ std::vector<Result<>> Queue::put_many(std::span<const QueueItem> items,
   return client::put_items(*cores_->core(), name_, options_.limit, items, options);
 }
 
-std::vector<Result<>> Queue::put_parts(const QueueParts& parts,
-                                       const QueuePutOptions& options) const {
+std::vector<Result<bool>> Queue::put_parts(const QueueParts& parts,
+                                           const QueuePutOptions& options) const {
   return client::put_parts(*cores_->core(), name_, options_.limit, parts, options);
 }
 

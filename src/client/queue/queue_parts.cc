@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/probe.h"
 #include "client/core/questions.h"
 #include "client/core/stopwatch.h"
 #include "client/queue/queue_census.h"
@@ -58,22 +59,27 @@ class PartsPut {
                                     value.step.value_or(wire::kNoStep), value.format}
                           .text());
       bytes_ += size_of(value);
-      left_.push_back(i);
+      left_.push_back({i});
     }
   }
 
-  std::vector<Result<>> run() {
+  std::vector<Result<bool>> run() {
     Result<> going;
     while (!left_.empty() && going.ok()) {
       const Result<std::shared_ptr<const Routes>> routes = call_.core().router.routes(call_);
       going = routes.ok() ? step(**routes) : routes.error();
     }
-    for (const size_t i : left_) results_[i] = error_of_put(going.error(), in_doubt_);
+    for (const Part& part : left_)
+      results_[part.index] = error_of_put(going.error(), part.in_doubt);
     return std::move(results_);
   }
 
  private:
   using Others = wire::Admit::Others;
+  struct Part {
+    size_t index;
+    bool in_doubt = false;  // An earlier write of it may have happened, and no node could tell.
+  };
 
   Result<> step(const Routes& routes) {
     if (routes.map.hashing != Hashing::kByGroup)
@@ -122,7 +128,7 @@ class PartsPut {
   }
 
   Result<> admit(const Routes& routes, Endpoint& head, wire::Confirm& confirm) {
-    if (task_.limit == 0 || in_doubt_) return {};
+    if (task_.limit == 0 || std::ranges::any_of(left_, &Part::in_doubt)) return {};
     const Stopwatch::During phase(call_, Stopwatch::Phase::kLimit);
     const wire::PartKey earlier{.queue = task_.queue, .item = parts_.item, .weak_hash = true};
     const auto [share, others] = share_of_head(routes);
@@ -143,19 +149,28 @@ class PartsPut {
     const PutOptions options{{.keep = true, .ttl = task_.options.ttl}, true, task_.options.wait};
     std::vector<PutItem> puts;
     puts.reserve(left_.size());
-    for (const size_t i : left_) puts.push_back(put_of(parts_.values[i], keys_[i], options));
+    for (const Part& part : left_)
+      puts.push_back(put_of(parts_.values[part.index], keys_[part.index], options));
     const std::vector<Attempted> attempts = put_once(call_, puts, false);
-    const std::vector<size_t> tried = std::exchange(left_, {});
-    for (size_t n = 0; n < tried.size(); ++n) {
-      if (attempts[n].result.ok()) continue;
-      const Error& error = attempts[n].result.error();
-      if (error.code == Errc::kUnavailable) {
-        left_.push_back(tried[n]);
-      } else {
-        results_[tried[n]] = error_of_put(error, in_doubt_ || attempts[n].in_doubt);
-      }
+    const std::vector<Part> tried = std::exchange(left_, {});
+    for (size_t n = 0; n < tried.size(); ++n) settle(tried[n], attempts[n]);
+  }
+
+  // A write keeps its id through a failover, so the head tells its retry from another's repeat.
+  void settle(Part part, const Attempted& attempt) {
+    Result<bool>& result = results_[part.index];
+    part.in_doubt |= attempt.in_doubt;
+    if (!attempt.result.ok() && attempt.result.error().code == Errc::kUnavailable) {
+      left_.push_back(part);
+    } else if (!attempt.result.ok()) {
+      result = error_of_put(attempt.result.error(), part.in_doubt);
+    } else if (!*attempt.result && part.in_doubt) {
+      LH_PROBE("queue.writer_of_a_part_forgotten");
+      result = Error{Errc::kUnavailable,
+                     "the item has the part, but no node can tell whether this put stored it"};
+    } else {
+      result = attempt.result->has_value();
     }
-    in_doubt_ |= std::ranges::any_of(attempts, &Attempted::in_doubt);
   }
 
   const PartsTask& task_;
@@ -164,18 +179,17 @@ class PartsPut {
   const wire::AssemblyId id_;
   std::vector<std::string> keys_;
   uint64_t bytes_ = 0;
-  std::vector<size_t> left_;
+  std::vector<Part> left_;
   int refusals_ = 0;  // For the limit.
-  bool in_doubt_ = false;
-  std::vector<Result<>> results_;
+  std::vector<Result<bool>> results_;
 };
 
 }  // namespace
 
-std::vector<Result<>> put_parts(Core& core, std::string_view queue, uint64_t limit,
-                                const QueueParts& parts, const QueuePutOptions& options) {
+std::vector<Result<bool>> put_parts(Core& core, std::string_view queue, uint64_t limit,
+                                    const QueueParts& parts, const QueuePutOptions& options) {
   for (const Result<>& valid : {check_wait(options.wait), check_parts(parts)}) {
-    if (!valid.ok()) return {parts.values.size(), valid};
+    if (!valid.ok()) return {parts.values.size(), valid.error()};
   }
   Call call(core, options.wait);
   Stopwatch watch(call, "queue put", queue, parts.values.size());

@@ -6,7 +6,7 @@
 
 namespace leasehold::client {
 
-std::vector<Result<>> put_parts(Core& core, std::string_view queue, uint64_t limit,
-                                const QueueParts& parts, const QueuePutOptions& options);
+std::vector<Result<bool>> put_parts(Core& core, std::string_view queue, uint64_t limit,
+                                    const QueueParts& parts, const QueuePutOptions& options);
 
 }  // namespace leasehold::client
