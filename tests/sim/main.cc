@@ -97,9 +97,10 @@ constexpr std::array kQueueProbes{
     "queue.offer_passed",       "queue.receipt",         "queue.standby_became_the_item",
     "queue.standby_not_needed", "queue.offer_withdrawn", "queue.taker_resumed",
     "sim.done_lost_the_race",   "sim.lead_followed"};
-constexpr std::array kPartsProbes{"queue.item_withheld", "queue.part_repeated"};
 constexpr std::array kPlacedProbes{"placed.abandoned", "placed.leftover_removed", "placed.refused",
                                    "sim.put_went_round"};
+constexpr std::array kPartsProbes{"queue.item_withheld", "queue.part_repeated", "queue.overdraft",
+                                  "queue.overdraft_of_a_quiet_item", "queue.share_outdated"};
 
 thread_local uint64_t running_seed = 0;
 

@@ -1,8 +1,9 @@
 // One seed of a queue whose items are made of parts. Writers put and repeat parts at random under
 // faults, each time with other bytes and another step. Then the parts that were never acknowledged
-// are put, and the queue is drained.
+// are put, and the queue is drained. Last, samplers crowd another queue at its limit.
 #include "faults.h"
 #include "program.h"
+#include "queue_crowd.h"
 #include "run.h"
 #include "wire/item_key.h"
 
@@ -51,6 +52,8 @@ class PartsRun final : private Wiretap {
     std::string bytes;
     uint64_t step;
     bool counts;  // It began before any put of its part had been acknowledged.
+    std::optional<bool> said_stored;
+    bool delivered = false;
   };
   struct Part {
     std::vector<Attempt> attempts;
@@ -80,7 +83,20 @@ class PartsRun final : private Wiretap {
     if (item.dones > 1) return "was done twice";
     if (item.dones == 0 && !item.done_in_doubt && !item.may_be_stale && !item.may_expire)
       return "had all its parts, and was lost";
+    for (const Part& part : item.parts) {
+      if (const char* what = lie_about(part)) return what;
+    }
     return item.complaint;
+  }
+  static const char* lie_about(const Part& part) {
+    const bool delivered = std::ranges::any_of(part.attempts, &Attempt::delivered);
+    if (std::ranges::count(part.attempts, true, &Attempt::said_stored) > 1)
+      return "had a part that two puts said they had stored";
+    for (const Attempt& attempt : part.attempts) {
+      if (delivered && attempt.said_stored && *attempt.said_stored != attempt.delivered)
+        return "had a part whose put was wrong about being a repeat";
+    }
+    return nullptr;
   }
   void sent(const Request& /*request*/) override {}
   void heard(const Request& /*request*/, const wire::Frame& /*reply*/) override {}
@@ -97,14 +113,18 @@ class PartsRun final : private Wiretap {
     std::string bytes = fmt::format("{}{}{}", name, kNames[index], part.attempts.size());
     bytes.resize(world_.percent(5) ? 1200 : 8 + world_.below(60), '.');
     const uint64_t step = item.may_be_stale ? world_.below(3) : kFreshStep + world_.below(3);
+    const size_t attempt = part.attempts.size();
     part.attempts.push_back({bytes, step, !part.stored});
     const QueueItem value{as_bytes(bytes), step};
     const Duration ttl = item.may_expire && world_.percent(50) ? 1ms + world_.up_to(3s) : 0s;
-    const Result<> stored =
+    const Result<bool> stored =
         queue_of(user).put_parts({name, kNames.size(), {&kNames[index], 1}, {&value, 1}},
                                  {.wait = world_.percent(20) ? 1s : 0s, .ttl = ttl})[0];
     world_.trace("client {}: puts {:.8}: {}", user.host(), bytes,
-                 stored.ok() ? "ok" : stored.error().message);
+                 !stored.ok() ? stored.error().message
+                 : *stored    ? "stored"
+                              : "repeated");
+    if (stored.ok()) part.attempts[attempt].said_stored = *stored;
     stored.ok() ? void(part.stored = true) : void(user.answer_for(stored.error()));
   }
 
@@ -113,12 +133,13 @@ class PartsRun final : private Wiretap {
       return world_.violate("queue: item {} was not whole", taken.name);
     uint64_t lowest = UINT64_MAX;
     for (size_t i = 0; i < kNames.size(); ++i) {
-      const std::vector<Attempt>& attempts = item.parts[i].attempts;
+      std::vector<Attempt>& attempts = item.parts[i].attempts;
       const auto put =
           std::ranges::find(attempts, as_text(taken.parts[i].value()), &Attempt::bytes);
       if (taken.parts[i].name != kNames[i] || put == attempts.end())
         return world_.violate("queue: item {} had the wrong bytes", taken.name);
-      if (!put->counts && !item.may_expire) item.complaint = "had a part that was a repeat";
+      put->delivered = true;
+      if (!put->counts) item.complaint = "had a part that was a repeat";
       lowest = std::min(lowest, put->step);
     }
     if (taken.step != lowest || lowest < min_step)
@@ -158,6 +179,7 @@ class PartsRun final : private Wiretap {
     await_idle(world_, others);
     world_.trace("the faults and the load have stopped");
     drain();
+    crowd_a_queue(world_, fleet_, users_[0], others);
     close_all(world_, programs_);
     ended_ = true;
   }
