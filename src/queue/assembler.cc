@@ -150,7 +150,6 @@ void Assembler::put_last_part(const Locked& at, cluster::Upload& put, const Key&
 }
 
 bool Assembler::has_ended(cluster::Context& context, std::string_view queue, AssemblyId id) {
-  if (id.partition >= kPartitions) return false;
   const Locked at = engine_.replica.lock(context, id.partition);
   const std::string seal = wire::seal_key(queue, id);
   return has_receipt(at, Key(seal)) && !has_removal_receipt(at, Key(seal));

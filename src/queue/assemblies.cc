@@ -88,13 +88,10 @@ std::vector<std::string> Assembly::all_keys() const {
 void Assemblies::count(AssemblyId id, const Assembly& assembly, bool in) {
   if (!assembly.led || assembly.names == 0) return;
   const bool unsealed = !assembly.was_sealed() && assembly.ending == Ending::kNone;
-  const bool grows = unsealed && !assembly.complete();
-  const uint64_t expected =
-      grows ? assembly.bytes * assembly.wanted / assembly.names : assembly.bytes;
   counts_.bytes += in ? assembly.bytes : -assembly.bytes;
-  expected_bytes_ += in ? expected : -expected;
   if (unsealed) counts_.unfinished += in ? 1 : -1;
-  if (!grows) return;
+  if (!assembly.grows()) return;
+  growing_bytes_ += in ? assembly.bytes : -assembly.bytes;
   in ? void(unfinished_.emplace(assembly.step, id)) : void(unfinished_.erase({assembly.step, id}));
 }
 

@@ -48,6 +48,9 @@ struct Assembly {
 
   bool was_sealed() const { return last_seal != 0; }
   bool complete() const { return names > 0 && names >= wanted && ending == Ending::kNone; }
+  bool grows() const {
+    return names > 0 && names < wanted && !was_sealed() && ending == Ending::kNone;
+  }
   std::vector<std::string> newest_keys() const;  // One for each name, in their order.
   std::vector<std::string> all_keys() const;
 };
@@ -91,8 +94,7 @@ class Assemblies {
   void look_again(AssemblyId id) { changed_.insert(id); }
 
   bool empty() const { return all_.empty(); }
-  // Of those that it heads, were each missing part as large as the others.
-  uint64_t expected_bytes() const { return expected_bytes_; }
+  uint64_t growing_bytes() const { return growing_bytes_; }  // Of those that it heads.
   const QueueStats& stats() const { return counts_; }
 
  private:
@@ -105,7 +107,7 @@ class Assemblies {
   absl::btree_set<std::pair<uint64_t, AssemblyId>> unfinished_;  // That it heads, by step.
   absl::btree_set<AssemblyId> changed_;
   AssemblyId cursor_;
-  uint64_t expected_bytes_ = 0;
+  uint64_t growing_bytes_ = 0;
   QueueStats counts_;
 };
 

@@ -1,42 +1,81 @@
-// Keeps one queue within its share of a node, by making writers ask first. First come, first
-// served.
+// Keeps one queue within its share of a node, by making writers ask first.
+//
+// Invariant: what is stored, admitted and set aside for unfinished items fits in the share, but for
+// an item that finds the node empty, and the Overdraft. The parts of begun items are first in line,
+// oldest item first. The rest are first come, first served.
 #pragma once
 
 #include <deque>
 
 #include "cluster/queue_service.h"
-#include "wire/queue_messages.h"
+#include "queue/backlog.h"
+#include "queue/overdraft.h"
 
 namespace leasehold::queue {
 
 class Quota {
  public:
-  // `stored` is always what the queue now has in the partitions that this node heads.
-  void ask(const wire::Admit& request, cluster::Waiter waiter, uint64_t stored, Time now);
+  Quota(const Backlog& backlog, const Assemblies& assemblies)
+      : backlog_(backlog), assemblies_(assemblies) {}
+  Quota(const Quota&) = delete;
+  Quota& operator=(const Quota&) = delete;
+
+  void ask(const wire::Admit& request, cluster::Waiter waiter, Time now);
   // The bytes of that admission are stored, or never will be.
-  void end(uint64_t id);
+  void end(uint64_t id, Time now);
   // Writers of parts must then ask the other nodes first, until all are within their shares.
   void lend() { lent_ = true; }
-  void serve(uint64_t stored, Time now);
-  void expire(uint64_t stored, Time now);
+  void follow(AssemblyId item) { allowances_.follow(item); }
+  void adopt(const Heads& heads) { allowances_.keep_only(heads); }
+  void serve(Time now);
+  void expire(Time now);
+
+  // Both are of the partitions that this node heads.
+  uint64_t used() const;
+  uint64_t finished() const;  // The bytes of items that lack no part.
   bool idle() const { return waiting_.empty() && admitted_.empty(); }
 
  private:
+  static constexpr uint64_t kNotBegun = UINT64_MAX;
   struct Request {
     uint64_t id;
-    uint64_t bytes;
-    uint64_t share;
+    uint64_t bytes;           // Of whole items.
+    Allowances::Parts parts;  // Or none.
+    wire::Share share;
+    bool knows_others;
     Time deadline;
-    cluster::Waiter waiter;
-    wire::AssemblyId item;
     Duration put_wait;
+    cluster::Waiter waiter;
+    uint64_t rank = kNotBegun;
+
+    bool has_parts() const { return parts.item != AssemblyId{}; }
+  };
+  struct Admission {
+    uint64_t id;
+    uint64_t bytes;
+    AssemblyId item;
+    Time deadline;
+    Duration put_wait;
+    cluster::Waiter waiter;
   };
 
-  void admit_other_parts(wire::AssemblyId item);
-  static void refuse(const Request& request, uint64_t stored);
+  // Each of these two gives whether it has answered the request.
+  bool admit_out_of_turn(Request& request, Time now);
+  bool admit_in_turn(Request& request, Time now);
+  void admit(Request& request, uint64_t bytes, Time now);
+  void refuse(const Request& request) const;
+  void join_line(Request request);
+  void reconsider(AssemblyId item, Time now);
+  void end_admissions(absl::FunctionRef<bool(const Admission&)> has_ended, Time now);
 
-  std::deque<Request> waiting_;
-  std::vector<Request> admitted_;
+  const Backlog& backlog_;
+  const Assemblies& assemblies_;
+  Allowances allowances_{assemblies_};
+  Overdraft overdraft_{assemblies_, allowances_};
+  std::deque<Request> waiting_;  // By rank.
+  std::vector<Admission> admitted_;
+  uint64_t admitted_bytes_ = 0;  // Of whole items.
+  wire::Share latest_share_;     // By the last writer that has asked the other nodes.
   bool lent_ = false;
 };
 

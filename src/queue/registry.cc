@@ -104,7 +104,7 @@ void Registry::remove(std::string_view name, ItemId id, bool ttl_ended) {
   const Lock lock(mutex_);
   Queue& queue = *open(name, true);
   queue.backlog.remove(id, ttl_ended);
-  queue.quota.serve(queue.bytes_for_limit(), queue.used_at);
+  queue.quota.serve(queue.used_at);
 }
 
 // The lead changes only when a clock has stepped, so that records keep their exact order.
@@ -156,6 +156,7 @@ void Registry::add_part(const wire::PartKey& key, store::Object object) {
   queue.assemblies.add(id, heads_.of(id.partition).self, key,
                        {std::string(object.key()), object.version(), key.parts, key.step},
                        object.size());
+  queue.quota.follow(id);
   queue.describe_seal(id);
 }
 
@@ -173,7 +174,8 @@ void Registry::remove_part(const wire::PartKey& key, store::Object object) {
   Queue& queue = *open(key.queue, true);
   queue.assemblies.remove(id, key.name, object.version(), object.size());
   if (queue.assemblies.find(id) != nullptr) queue.describe_seal(id);
-  queue.quota.serve(queue.bytes_for_limit(), queue.used_at);
+  queue.quota.follow(id);
+  queue.quota.serve(queue.used_at);
 }
 
 void Registry::note_receipt(const wire::ItemKey& seal, PartitionId partition, store::Object object,
@@ -304,6 +306,7 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
   for (auto& [name, queue] : queues_) {
     queue.matcher.set_peers(peers_);
     queue.assemblies.set_led(heads_, now);
+    queue.quota.adopt(heads_);
     for (const PartitionId partition : queue.backlog.partitions()) {
       const auto change =
           std::ranges::lower_bound(changes, partition, {}, &Heads::Change::partition);
@@ -602,7 +605,7 @@ void Registry::tick() {
     auto& [name, queue] = *entry;
     queue.backlog.expire(now);
     queue.matcher.tick(queue.supply(now), now);
-    queue.quota.expire(queue.bytes_for_limit(), now);
+    queue.quota.expire(now);
     collect_due(name, queue, now);
     if (!queue.idle()) queue.used_at = now;
     entry = now - queue.used_at > kForgetAfter ? queues_.erase(entry) : std::next(entry);
@@ -628,9 +631,10 @@ wire::Inspection Registry::inspect(const wire::Inspect& request) {
     queue.used_at = clock_.now();
   }
   queue.assemblies.drop_unfinished(request.min_step);
-  return {queue.stats(clock_.now()), heads_.headed_whole(),
-          request.partitions.empty() ? queue.bytes_for_limit()
-                                     : queue.backlog.bytes_in(request.partitions)};
+  return {
+      queue.stats(clock_.now()), heads_.headed_whole(),
+      request.partitions.empty() ? queue.quota.used() : queue.backlog.bytes_in(request.partitions),
+      queue.quota.finished()};
 }
 
 }  // namespace leasehold::queue

@@ -21,14 +21,13 @@ class Registry {
     Backlog backlog;
     Assemblies assemblies;
     Matcher matcher;
-    Quota quota;
+    Quota quota{backlog, assemblies};
     Time used_at{0};
     uint64_t job = 0;
     uint64_t limit = 0;  // 0 until a writer, a loader or another node has given one.
 
     Supply supply(Time now) const { return {backlog.ready(), backlog.oldest(now)}; }
     QueueStats stats(Time now) const;
-    uint64_t bytes_for_limit() const { return backlog.bytes() + assemblies.expected_bytes(); }
     void describe_seal(AssemblyId id);
     void note_expiring(AssemblyId id);  // If its seal goes, it counts as expired.
     bool empty() const { return backlog.empty() && assemblies.empty(); }

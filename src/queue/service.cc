@@ -463,8 +463,8 @@ void Service::on(Context& /*context*/, const wire::Confirm& request, Waiter& wai
   const bool known = with_queue(request.queue, waiter, [&](Queue& queue, Time now) {
     for (const ItemId id : request.items) queue.backlog.confirm(id);
     queue.matcher.note_put(request.took);
-    queue.quota.end(request.admission);
-    queue.quota.serve(queue.bytes_for_limit(), now);
+    queue.quota.end(request.admission, now);
+    queue.quota.serve(now);
     queue.matcher.dispatch(queue.supply(now), now);
   });
   if (known) waiter.reply(Status::kOk);
@@ -475,16 +475,20 @@ void Service::on(Context& context, const wire::Admit& request, Waiter& waiter) {
     const uint64_t limit = job_of_queue(*engine_, request.queue).limit;
     if (limit != 0 && limit <= request.small_job) return waiter.reply_to<wire::Admit>({limit});
   }
-  const std::array ids{request.item, AssemblyId{request.item.partition, request.weak_hash}};
-  const auto has_ended = [&](AssemblyId id) {
-    return assembler().has_ended(context, request.queue, id);
-  };
-  if (request.item != AssemblyId{} && std::ranges::any_of(ids, has_ended))
-    return waiter.reply_to<wire::Admit>({});
+  const AssemblyId earlier{request.item.partition, request.weak_hash};
+  if (request.item != AssemblyId{}) {
+    if (earlier.partition >= kPartitions || request.parts.size() > wire::kMaxParts)
+      return waiter.reply(Status::kInvalid, 0, "a field of the admission is out of range");
+    if (!engine_->replica.lock(context, earlier.partition).role().is_head())
+      return waiter.reply(Status::kWrongNode);
+    if (assembler().has_ended(context, request.queue, request.item) ||
+        assembler().has_ended(context, request.queue, earlier))
+      return waiter.reply_to<wire::Admit>({});
+  }
   with_queue(request.queue, waiter, [&](Queue& queue, Time now) {
-    const auto is_begun = [&](AssemblyId id) { return queue.assemblies.find(id) != nullptr; };
-    if (std::ranges::any_of(ids, is_begun)) return waiter.reply_to<wire::Admit>({});
-    queue.quota.ask(request, waiter, queue.bytes_for_limit(), now);
+    wire::Admit as_begun = request;
+    if (queue.assemblies.find(earlier) != nullptr) as_begun.item = earlier;
+    queue.quota.ask(as_begun, waiter, now);
   });
 }
 

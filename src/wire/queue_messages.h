@@ -231,7 +231,22 @@ struct Confirm {
 
 struct Admitted {
   uint64_t small_job_limit = 0;  // If it is set, nothing was admitted. See Admit::small_job.
-  LH_FIELDS(m.small_job_limit)
+  bool outdated = false;  // Nothing was admitted, but may be once the other nodes are asked again.
+  LH_FIELDS(m.small_job_limit, m.outdated)
+};
+
+// What one node may head of a queue of parts, by what the others had when a writer asked them.
+struct Share {
+  uint64_t sure = 0;  // Other nodes may be borrowing too, so one that has more admits nothing.
+  uint64_t most = 0;
+  uint64_t finished = 0;  // The same as `most`, if no unfinished item counted.
+  LH_FIELDS(m.sure, m.most, m.finished)
+};
+
+struct PartSize {
+  std::string name;
+  uint64_t size = 0;
+  LH_FIELDS(m.name, m.size)
 };
 
 // Asks for leave to put `bytes` more, such that the node then heads at most `share` of the queue.
@@ -247,14 +262,17 @@ struct Admit {
   uint64_t share = 0;
   Duration wait{0};
   bool tentative = false;  // As in a Put.
-  AssemblyId item;         // If it is made of parts. One that has been begun is always admitted.
+  AssemblyId item;         // If it is made of parts. `parts` then stands for `bytes`.
   uint64_t weak_hash = 0;  // That of `item`, had an earlier release begun it.
   Duration put_wait{0};    // How long the put may then wait for room.
   Others others = Others::kUnasked;
   // If the job's limit is at most this, nothing is admitted, and the reply gives that limit.
   uint64_t small_job = 0;
+  uint32_t wanted = 0;  // The parts that the whole item has.
+  std::vector<PartSize> parts;
+  Share borrowed;  // It stands for `share`, once the others have been asked.
   LH_FIELDS(m.queue, m.id, m.bytes, m.share, m.wait, m.tentative, m.item, m.weak_hash, m.put_wait,
-            m.others, m.small_job)
+            m.others, m.small_job, m.wanted, m.parts, m.borrowed)
 };
 
 // The sum of this over some partitions tells which they are.
@@ -272,7 +290,8 @@ struct Inspection {
   QueueStats stats;     // Of the partitions that the node heads.
   uint64_t headed = 0;  // The sum of their marks.
   uint64_t bytes_for_limit = 0;
-  LH_FIELDS(m.stats, m.headed, m.bytes_for_limit)
+  uint64_t finished_bytes = 0;  // Of those, the items that lack no part.
+  LH_FIELDS(m.stats, m.headed, m.bytes_for_limit, m.finished_bytes)
 };
 
 struct Inspect {

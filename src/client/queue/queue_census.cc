@@ -24,6 +24,7 @@ Census take_census(Call& call, const Routes& routes, const wire::Inspect& questi
     } else {
       stats = answers[i]->stats;
       census.nodes[i].bytes_for_limit = answers[i]->bytes_for_limit;
+      census.nodes[i].finished_bytes = answers[i]->finished_bytes;
       headed += answers[i]->headed;
     }
   }

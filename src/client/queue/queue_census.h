@@ -10,6 +10,7 @@ struct Census {
     uint16_t member;
     Result<QueueStats> stats;
     uint64_t bytes_for_limit = 0;
+    uint64_t finished_bytes = 0;
   };
 
   std::vector<Node> nodes;

@@ -58,7 +58,6 @@ class PartsPut {
       keys_.push_back(wire::PartKey{task.queue, parts.item, parts.names[i], parts.parts,
                                     value.step.value_or(wire::kNoStep), value.format}
                           .text());
-      bytes_ += size_of(value);
       left_.push_back({i});
     }
   }
@@ -87,17 +86,20 @@ class PartsPut {
                    "items of parts need a cluster that has groups of keys turned on"};
     Endpoint* head = routes.head_of(id_.partition);
     wire::Confirm confirm{task_.queue};
-    Result<> admitted = head == nullptr ? Error{Errc::kUnavailable,
-                                                "the node that heads the item's partition is down"}
-                                        : admit(routes, *head, confirm);
-    if (!admitted.ok() && admitted.error().code == Errc::kFull)
-      return refusals_++ > 0 && wait_left() <= 0s ? admitted : Result<>();
-    if (!admitted.ok() && admitted.error().code != Errc::kUnavailable) return admitted;
+    const Result<bool> admitted =
+        head == nullptr
+            ? Error{Errc::kUnavailable, "the node that heads the item's partition is down"}
+            : admit(routes, *head, confirm);
+    if (admitted.ok() && !*admitted) return {};
     if (admitted.ok()) {
       store();
       send_confirm(call_, *head, confirm);  // It also wakes a taker.
-    } else {
+    } else if (admitted.error().code == Errc::kUnavailable) {
       call_.note(admitted.error());
+    } else {
+      const bool asks_again =
+          admitted.error().code == Errc::kFull && (refusals_++ == 0 || wait_left() > 0s);
+      return asks_again ? Result<>() : admitted.error();
     }
     return left_.empty() ? Result<>() : call_.pause();
   }
@@ -106,43 +108,61 @@ class PartsPut {
 
   // Such items are spread as partitions are, and so is their limit. But names spread them unevenly,
   // and they can go nowhere else. So a node that has refused one may use what the others do not.
-  std::pair<uint64_t, Others> share_of_head(const Routes& routes) {
+  Result<> borrow(const Routes& routes, wire::Admit& request) {
     const uint16_t head = routes.way(id_.partition).head;
-    if (refusals_ == 0) return {even_share(routes, head), Others::kUnasked};
-    uint64_t unused = task_.limit;
-    Others others = Others::kWithinTheirShares;
     const Duration timeout = call_.core().placement.silence_timeout(0);
     const Census census =
         take_census(call_, routes, {.queue = task_.queue, .borrows = true}, timeout);
+    wire::Share share{.most = task_.limit, .finished = task_.limit};
+    request.others = Others::kWithinTheirShares;
     for (const Census::Node& node : census.nodes) {
-      if (node.member == head) continue;
-      unused -= std::min(unused, node.bytes_for_limit);
-      if (node.bytes_for_limit > even_share(routes, node.member)) others = Others::kMayBorrow;
+      if (node.member == head) {
+        LH_TRY(node.stats);
+        share.sure = node.bytes_for_limit;
+        continue;
+      }
+      share.most -= std::min(share.most, node.bytes_for_limit);
+      share.finished -= std::min(share.finished, node.finished_bytes);
+      if (node.bytes_for_limit > share_of(task_.limit, routes, node.member))
+        request.others = Others::kMayBorrow;
     }
-    return {unused, others};
+    share.sure += share_of(share.most - std::min(share.most, share.sure), routes, head);
+    request.borrowed = share;
+    return {};
   }
 
-  uint64_t even_share(const Routes& routes, uint16_t member) const {
+  static uint64_t share_of(uint64_t bytes, const Routes& routes, uint16_t member) {
     const uint64_t headed = routes.duties[member].heads;
-    return task_.limit / kPartitions * headed + task_.limit % kPartitions * headed / kPartitions;
+    return bytes / kPartitions * headed + bytes % kPartitions * headed / kPartitions;
   }
 
-  Result<> admit(const Routes& routes, Endpoint& head, wire::Confirm& confirm) {
-    if (task_.limit == 0 || std::ranges::any_of(left_, &Part::in_doubt)) return {};
+  // False if other writers have used the room that it had found, and it should ask again.
+  Result<bool> admit(const Routes& routes, Endpoint& head, wire::Confirm& confirm) {
+    if (task_.limit == 0 || std::ranges::any_of(left_, &Part::in_doubt)) return true;
     const Stopwatch::During phase(call_, Stopwatch::Phase::kLimit);
     const wire::PartKey earlier{.queue = task_.queue, .item = parts_.item, .weak_hash = true};
-    const auto [share, others] = share_of_head(routes);
-    const Duration wait = std::clamp<Duration>(
-        wait_left(), 0s,
+    wire::Admit request{.queue = task_.queue,
+                        .id = confirm.admission = call_.core().next_write_id(),
+                        .share = share_of(task_.limit, routes, routes.way(id_.partition).head),
+                        .item = id_,
+                        .weak_hash = earlier.assembly().hash,
+                        .wanted = parts_.parts};
+    for (const Part& part : left_)
+      request.parts.push_back(
+          {std::string(parts_.names[part.index]), size_of(parts_.values[part.index])});
+    if (refusals_ > 0) LH_TRY(borrow(routes, request));
+    request.put_wait = wait_left();
+    request.wait = std::clamp<Duration>(
+        request.put_wait, 0s,
         std::min<Duration>(refusals_ * kFirstWaitForAShare, kLongestWaitForAShare));
-    confirm.admission = call_.core().next_write_id();
-    Call attempt = call_.one_attempt(wait, call_.core().placement.silence_timeout(0));
-    const Question request(wire::Admit{
-        task_.queue, confirm.admission, bytes_ * parts_.parts / keys_.size(), share, wait,
-        refusals_ == 0 || wait < wait_left(), id_, earlier.assembly().hash, wait_left(), others});
+    request.tentative = refusals_ == 0 || request.wait < request.put_wait;
+    Call attempt = call_.one_attempt(request.wait, call_.core().placement.silence_timeout(0));
     const Question undo(confirm);
-    LH_TRY(ask(attempt, head, request, &undo));
-    return {};
+    const Result<std::string> answer = ask(attempt, head, Question(request), &undo);
+    LH_TRY(answer);
+    const Result<wire::Admitted> admitted = wire::reply_to<wire::Admit>(wire::Status::kOk, *answer);
+    LH_TRY(admitted);
+    return !admitted->outdated;
   }
 
   void store() {
@@ -178,7 +198,6 @@ class PartsPut {
   const QueueParts& parts_;
   const wire::AssemblyId id_;
   std::vector<std::string> keys_;
-  uint64_t bytes_ = 0;
   std::vector<Part> left_;
   int refusals_ = 0;  // For the limit.
   std::vector<Result<bool>> results_;
@@ -189,7 +208,7 @@ class PartsPut {
 std::vector<Result<bool>> put_parts(Core& core, std::string_view queue, uint64_t limit,
                                     const QueueParts& parts, const QueuePutOptions& options) {
   for (const Result<>& valid : {check_wait(options.wait), check_parts(parts)}) {
-    if (!valid.ok()) return {parts.values.size(), valid.error()};
+    if (!valid.ok()) return std::vector<Result<bool>>(parts.values.size(), valid.error());
   }
   Call call(core, options.wait);
   Stopwatch watch(call, "queue put", queue, parts.values.size());
