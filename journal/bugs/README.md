@@ -330,9 +330,11 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [A batch was renewed by one node's TTL](bug-queue-one-ttl-for-a-batch.md)
 - [One node that could not be fetched from blocked every take](bug-queue-one-unfetchable-node.md)
 - [Takes passed over older items in a large cluster](bug-queue-order-at-sixty-nodes.md)
+- [Tokens were trained on another attempt's reward](bug-queue-part-does-not-say-repeat.md)
 - [Items of parts went far over the `limit`](bug-queue-parts-pass-limit.md)
 - [A short pause hid a node's items for 4 s](bug-queue-pause-hides-items.md)
 - [`queue take --peek` set sound items aside](bug-queue-peek-sets-items-aside.md)
+- [A put ended in `InvalidArgument`, and its item was delivered](bug-queue-put-in-doubt-is-invalid.md)
 - [An acknowledged put landed again after its queue was removed](bug-queue-put-lands-after-clear.md)
 - [Ranks got different outcomes after their vote](bug-queue-rank-fails-after-its-vote.md)
 - [The key of a done item read as empty bytes](bug-queue-receipt-reads-as-empty.md)

@@ -1,0 +1,58 @@
+# Parts under a limit
+
+A model that tried the queue as a new user put each group's prompt before its eight answers of 1 MiB. Under a limit of 16 MiB, three nodes admitted
+all 64 prompts, since each stood for an item of 36 bytes. No part of a begun item was ever held back, so the queue went to 22 to 24 times its limit
+and filled the cluster. In four runs of six, no item could then be finished.
+
+Two things are wanted, and they pull against each other. The limit must hold, so some parts must wait. And some begun item must always be able to finish,
+or nothing would make room. The head learns an item's size only as its parts come.
+
+## Options
+
+Only the last was built. The others were worked through on paper.
+
+| Option | Verdict |
+|---|---|
+| Have the first put state the item's size | A sampler seldom knows it, and every program would have to change. It will be a good option to have, but cannot be the default |
+| Count a new item as large as those that were lately finished | It knows nothing at the start, which is when the trial failed. And two abandoned prompts would then block a limit of two items for good |
+| Check each part against the bytes that are stored, and let one item go over | The limit holds. But 64 samplers fill it with one answer each, and then work one at a time. On many nodes, every part would also ask every node |
+| Compute each item's room from its stored parts, with no state | A part that fits in the room raises the mean, and so the room, with no check. It has no bound |
+| Always favour the oldest begun item | Sixty abandoned prompts would have to time out in turn |
+| Pass the favour on when its writer's connection closes | Any writer may put any part, and the command line exits after each |
+| Drop an item whose sampler seems dead | It is the only way to a hard bound through any number of deaths. But it loses parts that were acknowledged, to a guess |
+| **An allowance for each item, and one overdraft for each node** | Chosen |
+
+## The design
+
+An *allowance* is room that the head has set aside for an item: what is stored, and the missing parts at the size of the part that last asked. Parts within it
+never wait and ask no other node, so items of equal parts behave as before. The first answer after a prompt asks for all eight, so room goes to a few items that can finish.
+
+The *overdraft* lets one item go over, by its real bytes only. It passes on in three ways.
+
+- **Its item is done.** A rule of "only while no item is ready" was the first idea. But then a lone writer that finishes each item before the next would get `Full` in the middle of one, which it never did before.
+- **Takers hold every finished item.** Without this, a trainer with `at_least=2` holds the one finished item and waits for a second for ever. Finished items alone must be under the limit, or a taker that wants 1,000 would let all through.
+- **Its item is quiet for 1 s.** A dead sampler and a slow one look the same. With a fixed time, samplers that take 10 s for each part would pass the overdraft every second, and rebuild the bug slowly.
+  So the time doubles when it runs out, and halves when it does not. Each sampler that dies with the overdraft leaves its parts over the limit, until a retry finishes the item, or a `ttl` or `min_step` ends it.
+
+It goes to the oldest item that waits. A worker that serves items in order is then never blocked on a younger one while the overdraft waits for it.
+
+A request names its parts. Otherwise a repeat, or a part that is stored and not yet confirmed, would count twice, and be refused at a full queue.
+
+## Nodes that borrow at once
+
+A refused writer asks every node, and its head may use what the others do not. Each of N heads could take all of that at once. Now the census counts admitted bytes too, and a head is sure only of its
+own part of the free room. Past that it admits one put, and sends the next writer to ask again.
+
+## Results
+
+| Case | Before | After |
+|---|--:|--:|
+| `small_first_parts_multiply_the_limit`: one writer, a limit of two items, three nodes | 23.7 times the limit | 2.0 |
+| `many_samplers_with_small_first_parts_pass_the_limit`: 48 samplers, one dies, a limit of four items, batches of three | 11.4 | 1.6 |
+
+The excess is a few items, whatever the limit. `simulate --parts` now ends with such a crowd. Its first failures were its own: a task that has been interrupted stays so, and
+the simulated network holds a value of under 8 bytes for a second.
+
+## For reservations
+
+A reservation is an allowance that is asked for before any part, with a stated size, a deadline and no shrinking. Unlike these, it must outlast a failover. A bound on items would be one more sum in `Quota::used`.
