@@ -83,8 +83,9 @@ class PartsRun final : private Wiretap {
     if (item.dones > 1) return "was done twice";
     if (item.dones == 0 && !item.done_in_doubt && !item.may_be_stale && !item.may_expire)
       return "had all its parts, and was lost";
+    // The loss of every copy in sync may free the name of an item that has just expired.
     for (const Part& part : item.parts) {
-      if (const char* what = lie_about(part)) return what;
+      if (const char* what = item.may_expire ? nullptr : lie_about(part)) return what;
     }
     return item.complaint;
   }
@@ -139,7 +140,7 @@ class PartsRun final : private Wiretap {
       if (taken.parts[i].name != kNames[i] || put == attempts.end())
         return world_.violate("queue: item {} had the wrong bytes", taken.name);
       put->delivered = true;
-      if (!put->counts) item.complaint = "had a part that was a repeat";
+      if (!put->counts && !item.may_expire) item.complaint = "had a part that was a repeat";
       lowest = std::min(lowest, put->step);
     }
     if (taken.step != lowest || lowest < min_step)
