@@ -17,6 +17,8 @@ That memory ends with its process, so the name was still free if every copy rest
 | Keep the part in the store, and drop it from the queue's index | The head would not remove it, so it could outlast a `clear()`, and end the next item of that name after a restart |
 | **Keep it in both** | Chosen, and the only one built |
 
-**Tests.** The cases `name_of_an_item_that_expires_during_a_stop_is_free` and `name_of_an_expired_item_is_free_after_restarts`. `simulate --parts` no longer excuses a repeat that takes effect after a `ttl`.
+**Tests.** The cases `name_of_an_item_that_expires_during_a_stop_is_free` and `name_of_an_expired_item_is_free_after_restarts`.
+
+**What is left.** Without its excuse for expired items, `simulate --parts` passed 2,499 of 2,500 seeds. In seed 1949 the only copy in sync was wiped, and the part expired on an old copy, which later became the head. An old copy cannot tell whether the name has been freed and used again, and ending the wrong item would lose data. So that case stays, and the excuse with it.
 
 **Cost.** An expired part's memory comes back one write later, or after up to 10 minutes while its partition cannot be written. If the table has no slot for the receipt, one part still goes first.
