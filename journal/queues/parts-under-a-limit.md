@@ -43,6 +43,9 @@ A request names its parts. Otherwise a repeat, or a part that is stored and not 
 A refused writer asks every node, and its head may use what the others do not. Each of N heads could take all of that at once. Now the census counts admitted bytes too, and a head is sure only of its
 own part of the free room. Past that it admits one put, and sends the next writer to ask again.
 
+The simulator then found a queue at 1.7 times its limit in 2 seeds of 1,000. A census that was interrupted counted the other node as empty, and the head admitted all its waiting writers on that word.
+A node that does not answer now counts as using its share.
+
 ## Results
 
 | Case | Before | After |

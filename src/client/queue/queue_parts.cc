@@ -108,32 +108,42 @@ class PartsPut {
 
   // Such items are spread as partitions are, and so is their limit. But names spread them unevenly,
   // and they can go nowhere else. So a node that has refused one may use what the others do not.
+  // Partitions whose heads do not answer count as using their share.
   Result<> borrow(const Routes& routes, wire::Admit& request) {
     const uint16_t head = routes.way(id_.partition).head;
     const Duration timeout = call_.core().placement.silence_timeout(0);
     const Census census =
         take_census(call_, routes, {.queue = task_.queue, .borrows = true}, timeout);
-    wire::Share share{.most = task_.limit, .finished = task_.limit};
+    uint64_t own = 0;
+    uint64_t used_elsewhere = 0;
+    uint64_t finished_elsewhere = 0;
+    uint64_t unheard = routes.ways.size();
     request.others = Others::kWithinTheirShares;
     for (const Census::Node& node : census.nodes) {
-      if (node.member == head) {
-        LH_TRY(node.stats);
-        share.sure = node.bytes_for_limit;
-        continue;
-      }
-      share.most -= std::min(share.most, node.bytes_for_limit);
-      share.finished -= std::min(share.finished, node.finished_bytes);
-      if (node.bytes_for_limit > share_of(task_.limit, routes, node.member))
+      if (!node.stats.ok() &&
+          (node.member == head || node.stats.error().code != Errc::kUnavailable))
+        return node.stats.error();
+      if (!node.stats.ok()) continue;
+      const uint64_t headed = routes.duties[node.member].heads;
+      unheard -= headed;
+      (node.member == head ? own : used_elsewhere) += node.bytes_for_limit;
+      if (node.member == head) continue;
+      finished_elsewhere += node.finished_bytes;
+      if (node.bytes_for_limit > share_of(task_.limit, headed, routes))
         request.others = Others::kMayBorrow;
     }
-    share.sure += share_of(share.most - std::min(share.most, share.sure), routes, head);
-    request.borrowed = share;
+    if (unheard > 0) request.others = Others::kMayBorrow;
+    const uint64_t limit = task_.limit - share_of(task_.limit, unheard, routes);
+    const uint64_t most = limit - std::min(limit, used_elsewhere);
+    request.borrowed = {
+        own + share_of(most - std::min(most, own), routes.duties[head].heads, routes), most,
+        limit - std::min(limit, finished_elsewhere)};
     return {};
   }
 
-  static uint64_t share_of(uint64_t bytes, const Routes& routes, uint16_t member) {
-    const uint64_t headed = routes.duties[member].heads;
-    return bytes / kPartitions * headed + bytes % kPartitions * headed / kPartitions;
+  static uint64_t share_of(uint64_t bytes, uint64_t partitions, const Routes& routes) {
+    const uint64_t all = routes.ways.size();  // A node in no cluster has few.
+    return bytes / all * partitions + bytes % all * partitions / all;
   }
 
   // False if other writers have used the room that it had found, and it should ask again.
@@ -141,9 +151,10 @@ class PartsPut {
     if (task_.limit == 0 || std::ranges::any_of(left_, &Part::in_doubt)) return true;
     const Stopwatch::During phase(call_, Stopwatch::Phase::kLimit);
     const wire::PartKey earlier{.queue = task_.queue, .item = parts_.item, .weak_hash = true};
+    const uint64_t headed = routes.duties[routes.way(id_.partition).head].heads;
     wire::Admit request{.queue = task_.queue,
                         .id = confirm.admission = call_.core().next_write_id(),
-                        .share = share_of(task_.limit, routes, routes.way(id_.partition).head),
+                        .share = share_of(task_.limit, headed, routes),
                         .item = id_,
                         .weak_hash = earlier.assembly().hash,
                         .wanted = parts_.parts};
