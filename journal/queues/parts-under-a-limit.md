@@ -51,7 +51,7 @@ A node that does not answer now counts as using its share.
 | Case | Before | After |
 |---|--:|--:|
 | `small_first_parts_multiply_the_limit`: one writer, a limit of two items, three nodes | 23.7 times the limit | 2.0 |
-| `many_samplers_with_small_first_parts_pass_the_limit`: 48 samplers, one dies, a limit of four items, batches of three | 11.4 | 1.6 |
+| `many_samplers_with_small_first_parts_pass_the_limit`: 48 samplers, one dies, a limit of four items, batches of three | 11.4 | 1.6 and 1.9 in two runs |
 
 The excess is a few items, whatever the limit. `simulate --parts` now ends with such a crowd. Its first failures were its own: a task that has been interrupted stays so, and
 the simulated network holds a value of under 8 bytes for a second.
