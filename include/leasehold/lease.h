@@ -24,6 +24,16 @@ enum class HandOver : uint8_t {
   kLater,  // At Lease::hand_over(). It is for a layer that may yet fail to pass the lease on.
 };
 
+// What became of a whole read of a `reads=k` object. Any number of readers may lease one, and the
+// first k counts have its reads.
+enum class ReadOutcome : uint8_t {
+  kNone,         // No count has been due.
+  kCounted,      // It is one of the k, on every copy.
+  kTooLate,      // Others had the k reads, or the version has gone.
+  kRefused,      // No node took the count in time. Only before the lease's hand-over.
+  kUnconfirmed,  // Nothing could tell in time. It may have counted, or may yet.
+};
+
 // An object's verified bytes. While any copy of a View exists, its memory stays mapped and its
 // lease is held and renewed, even after Lease::release().
 class View {
@@ -42,8 +52,9 @@ class View {
   std::shared_ptr<const client::ViewState> state_;
 };
 
-// Releases itself when it leaves scope. It may be used from any thread, and may outlive its Client.
-// In a forked child it is invalid and releases nothing.
+// Releases itself when it leaves scope, and its read then counts once its last view has gone. It
+// may be used from any thread, and may outlive its Client. In a forked child it is invalid and
+// releases nothing.
 class Lease {
  public:
   Lease(Lease&&) noexcept = default;
@@ -72,9 +83,10 @@ class Lease {
   void hand_over();  // See HandOver. It does not wait, and repeating it is harmless.
 
   Result<> renew();
-  // Waits only for a read to count. Repeating it is harmless. False if the nodes have not confirmed
-  // the count within the client's timeout, so that another reader may be given the object too.
+  // Waits only for a read to count, which it does even if views are open. True if the outcome is
+  // kNone or kCounted. Repeating it is harmless.
   bool release();
+  ReadOutcome outcome() const;
   void release_unread();  // forget_read(), then release().
   void abandon();         // Forgets the lease without releasing it, as a crashed reader would.
 

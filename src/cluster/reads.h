@@ -26,17 +26,14 @@ class Reads {
         earmarks_(earmarks),
         signer_(secret) {}
 
-  // Releases what the search's unanswered attempts were granted. It comes before each lookup, even
-  // one that is then refused.
-  void release_lost_grants(Context& context, const Key& key, const wire::Search& search);
   // The grant's token is still to be signed.
   Answer lookup(Context& context, const wire::Lookup& request, uint64_t hash, wire::Grant& grant);
   // False while a put needs the object as a victim.
   bool grant_lease(const Locked& at, store::Object object, wire::Grant& grant) const;
   // Grants `count` more leases like the one just `granted`, with the sequence numbers after its
   // own. The lock must have been held since.
-  void grant_more(Context& context, const Key& key, const wire::Search& search,
-                  const wire::TokenBytes& granted, uint32_t count);
+  void grant_more(Context& context, const Key& key, const wire::TokenBytes& granted,
+                  uint32_t count);
   // Also counts the lease, of an object of `size` bytes, against that account of `holders`.
   void sign(wire::TokenBytes& bytes, uint16_t account, uint64_t size);
   std::optional<lease::Token> open(const wire::TokenBytes& bytes);

@@ -28,13 +28,12 @@ void Replies::send(uint32_t id, wire::Response response) {
 void Replies::send_read(uint32_t id, Reads::Answer answer) {
   const Status status = answer.status;
   send(id, status, answer.version,
-       status == Status::kWrongNode   ? "the node does not serve that partition now"
-       : status == Status::kUnknown   ? "no complete copy of the key's partition is up"
-       : status == Status::kAskHead   ? "only the head of its partition grants an object with reads"
-       : status == Status::kBeingRead ? wire::kWhyBeingRead
-       : status == Status::kBusy      ? "a write to the key is in flight, or its miss or its read "
-                                        "cannot be recorded on enough copies yet"
-                                      : "");
+       status == Status::kWrongNode ? "the node does not serve that partition now"
+       : status == Status::kUnknown ? "no complete copy of the key's partition is up"
+       : status == Status::kAskHead ? "only the head of its partition grants an object with reads"
+       : status == Status::kBusy    ? "a write to the key is in flight, or its miss or its read "
+                                      "cannot be recorded on enough copies yet"
+                                    : "");
 }
 
 bool Replies::accept_key(uint32_t id, std::string_view key) {

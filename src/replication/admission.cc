@@ -85,7 +85,8 @@ Verdict admit(const Locked& at, const Upload& upload) {
 
 void answer(const Locked& at, const Waiter& waiter, const Operation& op, Status status,
             const wire::Why& why_copy_is_full) {
-  waiter.reply(status, status == Status::kTooOld ? recent_writes(at).encode() : op.version,
+  const bool is_old_write = status == Status::kTooOld && op.kind != Kind::kCount;
+  waiter.reply(status, is_old_write ? recent_writes(at).encode() : op.version,
                status == Status::kFull       ? why_full(at.replica.store(), op.size)
                : status == Status::kCopyFull ? why_copy_is_full
                                              : wire::Why(explain(status)));

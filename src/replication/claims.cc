@@ -2,7 +2,7 @@
 
 #include "base/probe.h"
 #include "replication/chain.h"
-#include "replication/messages.h"
+#include "replication/gone_values.h"
 #include "replication/owed_counts.h"
 #include "replication/read_counts.h"
 
@@ -16,7 +16,6 @@ constexpr Duration kTimeToRejoin = 3s;   // for so long.
 constexpr Duration kStall = 1s;
 constexpr Duration kLongStall = 4s;          // Clients give their connections up after twice this.
 constexpr size_t kMostUntoldLapses = 16384;  // They are told after each tick.
-constexpr size_t kClosedBetweenSweeps = 256;
 
 // Every reader's own deadline has passed by then, and the other copies hear before the lease ends.
 Duration lead_of_a_lapse(const Locked& at) { return at.replica.store().options().timing.skew / 4; }
@@ -57,44 +56,6 @@ bool end_claim(const Locked& at, Version version, uint64_t token, Claim was, Tim
   return was == Claim::kSpent || (was == Claim::kOpen && !close_claim(at, version, token, expiry));
 }
 
-// Gives how many are left.
-size_t drop_expired(const Locked& at, uint32_t slot, ClosedClaims& closed) {
-  const Object object = at.shard.holder_of(slot, closed.stamp);
-  if (!object) closed.tokens.clear();
-  while (!closed.tokens.empty() && !at.shard.claim_of(object, *closed.tokens.begin()))
-    closed.tokens.erase(closed.tokens.begin());
-  return closed.tokens.size();
-}
-
-void sweep_closed_claims(const Locked& at) {
-  CountBooks& books = at.extras.counts;
-  if (books.closed.size() < 2 * books.closed_after_sweep + kClosedBetweenSweeps) return;
-  for (auto each = books.closed.begin(); each != books.closed.end();)
-    drop_expired(at, each->first, each->second) == 0 ? books.closed.erase(each++) : void(++each);
-  books.closed.rehash(2 * books.closed.size() + kClosedBetweenSweeps);
-  books.closed_after_sweep = books.closed.size();
-}
-
-// The lease must be in force.
-void set_claim(const Locked& at, Object object, uint64_t token, Claim claim) {
-  at.shard.set_claim(token, claim);
-  if (claim < Claim::kWithdrawn) return;
-  sweep_closed_claims(at);
-  ClosedClaims& closed = at.extras.counts.closed[object.id()];
-  drop_expired(at, object.id(), closed);
-  closed.stamp = object.slot().stamp.load(std::memory_order_relaxed);
-  closed.tokens.insert(token);
-}
-
-lease::Released release(const Locked& at, Object object, uint64_t token) {
-  auto& closed = at.extras.counts.closed;
-  if (const auto its = closed.find(object.id()); its != closed.end()) {
-    its->second.tokens.erase(token);
-    if (its->second.tokens.empty()) closed.erase(its);
-  }
-  return at.shard.release(object, token);
-}
-
 // What is sent to a node that stalls waits for it in its sockets. What is sent to one that is cut
 // off may be lost with its sender.
 void note_attendance(Attendance& node, Time now, bool is_member) {
@@ -118,27 +79,12 @@ Counting counting_of(const Locked& at, const wire::Count& count) {
   if (count.verified) {
     counting.verified = 1;
     counting.heard = count.heard;
-    counting.in_doubt = count.in_doubt;
     counting.has_waited = count.has_waited;
-    if (count.reads_left > 0) counting.most_left = count.reads_left - 1;
   } else {
     counting.was_last_caller = count.reads_left == 1;
     counting.hold = at.replica.store().options().timing.span();
   }
   return counting;
-}
-
-// The reader of a count that is refused takes a while to find the next head, or exits first.
-void pass_word_on(const Locked& at, const Key& key, const Counting& read) {
-  const Role& role = at.role();
-  const bool is_news = keep_for_head(at, key, read.of, read.most_left);
-  const wire::Notice notice{wire::Notice::What::kReadsLeft, key.text, read.of, role.term,
-                            read.most_left};
-  if (role.head) {
-    tell(at, role.head, notice);
-  } else if (role.next && is_news) {
-    tell(at, role.next, notice);
-  }
 }
 
 }  // namespace
@@ -148,8 +94,8 @@ void take_claim(const Locked& at, Object object, uint64_t token, Claim claim) {
   if (!was || *was >= claim) return;
   const Time expiry = object.slot().lease.expiry();
   if (end_claim(at, object.version(), token, *was, expiry))
-    return set_claim(at, object, token, Claim::kSpent);
-  set_claim(at, object, token, claim);
+    return at.shard.set_claim(token, Claim::kSpent);
+  at.shard.set_claim(token, claim);
   if (claim == Claim::kOpen) open_claim(at, object, token);
   if (claim == Claim::kSpent) owe_ended_leases(at, object.key(), object.version(), 1, expiry);
 }
@@ -157,63 +103,64 @@ void take_claim(const Locked& at, Object object, uint64_t token, Claim claim) {
 bool release_counted(const Locked& at, Object object, uint64_t token) {
   const Version version = object.version();
   const std::optional<Claim> was = at.shard.claim_of(object, token);
-  if (release(at, object, token) != lease::Released::kCounted) return false;
+  if (at.shard.release(object, token) != lease::Released::kCounted) return false;
   const Time expiry = object.slot().lease.expiry();
   end_claim(at, version, token, was.value_or(Claim::kNone), expiry);
   return at.shard.now() >= expiry;
 }
 
 // The first attempt to come here spends the lease, and no other node has been the head since its
-// grant.
-bool take_count(const Locked& at, const Key& key, Object object, uint64_t token,
+// grant. A value that is replaced before the count's turn lasts only as long as its leases.
+bool take_count(const Locked& at, const Key& key, Object object, const lease::Token& token,
                 const wire::Count& count, Waiter waiter) {
   Counting counting = counting_of(at, count);
-  const std::optional<Claim> was = object ? at.shard.claim_of(object, token) : std::nullopt;
-  if (object && count.verified) release(at, object, token);
-  bool was_last = false;
+  const std::optional<Claim> was =
+      object ? at.shard.claim_of(object, token.sequence) : std::nullopt;
+  const bool releases = was && count.verified && !count.keeps_lease;
   if (was) {
-    const Time now = at.shard.now();
-    const Time expiry = object.slot().lease.expiry();
-    was_last = now >= expiry;
     counting.is_first =
         *was != Claim::kSpent && count.floor >= first_version(at.partition.head_since);
-    if (!count.verified) {
-      set_claim(at, object, token, Claim::kSpent);
-      counting.hold = expiry - now;
+    if (counting.is_first && (!at.shard.readable(object) || at.pending_for(key) != nullptr)) {
+      counting.lease = token;
+      counting.owes_release = releases;
     }
+    at.shard.set_claim(token.sequence, Claim::kSpent);
+    if (releases && !counting.owes_release) at.shard.release(object, token.sequence);
+    const Time now = at.shard.now();
+    const Time expiry = object.slot().lease.expiry();
+    if (!count.verified) counting.hold = expiry - now;
     const bool ends =
-        !end_claim(at, count.version, token, *was, expiry) && count.claim == Claim::kOpen;
+        !end_claim(at, count.version, token.sequence, *was, expiry) && count.claim == Claim::kOpen;
     if (ends && counting.is_first && takes_counts(at)) {
       counting.ended = 1;
     } else if (ends) {
       owe_ended_leases(at, key.text, count.version, 1, now + counting.hold);
     }
   }
-  if (count.verified && !takes_counts(at)) pass_word_on(at, key, counting);
   submit(at, {.op = {.kind = Kind::kCount,
                      .id = count.id,
                      .floor = count.floor,
+                     .first_floor = count.first_floor,
                      .key = key.text,
-                     .resent = count.resent,
                      .counting = counting},
               .hash = key.hash,
               .waiter = std::move(waiter)});
-  return was_last;
+  return releases;
+}
+
+void release_after_count(const Locked& at, const Counting& count) {
+  if (!count.owes_release) return;
+  if (const Object object = leased_by(at, count)) at.shard.release(object, count.lease.sequence);
 }
 
 std::optional<uint64_t> renew_counted(const Locked& at, Object object, uint64_t token) {
   const std::optional<Claim> was = at.shard.claim_of(object, token);
   if (!was) return std::nullopt;
   const bool in_tally = end_claim(at, object.version(), token, *was, object.slot().lease.expiry());
-  set_claim(at, object, token, in_tally ? Claim::kSpent : Claim::kWithdrawn);
+  at.shard.set_claim(token, in_tally ? Claim::kSpent : Claim::kWithdrawn);
   const std::optional<uint64_t> fresh = at.shard.renew(object, token);
-  if (fresh && in_tally) set_claim(at, object, *fresh, Claim::kSpent);
+  if (fresh && in_tally) at.shard.set_claim(*fresh, Claim::kSpent);
   return fresh;
-}
-
-uint64_t closed_claims(const Locked& at, Object object) {
-  const auto its = at.extras.counts.closed.find(object.id());
-  return its != at.extras.counts.closed.end() ? drop_expired(at, object.id(), its->second) : 0;
 }
 
 void lapse_claims(const Locked& any) {

@@ -12,15 +12,16 @@
 
 namespace leasehold::replication {
 
-// In all of these, `token` is the sequence number of a lease on `object`.
+// Here, a `token` that is a number is the sequence number of a lease on `object`.
 void take_claim(const Locked& at, store::Object object, uint64_t token, Claim claim);
-// These two say whether they ended the object's last lease. The object may be gone afterwards.
+// Says whether it ended the object's last lease. The object may be gone afterwards.
 bool release_counted(const Locked& at, store::Object object, uint64_t token);
-// It submits the count. `object` is null unless the lease is of this process.
-bool take_count(const Locked& at, const Key& key, store::Object object, uint64_t token,
+// Submits the count, and says whether that releases the lease. `object` is null unless the lease is
+// of this process.
+bool take_count(const Locked& at, const Key& key, store::Object object, const lease::Token& token,
                 const wire::Count& count, Waiter waiter);
-// How many of its leases are in force, but have been spent, given up or renewed.
-uint64_t closed_claims(const Locked& at, store::Object object);
+// For a count that has been judged or refused. See Counting::owes_release.
+void release_after_count(const Locked& at, const Counting& count);
 
 // Gives the new token, which its holder claims once it has it, or nothing if the lease is over.
 std::optional<uint64_t> renew_counted(const Locked& at, store::Object object, uint64_t token);

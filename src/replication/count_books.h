@@ -4,7 +4,6 @@
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/inlined_vector.h>
 
 #include "base/clock.h"
 #include "wire/peer_messages.h"
@@ -46,33 +45,18 @@ struct UnrecordedTally {
   Tally tally;
 };
 
-// One that a wire::Search has had. A batch may have a key more than once.
-struct SearchGrant {
-  uint32_t unanswered = 0;
-  uint32_t slot = 0;
-  uint32_t stamp = 0;
-  uint64_t token = 0;
-};
-
-// The unreleased leases on one object whose Claim is kWithdrawn or kSpent, and some that have since
-// expired. Those come first.
-struct ClosedClaims {
-  uint32_t stamp = 0;  // Of its object's slot.
-  absl::btree_set<uint64_t> tokens;
+// So many writes had been logged in the shard by then.
+struct LogMark {
+  uint64_t writes = 0;
+  Time at{0};
 };
 
 struct CountBooks {
-  // By the search's id and the key's hash.
-  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, absl::InlinedVector<SearchGrant, 1>> grants;
-  size_t grants_after_sweep = 0;
   absl::flat_hash_map<uint32_t, UnrecordedTally> unrecorded;  // By slot.
   absl::flat_hash_map<CountedId, OpenClaims> claims;
   absl::btree_set<std::pair<Time, CountedId>> lapses;
-  absl::flat_hash_map<uint32_t, ClosedClaims> closed;  // By slot.
-  size_t closed_after_sweep = 0;
-  absl::flat_hash_map<uint64_t, Time> awaited_holders;  // Until when, by the key's hash.
-  Time holders_swept_at{0};
   Attendance attendance;
+  std::vector<LogMark> log_marks;  // Oldest first. See gone_values.h.
 
   std::vector<OwedCount> owed;
   Time told_at{0};

@@ -123,6 +123,7 @@ Operation operation_of(const wire::CopyRemove& message) {
   Operation remove = opened(Kind::kRemove, message.envelope);
   remove.id = message.id;
   remove.consumes = message.consumes;
+  remove.tally.latest = message.reads;
   remove.unfound = message.unfound;
   remove.retried = message.retried;
   return remove;
@@ -177,7 +178,8 @@ void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, At
     case Kind::kRemove:
       return links.send(
           peer, op.consumes ? Traffic::kUrgent : Traffic::kLive,
-          frame(wire::CopyRemove{envelope, op.id, op.consumes, op.unfound, op.retried}));
+          frame(wire::CopyRemove{envelope, op.id, op.consumes, op.unfound, op.retried,
+                                 op.consumes ? op.tally.latest : std::vector<AddedCount>()}));
     case Kind::kCount:
       return links.send(
           peer, Traffic::kUrgent,

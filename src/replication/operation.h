@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/checksum.h"
+#include "lease/token.h"
 #include "replication/environment.h"
 #include "replication/key_text.h"
 #include "replication/unconfirmed_bytes.h"
@@ -28,10 +29,11 @@ struct Counting {
   uint32_t most_left = UINT32_MAX;  // Of its reads.
   bool was_last_caller = false;     // All the others had read it before this one's lease.
   bool is_first = false;            // No other attempt can have been taken.
-  bool heard = false;               // For these three, see wire::Count.
-  bool in_doubt = false;
+  bool heard = false;               // For these two, see wire::Count.
   bool has_waited = false;
-  Duration hold{0};  // No copy evicts it within so long.
+  bool owes_release = false;  // Of `lease`, once the count has been judged.
+  lease::Token lease;         // If it is first, and another write may come before it.
+  Duration hold{0};           // No copy evicts it within so long.
 };
 
 // wire/messages.h and wire/peer_messages.h explain the fields.

@@ -81,7 +81,6 @@ void send_owed_counts(const Locked& any) {
 void take_count_notice(const Locked& at, const Key& key, const wire::Notice& notice) {
   Counting counting{.of = notice.version, .is_first = true};
   if (notice.what == What::kReadsLeft) {
-    if (!takes_counts(at)) keep_for_head(at, key, notice.version, notice.number);
     counting.most_left = notice.number;
   } else {
     counting.ended = std::min(notice.number, wire::kMaxReads);

@@ -1,5 +1,5 @@
 // The few counts that have no reader to send them, and that a node must bring to the head itself:
-// claimed leases that ended here, and reads that only its segment knows of.
+// claimed leases that ended here, and reads that an earlier release left in its segment alone.
 //
 // Invariant: ended leases are told at most once, since they are added. What is known of reads only
 // says how few are left, and is repeated. Losing either leaves an object kept for longer.

@@ -105,12 +105,6 @@ struct Continuity {
   bool has_record() const { return unbroken || stands_in; }
 };
 
-// See expect_counts().
-struct AwaitedCounts {
-  Version up_to = 0;
-  Time until{0};
-};
-
 struct alignas(kCacheLine) Partition {
   std::list<Pending> pending;
   bool ready = false;  // It has a part, and holds nothing that is void or pending from before it.
@@ -128,7 +122,6 @@ struct alignas(kCacheLine) Partition {
   // From then on, no head has admitted a write in a term before this copy's `since`.
   Time followed_from = kNever;
   FloorHistory floors;
-  AwaitedCounts awaited_counts;
   std::optional<std::vector<Version>> last_reads;  // From the write log, while it is an old copy.
   RepairJob repair;
   Checkpoint checkpoint;

@@ -4,7 +4,6 @@
 #include "control/timing.h"
 #include "replication/continuity.h"
 #include "replication/owed_counts.h"
-#include "replication/read_counts.h"
 
 namespace leasehold::replication {
 namespace {
@@ -303,8 +302,6 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
   const Role& now = partition.role;
   if (now.term != was.term && (was.duty != Duty::kHead || now.term != was.term + 1))
     partition.head_since = now.term;
-  if (now.is_head() && !was.is_head())
-    expect_counts(partition, store_.state().partitions[id].last_version, shard.now());
   if (now.reads() || now.since == 0) partition.last_reads.reset();
   partition.followed_from = followed_from(was, now, partition.followed_from, shard.now());
   store::PartitionState& state = store_.state().partitions[id];

@@ -6,6 +6,7 @@
 #include "replication/checks.h"
 #include "replication/crowding.h"
 #include "replication/fills.h"
+#include "replication/gone_values.h"
 #include "replication/item_terms.h"
 #include "replication/misses.h"
 #include "replication/range_tombstones.h"
@@ -186,11 +187,13 @@ Verdict apply_remove(const Locked& at, Pending& pending) {
     op.unfound = false;
     pending.result = Status::kOk;
   }
+  if (op.consumes) log_reads(at, op);
   if (!at.shard.remove(pending.key(), op.version, op.unfound ? 0 : op.id)) {
     if (!entry && may_pass_over(at, pending)) return Status::kNoCopy;
     // A merge moves to another node only if its restorer hears that this one is full.
     return ask_for_slots(at) || pending.origin != Origin::kRestore ? Status::kBusy : Status::kFull;
   }
+  if (existed && op.consumes) take_hidden_read(entry);
   if (existed) ++at.shard.counters()[op.consumes ? store::kConsumed : store::kRemoves];
   return std::nullopt;
 }

@@ -184,9 +184,7 @@ void Executor::resume(Task& task) {
   this_thread.task = &task;
   this_thread.cancelled = &task.interrupted_;
   std::swap(this_thread.own_steps, task.own_steps_);
-  std::swap(this_thread.reader, task.reader_);
   const bool finished = task.fiber_->resume();
-  std::swap(this_thread.reader, task.reader_);
   std::swap(this_thread.own_steps, task.own_steps_);
   this_thread.task = nullptr;
   this_thread.cancelled = nullptr;

@@ -54,7 +54,6 @@ class Task : public std::enable_shared_from_this<Task> {
   bool queued_ = false;
   bool in_line_ = false;
   bool own_steps_ = false;
-  uint64_t reader_ = 0;
 };
 
 class Executor {

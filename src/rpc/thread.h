@@ -40,7 +40,6 @@ struct ThreadState {
   Reactor* reactor = nullptr;
   wire::Spinner spinner;
   bool own_steps = false;
-  uint64_t reader = 0;          // See client::Reader.
   Time uninterrupted_until{0};  // See CleaningUp.
 };
 inline constinit thread_local ThreadState this_thread;

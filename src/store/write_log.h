@@ -33,6 +33,8 @@ class WriteLog {
   // Forgets every write, and leaves the horizons to the caller.
   void clear();
 
+  uint64_t added() const { return state_.log_next.load(std::memory_order_relaxed); }
+  uint64_t capacity() const { return entries_.size(); }
   // The version of that write, or 0.
   Version find(PartitionId partition, uint64_t id) const;
   // The versions that were logged with themselves as the id, in rising order.

@@ -99,7 +99,7 @@ enum class Status : uint8_t {
   kNoCopy = 14,        // Between nodes: the old value is gone, and there was no room for the new.
   kCrowded = 15,       // Between nodes: no slot until a checkpoint has dropped some tombstones.
   kAskHead = 16,       // The object has `reads`, so only the head grants it.
-  kBeingRead = 17,     // Reads that are still to be counted may have used the object up.
+  kTooLate = 17,       // The count was not taken: others had the reads, or the value has gone.
   kReserveFirst = 18,  // The put was not stored. It may find room if it reserves on every copy.
   kQueued = 19,        // A Reserve is still in line for room. Send it again.
   kMakingRoom = 20,    // The same, and the node is evicting for it or surveying its room.
@@ -212,31 +212,18 @@ struct Admin {
   LH_FIELDS(m.json)
 };
 
-inline constexpr const char* kWhyBeingRead = "another reader holds the object's last read";
-
 // What a read has learnt from its earlier requests.
 struct Search {
-  // As `own_leases`: the reader has the object from an earlier head, and keeps its place.
-  static constexpr uint32_t kKeepsItsPlace = UINT32_MAX;
-
   // The first Outcome::version, in this term, with which a copy said kBusy. Later writes of the key
   // do not hold the read up.
   Version waited_for = 0;
   // The Outcome::version with which the head has said kAbsent in this term, or 0. A `reads` object
   // up to there has gone from the only copy that grants it, so this copy drops it too.
   Version gone_up_to = 0;
-  bool has_waited = false;       // Long enough for the counts of leases that are not the head's.
   bool head_is_damaged = false;  // Its bytes have failed their checksum, so any copy may grant.
-  // The reader's own on the version of a kBeingRead. They have not ended, and are not waited for.
-  uint32_t own_leases = 0;
-  // Nor are those that its client has left to expire, by their tokens' sequence numbers.
-  std::vector<uint64_t> left_leases;
   // To the holder of a layer: the Outcome::version with which the head has just said kUnknown.
   Version on_layer = 0;
-  uint64_t id = 0;          // Random, and the same in each attempt.
-  uint32_t unanswered = 0;  // Attempts. The grant of one that had fewer was lost, and is released.
-  LH_FIELDS(m.waited_for, m.gone_up_to, m.has_waited, m.head_is_damaged, m.own_leases,
-            m.left_leases, m.on_layer, m.id, m.unanswered)
+  LH_FIELDS(m.waited_for, m.gone_up_to, m.head_is_damaged, m.on_layer)
 
   bool operator==(const Search&) const = default;
 };
@@ -288,24 +275,26 @@ struct Release {  // It has no reply.
   LH_FIELDS(m.token, m.claim)
 };
 
-// Says that a caller has had the whole of a `reads` object. It goes to the head until that answers
-// kOk or kAbsent. With a Header::id of 0, it has no reply.
+// Asks for one of a `reads` object's reads, for a reader that has all its bytes. It goes to the
+// head until that answers kOk or kAbsent, which both mean that it has counted, or kTooLate. kTooOld
+// has a RecentWrites, and means kTooLate if that covers every attempt. With a Header::id of 0, it
+// has no reply.
 struct Count {
   static constexpr Type kType = Type::kCount;
   TokenBytes token{};
   std::string_view key;
   Version version = 0;  // These three are from the grant.
   uint32_t reads_left = 0;
-  Version floor = 0;     // Any attempt that was taken has a higher version. kStale gives a new one.
-  uint64_t id = 0;       // The same in each attempt.
-  bool resent = false;   // Not `verified`, after kStale: an attempt was never refused.
-  bool verified = true;  // It is a read, and releases the lease. Otherwise the lease is spent.
+  Version floor = 0;  // Any attempt that was taken has a higher version. kStale gives a new one.
+  Version first_floor = 0;     // The grant's, if an earlier attempt was never refused. Otherwise 0.
+  uint64_t id = 0;             // The same in each attempt.
+  bool verified = true;        // It is a read. Otherwise the lease is only spent.
+  bool keeps_lease = false;    // It is a read, and the lease is released later.
   Claim claim = Claim::kNone;  // The highest that was made of the lease before.
-  bool heard = false;     // It only says that this read was acknowledged, so its id may be dropped.
-  bool in_doubt = false;  // An earlier attempt was never refused.
+  bool heard = false;  // It only says that this read was acknowledged, so its id may be dropped.
   bool has_waited = false;  // For room in the tally, until the readers there must have died.
-  LH_FIELDS(m.token, m.key, m.version, m.reads_left, m.floor, m.id, m.resent, m.verified, m.claim,
-            m.heard, m.in_doubt, m.has_waited)
+  LH_FIELDS(m.token, m.key, m.version, m.reads_left, m.floor, m.first_floor, m.id, m.verified,
+            m.keeps_lease, m.claim, m.heard, m.has_waited)
 };
 
 struct Renew {

@@ -74,10 +74,11 @@ struct CopyRemove {
   static constexpr Type kType = Type::kCopyRemove;
   Envelope envelope;
   uint64_t id = 0;
-  bool consumes = false;  // It is for an object's last read.
-  bool unfound = false;   // No copy before has found the key, so none has logged the id.
-  bool retried = false;   // An earlier attempt may have found it, under another version.
-  LH_FIELDS(m.envelope, m.id, m.consumes, m.unfound, m.retried)
+  bool consumes = false;          // It is for an object's last read.
+  bool unfound = false;           // No copy before has found the key, so none has logged the id.
+  bool retried = false;           // An earlier attempt may have found it, under another version.
+  std::vector<AddedCount> reads;  // If it consumes: the other reads, whose ids each copy logs too.
+  LH_FIELDS(m.envelope, m.id, m.consumes, m.unfound, m.retried, m.reads)
 };
 
 // The head's tally of the key's value `of`. A joiner that lacks the value answers kNoCopy, and is

@@ -11,8 +11,8 @@
 #include "client/queue/queue_renewer.h"
 #include "client/reads/counts.h"
 #include "client/reads/damaged_copies.h"
-#include "client/reads/own_leases.h"
 #include "client/reads/read_patterns.h"
+#include "client/reads/shown_tokens.h"
 #include "client/writes/abandoned_writes.h"
 #include "client/writes/leftovers.h"
 #include "client/writes/task_writes.h"
@@ -42,7 +42,7 @@ class Core {
   TaskWrites task_writes;
   ReadPatterns read_patterns;
   DamagedCopies damaged_copies;
-  OwnLeases own_leases;
+  ShownTokens shown_tokens;
   Placement placement{salt, router.host()};
   uint64_t closing_job = 0;  // Only a node's own client sets it. See wire::Remove.
 

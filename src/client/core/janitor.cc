@@ -7,7 +7,6 @@
 #include "client/core/unreached.h"
 #include "client/presence.h"
 #include "client/reads/holding.h"
-#include "client/reads/new_heads.h"
 #include "client/reads/own_reads.h"
 
 namespace leasehold::client {
@@ -204,11 +203,8 @@ void Janitor::run() {
     mutex_.unlock();
     renew_due();
     watch_for_cuts();
-    watch_for_new_heads();
     const Duration later = tidy();
     resend_counts();
-    for (Endpoint* node : lost_grants.take_new_nodes())
-      executor_.start([this, node] { lost_grants.name_all(core_, *node); });
     fence_old_writes();
     quiet_looks = later != kNever ? 0 : std::min(quiet_looks + 1, 2);
     const Duration usual = quiet_looks < 2 ? kLookEvery : kIdleLookEvery;
@@ -328,15 +324,6 @@ void Janitor::watch_for_cuts() {
       watched_.erase(node);
     });
   }
-}
-
-void Janitor::watch_for_new_heads() {
-  if (!core_.options.release || core_.own_leases.empty() || std::exchange(following_heads_, true))
-    return;
-  executor_.start([this] {
-    follow_new_heads(core_, executor_);
-    following_heads_ = false;
-  });
 }
 
 void Janitor::confirm_releases(Endpoint& node, Time cutoff) {

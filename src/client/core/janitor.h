@@ -1,7 +1,7 @@
 // A client's work in the background. It renews the leases of open views and long reads, sends the
-// releases that could not leave at once, and the counts that have no answer, names lost grants,
-// fences off abandoned writes, complains of those that it alone cannot reach, trims idle rings, and
-// lets go of dead nodes' segments.
+// releases that could not leave at once, and the counts that have no answer, fences off
+// abandoned writes, complains of those that it alone cannot reach, trims idle rings, and lets go of
+// dead nodes' segments.
 //
 // Invariant: it touches a Holding only under its own mutex, and never waits while it holds that.
 // Each node's chores are tasks of their own, so a silent node delays no other's.
@@ -12,7 +12,6 @@
 
 #include <atomic>
 
-#include "client/reads/lost_grants.h"
 #include "rpc/endpoint.h"
 #include "rpc/executor.h"
 
@@ -46,8 +45,6 @@ class Janitor {
   // Makes a brief attempt, on this thread, to deliver those nodes' releases.
   void confirm(std::span<rpc::Endpoint* const> nodes, Duration limit);
 
-  LostGrants lost_grants;
-
  private:
   class Renewals;
 
@@ -58,7 +55,6 @@ class Janitor {
   void resend_counts();
   void fence_old_writes();
   void watch_for_cuts();
-  void watch_for_new_heads();
   // Also sends again those from before `cutoff` that its reply did not confirm.
   void confirm_releases(rpc::Endpoint& node, Time cutoff);
 
@@ -79,7 +75,6 @@ class Janitor {
   absl::flat_hash_set<rpc::Endpoint*> renewing_;
   absl::flat_hash_set<rpc::Endpoint*> releasing_;
   absl::flat_hash_set<rpc::Endpoint*> watched_;
-  bool following_heads_ = false;
   rpc::Executor executor_;
 };
 

@@ -35,6 +35,7 @@ class CountedRead {
     if (with_offers_) with_offers_->add(runs);
     return last_offer_;
   }
+  bool has_offers() const { return !offers_.empty(); }
   void deliver(Offer offer) {
     if (const auto made = offers_.extract(offer)) add(made.mapped());
   }

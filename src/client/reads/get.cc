@@ -1,6 +1,5 @@
 // The calls that look keys up: get, lease and contains.
 #include <absl/cleanup/cleanup.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <numeric>
 
@@ -21,50 +20,18 @@ using client::Found;
 using client::FoundList;
 using client::Want;
 
-constexpr Duration kSlowCaller = 100ms;  // At finding buffers. That time is not the nodes'.
+constexpr Duration kSlowStep = 100ms;  // At finding buffers, or at counting.
 
 // A wait that is out of range fails the call. This only keeps sums with it from overflowing.
 Duration bounded(Duration wait) { return std::clamp<Duration>(wait, 0s, wire::kMaxDuration); }
 
 using Indices = client::KeyWait::Indices;
 
-// Only a call whose results are leases holds any while it waits. See client::GiveWay.
-template <typename T>
-void give_back(client::Core& core, std::vector<Result<T>>& results, uint64_t above,
-               Indices& given) {
-  if constexpr (std::is_same_v<T, std::optional<Lease>>) {
-    std::vector<Lease> leases;
-    std::vector<client::Holding*> holdings;
-    for (size_t i = 0; i < results.size(); ++i) {
-      if (!results[i].ok() || !*results[i]) continue;
-      client::Holding& holding = client::Internals::holding(**results[i]);
-      if (!holding.grant.counted || holding.key_hash <= above) continue;
-      holding.forget_read();
-      holdings.push_back(&holding);
-      leases.push_back(*std::exchange(*results[i], std::nullopt));
-      given.push_back(i);
-    }
-    client::release_all(core, holdings);
-  }
-}
-
-// The keys that a call must come back to.
-struct Unsettled {
-  Indices missing;  // Before the end of its wait.
-  Indices given_back;
-  Time waits_until = kNever;                // See client::Contention.
-  absl::flat_hash_set<size_t> not_lacking;  // During a batch's wait: settled, or held by others.
-};
-
 // Hands those of the keys that are present to `use`, which leaves in its list the ones to look up
 // again. Errors go into `results`.
 template <typename T, typename Use>
 void settle_window(Call& call, Keys keys, std::span<const size_t> window, Want want, Time until,
-                   std::vector<Result<T>>& results, Unsettled& left, Use& use) {
-  Indices& missing = left.missing;
-  const auto give_way = [&](uint64_t above) {
-    give_back(call.core(), results, above, left.given_back);
-  };
+                   std::vector<Result<T>>& results, Indices& missing, Use& use) {
   FoundList todo(window.size());
   for (size_t i = 0; i < todo.size(); ++i) todo[i].index = window[i];
   Result<> going;
@@ -72,20 +39,13 @@ void settle_window(Call& call, Keys keys, std::span<const size_t> window, Want w
     // A miss is final only if its lookup began after the wait. Another key may hold that up.
     const bool waiting = until > call.started() && boot_time() < until;
     client::CarriedValues values;
-    client::Contention contention{give_way};
-    if (waiting && keys.size() > 1) {
-      for (const Found& item : todo) left.not_lacking.insert(item.index);
-      contention.waits_until = &left.waits_until;
-      contention.lacks_others = left.not_lacking.size() < keys.size();
-    }
-    client::look_up(call, keys, todo, want, &values, &contention);
+    client::look_up(call, keys, todo, want, &values);
     const size_t unsettled = todo.size() + missing.size();
     for (const Found& item : todo) {
       if (item.error) {
         results[item.index] = *item.error;
       } else if (!item.present && waiting) {
         missing.push_back(item.index);
-        if (item.is_a_miss()) left.not_lacking.erase(item.index);
       }
     }
     const auto is_not_there = [](const Found& item) { return !item.present; };
@@ -107,19 +67,17 @@ void for_each_present(Call& call, Keys keys, Want want, Duration wait,
   Indices due(keys.size());
   std::iota(due.begin(), due.end(), 0);
   Result<> going = client::check_wait(wait);
-  Unsettled left;
   while (!due.empty() && going.ok()) {
-    left.missing.clear();
-    for (; !due.empty(); due = std::exchange(left.given_back, {})) {
-      for (std::span<const size_t> rest(due); !rest.empty();) {
-        const std::span window = rest.first(std::min(client::kWindow, rest.size()));
-        settle_window(call, keys, window, want, until, results, left, use);
-        rest = rest.subspan(window.size());
-      }
+    Indices missing;
+    for (std::span<const size_t> rest(due); !rest.empty();) {
+      const std::span window = rest.first(std::min(client::kWindow, rest.size()));
+      settle_window(call, keys, window, want, until, results, missing, use);
+      rest = rest.subspan(window.size());
     }
-    if (!key_wait && left.missing.empty()) return;
+    if (!key_wait && missing.empty()) return;
+    due.clear();
     if (!key_wait) key_wait = std::make_unique<client::KeyWait>(call, keys, until);
-    going = key_wait->wait(left.missing, due);
+    going = key_wait->wait(missing, due);
   }
   for (const size_t index : due) results[index] = going.error();
 }
@@ -147,6 +105,20 @@ void place(const BufferSource& buffers, const FoundList& present,
   }
 }
 
+// A value is the caller's only if its count, if any, is in time. A late one is looked up again,
+// which finds a miss or a newer version.
+Result<> result_of_count(const client::Holding& holding) {
+  switch (holding.outcome()) {
+    case ReadOutcome::kTooLate:
+      return Error{Errc::kLeaseInvalid, "other readers had the object's reads first"};
+    case ReadOutcome::kRefused:
+      return Error{Errc::kUnavailable,
+                   "no node could count the read, so the object is still there"};
+    default:
+      return {};
+  }
+}
+
 // `take` gives the result of a key whose read has passed its check. The leases that it leaves are
 // released. With an `owner`, those that it takes may outlive the client.
 template <typename T, typename Take>
@@ -155,30 +127,47 @@ void get_all(client::Core& core, Keys keys, const BufferSource& buffers, Duratio
              Take take) {
   Call call(core, bounded(wait));
   client::Stopwatch watch(call, "get", keys);
-  bool excused = false;  // Only once, or a read that always fails would be retried for ever.
+  // Each only once, or a read that always fails would be retried for ever.
+  bool excused_buffers = false;
+  bool excused_counts = false;
+  const auto excuse = [&](Time since, bool& excused) {
+    if (const Time now = boot_time(); now - since > kSlowStep && !std::exchange(excused, true))
+      call.progressed(now);
+  };
   for_each_present(call, keys, want, wait, results, [&](FoundList& present) {
     absl::InlinedVector<client::RangeRead, 1> reads(present.size());
-    for (const Found& item : present) item.holding->owner = owner;
+    if (owner) {
+      for (const Found& item : present) item.holding->keep_for_caller(owner);
+    }
     const Time asked = boot_time();
     place(buffers, present, reads);
-    if (const Time now = boot_time(); now - asked > kSlowCaller && !std::exchange(excused, true))
-      call.progressed(now);
+    excuse(asked, excused_buffers);
     client::read_for_caller(call, reads);
-    FoundList again;
     absl::InlinedVector<client::Holding*, wire::kLongestRun> left;
     for (size_t i = 0; i < reads.size(); ++i) {
       Found& item = present[i];
-      if (reads[i].result.ok()) {
+      if (reads[i].result.ok())
         results[item.index] = std::optional(take(item.holding, reads[i].buffer.size()));
-      } else if (reads[i].result.error().code != Errc::kLeaseInvalid) {
-        results[item.index] = reads[i].result.error();
-      } else {
-        call.note(reads[i].result.error());
-        again.push_back({.index = item.index, .turn = item.next_turn()});
-      }
       if (item.holding) left.push_back(item.holding.get());
     }
     client::release_all(core, left);
+    FoundList again;
+    for (size_t i = 0; i < reads.size(); ++i) {
+      const Found& item = present[i];
+      Result<>& result = reads[i].result;
+      if (result.ok() && item.holding && item.holding->grant.counted) {
+        result = result_of_count(*item.holding);
+        excuse(asked, excused_counts);
+      }
+      if (result.ok()) continue;
+      if (result.error().code != Errc::kLeaseInvalid) {
+        results[item.index] = result.error();
+        continue;
+      }
+      call.note(result.error());
+      results[item.index] = std::optional<T>();
+      again.push_back({.index = item.index, .turn = item.next_turn()});
+    }
     present = std::move(again);
   });
 }
@@ -290,7 +279,7 @@ std::vector<Maybe<Lease>> Client::lease_many(Keys keys, Duration wait, HandOver 
     for (Found& item : present) {
       if (wait > 0s && present.size() < keys.size() && !item.holding->grant.counted)
         renewed_while_waiting.emplace_back(*item.holding);
-      item.holding->owner = core;
+      item.holding->keep_for_caller(core);
       leases[item.index] = std::optional(Lease(std::move(item.holding)));
     }
     present.clear();

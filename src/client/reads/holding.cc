@@ -33,20 +33,6 @@ void await_counts_of(Core& core, std::span<Holding* const> holdings,
   if (!core.inherited() && std::ranges::any_of(holdings, is_owed)) core.janitor.wake();
 }
 
-// Only once a read has counted, or another reader could take its place.
-void give_up_places(Core& core, std::span<Holding* const> holdings) {
-  if (!core.own_leases.has_placeholders() || core.inherited()) return;
-  std::vector<std::shared_ptr<Holding>> kept;
-  for (const Holding* each : holdings) {
-    if (each->has_gone() && !each->is_placeholder() && !each->is_count_in_doubt())
-      core.own_leases.find_placeholders(*each, kept);
-  }
-  std::vector<Holding*> placeholders;
-  placeholders.reserve(kept.size());
-  for (const std::shared_ptr<Holding>& each : kept) placeholders.push_back(each.get());
-  if (!placeholders.empty()) release_all(core, placeholders);
-}
-
 void tell_each_node(Core& core, std::span<Holding* const> holdings,
                     std::optional<wire::Release> (Holding::*step)()) {
   const Time now = boot_time();
@@ -62,7 +48,7 @@ void tell_each_node(Core& core, std::span<Holding* const> holdings,
     }
     if (const auto count = holding->take_count()) counts.push_back(*count);
     if (!release) continue;
-    if ((holding->owner || holding->is_placeholder()) && release->claim == Claim::kNone) ++released;
+    if (holding->owner && release->claim == Claim::kNone) ++released;
     counts_follow = counts_follow && release->claim == Claim::kOpen && holding->whole_read() &&
                     holding->check(now + kOutlastsACork).ok();
     holding->endpoint.releases.add({&*release, 1}, now);
@@ -73,7 +59,6 @@ void tell_each_node(Core& core, std::span<Holding* const> holdings,
   if (!nodes.empty()) core.send_releases(nodes, counts_follow);
   if (released > 0) see_releases_off(core, nodes, released);
   if (!counts.empty()) await_counts_of(core, holdings, counts);
-  give_up_places(core, holdings);
 }
 
 }  // namespace
@@ -94,9 +79,9 @@ Holding::Holding(Core& core, Endpoint& endpoint, const Stream& stream, wire::Gra
 
 Holding::~Holding() {
   if (core.inherited()) return;
+  if (token_was_shown_) core.shown_tokens.remove(*this);
   release();
   if (renewal_asked) core.janitor.forget(*this);
-  if (listed_) core.own_leases.list(*this, false);
 }
 
 wire::TokenBytes Holding::token() const {
@@ -139,36 +124,27 @@ Result<> Holding::renew(Call& call) {
 void Holding::replace(const wire::TokenBytes& old, const wire::TokenBytes& fresh, Time asked_at,
                       rpc::Releases::List& due) {
   const Lock lock(mutex_);
-  const bool taken = stage_ != Stage::kGone && !read_.has_counted() && token_ == old;
+  const bool taken = stage_ != Stage::kGone && token_ == old;
   if (taken) {
     expires_at_ = asked_at + grant.ttl;
     deadline_ = expires_at_.count();
     token_ = fresh;
     if (read_.is_claimed()) due.push_back({fresh, Claim::kOpen});
   }
-  const wire::TokenBytes& spare = taken ? old : fresh;
-  core.options.release ? due.push_back({spare}) : core.own_leases.note_unreleased(*this, spare);
+  if (core.options.release) due.push_back({taken ? old : fresh});
 }
 
-void Holding::count_under(std::string_view looked_up, Reader reader) {
-  key = looked_up;
+void Holding::keep_for_caller(std::shared_ptr<Core> client) {
+  owner = std::move(client);
+  if (!grant.counted) return;
   pin();
-  on_its_way_ = listed_ = true;
-  reader_ = reader;
-  core.own_leases.list(*this, true);
+  on_its_way_ = true;
 }
 
-void Holding::hold_place(std::string_view looked_up, const wire::TokenBytes& of, Reader reader) {
-  place_of_ = of;
-  count_under(looked_up, reader);
-}
-
-void Holding::pass_to(Reader reader) {
-  if (reader_.exchange(reader) == reader || !core.own_leases.has_placeholders() || core.inherited())
-    return;
-  std::vector<std::shared_ptr<Holding>> places;
-  core.own_leases.find_placeholders(*this, places);
-  for (const std::shared_ptr<Holding>& place : places) place->reader_ = reader;
+wire::TokenBytes Holding::show_token() {
+  if (grant.counted && !core.inherited() && !token_was_shown_.exchange(true))
+    core.shown_tokens.add(*this);
+  return token();
 }
 
 std::optional<wire::Release> Holding::arrive() {
@@ -210,16 +186,23 @@ void Holding::take_back_if_due() {
 
 void Holding::queue_count(bool verified, Claim claim, uint32_t reads_left) {
   if (added_) core.counts.put_back({*added_});
-  last_count_ = added_ = core.counts.add(endpoint, {granted_at_, expires_at_}, key_hash,
-                                         {.token = token_,
-                                          .key = key,
-                                          .version = grant.version,
-                                          .reads_left = reads_left,
-                                          .floor = grant.floor,
-                                          .id = core.next_write_id(),
-                                          .verified = verified,
-                                          .claim = claim},
-                                         grant.wants_heard);
+  if (verified) outcome_ = std::make_shared<std::atomic<ReadOutcome>>(ReadOutcome::kUnconfirmed);
+  added_ = core.counts.add({.granter = &endpoint,
+                            .hash = key_hash,
+                            .granted_at = granted_at_,
+                            .expires_at = expires_at_,
+                            .wants_heard = verified && grant.wants_heard,
+                            .is_with_caller = read_.is_with_caller(),
+                            .outcome = verified ? outcome_ : nullptr},
+                           {.token = token_,
+                            .key = key,
+                            .version = grant.version,
+                            .reads_left = reads_left,
+                            .floor = grant.floor,
+                            .id = core.next_write_id(),
+                            .verified = verified,
+                            .keeps_lease = verified && stage_ != Stage::kGone && pins_ > 0,
+                            .claim = claim});
 }
 
 void Holding::note_read(const Runs& runs) {
@@ -291,8 +274,9 @@ std::optional<wire::Release> Holding::drop_pin() {
   std::optional<wire::Release> release;
   {
     const Lock lock(mutex_);
-    if (--pins_ > 0) return std::nullopt;
+    --pins_;
     release = take_release();
+    if (pins_ > 0) return std::nullopt;
     spend_if_due();
   }
   core.janitor.stop_renewing(*this);
@@ -309,11 +293,14 @@ void Holding::send(const std::optional<wire::Release>& release) {
   if (release) core.release(endpoint, {&*release, 1});
   if (release && owner && release->claim == Claim::kNone) see_releases_off(core, {{&endpoint}}, 1);
   if (const auto count = take_count()) await_counts_of(core, {{this}}, {*count});
-  give_up_places(core, {{this}});
 }
 
 std::optional<wire::Release> Holding::take_release() {
-  if (stage_ != Stage::kEnding || pins_ > 0) return std::nullopt;
+  if (stage_ == Stage::kHeld || stage_ == Stage::kGone) return std::nullopt;
+  if (pins_ > 0) {
+    if (stage_ == Stage::kReleased && core.options.release && !read_.has_offers()) add_count(true);
+    return std::nullopt;
+  }
   stage_ = Stage::kGone;
   deadline_ = 0;
   if (grant.released) return std::nullopt;
@@ -324,36 +311,50 @@ std::optional<wire::Release> Holding::take_release() {
 
 // For a lease that ends with no release.
 std::optional<wire::Release> Holding::last_claim() {
-  core.own_leases.note_unreleased(*this, token_);
   add_count(false);
   take_back_if_due();
   if (read_.must_withdraw_claim()) return wire::Release{token_, Claim::kWithdrawn};
   return std::nullopt;
 }
 
-bool Holding::count_by(const wire::TokenBytes& token) {
-  const Lock lock(mutex_);
-  return token == token_ && add_count(true);
+void Holding::count() {
+  {
+    const Lock lock(mutex_);
+    add_count(true);
+  }
+  send(std::nullopt);
 }
 
-std::optional<wire::Release> Holding::end() {
+std::optional<wire::Release> Holding::end_as(Stage stage) {
   if (deadline_ == 0 || core.inherited()) return std::nullopt;
   {
     const Lock lock(mutex_);
-    stage_ = std::max(stage_, Stage::kEnding);
-    if (pins_ == 0) return take_release();
+    stage_ = std::max(stage_, stage);
+    if (!on_its_way_) return take_release();
   }
   return arrive();
 }
+
+std::optional<wire::Release> Holding::end() { return end_as(Stage::kReleased); }
 
 void Holding::release() {
   if (deadline_ != 0) send(end());
 }
 
-bool Holding::is_count_in_doubt() const {
-  if (!grant.counted || core.inherited()) return false;
+void Holding::drop() {
+  if (deadline_ != 0) send(end_as(Stage::kDropped));
+}
+
+bool Holding::is_ending() const {
+  if (core.inherited()) return false;
   const Lock lock(mutex_);
-  return last_count_ && !core.counts.is_acknowledged(*last_count_);
+  return stage_ == Stage::kDropped || stage_ == Stage::kReleased;
+}
+
+ReadOutcome Holding::outcome() const {
+  if (!grant.counted || core.inherited()) return ReadOutcome::kNone;
+  const Lock lock(mutex_);
+  return outcome_ ? outcome_->load() : ReadOutcome::kNone;
 }
 
 void Holding::abandon() {

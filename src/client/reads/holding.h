@@ -2,8 +2,8 @@
 //
 // Invariant: its deadline is counted on this machine's clock from before the request was sent, so
 // it ends before the node's does. Its token is released at most once, after it was asked for and
-// nothing pins it any more. A lease on a `reads` object is renewed from its grant until it ends or
-// is handed to a caller, and only then is it claimed.
+// nothing pins it any more. A lease on a `reads` object that is for the program is renewed until it
+// ends or is handed to a caller, and only then is it claimed.
 #pragma once
 
 #include "client/core/call.h"
@@ -43,24 +43,15 @@ class Holding : public std::enable_shared_from_this<Holding> {
   Time renew_at() const;
   // Whether the lease has been in force from its grant until `now`.
   Result<> check(Time now) const;
-  bool is_in_force(Time now) const { return now.count() < deadline_; }
-  // A value that has been read may reach its caller though the lease expires.
-  bool is_on_its_way() const { return on_its_way_; }
-  bool has_gone() const { return deadline_ == 0; }
   Time granted_at() const { return granted_at_; }
   Result<> renew(Call& call);
   // Takes the token that a renewal of `old` gave, and adds to `due` what its node must be told.
   void replace(const wire::TokenBytes& old, const wire::TokenBytes& fresh, Time asked_at,
                rpc::Releases::List& due);
 
-  // For a `reads` object, as its grant comes.
-  void count_under(std::string_view looked_up, Reader reader);
-  // The same, for one that is never read. See new_heads.h.
-  void hold_place(std::string_view looked_up, const wire::TokenBytes& of, Reader reader);
-  bool is_placeholder() const { return place_of_.has_value(); }
-  bool holds_place_of(const Holding& lease) const { return place_of_ == lease.grant.token; }
-  Reader reader() const { return reader_; }
-  void pass_to(Reader reader);  // With its places.
+  // For a lease that the program is to have.
+  void keep_for_caller(std::shared_ptr<Core> client);
+  wire::TokenBytes show_token();  // To the program.
   // Gives the claim to send, if there is one.
   std::optional<wire::Release> hand_over();
   // Ranges that cover the value, in any order, add up to one whole read. See CountedRead.
@@ -75,16 +66,19 @@ class Holding : public std::enable_shared_from_this<Holding> {
   // While pinned, the lease is renewed, and its release waits.
   void pin();
   void unpin();
-  // Gives the release to send, if it is due now. A whole read adds a count instead.
+  // Gives the release to send, if it is due now. A whole read adds a count instead, which waits
+  // only for offers.
   std::optional<wire::Release> end();
-  // Adds the count of a lease that has been read whole, if that is its token. It does not end it.
-  bool count_by(const wire::TokenBytes& token);
+  // Adds the count of a lease that has been read whole. It does not end it.
+  void count();
   // Each count that one of the above has added is given once, to be awaited.
   std::optional<Counts::Ticket> take_count();
   // Sends what one of the above has given, and awaits what it has added.
   void send(const std::optional<wire::Release>& release);
   void release();
-  bool is_count_in_doubt() const;  // It has been added, and no head has acknowledged it.
+  void drop();  // Like release(), but the count waits for the pins too.
+  bool is_ending() const;  // It has been released or dropped, and waits for its pins.
+  ReadOutcome outcome() const;
   void abandon();
 
   Core& core;
@@ -103,10 +97,12 @@ class Holding : public std::enable_shared_from_this<Holding> {
  private:
   enum class Stage : uint8_t {
     kHeld,
-    kEnding,  // It waits for its pins.
-    kGone,    // Released, or abandoned.
+    kDropped,   // It waits for its pins.
+    kReleased,  // The same, but its count does not.
+    kGone,      // Released, or abandoned.
   };
 
+  std::optional<wire::Release> end_as(Stage stage);
   bool add_count(bool verified) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void take_back_if_due() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void queue_count(bool verified, Claim claim, uint32_t reads_left)
@@ -120,9 +116,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   const Time granted_at_;
   std::atomic<int64_t> deadline_;        // 0 once it has gone.
   std::atomic<bool> on_its_way_{false};  // To a caller. One of the pins is then for that.
-  bool listed_ = false;                  // In OwnLeases.
-  std::atomic<Reader> reader_{0};
-  std::optional<wire::TokenBytes> place_of_;  // The first token of that lease.
+  std::atomic<bool> token_was_shown_{false};
   mutable Mutex mutex_;
   wire::TokenBytes token_ ABSL_GUARDED_BY(mutex_);
   Time expires_at_ ABSL_GUARDED_BY(mutex_){deadline_.load()};  // Even once it has gone.
@@ -130,7 +124,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   int pins_ ABSL_GUARDED_BY(mutex_) = 0;
   CountedRead read_ ABSL_GUARDED_BY(mutex_);  // It stays unread unless the object has `reads`.
   std::optional<Counts::Ticket> added_ ABSL_GUARDED_BY(mutex_);
-  std::optional<Counts::Ticket> last_count_ ABSL_GUARDED_BY(mutex_);
+  Counts::Outcome outcome_ ABSL_GUARDED_BY(mutex_);
   std::mutex pinning_;  // Keeps the janitor's set in step with pins_.
 };
 

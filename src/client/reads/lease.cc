@@ -3,7 +3,6 @@
 
 #include "base/error.h"
 #include "client/core/stopwatch.h"
-#include "client/reads/own_reads.h"
 #include "client/reads/read.h"
 #include "client/reads/value_buffer.h"
 #include "rpc/shared_segments.h"
@@ -25,6 +24,11 @@ struct client::ViewState {
 namespace {
 
 using client::Holding;
+
+bool is_in_time(const Holding* holding) {
+  const ReadOutcome outcome = holding->outcome();
+  return outcome == ReadOutcome::kNone || outcome == ReadOutcome::kCounted;
+}
 
 Result<uint64_t> read_one(client::RangeRead read) {
   LH_TRY(read.holding->check(Time(0)));
@@ -75,15 +79,17 @@ void View::forget_read() const { state_->holding->forget_read(); }
 Result<> View::check() const { return client::check_views(*state_->holding); }
 
 Lease& Lease::operator=(Lease&& other) noexcept {
-  if (this != &other) release();
+  if (this != &other && holding_) holding_->drop();
   holding_ = std::move(other.holding_);
   return *this;
 }
 
-Lease::~Lease() { release(); }
+Lease::~Lease() {
+  if (holding_) holding_->drop();
+}
 
 std::string Lease::token() const {
-  const wire::TokenBytes token = holding_->token();
+  const wire::TokenBytes token = holding_->show_token();
   return {token.begin(), token.end()};
 }
 
@@ -134,8 +140,10 @@ Result<> Lease::renew() {
 bool Lease::release() {
   if (!holding_) return true;
   holding_->release();
-  return !holding_->is_count_in_doubt();
+  return is_in_time(holding_.get());
 }
+
+ReadOutcome Lease::outcome() const { return holding_ ? holding_->outcome() : ReadOutcome::kNone; }
 
 bool Lease::will_count() const { return holding_->grant.counted && holding_->whole_read(); }
 
@@ -190,7 +198,7 @@ bool Client::release_many(std::span<Lease* const> leases) const {
     if (lease != nullptr && lease->holding_) holdings.push_back(lease->holding_.get());
   }
   client::release_all(*cores_->core(), holdings);
-  return std::ranges::none_of(holdings, &Holding::is_count_in_doubt);
+  return std::ranges::all_of(holdings, is_in_time);
 }
 
 // A token begins with the incarnation that made it, which is how it finds its node.
@@ -200,9 +208,9 @@ bool Client::release(std::string_view token) const {
   uint64_t incarnation = 0;
   if (!wire::decode(token, release.token)) return true;
   wire::Decoder{token}(incarnation);
-  if (const auto count = core.own_leases.count_by(release.token)) {
-    client::await_counts(core, {*count});
-    return core.inherited() || core.counts.is_acknowledged(*count);
+  if (const std::shared_ptr<Holding> own = core.shown_tokens.holding_of(release.token)) {
+    own->count();
+    if (own->outcome() != ReadOutcome::kNone) return is_in_time(own.get());
   }
   client::Call call(core);
   for (int attempt = 0; attempt < 2; ++attempt) {

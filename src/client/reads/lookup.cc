@@ -1,10 +1,6 @@
 #include "client/reads/lookup.h"
 
-#include <absl/cleanup/cleanup.h>
-#include <absl/container/flat_hash_set.h>
-
 #include <bit>
-#include <map>
 
 #include "base/checksum.h"
 #include "base/error.h"
@@ -12,7 +8,6 @@
 #include "base/recycler.h"
 #include "client/mirrors/mirror.h"
 #include "client/reads/own_reads.h"
-#include "client/reads/stalled.h"
 
 namespace leasehold::client {
 namespace {
@@ -21,10 +16,7 @@ using wire::Status;
 
 constexpr Duration kTimeout = 1s;
 constexpr Duration kLastTimeout = 4s;  // Every copy has failed of late, so all may just be busy.
-// For leases that an earlier head gave, or that this client has left to expire.
-constexpr Duration kWaitForCounts = 1s;
-constexpr Duration kGiveWayAfter = 20ms;  // A reader that waits for nothing has counted by then.
-constexpr uint64_t kNoHash = UINT64_MAX;
+constexpr Duration kSlowAnswer = 20ms;
 constexpr uint64_t kGolden = 0x9e3779b97f4a7c15;
 
 // A node decides for each run of lookups whether they had better be fetched. More than that surely
@@ -47,68 +39,16 @@ class Lookups final : public Conversation {
     stuck_ = false;
     tick_ = wire::tick_of(routes.map);
     asked_.resize(items_.size());
-    if (unanswered_ > 0) disown_earlier_grants();
     for (const Found& item : items_)
       prefetch_to_read(&routes.way(routes.map.partition_of(item.hash)));
     for (size_t i = 0; i < items_.size(); ++i) {
-      if (!items_[i].done && !is_put_off(items_[i]) && !route_straight(routes, i)) route(routes, i);
+      if (!items_[i].done && !route_straight(routes, i)) route(routes, i);
     }
-    lowest_withheld_ = put_off_above_ = kNoHash;
     round_.run();
     if (answered_at_ > asked_at_) call_.core().hedging.note_round(answered_at_ - asked_at_);
     stuck = stuck_;
     return std::any_of(items_.begin(), items_.end(), [](const Found& item) { return !item.done; });
   }
-
-  // Before a pause.
-  void give_way(const Contention* callers) {
-    if (lowest_withheld_ != kNoHash) fail_if_stalled();
-    if (callers != nullptr && callers->waits_until != nullptr &&
-        (callers->lacks_others || std::ranges::any_of(items_, needs_tending)))
-      return leave_withheld(*callers->waits_until);
-    if (lowest_withheld_ == kNoHash || answered_at_ - withheld_at_ < kGiveWayAfter ||
-        call_.gave_up())
-      return;
-    put_off_above_ = lowest_withheld_;
-    std::vector<std::shared_ptr<Holding>> given;
-    std::vector<Holding*> to_release;
-    for (Found& item : items_) {
-      if (!item.holding || !item.holding->grant.counted || item.hash <= put_off_above_) continue;
-      to_release.push_back(given.emplace_back(std::move(item.holding)).get());
-      item = {.index = item.index, .hash = item.hash, .contended = given.back()->grant.version};
-    }
-    release_all(call_.core(), to_release);
-    if (callers != nullptr) callers->give_way(put_off_above_);
-    if (asked_at_ >= waits_until_ && call_.remaining() < call_.core().options.timeout / 4)
-      fail_if_out_of_order();
-  }
-
-  // As it ends. A node must not be made to release a lease that has arrived.
-  void note_lost_grants() {
-    if (maybe_granted_.empty() || call_.core().inherited()) return;
-    absl::flat_hash_set<std::pair<uint64_t, const Endpoint*>> held;
-    for (const Found& item : items_) {
-      if (item.holding) held.insert({item.hash, &item.holding->endpoint});
-    }
-    Janitor& janitor = call_.core().janitor;
-    for (const auto& [asked, silent] : maybe_granted_) {
-      const Found& item = items_[asked.first];
-      // A node that was only passed over as slow keeps its connection, where a late grant is
-      // released.
-      if (held.contains({item.hash, silent.node}) || !(silent.has_failed || item.error)) continue;
-      janitor.lost_grants.add(*silent.node,
-                              {std::string(keys_[item.index]), id_, unanswered_, asked_at_});
-    }
-    janitor.wake();
-  }
-
-  // Whether it has waited for another reader's count, and has yet to ask as one that has.
-  bool is_owed_an_attempt() const {
-    return asked_at_ < waits_until_ && waits_until_ <= boot_time();
-  }
-
-  // As the call runs out of time. Gives whether some keys may have been waiting for their turn.
-  bool stop_putting_off() { return std::exchange(put_off_above_, kNoHash) != kNoHash; }
 
   // The others may have had no second attempt while these were waited for, and get a moment more.
   bool give_up_unanswered(const Error& why) {
@@ -129,66 +69,6 @@ class Lookups final : public Conversation {
     uint32_t copies = 0;       // A bit for each.
     Endpoint* node = nullptr;  // Null if the one to ask is down.
   };
-
-  // One that has left an item's request unanswered.
-  struct Silent {
-    Endpoint* node = nullptr;
-    bool has_failed = false;
-  };
-
-  // A node cannot tell two items of one key apart, so none may say so once another has its grant.
-  void disown_earlier_grants() {
-    absl::flat_hash_set<uint64_t> held;
-    for (const Found& item : items_) {
-      if (item.holding) held.insert(item.hash);
-    }
-    for (Found& item : items_) item.lost = held.contains(item.hash) ? 0 : unanswered_;
-  }
-
-  // A waiting call must watch a missing key, and renew a plain object's lease.
-  static bool needs_tending(const Found& item) {
-    return item.is_a_miss() || (item.holding && !item.holding->grant.counted);
-  }
-
-  void leave_withheld(Time& waits_until) {
-    waits_until = waits_until_ = std::min(waits_until, waits_until_);
-    for (Found& item : items_)
-      item.done |= std::exchange(item.withheld, false) && asked_at_ - withheld_at_ >= kGiveWayAfter;
-  }
-
-  // What its reader has had from earlier calls cannot be given back. Of two such readers that wait
-  // for each other, this one fails first, so that the other need not.
-  void fail_if_out_of_order() {
-    bool holds_higher = false;
-    call_.core().own_leases.for_each([&](const Holding& lease) {
-      holds_higher |= lease.reader() == reader_ && lease.key_hash > lowest_withheld_;
-    });
-    for (Found& item : items_) {
-      if (!holds_higher || item.done || item.hash != lowest_withheld_) continue;
-      item.error =
-          fail(Errc::kUnavailable, "{}, and may be waiting for this one", wire::kWhyBeingRead);
-      item.done = true;
-    }
-  }
-
-  void fail_if_stalled() {
-    std::vector<uint64_t> wanted;
-    for (const Found& item : items_) {
-      if (!item.done && item.withheld) wanted.push_back(item.hash);
-    }
-    if (make_way != nullptr) make_way(reader_, wanted);
-    const StalledReads stalled(call_.core(), reader_);
-    for (Found& item : items_) {
-      if (item.done || !stalled.are_the_last(item.hash, item.contended)) continue;
-      item.error = fail(Errc::kUnavailable, "{}", StalledReads::kWhy);
-      item.withheld = false;
-      item.done = true;
-    }
-  }
-
-  bool is_put_off(const Found& item) const {
-    return item.contended != 0 && item.hash > put_off_above_;
-  }
 
   Path path_of(size_t i) const { return asked_[i].node != nullptr ? Path{asked_[i].node} : Path(); }
 
@@ -309,13 +189,8 @@ class Lookups final : public Conversation {
     const std::string_view key = keys_[items_[i].index];
     const Found& item = items_[i];
     const bool head_lacks = (item.lacking & 1) != 0 && item.up_to >= first_version(item.term);
-    wire::Search search{item.waited_for, head_lacks ? item.up_to : 0, asked_at_ >= waits_until_,
-                        item.head_is_damaged};
-    search.on_layer = std::exchange(items_[i].on_layer, 0);
-    search.id = id_;
-    search.unanswered = item.lost;
-    if (item.contended != 0)
-      call_.core().own_leases.tell(search, reader_, item.hash, item.contended, stream);
+    const wire::Search search{item.waited_for, head_lacks ? item.up_to : 0, item.head_is_damaged,
+                              std::exchange(items_[i].on_layer, 0)};
     if (item.conceding) {
       wire::append_request(stream.out.text(), id, wire::Concede{key, item.term, item.up_to});
     } else if (want_ == Want::kPresence) {
@@ -334,15 +209,12 @@ class Lookups final : public Conversation {
   void on_reply(size_t i, const Reply& reply) override {
     Found& item = items_[i];
     answered_at_ = reply.now;
-    // The node has released what it granted to this item's earlier attempts.
-    if (item.lost > 0 && !item.conceding && reply.status != Status::kBusy)
-      maybe_granted_.erase({i, reply.endpoint.id()});
     if (reply.status == Status::kAbsent) {
       on_absent(i, reply);
     } else if (reply.status == Status::kBusy && !item.conceding) {
       on_busy(item, reply);
-    } else if (reply.status == Status::kAskHead || reply.status == Status::kBeingRead) {
-      on_withheld(item, reply);
+    } else if (reply.status == Status::kAskHead) {
+      on_ask_head(item, reply);
     } else if (reply.status != Status::kOk || item.conceding) {
       const Error error = reply.error();
       call_.note(error);
@@ -363,31 +235,19 @@ class Lookups final : public Conversation {
   void on_grant(Found& item, Holding& holding) {
     const std::string_view key = keys_[item.index];
     holding.key_hash = item.hash;
-    if (item.carried.empty() && worth_mirroring(holding)) holding.key = key;
-    if (holding.grant.counted) holding.count_under(key, reader_);
+    if (holding.grant.counted || (item.carried.empty() && worth_mirroring(holding)))
+      holding.key = key;
     call_.core().read_patterns.note(key, pattern_of(holding.grant));
     item.carried = values_ != nullptr ? values_->keep(item.carried) : Bytes();
   }
 
   // The first way to the head needs no pause. A node that the map wrongly has as the head does.
-  void on_withheld(Found& item, const Reply& reply) {
+  void on_ask_head(Found& item, const Reply& reply) {
     call_.core().read_patterns.note(keys_[item.index], ReadPattern::kCounted);
-    if (reply.status == Status::kBeingRead) on_being_read(item, reply);
     item.at_head = !item.head_is_damaged;
-    if (std::exchange(item.lacking, 0) == 0 && reply.status == Status::kAskHead && item.asked != 0)
-      return;
+    if (std::exchange(item.lacking, 0) == 0 && item.asked != 0) return;
     call_.note(reply.error());
     stuck_ = true;
-  }
-
-  void on_being_read(Found& item, const Reply& reply) {
-    if (wire::Outcome of; wire::decode(reply.body, of)) item.contended = of.version;
-    lowest_withheld_ = std::min(lowest_withheld_, item.hash);
-    item.withheld = true;
-    if (withheld_at_ == Time(0)) withheld_at_ = reply.now;
-    if (waits_until_ != kNever) return;
-    waits_until_ = reply.now + std::clamp<Duration>((call_.deadline() - reply.now) * 3 / 4, 1ns,
-                                                    kWaitForCounts);
   }
 
   void on_busy(Found& item, const Reply& reply) {
@@ -412,15 +272,9 @@ class Lookups final : public Conversation {
   }
 
   void on_failure(size_t i, const Error& error, bool sent) override {
-    Endpoint& node = *asked_[i].node;
-    if (sent && want_ != Want::kPresence) {
-      Silent& silent = maybe_granted_.try_emplace({i, node.id()}, Silent{&node}).first->second;
-      silent.has_failed |= node.failed_at() >= asked_at_ || !node.slow(boot_time());
-    }
     // A client that closes gives a slow node a moment to send such grants.
-    if (sent && error.code == Errc::kInterrupted && boot_time() - asked_at_ >= kGiveWayAfter)
-      node.note_slow(boot_time());
-    if (sent) ++unanswered_;
+    if (sent && error.code == Errc::kInterrupted && boot_time() - asked_at_ >= kSlowAnswer)
+      asked_[i].node->note_slow(boot_time());
     try_again(items_[i], error);
   }
 
@@ -440,21 +294,13 @@ class Lookups final : public Conversation {
   std::span<Found> items_;
   // They are not if the keys are being looked up again, since their reads may fail for ever.
   const bool grants_are_progress_ = items_.size() > 1 && items_[0].turn == 0;
-  const uint64_t id_ = call_.core().next_write_id();
-  const Reader reader_ = this_reader();  // Replies are handled outside the call's task.
   Want want_;
   CarriedValues* values_;
   absl::InlinedVector<Asked, 4> asked_;
-  std::map<std::pair<size_t, NodeId>, Silent> maybe_granted_;  // By item and node.
   Round round_{call_, *this};
   Duration tick_{1};
   Time asked_at_{0};
   Time answered_at_{0};
-  Time withheld_at_{0};                 // For the first time.
-  uint64_t lowest_withheld_ = kNoHash;  // In the last attempt.
-  uint64_t put_off_above_ = kNoHash;
-  Time waits_until_ = kNever;  // For the counts of other readers.
-  uint32_t unanswered_ = 0;    // Requests, of any item.
   bool stuck_ = false;
 };
 
@@ -496,8 +342,7 @@ std::shared_ptr<Holding> hold(Call& call, const Reply& reply, Time asked_at, Byt
                                        reply.stream, std::move(grant), asked_at);
 }
 
-void look_up(Call& call, Keys keys, std::span<Found> items, Want want, CarriedValues* values,
-             const Contention* contention) {
+void look_up(Call& call, Keys keys, std::span<Found> items, Want want, CarriedValues* values) {
   bool any = false;
   for (Found& item : items) {
     item = {.index = item.index, .hash = hash_key(keys[item.index]), .turn = item.turn};
@@ -507,18 +352,12 @@ void look_up(Call& call, Keys keys, std::span<Found> items, Want want, CarriedVa
   }
   if (!call.core().counts.empty()) await_own_counts(call, items);
   Lookups lookups(call, keys, items, want, values);
-  const absl::Cleanup at_end = [&] { lookups.note_lost_grants(); };
   Result<> going;
   while (any && going.ok()) {
     const Result<std::shared_ptr<const Routes>> routes = call.core().router.routes(call);
     bool stuck = false;
     if (routes.ok() && !lookups.attempt(**routes, stuck)) return;
-    lookups.give_way(contention);
-    if (std::ranges::all_of(items, &Found::done)) return;
     going = !routes.ok() ? Result<>(routes.error()) : stuck ? call.pause() : Result<>();
-    if (!going.ok() && going.error().code == Errc::kUnavailable && routes.ok() &&
-        (lookups.stop_putting_off() || lookups.is_owed_an_attempt()))
-      going = {};
     if (!going.ok() && lookups.give_up_unanswered(going.error())) {
       call.progressed(boot_time());
       going = {};

@@ -1,9 +1,5 @@
 // Finds keys. Any in-sync copy may answer, but each evicts on its own, so a key is a miss only when
-// every one of them lacks it. Only the head grants a `reads` object, and it may ask the lookup to
-// wait for other readers.
-//
-// Invariant: a call that has waited long for a key has taken no `reads` object with a higher hash.
-// So no two calls wait for each other, unless one still waits for a key that is not stored.
+// every one of them lacks it. Only the head grants a `reads` object.
 #pragma once
 
 #include "client/core/round.h"
@@ -16,7 +12,6 @@ struct Found {
   // It is never 0 again, since the first turn prefers this host. Any usual number of copies divides
   // 120.
   uint8_t next_turn() const { return turn % 120 + 1; }
-  bool is_a_miss() const { return done && !present && !error && lacking != 0; }
 
   size_t index = 0;  // Into the caller's keys.
   std::optional<Error> error;
@@ -29,10 +24,7 @@ struct Found {
   uint32_t lacking = 0;    // A bit for each copy that has said so, in that term.
   Version up_to = 0;       // See wire::Concede.
   Version waited_for = 0;  // See wire::Search.
-  Version contended = 0;   // The last that was withheld for other readers, or given back to them.
   Version on_layer = 0;    // For its next attempt only. See wire::Search.
-  uint32_t lost = 0;       // Its wire::Search::unanswered.
-  bool withheld = false;   // In its last attempt.
   bool at_head = false;    // A copy has said that the object has `reads`.
   bool head_is_damaged = false;
   bool conceding = false;
@@ -53,20 +45,9 @@ enum class Want : uint8_t {
 
 Result<> check_wait(Duration wait);
 
-// What a call with several lookups does about keys that other readers hold.
-struct Contention {
-  // Gives back the `reads` objects that it has had already, above that hash.
-  absl::FunctionRef<void(uint64_t hash)> give_way;
-  // Set during its `wait`. This keeps the end of the wait for counts.
-  Time* waits_until = nullptr;
-  // Whether it may lack keys besides these. It must not lose sight of one that it lacks, so a held
-  // key is then missing for now, and nothing is given back.
-  bool lacks_others = false;
-};
-
 // Settles each item as present, missing or failed. To want a value, it needs `values`.
 void look_up(Call& call, Keys keys, std::span<Found> items, Want want,
-             CarriedValues* values = nullptr, const Contention* contention = nullptr);
+             CarriedValues* values = nullptr);
 
 // Null if the node's grant makes no sense. `value` is set to what it carried, within the reply.
 std::shared_ptr<Holding> hold(Call& call, const Reply& reply, Time asked_at,

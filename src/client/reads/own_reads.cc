@@ -11,7 +11,7 @@ namespace {
 
 constexpr Duration kLongestClose = 10s;  // It outlasts a failover or a restart.
 // Otherwise each of a thousand leases that are dropped in turn would wait for the same dead node.
-// Only a lease that has expired is given up so soon, since it no longer keeps other readers away.
+// Only a lease that has expired is given up so soon.
 constexpr Duration kTryInOutage = 100ms;
 
 // One attempt at each count, but for those of a partition that has just refused one.

@@ -1,6 +1,6 @@
 // Brings a client's counts to the heads.
 //
-// Invariant: whatever makes a read count returns only once the count is acknowledged, on any thread
+// Invariant: whatever makes a read count returns only once the count is answered, on any thread
 // and whatever interrupts it. Only an outage that outlasts the client's timeout ends the wait. The
 // janitor then goes on sending the count, as does any later call that touches the key.
 #pragma once
@@ -15,7 +15,7 @@ void await_counts(Core& core, const Counts::Tickets& tickets);
 inline void (*around_awaiting_counts)(absl::FunctionRef<void()>) =
     [](absl::FunctionRef<void()> wait) { wait(); };
 
-// Sends them until each is acknowledged, or the call ends.
+// Sends them until each is answered, or the call ends.
 Result<> deliver_counts(Call& call, Counts::Tickets tickets);
 // The same for all counts, as the client closes.
 void deliver_last_counts(Core& core);
