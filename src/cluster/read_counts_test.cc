@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "cluster/test_node.h"
+#include "wire/recent_writes.h"
 
 namespace leasehold::cluster {
 namespace {
@@ -31,8 +32,7 @@ class ReadCounts : public OneNode {
   }
 
   lease::Token lease() {
-    EXPECT_EQ(look_up({.has_waited = true, .own_leases = wire::Search::kKeepsItsPlace}),
-              Status::kOk);
+    EXPECT_EQ(look_up(), Status::kOk);
     return std::bit_cast<lease::Token>(grant_.token);
   }
 
@@ -55,16 +55,33 @@ class ReadCounts : public OneNode {
     engine_.reads.release(here, {&token, 1});
   }
 
-  // It claims to have found many reads left, so that only adding it can use the object up.
   wire::Count count_of(const lease::Token& token) {
     wire::Count count{
-        std::bit_cast<wire::TokenBytes>(token), key_.text, kVersion, 1000, grant_.floor, ++ids_};
+        std::bit_cast<wire::TokenBytes>(token), key_.text, kVersion, 1000, grant_.floor, 0, ++ids_};
     engine_.reads.sign(count.token, 0, 0);
     return count;
   }
   // Of a lease that the head of term 1 granted.
   wire::Count earlier_count(uint64_t id, uint32_t reads_left) const {
-    return {{}, key_.text, kVersion, reads_left, kVersion, id, true};
+    return {{}, key_.text, kVersion, reads_left, kVersion, 0, id};
+  }
+  // An earlier attempt has had no answer.
+  static wire::Count again(wire::Count count) {
+    count.first_floor = count.floor;
+    return count;
+  }
+  bool has_counted(const wire::Count& count) {
+    const std::optional<Status> status = complete(count);
+    return status == Status::kOk || status == Status::kAbsent;
+  }
+  void overwrite() {
+    write({.id = ++ids_, .retention = {.reads = 1}});
+    next_copy_answers(Status::kOk);
+  }
+  bool is_freed(const lease::Token& token) {
+    return !store::Guard(*store_)
+                .lock(token.slot % store::kShards)
+                .holder_of(token.slot / store::kShards, token.generation);
   }
   std::shared_ptr<Answer> begin(const wire::Count& count) {
     auto answer = std::make_shared<Answer>();
@@ -237,7 +254,7 @@ TEST_F(ReadCounts, OnlyAHeadThatCanReplicateTheCountGrants) {
   EXPECT_EQ(look_up({.head_is_damaged = true}), Status::kOk);
   EXPECT_EQ(contains(), Status::kOk);
   adopt(with_old_copy(2, {in_sync(0)}), 1);
-  EXPECT_EQ(look_up({.has_waited = true}), Status::kBusy);
+  EXPECT_EQ(look_up(), Status::kBusy);
   EXPECT_EQ(complete(earlier_count(8, 9)), Status::kBusy);
 }
 
@@ -254,75 +271,141 @@ TEST_F(ReadCounts, ACountIsAcknowledgedOnceTheNextCopyHasItAndTheLastIsARemove) 
   }
 }
 
-TEST_F(ReadCounts, ALookupWaitsWhileUnreleasedLeasesCouldUseTheReadsThatAreLeft) {
+TEST_F(ReadCounts, AnyNumberAreGrantedAndTheFirstCountsHaveTheReads) {
   store_as_head({.reads = 2});
-  const lease::Token old = lease();
-  run_for(10s);
-  EXPECT_EQ(look_up(), Status::kOk);
-  EXPECT_EQ(look_up(), Status::kBeingRead);
-  release(old);
-  EXPECT_EQ(look_up(), Status::kOk);
-}
-
-TEST_F(ReadCounts, ALookupWaitsForAsLongAsSuchALeaseLasts) {
-  store_as_head({.reads = 1});
-  lease();
-  run_for(30s);
-  EXPECT_EQ(look_up({.has_waited = true}), Status::kBeingRead);
-  run_for(1s);
-  EXPECT_EQ(look_up(), Status::kOk);
-}
-
-TEST_F(ReadCounts, ALookupPassesTheLeaseThatItNamesAndNoOther) {
-  store_as_head({.reads = 1});
-  const lease::Token left = lease();
-  const wire::Search search{.has_waited = true, .left_leases = {left.sequence}};
-  EXPECT_EQ(look_up({.has_waited = true, .left_leases = {0, UINT64_MAX}}), Status::kBeingRead);
-  EXPECT_EQ(look_up(search), Status::kOk);
-  EXPECT_EQ(look_up(search), Status::kBeingRead);
-  release(left);
-  EXPECT_EQ(look_up(search), Status::kBeingRead);
-}
-
-TEST_F(ReadCounts, ASpentLeaseHidesNoOtherOfItsWindow) {
-  store_as_head({.reads = 1});
-  wire::Count spent = count_of(lease());
-  spent.verified = false;
-  EXPECT_EQ(complete(spent), Status::kOk);
-  EXPECT_EQ(look_up(), Status::kOk);
-  const auto second = std::bit_cast<lease::Token>(grant_.token);
-  EXPECT_EQ(look_up(), Status::kBeingRead);
-  release(second);
-  EXPECT_EQ(look_up(), Status::kOk);
-}
-
-TEST_F(ReadCounts, NorOneThatIsOlder) {
-  store_as_head({.reads = 2});
-  lease();
-  run_for(1s);
-  for (int i = 0; i < 2; ++i) {
-    wire::Count spent = count_of(lease());
-    spent.verified = false;
-    EXPECT_EQ(complete(spent), Status::kOk);
+  std::vector<wire::Count> counts;
+  for (int i = 0; i < 5; ++i) counts.insert(counts.begin(), count_of(lease()));
+  for (const bool is_retry : {false, true}) {
+    for (size_t i = 0; i < counts.size(); ++i) {
+      const wire::Count count = is_retry ? again(counts[i]) : counts[i];
+      EXPECT_EQ(has_counted(count), i < 2) << i;
+    }
   }
-  run_for(1s);
-  EXPECT_EQ(look_up(), Status::kOk);
-  EXPECT_EQ(look_up(), Status::kBeingRead);
 }
 
-TEST_F(ReadCounts, ALookupWaitsForACountThatIsQueuedBehindAnother) {
-  store_as_head({.reads = 2});
+TEST_F(ReadCounts, ACountIsNotTooLateUntilTheLastReadHasReachedTheNextCopy) {
+  store_as_head({.reads = 1});
+  const lease::Token token = lease();
+  const wire::Count late = count_of(token);
   begin(count_of(lease()));
-  begin(count_of(lease()));
-  EXPECT_EQ(look_up(), Status::kBeingRead);
+  const auto answer = begin(late);
+  EXPECT_EQ(answer->status, std::nullopt);
+  next_copy_answers(Status::kOk);
+  EXPECT_EQ(answer->status, Status::kTooLate);
+  EXPECT_TRUE(is_freed(token));
 }
 
-TEST_F(ReadCounts, ANewHeadGivesReadersAMomentToSendTheirCountsAgain) {
+TEST_F(ReadCounts, ANewHeadGrantsAtOnceAndTheOldHeadsReaderIsThenTooLate) {
   store_as_last_copy({.reads = 1});
   take_over();
-  EXPECT_EQ(look_up(), Status::kBeingRead);
-  run_for(500ms);
-  EXPECT_EQ(look_up(), Status::kOk);
+  read(lease(), Claim::kNone);
+  EXPECT_EQ(complete(again(earlier_count(8, 1))), Status::kTooLate);
+}
+
+TEST_F(ReadCounts, TheRemoveOfTheLastReadNamesEveryRead) {
+  store_as_head({.reads = 3});
+  for (const uint64_t id : {7, 8, 9}) complete(earlier_count(id, 3));
+  EXPECT_EQ(sent_.id, 9U);
+  ASSERT_EQ(sent_.tally.latest.size(), 2U);
+  EXPECT_TRUE(sent_.tally.latest[0].is(7) && sent_.tally.latest[1].is(8));
+}
+
+TEST_F(ReadCounts, ASuccessorKnowsWhoHadTheReadsOfAnObjectThatHasGone) {
+  store_as_last_copy({.reads = 2});
+  write({.kind = Kind::kRemove,
+         .origin = Origin::kChain,
+         .id = 9,
+         .version = kVersion + 2,
+         .tally = {.latest = {{8 | AddedCount::kUnheard, kVersion + 1}}},
+         .consumes = true});
+  take_over();
+  EXPECT_TRUE(has_counted(again(earlier_count(8, 2))));
+  EXPECT_TRUE(has_counted(again(earlier_count(9, 2))));
+  EXPECT_EQ(complete(again(earlier_count(10, 2))), Status::kTooLate);
+}
+
+TEST_F(ReadCounts, AReadThatIsFoundInTheLogGoesDownTheChainAgain) {
+  store_as_head({.reads = 1});
+  complete(earlier_count(8, 1));
+  sent_ = {};
+  const auto answer = begin(again(earlier_count(8, 1)));
+  EXPECT_EQ(answer->status, std::nullopt);
+  EXPECT_TRUE(sent_.consumes && sent_.tally.latest.at(0).is(8));
+}
+
+TEST_F(ReadCounts, AHeadThatJoinedLaterSaysHowFarBackItCanTell) {
+  adopt({2, {in_sync(1), joining(0, 2)}});
+  adopt({3, {in_sync(0, 2), in_sync(1)}});
+  run_for(20s);
+  EXPECT_EQ(complete(earlier_count(8, 1)), Status::kTooLate);
+  const auto answer = begin(again(earlier_count(8, 1)));
+  ASSERT_EQ(answer->status, Status::kTooOld);
+  EXPECT_TRUE(wire::RecentWrites::decode(answer->version).covers(10s));
+  EXPECT_FALSE(wire::RecentWrites::decode(answer->version).covers(21s));
+}
+
+TEST_F(ReadCounts, SoDoesOneWhoseLogHasTurnedOver) {
+  store_as_head({.reads = 1});
+  complete(earlier_count(8, 1));
+  run_for(1min);
+  for (int half = 0; half < 3; ++half) {
+    for (uint64_t i = 0; i < memory_.geometry().log_entries / 2; ++i) {
+      Context here = context();
+      const Locked at = engine_.replica.lock(here, key_);
+      at.shard.log().add(at.id, ++ids_, engine_.replica.next_version(at));
+    }
+    run_for(10s);
+  }
+  const auto answer = begin(again(earlier_count(8, 1)));
+  ASSERT_EQ(answer->status, Status::kTooOld);
+  EXPECT_TRUE(wire::RecentWrites::decode(answer->version).covers(20s));
+  EXPECT_FALSE(wire::RecentWrites::decode(answer->version).covers(31s));
+}
+
+TEST_F(ReadCounts, AReplacedValueGivesTheReadsThatItHadLeftAndNoMore) {
+  store_as_head({.reads = 2});
+  read(lease(), Claim::kNone);
+  const wire::Count first = count_of(lease());
+  const lease::Token token = lease();
+  const wire::Count second = count_of(token);
+  overwrite();
+  EXPECT_EQ(complete(first), Status::kOk);
+  EXPECT_EQ(complete(second), Status::kTooLate);
+  EXPECT_TRUE(is_freed(token));
+  EXPECT_EQ(complete(again(first)), Status::kOk);
+  EXPECT_EQ(tally(), Tally{});
+}
+
+TEST_F(ReadCounts, AValueThatIsReplacedWhileItsCountWaitsStillGivesItsRead) {
+  store_as_head({.reads = 1});
+  const lease::Token token = lease();
+  write({.id = 2});
+  const auto answer = begin(count_of(token));
+  next_copy_answers(Status::kOk);
+  EXPECT_EQ(answer->status, Status::kOk);
+  EXPECT_TRUE(is_freed(token));
+}
+
+TEST_F(ReadCounts, AReplacedValueGivesNoReadIfAnotherNodeHasBeenTheHead) {
+  store_as_head({.reads = 1});
+  const wire::Count count = count_of(lease());
+  adopt({3, {in_sync(1), in_sync(0)}});
+  take_over();
+  overwrite();
+  EXPECT_EQ(complete(count), Status::kTooLate);
+}
+
+TEST_F(ReadCounts, ACountCanLeaveItsLeaseInForceAndIsStillAddedOnce) {
+  store_as_head({.reads = 2});
+  const lease::Token token = claim(lease());
+  wire::Count count = count_of(token);
+  count.keeps_lease = true;
+  count.claim = Claim::kOpen;
+  for (const wire::Count& attempt : {count, again(count)})
+    EXPECT_EQ(complete(attempt), Status::kOk);
+  EXPECT_TRUE(renew(token));
+  run_for(1min);
+  EXPECT_EQ(tally(), (Tally{1, 1, 1}));
 }
 
 TEST_F(ReadCounts, ACountThatIsRepeatedOrComesAfterItsLeaseIsAddedOnce) {
@@ -384,9 +467,8 @@ TEST_F(ReadCounts, AReadThatHasWaitedTakesThePlaceOfSilentReadersWhoAreNotAddedA
     EXPECT_EQ(complete(count), Status::kOk);
   }
   for (const uint64_t id : {1U, 77U, kAdded}) {
-    wire::Count again = earlier_count(id, 9000);
-    again.in_doubt = true;
-    EXPECT_EQ(deliver(again), Status::kOk);
+    const std::optional<Status> status = deliver(again(earlier_count(id, 9000)));
+    EXPECT_EQ(status, id == 1 ? Status::kTooOld : id == 77 ? Status::kOk : Status::kTooOld);
   }
   EXPECT_EQ(tally().verified, kAdded + 10);
 }
@@ -470,12 +552,12 @@ TEST_F(ReadCounts, ALongRunOfOverlappingReadsIsCountedExactly) {
   EXPECT_FALSE(entry());
 }
 
-TEST_F(ReadCounts, ARefusedCountTakesEffectThoughItsReaderNeverSendsItAgain) {
+TEST_F(ReadCounts, ARefusedCountUsesNoRead) {
   store_as_last_copy({.reads = 1});
   EXPECT_EQ(begin(earlier_count(8, 1))->status, Status::kWrongNode);
   take_over();
-  run_for(200ms);
-  EXPECT_FALSE(entry());
+  run_for(1min);
+  EXPECT_EQ(tally(), Tally{});
 }
 
 TEST_F(ReadCounts, ARefusedCountThatIsSentAgainCountsOnce) {
@@ -485,13 +567,6 @@ TEST_F(ReadCounts, ARefusedCountThatIsSentAgainCountsOnce) {
   complete(earlier_count(8, 2));
   run_for(200ms);
   EXPECT_EQ(tally(), (Tally{1, 1, 1}));
-}
-
-TEST_F(ReadCounts, ALookupWaitsOnlyForTheLeasesOfOthers) {
-  store_as_head({.reads = 1});
-  lease();
-  EXPECT_EQ(look_up({.own_leases = 1}), Status::kOk);
-  EXPECT_EQ(look_up({.own_leases = 1}), Status::kBeingRead);
 }
 
 TEST_F(ReadCounts, ALastReadFreesThatVersionAndNoOther) {
@@ -552,14 +627,24 @@ TEST_F(ReadCounts, AClaimedLeaseCountsThoughItsHeadHasMovedUnderIt) {
   EXPECT_TRUE(evictable());
 }
 
-TEST_F(ReadCounts, ReadsThatOneCopyAloneHasCountedAreToldAndAreNotAddedAgain) {
+TEST_F(ReadCounts, ReadsThatAnEarlierReleaseLeftOnOneCopyAreToldAndAreNotAddedAgain) {
   store_as_last_copy({.reads = 3});
-  hear_count(8, {2, 2, 2});
+  hear_count(8, {0, 0, 2});
   hear_count(9, {1, 1, 1});
   EXPECT_EQ(tally(), (Tally{1, 1, 2}));
   run_for(200ms);
   EXPECT_EQ(noticed_, What::kReadsLeft);
   EXPECT_EQ(notice_number_, 1U);
+}
+
+// Its reader sends it again, and must not find that it has lost to itself.
+TEST_F(ReadCounts, AReadThatOneCopyAloneHasListedIsDropped) {
+  store_as_last_copy({.reads = 2});
+  hear_count(8, {1, 1, 1, 0, 1, 0, {{8, kVersion + 1}}});
+  hear_count(9, {});
+  run_for(200ms);
+  EXPECT_EQ(tally(), Tally{});
+  EXPECT_EQ(noticed_, std::nullopt);
 }
 
 TEST_F(ReadCounts, TheNotesOfAStandInOfAnEarlierReleaseAreToldToTheHead) {

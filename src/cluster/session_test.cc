@@ -207,16 +207,6 @@ TEST_F(Runs, LookupsPastTheBoundOnRepliesAreBusyTakeNoLeaseAndSucceedWhenAskedAg
   EXPECT_EQ(store_.count(store::kReleases), 64U);
 }
 
-TEST_F(Runs, ALookupThatComesTooLateStillReleasesTheGrantThatItHasLost) {
-  ASSERT_TRUE(store_.put("key", "value", {.reads = 1}));
-  clock_.advance(10s);
-  SetUp();
-  ASSERT_EQ(look_up({{.key = "key", .search = {.id = 1}}}).at(0).status, wire::Status::kOk);
-  const wire::Lookup late{.key = "key", .deadline = 1, .search = {.id = 1, .unanswered = 1}};
-  ASSERT_EQ(look_up({late}).at(0).status, wire::Status::kBusy);
-  EXPECT_FALSE(leased());
-}
-
 TEST_F(Runs, EachLookupGetsItsOwnAnswerHoweverTheStreamIsCut) {
   const std::map<std::string_view, std::string> values{{"a", test_value(1, 10)},
                                                        {"b", test_value(2, 8000)}};
@@ -297,7 +287,7 @@ TEST_F(Runs, OnlyDistinctCountsUseUpAnObjectsReads) {
   for (const auto& [id, reply] : look_up(std::vector<wire::Lookup>(5, {"key"}))) {
     const wire::Grant& grant = reply.grant;
     all.push_back(
-        {grant.token, "key", grant.version, grant.reads_left, grant.floor, all.size() + 1});
+        {grant.token, "key", grant.version, grant.reads_left, grant.floor, 0, all.size() + 1});
   }
   feed(std::vector{wire::Release{all[1].token}});
   feed(std::vector{all[0], all[0], all[2], all[0]});

@@ -150,7 +150,7 @@ bool take_count(const Locked& at, const Key& key, Object object, const lease::To
 
 void release_after_count(const Locked& at, const Counting& count) {
   if (!count.owes_release) return;
-  if (const Object object = leased_by(at, count)) at.shard.release(object, count.lease.sequence);
+  if (const Object object = leased_by(at, count)) at.shard.release(object, count.lease->sequence);
 }
 
 std::optional<uint64_t> renew_counted(const Locked& at, Object object, uint64_t token) {

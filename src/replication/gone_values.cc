@@ -95,8 +95,8 @@ Verdict count_on_gone_value(const Locked& at, Pending& pending, Object entry) {
 }
 
 Object leased_by(const Locked& at, const Counting& count) {
-  if (count.lease.incarnation == 0) return {};
-  return at.shard.holder_of(count.lease.slot / store::kShards, count.lease.generation);
+  if (!count.lease) return {};
+  return at.shard.holder_of(count.lease->slot / store::kShards, count.lease->generation);
 }
 
 void mark_log(const Locked& any) {

@@ -31,9 +31,9 @@ struct Counting {
   bool is_first = false;            // No other attempt can have been taken.
   bool heard = false;               // For these two, see wire::Count.
   bool has_waited = false;
-  bool owes_release = false;  // Of `lease`, once the count has been judged.
-  lease::Token lease;         // If it is first, and another write may come before it.
-  Duration hold{0};           // No copy evicts it within so long.
+  bool owes_release = false;          // Of `lease`, once the count has been judged.
+  std::optional<lease::Token> lease;  // If it is first, and another write may come before it.
+  Duration hold{0};                   // No copy evicts it within so long.
 };
 
 // wire/messages.h and wire/peer_messages.h explain the fields.

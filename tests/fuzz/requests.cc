@@ -96,8 +96,9 @@ class Run {
         return below(2) == 0
                    ? frame(wire::Release{token(), static_cast<Claim>(below(5))})
                    : frame(wire::Count{token(), key(), version_, static_cast<uint32_t>(below(4)),
-                                       below(2) * version_, 1 + below(4), below(2) == 1,
-                                       below(2) == 1, static_cast<Claim>(below(5))});
+                                       below(2) * version_, below(2) * version_, 1 + below(4),
+                                       below(2) == 1, below(2) == 1, static_cast<Claim>(below(5)),
+                                       below(8) == 0, below(8) == 0});
       case 5:
         return frame(wire::Renew{token()});
       case 6:

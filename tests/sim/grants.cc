@@ -35,7 +35,7 @@ void Grants::overhear(const Server& server, std::string_view requests, std::stri
   wire::Header first;
   wire::Decoder{requests}(first);
   if (first.type != Type::kLookup && first.type != Type::kRenew && first.type != Type::kRelease &&
-      first.type != Type::kCount && first.type != Type::kContains)
+      first.type != Type::kCount)
     return;
   wire::FrameReader frames(wire::kMaxReply);
   std::map<uint32_t, std::string_view> granted;
@@ -45,18 +45,12 @@ void Grants::overhear(const Server& server, std::string_view requests, std::stri
   for (Bytes rest = as_bytes(requests); const auto request = frames.next(rest);) {
     if (first.type == Type::kRelease) on_release(server, read<wire::Release>(request->body));
     if (first.type == Type::kCount) on_count(server, read<wire::Count>(request->body));
-    if (first.type == Type::kContains) {
-      const auto contains = read<wire::Contains>(request->body);
-      on_search(server, contains.key, contains.search);
-      continue;
-    }
     const auto reply = granted.find(request->header.id);
+    if (reply == granted.end() || first.type == Type::kCount) continue;
     if (first.type == Type::kLookup) {
-      on_lookup(server, read<wire::Lookup>(request->body),
-                reply == granted.end() ? nullptr : &reply->second);
-    }
-    if (reply == granted.end() || first.type == Type::kCount || first.type == Type::kLookup)
+      on_grant(server, read<wire::Lookup>(request->body).key, read<wire::Grant>(reply->second));
       continue;
+    }
     const wire::TokenBytes old = read<wire::Renew>(request->body).token;
     const auto fresh = read<wire::TokenBytes>(reply->second);
     server.leases->renewed(old, fresh);
@@ -64,30 +58,6 @@ void Grants::overhear(const Server& server, std::string_view requests, std::stri
       add(fresh, {server, was->second.grant, was->second.key, was->second.value});
   }
   if (first.type == Type::kRelease || first.type == Type::kCount) server.leases->check(false);
-}
-
-// A search that says that an attempt had no answer releases what that attempt was granted. Its
-// client must then never count a read under it.
-void Grants::on_search(const Server& server, std::string_view key, const wire::Search& search) {
-  const auto [first, end] =
-      searches_.equal_range({server.incarnation, search.id, std::string(key)});
-  for (auto each = first; each != end; ++each) {
-    const auto& [token, unanswered] = each->second;
-    if (unanswered >= search.unanswered) continue;
-    on_release(server, {token});
-    forbid_counting(token);
-  }
-}
-
-void Grants::on_lookup(const Server& server, const wire::Lookup& lookup,
-                       const std::string_view* granted) {
-  on_search(server, lookup.key, lookup.search);
-  const std::tuple search(server.incarnation, lookup.search.id, std::string(lookup.key));
-  if (granted == nullptr) return;
-  const auto grant = read<wire::Grant>(*granted);
-  on_grant(server, lookup.key, grant);
-  if (grant.counted && lookup.search.id != 0)
-    searches_.insert({search, {grant.token, lookup.search.unanswered}});
 }
 
 void Grants::on_grant(const Server& server, std::string_view key, wire::Grant grant) {
@@ -117,11 +87,19 @@ void Grants::on_release(const Server& server, const wire::Release& release) {
     entry.key->had.erase(*std::exchange(entry.unread, std::nullopt));
 }
 
+void Grants::note_judged(const wire::TokenBytes& token, uint64_t incarnation) {
+  const Server& granter = entries_.at(token).server;
+  if (granter.incarnation == incarnation) granter.leases->released(token);
+}
+
 // A read may count from when any node first hears of it.
 void Grants::on_count(const Server& server, const wire::Count& count) {
   if (!count.verified) return;
-  on_release(server, {count.token});
   Entry& entry = entries_.at(count.token);
+  if (!count.keeps_lease) {
+    server.leases->may_be_released(count.token);
+    entry.released = true;
+  }
   if (std::exchange(entry.counted, true)) return;
   if (!entry.may_count) world_.violate("reads: a client counted a read that it had not made");
   entry.key->verified_reads.emplace(count.version, world_.now());

@@ -39,11 +39,11 @@ class Grants {
   Version version_of(uint64_t value) { return versions_[value]; }
   // Its holder has not read it.
   void forbid_counting(const wire::TokenBytes& token) { entries_.at(token).may_count = false; }
+  // Its count has been answered, so the node that took the count has let go of the lease.
+  void note_judged(const wire::TokenBytes& token, uint64_t incarnation);
   void note_unread(const wire::TokenBytes& token, Had had) { entries_.at(token).unread = had; }
 
  private:
-  void on_search(const Server& server, std::string_view key, const wire::Search& search);
-  void on_lookup(const Server& server, const wire::Lookup& lookup, const std::string_view* granted);
   void on_grant(const Server& server, std::string_view key, wire::Grant grant);
   void on_release(const Server& server, const wire::Release& release);
   void on_count(const Server& server, const wire::Count& count);
@@ -53,9 +53,6 @@ class Grants {
   History& history_;
   std::map<wire::TokenBytes, Entry> entries_;
   std::map<uint64_t, Version> versions_;
-  // The counted grants of each process, search and key, with their unanswered attempts.
-  std::multimap<std::tuple<uint64_t, uint64_t, std::string>, std::pair<wire::TokenBytes, uint32_t>>
-      searches_;
 };
 
 // The bytes that `value` names. They begin with it.

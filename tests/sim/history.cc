@@ -279,19 +279,30 @@ class KeyCheck {
                      put.text());
   }
 
-  // No get that begins after the last read was acknowledged may have the value.
+  // At most k readers are told that they have the value, and no get that begins after the last read
+  // was acknowledged may have it.
   void check_consumed(const Step& put) {
     if (std::ranges::lower_bound(key_.losses, put.began) != key_.losses.end()) return;
+    if (key_.whole_reads.count(put.version) > put.retention.reads)
+      return world_.violate("reads: {} had a reader too many: {}", name_, put.text());
     for (const Step& get : steps_) {
       if (get.kind != Kind::kGet || get.answer != Answer::kYes || get.value != put.value) continue;
       uint32_t added = 0;
       for (const auto& [id, read] : key_.acknowledged_reads) {
         if (read.version != put.version || read.at >= get.began) continue;
-        added += read.reads_left == 1 ? put.retention.reads : 1;
+        ++added;
       }
       if (added >= put.retention.reads)
         return world_.violate("reads: {} outlived its last read: {}", name_, get.text());
     }
+  }
+
+  // A count uses a read only if its reader has the value.
+  Time consumed_from(const Step& put) const {
+    Times readers = key_.whole_reads;
+    readers.insert(key_.unconfirmed_reads.begin(), key_.unconfirmed_reads.end());
+    return std::max(nth(key_.verified_reads, put.version, put.retention.reads),
+                    nth(readers, put.version, put.retention.reads));
   }
 
   void find_excuses(Step& put) {
@@ -314,13 +325,7 @@ class KeyCheck {
       if (put.version == 0 && time >= put.began && !versions_.contains(version))
         put.gone_from = std::min(put.gone_from, time);
     }
-    if (retention.reads > 0)
-      put.gone_from =
-          std::min(put.gone_from, nth(key_.verified_reads, put.version, retention.reads));
-    for (uint32_t n = 1; nth(key_.verified_reads, put.version, n) != kNever; ++n) {
-      if (noted_by(key_.whole_reads, put.version, nth(key_.verified_reads, put.version, n)) < n)
-        world_.violate("reads: a read of {} was counted before it was made: {}", name_, put.text());
-    }
+    if (retention.reads > 0) put.gone_from = std::min(put.gone_from, consumed_from(put));
     const auto loss = std::lower_bound(key_.losses.begin(), key_.losses.end(), put.began);
     if (loss != key_.losses.end()) put.gone_from = std::min(put.gone_from, *loss);
   }

@@ -40,8 +40,6 @@ struct Call {
 
 struct AcknowledgedRead {
   Version version = 0;
-  uint32_t reads_left = 0;  // At its grant.
-  bool was_resent = false;
   Time at{0};
 };
 
@@ -61,8 +59,10 @@ struct KeyHistory {
   std::multimap<Version, Time> had;
   std::multimap<Version, Time> verified_reads;  // When each lease's count first came to a node.
   // As programs saw them: when each get that hit began, or a lease that was read whole was
-  // released.
+  // released with the answer true.
   std::multimap<Version, Time> whole_reads;
+  // The same for those that could not be told whether they had counted. They are not in the above.
+  std::multimap<Version, Time> unconfirmed_reads;
   std::map<uint64_t, AcknowledgedRead> acknowledged_reads;  // By the id of the count.
   std::vector<Time> losses;                                 // Counted ones, of the key's partition.
   std::vector<Reversion> reversions;  // Those at which an operator chose the older copies.

@@ -18,7 +18,8 @@ LeaseOracle::Holder LeaseOracle::holder(const wire::TokenBytes& token) const {
 }
 
 bool LeaseOracle::protects(const Holder& holder) const {
-  return world_.now() < holder.granted + kTiming.ttl && holder.jumped <= kAllowedJump;
+  return !holder.is_counting && world_.now() < holder.granted + kTiming.ttl &&
+         holder.jumped <= kAllowedJump;
 }
 
 void LeaseOracle::granted(const wire::Grant& grant) {
@@ -39,6 +40,12 @@ void LeaseOracle::released(const wire::TokenBytes& token) {
   for (auto& [place, holders] : objects_) {
     std::erase_if(holders,
                   [&](const Holder& each) { return each.token == token && !each.inherited; });
+  }
+}
+
+void LeaseOracle::may_be_released(const wire::TokenBytes& token) {
+  for (auto& [place, holders] : objects_) {
+    for (Holder& each : holders) each.is_counting |= each.token == token && !each.inherited;
   }
 }
 

@@ -23,6 +23,8 @@ class LeaseOracle {
   void granted(const wire::Grant& grant);
   void renewed(const wire::TokenBytes& old, const wire::TokenBytes& token);
   void released(const wire::TokenBytes& token);
+  // A count releases its lease at some time between its arrival and its answer.
+  void may_be_released(const wire::TokenBytes& token);
   void restarted();
   void clock_jumped(Duration forward);
   // Only just after the node's timers have run may it be expected to have noticed an expiry.
@@ -37,6 +39,7 @@ class LeaseOracle {
     Time must_end;
     Duration jumped{0};
     bool inherited = false;
+    bool is_counting = false;
   };
   using Place = std::pair<uint64_t, uint32_t>;  // Where the object's stamp lies, and its value.
 

@@ -8,6 +8,8 @@ namespace {
 
 using Answer = Call::Answer;
 
+constexpr Duration kShortestDoubt = 10s;  // No get gives up on its count sooner.
+
 wire::TokenBytes token_of(const Lease& lease) {
   wire::TokenBytes token;
   LH_CHECK(wire::decode(lease.token(), token));
@@ -98,15 +100,21 @@ Answer User::get(std::span<const std::string> keys) {
   const std::vector<Call*> calls = begin_gets(keys);
   const std::vector<std::string_view> names(keys.begin(), keys.end());
   const Duration wait = world_.percent(3) ? world_.up_to(300ms) : 0s;
+  const Time began = boot_time();
   const std::vector<Maybe<std::string>> values = program_.client().get_many(names, wait);
+  const bool timed_out = boot_time() - began >= kShortestDoubt;
   for (size_t i = 0; i < keys.size(); ++i) {
     const Answer answer = answer_of(values[i]);
     if (answer == Answer::kYes) {
       const std::string& bytes = **values[i];
       calls[i]->value = value_of(bytes);
       calls[i]->version = fleet_.grants.version_of(calls[i]->value);
-      fleet_.history.keys[keys[i]].whole_reads.emplace(calls[i]->version, calls[i]->began);
-      fleet_.history.keys[keys[i]].had.emplace(calls[i]->version, calls[i]->began);
+      KeyHistory& key = fleet_.history.keys[keys[i]];
+      const bool is_unconfirmed =
+          witness_.could_not_tell(keys[i], calls[i]->version, calls[i]->began, timed_out);
+      (is_unconfirmed ? key.unconfirmed_reads : key.whole_reads)
+          .emplace(calls[i]->version, calls[i]->began);
+      key.had.emplace(calls[i]->version, calls[i]->began);
       if (bytes != bytes_of(calls[i]->value, bytes.size()))
         world_.violate("P1: a get gave the wrong bytes");
     }
@@ -148,7 +156,8 @@ void User::hold(Lease& lease, Grants::Had had) {
   }
   if (view && view->ok() && as_text((*view)->bytes()) != bytes)
     world_.violate("P1: a view had the wrong bytes");
-  view.reset();
+  const bool leaks = world_.percent(temper_.leaks);
+  if (leaks || world_.percent(50)) view.reset();
 
   const std::string token = lease.token();
   if (!lease.will_count()) fleet_.grants.forbid_counting(token_of(lease));
@@ -157,18 +166,28 @@ void User::hold(Lease& lease, Grants::Had had) {
     damaged[world_.below(damaged.size())] ^= static_cast<char>(1 << world_.below(8));
     program_.client().release(damaged);
   }
-  if (world_.percent(temper_.leaks)) {
+  if (leaks) {
     witness_.leases.erase(token_of(lease));
     return lease.abandon();
   }
-  if (lease.will_count())
-    fleet_.grants.under(token_of(lease)).key->whole_reads.emplace(lease.version(), world_.now());
-  if (!lease.will_count()) fleet_.grants.note_unread(token_of(lease), had);
-  lease.release();
+  release(lease, had);
+  view.reset();
   for (int again = 0; again < 3 && world_.percent(temper_.repeats); ++again) {
     sleep(world_.up_to(world_.one_of<Duration>({1ms, 100ms, 2s})));
     program_.client().release(token);
   }
+}
+
+void User::release(Lease& lease, Grants::Had had) {
+  KeyHistory& key = *fleet_.grants.under(token_of(lease)).key;
+  const bool is_read = lease.will_count();
+  if (!is_read) fleet_.grants.note_unread(token_of(lease), had);
+  const Time began = world_.now();
+  const bool is_in_time = lease.release();
+  if (is_read && is_in_time) key.whole_reads.emplace(lease.version(), began);
+  if (!is_in_time && lease.outcome() != ReadOutcome::kTooLate &&
+      lease.outcome() != ReadOutcome::kRefused)
+    key.unconfirmed_reads.emplace(lease.version(), began);
 }
 
 // Reads as a client on the node's host would. The stamp and the liveness word must give the right

@@ -51,6 +51,7 @@ class User {
   Call::Answer end_write(const std::string& key, Call& call, Call::Answer answer);
   std::vector<Call*> begin_gets(std::span<const std::string> keys);
   void hold(Lease& lease, Grants::Had had);
+  void release(Lease& lease, Grants::Had had);
   void check_reader(const Lease& lease);
 
   Fleet& fleet_;

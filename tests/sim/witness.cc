@@ -64,6 +64,11 @@ void Witness::sent(const Request& request) {
   const Type type = request.header.type;
   if (type == Type::kRemove)
     awaited_removes_[request.as<wire::Remove>().id] = request.as<wire::Remove>().key;
+  if (type == Type::kCount && request.as<wire::Count>().verified) {
+    const auto count = request.as<wire::Count>();
+    reads_.try_emplace(count.id, Read{std::string(count.key), count.version, fleet_.world.now()})
+        .first->second.doubt.sent();
+  }
   if (Write* write = write_of(request)) {
     write->doubt.sent();
     check_floors(*write, request);
@@ -119,6 +124,37 @@ void Witness::recalled(uint64_t id, Status status) {
   removal_->removes[id].call->ended = fleet_.world.now();
 }
 
+void Witness::counted(const Request& request, Status status) {
+  const auto count = request.as<wire::Count>();
+  if (!count.verified) return;
+  Read& read = reads_.at(count.id);
+  read.doubt.heard(status);
+  fleet_.world.trace("count {:x} of {}, version {:x}: status {}", count.id, count.key,
+                     count.version, static_cast<int>(status));
+  const bool is_taken = status == Status::kOk || status == Status::kAbsent;
+  if (!is_taken && status != Status::kTooLate && status != Status::kTooOld) return;
+  if (!read.answer) read.answer = status;
+  if (!count.keeps_lease) fleet_.grants.note_judged(count.token, request.incarnation);
+  if (is_taken) {
+    fleet_.history.keys[read.key].acknowledged_reads.try_emplace(
+        count.id, AcknowledgedRead{count.version, fleet_.world.now()});
+  }
+}
+
+// Each count excuses one get at most.
+bool Witness::could_not_tell(const std::string& key, Version version, Time began, bool timed_out) {
+  for (auto& [id, read] : reads_) {
+    if (read.key != key || read.version != version || read.first_sent < began) continue;
+    if (read.answer ? read.answer != Status::kTooOld : !timed_out || !read.doubt.remains())
+      continue;
+    if (read.answer) LH_PROBE("sim.count_was_forgotten");
+    if (!read.answer) LH_PROBE("sim.count_was_never_answered");
+    read.version = 0;
+    return true;
+  }
+  return false;
+}
+
 void Witness::heard(const Request& request, const wire::Frame& reply) {
   const Type type = request.header.type;
   const Status status = reply.header.status;
@@ -143,13 +179,7 @@ void Witness::heard(const Request& request, const wire::Frame& reply) {
   } else if (type == Type::kRemove && status == Status::kAbsent) {
     LH_PROBE("sim.prefix_marked");
   }
-  if (type == Type::kCount && (status == Status::kOk || status == Status::kAbsent)) {
-    if (const auto count = request.as<wire::Count>(); count.verified) {
-      fleet_.history.keys.find(count.key)->second.acknowledged_reads.try_emplace(
-          count.id,
-          AcknowledgedRead{count.version, count.reads_left, count.resent, fleet_.world.now()});
-    }
-  }
+  if (type == Type::kCount) counted(request, status);
   if (status != Status::kOk) return;
   if (wire::Survey survey; type == Type::kList && removal_ && wire::decode(reply.body, survey)) {
     if (survey.partial) removal_->partial.insert(request.as<wire::List>().partition);

@@ -29,6 +29,9 @@ class Witness final : public Wiretap {
   // An answer rests on what had been heard of its key, however long the rest of its batch took.
   Time answered_at(const std::string& key, const Call& call) const;
 
+  // Whether nothing could tell a get, which began then and has just ended, if its count was taken.
+  bool could_not_tell(const std::string& key, Version version, Time began, bool timed_out);
+
   void sent(const Request& request) override;
   void heard(const Request& request, const wire::Frame& reply) override;
 
@@ -46,6 +49,13 @@ class Witness final : public Wiretap {
     Doubt doubt;
     std::vector<Attempt> unanswered;
   };
+  struct Read {
+    std::string key;
+    Version version = 0;
+    Time first_sent{0};
+    Doubt doubt;
+    std::optional<wire::Status> answer;
+  };
   struct PrefixRemoval {
     std::string prefix;
     Time began;
@@ -55,11 +65,13 @@ class Witness final : public Wiretap {
   };
 
   Write* write_of(const Request& request);
+  void counted(const Request& request, wire::Status status);
   void recalled(uint64_t id, wire::Status status);
   void check_floors(Write& write, const Request& request);
   void remove_unseen(PartitionId partition);
 
   Fleet& fleet_;
+  std::map<uint64_t, Read> reads_;     // By their counts' ids.
   std::map<uint64_t, Write> putting_;  // By value.
   std::map<std::string, Write, std::less<>> removing_;
   std::optional<PrefixRemoval> removal_;

@@ -57,7 +57,6 @@ Reply Raw::insist_on(const std::string& frame) const {
     send(frame);
     last = reply().value();
     return last.header.status != wire::Status::kBusy &&
-           last.header.status != wire::Status::kBeingRead &&
            last.header.status != wire::Status::kWrongNode;
   });
   return last;
@@ -78,7 +77,7 @@ void Raw::consume(std::string_view key) const {
   grant.counted
       ? wire::append_request(bytes, 0,
                              wire::Count{grant.token, key, grant.version, grant.reads_left,
-                                         grant.floor, hash_bytes(wire::encode(grant.token))})
+                                         grant.floor, 0, hash_bytes(wire::encode(grant.token))})
       : wire::append_request(bytes, 0, wire::Release{grant.token});
   send(bytes);
 }

@@ -48,6 +48,12 @@ Call Call::following_the_map(Core& core, Duration limit) {
   return call;
 }
 
+Call Call::uninterrupted(Core& core, Duration limit) {
+  Call call = following_the_map(core, limit);
+  call.is_interruptible_ = false;
+  return call;
+}
+
 Call Call::one_attempt(Duration wait, Duration silence_timeout) {
   silence_timeout = std::min(silence_timeout, core_->options.timeout);
   Call call = in_background(*core_, wait + silence_timeout);
@@ -91,6 +97,7 @@ bool Call::out_of_time(Time now, Duration silence, Duration transfer) const {
 
 bool Call::interrupted(Time now) {
   if (parent_ != nullptr) return parent_->interrupted(now);
+  if (!is_interruptible_) return false;
   if (const rpc::Task* task = rpc::Task::current()) return task->interrupted();
   if (interrupted_ || background_ || !core_->options.interrupted) return interrupted_;
   if (now < rpc::this_thread.uninterrupted_until) return false;

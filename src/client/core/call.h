@@ -21,6 +21,8 @@ class Call {
   Call briefly(Duration limit);
   // One in the background that does fetch the map.
   static Call following_the_map(Core& core, Duration limit);
+  // The same, but not even its task's interruption ends it.
+  static Call uninterrupted(Core& core, Duration limit);
   // A part of this call that is never retried, for a caller that has somewhere else to go. After
   // `wait`, it gives up on a node that has been silent for `silence_timeout`.
   Call one_attempt(Duration wait, Duration silence_timeout);
@@ -81,6 +83,7 @@ class Call {
   bool background_ = false;
   bool waits_ = false;  // It is one attempt, with a long wait.
   bool interrupted_ = false;
+  bool is_interruptible_ = true;
   Call* parent_ = nullptr;  // Of a brief call.
   Stopwatch* stopwatch_ = nullptr;
   std::function<void()> when_held_up_;

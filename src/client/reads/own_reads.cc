@@ -9,7 +9,8 @@
 namespace leasehold::client {
 namespace {
 
-constexpr Duration kLongestClose = 10s;  // It outlasts a failover or a restart.
+constexpr Duration kOutlastsAFailover = 10s;  // Or a restart.
+constexpr Duration kAfterAPause = 1s;         // For a new map, and an attempt.
 // Otherwise each of a thousand leases that are dropped in turn would wait for the same dead node.
 // Only a lease that has expired is given up so soon.
 constexpr Duration kTryInOutage = 100ms;
@@ -65,16 +66,21 @@ class Attempts final : public Conversation {
   absl::flat_hash_set<const Endpoint*> failed_;
 };
 
+// A release can say that it is unconfirmed. A get that cannot tell returns its value, perhaps to a
+// reader too many, so it waits longer however short the timeout is, or however much of that its
+// process has spent paused.
 void deliver_new_counts(Core& core, const Counts::Tickets& tickets) {
-  Call call = Call::following_the_map(core, core.options.timeout);
+  Call call = Call::uninterrupted(core, core.options.timeout);
   Stopwatch watch(call, "count", "", tickets.size());
   if (core.counts.expired_in_outage(tickets, call.started())) {
     Call brief = call.briefly(kTryInOutage);
     return Attempts(brief, *core.router.current(), tickets).run();
   }
-  const Result<> delivered = deliver_counts(call, tickets);
-  if (!delivered.ok() && delivered.error().code != Errc::kInterrupted)
-    core.counts.note_outage(tickets, boot_time());
+  if (deliver_counts(call, tickets).ok()) return;
+  const Duration more = std::max(kOutlastsAFailover - core.options.timeout, kAfterAPause);
+  Call longer = Call::uninterrupted(core, more);
+  (void)deliver_counts(longer, core.counts.give_up_refused(tickets));
+  core.counts.note_outage(tickets, boot_time());
 }
 
 }  // namespace
@@ -102,7 +108,7 @@ Result<> deliver_counts(Call& call, Counts::Tickets tickets) {
 void deliver_last_counts(Core& core) {
   if (core.counts.empty()) return;
   for (Endpoint* node : core.router.endpoints()) node->tidy(boot_time());  // It reads the answers.
-  Call call = Call::following_the_map(core, std::min(kLongestClose, core.options.timeout));
+  Call call = Call::following_the_map(core, std::min(kOutlastsAFailover, core.options.timeout));
   (void)deliver_counts(call, core.counts.find([](std::string_view, uint64_t) { return true; }));
 }
 
