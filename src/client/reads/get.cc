@@ -112,8 +112,8 @@ Result<> result_of_count(const client::Holding& holding) {
     case ReadOutcome::kTooLate:
       return Error{Errc::kLeaseInvalid, "other readers had the object's reads first"};
     case ReadOutcome::kRefused:
-      return Error{Errc::kUnavailable,
-                   "no node could count the read, so the object is still there"};
+      return Error{Errc::kUnavailable, "no node could count the read, so the object is still there",
+                   Reason::kBusy};
     default:
       return {};
   }

@@ -10,7 +10,7 @@ namespace leasehold::client {
 namespace {
 
 constexpr Duration kOutlastsAFailover = 10s;  // Or a restart.
-constexpr Duration kAfterAPause = 1s;         // For a new map, and an attempt.
+constexpr Duration kTimeToAsk = 1s;           // For a new map, and an attempt.
 // Otherwise each of a thousand leases that are dropped in turn would wait for the same dead node.
 // Only a lease that has expired is given up so soon.
 constexpr Duration kTryInOutage = 100ms;
@@ -66,20 +66,38 @@ class Attempts final : public Conversation {
   absl::flat_hash_set<const Endpoint*> failed_;
 };
 
+Result<> deliver(Call& call, Counts::Tickets tickets, Time give_up_at) {
+  Core& core = call.core();
+  for (bool is_first = true;; is_first = false) {
+    if (!is_first && boot_time() >= give_up_at) core.counts.give_up_refused(tickets);
+    std::erase_if(tickets, [&](Counts::Ticket each) { return !core.counts.hash_of(each); });
+    if (tickets.empty()) return {};
+    if (!is_first) LH_TRY(call.pause());
+    const Result<std::shared_ptr<const Routes>> routes = core.router.routes(call);
+    LH_TRY(routes);
+    Attempts(call, **routes, tickets).run();
+  }
+}
+
 // A release can say that it is unconfirmed. A get that cannot tell returns its value, perhaps to a
-// reader too many, so it waits longer however short the timeout is, or however much of that its
-// process has spent paused.
+// reader too many. So it outlasts a failover however short its timeout is, and asks once more in
+// case its process has been paused meanwhile.
 void deliver_new_counts(Core& core, const Counts::Tickets& tickets) {
-  Call call = Call::uninterrupted(core, core.options.timeout);
+  const Duration timeout = core.options.timeout;
+  const bool is_get = core.counts.any_is_a_gets(tickets);
+  Call call = Call::uninterrupted(
+      core, is_get ? std::max(timeout + kTimeToAsk, kOutlastsAFailover) : timeout);
   Stopwatch watch(call, "count", "", tickets.size());
-  if (core.counts.expired_in_outage(tickets, call.started())) {
+  if (!is_get && core.counts.expired_in_outage(tickets, call.started())) {
     Call brief = call.briefly(kTryInOutage);
     return Attempts(brief, *core.router.current(), tickets).run();
   }
-  if (deliver_counts(call, tickets).ok()) return;
-  const Duration more = std::max(kOutlastsAFailover - core.options.timeout, kAfterAPause);
-  Call longer = Call::uninterrupted(core, more);
-  (void)deliver_counts(longer, core.counts.give_up_refused(tickets));
+  if (deliver(call, tickets, call.started() + timeout).ok()) return;
+  if (is_get) {
+    Call last = Call::uninterrupted(core, kTimeToAsk);
+    if (deliver(last, tickets, Time(0)).ok()) return;
+    core.counts.give_up_refused(tickets);
+  }
   core.counts.note_outage(tickets, boot_time());
 }
 
@@ -94,15 +112,7 @@ void await_counts(Core& core, const Counts::Tickets& tickets) {
 }
 
 Result<> deliver_counts(Call& call, Counts::Tickets tickets) {
-  Core& core = call.core();
-  for (bool is_first = true;; is_first = false) {
-    std::erase_if(tickets, [&](Counts::Ticket each) { return !core.counts.hash_of(each); });
-    if (tickets.empty()) return {};
-    if (!is_first) LH_TRY(call.pause());
-    const Result<std::shared_ptr<const Routes>> routes = core.router.routes(call);
-    LH_TRY(routes);
-    Attempts(call, **routes, tickets).run();
-  }
+  return deliver(call, std::move(tickets), kNever);
 }
 
 void deliver_last_counts(Core& core) {

@@ -1,8 +1,8 @@
 // Brings a client's counts to the heads.
 //
-// Invariant: whatever makes a read count returns only once the count is answered, on any thread
-// and whatever interrupts it. Only an outage that outlasts the client's timeout ends the wait. The
-// janitor then goes on sending the count, as does any later call that touches the key.
+// Invariant: whatever makes a read count returns only once the count is answered, on any thread and
+// whatever interrupts it. Only a long outage ends the wait. Unless the count is given up, the
+// janitor then goes on sending it, as does any later call that touches the key.
 #pragma once
 
 #include "client/core/call.h"
