@@ -167,9 +167,8 @@ TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {
   EXPECT_TRUE(get("key") == value);
   ASSERT_TRUE(stat_becomes("leased_bytes", 0));
 
-  Fields grant =
-      control.call(5, str("key") + pack(0, false, uint64_t{0}, uint64_t{0}, uint64_t{0}, false,
-                                        false, 0, 0, uint64_t{0}, uint64_t{0}, 0));
+  Fields grant = control.call(
+      5, str("key") + pack(0, false, uint64_t{0}, uint64_t{0}, uint64_t{0}, false, uint64_t{0}));
   const std::string token = grant.bytes(32);
   EXPECT_EQ(token.substr(0, 8), control.incarnation);
   EXPECT_EQ(grant.number(64), version);
@@ -187,7 +186,7 @@ TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {
   fetch.call(16, pack<uint32_t>(extents.size() / 16) + extents + pack(false));
   EXPECT_TRUE(fetch.bytes(value.size() + 4) == value + stamp);
   control.call(20, token + str("key") + pack(version, 1) + count_floor +
-                       pack(uint64_t{7}, false, true, uint8_t{0}, false, false, false));
+                       pack(uint64_t{0}, uint64_t{7}, true, false, uint8_t{0}, false, false));
   EXPECT_TRUE(stat_becomes("consumed", 1));
 }
 

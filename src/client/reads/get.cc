@@ -136,9 +136,7 @@ void get_all(client::Core& core, Keys keys, const BufferSource& buffers, Duratio
   };
   for_each_present(call, keys, want, wait, results, [&](FoundList& present) {
     absl::InlinedVector<client::RangeRead, 1> reads(present.size());
-    if (owner) {
-      for (const Found& item : present) item.holding->keep_for_caller(owner);
-    }
+    for (const Found& item : present) item.holding->owner = owner;
     const Time asked = boot_time();
     place(buffers, present, reads);
     excuse(asked, excused_buffers);
@@ -279,7 +277,7 @@ std::vector<Maybe<Lease>> Client::lease_many(Keys keys, Duration wait, HandOver 
     for (Found& item : present) {
       if (wait > 0s && present.size() < keys.size() && !item.holding->grant.counted)
         renewed_while_waiting.emplace_back(*item.holding);
-      item.holding->keep_for_caller(core);
+      item.holding->owner = core;
       leases[item.index] = std::optional(Lease(std::move(item.holding)));
     }
     present.clear();

@@ -134,9 +134,8 @@ void Holding::replace(const wire::TokenBytes& old, const wire::TokenBytes& fresh
   if (core.options.release) due.push_back({taken ? old : fresh});
 }
 
-void Holding::keep_for_caller(std::shared_ptr<Core> client) {
-  owner = std::move(client);
-  if (!grant.counted) return;
+void Holding::count_under(std::string_view looked_up) {
+  key = looked_up;
   pin();
   on_its_way_ = true;
 }

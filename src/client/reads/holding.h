@@ -2,8 +2,8 @@
 //
 // Invariant: its deadline is counted on this machine's clock from before the request was sent, so
 // it ends before the node's does. Its token is released at most once, after it was asked for and
-// nothing pins it any more. A lease on a `reads` object that is for the program is renewed until it
-// ends or is handed to a caller, and only then is it claimed.
+// nothing pins it any more. A lease on a `reads` object is renewed from its grant until it ends or
+// is handed to a caller, and only then is it claimed.
 #pragma once
 
 #include "client/core/call.h"
@@ -49,8 +49,8 @@ class Holding : public std::enable_shared_from_this<Holding> {
   void replace(const wire::TokenBytes& old, const wire::TokenBytes& fresh, Time asked_at,
                rpc::Releases::List& due);
 
-  // For a lease that the program is to have.
-  void keep_for_caller(std::shared_ptr<Core> client);
+  // For a `reads` object, as its grant comes.
+  void count_under(std::string_view looked_up);
   wire::TokenBytes show_token();  // To the program.
   // Gives the claim to send, if there is one.
   std::optional<wire::Release> hand_over();
@@ -76,7 +76,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   // Sends what one of the above has given, and awaits what it has added.
   void send(const std::optional<wire::Release>& release);
   void release();
-  void drop();  // Like release(), but the count waits for the pins too.
+  void drop();             // Like release(), but the count waits for the pins too.
   bool is_ending() const;  // It has been released or dropped, and waits for its pins.
   ReadOutcome outcome() const;
   void abandon();

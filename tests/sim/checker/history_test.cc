@@ -22,6 +22,31 @@ std::string verdict_on_read(Version version, Time at, bool recovered,
   return world.violation().substr(0, 4);
 }
 
+// A put with reads=1 has been counted once, and a later get misses.
+std::string verdict_on_readers(size_t told, size_t unconfirmed) {
+  History history;
+  KeyHistory& key = history.keys["k"];
+  key.calls = {{Call::Kind::kPut, Call::Answer::kYes, 1s, 2s, 7, 20, {.reads = 1}},
+               {Call::Kind::kGet, Call::Answer::kNo, 5s, 6s}};
+  key.verified_reads.emplace(20, 4s);
+  while (told-- > 0) key.whole_reads.emplace(20, 3s);
+  while (unconfirmed-- > 0) key.unconfirmed_reads.emplace(20, 3s);
+  World world(1, false);
+  check(history, world);
+  return world.violation().substr(0, world.violation().find(':'));
+}
+
+TEST(History, OnlyAReaderThatCouldNotBeToldMayBeOneTooMany) {
+  EXPECT_EQ(verdict_on_readers(1, 0), "");
+  EXPECT_EQ(verdict_on_readers(1, 1), "");
+  EXPECT_EQ(verdict_on_readers(2, 0), "reads");
+}
+
+TEST(History, ACountWhoseReaderHasNoValueExcusesNoMiss) {
+  EXPECT_EQ(verdict_on_readers(0, 1), "");
+  EXPECT_EQ(verdict_on_readers(0, 0), "P6");
+}
+
 TEST(History, RecoverMayBringBackAnEarlierAttempt) { EXPECT_EQ(verdict_on_read(10, 6s, true), ""); }
 
 TEST(History, NothingElseGivesAPutASecondVersion) {
