@@ -143,6 +143,7 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | Entry | Conclusion |
 |---|---|
 | [The Python binding](python/python-binding.md) | What the binding adds to a call |
+| [What Python does now that the count decides](python/the-count-decides-in-python.md) | Signals are held while a read counts, and nothing guesses who holds a lease |
 | [Lists and dicts are encoded in C++](python/encoding-lists-and-dicts.md) | A tagged format in C++ for containers and scalars |
 | [Misread arguments, and memory that Python kept or freed wrongly](python/python-arguments-and-memory.md) | Arguments that were misread now raise |
 | [`aio.call` holds its reads, and `aio.consume` does not](python/aio-call-holds-its-reads.md) | `aio.call` holds its reads up to a bound, and consumers have `aio.consume` |

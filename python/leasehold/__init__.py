@@ -5,7 +5,7 @@ See also `leasehold.tensors`, `leasehold.weights`, `leasehold.aio` and `leasehol
 
 import json as _json  # noqa: F401  The binding uses it, and must import nothing during a call.
 
-from leasehold import _exit, _imports, _readers  # noqa: F401
+from leasehold import _exit, _imports  # noqa: F401
 from leasehold._errors import Error, Full, InvalidArgument, LeaseInvalid, Unauthorized, Unavailable
 from leasehold._listing import ObjectInfo, Page, PartialListing
 from leasehold._native import Client, Lease, View, __version__

@@ -6,7 +6,7 @@ import weakref
 from typing import Any
 
 from leasehold import _wait_for
-from leasehold._native import _CallScope, _Mailbox, _PendingCall
+from leasehold._native import _CallScope, _CameLate, _Mailbox, _PendingCall
 
 POLL_SECONDS = 0.002
 
@@ -66,14 +66,22 @@ def _waker_of(loop: asyncio.AbstractEventLoop) -> _Waker:
 
 
 async def result_of(call: _PendingCall, *, waiting: bool, writes: bool) -> Any:
+    """Reads count in the step that returns their values, so no cancellation can come between."""
+    while True:
+        await _run(call, waiting, writes)
+        try:
+            return call.finish()
+        except _CameLate:
+            continue
+
+
+async def _run(call: _PendingCall, waiting: bool, writes: bool) -> None:
     waker = _waker_of(asyncio.get_running_loop())
     call.start(waker.mailbox, id(call), waiting)
     relay = _wait_for.relay_to(call.cancel) if writes else None
     waker.calls += 1
     try:
         await waker.until_ended(call)
-        while call.resume():
-            await waker.until_ended(call)
         if relay:
             await relay.raise_if_stopped()
     except asyncio.CancelledError:
@@ -90,4 +98,3 @@ async def result_of(call: _PendingCall, *, waiting: bool, writes: bool) -> Any:
         waker.calls -= 1
         if relay:
             relay.close()
-    return call.finish()

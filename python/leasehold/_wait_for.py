@@ -6,6 +6,7 @@ private names below are those of 3.10 and 3.11, which no longer change.
 """
 
 import asyncio
+import collections
 import functools
 import gc
 import sys
@@ -14,9 +15,15 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from leasehold._native import _before_each_call
-from leasehold._readers import ready_callbacks
 
 _LONGEST_DELAY = 1.0  # Of the cancellation itself, in seconds.
+
+
+def _ready_callbacks(loop: Any) -> Any:
+    """uvloop's have no name in Python, but are the only deque that it refers to."""
+    if hasattr(loop, "_ready"):
+        return loop._ready
+    return next((each for each in gc.get_referents(loop) if type(each) is collections.deque), None)
 
 
 def _waiters_on(future: Any) -> Iterator[Any]:
@@ -77,7 +84,7 @@ class _Watch(threading.local):
         self._last_seen: Any = None
 
     def look(self) -> None:
-        ready = ready_callbacks(asyncio._get_running_loop()) if self.relays else None
+        ready = _ready_callbacks(asyncio._get_running_loop()) if self.relays else None
         if not ready:
             return
         cancelled, tasks = set(), set()

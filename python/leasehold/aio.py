@@ -12,7 +12,7 @@ import inspect
 from collections.abc import Callable, Coroutine
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
-from leasehold import _pending, _readers, _torch_state, _wait_for, _workers
+from leasehold import _pending, _torch_state, _wait_for, _workers
 from leasehold._aio_queue import AsyncBatch, AsyncQueue
 from leasehold._native import Client, _CallScope
 
@@ -20,8 +20,6 @@ __all__ = ["AsyncBatch", "AsyncClient", "AsyncQueue", "call", "consume"]
 
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
-
-_readers.mark_given_tasks()
 
 
 def call(
@@ -82,7 +80,6 @@ async def _in_worker(
         await done
         if relay:
             await relay.raise_if_stopped()
-        _readers.note_leases()
     except asyncio.CancelledError:
         scope.cancel()
         job.withdraw()

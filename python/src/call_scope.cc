@@ -22,18 +22,22 @@ void CallScope::begin_call() {
 }
 
 void CallScope::note_use_of(const Client& client) {
-  if (std::ranges::none_of(beliefs_, [&](const auto& each) { return each.is_of(client); })) {
+  if (std::ranges::none_of(beliefs_, [&](const auto& each) { return each.is_of(client); }))
     beliefs_.emplace_back(client);
-    held_.add_client(client);
-  }
   if (outer_) outer()->note_use_of(client);
 }
 
-void CallScope::hold(HeldReads reads) {
-  raise_if_cancelled();
-  if (!holds_reads_) return reads.count();
+void CallScope::hold(nb::handle result, HeldReads reads) {
   if (const Result<> room = held_.check_room(reads); !room.ok()) refuse(room.error().message);
+  LastGet get(result, reads);
   held_.add(std::move(reads));
+  std::swap(last_get_, get);
+}
+
+HeldReads CallScope::take_reads_of(nb::handle returned) {
+  HeldReads reads = held_.take_all();
+  std::exchange(last_get_, {}).locate(reads, returned);
+  return reads;
 }
 
 void CallScope::note_refusal() {
@@ -72,7 +76,11 @@ void CallScope::count_used_up(const Client& client, const Discarded& discarded) 
     if (discarded.prefix)
       std::ranges::for_each(scope->held_.keys_with(*discarded.prefix), consider);
   }
-  for (const auto& [scope, key] : due) scope->held_.take(key).count();
+  HeldReads reads;
+  for (const auto& [scope, key] : due) reads.add(scope->held_.take(key));
+  const Counted counted = reads.count();
+  if (!counted.uncounted.empty()) note_refusal();
+  counted.raise_if_any_uncounted();
 }
 
 void CallScope::begin_under(CallScope& outer) {
@@ -94,10 +102,9 @@ void CallScope::adopt(InnerCall& call, std::function<void()> stop) {
 }
 
 void CallScope::cancel() {
-  awaited_.end();
   cancelled_.raised = true;
   InnerCall::stop_all(*inner_calls_);
-  take_reads();
+  take_reads_of(nb::none());
 }
 
 void CallScope::raise_if_cancelled() {

@@ -6,10 +6,9 @@
 #pragma once
 
 #include "client/core/belief.h"
-#include "client/reads/own_leases.h"
 #include "inner_call.h"
+#include "last_get.h"
 #include "read_ledger.h"
-#include "readers.h"
 #include "rpc/thread.h"
 
 namespace leasehold::python {
@@ -24,34 +23,30 @@ struct Discarded {
 class CallScope {
  public:
   // Unless it `holds_reads`, each counts as the function gets it.
-  CallScope(bool holds_reads, client::Reader reader) : holds_reads_(holds_reads), reader_(reader) {}
+  explicit CallScope(bool holds_reads) : holds_reads_(holds_reads) {}
   CallScope(const CallScope&) = delete;
   CallScope& operator=(const CallScope&) = delete;
 
   bool holds_reads() const { return holds_reads_; }
-  client::Reader reader() const { return reader_; }  // The coroutine's.
 
   // The first call of each task after a cancellation raises, and later ones may clean up.
   void begin_call();
   void note_use_of(const Client& client);
   // The function has raised, and nobody will see what.
   void drop_error() const { std::ranges::for_each(beliefs_, &client::Belief::restore); }
-  void hold(HeldReads reads);
-  HeldReads take_reads() {
-    awaited_.end();
-    return held_.take_all();
-  }
+  void hold(nanobind::handle result, HeldReads reads);  // Those of one call.
+  HeldReads take_reads_of(nanobind::handle returned);
 
   // Raises, for a call that cannot be made while reads are held. If the function then fails, none
   // of its reads is to count.
   [[noreturn]] void refuse(std::string_view why);
-  void note_refusal();  // The same, for a call that fails by itself.
   bool has_refused() const { return refused_; }
 
   // These cover the functions that this one runs under.
   bool has_read(std::string_view key) const;
   // Whether the object would be gone if the reads had counted.
   bool has_used_up(std::string_view key, Version version, uint32_t reads_left) const;
+  // It raises if another reader has had one of those.
   void count_used_up(const Client& client, const Discarded& discarded);
 
   // It runs for a function under `outer`, which holds the reads that were made before it.
@@ -61,10 +56,7 @@ class CallScope {
   InnerCall& as_inner_call() { return as_inner_call_; }
 
   // The function has ended. A task's traceback may hold this scope, in a cycle that Python misses.
-  void note_end() {
-    told_.clear();
-    if (!is_cancelled()) awaited_.begin(reader_);
-  }
+  void note_end() { told_.clear(); }
 
   void cancel();  // Gives the reads back.
   bool is_cancelled() const { return cancelled_.raised || (outer_ && outer()->is_cancelled()); }
@@ -74,12 +66,12 @@ class CallScope {
 
  private:
   bool is_cleaning_up() const;
+  void note_refusal();
   CallScope* outer() const { return outer_ ? nanobind::inst_ptr<CallScope>(outer_) : nullptr; }
 
   const bool holds_reads_;
-  const client::Reader reader_;
-  AwaitedHere awaited_;  // From the function's end until its reads are taken.
   ReadLedger held_;
+  LastGet last_get_;
   std::vector<client::Belief> beliefs_;  // Of each client that the function has used.
   bool refused_ = false;
   rpc::Cancelled cancelled_;

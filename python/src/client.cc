@@ -11,8 +11,8 @@
 #include "client/core/internals.h"
 #include "client/reads/own_reads.h"
 #include "errors.h"
+#include "held_signals.h"
 #include "pending_call.h"
-#include "returning.h"
 #include "used_up.h"
 
 namespace leasehold::python {
@@ -158,7 +158,7 @@ std::shared_ptr<Engine> PyClient::engine() {
 
 // The last copy of a client sends its releases before it goes, which can block.
 void PyClient::close() {
-  count_arrived_reads();
+  release_held_signals();
   std::optional<Client> client = std::exchange(client_, std::nullopt);
   std::shared_ptr<Engine> engine = std::move(engine_);
   Unlocked::run([&] {

@@ -24,12 +24,12 @@ nb::object error_class(const char* name) {
   return nb::module_::import_("leasehold._errors").attr(name);
 }
 
-[[noreturn]] void raise_object(nb::handle exception) {
+}  // namespace
+
+void raise_object(nb::handle exception) {
   PyErr_SetObject(exception.type().ptr(), exception.ptr());
   throw nb::python_error();
 }
-
-}  // namespace
 
 nb::object make_exception(const Error& error) {
   const nb::object message = own(

@@ -14,6 +14,7 @@ namespace nb = nanobind;
 
 nb::object make_exception(const Error& error);
 [[noreturn]] void raise(const Error& error);
+[[noreturn]] void raise_object(nb::handle exception);
 [[noreturn]] void raise_type_error(const char* expected, nb::handle given);
 
 // Takes over a new reference from the C API, where null means that an exception is set.

@@ -5,8 +5,9 @@
 
 #include "client/reads/own_reads.h"
 #include "errors.h"
+#include "function_reads.h"
 #include "gil.h"
-#include "returning.h"
+#include "held_signals.h"
 #include "used_up.h"
 
 namespace leasehold::python {
@@ -53,15 +54,14 @@ nb::object run_in(CallScope& scope, nb::handle function) {
 nb::object finish_scope(CallScope& scope, const nb::list& results) {
   nb::object result = results.attr("pop")();
   raise_if_stopped(scope.as_inner_call());
-  hand_over(scope.take_reads());
-  return result;
+  return hand_over(result, scope.take_reads_of(result));
 }
 
 // The function has had the values, as if it had raised outside aio.call.
 void fail_scope(CallScope& scope) {
-  HeldReads reads = scope.take_reads();
+  HeldReads reads = scope.take_reads_of(nb::none());
   raise_if_stopped(scope.as_inner_call());
-  if (!scope.has_refused()) count_or_hold(std::move(reads));
+  if (!scope.has_refused()) count_or_hold(nb::none(), std::move(reads));
 }
 
 // A function in Python that only describes a get_many(), as a functools.partial. The get is made
@@ -87,19 +87,28 @@ nb::object make_getter(nb::handle function, bool alone) {
 
 CallScope* current_scope() { return worker_scope; }
 
-void hand_over(HeldReads reads) {
-  if (reads.empty()) return;
-  worker_scope != nullptr ? worker_scope->hold(std::move(reads))
-                          : count_on_return(std::move(reads));
+bool leave_to_function(nb::handle result, HeldReads& reads) {
+  if (worker_scope == nullptr) return false;
+  worker_scope->raise_if_cancelled();
+  if (worker_scope->holds_reads()) worker_scope->hold(result, std::move(reads));
+  return worker_scope->holds_reads();
 }
 
-void count_or_hold(HeldReads reads) {
-  if (!reads.empty())
-    worker_scope != nullptr ? worker_scope->hold(std::move(reads)) : reads.count();
+nb::object hand_over(nb::object result, HeldReads reads) {
+  if (reads.empty() || leave_to_function(result, reads)) return result;
+  const HeldSignals held;
+  return count_for(std::move(result), std::move(reads));
 }
+
+void count_or_hold(nb::object results, HeldReads reads) {
+  if (!reads.empty() && !leave_to_function(results, reads)) reads.count().take_values_out(results);
+}
+
+Uncancellable::Uncancellable() : scope_(std::exchange(worker_scope, nullptr)) {}
+Uncancellable::~Uncancellable() { worker_scope = scope_; }
 
 void begin_call() {
-  count_arrived_reads();
+  release_held_signals();
   if (worker_scope != nullptr) worker_scope->begin_call();
 }
 
@@ -121,20 +130,6 @@ void raise_if_stopped(const InnerCall& call) {
   raise_cancelled();
 }
 
-client::Reader reader_of_caller() {
-  const client::Reader outside_tasks = reader_outside_tasks();
-  if (worker_scope == nullptr || !worker_scope->holds_reads()) {
-    if (const client::Reader task = reader_of_task(); task != 0) return task;
-  }
-  return outside_tasks;
-}
-
-client::Reader reader_outside_tasks() {
-  // It is first asked for before any call has made the thread work for a task.
-  static thread_local const client::Reader of_thread = client::this_reader();
-  return worker_scope != nullptr ? worker_scope->reader() : of_thread;
-}
-
 Cancellable::Cancellable() {
   rpc::this_thread.cancelled = worker_scope != nullptr ? worker_scope->cancellation() : nullptr;
 }
@@ -152,7 +147,6 @@ void bind_hand_over(nb::module_& module) {
   module.def("_getter", [](nb::handle function) { return make_getter(function, true); })
       .def("_batch_getter", [](nb::handle function) { return make_getter(function, false); });
   module.def("_before_each_call", before_each_call);
-  bind_readers(module);
   struct Block {
     std::optional<rpc::OwnSteps> steps;
   };
@@ -161,10 +155,7 @@ void bind_hand_over(nb::module_& module) {
       .def("__enter__", [](Block& self) { self.steps.emplace(); })
       .def("__exit__", [](Block& self, const nb::args& /*raised*/) { self.steps.reset(); });
   nb::class_<CallScope>(module, "_CallScope")
-      .def("__init__",
-           [](CallScope* self, bool holds_reads) {
-             new (self) CallScope(holds_reads, reader_of_caller());
-           })
+      .def(nb::init<bool>())
       .def("begin",
            [](CallScope& self) {
              if (worker_scope != nullptr) self.begin_under(*worker_scope);

@@ -9,10 +9,12 @@ namespace leasehold::python {
 CallScope* current_scope();
 
 // The last step of a call that returns values. It raises instead if Ctrl-C or a cancellation has
-// come, and otherwise has the reads counted as soon as the values have arrived.
-void hand_over(HeldReads reads);
-// For values that have arrived already.
-void count_or_hold(HeldReads reads);
+// come, and otherwise has the reads counted, as in count_for().
+nanobind::object hand_over(nanobind::object result, HeldReads reads);
+// Its first part. True if the function that this thread works for has taken the reads.
+bool leave_to_function(nanobind::handle result, HeldReads& reads);
+// For values that the program can reach already.
+void count_or_hold(nanobind::object results, HeldReads reads);
 
 // The first step of a call, so that it sees the effect of this thread's earlier reads. It raises
 // if a cancellation has come.
@@ -26,14 +28,8 @@ void stop_with_outer_call(InnerCall& call, std::function<void()> stop);
 // For one that has ended.
 void raise_if_stopped(const InnerCall& call);
 
-// The present asyncio task, or the one that this thread works for, or else the thread. A function
-// that holds its reads is one reader, even with tasks of its own.
-client::Reader reader_of_caller();
-client::Reader reader_outside_tasks();
-
 // While it lasts, the client hears at once if the aio.call that this thread works for is cancelled.
-// Its later writes then cannot be overtaken by those of this thread's call. Its leases are the
-// caller's.
+// Its later writes then cannot be overtaken by those of this thread's call.
 class Cancellable {
  public:
   Cancellable();
@@ -42,8 +38,19 @@ class Cancellable {
   ~Cancellable() { rpc::this_thread.cancelled = outer_; }
 
  private:
-  client::AsReader as_caller_{reader_of_caller()};
   const rpc::Cancelled* outer_ = rpc::this_thread.cancelled;
+};
+
+// While it lasts, this thread's calls do not hear that its function has been cancelled.
+class Uncancellable {
+ public:
+  Uncancellable();
+  Uncancellable(const Uncancellable&) = delete;
+  Uncancellable& operator=(const Uncancellable&) = delete;
+  ~Uncancellable();
+
+ private:
+  CallScope* scope_;
 };
 
 // For ClientOptions::interrupted: runs signal handlers, and looks for a cancellation.

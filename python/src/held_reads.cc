@@ -11,7 +11,7 @@ namespace nb = nanobind;
 
 struct HeldReads::Under {
   nb::object lease;
-  client::Pin pin;
+  std::optional<client::Pin> pin;
   uint64_t offset;
   size_t item;
   client::CountedRead::Offer offer = 0;
@@ -26,15 +26,17 @@ HeldReads::HeldReads(HeldReads&& other) noexcept = default;
 HeldReads::~HeldReads() {
   for (const Under& each : std::exchange(read_under_, {}))
     each.holding().settle_offer(each.offer, false);
-  for (Lease& lease : leases_) lease.forget_read();
-  count();
+  for (Got& each : got_) each.lease.forget_read();
+  release_gets();
 }
 
-// release_many() takes the leases of any client.
-void HeldReads::add(const Client& client, std::string key, Lease lease) {
+void HeldReads::add(const Client& client, std::string key, Lease lease, size_t place) {
   if (!client_) client_ = client;
-  keys_.push_back(std::move(key));
-  leases_.push_back(std::move(lease));
+  got_.push_back({std::move(key), std::move(lease), place});
+}
+
+void HeldReads::add(HeldReads others) {
+  others.deal_out([&](const std::string&, const Lease&) -> HeldReads& { return *this; });
 }
 
 void HeldReads::add_under(nb::handle lease, uint64_t offset, size_t item) {
@@ -52,31 +54,66 @@ void HeldReads::note_sizes(std::span<const Result<uint64_t>> sizes) {
 }
 
 void HeldReads::deal_out(absl::FunctionRef<HeldReads&(const std::string&, const Lease&)> owner) {
-  for (size_t i = 0; i < leases_.size(); ++i)
-    owner(keys_[i], leases_[i]).add(*client_, std::move(keys_[i]), std::move(leases_[i]));
-  leases_.clear();
-  keys_.clear();
+  for (Got& each : std::exchange(got_, {})) {
+    HeldReads& next = owner(each.key, each.lease);
+    next.add(*client_, std::move(each.key), std::move(each.lease), each.place);
+  }
   for (Under& each : std::exchange(read_under_, {})) {
     HeldReads& next = owner(each.holder().key(), each.holder().lease());
     next.read_under_.push_back(std::move(each));
   }
 }
 
-bool HeldReads::empty() const { return leases_.empty() && read_under_.empty(); }
+void HeldReads::for_each_place(absl::FunctionRef<void(const client::Holding&, size_t&)> visit) {
+  for (Got& each : got_) visit(client::Internals::holding(each.lease), each.place);
+}
+
+bool HeldReads::empty() const { return got_.empty() && read_under_.empty(); }
 
 bool HeldReads::are_all_under(
     absl::FunctionRef<bool(const std::string&, const Lease&)> is_known) const {
-  return leases_.empty() && std::ranges::all_of(read_under_, [&](const Under& each) {
+  return got_.empty() && std::ranges::all_of(read_under_, [&](const Under& each) {
            return is_known(each.holder().key(), each.holder().lease());
          });
 }
 
-void HeldReads::count() {
-  if (client_ && !leases_.empty()) client_->release_many(leases_);
-  leases_.clear();
-  keys_.clear();
-  for (const Under& each : std::exchange(read_under_, {}))
-    each.holding().settle_offer(each.offer, true);
+bool HeldReads::all_have_places() const {
+  return read_under_.empty() &&
+         std::ranges::none_of(got_, [](const Got& each) { return each.place == kNowhere; });
+}
+
+std::vector<const client::Holding*> HeldReads::leases_due() const {
+  std::vector<const client::Holding*> due;
+  due.reserve(got_.size());
+  for (const Got& each : got_) due.push_back(&client::Internals::holding(each.lease));
+  for (const Under& each : read_under_) {
+    if (each.holding().is_ending()) due.push_back(&each.holding());
+  }
+  return due;
+}
+
+// release_many() takes the leases of any client.
+void HeldReads::release_gets() {
+  if (got_.empty()) return;
+  std::vector<Lease*> leases;
+  leases.reserve(got_.size());
+  for (Got& each : got_) leases.push_back(&each.lease);
+  client_->release_many(std::span<Lease* const>(leases));
+}
+
+Counted HeldReads::count() {
+  Counted counted;
+  release_gets();
+  for (const Got& each : std::exchange(got_, {}))
+    counted.note(each.key, each.lease.outcome(), each.place);
+  std::vector<Under> under = std::exchange(read_under_, {});
+  for (const Under& each : under) each.holding().settle_offer(each.offer, true);
+  for (Under& each : under) each.pin.reset();
+  for (const Under& each : under) {
+    if (const ReadOutcome outcome = each.holding().outcome(); outcome != ReadOutcome::kNone)
+      counted.note(each.holder().key(), outcome, kNowhere);
+  }
+  return counted;
 }
 
 }  // namespace leasehold::python

@@ -1,5 +1,5 @@
-// Invariant: a read counts towards `reads` only once Python code has been given its value. Until
-// then a HeldReads owns it, and whatever destroys that, such as an exception, gives it back.
+// Invariant: a read counts towards `reads` only as Python code is given its value. Until then a
+// HeldReads owns it, and whatever destroys that, such as an exception, gives it back.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -9,6 +9,8 @@
 #include <string>
 #include <vector>
 
+#include "client/reads/holding.h"
+#include "counted.h"
 #include "leasehold/client.h"
 
 namespace leasehold::python {
@@ -20,8 +22,9 @@ class HeldReads {
   HeldReads& operator=(HeldReads&&) = delete;
   ~HeldReads();
 
-  // The read of a get, whose lease ends either way.
-  void add(const Client& client, std::string key, Lease lease);
+  // The read of a get, whose lease ends either way. See kAlone for `place`.
+  void add(const Client& client, std::string key, Lease lease, size_t place);
+  void add(HeldReads others);
   // A read that is about to be made under a leasehold.Lease. Its release waits for the outcome.
   // `item` is its place in the call.
   void add_under(nanobind::handle lease, uint64_t offset, size_t item = 0);
@@ -29,17 +32,28 @@ class HeldReads {
   void note_sizes(std::span<const Result<uint64_t>> sizes);
   // Moves each read to owner(its key, its lease).
   void deal_out(absl::FunctionRef<HeldReads&(const std::string&, const Lease&)> owner);
+  // Over the reads of gets. `visit` may change the place.
+  void for_each_place(absl::FunctionRef<void(const client::Holding&, size_t& place)> visit);
 
   bool empty() const;
   bool are_all_under(absl::FunctionRef<bool(const std::string&, const Lease&)> is_known) const;
-  void count();
+  bool all_have_places() const;
+  // The leases that count() would have counted: those of gets, and those that have been released.
+  std::vector<const client::Holding*> leases_due() const;
+  Counted count();
 
  private:
+  struct Got {
+    std::string key;
+    Lease lease;
+    size_t place;
+  };
   struct Under;
 
+  void release_gets();
+
   std::optional<Client> client_;
-  std::vector<Lease> leases_;
-  std::vector<std::string> keys_;  // Of those.
+  std::vector<Got> got_;
   std::vector<Under> read_under_;
 };
 

@@ -26,13 +26,11 @@ template <typename Read, typename Convert>
 nb::object read_under(PyLease& self, uint64_t offset, Read read, Convert convert) {
   begin_call();
   HeldReads held;
-  if (self.used().counted()) held.add_under(nb::find(self), offset);
+  if (self.lease().counted()) held.add_under(nb::find(self), offset);
   auto got = unwrap(Unlocked::run(read));
   const Result<uint64_t> size = size_of(got);
   held.note_sizes({&size, 1});
-  nb::object value = convert(std::move(got));
-  hand_over(std::move(held));
-  return value;
+  return hand_over(convert(std::move(got)), std::move(held));
 }
 
 nb::object read(PyLease& self) {
@@ -79,21 +77,7 @@ std::string describe(PyLease& self) {
 }  // namespace
 
 PyLease::PyLease(Lease lease, std::string_view key) : lease_(std::move(lease)), key_(key) {
-  client::Holding& holding = client::Internals::holding(lease_);
-  holding.holder_offers_reads = true;
-  if (!holding.grant.counted) return;
-  listed_ = std::make_unique<ListedLease>(holding);
-  note_lease_of_task();
-}
-
-Lease& PyLease::used() {
-  if (listed_) listed_->note_use();
-  return lease_;
-}
-
-void PyLease::enter() {
-  if (listed_) listed_->pass_to(reader_of_caller());
-  entered_ = true;
+  client::Internals::holding(lease_).holder_offers_reads = true;
 }
 
 nb::object PyLease::view() {
@@ -130,13 +114,18 @@ bool PyLease::release() {
 void PyLease::leave(nb::handle raised) {
   entered_ = false;
   const std::vector<nb::object> views = std::exchange(views_, {});
-  const absl::Cleanup let_go = [&] {
+  absl::Cleanup let_go = [&] {
     for (const nb::object& view : views) nb::inst_ptr<PyView>(view)->close();
     lease_.release();
   };
   OwedCheck owed = std::exchange(owed_check_, {});
   for (const nb::object& view : views) owed.take_over(nb::inst_ptr<PyView>(view)->owed_check);
-  if (is_checked_after(raised)) owed.make();
+  if (!is_checked_after(raised)) return;
+  owed.make();
+  std::move(let_go).Invoke();
+  Counted counted;
+  counted.note(key_, lease_.outcome(), kNowhere);
+  if (raised.is_none()) counted.raise_if_any_uncounted();
 }
 
 void bind_lease(nb::module_& module) {
@@ -144,8 +133,8 @@ void bind_lease(nb::module_& module) {
       .def_prop_ro("token", token, "Opaque bytes for Client.release. A renewal changes them.")
       .def_prop_ro("node", [](PyLease& self) { return self.lease().node(); })
       .def_prop_ro("address", address, "The (offset, length) extents in the node's segment.")
-      .def_prop_ro("size", [](PyLease& self) { return self.used().size(); })
-      .def_prop_ro("version", [](PyLease& self) { return self.used().version(); })
+      .def_prop_ro("size", [](PyLease& self) { return self.lease().size(); })
+      .def_prop_ro("version", [](PyLease& self) { return self.lease().version(); })
       .def_prop_ro("remaining", remaining, "Seconds left; 0 once expired or released.")
       .def("read", read, "The verified bytes. Raises LeaseInvalid, and never takes a new lease.")
       .def("read_into", read_into, "buffer"_a.none(), "offset"_a = 0,
@@ -153,7 +142,8 @@ void bind_lease(nb::module_& module) {
       .def("view", &PyLease::view, "A read-only View, zero-copy on the node's host.")
       .def("renew", renew, "Starts the TTL again, on the same version.")
       .def("release", &PyLease::release,
-           "Ends the lease, and waits only for a read to count. False if no node confirmed that.")
+           "Ends the lease, and waits only for a read to count. False if it came too late, or "
+           "no node confirmed it.")
       .def(
           "release_unread", [](PyLease& self) { self.lease().release_unread(); },
           "release(), but what was read does not count towards `reads`.")

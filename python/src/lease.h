@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "leasehold/lease.h"
-#include "readers.h"
 #include "view.h"
 
 namespace leasehold::python {
@@ -19,17 +18,16 @@ class PyLease {
 
   Lease& lease() { return lease_; }
   const std::string& key() const { return key_; }
-  Lease& used();  // The lease, for a caller that shows that it has it.
   nanobind::object view();
   // It first makes the check that is owed for views no longer in use, which would hold it up.
   bool release();
-  void enter();  // The lease becomes its caller's.
-  // Checks and closes the views made inside the `with` block, and releases.
+  void enter() { entered_ = true; }
+  // Checks and closes the views made inside the `with` block, and releases. It raises if the read
+  // came too late.
   void leave(nanobind::handle raised);
 
  private:
   Lease lease_;
-  std::unique_ptr<ListedLease> listed_;  // If the object has `reads`.
   std::string key_;
   bool entered_ = false;
   std::vector<nanobind::object> views_;

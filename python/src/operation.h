@@ -4,9 +4,9 @@
 //   op.run(client, gil)    calls the C++ client, without the GIL
 //   op.finish()            makes the result or raises, with the GIL
 //
-// One that reads values also has held_reads(), which gives those of its result. One that can be
-// granted `reads` objects has keys() and give_back(), after which it can run again. A write whose
-// outcome depends on which keys exist has discarded(), for begin_call().
+// One that reads under leases also has held_reads(), which gives those of its result. A get's
+// finish() gives null if it is to run again. A write whose outcome depends on which keys exist has
+// discarded(), for begin_call().
 #pragma once
 
 #include <nanobind/stl/unique_ptr.h>
@@ -53,7 +53,7 @@ nb::object finish(std::optional<Op>& op) {
   if constexpr (requires { op->held_reads(); }) {
     HeldReads reads = op->held_reads();
     op.reset();
-    hand_over(std::move(reads));
+    return hand_over(std::move(result), std::move(reads));
   }
   return result;
 }
@@ -65,8 +65,10 @@ nb::object call(const PyClient& self, StrictIfNumber<Args>... arguments) {
     op->run(client, Unlocked::call_python);
     return true;
   };
-  self.run(run, discarded_by(*op));
-  return finish(op);
+  for (;;) {
+    self.run(run, discarded_by(*op));
+    if (nb::object result = finish(op)) return result;
+  }
 }
 
 template <typename Op, typename... Args>
@@ -75,13 +77,6 @@ std::unique_ptr<PendingCall> prepare(PyClient& self, StrictIfNumber<Args>... arg
     explicit Steps(Args... arguments) : op(std::in_place, arguments...) {}
     void run(const Client& client, WithGil with_gil) override { op->run(client, with_gil); }
     nb::object finish() override { return python::finish(op); }
-    Keys keys_to_read() const override {
-      if constexpr (requires(Op each) { each.give_back(); }) return op->keys();
-      return {};
-    }
-    void give_back() override {
-      if constexpr (requires(Op each) { each.give_back(); }) op->give_back();
-    }
     std::optional<Op> op;
   };
   auto steps = std::make_unique<Steps>(arguments...);

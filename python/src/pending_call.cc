@@ -4,7 +4,6 @@
 #include <sys/eventfd.h>
 
 #include "base/fd.h"
-#include "base/key.h"
 #include "errors.h"
 #include "gil.h"
 #include "hand_over.h"
@@ -46,13 +45,6 @@ struct PyMailbox {
   std::shared_ptr<Mailbox> mailbox = std::make_shared<Mailbox>();
 };
 
-// The awaited calls that read, by the number of their thread. The GIL guards it.
-auto& awaited_lookups() {
-  static auto* const calls = new absl::btree_set<std::pair<uint64_t, PendingCall*>>;
-  return *calls;
-}
-thread_local uint64_t number_of_thread = 0;  // It has none until it has awaited one.
-
 }  // namespace
 
 // An inherited engine is leaked. Its thread does not exist here, and its locks may be held.
@@ -64,42 +56,27 @@ std::shared_ptr<Engine> Engine::make(const Client& client) {
 
 // The task is still running only if its coroutine was dropped, as when a loop is closed under it.
 PendingCall::~PendingCall() {
-  unlist();
   if (engine_->inherited()) {
     std::ignore = steps_.release();  // The task may have been changing it at the fork.
   } else if (task_ && steps_) {
     cancel();
-    wait_for_end();
+    std::unique_lock lock(mutex_);
+    has_ended_.wait(lock, [&] { return ended_; });
     belief_.restore();
   }
 }
 
-void PendingCall::wait_for_end() {
-  std::unique_lock lock(mutex_);
-  has_ended_.wait(lock, [&] { return ended_; });
-}
-
-void PendingCall::unlist() {
-  if (listed_under_ != 0) awaited_lookups().erase({std::exchange(listed_under_, 0), this});
-}
-
 void PendingCall::start(std::shared_ptr<Mailbox> mailbox, uint64_t number, rpc::Task::Kind kind) {
   unwrap(engine_->executor.prepare());
-  reader_ = reader_of_caller();
   mailbox_ = std::move(mailbox);
   number_ = number;
-  kind_ = kind;
+  ended_ = false;
   // Not cancel(): the loop's thread may be in a callback, for which the task must go on waiting.
   stop_with_outer_call(as_inner_call_, [this] {
     if (task_) task_->interrupt();
   });
-  launch();
-}
-
-void PendingCall::launch() {
   // Once it has ended, this object may be gone.
   const auto body = [this, mailbox = mailbox_, number = number_] {
-    const client::AsReader as_caller(reader_);
     if (!rpc::Task::current()->interrupted())
       steps_->run(engine_->client, [&](auto callback) { return ask_loop(callback); });
     {
@@ -110,49 +87,7 @@ void PendingCall::launch() {
     }
     mailbox->post(number);
   };
-  task_ = engine_->executor.start(body, kind_);
-  if (steps_->keys_to_read().empty()) return;
-  if (number_of_thread == 0) number_of_thread = client::new_reader();
-  awaited_lookups().insert({listed_under_ = number_of_thread, this});
-}
-
-void PendingCall::make_way(client::Reader caller, std::span<const uint64_t> wanted) {
-  if (rpc::Task::current() != nullptr || !Unlocked::inside() || number_of_thread == 0) return;
-  const rpc::CallersCode callers;
-  Unlocked::call_python([&] { suspend_lookups(caller, wanted); });
-}
-
-void PendingCall::suspend_lookups(client::Reader caller, std::span<const uint64_t> wanted) {
-  const absl::flat_hash_set<uint64_t> hashes(wanted.begin(), wanted.end());
-  const auto is_wanted = [&](std::string_view key) { return hashes.contains(hash_key(key)); };
-  std::vector<PendingCall*> rivals;
-  for (auto each = awaited_lookups().lower_bound({number_of_thread, nullptr});
-       each != awaited_lookups().end() && each->first == number_of_thread; ++each) {
-    PendingCall& call = *each->second;
-    if (call.reader_ != caller && !call.engine_->inherited() &&
-        std::ranges::any_of(call.steps_->keys_to_read(), is_wanted))
-      rivals.push_back(&call);
-  }
-  for (PendingCall* call : rivals) {
-    call->unlist();
-    call->cancel();
-    call->suspended_ = true;
-  }
-  for (PendingCall* call : rivals) {
-    call->wait_for_end();
-    call->steps_->give_back();
-    call->belief_.restore();
-  }
-}
-
-bool PendingCall::resume() {
-  if (!std::exchange(suspended_, false) || raised_ || as_inner_call_.stopped()) return false;
-  {
-    const std::lock_guard lock(mutex_);
-    cancelled_ = ended_ = false;
-  }
-  launch();
-  return true;
+  task_ = engine_->executor.start(body, kind);
 }
 
 bool PendingCall::ask_loop(absl::FunctionRef<void()> callback) {
@@ -213,22 +148,22 @@ void PendingCall::cancel() {
 }
 
 nb::object PendingCall::finish() {
-  unlist();
-  const std::unique_ptr<Steps> steps = std::move(steps_);
+  std::unique_ptr<Steps> steps = std::move(steps_);
   if (as_inner_call_.stopped() || raised_) belief_.restore();
   raise_if_stopped(as_inner_call_);
   if (raised_) std::rethrow_exception(std::exchange(raised_, nullptr));
-  return steps->finish();
+  if (nb::object result = steps->finish()) return result;
+  steps_ = std::move(steps);
+  throw CameLate();
 }
 
 void PendingCall::discard() {
-  unlist();
   steps_.reset();
   belief_.restore();
 }
 
 void bind_pending_call(nb::module_& module) {
-  client::make_way = PendingCall::make_way;
+  const nb::exception<CameLate> came_late(module, "_CameLate");
   nb::class_<PyMailbox>(module, "_Mailbox")
       .def(nb::init<>())
       .def("fileno", [](const PyMailbox& self) { return self.mailbox->fileno(); })
@@ -241,7 +176,6 @@ void bind_pending_call(nb::module_& module) {
       .def("poll", &PendingCall::poll)
       .def("poll_briefly", &PendingCall::poll_briefly)
       .def("cancel", &PendingCall::cancel)
-      .def("resume", &PendingCall::resume)
       .def("finish", &PendingCall::finish)
       .def("discard", &PendingCall::discard);
 }

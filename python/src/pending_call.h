@@ -13,7 +13,6 @@
 #include "client/core/belief.h"
 #include "inner_call.h"
 #include "leasehold/client.h"
-#include "readers.h"
 #include "rpc/executor.h"
 
 namespace leasehold::python {
@@ -37,6 +36,8 @@ struct Engine {
 
 class Mailbox;
 
+struct CameLate : std::exception {};
+
 class PendingCall {
  public:
   // An operation of operation.h, whatever its type.
@@ -44,9 +45,7 @@ class PendingCall {
    public:
     virtual ~Steps() = default;
     virtual void run(const Client& client, WithGil with_gil) = 0;
-    virtual nanobind::object finish() = 0;
-    virtual Keys keys_to_read() const = 0;
-    virtual void give_back() = 0;
+    virtual nanobind::object finish() = 0;  // Null if it is to run again.
   };
 
   PendingCall(std::shared_ptr<Engine> engine, std::unique_ptr<Steps> steps)
@@ -62,22 +61,12 @@ class PendingCall {
   // The same, for a loop that awaits no other call. It first gives a quick task time to end.
   bool poll_briefly();
   void cancel();
-  // Once the task has ended, one of these lets go of the arguments.
+  // Once the task has ended, one of these lets go of the arguments. But if finish() raises
+  // CameLate, the call is to be started again.
   nanobind::object finish();
   void discard();
-  // Before those. True if it was suspended, and has now begun again.
-  bool resume();
-
-  // For a blocking call: stops other readers' calls of this thread that would read those objects,
-  // and gives back what they have had. The program has seen none of that, so no object reaches a
-  // reader more. It is called without the GIL.
-  static void make_way(client::Reader caller, std::span<const uint64_t> wanted);
 
  private:
-  static void suspend_lookups(client::Reader caller, std::span<const uint64_t> wanted);
-  void launch();
-  void wait_for_end();
-  void unlist();
   bool ask_loop(absl::FunctionRef<void()> callback);
   bool watch_for_news();
 
@@ -89,10 +78,6 @@ class PendingCall {
   InnerCall as_inner_call_;
   std::shared_ptr<Mailbox> mailbox_;
   uint64_t number_ = 0;
-  rpc::Task::Kind kind_ = rpc::Task::kBusy;
-  client::Reader reader_ = 0;
-  uint64_t listed_under_ = 0;  // The number of its thread, while it can be suspended.
-  bool suspended_ = false;
 
   std::mutex mutex_;
   std::condition_variable has_ended_;

@@ -19,22 +19,7 @@ uint64_t half_of_smallest_node(const client::Core& core) {
   return least;
 }
 
-void lend(client::Holding& lease, const std::weak_ptr<client::Core>& client, bool lent) {
-  const std::shared_ptr<client::Core> core = client.lock();
-  if (core && core.get() != &lease.core && !core->inherited()) core->own_leases.borrow(lease, lent);
-}
-
 }  // namespace
-
-ReadLedger::~ReadLedger() {
-  for (const auto& [key, held] : by_key_) stop_sharing(held);
-}
-
-void ReadLedger::stop_sharing(const OfKey& held) {
-  for (const auto& client : clients_) {
-    for (client::Holding* lease : held.leases) lend(*lease, client, false);
-  }
-}
 
 Result<> ReadLedger::check_room(const HeldReads& reads) const {
   if (leases_ < kMostLeases && bytes_ < most_bytes_) return {};
@@ -58,19 +43,11 @@ void ReadLedger::add(HeldReads reads) {
       most_bytes_ = std::min(most_bytes_, half_of_smallest_node(holding.core));
     OfKey& held = by_key_[key];
     if (held.leases.insert(&holding).second) {
-      for (const auto& client : clients_) lend(holding, client, true);
       ++leases_;
       bytes_ += lease.size();
     }
     return held.reads;
   });
-}
-
-void ReadLedger::add_client(const Client& client) {
-  clients_.emplace_back(client::Internals::core(client));
-  for (const auto& [key, held] : by_key_) {
-    for (client::Holding* lease : held.leases) lend(*lease, clients_.back(), true);
-  }
 }
 
 size_t ReadLedger::whole_reads(std::string_view key, Version version) const {
@@ -103,7 +80,6 @@ bool ReadLedger::any_read(const Client& client, std::string_view key,
 HeldReads ReadLedger::take(const std::string& key) {
   auto held = by_key_.extract(key);
   if (!held) return {};
-  stop_sharing(held.mapped());
   leases_ -= held.mapped().leases.size();
   for (const client::Holding* lease : held.mapped().leases) bytes_ -= lease->grant.size;
   return std::move(held.mapped().reads);
@@ -112,10 +88,7 @@ HeldReads ReadLedger::take(const std::string& key) {
 HeldReads ReadLedger::take_all() {
   leases_ = bytes_ = 0;
   HeldReads all;
-  for (auto& [key, held] : std::exchange(by_key_, {})) {
-    stop_sharing(held);
-    held.reads.deal_out([&](const std::string&, const Lease&) -> HeldReads& { return all; });
-  }
+  for (auto& [key, held] : std::exchange(by_key_, {})) all.add(std::move(held.reads));
   return all;
 }
 

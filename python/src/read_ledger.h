@@ -13,17 +13,10 @@ namespace leasehold::python {
 
 class ReadLedger {
  public:
-  ReadLedger() = default;
-  ReadLedger(const ReadLedger&) = delete;
-  ReadLedger& operator=(const ReadLedger&) = delete;
-  ~ReadLedger();
-
   // Until it has reached its bound, it has room for a batch of any size. After that, it has room
   // only for more reads under the leases that it holds.
   Result<> check_room(const HeldReads& reads) const;
   void add(HeldReads reads);
-  // The function has begun to use it. Its lookups must not wait for these reads.
-  void add_client(const Client& client);
 
   bool has(std::string_view key) const { return by_key_.contains(key); }
   size_t whole_reads(std::string_view key, Version version) const;
@@ -44,10 +37,7 @@ class ReadLedger {
     absl::flat_hash_set<client::Holding*> leases;  // Those reads keep them.
   };
 
-  void stop_sharing(const OfKey& held);
-
   std::map<std::string, OfKey, std::less<>> by_key_;
-  std::vector<std::weak_ptr<client::Core>> clients_;
   size_t leases_ = 0;
   uint64_t bytes_ = 0;
   uint64_t most_bytes_ = kMostBytes;

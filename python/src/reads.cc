@@ -85,8 +85,6 @@ class TakeLease {
     hand_over_leases({&lease_, 1});
     return wrap_lease(unwrap(std::move(lease_)), key_.text());
   }
-  Keys keys() const { return key_.alone(); }
-  void give_back() { lease_ = std::optional<Lease>(); }
 
  private:
   Key key_;
@@ -112,8 +110,6 @@ class LeaseMany {
     }
     return unwrap_batch(std::move(wrapped), return_exceptions_, kCast);
   }
-  Keys keys() const { return keys_.keys(); }
-  void give_back() { leases_.clear(); }
 
  private:
   KeyList keys_;
@@ -133,10 +129,7 @@ class ReadMany {
       items_.push_back({&to_lease(leases_[items_.size()]), target.bytes()});
     }
     if (!offsets.is_none()) set_offsets(to_tuple(offsets, items_.size(), "offsets"));
-    for (size_t i = 0; i < items_.size(); ++i) {
-      nb::cast<PyLease&>(leases_[i]).used();
-      reads_.add_under(leases_[i], items_[i].offset, i);
-    }
+    for (size_t i = 0; i < items_.size(); ++i) reads_.add_under(leases_[i], items_[i].offset, i);
   }
 
   void run(const Client& client, WithGil /*with_gil*/) { sizes_ = client.read_many(items_); }

@@ -62,12 +62,12 @@ void ReturnedReads::count(const nb::list& results) {
   for (size_t i = 0; i < reads.size(); ++i) {
     Maybe<Lease>& lease = again.leases[i];
     if (lease.ok() && *lease && (*lease)->version() == reads[i].version) {
-      held.add(*client_, reads[i].key, **std::move(lease));
+      held.add(*client_, reads[i].key, **std::move(lease), reads[i].place);
     } else {
       results[reads[i].place] = lease.ok() ? nb::none() : make_exception(lease.error());
     }
   }
-  count_or_hold(std::move(held));
+  count_or_hold(results, std::move(held));
   std::move(keep_for_next_time).Cancel();
   client_.reset();
 }

@@ -10,9 +10,6 @@ namespace leasehold::python {
 void hide_used_up(Keys keys, std::span<Maybe<Lease>> leases, Duration wait) {
   CallScope* const scope = current_scope();
   for (size_t i = 0; scope != nullptr && i < leases.size(); ++i) {
-    // That reader may be waiting for what this function holds.
-    if (!leases[i].ok() && leases[i].error().message.find(wire::kWhyBeingRead) != std::string::npos)
-      scope->note_refusal();
     if (!leases[i].ok() || !*leases[i]) continue;
     std::optional<Lease>& lease = *leases[i];
     const wire::Grant& grant = client::Internals::holding(*lease).grant;

@@ -168,15 +168,14 @@ def leave_after_a_call(client):
 
 @pytest.mark.timeout(60, method="thread")
 @pytest.mark.parametrize("handler", [lambda _: signal.default_int_handler, leave_after_a_call])
-def test_ctrl_c_as_a_get_returns_does_not_count_the_read(client, handler):
+def test_ctrl_c_as_a_get_returns_comes_after_its_value(client, handler):
     client.put("key", b"x", reads=1)
-    previous = signal.signal(signal.SIGALRM, handler(client))
-    try:
+    previous, value = signal.signal(signal.SIGALRM, handler(client)), None
+    with pytest.raises(KeyboardInterrupt):
         value = list(then_signal(client.get))
-    except KeyboardInterrupt:
-        value = client.get("key")
+        time.sleep(100)
     signal.signal(signal.SIGALRM, previous)
-    assert value == b"x"
+    assert value == [b"x", 0]
     assert reads_left(client) == {}
 
 

@@ -1,4 +1,4 @@
-"""A call that returns normally counts, and one that a signal cuts off does not, on any Python."""
+"""A call that returns normally counts, and no signal drops a value that has, on any Python."""
 
 import asyncio
 import contextlib
@@ -88,36 +88,65 @@ def time_out(*_):
     raise TimeoutError
 
 
-def cut_off(function, *arguments, handler=signal.default_int_handler):
-    """Calls `function`, and has `handler` raise before the interpreter has its result."""
+def signalled(function, *arguments, handler=signal.default_int_handler):
+    """Calls `function`, and sends a signal before the interpreter has its result.
+
+    Gives that result, if it was stored before `handler` raised.
+    """
     call = map(function, *[[each] for each in arguments])
-    previous = signal.signal(signal.SIGALRM, handler)
+    previous, stored = signal.signal(signal.SIGALRM, handler), [None]
     try:
-        list(itertools.chain(call, map(RAISE_SIGNAL, [signal.SIGALRM])))
+        stored = list(itertools.chain(call, map(RAISE_SIGNAL, [signal.SIGALRM])))
+        time.sleep(100)
     except (KeyboardInterrupt, TimeoutError):
-        return
+        return stored[0]
     finally:
         signal.signal(signal.SIGALRM, previous)
     raise AssertionError("the handler did not raise")
 
 
 @pytest.mark.parametrize("handler", [signal.default_int_handler, time_out])
-def test_a_get_that_is_cut_off_as_it_returns_does_not_count(client, handler):
-    tensors.put(client, "key", [1], reads=1)
-    cut_off(client.get, "key", handler=handler)
-    cut_off(tensors.get, client, "key", handler=handler)
-    assert reads_left(client) == {"key": 1}
+def test_a_signal_as_a_get_returns_drops_no_value(client, handler):
+    tensors.put(client, "key", [1], reads=2)
+    assert signalled(client.get, "key", handler=handler)
+    assert signalled(tensors.get, client, "key", handler=handler) == [1]
+    assert reads_left(client) == {}
 
 
 @pytest.mark.parametrize("name", ["read", "view", "read_into"])
-def test_a_leased_read_that_is_cut_off_as_it_returns_does_not_count(client, name):
+def test_a_signal_as_a_leased_read_returns_drops_no_value(client, name):
     client.put("key", b"x", reads=1)
-    buffers = [[bytearray(1)]] if name == "read_into" else []
+    buffers = [bytearray(1)] if name == "read_into" else []
+    with client.lease("key") as lease:
+        assert signalled(getattr(leasehold.Lease, name), lease, *buffers)
+    assert reads_left(client) == {}
+
+
+def test_a_held_signal_ends_native_code_that_blocks_at_once(client):
+    client.put("key", b"x", reads=1)
     previous = signal.signal(signal.SIGALRM, signal.default_int_handler)
-    with pytest.raises(KeyboardInterrupt), client.lease("key") as lease:
-        read = map(getattr(leasehold.Lease, name), [lease], *buffers)
-        list(itertools.chain(read, map(RAISE_SIGNAL, [signal.SIGALRM])))
+    steps = map(client.get, ["key"]), map(RAISE_SIGNAL, [signal.SIGALRM]), map(time.sleep, [100])
+    with pytest.raises(KeyboardInterrupt):
+        list(itertools.chain(*steps))
     signal.signal(signal.SIGALRM, previous)
+
+
+def cut_off(function, *arguments):
+    """Calls `function`, with a signal that has come and whose handler has yet to run."""
+    call = map(function, *[[each] for each in arguments])
+    previous = signal.signal(signal.SIGALRM, signal.default_int_handler)
+    with pytest.raises(KeyboardInterrupt):
+        list(itertools.chain(map(RAISE_SIGNAL, [signal.SIGALRM]), call))
+    signal.signal(signal.SIGALRM, previous)
+
+
+@pytest.mark.parametrize("name", ["get", "read", "view", "read_into"])
+def test_a_read_that_is_cut_off_does_not_count(client, name):
+    client.put("key", b"x", reads=1)
+    buffers = [bytearray(1)] if name == "read_into" else []
+    with client.lease("key") as lease:
+        read = (client.get, "key") if name == "get" else (getattr(leasehold.Lease, name), lease)
+        cut_off(*read, *buffers)
     assert reads_left(client) == {"key": 1}
 
 

@@ -1,0 +1,88 @@
+#include "function_reads.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <map>
+
+#include "client/reads/lookup.h"
+#include "errors.h"
+#include "gil.h"
+
+namespace leasehold::python {
+namespace {
+
+using KeySet = absl::flat_hash_set<std::string>;
+using Leases = std::vector<const client::Holding*>;
+
+// Adds the keys that no longer have the version that was read.
+void find_gone(client::Core& core, std::span<const client::Holding* const> read, KeySet& gone) {
+  std::vector<std::string_view> keys;
+  client::FoundList found(read.size());
+  for (size_t i = 0; i < read.size(); ++i) {
+    keys.push_back(read[i]->key);
+    found[i].index = i;
+  }
+  client::Call call(core);
+  client::look_up(call, keys, found, client::Want::kLease);
+  std::vector<client::Holding*> spare;
+  for (const client::Found& now : found) {
+    if (now.holding) spare.push_back(now.holding.get());
+    const bool stands = now.holding && now.holding->grant.version == read[now.index]->grant.version;
+    if (!stands && !now.error) gone.emplace(keys[now.index]);
+  }
+  client::release_all(core, spare);
+}
+
+KeySet find_gone(const Leases& leases) {
+  std::map<client::Core*, Leases> by_client;
+  for (const client::Holding* lease : leases) by_client[&lease->core].push_back(lease);
+  KeySet gone;
+  for (const auto& [core, read] : by_client) {
+    for (size_t at = 0; at < read.size(); at += client::kWindow) {
+      const size_t size = std::min(client::kWindow, read.size() - at);
+      find_gone(*core, std::span(read).subspan(at, size), gone);
+    }
+  }
+  return gone;
+}
+
+// No count covers several keys at once, so those go first that may well be late: the objects that
+// have gone, and then the lowest key, which decides between functions that have read the same.
+// Says whether it has used a read of an object that was still there.
+bool count_the_likely_late(HeldReads& reads) {
+  const Leases due = reads.leases_due();
+  if (due.size() < 2) return false;
+  const KeySet gone = Unlocked::run([&] { return find_gone(due); });
+  std::string lowest;
+  for (const client::Holding* lease : due) {
+    if (!gone.contains(lease->key) && (lowest.empty() || lease->key < lowest)) lowest = lease->key;
+  }
+  HeldReads of_gone;
+  HeldReads of_lowest;
+  reads.deal_out([&](const std::string& key, const Lease&) -> HeldReads& {
+    if (gone.contains(key)) return of_gone;
+    return key == lowest ? of_lowest : reads;
+  });
+  of_gone.count().raise_if_any_uncounted();
+  const Counted counted = of_lowest.count();
+  counted.raise_if_any_uncounted();
+  return counted.has_used_reads;
+}
+
+}  // namespace
+
+nb::object count_for(nb::object result, HeldReads reads) {
+  const bool has_used_reads = !reads.all_have_places() && count_the_likely_late(reads);
+  const Counted counted = reads.count();
+  counted.take_values_out(result);
+  for (const Uncounted& read : counted.uncounted) {
+    if (read.is_late() && read.place != kNowhere) continue;
+    const nb::object error = make_exception(read.error());
+    if (has_used_reads || counted.has_used_reads)
+      error.attr("results") = nb::list(nb::make_tuple(result));
+    raise_object(error);
+  }
+  return result;
+}
+
+}  // namespace leasehold::python
