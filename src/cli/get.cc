@@ -46,6 +46,16 @@ class Download {
   // Bytes that reached nobody must use up none of the object's `reads`.
   void undo() { lease_->forget_read(); }
 
+  // Says whether it has used one of the object's `reads`. It quits if others have had those.
+  bool finish() {
+    renewer_.reset();
+    lease_->release();
+    if (lease_->outcome() != ReadOutcome::kTooLate) return lease_->outcome() != ReadOutcome::kNone;
+    const Result<bool> has_another = client_.contains(args_.key);
+    quit(has_another.ok() && !*has_another ? Exit::kMiss : Exit::kChanged,
+         "the read of '{}' came too late to count", printable(args_.key));
+  }
+
  private:
   void lease_again() {
     std::optional<Lease> fresh = must(client_.lease(args_.key, done_ == 0 ? args_.wait : 0s));
@@ -86,12 +96,13 @@ void get(const Session& session, const GetArgs& args) {
     progress.set(format_size(download.done()) + " of " + format_size(download.total()));
     try {
       output.write(part);
-      if (download.done() == download.total()) output.commit();
+      if (download.done() == download.total()) output.flush();
     } catch (const Failure&) {
       download.undo();
       throw;
     }
   } while (download.done() < download.total());
+  output.commit(download.finish());
 }
 
 }  // namespace leasehold::cli

@@ -68,11 +68,12 @@ Output::Output(const std::string& path) : path_(path) {
 
 void Output::write(Bytes bytes) { write_all(file_.get(), bytes, path_); }
 
-// The caller then uses up what it has written, so a disk's failure must show here.
-void Output::commit() {
-  sync(file_, path_);
+void Output::flush() { sync(file_, path_); }
+
+void Output::commit(bool only_copy) {
+  flush();
   if (!partial_) return;
-  partial_->replace_target();
+  partial_->replace_target(only_copy);
   const std::filesystem::path folder = std::filesystem::absolute(path_).parent_path();
   if (const Fd readable{open(folder.c_str(), O_RDONLY | O_CLOEXEC)}) sync(readable, path_);
 }

@@ -19,7 +19,9 @@ class Output {
   ~Output() = default;
 
   void write(Bytes bytes);
-  void commit();
+  void flush();  // A disk's failure shows here, before the caller uses up what it has written.
+  // If the bytes are an `only_copy`, a failure leaves them in a file that its message names.
+  void commit(bool only_copy = false);
   bool is_standard() const { return is_standard_; }
 
  private:

@@ -56,7 +56,7 @@ void PartialFile::create_with_name() {
 }
 
 // A link cannot replace a file, so it needs a name of its own for a moment.
-void PartialFile::replace_target() {
+void PartialFile::replace_target(bool only_copy) {
   const auto link_as = [this](const fs::path& name) {
     return linkat(AT_FDCWD, path_by_descriptor(file_).c_str(), AT_FDCWD, name.c_str(),
                   AT_SYMLINK_FOLLOW) == 0;
@@ -66,7 +66,10 @@ void PartialFile::replace_target() {
     name_ = new_name();
     if (!link_as(name_)) quit_with_errno("write", target_.string());
   }
-  if (rename(name_.c_str(), target_.c_str()) != 0) quit_with_errno("write", target_.string());
+  if (rename(name_.c_str(), target_.c_str()) != 0) {
+    if (only_copy) quit_with_errno("rename", std::exchange(name_, {}).string());
+    quit_with_errno("write", target_.string());
+  }
   name_.clear();
 }
 

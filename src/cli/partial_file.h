@@ -19,7 +19,7 @@ class PartialFile {
   ~PartialFile();
 
   const Fd& file() const { return file_; }
-  void replace_target();
+  void replace_target(bool only_copy = false);  // See Output::commit.
 
  private:
   void create_with_name();
