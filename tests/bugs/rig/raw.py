@@ -46,7 +46,7 @@ class Connection:
         return self.receive()
 
     def grant(self, key):
-        status, grant = self.call(LOOKUP, text(key) + bytes(struct.calcsize("<I?QQQ??IIQQI")))
+        status, grant = self.call(LOOKUP, text(key) + bytes(struct.calcsize("<I?QQQ?Q")))
         if status:
             raise OSError(f"the lookup got status {status}")
         return grant

@@ -1,8 +1,6 @@
 """A function under `aio.call` has read a `reads=1` object when another task blocks the loop with a
-get of it. Looks for an error, where that get should miss. --control awaits it.
+get of it. Looks for an error, where one of them should miss. --control awaits it.
 """
-
-# marks: open
 
 import asyncio
 import threading
@@ -31,4 +29,4 @@ async def both():
 
 
 got = asyncio.run(both())
-rig.verdict(got != [b"rollout", None], f"they got {got}")
+rig.verdict({*got} != {b"rollout", None}, f"they got {got}")

@@ -15,7 +15,9 @@ KEYS = ["key", "second"]
 
 
 async def leased():
-    return [each and each.read() for each in await c.lease_many(iter(KEYS))]
+    leases = await c.lease_many(iter(KEYS))
+    values = [each and each.read() for each in leases]
+    return [v if v and each.release() else None for v, each in zip(values, leases, strict=True)]
 
 
 async def got_into():

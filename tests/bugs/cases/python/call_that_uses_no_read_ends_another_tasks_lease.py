@@ -4,14 +4,13 @@ lease then refusing to be read, and for a second reader. --control has the other
 """
 
 import asyncio
-import contextlib
 
 import leasehold
 from leasehold import aio
 from tests.bugs import rig
 
 c = aio.AsyncClient(rig.Node(32, **rig.LEAN).address, timeout=2)
-gotten = []
+gotten, reads = [], []
 
 
 def size(key):
@@ -28,21 +27,25 @@ async def outcome(key, look):
         with await c.lease(key) as lease:
             has_leased.set()
             await has_looked.wait()
-            return lease.read()
+            reads.append(lease.read())
 
     await c.put(key, b"header+rollout", reads=1)
     has_leased, has_looked = asyncio.Event(), asyncio.Event()
     task = asyncio.create_task(consume())
     await has_leased.wait()
-    with contextlib.suppress(leasehold.Unavailable):
-        (c.client.contains if rig.CONTROL else look)(key)
+    (c.client.contains if rig.CONTROL else look)(key)
     has_looked.set()
     try:
-        return await task
+        await task
     except leasehold.LeaseInvalid:
-        return "LeaseInvalid"
+        return "late"
+    return "counted"
 
 
 looks = {"header": lambda key: c.client.get_into(key, bytearray(6)), "size": size, "get": get}
 got = [asyncio.run(outcome(*each)) for each in looks.items()]
-rig.verdict(got != [b"header+rollout"] * 3 or any(gotten), f"the leases: {got}; the get: {gotten}")
+expected = ["counted", "counted", "counted" if rig.CONTROL else "late"]
+rig.verdict(
+    got != expected or reads + gotten != [b"header+rollout"] * (3 if rig.CONTROL else 4),
+    f"the leases read {reads}, and ended {got}; the get: {gotten}",
+)

@@ -4,9 +4,10 @@ an `await`. Looks for both having it, and for a task that waits for its own leas
 """
 
 import asyncio
+import contextlib
 import itertools
 
-from leasehold import aio
+from leasehold import LeaseInvalid, aio
 from tests.bugs import rig
 
 c = aio.AsyncClient(rig.Node(32, **rig.LEAN).address, timeout=20)
@@ -21,9 +22,10 @@ WAYS = {
 async def read(way):
     if (lease := await WAYS[way]()) is None:
         return None
-    with lease:
+    with contextlib.suppress(LeaseInvalid), lease:
         await asyncio.sleep(0.2)
         return lease.read()
+    return None
 
 
 async def main():

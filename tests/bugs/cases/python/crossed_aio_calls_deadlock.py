@@ -2,8 +2,6 @@
 until it returns. Looks for one that is `Unavailable`. --control: the same order.
 """
 
-# marks: open, racing
-
 import asyncio
 import time
 

@@ -2,8 +2,6 @@
 Looks for that get failing. --control gets it in the same task.
 """
 
-# marks: open
-
 import asyncio
 
 from leasehold import aio

@@ -1,14 +1,12 @@
 """A task awaits another only after that has leased a `reads=1` object, or after it has ended.
-Looks for its get waiting for that lease, and for a third task that passes it.
+Looks for its get waiting for that lease, and for a second read that counts.
 --control takes the lease itself.
 """
 
 import asyncio
-import contextlib
 
 import uvloop
 
-import leasehold
 from leasehold import aio
 from tests.bugs import rig
 
@@ -49,14 +47,10 @@ async def by_its_size():
 async def is_right(way):
     await c.put("key", b"rollout", reads=1)
     lease = await (c.lease("key") if rig.CONTROL else way())
-    other = asyncio.create_task(c.get("key"))
-    await asyncio.wait([other], timeout=0.1)
-    own = None
-    with contextlib.suppress(leasehold.Unavailable):
-        own = await c.get("key")
-    lease.release()
-    await asyncio.wait([other])
-    return own == b"rollout" and not other.exception() and other.result() is None
+    lease.read()
+    other = asyncio.create_task(c.get_many(["key"], return_exceptions=True))
+    got = [*await c.get_many(["key"], return_exceptions=True), *await other]
+    return {*got} == {b"rollout", None} and not lease.release()
 
 
 async def main():

@@ -1,15 +1,13 @@
 """A task has another take a `reads=1` lease for it, in each of asyncio's ways, and then gets the
-object. Looks for a wait for that lease, and for a third task that passes it.
+object. Looks for a wait for that lease, and for a second read that counts.
 --control takes the lease itself.
 """
 
 import asyncio
-import contextlib
 import sys
 
 import uvloop
 
-import leasehold
 from leasehold import aio
 from tests.bugs import rig
 
@@ -61,13 +59,10 @@ WAYS = {
 async def is_right(way):
     await c.put("key", b"rollout", reads=1)
     lease = await (c.lease("key") if rig.CONTROL else way())
-    other = asyncio.create_task(c.get("key"))
-    await asyncio.wait([other], timeout=0.1)
-    own = None
-    with contextlib.suppress(leasehold.Unavailable):
-        own = await c.get("key")
-    lease.release()
-    return own == b"rollout" and await other is None
+    lease.read()
+    other = asyncio.create_task(c.get_many(["key"], return_exceptions=True))
+    got = [*await c.get_many(["key"], return_exceptions=True), *await other]
+    return {*got} == {b"rollout", None} and not lease.release()
 
 
 async def main():

@@ -2,8 +2,6 @@
 the object, and has not touched the lease. Looks for a wait for it. --control enters its `with`.
 """
 
-# marks: open
-
 import asyncio
 import contextlib
 

@@ -8,7 +8,7 @@ import contextlib
 import threading
 import time
 
-from leasehold import aio
+from leasehold import LeaseInvalid, aio
 from tests.bugs import rig
 
 OBJECTS = 300
@@ -24,9 +24,12 @@ async def readers(key, delay):
             got.append(value)
 
     async def read():
-        with contextlib.ExitStack() as held:
-            with contextlib.suppress(asyncio.TimeoutError):
-                got.append(held.enter_context(await asyncio.wait_for(c.lease(key), 0.005)).read())
+        with contextlib.suppress(LeaseInvalid):
+            await read_as_they_get()
+
+    async def read_as_they_get():
+        with await c.lease(key) as lease:
+            value = lease.read()
             if rig.CONTROL:
                 first.release()
                 await asyncio.sleep(0.002)
@@ -34,6 +37,7 @@ async def readers(key, delay):
             time.sleep(delay)
             first.release()
             await asyncio.sleep(0.002)
+        got.append(value)
 
     await c.put(key, b"rollout", reads=1)
     first = await c.lease(key)

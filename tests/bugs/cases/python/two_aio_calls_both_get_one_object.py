@@ -1,5 +1,6 @@
-"""Two functions under aio.call share a client. One has read a reads=1 object, and the other is
-given it too before the first has been awaited. --control awaits them in turn.
+"""Two functions under aio.call share a client. One has read a reads=1 object, and the other gets it
+too before the first has been awaited. Looks for both awaits returning it. --control awaits them in
+turn.
 """
 
 import asyncio
@@ -32,4 +33,4 @@ async def both():
 
 client.put("key", b"rollout", reads=1)
 got = asyncio.run(both())
-rig.verdict(got != [b"rollout", None], f"the functions got {got}")
+rig.verdict({*got} != {b"rollout", None}, f"the functions got {got}")

@@ -1,12 +1,12 @@
-"""Two functions under aio.call or aio.consume share a client. One holds a lease on a reads=1
-object. The other does not wait for it, and is given the object too. So is a plain thread.
-No fault. --control: both are plain threads.
+"""Two functions under aio.call or aio.consume, or on a plain thread, share a client. One has read a
+reads=1 object under a lease, and the other gets it. Looks for both returning it. No fault.
+--control: both are plain threads.
 """
 
 import asyncio
 import time
 
-from leasehold import aio
+from leasehold import LeaseInvalid, aio
 from tests.bugs import rig
 
 client = rig.Node(16, **rig.LEAN).client()
@@ -26,7 +26,7 @@ def getter():
 
 async def both(first, second):
     client.put("key", b"rollout", reads=1)
-    return await asyncio.gather(first(holder), second(getter))
+    return await asyncio.gather(first(holder), second(getter), return_exceptions=True)
 
 
 thread = asyncio.to_thread
@@ -34,6 +34,6 @@ pairs = [(aio.call, aio.call), (aio.consume, aio.consume), (thread, aio.call), (
 twice = [
     (first.__name__, second.__name__)
     for first, second in ([(thread, thread)] if rig.CONTROL else pairs)
-    if all(asyncio.run(both(first, second)))
+    if [*map(type, asyncio.run(both(first, second)))] != [LeaseInvalid, bytes]
 ]
-rig.verdict(twice, f"delivered twice (holder, getter): {twice}")
+rig.verdict(twice, f"not delivered to the getter alone (holder, getter): {twice}")

@@ -1,5 +1,6 @@
-"""A client abandons its lease on a reads=1 object, and that lease then ends. Another reader takes
-the object. Looks for the first client being given it too. --control releases the lease instead.
+"""A client abandons its lease on a reads=1 object, and that lease then ends. Another reader leases
+and reads the object, and the first client gets it. Looks for both reads counting. --control
+releases the lease instead.
 """
 
 from tests.bugs import rig
@@ -14,5 +15,7 @@ second.release(token)
 held = second.lease("rollout")
 assert held.read() == b"PAYLOAD"
 got = rig.tally(first, {"rollout": b"PAYLOAD"})
-rig.allow_only(got, "right", "Unavailable")
-rig.verdict(got["right"], f"beside the holder, the first client got {dict(got)}")
+counted = held.release()
+rig.verdict(
+    not got["right"] or counted, f"the first client got {dict(got)}; the release gave {counted}"
+)

@@ -19,7 +19,7 @@ dying = raw.Connection(node.address)
 for number in range(1, DEAD + 1):
     grant = dying.grant(b"key")
     token, version, reads_left_and_floor = grant[:32], grant[32:40], grant[72:84]
-    verified = struct.pack("<Q??B3x", number, False, True, 0)
+    verified = struct.pack("<QQ??B2x", 0, number, True, False, 0)
     status, _ = dying.call(
         COUNT, token + raw.text(b"key") + version + reads_left_and_floor + verified
     )

@@ -1,5 +1,6 @@
-"""A function under aio.call has read a reads=1 object, and uses a second client. Looks for another
-thread being given the object through that client. --control gives the thread a client of its own.
+"""A function under aio.call has read a reads=1 object, and uses a second client. Another thread
+gets the object through that client. Looks for the await returning it too. --control gives the
+thread a client of its own.
 """
 
 import asyncio
@@ -12,6 +13,7 @@ node = rig.Node(16, lease_ttl="120s", **rig.LEAN)
 first, second, third = node.client(), node.client(timeout=2), node.client(timeout=2)
 first.put("rollout", b"PAYLOAD", reads=1)
 has_read, may_return = threading.Event(), threading.Event()
+returned = []
 
 
 def function():
@@ -23,7 +25,7 @@ def function():
 
 
 async def call():
-    return await aio.call(function)
+    returned.append(await aio.call(function))
 
 
 caller = threading.Thread(target=lambda: asyncio.run(call()))
@@ -32,5 +34,6 @@ rig.until(has_read.is_set, 30, "the function's read")
 got = rig.tally(third if rig.CONTROL else second, {"rollout": b"PAYLOAD"})
 may_return.set()
 caller.join()
-rig.allow_only(got, "right", "Unavailable")
-rig.verdict(got["right"], f"beside the function, the thread got {dict(got)}")
+rig.verdict(
+    not got["right"] or returned != [None], f"the thread got {dict(got)}, and the await {returned}"
+)

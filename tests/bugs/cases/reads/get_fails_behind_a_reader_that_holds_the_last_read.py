@@ -2,8 +2,6 @@
 `Unavailable` from a node that is sound. --control: the object has two reads.
 """
 
-# marks: open
-
 import leasehold
 from tests.bugs import rig
 
@@ -15,5 +13,4 @@ with holder.lease("rollout"):
         got = node.client(timeout=3).get("rollout")
     except leasehold.Unavailable as error:
         rig.verdict(True, str(error))
-    rig.allow_only({} if rig.CONTROL and got == b"value" else {f"an answer of {got}": 1})
-rig.verdict(False, "the get had the value")
+rig.verdict(got != b"value", f"the get gave {got}")

@@ -13,16 +13,9 @@ if not rig.CONTROL:
     cluster.add()
     cluster.settle()
 second = cluster.client(timeout=3).get_many(keys, return_exceptions=True)
-twice = [lease for lease, got in zip(leases, second, strict=True) if got == b"value"]
-both = confirmed = 0
-for lease in twice:
-    try:
-        both += lease.read() == b"value"
-        confirmed += lease.release() is True
-    except Exception as error:
-        rig.say(repr(error))
+assert all(lease.read() == b"value" for lease in leases)
+got, confirmed = second.count(b"value"), sum(lease.release() for lease in leases)
 rig.verdict(
-    both,
-    f"a second reader got {len(twice)} of 200; the holder then read {both} of those, "
-    f"and {confirmed} releases gave True",
+    got != len(keys) or confirmed,
+    f"a second reader got {got} of {len(keys)}, and {confirmed} releases then gave True",
 )

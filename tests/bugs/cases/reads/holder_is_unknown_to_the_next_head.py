@@ -1,7 +1,9 @@
 """A reader has read a reads=1 object under a lease, and still holds that as the head stops, or as a
-lone node restarts. The next knows of no lease, and gives the object to a second reader, however
-much later. --control stops nothing.
+lone node restarts. A second reader gets the object from the next head. Looks for the first one's
+`with` ending as if its read had counted. --control stops nothing.
 """
+
+import contextlib
 
 import leasehold
 from tests.bugs import rig
@@ -12,14 +14,15 @@ SETTINGS = {"lease_ttl": "120s", **rig.LEAN}
 def is_delivered_twice(nodes, replace_head):
     first, second = nodes.client(transport="tcp"), nodes.client(timeout=3)
     first.put("key", b"rollout", reads=1)
-    with first.lease("key") as lease:
-        assert lease.read() == b"rollout"
-        if not rig.CONTROL:
-            replace_head(lease.node)
-            rig.until(lambda: any(each.get("grants") for each in second.stats()), 10)
-        [again] = second.get_many(["key"], return_exceptions=True)
+    with contextlib.suppress(leasehold.LeaseInvalid):
+        with first.lease("key") as lease:
+            assert lease.read() == b"rollout"
+            if not rig.CONTROL:
+                replace_head(lease.node)
+            assert second.get("key") == b"rollout"
+        return True
     assert not first.contains("key")
-    return not isinstance(again, leasehold.Unavailable)
+    return False
 
 
 def stop(address):

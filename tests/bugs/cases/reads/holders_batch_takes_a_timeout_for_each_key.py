@@ -3,8 +3,6 @@ all 40 with a timeout of 0.5 s. Looks for the call taking many timeouts. There i
 --control: the second reader holds nothing.
 """
 
-# marks: open
-
 import time
 
 from tests.bugs import rig

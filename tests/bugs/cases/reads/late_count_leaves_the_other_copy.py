@@ -1,5 +1,6 @@
 """A `reads=1` object is read, and released only after its lease has expired and the head has
-evicted it. The count ends there, so the other copy still has it. --control: a release in time.
+evicted it. Looks for the other copy still having it after a release that gave
+True, or after a get has missed it. --control: a release in time.
 """
 
 from tests.bugs import rig
@@ -15,7 +16,8 @@ if rig.CONTROL:
     client.release_many(leases)
 rig.until(lambda: head.stats()["kept_bytes"] + head.stats()["leased_bytes"] == 0, 60, "expiry")
 rig.squeeze(client)
-client.release_many(leases)
-listed, found = len(list(client.scan("read/"))), sum(client.contains_many(keys))
+counted = [key for key, lease in zip(keys, leases, strict=True) if lease.release()]
+found = sum(client.contains_many(counted))
 rig.allow_only(rig.tally_results(client.get_many(keys)), "miss")
-rig.verdict(listed + found, f"of {len(keys)} consumed objects, {listed} listed and {found} found")
+listed, found = len(list(client.scan("read/"))), found + sum(client.contains_many(keys))
+rig.verdict(listed + found, f"of {len(keys)} objects that went, {listed} listed and {found} found")

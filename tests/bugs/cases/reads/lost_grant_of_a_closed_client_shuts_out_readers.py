@@ -2,8 +2,6 @@
 Looks for another reader that is not given the object. --control loses the request instead.
 """
 
-# marks: open
-
 import contextlib
 
 import leasehold

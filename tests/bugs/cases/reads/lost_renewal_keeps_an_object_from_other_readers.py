@@ -3,8 +3,6 @@ object, releases it and stays connected. Looks for the second reader being shut 
 nobody has. --control has no reset.
 """
 
-# marks: open
-
 import leasehold
 from tests.bugs import rig
 

@@ -1,6 +1,7 @@
-"""A healthy client holds reads=1 objects. Both of their nodes crash, and return to a merge that
-takes 2 s. Looks for second readers having the objects.
---control writes nothing during the outage, so that the merge ends at once.
+"""A healthy client has read reads=1 objects under leases. Both of their nodes crash, and return to
+a merge that takes 2 s. Second readers get the objects, and the holder releases them meanwhile.
+Looks for both reads counting. --control writes nothing during the outage, so that the merge ends at
+once.
 """
 
 import contextlib
@@ -24,22 +25,26 @@ def compete(key, client):
     while not ended.is_set():
         with contextlib.suppress(leasehold.Unavailable):
             if client.get(key):
-                return second.add(key)
+                second.add(key)
+            return
 
 
 other = cluster.client(transport="tcp")
 readers = [threading.Thread(target=compete, args=(key, other)) for key in keys]
-for reader in readers:
-    reader.start()
 head.kill()
 tail.kill()
+for reader in readers:
+    reader.start()
 time.sleep(2)
 if not rig.CONTROL:
     rig.keep_all(cluster.client(timeout=20), [f"new/{tag}{i}" for i in range(1000)], 8000)
 for node in head, tail:
     node.start(wait=False)
+confirmed = {key for key in keys[::2] if held[key].release()}
 cluster.settle()
+confirmed |= {key for key in keys[1::2] if held[key].release()}
 ended.set()
 for reader in readers:
     reader.join()
-rig.verdict(second, f"{len(second)} of {len(keys)} held reads=1 objects reached a second reader")
+twice = second & confirmed
+rig.verdict(twice, f"{len(twice)} of {len(keys)} held reads=1 objects reached a second reader")

@@ -17,8 +17,10 @@ if not rig.CONTROL:
     node.start()
     time.sleep(2)
 second = rig.tally(node.client(timeout=5), values)
+confirmed = sum(lease.release() for lease in leases)
 third = rig.tally(node.client(timeout=3), values)
 rig.verdict(
-    second["right"] < len(values) or third["right"],
-    f"the second reader got {dict(second)}, and the third {dict(third)}",
+    second["right"] < len(values) or confirmed < len(values) or third["right"],
+    f"the second reader got {dict(second)}, {confirmed} releases gave True, "
+    f"and the third reader got {dict(third)}",
 )

@@ -1,9 +1,10 @@
 """A reader has read a reads=1 object under a lease, and is paused while the head stops. The next
-head hears of no lease, and gives the object to a second reader. --control releases first.
+head gives the object to a second reader. Looks for the first one's release giving true as it wakes.
+--control releases first.
 """
 
-# marks: open
-
+import os
+import signal
 import sys
 
 import leasehold
@@ -17,6 +18,7 @@ def reader(addresses):
         lease.release()
     rig.say(lease.node)
     sys.stdin.readline()
+    rig.say(lease.release())
 
 
 def main():
@@ -27,7 +29,10 @@ def main():
     rig.pause(first.pid)
     next(node for node in cluster.nodes if node.address == head).stop()
     again = cluster.client(timeout=30).get("key")
-    return not again, f"the second reader got {again}"
+    os.kill(first.pid, signal.SIGCONT)
+    rig.tell(first)
+    counted = rig.hear(first, 30)
+    return counted == str(not again), f"the second reader got {again}; the release gave {counted}"
 
 
 rig.run(main, {"reader": reader})

@@ -1,5 +1,5 @@
 """A client with release=False gets a reads=1 object, and another reader leases it at once. Looks
-for a third being given it beside the second. --control leaves out the first.
+for a third having it as well as the second. --control leaves out the first.
 """
 
 from tests.bugs import rig
@@ -12,5 +12,7 @@ if not rig.CONTROL:
 held = second.lease("rollout")
 assert held.read() == b"PAYLOAD"
 got = rig.tally(third, {"rollout": b"PAYLOAD"})
-rig.allow_only(got, "right", "Unavailable")
-rig.verdict(got["right"], f"beside the holder, the third reader got {dict(got)}")
+counted = held.release()
+rig.verdict(
+    not got["right"] or counted, f"the third reader got {dict(got)}; the release gave {counted}"
+)

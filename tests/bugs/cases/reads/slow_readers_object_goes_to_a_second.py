@@ -1,12 +1,14 @@
 """One node, and no fault. A reader has a reads=1 object for 1.5 s before its read counts, and a
-second reader is given it too. The first holds a lease, or decodes slowly, or waits for another key.
+second reader has it as well. The first holds a lease, or decodes slowly, or waits for another key.
 The second is another client, or another thread of the same. --control has the first be quick.
 """
 
+import contextlib
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import leasehold
 from tests.bugs import rig
 
 SLOWLY = 0 if rig.CONTROL else 1.5
@@ -22,8 +24,9 @@ def dawdle(value):
 
 
 def holds_a_lease():
-    with first.lease("key") as lease:
+    with contextlib.suppress(leasehold.LeaseInvalid), first.lease("key") as lease:
         return dawdle(lease.read())
+    return None
 
 
 def decodes():
@@ -38,7 +41,7 @@ def waits_for_another_key():
     return first.get_many(["key", "never"], wait=SLOWLY, allocate=allocate)[0]
 
 
-twice = []
+wrong = []
 for way in holds_a_lease, decodes, waits_for_another_key:
     for name, second in ("client", node.client()), ("thread", first):
         has_it.clear()
@@ -48,6 +51,6 @@ for way in holds_a_lease, decodes, waits_for_another_key:
             has_it.wait()
             if rig.CONTROL:
                 slow.result()
-            twice += [f"{way.__name__}/{name}"] if second.get("key") else []
-            assert slow.result() == b"rollout"
-rig.verdict(twice, f"delivered twice: {twice}")
+            got = [second.get("key"), slow.result()]
+            wrong += [f"{way.__name__}/{name}"] if got.count(b"rollout") != 1 else []
+rig.verdict(wrong, f"not delivered exactly once: {wrong}")

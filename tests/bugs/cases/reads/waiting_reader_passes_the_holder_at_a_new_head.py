@@ -1,6 +1,6 @@
-"""One reader holds reads=1 objects that it has read, and a second has waited 2 s for them. A node
-joins, or stops cleanly, so heads move. The second is given objects that the first still holds,
-though nobody is paused or cut off. --control: no head moves.
+"""One reader holds reads=1 objects that it has read, and a second gets them. A node then joins, or
+stops cleanly, so heads move, and the first releases. Looks for a new head counting those reads too.
+--control: no head moves.
 """
 
 import time
@@ -23,12 +23,12 @@ def delivered_twice(name, move_heads):
         if not rig.CONTROL:
             move_heads()
         time.sleep(3)
-        twice = sum(get.done() and get.result() == [b"rollout"] for get in gets)
-        confirmed = sum(bool(lease.release()) for lease in leases)
-    rig.say(name, twice, "twice;", confirmed, "releases were confirmed")
+        got = [get.result() == [b"rollout"] for get in gets]
+    twice = sum(lease.release() and has_it for lease, has_it in zip(leases, got, strict=True))
+    assert all(got)
     return twice
 
 
 moves = {"join": cluster.add, "stop": cluster.nodes[1].stop}
 twice = {name: delivered_twice(name, move) for name, move in moves.items()}
-rig.verdict(any(twice.values()), f"of 30 held objects, a second reader got: {twice}")
+rig.verdict(any(twice.values()), f"of 30 held objects, these counted twice: {twice}")

@@ -15,7 +15,7 @@ from ._rings import Rings, frame
 
 
 def lookups(name):
-    rest = bytes(struct.calcsize("<I?QQQ??IIQQI"))
+    rest = bytes(struct.calcsize("<I?QQQ?Q"))
     return b"".join(frame(raw.LOOKUP, raw.text(b"%s/%03d" % (name, i)) + rest) for i in range(128))
 
 
