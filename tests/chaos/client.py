@@ -34,8 +34,10 @@ def run_client(args: argparse.Namespace) -> int:
     stop = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop.set())
     print("ready", name, flush=True)
-    sessions = Session(first, recorder, numbers), Session(second, recorder, numbers)
-    load = Load(*sessions, args.group, args.slot, args.rate, args.keep_bytes, args.lease_ttl, stop)
+    writer, reader = [Session(each, recorder, numbers, args.timeout) for each in (first, second)]
+    load = Load(
+        writer, reader, args.group, args.slot, args.rate, args.keep_bytes, args.lease_ttl, stop
+    )
     roles = [role for name in args.roles.split(",") for role in ROLES[name]]
     with ThreadPoolExecutor(len(roles)) as pool:
         threads = [

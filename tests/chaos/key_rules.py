@@ -18,8 +18,6 @@ from .setting import Setting
 _LOOKUPS = ("get", "range", "contains", "lease")
 _PRESENCE = (("contains", "ok"), ("remove", "ok"), ("put", "exists"))
 _UNDER_LEASE = ("read", "view", "renew")
-# How long a lookup waits for the count of another client's read.
-_CONSUME_SECONDS = 1.0
 _LINES_SHOWN = 40
 
 
@@ -52,8 +50,9 @@ class KeyCheck:
         steps = list(self._steps())
         self._check_order(steps, self._excuses())
         for put, sightings in self.sightings.items():
-            self._check_departure(put, sightings)
+            self._check_ttl(put, sightings)
             if put.reads:
+                self._check_readers(put, sightings)
                 self._check_own_reads(put, sightings)
                 self._check_leak(put, sightings)
         return self
@@ -71,35 +70,13 @@ class KeyCheck:
         ]
         self.violations.append(Violation(promise, f"{op.key}: {message}", "\n".join(lines)))
 
-    def _is_held(self, op: Op) -> bool:
-        """Whether it blames another reader, and one may have had a lease as it ended."""
-        span = self.setting.lease_ttl + self.setting.skew + self.blur
-        releases = {(o.client, o.first_granted) for o in self.kinds["release"] if o.end < op.start}
-        unreleased = sum(o.status == "ok" for o in self.kinds["lease"]) > len(releases)
-        return "another reader holds" in op.error and any(
-            other is not op
-            and other.start <= op.end <= (other.end if other.end < math.inf else other.start) + span
-            for kind in ("get", "range", "lease", "renew", "view")
-            for other in self.kinds[kind]
-            if other.status == "pending"
-            or (
-                other.status == "ok"
-                and (
-                    not self.setting.calm(other.start, op.end)
-                    or (unreleased and kind in ("lease", "renew", "view"))
-                )
-            )
-        )
-
     def _check_status(self, op: Op) -> None:
         if op.status == "corrupt":
             self._fail("P1", "bytes of no single put were returned as valid", op)
         elif op.status == "error" or (op.status == "full" and op.kind != "put"):
             self._fail("errors", f"an error that the call may not give: {op.error}", op)
         elif op.status in ("unavailable", "invalid") and op.kind not in _UNDER_LEASE:
-            if op.status == "invalid" or not (
-                self.setting.excuses_failure(op) or self._is_held(op)
-            ):
+            if op.status == "invalid" or not self.setting.excuses_failure(op):
                 self._fail("service", f"a call failed with no fault to blame: {op.error}", op)
         elif op.status in ("miss", "full") and op.end - op.start < 0.9 * op.wait:
             if self.setting.calm(op.start, op.end):
@@ -236,22 +213,29 @@ class KeyCheck:
         version = self.version_of.get(put)
         yield from (op for op in self.kinds["release"] if op.version == version and op.reads)
 
-    def _check_departure(self, put: Op, sightings: list[Op]) -> None:
-        """A value must be gone once its ttl is over, or its reads are done."""
+    def _check_ttl(self, put: Op, sightings: list[Op]) -> None:
         last = sightings[-1]
         stored = min(math.inf if put.in_doubt else put.end, *(op.end for op in sightings))
         if put.ttl and last.start > stored + put.ttl + self.setting.skew + self.blur:
             self._fail("ttl", "a value outlived its ttl", last)
-        gets = sorted(op.end for op in sightings if op.kind == "get")
-        if put.reads and len(gets) >= put.reads:
-            read_at = gets[put.reads - 1] + self.blur
-            due = read_at + _CONSUME_SECONDS
-            for op in sightings:
-                may_have_waited = op.end >= op.start + _CONSUME_SECONDS
-                is_late = op.start > (due if may_have_waited else read_at)
-                if is_late and self.setting.calm(put.start, due):
-                    self._fail("reads", "a value outlived its last read", op)
-                    return
+
+    def _check_readers(self, put: Op, sightings: list[Op]) -> None:
+        """At most k reads count, and no later lookup finds the value, under any fault.
+
+        A get cannot say that its count had no answer, but it has then taken its whole timeout.
+        """
+        gets = [op for op in sightings if op.kind in ("get", "range") and op.size == put.size]
+        version = self.version_of.get(put)
+        counted = [op for op in gets if not op.timed_out]
+        counted += [op for op in self.kinds["release"] if op.counted and op.version == version]
+        counted.sort(key=lambda op: op.end)
+        if len(counted) < put.reads:
+            return
+        last = counted[put.reads - 1].end + self.blur
+        if not (extra := counted[put.reads :] or [op for op in sightings if op.start > last]):
+            return
+        if not any(f.loss for f in self.setting.during(put.start, extra[0].end)):
+            self._fail("reads", "a value had more readers than reads", extra[0])
 
     def _check_leak(self, put: Op, sightings: list[Op]) -> None:
         """No fault of nodes or links may lose a read for good."""

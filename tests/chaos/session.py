@@ -1,10 +1,12 @@
 """A Leasehold client whose every call and result is recorded, with the bytes identified."""
 
 import itertools
+import math
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import leasehold
@@ -68,13 +70,24 @@ class Held:
     lease: leasehold.Lease
     facts: Fields
     verified: bool = False
+    viewed: bool = False  # A view that fails its check undoes the read.
 
     def at_release(self) -> Fields:
         return self.facts | {"reads": int(self.verified)}
 
+    def released(self, confirmed: bool) -> Fields:
+        return {"status": "ok", "counted": confirmed and self.verified and not self.viewed}
+
 
 class Session:
-    def __init__(self, client: leasehold.Client, recorder: Recorder, numbers: Iterator[int]):
+    def __init__(
+        self,
+        client: leasehold.Client,
+        recorder: Recorder,
+        numbers: Iterator[int],
+        timeout: float = math.inf,
+    ):
+        self._timeout = timeout
         self.client = client
         self._recorder = recorder
         self._numbers = numbers
@@ -92,6 +105,7 @@ class Session:
     ) -> Sequence[Any]:
         """Makes and records a call on the keys of `arguments`. Errors come back as values."""
         keys, given = [k for k, _ in arguments], [a | self._own for _, a in arguments]
+        began = time.time()
         number = self._recorder.begin(kind, keys, given)
         try:
             answers = call()
@@ -99,6 +113,8 @@ class Session:
             answers = [error] * len(arguments)
         ended = time.time()
         results = [_failure(a) if isinstance(a, Exception) else describe(a) for a in answers]
+        if ended - began >= self._timeout:
+            results = [result | {"timed_out": True} for result in results]
         self._recorder.end(number, ended, results)
         return answers
 
@@ -243,6 +259,7 @@ class Session:
 
         def call() -> Fields:
             seen: Fields = {}
+            held.viewed = True
             try:
                 with held.lease.view() as view:
                     held.verified = True
@@ -264,25 +281,24 @@ class Session:
             held.facts["asked"] = asked
 
     def release(self, held: Held) -> None:
-        self._single("release", held.key, held.at_release(), held.lease.release, _done)
+        self._single("release", held.key, held.at_release(), held.lease.release, held.released)
         held.facts["released"] = True
 
     def release_by_token(self, held: Held) -> None:
         """Only the first release of a lease counts as a read."""
         token = held.lease.token
-        self._single(
-            "release", held.key, held.at_release(), lambda: self.client.release(token), _done
-        )
+        call = partial(self.client.release, token)
+        self._single("release", held.key, held.at_release(), call, held.released)
         held.verified = False
 
     def release_many(self, many: Sequence[Held]) -> None:
         """A lease that is listed twice is recorded once."""
         distinct = list({id(held): held for held in many}.values())
 
-        def call() -> Sequence[None]:
-            self.client.release_many([held.lease for held in many])
-            return [None] * len(distinct)
+        def call() -> Sequence[Fields]:
+            confirmed = self.client.release_many([held.lease for held in many])
+            return [held.released(confirmed) for held in distinct]
 
-        self.record("release", [(h.key, h.at_release()) for h in distinct], call, _done)
+        self.record("release", [(h.key, h.at_release()) for h in distinct], call, dict)
         for held in distinct:
             held.facts["released"] = True

@@ -326,9 +326,11 @@ def one_reader_too_many_in_a_failover(ops, events):
 
 
 @lie("relay/", "C3")
-def waits_for_a_reader_that_never_was(ops, events):
-    error = "another reader holds the object's last read"
-    after(ops, miss_of(only_put(ops)), c="conductor", res="Unavailable", error=error)
+def fails_behind_another_reader(ops, events):
+    put = only_put(ops)
+    reading = after(ops, read_of(put))
+    after(ops, miss_of(put), c="conductor", res="Unavailable", error="another reader holds it")
+    ops[-1].update(t0=reading["t0"], t1=reading["t1"])
 
 
 @lie("cold/", "C14 C7 storm")
