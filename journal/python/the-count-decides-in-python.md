@@ -52,8 +52,9 @@ Its function sees values before they count, and may build anything from them.
 | Return the result though a read was late | A reader too many |
 | Run the function again | It may have had effects |
 | Always raise | `aio.call(tensors.get, ...)` would raise where a get misses |
-| **A miss if the function returns just what its last get gave, and `LeaseInvalid` otherwise** | Chosen |
+| A miss if the function returns just what its last get gave, and `LeaseInvalid` otherwise | Built first. Four processes then raced in step for 6,000 objects, two of them with `[c.get(k) for k in keys]`. None went twice, but 120 reached a caller only in an error's `results` |
+| **A miss if it returns a get's value or a list of such values, and `LeaseInvalid` otherwise** | Chosen. In the same race, none did |
 
 A function that raises `LeaseInvalid` should use none of its other reads, but no count covers several keys. Counting them all at once would lose the rest whenever one had gone while the function ran.
 So the binding first looks the keys up, and counts those that have gone, which can lose nothing. It then counts the lowest key, which decides between two functions that read the same keys, and then the rest.
-That is up to three more round trips, only for a function with several reads that returns something else than its last get. A rival can still win one of the rest within those. The error then carries the result.
+That is up to three more round trips, only for a function with several reads that returns something made from them. A rival can still win one of the rest within those. The error then carries the result.

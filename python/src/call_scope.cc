@@ -29,14 +29,13 @@ void CallScope::note_use_of(const Client& client) {
 
 void CallScope::hold(nb::handle result, HeldReads reads) {
   if (const Result<> room = held_.check_room(reads); !room.ok()) refuse(room.error().message);
-  LastGet get(result, reads);
+  given_.add(result, reads);
   held_.add(std::move(reads));
-  std::swap(last_get_, get);
 }
 
 HeldReads CallScope::take_reads_of(nb::handle returned) {
   HeldReads reads = held_.take_all();
-  std::exchange(last_get_, {}).locate(reads, returned);
+  std::exchange(given_, {}).locate(reads, returned);
   return reads;
 }
 

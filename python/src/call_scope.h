@@ -6,8 +6,8 @@
 #pragma once
 
 #include "client/core/belief.h"
+#include "given_values.h"
 #include "inner_call.h"
-#include "last_get.h"
 #include "read_ledger.h"
 #include "rpc/thread.h"
 
@@ -71,7 +71,7 @@ class CallScope {
 
   const bool holds_reads_;
   ReadLedger held_;
-  LastGet last_get_;
+  GivenValues given_;
   std::vector<client::Belief> beliefs_;  // Of each client that the function has used.
   bool refused_ = false;
   rpc::Cancelled cancelled_;

@@ -6,6 +6,7 @@ import ctypes
 import os
 import signal
 import threading
+import weakref
 
 import numpy as np
 import pytest
@@ -159,6 +160,29 @@ def test_a_function_that_returns_its_batch_misses_the_late_keys(client, rival):
     assert reads_left(client) == {}
 
 
+@pytest.mark.parametrize("taken", "abc")
+def test_so_does_one_that_returns_a_list_of_its_gets(client, rival, taken):
+    client.put_many({key: key.encode() * 2 for key in "abc"}, reads=1)
+    got = await_beside(rival, lambda: [client.get(key) for key in "abcd"][::-1], taken)
+    assert got == [None if key in (taken, "d") else key.encode() * 2 for key in "dcba"]
+    assert reads_left(client) == {}
+
+
+def test_a_value_that_the_function_has_dropped_is_not_kept(client):
+    def read():
+        for key in keys:
+            client.get_many([key], allocate=allocate)
+        return sum(each() is not None for each in buffers)
+
+    def allocate(size):
+        buffers.append(weakref.ref(buffer := np.empty(size, np.uint8)))
+        return buffer
+
+    keys, buffers = [str(i) for i in range(100)], []
+    client.put_many(dict.fromkeys(keys, b"value"), reads=1)
+    assert asyncio.run(aio.call(read)) < 10
+
+
 def under_a_lease(client, key):
     with client.lease(key) as lease:
         return lease.read()
@@ -166,7 +190,8 @@ def under_a_lease(client, key):
 
 MIXERS = {
     "gets": lambda c: b"".join(c.get(key) for key in "abc"),
-    "a batch": lambda c: c.get_many([*"abc"])[::-1],
+    "a batch": lambda c: dict(enumerate(c.get_many([*"abc"]))),
+    "a value and more": lambda c: [*(values := c.get_many([*"abc"])), len(values[0])],
     "leases": lambda c: [under_a_lease(c, key) for key in "abc"],
 }
 
