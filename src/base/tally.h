@@ -25,6 +25,7 @@ struct [[gnu::packed, gnu::aligned(4)]] AddedCount {
 
   bool is(uint64_t other) const { return (id | kUnheard) == (other | kUnheard); }
   bool must_stay() const { return (id & kUnheard) != 0; }
+  bool is_unheard_read() const { return must_stay() && id != kGivenUp; }
   bool operator==(const AddedCount&) const = default;
 };
 

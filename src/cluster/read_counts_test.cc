@@ -324,6 +324,18 @@ TEST_F(ReadCounts, ASuccessorKnowsWhoHadTheReadsOfAnObjectThatHasGone) {
   EXPECT_EQ(complete(again(earlier_count(10, 2))), Status::kTooLate);
 }
 
+TEST_F(ReadCounts, AReadThatMakesItsObjectEvictableOutlastsTheEviction) {
+  store_as_head({.reads = 2});
+  claim(lease());
+  run_for(1min);
+  const wire::Count count = count_of(lease());
+  complete(count);
+  ASSERT_TRUE(evictable());
+  const store::Object victim = entry();
+  store::Guard(*store_).lock(store::shard_of(key_.partition())).evict(victim);
+  EXPECT_TRUE(has_counted(again(count)));
+}
+
 TEST_F(ReadCounts, AReadThatIsFoundInTheLogGoesDownTheChainAgain) {
   store_as_head({.reads = 1});
   complete(earlier_count(8, 1));

@@ -42,9 +42,8 @@ Verdict confirm_read(const Locked& at, Pending& pending, Object entry) {
 // The id of a read that is the last is logged in one step with the remove.
 void consume(Operation& count, std::vector<AddedCount> counts) {
   if (count.counting.verified == 0) count.id = 0;
-  std::erase_if(counts, [&](AddedCount each) {
-    return !each.must_stay() || each.id == AddedCount::kGivenUp || each.is(count.id);
-  });
+  std::erase_if(counts,
+                [&](AddedCount each) { return !each.is_unheard_read() || each.is(count.id); });
   count.kind = Kind::kRemove;
   count.consumes = true;
   count.first_floor = 0;

@@ -1,7 +1,8 @@
 // Judges a count whose value has left its key: consumed, removed, replaced, expired or evicted.
 //
-// Invariant: the remove that consumes a value logs the ids of all its reads, on every copy. So a
-// count that is sent again is told that it was too late only if the log would have its id.
+// Invariant: the remove that consumes a value logs the ids of all its reads, on every copy, and so
+// does its eviction. A count that is sent again is told that it was too late only if the log would
+// have its id.
 #pragma once
 
 #include "replication/replica.h"

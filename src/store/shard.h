@@ -192,6 +192,7 @@ class alignas(kCacheLine) Shard {
   void prefetch_for_publish(uint64_t hash, uint32_t id) const;
   void prefetch_victims(Object first, const EvictionLimits& limits) const;
 
+  void log_reads(Object victim);
   bool is_indexed(Object entry) const;
   void add_to_index(const Key& key, Object entry);
   Object create(const Description& description, uint64_t size, std::span<const Extent> extents,
