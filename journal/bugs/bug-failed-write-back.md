@@ -37,7 +37,7 @@ The two files are the same byte for byte, so no start can tell them apart. A wit
 A model that reread the known issues judged the other way. Keys that wait for `recover` cost time, and removed keys that return are a wrong answer. So a start now doubts a segment that was not synced, has left the cache, and has no whole witness.
 In a cluster, the other copies refill it. A lone node, or a cluster whose nodes all meet this at once, needs `leasehold recover`.
 
-**Rejected.** Doubting it though it is still in the cache. That would close a lone node's keys after each kill and restart of its container, which is one ordinary fault.
+**Rejected.** Doubting it though it is still in the cache. That would end the case below, but break P7 for a plain kill and restart of all containers, or of a lone node's, on sound disks: every key would wait for `recover`, and a loss would be counted.
 The file's access time could show that another program has read it, but not on a mount with `noatime`.
 
 **Still open.** If both reports are lost, the pages leave the cache, another program reads all the tables back in, and the witness is gone too, the old bytes pass: `operator/failed_writes_pass_if_another_program_has_read_the_segment`.
