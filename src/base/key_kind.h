@@ -32,4 +32,8 @@ constexpr bool is_mark_key(std::string_view key) {
          (key.starts_with(kMarkTag) || key.starts_with(kUnkeyedMarkTag));
 }
 
+// See wire/marker.h. Its kind is kValue.
+inline constexpr std::string_view kMarkerTag{"\xff\0leasehold-work", 16};
+constexpr bool is_marker_key(std::string_view key) { return key.starts_with(kMarkerTag); }
+
 }  // namespace leasehold

@@ -5,7 +5,6 @@
 #include "cluster/feeders.h"
 #include "cluster/job_limits.h"
 #include "cluster/load_rooms.h"
-#include "cluster/lock_reports.h"
 #include "cluster/mirrors.h"
 #include "cluster/phase_times.h"
 #include "cluster/prefix_locks.h"
@@ -69,7 +68,6 @@ class Engine final : public control::DataPlane {
   Mirrors mirrors{replica, rooms};
   Feeders feeders;
   PrefixLocks prefix_locks;
-  LockReports lock_reports{replica, prefix_locks};
   LoadRooms load_rooms{replica, jobs};
   QueueService* queues = nullptr;  // Set before any thread uses the engine.
   const uint64_t piece_size;

@@ -4,6 +4,7 @@
 
 #include "cluster/reads.h"
 #include "wire/job_messages.h"
+#include "wire/marker.h"
 #include "wire/mirror_messages.h"
 #include "wire/prefix_mark.h"
 #include "wire/queue_messages.h"
@@ -55,14 +56,18 @@ std::optional<Subject> Subject::of(const wire::Frame& request) {
                                           type == wire::Hold::kType || type == wire::Admit::kType ||
                                           type == wire::Snapshot::kType};
   };
-  read_as<wire::Lookup, wire::Put, wire::Count, wire::Contains, wire::Watch, wire::Concede,
-          wire::Recall, wire::Reserve, wire::PromiseSlot, wire::Finish>(
+  read_as<wire::Lookup, wire::Count, wire::Contains, wire::Watch, wire::Concede, wire::Finish>(
       request, subject, [&](const auto& each) { return about(each.key); });
+  read_as<wire::Put, wire::Reserve, wire::PromiseSlot>(request, subject, [&](const auto& each) {
+    return about(each.size == 0 ? wire::subject_of(each.key) : each.key);
+  });
+  read_as<wire::Recall>(request, subject,
+                        [&](const auto& each) { return about(wire::subject_of(each.key)); });
   read_as<wire::Remove>(request, subject, [&](const wire::Remove& each) {
-    return about(marks_its_prefix(each) ? each.marked_prefix : each.key);
+    return about(marks_its_prefix(each) ? each.marked_prefix : wire::subject_of(each.key));
   });
   read_as<wire::List, wire::FindVacant, wire::Snapshot, wire::ReadSnapshot, wire::LockPrefix,
-          wire::MeasurePrefix, wire::EvictCopies, wire::PromiseRoom>(
+          wire::MeasurePrefix, wire::EvictCopies, wire::PromiseRoom, wire::FindMarkers>(
       request, subject, [&](const auto& each) { return about(each.prefix); });
   read_as<wire::Take, wire::Hold, wire::Confirm, wire::Admit, wire::Inspect>(
       request, subject, [&](const auto& each) { return about(wire::queue_prefix(each.queue)); });
@@ -79,8 +84,8 @@ auto JobScope::judge(store::Guard& guard, const wire::Frame& request) const -> R
   // Only whoever was given a token, or chose a write's id, knows it.
   read_as<wire::Release, wire::Cancel>(request, allowed, always);
   read_as<wire::Reserve>(request, allowed, [&](const wire::Reserve& each) {
-    return each.key.empty() ? each.size == 0 && each.only_ask
-                            : has_key(each.key);  // A renewal has neither.
+    return each.key.empty() ? each.size == 0 && each.only_ask  // A renewal has neither.
+                            : *allowed;
   });
   // Each job has mirrors of its own. See wire::PieceId.
   read_as<wire::FindMirror, wire::AwaitMirror, wire::FillMirror, wire::AskFeeder, wire::EndFeed>(

@@ -22,7 +22,7 @@ void add_stored(const Locked& at, const wire::List& request, wire::Survey& surve
   survey.listing.next = at.shard.scan(at.id, request.prefix, request.from, kListPage, entries);
   for (const Object entry : entries) {
     if (entry.state() != store::State::kLive || !entry.key().starts_with(request.prefix) ||
-        at.is_void(entry))
+        at.is_void(entry) || is_marker_key(entry.key()))
       continue;
     if (is_receipt(entry)) {
       if (!request.lasting && wire::is_seal(entry.key()))
@@ -46,7 +46,8 @@ void add_pending(const Locked& at, const wire::List& request, wire::Survey& surv
   for (const Pending& pending : at.partition.pending) {
     const uint32_t position = position_of(pending.hash);
     if (pending.hold != Hold::kNothing && position >= request.from &&
-        position < survey.listing.next && pending.op.key.view().starts_with(request.prefix))
+        position < survey.listing.next && pending.op.key.view().starts_with(request.prefix) &&
+        !is_marker_key(pending.op.key))
       survey.unsettled.emplace_back(pending.op.key);
   }
 }

@@ -1,5 +1,7 @@
 #include "cluster/prefix_locks.h"
 
+#include "wire/marker.h"
+
 namespace leasehold::cluster {
 namespace {
 
@@ -7,7 +9,6 @@ using enum wire::LockPrefix::Use;
 
 constexpr size_t kMostPrefixLocks = 1024;
 constexpr size_t kMostLocksOfAJob = 128;
-constexpr size_t kMostWholePartsInAReport = 32;
 
 }  // namespace
 
@@ -16,10 +17,7 @@ void PrefixLocks::keep_in(segment::Memory& memory) {
   std::vector<wire::LockRecord> found;
   if (!wire::decode(memo_.emplace(memory, segment::Memo::Topic::kPrefixLocks).text(), found))
     return;
-  for (wire::LockRecord& each : found) {
-    Held& held = all_.emplace_back(Held{std::move(each)});
-    if (held.ended) end(held);
-  }
+  for (wire::LockRecord& each : found) all_.push_back({std::move(each)});
 }
 
 std::list<PrefixLocks::Held>::iterator PrefixLocks::find(std::string_view prefix, uint64_t id) {
@@ -27,42 +25,7 @@ std::list<PrefixLocks::Held>::iterator PrefixLocks::find(std::string_view prefix
       all_, [&](const Held& each) { return each.id == id && each.prefix == prefix; });
 }
 
-std::vector<wire::ReportLock> PrefixLocks::unfinished_before(uint32_t epoch) const {
-  const Lock lock(mutex_);
-  std::vector<wire::ReportLock> reports;
-  for (const Held& each : all_) {
-    if (each.unfinished && each.epoch < epoch) reports.push_back({.work = each});
-    if (!each.was_whole()) continue;
-    for (wire::ReportLock& report : reports) {
-      std::vector<wire::LockRecord>& parts = report.made_whole;
-      if (!each.prefix.starts_with(report.work.prefix)) continue;
-      std::erase_if(parts, [&](const auto& part) { return part.prefix.starts_with(each.prefix); });
-      if (parts.size() == kMostWholePartsInAReport) parts.erase(parts.begin());
-      parts.push_back(each);
-    }
-  }
-  return reports;
-}
-
-void PrefixLocks::take_on(const wire::ReportLock& report, Time now) {
-  const Lock lock(mutex_);
-  const wire::LockRecord& work = report.work;
-  if (find(work.prefix, work.id) != all_.end() || !make_room(work.asker, now)) return;
-  insert(work);
-  for (const wire::LockRecord& part : report.made_whole) {
-    if (const auto known = find(part.prefix, part.id); known != all_.end()) all_.erase(known);
-    if (make_room(part.asker, now)) insert(part);
-  }
-  keep();
-}
-
-void PrefixLocks::insert(const wire::LockRecord& record) {
-  const auto is_later = [&](const Held& each) { return each.epoch > record.epoch; };
-  Held& held = *all_.insert(std::ranges::find_if(all_, is_later), Held{record});
-  if (held.ended) end(held);
-}
-
-// A finished removal matters only as a part of something unfinished.
+// A finished removal matters only as a part of something unfinished that has no marker.
 void PrefixLocks::keep() {
   std::vector<wire::LockRecord> kept;
   std::vector<std::string_view> torn;
@@ -70,13 +33,12 @@ void PrefixLocks::keep() {
     const auto is_around = [&](std::string_view wider) { return each.prefix.starts_with(wider); };
     if (each.use == kLoad || each.unfinished || std::ranges::any_of(torn, is_around))
       kept.push_back(each);
-    if (each.unfinished) torn.push_back(each.prefix);
+    if (each.stands_for_a_marker()) torn.push_back(each.prefix);
   }
   if (memo_) memo_->replace(wire::encode(kept));
 }
 
-PrefixLocks::Answer PrefixLocks::apply(const wire::LockPrefix& request, Time now, uint64_t asker,
-                                       uint32_t members, uint32_t epoch) {
+PrefixLocks::Answer PrefixLocks::apply(const wire::LockPrefix& request, Time now, uint64_t asker) {
   const Lock lock(mutex_);
   const auto own = find(request.prefix, request.id);
   const bool is_new = own == all_.end();
@@ -94,23 +56,24 @@ PrefixLocks::Answer PrefixLocks::apply(const wire::LockPrefix& request, Time now
   }
   if (is_new && !make_room(asker, now)) return {wire::Status::kBusy};
   bool is_news = is_new || request.ends;
+  // A load does not wait for the removal of a part of its prefix, but must not meet its writes.
+  const auto is_overruled = [&](const Held& each) {
+    return is_new && !request.ends && request.use == kLoad && !each.ended && each.use == kRemove &&
+           each.prefix.starts_with(request.prefix);
+  };
   for (Held& each : all_) {
-    if (!is_rival(each)) continue;
-    end(each);
+    if (!is_rival(each) && !is_overruled(each)) continue;
+    each.end();
     is_news = true;
   }
-  Held& held = is_new ? all_.emplace_back(Held{
-                            {std::string(request.prefix), request.id, request.use, asker, epoch}})
-                      : *own;
+  Held& held =
+      is_new
+          ? all_.emplace_back(Held{{std::string(request.prefix), request.id, request.use, asker}})
+          : *own;
   held.expiry = now + wire::kPrefixLockTtl;
   held.era = request.era;
-  if (request.unmarked && (!held.unfinished || request.reached != 0)) {
-    const uint32_t told = std::max(request.reached != 0 ? request.reached : members, 1U);
-    is_news |= !std::exchange(held.unfinished, true);
-    is_news |= std::exchange(held.members, told) != told;
-  }
-  held.unfinished &= !(request.ends && request.is_whole);
-  if (request.ends) end(held);
+  held.unfinished = request.use == kRemove && !(request.ends && request.is_whole);
+  if (request.ends) held.end();
   if (request.ends && request.is_whole) note_whole(held, now);
   if (is_news) keep();
   return {};
@@ -121,24 +84,18 @@ bool PrefixLocks::make_room(uint64_t asker, Time now) {
   const auto count = static_cast<size_t>(std::ranges::count(all_, asker, &Held::asker));
   if (count < (asker == 0 ? kMostPrefixLocks : kMostLocksOfAJob)) return true;
   const auto over = std::ranges::min_element(all_, {}, [&](const Held& each) {
-    return std::tuple(each.asker != asker, now < each.expiry, each.use == kLoad || each.unfinished);
+    return std::tuple(each.asker != asker, now < each.expiry, each.era != 0,
+                      each.use == kLoad || each.unfinished);
   });
   if (now < over->expiry) return false;
   all_.erase(over);
   return true;
 }
 
-void PrefixLocks::end(Held& held) {
-  held.ended = true;
-  held.expiry = Time(0);
-  if (held.use == kLoad || held.unfinished)
-    may_have_ended_[wire::load_of(held.id) % may_have_ended_.size()] = true;
-}
-
 void PrefixLocks::note_whole(const Held& done, Time now) {
   for (Held& each : all_) {
     if (!each.prefix.starts_with(done.prefix) || (each.use == kLoad && now < each.expiry)) continue;
-    each.unfinished = false;
+    if (each.stands_for_a_marker()) each.unfinished = false;
     each.expiry = Time(0);
   }
 }
@@ -157,12 +114,18 @@ bool PrefixLocks::is_held(std::string_view prefix, uint64_t id) const {
 }
 
 bool PrefixLocks::fences(std::string_view key, uint64_t write) const {
-  if (write == 0 || !may_have_ended_[wire::load_of(write) % may_have_ended_.size()]) return false;
+  // The put of a marker has an ordinary id, but its key names its lock.
+  const std::optional<wire::Marker> marker =
+      is_marker_key(key) ? wire::Marker::in(key) : std::nullopt;
+  if (marker && marker->kind != wire::Marker::Kind::kWhole && (write & wire::kLoadsBit) == 0)
+    write = marker->work;
+  if ((write & wire::kLoadsBit) == 0) return false;
   const Lock lock(mutex_);
-  return std::ranges::any_of(all_, [&](const Held& each) {
-    return wire::load_of(each.id) == wire::load_of(write) && each.ended &&
-           key.starts_with(each.prefix);
+  const auto own = std::find_if(all_.rbegin(), all_.rend(), [&](const Held& each) {
+    return wire::load_of(each.id) == wire::load_of(write) &&
+           (key.starts_with(each.prefix) || marker);
   });
+  return own != all_.rend() && own->ended;
 }
 
 bool PrefixLocks::recalls_load_within(std::string_view prefix) const {
@@ -180,20 +143,28 @@ uint64_t PrefixLocks::era_of_last_load(std::string_view prefix) const {
   return era;
 }
 
-uint32_t PrefixLocks::unfinished_among(std::string_view prefix, wire::LockPrefix::Use use) const {
+std::vector<std::string> PrefixLocks::inherited_markers(std::string_view prefix) const {
+  using Kind = wire::Marker::Kind;
   const Lock lock(mutex_);
-  uint32_t members = 0;
+  std::vector<std::string> keys;
   for (const Held& each : all_) {
-    if (each.was_whole() && prefix.starts_with(each.prefix)) members = 0;
-    if (each.unfinished && each.use == use && each.tears(prefix)) members = each.members;
+    if (each.was_whole() && prefix.starts_with(each.prefix)) keys.clear();
+    if (!each.stands_for_a_marker() || !each.tears(prefix)) continue;
+    const Kind kind = each.use == kLoad ? Kind::kLoad : Kind::kRemoval;
+    keys.push_back(wire::Marker::of(kind, each.prefix, each.id).key());
   }
-  return members;
+  return keys;
 }
 
 bool PrefixLocks::is_changing(std::string_view prefix, Time now) const {
   const Lock lock(mutex_);
   return std::ranges::any_of(
       all_, [&](const Held& each) { return now < each.expiry && each.tears(prefix); });
+}
+
+void PrefixLocks::Held::end() {
+  ended = true;
+  expiry = Time(0);
 }
 
 bool PrefixLocks::Held::was_whole() const { return use == kLoad ? era != 0 : ended && !unfinished; }

@@ -29,14 +29,8 @@ class PrefixLocks {
 
   // Takes over what the last process knew, as locks that have lapsed. Call it first.
   void keep_in(segment::Memory& memory);
-  // `asker` is the nonce of the prefix's job, or 0. Each has locks of its own. `members` are up in
-  // the map of `epoch`.
-  Answer apply(const wire::LockPrefix& request, Time now, uint64_t asker = 0, uint32_t members = 1,
-               uint32_t epoch = 0);
-  // For a node that came up in that epoch.
-  std::vector<wire::ReportLock> unfinished_before(uint32_t epoch) const;
-  // As a lock that has lapsed, unless this node has heard of it first hand.
-  void take_on(const wire::ReportLock& report, Time now);
+  // `asker` is the nonce of the prefix's job, or 0. Each has locks of its own.
+  Answer apply(const wire::LockPrefix& request, Time now, uint64_t asker = 0);
   // It looks only if `edition` is another than last time.
   void forget_askers(uint32_t edition, absl::FunctionRef<bool(uint64_t)> has_gone);
 
@@ -45,28 +39,26 @@ class PrefixLocks {
   bool recalls_load_within(std::string_view prefix) const;
   // Whether a save of the prefix would have only a part of it.
   bool is_changing(std::string_view prefix, Time now) const;
-  // How many members were up when such work was left unfinished, or 0 if none was.
-  uint32_t unfinished_among(std::string_view prefix, wire::LockPrefix::Use use) const;
+  // Earlier releases recorded unfinished work here, and stored no marker. These keys stand for it.
+  std::vector<std::string> inherited_markers(std::string_view prefix) const;
   uint64_t era_of_last_load(std::string_view prefix) const;  // Of all of it, or else 0.
 
  private:
   struct Held : wire::LockRecord {
+    void end();
     bool tears(std::string_view saved) const;
     bool was_whole() const;
+    bool stands_for_a_marker() const { return unfinished && members > 0; }
 
     Time expiry{0};
   };
 
   std::list<Held>::iterator find(std::string_view prefix, uint64_t id)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  // Puts it after all that were taken in its epoch or before.
-  void insert(const wire::LockRecord& record) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool make_room(uint64_t asker, Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void end(Held& held);
   void keep() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void note_whole(const Held& done, Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  std::array<std::atomic<bool>, 16384> may_have_ended_{};  // So that most writes take no lock.
   mutable Mutex mutex_;
   uint32_t edition_ ABSL_GUARDED_BY(mutex_) = 0;
   std::optional<segment::Memo> memo_ ABSL_GUARDED_BY(mutex_);

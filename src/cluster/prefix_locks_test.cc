@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "cluster/lock_reports.h"
+#include "wire/marker.h"
 
 namespace leasehold::cluster {
 namespace {
@@ -71,8 +71,8 @@ TEST_F(PrefixLocksTest, OnlyARemovalOfAllOfItsPrefixEndsALoad) {
 }
 
 TEST_F(PrefixLocksTest, ALoadsWritesAreFencedOnceAnotherHasItsLock) {
-  constexpr uint64_t kFirst = 7 * wire::kWritesOfALoad;
-  constexpr uint64_t kSecond = 8 * wire::kWritesOfALoad;
+  constexpr uint64_t kFirst = wire::kLoadsBit + 7 * wire::kWritesOfALoad;
+  constexpr uint64_t kSecond = wire::kLoadsBit + 8 * wire::kWritesOfALoad;
   EXPECT_TRUE(takes({"a/", kFirst}));
   now_ += wire::kPrefixLockTtl;
   EXPECT_FALSE(locks_.fences("a/key", kFirst + 5));
@@ -82,46 +82,47 @@ TEST_F(PrefixLocksTest, ALoadsWritesAreFencedOnceAnotherHasItsLock) {
   EXPECT_FALSE(locks_.fences("a/key", kSecond + 5));
 }
 
+TEST_F(PrefixLocksTest, ALoadFencesTheRemovalsOfPartsOfItsPrefixThatHadBegun) {
+  constexpr uint64_t kBefore = wire::kLoadsBit + 7 * wire::kWritesOfALoad;
+  constexpr uint64_t kAfter = wire::kLoadsBit + 8 * wire::kWritesOfALoad;
+  EXPECT_TRUE(takes({"a/b/", kBefore, kRemove}));
+  EXPECT_TRUE(takes({"a/", 1}));
+  EXPECT_TRUE(takes({"a/b/", kAfter, kRemove}));
+  EXPECT_TRUE(takes({"a/", 1}));
+  EXPECT_TRUE(locks_.fences("a/b/key", kBefore + 5));
+  const std::string marker = wire::Marker::of(wire::Marker::Kind::kRemoval, "a/b/", kBefore).key();
+  EXPECT_TRUE(locks_.fences(marker, 5));
+  EXPECT_FALSE(locks_.fences(marker, kAfter + 5));
+  EXPECT_FALSE(locks_.fences("a/b/key", kAfter + 5));
+}
+
 TEST_F(PrefixLocksTest, OneJobsLocksNeitherShutOutNorDisplaceOthers) {
-  EXPECT_TRUE(takes({.prefix = "a/", .id = 1, .use = kRemove, .ends = true, .unmarked = true}));
+  EXPECT_TRUE(takes({"a/", wire::kLoadsBit, kRemove, true}));
   for (uint64_t id = 2; id < 2000; ++id) locks_.apply({"job/", id, kRemove}, now_, 77);
   EXPECT_TRUE(takes({"b/", 1}));
-  EXPECT_EQ(locks_.unfinished_among("a/", kRemove), 1U);
+  EXPECT_TRUE(locks_.fences("a/key", wire::kLoadsBit));
 }
 
-TEST_F(PrefixLocksTest, ANewNodeTakesOnAnUnfinishedRemovalWithThePartsThatAreWholeAgain) {
-  locks_.apply({.prefix = "a/", .id = 1, .use = kRemove, .unmarked = true}, now_, 0, 3, 7);
-  locks_.apply({.prefix = "a/b/", .id = 2, .ends = true, .is_whole = true, .era = 9}, now_, 0, 3,
-               7);
-  EXPECT_TRUE(locks_.unfinished_before(7).empty());
-  PrefixLocks other;
-  for (const wire::ReportLock& report : locks_.unfinished_before(8)) other.take_on(report, now_);
-  EXPECT_EQ(other.unfinished_among("a/", kRemove), 3U);
-  EXPECT_EQ(other.unfinished_among("a/b/", kRemove), 0U);
-}
-
-TEST_F(PrefixLocksTest, ALateReportUndoesNothingThatANodeHasSeenSince) {
-  locks_.apply({.prefix = "a/", .id = 1, .use = kRemove, .unmarked = true}, now_, 0, 3, 7);
-  for (const uint64_t finished : {1U, 2U}) {
-    PrefixLocks other;
-    other.apply({"a/", finished, kRemove, true, true}, now_, 0, 3, 8);
-    other.take_on(locks_.unfinished_before(8).at(0), now_);
-    EXPECT_EQ(other.unfinished_among("a/", kRemove), 0U);
-  }
-}
-
-TEST(LockReportsTest, OnlyMachinesThatMayHaveBeenLostTogetherHaveNoSay) {
-  const auto is_believed = [](uint8_t copies, NodeId nodes, uint64_t boots_of_others) {
-    PartitionMap map;
-    map.copies = copies;
-    for (NodeId id = 1; id <= nodes; ++id)
-      map.members.push_back({.id = id, .boots = boots_of_others, .up = true, .changed = 8});
-    return most_report(map, {.epoch = 7, .members = static_cast<uint32_t>(nodes)}, {1});
+TEST_F(PrefixLocksTest, AnEarlierReleasesUnfinishedRemovalStandsUntilItsPrefixIsWhole) {
+  segment::PrivateMemory memory(segment::Geometry::for_memory(kMiB, 1));
+  const wire::LockRecord killed{
+      .prefix = "a/", .id = 1, .use = kRemove, .unfinished = true, .members = 3};
+  segment::Memo(memory, segment::Memo::Topic::kPrefixLocks)
+      .replace(wire::encode(std::vector{killed}));
+  const auto stops_after_a_restart = [&](std::string_view saved) {
+    PrefixLocks restarted;
+    restarted.keep_in(memory);
+    const std::vector<std::string> keys = restarted.inherited_markers(saved);
+    return !wire::unfinished_work(wire::markers_in(keys), saved).empty();
   };
-  EXPECT_TRUE(is_believed(2, 2, 1));
-  EXPECT_TRUE(is_believed(3, 3, 1));
-  EXPECT_FALSE(is_believed(2, 2, 2));
-  EXPECT_FALSE(is_believed(2, 3, 1));
+  locks_.keep_in(memory);
+  EXPECT_TRUE(takes({"b/", 2, kRemove}));
+  EXPECT_FALSE(stops_after_a_restart("b/"));
+  EXPECT_TRUE(takes({"a/b/", 3, kRemove, true, true}));
+  EXPECT_FALSE(stops_after_a_restart("a/b/"));
+  EXPECT_TRUE(stops_after_a_restart("a/"));
+  EXPECT_TRUE(takes({"a/", 4, kRemove, true, true}));
+  EXPECT_FALSE(stops_after_a_restart("a/"));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "cluster/snapshot_handler.h"
 
 #include "base/prefixed.h"
+#include "cluster/markers.h"
 #include "cluster/prefix_room.h"
 
 namespace leasehold::cluster {
@@ -10,6 +11,7 @@ using LockUse = wire::LockPrefix::Use;
 using SnapshotStep = wire::Snapshot::Step;
 
 constexpr size_t kSnapshotPage = 256;
+constexpr const char* kPrefixIsChanging = "the prefix is being loaded or removed";
 
 const char* why_no_snapshot(Status status) {
   switch (status) {
@@ -107,7 +109,8 @@ std::string load_mark_over(Engine& engine, Context& context, std::string_view pr
 // Whether this copy has nothing that a save of the prefix would need, even among what a merge
 // hides.
 bool is_vacant(const Locked& at, std::string_view prefix) {
-  if (at.shard.partitions_with(prefix)[at.id / store::kShards]) return false;
+  if (at.shard.partitions_with(prefix)[at.id / store::kShards] || has_marker_against(at, prefix))
+    return false;
   for (; !prefix.empty(); prefix.remove_suffix(1)) {
     const std::string text = std::string(prefix).append(wire::kLoadMark);
     const Key key(text);
@@ -142,7 +145,7 @@ bool SnapshotHandler::serve(Context& context, const wire::Frame& frame) {
   };
   return handle(wire::Snapshot{}) || handle(wire::ReadSnapshot{}) || handle(wire::LockPrefix{}) ||
          handle(wire::MeasurePrefix{}) || handle(wire::EvictCopies{}) ||
-         handle(wire::PromiseRoom{}) || (replies_.to_peer() && handle(wire::ReportLock{}));
+         handle(wire::PromiseRoom{}) || handle(wire::FindMarkers{});
 }
 
 Status SnapshotHandler::take_step(Context& context, uint32_t shard, const wire::Snapshot& request,
@@ -193,7 +196,7 @@ void SnapshotHandler::on(Context& context, uint32_t id, const wire::Snapshot& re
   wire::Cut cut{.now = engine_.replica.clock().now()};
   context.guard.unlock();
   if (request.step <= SnapshotStep::kCut && is_being_replaced(engine_, request.prefix, cut.now))
-    return replies_.send(id, Status::kBusy, 0, "the prefix is being loaded or removed");
+    return replies_.send(id, Status::kBusy, 0, kPrefixIsChanging);
   const uint64_t job = job_charged_for(engine_, request.prefix);
   Status worst = Status::kOk;
   for (uint32_t shard = 0; shard < store::kShards; ++shard)
@@ -203,8 +206,13 @@ void SnapshotHandler::on(Context& context, uint32_t id, const wire::Snapshot& re
   if (request.step > SnapshotStep::kCut) return replies_.reply_to<wire::Snapshot>(id, {});
   cut.membership = engine_.jobs.current()->membership;
   if (request.step == SnapshotStep::kHold) return replies_.reply_to<wire::Snapshot>(id, cut);
-  cut.unfinished_load = engine_.prefix_locks.unfinished_among(request.prefix, LockUse::kLoad);
-  cut.unfinished_removal = engine_.prefix_locks.unfinished_among(request.prefix, LockUse::kRemove);
+  cut.markers =
+      markers_near(engine_, context, request.prefix, [&](const Locked& at, store::Object entry) {
+        return !at.is_void(entry) && std::ranges::count(cut.headed, at.id) > 0;
+      });
+  // Its work may have begun just now, and is then waited for.
+  if (!cut.markers.empty() && is_being_replaced(engine_, request.prefix, cut.now))
+    return replies_.send(id, Status::kBusy, 0, kPrefixIsChanging);
   cut.was_upgraded = engine_.replica.store().began_in_an_earlier_release();
   cut.loaded_in = engine_.prefix_locks.era_of_last_load(request.prefix);
   cut.load_mark = load_mark_over(engine_, context, request.prefix);
@@ -246,8 +254,7 @@ void SnapshotHandler::on(Context& /*context*/, uint32_t id, const wire::LockPref
   if (request.ends && engine_.prefix_locks.is_held(request.prefix, request.id))
     engine_.load_rooms.end(request.id);
   const auto [status, rival_lasts] = engine_.prefix_locks.apply(
-      request, engine_.replica.clock().now(), job_charged_for(engine_, request.prefix),
-      jobs->members_up, jobs->epoch);
+      request, engine_.replica.clock().now(), job_charged_for(engine_, request.prefix));
   if (status != Status::kOk)
     return replies_.send(id, status, 0, "the prefix's lock has ended, or the node has too many");
   const bool follows_a_load = request.use == LockUse::kRemove && rival_lasts == 0s &&
@@ -255,9 +262,13 @@ void SnapshotHandler::on(Context& /*context*/, uint32_t id, const wire::LockPref
   replies_.reply_to<wire::LockPrefix>(id, follows_a_load ? wire::kLockFollowsALoad : rival_lasts);
 }
 
-void SnapshotHandler::on(Context& context, uint32_t /*id*/, const wire::ReportLock& report) {
+void SnapshotHandler::on(Context& context, uint32_t id, const wire::FindMarkers& request) {
   context.guard.unlock();
-  engine_.lock_reports.hear(report);
+  if (!engine_.replica.serving())
+    return replies_.send(id, Status::kBusy, 0, "the node does not serve yet");
+  const auto in_any_copy = [](const Locked& /*at*/, store::Object /*entry*/) { return true; };
+  replies_.reply_to<wire::FindMarkers>(id,
+                                       markers_near(engine_, context, request.prefix, in_any_copy));
 }
 
 void SnapshotHandler::on(Context& context, uint32_t id, const wire::MeasurePrefix& request) {
@@ -280,6 +291,8 @@ void SnapshotHandler::on(Context& context, uint32_t id, const wire::PromiseRoom&
 }
 
 void SnapshotHandler::on(Context& context, uint32_t id, const wire::EvictCopies& request) {
+  if (engine_.prefix_locks.fences(request.prefix, request.id))
+    return replies_.send(id, Status::kLeaseInvalid, 0, wire::kLoadOvertaken);
   evict_copies(engine_, context, request);
   replies_.send(id, Status::kOk);
 }

@@ -19,7 +19,7 @@ class SnapshotHandler {
     return type == wire::Snapshot::kType || type == wire::ReadSnapshot::kType ||
            type == wire::LockPrefix::kType || type == wire::MeasurePrefix::kType ||
            type == wire::EvictCopies::kType || type == wire::PromiseRoom::kType ||
-           type == wire::ReportLock::kType;
+           type == wire::FindMarkers::kType;
   }
   bool serve(Context& context, const wire::Frame& frame);  // False if it is malformed.
 
@@ -30,7 +30,7 @@ class SnapshotHandler {
   void on(Context& context, uint32_t id, const wire::MeasurePrefix& request);
   void on(Context& context, uint32_t id, const wire::EvictCopies& request);
   void on(Context& context, uint32_t id, const wire::PromiseRoom& request);
-  void on(Context& context, uint32_t id, const wire::ReportLock& report);
+  void on(Context& context, uint32_t id, const wire::FindMarkers& request);
   Status take_step(Context& context, uint32_t shard, const wire::Snapshot& request, uint64_t job,
                    wire::Cut& cut);
 

@@ -42,7 +42,7 @@ bool is_full_of_tombstones(const Locked& at, store::Need need, Origin origin) {
 }
 
 store::Need need_of(const Locked& at, const Key& key) {
-  return store::need_beside(at.shard.find(key), at.shard.now());
+  return at.shard.table().need_of(key.text, at.shard.find(key), at.shard.now());
 }
 
 // A victim may leave a tombstone in its slot. So a full table evicts ahead, but only until the next

@@ -26,13 +26,9 @@ Result<> LoadGuard::lock() {
                 "'{}' is not empty, since another load has begun, or it is being removed",
                 printable(prefix_));
   }
-  renewals_.emplace(core_, [this] {
-    while (!rpc::Task::current()->interrupted() && lock_.renew()) {
-      room_.renew();
-      rpc::sleep(PrefixLock::kRenewEvery);
-    }
-  });
-  return {};
+  renewals_.emplace(core_, [this] { room_.renew_with(lock_); });
+  client::Call call(core_);
+  return markers_.find(call);
 }
 
 Result<> LoadGuard::persist(absl::FunctionRef<Result<>()> step) const {
@@ -40,11 +36,17 @@ Result<> LoadGuard::persist(absl::FunctionRef<Result<>()> step) const {
       core_, [&](client::Call& /*call*/) { return step(); }, kLoadsPatience);
 }
 
-Result<> LoadGuard::put_mark(Duration wait) {
+Result<> LoadGuard::put_marker() {
   LH_TRY(check_lock());
-  if (mark_)
-    LH_TRY(
-        put_all(core_, lock_, {{mark_->key, {}, {.retention = mark_->retention, .wait = wait}}}));
+  client::Call call(core_, kLoadsPatience);
+  return markers_.put(call);
+}
+
+Result<> LoadGuard::put_mark(Duration wait) {
+  if (!mark_) return put_marker();
+  LH_TRY(check_lock());
+  LH_TRY(put_all(core_, lock_, {{mark_->key, {}, {.retention = mark_->retention, .wait = wait}}}));
+  has_put_mark_ = true;
   return {};
 }
 
@@ -59,30 +61,40 @@ Result<bool> LoadGuard::has_mark() const {
   return is_there;
 }
 
-// In a prefix that has filled its room, the mark gets the first that the removal frees.
+// In a prefix that has filled its room, the mark must wait for what the removal frees.
 Result<> LoadGuard::put_mark_and_remove_the_rest() {
   const Result<> marked = put_mark(0s);
   if (!marked.ok() && marked.error().code != Errc::kFull) return marked.error();
-  std::optional<client::Sideline> waiter;
-  if (!marked.ok()) {
-    lock_.note_unmarked();
-    waiter.emplace(core_, [this] { std::ignore = put_mark(); });
-  }
+  if (!marked.ok()) LH_TRY(put_marker());
   LH_TRY(persist([&]() -> Result<> {
-    LH_TRY(client::remove_prefix_but(core_, prefix_, mark_.value_or(Entry()).key, lock_));
+    LH_TRY(client::remove_prefix_but(core_, prefix_, mark_.value_or(Entry()).key, lock_, markers_));
     return {};
   }));
-  if (waiter) LH_TRY(waiter->await());
   // A removal during a repair also ends what it has not seen, at once or in a later merge.
   const Result<bool> is_there = has_mark();
   LH_TRY(is_there);
-  return *is_there && !lock_.was_unmarked() ? Result<>() : put_mark();
+  return *is_there && !markers_.is_put() ? Result<>() : put_mark();
+}
+
+Result<> LoadGuard::do_without_mark() {
+  LH_TRY(put_marker());
+  LH_TRY(remove_mark());
+  mark_.reset();
+  return {};
+}
+
+Result<> LoadGuard::finish() {
+  LH_TRY(remove_mark());
+  LH_TRY(through_failovers(
+      core_, [&](client::Call& call) { return markers_.settle(call); }, kLoadsPatience));
+  lock_.note_whole(losses_.era());
+  return {};
 }
 
 Result<> LoadGuard::remove_mark() {
   LH_TRY(check_lock());
   LH_TRY(losses_.check_none_since(core_, kLoadsPatience));
-  if (!mark_ || std::exchange(has_removed_mark_, true)) return {};
+  if (!std::exchange(has_put_mark_, false)) return {};
   const PutItem remove{mark_->key};
   const Result<bool> was_there = has_mark();
   LH_TRY(was_there);
@@ -96,10 +108,11 @@ Result<> LoadGuard::remove_mark() {
 }
 
 void LoadGuard::restore_mark() {
+  const Time send_by = boot_time() + wire::kPrefixLockTtl / 2;  // The lock lasts until then.
   if (!mark_ || core_.inherited() || !check_lock().ok()) return;
   client::Call call = client::Call::in_background(core_, PrefixLock::kRenewEvery);
   const PutItem put{mark_->key, {}, {.retention = mark_->retention}};
-  client::put_once(call, {&put, 1}, true);
+  client::put_once(call, {&put, 1}, true, send_by);
 }
 
 }  // namespace leasehold::save

@@ -81,10 +81,13 @@ Result<> PromisedRoom::obtain(Census census,
   return {};
 }
 
-void PromisedRoom::renew() {
-  if (!obtained_) return;
-  client::Call call = client::Call::in_background(core_, kTimeToRenewRoom);
-  std::ignore = ask(call, *core_.router.current());
+// A node that fails is passed over.
+void PromisedRoom::renew_with(client::PrefixLock& lock) {
+  while (!rpc::Task::current()->interrupted() && lock.renew()) {
+    client::Call call = client::Call::in_background(core_, kTimeToRenewRoom);
+    if (obtained_) std::ignore = ask(call, *core_.router.current());
+    rpc::sleep(client::PrefixLock::kRenewEvery);
+  }
 }
 
 void PromisedRoom::note_stored(std::span<const Entry* const> entries) {

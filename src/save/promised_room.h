@@ -6,7 +6,8 @@
 
 #include <map>
 
-#include "client/core/call.h"
+#include "client/core/helpers.h"
+#include "client/listing/prefix_lock.h"
 #include "save/census.h"
 #include "save/file.h"
 
@@ -19,9 +20,9 @@ class PromisedRoom {
 
   // Gives kFull if some node no longer has the room that it had in the census.
   Result<> obtain(Census census, std::initializer_list<std::span<const Entry>> entries);
-  // Any thread may call these. A node that fails is passed over.
-  void renew();
-  void note_stored(std::span<const Entry* const> entries);
+  // For a Sideline. It renews the lock and the promises, until it is ended or the lock is lost.
+  void renew_with(client::PrefixLock& lock);
+  void note_stored(std::span<const Entry* const> entries);  // Any thread may call it.
 
  private:
   struct Need {

@@ -4,6 +4,7 @@
 #include "save/queues.h"
 #include "save/succession.h"
 #include "save/weights.h"
+#include "wire/marker.h"
 
 namespace leasehold {
 namespace {
@@ -15,17 +16,23 @@ Error partly_loaded(std::string_view mark) {
               printable(mark.substr(0, mark.size() - wire::kLoadMark.size())), printable(mark));
 }
 
-// A few nodes may only have missed the work's end. Those that have joined since know nothing of it.
-bool most_say(std::span<const wire::Cut> cuts, uint32_t wire::Cut::*unfinished_among) {
-  uint32_t nodes = 0;
-  uint32_t saying = 0;
-  uint32_t members_then = 0;
+Result<> check_no_work_is_unfinished(std::span<const wire::Cut> cuts, std::string_view prefix) {
+  std::vector<std::string> keys;
   for (const wire::Cut& cut : cuts) {
-    nodes += cut.now != Time(0) ? 1 : 0;
-    saying += cut.*unfinished_among > 0 ? 1 : 0;
-    members_then = std::max(members_then, cut.*unfinished_among);
+    if (!cut.load_mark.empty()) return partly_loaded(cut.load_mark);
+    keys.insert(keys.end(), cut.markers.begin(), cut.markers.end());
   }
-  return 2 * saying > std::min(nodes, members_then);
+  const std::vector<wire::Marker> work = wire::unfinished_work(wire::markers_in(keys), prefix);
+  if (work.empty()) return {};
+  if (work[0].kind == wire::Marker::Kind::kLoad) {
+    return fail(Errc::kInvalidArgument,
+                "'{}' is only partly loaded, so nothing was saved. Load it again, with 'replace'",
+                printable(work[0].start));
+  }
+  return fail(Errc::kInvalidArgument,
+              "'{}' is only partly removed, so nothing was saved. Repeat the removal of '{}', or "
+              "load the prefix with 'replace'",
+              printable(prefix), printable(work[0].start));
 }
 
 // Gives what the nodes said at the cut.
@@ -37,20 +44,7 @@ Result<std::vector<wire::Cut>> copy_snapshot(client::Core& core, const save::Los
   save::Snapshot snapshot(core, index.prefix);
   LH_TRY(snapshot.take());
   LH_TRY(losses.check_none_since(core));
-  for (const wire::Cut& cut : snapshot.cuts()) {
-    if (!cut.load_mark.empty()) return partly_loaded(cut.load_mark);
-  }
-  if (most_say(snapshot.cuts(), &wire::Cut::unfinished_removal)) {
-    return fail(Errc::kInvalidArgument,
-                "'{}' is only partly removed, so nothing was saved. Repeat its removal, or load it "
-                "with 'replace'",
-                printable(index.prefix));
-  }
-  if (most_say(snapshot.cuts(), &wire::Cut::unfinished_load)) {
-    return fail(Errc::kInvalidArgument,
-                "'{}' is only partly loaded, so nothing was saved. Load it again, with 'replace'",
-                printable(index.prefix));
-  }
+  LH_TRY(check_no_work_is_unfinished(snapshot.cuts(), index.prefix));
   std::atomic<uint64_t> copied{0};
   save::Workers workers(core, [&] {
     if (progress) progress(snapshot.fraction_walked(), copied);
@@ -93,6 +87,7 @@ Result<SaveSummary> Client::save(std::string_view prefix, const std::string& fol
     cuts = std::move(*copied);
     return {};
   }));
+  std::erase_if(index.entries, [](const save::Entry& each) { return is_marker_key(each.key); });
   save::settle_queues(index.entries);
   index.source.narrow_queues = save::narrow_queues(index.entries, cuts);
   LH_TRY(check_whole(index));

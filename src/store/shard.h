@@ -105,6 +105,7 @@ class alignas(kCacheLine) Shard {
     return tombstone_counts_[partition / kShards];
   }
   uint64_t pages() const { return pages_; }
+  std::vector<Object> markers() const;  // The live ones. See wire/marker.h.
   // While this is on, a key that loses its value keeps a tombstone.
   void keep_tombstones(PartitionId partition, bool on) { tombstones_[partition / kShards] = on; }
   bool keeps_tombstones(PartitionId partition) const { return tombstones_[partition / kShards]; }
@@ -272,7 +273,8 @@ class alignas(kCacheLine) Shard {
 
   // prefetch_members() ends here.
   std::vector<std::pair<uint32_t, uint32_t>> recovered_ages_;  // (age in its queue, slot)
-  std::array<Index, kOwnPartitions + 1> indexes_;              // The last is for mirrors.
+  absl::btree_set<uint32_t> markers_;
+  std::array<Index, kOwnPartitions + 1> indexes_;  // The last is for mirrors.
   std::array<Version, kOwnPartitions + 1> traceless_below_{};
   std::array<uint32_t, kOwnPartitions> tombstone_counts_{};
   bool (*is_left_behind_)(Object) = nullptr;  // See Store::set_owners().

@@ -52,9 +52,10 @@ bool Table::has_room(Need need, uint64_t record, uint64_t freed_slots) const {
                                  : need == Need::kBesideReaders
                                      ? kSlotsForOverwrites - kSlotsThatComeBack
                                      : kSlotsForOverwrites;
+  const uint64_t of_markers = std::min({markers_, kSlotsForMarkers, of_overwrites});
   const uint64_t of_reserve = need == Need::kBesideReaders ? kSlotsForOverwrites * kPageKeySize : 0;
   const TableRoom room = room_for_new_keys();
-  return room.slots + static_cast<int64_t>(freed_slots + of_overwrites) > 0 &&
+  return room.slots + static_cast<int64_t>(freed_slots + of_overwrites - of_markers) > 0 &&
          room.record_bytes >= static_cast<int64_t>(record - of_reserve);
 }
 
@@ -84,10 +85,11 @@ double Table::share_of(uint64_t entries) const {
   return share_of({static_cast<int64_t>(entries), static_cast<int64_t>(entries * record)});
 }
 
-// Pages that are stored have used their share of the reserve.
+// Pages and markers that are stored have used their share of the reserve.
 TableRoom Table::room_for_new_keys() const {
   const uint64_t for_pages = keeps_room_for_pages_ ? slots_for_pages(geometry()) : 0;
-  return {static_cast<int64_t>(slots_for_new_keys() + std::min(for_pages, pages_) - slots_taken_),
+  const uint64_t in_reserve = std::min(for_pages, pages_) + std::min(kSlotsForMarkers, markers_);
+  return {static_cast<int64_t>(slots_for_new_keys() + in_reserve - slots_taken_),
           static_cast<int64_t>(records_.reserve_start() + pages_ * kPageKeySize - record_bytes())};
 }
 
@@ -110,6 +112,7 @@ Object Table::create(const Description& description, uint64_t size, std::span<co
   first_free_ = slot.links.next;
   ++slots_taken_;
   if (is_page_key(description.key)) ++pages_;
+  if (is_marker_key(description.key)) ++markers_;
   slot.record = static_cast<uint32_t>(*record / 4);
   slot.links = {};
   slot.place = static_cast<uint8_t>(Place::kNowhere);
@@ -163,6 +166,7 @@ void Table::destroy(Object object) {
   object.set_state(State::kFree);
   --slots_taken_;
   if (is_page_key(object.key())) --pages_;
+  if (is_marker_key(object.key())) --markers_;
   records_.free({uint64_t{slot.record} * 4, object.record_size()});
   slot.links.next = std::exchange(first_free_, object.id() + 1);
 }
@@ -281,6 +285,7 @@ Result<> Table::recover() {
     if (object.state() != State::kFree && within_bounds(object) && object.check_seal()) {
       records.emplace_back(object.slot().record, object.record_size() / 4);
       if (object.kind() == KeyKind::kPage) ++pages_;
+      if (is_marker_key(object.key())) ++markers_;
     } else {
       if (!object.is_vacant()) drop_damaged(object);
       object.slot().links.next = std::exchange(first_free_, id + 1);

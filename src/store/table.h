@@ -14,6 +14,8 @@ namespace leasehold::store {
 
 // A new value needs a slot before the old one gives up its own. So no new key gets the last few.
 inline constexpr uint64_t kSlotsForOverwrites = 32;
+// So many markers take their slots from those, so that a full table can still be cleared or loaded.
+inline constexpr uint64_t kSlotsForMarkers = 8;
 
 inline constexpr int kEvictionsForASlot = 64;  // The most, for one entry.
 
@@ -73,6 +75,11 @@ class Table {
 
   // In a cluster, tombstones go only once the pages of a checkpoint are stored beside them.
   void keep_room_for_pages() { keeps_room_for_pages_ = true; }
+  // For a put of that key, whose entry is `old` if it has one.
+  Need need_of(std::string_view key, Object old, Time now) const {
+    return is_marker_key(key) && markers_ < kSlotsForMarkers ? Need::kUrgent
+                                                             : need_beside(old, now);
+  }
   // Whether an entry with a record of that size leaves what more urgent ones need.
   bool has_room(Need need, uint64_t record, uint64_t freed_slots = 0) const;
   // Whether create() would find these. They grow the table, if its file system lets them.
@@ -131,6 +138,7 @@ class Table {
   uint32_t slots_taken_ = 0;
   uint32_t slots_used_ = state_.slots_used;  // The segment's count is read only at a start.
   uint64_t pages_ = 0;
+  uint64_t markers_ = 0;  // With their tombstones.
   bool keeps_room_for_pages_ = false;
   RecordHeap records_;
 };

@@ -26,33 +26,31 @@ struct LockPrefix {
   bool ends = false;
   bool is_whole = false;    // It ends, and has done all of its work.
   uint64_t era = 0;         // At the end of a whole load. It changes whenever the nodes lose data.
-  bool unmarked = false;    // It is changing the prefix, which may have no mark.
   bool has_lapsed = false;  // A node that does not recall it may have forgotten a later one too.
-  uint32_t reached = 0;     // The most nodes that have answered one `unmarked` request.
-  LH_FIELDS(m.prefix, m.id, m.use, m.ends, m.is_whole, m.era, m.unmarked, m.has_lapsed, m.reached)
+  LH_FIELDS(m.prefix, m.id, m.use, m.ends, m.is_whole, m.era, m.has_lapsed)
 };
 
-// What a node remembers of a lock.
+// What a node remembers of a lock, in its segment.
 struct LockRecord {
   std::string prefix;
   uint64_t id = 0;
   LockPrefix::Use use{};
   uint64_t asker = 0;  // The nonce of the prefix's job, or 0.
-  uint32_t epoch = 0;  // In which it was taken.
+  uint32_t unused = 0;
   uint64_t era = 0;
   bool unfinished = false;
   bool ended = false;
-  uint32_t members = 1;  // That it has reached while `unfinished`, or else that were up.
-  LH_FIELDS(m.prefix, m.id, m.use, m.asker, m.epoch, m.era, m.unfinished, m.ended, m.members)
+  // It is above 0 only in the records of releases that stored no markers.
+  uint32_t members = 0;
+  LH_FIELDS(m.prefix, m.id, m.use, m.asker, m.unused, m.era, m.unfinished, m.ended, m.members)
 };
 
-// Between nodes, with no reply: the sender recalls that work as unfinished.
-struct ReportLock {
+// Asks for the keys of the node's markers that may bear on the prefix. See marker.h.
+struct FindMarkers {
   static constexpr Type kType{62};
-  NodeId node = 0;
-  LockRecord work;
-  std::vector<LockRecord> made_whole;  // Parts of its prefix that have been since, oldest first.
-  LH_FIELDS(m.node, m.work, m.made_whole)
+  using Reply = std::vector<std::string>;
+  std::string_view prefix;
+  LH_FIELDS(m.prefix)
 };
 
 // A lock stands for a range of write ids. So every copy knows its writes, and a load's
@@ -136,11 +134,13 @@ struct PromiseRoom {
 };
 
 // Has a node evict those of the keys that are evictable, have the prefix, and have another head.
+// It says kLeaseInvalid if the load's lock has ended.
 struct EvictCopies {
   static constexpr Type kType{60};
   std::string_view prefix;
+  uint64_t id = 0;  // Of the lock.
   std::vector<std::string_view> keys;
-  LH_FIELDS(m.prefix, m.keys)
+  LH_FIELDS(m.prefix, m.id, m.keys)
 };
 
 }  // namespace leasehold::wire

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/key_kind.h"
+#include "wire/marker.h"
 #include "wire/partition_map.h"
 
 namespace leasehold::wire {
@@ -48,8 +49,10 @@ struct PrefixMark {
     const std::string_view start = key.substr(0, size);
     return keyed ? strong_hash(start, term) : hash_bytes(start);
   }
+  // A marker goes with the keys that it speaks for.
   bool matches(std::string_view key) const {
-    return key.size() >= size && hash_for(key) == hash && !in(key);
+    const std::string_view subject = subject_of(key);
+    return subject.size() >= size && hash_for(subject) == hash && !in(key);
   }
   // No value has this version, and those that the mark covers have lower ones.
   Version version() const { return first_version(term); }

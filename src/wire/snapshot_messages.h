@@ -54,15 +54,12 @@ struct Cut {
   std::string load_mark;       // Of the prefix or a shorter one, if the node serves any.
   uint64_t loaded_in = 0;      // The `era` of the last load of the whole prefix that it recalls.
   bool awaits_writes = false;  // The step must be repeated.
-  // If one that was `unmarked` has failed or died, the members that were up then. Or else 0.
-  uint32_t unfinished_load = 0;
-  uint32_t unfinished_removal = 0;
-  bool was_upgraded = false;  // The node has the objects that an earlier release left.
+  std::vector<std::string> markers;  // Of those partitions, if they may bear on the prefix.
+  bool was_upgraded = false;         // The node has the objects that an earlier release left.
   std::vector<QueueLimit> limits;
   std::vector<VacantLayer> vacant_layers;  // For kHold: of those that the node is restoring.
   LH_FIELDS(m.headed, m.terms, m.membership, m.occupied, m.now, m.load_mark, m.loaded_in,
-            m.awaits_writes, m.unfinished_load, m.unfinished_removal, m.was_upgraded, m.limits,
-            m.vacant_layers)
+            m.awaits_writes, m.markers, m.was_upgraded, m.limits, m.vacant_layers)
 };
 
 struct ReadSnapshot {

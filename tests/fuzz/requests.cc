@@ -130,7 +130,7 @@ class Run {
     if (!writes) {
       return any_of<Take, wire::Hold, Finish, Confirm, Admit, Inspect, Handover, Supersede,
                     QueueNotice, Snapshot, ReadSnapshot, LockPrefix, MeasurePrefix, PromiseRoom,
-                    EvictCopies, ListJobs, List, Remove, Reserve>();
+                    EvictCopies, FindMarkers, ListJobs, List, Remove, Reserve>();
     }
     const std::string name(arbitrary_.text());
     arbitrary_.remember(Key(name).partition());

@@ -249,6 +249,7 @@ class Run {
         sleep(200ms);
       }
       remove_all();
+      if (setting_.prefix_percent > 0) auditor_.remove_prefix("");  // Failed ones leave markers.
       patience(began, "memory did not come back");
     }
   }

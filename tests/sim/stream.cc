@@ -91,10 +91,12 @@ void Stream::pass_on() {
       continue;
     }
     if (!wire::decode(rest.substr(0, sizeof header), header) ||
-        rest.size() <
-            sizeof header + header.size + (header.type == Type::kPut ? kNameOfValue : 0)) {
+        rest.size() < sizeof header + header.size)
       break;
-    }
+    if (wire::Put put; header.type == Type::kPut &&
+                       wire::decode(rest.substr(sizeof header, header.size), put) &&
+                       rest.size() < sizeof header + header.size + std::min(put.size, kNameOfValue))
+      break;
     const std::string_view frame = rest.substr(0, sizeof header + header.size);
     rest.remove_prefix(frame.size());
     if (header.type != request_.header.type ||

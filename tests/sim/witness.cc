@@ -21,6 +21,12 @@ std::string key_of(const Request& request) {
   return {};
 }
 
+// No history has these keys.
+bool writes_a_marker(const Request& request) {
+  const bool is_remove = request.header.type == Type::kRemove;
+  return is_marker_key(is_remove ? request.as<wire::Remove>().key : key_of(request));
+}
+
 }  // namespace
 
 void Witness::begin(const std::string& key, Call& call) {
@@ -61,6 +67,7 @@ Witness::Write* Witness::write_of(const Request& request) {
 }
 
 void Witness::sent(const Request& request) {
+  if (writes_a_marker(request)) return;
   const Type type = request.header.type;
   if (type == Type::kRemove)
     awaited_removes_[request.as<wire::Remove>().id] = request.as<wire::Remove>().key;
@@ -159,6 +166,7 @@ void Witness::heard(const Request& request, const wire::Frame& reply) {
   const Type type = request.header.type;
   const Status status = reply.header.status;
   if (status == Status::kInvalid) fleet_.world.violate("a sound request was called invalid");
+  if (writes_a_marker(request)) return;
   if (type == Type::kRemove && !awaited_removes_.contains(request.as<wire::Remove>().id)) return;
   last_heard_[key_of(request)] = fleet_.world.now();
   if (removal_) removal_->clearing.heard(request, reply);

@@ -1,6 +1,7 @@
 #include "client/listing/prefix_lock.h"
 
 #include "client/core/questions.h"
+#include "wire/snapshot_messages.h"
 
 namespace leasehold::client {
 namespace {
@@ -12,7 +13,7 @@ constexpr Duration kTimeToTellOfALock = 250ms;
 // A node that does not hear of it lets the lock run out.
 PrefixLock::~PrefixLock() {
   if (core_.inherited()) return;
-  // Others may recall one that was unfinished, or have heard of this one from their peers.
+  // Others may still hold the lock of one that has died.
   for (Endpoint* node : is_whole_ ? nodes() : std::vector<Endpoint*>()) {
     if (std::ranges::count(told_, node) == 0) told_.push_back(node);
   }
@@ -40,13 +41,14 @@ bool PrefixLock::has_lapsed() const {
   return confirmed != Time(0) && boot_time() - confirmed >= wire::kPrefixLockTtl;
 }
 
-Result<Duration> PrefixLock::tell(Call& call, std::span<Endpoint* const> nodes, bool ends) {
+Result<Duration> PrefixLock::tell(Call& call, std::span<Endpoint* const> nodes, bool ends,
+                                  Duration silence_timeout) {
   const Time asked = boot_time();
-  const wire::LockPrefix request{request_.prefix, request_.id,  request_.use, ends, is_whole_, era_,
-                                 unmarked_,       has_lapsed(), reached_};
+  const wire::LockPrefix request{request_.prefix, request_.id, request_.use, ends,
+                                 is_whole_,       era_,        has_lapsed()};
   Questions<wire::LockPrefix> questions(call);
   for (Endpoint* node : nodes) {
-    questions.add(*node, request, 2 * kRenewEvery);
+    questions.add(*node, request, silence_timeout);
     const Lock lock(mutex_);
     if (std::ranges::count(told_, node) == 0) told_.push_back(node);
   }
@@ -54,19 +56,22 @@ Result<Duration> PrefixLock::tell(Call& call, std::span<Endpoint* const> nodes, 
   std::optional<Error> failure;
   size_t recalled = 0;
   size_t forgotten = 0;
-  for (const auto& answer : questions.ask()) {
+  auto node = nodes.begin();
+  for (const Result<Duration>& answer : questions.ask()) {
+    const Endpoint* from = *node++;
     if (answer.ok()) {
       const Duration left = *answer;
       longest = std::max(longest, left);
-      if (left == wire::kLockFollowsALoad) follows_a_load_ = true;
-      recalled += left == 0s || left == wire::kLockFollowsALoad ? 1 : 0;
       forgotten += left == wire::kLockNotRecalled ? 1 : 0;
+      if (left != 0s && left != wire::kLockFollowsALoad) continue;
+      ++recalled;
+      const Lock lock(mutex_);
+      if (known_to_.insert(from).second && left == wire::kLockFollowsALoad) ++loads_met_;
     } else {
       failure = answer.error();
       if (failure->code == Errc::kLeaseInvalid) lost_ = true;
     }
   }
-  if (request.unmarked && recalled > reached_) reached_ = static_cast<uint32_t>(recalled);
   // Another load has told every node that was up, so one that was down does not speak for all.
   if (2 * forgotten > nodes.size()) lost_ = true;
   if (confirmed_at_.load() != Time(0) && recalled > 0 && 2 * recalled >= nodes.size())
@@ -109,12 +114,22 @@ bool PrefixLock::renew(Duration after) {
   return !lost_;
 }
 
-// Until the nodes know how few were told, a save would take those for ones that had missed the end.
-bool PrefixLock::note_unmarked() {
-  if (unmarked_.exchange(true)) return renew();
-  if (!renew(0s)) return false;
-  const auto up = std::ranges::count_if(core_.router.current()->map.members, &Member::up);
-  return 4 * int64_t{reached_} > 3 * up || renew(0s);
+void PrefixLock::make_known_to(Call& call, std::vector<Endpoint*> nodes, Duration silence_timeout) {
+  {
+    const uint64_t membership = wire::membership_of(core_.router.current()->map);
+    const Lock lock(mutex_);
+    if (std::exchange(membership_, membership) != membership) known_to_.clear();
+  }
+  std::erase_if(nodes, [this](const Endpoint* node) { return is_known_to(*node); });
+  if (nodes.empty()) return;
+  if (renewed_at_.load() == Time(0)) renewed_at_ = boot_time();
+  const Result<Duration> told = tell(call, nodes, /*ends=*/false, silence_timeout);
+  if (!told.ok()) call.note(told.error());
+}
+
+bool PrefixLock::is_known_to(const Endpoint& node) const {
+  const Lock lock(mutex_);
+  return known_to_.contains(&node);
 }
 
 Result<> PrefixLock::check() {

@@ -2,6 +2,8 @@
 // whole, and no two loads mix. It lasts while it is renewed, and until this object ends.
 #pragma once
 
+#include <set>
+
 #include "client/writes/write.h"
 #include "wire/load_messages.h"
 
@@ -26,20 +28,22 @@ class PrefixLock {
   bool renew(Duration after = kRenewEvery);
   // Fails if it had passed to another when this was called.
   Result<> check();
-  // The nodes remember it, unless note_whole() follows. It gives what renew() does.
-  bool note_unmarked();
-  bool was_unmarked() const { return unmarked_; }
-  // For a removal: whether a load may have stored keys until the lock was taken.
-  bool may_follow_a_load() const { return follows_a_load_ || (unmarked_ && reached_ == 0); }
+  // Only a node that knows of the lock will refuse its late writes. This tells those that may not.
+  void make_known_to(Call& call, std::vector<Endpoint*> nodes, Duration silence_timeout);
+  bool is_known_to(const Endpoint& node) const;
+  // For a removal: how many nodes, on first taking the lock, have said that a load may have stored
+  // keys until then.
+  uint32_t loads_met() const { return loads_met_; }
   void note_whole(uint64_t era = 0) {
     era_ = era;
     is_whole_ = true;
   }
 
+  Use use() const { return request_.use; }
   uint64_t id() const { return request_.id; }
   // The nodes refuse such a write once the lock has ended or passed to another.
   uint64_t next_write_id();
-  // For a load, with those ids.
+  // With those ids.
   std::vector<Maybe<Version>> write(WriteKind kind, std::span<const PutItem> items,
                                     std::span<const wire::Deliveries> deliveries = {});
 
@@ -49,21 +53,22 @@ class PrefixLock {
   // Fails unless half of the nodes have lately said that the lock is still this load's.
   Result<> confirm();
   // Gives what is left of the longest lock that is in the way, or else any error.
-  Result<Duration> tell(Call& call, std::span<Endpoint* const> nodes, bool ends = false);
+  Result<Duration> tell(Call& call, std::span<Endpoint* const> nodes, bool ends = false,
+                        Duration silence_timeout = 2 * kRenewEvery);
 
   Core& core_;
   const wire::LockPrefix request_;
   std::atomic<Time> renewed_at_{Time(0)};
   std::atomic<Time> confirmed_at_{Time(0)};  // It is 0 until a load has taken the lock.
   std::atomic<uint64_t> era_{0};
-  std::atomic<bool> unmarked_{false};
-  std::atomic<uint32_t> reached_{0};
-  std::atomic<bool> follows_a_load_{false};
+  std::atomic<uint32_t> loads_met_{0};
   std::atomic<bool> is_whole_{false};
   std::atomic<uint32_t> writes_{0};
   std::atomic<bool> lost_{false};
-  Mutex mutex_;
-  std::vector<Endpoint*> told_;  // Guarded by the mutex until the end.
+  mutable Mutex mutex_;
+  std::set<const Endpoint*> known_to_ ABSL_GUARDED_BY(mutex_);
+  uint64_t membership_ ABSL_GUARDED_BY(mutex_) = 0;  // When it changes, some may have forgotten.
+  std::vector<Endpoint*> told_;                      // Guarded by the mutex until the end.
 };
 
 }  // namespace leasehold::client

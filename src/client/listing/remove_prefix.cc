@@ -6,7 +6,6 @@
 #include <map>
 
 #include "base/error.h"
-#include "client/listing/prefix_lock.h"
 #include "client/listing/prefix_walk.h"
 #include "client/listing/survey.h"
 #include "client/listing/vacancy.h"
@@ -23,11 +22,12 @@ using Step = PrefixWalk::Step;
 
 class Removal {
  public:
-  Removal(client::Core& core, std::string_view prefix, std::string_view spared = {},
-          client::PrefixLock* load = nullptr)
+  Removal(client::Core& core, std::string_view prefix, client::PrefixLock& lock,
+          client::Markers& markers, std::string_view spared = {})
       : prefix_(prefix),
         spared_(spared),
-        load_(load),
+        lock_(lock),
+        markers_(markers),
         call_(core),
         surveyor_(call_, prefix, client::Surveyor::Aim::kRemove) {}
 
@@ -36,21 +36,89 @@ class Removal {
     call_.core().task_writes.await_interrupted(prefix_);
     const std::vector<std::string> abandoned = call_.core().abandoned_writes.keys_with(prefix_);
     LH_TRY(walk_all());
-    // The lock was taken after the first surveys, which lack what a load has stored in between.
-    if (lock_.may_follow_a_load()) LH_TRY(walk_all());
     std::vector<std::string_view> keys(abandoned.begin(), abandoned.end());
     std::erase(keys, spared_);
+    if (!keys.empty()) LH_TRY(lock_and_mark());
+    if (!is_for_a_load()) LH_TRY(markers_.find(call_));
+    if (takes_a_lock() && (markers_.is_put() || markers_.has_found_work())) LH_TRY(end_any_load());
     for (const Result<bool>& existed : remove(keys)) {
       LH_TRY(existed);
       removed_ += *existed ? 1 : 0;
     }
-    if (load_ == nullptr) lock_.note_whole();
+    if (is_for_a_load()) return removed_;
+    LH_TRY(markers_.settle(call_));
+    lock_.note_whole();
     return removed_;
   }
 
   bool partial() const { return partial_; }
 
  private:
+  bool is_for_a_load() const { return lock_.use() == client::PrefixLock::Use::kLoad; }
+  // No save is made of a job that is closing, and another node finishes its removal.
+  bool takes_a_lock() const { return !is_for_a_load() && call_.core().closing_job == 0; }
+
+  Result<> renew_lock() {
+    if (lock_.renew()) return {};
+    return Error{Errc::kLeaseInvalid, wire::kLoadOvertaken};
+  }
+
+  // Call before each change.
+  Result<> lock_and_mark() {
+    if (!takes_a_lock()) return {};
+    LH_TRY(renew_lock());
+    // A load that has come since the marker was stored may have taken it for a dead removal's.
+    if (const uint32_t met = lock_.loads_met(); std::exchange(loads_met_, met) != met)
+      markers_.distrust_own();
+    return markers_.put(call_);
+  }
+
+  // Gives those partitions that have a copy which may not know of the lock, even now.
+  Result<client::Partitions> unlocked_among(client::Partitions partitions) {
+    const std::shared_ptr<const client::Routes> routes = call_.core().router.current();
+    std::map<client::Endpoint*, client::Partitions> by_node;
+    for (PartitionId id = 0; id < kPartitions; ++id) {
+      if (!partitions[id]) continue;
+      for (const Copy& copy : routes->partition(id).chain)
+        by_node[routes->endpoints[copy.member]].set(id);
+    }
+    std::vector<client::Endpoint*> nodes;
+    for (client::Endpoint* node : routes->endpoints) {
+      if (by_node.contains(node)) nodes.push_back(node);
+    }
+    lock_.make_known_to(call_, std::move(nodes), patience_);
+    LH_TRY(renew_lock());
+    partitions.reset();
+    for (const auto& [node, own] : by_node) {
+      if (!lock_.is_known_to(*node)) partitions |= own;
+    }
+    if (partitions.any()) patience_ = std::min(2 * patience_, call_.core().options.timeout);
+    return partitions;
+  }
+
+  // A node that did not know of the lock would let a late remove take a later load's key.
+  Result<> fail_unlocked(std::vector<client::Page>& pages) {
+    client::Partitions surveyed;
+    for (const client::Page& page : pages) surveyed[page.partition] = !page.error;
+    const Result<client::Partitions> unlocked = unlocked_among(surveyed);
+    LH_TRY(unlocked);
+    for (client::Page& page : pages) {
+      if ((*unlocked)[page.partition])
+        page.error = {Errc::kUnavailable, "a node has not taken the prefix's lock"};
+    }
+    return {};
+  }
+
+  // A load goes on storing at a node until that knows of the lock, also where no survey saw a key.
+  Result<> end_any_load() {
+    for (;;) {
+      const Result<client::Partitions> unlocked = unlocked_among(~client::Partitions());
+      LH_TRY(unlocked);
+      if (unlocked->none()) return lock_.loads_met() > 0 ? walk_all() : Result<>();
+      LH_TRY(call_.pause());
+    }
+  }
+
   Result<> walk_all() {
     const Result<client::Partitions> vacant = client::vacant_partitions(call_, prefix_);
     LH_TRY(vacant);
@@ -86,7 +154,7 @@ class Removal {
     for (size_t i = 0; i < std::min(due_.size(), client::kMaxPagesAtOnce); ++i)
       pages.push_back({due_[i].partition, due_[i].from});
     LH_TRY(surveyor_.fetch(pages));
-    if (load_ != nullptr) LH_TRY(load_->check());
+    if (is_for_a_load()) LH_TRY(lock_.check());
     LH_TRY(remove_keys_of(pages));
     for (const client::Page& page : pages) {
       PrefixWalk walk = due_.front();
@@ -163,10 +231,12 @@ class Removal {
   // A remove that gets no answer fails only its own page.
   Result<> remove_keys_of(std::vector<client::Page>& pages) {
     std::map<std::string_view, Target> targets = targets_in(pages);
+    if (!targets.empty() && takes_a_lock()) {
+      LH_TRY(fail_unlocked(pages));
+      std::erase_if(targets, [](const auto& each) { return each.second.page->error.has_value(); });
+    }
     if (targets.empty()) return {};
-    // No save is made of a job that is closing, and another node finishes its removal.
-    if (load_ == nullptr && call_.core().closing_job == 0 && !lock_.note_unmarked())
-      return Error{Errc::kLeaseInvalid, wire::kLoadOvertaken};
+    LH_TRY(lock_and_mark());
     look_up_merging(targets);
     std::vector<std::string_view> keys;
     keys.reserve(targets.size());
@@ -201,25 +271,34 @@ class Removal {
   }
 
   std::vector<Result<bool>> remove(Keys keys) {
-    if (load_ == nullptr)
-      return client::remove_keys(call_.core(), keys, [this] { return lock_.next_write_id(); });
+    if (!is_for_a_load()) {
+      return client::remove_keys(call_.core(), keys, [this] {
+        return takes_a_lock() ? lock_.next_write_id() : call_.core().next_write_id();
+      });
+    }
     std::vector<PutItem> items;
     for (const std::string_view key : keys) items.push_back({key});
     std::vector<Result<bool>> existed;
-    for (const Maybe<Version>& each : load_->write(client::WriteKind::kRemove, items))
+    for (const Maybe<Version>& each : lock_.write(client::WriteKind::kRemove, items))
       existed.push_back(each.ok() ? Result<bool>(each->has_value()) : each.error());
     return existed;
+  }
+
+  // A merge may take what the marks cover: the key that was spared, or the work's own marker.
+  Result<> outlast_marks() {
+    const PartitionId spared = call_.core().router.current()->map.partition_of(hash_key(spared_));
+    const bool needs_a_marker =
+        markers_.is_put() ||
+        (!spared_.empty() && std::ranges::count(to_mark_, spared, &PrefixWalk::partition) > 0);
+    for (const PrefixWalk& walk : to_mark_)
+      markers_.expect_tombstone(walk.partition, walk.mark_term);
+    return is_for_a_load() && needs_a_marker ? markers_.put(call_) : lock_and_mark();
   }
 
   Result<> write_marks() {
     std::map<Term, std::set<PartitionId>> by_term;
     for (const PrefixWalk& walk : to_mark_) by_term[walk.mark_term].insert(walk.partition);
-    // A merge may then take what was spared.
-    if (!spared_.empty() &&
-        std::ranges::count(to_mark_,
-                           call_.core().router.current()->map.partition_of(hash_key(spared_)),
-                           &PrefixWalk::partition) > 0)
-      load_->note_unmarked();
+    LH_TRY(outlast_marks());
     std::map<PartitionId, std::string> marks;
     for (auto& [term, partitions] : by_term)
       marks.merge(wire::PrefixMark::of(prefix_, term).keys_in(std::move(partitions)));
@@ -276,9 +355,10 @@ class Removal {
 
   std::string_view prefix_;
   std::string_view spared_;
-  client::PrefixLock* load_;
+  client::PrefixLock& lock_;  // Its own, or a load's.
+  client::Markers& markers_;
   client::Call call_;
-  client::PrefixLock lock_{call_.core(), prefix_, client::PrefixLock::Use::kRemove};
+  Duration patience_ = client::first_silence_timeout(call_);  // With a head that lacks the lock.
   client::Surveyor surveyor_;
   std::deque<PrefixWalk> due_;
   std::deque<PrefixWalk> to_mark_;
@@ -286,23 +366,28 @@ class Removal {
   std::set<client::Path> silent_;  // Removes have waited a whole timeout for each of these chains.
   std::optional<Error> failure_;   // Of a remove. It ends the call once all else is done.
   Time merge_ends_by_ = kNever;
+  uint32_t loads_met_ = 0;
   uint64_t removed_ = 0;
   bool partial_ = false;
 };
 
-Result<uint64_t> run_to_end(Removal removal, bool* partial) {
+Result<uint64_t> run_to_end(client::Core& core, std::string_view prefix, bool* partial) {
+  client::PrefixLock lock(core, prefix, client::PrefixLock::Use::kRemove);
+  client::Markers markers(prefix, lock);
+  Removal removal(core, prefix, lock, markers);
   Result<uint64_t> removed = removal.run();
   if (partial != nullptr) *partial = removal.partial();
   if (!removed.ok() && removed.error().code == Errc::kLeaseInvalid)
-    return Error{Errc::kUnavailable, "the removal was held up, and a load has begun since"};
+    return Error{Errc::kUnavailable, "a load has begun since the removal did, and has ended it"};
   return removed;
 }
 
 }  // namespace
 
 Result<uint64_t> client::remove_prefix_but(Core& core, std::string_view prefix,
-                                           std::string_view spared, PrefixLock& lock) {
-  return Removal(core, prefix, spared, &lock).run();
+                                           std::string_view spared, PrefixLock& lock,
+                                           Markers& markers) {
+  return Removal(core, prefix, lock, markers, spared).run();
 }
 
 Result<uint64_t> Client::remove_prefix(std::string_view prefix, bool* partial) const {
@@ -310,11 +395,11 @@ Result<uint64_t> Client::remove_prefix(std::string_view prefix, bool* partial) c
     return Error{Errc::kInvalidArgument, "the prefix is empty; remove_all() removes every key"};
   if (prefix.size() > kMaxKeySize)
     return Error{Errc::kInvalidArgument, "a prefix is at most 1024 bytes"};
-  return run_to_end({*cores_->core(), prefix}, partial);
+  return run_to_end(*cores_->core(), prefix, partial);
 }
 
 Result<uint64_t> Client::remove_all(bool* partial) const {
-  return run_to_end({*cores_->core(), ""}, partial);
+  return run_to_end(*cores_->core(), "", partial);
 }
 
 }  // namespace leasehold

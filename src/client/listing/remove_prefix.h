@@ -1,12 +1,12 @@
 #pragma once
 
-#include "client/listing/prefix_lock.h"
+#include "client/listing/markers.h"
 
 namespace leasehold::client {
 
 // Client::remove_prefix for a load, but for one key. It removes nothing that is put after `lock`
 // has passed to another.
 Result<uint64_t> remove_prefix_but(Core& core, std::string_view prefix, std::string_view spared,
-                                   PrefixLock& lock);
+                                   PrefixLock& lock, Markers& markers);
 
 }  // namespace leasehold::client

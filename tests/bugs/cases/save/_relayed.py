@@ -6,12 +6,12 @@ from tests.bugs import rig
 
 
 class RelayedNode(rig.Node):
-    def __init__(self):
+    def __init__(self, **settings):
         listen = rig.free_address()
         self._proxy = rig.Proxy(listen)
-        super().__init__(64, listen=listen, advertise=self._proxy.address, **rig.LEAN)
+        super().__init__(64, listen=listen, advertise=self._proxy.address, **rig.LEAN | settings)
 
-    def run(self, call, on_request):
+    def run(self, call, on_request, **options):
         """Starts a program that makes that call of a client. See `Proxy` for `on_request`."""
         connection = threading.local()
 
@@ -21,5 +21,7 @@ class RelayedNode(rig.Node):
             return not hasattr(connection, "is_watched") or on_request(data)
 
         self._proxy.on_request = screen
-        client = f"Client('{self.address}', transport='tcp', name='the relayed program')"
+        client = (
+            f"Client('{self.address}', transport='tcp', name='the relayed program', **{options})"
+        )
         return rig.python(f"from leasehold import Client; {client}.{call}")

@@ -2,8 +2,6 @@
 run fills the prefix. Looks for its save being refused. --control: both hear of the end.
 """
 
-# marks: open, racing
-
 import re
 
 import leasehold

@@ -2,8 +2,6 @@
 a save that takes what is left for the whole, and replaces the good one. --control: no node fails.
 """
 
-# marks: open, racing
-
 import time
 
 import leasehold

@@ -3,8 +3,6 @@ repeated, and the job is filled anew. They return. Looks for a save that is refu
 --control leaves them up.
 """
 
-# marks: open, racing
-
 import subprocess
 
 import leasehold
