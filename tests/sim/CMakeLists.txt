@@ -1,7 +1,7 @@
 # The simulator has one thread for each seed, and compiles the production logic a second time, with
 # few partitions and shards. Sanitizer builds make it only when asked for by name.
 set(src ${PROJECT_SOURCE_DIR}/src)
-set(patterns client cluster control lease queue replication rpc store)
+set(patterns client cluster control lease queue replication rpc save store)
 list(TRANSFORM patterns REPLACE ".+" "${src}/\\0/*.cc")
 file(GLOB_RECURSE logic CONFIGURE_DEPENDS ${patterns})
 list(FILTER logic EXCLUDE REGEX "/control/(fake|figures|rpc)/")
@@ -10,7 +10,8 @@ list(FILTER logic EXCLUDE REGEX
 add_library(simulated OBJECT ${logic} ${src}/control/fake/fake_etcd.cc
             ${src}/control/fake/map_rules.cc ${src}/fetch/transfer.cc ${src}/segment/reader.cc
             ${src}/base/key.cc ${src}/wire/item_key.cc ${src}/wire/map_changes.cc
-            ${src}/wire/partition_map.cc ${src}/segment/memo.cc ${src}/base/partition_tag.cc)
+            ${src}/wire/partition_map.cc ${src}/segment/memo.cc ${src}/base/partition_tag.cc
+            ${src}/weights/set.cc)
 target_compile_definitions(simulated PUBLIC LEASEHOLD_PARTITIONS=8 LEASEHOLD_SHARDS=2
                            LEASEHOLD_RESERVE_FIRST=1000 LEASEHOLD_PAGE_VALUES=2)
 target_compile_options(simulated PUBLIC -O1)
@@ -43,6 +44,7 @@ if(NOT LEASEHOLD_SANITIZE)
   add_test(NAME simulation_of_queues COMMAND simulate --seeds 500 --queues --require-probes)
   add_test(NAME simulation_of_parts COMMAND simulate --seeds 500 --parts --require-probes)
   add_test(NAME simulation_of_placed_puts COMMAND simulate --seeds 500 --placed --require-probes)
+  add_test(NAME simulation_of_saves COMMAND simulate --seeds 300 --saves --require-probes)
   add_test(NAME simulation_of_a_closing_client COMMAND simulate --seed 3152 --parts)
   add_test(NAME simulation_of_time_limits COMMAND simulate --seeds 800 --time-limits)
   add_test(NAME simulation_of_queue_times COMMAND simulate --seeds 200 --queues --time-limits)

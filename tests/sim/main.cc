@@ -101,6 +101,7 @@ constexpr std::array kPlacedProbes{"placed.abandoned", "placed.leftover_removed"
                                    "sim.put_went_round"};
 constexpr std::array kPartsProbes{"queue.item_withheld", "queue.part_repeated", "queue.overdraft",
                                   "queue.overdraft_of_a_quiet_item", "queue.share_outdated"};
+constexpr std::array kSavesProbes{"sim.fragment_refused", "sim.prefix_saved_whole"};
 
 thread_local uint64_t running_seed = 0;
 
@@ -127,6 +128,7 @@ struct Options {
   bool queues = false;
   bool parts = false;
   bool placed = false;
+  bool saves = false;
   bool time_limits = false;
   bool trace = false;
   bool require_probes = false;
@@ -137,6 +139,7 @@ Verdict run(const Options& options, uint64_t seed) {
   if (options.queues) return run_queue_seed(seed, options.trace);
   if (options.parts) return run_parts_seed(seed, options.trace);
   if (options.placed) return run_placed_seed(seed, options.trace);
+  if (options.saves) return run_saves_seed(seed, options.trace);
   if (options.time_limits) return run_timed_seed(seed, options.trace);
   if (options.racks) return run_racks_seed(seed, options.trace);
   if (options.hosts) return run_hosts_seed(seed, options.trace);
@@ -181,6 +184,7 @@ int simulate(const Options& options) {
   for (const char* name : options.queues        ? Names(kQueueProbes)
                           : options.parts       ? Names(kPartsProbes)
                           : options.placed      ? Names(kPlacedProbes)
+                          : options.saves       ? Names(kSavesProbes)
                           : options.merges      ? Names(kMergeProbes)
                           : options.moves       ? Names(kMoveProbes)
                           : options.racks       ? Names(kRackProbes)
@@ -216,6 +220,7 @@ int main(int argc, char** argv) {
   app.add_flag("--etcd-losses", options.etcd_losses, "Have etcd lose its data again and again");
   app.add_flag("--damage", options.damage, "Have nodes restart with damaged slots");
   app.add_flag("--queues", options.queues, "Run a work queue, in place of calls on keys");
+  app.add_flag("--saves", options.saves, "Load, remove and save one prefix");
   app.add_flag("--parts", options.parts, "Run a work queue whose items are made of parts");
   app.add_flag("--placed", options.placed, "Run puts whose keys the system names");
   app.add_flag("--time-limits", options.time_limits,

@@ -32,6 +32,8 @@ Verdict run_queue_seed(uint64_t seed, bool tracing);
 Verdict run_parts_seed(uint64_t seed, bool tracing);
 // The same cluster and faults, under puts whose keys the system names.
 Verdict run_placed_seed(uint64_t seed, bool tracing);
+// The same cluster and faults, while a prefix is loaded, removed and saved.
+Verdict run_saves_seed(uint64_t seed, bool tracing);
 // One node of a calm cluster fails and returns, and calls must keep to their time limits.
 Verdict run_timed_seed(uint64_t seed, bool tracing);
 // A work queue with no faults, whose items must be delivered promptly and in order.
