@@ -56,16 +56,20 @@ def row_shapes(column: torch.Tensor) -> list[tuple[int, ...]]:
         return [tuple(column.shape[1:])] * len(column)
     if not _is_packed(column):
         return [tuple(row.shape) for row in column.unbind()]
-    rest = column.shape[2:]
+    rest = column.values().shape[1:]
     return [(length, *rest) for length in column.offsets().diff().tolist()]
 
 
 def _is_packed(column: torch.Tensor) -> bool:
-    """Whether a nested tensor's rows lie end to end in its values, and vary only in length."""
+    """Whether a nested tensor's rows lie end to end in its values, and vary only in length.
+
+    Its shape may not tell. verl sets the ragged dimension by hand, once a pickle has lost it.
+    """
     return bool(
         column.layout == torch.jagged
         and column.lengths() is None
-        and not isinstance(column.shape[1], int)
+        and getattr(column, "_ragged_idx", None) == 1
+        and column.offsets()[-1] <= len(column.values())
     )
 
 

@@ -33,7 +33,8 @@ from leasehold._shards import Shard, is_dtensor
 from leasehold._signatures import plain_tensors
 
 _FROZEN_AT_START = 10_000  # Python 3.12 has hundreds of such objects, and PyTorch far more.
-_FSDP2 = "torch.distributed.fsdp._fully_shard"
+# PyTorch 2.5 has it in the second.
+_FSDP2 = "torch.distributed.fsdp._fully_shard", "torch.distributed._composable.fsdp"
 
 
 class _Slot(NamedTuple):
@@ -130,7 +131,7 @@ class _Models:
             for name, tensor in tensors_of(module)
         }
         self._gathered: set[Any] = set()
-        if fsdp := sys.modules.get(f"{_FSDP2}._fsdp_param"):
+        for fsdp in filter(None, (sys.modules.get(f"{each}._fsdp_param") for each in _FSDP2)):
             for parameter in _instances(fsdp.FSDPParam):
                 self._note_shard(parameter._module_info, vars(parameter).get("sharded_param"))
 

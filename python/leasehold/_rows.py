@@ -18,14 +18,18 @@ from leasehold._errors import Error, Full, InvalidArgument, LeaseInvalid, Unavai
 from leasehold._leased import Leased
 from leasehold._ledger import Named, TagChange
 from leasehold._ledger_link import LedgerLink
+from leasehold._native import _OverwriteRoom
+from leasehold._overwrite_plan import OverwritePlan, Sample
 from leasehold._own_steps import own_steps
-from leasehold._rehearsal import Sample, rehearse
 from leasehold._samples import Cell, Job, Namespace, Rows, cells
 
 _READ_ATTEMPTS = 8
 _READ_TIME = 10.0  # For finding rows that puts keep replacing, beyond their wait for room.
 _POLL_SECONDS = 0.1
 _LONGEST_PAUSE = 1.0  # Between the attempts of a put that lacks room.
+_PATIENCE = (
+    60.0  # Of an overwrite that has begun. A dead reader's lease may hold an old row's room.
+)
 _SHAPES = "per_sample_shapes"
 
 Reader = Callable[[Leased, dict[str, Any]], dict[str, Any]]
@@ -74,6 +78,7 @@ class _Shortage:
     def __init__(self, deadline: float) -> None:
         self.deadline = deadline
         self.row: int | None = None  # The place of one that has been refused.
+        self.room: _OverwriteRoom | None = None  # What the nodes have promised it.
         self._pause = 0.001
 
     def seconds_left(self) -> float:
@@ -81,7 +86,7 @@ class _Shortage:
 
     def store(self, namespace: Namespace, rows: dict[int, tuple[str, Any]], wait: float) -> None:
         try:
-            namespace.put(rows.values(), wait=wait)
+            namespace.put(rows.values(), room=self.room, wait=wait)
         except Full as error:
             outcomes = zip(rows, error.results or [], strict=False)
             self.row = next((row for row, outcome in outcomes if isinstance(outcome, Full)), None)
@@ -101,38 +106,104 @@ class Samples:
     async def put(
         self, samples: list[Named], schema: Any, columns: dict[str, Any], tags: Tags = ()
     ) -> None:
-        """An overwrite that has no room for both versions makes room, some samples at a time.
-
-        It first rehearses that, so that it does not run out of room half way.
-        """
+        """An overwrite that has no room for both versions makes room, some samples at a time."""
         whole = await aio.call(_Batch.of, samples, schema, columns, tags)
-        done, size, shortage = 0, len(samples), _Shortage(time.monotonic() + self._wait)
-        rehearses = False
-        while done < len(samples):
-            batch = whole.part(slice(done, done + size))
-            prefix, put, replaces = await self._ledger.call("begin", batch.samples, [*columns])
+        shortage = _Shortage(time.monotonic() + self._wait)
+        if await self._put_whole(whole, shortage):
+            return
+        try:
+            await self._claim_room(whole, shortage)
+            await self._put_in_parts(whole, shortage)
+        finally:
+            if shortage.room is not None:
+                await aio.call(own_steps()(shortage.room.close))
+
+    async def _put_whole(self, batch: _Batch, shortage: _Shortage) -> bool:
+        """False if it has no room, but might have in parts."""
+        while True:
+            prefix, put, replaces = await self._ledger.call("begin", batch.samples, [*batch.rows])
             namespace = self._job.at(prefix)
             try:
-                if rehearses:
-                    await self._rehearse(namespace, put, batch, shortage)
-                    rehearses, size = False, size // 2
-                else:
-                    await self._put(namespace, put, batch, shortage)
-                    done, size = done + size, size + size // 8 + 1  # There may be more room by now.
+                await self._put(namespace, put, batch, shortage)
+                return True
             except Full:
-                may_split = replaces and len(batch.samples) > 1 and not rehearses
+                may_split = (replaces or shortage.room is not None) and len(batch.samples) > 1
                 if not may_split and shortage.seconds_left() > 0:
                     await shortage.back_off()
                     continue
-                if await self._await_save(namespace):  # It has held the clears off.
-                    shortage.deadline = time.monotonic() + self._wait
-                elif not may_split:
+                shortage.row = None
+                if await self._has_outwaited_a_save(namespace, shortage):
+                    continue
+                if may_split:
+                    return False
+                raise
+
+    async def _claim_room(self, batch: _Batch, shortage: _Shortage) -> None:
+        prefix, put, _ = await self._ledger.call("begin", batch.samples, [*batch.rows])
+        namespace, is_over = self._job.at(prefix), False
+        shortage.room = namespace.room_for(put)
+        plan = OverwritePlan(namespace, shortage.room, batch.by_sample(put))
+        try:
+            while not await self._try_to_claim(namespace, put, batch, plan, shortage):
+                pass
+            is_over = True
+        except Full:
+            is_over = True
+            raise
+        finally:
+            await self._discard(namespace, put, batch, is_over=is_over)
+
+    async def _try_to_claim(
+        self,
+        namespace: Namespace,
+        put: str,
+        batch: _Batch,
+        plan: OverwritePlan,
+        shortage: _Shortage,
+    ) -> bool:
+        has_turn = await self._prepare_to_wait(namespace, put, shortage)
+        old = await self._ledger.call("replaced", batch.samples, [*batch.rows])
+
+        def attempt(wait: float) -> bool:
+            return plan.claim(old, shortage.seconds_left() if has_turn else 0.0)
+
+        try:
+            return await aio.call(attempt, wait=self._wait)
+        except Full:
+            if shortage.seconds_left() > 0:
+                await shortage.back_off()
+            elif not await self._has_outwaited_a_save(namespace, shortage):
+                raise
+            return False
+
+    async def _put_in_parts(self, whole: _Batch, shortage: _Shortage) -> None:
+        """Its room is promised, so only a fault or a lease that does not end can stop it."""
+        done, size, total = 0, len(whole.samples) // 2, len(whole.samples)
+        while done < total:
+            part = whole.part(slice(done, done + size))
+            try:
+                is_put = await self._put_whole(part, shortage)
+            except Full as error:
+                if done == 0:
                     raise
-                elif len(batch.samples) == len(samples):
-                    rehearses = True
-                else:
-                    size = len(batch.samples) // 2
-            shortage.row = None
+                message = f"only the first {done} of {total} samples were replaced: {error}"
+                raise Unavailable(message) from error
+            if is_put:
+                done, size = done + size, size + size // 8 + 1  # There may be more room by now.
+                shortage.deadline = time.monotonic() + max(self._wait, _PATIENCE)
+                shortage.row = None
+            else:
+                size = len(part.samples) // 2
+
+    async def _has_outwaited_a_save(self, namespace: Namespace, shortage: _Shortage) -> bool:
+        """A save holds the clears off, so the wait for room then begins again."""
+        has_waited = False
+        while await aio.call(namespace.client.contains, self._job.saving_key):
+            has_waited = True
+            await asyncio.sleep(_POLL_SECONDS)
+        if has_waited:
+            shortage.deadline = max(shortage.deadline, time.monotonic() + self._wait)
+        return has_waited
 
     async def _put(
         self, namespace: Namespace, put: str, batch: _Batch, shortage: _Shortage
@@ -152,25 +223,6 @@ class Samples:
                 await self._discard(namespace, put, batch, is_over=was_refused)
             raise
         await self._remove(namespace, removals)
-
-    async def _rehearse(
-        self, namespace: Namespace, put: str, batch: _Batch, shortage: _Shortage
-    ) -> None:
-        is_over = False
-        try:
-            has_turn = await self._prepare_to_wait(namespace, put, shortage)
-            old = await self._ledger.call("replaced", batch.samples, [*batch.rows])
-
-            def attempt(wait: float) -> None:
-                rehearse(namespace, batch.by_sample(put), old, shortage.deadline if has_turn else 0)
-
-            await aio.call(attempt, wait=self._wait)
-            is_over = True
-        except Full:
-            is_over = True
-            raise
-        finally:
-            await self._discard(namespace, put, batch, is_over=is_over)
 
     async def _discard(
         self, namespace: Namespace, put: str, batch: _Batch, *, is_over: bool
@@ -232,14 +284,6 @@ class Samples:
         if is_done := await aio.call(attempt):
             self._ledger.settle([*removals])
         return is_done
-
-    async def _await_save(self, namespace: Namespace) -> bool:
-        """Waits while any process saves a checkpoint, and says whether one did."""
-        has_waited = False
-        while await aio.call(namespace.client.contains, self._job.saving_key):
-            has_waited = True
-            await asyncio.sleep(_POLL_SECONDS)
-        return has_waited
 
     async def get(
         self, samples: list[Named], fields: list[str], reader: Reader = _columns.read

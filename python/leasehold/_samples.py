@@ -23,7 +23,7 @@ from typing import Any, NamedTuple
 
 from leasehold._errors import InvalidArgument, Unauthorized
 from leasehold._listing import ObjectInfo, scan
-from leasehold._native import Client
+from leasehold._native import Client, _OverwriteRoom
 from leasehold._own_steps import own_steps
 
 # Neighbouring samples are mostly put and read together. Larger groups would save more messages,
@@ -77,8 +77,16 @@ class Namespace:
             for info in scan(self.client, self._cells, whole=True)
         }
 
-    def put(self, rows: Iterable[tuple[str, Any]], **options: Any) -> None:
-        self.client.put_many(rows, **self._options | options)
+    def put(
+        self, rows: Iterable[tuple[str, Any]], room: _OverwriteRoom | None = None, **options: Any
+    ) -> None:
+        if room is None:
+            self.client.put_many(rows, **self._options | options)
+        else:
+            room.put_many(rows, options["wait"])
+
+    def room_for(self, put: str) -> _OverwriteRoom:
+        return _OverwriteRoom(self.client, f"{self.prefix}.room/{put}/", self._options["ttl"])
 
     def remove(self, unused: Iterable[Cell]) -> None:
         self.client.remove_many([self.key(*cell) for cell in unused])

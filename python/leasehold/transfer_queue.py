@@ -7,7 +7,7 @@ cluster. Nothing is evicted: a sample stays until TransferQueue clears it.
 import contextvars
 import functools
 import os
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -21,7 +21,7 @@ from transfer_queue.storage.bootstrap import StorageBootstrapProvider
 from transfer_queue.storage.managers.base import StorageManager, StorageManagerFactory
 from transfer_queue.utils import serial_utils
 
-from leasehold import _checkpoints, _columns, _dumps, _ledger_service, _tags, aio
+from leasehold import _checkpoints, _columns, _dumps, _ledger_service, _settings, _tags, aio
 from leasehold._errors import Error, InvalidArgument
 from leasehold._ledger_link import LedgerLink, samples_of
 from leasehold._native import Client
@@ -31,8 +31,12 @@ from leasehold._samples import Job, job_with_braces
 __all__ = ["LeaseholdStorageManager", "attach"]
 
 _BACKEND = "Leasehold"
-_CLIENT_SETTINGS = ("addresses", "transport", "timeout", "secret_file")
-_SETTINGS = (*_CLIENT_SETTINGS, "prefix", "wait", "ttl")
+_SETTINGS = _settings.OF_A_CLIENT | {
+    "prefix": _settings.text,
+    "wait": _settings.seconds,
+    "ttl": _settings.positive_seconds,
+}
+_DEFAULTS = {"prefix": "transfer-queue", "wait": 60.0, "ttl": None}
 
 
 class _Importer:
@@ -51,19 +55,14 @@ _is_in_put = contextvars.ContextVar("leasehold_is_in_put", default=False)
 _their_put = AsyncTransferQueueClient.async_put
 
 
-def _check(settings: Any) -> None:
-    if unknown := sorted(set(settings) - {*_SETTINGS, "importer"}):
-        raise InvalidArgument(f"backend.{_BACKEND} has no setting {unknown}; it has {_SETTINGS}")
-    if "addresses" not in settings:
-        raise InvalidArgument(f"backend.{_BACKEND}.addresses must be HOST:PORT[,HOST:PORT...]")
+def _read(given: Any) -> dict[str, Any]:
+    if isinstance(given, Mapping):
+        given = {name: given[name] for name in given if name != "importer"}
+    return _DEFAULTS | _settings.read(f"backend.{_BACKEND}", given, _SETTINGS)
 
 
-def _client_for(settings: Any) -> Client:
-    return Client(**{name: settings[name] for name in _CLIENT_SETTINGS if name in settings})
-
-
-def _prefix_in(settings: Any) -> str:
-    return str(settings.get("prefix", "transfer-queue"))
+def _client_for(settings: dict[str, Any]) -> Client:
+    return Client(**{name: settings[name] for name in settings.keys() & _settings.OF_A_CLIENT})
 
 
 def attach(controller: Any) -> Any:
@@ -75,13 +74,13 @@ def attach(controller: Any) -> Any:
 
 
 def _start_job(conf: Any) -> _Importer:
-    _check(conf.backend.get(_BACKEND) or {})
+    settings = _read(conf.backend.get(_BACKEND) or {})
     if conf.controller.get("backend", "python") != "python":
         raise InvalidArgument(f"the {_BACKEND} backend needs controller.backend to be python")
     conf.controller.zmq_info = attach(interface._TQ_CONTROLLER)
-    settings, importer = conf.backend[_BACKEND], _Importer()
-    importer.job = job_with_braces(lambda: _client_for(settings), f"{_prefix_in(settings)}/")
-    settings["importer"] = importer
+    importer = _Importer()
+    importer.job = job_with_braces(lambda: _client_for(settings), f"{settings['prefix']}/")
+    conf.backend[_BACKEND]["importer"] = importer
     _started.add((conf.controller.zmq_info.id, os.getpid()))
     return importer
 
@@ -92,12 +91,11 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
     _ends_job_in: int | None = None
 
     def __init__(self, controller_info: Any, config: Any, zmq_context: Any = None) -> None:
-        _check(config)
-        client = _client_for(config)
-        wait = config.get("wait", 60.0)
-        options = {"keep": True, "wait": wait, "ttl": config.get("ttl")}
+        settings = _read(config)
+        client, wait = _client_for(settings), settings["wait"]
+        options = {"keep": True, "wait": wait, "ttl": settings["ttl"]}
         within = getattr(config.get("importer"), "job", "")
-        self._job = Job(client, _prefix_in(config), controller_info.id, options, within)
+        self._job = Job(client, settings["prefix"], controller_info.id, options, within)
         super().__init__(controller_info, config)
         self._ledger = LedgerLink(self.zmq_context, controller_info, self.storage_manager_id)
         self._samples = Samples(self._job, self._ledger, wait)

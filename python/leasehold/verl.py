@@ -13,16 +13,27 @@ from collections.abc import AsyncIterator, Iterable
 from typing import Any
 
 from verl.checkpoint_engine.base import CheckpointEngine, CheckpointEngineRegistry
-from verl.utils.device import get_device_name, get_torch_device
 
-from leasehold import aio, weights
+from leasehold import _settings, aio, weights
 from leasehold._errors import Error, Unavailable
 from leasehold._native import Client
 from leasehold._own_steps import own_steps
 
+try:
+    from verl.utils.device import get_device_name, get_torch_device
+except ImportError:  # Since 0.11.
+    from verl.utils.distributed.device import get_device_name, get_torch_device
+
 __all__ = ["LeaseholdCheckpointEngine"]
 
 _RETRY_SECONDS = 0.5
+_SETTINGS = {
+    **_settings.OF_A_CLIENT,
+    **_settings.OTHERS_OF_A_CLIENT,
+    "prefix": _settings.text,
+    "wait": _settings.seconds,
+    "sync_timeout": _settings.positive_seconds,
+}
 
 
 class LeaseholdCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
@@ -30,23 +41,14 @@ class LeaseholdCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
 
     support_publish_weights = True  # The trainer goes on while the samplers read.
 
-    def __init__(
-        self,
-        bucket_size: int,
-        is_master: bool = False,
-        *,
-        addresses: str,
-        prefix: str = "verl",
-        wait: float = 60.0,
-        sync_timeout: float = 1800.0,
-        **client_settings: Any,
-    ) -> None:
-        self._client = Client(addresses, **client_settings)
-        patient: dict[str, Any] = {**client_settings, "timeout": sync_timeout}
-        self._publisher = Client(addresses, **patient) if is_master else None
-        self._prefix = prefix
-        self._wait = wait
-        self._sync_timeout = sync_timeout
+    def __init__(self, bucket_size: int, is_master: bool = False, **given: Any) -> None:
+        settings = _settings.read("engine_kwargs.leasehold", given, _SETTINGS)
+        self._prefix: str = settings.pop("prefix", "verl")
+        self._wait: float = settings.pop("wait", 60.0)
+        self._sync_timeout: float = settings.pop("sync_timeout", 1800.0)
+        self._client = Client(**settings)
+        patient = settings | {"timeout": self._sync_timeout}
+        self._publisher = Client(**patient) if is_master else None
         self._name = ""
 
     def prepare(self) -> dict[str, Any]:

@@ -80,19 +80,6 @@ nb::list transports(const PyClient& self) {
 }
 
 // The addresses of the nodes that a put of the key would go to.
-nb::list holders_of(const PyClient& self, nb::handle name) {
-  const Key key(name);
-  const auto routes = unwrap(self.run([](const Client& c) {
-    client::Core& core = *client::Internals::core(c);
-    client::Call call(core);
-    return core.router.routes(call);
-  }));
-  nb::list holders;
-  for (const Copy& copy : routes->partition(routes->map.partition_of(hash_key(key.text()))).chain)
-    holders.append(routes->map.members[copy.member].address);
-  return holders;
-}
-
 nb::object admin(const PyClient& self, const nb::dict& request) {
   const auto text = nb::cast<std::string>(call_back(json_function("dumps"), request));
   const std::string answer = unwrap(self.run([&](const Client& c) { return c.admin(text); }));
@@ -183,7 +170,6 @@ ClientClass bind_client(nb::module_& module) {
            "One Page of the objects whose keys start with `prefix`, in no particular order.")
       .def("scan", scan, "prefix"_a = "", "Iterates over the objects of every page of list().")
       .def("close", &PyClient::close, "Disconnects, once running calls and leases have ended.")
-      .def("_holders_of", holders_of, "key"_a)
       .def("_is_closed", &PyClient::is_closed)
       .def("__enter__", [](nb::handle self) { return nb::borrow(self); })
       .def("__exit__", [](PyClient& self, const nb::args& /*raised*/) { self.close(); })

@@ -49,6 +49,7 @@ using ClientClass = nanobind::class_<PyClient>;
 ClientClass bind_client(nanobind::module_& module);
 void bind_gets(ClientClass& client);
 void bind_jobs(ClientClass& client);
+void bind_overwrite_room(nanobind::module_& module);
 void bind_queue(nanobind::module_& module, ClientClass& client);
 void bind_reads(ClientClass& client);
 void bind_save(ClientClass& client);

@@ -1,5 +1,7 @@
+import contextlib
 import functools
 import itertools
+import sys
 
 import pytest
 import torch
@@ -59,6 +61,16 @@ def fsdp_over_tensor_parallelism(client, mesh, steps):
         sampler.reshard()
 
 
+@contextlib.contextmanager
+def fsdp2_at(place):
+    usual = "torch.distributed.fsdp._fully_shard._fsdp_param"
+    with pytest.MonkeyPatch.context() as patch:
+        module = sys.modules[usual]
+        patch.delitem(sys.modules, usual)
+        patch.setitem(sys.modules, f"torch.distributed.{place}._fsdp_param", module)
+        yield
+
+
 def fsdp2_does_not_go_on_with_what_a_forward_has_gathered(client, mesh, steps):
     sampler, batch = fully_shard(torch.nn.Linear(8, 12), mesh=mesh), torch.ones(1, 8)
     state = sampler.state_dict()
@@ -69,8 +81,9 @@ def fsdp2_does_not_go_on_with_what_a_forward_has_gathered(client, mesh, steps):
         publish(client, "policy", trainer.state_dict(), step=step, **ranks)
         with torch.no_grad():
             sampler(batch)
-            with pytest.raises(leasehold.InvalidArgument, match="into=model"):
-                weights.fetch(client, "policy", into=dict(sampler.named_parameters()))
+            for place in "fsdp._fully_shard", "_composable.fsdp":  # The second is PyTorch 2.5's.
+                with fsdp2_at(place), pytest.raises(leasehold.InvalidArgument, match="into=model"):
+                    weights.fetch(client, "policy", into=dict(sampler.named_parameters()))
             weights.fetch(client, "policy", into=state)
             assert torch.equal(sampler(batch), trainer(batch))
     state = sampler.double().state_dict()

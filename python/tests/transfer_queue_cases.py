@@ -72,6 +72,14 @@ def jagged(rows):
     return torch.nested.as_nested_tensor(rows, layout=torch.jagged)
 
 
+def with_ragged_dimension_set_by_hand(lengths):
+    """As verl leaves the position ids of a vision model."""
+    ids = torch.arange(4 * sum(lengths)).reshape(4, -1)
+    ids = torch.nested.nested_tensor_from_jagged(ids, torch.tensor([0, *lengths]).cumsum(0))
+    ids._ragged_idx = 2
+    return ids
+
+
 def batch():
     padded = torch.arange(15.0).reshape(3, 5)
     columns = {
@@ -82,6 +90,8 @@ def batch():
         "single": torch.tensor([[True], [False], [True]]),
         "jagged": jagged([torch.arange(n) for n in (5, 0, 2)]),
         "holes": torch.nested.narrow(padded, 1, 0, torch.tensor([2, 5, 1]), layout=torch.jagged),
+        "ids": with_ragged_dimension_set_by_hand([5, 7, 2]),
+        "few ids": with_ragged_dimension_set_by_hand([1, 2, 1]),
         "images": torch.nested.as_nested_tensor([torch.randn(n, n + 1) for n in (1, 2, 3)]),
         "text": NonTensorStack("one", "two", "three"),
         "mixed": NonTensorStack({"pixels": np.ones(2), "id": 1}, None, torch.ones(2)),

@@ -26,6 +26,23 @@ bool is_evictable(const Entry& entry) {
   return !entry.retention.keep && entry.retention.reads == 0;
 }
 
+bool add_to_room(wire::Space& room, const NodeRoom& node, const Entry& entry, PartitionId partition,
+                 int64_t times) {
+  if (room.shards.empty()) return true;  // It is down.
+  bool fits = true;
+  const auto change = [&](int64_t& amount, uint64_t by) {
+    amount += times * static_cast<int64_t>(by);
+    fits = fits && amount >= 0;
+  };
+  wire::TableRoom& shard = room.shards[partition % room.shards.size()];
+  change(room.bytes, store::footprint(entry.size));
+  change(shard.slots, 1);
+  change(shard.record_bytes, record_size_of(entry));
+  if (const wire::JobRoom* job = job_of(room.jobs, entry.key))
+    change(room.jobs[job - room.jobs.data()].bytes, cost_to_job(entry, node));
+  return fits;
+}
+
 namespace {
 
 bool is_overfull(const wire::TableRoom& shard) { return shard.slots < 0 || shard.record_bytes < 0; }
@@ -55,22 +72,8 @@ PartitionId Budget::partition_of(const Entry& entry) const {
 
 bool Budget::add(const Entry& entry, PartitionId partition, Chain copies, int64_t times) {
   bool fits = true;
-  const auto change = [&](int64_t& room, uint64_t by) {
-    room += times * static_cast<int64_t>(by);
-    fits = fits && room >= 0;
-  };
-  for (const Copy& copy : copies) {
-    wire::Space& room = rooms_[copy.member];
-    if (room.shards.empty()) continue;  // It is down.
-    wire::TableRoom& shard = room.shards[partition % room.shards.size()];
-    change(room.bytes, store::footprint(entry.size));
-    change(shard.slots, 1);
-    change(shard.record_bytes, record_size_of(entry));
-    if (const wire::JobRoom* job = job_of(room.jobs, entry.key)) {
-      change(room.jobs[job - room.jobs.data()].bytes,
-             cost_to_job(entry, census_.rooms[copy.member]));
-    }
-  }
+  for (const Copy& copy : copies)
+    fits &= add_to_room(rooms_[copy.member], census_.rooms[copy.member], entry, partition, times);
   return fits;
 }
 

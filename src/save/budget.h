@@ -14,6 +14,10 @@ namespace leasehold::save {
 uint64_t record_size_of(const Entry& entry);
 uint64_t cost_to_job(const Entry& entry, const NodeRoom& node);
 bool is_evictable(const Entry& entry);
+// Adds so many times the entry's cost to a node's room, and says whether what that bears on is
+// still enough.
+bool add_to_room(wire::Space& room, const NodeRoom& node, const Entry& entry, PartitionId partition,
+                 int64_t times);
 
 // A load stores the entries before `end`, and then makes room for those that follow.
 struct Stage {

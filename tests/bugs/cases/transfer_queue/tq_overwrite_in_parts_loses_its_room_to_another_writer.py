@@ -2,8 +2,6 @@
 fills the node. Looks for a put that is `Full` and has changed some. --control has no such program.
 """
 
-# marks: open, racing
-
 import contextlib
 import threading
 

@@ -3,8 +3,6 @@ short and the next group's long, so it frees the room that it needs. Looks for `
 if the two groups share only one node. --control has two nodes.
 """
 
-# marks: open
-
 from . import _tq  # isort: skip
 
 import torch

@@ -1,0 +1,70 @@
+"""Gets an overwrite the room to go through in parts, before it changes any sample.
+
+The nodes promise that room, or refuse at once. So while it is lacking, the overwrite waits in the
+nodes' lines with copies of its rows, which are never recorded and go before the first part.
+"""
+
+from typing import Any
+
+from leasehold._errors import Full
+from leasehold._native import _OverwriteRoom
+from leasehold._samples import Cell, Namespace, Rows, cells, group_of
+
+Sample = dict[Cell, tuple[bytes, Any]]  # Its new rows.
+Sized = list[tuple[str, int]]  # Keys.
+
+_LONGEST_WAIT = 1.0  # For a copy of a row. Less room than that may do.
+_LONGEST_ID = "0" * 8  # The parts' own puts may have longer ids.
+
+
+class OverwritePlan:
+    def __init__(self, namespace: Namespace, room: _OverwriteRoom, samples: list[Sample]) -> None:
+        self._namespace = namespace
+        self._room = room
+        self._samples = samples
+        self._copied: set[int] = set()  # Places in `samples`.
+
+    def claim(self, old: Rows, wait: float) -> bool:
+        """False if it has gained room and should be repeated. Otherwise it may raise `Full`."""
+        sizes = self._sizes_of(old)
+        copies = [row for at in self._copied for row in self._sized(self._samples[at])]
+        steps: list[tuple[Sized, Sized]] = [([], copies)]
+        for sample in self._samples:
+            index = next(iter(sample)).sample
+            steps.append((self._sized(sample, _LONGEST_ID), sizes.pop(index, [])))
+        lacking = self._room.claim(steps) - 1
+        if lacking == len(self._samples):
+            return True
+        self._copy_near(lacking, min(wait, _LONGEST_WAIT))
+        return False
+
+    def _copy_near(self, lacking: int, wait: float) -> None:
+        """Takes room where that sample lacks it."""
+        groups = [group_of(next(iter(each)).sample) for each in self._samples[: lacking + 1]]
+        near = (at for at, group in enumerate(groups) if group == groups[lacking])
+        if wait <= 0 or (at := max({*near} - self._copied, default=None)) is None:
+            raise Full("no room to overwrite the samples, even one at a time")
+        rows = [(self._namespace.key(*cell), row) for cell, row in self._samples[at].items()]
+        try:
+            self._namespace.put(rows, wait=wait)
+        except Full:
+            self._namespace.remove(self._samples[at])
+            raise
+        self._copied.add(at)
+
+    def _sized(self, sample: Sample, padding: str = "") -> Sized:
+        return [
+            (self._namespace.key(index, put + padding, field), sum(map(len, row)))
+            for (index, put, field), row in sample.items()
+        ]
+
+    def _sizes_of(self, old: Rows) -> dict[int, Sized]:
+        """By sample."""
+        client, sizes = self._namespace.client, dict[int, Sized]()
+        keys = {self._namespace.key(*cell): cell.sample for cell in cells(old)}
+        leases = client.lease_many([*keys])
+        for (key, index), lease in zip(keys.items(), leases, strict=True):
+            if lease is not None:
+                sizes.setdefault(index, []).append((key, lease.size))
+        client.release_many(leases)
+        return sizes
