@@ -8,7 +8,7 @@
 #include "arguments.h"
 #include "base/error.h"
 #include "client/core/call.h"
-#include "client/core/internals.h"
+#include "client/internals.h"
 #include "client/reads/own_reads.h"
 #include "errors.h"
 #include "held_signals.h"

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "client/core/internals.h"
+#include "client/internals.h"
 #include "returned_reads.h"
 #include "used_up.h"
 

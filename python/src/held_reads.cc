@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "client/core/internals.h"
+#include "client/internals.h"
 #include "lease.h"
 
 namespace leasehold::python {

@@ -7,7 +7,7 @@
 #include <algorithm>
 
 #include "arguments.h"
-#include "client/core/internals.h"
+#include "client/internals.h"
 #include "errors.h"
 #include "gil.h"
 #include "hand_over.h"

@@ -5,7 +5,7 @@
 
 #include "arguments.h"
 #include "client.h"
-#include "client/core/internals.h"
+#include "client/internals.h"
 #include "errors.h"
 
 namespace leasehold::python {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "client/core/internals.h"
+#include "client/internals.h"
 
 namespace leasehold::python {
 namespace {

@@ -2,7 +2,7 @@
 #include <nanobind/stl/optional.h>
 
 #include "arguments.h"
-#include "client/core/internals.h"
+#include "client/internals.h"
 #include "errors.h"
 #include "lease.h"
 #include "operation.h"

@@ -1,7 +1,7 @@
 #include "used_up.h"
 
 #include "base/error.h"
-#include "client/core/internals.h"
+#include "client/internals.h"
 #include "gil.h"
 #include "hand_over.h"
 

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "client/core/internals.h"
+#include "client/internals.h"
 #include "client/reads/read.h"
 #include "errors.h"
 #include "gil.h"

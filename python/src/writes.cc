@@ -4,7 +4,7 @@
 #include <algorithm>
 
 #include "arguments.h"
-#include "client/core/internals.h"
+#include "client/internals.h"
 #include "client/writes/placed_put.h"
 #include "errors.h"
 #include "operation.h"

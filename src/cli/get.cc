@@ -8,7 +8,7 @@
 #include "cli/output.h"
 #include "cli/progress.h"
 #include "cli/signals.h"
-#include "client/core/internals.h"
+#include "client/internals.h"
 
 namespace leasehold::cli {
 namespace {

@@ -11,7 +11,8 @@
 #include "cli/progress.h"
 #include "cli/signals.h"
 #include "cli/status.h"
-#include "client/core/internals.h"
+#include "client/internals.h"
+#include "client/placement/fresh_keys.h"
 #include "client/writes/placed_put.h"
 
 namespace leasehold::cli {

@@ -2,6 +2,7 @@
 #include "base/error.h"
 #include "client/core/admin_request.h"
 #include "client/core/round.h"
+#include "client/process.h"
 
 namespace leasehold {
 namespace {

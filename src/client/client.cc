@@ -4,6 +4,8 @@
 
 #include "base/error.h"
 #include "client/core/core.h"
+#include "client/process.h"
+#include "client/reads/counts.h"
 #include "client/reads/own_reads.h"
 #include "client/writes/groups.h"
 #include "client/writes/placed_put.h"
@@ -19,7 +21,7 @@ namespace {
 template <typename Write>
 std::vector<Maybe<Version>> after_own_reads(client::Core& core, std::span<const PutItem> items,
                                             bool removes, Write write) {
-  if (core.counts.empty()) return write(items);
+  if (core.part<client::Counts>().empty()) return write(items);
   std::vector<uint64_t> hashes;
   for (const PutItem& item : items) {
     if (removes || item.options.if_absent) hashes.push_back(hash_key(item.key));
@@ -33,7 +35,7 @@ std::vector<Maybe<Version>> after_own_reads(client::Core& core, std::span<const 
   std::vector<PutItem> others;
   std::vector<size_t> places;
   for (size_t i = 0; i < items.size() && settled.error().code != Errc::kInterrupted; ++i) {
-    if (core.counts.has_any_for(hash_key(items[i].key))) continue;
+    if (core.part<client::Counts>().has_any_for(hash_key(items[i].key))) continue;
     others.push_back(items[i]);
     places.push_back(i);
   }

@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/random.h"
 #include "client/core/questions.h"
+#include "client/process.h"
 #include "wire/job_messages.h"
 
 namespace leasehold::client {
@@ -68,7 +69,7 @@ void stay_connected_apart(std::vector<std::string> seeds, ClientOptions options,
     sigfillset(&all);
     pthread_sigmask(SIG_BLOCK, &all, nullptr);  // A handler would not find its descriptors here.
     if (!take_own_descriptors()) return;
-    const Core core(seeds, options);
+    const std::shared_ptr<Core> core = make_core(seeds, options);
     while (!ended) std::this_thread::sleep_for(kPresencePeriod);
   }).detach();
 } catch (const std::system_error&) {

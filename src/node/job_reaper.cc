@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
-#include "client/core/internals.h"
+#include "client/internals.h"
 
 namespace leasehold::node {
 namespace {

@@ -1,5 +1,6 @@
 // Client::save.
 #include "base/error.h"
+#include "client/process.h"
 #include "save/copier.h"
 #include "save/queues.h"
 #include "save/succession.h"

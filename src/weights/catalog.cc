@@ -1,7 +1,7 @@
 #include "weights/catalog.h"
 
 #include "base/error.h"
-#include "client/core/internals.h"
+#include "client/internals.h"
 #include "rpc/executor.h"
 #include "weights/strays.h"
 

@@ -3,7 +3,7 @@
 #include <system_error>
 
 #include "base/error.h"
-#include "client/core/internals.h"
+#include "client/internals.h"
 #include "client/writes/write.h"
 
 namespace leasehold::weights {

@@ -1,7 +1,7 @@
 #include "weights/holder.h"
 
 #include "base/error.h"
-#include "client/core/internals.h"
+#include "client/internals.h"
 #include "client/reads/lookup.h"
 #include "rpc/executor.h"
 #include "weights/delta/bases.h"

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "client/core/helpers.h"
+#include "client/placement/placement.h"
 #include "client/writes/write.h"
 #include "weights/put_schedule.h"
 #include "weights/set.h"
@@ -27,7 +28,8 @@ class OrderedPuts {
  public:
   OrderedPuts(Core& core, std::span<const PutItem> items)
       : schedule(
-            items.size(), [this](Put put) { return chain_of(put); }, core.placement.avoided),
+            items.size(), [this](Put put) { return chain_of(put); },
+            core.part<client::Placement>().avoided),
         core_(core),
         items_(items) {}
 
@@ -132,7 +134,7 @@ Result<std::vector<uint8_t>> put_in_order(Core& core, std::span<const PutItem> i
 SomePuts put_until(Core& core, std::span<const PutItem> items,
                    absl::FunctionRef<bool()> is_enough) {
   OrderedPuts puts(core, items);
-  SomePuts some{.result = core.helpers.prepare()};
+  SomePuts some{.result = core.part<client::HelperThreads>().helpers.prepare()};
   if (some.result.ok()) {
     std::atomic<bool> ended = false;
     const client::Sideline task(core, [&] {

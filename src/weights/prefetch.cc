@@ -1,5 +1,7 @@
 #include "weights/prefetch.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <map>
 
 #include "base/error.h"

@@ -6,7 +6,7 @@
 
 #include "base/error.h"
 #include "base/units.h"
-#include "client/core/internals.h"
+#include "client/internals.h"
 #include "client/reads/lookup.h"
 #include "weights/delta/shadow.h"
 #include "weights/strays.h"

@@ -2,8 +2,8 @@
 
 #include "base/error.h"
 #include "client/core/helpers.h"
-#include "client/core/internals.h"
 #include "client/core/round.h"
+#include "client/internals.h"
 #include "client/writes/write.h"
 
 namespace leasehold::weights {

@@ -1,7 +1,7 @@
 #include "weights/stream_writer.h"
 
 #include "base/error.h"
-#include "client/core/internals.h"
+#include "client/internals.h"
 #include "leasehold/weights.h"
 #include "weights/ordered_puts.h"
 #include "weights/strays.h"

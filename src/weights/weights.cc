@@ -2,7 +2,7 @@
 
 #include "base/error.h"
 #include "base/host.h"
-#include "client/core/internals.h"
+#include "client/internals.h"
 #include "client/reads/lookup.h"
 #include "weights/delta/delta_writer.h"
 #include "weights/delta/finisher.h"

@@ -5,7 +5,7 @@
 #include <future>
 
 #include "base/checksum.h"
-#include "client/core/internals.h"
+#include "client/internals.h"
 #include "client/reads/lookup.h"
 #include "cluster.h"
 #include "leasehold/weights.h"

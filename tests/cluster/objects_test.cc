@@ -2,7 +2,7 @@
 #include <future>
 #include <set>
 
-#include "client/core/internals.h"
+#include "client/internals.h"
 #include "cluster.h"
 #include "support/raw.h"
 

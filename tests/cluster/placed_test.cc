@@ -1,7 +1,7 @@
 // Puts whose keys the system chooses.
 #include <set>
 
-#include "client/core/internals.h"
+#include "client/internals.h"
 #include "cluster.h"
 
 namespace leasehold::support {

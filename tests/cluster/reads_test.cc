@@ -2,7 +2,7 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
-#include "client/core/internals.h"
+#include "client/internals.h"
 #include "cluster.h"
 #include "store/arena.h"
 #include "support/raw.h"

@@ -4,8 +4,8 @@
 
 #include <csignal>
 
-#include "client/core/internals.h"
 #include "client/core/round.h"
+#include "client/internals.h"
 #include "cluster.h"
 #include "support/raw.h"
 #include "wire/socket.h"

@@ -1,5 +1,5 @@
 // Which leases use up an object's `reads`: those that a caller had, and no others.
-#include "client/core/internals.h"
+#include "client/internals.h"
 #include "support/fixture.h"
 #include "support/raw.h"
 #include "support/released_segment.h"

@@ -7,6 +7,7 @@
 #include <future>
 
 #include "client/core/drive.h"
+#include "client/process.h"
 #include "support/fixture.h"
 #include "support/proxy.h"
 
@@ -41,12 +42,13 @@ TEST_P(Connecting, ABatchDialsAllOfItsNodesBeforeItGivesUpOnAny) {
   const auto all_dialled = [&] {
     return std::all_of(nodes.begin(), nodes.end(), std::mem_fn(&SilentNode::dialled));
   };
-  client::Core core(addresses, {.transport = transport(), .interrupted = all_dialled});
+  const auto core =
+      client::make_core(addresses, {.transport = transport(), .interrupted = all_dialled});
   std::deque<IdleFlow> flows;
   std::vector<client::Flow*> batch;
-  for (client::Endpoint* node : core.router.endpoints())
+  for (client::Endpoint* node : core->router.endpoints())
     batch.push_back(&flows.emplace_back(*node));
-  client::Call call(core);
+  client::Call call(*core);
   client::drive(call, batch);
   ASSERT_EQ(flows.size(), nodes.size());
   for (const IdleFlow& flow : flows) EXPECT_EQ(flow.failure.value().code, Errc::kInterrupted);

@@ -2,7 +2,7 @@
 // then dropped, as by a cancellation, so may be the news of another cluster.
 #pragma once
 
-#include "client/core/internals.h"
+#include "client/internals.h"
 
 namespace leasehold::client {
 

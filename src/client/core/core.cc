@@ -6,8 +6,7 @@
 #include "base/forks.h"
 #include "base/host.h"
 #include "base/random.h"
-#include "client/presence.h"
-#include "client/reads/own_reads.h"
+#include "client/core/janitor.h"
 #include "wire/load_messages.h"
 #include "wire/secret.h"
 
@@ -25,13 +24,6 @@ wire::Credentials credentials_of(Core& core) {
   return credentials;
 }
 
-void give_up(Core& core) {
-  core.closed = true;
-  if (!core.inherited()) return;
-  core.sign_of_life.close_inherited();
-  core.sockets.let_go_of_inherited();
-}
-
 }  // namespace
 
 Core::Core(const std::vector<std::string>& seeds, const ClientOptions& client_options,
@@ -41,9 +33,7 @@ Core::Core(const std::vector<std::string>& seeds, const ClientOptions& client_op
       salt(random_value<uint64_t>()),
       router(seeds, credentials_of(*this), options.transport, cluster),
       forks_(forks_so_far()),
-      write_ids_(random_value<uint64_t>()) {
-  if (has_job_secret) janitor.wake();
-}
+      write_ids_(random_value<uint64_t>()) {}
 
 bool Core::inherited() const { return forks_ != forks_so_far(); }
 
@@ -71,40 +61,8 @@ void Core::send_releases(std::span<Endpoint* const> endpoints, bool counts_follo
   }
   const bool left = std::any_of(endpoints.begin(), endpoints.end(),
                                 [](const Endpoint* each) { return each->releases.has_unsent(); });
+  Janitor& janitor = part<Janitor>();
   left ? janitor.wake() : janitor.look_later();
-}
-
-PerProcess::PerProcess(std::vector<std::string> seeds, ClientOptions options)
-    : seeds_(std::move(seeds)), options_(std::move(options)) {
-  attend_job();
-}
-
-void PerProcess::attend_job() {
-  if (wire::ticket_in(options_.secret).nonce == 0) return;
-  const std::shared_ptr<Core>* inherited = current_;
-  inherited != nullptr ? stay_connected_apart(seeds_, options_, (*inherited)->closed)
-                       : void(core());
-}
-
-// Leases may keep the core until the process has ended.
-PerProcess::~PerProcess() {
-  const std::unique_ptr<std::shared_ptr<Core>> core(current_.load());
-  if (core) give_up(**core);
-  if (core && !(*core)->inherited()) (*core)->leftovers.close();
-  if (core && core->use_count() > 1 && !(*core)->inherited()) deliver_last_counts(**core);
-}
-
-const std::shared_ptr<Core>& PerProcess::core() {
-  std::shared_ptr<Core>* current = current_.load(std::memory_order_acquire);
-  if (current != nullptr && !(*current)->inherited()) return *current;
-  // An inherited core is leaked. Its thread does not exist here, and its locks may be held.
-  if (current != nullptr) give_up(**current);
-  const uint64_t cluster = current != nullptr ? (*current)->router.announced() : 0;
-  auto fresh =
-      std::make_unique<std::shared_ptr<Core>>(new Core(seeds_, options_, cluster), [](Core* core) {
-        if (!core->inherited()) delete core;
-      });
-  return current_.compare_exchange_strong(current, fresh.get()) ? *fresh.release() : *current;
 }
 
 }  // namespace leasehold::client

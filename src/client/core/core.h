@@ -3,26 +3,18 @@
 #pragma once
 
 #include "client/core/hedging.h"
-#include "client/core/janitor.h"
 #include "client/core/router.h"
 #include "client/core/sign_of_life.h"
 #include "client/core/sockets.h"
-#include "client/placement/placement.h"
-#include "client/queue/queue_renewer.h"
-#include "client/reads/counts.h"
-#include "client/reads/damaged_copies.h"
-#include "client/reads/read_patterns.h"
-#include "client/reads/shown_tokens.h"
-#include "client/writes/abandoned_writes.h"
-#include "client/writes/leftovers.h"
-#include "client/writes/task_writes.h"
+#include "rpc/executor.h"
 
 namespace leasehold::client {
 
 class Core {
  public:
-  Core(const std::vector<std::string>& seeds, const ClientOptions& client_options,
-       uint64_t cluster = 0);
+  // What the folders that are built on this one keep in each process. See client/process.h.
+  template <typename Part>
+  Part& part();
 
   bool inherited() const;
   uint64_t next_write_id();
@@ -35,45 +27,20 @@ class Core {
   SignOfLife sign_of_life{has_job_secret};
   Sockets sockets;      // Only a job's are listed.
   const uint64_t salt;  // Spreads clients over the copies of a hot object.
-  Counts counts;        // It outlives the router's connections.
   Router router;
   Hedging hedging;
-  AbandonedWrites abandoned_writes;
-  TaskWrites task_writes;
-  ReadPatterns read_patterns;
-  DamagedCopies damaged_copies;
-  ShownTokens shown_tokens;
-  Placement placement{salt, router.host()};
   uint64_t closing_job = 0;  // Only a node's own client sets it. See wire::Remove.
 
   std::atomic<bool> closed{false};  // Its client has gone, and only leases keep it.
 
+ protected:
+  Core(const std::vector<std::string>& seeds, const ClientOptions& client_options,
+       uint64_t cluster);
+  ~Core() = default;
+
  private:
   uint64_t forks_;
   std::atomic<uint64_t> write_ids_;
-
- public:
-  // Last, so that they stop first.
-  Janitor janitor{*this};
-  Renewer renewer{*this};
-  Leftovers leftovers{*this};
-  rpc::Executor helpers;
-  std::array<rpc::Executor, 8> copiers;  // Each starts its thread at first use.
-};
-
-class PerProcess {
- public:
-  PerProcess(std::vector<std::string> seeds, ClientOptions options);
-  ~PerProcess();
-
-  const std::shared_ptr<Core>& core();
-  // With a job's secret, this process counts as the job's client from now on.
-  void attend_job();
-
- private:
-  std::vector<std::string> seeds_;
-  ClientOptions options_;
-  std::atomic<std::shared_ptr<Core>*> current_{nullptr};
 };
 
 }  // namespace leasehold::client

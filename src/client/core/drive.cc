@@ -1,6 +1,7 @@
 #include "client/core/drive.h"
 
 #include "base/error.h"
+#include "client/core/janitor.h"
 #include "client/core/round.h"
 #include "client/core/stopwatch.h"
 #include "rpc/executor.h"
@@ -102,7 +103,7 @@ void ask_others(Call& call, Flow& flow, Time now) {
   Router& router = call.core().router;
   if (!flow.parked && now - flow.moved_at >= kDoubtReachAfter) {
     flow.endpoint->note_silence();
-    call.core().janitor.look_later();
+    call.core().part<Janitor>().look_later();
   }
   const Duration every = flow.parked ? kAskOthersWhileParked : kAskOthersEvery;
   if (Duration(call.random()) % every < call.nap(now, flow.moved_at, kNever))
@@ -175,7 +176,7 @@ void check_silence(Call& call, Flow& flow, Time now) {
   if ((is_open(flow) || is_fetch(flow)) && silence >= kAskOthersAfter && call.map_follower())
     ask_others(*call.map_follower(), flow, now);
   if ((flow.parked || flow.queues) && !call.core().inherited() && is_open(flow) && !is_over(flow))
-    call.core().janitor.renew_here(*flow.endpoint);
+    call.core().part<Chores>().while_waiting_on(*flow.endpoint);
 }
 
 }  // namespace
@@ -191,8 +192,8 @@ Driver::~Driver() {
   }
   reactor_->flush(now);
   reactor_->sweep();
-  if (abandoned_ && !call_.brief()) call_.core().janitor.wake();
-  if (!call_.brief()) call_.core().janitor.look_later();
+  if (abandoned_ && !call_.brief()) call_.core().part<Janitor>().wake();
+  if (!call_.brief()) call_.core().part<Janitor>().look_later();
 }
 
 void Driver::add(std::span<Flow* const> flows) {

@@ -8,9 +8,9 @@ namespace leasehold::client {
 
 Result<> run_helpers(Call& call, size_t count, absl::FunctionRef<bool(Call&)> step, size_t copiers,
                      const std::function<void()>& meanwhile) {
-  const std::span<rpc::Executor> threads = copiers > 0
-                                               ? std::span(call.core().copiers).first(copiers)
-                                               : std::span(&call.core().helpers, 1);
+  const std::span<rpc::Executor> threads =
+      copiers > 0 ? std::span(call.core().part<HelperThreads>().copiers).first(copiers)
+                  : std::span(&call.core().part<HelperThreads>().helpers, 1);
   for (rpc::Executor& thread : threads) LH_TRY(thread.prepare());
   rpc::Task* const caller = rpc::Task::current();
   std::mutex mutex;
@@ -50,9 +50,9 @@ Result<> run_helpers(Call& call, size_t count, absl::FunctionRef<bool(Call&)> st
 }
 
 Sideline::Sideline(Core& core, std::function<void()> work) : core_(core) {
-  ended_ = !core.helpers.prepare().ok();
+  ended_ = !core.part<HelperThreads>().helpers.prepare().ok();
   if (ended_) return;
-  task_ = core.helpers.start([this, work = std::move(work)] {
+  task_ = core.part<HelperThreads>().helpers.start([this, work = std::move(work)] {
     const rpc::OwnSteps own_steps;
     work();
     ended_ = true;

@@ -10,7 +10,13 @@ namespace leasehold::client {
 
 // How many pieces one call keeps on their way: enough to fill a link while most wait their turn.
 inline constexpr size_t kHelpers = 128;
-inline constexpr size_t kCopiers = std::tuple_size_v<decltype(Core::copiers)>;
+inline constexpr size_t kCopiers = 8;
+
+// Each starts its thread at first use.
+struct HelperThreads {
+  rpc::Executor helpers;
+  std::array<rpc::Executor, kCopiers> copiers;
+};
 
 // Runs `step` over and over on each of `count` tasks, until it gives false there. Steps give way to
 // each other only where they wait for a node, so they need no lock. Each has a Call of its own,

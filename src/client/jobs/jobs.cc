@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/random.h"
 #include "client/jobs/job_census.h"
+#include "client/process.h"
 #include "wire/secret.h"
 
 namespace leasehold {

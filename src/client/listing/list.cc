@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "client/listing/survey.h"
 #include "client/listing/vacancy.h"
+#include "client/process.h"
 #include "client/reads/lookup.h"
 
 namespace leasehold {

@@ -9,7 +9,10 @@
 #include "client/listing/prefix_walk.h"
 #include "client/listing/survey.h"
 #include "client/listing/vacancy.h"
+#include "client/process.h"
 #include "client/reads/lookup.h"
+#include "client/writes/abandoned_writes.h"
+#include "client/writes/task_writes.h"
 #include "client/writes/write.h"
 #include "wire/item_key.h"
 #include "wire/prefix_mark.h"
@@ -33,8 +36,9 @@ class Removal {
 
   Result<uint64_t> run() {
     // An interrupted put of this client's may still be on its way, where no survey sees it.
-    call_.core().task_writes.await_interrupted(prefix_);
-    const std::vector<std::string> abandoned = call_.core().abandoned_writes.keys_with(prefix_);
+    call_.core().part<client::TaskWrites>().await_interrupted(prefix_);
+    const std::vector<std::string> abandoned =
+        call_.core().part<client::AbandonedWrites>().keys_with(prefix_);
     LH_TRY(walk_all());
     std::vector<std::string_view> keys(abandoned.begin(), abandoned.end());
     std::erase(keys, spared_);

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "client/listing/vacancy.h"
+#include "client/reads/counts.h"
 #include "client/reads/own_reads.h"
 
 namespace leasehold::client {
@@ -60,9 +61,9 @@ void await_own_counts(Call& call, const PartitionMap& map, std::string_view pref
     return true;
   };
   Call brief = Call::following_the_map(core, std::min<Duration>(call.remaining() / 4, 1s));
-  if (deliver_counts(brief, core.counts.find(is_owed)).ok()) return;
+  if (deliver_counts(brief, core.part<Counts>().find(is_owed)).ok()) return;
   owed.reset();
-  core.counts.find(is_owed);
+  core.part<Counts>().find(is_owed);
   for (Page& page : pages) {
     if (owed[page.partition]) page.error = {Errc::kUnavailable, "a read cannot be counted yet"};
   }
@@ -101,7 +102,7 @@ Result<> Surveyor::fetch(std::span<Page> pages) {
       if (!routes_->map.members[copy.member].up) page.error = copy_is_down();
     }
   }
-  if (!call_.core().counts.empty()) await_own_counts(call_, routes_->map, prefix_, pages);
+  if (!call_.core().part<Counts>().empty()) await_own_counts(call_, routes_->map, prefix_, pages);
   for (bool asked = true; std::exchange(asked, false);) {
     Round round(call_, *this);
     for (size_t i = 0; i < pages.size(); ++i) asked |= ask(round, i);

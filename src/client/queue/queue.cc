@@ -4,9 +4,11 @@
 #include <numeric>
 
 #include "base/error.h"
+#include "client/process.h"
 #include "client/queue/queue_census.h"
 #include "client/queue/queue_parts.h"
 #include "client/queue/queue_put.h"
+#include "client/queue/queue_renewer.h"
 #include "client/queue/queue_take.h"
 #include "client/reads/lookup.h"
 #include "client/writes/write.h"
@@ -82,7 +84,7 @@ bool Batch::holds_any() const { return claims_ && !core_->inherited() && claims_
 void Batch::let_go(void (*mark)(Claims&)) {
   if (!claims_ || core_->inherited()) return;
   mark(*claims_);
-  core_->renewer.hand_back(claims_);
+  core_->part<client::Renewer>().hand_back(claims_);
 }
 
 void Batch::hand_back() {

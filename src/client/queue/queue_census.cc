@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "client/core/questions.h"
+#include "client/placement/placement.h"
 
 namespace leasehold::client {
 
@@ -11,7 +12,7 @@ Census take_census(Call& call, const Routes& routes, const wire::Inspect& questi
                    Duration silence_timeout) {
   Census census;
   Questions<wire::Inspect> questions(call);
-  for (const uint16_t member : call.core().placement.nearest_first(routes)) {
+  for (const uint16_t member : call.core().part<Placement>().nearest_first(routes)) {
     census.nodes.push_back({member});
     questions.add(*routes.endpoints[member], question, silence_timeout);
   }
@@ -35,7 +36,7 @@ Census take_census(Call& call, const Routes& routes, const wire::Inspect& questi
 
 uint64_t bytes_headed_by(Call& call, const Routes& routes, std::string_view queue,
                          std::span<const uint16_t> heads) {
-  Placement& placement = call.core().placement;
+  Placement& placement = call.core().part<Placement>();
   const std::vector<Member>& members = routes.map.members;
   std::vector<bool> may_answer;
   may_answer.reserve(members.size());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/core/call.h"
+#include "wire/queue_messages.h"
 
 namespace leasehold::client {
 

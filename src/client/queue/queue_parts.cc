@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "client/core/questions.h"
 #include "client/core/stopwatch.h"
+#include "client/placement/placement.h"
 #include "client/queue/queue_census.h"
 #include "client/queue/queue_writes.h"
 #include "client/reads/lookup.h"
@@ -111,7 +112,7 @@ class PartsPut {
   // Partitions whose heads do not answer count as using their share.
   Result<> borrow(const Routes& routes, wire::Admit& request) {
     const uint16_t head = routes.way(id_.partition).head;
-    const Duration timeout = call_.core().placement.silence_timeout(0);
+    const Duration timeout = call_.core().part<Placement>().silence_timeout(0);
     const Census census =
         take_census(call_, routes, {.queue = task_.queue, .borrows = true}, timeout);
     uint64_t own = 0;
@@ -167,7 +168,8 @@ class PartsPut {
         request.put_wait, 0s,
         std::min<Duration>(refusals_ * kFirstWaitForAShare, kLongestWaitForAShare));
     request.tentative = refusals_ == 0 || request.wait < request.put_wait;
-    Call attempt = call_.one_attempt(request.wait, call_.core().placement.silence_timeout(0));
+    Call attempt =
+        call_.one_attempt(request.wait, call_.core().part<Placement>().silence_timeout(0));
     const Question undo(confirm);
     const Result<std::string> answer = ask(attempt, head, Question(request), &undo);
     LH_TRY(answer);

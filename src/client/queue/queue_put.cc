@@ -6,6 +6,7 @@
 #include "client/core/questions.h"
 #include "client/core/stopwatch.h"
 #include "client/placement/chooser.h"
+#include "client/placement/placement.h"
 #include "client/queue/queue_census.h"
 #include "client/queue/queue_limit.h"
 #include "client/queue/queue_writes.h"
@@ -34,7 +35,7 @@ class Run {
   };
 
   explicit Run(const Task& task)
-      : task_(task), call_(task.call), placement_(call_.core().placement) {}
+      : task_(task), call_(task.call), placement_(call_.core().part<Placement>()) {}
 
   void add(const QueueItem& item, Result<>& result) { left_.push_back({&item, &result}); }
 

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "client/core/questions.h"
+#include "client/placement/placement.h"
 
 namespace leasehold::client {
 namespace {
@@ -173,7 +174,7 @@ std::vector<Renewer::Abandoned> Renewer::for_the_rest(std::span<const Abandoned>
   std::vector<Abandoned> rest;
   for (const Abandoned& each : unheard) {
     const std::shared_ptr<const Routes> routes = core_.router.current();
-    for (const uint16_t member : core_.placement.nearest_first(*routes)) {
+    for (const uint16_t member : core_.part<Placement>().nearest_first(*routes)) {
       if (routes->endpoints[member] != each.node)
         rest.push_back({routes->endpoints[member], each.claims});
     }

@@ -2,7 +2,9 @@
 
 #include "base/error.h"
 #include "client/core/stopwatch.h"
+#include "client/placement/placement.h"
 #include "client/queue/queue_census.h"
+#include "client/queue/queue_renewer.h"
 #include "client/reads/read.h"
 
 namespace leasehold::client {
@@ -46,7 +48,7 @@ Taking::Taking(std::shared_ptr<Core> core, std::string_view queue, uint16_t max_
       count_(count),
       options_(options),
       call_(core_, options.wait),
-      taker_(core_.placement.begin_take(queue, call_.started())),
+      taker_(core_.part<Placement>().begin_take(queue, call_.started())),
       take_{.queue = queue,
             .taker = core_.next_write_id(),
             .min_step = options.min_step,
@@ -61,7 +63,7 @@ Result<Batch> Taking::run() {
   Stopwatch watch(call_, "take", take_.queue, count_);
   const Stopwatch::During phase(call_, Stopwatch::Phase::kItem);
   const Result<> going = options_.group ? gather_with_group() : gather();
-  core_.placement.end_take(take_.queue, taker_, batch_.items_.empty(), boot_time());
+  core_.part<Placement>().end_take(take_.queue, taker_, batch_.items_.empty(), boot_time());
   if (batch_.claims_) {
     batch_.claims_->uncaught_at_take = std::uncaught_exceptions();
     batch_.claims_->handled_at_take = std::current_exception();
@@ -96,11 +98,11 @@ void Taking::hand_back_the_rest() {
     if (!kept.contains(each.item.number))
       batch_.claims_->mark_returning(each.item.number, Return::kUnread);
   }
-  core_.renewer.hand_back(batch_.claims_);
+  core_.part<Renewer>().hand_back(batch_.claims_);
 }
 
 Result<> Taking::gather() {
-  Result<> going = core_.renewer.start();
+  Result<> going = core_.part<Renewer>().start();
   while (next_ != Next::kEnd && going.ok()) {
     std::optional<rpc::OwnSteps> own_steps;  // With items in hand, the take does not fail.
     if (!batch_.items_.empty()) own_steps.emplace();
@@ -132,14 +134,14 @@ bool Taking::say_it_ends() {
   }
   for (const size_t number : batch_.claims_->waiting()) leave_out(number);
   batch_.claims_->untried = batch_.items_.size() < options_.at_least;
-  core_.renewer.hand_back(batch_.claims_);
+  core_.part<Renewer>().hand_back(batch_.claims_);
   return false;
 }
 
 void Taking::renew(const Words& words) {
   if (words.empty()) return;
   Call brief = call_.briefly(kTimeout);
-  core_.renewer.keep(batch_.claims_, tell_heads(brief, words).next_due);
+  core_.part<Renewer>().keep(batch_.claims_, tell_heads(brief, words).next_due);
 }
 
 Result<> Taking::step(const Routes& routes) {
@@ -153,14 +155,14 @@ Result<> Taking::step(const Routes& routes) {
   for (const wire::Lead& lead : leads) {
     const std::optional<uint16_t> member = routes.map.find(lead.node);
     // An offer shows that its node is alive.
-    if (member && next_ == Next::kLeads && (offered_ || !core_.placement.avoids(lead.node)))
+    if (member && next_ == Next::kLeads && (offered_ || !core_.part<Placement>().avoids(lead.node)))
       add_request(routes, *member, Via::kLead, lead.count, lead.least_age);
   }
   asked_at_ = now();
   Round round(call_, *this);
   for (size_t i = 0; i < requests_.size(); ++i) {
     round.add(*requests_[i].node, i,
-              requests_[i].take.wait + kTimeout + core_.placement.silence_timeout(0));
+              requests_[i].take.wait + kTimeout + core_.part<Placement>().silence_timeout(0));
   }
   round.run();
   asked_ = true;
@@ -171,7 +173,7 @@ Result<> Taking::step(const Routes& routes) {
   if (batch_.claims_) {
     // One that comes alone always counts, or it would cut every take short for ever.
     batch_.claims_->untried = !alone && batch_.items_.size() < options_.at_least;
-    core_.renewer.hand_back(batch_.claims_);
+    core_.part<Renewer>().hand_back(batch_.claims_);
   }
   if (heard_.failure && heard_.failure->code != Errc::kUnavailable) return *heard_.failure;
   const bool failed = heard_.failure || (!heard_.answered && next_ != Next::kLeads);
@@ -196,7 +198,7 @@ Taking::Next Taking::decide(bool whole_request) {
   if (options_.set_aside) return Next::kEnd;
   if (boot_time() < call_.started() + options_.wait) return Next::kHome;
   return next_ != Next::kSweep &&
-                 (options_.wait < kLongWait ? !swept_ : core_.placement.avoids_any())
+                 (options_.wait < kLongWait ? !swept_ : core_.part<Placement>().avoids_any())
              ? Next::kSweep
              : Next::kEnd;
 }
@@ -220,7 +222,7 @@ void Taking::add_request(const Routes& routes, uint16_t member, Via via, size_t 
 
 void Taking::ask_home(const Routes& routes) {
   const std::optional<uint16_t> home =
-      core_.placement.where_to_wait(routes, taker_.supplier, call_.random());
+      core_.part<Placement>().where_to_wait(routes, taker_.supplier, call_.random());
   if (!home) return;
   add_request(routes, *home, Via::kHome, missing());
   take_.home = requests_[0].id;
@@ -242,7 +244,7 @@ void Taking::sweep(const Routes& routes) {
   const auto id_of = [&](const Census::Node& node) { return routes.map.members[node.member].id; };
   std::erase_if(census.nodes, [&](const Census::Node& node) {
     if (answered(node)) return false;
-    core_.placement.avoid_if_silent(id_of(node), node.stats.error());
+    core_.part<Placement>().avoid_if_silent(id_of(node), node.stats.error());
     if (node.stats.error().code != Errc::kUnavailable) heard_.failure = node.stats.error();
     call_.note(node.stats.error());
     return true;
@@ -253,8 +255,8 @@ void Taking::sweep(const Routes& routes) {
     heard_.passed_over = core_.router.current().get() != &routes;
   }
   std::ranges::stable_sort(census.nodes, std::greater(), [&](const Census::Node& node) {
-    return std::tuple(!unreadable_.contains(id_of(node)), !core_.placement.avoids(id_of(node)),
-                      node.stats->oldest);
+    return std::tuple(!unreadable_.contains(id_of(node)),
+                      !core_.part<Placement>().avoids(id_of(node)), node.stats->oldest);
   });
   for (const Census::Node& node : census.nodes) {
     const uint64_t count = options_.set_aside ? node.stats->set_aside : node.stats->ready;
@@ -287,13 +289,14 @@ void Taking::on_reply(size_t item, const Reply& reply) {
     const std::shared_ptr<const Routes> routes = core_.router.current();
     const std::optional<uint16_t> member = routes->map.find(copy);
     if (member && routes->map.members[*member].up)
-      core_.renewer.abandon(*routes->endpoints[*member], take_.queue, requests_[item].take.claim);
+      core_.part<Renewer>().abandon(*routes->endpoints[*member], take_.queue,
+                                    requests_[item].take.claim);
   }
   if (delivery.items.empty()) return;
   if (offered_) taker_.supplier = requests_[item].id;
   if (!batch_.claims_) batch_.claims_ = std::make_shared<Claims>(take_.queue);
   for (wire::Delivered& each : delivery.items) enter(each, requests_[item], delivery.ttl, reply);
-  core_.renewer.keep(batch_.claims_, Claims::renewal_time(asked_at_, delivery.ttl));
+  core_.part<Renewer>().keep(batch_.claims_, Claims::renewal_time(asked_at_, delivery.ttl));
 }
 
 void Taking::enter(wire::Delivered& delivered, const Request& request, Duration ttl,
@@ -357,8 +360,8 @@ void Taking::leave_out(size_t number) {
 
 void Taking::on_failure(size_t item, const Error& error, bool sent) {
   const Request& request = requests_[item];
-  if (sent) core_.renewer.abandon(*request.node, take_.queue, request.take.claim);
-  core_.placement.avoid_if_silent(request.id, error);
+  if (sent) core_.part<Renewer>().abandon(*request.node, take_.queue, request.take.claim);
+  core_.part<Placement>().avoid_if_silent(request.id, error);
   if (!heard_.failure || heard_.failure->code == Errc::kUnavailable) heard_.failure = error;
 }
 

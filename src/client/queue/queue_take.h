@@ -6,7 +6,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <absl/container/flat_hash_set.h>
+
 #include "client/core/round.h"
+#include "client/placement/placement.h"
+#include "client/queue/queue_claims.h"
 #include "client/reads/holding.h"
 #include "client/reads/read.h"
 

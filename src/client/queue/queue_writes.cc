@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "client/core/questions.h"
+#include "client/placement/placement.h"
 
 namespace leasehold::client {
 namespace {
@@ -34,7 +35,7 @@ Error error_of_put(const Error& last, bool in_doubt) {
 
 void send_confirm(Call& call, Endpoint& head, const wire::Confirm& confirm) {
   if (confirm.admission == 0 && post(head, confirm)) return;
-  Call attempt = call.one_attempt(0s, call.core().placement.silence_timeout(0));
+  Call attempt = call.one_attempt(0s, call.core().part<Placement>().silence_timeout(0));
   clean_up(attempt, head, Question(confirm));
 }
 

@@ -4,8 +4,8 @@
 #include <numeric>
 
 #include "base/error.h"
-#include "client/core/internals.h"
 #include "client/core/stopwatch.h"
+#include "client/internals.h"
 #include "client/reads/key_wait.h"
 #include "client/reads/lookup.h"
 #include "client/reads/read.h"

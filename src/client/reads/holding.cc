@@ -2,8 +2,12 @@
 
 #include "base/error.h"
 #include "base/key.h"
+#include "client/core/janitor.h"
 #include "client/core/round.h"
+#include "client/reads/counts.h"
+#include "client/reads/lease_renewer.h"
 #include "client/reads/own_reads.h"
+#include "client/reads/shown_tokens.h"
 
 namespace leasehold::client {
 namespace {
@@ -22,7 +26,7 @@ void see_releases_off(Core& core, std::span<Endpoint* const> nodes, size_t relea
   }
   if (owed.empty() || rpc::this_thread.reactor != nullptr) return;  // It is within another call.
   const Duration limit = kLongestDial + kTimePerRelease * static_cast<int64_t>(releases);
-  around_awaiting_counts([&] { core.janitor.confirm(owed, limit); });
+  around_awaiting_counts([&] { core.part<Janitor>().confirm(owed, limit); });
 }
 
 // A granter that is no longer the head is left a release.
@@ -30,7 +34,7 @@ void await_counts_of(Core& core, std::span<Holding* const> holdings,
                      const Counts::Tickets& counts) {
   await_counts(core, counts);
   const auto is_owed = [](const Holding* each) { return each->endpoint.releases.has_unsent(); };
-  if (!core.inherited() && std::ranges::any_of(holdings, is_owed)) core.janitor.wake();
+  if (!core.inherited() && std::ranges::any_of(holdings, is_owed)) core.part<Janitor>().wake();
 }
 
 void tell_each_node(Core& core, std::span<Holding* const> holdings,
@@ -79,9 +83,9 @@ Holding::Holding(Core& core, Endpoint& endpoint, const Stream& stream, wire::Gra
 
 Holding::~Holding() {
   if (core.inherited()) return;
-  if (token_was_shown_) core.shown_tokens.remove(*this);
+  if (token_was_shown_) core.part<ShownTokens>().remove(*this);
   release();
-  if (renewal_asked) core.janitor.forget(*this);
+  if (renewal_asked) core.part<LeaseRenewer>().forget(*this);
 }
 
 wire::TokenBytes Holding::token() const {
@@ -142,7 +146,7 @@ void Holding::count_under(std::string_view looked_up) {
 
 wire::TokenBytes Holding::show_token() {
   if (grant.counted && !core.inherited() && !token_was_shown_.exchange(true))
-    core.shown_tokens.add(*this);
+    core.part<ShownTokens>().add(*this);
   return token();
 }
 
@@ -184,24 +188,24 @@ void Holding::take_back_if_due() {
 }
 
 void Holding::queue_count(bool verified, Claim claim, uint32_t reads_left) {
-  if (added_) core.counts.put_back({*added_});
+  if (added_) core.part<Counts>().put_back({*added_});
   if (verified) outcome_ = std::make_shared<std::atomic<ReadOutcome>>(ReadOutcome::kUnconfirmed);
-  added_ = core.counts.add({.granter = &endpoint,
-                            .hash = key_hash,
-                            .granted_at = granted_at_,
-                            .expires_at = expires_at_,
-                            .wants_heard = verified && grant.wants_heard,
-                            .is_with_caller = read_.is_with_caller(),
-                            .outcome = verified ? outcome_ : nullptr},
-                           {.token = token_,
-                            .key = key,
-                            .version = grant.version,
-                            .reads_left = reads_left,
-                            .floor = grant.floor,
-                            .id = core.next_write_id(),
-                            .verified = verified,
-                            .keeps_lease = verified && stage_ != Stage::kGone && pins_ > 0,
-                            .claim = claim});
+  added_ = core.part<Counts>().add({.granter = &endpoint,
+                                    .hash = key_hash,
+                                    .granted_at = granted_at_,
+                                    .expires_at = expires_at_,
+                                    .wants_heard = verified && grant.wants_heard,
+                                    .is_with_caller = read_.is_with_caller(),
+                                    .outcome = verified ? outcome_ : nullptr},
+                                   {.token = token_,
+                                    .key = key,
+                                    .version = grant.version,
+                                    .reads_left = reads_left,
+                                    .floor = grant.floor,
+                                    .id = core.next_write_id(),
+                                    .verified = verified,
+                                    .keeps_lease = verified && stage_ != Stage::kGone && pins_ > 0,
+                                    .claim = claim});
 }
 
 void Holding::note_read(const Runs& runs) {
@@ -261,7 +265,7 @@ void Holding::pin() {
     const Lock lock(mutex_);
     if (pins_++ > 0) return;
   }
-  core.janitor.keep_renewed(*this);
+  core.part<LeaseRenewer>().keep_renewed(*this);
 }
 
 void Holding::unpin() {
@@ -278,7 +282,7 @@ std::optional<wire::Release> Holding::drop_pin() {
     if (pins_ > 0) return std::nullopt;
     spend_if_due();
   }
-  core.janitor.stop_renewing(*this);
+  core.part<LeaseRenewer>().stop_renewing(*this);
   return release;
 }
 

@@ -8,6 +8,7 @@
 
 #include "client/core/call.h"
 #include "client/reads/counted_read.h"
+#include "client/reads/counts.h"
 
 namespace leasehold::client {
 

@@ -2,8 +2,11 @@
 #include <cstdlib>
 
 #include "base/error.h"
+#include "client/core/janitor.h"
 #include "client/core/stopwatch.h"
+#include "client/process.h"
 #include "client/reads/read.h"
+#include "client/reads/shown_tokens.h"
 #include "client/reads/value_buffer.h"
 #include "rpc/shared_segments.h"
 
@@ -113,7 +116,7 @@ Result<std::string> Lease::read() const {
 
 Result<View> Lease::view() const {
   LH_TRY(holding_->check(boot_time()));
-  if (!holding_->core.janitor.running())
+  if (!holding_->core.part<client::Janitor>().running())
     return Error{Errc::kUnavailable, "the thread that would renew a view cannot be started"};
   holding_->begin_view();
   auto view = std::make_shared<client::ViewState>(holding_);
@@ -208,7 +211,8 @@ bool Client::release(std::string_view token) const {
   uint64_t incarnation = 0;
   if (!wire::decode(token, release.token)) return true;
   wire::Decoder{token}(incarnation);
-  if (const std::shared_ptr<Holding> own = core.shown_tokens.holding_of(release.token)) {
+  if (const std::shared_ptr<Holding> own =
+          core.part<client::ShownTokens>().holding_of(release.token)) {
     own->count();
     if (own->outcome() != ReadOutcome::kNone) return is_in_time(own.get());
   }

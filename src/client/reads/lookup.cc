@@ -7,7 +7,10 @@
 #include "base/prefetch.h"
 #include "base/recycler.h"
 #include "client/mirrors/mirror.h"
+#include "client/reads/counts.h"
+#include "client/reads/damaged_copies.h"
 #include "client/reads/own_reads.h"
+#include "client/reads/read_patterns.h"
 
 namespace leasehold::client {
 namespace {
@@ -80,7 +83,7 @@ class Lookups final : public Conversation {
         way.tail == Routes::Way::kNone || call_.gave_up())
       return false;
     Core& core = call_.core();
-    const ReadPattern pattern = core.read_patterns.guess(keys_[item.index]);
+    const ReadPattern pattern = core.part<ReadPatterns>().guess(keys_[item.index]);
     const auto is_sound = [&](uint16_t member) {
       return merit_of(routes, member, item, kSound) == kSound;
     };
@@ -117,12 +120,12 @@ class Lookups final : public Conversation {
     const bool only_head = std::exchange(item.at_head, false);
     const ReadPattern pattern = want_ == Want::kPresence
                                     ? ReadPattern::kHeavy
-                                    : call_.core().read_patterns.guess(keys_[item.index]);
+                                    : call_.core().part<ReadPatterns>().guess(keys_[item.index]);
     Merit best = kUnusable;
     int candidates = 0;
     int sound = 0;
     item.head_is_damaged =
-        copies > 0 && call_.core().damaged_copies.contains(
+        copies > 0 && call_.core().part<DamagedCopies>().contains(
                           item.hash, routes.endpoints[partition.chain[0].member]->id());
     asked_[i].copies = static_cast<uint32_t>((uint64_t{1} << copies) - 1);
     item.conceding = item.lacking != 0;
@@ -172,7 +175,7 @@ class Lookups final : public Conversation {
 
   Merit merit_of(const Routes& routes, size_t member, const Found& item, Merit of_place) const {
     const Endpoint& node = *routes.endpoints[member];
-    if (call_.core().damaged_copies.contains(item.hash, node.id())) return kDamaged;
+    if (call_.core().part<DamagedCopies>().contains(item.hash, node.id())) return kDamaged;
     if (node.suspect(asked_at_)) return kSuspect;
     if (item.turn == 0 && want_ == Want::kNearLease && routes.on_this_host[member])
       return kWorthAWait;
@@ -237,13 +240,13 @@ class Lookups final : public Conversation {
     holding.key_hash = item.hash;
     if (item.carried.empty() && worth_mirroring(holding)) holding.key = key;
     if (holding.grant.counted) holding.count_under(key);
-    call_.core().read_patterns.note(key, pattern_of(holding.grant));
+    call_.core().part<ReadPatterns>().note(key, pattern_of(holding.grant));
     item.carried = values_ != nullptr ? values_->keep(item.carried) : Bytes();
   }
 
   // The first way to the head needs no pause. A node that the map wrongly has as the head does.
   void on_ask_head(Found& item, const Reply& reply) {
-    call_.core().read_patterns.note(keys_[item.index], ReadPattern::kCounted);
+    call_.core().part<ReadPatterns>().note(keys_[item.index], ReadPattern::kCounted);
     item.at_head = !item.head_is_damaged;
     if (std::exchange(item.lacking, 0) == 0 && item.asked != 0) return;
     call_.note(reply.error());
@@ -311,7 +314,7 @@ void await_own_counts(Call& call, std::span<Found> items) {
   if (settled.ok()) return;
   call.progressed(boot_time());
   for (Found& item : items) {
-    if (!call.core().counts.has_any_for(item.hash)) continue;
+    if (!call.core().part<Counts>().has_any_for(item.hash)) continue;
     item.error = settled.error();
     item.done = true;
   }
@@ -350,7 +353,7 @@ void look_up(Call& call, Keys keys, std::span<Found> items, Want want, CarriedVa
     item.done = item.error.has_value();
     any |= !item.done;
   }
-  if (!call.core().counts.empty()) await_own_counts(call, items);
+  if (!call.core().part<Counts>().empty()) await_own_counts(call, items);
   Lookups lookups(call, keys, items, want, values);
   Result<> going;
   while (any && going.ok()) {

@@ -3,8 +3,10 @@
 #include <bitset>
 
 #include "base/error.h"
+#include "client/core/janitor.h"
 #include "client/core/round.h"
 #include "client/core/stopwatch.h"
+#include "client/reads/counts.h"
 
 namespace leasehold::client {
 namespace {
@@ -19,7 +21,7 @@ constexpr Duration kTryInOutage = 100ms;
 class Attempts final : public Conversation {
  public:
   Attempts(Call& call, const Routes& routes, const Counts::Tickets& tickets)
-      : call_(call), counts_(call.core().counts), routes_(routes), tickets_(tickets) {}
+      : call_(call), counts_(call.core().part<Counts>()), routes_(routes), tickets_(tickets) {}
 
   void run() {
     for (size_t next = 0; next < tickets_.size();) {
@@ -69,8 +71,8 @@ class Attempts final : public Conversation {
 Result<> deliver(Call& call, Counts::Tickets tickets, Time give_up_at) {
   Core& core = call.core();
   for (bool is_first = true;; is_first = false) {
-    if (!is_first && boot_time() >= give_up_at) core.counts.give_up_refused(tickets);
-    std::erase_if(tickets, [&](Counts::Ticket each) { return !core.counts.hash_of(each); });
+    if (!is_first && boot_time() >= give_up_at) core.part<Counts>().give_up_refused(tickets);
+    std::erase_if(tickets, [&](Counts::Ticket each) { return !core.part<Counts>().hash_of(each); });
     if (tickets.empty()) return {};
     if (!is_first) LH_TRY(call.pause());
     const Result<std::shared_ptr<const Routes>> routes = core.router.routes(call);
@@ -84,11 +86,11 @@ Result<> deliver(Call& call, Counts::Tickets tickets, Time give_up_at) {
 // case its process has been paused meanwhile.
 void deliver_new_counts(Core& core, const Counts::Tickets& tickets) {
   const Duration timeout = core.options.timeout;
-  const bool is_get = core.counts.any_is_a_gets(tickets);
+  const bool is_get = core.part<Counts>().any_is_a_gets(tickets);
   Call call = Call::uninterrupted(
       core, is_get ? std::max(timeout + kTimeToAsk, kOutlastsAFailover) : timeout);
   Stopwatch watch(call, "count", "", tickets.size());
-  if (!is_get && core.counts.expired_in_outage(tickets, call.started())) {
+  if (!is_get && core.part<Counts>().expired_in_outage(tickets, call.started())) {
     Call brief = call.briefly(kTryInOutage);
     return Attempts(brief, *core.router.current(), tickets).run();
   }
@@ -96,9 +98,9 @@ void deliver_new_counts(Core& core, const Counts::Tickets& tickets) {
   if (is_get) {
     Call last = Call::uninterrupted(core, kTimeToAsk);
     if (deliver(last, tickets, Time(0)).ok()) return;
-    core.counts.give_up_refused(tickets);
+    core.part<Counts>().give_up_refused(tickets);
   }
-  core.counts.note_outage(tickets, boot_time());
+  core.part<Counts>().note_outage(tickets, boot_time());
 }
 
 }  // namespace
@@ -106,24 +108,35 @@ void deliver_new_counts(Core& core, const Counts::Tickets& tickets) {
 void await_counts(Core& core, const Counts::Tickets& tickets) {
   if (tickets.empty()) return;
   around_awaiting_counts([&] { deliver_new_counts(core, tickets); });
-  if (core.inherited() || core.counts.empty()) return;
-  core.counts.put_back(tickets);
-  core.janitor.look_later();
+  if (core.inherited() || core.part<Counts>().empty()) return;
+  core.part<Counts>().put_back(tickets);
+  core.part<Janitor>().look_later();
 }
 
 Result<> deliver_counts(Call& call, Counts::Tickets tickets) {
   return deliver(call, std::move(tickets), kNever);
 }
 
+void resend_counts(Core& core, rpc::Executor& executor) {
+  for (Counts::Tickets& overdue : core.part<Counts>().take_overdue()) {
+    executor.start([&core, tickets = std::move(overdue)] {
+      Call call = Call::following_the_map(core, kLongestChore);
+      if (!deliver_counts(call, tickets).ok()) core.part<Counts>().put_back(tickets);
+      core.part<Janitor>().look_later();
+    });
+  }
+}
+
 void deliver_last_counts(Core& core) {
-  if (core.counts.empty()) return;
+  if (core.part<Counts>().empty()) return;
   for (Endpoint* node : core.router.endpoints()) node->tidy(boot_time());  // It reads the answers.
   Call call = Call::following_the_map(core, std::min(kOutlastsAFailover, core.options.timeout));
-  (void)deliver_counts(call, core.counts.find([](std::string_view, uint64_t) { return true; }));
+  (void)deliver_counts(call,
+                       core.part<Counts>().find([](std::string_view, uint64_t) { return true; }));
 }
 
 Result<> settle_own_reads(Call& call, std::span<const uint64_t> hashes) {
-  const Counts& counts = call.core().counts;
+  const Counts& counts = call.core().part<Counts>();
   absl::flat_hash_set<uint64_t> owed;
   for (const uint64_t hash : hashes) {
     if (counts.has_any_for(hash)) owed.insert(hash);

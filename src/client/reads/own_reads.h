@@ -6,6 +6,7 @@
 #pragma once
 
 #include "client/core/call.h"
+#include "client/reads/counts.h"
 
 namespace leasehold::client {
 
@@ -17,7 +18,9 @@ inline void (*around_awaiting_counts)(absl::FunctionRef<void()>) =
 
 // Sends them until each is answered, or the call ends.
 Result<> deliver_counts(Call& call, Counts::Tickets tickets);
-// The same for all counts, as the client closes.
+// Starts a task for each batch of counts whose answers are overdue.
+void resend_counts(Core& core, rpc::Executor& executor);
+// Delivers all counts, as the client closes.
 void deliver_last_counts(Core& core);
 // The same for all the counts of those keys, which costs little if they have none. If it fails,
 // Counts::has_any_for() tells which keys are affected.

@@ -5,6 +5,7 @@
 #include "client/core/drive.h"
 #include "client/core/stopwatch.h"
 #include "client/mirrors/mirror.h"
+#include "client/reads/damaged_copies.h"
 #include "fetch/transfer.h"
 
 namespace leasehold::client {
@@ -35,7 +36,7 @@ Result<> result_of(Verdict verdict, const Holding& holding) {
     return fail(Errc::kLeaseInvalid, "the lease's node, {}, has stopped or restarted", node);
   if (verdict == Verdict::kReused)
     return fail(Errc::kLeaseInvalid, "the lease has ended, and its memory was freed");
-  holding.core.damaged_copies.note(holding.key_hash, holding.endpoint.id());
+  holding.core.part<DamagedCopies>().note(holding.key_hash, holding.endpoint.id());
   return fail(Errc::kLeaseInvalid, "the bytes on {} do not match their checksum", node);
 }
 

@@ -1,9 +1,32 @@
 #include "client/writes/abandoned_writes.h"
 
+#include "client/core/janitor.h"
+#include "client/core/questions.h"
+
 namespace leasehold::client {
 namespace {
 
 constexpr Duration kBetweenFences = 10s;
+
+// One attempt at each.
+void fence(Core& core, std::span<const AbandonedWrites::Write> writes) {
+  Call call = Call::in_background(core, kLongestChore);
+  const std::shared_ptr<const Routes> routes = core.router.current();
+  Questions<wire::Recall> fences(call);
+  std::vector<const AbandonedWrites::Write*> asked;
+  for (const AbandonedWrites::Write& write : writes) {
+    const PartitionId partition = routes->map.partition_of(hash_key(write.key));
+    Endpoint* const head = routes->head_of(partition);
+    if (head == nullptr) continue;
+    fences.add(*head, write.sent.fence(write.key, routes->partition(partition).term, *head),
+               kNever);
+    asked.push_back(&write);
+  }
+  const auto answers = fences.ask();
+  for (size_t i = 0; i < asked.size(); ++i) {
+    if (answers[i].ok()) core.part<AbandonedWrites>().note_fenced(asked[i]->key, asked[i]->sent.id);
+  }
+}
 
 }  // namespace
 
@@ -50,6 +73,15 @@ void AbandonedWrites::note_fenced(std::string_view key, uint64_t id) {
   std::erase_if(found->second.sent, [id](const SentWrite& each) { return each.id == id; });
   if (found->second.sent.empty()) by_key_.erase(found);
   keys_ = by_key_.size();
+}
+
+void fence_old_writes(Core& core, rpc::Executor& executor) {
+  std::vector<AbandonedWrites::Write> old = core.part<AbandonedWrites>().take_old(boot_time());
+  if (old.empty()) return;
+  executor.start([&core, writes = std::move(old)] {
+    for (size_t first = 0; first < writes.size(); first += kWindow)
+      fence(core, std::span(writes).subspan(first, std::min(kWindow, writes.size() - first)));
+  });
 }
 
 }  // namespace leasehold::client

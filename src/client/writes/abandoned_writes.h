@@ -14,6 +14,7 @@
 #include "base/clock.h"
 #include "base/mutex.h"
 #include "rpc/endpoint.h"
+#include "rpc/executor.h"
 
 namespace leasehold::client {
 
@@ -55,5 +56,10 @@ class AbandonedWrites {
   Time looked_at_ ABSL_GUARDED_BY(mutex_){0};
   std::atomic<size_t> keys_{0};
 };
+
+class Core;
+
+// Starts a task that fences off the writes that have grown old, if there are any.
+void fence_old_writes(Core& core, rpc::Executor& executor);
 
 }  // namespace leasehold::client

@@ -3,6 +3,8 @@
 #include <system_error>
 
 #include "base/probe.h"
+#include "client/placement/placement.h"
+#include "client/writes/abandoned_writes.h"
 #include "client/writes/write.h"
 
 namespace leasehold::client {
@@ -23,7 +25,7 @@ void Leftovers::add(std::vector<Leftover> leftovers) {
   if (leftovers.empty() || core_.inherited()) return;
   const Time now = boot_time();
   for (const Leftover& each : leftovers) {
-    if (each.put) core_.abandoned_writes.add(each.key, *each.put, kNever, now);
+    if (each.put) core_.part<AbandonedWrites>().add(each.key, *each.put, kNever, now);
   }
   const Lock lock(mutex_);
   std::ranges::move(leftovers, std::back_inserter(waiting_));
@@ -73,11 +75,11 @@ bool Leftovers::remove_all(Call& call) {
   for (size_t i = 0; i < taken.size(); ++i) {
     if (results[i].ok()) {
       if (*results[i]) LH_PROBE("placed.leftover_removed");
-      if (!taken[i].avoided.empty()) core_.placement.avoided.remove(taken[i].avoided);
+      if (!taken[i].avoided.empty()) core_.part<Placement>().avoided.remove(taken[i].avoided);
     } else if (may_yet_succeed(results[i].error())) {
       left.push_back(std::move(taken[i]));
     } else if (const std::optional<SentWrite>& put = taken[i].put) {
-      core_.abandoned_writes.note_fenced(taken[i].key, put->id);
+      core_.part<AbandonedWrites>().note_fenced(taken[i].key, put->id);
     }
   }
   const Lock lock(mutex_);

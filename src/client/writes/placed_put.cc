@@ -4,6 +4,8 @@
 #include "client/core/round.h"
 #include "client/core/stopwatch.h"
 #include "client/placement/chooser.h"
+#include "client/placement/placement.h"
+#include "client/writes/leftovers.h"
 #include "client/writes/write.h"
 
 namespace leasehold::client {
@@ -33,7 +35,10 @@ bool met_silence(const Attempted& attempted) {
 class PlacedPut {
  public:
   PlacedPut(Call& call, std::string_view prefix, const PlaceOptions& options)
-      : call_(call), placement_(call.core().placement), prefix_(prefix), options_(options) {}
+      : call_(call),
+        placement_(call.core().part<Placement>()),
+        prefix_(prefix),
+        options_(options) {}
 
   // At most kWindow values. An error is that of those that were left.
   Result<> put(std::span<const PutValue> values, std::span<Result<std::string>> keys) {
@@ -96,7 +101,7 @@ class PlacedPut {
     Trouble trouble = settle(attempt, send(attempt, *chains));
     if (left_.size() < before) note_progress();
     if (!trouble.refused && !trouble.failed && !trouble.final) return {};
-    call_.core().leftovers.add(std::move(trouble.leftovers));
+    call_.core().part<Leftovers>().add(std::move(trouble.leftovers));
     return recover(attempt, trouble);
   }
 
@@ -291,7 +296,7 @@ void discard_placed(Core& core, std::span<Result<std::string>> keys) {
   for (Result<std::string>& key : keys) {
     if (key.ok()) leftovers.push_back({std::move(*key)});
   }
-  core.leftovers.add(std::move(leftovers));
+  core.part<Leftovers>().add(std::move(leftovers));
 }
 
 }  // namespace leasehold::client

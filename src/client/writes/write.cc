@@ -6,12 +6,15 @@
 #include "base/error.h"
 #include "base/prefetch.h"
 
+#include "client/core/helpers.h"
 #include "client/core/questions.h"
 #include "client/core/stopwatch.h"
 #include "client/reads/lookup.h"
+#include "client/writes/abandoned_writes.h"
 #include "client/writes/floors.h"
 #include "client/writes/recall.h"
 #include "client/writes/reservations.h"
+#include "client/writes/task_writes.h"
 #include "wire/queue_messages.h"
 
 namespace leasehold::client {
@@ -347,13 +350,13 @@ class Writes final : public Conversation {
   }
 
   void abandon(size_t i) {
-    call_.core().abandoned_writes.add(items_[i].key, states_[i].sent(),
-                                      call_.deadline() + kTakenPastDeadline, boot_time());
+    call_.core().part<AbandonedWrites>().add(items_[i].key, states_[i].sent(),
+                                             call_.deadline() + kTakenPastDeadline, boot_time());
   }
 
   // Gives, in order, the items that may not be sent yet.
   std::vector<size_t> fence_abandoned(const Routes& routes) {
-    AbandonedWrites& abandoned = call_.core().abandoned_writes;
+    AbandonedWrites& abandoned = call_.core().part<AbandonedWrites>();
     if (abandoned.empty()) return {};
     Questions<wire::Recall> fences(call_);
     std::vector<std::pair<size_t, uint64_t>> asked;
@@ -610,12 +613,13 @@ std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<cons
                            : kind == WriteKind::kRemove ? "remove"
                                                         : "done";
   Stopwatch watch(call, verb, items.empty() ? "" : items[0].key, items.size());
-  core.task_writes.await_interrupted(items);
-  const TaskWrites::Listed listed(core.task_writes, items);
+  core.part<TaskWrites>().await_interrupted(items);
+  const TaskWrites::Listed listed(core.part<TaskWrites>(), items);
   // A later write may have looked already. A finish, or a helper's remove, cleans up keys that no
   // such write has.
   const bool cleans_up = kind == WriteKind::kFinish ||
-                         (kind == WriteKind::kRemove && rpc::this_thread.executor == &core.helpers);
+                         (kind == WriteKind::kRemove &&
+                          rpc::this_thread.executor == &core.part<HelperThreads>().helpers);
   if (!cleans_up && rpc::is_cancelled() && call.interrupted(call.started()))
     return {items.size(), Error{Errc::kInterrupted, "interrupted"}};
   write_windows(call, kind, items, results, reading, deliveries, new_id, may_send);

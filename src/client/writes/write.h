@@ -6,6 +6,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "client/core/call.h"
+#include "client/writes/abandoned_writes.h"
 #include "wire/deliveries.h"
 
 namespace leasehold::client {

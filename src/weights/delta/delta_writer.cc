@@ -1,7 +1,7 @@
 #include "weights/delta/delta_writer.h"
 
 #include "base/error.h"
-#include "client/core/internals.h"
+#include "client/internals.h"
 #include "weights/delta/bases.h"
 #include "weights/delta/workers.h"
 #include "weights/ordered_puts.h"

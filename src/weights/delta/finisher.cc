@@ -4,7 +4,7 @@
 
 #include "base/error.h"
 #include "client/core/helpers.h"
-#include "client/core/internals.h"
+#include "client/internals.h"
 
 namespace leasehold::weights::delta {
 namespace {
@@ -55,7 +55,8 @@ Finisher::~Finisher() {
 }
 
 Result<> Finisher::start(std::shared_ptr<StreamWriter> writer) try {
-  LH_TRY(client::Internals::core(writer->client())->helpers.prepare());
+  LH_TRY(
+      client::Internals::core(writer->client())->part<client::HelperThreads>().helpers.prepare());
   keeper_->is_wanted = false;
   exchange(std::make_unique<Run>(std::move(writer)));
   return {};

@@ -7,7 +7,7 @@
 
 #include "base/error.h"
 #include "client/core/helpers.h"
-#include "client/core/internals.h"
+#include "client/internals.h"
 
 namespace leasehold::weights {
 namespace {

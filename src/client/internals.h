@@ -1,6 +1,7 @@
 // What lies behind the public classes, for the layers that are built on the client.
 #pragma once
 
+#include "client/process.h"
 #include "client/reads/holding.h"
 
 namespace leasehold::client {

@@ -1,6 +1,7 @@
 #include "base/error.h"
 #include "client/core/stopwatch.h"
 #include "client/mirrors/mirror.h"
+#include "client/process.h"
 #include "wire/runs.h"
 
 namespace leasehold {
