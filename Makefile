@@ -168,6 +168,7 @@ sim: test-packages cli ## Run SEEDS seeded simulations, about 5 core-hours by de
 	build/tests/sim/simulate --seeds $(SEEDS) --jobs $(JOBS) --require-probes --etcd-losses
 	build/tests/sim/simulate --seeds $(SEEDS) --jobs $(JOBS) --require-probes --hosts
 	build/tests/sim/simulate --seeds $(SEEDS) --jobs $(JOBS) --require-probes --racks
+	build/tests/sim/simulate --seeds $(SEEDS) --jobs $(JOBS) --require-probes --readers
 
 mutants: test-packages ## Plant bugs one at a time, and see that a test catches each
 	python3 tests/mutants/run.py --jobs $(JOBS)

@@ -295,6 +295,14 @@ TEST_F(ReadCounts, ACountIsNotTooLateUntilTheLastReadHasReachedTheNextCopy) {
   EXPECT_TRUE(is_freed(token));
 }
 
+TEST_F(ReadCounts, ALookupWaitsOnceTheCountsInLineWillUseTheObjectUp) {
+  store_as_head({.reads = 3});
+  for (int i = 0; i < 3; ++i) begin(count_of(lease()));
+  EXPECT_EQ(look_up(), Status::kBusy);
+  for (int i = 0; i < 3; ++i) next_copy_answers(Status::kOk);
+  EXPECT_EQ(look_up(), Status::kAbsent);
+}
+
 TEST_F(ReadCounts, ANewHeadGrantsAtOnceAndTheOldHeadsReaderIsThenTooLate) {
   store_as_last_copy({.reads = 1});
   take_over();

@@ -136,6 +136,8 @@ bool take_count(const Locked& at, const Key& key, Object object, const lease::To
     } else if (ends) {
       owe_ended_leases(at, key.text, count.version, 1, now + counting.hold);
     }
+  } else if (object) {
+    at.shard.release(object, token.sequence);  // Its last window may just have ended.
   }
   submit(at, {.op = {.kind = Kind::kCount,
                      .id = count.id,

@@ -36,6 +36,20 @@ bool store_what_fits(const Locked& at, Object object, const Tally& tally, Durati
   return store_tally(at, object, shorter, hold);
 }
 
+// Whether the counts that wait for their turn will use it up. A new reader could only be too late,
+// or be left in doubt with them if the chain has failed.
+bool has_its_counts(const Locked& at, const Key& key, Object object) {
+  const Pending* pending = at.pending_for(key);
+  if (pending == nullptr || pending->behind.size() < reads_left(object))
+    return reads_left(object) == 0;
+  const auto is_its_read = [&](const Upload& each) {
+    const Counting& count = each.op.counting;
+    return count.of == object.version() && count.verified > 0 && !count.heard;
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(pending->behind, is_its_read),
+                                reads_left(object));
+}
+
 // A lease that was spent has been given back. It adds neither a read nor a caller.
 bool takes_back(const Operation& count) {
   return count.id != 0 && count.counting.verified == 0 && count.counting.callers == 0;
@@ -135,13 +149,13 @@ Verdict count_at_follower(const Locked& at, Pending& pending) {
 }  // namespace
 
 // The head is the copy that can judge a count even after the value has been replaced.
-Verdict refuse_grant(const Locked& at, Object object, const wire::Search& search) {
+Verdict refuse_grant(const Locked& at, const Key& key, Object object, const wire::Search& search) {
   const Role& role = at.role();
   if (!role.is_head() && !search.head_is_damaged) return Status::kAskHead;
   if (role.is_head() ? !takes_counts(at) : !role.enough_copies) return Status::kBusy;
-  if (reads_left(object) > 0) return std::nullopt;
-  owe_reads(at, object.key(), object.version(), 0);  // An earlier release noted its last read.
-  return Status::kBusy;
+  if (reads_left(object) == 0)
+    owe_reads(at, key.text, object.version(), 0);  // An earlier release noted its last read.
+  return has_its_counts(at, key, object) ? Verdict(Status::kBusy) : std::nullopt;
 }
 
 Version floor_for_counts(const Locked& at) {

@@ -12,7 +12,8 @@
 namespace leasehold::replication {
 
 // Gives the refusal, if this copy may not grant a lease on that `reads` object now.
-Verdict refuse_grant(const Locked& at, store::Object object, const wire::Search& search);
+Verdict refuse_grant(const Locked& at, const Key& key, store::Object object,
+                     const wire::Search& search);
 // Any count that is taken from now on has a higher version.
 Version floor_for_counts(const Locked& at);
 bool takes_counts(const Locked& at);

@@ -38,6 +38,7 @@ if(NOT LEASEHOLD_SANITIZE)
   add_test(NAME simulation_of_moves COMMAND simulate --seeds 500 --moves --require-probes)
   add_test(NAME simulation_of_hosts COMMAND simulate --seeds 500 --hosts --require-probes)
   add_test(NAME simulation_of_racks COMMAND simulate --seeds 500 --racks --require-probes)
+  add_test(NAME simulation_of_readers COMMAND simulate --seeds 300 --readers --require-probes)
   add_test(NAME simulation_of_damage COMMAND simulate --seeds 500 --damage --require-probes)
   add_test(NAME simulation_of_etcd_losses
            COMMAND simulate --seeds 500 --etcd-losses --require-probes)

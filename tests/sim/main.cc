@@ -90,6 +90,8 @@ constexpr std::array kMoveProbes{"chain.fill_outlasted_its_repair", "control.don
 constexpr std::array kHostProbes{"control.stand_ins_merged", "sim.host_lost_within_budget"};
 constexpr std::array kRackProbes{"control.regrouped", "sim.host_lost_within_budget"};
 constexpr std::array kEtcdProbes{"control.map_put_back"};
+constexpr std::array kReaderProbes{"counts.beyond_the_log", "counts.found_in_the_log",
+                                   "counts.read_of_a_replaced_value", "counts.too_late"};
 constexpr std::array kDamageProbes{"control.damaged_copy_returned"};
 constexpr std::array kLargePutProbes{"session.pieces_missing", "session.put_of_pieces"};
 constexpr std::array kQueueProbes{
@@ -125,6 +127,7 @@ struct Options {
   bool racks = false;
   bool etcd_losses = false;
   bool damage = false;
+  bool readers = false;
   bool queues = false;
   bool parts = false;
   bool placed = false;
@@ -144,6 +147,7 @@ Verdict run(const Options& options, uint64_t seed) {
   if (options.racks) return run_racks_seed(seed, options.trace);
   if (options.hosts) return run_hosts_seed(seed, options.trace);
   if (options.etcd_losses) return run_etcd_seed(seed, options.trace);
+  if (options.readers) return run_readers_seed(seed, options.trace);
   if (options.damage) return run_damage_seed(seed, options.trace);
   if (options.moves) return run_moves_seed(seed, options.trace);
   if (options.merges) return run_merge_seed(seed, options.trace);
@@ -190,6 +194,7 @@ int simulate(const Options& options) {
                           : options.racks       ? Names(kRackProbes)
                           : options.hosts       ? Names(kHostProbes)
                           : options.etcd_losses ? Names(kEtcdProbes)
+                          : options.readers     ? Names(kReaderProbes)
                           : options.damage      ? Names(kDamageProbes)
                           : options.large_puts  ? Names(kLargePutProbes)
                                                 : Names(kRequiredProbes)) {
@@ -218,6 +223,7 @@ int main(int argc, char** argv) {
   app.add_flag("--racks", options.racks, "Run replica sets in racks, and lose whole racks");
   app.add_flag("--hosts", options.hosts, "Run several nodes on each host, and lose them together");
   app.add_flag("--etcd-losses", options.etcd_losses, "Have etcd lose its data again and again");
+  app.add_flag("--readers", options.readers, "Have readers compete for objects with reads");
   app.add_flag("--damage", options.damage, "Have nodes restart with damaged slots");
   app.add_flag("--queues", options.queues, "Run a work queue, in place of calls on keys");
   app.add_flag("--saves", options.saves, "Load, remove and save one prefix");

@@ -91,7 +91,7 @@ class Run {
     if (setting_.prefix_percent > 0 && world_.percent(setting_.prefix_percent)) {
       user.remove_prefix(keys[0].substr(0, world_.below(4)));
     } else if (world_.percent(gets_percent)) {
-      world_.percent(30) ? user.get(keys) : user.lease(keys);
+      world_.percent(setting_.whole_gets_percent) ? user.get(keys) : user.lease(keys);
     } else if (world_.percent(setting_.remove_percent)) {
       user.remove(keys[0]);
     } else {
@@ -105,7 +105,7 @@ class Run {
   Put draw_put(const std::string& key) {
     PutOptions put{.if_absent = world_.percent(setting_.if_absent_percent)};
     if (world_.percent(setting_.kept_percent)) {
-      put.retention.keep = world_.percent(55);
+      put.retention.keep = world_.percent(setting_.keep_percent);
       if (!put.retention.keep || world_.percent(10)) put.retention.reads = 1 + world_.below(3);
     }
     if (world_.percent(10)) put.retention.ttl = 1ms + world_.up_to(3s);
@@ -340,6 +340,21 @@ Verdict run_etcd_seed(uint64_t seed, bool tracing) {
   World world(seed, tracing);
   Setting setting(world, false);
   setting.loses_etcd = !setting.lone;
+  return Run(world, setting).judge();
+}
+
+Verdict run_readers_seed(uint64_t seed, bool tracing) {
+  World world(seed, tracing);
+  Setting setting(world, false);
+  setting.keys = world.one_of({2, 4, 16});
+  setting.clients = 5;
+  setting.think_time = world.one_of<Duration>({30ms, 100ms});
+  setting.kept_percent = 100;
+  setting.keep_percent = 0;
+  setting.whole_gets_percent = 70;
+  setting.if_absent_percent = world.one_of({12, 95});
+  setting.remove_percent = 2;
+  setting.prefix_percent = 0;
   return Run(world, setting).judge();
 }
 

@@ -24,6 +24,8 @@ Verdict run_hosts_seed(uint64_t seed, bool tracing);
 Verdict run_racks_seed(uint64_t seed, bool tracing);
 // The same, but etcd loses its data again and again.
 Verdict run_etcd_seed(uint64_t seed, bool tracing);
+// Every value has `reads`, and many readers compete for it.
+Verdict run_readers_seed(uint64_t seed, bool tracing);
 // Nodes restart on segments that have damaged slots.
 Verdict run_damage_seed(uint64_t seed, bool tracing);
 // The same cluster and faults, under a work queue.

@@ -63,8 +63,10 @@ struct Setting {
   // Many values are large enough for a client to reserve room first, and they travel in pieces.
   bool large_puts;
   size_t if_absent_percent = 12;
-  size_t nodes_per_host = 1;     // Those of one host are mostly lost together.
-  bool hosts_are_racks = false;  // Each node is then a machine of its own.
+  size_t keep_percent = 55;        // Of the kept values. The others have `reads`.
+  size_t whole_gets_percent = 30;  // Of the reads. The others take a lease.
+  size_t nodes_per_host = 1;       // Those of one host are mostly lost together.
+  bool hosts_are_racks = false;    // Each node is then a machine of its own.
   bool moves = false;  // Most faults are joins and drains, while the links between nodes lag.
   bool damages_slots = false;
   bool loses_etcd = false;       // It is emptied often, and machines are lost one at a time.

@@ -29,6 +29,8 @@ class Wiretap {
   virtual ~Wiretap() = default;
   virtual void sent(const Request& request) = 0;
   virtual void heard(const Request& request, const wire::Frame& reply) = 0;
+  // A connection has not taken all that it was given, so the rest may never be seen to leave.
+  virtual void held_back() {}
 };
 
 // Whether a write can have taken effect, going by what the nodes have said of its attempts.

@@ -148,18 +148,23 @@ void Witness::counted(const Request& request, Status status) {
   }
 }
 
-// Each count excuses one get at most.
+// Each count excuses one get at most. The earliest goes first, since a later get cannot use it.
 bool Witness::could_not_tell(const std::string& key, Version version, Time began, bool timed_out) {
+  Read* excuse = nullptr;
+  bool was_counted = false;
   for (auto& [id, read] : reads_) {
     if (read.key != key || read.version != version || read.first_sent < began) continue;
+    was_counted |= read.answer == Status::kOk || read.answer == Status::kAbsent;
     if (read.answer ? read.answer != Status::kTooOld : !timed_out || !read.doubt.remains())
       continue;
-    if (read.answer) LH_PROBE("sim.count_was_forgotten");
-    if (!read.answer) LH_PROBE("sim.count_was_never_answered");
-    read.version = 0;
-    return true;
+    if (excuse == nullptr || read.first_sent < excuse->first_sent) excuse = &read;
   }
-  return false;
+  // The client cannot tell a count that a broken connection held back from one that left.
+  if (excuse == nullptr) return timed_out && held_back_at_ >= began && !was_counted;
+  if (excuse->answer) LH_PROBE("sim.count_was_forgotten");
+  if (!excuse->answer) LH_PROBE("sim.count_was_never_answered");
+  excuse->version = 0;
+  return true;
 }
 
 void Witness::heard(const Request& request, const wire::Frame& reply) {

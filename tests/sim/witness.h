@@ -34,6 +34,7 @@ class Witness final : public Wiretap {
 
   void sent(const Request& request) override;
   void heard(const Request& request, const wire::Frame& reply) override;
+  void held_back() override { held_back_at_ = fleet_.world.now(); }
 
   std::set<wire::TokenBytes> leases;  // That are the client's to release.
 
@@ -71,6 +72,7 @@ class Witness final : public Wiretap {
   void remove_unseen(PartitionId partition);
 
   Fleet& fleet_;
+  Time held_back_at_{0};
   std::map<uint64_t, Read> reads_;     // By their counts' ids.
   std::map<uint64_t, Write> putting_;  // By value.
   std::map<std::string, Write, std::less<>> removing_;
