@@ -1,6 +1,6 @@
 # Bugs
 
-Those that are still open are in the [known issues](../../README.md#known-issues).
+Those that are still open are in the [known issues](../../docs/known-issues.md).
 
 - [A seed of the simulator did not replay](bug-a-seed-did-not-replay.md)
 - [A cancelled put on a slow link replaced a later one](bug-abandoned-write-forgotten.md)
