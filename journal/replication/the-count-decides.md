@@ -1,0 +1,73 @@
+# The count decides who has a `reads=k` object
+
+## The problem
+
+A head withheld an object while unreleased leases could use its last reads. But a lease is local to its node, and the count is replicated, so the two
+disagreed whenever the head changed. A model that reviewed the release showed both faults on real processes:
+
+| Fault | Needs | Readers too many |
+|---|---|---|
+| A reader with an old map was granted by the new head, sent its count to the old one, and released its lease at once | A drain | 49 of 5,760 objects |
+| A paused reader did not renew its place within the new head's wait of 0.5 s. Its late release gave true | A drain and a pause | 20 of 60 |
+
+Withholding had also bred its own machinery. A reader had to name its own leases, so each thread and task needed an identity. A lost grant shut others out, so nodes remembered
+grants. Batches could deadlock, so they gave objects back in the order of their hashes. Holders took placeholder leases at each new head.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Release at the granter only once the count is acknowledged | Tried by the reviewer: 0 of 3,456 for the first fault. It does nothing for the second |
+| A new head waits out the old one's leases | Not built. It adds about 250 lines, a failover then stops such gets for a whole TTL, and a reader that outlasts its lease still gets through |
+| Replicate each grant | Not built. It is a second write for each read |
+| **Grant freely, and have the count answer "counted" or "too late"** | Chosen. A get waited for its count already, so it adds no round trip |
+
+[An earlier entry](../bugs/bug-waiting-for-other-readers.md) held that a lease's holder must never see bytes and then lose them. That is the price now, with one more: readers that compete copy bytes in vain.
+The read path and the counting lost about 800 lines, net of what follows.
+
+## What made it harder than it looks
+
+**A retry must learn whether it won after the object has gone.** The tally lists its counts, but dies with the object. Logging only the last count is not enough: with `reads=2`, the first reader's answer may be lost
+and the second may free the object. So the last remove carries the ids of all the reads, and every copy writes them to its log of writes. Logging each count as it is added was rejected by reasoning. A copy that joins between
+two counts would lack the first, and a count that reached only a lost head would stay in that node's log.
+
+**A log has an end.** A head that joined after the grant, or whose log has turned over since, cannot rule an earlier attempt out by its version. That is the usual state of a reader that was paused through a drain,
+and whose first attempt goes to a dead node. So the head says how far back in *time* its log is whole, and the client compares that with the age of its first attempt.
+
+**The key may be replaced under the lease.** To call every such count late would starve a get of a key that is overwritten without pause, and would fail `read`, `remove`, `release`.
+To call it counted would let any number of holders win. The head still has the leased version, so it hands out the reads that this had left. No other node can, provided that none has been the head since the grant.
+A count that waits behind the overwrite keeps its lease until its turn, or the version would be freed first.
+
+**Three things guessed at reads, and had to go.** A refused count was noted by the node that refused it. A count said how many reads its grant had seen. A copy told the head of reads that it alone had listed.
+Each raised the tally without naming a reader, which was harmless while a count could not lose. Now that reader's own retry would find the object used up. The last of the three remains only for records of earlier releases.
+
+**A release under an open view gave true before anything had counted.** An array often outlives its `with`, so any number of readers could have had that answer. An explicit release now counts at once and keeps the lease.
+
+## A count with no answer
+
+A count that is lost, and one whose answer is lost, [look the same](a-get-waits-for-its-count.md#an-outage-that-outlasts-the-timeout). So in that one case a get cannot be exact.
+
+| A get that cannot tell | Then |
+|---|---|
+| Fails | At most k always holds, but an object may be freed that nobody had |
+| Fails if its grant was contended | Both faults, each less often |
+| Fails, and keeps the value for the client's next get | Exact only if that client asks again, and never once the log has forgotten |
+| Waits for ever | Exact, but nothing may interrupt that wait |
+| **Returns the value** | Chosen, as before. Nothing is lost, and the value may be delivered again |
+
+Only the last was built. The case is made as narrow as we could. A get whose attempts were all refused fails, and the object stays. One in doubt waits at least 10 s, whatever its `timeout`.
+Free grants do make it worse in one way: all the gets that had their grants when the outage began are in doubt, where withholding let at most k be.
+
+## What the simulator found
+
+It now checks that at most k readers are told that they have a value, and that an object is missing for its reads only if k readers had it. It excuses a get only if that client's wire shows that nothing could tell it.
+The load `--readers` has five clients compete for every value.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| Readers too many with no fault, in 2 of 300 seeds | A first design split the `timeout` in two, so that a paused client would ask again. With a `timeout` of 60 ms, neither part outlasted a round trip | The wait of at least 10 s |
+| The same after 10 s of refusals, in 1 of 600 | The end of the first part abandoned an attempt in flight, and so made the doubt | One wait. Refused counts are given up between attempts |
+| A lost read, in 1 of 200 with `--damage` | A count made its object evictable, and was unanswered when it was evicted. Its retry was too late | An eviction logs the reads too |
+| Over ten gets returned one `reads=3` value | A cut held the counts up, the head went on granting, and then all nodes were killed for 10 s | A lookup waits once the counts in line will use the object up |
+
+A task's interruption also ended the wait for a count, which would have returned the value unconfirmed. That was found by reading.
