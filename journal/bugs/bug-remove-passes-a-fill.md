@@ -41,6 +41,7 @@ Each thread has up to three links to a peer, so even two live frames keep no ord
 | A range tombstone and a value of a merge | The head applies the range to values that come before it and after it |
 | Checks and comparisons | They name a version, and an answer acts only on that version in that term |
 | Notices and hints | They name a version or a term, or only ask for work |
+| A queue's letters, and its items' puts and fills | It does matter: see below |
 
 That found one more fault, which no run has shown. Two threads whose links broke at once could store the peer's link number out of order. The peer would then refuse every write until the next break or term.
 The number now only rises. It has no test, since it needs a race of a few instructions.
@@ -57,5 +58,14 @@ It had two links, but both as quick, so a handover was seldom called off and a f
 
 Clients see the harm in few runs, since the next put of the key hides it. So `CrossingOracle` checks the rule itself, on what a node sends. It also passes 500 to 1,500 seeds of each other load with faults.
 Eight of the 15 said "evicted with room to spare", which looked like another bug. In the one that was traced, the joiner had dropped the returned key when a reader conceded a miss.
+
+**The other two findings were this bug.** With the old rule put back, and no oracle:
+
+| Load, under moves | Old rule | New rule |
+|---|---|---|
+| Only `reads=` objects and no removes, 800 seeds | One outlived its last read, and one other came back | None |
+| A queue, 1,200 seeds | 37 failed, 16 as "done twice" | 6 failed, one of them so |
+
+The six were [two more bugs](bug-queue-run-confirms-a-put-on-its-way.md), in what heads tell their copies of a queue.
 
 **Tests.** `Crossings.*` in `src/cluster`, of which three fail without the fix, and `simulation_of_moves`. [The rig for moves](../testing/moves-under-load.md) shows it on real nodes.

@@ -1,4 +1,4 @@
-// What the timer visits, on one scripted node.
+// What the timer visits, and what the queues are told, on one scripted node.
 #include "cluster/test_node.h"
 
 namespace leasehold::cluster {
@@ -29,6 +29,19 @@ TEST_F(Timer, LeavesAloneALayerThatCannotBeSwept) {
   adopt(with_old_copy(2, {in_sync(2), in_sync(0)}));
   adopt({.term = 3, .dormant = {{in_sync(2), in_sync(0)}}});
   EXPECT_FALSE(visits_a_partition());
+}
+
+TEST_F(OneNode, VersionsAreSettledOnlyOnTheHeadAndBelowItsPutsInFlight) {
+  const auto first_unsettled = [&] { return engine_.replica.first_unsettled()[key_.partition()]; };
+  adopt({1, {in_sync(0), in_sync(1)}});
+  write({});
+  const Version on_its_way = sent_.version;
+  ASSERT_EQ(put_another_key(), Status::kOk);
+  EXPECT_EQ(first_unsettled(), on_its_way);
+  adopt({2, {in_sync(0)}});
+  EXPECT_GT(first_unsettled(), sent_.version);
+  adopt({3, {in_sync(1), in_sync(0)}});
+  EXPECT_EQ(first_unsettled(), 0);
 }
 
 }  // namespace

@@ -269,6 +269,11 @@ void Registry::save(std::string_view queue, ItemId id, const store::Shard& shard
     save_record(shard.holder_of(item->slot, item->stamp), *item, shard.now());
 }
 
+void Registry::note_settled(SettledVersions settled) {
+  const Lock lock(mutex_);
+  settled_ = std::move(settled);
+}
+
 Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration lease_time) {
   const Lock lock(mutex_);
   const Time now = clock_.now();
@@ -354,7 +359,8 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
 void Registry::follow(const Heads::Change& change, std::string_view name, Queue& queue,
                       Time leases_end, Time now) {
   if (change.was.self) {
-    std::vector<wire::Passed> passed = queue.backlog.resign(change.partition, now, change.was.term);
+    std::vector<wire::Passed> passed =
+        settled_.bound(queue.backlog.resign(change.partition, now, change.was.term));
     for (wire::Passed& each : passed) each.confirmed &= change.was.whole;
     if (change.now.up && !change.now.self)
       outbox_.add(change.now.node, name, passed, now, queue.limit);
@@ -371,7 +377,7 @@ void Registry::follow(const Heads::Change& change, std::string_view name, Queue&
 }
 
 void Registry::tell_copies(std::string_view name, Queue& queue, Time now) {
-  for (wire::Passed& news : queue.backlog.take_news(now)) {
+  for (wire::Passed& news : settled_.bound(queue.backlog.take_news(now))) {
     const PartitionId partition = news.lease.item.partition;
     news.term = heads_.of(partition).term;
     news.confirmed &= heads_.of(partition).whole;  // A run may span items that it lacks.

@@ -11,6 +11,7 @@
 #include "queue/outbox.h"
 #include "queue/quota.h"
 #include "queue/saved_limits.h"
+#include "queue/settled_versions.h"
 #include "queue/succession.h"
 
 namespace leasehold::queue {
@@ -72,6 +73,7 @@ class Registry {
   void save(std::string_view queue, ItemId id, const store::Shard& shard);
   // Gives the heads by that map.
   Heads adopt(const PartitionMap& map, const Member& self, Duration lease_time);
+  void note_settled(SettledVersions settled);
   wire::Heard inherit(const wire::Handover& handover);
   void on_handover_reply(uint32_t id, wire::Heard heard);
   void tick();
@@ -130,6 +132,7 @@ class Registry {
   bool has_map_ ABSL_GUARDED_BY(mutex_) = false;  // Until then, items come from the segment.
   std::map<std::string, Queue, std::less<>> queues_ ABSL_GUARDED_BY(mutex_);
   JobOf job_of_ ABSL_GUARDED_BY(mutex_);
+  SettledVersions settled_ ABSL_GUARDED_BY(mutex_);
   Heads heads_ ABSL_GUARDED_BY(mutex_);
   Copies copies_ ABSL_GUARDED_BY(mutex_);
   std::optional<LooseCounts> loose_counts_ ABSL_GUARDED_BY(mutex_);

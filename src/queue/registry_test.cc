@@ -164,6 +164,25 @@ TEST_F(Handovers, AMovedItemIsRedeliveredOnlyIfACallerHasHadIt) {
   EXPECT_TRUE(is_seen_after_a_move_to(3));
 }
 
+TEST_F(Handovers, APutThatLaterOnesHavePassedIsNotTakenForConfirmed) {
+  constexpr ItemId kOnItsWay{0, 2};
+  constexpr ItemId kLater{0, 3};
+  nodes_[0].with("q", [&](Registry::Queue& queue, Time) {
+    queue.backlog.add(kLater, {});
+    for (const ItemId id : {kItem, kLater}) queue.backlog.confirm(id);
+  });
+  nodes_[1].with("q", [&](Registry::Queue& queue, Time) {
+    for (const ItemId id : {kOnItsWay, kLater}) queue.backlog.add(id, {});
+  });
+  nodes_[0].note_settled(SettledVersions(std::vector(kPartitions, kOnItsWay.version)));
+  move_to(1, {0, 1, 2, 3});
+  run(100ms, true);
+  nodes_[1].with("q", [&](Registry::Queue& queue, Time) {
+    EXPECT_TRUE(queue.backlog.find(kItem)->confirmed);
+    EXPECT_FALSE(queue.backlog.find(kOnItsWay)->confirmed);
+  });
+}
+
 TEST_F(Handovers, AFailoverSaysRedeliveredOnlyIfTheCopyMayHaveMissedADelivery) {
   set_chain({0, 1}, {0, 1, 2, 3});
   run(100ms, true);

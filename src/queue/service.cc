@@ -96,6 +96,7 @@ void Service::attach(cluster::Engine& engine) {
 }
 
 void Service::adopt(const PartitionMap& map) {
+  registry_.note_settled(SettledVersions(engine_->replica.first_unsettled()));
   const Heads heads = registry_.adopt(map, engine_->replica.self(), lease_time());
   standbys_.adopt(heads);
   receipts_.adopt(heads);

@@ -457,6 +457,23 @@ bool Replica::has_client_writes() {
   return false;
 }
 
+std::vector<Version> Replica::first_unsettled() {
+  std::vector<Version> versions(kPartitions);
+  for (uint32_t number = 0; number < store::kShards; ++number) {
+    store::Guard guard(store_);
+    guard.lock(number);
+    for (uint32_t id = number; id < kPartitions; id += store::kShards) {
+      const Partition& partition = partitions_[id];
+      if (idle_[id] || !partition.ready || !partition.role.is_head()) continue;
+      versions[id] = store_.state().partitions[id].last_version + 1;
+      for (const Pending& each : partition.pending) {
+        if (each.hold == Hold::kStaged) versions[id] = std::min(versions[id], each.op.version);
+      }
+    }
+  }
+  return versions;
+}
+
 size_t Replica::watchers() {
   size_t total = 0;
   store::Guard guard(store_);

@@ -187,6 +187,9 @@ class Replica {
   // Once this is set, and no client's write is in flight, none ever is.
   std::atomic<bool> stopping{false};
   bool has_client_writes();
+  // For each partition, a version below which every put on any copy has been published here, or 0
+  // where this node is not the head. Only the caller of adopt() may ask.
+  std::vector<Version> first_unsettled();
   // Null unless the map lists that node as up.
   std::shared_ptr<Peer> peer(NodeId id) const;
 

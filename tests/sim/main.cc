@@ -139,7 +139,7 @@ struct Options {
 
 Verdict run(const Options& options, uint64_t seed) {
   if (options.queues && options.time_limits) return run_timed_queue_seed(seed, options.trace);
-  if (options.queues) return run_queue_seed(seed, options.trace);
+  if (options.queues) return run_queue_seed(seed, options.moves, options.trace);
   if (options.parts) return run_parts_seed(seed, options.trace);
   if (options.placed) return run_placed_seed(seed, options.trace);
   if (options.saves) return run_saves_seed(seed, options.trace);
@@ -219,7 +219,8 @@ int main(int argc, char** argv) {
   app.add_flag("--large-puts", options.large_puts,
                "Have many puts reserve room, and travel in pieces");
   app.add_flag("--merges", options.merges, "Have repairs last, and most of them lose a machine");
-  app.add_flag("--moves", options.moves, "Have nodes join and drain, while their links lag");
+  app.add_flag("--moves", options.moves,
+               "Have nodes join and drain, while their links lag, also with --queues");
   app.add_flag("--racks", options.racks, "Run replica sets in racks, and lose whole racks");
   app.add_flag("--hosts", options.hosts, "Run several nodes on each host, and lose them together");
   app.add_flag("--etcd-losses", options.etcd_losses, "Have etcd lose its data again and again");

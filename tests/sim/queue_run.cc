@@ -14,9 +14,9 @@ constexpr size_t kMostItems = 400;       // The tables have room for their recei
 
 class QueueRun {
  public:
-  explicit QueueRun(World& world)
+  QueueRun(World& world, bool moves)
       : world_(world),
-        setting_(without_long_keys(world)),
+        setting_(without_long_keys(world, moves)),
         fleet_(world, setting_),
         faults_(fleet_),
         auditor_(fleet_, history_, kFirstClientHost - 1, true) {
@@ -38,9 +38,10 @@ class QueueRun {
   }
 
  private:
-  static Setting without_long_keys(World& world) {
+  static Setting without_long_keys(World& world, bool moves) {
     Setting setting(world, false);
     setting.long_keys = false;
+    if (moves) setting.favour_moves(world);
     return setting;
   }
 
@@ -128,9 +129,9 @@ class QueueRun {
 
 }  // namespace
 
-Verdict run_queue_seed(uint64_t seed, bool tracing) {
+Verdict run_queue_seed(uint64_t seed, bool moves, bool tracing) {
   World world(seed, tracing);
-  return QueueRun(world).judge();
+  return QueueRun(world, moves).judge();
 }
 
 }  // namespace leasehold::sim

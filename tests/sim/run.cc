@@ -304,15 +304,10 @@ Verdict run_seed(uint64_t seed, bool large_puts, bool tracing) {
 Verdict run_moves_seed(uint64_t seed, bool tracing) {
   World world(seed, tracing);
   Setting setting(world, world.percent(25));
-  setting.moves = true;
-  setting.lone = setting.long_keys = false;
-  setting.roomy = world.percent(70);
-  setting.copies = world.one_of({2, 2, 3});
-  setting.nodes = setting.copies + 1 + world.below(2);
+  setting.favour_moves(world);
   setting.keys = world.one_of({16, 40});
   setting.think_time = 30ms;
   setting.remove_percent = 50;
-  setting.repair_rate = 512 * kMiB;
   return Run(world, setting).judge();
 }
 

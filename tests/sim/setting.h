@@ -33,6 +33,16 @@ struct Setting {
         checkpoint_at(world.one_of({0.0, 0.01, 0.25})),
         large_puts(large) {}
 
+  // Most faults are then joins and drains, while the links between nodes lag.
+  void favour_moves(World& world) {
+    moves = true;
+    lone = long_keys = false;
+    roomy = world.percent(70);
+    copies = world.one_of({2, 2, 3});
+    nodes = copies + 1 + world.below(2);
+    repair_rate = 512 * kMiB;
+  }
+
   std::string text() const {
     return fmt::format("{} nodes{}, {} copies, {} keys of up to {} bytes, {}, a log of {}", nodes,
                        lone ? " without etcd" : "", copies, keys, largest_value,
@@ -67,7 +77,7 @@ struct Setting {
   size_t whole_gets_percent = 30;  // Of the reads. The others take a lease.
   size_t nodes_per_host = 1;       // Those of one host are mostly lost together.
   bool hosts_are_racks = false;    // Each node is then a machine of its own.
-  bool moves = false;  // Most faults are joins and drains, while the links between nodes lag.
+  bool moves = false;
   bool damages_slots = false;
   bool loses_etcd = false;       // It is emptied often, and machines are lost one at a time.
   bool loses_survivors = false;  // Half of the faults are of that kind.
