@@ -116,7 +116,11 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [A fetch filled copies in a TensorDict, in pairs or of buffers](bug-fetch-misses-copies.md)
 - [Fetches of unused stamps filled `/dev/shm`, and killed the node](bug-fetch-of-unused-stamps.md)
 - [A fetch spoiled a module's own `load_state_dict`](bug-fetch-spoils-a-modules-own-load.md)
-- [A fill waits without end for pages that free nothing](bug-fill-waits-for-pages-that-free-nothing.md)
+- [A fill waited without end for pages that freed nothing](bug-fill-waits-for-pages-that-free-nothing.md)
+- [Removed keys came back when nodes joined a busy cluster](bug-remove-passes-a-fill.md)
+- [An item was done twice, since a run of confirmations spanned its put](bug-queue-run-confirms-a-put-on-its-way.md)
+- [A job's objects were evicted for room that another thread had just made](bug-job-evicted-for-room-already-made.md)
+- [After a fault, every node's timer thread stayed busy](bug-timer-stays-busy-after-faults.md)
 - [A program crashed at exit beside a thread that decoded](bug-finalizer-in-the-decoder-at-exit.md)
 - [A first map that was lost in a stall of etcd founded nothing](bug-first-map-lost-in-a-stall.md)
 - [The first node of a rebooted machine ended the wait for the others](bug-first-node-back-ended-every-wait.md)
