@@ -69,5 +69,8 @@ The load `--readers` has five clients compete for every value.
 | The same after 10 s of refusals, in 1 of 600 | The end of the first part abandoned an attempt in flight, and so made the doubt | One wait. Refused counts are given up between attempts |
 | A lost read, in 1 of 200 with `--damage` | A count made its object evictable, and was unanswered when it was evicted. Its retry was too late | An eviction logs the reads too |
 | Over ten gets returned one `reads=3` value | A cut held the counts up, the head went on granting, and then all nodes were killed for 10 s | A lookup waits once the counts in line will use the object up |
+| A lost read, in 1 of 3,000 with `--readers` | A lookup that had waited once passed a last read in flight, and missed. The next copy then dropped the value, and the head died before the remove arrived | No lookup passes that remove |
 
 A task's interruption also ended the wait for a count, which would have returned the value unconfirmed. That was found by reading.
+
+In 3,000 seeds of `--readers`, 218,000 counts came too late. 1,013 gets had no answer for 10 s, and 694 met a head that could not tell. Half of those seeds have a log of 4 or 32 writes.

@@ -303,6 +303,16 @@ TEST_F(ReadCounts, ALookupWaitsOnceTheCountsInLineWillUseTheObjectUp) {
   EXPECT_EQ(look_up(), Status::kAbsent);
 }
 
+// The miss would have the next copy drop the value, and never learn whose read it was.
+TEST_F(ReadCounts, NoLookupPassesALastReadThatIsOnItsWayDownTheChain) {
+  store_as_head({.reads = 1});
+  const wire::Search has_waited{.waited_for = first_version(term_)};
+  begin(count_of(lease()));
+  EXPECT_EQ(look_up(has_waited), Status::kBusy);
+  next_copy_answers(Status::kOk);
+  EXPECT_EQ(look_up(has_waited), Status::kAbsent);
+}
+
 TEST_F(ReadCounts, ANewHeadGrantsAtOnceAndTheOldHeadsReaderIsThenTooLate) {
   store_as_last_copy({.reads = 1});
   take_over();
