@@ -16,30 +16,34 @@
 namespace leasehold {
 namespace {
 
+bool depends_on_reads(const PutItem& item) { return item.options.if_absent; }
+bool depends_on_reads(const client::RemoveItem& /*item*/) { return true; }
+
 // The outcome of a remove, or of an if-absent put, depends on the client's own reads of its key. It
 // fails if those cannot be counted first.
-template <typename Write>
-std::vector<Maybe<Version>> after_own_reads(client::Core& core, std::span<const PutItem> items,
-                                            bool removes, Write write) {
+template <typename Item, typename Write>
+auto after_own_reads(client::Core& core, std::span<const Item> items, Write write)
+    -> decltype(write(items)) {
+  using Results = decltype(write(items));
   if (core.part<client::Counts>().empty()) return write(items);
   std::vector<uint64_t> hashes;
-  for (const PutItem& item : items) {
-    if (removes || item.options.if_absent) hashes.push_back(hash_key(item.key));
+  for (const Item& item : items) {
+    if (depends_on_reads(item)) hashes.push_back(hash_key(item.key));
   }
   client::Call call(core);
   const Result<> settled = client::settle_own_reads(call, hashes);
   if (settled.ok()) return write(items);
   if (const Result<> same = core.router.check_cluster(call); !same.ok())
-    return {items.size(), same.error()};
-  std::vector<Maybe<Version>> results(items.size(), settled.error());
-  std::vector<PutItem> others;
+    return Results(items.size(), same.error());
+  Results results(items.size(), settled.error());
+  std::vector<Item> others;
   std::vector<size_t> places;
   for (size_t i = 0; i < items.size() && settled.error().code != Errc::kInterrupted; ++i) {
     if (core.part<client::Counts>().has_any_for(hash_key(items[i].key))) continue;
     others.push_back(items[i]);
     places.push_back(i);
   }
-  std::vector<Maybe<Version>> written = write(others);
+  auto written = write(others);
   for (size_t i = 0; i < places.size(); ++i) results[places[i]] = std::move(written[i]);
   return results;
 }
@@ -85,9 +89,8 @@ Result<Client> Client::open(std::string_view addresses, ClientOptions options) {
 
 std::vector<Maybe<Version>> Client::put_many(std::span<const PutItem> items) const {
   client::Core& core = *cores_->core();
-  return after_own_reads(core, items, false, [&](std::span<const PutItem> some) {
-    return client::put_groups(core, some);
-  });
+  return after_own_reads(
+      core, items, [&](std::span<const PutItem> some) { return client::put_groups(core, some); });
 }
 
 Maybe<Version> Client::put(std::string_view key, Bytes data, const PutOptions& options) const {
@@ -108,23 +111,18 @@ Result<std::string> Client::put_under(std::string_view prefix, Bytes data,
 }
 
 std::vector<Result<bool>> client::remove_keys(Core& core, Keys keys,
-                                              absl::FunctionRef<uint64_t()> new_id) {
-  const auto remove = [&](std::span<const PutItem> some) {
-    return write_all(core, WriteKind::kRemove, some, Reading::kLatest, {}, new_id,
-                     [] { return Result<>(); });
-  };
-  std::vector<PutItem> items;
+                                              std::function<uint64_t()> new_id) {
+  std::vector<RemoveItem> items;
+  items.reserve(keys.size());
   for (const std::string_view key : keys) items.push_back({key});
-  std::vector<Result<bool>> results;
-  for (const Maybe<Version>& removed : after_own_reads(core, items, true, remove)) {
-    results.push_back(removed.ok() ? Result(removed->has_value()) : Result<bool>(removed.error()));
-  }
-  return results;
+  const Writer writer{std::move(new_id)};
+  return after_own_reads<RemoveItem>(core, items, [&](std::span<const RemoveItem> some) {
+    return write_removes(core, some, writer);
+  });
 }
 
 std::vector<Result<bool>> Client::remove_many(Keys keys) const {
-  client::Core& core = *cores_->core();
-  return client::remove_keys(core, keys, [&] { return core.next_write_id(); });
+  return client::remove_keys(*cores_->core(), keys);
 }
 
 Result<bool> Client::remove(std::string_view key) const { return remove_many({&key, 1})[0]; }

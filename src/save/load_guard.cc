@@ -95,12 +95,11 @@ Result<> LoadGuard::remove_mark() {
   LH_TRY(check_lock());
   LH_TRY(losses_.check_none_since(core_, kLoadsPatience));
   if (!std::exchange(has_put_mark_, false)) return {};
-  const PutItem remove{mark_->key};
+  const std::string_view key = mark_->key;
   const Result<bool> was_there = has_mark();
   LH_TRY(was_there);
   LH_TRY(persist([&]() -> Result<> {
-    for (const auto& removed : lock_.write(client::WriteKind::kRemove, {&remove, 1}))
-      LH_TRY(removed);
+    for (const auto& removed : lock_.remove({&key, 1})) LH_TRY(removed);
     return {};
   }));
   if (*was_there) return {};

@@ -45,7 +45,7 @@ Result<std::vector<Version>> put_all(client::Core& core, client::PrefixLock& loc
   std::vector<size_t> numbers(puts.size());
   std::iota(numbers.begin(), numbers.end(), 0);
   for (client::Call call(core, kLoadsPatience);;) {
-    const auto results = lock.write(client::WriteKind::kPut, puts, deliveries);
+    const auto results = lock.put(puts, deliveries);
     size_t left = 0;
     for (size_t i = 0; i < results.size(); ++i) {
       if (results[i].ok()) {

@@ -62,7 +62,7 @@ Result<> OverwriteRoom::take_lock() {
 }
 
 std::vector<Maybe<Version>> OverwriteRoom::put_many(std::span<const PutItem> items) {
-  std::vector<Maybe<Version>> results = lock_.write(client::WriteKind::kPut, items);
+  std::vector<Maybe<Version>> results = lock_.put(items);
   for (Maybe<Version>& result : results) {
     if (!result.ok() && result.error().code == Errc::kLeaseInvalid) result = prefix_was_taken();
   }

@@ -87,7 +87,7 @@ class OrderedPuts {
     PutItem own = items_[put.item];
     own.key = key;
     own.options.wait = own.options.wait / PutSchedule::kTurns * put.turns;
-    return write_all(core_, client::WriteKind::kPut, {&own, 1})[0];
+    return write_puts(core_, {&own, 1})[0];
   }
 
   void note(Put put, const Maybe<Version>& stored, Duration taken) {

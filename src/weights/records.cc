@@ -14,17 +14,10 @@ constexpr size_t kMostBatches = 16;
 std::vector<Result<bool>> remove_each(const Client& client, std::span<const std::string> keys,
                                       std::span<const Version> versions) {
   if (versions.empty()) return client.remove_many(views_of(keys));
-  std::vector<std::string> bounds(keys.size());
-  std::vector<PutItem> items;
-  for (size_t i = 0; i < keys.size(); ++i) {
-    bounds[i] = wire::encode(versions[i]);
-    items.push_back({.key = keys[i], .header = as_bytes(bounds[i])});
-  }
-  std::vector<Result<bool>> results;
-  for (const Maybe<Version>& removed :
-       write_all(*client::Internals::core(client), client::WriteKind::kRemove, items))
-    results.push_back(removed.ok() ? Result(removed->has_value()) : Result<bool>(removed.error()));
-  return results;
+  std::vector<client::RemoveItem> items;
+  items.reserve(keys.size());
+  for (size_t i = 0; i < keys.size(); ++i) items.push_back({keys[i], versions[i]});
+  return write_removes(*client::Internals::core(client), items);
 }
 
 }  // namespace

@@ -149,12 +149,12 @@ Result<> Markers::settle(Call& call) {
     const Result<Stored> stored = store(call, Marker::of(Marker::Kind::kWhole, prefix_, removal));
     if (!stored.ok() && stored.error().code != Errc::kFull) return stored.error();
   }
-  std::vector<PutItem> removes;
-  for (const std::string_view key : obsolete()) removes.push_back({key});
-  for (const std::string& key : own_keys_) removes.push_back({key});
+  std::vector<std::string_view> removes;
+  for (const std::string_view key : obsolete()) removes.push_back(key);
+  for (const std::string& key : own_keys_) removes.emplace_back(key);
   if (removes.empty()) return {};
   own_.reset();
-  for (const Maybe<Version>& removed : lock_.write(WriteKind::kRemove, removes)) LH_TRY(removed);
+  for (const Result<bool>& removed : lock_.remove(removes)) LH_TRY(removed);
   return {};
 }
 

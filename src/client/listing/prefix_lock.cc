@@ -155,11 +155,20 @@ uint64_t PrefixLock::next_write_id() {
   return first + ++writes_ * kScatter % wire::kWritesOfALoad;
 }
 
-std::vector<Maybe<Version>> PrefixLock::write(WriteKind kind, std::span<const PutItem> items,
-                                              std::span<const wire::Deliveries> deliveries) {
-  return write_all(
-      core_, kind, items, kind == WriteKind::kPut ? Reading::kFirst : Reading::kLatest, deliveries,
-      [this] { return next_write_id(); }, [this] { return confirm(); });
+Writer PrefixLock::writer() {
+  return {[this] { return next_write_id(); }, [this] { return confirm(); }};
+}
+
+std::vector<Maybe<Version>> PrefixLock::put(std::span<const PutItem> items,
+                                            std::span<const wire::Deliveries> deliveries) {
+  return write_puts(core_, items, writer(), Reading::kFirst, deliveries);
+}
+
+std::vector<Result<bool>> PrefixLock::remove(Keys keys) {
+  std::vector<RemoveItem> items;
+  items.reserve(keys.size());
+  for (const std::string_view key : keys) items.push_back({key});
+  return write_removes(core_, items, writer());
 }
 
 }  // namespace leasehold::client

@@ -44,10 +44,12 @@ class PrefixLock {
   // The nodes refuse such a write once the lock has ended or passed to another.
   uint64_t next_write_id();
   // With those ids.
-  std::vector<Maybe<Version>> write(WriteKind kind, std::span<const PutItem> items,
-                                    std::span<const wire::Deliveries> deliveries = {});
+  std::vector<Maybe<Version>> put(std::span<const PutItem> items,
+                                  std::span<const wire::Deliveries> deliveries = {});
+  std::vector<Result<bool>> remove(Keys keys);
 
  private:
+  Writer writer();
   std::vector<Endpoint*> nodes() const;
   bool has_lapsed() const;
   // Fails unless half of the nodes have lately said that the lock is still this load's.

@@ -275,17 +275,10 @@ class Removal {
   }
 
   std::vector<Result<bool>> remove(Keys keys) {
-    if (!is_for_a_load()) {
-      return client::remove_keys(call_.core(), keys, [this] {
-        return takes_a_lock() ? lock_.next_write_id() : call_.core().next_write_id();
-      });
-    }
-    std::vector<PutItem> items;
-    for (const std::string_view key : keys) items.push_back({key});
-    std::vector<Result<bool>> existed;
-    for (const Maybe<Version>& each : lock_.write(client::WriteKind::kRemove, items))
-      existed.push_back(each.ok() ? Result<bool>(each->has_value()) : each.error());
-    return existed;
+    if (is_for_a_load()) return lock_.remove(keys);
+    return client::remove_keys(call_.core(), keys, [this] {
+      return takes_a_lock() ? lock_.next_write_id() : call_.core().next_write_id();
+    });
   }
 
   // A merge may take what the marks cover: the key that was spared, or the work's own marker.
@@ -306,9 +299,9 @@ class Removal {
     std::map<PartitionId, std::string> marks;
     for (auto& [term, partitions] : by_term)
       marks.merge(wire::PrefixMark::of(prefix_, term).keys_in(std::move(partitions)));
-    std::vector<PutItem> items;
+    std::vector<client::RemoveItem> items;
     for (const PrefixWalk& walk : to_mark_)
-      items.push_back({marks[walk.partition], as_bytes(prefix_)});
+      items.push_back({.key = marks[walk.partition], .marked_prefix = prefix_});
     for (const auto& written : try_to_write(items)) {
       if (!written.ok()) LH_TRY(note_unmarked(written.error()));
       to_mark_.front().tried_mark(written.ok());
@@ -319,22 +312,20 @@ class Removal {
   }
 
   // A merge may hold a mark up for as long as it lasts. It then waits with the other stuck walks.
-  std::vector<Maybe<Version>> try_to_write(std::span<const PutItem> marks) const {
+  std::vector<Result<bool>> try_to_write(std::span<const client::RemoveItem> marks) const {
     constexpr int kAttempts = 4;
     client::Core& core = call_.core();
-    std::vector<Maybe<Version>> results;
+    std::vector<Result<bool>> results;
     while (results.size() < marks.size()) {
-      const std::span<const PutItem> left = marks.subspan(results.size());
+      const auto left = marks.subspan(results.size());
       int attempts = 0;
       const auto may_send = [&]() -> Result<> {
         if (++attempts <= kAttempts) return {};
         return Error{Errc::kUnavailable, "a repair cannot record the prefix's removal yet"};
       };
-      std::ranges::move(
-          write_all(
-              core, client::WriteKind::kRemove, left.first(std::min(left.size(), client::kWindow)),
-              client::Reading::kLatest, {}, [&] { return core.next_write_id(); }, may_send),
-          std::back_inserter(results));
+      std::ranges::move(write_removes(core, left.first(std::min(left.size(), client::kWindow)),
+                                      {.may_send = may_send}),
+                        std::back_inserter(results));
       // Or each window would wait for the same silent node.
       const auto failed =
           std::ranges::find_if(results, [](const auto& each) { return !each.ok(); });

@@ -1,6 +1,5 @@
 // The calls of Queue and Batch.
 #include <exception>
-#include <forward_list>
 #include <numeric>
 
 #include "base/error.h"
@@ -119,9 +118,8 @@ std::vector<Result<bool>> Batch::done() {
 std::vector<Result<bool>> Batch::done(std::span<const size_t> indices) {
   if (claims_) claims_->untried = false;
   std::vector<Result<bool>> results(indices.size());
-  std::vector<PutItem> keys;
+  std::vector<client::FinishItem> keys;
   std::vector<size_t> asked;
-  std::forward_list<std::string> seals;
   for (size_t i = 0; i < indices.size(); ++i) {
     if (indices[i] >= items_.size()) {
       results[i] =
@@ -131,30 +129,25 @@ std::vector<Result<bool>> Batch::done(std::span<const size_t> indices) {
     } else if (const Claims::State state = claims_->state(items_[indices[i]].number);
                state == Claims::State::kHeld) {
       const TakenItem& item = items_[indices[i]];
-      keys.push_back({item.key});
-      if (!item.parts.empty())
-        keys.back().data =
-            as_bytes(seals.emplace_front(wire::encode(claims_->version(item.number))));
+      keys.push_back({item.key, item.parts.empty() ? 0 : claims_->version(item.number)});
       asked.push_back(i);
     } else if (state != Claims::State::kDone) {
       results[i] = Error{Errc::kLeaseInvalid, "the item has been handed back"};
     }
   }
   if (keys.empty()) return results;
-  const std::vector<Maybe<Version>> finished =
-      client::write_all(*core_, client::WriteKind::kFinish, keys);
-  std::vector<PutItem> parts;
+  const std::vector<Result<bool>> finished = client::write_finishes(*core_, keys);
+  std::vector<client::FinishItem> parts;
   for (size_t i = 0; i < asked.size(); ++i) {
     const TakenItem& item = items_[indices[asked[i]]];
     if (finished[i].ok()) claims_->mark_done(item.number);
     if (finished[i].ok() && *finished[i]) {
-      for (const TakenItem& part : item.parts) parts.push_back({part.key, keys[i].data});
+      for (const TakenItem& part : item.parts) parts.push_back({part.key, keys[i].seal});
     }
-    results[asked[i]] =
-        finished[i].ok() ? Result(finished[i]->has_value()) : Result<bool>(finished[i].error());
+    results[asked[i]] = finished[i];
   }
   // If this fails, their head removes them.
-  if (!parts.empty()) client::write_all(*core_, client::WriteKind::kFinish, parts);
+  if (!parts.empty()) client::write_finishes(*core_, parts);
   return results;
 }
 

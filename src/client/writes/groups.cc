@@ -55,7 +55,7 @@ std::vector<Maybe<Version>> put_all_but(Core& core, std::span<const PutItem> ite
   for (const PutItem& item : items) {
     if (!refusals.contains(group_of(item.key))) rest.push_back(item);
   }
-  std::vector<Maybe<Version>> written = write_all(core, WriteKind::kPut, rest);
+  std::vector<Maybe<Version>> written = write_puts(core, rest);
   std::vector<Maybe<Version>> results;
   auto next = written.begin();
   for (const PutItem& item : items) {
@@ -84,8 +84,8 @@ std::vector<Maybe<Version>> put_groups(Core& core, std::span<const PutItem> item
     if (!routes.ok()) return std::vector<Maybe<Version>>(items.size(), routes.error());
     refusals = groups_too_large(**routes, items);
   }
-  std::vector<Maybe<Version>> results = refusals.empty() ? write_all(core, WriteKind::kPut, items)
-                                                         : put_all_but(core, items, refusals);
+  std::vector<Maybe<Version>> results =
+      refusals.empty() ? write_puts(core, items) : put_all_but(core, items, refusals);
   for (size_t i = 0; i < items.size(); ++i) name_group(core, items[i].key, results[i]);
   return results;
 }

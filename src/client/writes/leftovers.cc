@@ -67,10 +67,10 @@ bool Leftovers::remove_all(Call& call) {
     const Lock lock(mutex_);
     taken.swap(waiting_);
   }
-  std::vector<PutItem> removes;
+  std::vector<RemoveItem> removes;
   removes.reserve(taken.size());
   for (const Leftover& each : taken) removes.push_back({each.key});
-  const std::vector<Maybe<Version>> results = write_all(call, WriteKind::kRemove, removes);
+  const std::vector<Result<bool>> results = write_removes(call, removes);
   std::vector<Leftover> left;
   for (size_t i = 0; i < taken.size(); ++i) {
     if (results[i].ok()) {

@@ -6,22 +6,21 @@
 
 namespace leasehold::client {
 
-TaskWrites::Listed::Listed(TaskWrites& writes, std::span<const PutItem> items) : writes_(writes) {
-  if (writer_ == nullptr || items.empty()) return;
-  items_ = items;
+TaskWrites::Listed::Listed(TaskWrites& writes, Keys keys) : writes_(writes) {
+  if (writer_ == nullptr || keys.empty()) return;
+  keys_ = keys;
   const Lock lock(writes_.mutex_);
-  for (const PutItem& item : items_)
-    writes_.by_key_[hash_key(item.key)].push_back({item.key, writer_});
+  for (const std::string_view key : keys_) writes_.by_key_[hash_key(key)].push_back({key, writer_});
   writes_.empty_ = false;
 }
 
 TaskWrites::Listed::~Listed() {
-  if (items_.empty()) return;
+  if (keys_.empty()) return;
   const Lock lock(writes_.mutex_);
-  for (const PutItem& item : items_) {
-    const auto found = writes_.by_key_.find(hash_key(item.key));
+  for (const std::string_view key : keys_) {
+    const auto found = writes_.by_key_.find(hash_key(key));
     const auto is_own = [&](const Write& each) {
-      return each.writer == writer_ && each.key.data() == item.key.data();
+      return each.writer == writer_ && each.key.data() == key.data();
     };
     found->second.erase(std::ranges::find_if(found->second, is_own));
     if (found->second.empty()) writes_.by_key_.erase(found);
@@ -29,10 +28,10 @@ TaskWrites::Listed::~Listed() {
   writes_.empty_ = writes_.by_key_.empty();
 }
 
-void TaskWrites::await_interrupted(std::span<const PutItem> items) const {
+void TaskWrites::await_interrupted(Keys keys) const {
   await([&](const ByKey& by_key) {
-    return std::ranges::any_of(items, [&](const PutItem& item) {
-      const auto found = by_key.find(hash_key(item.key));
+    return std::ranges::any_of(keys, [&](const std::string_view key) {
+      const auto found = by_key.find(hash_key(key));
       return found != by_key.end() &&
              std::ranges::any_of(found->second, rpc::is_cancelled, &Write::writer);
     });

@@ -19,10 +19,10 @@ namespace leasehold::client {
 
 class TaskWrites {
  public:
-  // Lists the items for as long as it lasts, if this caller can be cancelled.
+  // Lists the keys for as long as it lasts, if this caller can be cancelled.
   class Listed {
    public:
-    Listed(TaskWrites& writes, std::span<const PutItem> items);
+    Listed(TaskWrites& writes, Keys keys);
     Listed(const Listed&) = delete;
     Listed& operator=(const Listed&) = delete;
     ~Listed();
@@ -30,11 +30,11 @@ class TaskWrites {
    private:
     TaskWrites& writes_;
     const rpc::Cancelled* writer_ = rpc::this_thread.cancelled;
-    std::span<const PutItem> items_;
+    Keys keys_;
   };
 
   // These return once no interrupted call is writing those keys, or any with that prefix.
-  void await_interrupted(std::span<const PutItem> items) const;
+  void await_interrupted(Keys keys) const;
   void await_interrupted(std::string_view prefix) const;
 
  private:

@@ -1,6 +1,5 @@
-// Puts and removes. A write keeps its identity through its retries, and tells the node how long ago
-// it may first have happened, so that it takes effect once or the caller hears that no one can
-// tell.
+// Puts, removes and finishes of any number of keys. Each takes effect once, however often it is
+// sent, or the caller hears that no one can tell. See window.h.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -11,8 +10,11 @@
 
 namespace leasehold::client {
 
-// The `data` of a finish is its `seal`, encoded, if it has one.
-enum class WriteKind : uint8_t { kPut, kRemove, kFinish };
+// For a caller that writes under a lock, as a load does. Either may be empty.
+struct Writer {
+  std::function<uint64_t()> new_id;
+  std::function<Result<>()> may_send;  // It is asked before each attempt.
+};
 
 // Which reading of a head's ticks gives a write its floor.
 enum class Reading : uint8_t {
@@ -20,21 +22,13 @@ enum class Reading : uint8_t {
   kFirst,   // Of its attempt. A fence then turns back all of a head's writes or none, in order.
 };
 
-// A put gives nothing if `if_absent` found the key, and a remove if it did not. The `data` of a
-// remove is its wire::Remove::marked_prefix, and its `header` is its up_to, encoded, if any.
-std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<const PutItem> items,
-                                      Reading reading = Reading::kLatest);
-// For a load, which has ids of its own, and may have `deliveries` for each item.
-// `may_send` is asked before each attempt.
-std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<const PutItem> items,
-                                      Reading reading, std::span<const wire::Deliveries> deliveries,
-                                      absl::FunctionRef<uint64_t()> new_id,
-                                      absl::FunctionRef<Result<>()> may_send);
-
-// Within the caller's call, for keys that no other call writes.
-std::vector<Maybe<Version>> write_all(Call& call, WriteKind kind, std::span<const PutItem> items);
-
 Result<> check_put_options(const PutOptions& options);
+
+// Each gives nothing if `if_absent` found the key. A load may have `deliveries` for each item.
+std::vector<Maybe<Version>> write_puts(Core& core, std::span<const PutItem> items,
+                                       const Writer& writer = {},
+                                       Reading reading = Reading::kLatest,
+                                       std::span<const wire::Deliveries> deliveries = {});
 
 struct Attempted {
   Maybe<Version> result;
@@ -49,7 +43,26 @@ struct Attempted {
 std::vector<Attempted> put_once(Call& call, std::span<const PutItem> items, bool keys_are_new,
                                 Time send_by = kNever, bool tentative = false);
 
+// wire::Remove explains these.
+struct RemoveItem {
+  std::string_view key;
+  Version up_to = 0;
+  std::string_view marked_prefix;
+};
+// Each says whether it removed a value.
+std::vector<Result<bool>> write_removes(Core& core, std::span<const RemoveItem> items,
+                                        const Writer& writer = {});
+// The same within the caller's call, for keys that no other call writes.
+std::vector<Result<bool>> write_removes(Call& call, std::span<const RemoveItem> items);
 // Client::remove_many(), with those ids for its writes.
-std::vector<Result<bool>> remove_keys(Core& core, Keys keys, absl::FunctionRef<uint64_t()> new_id);
+std::vector<Result<bool>> remove_keys(Core& core, Keys keys, std::function<uint64_t()> new_id = {});
+
+// wire::Finish explains these.
+struct FinishItem {
+  std::string_view key;
+  Version seal = 0;
+};
+// Each says whether the item was still there.
+std::vector<Result<bool>> write_finishes(Core& core, std::span<const FinishItem> items);
 
 }  // namespace leasehold::client
