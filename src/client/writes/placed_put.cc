@@ -14,6 +14,7 @@ namespace {
 // Values travel to one chain until they have this many bytes. Among equally near chains, the next
 // may then be another, so that a large batch keeps several nodes busy.
 constexpr uint64_t kStripe = kMiB;
+constexpr uint64_t kBytesOfARequest = 16 * kKiB;  // What a value costs its nodes besides its own.
 // That many in a row share a partition, and so a shard of their nodes.
 constexpr size_t kValuesInAPartition = 16;
 // From that many refused attempts on, each value tries a chain of its own, so that a batch soon
@@ -149,7 +150,7 @@ class PlacedPut {
       if (count++ % kValuesInAPartition == 0) partition = chain->partition(call_.random());
       placement_.fresh_keys.make(**entry.key, prefix_, number++, partition,
                                  chains.routes().map.hashing);
-      bytes += size;
+      bytes += size + kBytesOfARequest;
       load.add(size);
       any = true;
     }
