@@ -1,6 +1,5 @@
 #include "queue/backlog.h"
 
-#include "base/check.h"
 #include "base/probe.h"
 #include "queue/saved_counts.h"
 
@@ -26,33 +25,6 @@ wire::Passed count_of(ItemId id, const Item& item, bool unsure = false) {
 
 }  // namespace
 
-Backlog::Places* Backlog::set_of(const Item& item) {
-  switch (item.state) {
-    case State::kArriving:
-      return &arriving_;
-    case State::kReady:
-      return &ready_;
-    case State::kHeld:
-      return &held_;
-    case State::kAside:
-      return &aside_;
-    case State::kIdle:
-      break;
-  }
-  return nullptr;
-}
-
-Backlog::Place Backlog::place_of(ItemId id, const Item& item) {
-  return {item.state == State::kHeld ? item.held_until : item.arrived, id.version, id.partition};
-}
-
-void Backlog::move(ItemId id, Item& item, State state, Time held_until) {
-  if (Places* from = set_of(item)) LH_CHECK(from->erase(place_of(id, item)) == 1);
-  item.state = state;
-  item.held_until = held_until;
-  if (Places* to = set_of(item)) to->insert(to->end(), place_of(id, item));
-}
-
 void Backlog::set_lease(ItemId id, Item& item, uint64_t claim, Item::Lease lease) {
   if (item.claimed()) claimed_.erase({item.claim, id});
   item.claim = claim;
@@ -77,7 +49,7 @@ void Backlog::extend(ItemId id, Item& item, Time until) {
   } else {
     set_lease(id, item, item.claim, Lease::kLive);
   }
-  move(id, item, item.led ? State::kHeld : State::kIdle, until);
+  order_.move(id, item, item.led ? State::kHeld : State::kIdle, until);
 }
 
 void Backlog::end_lease(ItemId id, Item& item, Return why) {
@@ -155,9 +127,9 @@ std::vector<wire::Passed> Backlog::take_news(Time now) {
 void Backlog::release(ItemId id, Item& item) {
   if (item.claimed()) set_lease(id, item, item.claim, Lease::kLapsed);
   save(id, item);
-  if (!item.led || item.standby) return move(id, item, State::kIdle);
-  if (item.closed || item.stalled) return move(id, item, State::kHeld, kNever);
-  move(id, item, item.deliveries >= item.max_deliveries ? State::kAside : State::kReady);
+  if (!item.led || item.standby) return order_.move(id, item, State::kIdle);
+  if (item.closed || item.stalled) return order_.move(id, item, State::kHeld, kNever);
+  order_.move(id, item, item.deliveries >= item.max_deliveries ? State::kAside : State::kReady);
 }
 
 void Backlog::set_led(Item& item, bool led) {
@@ -180,7 +152,7 @@ void Backlog::add(ItemId id, const Item& item) {
   if (item.claimed()) return void(claimed_.emplace(item.claim, id));  // From before a restart.
   set_led(entry->second, std::exchange(entry->second.led, false));
   const bool arriving = item.led && !item.standby && item.awaits_confirmation(item.arrived);
-  arriving ? move(id, entry->second, State::kArriving) : release(id, entry->second);
+  arriving ? order_.move(id, entry->second, State::kArriving) : release(id, entry->second);
 }
 
 void Backlog::confirm(ItemId id) {
@@ -191,17 +163,15 @@ void Backlog::confirm(ItemId id) {
 }
 
 void Backlog::admit_arrivals(Time by) {
-  while (!arriving_.empty() && arriving_.begin()->time <= by) {
-    const ItemId id = arriving_.begin()->id();
-    release(id, items_.at(id));
-  }
+  while (const std::optional<ItemId> id = order_.first(State::kArriving, by))
+    release(*id, items_.at(*id));
 }
 
 void Backlog::remove(ItemId id, bool ttl_ended) {
   const auto entry = items_.find(id);
   if (entry == items_.end()) return;
   Item& item = entry->second;
-  move(id, item, State::kIdle);
+  order_.move(id, item, State::kIdle);
   set_lease(id, item, 0, Lease::kNone);
   if (item.led && !item.standby) {
     const Item::Fate fate = ttl_ended ? Item::Fate::kExpired : item.fate;
@@ -231,15 +201,15 @@ Item* Backlog::find(ItemId id) {
 
 Backlog::Picks Backlog::pick(const wire::Take& request, uint32_t count, Time now, Duration lease) {
   Picks picks;
-  const Places& from = request.set_aside ? aside_ : ready_;
-  picks.taken.reserve(std::min<size_t>(count, from.size()));
+  const State from = request.set_aside ? State::kAside : State::kReady;
+  picks.taken.reserve(std::min<size_t>(count, order_.count(from)));
   for (uint64_t bytes = 0, parts = 0;
-       !from.empty() && parts < wire::kMaxTake && picks.taken.size() < count &&
+       order_.count(from) > 0 && parts < wire::kMaxTake && picks.taken.size() < count &&
        picks.stale.size() < wire::kMaxTake && bytes < kMostBytesInATake;) {
-    const ItemId id = from.begin()->id();
+    const ItemId id = *order_.first(from);
     Item& item = items_.at(id);
     if (item.step < request.min_step) {
-      move(id, item, State::kHeld, now + kTimeToDrop);
+      order_.move(id, item, State::kHeld, now + kTimeToDrop);
       picks.stale.push_back({id, item});
       continue;
     }
@@ -253,7 +223,7 @@ Backlog::Picks Backlog::pick(const wire::Take& request, uint32_t count, Time now
     item.counted = true;
     item.take = Item::Take::kUntold;
     set_lease(id, item, request.claim, Lease::kUnsent);
-    move(id, item, State::kHeld, now + lease);
+    order_.move(id, item, State::kHeld, now + lease);
     picks.taken.push_back({id, item});
     bytes += item.size + item.parts_size;
     parts += item.parts;
@@ -275,7 +245,7 @@ void Backlog::withhold(ItemId id, uint64_t claim, Time until) {
   Item* item = find(id);
   if (item == nullptr || item->claim != claim || item->lease != Lease::kUnsent) return;
   end_lease(id, *item, Return::kUnread);
-  move(id, *item, State::kHeld, until);
+  order_.move(id, *item, State::kHeld, until);
 }
 
 // A claim that is not known is from an earlier head, or its taker has woken after another's turn.
@@ -319,13 +289,13 @@ void Backlog::refresh_old_records(Time now) {
 void Backlog::expire(Time now) {
   refresh_old_records(now);
   admit_arrivals(now - kConfirmTime);
-  while (!held_.empty() && held_.begin()->time <= now) {
-    const ItemId id = held_.begin()->id();
+  while (const std::optional<ItemId> due = order_.first(State::kHeld, now)) {
+    const ItemId id = *due;
     Item& item = items_.at(id);
     const bool lapses = item.claimed();
     // The old head has yet to say whether it was renewed there.
     if (lapses && item.closed) {
-      move(id, item, State::kHeld, now + kLookAgainAfter);
+      order_.move(id, item, State::kHeld, now + kLookAgainAfter);
       continue;
     }
     release(id, item);
@@ -350,7 +320,7 @@ void Backlog::lead(PartitionId partition, Time renewed_until, bool stale) {
     item.take = Item::Take::kMayHaveEnded;
     set_led(item, true);
     if (stale || !item.claimed()) return release(id, item);
-    move(id, item, State::kHeld, std::max(item.held_until, renewed_until));
+    order_.move(id, item, State::kHeld, std::max(item.held_until, renewed_until));
   });
 }
 
@@ -395,7 +365,7 @@ std::vector<wire::Passed> Backlog::resign(PartitionId partition, Time now, Term 
                         .seen = item.seen});
     set_led(item, false);
     // It keeps a lease as any copy does, since the next head may fail before it has heard of it.
-    lease.claim != 0 ? move(id, item, State::kIdle, item.held_until) : release(id, item);
+    lease.claim != 0 ? order_.move(id, item, State::kIdle, item.held_until) : release(id, item);
   });
   add_runs(partition, passed);
   return passed;
@@ -473,9 +443,9 @@ void Backlog::raise_counts(ItemId end, const wire::CountBounds& bounds, Time now
 
 QueueStats Backlog::stats(Time now) const {
   QueueStats stats = counts_;
-  stats.ready = ready_.size() + arriving_.size();
-  stats.taken = held_.size();
-  stats.set_aside = aside_.size();
+  stats.ready = ready() + order_.count(State::kArriving);
+  stats.taken = order_.count(State::kHeld);
+  stats.set_aside = order_.count(State::kAside);
   stats.oldest = oldest(now);
   return stats;
 }

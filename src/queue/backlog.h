@@ -1,77 +1,18 @@
 // One queue's items on one node, and who holds each. It is an index of the store, in memory only.
 //
-// Invariant: an item is in the one set that its state names, and is ready only if this node heads
-// its partition. A held item is given to no one else. Deliveries are counted here: a taker's word
-// can raise the count, or take back its own delivery once. The other copies are told of every
-// lease, and honour it when they take over.
+// Invariant: an item is ready only if this node heads its partition. A held item is given to no one
+// else. Deliveries are counted here: a taker's word can raise the count, or take back its own
+// delivery once. The other copies are told of every lease, and honour it when they take over.
 #pragma once
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
-#include "base/clock.h"
 #include "leasehold/queue_stats.h"
+#include "queue/order.h"
 #include "store/snapshots.h"
-#include "wire/queue_messages.h"
 
 namespace leasehold::queue {
-
-using wire::ItemId;
-
-// A writer's confirmation is usually on its way. Waiting for it spares a receipt, and lets a batch
-// that is slow to arrive go to one taker, not an item or two to each.
-inline constexpr Duration kConfirmTime = 500ms;
-
-struct Item {
-  enum class State : uint8_t { kIdle, kArriving, kReady, kHeld, kAside };
-  enum class Lease : uint8_t {
-    kNone,
-    kUnsent,  // The item has been picked for the claim, and may yet be withheld.
-    kLive,
-    kLapsed,    // Its taker may take it up again.
-    kReturned,  // For good.
-  };
-  // What the taker has said of its claim. See wire::Held.
-  enum class Take : uint8_t { kUntold, kWaits, kMayHaveEnded };
-  // What its removal counts as. Another node counts one that it has begun.
-  enum class Fate : uint8_t { kUncounted, kDone, kDropped, kExpired };
-
-  uint32_t slot = 0;  // With the stamp, this finds its object.
-  uint32_t stamp = 0;
-  uint64_t size = 0;
-  uint64_t step = wire::kNoStep;
-  Time arrived{0};
-  uint32_t parts = 0;  // Not 0 for a seal, which has their lowest step. See Assembler.
-  uint64_t parts_size = 0;
-  bool led = false;        // This node heads its partition.
-  bool inherited = false;  // Another process has headed it.
-  bool closed = false;     // That process may still have a lease on it. See Succession.
-  bool vouched = false;    // It is closed, but this node has heard of its every delivery.
-  bool stalled = false;    // A copy would not hear of its lease, or it awaits a merge.
-  bool standby = false;    // And undecided. See Standbys.
-  bool confirmed = false;  // See wire::Confirm.
-  bool seen = false;       // A caller may have had it, apart from the deliveries that count.
-  bool saved_seen = false;
-  State state = State::kIdle;
-  Fate fate = Fate::kUncounted;  // As the last write that set out to remove it has said.
-  uint16_t deliveries = 0;
-  uint16_t max_deliveries = UINT16_MAX;
-  uint64_t claim = 0;  // The last that is known.
-  Lease lease = Lease::kNone;
-  Take take = Take::kMayHaveEnded;
-  uint16_t saved = 0;    // The count of deliveries that is in the store.
-  bool marked = false;   // The store may have it as under a claim.
-  Term term = 0;         // Of the last head whose word on it this node has.
-  bool counted = false;  // `deliveries` includes that claim's.
-  Time held_until{0};    // On a copy, an item with a lease is idle, and still has this.
-
-  bool claimed() const { return lease == Lease::kUnsent || lease == Lease::kLive; }
-  // A claim in the store stands for one more. See item_record.h.
-  uint16_t deliveries_to_save() const { return deliveries - (claimed() && deliveries > 0 ? 1 : 0); }
-  bool awaits_confirmation(Time now) const {
-    return parts == 0 && !confirmed && !inherited && now - arrived < kConfirmTime;
-  }
-};
 
 class Backlog {
  public:
@@ -135,26 +76,13 @@ class Backlog {
   std::vector<ItemId> take_unsaved() { return std::exchange(unsaved_, {}); }
 
   bool empty() const { return items_.empty(); }
-  size_t ready() const { return ready_.size(); }
+  size_t ready() const { return order_.count(Item::State::kReady); }
   uint64_t bytes() const { return counts_.bytes; }
   uint64_t bytes_in(std::span<const PartitionId> partitions) const;  // Led or not.
-  Duration oldest(Time now) const { return ready_.empty() ? 0s : now - ready_.begin()->time; }
+  Duration oldest(Time now) const { return order_.longest_wait(now); }
   QueueStats stats(Time now) const;
 
  private:
-  // Items that a restart finds all have one time, and versions then give their order.
-  struct Place {
-    Time time;
-    Version version;
-    PartitionId partition;
-    auto operator<=>(const Place&) const = default;
-    ItemId id() const { return {partition, version}; }
-  };
-  using Places = absl::btree_set<Place>;
-
-  Places* set_of(const Item& item);
-  static Place place_of(ItemId id, const Item& item);
-  void move(ItemId id, Item& item, Item::State state, Time held_until = {});
   void set_lease(ItemId id, Item& item, uint64_t claim, Item::Lease lease);
   void take_up(ItemId id, Item& item, const wire::Held& held);
   void extend(ItemId id, Item& item, Time until);
@@ -175,10 +103,7 @@ class Backlog {
 
   absl::btree_map<ItemId, Item> items_;
   absl::btree_map<PartitionId, uint64_t> bytes_by_partition_;
-  Places arriving_;
-  Places ready_;  // By arrival.
-  Places held_;   // By the end of the lease.
-  Places aside_;
+  Order order_;
   absl::btree_set<std::pair<uint64_t, ItemId>> claimed_;
   std::vector<wire::Passed> news_;  // Each has the end of its lease for its time.
   std::vector<ItemId> unsaved_;

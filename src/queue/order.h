@@ -1,0 +1,40 @@
+// The order of one queue's items on one node. It knows nothing of their leases.
+//
+// Invariant: an item that is not idle is in the one line that its state names. Held items are in
+// order of the end of their hold, and all others of their arrival.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "queue/item.h"
+
+namespace leasehold::queue {
+
+class Order {
+ public:
+  // Nothing else changes an item's `state` or `held_until`.
+  void move(ItemId id, Item& item, Item::State state, Time held_until = {});
+
+  size_t count(Item::State state) const { return line(state).size(); }
+  // The front of that line, unless its time is after `by`.
+  std::optional<ItemId> first(Item::State state, Time by = kNever) const;
+  Duration longest_wait(Time now) const;  // Of the ready items.
+
+ private:
+  // Items that a restart finds all have one time, and versions then give their order.
+  struct Place {
+    Time time;
+    Version version;
+    PartitionId partition;
+    auto operator<=>(const Place&) const = default;
+  };
+  using Line = absl::btree_set<Place>;
+
+  static Place place_of(ItemId id, const Item& item);
+  Line& line(Item::State state) { return lines_[static_cast<size_t>(state)]; }
+  const Line& line(Item::State state) const { return lines_[static_cast<size_t>(state)]; }
+
+  std::array<Line, static_cast<size_t>(Item::State::kAside) + 1> lines_;
+};
+
+}  // namespace leasehold::queue
