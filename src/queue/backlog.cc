@@ -1,5 +1,6 @@
 #include "queue/backlog.h"
 
+#include "base/check.h"
 #include "base/probe.h"
 #include "queue/saved_counts.h"
 
@@ -7,7 +8,7 @@ namespace leasehold::queue {
 namespace {
 
 using wire::Return;
-using Lease = Item::Lease;
+using Lease = Claim::Lease;
 using State = Item::State;
 
 constexpr Duration kTimeToDrop = 200ms;
@@ -25,59 +26,61 @@ wire::Passed count_of(ItemId id, const Item& item, bool unsure = false) {
 
 }  // namespace
 
-void Backlog::set_lease(ItemId id, Item& item, uint64_t claim, Item::Lease lease) {
-  if (item.claimed()) claimed_.erase({item.claim, id});
-  item.claim = claim;
-  item.lease = lease;
+void Backlog::set_lease(ItemId id, Item& item, uint64_t claim, Claim::Lease lease) {
+  if (item.claimed()) claimed_.erase({item.claim.id, id});
+  item.claim.id = claim;
+  item.claim.lease = lease;
   if (item.claimed()) claimed_.emplace(claim, id);
-  item.marked |= item.claimed();
+  item.saved.claimed |= item.claimed();
 }
 
 // Its delivery is the last in the count if it raises that, or if no other claim accounts for it.
 void Backlog::take_up(ItemId id, Item& item, const wire::Held& held) {
-  item.counted = held.deliveries > item.deliveries ||
-                 (item.claim == 0 && held.deliveries == item.deliveries && held.deliveries > 0);
+  item.claim.counted =
+      held.deliveries > item.deliveries ||
+      (item.claim.id == 0 && held.deliveries == item.deliveries && held.deliveries > 0);
   set_lease(id, item, held.claim, Lease::kLapsed);
-  item.take = Item::Take::kMayHaveEnded;
+  item.claim.take = Claim::Take::kMayHaveEnded;
   item.deliveries = std::max(item.deliveries, held.deliveries);
 }
 
 // A lease from a head with a longer TTL keeps its length, since its taker may not know of ours.
 void Backlog::extend(ItemId id, Item& item, Time until) {
-  if (item.lease == Lease::kLive) {
+  if (item.claim.lease == Lease::kLive) {
     until = std::max(until, item.held_until);
   } else {
-    set_lease(id, item, item.claim, Lease::kLive);
+    set_lease(id, item, item.claim.id, Lease::kLive);
   }
-  order_.move(id, item, item.led ? State::kHeld : State::kIdle, until);
+  order_.move(id, item, item.led() ? State::kHeld : State::kIdle, until);
 }
 
 void Backlog::end_lease(ItemId id, Item& item, Return why) {
-  const bool told = item.lease != Lease::kUnsent;
-  set_lease(id, item, item.claim, Lease::kReturned);
-  if (std::exchange(item.counted, false) && why != Return::kFailed) --item.deliveries;
+  const bool told = item.claim.lease != Lease::kUnsent;
+  set_lease(id, item, item.claim.id, Lease::kReturned);
+  if (std::exchange(item.claim.counted, false) && why != Return::kFailed) --item.deliveries;
   if (told) tell(id, item);
   release(id, item);
 }
 
 void Backlog::save(ItemId id, Item& item) {
   const bool recounted =
-      std::exchange(item.saved, item.deliveries_to_save()) != item.deliveries_to_save();
-  const bool freed = !item.claimed() && std::exchange(item.marked, false);
-  const bool newly_seen = std::exchange(item.saved_seen, item.seen) != item.seen;
+      std::exchange(item.saved.deliveries, item.deliveries_to_save()) != item.deliveries_to_save();
+  const bool freed = !item.claimed() && std::exchange(item.saved.claimed, false);
+  const bool newly_seen = std::exchange(item.saved.seen, item.seen) != item.seen;
   if (recounted || freed || newly_seen) unsaved_.push_back(id);
 }
 
 // Until an item is open, a copy may know better who holds it. But this node may not last so long.
 void Backlog::tell(ItemId id, const Item& item) {
-  if (!item.led || item.lease == Lease::kUnsent || (item.claim == 0 && item.deliveries == 0))
+  if (!item.led() || item.claim.lease == Lease::kUnsent ||
+      (item.claim.id == 0 && item.deliveries == 0))
     return;
-  if (item.closed) return news_.push_back(count_of(id, item, true));
+  if (item.closed()) return news_.push_back(count_of(id, item, true));
   const Time until = item.claimed() ? item.held_until : Time(0);
-  news_.push_back({.lease = {id, item.claim, until, item.deliveries},
+  news_.push_back({.lease = {id, item.claim.id, until, item.deliveries},
                    .max_deliveries = item.max_deliveries,
-                   .returned = item.lease == Lease::kReturned,
-                   .lapsed = item.lease == Lease::kLapsed,
+                   .returned = item.claim.lease == Lease::kReturned,
+                   .lapsed = item.claim.lease == Lease::kLapsed,
                    .seen = item.seen});
 }
 
@@ -103,10 +106,10 @@ void Backlog::inherit_flags(const wire::Passed& passed) {
        entry != items_.end() && entry->first <= last; ++entry) {
     auto& [id, item] = *entry;
     if ((item.seen || !passed.seen) && (item.confirmed || !passed.confirmed)) continue;
-    item.saved_seen = item.seen |= passed.seen;
+    item.saved.seen = item.seen |= passed.seen;
     item.confirmed |= passed.confirmed;
     unsaved_.push_back(id);
-    is_news |= item.led;
+    is_news |= item.led();
   }
   if (is_news) {
     news_.push_back(
@@ -125,23 +128,30 @@ std::vector<wire::Passed> Backlog::take_news(Time now) {
 }
 
 void Backlog::release(ItemId id, Item& item) {
-  if (item.claimed()) set_lease(id, item, item.claim, Lease::kLapsed);
+  if (item.claimed()) set_lease(id, item, item.claim.id, Lease::kLapsed);
   save(id, item);
-  if (!item.led || item.standby) return order_.move(id, item, State::kIdle);
-  if (item.closed || item.stalled) return order_.move(id, item, State::kHeld, kNever);
+  if (!item.led() || item.standby) return order_.move(id, item, State::kIdle);
+  if (item.closed() || item.stalled) return order_.move(id, item, State::kHeld, kNever);
   order_.move(id, item, item.deliveries >= item.max_deliveries ? State::kAside : State::kReady);
 }
 
-void Backlog::set_led(Item& item, bool led) {
-  if (std::exchange(item.led, led) == led) return;
-  counts_.bytes += led ? item.size : -item.size;
-  if (item.standby) counts_.standbys += led ? 1 : -1;
+void Backlog::set_custody(Item& item, Custody custody) {
+  LH_CHECK(custody == Custody::kCopy || custody == Custody::kClosed || item.closed());
+  count(item, false);
+  item.custody = custody;
+  count(item, true);
+}
+
+void Backlog::count(const Item& item, bool in) {
+  if (!item.led()) return;
+  counts_.bytes += in ? item.size : -item.size;
+  if (item.standby) counts_.standbys += in ? 1 : -1;
 }
 
 void Backlog::promote(ItemId standby) {
   Item* item = find(standby);
   if (item == nullptr || !std::exchange(item->standby, false)) return;
-  counts_.standbys -= item->led ? 1 : 0;
+  counts_.standbys -= item->led() ? 1 : 0;
   if (item->state != State::kHeld) release(standby, *item);
 }
 
@@ -149,9 +159,9 @@ void Backlog::add(ItemId id, const Item& item) {
   const auto [entry, added] = items_.try_emplace(id, item);
   if (!added) return;
   bytes_by_partition_[id.partition] += item.size;
-  if (item.claimed()) return void(claimed_.emplace(item.claim, id));  // From before a restart.
-  set_led(entry->second, std::exchange(entry->second.led, false));
-  const bool arriving = item.led && !item.standby && item.awaits_confirmation(item.arrived);
+  if (item.claimed()) return void(claimed_.emplace(item.claim.id, id));  // From before a restart.
+  count(item, true);
+  const bool arriving = item.led() && !item.standby && item.awaits_confirmation(item.arrived);
   arriving ? order_.move(id, entry->second, State::kArriving) : release(id, entry->second);
 }
 
@@ -173,13 +183,13 @@ void Backlog::remove(ItemId id, bool ttl_ended) {
   Item& item = entry->second;
   order_.move(id, item, State::kIdle);
   set_lease(id, item, 0, Lease::kNone);
-  if (item.led && !item.standby) {
+  if (item.led() && !item.standby) {
     const Item::Fate fate = ttl_ended ? Item::Fate::kExpired : item.fate;
     counts_.done += fate == Item::Fate::kDone ? 1 : 0;
     counts_.dropped += fate == Item::Fate::kDropped ? 1 : 0;
     counts_.expired += fate == Item::Fate::kExpired ? 1 : 0;
   }
-  set_led(item, false);
+  set_custody(item, Custody::kCopy);
   if ((bytes_by_partition_[id.partition] -= item.size) == 0)
     bytes_by_partition_.erase(id.partition);
   items_.erase(entry);
@@ -220,8 +230,8 @@ Backlog::Picks Backlog::pick(const wire::Take& request, uint32_t count, Time now
       continue;
     }
     if (item.deliveries < UINT16_MAX) ++item.deliveries;
-    item.counted = true;
-    item.take = Item::Take::kUntold;
+    item.claim.counted = true;
+    item.claim.take = Claim::Take::kUntold;
     set_lease(id, item, request.claim, Lease::kUnsent);
     order_.move(id, item, State::kHeld, now + lease);
     picks.taken.push_back({id, item});
@@ -233,8 +243,9 @@ Backlog::Picks Backlog::pick(const wire::Take& request, uint32_t count, Time now
 
 bool Backlog::commit(ItemId id, uint64_t claim, bool again) {
   Item* item = find(id);
-  if (item == nullptr || item->claim != claim || item->lease != Lease::kUnsent) return false;
-  item->lease = Lease::kLive;
+  if (item == nullptr || item->claim.id != claim || item->claim.lease != Lease::kUnsent)
+    return false;
+  item->claim.lease = Lease::kLive;
   tell(id, *item);
   ++counts_.delivered;
   counts_.redelivered += again ? 1 : 0;
@@ -243,7 +254,7 @@ bool Backlog::commit(ItemId id, uint64_t claim, bool again) {
 
 void Backlog::withhold(ItemId id, uint64_t claim, Time until) {
   Item* item = find(id);
-  if (item == nullptr || item->claim != claim || item->lease != Lease::kUnsent) return;
+  if (item == nullptr || item->claim.id != claim || item->claim.lease != Lease::kUnsent) return;
   end_lease(id, *item, Return::kUnread);
   order_.move(id, *item, State::kHeld, until);
 }
@@ -252,17 +263,18 @@ void Backlog::withhold(ItemId id, uint64_t claim, Time until) {
 // Only the head can lengthen a lease, but its taker can end it anywhere.
 void Backlog::hold(const wire::Held& held, Time now) {
   Item* item = find(held.item);
-  if (item == nullptr || held.claim == 0 || (!item->led && held.time > 0s)) return;
+  if (item == nullptr || held.claim == 0 || (!item->led() && held.time > 0s)) return;
   item->seen |= held.why == Return::kDeclined;
-  if (item->claim != held.claim) {
-    if (item->claimed() && !(item->closed && held.deliveries > item->deliveries)) return;
+  if (item->claim.id != held.claim) {
+    if (item->claimed() && !(item->closed() && held.deliveries > item->deliveries)) return;
     take_up(held.item, *item, held);
   }
-  if (item->lease == Lease::kReturned) return;
+  if (item->claim.lease == Lease::kReturned) return;
   if (held.max_deliveries != 0) item->max_deliveries = held.max_deliveries;
   if (held.time <= 0s) return end_lease(held.item, *item, held.why);
-  if (item->take != Item::Take::kMayHaveEnded)
-    item->take = held.why == Return::kUnread ? Item::Take::kWaits : Item::Take::kMayHaveEnded;
+  if (item->claim.take != Claim::Take::kMayHaveEnded)
+    item->claim.take =
+        held.why == Return::kUnread ? Claim::Take::kWaits : Claim::Take::kMayHaveEnded;
   extend(held.item, *item, now + held.time);
   tell(held.item, *item);
 }
@@ -272,7 +284,7 @@ bool Backlog::abandon(uint64_t claim) {
     const auto first = claimed_.lower_bound({claim, {}});
     if (first == claimed_.end() || first->first != claim) return led;
     const ItemId id = first->second;
-    led &= items_.at(id).led;
+    led &= items_.at(id).led();
     end_lease(id, items_.at(id), Return::kUnread);
   }
 }
@@ -294,7 +306,7 @@ void Backlog::expire(Time now) {
     Item& item = items_.at(id);
     const bool lapses = item.claimed();
     // The old head has yet to say whether it was renewed there.
-    if (lapses && item.closed) {
+    if (lapses && item.closed()) {
       order_.move(id, item, State::kHeld, now + kLookAgainAfter);
       continue;
     }
@@ -315,24 +327,25 @@ std::vector<PartitionId> Backlog::partitions() const {
 
 void Backlog::lead(PartitionId partition, Time renewed_until, bool stale) {
   each_in(partition, [&](ItemId id, Item& item) {
-    item.inherited = item.closed = true;
-    item.vouched = false;
-    item.take = Item::Take::kMayHaveEnded;
-    set_led(item, true);
+    item.inherited = true;
+    item.claim.take = Claim::Take::kMayHaveEnded;
+    set_custody(item, Custody::kClosed);
     if (stale || !item.claimed()) return release(id, item);
     order_.move(id, item, State::kHeld, std::max(item.held_until, renewed_until));
   });
 }
 
 void Backlog::vouch(PartitionId partition) {
-  each_in(partition, [](ItemId /*id*/, Item& item) { item.vouched = true; });
+  each_in(partition, [&](ItemId /*id*/, Item& item) { set_custody(item, Custody::kVouched); });
 }
 
 // The old head may be a copy now, and may not know how the leases that it passed on have ended.
 void Backlog::open(PartitionId partition, Version known_from) {
   each_in(partition, [&](ItemId id, Item& item) {
-    item.seen |= item.closed && !item.vouched && id.version < known_from;
-    std::exchange(item.closed, false) && !item.claimed() ? release(id, item) : save(id, item);
+    item.seen |= item.custody == Custody::kClosed && id.version < known_from;
+    const bool opens = item.closed();
+    if (opens) set_custody(item, Custody::kOpen);
+    opens && !item.claimed() ? release(id, item) : save(id, item);
     tell(id, item);
   });
   add_runs(partition, news_);
@@ -350,20 +363,20 @@ void Backlog::set_stalled(PartitionId partition, Version below) {
 std::vector<wire::Passed> Backlog::resign(PartitionId partition, Time now, Term term) {
   std::vector<wire::Passed> passed;
   each_in(partition, [&](ItemId id, Item& item) {
-    if (item.lease == Lease::kUnsent) end_lease(id, item, Return::kUnread);
+    if (item.claim.lease == Lease::kUnsent) end_lease(id, item, Return::kUnread);
     wire::Held lease{.item = id, .deliveries = item.deliveries};
-    if (item.claimed() && (item.held_until > now || item.closed)) {
-      lease.claim = item.claim;
+    if (item.claimed() && (item.held_until > now || item.closed())) {
+      lease.claim = item.claim.id;
       lease.time = item.held_until - std::min(item.held_until, now);
     }
     // One that never opened the item has nothing to add to what its last head said.
-    if (!std::exchange(item.closed, false)) item.term = term;
+    if (!item.closed()) item.claim.term = term;
     if (lease.claim != 0 || item.deliveries > 0)
       passed.push_back({.lease = lease,
                         .max_deliveries = item.max_deliveries,
-                        .term = item.term,
+                        .term = item.claim.term,
                         .seen = item.seen});
-    set_led(item, false);
+    set_custody(item, Custody::kCopy);
     // It keeps a lease as any copy does, since the next head may fail before it has heard of it.
     lease.claim != 0 ? order_.move(id, item, State::kIdle, item.held_until) : release(id, item);
   });
@@ -377,36 +390,36 @@ bool Backlog::inherit(const wire::Passed& passed, Time now) {
   inherit_flags(passed);
   Item* item = find(held.item);
   if (item == nullptr || passed.from != 0 ||
-      (passed.unsure && item->claim != 0 && held.deliveries <= item->deliveries + 1))
+      (passed.unsure && item->claim.id != 0 && held.deliveries <= item->deliveries + 1))
     return true;
   if (passed.max_deliveries != UINT16_MAX) item->max_deliveries = passed.max_deliveries;
   if (held.claim == 0) {
     if (held.deliveries > item->deliveries) {
       item->deliveries = held.deliveries;
-      item->counted = false;  // The claim that this node knows of was not the last.
-      if (item->led) news_.push_back(count_of(held.item, *item));
+      item->claim.counted = false;  // The claim that this node knows of was not the last.
+      if (item->led()) news_.push_back(count_of(held.item, *item));
     }
     if (item->state == State::kReady) release(held.item, *item);
     save(held.item, *item);
     return true;
   }
-  const bool is_new = item->claim != held.claim;
+  const bool is_new = item->claim.id != held.claim;
   // A head that wakes after its failover knows nothing of what has happened since.
-  if (passed.term < item->term ||
-      (is_new && item->lease != Lease::kNone && item->led && !item->closed))
-    return !item->led || passed.returned || passed.lapsed;
-  item->term = passed.term;
+  if (passed.term < item->claim.term ||
+      (is_new && item->claim.lease != Lease::kNone && item->led() && !item->closed()))
+    return !item->led() || passed.returned || passed.lapsed;
+  item->claim.term = passed.term;
   // The count that comes with a return may leave out that claim's own delivery.
   const auto at_most = static_cast<uint16_t>(held.deliveries + (passed.returned ? 1 : 0));
   if (is_new) take_up(held.item, *item, {.claim = held.claim, .deliveries = at_most});
-  if (item->lease == Lease::kReturned) return true;
+  if (item->claim.lease == Lease::kReturned) return true;
   if (passed.returned) {
     item->deliveries =
-        std::max<uint16_t>(item->deliveries - (item->counted ? 1 : 0), held.deliveries);
+        std::max<uint16_t>(item->deliveries - (item->claim.counted ? 1 : 0), held.deliveries);
     end_lease(held.item, *item, Return::kFailed);
     return true;
   }
-  if (passed.lapsed && !item->led) {
+  if (passed.lapsed && !item->led()) {
     release(held.item, *item);
     return true;
   }
@@ -419,8 +432,9 @@ bool Backlog::inherit(const wire::Passed& passed, Time now) {
 // A delivery that is under way has not failed, so it does not count.
 void Backlog::add_states(PartitionId partition, std::vector<store::ItemState>& states) {
   each_in(partition, [&](ItemId id, const Item& item) {
-    const uint16_t ended = item.deliveries - (item.claimed() && item.counted ? 1 : 0);
-    const bool with_caller = item.lease == Lease::kLive && item.take != Item::Take::kWaits;
+    const uint16_t ended = item.deliveries - (item.claimed() && item.claim.counted ? 1 : 0);
+    const bool with_caller =
+        item.claim.lease == Lease::kLive && item.claim.take != Claim::Take::kWaits;
     states.push_back({id.version, item.arrived, ended, item.max_deliveries,
                       ended > 0 || with_caller || item.seen});
   });

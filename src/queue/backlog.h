@@ -83,7 +83,7 @@ class Backlog {
   QueueStats stats(Time now) const;
 
  private:
-  void set_lease(ItemId id, Item& item, uint64_t claim, Item::Lease lease);
+  void set_lease(ItemId id, Item& item, uint64_t claim, Claim::Lease lease);
   void take_up(ItemId id, Item& item, const wire::Held& held);
   void extend(ItemId id, Item& item, Time until);
   void end_lease(ItemId id, Item& item, wire::Return why);
@@ -99,7 +99,8 @@ class Backlog {
          entry != items_.end() && entry->first.partition == partition; ++entry)
       visit(entry->first, entry->second);
   }
-  void set_led(Item& item, bool led);
+  void set_custody(Item& item, Custody custody);
+  void count(const Item& item, bool in);
 
   absl::btree_map<ItemId, Item> items_;
   absl::btree_map<PartitionId, uint64_t> bytes_by_partition_;

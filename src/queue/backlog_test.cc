@@ -16,7 +16,7 @@ class OneItem : public testing::Test {
  protected:
   static constexpr ItemId kId{3, 1};
 
-  OneItem() { backlog_.add(kId, {.led = true, .confirmed = true}); }
+  OneItem() { backlog_.add(kId, {.custody = Custody::kOpen, .confirmed = true}); }
 
   // Gives the count of deliveries, or 0 if the item is not to be had.
   uint16_t take(uint64_t claim, Time now, uint16_t max_deliveries = 10) {
@@ -48,7 +48,8 @@ TEST(Backlog, PassesOnOnlyTheLeasesThatATakerIsToldOf) {
   const ItemId sent{kPartition, 1};
   const ItemId unsent{kPartition, 2};
   Backlog backlog;
-  for (const ItemId id : {sent, unsent}) backlog.add(id, {.led = true, .confirmed = true});
+  for (const ItemId id : {sent, unsent})
+    backlog.add(id, {.custody = Custody::kOpen, .confirmed = true});
   ASSERT_EQ(backlog.pick({.claim = kClaim, .max_deliveries = 10}, 2, 1s, 30s).taken.size(), 2U);
   EXPECT_TRUE(backlog.commit(sent, kClaim, false));
 
@@ -63,7 +64,7 @@ TEST(Backlog, TellsOfAWholeBacklogsConfirmationsInFewEntries) {
   Backlog head;
   Backlog next;
   for (Version version = 1; version < 1000; ++version) {
-    head.add({3, version}, {.led = true, .confirmed = version != kUnconfirmed});
+    head.add({3, version}, {.custody = Custody::kOpen, .confirmed = version != kUnconfirmed});
     next.add({3, version}, {});
   }
   const std::vector<wire::Passed> passed = head.resign(3, 1s);
@@ -79,7 +80,7 @@ TEST(Backlog, AbandonsAClaimWithoutLookingAtOthers) {
   constexpr uint64_t kHeld = 100'000;
   Backlog backlog;
   for (uint64_t claim = 1; claim <= kHeld; ++claim) {
-    backlog.add({3, claim}, {.led = true, .confirmed = true});
+    backlog.add({3, claim}, {.custody = Custody::kOpen, .confirmed = true});
     backlog.pick({.claim = claim, .max_deliveries = 10}, 1, 1s, 30s);
   }
   const Time began = boot_time();

@@ -23,20 +23,20 @@ inline std::optional<Time> recorded_arrival(store::Object object, Time now) {
 
 // When its lease ends is not kept, since that may have been renewed anywhere.
 inline void load_record(store::Object object, Item& item, Time now) {
-  if (!has_record(object)) return void(item.seen = item.saved_seen = true);
+  if (!has_record(object)) return void(item.seen = item.saved.seen = true);
   const store::Terms& terms = object.terms();
   const wire::Deliveries stored = replication::deliveries_in(terms, now);
-  item.seen = item.saved_seen = stored.again;
+  item.seen = item.saved.seen = stored.again;
   item.confirmed = (terms.verified & replication::kConfirmedBit) != 0;
   if (stored.count == 0 && terms.claim() == 0) return;
-  item.deliveries = item.saved = stored.count;
+  item.deliveries = item.saved.deliveries = stored.count;
   item.max_deliveries = stored.limit;
   if (terms.claim() == 0) return;
-  item.claim = terms.claim();
-  item.lease = Item::Lease::kLive;
-  item.marked = true;
-  item.counted = item.deliveries < UINT16_MAX;
-  item.deliveries += item.counted ? 1 : 0;
+  item.claim.id = terms.claim();
+  item.claim.lease = Claim::Lease::kLive;
+  item.saved.claimed = true;
+  item.claim.counted = item.deliveries < UINT16_MAX;
+  item.deliveries += item.claim.counted ? 1 : 0;
 }
 
 inline void save_record(store::Object object, const Item& item, Time now) {
@@ -49,7 +49,7 @@ inline void save_record(store::Object object, const Item& item, Time now) {
     replication::set_counts(terms, stored);
     replication::set_waited(terms, stored.waited_ms, now);
     terms.verified |= item.confirmed ? replication::kConfirmedBit : 0;
-    terms.set_claim(item.claimed() ? item.claim : 0);
+    terms.set_claim(item.claimed() ? item.claim.id : 0);
   });
 }
 

@@ -45,7 +45,7 @@ class PartsUnderALimit : public testing::Test {
     stored_[item].emplace_back(name, version_, size);
     quota_.follow(id);
     if (assemblies_.find(id)->complete()) {
-      backlog_.add({0, item}, {.parts = 3, .led = true});
+      backlog_.add({0, item}, {.parts = 3, .custody = Custody::kOpen});
       backlog_.admit_arrivals(now_);
     }
     quota_.end(admissions_, now_);

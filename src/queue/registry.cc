@@ -123,15 +123,17 @@ void Registry::add(const wire::ItemKey& key, ItemId id, store::Object object, Ti
   const Heads::Head& head = heads_.of(id.partition);
   const Time now = queue.used_at = clock_.now();
   const bool inherited = id.version < first_version(head.since);
+  const bool closed = inherited && succession_.closed(id.partition);
   Item item{.slot = object.id(),
             .stamp = object.slot().stamp.load(std::memory_order_relaxed),
             .size = object.size(),
             .step = key.step,
             .arrived = arrival_of(object, segment_now, now),
             .parts = key.seal ? 1U : 0U,
-            .led = head.self,
+            .custody = !head.self ? Custody::kCopy
+                       : closed   ? Custody::kClosed
+                                  : Custody::kOpen,
             .inherited = inherited,
-            .closed = inherited && succession_.closed(id.partition),
             .stalled = id.version < stalled_below(id.partition),
             .standby = key.standby};
   load_record(object, item, segment_now);

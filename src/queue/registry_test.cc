@@ -198,8 +198,9 @@ TEST_F(Handovers, AHeadThatWasNeverBriefedAnswersForItsOwnItems) {
   fail_over(0, {1});
   const ItemId fresh{0, first_version(map_.partitions[0].term)};
   for (const size_t node : {1, 2, 3}) {
-    nodes_[node].with(
-        "q", [&](Registry::Queue& queue, Time) { queue.backlog.add(fresh, {.led = node == 1}); });
+    nodes_[node].with("q", [&](Registry::Queue& queue, Time) {
+      queue.backlog.add(fresh, {.custody = node == 1 ? Custody::kOpen : Custody::kCopy});
+    });
   }
   for (const uint16_t head : {2, 3}) {
     move_to(head, {1, 2, 3});
@@ -652,7 +653,7 @@ TEST_F(Merges, TheHeadWaitsForTheCountsOfAHolderThatIsCutOff) {
   const auto closed = [&] {
     bool is = false;
     nodes_[0].with("q",
-                   [&](Registry::Queue& queue, Time) { is = queue.backlog.find(kItem)->closed; });
+                   [&](Registry::Queue& queue, Time) { is = queue.backlog.find(kItem)->closed(); });
     return is;
   };
   run(3 * kLeaseTime, true, 2);
