@@ -7,9 +7,7 @@
 namespace leasehold::queue {
 namespace {
 
-constexpr size_t kMostQueues = 4096;  // Of one job, with no items. Those with items have no bound.
 constexpr size_t kAssembliesInATick = 256;  // Of each queue.
-constexpr Duration kForgetAfter = 10min;
 // Two readings of the time may be so far apart, and an item no older than this is new.
 constexpr Duration kMoment = 250ms;
 
@@ -31,59 +29,6 @@ PartitionSet known_and_intact(const Briefings& briefings, const PartitionMap& ma
 
 }  // namespace
 
-QueueStats Registry::Queue::stats(Time now) const {
-  QueueStats stats = backlog.stats(now);
-  stats.takers = matcher.takers();
-  return stats += assemblies.stats();
-}
-
-void Registry::Queue::describe_seal(AssemblyId id) {
-  const Assembly& assembly = *assemblies.find(id);
-  Item* seal = assembly.seal == 0 ? nullptr : backlog.find({id.partition, assembly.seal});
-  if (seal == nullptr) return;
-  seal->parts = std::max(assembly.names, 1U);
-  seal->parts_size = assembly.bytes;
-  seal->step = assembly.step;
-}
-
-void Registry::Queue::note_expiring(AssemblyId id) {
-  const Assembly* assembly = assemblies.find(id);
-  if (assembly == nullptr || !assembly->was_sealed()) return;
-  if (Item* seal = backlog.find({id.partition, assembly->seal})) seal->fate = Item::Fate::kExpired;
-}
-
-// Forgets the idle queues that were used longest ago, many at once so that the search is rare.
-bool Registry::make_room(uint64_t job) {
-  std::vector<std::pair<Time, std::string_view>> idle;
-  size_t empty = 0;
-  size_t empty_of_job = 0;
-  for (const auto& [name, queue] : queues_) {
-    empty += queue.empty() ? 1 : 0;
-    empty_of_job += queue.empty() && queue.job == job ? 1 : 0;
-    if (queue.idle()) idle.emplace_back(queue.used_at, name);
-  }
-  if (empty < kMostQueues) return true;
-  std::ranges::sort(idle);
-  idle.resize(std::min(idle.size(), kMostQueues / 4));
-  for (const auto& [used_at, name] : idle) queues_.erase(queues_.find(name));
-  return !idle.empty() || empty_of_job < kMostQueues;
-}
-
-Registry::Queue* Registry::find(std::string_view name) {
-  const auto known = queues_.find(name);
-  return known == queues_.end() ? nullptr : &known->second;
-}
-
-Registry::Queue* Registry::open(std::string_view name, bool always) {
-  if (Queue* known = find(name)) return known;
-  const uint64_t job = job_of_ ? job_of_(name) : 0;
-  if (!always && queues_.size() >= kMostQueues && !make_room(job)) return nullptr;
-  Queue& queue = queues_[std::string(name)];
-  queue.job = job;
-  queue.matcher.set_peers(peers_);
-  return &queue;
-}
-
 void Registry::attach(Briefings::Flags flags, SavedCounts counts, Duration longest_lease,
                       bool upgraded) {
   const Lock lock(mutex_);
@@ -95,14 +40,14 @@ void Registry::attach(Briefings::Flags flags, SavedCounts counts, Duration longe
   }
 }
 
-void Registry::tell_jobs_by(JobOf job_of) {
+void Registry::tell_jobs_by(Directory::JobOf job_of) {
   const Lock lock(mutex_);
-  job_of_ = std::move(job_of);
+  queues_.tell_jobs_by(std::move(job_of));
 }
 
 void Registry::remove(std::string_view name, ItemId id, bool ttl_ended) {
   const Lock lock(mutex_);
-  Queue& queue = *open(name, true);
+  Queue& queue = *queues_.open(name, true);
   queue.backlog.remove(id, ttl_ended);
   queue.quota.serve(queue.used_at);
 }
@@ -119,7 +64,7 @@ Time Registry::arrival_of(store::Object object, Time segment_now, Time now) {
 
 void Registry::add(const wire::ItemKey& key, ItemId id, store::Object object, Time segment_now) {
   const Lock lock(mutex_);
-  Queue& queue = *open(key.queue, true);
+  Queue& queue = *queues_.open(key.queue, true);
   const Heads::Head& head = heads_.of(id.partition);
   const Time now = queue.used_at = clock_.now();
   const bool inherited = id.version < first_version(head.since);
@@ -154,7 +99,7 @@ void Registry::add(const wire::ItemKey& key, ItemId id, store::Object object, Ti
 void Registry::add_part(const wire::PartKey& key, store::Object object) {
   const AssemblyId id = key.assembly();
   const Lock lock(mutex_);
-  Queue& queue = *open(key.queue, true);
+  Queue& queue = *queues_.open(key.queue, true);
   queue.assemblies.add(id, heads_.of(id.partition).self, key,
                        {std::string(object.key()), object.version(), key.parts, key.step},
                        object.size());
@@ -166,14 +111,14 @@ bool Registry::note_expired(const wire::PartKey& key, store::Object object, Dura
   const AssemblyId id = key.assembly();
   const Lock lock(mutex_);
   if (has_map_ && !heads_.of(id.partition).in_sync) return false;
-  return open(key.queue, true)
+  return queues_.open(key.queue, true)
       ->assemblies.note_expired(id, key.name, object.version(), clock_.now() - overdue);
 }
 
 void Registry::remove_part(const wire::PartKey& key, store::Object object) {
   const AssemblyId id = key.assembly();
   const Lock lock(mutex_);
-  Queue& queue = *open(key.queue, true);
+  Queue& queue = *queues_.open(key.queue, true);
   queue.assemblies.remove(id, key.name, object.version(), object.size());
   if (queue.assemblies.find(id) != nullptr) queue.describe_seal(id);
   queue.quota.follow(id);
@@ -185,28 +130,17 @@ void Registry::note_receipt(const wire::ItemKey& seal, PartitionId partition, st
   const Lock lock(mutex_);
   const AssemblyId id{partition, seal.id};
   if (is_removal_receipt(object)) {
-    open(seal.queue, true)->assemblies.note_removal_receipt(id, heads_.of(partition).self, live);
-  } else if (Queue* queue = find(seal.queue); queue != nullptr && live) {
+    queues_.open(seal.queue, true)
+        ->assemblies.note_removal_receipt(id, heads_.of(partition).self, live);
+  } else if (Queue* queue = queues_.find(seal.queue); queue != nullptr && live) {
     queue->assemblies.note_receipt(id);
-  }
-}
-
-void Registry::each_under(std::string_view prefix,
-                          absl::FunctionRef<void(std::string_view, Queue&)> visit) {
-  for (auto entry = queues_.lower_bound(prefix);
-       entry != queues_.end() && entry->first.starts_with(prefix); ++entry)
-    visit(entry->first, entry->second);
-  for (size_t size = 1; size <= kItemInfix.size(); ++size) {
-    if (!prefix.ends_with(kItemInfix.substr(0, size))) continue;
-    const std::string_view name = prefix.substr(0, prefix.size() - size);
-    if (Queue* queue = find(name)) visit(name, *queue);
   }
 }
 
 std::vector<std::string> Registry::seals_to_come(PartitionId partition, std::string_view prefix) {
   const Lock lock(mutex_);
   std::vector<std::string> keys;
-  each_under(prefix, [&](std::string_view name, Queue& queue) {
+  queues_.each_under(prefix, [&](std::string_view name, Queue& queue) {
     for (const AssemblyId id : queue.assemblies.unsealed_in(partition))
       keys.push_back(wire::seal_key(name, id));
   });
@@ -216,39 +150,32 @@ std::vector<std::string> Registry::seals_to_come(PartitionId partition, std::str
 void Registry::add_states(PartitionId partition, std::string_view prefix,
                           std::vector<store::ItemState>& states) {
   const Lock lock(mutex_);
-  each_under(prefix.substr(0, prefix.rfind(kItemInfix)),
-             [&](std::string_view /*name*/, Queue& queue) {
-               queue.backlog.add_states(partition, states);
-             });
+  queues_.each_under(prefix.substr(0, prefix.rfind(kItemInfix)),
+                     [&](std::string_view /*name*/, Queue& queue) {
+                       queue.backlog.add_states(partition, states);
+                     });
 }
 
 void Registry::end_waits(std::string_view prefix) {
   const Lock lock(mutex_);
-  each_under(prefix,
-             [](std::string_view /*name*/, Queue& queue) { queue.matcher.end_waits_that_drop(); });
+  queues_.each_under(
+      prefix, [](std::string_view /*name*/, Queue& queue) { queue.matcher.end_waits_that_drop(); });
 }
 
 void Registry::keep_limits_in(segment::Memory& memory) {
   const Lock lock(mutex_);
-  saved_limits_.emplace(memory);
-  for (auto& [name, queue] : queues_) queue.limit = saved_limits_->of(name);
+  queues_.keep_limits_in(memory);
 }
 
 void Registry::note_limit(std::string_view name, uint64_t limit) {
   const Lock lock(mutex_);
-  Queue* const known = find(name);
-  if (known == nullptr || std::exchange(known->limit, limit) == limit || !saved_limits_) return;
-  std::vector<std::pair<std::string_view, uint64_t>> limits;
-  for (const auto& [each, queue] : queues_) {
-    if (queue.limit != 0) limits.emplace_back(each, queue.limit);
-  }
-  saved_limits_->replace(limits);
+  queues_.note_limit(name, limit);
 }
 
 std::vector<wire::QueueLimit> Registry::limits_under(std::string_view prefix) {
   const Lock lock(mutex_);
   std::vector<wire::QueueLimit> limits;
-  each_under(prefix, [&](std::string_view name, const Queue& queue) {
+  queues_.each_under(prefix, [&](std::string_view name, const Queue& queue) {
     if (queue.limit != 0 && !queue.empty()) limits.push_back({std::string(name), queue.limit});
   });
   return limits;
@@ -266,8 +193,8 @@ std::vector<std::pair<std::string, std::vector<AssemblyId>>> Registry::take_chan
 
 void Registry::save(std::string_view queue, ItemId id, const store::Shard& shard) {
   const Lock lock(mutex_);
-  const auto known = queues_.find(queue);
-  if (const Item* item = known == queues_.end() ? nullptr : known->second.backlog.find(id))
+  Queue* const known = queues_.find(queue);
+  if (const Item* item = known == nullptr ? nullptr : known->backlog.find(id))
     save_record(shard.holder_of(item->slot, item->stamp), *item, shard.now());
 }
 
@@ -285,8 +212,8 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
   });
   has_map_ = true;
   epoch_ = map.epoch;
-  peers_.clear();
-  std::copy_if(map.members.begin(), map.members.end(), std::back_inserter(peers_),
+  std::vector<Member> peers;
+  std::copy_if(map.members.begin(), map.members.end(), std::back_inserter(peers),
                [&](const Member& each) { return each.up && each.id != self.id; });
   lease_time_ = lease_time;
   succession_.note_lease_time(self.id, lease_time);
@@ -309,9 +236,9 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
   });
   settle_handouts(now);
   const PartitionSet new_copies = copies_.adopt(map, heads_);
+  queues_.set_peers(std::move(peers));
   // There may be many queues and many changes, but each queue is in few partitions.
   for (auto& [name, queue] : queues_) {
-    queue.matcher.set_peers(peers_);
     queue.assemblies.set_led(heads_, now);
     queue.quota.adopt(heads_);
     for (const PartitionId partition : queue.backlog.partitions()) {
@@ -352,7 +279,7 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
     if (new_copies[id]) tell_of_loose_counts(id, now);
     if (new_copies[id] && !succession_.closed(id)) brief_copies(id);
   }
-  outbox_.keep_only(peers_);
+  outbox_.keep_only(queues_.peers());
   set_stalled(merges_changed);
   tend_handovers(now);
   return heads_;
@@ -456,7 +383,7 @@ wire::Heard Registry::inherit(const wire::Handover& handover) {
   last = handover.number;
   const Time now = clock_.now();
   for (const auto& [name, items, limit] : handover.queues) {
-    Queue* known = find(name);
+    Queue* known = queues_.find(name);
     for (const wire::Passed& passed : items) {
       if (passed.from == 0 &&
           (known == nullptr || known->backlog.find(passed.lease.item) == nullptr))
@@ -530,10 +457,10 @@ void Registry::take_back(Handout& handout, Time now) {
   handout.delivery.items.clear();
   handout.delivery.again = true;
   handout.delivery.misinformed = std::exchange(handout.copies, {});
-  const auto known = queues_.find(handout.queue);
-  if (known == queues_.end()) return;
-  known->second.backlog.abandon(handout.claim);
-  collect_due(handout.queue, known->second, now);
+  Queue* const known = queues_.find(handout.queue);
+  if (known == nullptr) return;
+  known->backlog.abandon(handout.claim);
+  collect_due(handout.queue, *known, now);
 }
 
 void Registry::settle_handouts(Time now) {
@@ -553,7 +480,7 @@ bool Registry::hold(const wire::Hold& request, Duration lease_time) {
   const Lock lock(mutex_);
   const Time now = clock_.now();
   bool heads_all = true;
-  if (Queue* queue = open(request.queue, false)) {
+  if (Queue* queue = queues_.open(request.queue, false)) {
     for (wire::Held held : request.items) {
       held.time = std::min(held.time, lease_time);
       queue->backlog.hold(held, now);
@@ -606,18 +533,17 @@ std::optional<Registry::Due> Registry::take_due() {
 void Registry::tick() {
   const Lock lock(mutex_);
   const Time now = clock_.now();
-  if (!queues_.empty() && !peers_.empty() && succession_.needs_witness())
-    due_.messages.push_back(outbox_.probe(peers_[probes_++ % peers_.size()].id));
+  const std::vector<Member>& peers = queues_.peers();
+  if (!queues_.empty() && !peers.empty() && succession_.needs_witness())
+    due_.messages.push_back(outbox_.probe(peers[probes_++ % peers.size()].id));
   tend_handovers(now);
-  for (auto entry = queues_.begin(); entry != queues_.end();) {
-    auto& [name, queue] = *entry;
+  for (auto& [name, queue] : queues_) {
     queue.backlog.expire(now);
     queue.matcher.tick(queue.supply(now), now);
     queue.quota.expire(now);
     collect_due(name, queue, now);
-    if (!queue.idle()) queue.used_at = now;
-    entry = now - queue.used_at > kForgetAfter ? queues_.erase(entry) : std::next(entry);
   }
+  queues_.forget_unused(now);
   tend_handovers(now);
 }
 
@@ -631,7 +557,8 @@ std::map<std::string, QueueStats, std::less<>> Registry::stats() {
 // A head above a dormant layer takes puts, but cannot tell how many items there are.
 wire::Inspection Registry::inspect(const wire::Inspect& request) {
   const Lock lock(mutex_);
-  Queue* const known = request.borrows ? open(request.queue, false) : find(request.queue);
+  Queue* const known =
+      request.borrows ? queues_.open(request.queue, false) : queues_.find(request.queue);
   if (known == nullptr) return {.headed = heads_.headed_whole()};
   Queue& queue = *known;
   if (request.borrows) {

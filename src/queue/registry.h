@@ -2,15 +2,11 @@
 // store and the map, and sends nothing itself.
 #pragma once
 
-#include "queue/assemblies.h"
-#include "queue/backlog.h"
 #include "queue/briefings.h"
 #include "queue/copies.h"
+#include "queue/directory.h"
 #include "queue/loose_counts.h"
-#include "queue/matcher.h"
 #include "queue/outbox.h"
-#include "queue/quota.h"
-#include "queue/saved_limits.h"
 #include "queue/settled_versions.h"
 #include "queue/succession.h"
 
@@ -18,22 +14,7 @@ namespace leasehold::queue {
 
 class Registry {
  public:
-  struct Queue {
-    Backlog backlog;
-    Assemblies assemblies;
-    Matcher matcher;
-    Quota quota{backlog, assemblies};
-    Time used_at{0};
-    uint64_t job = 0;
-    uint64_t limit = 0;  // 0 until a writer, a loader or another node has given one.
-
-    Supply supply(Time now) const { return {backlog.ready(), backlog.oldest(now)}; }
-    QueueStats stats(Time now) const;
-    void describe_seal(AssemblyId id);
-    void note_expiring(AssemblyId id);  // If its seal goes, it counts as expired.
-    bool empty() const { return backlog.empty() && assemblies.empty(); }
-    bool idle() const { return empty() && matcher.takers() == 0 && quota.idle(); }
-  };
+  using Queue = QueueState;
   // What is left to do once the lock has been given up.
   struct Due {
     std::vector<Message> messages;
@@ -48,9 +29,7 @@ class Registry {
   // Call once the store is open. An earlier process's leases last no longer than `longest_lease`.
   // Where it was of an earlier release, their takers can no longer be heard.
   void attach(Briefings::Flags flags, SavedCounts counts, Duration longest_lease, bool upgraded);
-  // Gives a number for the job that a queue's name belongs to, or 0.
-  using JobOf = std::function<uint64_t(std::string_view)>;
-  void tell_jobs_by(JobOf job_of);
+  void tell_jobs_by(Directory::JobOf job_of);
   // An item has come into the store, or is leaving it.
   void add(const wire::ItemKey& key, ItemId id, store::Object object, Time segment_now);
   void remove(std::string_view name, ItemId id, bool ttl_ended);
@@ -82,7 +61,7 @@ class Registry {
   template <typename Work>
   bool with(std::string_view name, Work work) {
     const Lock lock(mutex_);
-    Queue* queue = open(name, false);
+    Queue* queue = queues_.open(name, false);
     if (queue == nullptr) return false;
     work(*queue, queue->used_at = clock_.now());
     collect_due(name, *queue, queue->used_at);
@@ -101,11 +80,6 @@ class Registry {
   wire::Inspection inspect(const wire::Inspect& request);
 
  private:
-  Queue* find(std::string_view name) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  // Visits each queue whose keys all have the prefix.
-  void each_under(std::string_view prefix, absl::FunctionRef<void(std::string_view, Queue&)> visit)
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  Queue* open(std::string_view name, bool always) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void collect_due(std::string_view name, Queue& queue, Time now)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void take_back(Handout& handout, Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -121,7 +95,6 @@ class Registry {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Time arrival_of(store::Object object, Time segment_now, Time now)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  bool make_room(uint64_t job) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void tend_handovers(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void send_letters(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -130,13 +103,11 @@ class Registry {
   const Time started_;
   Duration lead_over_segment_ ABSL_GUARDED_BY(mutex_){0};
   bool has_map_ ABSL_GUARDED_BY(mutex_) = false;  // Until then, items come from the segment.
-  std::map<std::string, Queue, std::less<>> queues_ ABSL_GUARDED_BY(mutex_);
-  JobOf job_of_ ABSL_GUARDED_BY(mutex_);
   SettledVersions settled_ ABSL_GUARDED_BY(mutex_);
+  Directory queues_ ABSL_GUARDED_BY(mutex_);
   Heads heads_ ABSL_GUARDED_BY(mutex_);
   Copies copies_ ABSL_GUARDED_BY(mutex_);
   std::optional<LooseCounts> loose_counts_ ABSL_GUARDED_BY(mutex_);
-  std::optional<SavedLimits> saved_limits_ ABSL_GUARDED_BY(mutex_);
   PartitionSet unrecorded_ ABSL_GUARDED_BY(mutex_);  // They had items with no record at the start.
   std::optional<Briefings> briefings_ ABSL_GUARDED_BY(mutex_);
   Time inherited_until_ ABSL_GUARDED_BY(mutex_){0};
@@ -148,7 +119,6 @@ class Registry {
   Member self_ ABSL_GUARDED_BY(mutex_);
   std::map<uint64_t, uint64_t> last_letters_
       ABSL_GUARDED_BY(mutex_);  // By their senders' incarnations.
-  std::vector<Member> peers_ ABSL_GUARDED_BY(mutex_);
   Due due_ ABSL_GUARDED_BY(mutex_);
   std::atomic<bool> has_due_{false};
 };

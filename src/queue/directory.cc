@@ -1,0 +1,83 @@
+#include "queue/directory.h"
+
+namespace leasehold::queue {
+namespace {
+
+constexpr size_t kMostQueues = 4096;  // Of one job, with no items. Those with items have no bound.
+constexpr Duration kForgetAfter = 10min;
+
+}  // namespace
+
+// Forgets the idle queues that were used longest ago, many at once so that the search is rare.
+bool Directory::make_room(uint64_t job) {
+  std::vector<std::pair<Time, std::string_view>> idle;
+  size_t empty = 0;
+  size_t empty_of_job = 0;
+  for (const auto& [name, queue] : queues_) {
+    empty += queue.empty() ? 1 : 0;
+    empty_of_job += queue.empty() && queue.job == job ? 1 : 0;
+    if (queue.idle()) idle.emplace_back(queue.used_at, name);
+  }
+  if (empty < kMostQueues) return true;
+  std::ranges::sort(idle);
+  idle.resize(std::min(idle.size(), kMostQueues / 4));
+  for (const auto& [used_at, name] : idle) queues_.erase(queues_.find(name));
+  return !idle.empty() || empty_of_job < kMostQueues;
+}
+
+QueueState* Directory::find(std::string_view name) {
+  const auto known = queues_.find(name);
+  return known == queues_.end() ? nullptr : &known->second;
+}
+
+QueueState* Directory::open(std::string_view name, bool always) {
+  if (QueueState* known = find(name)) return known;
+  const uint64_t job = job_of_ ? job_of_(name) : 0;
+  if (!always && queues_.size() >= kMostQueues && !make_room(job)) return nullptr;
+  QueueState& queue = queues_[std::string(name)];
+  queue.job = job;
+  queue.matcher.set_peers(peers_);
+  return &queue;
+}
+
+void Directory::each_under(std::string_view prefix,
+                           absl::FunctionRef<void(std::string_view, QueueState&)> visit) {
+  for (auto entry = queues_.lower_bound(prefix);
+       entry != queues_.end() && entry->first.starts_with(prefix); ++entry)
+    visit(entry->first, entry->second);
+  for (size_t size = 1; size <= kItemInfix.size(); ++size) {
+    if (!prefix.ends_with(kItemInfix.substr(0, size))) continue;
+    const std::string_view name = prefix.substr(0, prefix.size() - size);
+    if (QueueState* queue = find(name)) visit(name, *queue);
+  }
+}
+
+void Directory::keep_limits_in(segment::Memory& memory) {
+  saved_limits_.emplace(memory);
+  for (auto& [name, queue] : queues_) queue.limit = saved_limits_->of(name);
+}
+
+void Directory::note_limit(std::string_view name, uint64_t limit) {
+  QueueState* const known = find(name);
+  if (known == nullptr || std::exchange(known->limit, limit) == limit || !saved_limits_) return;
+  std::vector<std::pair<std::string_view, uint64_t>> limits;
+  for (const auto& [each, queue] : queues_) {
+    if (queue.limit != 0) limits.emplace_back(each, queue.limit);
+  }
+  saved_limits_->replace(limits);
+}
+
+void Directory::set_peers(std::vector<Member> peers) {
+  peers_ = std::move(peers);
+  for (auto& [name, queue] : queues_) queue.matcher.set_peers(peers_);
+}
+
+void Directory::forget_unused(Time now) {
+  for (auto entry = queues_.begin(); entry != queues_.end();) {
+    QueueState& queue = entry->second;
+    if (!queue.idle()) queue.used_at = now;
+    entry = now - queue.used_at > kForgetAfter ? queues_.erase(entry) : std::next(entry);
+  }
+}
+
+}  // namespace leasehold::queue
