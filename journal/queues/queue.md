@@ -102,3 +102,14 @@ A taker that woke after its lease could renew it, and then hand the item back un
 
 I first refused a renewal whose count was below the item's (4f1d81c). That was worse than the fault: a head that has been away remembers a higher count than its stand-in gave out, so it refused a live lease,
 and 151 of 300 items went to a second taker. 3,000 simulated seeds had passed; an independent reading found it. No lease is refused now. An item whose lease is taken up again is reported as redelivered from then on.
+
+## Taking the registry apart
+
+A review by a model found one class that held every queue, the handovers between heads and one lock, and an item with 28 fields. Three steps followed, each with no change of behaviour:
+the simulator's fingerprints were the same before and after, over 300 seeds of `--parts` and 400 each of `--queues` and `--time-limits`.
+
+- `Order` has the lines of items, and `Backlog` their leases.
+- An item's `Custody` is one of four states, in place of three flags. Its `Claim` and what the store has been told are types of their own. `stalled`, `standby`, `confirmed` and `inherited` stay flags, since they are independent.
+- `QueueState` is one queue, and `Directory` the table of them. `Registry` still has the handovers.
+
+One lock still covers every queue. A lock for each would need a shared one for the map, and a third for the letters to copies, which every take writes. The simulator has no threads to check that with, and no measurement has yet shown a wait for the lock.
