@@ -28,11 +28,6 @@ Time nth(const Times& times, Version version, size_t count) {
   return count <= noted.size() ? noted[count - 1] : kNever;
 }
 
-size_t noted_by(const Times& times, Version version, Time limit) {
-  const auto [first, end] = times.equal_range(version);
-  return std::count_if(first, end, [&](const auto& each) { return each.second <= limit; });
-}
-
 // A call, with the time from which the value that it put may be missing.
 struct Step : Call {
   Time gone_from = kNever;
