@@ -128,6 +128,17 @@ bool PrefixLocks::fences(std::string_view key, uint64_t write) const {
   return own != all_.rend() && own->ended;
 }
 
+bool PrefixLocks::doubts(std::string_view key, uint64_t write) const {
+  if ((write & wire::kLoadsBit) == 0) return false;
+  const Lock lock(mutex_);
+  bool follows_a_load = false;
+  for (auto each = all_.rbegin(); each != all_.rend(); ++each) {
+    if (wire::load_of(each->id) == wire::load_of(write)) return false;
+    follows_a_load |= each->use == kLoad && key.starts_with(each->prefix);
+  }
+  return follows_a_load;
+}
+
 bool PrefixLocks::recalls_load_within(std::string_view prefix) const {
   const Lock lock(mutex_);
   return std::ranges::any_of(

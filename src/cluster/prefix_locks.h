@@ -36,6 +36,8 @@ class PrefixLocks {
 
   bool is_held(std::string_view prefix, uint64_t id) const;  // By a load.
   bool fences(std::string_view key, uint64_t write) const;   // Whether its lock has ended.
+  // Whether the write is of a lock that this node has not heard of, where a load may have ended it.
+  bool doubts(std::string_view key, uint64_t write) const;
   bool recalls_load_within(std::string_view prefix) const;
   // Whether a save of the prefix would have only a part of it.
   bool is_changing(std::string_view prefix, Time now) const;

@@ -96,6 +96,16 @@ TEST_F(PrefixLocksTest, ALoadFencesTheRemovalsOfPartsOfItsPrefixThatHadBegun) {
   EXPECT_FALSE(locks_.fences("a/b/key", kAfter + 5));
 }
 
+TEST_F(PrefixLocksTest, AWriteWaitsForItsLockWhereAnotherLoadHasBeen) {
+  constexpr uint64_t kUnheard = wire::kLoadsBit + 7 * wire::kWritesOfALoad;
+  EXPECT_TRUE(takes({"a/", 1, kLoad, true, true}));
+  EXPECT_TRUE(locks_.doubts("a/key", kUnheard + 5));
+  EXPECT_FALSE(locks_.doubts("b/key", kUnheard + 5));
+  EXPECT_FALSE(locks_.doubts("a/key", 5));
+  EXPECT_TRUE(takes({"a/room/", kUnheard}));
+  EXPECT_FALSE(locks_.doubts("a/key", kUnheard + 5));
+}
+
 TEST_F(PrefixLocksTest, OneJobsLocksNeitherShutOutNorDisplaceOthers) {
   EXPECT_TRUE(takes({"a/", wire::kLoadsBit, kRemove, true}));
   for (uint64_t id = 2; id < 2000; ++id) locks_.apply({"job/", id, kRemove}, now_, 77);

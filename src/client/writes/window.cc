@@ -5,6 +5,7 @@
 #include "base/prefetch.h"
 #include "client/core/questions.h"
 #include "client/writes/recall.h"
+#include "wire/load_messages.h"
 
 namespace leasehold::client {
 namespace {
@@ -170,7 +171,10 @@ void WriteWindow::settle_if_given_up(const Routes& routes, size_t i) {
 
 void WriteWindow::note_abandoned() {
   for (size_t i = 0; i < keys_.size(); ++i) {
-    if (in_doubt(i) && results_[i].error().code == Errc::kInterrupted) abandon(i);
+    // A load goes on after a write has timed out, and that must not land on what it then stores.
+    const bool is_under_a_lock = (writes_[i].sent().id & wire::kLoadsBit) != 0;
+    if (in_doubt(i) && (is_under_a_lock || results_[i].error().code == Errc::kInterrupted))
+      abandon(i);
   }
 }
 

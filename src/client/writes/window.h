@@ -19,7 +19,7 @@ class WriteWindow : public Conversation {
   void run(const Writer& writer);
   // Afterwards.
   Attempted take_attempt(size_t i);
-  // Lists the writes that were interrupted, and may still land, among the AbandonedWrites.
+  // Lists the writes that may still land, if interrupted or a lock's, among the AbandonedWrites.
   void note_abandoned();
   // A write that has timed out may still land too, and must not do so on one of the `later` keys.
   void give_way_to(Keys later);
