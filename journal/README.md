@@ -153,6 +153,14 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [TransferQueue's controller commits each put](python/transfer-queue-ledger.md) | A ledger in the controller commits each put |
 | [verl's checkpoint engine, and TransferQueue 0.2](python/verl-and-transfer-queue-0.2.md) | Entry points register the checkpoint engine and the backend |
 
+## The code's structure
+
+| Entry | Conclusion |
+|---|---|
+| [A reply type for each request](structure/typed-replies.md) | Both ends name the request, and no code reads an error's text |
+| [The circle in `client/core`](structure/the-clients-core.md) | One file lists each folder's part of a client |
+| [Compiling folders in units](structure/units.md) | Every build joins a folder's files |
+
 ## Tests and checks
 
 | Entry | Conclusion |

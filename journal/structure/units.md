@@ -1,0 +1,19 @@
+# Compiling folders in units
+
+## The problem
+
+A build of everything had 860 steps, and most of each went to parsing the same headers. An install with `pip` took 43 minutes of CPU.
+With eight checkouts building on one machine, a change to one header took over ten minutes to try. The sanitizers' builds already joined files into units.
+
+## What was tried
+
+| Step | Result |
+|---|---|
+| Precompiled headers | Not tried. With ccache they need relaxed checks, and each checkout has its own paths |
+| The sanitizers' units, everywhere | Rejected on paper. A file's unit was its hash modulo a count that changed with every twelfth file. So adding one file could bring together two others that share a private name. A script then retried the build with those apart |
+| Units by folder, in a number that is a power of two | **Taken.** A new file only splits units. 237 steps, and the retrying script is gone |
+
+Two things went wrong.
+
+- The simulator links its own builds of a few files in front of the libraries, with fewer partitions. Once the library's copy shared an object file with its neighbours, the linker took both. Those files are now listed in `cmake/apart.txt`.
+- A unit takes up to a minute at `-O3`, so a change to one file is slower to try than it was. `-DLEASEHOLD_UNITS=OFF` gives single files, and clang-tidy's build uses it.
