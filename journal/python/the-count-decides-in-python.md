@@ -58,3 +58,17 @@ Its function sees values before they count, and may build anything from them.
 A function that raises `LeaseInvalid` should use none of its other reads, but no count covers several keys. Counting them all at once would lose the rest whenever one had gone while the function ran.
 So the binding first looks the keys up, and counts those that have gone, which can lose nothing. It then counts the lowest key, which decides between two functions that read the same keys, and then the rest.
 That is up to three more round trips, only for a function with several reads that returns something made from them. A rival can still win one of the rest within those. The error then carries the result.
+
+## What a tester found in that
+
+A model that wrote none of this showed that `None` was the wrong answer for a late value under `aio.call`. Each of the first three passed on the release before.
+
+| Find | Cause | Now |
+|---|---|---|
+| Three consumers awaited `aio.call(tensors.get, ..., wait=10)`, and two missed after 0.5 s | All three were given the first value, and `None` ignored their `wait` | The get is made again, with what is left of its `wait` |
+| 9 of 30 keys that never ceased to exist missed, after an overwrite and a drain | The new head does not have the old version, so its count is late | The same: the get finds the newer value |
+| A batch that named a `reads=1` key twice had `None` for the repeat, so `dict(zip(...))` lost the value | Two reads of one object raced each other | A late repeat of a version that the same caller has counted keeps its value |
+| `[c.get(k) for k in keys]` raised if two values were the same byte | Python has one object for both | The order of all the gets tells them apart |
+
+Running the function again was still no option, but running its *get* again is: the result holds the value just as the get gave it.
+Such a list still raises `LeaseInvalid` if it also has a plain object's value from a get of its own. To know that value, the binding would have to keep every plain value alive for a while, however large.

@@ -12,7 +12,7 @@ import inspect
 from collections.abc import Callable, Coroutine
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
-from leasehold import _pending, _torch_state, _wait_for, _workers
+from leasehold import _late_gets, _pending, _torch_state, _wait_for, _workers
 from leasehold._aio_queue import AsyncBatch, AsyncQueue
 from leasehold._native import Client, _CallScope
 
@@ -32,7 +32,7 @@ def call(
     1 GiB, or half of the smallest node, the next raises `InvalidArgument`.
     """
     bound = functools.partial(function, *args, **kwargs)
-    return _in_worker(
+    return _with_late_gets(
         bound, _torch_state.capture(), "waiting" if kwargs.get("wait") else "function"
     )
 
@@ -46,6 +46,17 @@ def consume(
     """
     bound = functools.partial(function, *args, **kwargs)
     return _in_worker(bound, _torch_state.capture(), "consumer")
+
+
+async def _with_late_gets(
+    function: Callable[[], _T], settings: list[_torch_state.Setting], kind: _workers.Kind
+) -> _T:
+    try:
+        return await _in_worker(function, settings, kind)
+    except _late_gets.LateGets as raised:
+        late = raised
+    result: _T = late.result_with(await _with_late_gets(late.read, settings, kind))
+    return result
 
 
 async def _in_worker(

@@ -12,9 +12,9 @@ Error Uncounted::error() const {
   return fail(Errc::kUnavailable, "no node took the count of the read of {}", printable(key));
 }
 
-void Counted::note(std::string_view key, ReadOutcome outcome, size_t place) {
+void Counted::note(std::string_view key, ReadOutcome outcome, size_t place, Origin origin) {
   if (outcome == ReadOutcome::kTooLate || outcome == ReadOutcome::kRefused) {
-    uncounted.push_back({std::string(key), outcome, place});
+    uncounted.push_back({std::string(key), outcome, place, std::move(origin)});
   } else {
     has_used_reads = true;
   }

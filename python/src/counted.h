@@ -14,6 +14,12 @@ namespace leasehold::python {
 inline constexpr size_t kAlone = SIZE_MAX - 1;  // It is the result.
 inline constexpr size_t kNowhere = SIZE_MAX;    // The result may be made from it.
 
+// The call that has made a read for a function under aio.call. See _late_gets.py.
+struct Origin {
+  nanobind::object get;
+  size_t index = 0;  // Of its key there.
+};
+
 // A read that will never count, so that its value is another reader's.
 struct Uncounted {
   bool is_late() const { return outcome == ReadOutcome::kTooLate; }
@@ -22,10 +28,11 @@ struct Uncounted {
   std::string key;
   ReadOutcome outcome;
   size_t place = kNowhere;
+  Origin origin;
 };
 
 struct Counted {
-  void note(std::string_view key, ReadOutcome outcome, size_t place);
+  void note(std::string_view key, ReadOutcome outcome, size_t place, Origin origin = {});
   // Puts None in the place of each late value, and an error in that of each other uncounted one.
   void take_values_out(nanobind::object& result) const;
   void raise_if_any_uncounted() const;

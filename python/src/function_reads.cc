@@ -7,6 +7,7 @@
 #include "client/reads/lookup.h"
 #include "errors.h"
 #include "gil.h"
+#include "hand_over.h"
 
 namespace leasehold::python {
 namespace {
@@ -46,10 +47,17 @@ KeySet find_gone(const Leases& leases) {
   return gone;
 }
 
+// If some reads have counted, the error carries the result, which would otherwise be lost.
+[[noreturn]] void raise_for(const Uncounted& read, nb::handle result, bool has_used_reads) {
+  const nb::object error = make_exception(read.error());
+  if (has_used_reads) error.attr("results") = nb::list(nb::make_tuple(result));
+  raise_object(error);
+}
+
 // No count covers several keys at once, so those go first that may well be late: the objects that
 // have gone, and then the lowest key, which decides between functions that have read the same.
 // Says whether it has used a read of an object that was still there.
-bool count_the_likely_late(HeldReads& reads) {
+bool count_the_likely_late(nb::handle result, HeldReads& reads) {
   const Leases due = reads.leases_due();
   if (due.size() < 2) return false;
   const KeySet gone = Unlocked::run([&] { return find_gone(due); });
@@ -65,24 +73,35 @@ bool count_the_likely_late(HeldReads& reads) {
   });
   of_gone.count().raise_if_any_uncounted();
   const Counted counted = of_lowest.count();
-  counted.raise_if_any_uncounted();
+  if (!counted.uncounted.empty()) raise_for(counted.uncounted[0], result, counted.has_used_reads);
   return counted.has_used_reads;
+}
+
+nb::object late_gets_of(nb::handle result, std::span<const Uncounted> reads) {
+  nb::list late;
+  for (const Uncounted& read : reads) {
+    late.append(nb::make_tuple(read.origin.get, nb::bytes(read.key.data(), read.key.size()),
+                               read.origin.index,
+                               read.place == kAlone ? nb::none() : nb::cast(read.place)));
+  }
+  return call_back(nb::module_::import_("leasehold._late_gets").attr("LateGets"), result, late);
 }
 
 }  // namespace
 
 nb::object count_for(nb::object result, HeldReads reads) {
-  const bool has_used_reads = !reads.all_have_places() && count_the_likely_late(reads);
+  const bool has_used_reads = !reads.all_have_places() && count_the_likely_late(result, reads);
   const Counted counted = reads.count();
   counted.take_values_out(result);
   for (const Uncounted& read : counted.uncounted) {
-    if (read.is_late() && read.place != kNowhere) continue;
-    const nb::object error = make_exception(read.error());
-    if (has_used_reads || counted.has_used_reads)
-      error.attr("results") = nb::list(nb::make_tuple(result));
-    raise_object(error);
+    if (read.is_late() && read.place != kNowhere && read.origin.get) continue;
+    raise_for(read, result, has_used_reads || counted.has_used_reads);
   }
-  return result;
+  if (counted.uncounted.empty()) return result;
+  const nb::object late = late_gets_of(result, counted.uncounted);
+  if (!has_used_reads && !counted.has_used_reads) raise_object(late);
+  const Uncancellable to_the_end;
+  return call_back(late.attr("result_at_once"));
 }
 
 }  // namespace leasehold::python

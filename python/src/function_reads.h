@@ -7,9 +7,10 @@
 
 namespace leasehold::python {
 
-// Gives the result, with None in the place of each value that came too late. If such a value has no
-// place in it, this raises, and gives the other reads back. Should some of those have counted by
-// then, the error's `results` has the result.
+// Gives the result, once the get of each value that came too late has been made again. If no read
+// has counted, it raises LateGets for that. If a late value has no place in the result, it raises
+// an error, and gives the other reads back. Should some of those have counted by then, the error's
+// `results` has the result.
 nanobind::object count_for(nanobind::object result, HeldReads reads);
 
 }  // namespace leasehold::python

@@ -57,7 +57,7 @@ HeldReads Outcomes::held_reads() {
   for (size_t i = 0; i < leases_.size(); ++i) {
     if (!is_to_count(leases_[i])) continue;
     held.add(*client_, std::string(keys_of_run()[i]), **std::move(leases_[i]),
-             form_ == Form::kOneKey ? kAlone : index_of(i));
+             form_ == Form::kOneKey ? kAlone : index_of(i), {origin_, index_of(i)});
   }
   leases_.clear();
   return held;

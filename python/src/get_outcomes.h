@@ -31,6 +31,7 @@ class Outcomes {
   void take(Convert convert);
   void count(std::optional<HeldSignals>& signals);
 
+  void note_origin(nb::object get) { origin_ = std::move(get); }
   bool has_late_keys() const { return !late_.empty(); }
   // If so, the call must go on to return, whatever befalls the late keys.
   bool has_used_reads() const { return has_used_reads_; }
@@ -56,6 +57,7 @@ class Outcomes {
   bool has_used_reads_ = false;
   bool has_failed_ = false;
   nb::object result_;
+  nb::object origin_;  // Only under aio.call.
 };
 
 }  // namespace leasehold::python

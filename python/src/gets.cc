@@ -15,12 +15,20 @@ using namespace nb::literals;
 
 constexpr size_t kSmallValue = 8192;
 
-// Makes an operation of a get, which has run(), take(), and `outcomes`.
+// Makes an operation of a get, which has kName, run(), take(), and `outcomes`.
 template <typename Get>
 class Counting {
  public:
   template <typename... Args>
   explicit Counting(Args... arguments) : get_(std::in_place, arguments...) {}
+
+  // A function under aio.call may return the values, and only then do they prove to be late.
+  template <typename... Args>
+  void note_call(const PyClient& client, Args... arguments) {
+    if (const CallScope* scope = current_scope(); scope == nullptr || !scope->holds_reads()) return;
+    const nb::object origin = nb::module_::import_("leasehold._late_gets").attr("Get");
+    get_->outcomes.note_origin(call_back(origin, nb::find(client), Get::kName, arguments...));
+  }
 
   void run(const Client& client, WithGil with_gil) { get_->run(client, with_gil); }
 
@@ -58,6 +66,8 @@ class Counting {
 // A small value is read into the operation, since a second copy of it costs less than taking the
 // GIL to allocate, which can mean waiting for another thread.
 struct Get {
+  static constexpr const char* kName = "get";
+
   // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): `small` is written before it is read.
   Get(nb::handle given, double wait)
       : key(given), outcomes(key.alone(), wait, Outcomes::Form::kOneKey) {}
@@ -98,6 +108,8 @@ void check_apart(const std::vector<Destination>& values) {
 }
 
 struct GetMany {
+  static constexpr const char* kName = "get_many";
+
   GetMany(nb::handle given, double wait, nb::handle allocator, nb::handle decoder,
           bool return_exceptions)
       : keys(given),
@@ -142,6 +154,8 @@ struct GetMany {
 };
 
 struct GetInto {
+  static constexpr const char* kName = "get_into";
+
   GetInto(nb::handle given, nb::handle buffer, int64_t start, double wait)
       : key(given),
         target(Buffer::to_write(buffer)),
@@ -167,6 +181,8 @@ struct GetInto {
 };
 
 struct GetManyInto {
+  static constexpr const char* kName = "get_many_into";
+
   GetManyInto(nb::handle given, nb::handle buffers, double wait, bool return_exceptions)
       : keys(to_ordered_tuple(given, "keys")),
         targets(to_targets(buffers, keys.size())),
@@ -197,19 +213,19 @@ struct GetManyInto {
 void bind_gets(ClientClass& client) {
   using nb::handle;
   define<Counting<Get>, handle, double>(
-      client, "get", "key"_a.none(), nb::kw_only(), "wait"_a = 0.0,
+      client, Get::kName, "key"_a.none(), nb::kw_only(), "wait"_a = 0.0,
       "The verified bytes, or None on a miss. Waits up to `wait` seconds for the key.");
   define<Counting<GetMany>, handle, double, handle, handle, bool>(
-      client, "get_many", "keys"_a, nb::kw_only(), "wait"_a = 0.0, "allocate"_a = nb::none(),
+      client, GetMany::kName, "keys"_a, nb::kw_only(), "wait"_a = 0.0, "allocate"_a = nb::none(),
       "decode"_a = nb::none(), "return_exceptions"_a = false,
       "get() for each key. Values go into bytes, or into what allocate(size) gives, and then "
       "through decode(value). A read whose decode raises does not count.");
   define<Counting<GetInto>, handle, handle, int64_t, double>(
-      client, "get_into", "key"_a.none(), "buffer"_a.none(), "offset"_a = 0, nb::kw_only(),
+      client, GetInto::kName, "key"_a.none(), "buffer"_a.none(), "offset"_a = 0, nb::kw_only(),
       "wait"_a = 0.0,
       "Fills `buffer` from `offset` in the object. Gives the bytes read, or None on a miss.");
   define<Counting<GetManyInto>, handle, handle, double, bool>(
-      client, "get_many_into", "keys"_a, "buffers"_a, nb::kw_only(), "wait"_a = 0.0,
+      client, GetManyInto::kName, "keys"_a, "buffers"_a, nb::kw_only(), "wait"_a = 0.0,
       "return_exceptions"_a = false, "get_into() for each key.");
 }
 

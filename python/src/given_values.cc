@@ -34,13 +34,14 @@ void GivenValues::forget_dropped() {
   most_kept_ = 2 * kept_.size();
 }
 
-// One object may stand for several values, as a small number does. Only the order of the last get
-// can then tell them apart.
+// One object may stand for several values, as a small number does. Only their order can then
+// tell them apart: that of the last get, or of all.
 std::vector<size_t> GivenValues::places_among(std::span<PyObject* const> items) const {
   std::vector<size_t> places(given_.size(), kNowhere);
   const auto pointer = [](const Given& each) { return each.value.ptr(); };
-  if (std::ranges::equal(items, std::span(given_).subspan(last_get_), {}, {}, pointer)) {
-    std::iota(places.begin() + static_cast<ptrdiff_t>(last_get_), places.end(), 0);
+  for (const size_t first : {last_get_, size_t{0}}) {
+    if (!std::ranges::equal(items, std::span(given_).subspan(first), {}, {}, pointer)) continue;
+    std::iota(places.begin() + static_cast<ptrdiff_t>(first), places.end(), 0);
     return places;
   }
   absl::flat_hash_map<PyObject*, size_t> index_of;

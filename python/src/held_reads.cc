@@ -1,5 +1,7 @@
 #include "held_reads.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "client/internals.h"
@@ -30,9 +32,10 @@ HeldReads::~HeldReads() {
   release_gets();
 }
 
-void HeldReads::add(const Client& client, std::string key, Lease lease, size_t place) {
+void HeldReads::add(const Client& client, std::string key, Lease lease, size_t place,
+                    Origin origin) {
   if (!client_) client_ = client;
-  got_.push_back({std::move(key), std::move(lease), place});
+  got_.push_back({std::move(key), std::move(lease), place, std::move(origin)});
 }
 
 void HeldReads::add(HeldReads others) {
@@ -56,7 +59,8 @@ void HeldReads::note_sizes(std::span<const Result<uint64_t>> sizes) {
 void HeldReads::deal_out(absl::FunctionRef<HeldReads&(const std::string&, const Lease&)> owner) {
   for (Got& each : std::exchange(got_, {})) {
     HeldReads& next = owner(each.key, each.lease);
-    next.add(*client_, std::move(each.key), std::move(each.lease), each.place);
+    next.add(*client_, std::move(each.key), std::move(each.lease), each.place,
+             std::move(each.origin));
   }
   for (Under& each : std::exchange(read_under_, {})) {
     HeldReads& next = owner(each.holder().key(), each.holder().lease());
@@ -101,11 +105,27 @@ void HeldReads::release_gets() {
   client_->release_many(std::span<Lease* const>(leases));
 }
 
+// A caller that has asked for one key twice has its value, if either read has counted.
+std::vector<HeldReads::Got> HeldReads::without_late_repeats(std::vector<Got> released) {
+  const auto is_late = [](const Got& each) {
+    return each.lease.outcome() == ReadOutcome::kTooLate;
+  };
+  if (std::ranges::none_of(released, is_late)) return released;
+  const auto object_of = [](const Got& each) { return std::pair(each.key, each.lease.version()); };
+  absl::flat_hash_set<std::pair<std::string, Version>> had;
+  for (const Got& each : released) {
+    if (each.lease.outcome() == ReadOutcome::kCounted) had.insert(object_of(each));
+  }
+  std::erase_if(released,
+                [&](const Got& each) { return is_late(each) && had.contains(object_of(each)); });
+  return released;
+}
+
 Counted HeldReads::count() {
   Counted counted;
   release_gets();
-  for (const Got& each : std::exchange(got_, {}))
-    counted.note(each.key, each.lease.outcome(), each.place);
+  for (Got& each : without_late_repeats(std::exchange(got_, {})))
+    counted.note(each.key, each.lease.outcome(), each.place, std::move(each.origin));
   std::vector<Under> under = std::exchange(read_under_, {});
   for (const Under& each : under) each.holding().settle_offer(each.offer, true);
   for (Under& each : under) each.pin.reset();

@@ -23,7 +23,7 @@ class HeldReads {
   ~HeldReads();
 
   // The read of a get, whose lease ends either way. See kAlone for `place`.
-  void add(const Client& client, std::string key, Lease lease, size_t place);
+  void add(const Client& client, std::string key, Lease lease, size_t place, Origin origin = {});
   void add(HeldReads others);
   // A read that is about to be made under a leasehold.Lease. Its release waits for the outcome.
   // `item` is its place in the call.
@@ -47,9 +47,11 @@ class HeldReads {
     std::string key;
     Lease lease;
     size_t place;
+    Origin origin;
   };
   struct Under;
 
+  static std::vector<Got> without_late_repeats(std::vector<Got> released);
   void release_gets();
 
   std::optional<Client> client_;

@@ -5,8 +5,8 @@
 //   op.finish()            makes the result or raises, with the GIL
 //
 // One that reads under leases also has held_reads(), which gives those of its result. A get's
-// finish() gives null if it is to run again. A write whose outcome depends on which keys exist has
-// discarded(), for begin_call().
+// finish() gives null if it is to run again, and its note_call() is told how it was called. A write
+// whose outcome depends on which keys exist has discarded(), for begin_call().
 #pragma once
 
 #include <nanobind/stl/unique_ptr.h>
@@ -45,6 +45,11 @@ Discarded discarded_by(const Op& op) {
   return {};
 }
 
+template <typename Op, typename... Args>
+void note_call(Op& op, const PyClient& self, Args... arguments) {
+  if constexpr (requires { op.note_call(self, arguments...); }) op.note_call(self, arguments...);
+}
+
 // Handing over comes last, even after the operation's end, so that little can come between it and
 // the caller.
 template <typename Op>
@@ -61,6 +66,7 @@ nb::object finish(std::optional<Op>& op) {
 template <typename Op, typename... Args>
 nb::object call(const PyClient& self, StrictIfNumber<Args>... arguments) {
   std::optional<Op> op(std::in_place, arguments...);
+  note_call<Op, Args...>(*op, self, arguments...);
   const auto run = [&](const Client& client) {
     op->run(client, Unlocked::call_python);
     return true;
@@ -80,6 +86,7 @@ std::unique_ptr<PendingCall> prepare(PyClient& self, StrictIfNumber<Args>... arg
     std::optional<Op> op;
   };
   auto steps = std::make_unique<Steps>(arguments...);
+  note_call<Op, Args...>(*steps->op, self, arguments...);
   begin_call(Client(self.open()), discarded_by(*steps->op));
   return std::make_unique<PendingCall>(self.engine(), std::move(steps));
 }

@@ -1,0 +1,85 @@
+"""Makes a get again for a function under `aio.call` that has returned its value, which came too
+late to count. The key may have a newer value, or the get may have had more of its `wait` left."""
+
+import time
+from collections.abc import Iterator
+from typing import Any
+
+from leasehold._errors import Unavailable
+from leasehold._native import Client
+
+
+class Get:
+    """One call of a get, with its arguments in the order of the binding."""
+
+    def __init__(self, client: Client, name: str, *arguments: Any) -> None:
+        self._client, self._name, self._arguments = client, name, arguments
+        self._began = time.monotonic()
+
+    def again(self, keys: list[bytes], indices: list[int], may_wait: bool) -> list[Any]:
+        """`indices` are the places that those keys had in the call."""
+
+        def rest_of(wait: float) -> float:
+            return max(wait - (time.monotonic() - self._began), 0.0) if may_wait else 0.0
+
+        client = self._client
+        match self._name, self._arguments[1:]:
+            case "get", (wait,):
+                return [client.get(keys[0], wait=rest_of(wait))]
+            case "get_into", (buffer, offset, wait):
+                return [client.get_into(keys[0], buffer, offset, wait=rest_of(wait))]
+            case "get_many", (wait, allocate, decode, lenient):
+                return client.get_many(
+                    keys,
+                    wait=rest_of(wait),
+                    allocate=allocate,
+                    decode=decode,
+                    return_exceptions=lenient,
+                )
+            case _, (buffers, wait, lenient):
+                targets = [buffers[index] for index in indices]
+                return client.get_many_into(
+                    keys, targets, wait=rest_of(wait), return_exceptions=lenient
+                )
+        raise AssertionError(self._name)
+
+
+class LateGets(Exception):
+    """It is raised in place of the result, if no read of the function has counted."""
+
+    def __init__(self, result: Any, late: list[tuple[Get, bytes, int, int | None]]) -> None:
+        """Each of `late` is a get, a key, its index there, and its place in the result, if any."""
+        self._result = result
+        self._by_get: dict[Get, list[tuple[bytes, int, int | None]]] = {}
+        for get, key, index, place in late:
+            self._by_get.setdefault(get, []).append((key, index, place))
+
+    def read(self) -> list[Any]:
+        return list(self._values(may_wait=True))
+
+    def result_with(self, values: list[Any]) -> Any:
+        self._fill(iter(values))
+        return self._result
+
+    def result_at_once(self) -> Any:
+        """For when other reads have counted, so that the result must reach the caller."""
+        try:
+            self._fill(self._values(may_wait=False))
+        except Exception as cause:
+            error = Unavailable("a read came too late to count, and no newer value could be had")
+            error.results = [self._result]
+            raise error from cause
+        return self._result
+
+    def _values(self, may_wait: bool) -> Iterator[Any]:
+        for get, reads in self._by_get.items():
+            keys, indices, _ = zip(*reads, strict=True)
+            yield from get.again(list(keys), list(indices), may_wait)
+
+    def _fill(self, values: Iterator[Any]) -> None:
+        places = (place for reads in self._by_get.values() for _, _, place in reads)
+        for place, value in zip(places, values, strict=True):
+            if place is None:
+                self._result = value
+            else:
+                self._result[place] = value
