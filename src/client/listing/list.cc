@@ -15,6 +15,7 @@ namespace leasehold {
 namespace {
 
 constexpr uint64_t kEndCursor = uint64_t{kPartitions} << 32;
+constexpr size_t kFirstPartitions = 4;
 constexpr uint64_t kFirstRank = uint64_t{1} << 45;
 
 // The next few partitions that are not vacant, each from its start or from the cursor.
@@ -35,6 +36,18 @@ bool are_mostly_empty(std::span<const client::Page> pages) {
                  pages,
                  [](const client::Page& page) { return page.survey.listing.objects.empty(); }) >
          std::ssize(pages);
+}
+
+// How many partitions that are not vacant may fill the rest of a listing's page. Placed keys lie in
+// few partitions, with many in each, and all that is fetched beyond the page is fetched again.
+size_t partitions_for(size_t wanted, std::span<const client::Page> last) {
+  size_t found = 0;
+  for (const client::Page& page : last) found += page.survey.listing.objects.size();
+  const size_t more = wanted - std::min(wanted, found);
+  return std::min(std::min(more, SIZE_MAX / client::kMaxPagesAtOnce) * last.size() /
+                          std::max<size_t>(found, 1) +
+                      1,
+                  client::kMaxPagesAtOnce);
 }
 
 uint32_t place_of(std::string_view key) { return position_of(hash_key(key)); }
@@ -177,13 +190,14 @@ Result<ListPage> Client::list(std::string_view prefix, uint64_t cursor, size_t l
   client::Surveyor surveyor(call, prefix, client::Surveyor::Aim::kList);
   ListPage listed;
   std::optional<client::Partitions> vacant;
-  for (size_t partitions = 4;;) {
+  for (size_t partitions = kFirstPartitions;;) {
     std::vector<client::Page> pages =
         pages_from(cursor, partitions, vacant.value_or(client::Partitions()));
     if (pages.empty()) return listed;
     LH_TRY(fetch(call, surveyor, pages));
     LH_TRY(lengthen(call, surveyor, pages, limit - std::min(limit, listed.objects.size())));
-    partitions = std::min(2 * partitions, client::kMaxPagesAtOnce);
+    partitions = vacant ? partitions_for(limit - std::min(limit, listed.objects.size()), pages)
+                        : std::min(2 * partitions, client::kMaxPagesAtOnce);
     for (client::Page& page : pages) {
       if (page.error) {
         if (page.error->code != Errc::kUnavailable) return *page.error;
@@ -204,7 +218,7 @@ Result<ListPage> Client::list(std::string_view prefix, uint64_t cursor, size_t l
     const Result<client::Partitions> found = client::vacant_partitions(call, prefix, true);
     LH_TRY(found);
     vacant = *found;
-    partitions = std::min(limit, client::kMaxPagesAtOnce);
+    partitions = kFirstPartitions;
   }
 }
 
