@@ -13,6 +13,21 @@ constexpr PlaceOptions kKeep{{.keep = true}};
 
 class Placed : public ClusterTest {
  protected:
+  // The reply to the first put of that text is lost. `change` sees every such put.
+  void lose_the_reply_to(
+      std::string_view value, size_t nodes, void (*change)(char&) = [](char&) {}) {
+    const auto seen = std::make_shared<std::atomic<bool>>(false);
+    while (proxies_.size() < nodes) {
+      Proxy& proxy = proxies_.emplace_back();
+      proxy.meddle = [=, &proxy](std::span<char> piece, bool is_request) {
+        const size_t at = std::string_view(piece.data(), piece.size()).find(value);
+        if (!is_request || at == std::string_view::npos) return;
+        change(piece[at]);
+        if (!seen->exchange(true)) proxy.lose_reply = true;
+      };
+    }
+  }
+
   void start_on_two_hosts() { start({Host::kNear, Host::kNear, Host::kFar, Host::kFar}); }
 
   // Each must be stored.
@@ -144,21 +159,21 @@ TEST_F(Placed, PutsGoOnWhenANodeIsKilled) {
 }
 
 TEST_F(Placed, AValueWhoseReplyIsLostIsGoneOnceItsClientHasClosed) {
-  const auto seen = std::make_shared<std::atomic<bool>>(false);
-  for (int i = 0; i < 4; ++i) {
-    Proxy& proxy = proxies_.emplace_back();
-    proxy.meddle = [&proxy, seen](std::span<char> piece, bool is_request) {
-      const std::string_view text(piece.data(), piece.size());
-      if (is_request && text.find("the value") != std::string_view::npos && !seen->exchange(true))
-        proxy.lose_reply = true;
-    };
-  }
+  lose_the_reply_to("the value", 4);
   start(4);
   client_ = connect({.transport = Transport::kTcp});
   put_many(1, "the value");
   client_ = connect();
   EXPECT_GE(total("puts"), 2);
   EXPECT_EQ(listed(), given_);
+}
+
+TEST_F(Placed, ANamedPutWhoseRetryIsRefusedStaysInDoubt) {
+  lose_the_reply_to("the value", 1, [](char& first) { first = 'T'; });
+  start(1, {"--copies", "1"});
+  client_ = connect({.transport = Transport::kTcp});
+  EXPECT_EQ(error_code(client_->put("key", as_bytes("the value"))), Errc::kUnavailable);
+  EXPECT_EQ(error_code(client_->put("other", as_bytes("the value"))), Errc::kInvalidArgument);
 }
 
 TEST_F(Placed, AnInterruptedPutIsRemovedThoughItLandsLater) {
@@ -186,8 +201,8 @@ TEST_F(Placed, NoNameIsGivenTwiceAcrossThreadsAndAFork) {
   };
   for (int i = 0; i < 2; ++i) EXPECT_TRUE(in_child_process(put_some));
   {
-    std::vector<std::jthread> threads;
-    for (int i = 0; i < 4; ++i) threads.emplace_back([&] { EXPECT_TRUE(put_some()); });
+    std::array<std::jthread, 4> threads;
+    for (std::jthread& thread : threads) thread = std::jthread([&] { EXPECT_TRUE(put_some()); });
   }
   // The tags alone might tell them apart.
   KeySet names;

@@ -133,6 +133,12 @@ void WriteWindow::on_setback(size_t i, const Reply& reply, const wire::Outcome& 
 void WriteWindow::on_failure(size_t i, const Error& error, bool sent) {
   Write& write = writes_[i];
   if (sent) write.floors.may_have_happened();
+  // These two would tell the caller that nothing was done.
+  const bool is_refusal = error.code == Errc::kInvalidArgument || error.code == Errc::kUnauthorized;
+  if (is_refusal && write.floors.in_doubt()) {
+    return settle(i, fail(Errc::kUnavailable,
+                          "an attempt had no answer, and the next was refused: {}", error.message));
+  }
   if (error.code != Errc::kUnavailable) return settle(i, error);
   call_.note(error);
   attempt_.stuck = write.unanswered = true;
