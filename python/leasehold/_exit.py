@@ -1,13 +1,21 @@
-"""Keeps the collector out of daemon threads while the interpreter ends.
+"""What must happen as the interpreter ends.
+
+A child of `multiprocessing` ends by `os._exit`, so its clients must finish their work before that.
 
 Before Python 3.12, any allocation in native code may run the collector, and so a finalizer. A
-daemon thread that is in one at exit is unwound through that code without the GIL, and crashes.
+daemon thread that is in one at exit is unwound through that code without the GIL, and crashes. So
+the collector is kept out of daemon threads.
 """
 
 import atexit
+import contextlib
 import gc
+import os
 import sys
+import threading
 import time
+
+from leasehold._native import _finish_owed_work
 
 _LONGEST_WAIT_SECONDS = 1.0  # A finalizer may block for ever.
 
@@ -37,6 +45,13 @@ def _is_collecting() -> bool:
     return "start" not in phases
 
 
+def _finish_work_with_the_child() -> None:
+    """The only hooks that such a child runs, and that it has not cleared, are `threading`'s."""
+    with contextlib.suppress(RuntimeError):  # The parent was ending.
+        threading._register_atexit(_finish_owed_work)  # type: ignore[attr-defined]
+
+
 def prepare() -> None:
+    os.register_at_fork(after_in_child=_finish_work_with_the_child)
     if sys.version_info < (3, 12):
         atexit.register(_end_automatic_collections)

@@ -9,7 +9,7 @@
 #include "base/error.h"
 #include "client/core/call.h"
 #include "client/internals.h"
-#include "client/reads/own_reads.h"
+#include "client/process.h"
 #include "errors.h"
 #include "held_signals.h"
 #include "pending_call.h"
@@ -111,10 +111,22 @@ nb::object scan(nb::handle self, nb::handle prefix) {
 absl::flat_hash_set<const PyClient*>& clients = *new absl::flat_hash_set<const PyClient*>;
 
 // The interpreter has ended. It never drops a client that a daemon thread refers to.
-void deliver_counts_of_open_clients() {
+void finish_work_of_open_clients() {
   for (const PyClient* each : clients) {
-    if (!each->is_closed()) client::deliver_last_counts(*client::Internals::core(each->open()));
+    if (!each->is_closed()) client::finish_owed_work(*client::Internals::core(each->open()));
   }
+}
+
+// The same, while the interpreter runs.
+void finish_work_without_gil() {
+  std::vector<Client> open;
+  for (const PyClient* each : clients) {
+    if (!each->is_closed()) open.push_back(each->open());
+  }
+  Unlocked::run([&] {
+    for (const Client& each : open) client::finish_owed_work(*client::Internals::core(each));
+    return true;
+  });
 }
 
 void attend_jobs_of_open_clients() {
@@ -155,7 +167,8 @@ void PyClient::close() {
 }
 
 ClientClass bind_client(nb::module_& module) {
-  Py_AtExit(deliver_counts_of_open_clients);
+  Py_AtExit(finish_work_of_open_clients);
+  module.def("_finish_owed_work", finish_work_without_gil);
   const nb::object at_fork = nb::module_::import_("os").attr("register_at_fork");
   at_fork("after_in_child"_a = nb::cpp_function(attend_jobs_of_open_clients));
   return ClientClass(module, "Client", nb::is_weak_referenceable(),

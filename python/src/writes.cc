@@ -7,6 +7,7 @@
 #include "client/internals.h"
 #include "client/writes/placed_put.h"
 #include "errors.h"
+#include "held_signals.h"
 #include "operation.h"
 
 namespace leasehold::python {
@@ -76,7 +77,7 @@ std::vector<Entry> to_entries(nb::handle items) {
 std::vector<Value> to_values(nb::handle values) {
   PyObject* const object = values.ptr();
   if (PyAnySet_Check(object) || PyUnicode_Check(object) || PyBytes_Check(object) ||
-      PyByteArray_Check(object) || PyMemoryView_Check(object) || PyDict_Check(object))
+      PyByteArray_Check(object) || PyMemoryView_Check(object) || nb::hasattr(values, "keys"))
     raise_type_error("put_many_under takes values in order, as in a list", values);
   return convert_each(values, [](nb::handle value, bool is_passing) {
     return Value(is_passing ? snapshot_of(value) : nb::borrow(value));
@@ -160,7 +161,17 @@ class PlacedValues {
   }
 
  protected:
-  std::vector<Result<std::string>> take_keys() { return std::exchange(keys_, {}); }
+  // A signal's handler that raised just after the call would drop its result. So those that are due
+  // run first, and later ones wait for a batch that is large enough to take a while over this.
+  template <typename Convert>
+  nb::object hand_over_keys(Convert convert) {
+    constexpr size_t kWorthHoldingSignals = 16;
+    std::optional<HeldSignals> held;
+    if (keys_.size() >= kWorthHoldingSignals) held.emplace();
+    values_.clear();
+    if (may_run_python(PyErr_CheckSignals) != 0) throw nb::python_error();
+    return convert(std::exchange(keys_, {}));
+  }
 
  private:
   Key prefix_;
@@ -176,7 +187,9 @@ class PutUnder : public PlacedValues {
   PutUnder(nb::handle prefix, nb::handle data, double wait, bool keep, std::optional<int64_t> reads,
            std::optional<double> ttl, nb::handle near)
       : PlacedValues(prefix, alone(data), to_put_options(wait, keep, reads, ttl, false), near) {}
-  nb::object finish() { return key_text(unwrap(std::move(take_keys()[0]))); }
+  nb::object finish() {
+    return hand_over_keys([](auto keys) { return key_text(unwrap(std::move(keys[0]))); });
+  }
 
  private:
   static std::vector<Value> alone(nb::handle data) {
@@ -194,7 +207,10 @@ class PutManyUnder : public PlacedValues {
       : PlacedValues(prefix, to_values(values), to_put_options(wait, keep, reads, ttl, false),
                      near),
         return_exceptions_(return_exceptions) {}
-  nb::object finish() { return unwrap_batch(take_keys(), return_exceptions_, key_text); }
+  nb::object finish() {
+    return hand_over_keys(
+        [&](auto keys) { return unwrap_batch(std::move(keys), return_exceptions_, key_text); });
+  }
 
  private:
   bool return_exceptions_;

@@ -1,8 +1,10 @@
 """Puts whose keys the system chooses."""
 
 import asyncio
+import multiprocessing
 import os
 import signal
+from collections import UserDict
 
 import numpy as np
 import pytest
@@ -60,7 +62,9 @@ def test_a_prefix_that_leaves_no_room_or_chooses_a_place_is_refused(client, pref
     assert listed(client) == []
 
 
-@pytest.mark.parametrize("values", [b"ab", "ab", bytearray(2), {b"a"}, {b"key": b"a"}, [b"a", 1]])
+@pytest.mark.parametrize(
+    "values", [b"ab", "ab", bytearray(2), {b"a"}, {b"k": b"a"}, UserDict({b"k": b"a"}), [b"a", 1]]
+)
 def test_values_that_are_no_list_of_buffers_store_nothing(client, values):
     with pytest.raises(TypeError):
         client.put_many_under("job/", values)
@@ -125,6 +129,20 @@ def test_a_batch_that_a_signal_ends_leaves_none_of_its_values(node, client):
     finally:
         signal.signal(signal.SIGALRM, before)
     assert total(client, "puts") == 1
+    assert listed(client) == []
+
+
+def test_a_child_of_multiprocessing_removes_what_it_abandons_before_it_ends(client):
+    def write():
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        client.put_many_under("job/", [bytes(4096)] * 20_000, keep=True, wait=60)
+
+    child = multiprocessing.get_context("fork").Process(target=write)
+    child.start()
+    until_total(client, "room_waiters", 1)
+    os.kill(child.pid, signal.SIGINT)
+    child.join()
+    assert total(client, "puts") > 1000
     assert listed(client) == []
 
 

@@ -43,6 +43,7 @@ struct PutArgs {
   Source source;
   PutOptions options;
   std::string near;
+  bool escaped = false;  // The key was given so, and one that is printed is too.
 };
 void put(const Session& session, const PutArgs& args);
 void put_under(const Session& session, const PutArgs& args);

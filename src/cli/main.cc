@@ -90,6 +90,7 @@ class ClientCommand {
     command.add_flag("-e,--escaped", escaped_, "Keys are written as `ls` prints them, like \\x00");
   }
 
+  bool escaped() const { return escaped_; }
   std::string key(const std::string& text) const {
     std::string bytes = text;
     if (escaped_ && !absl::CUnescape(text, &bytes)) {
@@ -220,6 +221,7 @@ void add_put(CLI::App& app) {
       if (*ttl && args.options.retention.ttl == 0s)
         quit(Exit::kInvalid, "--ttl must be above zero");
       args.key = client.key(args.key);
+      args.escaped = client.escaped();
       run(session, args);
     });
     return std::tie(command, args);

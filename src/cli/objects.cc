@@ -87,7 +87,7 @@ void put_under(const Session& session, const PutArgs& args) {
     key = must(session.client.put_under(args.key, value, options));
   });
   try {
-    print(printable(*key) + "\n");
+    print((args.escaped ? printable(*key) : *key) + "\n");
   } catch (const Failure&) {
     client::discard_placed(*client::Internals::core(session.client), {&key, 1});
     throw;

@@ -106,6 +106,11 @@ std::shared_ptr<Core> make_core(const std::vector<std::string>& seeds, const Cli
           }};
 }
 
+void finish_owed_work(Core& core) {
+  deliver_last_counts(core);
+  core.part<Leftovers>().await_removal();
+}
+
 PerProcess::PerProcess(std::vector<std::string> seeds, ClientOptions options)
     : seeds_(std::move(seeds)), options_(std::move(options)) {
   attend_job();
@@ -122,8 +127,7 @@ void PerProcess::attend_job() {
 PerProcess::~PerProcess() {
   const std::unique_ptr<std::shared_ptr<Core>> core(current_.load());
   if (core) give_up(**core);
-  if (core && !(*core)->inherited()) (*core)->part<Leftovers>().close();
-  if (core && core->use_count() > 1 && !(*core)->inherited()) deliver_last_counts(**core);
+  if (core && core->use_count() > 1 && !(*core)->inherited()) finish_owed_work(**core);
 }
 
 const std::shared_ptr<Core>& PerProcess::core() {

@@ -9,6 +9,10 @@ namespace leasehold::client {
 std::shared_ptr<Core> make_core(const std::vector<std::string>& seeds, const ClientOptions& options,
                                 uint64_t cluster = 0);
 
+// What the end of a core waits for: its counts, and the removal of its leftovers. Call it if the
+// process may end first.
+void finish_owed_work(Core& core);
+
 class PerProcess {
  public:
   PerProcess(std::vector<std::string> seeds, ClientOptions options);

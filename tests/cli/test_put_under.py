@@ -13,6 +13,12 @@ def test_it_prints_a_new_key_that_other_commands_take(node):
     assert node("ls", "job/").decode().split() == [second]
 
 
+def test_the_key_is_printed_as_its_prefix_was_given(node):
+    assert node("get", node("put-under", "é/", input=b"one").strip()) == b"one"
+    escaped = node("put-under", "-e", r"\x00/", input=b"two").strip()
+    assert node("get", "-e", escaped) == b"two"
+
+
 def test_a_prefix_with_braces_is_refused(node):
     node("put-under", "{group}/", input=b"value", code=INVALID)
 

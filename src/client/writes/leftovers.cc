@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "client/placement/placement.h"
+#include "client/reads/own_reads.h"
 #include "client/writes/abandoned_writes.h"
 #include "client/writes/write.h"
 
@@ -12,6 +13,7 @@ namespace {
 
 constexpr Duration kLongestSweep = 3s;
 constexpr Duration kBetweenSweeps = 100ms;
+constexpr Duration kLookForTheEndEvery = 2ms;
 constexpr Duration kLongestLastSweep = 10s;
 
 bool may_yet_succeed(const Error& error) {
@@ -29,25 +31,28 @@ void Leftovers::add(std::vector<Leftover> leftovers) {
   }
   const Lock lock(mutex_);
   std::ranges::move(leftovers, std::back_inserter(waiting_));
-  if (running_ || closed_) return;
+  if (running_) return;
   try {
     executor_.start([this] { run(); });
     running_ = true;
   } catch (const std::system_error&) {
-    return;  // The next that is added tries again, and so does close().
+    return;  // The next that is added tries again, and so does await_removal().
   }
 }
 
-void Leftovers::close() {
-  {
-    const Lock lock(mutex_);
-    if (std::exchange(closed_, true)) return;
-  }
-  executor_.stop();
-  if (const Lock lock(mutex_); waiting_.empty()) return;
-  Call call = Call::following_the_map(core_, std::min(kLongestLastSweep, core_.options.timeout));
-  while (!remove_all(call) && call.pause().ok()) {
-  }
+// The task may be held up by a partition that is down, so the caller takes what it has not.
+void Leftovers::await_removal() {
+  if (is_idle()) return;
+  around_awaiting_counts([&] {
+    Call call = Call::following_the_map(core_, std::min(kLongestLastSweep, core_.options.timeout));
+    while (!is_idle() && call.remaining() > 0s)
+      rpc::sleep(remove_all(call) ? kLookForTheEndEvery : kBetweenSweeps);
+  });
+}
+
+bool Leftovers::is_idle() {
+  const Lock lock(mutex_);
+  return !running_ && waiting_.empty();
 }
 
 void Leftovers::run() {

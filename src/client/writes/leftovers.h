@@ -22,14 +22,15 @@ class Leftovers {
   };
 
   explicit Leftovers(Core& core) : core_(core) {}
-  ~Leftovers() { close(); }
+  ~Leftovers() { await_removal(); }
 
   void add(std::vector<Leftover> leftovers);
   // Waits until those that are listed are gone, but no longer than a failover should take.
-  void close();
+  void await_removal();
 
  private:
   void run();
+  bool is_idle();
   // One attempt, which lasts as long as the call. Says whether none is left.
   bool remove_all(Call& call);
 
@@ -37,7 +38,6 @@ class Leftovers {
   Mutex mutex_;
   std::vector<Leftover> waiting_ ABSL_GUARDED_BY(mutex_);
   bool running_ ABSL_GUARDED_BY(mutex_) = false;
-  bool closed_ ABSL_GUARDED_BY(mutex_) = false;
   rpc::Executor executor_;
 };
 
