@@ -12,6 +12,7 @@ constexpr Duration kLongWait = 2s;  // A silent node has left the map by then.
 constexpr Duration kFirstPause = 50us;
 constexpr Duration kLongestPause = 80ms;
 constexpr Duration kPollEvery = 20ms;
+constexpr Duration kLookAroundEvery = 150ms;
 constexpr Duration kLongestNap = 160ms;
 constexpr Duration kCheckMapAfter = 2ms;
 constexpr Duration kAfterGivingUp = 100ms;
@@ -54,14 +55,25 @@ Call Call::uninterrupted(Core& core, Duration limit) {
   return call;
 }
 
-Call Call::one_attempt(Duration wait, Duration silence_timeout) {
+Call Call::one_attempt(Duration wait, Duration silence_timeout, Duration for_each_mib) {
   silence_timeout = std::min(silence_timeout, core_->options.timeout);
   Call call = in_background(*core_, wait + silence_timeout);
-  call.silence_timeout_ = silence_timeout;
-  call.waits_ = wait > kLongWait;
+  call.silence_timeout_ = call.least_silence_ = silence_timeout;
+  call.for_each_mib_ = for_each_mib;
+  call.waits_ = wait + silence_timeout > kLongWait;
   call.stopwatch_ = stopwatch_;
   call.parent_ = this;
   return call;
+}
+
+void Call::sent_value(uint64_t size, Time now) {
+  if (for_each_mib_ == 0s) return;
+  const Duration longest = core_->options.timeout;
+  const auto mib = std::min<int64_t>(size / kMiB, longest / for_each_mib_);
+  silence_timeout_ =
+      std::max(*silence_timeout_, std::min(least_silence_ + mib * for_each_mib_, longest));
+  waits_ |= *silence_timeout_ > kLongWait;
+  progressed(now);
 }
 
 void Call::held_up() {
@@ -75,7 +87,10 @@ uint64_t Call::random() {
 
 void Call::progressed(Time now) {
   if (!brief_) deadline_ = std::max(deadline_, now + allowance_);
-  if (silence_timeout_) deadline_ = std::max(deadline_, now + *silence_timeout_);
+  if (silence_timeout_) {
+    deadline_ = std::max(deadline_, now + *silence_timeout_);
+    polled_at_ = now;
+  }
   pauses_ = 0;
 }
 
@@ -96,7 +111,11 @@ bool Call::out_of_time(Time now, Duration silence, Duration transfer) const {
 }
 
 bool Call::interrupted(Time now) {
-  if (parent_ != nullptr) return parent_->interrupted(now);
+  if (has_better_ && !interrupted_ && now - std::max(polled_at_, moved_at_) >= kLookAroundEvery) {
+    polled_at_ = now;
+    interrupted_ = has_better_();
+  }
+  if (parent_ != nullptr) return interrupted_ || parent_->interrupted(now);
   if (!is_interruptible_) return false;
   if (const rpc::Task* task = rpc::Task::current()) return task->interrupted();
   if (interrupted_ || background_ || !core_->options.interrupted) return interrupted_;

@@ -25,7 +25,13 @@ class Call {
   static Call uninterrupted(Core& core, Duration limit);
   // A part of this call that is never retried, for a caller that has somewhere else to go. After
   // `wait`, it gives up on a node that has been silent for `silence_timeout`.
-  Call one_attempt(Duration wait, Duration silence_timeout);
+  // Once a value has been sent whole, its node may be silent for `for_each_mib` of it longer, while
+  // it passes the value on.
+  Call one_attempt(Duration wait, Duration silence_timeout, Duration for_each_mib = {});
+  void sent_value(uint64_t size, Time now);
+  // For one attempt. It counts as interrupted once `has_better` says so, which is asked now and
+  // then while it makes no progress.
+  void leave_when(std::function<bool()> has_better) { has_better_ = std::move(has_better); }
   // Has `work` done once, if the call should meet a silent node or have to try again.
   void when_held_up(std::function<void()> work) { when_held_up_ = std::move(work); }
   void held_up();
@@ -74,6 +80,9 @@ class Call {
   // wait a whole timeout for the same node.
   Duration allowance_;
   std::optional<Duration> silence_timeout_;  // Of one attempt.
+  Duration least_silence_{0};
+  Duration for_each_mib_{0};
+  std::function<bool()> has_better_;
   Time moved_at_{0};
   Time polled_at_;
   uint64_t random_;
@@ -81,7 +90,7 @@ class Call {
   int pauses_ = 0;
   bool brief_ = false;
   bool background_ = false;
-  bool waits_ = false;  // It is one attempt, with a long wait.
+  bool waits_ = false;  // It is one attempt, which may last long.
   bool interrupted_ = false;
   bool is_interruptible_ = true;
   Call* parent_ = nullptr;  // Of a brief call.

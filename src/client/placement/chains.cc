@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <numeric>
 
 namespace leasehold::client {
 namespace {
@@ -36,7 +37,12 @@ std::vector<Chain> chains_in(const Routes& routes) {
 }  // namespace
 
 Chains::Chains(std::shared_ptr<const Routes> routes, std::string_view own_host)
-    : routes_(std::move(routes)), chains_(chains_in(*routes_)), own_(view_from(own_host)) {}
+    : routes_(std::move(routes)),
+      chains_(chains_in(*routes_)),
+      numbers_(chains_.size()),
+      own_(view_from(own_host)) {
+  std::iota(numbers_.begin(), numbers_.end(), 0);
+}
 
 std::optional<Chains::View> Chains::from(std::string_view host) const {
   View view = view_from(host);

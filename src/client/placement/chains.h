@@ -25,6 +25,7 @@ class Chains {
 
   const Routes& routes() const { return *routes_; }
   std::span<const Chain> all() const { return chains_; }
+  std::span<const uint16_t> numbers() const { return numbers_; }  // Of them all.
   // Whether every chain has every member, so that a write has nowhere else to go.
   bool are_one_place() const { return routes_->map.members.size() <= routes_->map.copies; }
 
@@ -45,6 +46,7 @@ class Chains {
 
   std::shared_ptr<const Routes> routes_;
   std::vector<Chain> chains_;
+  std::vector<uint16_t> numbers_;
   View own_;
 };
 

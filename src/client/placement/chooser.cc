@@ -1,16 +1,18 @@
 #include "client/placement/chooser.h"
 
-#include <ranges>
-
 namespace leasehold::client {
 
 void Setbacks::note_refusal(const NodeSet& nodes, uint64_t size) {
   Entry& entry = entry_for(nodes);
   entry.least_refused = std::min(entry.least_refused, size);
-  entry.failed = false;
+  entry.failed = entry.had_room = false;
 }
 
-void Setbacks::note_failure(const NodeSet& nodes) { entry_for(nodes).failed = true; }
+void Setbacks::note_failure(const NodeSet& nodes) {
+  Entry& entry = entry_for(nodes);
+  entry.failed = true;
+  entry.had_room = false;
+}
 
 void Setbacks::forget_refusals() {
   std::erase_if(entries_, [](const Entry& entry) { return !entry.failed; });
@@ -24,7 +26,7 @@ Setbacks::Entry& Setbacks::entry_for(const NodeSet& nodes) {
 
 Chooser::Chooser(const Chains& chains, const Chains::View& view, const Avoided& avoided,
                  const Setbacks& setbacks, Time now)
-    : chains_(chains.all()), view_(view) {
+    : chains_(chains.all()), all_(chains.numbers()), view_(view) {
   if (setbacks.empty() && !avoided.any(now)) return;
   records_.reserve(chains_.size());
   for (const Chain& chain : chains_) {
@@ -36,13 +38,14 @@ Chooser::Chooser(const Chains& chains, const Chains::View& view, const Avoided& 
       if (entry.nodes != chain.nodes) continue;
       record.least_refused = entry.least_refused;
       record.failed = entry.failed;
+      record.had_room = entry.had_room;
     }
   }
 }
 
 // `rank_of` gives nothing for a chain that is out of the question. The lowest rank is the best.
-template <typename Numbers, typename Rank>
-const Chain* Chooser::draw(const Numbers& numbers, uint64_t random, Rank rank_of) const {
+template <typename Rank>
+const Chain* Chooser::draw(std::span<const uint16_t> numbers, uint64_t random, Rank rank_of) const {
   decltype(rank_of(0)) best;
   size_t partitions = 0;
   for (const size_t number : numbers) {
@@ -63,8 +66,6 @@ const Chain* Chooser::draw(const Numbers& numbers, uint64_t random, Rank rank_of
 
 namespace {
 
-auto numbers_below(size_t count) { return std::views::iota(size_t{0}, count); }
-
 template <typename... Fields>
 std::optional<std::tuple<Fields...>> rank_if(bool eligible, Fields... fields) {
   return eligible ? std::optional(std::tuple(fields...)) : std::nullopt;
@@ -78,22 +79,22 @@ const Chain* Chooser::with_room_for(uint64_t size, uint64_t random) const {
     const auto rank_of = [&](size_t number) { return rank_if(fits(number)); };
     if (const Chain* chain = draw(view_.nearest, random, rank_of)) return chain;
   }
-  return draw(numbers_below(chains_.size()), random, [&](size_t number) {
+  return draw(all_, random, [&](size_t number) {
     const Record record = record_of(number);
-    return rank_if(fits(number) && size < record.least_refused, record.failed, record.avoided,
-                   record.suspects, view_.nearness[number]);
+    return rank_if(fits(number) && size < record.least_refused, !record.had_room, record.failed,
+                   record.avoided, record.suspects, view_.nearness[number]);
   });
 }
 
 const Chain* Chooser::last_resort(uint64_t size, bool nearest, uint64_t random) const {
-  return draw(numbers_below(chains_.size()), random, [&](size_t number) {
+  return draw(all_, random, [&](size_t number) {
     return rank_if(true, size > chains_[number].least_memory, record_of(number).failed,
                    nearest ? view_.nearness[number] : Nearness::kElsewhere);
   });
 }
 
 const Chain* Chooser::headed_by(uint16_t head, bool wary, uint64_t random) const {
-  return draw(numbers_below(chains_.size()), random, [&](size_t number) {
+  return draw(all_, random, [&](size_t number) {
     return rank_if(chains_[number].head() == head && !(wary && record_of(number).avoided));
   });
 }

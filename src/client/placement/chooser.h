@@ -14,6 +14,8 @@ class Setbacks {
   void note_refusal(const NodeSet& nodes, uint64_t size);
   void note_failure(const NodeSet& nodes);
   void forget_refusals();
+  // That chain comes first, until it next refuses or fails.
+  void note_room(const NodeSet& nodes) { entry_for(nodes) = {.nodes = nodes, .had_room = true}; }
   bool empty() const { return entries_.empty(); }
 
  private:
@@ -23,6 +25,7 @@ class Setbacks {
     NodeSet nodes;
     uint64_t least_refused = UINT64_MAX;
     bool failed = false;
+    bool had_room = false;
   };
 
   Entry& entry_for(const NodeSet& nodes);
@@ -50,6 +53,7 @@ class Chooser {
   struct Record {
     uint64_t least_refused = UINT64_MAX;
     bool failed = false;
+    bool had_room = false;
     bool avoided = false;
     // Those of its nodes that are in a chain with a setback. A chain does not say which was at
     // fault.
@@ -57,10 +61,11 @@ class Chooser {
   };
 
   Record record_of(size_t number) const { return records_.empty() ? Record() : records_[number]; }
-  template <typename Numbers, typename Rank>
-  const Chain* draw(const Numbers& numbers, uint64_t random, Rank rank_of) const;
+  template <typename Rank>
+  const Chain* draw(std::span<const uint16_t> numbers, uint64_t random, Rank rank_of) const;
 
   std::span<const Chain> chains_;
+  std::span<const uint16_t> all_;
   const Chains::View& view_;
   std::vector<Record> records_;  // For each chain. It is empty while all is well.
 };

@@ -136,6 +136,14 @@ TEST_F(Choosing, AChainThatHasFailedComesLastButIsNotRuledOut) {
   EXPECT_EQ(heads_from("h0"), std::set{0});
 }
 
+TEST_F(Choosing, AChainThatWasSeenToHaveRoomComesFirstUntilItRefuses) {
+  avoided_.add({5, 6}, kNow + 1s, kNow);
+  setbacks_.note_room({5, 6});
+  EXPECT_EQ(heads_from("h0"), std::set{4});
+  setbacks_.note_refusal({5, 6}, kMiB);
+  EXPECT_EQ(heads_from("h0"), std::set{0});
+}
+
 TEST_F(Choosing, BothNodesOfAChainThatHasFailedAreLeftOutIfTheyCanBe) {
   map_ = paired_map(4);
   for (PartitionId id = 0; id < kPartitions; id += 4) map_.partitions[id].chain[1].member = 2;

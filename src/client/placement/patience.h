@@ -30,37 +30,48 @@ class Patience {
     uint64_t largest = 0;
   };
 
-  // The answers to a batch come one by one, so only some of it lies between two of them.
+  // It holds while a put asks for room and sends. Only so much of a batch lies between two answers.
   //
   // A silent chain does not say which of its nodes is at fault, so a put's second attempt may meet
   // the same one. Only after two `silences` does the whole cluster seem slow.
   Duration for_load(const Load& load, int silences = 0) const {
-    const double mib = mib_in(std::min(load.bytes, load.largest + kBuffered));
-    const auto usual = kLeast + mib * kForEachMiB + (1 + mib) * kMargin * slowest_.load(kRelaxed);
-    const auto grown = usual * std::pow(kMargin, std::max(silences - 1, 0));
-    return grown < kLongest ? std::chrono::duration_cast<Duration>(grown) : kLongest;
+    return grown(kLeast + to_connect_.load(kRelaxed) + kMargin * slowest_.load(kRelaxed) +
+                     mib_in(std::min(load.bytes, kBuffered)) * for_each_mib() +
+                     mib_in(load.largest) * kToEvictEachMiB,
+                 silences);
+  }
+  // What a head is allowed for passing on a value that it has been sent.
+  Duration for_each_mib(int silences = 0) const {
+    return grown(kForEachMiB + kMargin * slowest_.load(kRelaxed), silences);
   }
 
   // For an attempt that was answered.
   void note(const Load& load, Duration took) {
-    const Duration slowest = slowest_.load(kRelaxed);
     const auto each = std::chrono::duration_cast<Duration>(took / (1 + mib_in(load.bytes)));
-    slowest_.store(std::max(each, slowest - slowest / kDecay), kRelaxed);
+    slowest_.store(std::max(each, decayed(slowest_)), kRelaxed);
+    to_connect_.store(decayed(to_connect_), kRelaxed);
   }
 
  private:
   static constexpr Duration kLeast = 20ms;
   static constexpr Duration kLongest = 1h;
   static constexpr Duration kForEachMiB = 4ms;
+  static constexpr Duration kToEvictEachMiB = 250us;
   static constexpr uint64_t kBuffered = 4 * kMiB;
   static constexpr int kMargin = 3;
   static constexpr int kDecay = 16;
   static constexpr auto kRelaxed = std::memory_order_relaxed;
 
   static double mib_in(uint64_t bytes) { return static_cast<double>(bytes) / kMiB; }
+  static Duration decayed(Duration time) { return time - time / kDecay; }
+  static Duration grown(std::chrono::duration<double> usual, int silences) {
+    const auto time = usual * std::pow(kMargin, std::max(silences - 1, 0));
+    return time < kLongest ? std::chrono::duration_cast<Duration>(time) : kLongest;
+  }
 
-  // For each MiB, where a request counts as one more. A new client has yet to connect.
-  std::atomic<Duration> slowest_{60ms};
+  // For each MiB, where a request counts as one more.
+  std::atomic<Duration> slowest_{10ms};
+  std::atomic<Duration> to_connect_{150ms};
 };
 
 }  // namespace leasehold::client

@@ -26,11 +26,12 @@ TEST(Patience, GrowsFromAPutsThirdAttemptOnAndStaysInRange) {
   EXPECT_EQ(patience.for_load({kGiB, kGiB}, 1000), 1h);
 }
 
-TEST(Patience, FollowsTheLargestValueAndNotTheLengthOfTheBatch) {
+TEST(Patience, ForALargeValueIsLongOnlyOnceThatHasBeenSent) {
   Patience patience;
+  EXPECT_LT(patience.for_load({kGiB, kGiB}), 1s);
   note_quick_puts(patience);
   patience.note({kGiB, kGiB}, 1s);
-  EXPECT_GT(patience.for_load({kGiB, kGiB}), 3s);
+  EXPECT_GT(1024 * patience.for_each_mib(), 3s);
   EXPECT_LT(patience.for_load({kGiB, kMiB}), 100ms);
   EXPECT_LT(patience.for_load(kSmall), 25ms);
 }

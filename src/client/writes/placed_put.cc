@@ -6,6 +6,7 @@
 #include "client/placement/chooser.h"
 #include "client/placement/placement.h"
 #include "client/writes/leftovers.h"
+#include "client/writes/room_scout.h"
 #include "client/writes/write.h"
 
 namespace leasehold::client {
@@ -65,7 +66,7 @@ class PlacedPut {
   };
 
   // A put looks for room without waiting, and then waits for a turn at one place. It does both
-  // again until its wait is over.
+  // again until its wait is over. A turn ends early if another chain is seen to have room.
   struct Search {
     int refusals = 0;  // Attempts that had any.
     int other_shards = 0;
@@ -77,6 +78,7 @@ class PlacedPut {
     Kind kind = kSearch;
     Duration wait{0};
     Patience::Load load;
+    const Chain* left_for = nullptr;  // It had room, so the wait was cut short.
   };
 
   struct Trouble {
@@ -97,11 +99,11 @@ class PlacedPut {
       call_.note({Errc::kUnavailable, "no partition has all of its copies up"});
       return call_.pause();
     }
-    const Attempt attempt = plan(*chains);
+    Attempt attempt = plan(*chains);
     const size_t before = left_.size();
     Trouble trouble = settle(attempt, send(attempt, *chains));
     if (left_.size() < before) note_progress();
-    if (!trouble.refused && !trouble.failed && !trouble.final) return {};
+    if (left_.empty() && trouble.leftovers.empty()) return {};
     call_.core().part<Leftovers>().add(std::move(trouble.leftovers));
     return recover(attempt, trouble);
   }
@@ -158,7 +160,7 @@ class PlacedPut {
   }
 
   // Gives a result for each value that has a chain.
-  std::vector<Attempted> send(const Attempt& attempt, const Chains& chains) {
+  std::vector<Attempted> send(Attempt& attempt, const Chains& chains) {
     const bool tentative = attempt.kind != Attempt::kLastChance;
     // With nowhere else to go, a put outlasts faults under its name, as any other does.
     const bool stays = chains.are_one_place();
@@ -173,8 +175,16 @@ class PlacedPut {
 
     const Duration time_left = std::max(call_.remaining(), call_.core().options.timeout / 16);
     Call once = call_.one_attempt(
-        attempt.wait, std::min(placement_.patience.for_load(attempt.load, silences_), time_left));
+        attempt.wait, std::min(placement_.patience.for_load(attempt.load, silences_), time_left),
+        placement_.patience.for_each_mib(silences_));
+    std::optional<RoomScout> scout;
+    if (attempt.wait > 0s) {
+      const uint64_t least = std::ranges::min(items, {}, &PutItem::size).size();
+      scout.emplace(call_, chains, prefix_, least, options_.retention.reads);
+      once.leave_when([&] { return scout->look(*left_.front().chain); });
+    }
     std::vector<Attempted> results = put_once(once, items, true, kNever, tentative);
+    if (scout) attempt.left_for = scout->found();
     if (std::ranges::any_of(results, met_silence)) {
       ++silences_;
     } else if (attempt.wait == 0s) {
@@ -229,9 +239,12 @@ class PlacedPut {
       placement_.avoid(nodes, kAvoidFull);
       return false;
     }
-    if (error.code == Errc::kInterrupted) trouble.final = error;
-    if (error.code != Errc::kInterrupted) *entry.key = error;
-    return error.code != Errc::kInterrupted;
+    if (error.code == Errc::kInterrupted) {
+      if (attempt.left_for == nullptr) trouble.final = error;
+      return false;
+    }
+    *entry.key = error;
+    return true;
   }
 
   void note_progress() {
@@ -244,6 +257,7 @@ class PlacedPut {
     if (attempt.kind == Attempt::kWait) {
       if (trouble.refused) turn_ = std::min(2 * turn_, wire::kMaxDuration);
       setbacks_.forget_refusals();
+      if (attempt.left_for != nullptr) setbacks_.note_room(attempt.left_for->nodes);
       search_ = {};
       search_began_ = boot_time();
     } else if (trouble.refused) {

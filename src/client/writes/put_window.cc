@@ -76,6 +76,7 @@ bool PutWindow::emit(size_t i, uint32_t id, Stream& stream) {
   if (sending.bytes < needs_[i].size) return false;
   wire::Encoder{stream.out.text()}(sending.chunker.digest());
   sending = {};
+  call_.sent_value(needs_[i].size, stream.queued_at);
   return true;
 }
 

@@ -246,6 +246,13 @@ bool Reservations::add(const Put& put) {
   return reserve(brief, put, kOnlyTry).ok();
 }
 
+bool Reservations::would_fit(const Put& put) {
+  const Result<Promises> promises =
+      ask_for_promises(call_, put, kOnlyTry, members_of(routes_, put.partition));
+  give_back([](const Held& /*each*/) { return true; });
+  return promises.ok() && promises->refused.empty();
+}
+
 void Reservations::end(absl::FunctionRef<bool(size_t item)> stored) {
   give_back([&](const Held& each) { return !stored(each.put.item); });
   held_.clear();

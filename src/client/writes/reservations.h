@@ -36,6 +36,8 @@ class Reservations {
   Result<> reserve(const Put& put, Time until) { return reserve(call_, put, until); }
   // Reserves beside the others, if the room is there at once and the call holds little so far.
   bool add(const Put& put);
+  // Whether every copy could give it room now. Call only if it is empty, which it stays.
+  bool would_fit(const Put& put);
   // Gives back the room of the items that were not stored, and forgets the rest.
   void end(absl::FunctionRef<bool(size_t item)> stored);
 
