@@ -114,12 +114,19 @@ class Removal {
   }
 
   // A load goes on storing at a node until that knows of the lock, also where no survey saw a key.
+  // Nodes that have lost the lock meanwhile may let in another.
   Result<> end_any_load() {
-    for (;;) {
+    for (uint32_t loads_walked = 0;;) {
       const Result<client::Partitions> unlocked = unlocked_among(~client::Partitions());
       LH_TRY(unlocked);
-      if (unlocked->none()) return lock_.loads_met() > 0 ? walk_all() : Result<>();
-      LH_TRY(call_.pause());
+      const uint32_t met = lock_.loads_met();
+      if (unlocked->any()) {
+        LH_TRY(call_.pause());
+      } else if (std::exchange(loads_walked, met) != met) {
+        LH_TRY(walk_all());
+      } else {
+        return {};
+      }
     }
   }
 
