@@ -6,6 +6,6 @@
 
 **Fix.** While tasks are parked, a stopping executor sleeps for up to 1 ms, or until a socket is ready.
 
-**Test.** That seed is `simulation_of_a_closing_client`.
+**Test.** `Executor.DoesNotSpinWhileItStopsAndATaskStillWaits`. That seed was the test, until a new fault gave it another history.
 
 **Cost.** Up to 1 ms for each time that a task parks during a close.

@@ -78,5 +78,17 @@ TEST(Executor, InterruptsItsTasksWhenItStops) {
   EXPECT_EQ(ended, 3);
 }
 
+// A busy machine only makes the turns fewer.
+TEST(Executor, DoesNotSpinWhileItStopsAndATaskStillWaits) {
+  int turns = 0;
+  Executor executor;
+  executor.start([&] {
+    while (!Task::current()->interrupted()) sleep(1h);
+    for (const Time end = boot_time() + 50ms; boot_time() < end; ++turns) sleep(1h);
+  });
+  executor.stop();
+  EXPECT_LE(turns, 100);
+}
+
 }  // namespace
 }  // namespace leasehold::rpc
