@@ -347,6 +347,17 @@ def release_gives_false_for_no_cause(ops, events):
     next(op for op in releases if op["t0"] < op["asked"] + 1)["confirmed"] = False
 
 
+@lie("relay/", "K15 release")
+def every_reader_is_told_that_it_was_late(ops, events):
+    put = only_put(ops)
+    events[:] = [e for e in events if e["event"] not in ("fault", "map")]
+    asked = put["t1"] + 0.001
+    facts = {"op": "release", "via": "release", "res": "ok", "counts": True, "confirmed": False}
+    facts.update(version=put["version"], node="x", asked=asked, granted=asked, first_granted=asked)
+    release = after(ops, miss_of(put) | facts)
+    ops += [{**release, "c": "conductor"} for _ in range(put["reads"])]
+
+
 @lie("probe/writer/", "C4")
 def failover_refuses_puts_that_have_room(ops, events):
     assert find(events, event="run")[0]["copies"] > 1
