@@ -1,5 +1,6 @@
 """Each half of a stopped cluster runs alone, around a restore of etcd, and creates a job. The map
-that is put back has only one of the jobs, or a loss is counted. --control: etcd is not restored.
+that is put back has only one of the jobs, or a loss is counted. A half may refuse, and the whole
+cluster must then create that job. --control: etcd is not restored.
 """
 
 import leasehold
@@ -11,6 +12,7 @@ cluster = rig.Cluster(4, 16, **rig.LEAN)
 first = [cluster.nodes.index(node) for node in cluster.chains()[0]]
 halves = first, [number for number in range(4) if number not in first]
 tag_of, secrets = cluster.tags(), {}
+keys = [f"job{half}/{tag_of(*halves[half])}" for half in (0, 1)]
 cluster.stop()
 restore = cluster.etcd.back_up()
 
@@ -20,7 +22,11 @@ def run_alone(half):
         cluster.nodes[number].start(wait=False)
     for number in halves[half]:
         cluster.nodes[number].await_ready()
-    key = f"job{half}/{tag_of(*halves[half])}"
+    create_job(half)
+
+
+def create_job(half):
+    key = keys[half]
     create = cluster.client(timeout=10).create_job
     if secret := unless_refused(create, f"job{half}/", limit=1 << 20):
         cluster.client(timeout=30, secret=secret).put(key, b"kept", keep=True)
@@ -43,7 +49,8 @@ for node in cluster.nodes:
     if not node.running:
         node.start(wait=False)
 lost = cluster.settle()["lost_partitions"]
+for half in 0, 1:
+    if keys[half] not in secrets:
+        create_job(half)
 got, jobs = [read(key) for key in secrets], [*cluster.client().jobs()]
-rig.verdict(
-    got != [b"kept"] * len(secrets) or lost, f"jobs {jobs}, gets {got}, lost_partitions {lost}"
-)
+rig.verdict(got != [b"kept"] * 2 or lost, f"jobs {jobs}, gets {got}, lost_partitions {lost}")

@@ -1,7 +1,7 @@
 """A healthy client has read reads=1 objects under leases. Both of their nodes crash, and return to
 a merge that takes 2 s. Second readers get the objects, and the holder releases them meanwhile.
-Looks for both reads counting. --control writes nothing during the outage, so that the merge ends at
-once.
+Looks for both reads counting, or neither. --control writes nothing during the outage, so that the
+merge ends at once.
 """
 
 import contextlib
@@ -16,7 +16,8 @@ head, tail = cluster.nodes[:2]
 tag = cluster.tags()(0, 1)
 keys = [f"rollout/{tag}{i}" for i in range(60)]
 cluster.c.put_many(dict.fromkeys(keys, b"rollout"), reads=1)
-held = dict(zip(keys, cluster.client(transport="tcp").lease_many(keys), strict=True))
+holder = cluster.client(timeout=60, transport="tcp")  # Each release then waits for its answer.
+held = dict(zip(keys, holder.lease_many(keys), strict=True))
 assert all(lease.read() for lease in held.values())
 second, ended = set(), threading.Event()
 
@@ -46,5 +47,5 @@ confirmed |= {key for key in keys[1::2] if held[key].release()}
 ended.set()
 for reader in readers:
     reader.join()
-twice = second & confirmed
-rig.verdict(twice, f"{len(twice)} of {len(keys)} held reads=1 objects reached a second reader")
+twice, never = second & confirmed, {*keys} - second - confirmed
+rig.verdict(twice or never, f"of {len(keys)}, {len(twice)} had two readers and {len(never)} none")
