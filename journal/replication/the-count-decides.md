@@ -74,3 +74,13 @@ The load `--readers` has five clients compete for every value.
 A task's interruption also ended the wait for a count, which would have returned the value unconfirmed. That was found by reading.
 
 In 3,000 seeds of `--readers`, 218,000 counts came too late. 1,013 gets had no answer for 10 s, and 694 met a head that could not tell. Half of those seeds have a log of 4 or 32 writes.
+
+## What a model tester found afterwards
+
+| Seen | Outcome |
+|---|---|
+| Python's `with` and `leasehold get` ended well on an unconfirmed count, after a `timeout` of 1 s | Neither can say "unconfirmed", so both now wait and end as a get does |
+| Six waiting `leasehold get` all printed one value | A value that its pipe or terminal takes at once now counts first. A file is emptied again. A late read then begins anew |
+| A batch that named a key twice missed the repeat | A call is one reader |
+| A lone reader was too late, once its lease had expired and its key had been replaced | Open. The version is freed, and with it the record of who had it. To log every read under its version would double the log's writes, and a busy log turns over sooner than a lease ends |
+| A slow reader lost every value of a key to a quick one | Open. Fairness needs a reservation, which is the withholding that this design removed |

@@ -127,7 +127,10 @@ Counted HeldReads::count() {
   for (Got& each : without_late_repeats(std::exchange(got_, {})))
     counted.note(each.key, each.lease.outcome(), each.place, std::move(each.origin));
   std::vector<Under> under = std::exchange(read_under_, {});
-  for (const Under& each : under) each.holding().settle_offer(each.offer, true);
+  for (const Under& each : under) {
+    if (each.holding().is_ending()) each.holding().counts_as_a_get = true;
+    each.holding().settle_offer(each.offer, true);
+  }
   for (Under& each : under) each.pin.reset();
   for (const Under& each : under) {
     if (const ReadOutcome outcome = each.holding().outcome(); outcome != ReadOutcome::kNone)

@@ -122,6 +122,7 @@ void PyLease::leave(nb::handle raised) {
   for (const nb::object& view : views) owed.take_over(nb::inst_ptr<PyView>(view)->owed_check);
   if (!is_checked_after(raised)) return;
   owed.make();
+  client::Internals::holding(lease_).counts_as_a_get = raised.is_none();
   std::move(let_go).Invoke();
   Counted counted;
   counted.note(key_, lease_.outcome(), kNowhere);

@@ -1,5 +1,6 @@
 // `get` streams an object through a small buffer. Every byte is verified before it is written, all
-// of them come from one version, and the read counts towards `reads` only once they are written.
+// of them come from one version, and the read counts towards `reads` only once they are written, or
+// are sure to be.
 #include <algorithm>
 
 #include "base/units.h"
@@ -18,7 +19,8 @@ constexpr int kMaxLeasesForOneRead = 8;
 
 class Download {
  public:
-  Download(const Client& client, const GetArgs& args) : client_(client), args_(args) {
+  Download(const Client& client, const GetArgs& args, Duration wait)
+      : client_(client), args_(args), wait_(wait) {
     lease_again();
   }
 
@@ -46,19 +48,16 @@ class Download {
   // Bytes that reached nobody must use up none of the object's `reads`.
   void undo() { lease_->forget_read(); }
 
-  // Says whether it has used one of the object's `reads`. It quits if others have had those.
-  bool finish() {
+  ReadOutcome finish() {
     renewer_.reset();
+    client::Internals::holding(*lease_).counts_as_a_get = true;
     lease_->release();
-    if (lease_->outcome() != ReadOutcome::kTooLate) return lease_->outcome() != ReadOutcome::kNone;
-    const Result<bool> has_another = client_.contains(args_.key);
-    quit(has_another.ok() && !*has_another ? Exit::kMiss : Exit::kChanged,
-         "the read of '{}' came too late to count", printable(args_.key));
+    return lease_->outcome();
   }
 
  private:
   void lease_again() {
-    std::optional<Lease> fresh = must(client_.lease(args_.key, done_ == 0 ? args_.wait : 0s));
+    std::optional<Lease> fresh = must(client_.lease(args_.key, done_ == 0 ? wait_ : 0s));
     if (done_ == 0 && !fresh) quit(Exit::kMiss, "no such key: '{}'", printable(args_.key));
     if (done_ > 0 && (!fresh || fresh->version() != lease_->version())) {
       quit(Exit::kChanged, "the lease ended after {} and '{}' has since changed",
@@ -76,24 +75,27 @@ class Download {
 
   const Client& client_;
   const GetArgs& args_;
+  Duration wait_;
   uint64_t done_ = 0;
   std::optional<Lease> lease_;
   std::optional<Ticker> renewer_;
 };
 
-}  // namespace
+bool is_the_callers(ReadOutcome outcome) {
+  return outcome != ReadOutcome::kTooLate && outcome != ReadOutcome::kRefused;
+}
 
-void get(const Session& session, const GetArgs& args) {
-  Output output(args.file);
-  const bool to_terminal = args.file == "-" && isatty(STDOUT_FILENO) != 0;
-  Progress progress(session.quiet || to_terminal,
-                    args.wait > 0s ? "waiting for the key" : "waiting for a node to answer");
-  Download download(session.client, args);
+ReadOutcome copy(Download& download, Output& output, Progress& progress) {
   const auto buffer = std::make_unique_for_overwrite<std::byte[]>(kBufferSize);
   do {
     quit_if_stop_requested();
     const Bytes part = download.next({buffer.get(), kBufferSize});
     progress.set(format_size(download.done()) + " of " + format_size(download.total()));
+    if (part.size() == download.total() && output.takes_at_once(part.size())) {
+      const ReadOutcome outcome = download.finish();
+      if (is_the_callers(outcome)) output.write(part);
+      return outcome;
+    }
     try {
       output.write(part);
       if (download.done() == download.total()) output.flush();
@@ -102,7 +104,32 @@ void get(const Session& session, const GetArgs& args) {
       throw;
     }
   } while (download.done() < download.total());
-  output.commit(download.finish());
+  return download.finish();
+}
+
+}  // namespace
+
+// A read that comes too late begins again, unless its bytes have been passed on.
+void get(const Session& session, const GetArgs& args) {
+  Output output(args.file);
+  const bool to_terminal = args.file == "-" && isatty(STDOUT_FILENO) != 0;
+  Progress progress(session.quiet || to_terminal,
+                    args.wait > 0s ? "waiting for the key" : "waiting for a node to answer");
+  const Time began = boot_time();
+  for (int attempts_after_wait = 0; attempts_after_wait < kMaxLeasesForOneRead;) {
+    const Duration wait = std::max<Duration>(args.wait - (boot_time() - began), 0s);
+    if (wait == 0s) ++attempts_after_wait;
+    Download download(session.client, args, wait);
+    const ReadOutcome outcome = copy(download, output, progress);
+    if (is_the_callers(outcome)) return output.commit(outcome != ReadOutcome::kNone);
+    const bool is_clean = output.take_back();
+    if (outcome == ReadOutcome::kRefused)
+      quit(Exit::kUnavailable, "no node took the count of the read of '{}'", printable(args.key));
+    if (!is_clean) break;
+  }
+  const Result<bool> has_another = session.client.contains(args.key);
+  quit(has_another.ok() && !*has_another ? Exit::kMiss : Exit::kChanged,
+       "the read of '{}' came too late to count", printable(args.key));
 }
 
 }  // namespace leasehold::cli

@@ -2,6 +2,8 @@
 
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
+#include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 
 #include <filesystem>
@@ -66,7 +68,32 @@ Output::Output(const std::string& path) : path_(path) {
   fcntl(file_.get(), F_SETPIPE_SZ, kMiB);
 }
 
-void Output::write(Bytes bytes) { write_all(file_.get(), bytes, path_); }
+void Output::write(Bytes bytes) {
+  write_all(file_.get(), bytes, path_);
+  written_ += std::ssize(bytes);
+}
+
+bool Output::takes_at_once(uint64_t size) const {
+  pollfd ready{file_.get(), POLLOUT, 0};
+  if (poll(&ready, 1, 0) != 1 || ready.revents != POLLOUT) return false;
+  if (isatty(file_.get()) != 0) return true;
+  int queued = 0;
+  const int capacity = fcntl(file_.get(), F_GETPIPE_SZ);
+  return capacity > 0 && ioctl(file_.get(), FIONREAD, &queued) == 0 &&
+         std::cmp_less_equal(size, capacity - queued);
+}
+
+// Others may be writing to a file that was opened to append.
+bool Output::take_back() {
+  if (written_ == 0) return true;
+  struct stat file {};
+  if (fstat(file_.get(), &file) != 0 || !S_ISREG(file.st_mode) ||
+      (fcntl(file_.get(), F_GETFL) & O_APPEND) != 0 ||
+      lseek(file_.get(), 0, SEEK_CUR) != file.st_size)
+    return false;
+  const off_t start = file.st_size - std::exchange(written_, 0);
+  return ftruncate(file_.get(), start) == 0 && lseek(file_.get(), start, SEEK_SET) == start;
+}
 
 void Output::flush() { sync(file_, path_); }
 

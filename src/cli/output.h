@@ -22,6 +22,10 @@ class Output {
   void flush();  // A disk's failure shows here, before the caller uses up what it has written.
   // If the bytes are an `only_copy`, a failure leaves them in a file that its message names.
   void commit(bool only_copy = false);
+  // Whether it is a terminal, or a pipe with a reader and with room for so much, so that a write is
+  // as sure to succeed as it is to be read.
+  bool takes_at_once(uint64_t size) const;
+  bool take_back();  // All that has been written. False if that cannot be done.
   bool is_standard() const { return is_standard_; }
 
  private:
@@ -30,6 +34,7 @@ class Output {
       partial_;  // Gets the bytes until commit(). None for a pipe or a device.
   Fd file_;
   bool is_standard_ = false;
+  off_t written_ = 0;
 };
 
 // Writes to standard output, unbuffered.

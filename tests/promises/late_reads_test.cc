@@ -59,7 +59,9 @@ TEST_P(LateReads, ALateGetMissesAndTheRestOfItsBatchDoesNot) {
   for (const std::string_view key : keys) put(key, "value", {{.reads = 1}});
   const auto sizes = get_around(keys, [&] { EXPECT_TRUE(must(connect().get("taken"))); });
   EXPECT_EQ(must(sizes[0]), std::nullopt);
-  EXPECT_NE(must(sizes[1]).has_value(), must(sizes[2]).has_value());
+  EXPECT_EQ(must(sizes[1]), 5U);
+  EXPECT_EQ(must(sizes[2]), 5U);  // It is one reader.
+  EXPECT_FALSE(contains("free"));
 }
 
 TEST_P(LateReads, ALateGetGoesOnToANewerVersion) {

@@ -103,6 +103,7 @@ Answer User::get(std::span<const std::string> keys) {
   const Time began = boot_time();
   const std::vector<Maybe<std::string>> values = program_.client().get_many(names, wait);
   const bool timed_out = boot_time() - began >= kShortestDoubt;
+  std::set<std::pair<std::string, Version>> had;
   for (size_t i = 0; i < keys.size(); ++i) {
     const Answer answer = answer_of(values[i]);
     if (answer == Answer::kYes) {
@@ -112,7 +113,9 @@ Answer User::get(std::span<const std::string> keys) {
       KeyHistory& key = fleet_.history.keys[keys[i]];
       const bool is_unconfirmed =
           witness_.could_not_tell(keys[i], calls[i]->version, calls[i]->began, timed_out);
-      (is_unconfirmed ? key.unconfirmed_reads : key.whole_reads)
+      // A call is one reader, though each of its repeats of a key may count.
+      const bool is_repeat = !had.emplace(keys[i], calls[i]->version).second;
+      (is_unconfirmed || is_repeat ? key.unconfirmed_reads : key.whole_reads)
           .emplace(calls[i]->version, calls[i]->began);
       key.had.emplace(calls[i]->version, calls[i]->began);
       if (bytes != bytes_of(calls[i]->value, bytes.size()))

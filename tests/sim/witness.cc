@@ -140,7 +140,8 @@ void Witness::counted(const Request& request, Status status) {
                      count.version, static_cast<int>(status));
   const bool is_taken = status == Status::kOk || status == Status::kAbsent;
   if (!is_taken && status != Status::kTooLate && status != Status::kTooOld) return;
-  if (!read.answer) read.answer = status;
+  // An earlier answer may have been for a call that had ended, and been dropped.
+  if (!read.answer || status == Status::kTooOld) read.answer = status;
   if (!count.keeps_lease) fleet_.grants.note_judged(count.token, request.incarnation);
   if (is_taken) {
     fleet_.history.keys[read.key].acknowledged_reads.try_emplace(

@@ -1,5 +1,6 @@
 // The calls that look keys up: get, lease and contains.
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <numeric>
 
@@ -119,6 +120,28 @@ Result<> result_of_count(const client::Holding& holding) {
   }
 }
 
+// A call that names a key twice is one reader, and has the value if any of its counts was in time.
+class Twins {
+ public:
+  explicit Twins(const FoundList& read) : read_(read) {}
+
+  bool have_counted(const client::Holding& late) {
+    if (!counted_) {
+      counted_.emplace();
+      for (const Found& item : read_) {
+        if (item.holding && item.holding->outcome() != ReadOutcome::kNone &&
+            result_of_count(*item.holding).ok())
+          counted_->emplace(item.holding->key, item.holding->grant.version);
+      }
+    }
+    return counted_->contains({late.key, late.grant.version});
+  }
+
+ private:
+  const FoundList& read_;
+  std::optional<absl::flat_hash_set<std::pair<std::string_view, Version>>> counted_;
+};
+
 // `take` gives the result of a key whose read has passed its check. The leases that it leaves are
 // released. With an `owner`, those that it takes may outlive the client.
 template <typename T, typename Take>
@@ -150,11 +173,13 @@ void get_all(client::Core& core, Keys keys, const BufferSource& buffers, Duratio
     }
     client::release_all(core, left);
     FoundList again;
+    Twins twins(present);
     for (size_t i = 0; i < reads.size(); ++i) {
       const Found& item = present[i];
       Result<>& result = reads[i].result;
       if (result.ok() && item.holding && item.holding->grant.counted) {
         result = result_of_count(*item.holding);
+        if (!result.ok() && twins.have_counted(*item.holding)) result = {};
         excuse(asked, excused_counts);
       }
       if (result.ok()) continue;

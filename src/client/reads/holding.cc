@@ -195,7 +195,7 @@ void Holding::queue_count(bool verified, Claim claim, uint32_t reads_left) {
                                     .granted_at = granted_at_,
                                     .expires_at = expires_at_,
                                     .wants_heard = verified && grant.wants_heard,
-                                    .is_with_caller = read_.is_with_caller(),
+                                    .is_with_caller = read_.is_with_caller() && !counts_as_a_get,
                                     .outcome = verified ? outcome_ : nullptr},
                                    {.token = token_,
                                     .key = key,

@@ -90,6 +90,8 @@ class Holding : public std::enable_shared_from_this<Holding> {
   // Set for a lease that the program holds.
   std::shared_ptr<Core> owner;
   bool holder_offers_reads = false;  // A binding, which may yet fail to pass their bytes on.
+  // Its caller goes on as if the read had counted unless it hears otherwise, as that of a get does.
+  std::atomic<bool> counts_as_a_get{false};
   std::atomic<bool> was_viewed{false};
   std::atomic<bool> renewal_asked{false};  // By the janitor, which then knows it until its end.
   uint64_t key_hash = 0;                   // Set if it came from a lookup.
