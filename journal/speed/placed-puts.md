@@ -59,6 +59,28 @@ Six nodes on four cores of a busy machine, with batches of 8 from Python, and on
 
 We feared that a burst after a calm spell would time out as a whole, and be sent again and again. In six bursts of 200 to 20,000 asyncio puts at once, five stored nothing twice. The sixth stored 8% of its values twice, and removed the extra ones.
 
+## Loaded chains were taken for silent ones
+
+On 60 hosts made of namespaces, a byte crossed 3.2 to 4.1 links where 3.0 is the least. We guessed that 20 ms was too short for a loaded cluster in general, and logged every attempt.
+
+| Rig | Attempts | Median and 99th percentile, ms | Given up | Crossings |
+|---|--:|---|--:|--:|
+| 6 hosts, links of 200 Mbit/s | 578 | 179; 2,066 | 5 | 2.8 |
+| 12 hosts on four cores, fast links | 3,812 | 67; 641 | 0 | 3.4 |
+| Rollouts of 4 MiB on six nodes | 341 | 25; 142 | 0 | |
+
+The guess was only partly right. Patience had followed the load to about 1 s, and all five were among a process's first three puts, when it allowed about 250 ms. Among 60 hosts a writer makes only a few puts in a run, so
+those are a large share. A new client now allows 1 s, as TCP does. The cost is that its first puts take that long to pass a paused node. The 3.4 crossings of the second rig have another cause, since nothing was sent twice.
+
+## What a model tester found
+
+| Find | Cause | Now |
+|---|---|---|
+| 64 MiB from a new client failed beside a paused node | Patience grew with the size before a byte was sent, up to the whole timeout | It grows once the value has left, and a long attempt follows the map |
+| Room that came after 8 s of a wait was used at 15 s | The put waited in one place for ever longer turns | It asks other chains meanwhile. A cap on the turns would have let puts that stay in line starve it |
+| A scan of one host's 150,000 keys took 14.5 s, against 1.1 s | Each page fetched 256 occupied partitions | It fetches as many as the last ones' density calls for |
+| Ctrl-C in a short call, a daemon thread at exit, or `close()` in a handler left kept values | The keys were given up before signals were checked, and only the client's destructor waited | Signals are checked first, and every end of a process waits |
+
 ## What a call costs
 
 Each figure is the time of `put_under` over that of `put`, for one client on full nodes, as the median of five alternating runs. The machine was busy, so 10% means little. All nodes were on the client's host.

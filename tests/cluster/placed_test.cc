@@ -199,7 +199,9 @@ TEST_F(Placed, NoNameIsGivenTwiceAcrossThreadsAndAFork) {
     const std::vector<PutValue> values(100);
     return std::ranges::all_of(client_->put_many_under("job/", values), &Result<std::string>::ok);
   };
-  for (int i = 0; i < 2; ++i) EXPECT_TRUE(in_child_process(put_some));
+  // ThreadSanitizer lets no child of a process with threads start one.
+  const size_t children = kSanitized ? 0 : 2;
+  for (size_t i = 0; i < children; ++i) EXPECT_TRUE(in_child_process(put_some));
   {
     std::array<std::jthread, 4> threads;
     for (std::jthread& thread : threads) thread = std::jthread([&] { EXPECT_TRUE(put_some()); });
@@ -207,7 +209,7 @@ TEST_F(Placed, NoNameIsGivenTwiceAcrossThreadsAndAFork) {
   // The tags alone might tell them apart.
   KeySet names;
   for (const std::string& key : listed()) names.insert(key.substr(0, key.find('{')));
-  EXPECT_EQ(names.size(), 601);
+  EXPECT_EQ(names.size(), 401 + 100 * children);
 }
 
 TEST_F(Placed, BadArgumentsStoreNothingAndAValueThatIsTooLargeFailsAlone) {

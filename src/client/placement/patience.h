@@ -35,7 +35,7 @@ class Patience {
   // A silent chain does not say which of its nodes is at fault, so a put's second attempt may meet
   // the same one. Only after two `silences` does the whole cluster seem slow.
   Duration for_load(const Load& load, int silences = 0) const {
-    return grown(kLeast + to_connect_.load(kRelaxed) + kMargin * slowest_.load(kRelaxed) +
+    return grown(kLeast + unknown_.load(kRelaxed) + kMargin * slowest_.load(kRelaxed) +
                      mib_in(std::min(load.bytes, kBuffered)) * for_each_mib() +
                      mib_in(load.largest) * kToEvictEachMiB,
                  silences);
@@ -49,7 +49,7 @@ class Patience {
   void note(const Load& load, Duration took) {
     const auto each = std::chrono::duration_cast<Duration>(took / (1 + mib_in(load.bytes)));
     slowest_.store(std::max(each, decayed(slowest_)), kRelaxed);
-    to_connect_.store(decayed(to_connect_), kRelaxed);
+    unknown_.store(unknown_.load(kRelaxed) * 3 / 4, kRelaxed);
   }
 
  private:
@@ -71,7 +71,8 @@ class Patience {
 
   // For each MiB, where a request counts as one more.
   std::atomic<Duration> slowest_{10ms};
-  std::atomic<Duration> to_connect_{150ms};
+  // A new client cannot tell a silent chain from a loaded one, so it begins as TCP does.
+  std::atomic<Duration> unknown_{1s};
 };
 
 }  // namespace leasehold::client

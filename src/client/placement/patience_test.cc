@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 namespace leasehold::client {
 namespace {
 
@@ -13,9 +15,25 @@ void note_quick_puts(Patience& patience) {
 
 TEST(Patience, IsLongForANewClientAndShortOncePutsHaveBeenQuick) {
   Patience patience;
-  EXPECT_GE(patience.for_load(kSmall), 200ms);
+  EXPECT_GE(patience.for_load(kSmall), 1s);
   note_quick_puts(patience);
   EXPECT_LT(patience.for_load(kSmall), 21ms);
+}
+
+TEST(Patience, IsSeldomSpentWhereEveryPutIsSlowAndUneven) {
+  std::mt19937_64 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  // Half of the puts take 180 ms or more, and a tenth of them 750 ms.
+  std::lognormal_distribution<double> seconds(std::log(0.18), 1.1);
+  constexpr Patience::Load kBatch{1700 * kKiB, 200 * kKiB};
+  int spent = 0;
+  for (int client = 0; client < 200; ++client) {
+    Patience patience;
+    for (int put = 0; put < 5; ++put) {
+      const auto took = std::chrono::duration_cast<Duration>(1s * seconds(random));
+      took > patience.for_load(kBatch) ? void(++spent) : patience.note(kBatch, took);
+    }
+  }
+  EXPECT_LT(spent, 50);
 }
 
 TEST(Patience, GrowsFromAPutsThirdAttemptOnAndStaysInRange) {
@@ -28,7 +46,7 @@ TEST(Patience, GrowsFromAPutsThirdAttemptOnAndStaysInRange) {
 
 TEST(Patience, ForALargeValueIsLongOnlyOnceThatHasBeenSent) {
   Patience patience;
-  EXPECT_LT(patience.for_load({kGiB, kGiB}), 1s);
+  EXPECT_LT(patience.for_load({kGiB, kGiB}), 2s);
   note_quick_puts(patience);
   patience.note({kGiB, kGiB}, 1s);
   EXPECT_GT(1024 * patience.for_each_mib(), 3s);

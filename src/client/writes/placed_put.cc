@@ -24,7 +24,9 @@ constexpr int kRefusalsBeforeScattering = 2;
 constexpr int kRefusalsBeforeWaiting = 6;
 // A table fills shard by shard, so a chain that has no place in one gets that many more tries.
 constexpr int kOtherShards = 3;
-constexpr int kFailuresBeforePausing = 3;
+// A pause fetches the map, perhaps from the very node that is silent. So a put first tries that
+// many places, which is enough to get round any one node.
+constexpr int kFailuresBeforePausing = 6;
 
 // A node that has answered is well, and is only in the midst of some change.
 bool met_silence(const Attempted& attempted) {
