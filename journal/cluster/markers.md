@@ -33,3 +33,15 @@ The first runs of the simulator passed for a wrong reason. Its streams held back
 **Cost.** A removal that finds keys makes three more round trips: the marker's put, the search for others, and the marker's remove. One that finds none makes one more. They were not timed.
 
 **Tests.** The three cases above, `save/killed_removals_fragment_is_saved_on_a_full_node`, `marker_test.cc` and `prefix_locks_test.cc`.
+
+## Markers that left no room for the next
+
+A model that wrote none of this had 400 removals fail on a full table. Their markers took the 256 reserved slots, and only a finished removal frees any, so none could ever begin again.
+
+| Option | Verdict |
+|---|---|
+| Drop markers that another covers | No help where 256 different prefixes have failed |
+| One more reserved slot for a marker that covers others | It can fail too, and then the reserve is gone |
+| **Use a failed removal's marker if it covers the prefix, or else first finish a failed removal inside the prefix** | Taken. It needs no new slot, and costs nothing until there is no room |
+
+A removal whose prefix has nothing to do with any of the failed ones still waits until one of those is repeated.

@@ -10,7 +10,7 @@ namespace {
 using wire::Marker;
 
 constexpr int kDrawsOfAMarkersKey = 1024;
-constexpr int kRefusalsOfAnExcuse = 16;
+constexpr int kRefusalsOfAMarker = 16;
 
 }  // namespace
 
@@ -56,7 +56,8 @@ auto Markers::store(Call& call, const Marker& marker) -> Result<Stored> {
     if (error.code == Errc::kUnavailable) {
       if (!silent_heads_.insert((*routes)->head_of(partition)).second)
         patience = std::min(2 * patience, call.core().options.timeout);
-    } else if (error.code != Errc::kFull || (!is_own && ++refusals == kRefusalsOfAnExcuse)) {
+    } else if (error.code != Errc::kFull ||
+               (marker.kind != Marker::Kind::kLoad && ++refusals == kRefusalsOfAMarker)) {
       return error;
     }
     call.note(error);
@@ -64,19 +65,53 @@ auto Markers::store(Call& call, const Marker& marker) -> Result<Stored> {
   }
 }
 
+// Only a finished removal frees markers, so those of failed ones must not keep it from beginning.
+// One that has an excuse no longer speaks for all of its prefix.
+auto Markers::take_over(Call& call) -> Result<std::optional<Stored>> {
+  LH_TRY(find(call));
+  const std::shared_ptr<const Routes> routes = call.core().router.current();
+  const std::vector<Marker> all = wire::markers_in(found_);
+  for (const std::string& key : found_) {
+    const std::optional<Marker> marker = Marker::in(key);
+    const auto excuses_it = [&](const Marker& each) {
+      return each.kind == Marker::Kind::kWhole && each.work == marker->work;
+    };
+    if (!marker || marker->kind != Marker::Kind::kRemoval || std::ranges::any_of(all, excuses_it))
+      continue;
+    const PartitionId partition = routes->map.partition_of(hash_key(key));
+    if (marker->covers(prefix_)) {
+      if (!to_be_covered_.contains(partition)) return std::optional(Stored{partition});
+    } else if (marker->is_within(prefix_) && marker->size == marker->start.size()) {
+      in_the_way_ = marker->start;
+    }
+  }
+  return std::optional<Stored>();
+}
+
 Result<> Markers::put(Call& call) {
   if (own_) return {};
   const bool is_load = lock_.use() == PrefixLock::Use::kLoad;
-  const Result<Stored> stored = store(
-      call,
-      Marker::of(is_load ? Marker::Kind::kLoad : Marker::Kind::kRemoval, prefix_, lock_.id()));
-  LH_TRY(stored);
-  own_ = *stored;
+  const Marker marker =
+      Marker::of(is_load ? Marker::Kind::kLoad : Marker::Kind::kRemoval, prefix_, lock_.id());
+  while (!own_) {
+    const Result<Stored> stored = store(call, marker);
+    if (stored.ok()) {
+      own_ = *stored;
+      break;
+    }
+    if (stored.error().code != Errc::kFull) return stored.error();
+    Call search(call.core());  // Its progress must not prolong the wait for room.
+    const Result<std::optional<Stored>> taken = take_over(search);
+    LH_TRY(taken);
+    own_ = *taken;
+    if (!own_ && in_the_way_) return stored.error();
+  }
   call.progressed(boot_time());
   return {};
 }
 
 void Markers::expect_tombstone(PartitionId partition, Term term) {
+  to_be_covered_.insert(partition);
   if (own_ && own_->partition == partition && own_->version <= first_version(term)) own_.reset();
 }
 

@@ -373,15 +373,28 @@ class Removal {
   bool partial_ = false;
 };
 
+// Where failed removals inside the prefix have left no room for a marker, it finishes one first.
 Result<uint64_t> run_to_end(client::Core& core, std::string_view prefix, bool* partial) {
-  client::PrefixLock lock(core, prefix, client::PrefixLock::Use::kRemove);
-  client::Markers markers(prefix, lock);
-  Removal removal(core, prefix, lock, markers);
-  Result<uint64_t> removed = removal.run();
-  if (partial != nullptr) *partial = removal.partial();
-  if (!removed.ok() && removed.error().code == Errc::kLeaseInvalid)
-    return Error{Errc::kUnavailable, "a load has begun since the removal did, and has ended it"};
-  return removed;
+  uint64_t total = 0;
+  for (std::vector<std::string> left{std::string(prefix)}; !left.empty();) {
+    const std::string next = left.back();
+    client::PrefixLock lock(core, next, client::PrefixLock::Use::kRemove);
+    client::Markers markers(next, lock);
+    Removal removal(core, next, lock, markers);
+    const Result<uint64_t> removed = removal.run();
+    if (partial != nullptr) *partial = removal.partial();
+    if (removed.ok()) {
+      total += *removed;
+      left.pop_back();
+    } else if (removed.error().code == Errc::kFull && markers.in_the_way()) {
+      left.push_back(*markers.in_the_way());
+    } else if (removed.error().code == Errc::kLeaseInvalid) {
+      return Error{Errc::kUnavailable, "a load has begun since the removal did, and has ended it"};
+    } else {
+      return removed.error();
+    }
+  }
+  return total;
 }
 
 }  // namespace
