@@ -324,8 +324,8 @@ TEST_F(ReadCounts, TheRemoveOfTheLastReadNamesEveryRead) {
   store_as_head({.reads = 3});
   for (const uint64_t id : {7, 8, 9}) complete(earlier_count(id, 3));
   EXPECT_EQ(sent_.id, 9U);
-  ASSERT_EQ(sent_.tally.latest.size(), 2U);
-  EXPECT_TRUE(sent_.tally.latest[0].is(7) && sent_.tally.latest[1].is(8));
+  ASSERT_EQ(sent_.tally.latest.size(), 3U);
+  EXPECT_TRUE(sent_.tally.latest[1].is(7) && sent_.tally.latest[2].is(8));
 }
 
 TEST_F(ReadCounts, ASuccessorKnowsWhoHadTheReadsOfAnObjectThatHasGone) {
@@ -361,6 +361,15 @@ TEST_F(ReadCounts, AReadThatIsFoundInTheLogGoesDownTheChainAgain) {
   const auto answer = begin(again(earlier_count(8, 1)));
   EXPECT_EQ(answer->status, std::nullopt);
   EXPECT_TRUE(sent_.consumes && sent_.tally.latest.at(0).is(8));
+}
+
+TEST_F(ReadCounts, AHeadThatLoggedTheLastReadCanTellWhateverElseItsLogLacks) {
+  store_as_head({.reads = 1});
+  complete(earlier_count(8, 1));
+  adopt({3, {}, {{in_sync(0), in_sync(1)}}});
+  adopt({4, {in_sync(0), in_sync(1)}});
+  EXPECT_EQ(complete(again(earlier_count(9, 1))), Status::kTooLate);
+  EXPECT_TRUE(has_counted(again(earlier_count(8, 1))));
 }
 
 TEST_F(ReadCounts, AHeadThatJoinedLaterSaysHowFarBackItCanTell) {

@@ -12,6 +12,18 @@ using store::Object;
 
 constexpr uint64_t kMarksInALog = 16;
 
+// It is logged just before the ids of that value's reads, so while the log has it, it has them.
+uint64_t id_of_consumption(Version value) {
+  return std::max<uint64_t>(hash_bytes(as_text(std::as_bytes(std::span(&value, 1)))), 1);
+}
+
+void turn_into_remove(Operation& count, std::vector<AddedCount> to_log) {
+  count.kind = Kind::kRemove;
+  count.consumes = true;
+  count.first_floor = 0;
+  count.tally.latest = std::move(to_log);
+}
+
 // Whatever has consumed a value within so long is in this copy's log.
 Duration reach_of_log(const Locked& at) {
   const Version horizon = at.state().horizon;
@@ -33,7 +45,7 @@ Verdict confirm_read(const Locked& at, Pending& pending, Object entry) {
   if (at.shard.readable(entry)) return Status::kOk;
   Operation& op = pending.op;
   op.version = at.replica.next_version(at);
-  consume(op, {{std::exchange(op.id, 0) | AddedCount::kUnheard, op.version}});
+  turn_into_remove(op, {{std::exchange(op.id, 0), op.version}});
   return std::nullopt;
 }
 
@@ -44,10 +56,8 @@ void consume(Operation& count, std::vector<AddedCount> counts) {
   if (count.counting.verified == 0) count.id = 0;
   std::erase_if(counts,
                 [&](AddedCount each) { return !each.is_unheard_read() || each.is(count.id); });
-  count.kind = Kind::kRemove;
-  count.consumes = true;
-  count.first_floor = 0;
-  count.tally.latest = std::move(counts);
+  counts.insert(counts.begin(), {id_of_consumption(count.counting.of), count.version});
+  turn_into_remove(count, std::move(counts));
 }
 
 void log_reads(const Locked& at, const Operation& remove) {
@@ -83,7 +93,8 @@ Verdict count_on_gone_value(const Locked& at, Pending& pending, Object entry) {
   }
   if (!op.counting.is_first) {
     if (at.replica.logged(at, op.id) != 0) return confirm_read(at, pending, entry);
-    if (op.first_floor != 0 && op.first_floor < at.state().horizon) {
+    if (op.first_floor != 0 && op.first_floor < at.state().horizon &&
+        at.replica.logged(at, id_of_consumption(op.counting.of)) == 0) {
       LH_PROBE("counts.beyond_the_log");
       op.version = wire::RecentWrites{at.role().since, reach_of_log(at)}.encode();
       return Status::kTooOld;

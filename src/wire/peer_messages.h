@@ -77,7 +77,7 @@ struct CopyRemove {
   bool consumes = false;          // It is for an object's last read.
   bool unfound = false;           // No copy before has found the key, so none has logged the id.
   bool retried = false;           // An earlier attempt may have found it, under another version.
-  std::vector<AddedCount> reads;  // If it consumes: the other reads, whose ids each copy logs too.
+  std::vector<AddedCount> reads;  // If it consumes: more ids to log. See replication/gone_values.h.
   LH_FIELDS(m.envelope, m.id, m.consumes, m.unfound, m.retried, m.reads)
 };
 
