@@ -233,6 +233,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [The metrics port could crash a node, fill its memory or hold it up](bug-metrics-port-is-unbounded.md)
 - [One reader's writes to its own buffer were served to others](bug-mirror-filled-from-callers-buffer.md)
 - [A lease passed its check after its node's restart, if the object was mirrored](bug-mirrored-lease-outlives-its-node.md)
+- [Objects with `reads` were mirrored, and a view of one crashed its reader](bug-counted-objects-were-mirrored.md)
 - [Four command lines exited 0 with the wrong result](bug-misread-command-lines.md)
 - [Misses and listings made `recover` erase what it was to bring back](bug-misses-make-recover-erase-keys.md)
 - [A client that had called `mlockall` filled the node's sparse segment](bug-mlockall-fills-the-segment.md)

@@ -1,6 +1,7 @@
 #include "client/mirrors/home.h"
 
 #include "base/checksum.h"
+#include "client/mirrors/mirror.h"
 #include "client/reads/lookup.h"
 
 namespace leasehold::client {
@@ -73,11 +74,12 @@ struct Fills final : Conversation {
 }  // namespace
 
 std::optional<Home> Home::of(const Routes& routes, const Holding& origin, Time since) {
+  if (origin.key.empty() || !worth_mirroring(origin)) return std::nullopt;
   const size_t holder =
       std::ranges::find(routes.endpoints, &origin.endpoint) - routes.endpoints.begin();
   if (origin.core.has_job_secret && holder < routes.endpoints.size() && routes.on_this_host[holder])
     return std::nullopt;
-  for (size_t i = 0; i < routes.endpoints.size() && !origin.key.empty(); ++i) {
+  for (size_t i = 0; i < routes.endpoints.size(); ++i) {
     Endpoint& node = *routes.endpoints[i];
     const Member& member = routes.map.members[i];
     if (routes.on_this_host[i] && member.up && &node != &origin.endpoint &&
