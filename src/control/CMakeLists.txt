@@ -8,9 +8,13 @@ if(LEASEHOLD_TESTS)
   # The simulations have one thread and take long under a sanitizer.
   set_tests_properties(control PROPERTIES
                        ENVIRONMENT "GTEST_FILTER=-ControllerTest.*:*Random*:Planner.*:Merge.*:Reopening.*:Safety.*:Racks.*:ReplicaSets.*")
-  add_test(NAME control_planner COMMAND control_test --gtest_filter=Planner.*:Merge.*:Reopening.*:Safety.*-*Random*)
+  foreach(part RANGE 3)
+    add_test(NAME control_planner_${part} COMMAND control_test --gtest_filter=Planner.*:Merge.*:Reopening.*:Safety.*-*Random*)
+    set_tests_properties(control_planner_${part} PROPERTIES LABELS no-threads
+                         ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${part}")
+  endforeach()
   add_test(NAME control_placement COMMAND control_test --gtest_filter=Racks.*:ReplicaSets.*-*Random*:*Hundreds*)
-  set_tests_properties(control_planner control_placement PROPERTIES LABELS no-threads)
+  set_tests_properties(control_placement PROPERTIES LABELS no-threads)
   add_test(NAME control_simulation COMMAND control_test --gtest_filter=ControllerTest.*:*Random*:*Hundreds*)
   set_tests_properties(control_simulation PROPERTIES LABELS release-only)
 
