@@ -22,6 +22,8 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [What ending the losses cost in speed](speed/cost-of-ending-the-losses.md) | Plain `relay` got no slower |
 | [What the fixes since 22cea203 cost](speed/cost-of-the-fixes.md) | Within the spread of the runs |
 | [Placed puts](speed/placed-puts.md) | The system names a value, and keeps it on its writer's host |
+| [`relay` on 60 and 252 machines](speed/separate-machines.md) | Named keys ran at 0.44 and 0.35 of memcached, and the slowest machine set the pace |
+| [A pair at its limit](speed/a-pair-at-its-limit.md) | The cost of one key, and what each change to the read path gains alone |
 | [What a thin batch costs, and the sustained rate](speed/thin-batches.md) | Why batches of one key for each node sustain so little |
 | [Large puts in a cluster](speed/large-puts.md) | Large puts reserve ahead, and are passed on as they arrive |
 | [Several streams for one large read](speed/streams.md) | A read of 2 MiB or more uses two connections |
@@ -61,6 +63,7 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [A job is saved from a snapshot that the heads keep](store/save-and-load.md) | A job is saved from a snapshot that the heads keep |
 | [Evicting neighbours together](store/sweeps.md) | Evicting neighbours together. Removed since |
 | [Freeing objects one at a time](store/frees.md) | Pockets of freed holes. Removed since |
+| [Markers of unfinished work](cluster/markers.md) | A replicated key says that a removal or a load is unfinished |
 
 ## Copies and counted reads
 
@@ -175,6 +178,9 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [Recorded runs with jobs and saves](testing/recorded-runs-with-jobs-and-saves.md) | The recorder joins the tests. No loss, and saves failed while partitions moved |
 | [Runs after the fixes to cuts, merges and holders](testing/runs-after-cuts-and-merges.md) | `relay` on 60 full nodes lost nothing through faults; the recorder showed one more bug; and the leads that are left |
 | [Runs after the fixes to removals, holders and overruled maps](testing/runs-after-the-last-fixes.md) | The recorder does not pass: one reader too many, and late calls |
+| [A rig for moves under load](testing/moves-under-load.md) | Joins, drains and kills on full nodes, with every answer checked |
+| [Counted reads, tried by another model](testing/attack-on-counted-reads.md) | What broke once the count decided, and what held |
+| [Placed puts, tried by another model](testing/placed-puts-as-a-user.md) | Six bugs, most of them values that an interruption left behind |
 | [Recorded runs with narrow excuses](testing/recorded-runs-with-narrow-excuses.md) | A stricter checker showed six bugs, of which the worst left keys out of a save |
 | [Two leads of the simulator](testing/two-leads-of-the-simulator.md) | Both were faults of the simulator |
 | [Leads that nobody has followed](testing/leads-0.3.md) | Leads that nobody has confirmed |

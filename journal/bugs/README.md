@@ -2,6 +2,7 @@
 
 Those that are still open are in the [known issues](../../docs/known-issues.md).
 
+- [A write landed after it had been fenced off](bug-a-fence-missed-a-write-from-the-future.md)
 - [A seed of the simulator did not replay](bug-a-seed-did-not-replay.md)
 - [A cancelled put on a slow link replaced a later one](bug-abandoned-write-forgotten.md)
 - [A node erased its intact segment, since another had had its address](bug-address-taken-for-identity.md)
@@ -69,6 +70,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [A copy served consumed values as it woke from a pause](bug-copy-serves-consumed-values-as-it-wakes.md)
 - [Coroutines of one client passed each other's leases](bug-coroutines-pass-each-other.md)
 - [A counted get waited 11 s for a last copy that it could not hear](bug-count-waits-for-an-unheard-tail.md)
+- [Objects with `reads` were mirrored, and a view of one crashed its reader](bug-counted-objects-were-mirrored.md)
 - [Counted reads made a stand-in count as used](bug-counted-reads-use-a-stand-in.md)
 - [A C++ get threw for a large value, and dropped another that had counted](bug-cpp-get-throws-for-a-large-value.md)
 - [A process crashed at a normal exit, beside a daemon thread](bug-crash-at-exit.md)
@@ -117,10 +119,6 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [Fetches of unused stamps filled `/dev/shm`, and killed the node](bug-fetch-of-unused-stamps.md)
 - [A fetch spoiled a module's own `load_state_dict`](bug-fetch-spoils-a-modules-own-load.md)
 - [A fill waited without end for pages that freed nothing](bug-fill-waits-for-pages-that-free-nothing.md)
-- [Removed keys came back when nodes joined a busy cluster](bug-remove-passes-a-fill.md)
-- [An item was done twice, since a run of confirmations spanned its put](bug-queue-run-confirms-a-put-on-its-way.md)
-- [A job's objects were evicted for room that another thread had just made](bug-job-evicted-for-room-already-made.md)
-- [After a fault, every node's timer thread stayed busy](bug-timer-stays-busy-after-faults.md)
 - [A program crashed at exit beside a thread that decoded](bug-finalizer-in-the-decoder-at-exit.md)
 - [A first map that was lost in a stall of etcd founded nothing](bug-first-map-lost-in-a-stall.md)
 - [The first node of a rebooted machine ended the wait for the others](bug-first-node-back-ended-every-wait.md)
@@ -165,6 +163,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [An iterator's NumPy records were all stored as the last](bug-iterator-of-records.md)
 - [An iterator's equal tensors came back as one memory](bug-iterator-ties-equal-tensors.md)
 - [A job could not load its own save](bug-job-cannot-load-its-own-save.md)
+- [A job's objects were evicted for room that another thread had just made](bug-job-evicted-for-room-already-made.md)
 - [A job evicted its keys for old values that only a save needed](bug-job-evicts-during-a-save.md)
 - [A job passes its limit after a node fails](bug-job-passes-its-limit-after-a-failure.md)
 - [A job within its limit lost objects to other keys](bug-job-within-its-limit-lost-objects.md)
@@ -180,6 +179,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [A large put among tiny objects stopped its node](bug-large-put-froze-the-node.md)
 - [A cluster whose last node was killed took 5.5 minutes to start](bug-last-node-was-killed.md)
 - [A release after expiry never counted if both copies had moved](bug-late-release-after-a-move-never-counts.md)
+- [A dead loader's or remover's late writes took a later load's keys](bug-late-writes-of-dead-loads-and-removals.md)
 - [A value that only a later rank gave was dropped](bug-later-ranks-values-dropped.md)
 - [A lease kept a dead node's memory, and a read under it could end in SIGBUS](bug-lease-on-a-dead-nodes-memory.md)
 - [Each new lease went back to a damaged copy](bug-lease-returns-to-a-damaged-copy.md)
@@ -233,7 +233,6 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [The metrics port could crash a node, fill its memory or hold it up](bug-metrics-port-is-unbounded.md)
 - [One reader's writes to its own buffer were served to others](bug-mirror-filled-from-callers-buffer.md)
 - [A lease passed its check after its node's restart, if the object was mirrored](bug-mirrored-lease-outlives-its-node.md)
-- [Objects with `reads` were mirrored, and a view of one crashed its reader](bug-counted-objects-were-mirrored.md)
 - [Four command lines exited 0 with the wrong result](bug-misread-command-lines.md)
 - [Misses and listings made `recover` erase what it was to bring back](bug-misses-make-recover-erase-keys.md)
 - [A client that had called `mlockall` filled the node's sparse segment](bug-mlockall-fills-the-segment.md)
@@ -346,6 +345,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [A removed item of parts returned after a failover, or swallowed the next](bug-queue-removed-item-returns.md)
 - [A renewal stayed on a former head](bug-queue-renewal-on-a-copy.md)
 - [A thread that failed to start ended renewals for good](bug-queue-renewer-thread.md)
+- [An item was done twice, since a run of confirmations spanned its put](bug-queue-run-confirms-a-put-on-its-way.md)
 - [Saves let a queue pass its `limit`](bug-queue-saves-pass-limit.md)
 - [A whole item whose seal had no slot was hidden](bug-queue-seal-with-no-slot.md)
 - [A second waiter's `min_step` dropped nothing on other nodes](bug-queue-second-waiters-min-step.md)
@@ -403,6 +403,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [A save or a load did not know of a removal](bug-removal-is-unknown-to-a-save-or-a-load.md)
 - [A removal missed what a load had just stored](bug-removal-misses-what-a-load-has-just-stored.md)
 - [`weights.remove` with a name in bytes kept the publisher's copy](bug-remove-by-bytes-keeps-the-publishers-copy.md)
+- [Removed keys came back when nodes joined a busy cluster](bug-remove-passes-a-fill.md)
 - [`remove_prefix` and `list` took many times their `timeout` beside a silent node](bug-remove-prefix-outlasts-timeout.md)
 - [`remove_prefix` left out of its count the keys whose copies were all down, and gave no sign](bug-remove-prefix-undercounts.md)
 - [A removed job came back, or reached its successor](bug-removed-job-came-back.md)
@@ -504,6 +505,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [Tests that failed when a thread stalled](bug-tests-that-failed-after-a-stall.md)
 - [A low limit on threads hung or aborted a member's start](bug-thread-limit-hangs-start.md)
 - [A `BufferSource` that threw led to a use after free](bug-throwing-buffer-source.md)
+- [After a fault, every node's timer thread stayed busy](bug-timer-stays-busy-after-faults.md)
 - [A read counted twice if its token was released during a renewal](bug-token-released-during-a-renewal.md)
 - [Open: with every complete copy down, new keys end as `Full`](bug-tombstones-above-absent-holders.md)
 - [`load_storage_checkpoint` restored nothing from a folder of its own](bug-tq-copy-apart-is-not-loaded.md)
@@ -532,6 +534,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [A job that was taken over went on putting](bug-tq-second-take-over.md)
 - [A save of storage alone gave up an earlier checkpoint's samples](bug-tq-storage-only-save.md)
 - [An overwritten TransferQueue sample mixed two puts](bug-tq-torn-sample.md)
+- [TransferQueue stored verl's position ids wrongly](bug-tq-trusts-a-jagged-tensors-shape.md)
 - [With two savers in a process, a TransferQueue checkpoint lacked samples](bug-tq-two-savers-lose-samples.md)
 - [A `kv_put` that waited replaced a newer tag](bug-tq-waiting-put-replaces-a-tag.md)
 - [Waiting TransferQueue puts blocked the clears that would make room](bug-tq-waiting-puts.md)

@@ -25,7 +25,7 @@ UNITS = ("cluster", "lease", "replication", "rpc", "segment", "store")
 SUITES = {
     "simulator": (["simulate"], ""),
     "unit tests": ([f"{unit}_test" for unit in UNITS], f"^({'|'.join(UNITS)})$"),
-    "planner tests": (["control_test"], "^control_planner$"),
+    "planner tests": (["control_test"], "^control_planner_"),
     "promises": (["promises_test"], "^promises_[0-9]$"),
 }
 

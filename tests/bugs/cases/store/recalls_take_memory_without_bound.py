@@ -21,7 +21,7 @@ def own_mib(node):
 
 
 cluster = rig.Cluster(2, 16, **rig.FEW_THREADS)
-recall = raw.text(b"key") + struct.pack("<IQQ", cluster.c.put("key", b"") >> 44, 7, 0)
+recall = raw.text(b"key") + struct.pack("<IQQQ", cluster.c.put("key", b"") >> 44, 7, 0, 0)
 (head,) = (n for n in cluster.nodes if raw.Connection(n.address).call(RECALL, recall)[0] == 0)
 request = frame(CONTAINS, raw.text(b"key") + bytes(22)) if rig.CONTROL else frame(RECALL, recall)
 rings, before = Rings(head.address), own_mib(head)
