@@ -58,6 +58,12 @@ struct QueueSurvey {
   QueueTime oldest = 0;
 };
 
+void spend(Effort& effort, const Victims& freed) {
+  effort.victims -= freed.count;
+  effort.bytes -= std::min(effort.bytes, freed.bytes);
+  effort.owed -= std::min(effort.owed, freed.bytes);
+}
+
 }  // namespace
 
 std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, Effort& effort) {
@@ -129,22 +135,27 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, Effort& effo
       }
       continue;
     }
-    // Another thread may have had the last of the others, and so have made the room. Its victim's
-    // bytes are free by the time that it unlocks the shard.
-    if (!std::exchange(only_jobs_are_left, false) && !freed && !effort.spares_jobs) {
-      only_jobs_are_left = true;
-      for (uint32_t shard = 0; shard < kShards; ++shard) Guard(*this).lock(shard);
+    only_jobs_are_left = !only_jobs_are_left && !freed && !effort.spares_jobs;
+    if (only_jobs_are_left) {
+      await_evictions();  // The thread that had the last of the others may have made the room.
       continue;
     }
-    if (passed_over.any()) out_of_turn_ += freed.bytes;
-    if (passed_over.none() && out_of_turn_ > 0) out_of_turn_ = 0;
+    note_turn(passed_over.any(), freed.bytes);
     if (passed_over.any() || (exact && freed.bytes >= kWorthASurvey)) evictor.credit = 0;
-    effort.victims -= freed.count;
-    effort.bytes -= std::min(effort.bytes, freed.bytes);
-    effort.owed -= std::min(effort.owed, freed.bytes);
+    spend(effort, freed);
     may_evict = freed && effort.bytes > 0;
     if (free >= length && freed) extra += freed.count - 1;
   }
+}
+
+void Store::note_turn(bool was_out_of_turn, uint64_t evicted) {
+  if (was_out_of_turn) out_of_turn_ += evicted;
+  if (!was_out_of_turn && out_of_turn_ > 0) out_of_turn_ = 0;
+}
+
+// A victim's bytes are free by the time that its shard is unlocked.
+void Store::await_evictions() {
+  for (uint32_t shard = 0; shard < kShards; ++shard) Guard(*this).lock(shard);
 }
 
 uint64_t Store::evict_bytes(uint64_t wanted, Evictor& evictor) {

@@ -139,6 +139,8 @@ class Store {
     bool spares_jobs = false;       // Those that are within a share that is there for them.
     std::bitset<kShards> passed_over;
   };
+  void note_turn(bool was_out_of_turn, uint64_t evicted);
+  void await_evictions();
   Victims evict_some(Evictor& evictor, const Demand& demand);
   Victims evict_of_jobs(QueueTime others_oldest, const Demand& demand);
   Victims evict_from(Account& account, QueueTime before, const Demand& demand);
