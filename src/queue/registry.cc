@@ -330,9 +330,31 @@ void Registry::brief_copies(PartitionId partition) {
   const Heads::Head& head = heads_.of(partition);
   if (!head.whole) return;
   briefings_->hear(partition, head.term);
-  for (const Copies::Other& copy : copies_.of(partition)) {
-    if (copy.up && copy.in_sync) outbox_.add(copy.node, wire::Briefed{partition, head.term});
+  unsent_briefings_.push_back({partition, head.term});
+}
+
+// An item that is being removed is in no letter, though a new copy may have it and know of no
+// lease.
+void Registry::send_briefings(absl::FunctionRef<bool(const wire::Briefed&)> must_wait) {
+  std::vector<wire::Briefed> due;
+  {
+    const Lock lock(mutex_);
+    due.swap(unsent_briefings_);
   }
+  if (due.empty()) return;
+  const auto held = std::ranges::partition(due, std::not_fn(must_wait)).begin();
+  const Lock lock(mutex_);
+  for (auto word = due.begin(); word != due.end(); ++word) {
+    if (heads_.of(word->partition).term != word->term) continue;
+    if (word >= held) {
+      unsent_briefings_.push_back(*word);
+      continue;
+    }
+    for (const Copies::Other& copy : copies_.of(word->partition)) {
+      if (copy.up && copy.in_sync) outbox_.add(copy.node, *word);
+    }
+  }
+  send_letters(clock_.now());
 }
 
 Version Registry::stalled_below(PartitionId partition) const {

@@ -2,6 +2,8 @@
 // store and the map, and sends nothing itself.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "queue/briefings.h"
 #include "queue/copies.h"
 #include "queue/directory.h"
@@ -53,6 +55,8 @@ class Registry {
   // Gives the heads by that map.
   Heads adopt(const PartitionMap& map, const Member& self, Duration lease_time);
   void note_settled(SettledVersions settled);
+  // Call after a map and at each tick. `must_wait` may lock shards.
+  void send_briefings(absl::FunctionRef<bool(const wire::Briefed&)> must_wait);
   wire::Heard inherit(const wire::Handover& handover);
   void on_handover_reply(uint32_t id, wire::Heard heard);
   void tick();
@@ -103,6 +107,7 @@ class Registry {
   const Time started_;
   Duration lead_over_segment_ ABSL_GUARDED_BY(mutex_){0};
   bool has_map_ ABSL_GUARDED_BY(mutex_) = false;  // Until then, items come from the segment.
+  std::vector<wire::Briefed> unsent_briefings_ ABSL_GUARDED_BY(mutex_);
   SettledVersions settled_ ABSL_GUARDED_BY(mutex_);
   Directory queues_ ABSL_GUARDED_BY(mutex_);
   Heads heads_ ABSL_GUARDED_BY(mutex_);

@@ -72,13 +72,20 @@ class Handovers : public testing::Test {
   void hold(size_t node, Duration time, wire::Return why = wire::Return::kFailed) {
     ASSERT_TRUE(nodes_[node].hold({"q", {{kItem, claim_, time, 1, why}}}, kLeaseTime));
   }
-  void adopt(size_t node) { nodes_[node].adopt(map_, map_.members[node], kLeaseTime); }
+  void adopt(size_t node) {
+    nodes_[node].adopt(map_, map_.members[node], kLeaseTime);
+    send_briefings(nodes_[node]);
+  }
+  void send_briefings(Registry& node) const {
+    node.send_briefings([&](const wire::Briefed&) { return is_removing_; });
+  }
 
   // Nothing that the `silent` one sends arrives.
   void run(Duration time, bool linked, std::optional<size_t> silent = {}) {
     for (const Time end = clock_.now() + time; clock_.now() < end; clock_.advance(20ms)) {
       for (Registry& node : nodes_) {
         node.tick();
+        send_briefings(node);
         const Registry::Due due = node.take_due().value_or(Registry::Due{});
         for (const Handout& handout : due.handouts) handed_ = handout.delivery.items.size();
         for (const Message& message : due.messages) {
@@ -120,6 +127,7 @@ class Handovers : public testing::Test {
   }
 
   ManualClock clock_;
+  bool is_removing_ = false;  // Each head has a remove of an earlier term in flight.
   PartitionMap map_;
   std::deque<Registry> nodes_;
   std::array<std::array<std::atomic<uint8_t>, kPartitions>, 4> flags_{};
@@ -350,6 +358,18 @@ TEST_F(Handovers, ACopyThatWasBriefedWaitsForNothingThoughItRestarts) {
   restart(1);
   fail_over(0, {1});
   EXPECT_TRUE(take(1));
+}
+
+TEST_F(Handovers, ANewCopyIsNotBriefedWhileAnItemThatItNeverHeardOfIsBeingRemoved) {
+  ASSERT_TRUE(take(0));
+  nodes_[0].with("q", [](QueueState& queue, Time) { queue.backlog.remove(kItem, false); });
+  is_removing_ = true;
+  join(0, 1, {0, 1, 2, 3});
+  set_chain({0, 1}, {0, 1, 2, 3});
+  fail_over(0, {1});
+  run(31s, true);
+  nodes_[1].with("q",
+                 [](QueueState& queue, Time) { EXPECT_TRUE(queue.backlog.find(kItem)->seen); });
 }
 
 // It sees no map from when it is dropped until it is all that is left.

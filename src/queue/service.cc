@@ -100,11 +100,19 @@ void Service::adopt(const PartitionMap& map) {
   const Heads heads = registry_.adopt(map, engine_->replica.self(), lease_time());
   standbys_.adopt(heads);
   receipts_.adopt(heads);
+  send_briefings();
+}
+
+void Service::send_briefings() {
+  registry_.send_briefings([this](const wire::Briefed& word) {
+    return engine_->replica.awaits_earlier_removes(word.partition, word.term);
+  });
 }
 
 void Service::tick(Context& context) {
   context.guard.unlock();
   registry_.tick();
+  send_briefings();
   follow_up(context);
   assembler().tick(context);
   standbys_.tick(*engine_, context, clock_.now());

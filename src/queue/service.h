@@ -78,6 +78,7 @@ class Service final : public cluster::QueueService {
   bool screen_remove(const cluster::Locked& at, cluster::Upload& write);
   Receipt new_receipt(Context& context);
   void save(Context& context, std::string_view queue, ItemId id);
+  void send_briefings();
   void answer(Handout& handout);
   void follow_up(Context& context);
   // Half of the skew bound covers the clocks, and the rest is left for noticing.

@@ -474,6 +474,14 @@ std::vector<Version> Replica::first_unsettled() {
   return versions;
 }
 
+bool Replica::awaits_earlier_removes(PartitionId id, Term term) {
+  store::Guard guard(store_);
+  guard.lock(store::shard_of(id));
+  return std::ranges::any_of(partitions_[id].pending, [&](const Pending& each) {
+    return each.op.kind == Kind::kRemove && each.began < term;
+  });
+}
+
 size_t Replica::watchers() {
   size_t total = 0;
   store::Guard guard(store_);

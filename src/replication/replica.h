@@ -190,6 +190,8 @@ class Replica {
   // For each partition, a version below which every put on any copy has been published here, or 0
   // where this node is not the head. Only the caller of adopt() may ask.
   std::vector<Version> first_unsettled();
+  // Whether a later copy may still have a key that this node removed before `term`.
+  bool awaits_earlier_removes(PartitionId id, Term term);
   // Null unless the map lists that node as up.
   std::shared_ptr<Peer> peer(NodeId id) const;
 

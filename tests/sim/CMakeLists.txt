@@ -43,6 +43,8 @@ if(NOT LEASEHOLD_SANITIZE)
   add_test(NAME simulation_of_etcd_losses
            COMMAND simulate --seeds 500 --etcd-losses --require-probes)
   add_test(NAME simulation_of_queues COMMAND simulate --seeds 500 --queues --require-probes)
+  add_test(NAME simulation_of_moving_queues
+           COMMAND simulate --seeds 500 --queues --moves --require-probes)
   add_test(NAME simulation_of_parts COMMAND simulate --seeds 500 --parts --require-probes)
   add_test(NAME simulation_of_placed_puts COMMAND simulate --seeds 500 --placed --require-probes)
   add_test(NAME simulation_of_saves COMMAND simulate --seeds 300 --saves --require-probes)
