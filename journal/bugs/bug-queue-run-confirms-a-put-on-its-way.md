@@ -17,8 +17,12 @@ Before the fix, 5 of the first 1,200 seeds delivered an item twice over: under t
 
 **Tests.** `Handovers.APutThatLaterOnesHavePassedIsNotTakenForConfirmed`, and `SettledVersions.*`.
 
-## Still open: a second delivery that does not say so
+## A second delivery that did not say so
 
-Two of those 1,500 seeds fail as "delivered again, and did not say so", so that load is not yet in `make test`. In both, a joiner had not marked the item as delivered, probably since the letter about its lease had passed its fill.
+Two of those 1,500 seeds failed as "delivered again, and did not say so". In both, a joiner had not marked the item as delivered, probably since the letter about its lease had passed its fill.
 The head had forgotten the item, as its `done` was on its way, so the briefing of that copy left it out. The head then stopped or was lost before the remove arrived, and that copy delivered the item as new.
-That `done` had not been confirmed by the chain. A head could put off its briefing until the removes of earlier terms have settled. That was not tried.
+
+A head now puts off its briefing until its removes of earlier terms have settled. A copy that takes over meanwhile waits the leases out, and says `redelivered`.
+
+The simulator does not confirm this fix. Other changes had moved the two seeds by then, and 3,000 seeds passed both with it and without it.
+`Handovers.ANewCopyIsNotBriefedWhileAnItemThatItNeverHeardOfIsBeingRemoved` scripts the case, and fails without it.
