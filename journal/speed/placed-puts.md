@@ -72,6 +72,21 @@ On 60 hosts made of namespaces, a byte crossed 3.2 to 4.1 links where 3.0 is the
 The guess was only partly right. Patience had followed the load to about 1 s, and all five were among a process's first three puts, when it allowed about 250 ms. Among 60 hosts a writer makes only a few puts in a run, so
 those are a large share. A new client now allows 1 s, as TCP does. The cost is that its first puts take that long to pass a paused node. The 3.4 crossings of the second rig have another cause, since nothing was sent twice.
 
+## Large rollouts were slower than under named keys
+
+Six nodes on 32 quiet cores relayed 4.5, 5.9 and 3.9 GB/s by reference, against 7.2, 5.6 and 7.8. No attempt was sent twice. These runs had four cores of a busy machine, so trust the last two columns more than the rate.
+
+| | GB/s | Context switches for a rollout | CPU ms |
+|---|---|---|---|
+| Named keys, all by TCP | 2.0, 1.5, 1.9 | 40, 47, 40 | 8.3, 9.8, 8.9 |
+| By reference | 1.2, 0.9, 1.2 | 116, 132, 92 | 10.6, 13.5, 11.7 |
+| The same with rings of 4 MiB (a wrong guess; in another series) | 0.8, 0.9, 1.0 | 120, 107, 92 | 14.3, 12.2, 10.5 |
+| The same with no mirrors | 1.8, 2.0, 1.8 | 51, 51, 50 | 8.1, 8.0, 7.8 |
+
+The cause was the reader. With a node on its host, it copied every remote rollout into that node as a mirror, for readers that never came. A placed value is now mirrored only once its node calls it hot.
+Named keys are mirrored from their first reader as before, since all hosts want a set of weights at the same moment.
+One run of that gave 2.9 GB/s against 1.5 for named keys. But its writers then outran its readers on these small nodes, and 1,258 reads were lost to eviction, against 17, so that rate overstates the gain.
+
 ## What a model tester found
 
 | Find | Cause | Now |

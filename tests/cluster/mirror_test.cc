@@ -86,6 +86,15 @@ class Mirror : public ClusterTest {
   std::string value_;
 };
 
+TEST_F(Mirror, APlacedValueIsMirroredOnlyOnceItHasHadSeveralReaders) {
+  start_with_shard();
+  key_ = must(connect().put_under("job/", as_bytes(value_), {.near = "far"}));
+  read_by(1);
+  EXPECT_EQ(stat(0, "mirror_bytes"), 0U);
+  for (int i = 0; i < 10; ++i) read_by(1);
+  EXPECT_LE(fetches(), 4U);
+}
+
 TEST_F(Mirror, ManyReadersShareOneFetchOfEachVersion) {
   start_with_shard();
   read_by(12);

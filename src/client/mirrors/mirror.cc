@@ -6,6 +6,7 @@
 #include "client/core/round.h"
 #include "client/core/stopwatch.h"
 #include "client/mirrors/swarm.h"
+#include "client/placement/fresh_keys.h"
 
 namespace leasehold::client {
 namespace {
@@ -192,9 +193,11 @@ void check_origins(Call& call, std::span<Piece> pieces) {
 
 }  // namespace
 
-// An object with `reads` is for a known few, and a mirror would outlive it.
-bool worth_mirroring(const Holding& holding) {
-  return !holding.segment && holding.grant.size > kChunkSize && !holding.grant.counted;
+// An object with `reads` is for a known few, and a mirror would outlive it. A placed one is
+// mostly handed to one reader, so it is mirrored only once it has had several.
+bool worth_mirroring(const Holding& holding, std::string_view key) {
+  return !holding.segment && holding.grant.size > kChunkSize && !holding.grant.counted &&
+         (holding.grant.hot || !FreshKeys::has_their_form(key));
 }
 
 void read_pieces(Call& call, std::span<Piece> pieces) {

@@ -10,7 +10,7 @@
 
 namespace leasehold::client {
 
-bool worth_mirroring(const Holding& holding);
+bool worth_mirroring(const Holding& holding, std::string_view key);
 
 // Gives each piece its result, by way of this host's node where that is worth while.
 void read_pieces(Call& call, std::span<Piece> pieces);

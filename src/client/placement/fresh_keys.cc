@@ -23,6 +23,14 @@ Result<> FreshKeys::check_prefix(std::string_view prefix) {
               printable(prefix));
 }
 
+bool FreshKeys::has_their_form(std::string_view key) {
+  if (key.size() < kNameSize + kPartitionTagSize) return false;
+  const std::string_view end = key.substr(key.size() - kNameSize - kPartitionTagSize);
+  return end.find_first_not_of(kKeyDigits) == kNameSize && end[0] >= '0' && end[0] <= '3' &&
+         ((end[kNameSize] == '{' && end.back() == '}') ||
+          (end[kNameSize] == '(' && end.back() == ')'));
+}
+
 void FreshKeys::make(std::string& key, std::string_view prefix, uint64_t number,
                      PartitionId partition, Hashing hashing) const {
   key.resize(prefix.size() + kNameSize + kPartitionTagSize);

@@ -22,6 +22,8 @@ class FreshKeys {
   static constexpr size_t kLongestPrefix = kMaxKeySize - kNameSize - kPartitionTagSize;
 
   static Result<> check_prefix(std::string_view prefix);
+  // A caller may have named a key so too, so this may guide speed only.
+  static bool has_their_form(std::string_view key);
 
   // Gives the first of `count` numbers in a row, each of which is good for one key.
   uint64_t take_numbers(size_t count) { return low_.fetch_add(count, std::memory_order_relaxed); }

@@ -58,6 +58,16 @@ TEST(FreshKeys, AreNoQueuesOwnWhateverTheirPrefix) {
   }
 }
 
+TEST(FreshKeys, AreToldFromNamedOnesByTheirForm) {
+  for (FreshKeys& keys : std::array<FreshKeys, 50>()) {
+    EXPECT_TRUE(FreshKeys::has_their_form(fresh(keys, "")));
+    EXPECT_TRUE(FreshKeys::has_their_form(fresh(keys, "job", 7, Hashing::kWholeKey)));
+  }
+  for (const char* key :
+       {"", "{0000}", "job7/rollouts/step-41/prompt/{0012}", "1234567890123456789012345678"})
+    EXPECT_FALSE(FreshKeys::has_their_form(key)) << key;
+}
+
 TEST(FreshKeys, NeedAPrefixThatLeavesRoomAndChoosesNoPartition) {
   FreshKeys keys;
   const std::string longest(FreshKeys::kLongestPrefix, 'p');

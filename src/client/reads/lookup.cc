@@ -238,7 +238,7 @@ class Lookups final : public Conversation {
   void on_grant(Found& item, Holding& holding) {
     const std::string_view key = keys_[item.index];
     holding.key_hash = item.hash;
-    if (item.carried.empty() && worth_mirroring(holding)) holding.key = key;
+    if (item.carried.empty() && worth_mirroring(holding, key)) holding.key = key;
     if (holding.grant.counted) holding.count_under(key);
     call_.core().part<ReadPatterns>().note(key, pattern_of(holding.grant));
     item.carried = values_ != nullptr ? values_->keep(item.carried) : Bytes();
