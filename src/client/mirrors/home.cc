@@ -74,7 +74,7 @@ struct Fills final : Conversation {
 }  // namespace
 
 std::optional<Home> Home::of(const Routes& routes, const Holding& origin, Time since) {
-  if (origin.key.empty() || !worth_mirroring(origin)) return std::nullopt;
+  if (origin.key.empty() || !worth_mirroring(origin, origin.key)) return std::nullopt;
   const size_t holder =
       std::ranges::find(routes.endpoints, &origin.endpoint) - routes.endpoints.begin();
   if (origin.core.has_job_secret && holder < routes.endpoints.size() && routes.on_this_host[holder])
