@@ -342,7 +342,7 @@ void Registry::send_briefings(absl::FunctionRef<bool(const wire::Briefed&)> must
     due.swap(unsent_briefings_);
   }
   if (due.empty()) return;
-  const auto held = std::ranges::partition(due, std::not_fn(must_wait)).begin();
+  const auto held = std::partition(due.begin(), due.end(), std::not_fn(must_wait));
   const Lock lock(mutex_);
   for (auto word = due.begin(); word != due.end(); ++word) {
     if (heads_.of(word->partition).term != word->term) continue;
