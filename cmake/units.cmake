@@ -44,7 +44,7 @@ function(leasehold_unite target)
     get_source_file_property(own_flags ${path} DIRECTORY ${home} COMPILE_DEFINITIONS)
     get_source_file_property(generated ${path} DIRECTORY ${home} GENERATED)
     if(NOT name IN_LIST leasehold_apart AND NOT own_flags AND NOT generated
-       AND name MATCHES "^(bench|src|tests)/")
+       AND name MATCHES "^(bench|python|src|tests)/")
       get_filename_component(folder ${name} DIRECTORY)
       string(MAKE_C_IDENTIFIER ${folder} folder)
       list(APPEND folders ${folder})
