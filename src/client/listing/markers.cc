@@ -60,7 +60,9 @@ auto Markers::store(Call& call, const Marker& marker) -> Result<Stored> {
                (marker.kind != Marker::Kind::kLoad && ++refusals == kRefusalsOfAMarker)) {
       return error;
     }
-    call.note(error);
+    call.note(error.code != Errc::kFull
+                  ? error
+                  : restate(error, "no room for a marker; repeat the removals that have failed"));
     LH_TRY(call.pause());
   }
 }
@@ -182,7 +184,9 @@ std::set<uint64_t> Markers::to_excuse() const {
 Result<> Markers::settle(Call& call) {
   for (const uint64_t removal : to_excuse()) {
     const Result<Stored> stored = store(call, Marker::of(Marker::Kind::kWhole, prefix_, removal));
-    if (!stored.ok() && stored.error().code != Errc::kFull) return stored.error();
+    if (stored.ok()) continue;
+    if (stored.error().code != Errc::kFull) return stored.error();
+    break;
   }
   std::vector<std::string_view> removes;
   for (const std::string_view key : obsolete()) removes.push_back(key);
