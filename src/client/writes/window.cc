@@ -6,6 +6,7 @@
 #include "client/core/questions.h"
 #include "client/writes/recall.h"
 #include "wire/load_messages.h"
+#include "wire/queue_messages.h"
 
 namespace leasehold::client {
 namespace {

@@ -4,6 +4,7 @@
 
 #include "client/core/helpers.h"
 #include "client/core/stopwatch.h"
+#include "client/reads/lookup.h"
 #include "client/writes/put_window.h"
 #include "client/writes/remove_window.h"
 #include "client/writes/task_writes.h"
