@@ -141,7 +141,9 @@ void Witness::counted(const Request& request, Status status) {
   const bool is_taken = status == Status::kOk || status == Status::kAbsent;
   if (!is_taken && status != Status::kTooLate && status != Status::kTooOld) return;
   // An earlier answer may have been for a call that had ended, and been dropped.
-  if (!read.answer || status == Status::kTooOld) read.answer = status;
+  // A read that any answer has taken is one of the k, whatever its reader heard.
+  if (!read.answer || (status == Status::kTooOld && read.answer == Status::kTooLate))
+    read.answer = status;
   if (!count.keeps_lease) fleet_.grants.note_judged(count.token, request.incarnation);
   if (is_taken) {
     fleet_.history.keys[read.key].acknowledged_reads.try_emplace(
