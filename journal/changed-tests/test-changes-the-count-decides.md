@@ -1,6 +1,6 @@
 # Tests and promises that changed as the count began to decide
 
-A model that wrote none of these changes judged them, mostly by reading the differences from 3f245ef8. It made the repairs itself, and nobody else has judged those.
+A model that wrote none of these changes judged them, mostly by reading the differences from 3f245ef8 to 37b03cd2. It made the repairs itself, and nobody else has judged those.
 
 ## Weaker without reason, and repaired
 
@@ -13,6 +13,7 @@ A model that wrote none of these changes judged them, mostly by reading the diff
 | The promise `reads` no longer said that a later lease misses, that a count is on every copy, or that partial reads do not count | Restored. The checkers had kept them |
 | The guarantees did not name a batch's shorter wait or a half's refusals, and still excused a get that fails behind another reader | Corrected |
 | `make sim` was said to check loads, but did not run `--saves` | It does. The full 100,000 seeds have not been run |
+| The simulator's witness let a later `TooOld` replace any answer to a count, even one that took it. That reader was then left out of the k | It replaces only `TooLate`. 600 seeds of `--readers` pass |
 
 ## Weaker, with reason
 
@@ -25,6 +26,10 @@ A model that wrote none of these changes judged them, mostly by reading the diff
 | P7 assumes another copy or `recover` for a killed node on a disk that starts with a new `/dev/shm` | It served removed keys there |
 | A `limit` may hold back a part of a begun item | The old promise let a queue reach 22 times its limit. Some begun item can always be finished |
 | An `aio.call` function that joins several values can raise after some have counted | A cost of free grants. It is a known issue, with the open case `python/late_function_uses_its_other_reads` |
+| `reads` assumes no "gap in the head's log of writes" after a lost answer, where the reader had to stay away | A model's attack found one more such gap: a key that is replaced just as all its copies restart. It is a known issue |
+| A batch that names a key twice is one reader, in the simulator and in `LateReads` | One caller has the value, and the test now demands it in both places |
+| `Placed.NoNameIsGivenTwice...` forks in no sanitizer build | ThreadSanitizer forbids it. The plain build still forks |
+| A new client's placed put waits 1 s before it goes round, and the tests of `Patience` follow | It went round sound nodes where all puts were slow. Those tests are newer than 3f245ef8 |
 | The lease oracle lets a count hold its lease until it is answered | A count that waits needs the value. The oracle demands the release from then on |
 
 ## As strict, stricter or rightly retired
@@ -39,8 +44,8 @@ A model that wrote none of these changes judged them, mostly by reading the diff
 | `ARefusedCountUsesNoRead` reverses its predecessor | Rightly: that get now fails, and must use no read |
 | Python's tests of a signal as a read returns | As strict: the value must be stored and counted, where it had to be dropped and not counted. A signal that comes first still uses no read |
 | Tests of orders send two requests, and hold back the second | As strict |
-| Mutants | As strict, with eight more. Each one's text is in its file once. They were not run |
-| Typed replies, new frames, protocol 6, more fixtures, and cases that only lost their marks | As strict or stricter |
+| Mutants | As strict, with nine more. Each one's text is in its file once. They were not run |
+| Typed replies, new frames, protocol 6, more fixtures, the planner's tests in four parts, and cases that only lost their marks | As strict or stricter |
 
 ## The benchmark
 
