@@ -85,3 +85,11 @@ In 3,000 seeds of `--readers`, 218,000 counts came too late. 1,013 gets had no a
 | A batch that named a key twice missed the repeat | A call is one reader |
 | A lone reader was too late, once its lease had expired and its key had been replaced | Open. The version is freed, and with it the record of who had it. To log every read under its version would double the log's writes, and a busy log turns over sooner than a lease ends |
 | A slow reader lost every value of a key to a quick one | Open. Fairness needs a reservation, which is the withholding that this design removed |
+
+## An open fault
+
+Seed 10649 of `--readers` gave a `reads=1` value to two gets, and both counts were acknowledged. The head was the only copy in sync, and was cut off as it took the first count. Its joiner had the value,
+became the head, and took the second. The old head then returned through a merge, found the first count in its own log, and confirmed it.
+
+A log cannot show that its unacknowledged write was overruled. The head could answer "cannot tell" when a merge has brought a newer tombstone. That would make a release give false, but a get would still return the value.
+To say "too late", a merge would have to carry the winners' ids with the tombstone. Neither was built.
