@@ -44,4 +44,6 @@ A model that wrote none of this had 400 removals fail on a full table. Their mar
 | One more reserved slot for a marker that covers others | It can fail too, and then the reserve is gone |
 | **Use a failed removal's marker if it covers the prefix, or else first finish a failed removal inside the prefix** | Taken. It needs no new slot, and costs nothing until there is no room |
 
+A removal of a part then wrote an excuse for each of the 256, into the few slots that it had just freed, and ran out of time. It now writes none if there are over 16.
+
 A removal whose prefix has nothing to do with any of the failed ones still waits until one of those is repeated.

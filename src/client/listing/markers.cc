@@ -11,6 +11,8 @@ using wire::Marker;
 
 constexpr int kDrawsOfAMarkersKey = 1024;
 constexpr int kRefusalsOfAMarker = 16;
+// Only all of them together let a save through, so many would take room for nothing.
+constexpr size_t kMostExcuses = 16;
 
 }  // namespace
 
@@ -182,11 +184,13 @@ std::set<uint64_t> Markers::to_excuse() const {
 
 // With no room for an excuse, saves are refused until the wider removal is repeated.
 Result<> Markers::settle(Call& call) {
-  for (const uint64_t removal : to_excuse()) {
+  std::set<uint64_t> removals = to_excuse();
+  if (removals.size() > kMostExcuses) removals.clear();
+  for (const uint64_t removal : removals) {
     const Result<Stored> stored = store(call, Marker::of(Marker::Kind::kWhole, prefix_, removal));
-    if (stored.ok()) continue;
-    if (stored.error().code != Errc::kFull) return stored.error();
-    break;
+    if (!stored.ok() && stored.error().code != Errc::kFull) return stored.error();
+    call.progressed(boot_time());
+    if (!stored.ok()) break;
   }
   std::vector<std::string_view> removes;
   for (const std::string_view key : obsolete()) removes.push_back(key);
