@@ -7,6 +7,10 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 
 | Entry | Conclusion |
 |---|---|
+| [Where the time of the main job goes](speed/where-the-time-goes.md) | The table, the profile, and what to attack next |
+| [Reading on other hosts, and a rig of uneven ones](speed/reading-on-other-hosts.md) | Couriers carry keys to other machines. Placed puts pass slow hosts, and named keys do not |
+| [`relay` on 60 and 252 machines](speed/separate-machines.md) | Named keys ran at 0.44 of memcached, and a prototype that placed its puts at 1.4 |
+| [A pair at its limit, and the cost of one key](speed/a-pair-at-its-limit.md) | A saturated pair relays 0.65 of memcached's rate, and what each change would gain |
 | [The new path, timed](speed/the-new-path-timed.md) | Every run of the rebuilt path, beside 0.3.0 and memcached |
 | [The least that `relay` can cost](speed/roofline-of-the-relay.md) | A model with real leases and no failure handling sustains about 1.3 to 1.5 times memcached's rate |
 | [The roofline of the cluster's shape](speed/roofline.md) | What the same messages cost with no store at all |
