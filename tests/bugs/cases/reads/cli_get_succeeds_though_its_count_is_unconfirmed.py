@@ -1,6 +1,6 @@
-"""`leasehold get --timeout 1s` is writing a reads=1 object to a pipe when another reader gets it. The
-node then stalls for 3 s. Looks for the command ending as if its read had counted. --control: the node
-does not stall.
+"""`leasehold get --timeout 1s` is writing a reads=1 object to a pipe when another reader gets it.
+The node then stalls for 3 s. Looks for the command ending as if its read had counted. --control:
+the node does not stall.
 """
 
 import subprocess

@@ -1,6 +1,7 @@
-"""A reader's batch has copied reads=1 values, and a rival then gets them all. The nodes are killed with
-the reader's counts unread in their sockets, and start again at once on their segments. Looks for the
-batch returning those values too, after an outage of about a second. --control restarts one node.
+"""A reader's batch has copied reads=1 values, and a rival then gets them all. The nodes are killed
+with the reader's counts unread in their sockets, and start again at once on their segments. Looks
+for the batch returning those values too, after an outage of about a second. --control restarts one
+node.
 """
 
 import threading

@@ -1,6 +1,6 @@
-"""A producer keeps one key supplied with reads=1 values. One consumer takes them at once, and another
-needs 50 ms in `decode`. Looks for the slow one waiting through hundreds of values, and never getting a
-value. --control: the quick one is absent.
+"""A producer keeps one key supplied with reads=1 values. One consumer takes them at once, and
+another needs 50 ms in `decode`. Looks for the slow one waiting through hundreds of values, and
+never getting a value. --control: the quick one is absent.
 """
 
 # marks: open

@@ -1,5 +1,6 @@
-"""Six `leasehold get --wait 10s` wait for one key, through which six reads=1 values then pass. Looks
-for one missing long before its wait is over, or printing a value that is another's. --control has one.
+"""Six `leasehold get --wait 10s` wait for one key, through which six reads=1 values then pass.
+Looks for one missing long before its wait is over, or printing a value that is another's. --control
+has one.
 """
 
 import subprocess

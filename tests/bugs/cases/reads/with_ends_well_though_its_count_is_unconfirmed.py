@@ -1,6 +1,6 @@
 """Two readers have each read a reads=1 object under a lease. The first has counted. The node stalls
-for 2 s as the second, whose `timeout` is 1 s, leaves its `with`. Looks for that `with` ending with no
-error, so that both use the value. --control: the node does not stall.
+for 2 s as the second, whose `timeout` is 1 s, leaves its `with`. Looks for that `with` ending with
+no error, so that both use the value. --control: the node does not stall.
 """
 
 import threading

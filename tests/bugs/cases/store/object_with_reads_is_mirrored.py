@@ -1,5 +1,5 @@
-"""A reader gets a reads=1 object of 8 MiB from another host. Looks for a mirror of it on the reader's
-own node, which outlives the object. --control reads by TCP alone.
+"""A reader gets a reads=1 object of 8 MiB from another host. Looks for a mirror of it on the
+reader's own node, which outlives the object. --control reads by TCP alone.
 """
 
 from tests.bugs import rig
