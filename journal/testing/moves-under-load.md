@@ -49,14 +49,32 @@ The first guess was that more removes would do. What it takes is a backlog on th
 python -m bench.faults.moves --nodes 12 --racks 3 --mib 256 --kept 0.6 --mbit 300 --relay reads --load 0.5 --seconds 15 join drain
 ```
 
-## What moves cost
+## Sixty nodes
 
-Sixty nodes of 256 MiB and their clients shared 16 cores with other work, in a build at `-O1`, at 70% of the peak. These are single runs, each on a new cluster. Nothing was wrong, lost or failed.
+`python -m bench.faults.moves --nodes 60 --mib 256 --seconds 40` at `f4758880`, once, with nodes and clients on 20 cores of a shared machine. It put 27,370 a second, of a peak of 39,100.
+Fifteen nodes join, fifteen are drained, and one is killed and forgotten. Nothing was wrong, lost or failed, among 4.1 million removes, a million counted reads and 97,000 items beside `relay`.
 
-| Move | Seconds | Edits | Rate, of calm | Put p99, ms: calm, move | Read p99, ms: calm, move |
-|---|--:|--:|--:|--:|--:|
-| Fifteen join, `reads=`; `relay` ran for the first 20 s | 42 | 384 | 88% | 109, 3,859 | 317, 15,368 |
-| One is killed and forgotten, `reads=` | 7 | 29 | 101% | 51, 277 | 77, 2,751 |
+| Move | Seconds | Edits | Rate, of calm | Put p99, ms | Read p99, ms | Puts left at the end |
+|---|--:|--:|--:|--:|--:|--:|
+| Calm, plain | | 0 | | 24 | 20 | 0 |
+| Join | 23 | 195 | 99% | 2,517 | 1,527 | 0 |
+| Drain | 17 | 196 | 76% | 6,778 | 394 | 0 |
+| Kill | 8 | 28 | 98% | 237 | 188 | 0 |
+| Calm, `reads=` | | 0 | | 121 | 562 | 0 |
+| Join | 26 | 357 | 93% | 2,886 | 9,664 | 72,203 |
+| Drain, with `relay` for the first 40 s | 47 | 382 | 79% | 10,335 | 7,281 | 206,537 |
+| Kill | 39 | 314 | 98% | 1,325 | 5,906 | 0 |
 
-The simulator's traces show one cost that pacing would not cure. A handover whose head has a write in flight for 0.5 s is called off, and tried again 0.2 s later. So a lagging partition refuses writes for most of the time.
-In each pause the tail begins to fill the joiner, though only the donor's fill will count. Those fills add to the backlog that made the write late.
+Puts that are left were due, and had not been accepted when `relay` ended. The second kill leaves two nodes without a partner, so it probably includes their regrouping.
+
+## With backlogs, calls still fail
+
+The command with `--mbit 300` was then run once on those 20 cores, and once at `3f245ef8`. **It exits with 1**, since some calls of the join gave up after 10 s. The earlier runs, on 4 cores, had none that did.
+
+| | Join: edits, put p99 | Its findings | Drain: edits, put p99 | Its findings |
+|---|--:|---|--:|---|
+| `3f245ef8`, at 2,123 a second | 813, 15 s | 4 failed, 12 came back | 511, 3.6 s | 22 came back |
+| `f4758880`, at 2,623 a second | 1,023, 16 s | 12 failed | 747, 9.8 s | None |
+
+Repair's least rate is 512 MiB/s, which is fourteen times such a link. The rates differ and the runs are single, so they do not show whether awaiting fills has made that worse.
+[Why a move makes calls slow](../cluster/why-moves-are-slow.md) has what is known.
