@@ -8,6 +8,7 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | Entry | Conclusion |
 |---|---|
 | [Where the time of the main job goes](speed/where-the-time-goes.md) | The table, the profile, and what to attack next |
+| [The first `put_under` on 60 machines](speed/placed-puts-on-sixty-machines.md) | The main job at its full size, and where the time goes there |
 | [Reading on other hosts, and a rig of uneven ones](speed/reading-on-other-hosts.md) | Couriers carry keys to other machines. Placed puts pass slow hosts, and named keys do not |
 | [`relay` on 60 and 252 machines](speed/separate-machines.md) | Named keys ran at 0.44 of memcached, and a prototype that placed its puts at 1.4 |
 | [A pair at its limit, and the cost of one key](speed/a-pair-at-its-limit.md) | A saturated pair relays 0.65 of memcached's rate, and what each change would gain |
@@ -184,6 +185,7 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [A rig for moves under load](testing/moves-under-load.md) | Joins, drains and kills on full nodes, with every answer checked |
 | [Counted reads, tried by another model](testing/attack-on-counted-reads.md) | What broke once the count decided, and what held |
 | [Placed puts, tried by another model](testing/placed-puts-as-a-user.md) | Six bugs, most of them values that an interruption left behind |
+| [Other inputs for markers, parts and orders](testing/other-inputs-for-markers-parts-and-orders.md) | Four bugs, all in markers, and none a loss |
 | [Recorded runs with narrow excuses](testing/recorded-runs-with-narrow-excuses.md) | A stricter checker showed six bugs, of which the worst left keys out of a save |
 | [Two leads of the simulator](testing/two-leads-of-the-simulator.md) | Both were faults of the simulator |
 | [Leads that nobody has followed](testing/leads-0.3.md) | Leads that nobody has confirmed |
