@@ -182,6 +182,7 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [Recorded runs with jobs and saves](testing/recorded-runs-with-jobs-and-saves.md) | The recorder joins the tests. No loss, and saves failed while partitions moved |
 | [Runs after the fixes to cuts, merges and holders](testing/runs-after-cuts-and-merges.md) | `relay` on 60 full nodes lost nothing through faults; the recorder showed one more bug; and the leads that are left |
 | [Runs after the fixes to removals, holders and overruled maps](testing/runs-after-the-last-fixes.md) | The recorder does not pass: one reader too many, and late calls |
+| [Recorded runs once the count decides](testing/recorded-runs-once-the-count-decides.md) | No reader too many, but a refused count lost its read; and the new promises that the recorder does not check |
 | [A rig for moves under load](testing/moves-under-load.md) | Joins, drains and kills on full nodes, with every answer checked |
 | [Counted reads, tried by another model](testing/attack-on-counted-reads.md) | What broke once the count decided, and what held |
 | [Placed puts, tried by another model](testing/placed-puts-as-a-user.md) | Six bugs, most of them values that an interruption left behind |
