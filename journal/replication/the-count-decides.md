@@ -81,6 +81,7 @@ In 3,000 seeds of `--readers`, 218,000 counts came too late. 1,013 gets had no a
 |---|---|
 | Python's `with` and `leasehold get` ended well on an unconfirmed count, after a `timeout` of 1 s | Neither can say "unconfirmed", so both now wait and end as a get does |
 | After a whole chain restarted, 40 of 40 late gets returned their values | A restart makes a copy doubt that its log is whole. The last remove now also logs an id made from the version. A head that finds this has all the winners, whatever else it lacks. It costs one more entry for each object |
+| The recorder saw a lone reader lose the last read, in 3 of 46,151 releases | A refused count still reported its lease as ended, so the object was evicted before the retry. The simulator allows that, since k callers had held it. The object is now kept for a TTL from when the head can take counts again |
 | Six waiting `leasehold get` all printed one value | A value that its pipe or terminal takes at once now counts first. A file is emptied again. A late read then begins anew |
 | A batch that named a key twice missed the repeat | A call is one reader |
 | A lone reader was too late, once its lease had expired and its key had been replaced | Open. The version is freed, and with it the record of who had it. To log every read under its version would double the log's writes, and a busy log turns over sooner than a lease ends |

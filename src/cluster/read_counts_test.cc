@@ -599,6 +599,31 @@ TEST_F(ReadCounts, ARefusedCountUsesNoRead) {
   EXPECT_EQ(tally(), Tally{});
 }
 
+TEST_F(ReadCounts, ARefusedCountsReaderHasATtlToSendItAgainOnceTheOutageHasEnded) {
+  store_as_head({.reads = 1});
+  wire::Count count = count_of(claim(lease()));
+  count.claim = Claim::kOpen;
+  adopt(with_old_copy(3, {in_sync(0)}), 1);
+  ASSERT_EQ(complete(count), Status::kBusy);
+  run_for(1min);
+  take_over();
+  run_for(29s);
+  EXPECT_FALSE(evictable());
+  run_for(3s);
+  EXPECT_TRUE(evictable());
+}
+
+TEST_F(ReadCounts, SoHasOneThatSendsItsCountElsewhereAsItsLeaseEnds) {
+  store_as_head({.reads = 1});
+  const lease::Token token = claim(lease());
+  run_for(29s);
+  claim(token, Claim::kSpent);
+  run_for(29s);
+  EXPECT_FALSE(evictable());
+  run_for(3s);
+  EXPECT_TRUE(evictable());
+}
+
 TEST_F(ReadCounts, ARefusedCountThatIsSentAgainCountsOnce) {
   store_as_last_copy({.reads = 2});
   begin(earlier_count(8, 2));

@@ -56,6 +56,11 @@ bool end_claim(const Locked& at, Version version, uint64_t token, Claim was, Tim
   return was == Claim::kSpent || (was == Claim::kOpen && !close_claim(at, version, token, expiry));
 }
 
+// Its reader is still sending the count, which an eviction would make too late.
+void owe_spent_lease(const Locked& at, std::string_view key, Version version) {
+  owe_ended_leases(at, key, version, 1, kNever);
+}
+
 // What is sent to a node that stalls waits for it in its sockets. What is sent to one that is cut
 // off may be lost with its sender.
 void note_attendance(Attendance& node, Time now, bool is_member) {
@@ -97,7 +102,7 @@ void take_claim(const Locked& at, Object object, uint64_t token, Claim claim) {
     return at.shard.set_claim(token, Claim::kSpent);
   at.shard.set_claim(token, claim);
   if (claim == Claim::kOpen) open_claim(at, object, token);
-  if (claim == Claim::kSpent) owe_ended_leases(at, object.key(), object.version(), 1, expiry);
+  if (claim == Claim::kSpent) owe_spent_lease(at, object.key(), object.version());
 }
 
 bool release_counted(const Locked& at, Object object, uint64_t token) {
@@ -134,7 +139,7 @@ bool take_count(const Locked& at, const Key& key, Object object, const lease::To
     if (ends && counting.is_first && takes_counts(at)) {
       counting.ended = 1;
     } else if (ends) {
-      owe_ended_leases(at, key.text, count.version, 1, now + counting.hold);
+      owe_spent_lease(at, key.text, count.version);
     }
   } else if (object) {
     at.shard.release(object, token.sequence);  // Its last window may just have ended.

@@ -28,8 +28,10 @@ void tell_head(const Locked& at, OwedCount& count) {
   const bool is_early = count.what == What::kReadsLeft ? role.stranded() : role.incomplete();
   if (!can_be_taken || !at.fresh() || is_early) return;
   if (!role.incomplete()) --count.tellings;
-  const wire::Notice notice{count.what, count.key,    count.version,
-                            role.term,  count.number, count.hold_until - at.shard.now()};
+  // kNever stands for a lease's span from when the head can take counts.
+  const Duration hold = count.hold_until == kNever ? at.replica.store().options().timing.span()
+                                                   : count.hold_until - at.shard.now();
+  const wire::Notice notice{count.what, count.key, count.version, role.term, count.number, hold};
   role.is_head() ? take_count_notice(at, Key(count.key), notice) : tell(at, role.head, notice);
 }
 
