@@ -432,6 +432,7 @@ Those that are still open are in the [known issues](../../docs/known-issues.md).
 - [A lone node that restarted removed a job before its clients could return](bug-restarted-lone-node-gives-no-grace.md)
 - [One member of etcd that was restored from a snapshot made a second editor](bug-restored-etcd-member-makes-two-editors.md)
 - [A retried put evicted its own value, and was acknowledged](bug-retried-put-evicted-itself.md)
+- [A retry confirmed a put that a merge had undone](bug-retry-confirms-a-put-that-a-merge-undid.md)
 - [A node that returned waited behind another's stand-in](bug-returned-copy-behind-a-stand-in.md)
 - [A read that returned normally did not count](bug-returned-reads-never-count.md)
 - [A rollback erased the job, and then was `Full`](bug-rollback-erases-and-is-full.md)

@@ -87,3 +87,15 @@ Nothing in the recorder checks these. Other tests have some of them.
 - A save is refused after a removal that failed, through restarts and moves. 33 removals failed, and no save tried their prefixes. The limits on markers.
 - A queue's `limit` for items of parts, and TransferQueue's `Full`.
 - The errors that end an owner's turn. One was a `done` that was `Unavailable` for 10 s, with "the node cannot tell which taker was first". It began as `split` ended, and failed 9.7 s after the cluster was whole. Nobody has traced it.
+
+## A second run, and the fix
+
+Seed 159728 ran the same build with six nodes in three racks: 48 faults and 2.4 million operations, on cores that were about 93% busy. It failed too, and had no reader too many.
+
+| Violations | Cause |
+|---|---|
+| Two more lost reads | The refused count again, both times at an ordinary handover with no fault |
+| 27 lost keys in `recover-empty`, and 200 lost partitions where 186 were expected | The keys lie in 12 partitions that moved onto the two wiped nodes around the kill. The recorder's estimate is probably wrong, but it was not confirmed that those 12 were counted |
+| Seven late calls or misses of a queue | Not traced. Two are gets with a timeout of 1.5 s, which now wait 10 s for a count |
+
+A refused count now holds its object for a TTL from when the head takes counts again, and two unit tests fail without that. The recorder has not been run since.

@@ -203,6 +203,17 @@ TEST_F(OneNode, AWriteWhoseFloorIsAheadOfTheClockIsFencedOffOnlyOnceThatCanStopI
   EXPECT_EQ(write({.floor = floor})->status, Status::kStale);
 }
 
+TEST_F(OneNode, ARetryIsNotToldOfAPutThatAMergeMayHaveUndone) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  const Version first_floor = first_version(1) + engine_.replica.ticks();
+  write({.retention = {.keep = true}});
+  adopt(merging(3, {in_sync(0)}));
+  write({.kind = Kind::kRemove, .origin = Origin::kRestore, .id = 2, .version = first_version(2)});
+  adopt({4, {in_sync(0), in_sync(2, 4)}});
+  EXPECT_EQ(write({.first_floor = first_floor, .retention = {.keep = true}})->status,
+            Status::kTooOld);
+}
+
 TEST_F(OneNode, APromotedJoinerCannotRuleOutAnAttemptInTheLayerBelow) {
   adopt({2, {in_sync(1), joining(0, 2)}});
   adopt({3, {in_sync(0, 2), joining(2, 3)}, {{in_sync(1)}}});

@@ -29,6 +29,13 @@ bool is_beyond_the_log(const Locked& at, Version floor) {
   return at.partition.floors.version_at(floor) < at.state().horizon;
 }
 
+// Whether the partition has been without a complete copy since that version. Only this raises the
+// horizon to the start of a term on a copy whose log still counts.
+bool is_from_before_a_merge(const Locked& at, Version version) {
+  const Version horizon = at.state().horizon;
+  return !at.replica.alone() && version < horizon && horizon % first_version(1) == 0;
+}
+
 // The chain may have changed since a write was done here, and none is acknowledged on too few
 // nodes. So the write, or what has replaced it, goes down the chain again.
 Verdict repeat(const Locked& at, Pending& pending) {
@@ -38,6 +45,11 @@ Verdict repeat(const Locked& at, Pending& pending) {
     op.if_absent = false;
     at.pin(pending, held);
     return std::nullopt;
+  }
+  // It may never have left this copy, and have lost to a miss that another chain has recorded.
+  if (op.kind == Kind::kPut && is_from_before_a_merge(at, op.version)) {
+    LH_PROBE("chain.retry_outlived_by_a_merge");
+    return Status::kTooOld;
   }
   if (!at.role().may_fall_back) return Status::kOk;
   const Object entry = at.find(pending.key());
