@@ -2,7 +2,7 @@
 
 **By reference, 60 nodes sustain 100,000 objects a second, and the hardware's limit is about 376,000. Nodes and readers spend their time on small messages, and the slowest puts wait behind their own writer.**
 
-This is 60 nodes with two copies on one quiet VM of 32 Zen 3 cores, which is not the full size: Kestrel has 60 machines. It was taken with the first `put_under`, where one node of a pair heads, and with counts that decide. Models made the runs.
+This is 60 nodes with two copies on one quiet VM of 32 Zen 3 cores, which is not the full size: Kestrel has 60 machines, which have [a table of their own](placed-puts-on-sixty-machines.md). It was taken with the first `put_under`, where one node of a pair heads, and with counts that decide. Models made the runs.
 
 ```sh
 bench/peers/compare.sh sustained --gib 30 --only leasehold,memcached --groups 1 --variants reads --duration 5s --turns 3 --breakdown
