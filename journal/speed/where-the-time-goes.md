@@ -68,4 +68,19 @@ The gains are estimates from the table, and none has been tried.
 ## Beside `3f245ef8`
 
 In the same turns, `3f245ef8` sustained 74, 80 and 86 thousand named keys a second, and its closed loop gave 108, 114 and 114. So named keys were slower than it in all six pairs of runs, by 8% at the median, with 5% to 6% more CPU time.
-That was not traced. The newer build always ran first in a turn, and its benchmark counts more. With `reads=`, `3f245ef8` sustained 78, 75 and 75 beside 78, 81 and 77, and its closed loop gave 86, 92 and 94 beside 83, 94 and 96. Nothing was wrong, failed or lost.
+The newer build always ran first in a turn, and its benchmark counts more. With `reads=`, `3f245ef8` sustained 78, 75 and 75 beside 78, 81 and 77, and its closed loop gave 86, 92 and 94 beside 83, 94 and 96. Nothing was wrong, failed or lost.
+
+**The fall did not repeat.** Eight more closed loops of each build ran on another VM, in rotating order. The middle row tells the benchmark's own cost from the product's.
+
+| Named keys | Thousands a second | Mean | Nodes' µs | Clients' µs |
+|---|---|--:|--:|--:|
+| `3f245ef8` | 119, 111, 107, 108, 112, 109, 109, 106 | 110.0 | 159 | 98 |
+| The same, with the new benchmark | 116, 111, 110, 107, 112, 114, 108, 110 | 111.2 | 158 | 97 |
+| The newer build | 112, 111, 107, 108, 109, 108, 109, 111 | 109.3 | 160 | 98 |
+
+So any loss is under 2%. In two profiles of each of the last two rows, at 80,000 a second, no function's share differed by more than 0.3 points, and the nodes' own code took 16.3% and 16.2%.
+The sustained search was not repeated. A build with `LEASEHOLD_UNITS=OFF` was meant to run too, but did not finish, and its log was not kept.
+
+## Large rollouts by reference
+
+On six nodes they first ran at 4.5, 5.9 and 3.9 GB/s, beside 7.2, 5.6 and 7.8 with named keys. A reader with a node of its own mirrored every large value into it. Since a placed value is mirrored only once it has had several readers, they run at 7.9, 8.2 and 7.5, beside 7.7, 7.8 and 7.6.
