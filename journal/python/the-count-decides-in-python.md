@@ -70,5 +70,7 @@ A model that wrote none of this showed that `None` was the wrong answer for a la
 | A batch that named a `reads=1` key twice had `None` for the repeat, so `dict(zip(...))` lost the value | Two reads of one object raced each other | A late repeat of a version that the same caller has counted keeps its value |
 | `[c.get(k) for k in keys]` raised if two values were the same byte | Python has one object for both | The order of all the gets tells them apart |
 
+`test_a_key_that_a_batch_has_twice_is_read_once` had demanded the `None`. It now demands the value in both places, as the C++ test does, and that the object has gone.
+
 Running the function again was still no option, but running its *get* again is: the result holds the value just as the get gave it.
 Such a list still raises `LeaseInvalid` if it also has a plain object's value from a get of its own. To know that value, the binding would have to keep every plain value alive for a while, however large.

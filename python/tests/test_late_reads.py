@@ -83,7 +83,8 @@ def test_a_batch_keeps_what_has_counted_if_a_newer_value_fails(client, rival, ge
 
 def test_a_key_that_a_batch_has_twice_is_read_once(client, get_many):
     client.put("key", b"x", reads=1)
-    assert {*get_many(["key", "key"])} == {b"x", None}
+    assert get_many(["key", "key"]) == [b"x", b"x"]
+    assert not client.contains("key")
 
 
 GETS = {
