@@ -214,6 +214,18 @@ TEST_F(OneNode, ARetryIsNotToldOfAPutThatAMergeMayHaveUndone) {
             Status::kTooOld);
 }
 
+TEST_F(OneNode, ARetriedRemoveIsNotToldThatItFoundWhatAnotherChainMayHaveRemoved) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  write({.id = 5, .retention = {.keep = true}});
+  next_copy_answers(Status::kOk);
+  const Version first_floor = first_version(1) + engine_.replica.ticks();
+  write({.kind = Kind::kRemove});
+  adopt(merging(3, {in_sync(0)}));
+  write({.kind = Kind::kRemove, .origin = Origin::kRestore, .id = 2, .version = first_version(2)});
+  adopt({4, {in_sync(0), in_sync(2, 4)}});
+  EXPECT_EQ(write({.kind = Kind::kRemove, .first_floor = first_floor})->status, Status::kTooOld);
+}
+
 TEST_F(OneNode, APromotedJoinerCannotRuleOutAnAttemptInTheLayerBelow) {
   adopt({2, {in_sync(1), joining(0, 2)}});
   adopt({3, {in_sync(0, 2), joining(2, 3)}, {{in_sync(1)}}});

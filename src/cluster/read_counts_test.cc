@@ -4,6 +4,8 @@
 #include <bit>
 
 #include "cluster/test_node.h"
+#include "replication/gone_values.h"
+#include "replication/rival_reads.h"
 #include "wire/recent_writes.h"
 
 namespace leasehold::cluster {
@@ -672,6 +674,80 @@ TEST_F(ReadCounts, ACountWaitsForTheMergeThatBringsItsValueAndItsTally) {
          .tally = {2, 2, 2}});
   EXPECT_EQ(tally(), (Tally{2, 2, 2}));
   EXPECT_EQ(sent_.tally, tally());
+}
+
+// The head takes a last read that reaches no other copy, and then heads a merge.
+class RivalReads : public ReadCounts {
+ protected:
+  static constexpr Version kLater = first_version(3) + 1;
+  static constexpr uint64_t kUnheard = AddedCount::kUnheard;
+
+  void consume_alone(uint32_t reads) {
+    store_as_head({.reads = reads});
+    for (uint64_t id = 1; id < reads; ++id) ASSERT_TRUE(has_counted(earlier_count(id, reads)));
+    begin(earlier_count(reads, reads));
+    adopt(merging(4, {in_sync(0)}));
+  }
+  Status layer_says(const wire::Consumption& consumption) {
+    Context here = context();
+    return take_consumptions(engine_.replica.lock(here, key_),
+                             {key_.partition(), term_, {consumption}});
+  }
+  void end_merge() { adopt({5, {in_sync(0), in_sync(2, 5)}}); }
+  bool wins(uint64_t id) { return has_counted(again(earlier_count(id, 1))); }
+};
+
+TEST_F(RivalReads, TheReaderOfTheLaterChainHasTheValue) {
+  consume_alone(1);
+  EXPECT_EQ(layer_says({kLater, {replication::id_of_consumption(kVersion), 9}}), Status::kOk);
+  end_merge();
+  EXPECT_EQ(complete(again(earlier_count(1, 1))), Status::kTooLate);
+  EXPECT_TRUE(wins(9));
+}
+
+TEST_F(RivalReads, AReaderThatBothChainsCountedKeepsItsRead) {
+  consume_alone(2);
+  layer_says({kLater, {replication::id_of_consumption(kVersion), 1, 9}});
+  end_merge();
+  EXPECT_TRUE(wins(1));
+  EXPECT_FALSE(wins(2));
+}
+
+TEST_F(RivalReads, AnotherValuesConsumptionOverrulesNothing) {
+  consume_alone(1);
+  layer_says({kLater, {replication::id_of_consumption(kVersion + 1), 9}});
+  end_merge();
+  EXPECT_TRUE(wins(1));
+}
+
+TEST_F(RivalReads, ThoseWhoWaitedShareWhatALaterTallyLeaves) {
+  consume_alone(4);
+  write({.origin = Origin::kRestore,
+         .retention = {.reads = 4},
+         .version = kVersion,
+         .tally = {.verified = 3,
+                   .known = 3,
+                   .latest = {{1 | kUnheard, kVersion + 1},
+                              {2 | kUnheard, kVersion + 2},
+                              {9 | kUnheard, kLater}}}});
+  end_merge();
+  EXPECT_TRUE(wins(1) && wins(2) && wins(9));
+  EXPECT_NE(wins(3), wins(4));
+}
+
+TEST_F(RivalReads, ALayerSendsItsConsumptionsBeforeAnyKey) {
+  store_as_head({.reads = 1});
+  ASSERT_TRUE(has_counted(earlier_count(1, 1)));
+  put_another_key({.keep = true});
+  adopt({.term = 4, .chain = {in_sync(2)}, .dormant = {{in_sync(0)}}, .fallback = {.merging = 4}});
+  run_for(1s);
+  ASSERT_EQ(sent_header_.type, wire::Type::kConsumptions);
+  {
+    Context here = context();
+    engine_.on_peer_reply(here, *sent_to_, {.id = sent_header_.id}, wire::encode(wire::Outcome{}));
+  }
+  run_for(1s);
+  EXPECT_EQ(sent_header_.type, wire::Type::kCopyValue);
 }
 
 TEST_F(ReadCounts, ACopyDropsWhatItsHeadHasLost) {

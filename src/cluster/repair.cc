@@ -4,6 +4,7 @@
 #include "replication/checks.h"
 #include "replication/comparisons.h"
 #include "replication/fills.h"
+#include "replication/rival_reads.h"
 
 namespace leasehold::cluster {
 namespace {
@@ -93,7 +94,7 @@ bool Repair::step(const Locked& at) {
   RepairJob& job = at.partition.repair;
   if (!at.partition.ready || at.shard.now() < job.paused_until) return false;
   if (role.checks()) return check(at);
-  if (!role.repairs) return false;
+  if (!role.repairs || !replication::send_consumptions(at)) return false;
   if (job.keys.empty() && job.wanted.empty()) {
     if (role.next_returned) return compare(at, role.next);
     if (job.cursor < kEndPosition) scan_page(at);

@@ -12,11 +12,6 @@ using store::Object;
 
 constexpr uint64_t kMarksInALog = 16;
 
-// It is logged just before the ids of that value's reads, so while the log has it, it has them.
-uint64_t id_of_consumption(Version value) {
-  return std::max<uint64_t>(hash_bytes(as_text(std::as_bytes(std::span(&value, 1)))), 1);
-}
-
 void turn_into_remove(Operation& count, std::vector<AddedCount> to_log) {
   count.kind = Kind::kRemove;
   count.consumes = true;
@@ -50,6 +45,10 @@ Verdict confirm_read(const Locked& at, Pending& pending, Object entry) {
 }
 
 }  // namespace
+
+uint64_t id_of_consumption(Version value) {
+  return std::max<uint64_t>(hash_bytes(as_text(std::as_bytes(std::span(&value, 1)))), 1);
+}
 
 // The id of a read that is the last is logged in one step with the remove.
 void consume(Operation& count, std::vector<AddedCount> counts) {
@@ -92,9 +91,10 @@ Verdict count_on_gone_value(const Locked& at, Pending& pending, Object entry) {
     return Status::kOk;
   }
   if (!op.counting.is_first) {
-    if (at.replica.logged(at, op.id) != 0) return confirm_read(at, pending, entry);
-    if (op.first_floor != 0 && op.first_floor < at.state().horizon &&
-        at.replica.logged(at, id_of_consumption(op.counting.of)) == 0) {
+    const Version read = at.replica.logged(at, op.id);
+    const Version consumption = at.replica.logged(at, id_of_consumption(op.counting.of));
+    if (read != 0 && read >= consumption) return confirm_read(at, pending, entry);
+    if (op.first_floor != 0 && op.first_floor < at.state().horizon && consumption == 0) {
       LH_PROBE("counts.beyond_the_log");
       op.version = wire::RecentWrites{at.role().since, reach_of_log(at)}.encode();
       return Status::kTooOld;

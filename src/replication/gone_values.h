@@ -2,13 +2,15 @@
 //
 // Invariant: the remove that consumes a value logs the ids of all its reads, on every copy, and so
 // does its eviction. A count that is sent again is told that it was too late only if the log would
-// have its id.
+// have its id. See rival_reads.h for logs that disagree.
 #pragma once
 
 #include "replication/replica.h"
 
 namespace leasehold::replication {
 
+// It is logged just before the ids of that value's reads, so while the log has it, it has them.
+uint64_t id_of_consumption(Version value);
 // Turns a count into the remove that consumes its value. `counts` are those of the tally.
 void consume(Operation& count, std::vector<AddedCount> counts);
 // These come before and after that remove, on each copy.

@@ -56,6 +56,13 @@ struct Comparison {
   Attempt attempt;
 };
 
+// See rival_reads.h.
+struct LogTransfer {
+  std::vector<wire::Consumption> left;
+  wire::Consumptions page;
+  Attempt attempt;
+};
+
 // It lasts for one term.
 struct RepairJob {
   Time put_by{0};  // As in an Attempt, for all the values of earlier terms.
@@ -63,6 +70,7 @@ struct RepairJob {
   std::vector<std::string> keys;    // Found by the cursor, or to be sent again.
   std::vector<std::string> wanted;  // The receiver has said that it lacks these.
   std::optional<Comparison> comparison;
+  std::optional<LogTransfer> log;
   std::vector<HeadRequest> checks;
   bool check_again = false;
   size_t outstanding = 0;

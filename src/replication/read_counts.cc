@@ -4,6 +4,7 @@
 #include "replication/claims.h"
 #include "replication/gone_values.h"
 #include "replication/owed_counts.h"
+#include "replication/rival_reads.h"
 #include "replication/tallies.h"
 
 namespace leasehold::replication {
@@ -207,6 +208,7 @@ bool adopt_tally(const Locked& at, Object object, const Tally& tally, Duration h
 Verdict merge_tally(const Locked& at, Pending& pending) {
   Operation& op = pending.op;
   const Object object = counted_version(at, at.shard.find(pending.key()), op.version);
+  if (!object) overrule_consumption(at, op);
   if (!object || op.kind != Kind::kPut) return Status::kOk;
   const Tally own = tally_of(at, object);
   Tally higher = std::pair(own.verified, own.spent) < std::pair(op.tally.verified, op.tally.spent)

@@ -46,8 +46,11 @@ Verdict repeat(const Locked& at, Pending& pending) {
     at.pin(pending, held);
     return std::nullopt;
   }
-  // It may never have left this copy, and have lost to a miss that another chain has recorded.
-  if (op.kind == Kind::kPut && is_from_before_a_merge(at, op.version)) {
+  // It may never have left this copy. Another chain may then have recorded a miss of a put's key,
+  // or have told another remove that it had found the value.
+  const Object merged = at.find(pending.key());
+  if (is_from_before_a_merge(at, op.version) &&
+      !(op.kind == Kind::kRemove && merged && merged.version() == op.version)) {
     LH_PROBE("chain.retry_outlived_by_a_merge");
     return Status::kTooOld;
   }
@@ -134,6 +137,7 @@ std::pair<Status, Version> recall(const Locked& at, const wire::Recall& write) {
     return {Status::kTooOld, recent_writes(at).encode()};
   if (!role.enough_copies || role.filled_others != role.others.size() || role.may_fall_back)
     return {Status::kBusy, 0};  // It will be able to tell.
+  if (version != 0 && is_from_before_a_merge(at, version)) return {Status::kTooOld, 0};
   if (version != 0) {
     LH_PROBE("chain.recalled_as_done");
     return {Status::kOk, version};

@@ -96,6 +96,16 @@ std::vector<Version> WriteLog::own_ids(PartitionId partition) const {
   return versions;
 }
 
+std::map<Version, std::vector<uint64_t>> WriteLog::by_version(PartitionId partition) const {
+  std::map<Version, std::vector<uint64_t>> found;
+  for (const Entry& entry : used()) {
+    const uint64_t tag = entry.tag.load(std::memory_order_relaxed);
+    if (tag != 0 && tag % kPartitions == partition)
+      found[entry.version].push_back(tag / kPartitions);
+  }
+  return found;
+}
+
 void WriteLog::link_entries(uint64_t after, uint64_t last) const {
   constexpr size_t kEntriesInAChain = 16;
   const size_t size = entries_.size();

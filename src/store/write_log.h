@@ -4,6 +4,8 @@
 // Invariant: every write to a partition with a version above its horizon is in the ring.
 #pragma once
 
+#include <map>
+
 #include "segment/memory.h"
 #include "store/table.h"
 
@@ -39,6 +41,9 @@ class WriteLog {
   Version find(PartitionId partition, uint64_t id) const;
   // The versions that were logged with themselves as the id, in rising order.
   std::vector<Version> own_ids(PartitionId partition) const;
+  // All of the partition's writes, each as the part of its id that is kept.
+  std::map<Version, std::vector<uint64_t>> by_version(PartitionId partition) const;
+  static uint64_t kept_of(uint64_t id) { return tag_of(0, id) / kPartitions; }
 
  private:
   // The partition takes the place of the identity's low bits.

@@ -72,6 +72,7 @@ enum class Type : uint8_t {
   kCheckValue = 30,
   kHint = 31,
   kCopyCount = 32,
+  kConsumptions = 33,
   kNotice = 34,
   kReadChunk = 35,
   kStreamClosed = 98,

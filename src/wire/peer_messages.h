@@ -135,6 +135,22 @@ struct Compare {
   LH_FIELDS(m.partition, m.term, m.from, m.to, m.fingerprints)
 };
 
+// What the last read of a value has logged. See replication/gone_values.h.
+struct Consumption {
+  Version version = 0;
+  std::vector<uint64_t> ids;
+  LH_FIELDS(m.version, m.ids)
+};
+
+// From a layer's holder to the head of its merge. See replication/rival_reads.h.
+struct Consumptions {
+  static constexpr Type kType = Type::kConsumptions;
+  PartitionId partition = 0;
+  Term term = 0;
+  std::vector<Consumption> each;
+  LH_FIELDS(m.partition, m.term, m.each)
+};
+
 struct Chunk {
   std::string_view bytes;
   LH_FIELDS(m.bytes)

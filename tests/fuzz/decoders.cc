@@ -51,11 +51,11 @@ void fuzz(std::string_view input) {
   round_trip_one<Challenge, Hello, Welcome, Outcome, Admin, Lookup, Grant, Release, Renew, Contains,
                  Watch, List, Listing, Put, Remove, CopyValue, Piece, CopyPieces, CopyRemove,
                  RecordMiss, OfferValue, CheckValue, Notice, Reserve, Cancel, Fetch, Hint, Count,
-                 CopyCount, Concede, Recall, PartitionMap, FindMirror, AwaitMirror, FillMirror,
-                 AskFeeder, EndFeed, Gather, Gathered, Take, Delivery, Hold, Handover, Finish,
-                 Confirm, Admit, Inspection, QueueNotice, Snapshot, Cut, SnapshotPage, LockPrefix,
-                 Footprint, PromiseRoom, EvictCopies, JobReport, Pong, Json, Feeder, Heard,
-                 Admitted, StandbyCensus, Matches, Chunk>(choice, input);
+                 CopyCount, Consumptions, Concede, Recall, PartitionMap, FindMirror, AwaitMirror,
+                 FillMirror, AskFeeder, EndFeed, Gather, Gathered, Take, Delivery, Hold, Handover,
+                 Finish, Confirm, Admit, Inspection, QueueNotice, Snapshot, Cut, SnapshotPage,
+                 LockPrefix, Footprint, PromiseRoom, EvictCopies, JobReport, Pong, Json, Feeder,
+                 Heard, Admitted, StandbyCensus, Matches, Chunk>(choice, input);
   LH_CHECK(frames_of(as_bytes(input), 1 + choice) == frames_of(as_bytes(input), input.size()));
 }
 
