@@ -87,10 +87,21 @@ In 3,000 seeds of `--readers`, 218,000 counts came too late. 1,013 gets had no a
 | A lone reader was too late, once its lease had expired and its key had been replaced | Open. The version is freed, and with it the record of who had it. To log every read under its version would double the log's writes, and a busy log turns over sooner than a lease ends |
 | A slow reader lost every value of a key to a quick one | Open. Fairness needs a reservation, which is the withholding that this design removed |
 
-## An open fault
+## Two chains that consume one value
 
 Seed 10649 of `--readers` gave a `reads=1` value to two gets, and both counts were acknowledged. The head was the only copy in sync, and was cut off as it took the first count. Its joiner had the value,
 became the head, and took the second. The old head then returned through a merge, found the first count in its own log, and confirmed it.
 
-A log cannot show that its unacknowledged write was overruled. The head could answer "cannot tell" when a merge has brought a newer tombstone. That would make a release give false, but a get would still return the value.
-To say "too late", a merge would have to carry the winners' ids with the tombstone. Neither was built.
+A log cannot show by itself that its unacknowledged write was overruled. But the later chain still had the value, so the earlier one had acknowledged nothing, and the later readers must win.
+
+| Option | Verdict |
+|---|---|
+| The head answers "cannot tell" after a merge | Not built. A release would give false, but a get would still return the value |
+| A merged tombstone carries the ids that were logged with it | Not built. It fails if the key has been put again, as keys with `reads` often are |
+| Each consumption is also logged under its key | Not built. It is one more log entry for every object |
+| The head adopts a layer's whole log | Not built. It would confirm an older layer's unacknowledged reads, where the head still has the value and a later tally |
+| **A layer first sends the consumptions in its log, and the head logs those that rival one of its own** | Taken. A read stands only if no consumption of its value has a later version |
+
+With `reads` over 1, the later chain may have counted a reader and kept the value. The head's tombstone still wins the merge, so it gives the reads that the layer's tally has left to its own waiting readers.
+A retried remove had the same fault by reading: two removes could both say that they had found one value. It now ends in doubt, unless its own tombstone has outlasted the merge.
+The tests are `RivalReads` and `ARetriedRemoveIsNotToldThatItFoundWhatAnotherChainMayHaveRemoved`.

@@ -5,6 +5,7 @@
 namespace leasehold::cluster {
 namespace {
 
+using enum wire::LockAnswer::Standing;
 using enum wire::LockPrefix::Use;
 
 constexpr size_t kMostPrefixLocks = 1024;
@@ -42,8 +43,12 @@ PrefixLocks::Answer PrefixLocks::apply(const wire::LockPrefix& request, Time now
   const Lock lock(mutex_);
   const auto own = find(request.prefix, request.id);
   const bool is_new = own == all_.end();
-  if (is_new && request.has_lapsed) return {.rival_lasts = wire::kLockNotRecalled};
-  if (!is_new && own->ended) return {wire::Status::kLeaseInvalid};
+  if (is_new && request.has_lapsed) return {{kNotRecalled}};
+  if (is_new && request.renews && !request.ends) {
+    const uint64_t last = last_load_over(request.prefix);
+    if (last != request.outlasts) return {{.standing = kMayBeLate, .last_load = last}};
+  }
+  if (!is_new && own->ended) return {{}, wire::Status::kLeaseInvalid};
   const auto is_rival = [&](const Held& each) {
     if (request.ends || each.ended || each.id == request.id) return false;
     if (request.use == kRemove) return each.use == kLoad && each.prefix.starts_with(request.prefix);
@@ -52,9 +57,9 @@ PrefixLocks::Answer PrefixLocks::apply(const wire::LockPrefix& request, Time now
   // A removal waits for nothing.
   for (const Held& each : all_) {
     if (request.use == kLoad && is_rival(each) && now < each.expiry)
-      return {.rival_lasts = each.expiry - now};
+      return {{kBlocked, each.expiry - now}};
   }
-  if (is_new && !make_room(asker, now)) return {wire::Status::kBusy};
+  if (is_new && !make_room(asker, now)) return {{}, wire::Status::kBusy};
   bool is_news = is_new || request.ends;
   // A load does not wait for the removal of a part of its prefix, but must not meet its writes.
   const auto is_overruled = [&](const Held& each) {
@@ -76,7 +81,15 @@ PrefixLocks::Answer PrefixLocks::apply(const wire::LockPrefix& request, Time now
   if (request.ends) held.end();
   if (request.ends && request.is_whole) note_whole(held, now);
   if (is_news) keep();
-  return {};
+  return {{request.use == kRemove && recalls_load_within(request.prefix) ? kFollowsALoad : kHeld}};
+}
+
+uint64_t PrefixLocks::last_load_over(std::string_view prefix) const {
+  uint64_t last = 0;
+  for (const Held& each : all_) {
+    if (each.use == kLoad && overlap(each.prefix, prefix)) last = each.id;
+  }
+  return last;
 }
 
 // Those that a save or a late write may ask about are remembered longest.
@@ -140,7 +153,6 @@ bool PrefixLocks::doubts(std::string_view key, uint64_t write) const {
 }
 
 bool PrefixLocks::recalls_load_within(std::string_view prefix) const {
-  const Lock lock(mutex_);
   return std::ranges::any_of(
       all_, [&](const Held& each) { return each.use == kLoad && each.prefix.starts_with(prefix); });
 }

@@ -9,11 +9,12 @@ namespace {
 
 class PrefixLocksTest : public testing::Test {
  protected:
+  using enum wire::LockAnswer::Standing;
   using enum wire::LockPrefix::Use;
 
   bool takes(const wire::LockPrefix& request) {
     const PrefixLocks::Answer answer = locks_.apply(request, now_);
-    return answer.status == wire::Status::kOk && answer.rival_lasts == 0s;
+    return answer.status == wire::Status::kOk && answer.standing <= kFollowsALoad;
   }
 
   PrefixLocks locks_;
@@ -104,6 +105,19 @@ TEST_F(PrefixLocksTest, AWriteWaitsForItsLockWhereAnotherLoadHasBeen) {
   EXPECT_FALSE(locks_.doubts("a/key", 5));
   EXPECT_TRUE(takes({"a/room/", kUnheard}));
   EXPECT_FALSE(locks_.doubts("a/key", kUnheard + 5));
+}
+
+TEST_F(PrefixLocksTest, ARenewalThatIsNewHereMustBeKnownToOutlastTheLastLoad) {
+  constexpr uint64_t kLate = wire::kLoadsBit + 7 * wire::kWritesOfALoad;
+  EXPECT_TRUE(takes({"a/", 1, kLoad, true, true}));
+  const PrefixLocks::Answer answer =
+      locks_.apply({.prefix = "a/", .id = kLate, .renews = true}, now_);
+  EXPECT_EQ(answer.standing, kMayBeLate);
+  EXPECT_TRUE(locks_.doubts("a/key", kLate + 5));
+  EXPECT_TRUE(takes({"a/", 2, kLoad, true, true}));
+  EXPECT_FALSE(takes({.prefix = "a/", .id = kLate, .renews = true, .outlasts = answer.last_load}));
+  EXPECT_TRUE(takes({.prefix = "a/", .id = kLate, .renews = true, .outlasts = 2}));
+  EXPECT_TRUE(takes({.prefix = "b/", .id = 3, .renews = true}));
 }
 
 TEST_F(PrefixLocksTest, OneJobsLocksNeitherShutOutNorDisplaceOthers) {

@@ -253,13 +253,12 @@ void SnapshotHandler::on(Context& /*context*/, uint32_t id, const wire::LockPref
                                      [&](uint64_t nonce) { return !jobs->with_nonce(nonce); });
   if (request.ends && engine_.prefix_locks.is_held(request.prefix, request.id))
     engine_.load_rooms.end(request.id);
-  const auto [status, rival_lasts] = engine_.prefix_locks.apply(
+  const PrefixLocks::Answer answer = engine_.prefix_locks.apply(
       request, engine_.replica.clock().now(), job_charged_for(engine_, request.prefix));
-  if (status != Status::kOk)
-    return replies_.send(id, status, 0, "the prefix's lock has ended, or the node has too many");
-  const bool follows_a_load = request.use == LockUse::kRemove && rival_lasts == 0s &&
-                              engine_.prefix_locks.recalls_load_within(request.prefix);
-  replies_.reply_to<wire::LockPrefix>(id, follows_a_load ? wire::kLockFollowsALoad : rival_lasts);
+  if (answer.status != Status::kOk)
+    return replies_.send(id, answer.status, 0,
+                         "the prefix's lock has ended, or the node has too many");
+  replies_.reply_to<wire::LockPrefix>(id, answer);
 }
 
 void SnapshotHandler::on(Context& context, uint32_t id, const wire::FindMarkers& request) {

@@ -8,16 +8,28 @@ namespace leasehold::wire {
 // An empty, kept key that ends so says that the prefix before it is only partly loaded.
 inline constexpr std::string_view kLoadMark = "~loading";
 inline constexpr Duration kPrefixLockTtl = std::chrono::seconds(5);
-inline constexpr Duration kLockNotRecalled{-1};   // A node's answer to one that `has_lapsed`.
-inline constexpr Duration kLockFollowsALoad{-2};  // To a removal, in place of 0.
 inline constexpr const char* kLoadOvertaken =
     "this load was held up, and has lost its lock, or its prefix was removed during the load";
 
-// Takes, renews or ends a lock. The reply is what is left of a lock that is in the
-// way, or 0 if there is none. kLeaseInvalid means that the lock has ended, or passed to another.
+struct LockAnswer {
+  enum class Standing : uint8_t {
+    kHeld,
+    kFollowsALoad,  // A removal holds it, and a load may have stored keys until now.
+    kBlocked,       // Another lock is in the way for `rival_lasts`.
+    kNotRecalled,   // It `has_lapsed`, and the node may have forgotten a later one too.
+    kMayBeLate,     // It is a renewal that is new here, and may have been sent before `last_load`.
+  };
+
+  Standing standing = Standing::kHeld;
+  Duration rival_lasts{0};
+  uint64_t last_load = 0;
+  LH_FIELDS(m.standing, m.rival_lasts, m.last_load)
+};
+
+// Takes, renews or ends a lock. kLeaseInvalid means that it has ended, or passed to another.
 struct LockPrefix {
   static constexpr Type kType{58};
-  using Reply = Duration;
+  using Reply = LockAnswer;
   enum class Use : uint8_t { kLoad, kRemove };
 
   std::string_view prefix;
@@ -26,8 +38,10 @@ struct LockPrefix {
   bool ends = false;
   bool is_whole = false;    // It ends, and has done all of its work.
   uint64_t era = 0;         // At the end of a whole load. It changes whenever the nodes lose data.
-  bool has_lapsed = false;  // A node that does not recall it may have forgotten a later one too.
-  LH_FIELDS(m.prefix, m.id, m.use, m.ends, m.is_whole, m.era, m.has_lapsed)
+  bool has_lapsed = false;  // Half of the nodes have not renewed it within its time.
+  bool renews = false;      // A load has taken it before.
+  uint64_t outlasts = 0;    // The `last_load` that this node gave before half of them renewed it.
+  LH_FIELDS(m.prefix, m.id, m.use, m.ends, m.is_whole, m.era, m.has_lapsed, m.renews, m.outlasts)
 };
 
 // What a node remembers of a lock, in its segment.

@@ -6,6 +6,8 @@
 namespace leasehold::client {
 namespace {
 
+using enum wire::LockAnswer::Standing;
+
 constexpr Duration kTimeToTellOfALock = 250ms;
 
 }  // namespace
@@ -41,14 +43,24 @@ bool PrefixLock::has_lapsed() const {
   return confirmed != Time(0) && boot_time() - confirmed >= wire::kPrefixLockTtl;
 }
 
+// Had the node's last load overtaken this one, half of the nodes would not have renewed it since.
+wire::LockPrefix PrefixLock::request_for(const Endpoint& node, bool ends) const {
+  const Time confirmed = confirmed_at_;
+  wire::LockPrefix request{request_.prefix, request_.id, request_.use, ends,
+                           is_whole_,       era_,        has_lapsed(), confirmed != Time(0)};
+  const Lock lock(mutex_);
+  const auto last = last_loads_.find(&node);
+  if (last != last_loads_.end() && last->second.heard_at < confirmed && !lost_)
+    request.outlasts = last->second.id;
+  return request;
+}
+
 Result<Duration> PrefixLock::tell(Call& call, std::span<Endpoint* const> nodes, bool ends,
                                   Duration silence_timeout) {
   const Time asked = boot_time();
-  const wire::LockPrefix request{request_.prefix, request_.id, request_.use, ends,
-                                 is_whole_,       era_,        has_lapsed()};
   Questions<wire::LockPrefix> questions(call);
   for (Endpoint* node : nodes) {
-    questions.add(*node, request, silence_timeout);
+    questions.add(*node, request_for(*node, ends), silence_timeout);
     const Lock lock(mutex_);
     if (std::ranges::count(told_, node) == 0) told_.push_back(node);
   }
@@ -57,16 +69,17 @@ Result<Duration> PrefixLock::tell(Call& call, std::span<Endpoint* const> nodes, 
   size_t recalled = 0;
   size_t forgotten = 0;
   auto node = nodes.begin();
-  for (const Result<Duration>& answer : questions.ask()) {
+  for (const Result<wire::LockAnswer>& answer : questions.ask()) {
     const Endpoint* from = *node++;
     if (answer.ok()) {
-      const Duration left = *answer;
-      longest = std::max(longest, left);
-      forgotten += left == wire::kLockNotRecalled ? 1 : 0;
-      if (left != 0s && left != wire::kLockFollowsALoad) continue;
-      ++recalled;
+      longest = std::max(longest, answer->rival_lasts);
+      forgotten += answer->standing == kNotRecalled ? 1 : 0;
       const Lock lock(mutex_);
-      if (known_to_.insert(from).second && left == wire::kLockFollowsALoad) ++loads_met_;
+      if (answer->standing == kMayBeLate && last_loads_[from].id != answer->last_load)
+        last_loads_[from] = {answer->last_load, boot_time()};
+      if (answer->standing != kHeld && answer->standing != kFollowsALoad) continue;
+      ++recalled;
+      if (known_to_.insert(from).second && answer->standing == kFollowsALoad) ++loads_met_;
     } else {
       failure = answer.error();
       if (failure->code == Errc::kLeaseInvalid) lost_ = true;

@@ -2,6 +2,7 @@
 // whole, and no two loads mix. It lasts while it is renewed, and until this object ends.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "client/writes/write.h"
@@ -49,6 +50,12 @@ class PrefixLock {
   std::vector<Result<bool>> remove(Keys keys);
 
  private:
+  struct LastLoad {
+    uint64_t id = 0;
+    Time heard_at{0};
+  };
+
+  wire::LockPrefix request_for(const Endpoint& node, bool ends) const;
   Writer writer();
   std::vector<Endpoint*> nodes() const;
   bool has_lapsed() const;
@@ -69,6 +76,7 @@ class PrefixLock {
   std::atomic<bool> lost_{false};
   mutable Mutex mutex_;
   std::set<const Endpoint*> known_to_ ABSL_GUARDED_BY(mutex_);
+  std::map<const Endpoint*, LastLoad> last_loads_ ABSL_GUARDED_BY(mutex_);
   uint64_t membership_ ABSL_GUARDED_BY(mutex_) = 0;  // When it changes, some may have forgotten.
   std::vector<Endpoint*> told_;                      // Guarded by the mutex until the end.
 };
