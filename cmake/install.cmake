@@ -6,7 +6,8 @@ include(GNUInstallDirs)
 set(exports ${PROJECT_BINARY_DIR}/exports.map)
 file(CONFIGURE OUTPUT ${exports} CONTENT [[{
   global: extern "C++" { leasehold::Client::*; leasehold::Lease::*; leasehold::View::*;
-                         leasehold::Queue::*; leasehold::Batch::*; leasehold::weights::Baseline::*;
+                         leasehold::Queue::*; leasehold::Batch::*; leasehold::Share::*;
+                         leasehold::TakenItem::*; leasehold::weights::Baseline::*;
                          leasehold::weights::Draft::*; leasehold::weights::Writer::*;
                          leasehold::weights::Snapshot::*; leasehold::weights::publish*;
                          leasehold::weights::remove*; leasehold::weights::this_host*; };

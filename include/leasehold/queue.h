@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "leasehold/lease.h"
 #include "leasehold/queue_stats.h"
 #include "leasehold/result.h"
 
@@ -19,7 +20,11 @@ class PerProcess;
 class Core;
 class Claims;
 class Taking;
+struct ShareState;
 }  // namespace client
+
+class Client;
+class Share;
 
 // These are the handle's, and are stored nowhere. Give all of a queue's users the same.
 struct QueueOptions {
@@ -50,7 +55,7 @@ struct QueuePutOptions {
 
 struct TakenItem {
   std::string key;
-  std::byte* data = nullptr;
+  std::byte* data = nullptr;  // Null until it is fetched.
   uint64_t size = 0;
   std::optional<uint64_t> step;
   uint8_t format = 0;
@@ -63,29 +68,43 @@ struct TakenItem {
   // An item that is made of parts has no data of its own. They are in the order of their names.
   std::string name;
   std::vector<TakenItem> parts;
+  // Set if `data` is a node's memory, which is read-only. Copy it to use that after the batch.
+  std::optional<View> view;
 
-  Bytes value() const { return {data, size}; }
+  Bytes value() const { return {data, data == nullptr ? 0 : size}; }
+  uint64_t whole_size() const;  // With that of its parts.
 };
+
+// Sets each item's `data` to `size` bytes of the caller's. It is given parts in place of their
+// item, and they have its `number`.
+using ItemBuffers = std::function<void(std::span<TakenItem>)>;
 
 struct TakeOptions {
   Duration wait{0};        // For `at_least` items. The batch then has however many have come.
   size_t at_least = 1;     // At most the count that is asked for.
   uint64_t min_step = 0;   // Items below it that the take meets are dropped.
   bool set_aside = false;  // Takes only the items that have been set aside.
-  // Sets each item's `data` to `size` bytes of the caller's. Without it, the batch owns the bytes.
-  // It is given parts in place of their item, and they have its `number`.
-  std::function<void(std::span<TakenItem>)> buffers;
+  ItemBuffers buffers;     // Without it, the batch owns the bytes.
   // For ranks that take together: each gets `at_least` items, or none gets any. It is called once,
   // with whether this rank has that many, and must say whether all have.
   std::function<bool(bool)> group;
   // For a tool that does not know the job's `max_deliveries`. An item that has been delivered keeps
   // that of its last taker.
   bool keeps_max_deliveries = false;
+  bool fetch = true;  // If not, the items have no bytes. A Share fetches them.
+  bool view = false;  // Maps the items that have a copy on this host, and copies only the rest.
 };
+
+struct FetchOptions {
+  bool view = false;  // These are as for a take.
+  ItemBuffers buffers;
+};
+
+using ItemMemory = std::vector<std::unique_ptr<std::byte[]>>;  // NOLINT(modernize-avoid-c-arrays)
 
 // Items, verified, under leases that renew themselves. It hands back what is not done when it
 // leaves scope. It may be used from any thread, and may outlive its Queue. In a forked child it
-// holds nothing.
+// holds nothing, but gives shares.
 class Batch {
  public:
   Batch(Batch&&) noexcept = default;
@@ -97,8 +116,14 @@ class Batch {
 
   // Frees items. For each item, at most one call by any taker gives true. False means that it was
   // done already, or has been dropped or has expired. After an error, it may be done or not.
+  // An item whose view fails its check is not freed.
   std::vector<Result<bool>> done();
   std::vector<Result<bool>> done(std::span<const size_t> indices);
+  // Some of its items, for use elsewhere. The batch still renews them, and hands them back.
+  Result<Share> share(std::span<const size_t> indices) const;
+  // A share of all. The batch no longer hands them back, and its client renews each until a share
+  // has finished it or handed it back.
+  Result<Share> detach();
   // Lets other takers have at once what is not done. Repeating it is harmless. It counts towards
   // `max_deliveries`, unless the take ended short of `at_least`, done() has not been called, and no
   // exception is in flight.
@@ -109,13 +134,15 @@ class Batch {
 
  private:
   friend class client::Taking;
+  friend class Queue;
   Batch() = default;
   void let_go(void (*mark)(client::Claims&));
 
+  std::shared_ptr<client::PerProcess> cores_;
   std::shared_ptr<client::Core> core_;
   std::shared_ptr<client::Claims> claims_;  // By the items' numbers.
   std::vector<TakenItem> items_;
-  std::vector<std::unique_ptr<std::byte[]>> memory_;  // NOLINT(modernize-avoid-c-arrays)
+  ItemMemory memory_;
 };
 
 // It is safe across threads and fork(). A queue needs no creating: it is the items with its name.
@@ -135,18 +162,54 @@ class Queue {
   // Up to `count` items, roughly the oldest. It is empty if no node that is up had one ready.
   Result<Batch> take(size_t count, const TakeOptions& options = {}) const;
 
+  // The share that gave that text(), in any process.
+  Result<Share> share(std::string_view text) const;
+
   Result<QueueStats> stats() const;
   // Removes every item, taken or not.
   Result<> clear() const;
 
  private:
+  friend class Batch;
   friend class Client;
+  friend class Share;
   Queue(std::shared_ptr<client::PerProcess> cores, std::string_view name, QueueOptions options)
       : cores_(std::move(cores)), name_(name), options_(options) {}
+  Client client() const;
 
   std::shared_ptr<client::PerProcess> cores_;
   std::string name_;
   QueueOptions options_;
+};
+
+// The verified bytes of a share's items.
+struct Fetched {
+  std::vector<TakenItem> items;
+  ItemMemory memory;
+};
+
+// Some items of a batch, which any thread or process may fetch and finish while their taker renews
+// them. It holds nothing itself. Once an item's lease has ended, calls fail with kLeaseInvalid.
+class Share {
+ public:
+  std::span<const TakenItem> items() const;  // They have no bytes.
+  std::string text() const;                  // For Queue::share().
+  Result<Share> share(std::span<const size_t> indices) const;
+
+  Result<Fetched> fetch(const FetchOptions& options = {}) const;
+  // As a batch's, but it frees an item only under its lease.
+  std::vector<Result<bool>> done() const;
+  std::vector<Result<bool>> done(std::span<const size_t> indices) const;
+  Result<> hand_back() const;  // What is not done. It counts towards `max_deliveries`.
+
+ private:
+  friend class Batch;
+  friend class Queue;
+  Share(Queue queue, std::shared_ptr<const client::ShareState> state)
+      : queue_(std::move(queue)), state_(std::move(state)) {}
+
+  Queue queue_;
+  std::shared_ptr<const client::ShareState> state_;
 };
 
 }  // namespace leasehold

@@ -6,10 +6,11 @@ See also `leasehold.tensors`, `leasehold.weights`, `leasehold.aio` and `leasehol
 import json as _json  # noqa: F401  The binding uses it, and must import nothing during a call.
 
 from leasehold import _exit, _imports  # noqa: F401
+from leasehold._batch import Batch, Share
 from leasehold._errors import Error, Full, InvalidArgument, LeaseInvalid, Unauthorized, Unavailable
 from leasehold._listing import ObjectInfo, Page, PartialListing
 from leasehold._native import Client, Lease, View, __version__
-from leasehold._queue import Batch, Queue
+from leasehold._queue import Queue
 
 __all__ = [
     "Batch",
@@ -23,6 +24,7 @@ __all__ = [
     "Page",
     "PartialListing",
     "Queue",
+    "Share",
     "Unauthorized",
     "Unavailable",
     "View",
@@ -30,7 +32,7 @@ __all__ = [
 ]
 
 # Tracebacks and pickles then use the public names.
-_CLASSES = (Client, Lease, View, ObjectInfo, Page, PartialListing, Queue, Batch, Error)
+_CLASSES = (Client, Lease, View, ObjectInfo, Page, PartialListing, Queue, Batch, Share, Error)
 for _class in (*_CLASSES, *Error.__subclasses__()):
     _class.__module__ = __name__
 

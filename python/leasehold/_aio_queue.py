@@ -6,7 +6,7 @@ import sys
 from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any
 
-from leasehold import _pending, _queue
+from leasehold import _batch, _pending, _queue
 from leasehold._queue import Name
 from leasehold._ranks import Rank
 
@@ -14,7 +14,7 @@ if TYPE_CHECKING:
     from leasehold.aio import AsyncClient
 
 
-async def _as_the_others(rank: Rank, taking: "asyncio.Future[_queue.Taken]") -> _queue.Taken:
+async def _as_the_others(rank: Rank, taking: "asyncio.Future[_batch.Taken]") -> _batch.Taken:
     """A rank that has voted yes gets its batch if the others do. Its cancellation comes after."""
     cancelled: asyncio.CancelledError | None = None
     withdrawn = False
@@ -28,7 +28,7 @@ async def _as_the_others(rank: Rank, taking: "asyncio.Future[_queue.Taken]") -> 
         if withdrawn and rank.begun:
             taking.cancel()
     if cancelled is not None:
-        if taking.cancelled() or taking.exception() or not taking.result()[1]:
+        if taking.cancelled() or taking.exception() or not taking.result()[0]:
             raise cancelled
         asyncio.get_running_loop().call_soon(_cancel_again, asyncio.current_task())
     return taking.result()
@@ -44,20 +44,48 @@ def _cancel_again(task: "asyncio.Task[Any] | None") -> None:
     task.cancel()
 
 
-class AsyncBatch(_queue.BatchItems):
-    """`Batch`, with coroutines, for `async with`."""
+class _AsyncItems(_batch.Items):
+    _client: "AsyncClient"
 
-    def __init__(self, client: "AsyncClient", taken: _queue.Taken) -> None:
-        super().__init__(taken)
-        self._client = client
+    async def fetch(self) -> list[Any]:
+        """Gives `values`, which would block the loop if they had yet to be fetched."""
+        if self._buffers is None:
+            share = self._select(slice(None))[1]
+            self._buffers = await self._client._queue_fetch(share, self._view, _batch.allocate)
+        return self.values
 
     async def done(
         self, indices: Iterable[int] | None = None, *, return_exceptions: bool = False
     ) -> list[Any]:
-        chosen = self._chosen(indices)
+        chosen = self._to_finish(indices)
         if self._client.client._is_closed():  # Its thread has gone with it.
             return await self._client._in_thread(self._leases.done, chosen, return_exceptions)
         return await self._client._queue_done(self._leases, chosen, return_exceptions)
+
+    def __getitem__(self, indices: _batch.Indices) -> "AsyncShare":
+        return AsyncShare(self._client, *self._select(indices), self._view, self)
+
+
+class AsyncShare(_AsyncItems, _batch.ShareItems):
+    """`Share`, with coroutines. It is pickled as a `Share`, which `AsyncQueue.share` takes back."""
+
+    def __init__(self, client: "AsyncClient", *share: Any) -> None:
+        super().__init__(*share)
+        self._client = client
+
+    async def hand_back(self) -> None:
+        await self._client._in_thread(self._leases.hand_back)
+
+
+class AsyncBatch(_AsyncItems, _batch.BatchItems):
+    """`Batch`, with coroutines, for `async with`."""
+
+    def __init__(self, client: "AsyncClient", *batch: Any) -> None:
+        super().__init__(*batch)
+        self._client = client
+
+    def detach(self) -> AsyncShare:
+        return AsyncShare(self._client, *self._detach())
 
     async def hand_back(self, *, failed: bool | None = None) -> None:
         failed = self._has_failed(failed)
@@ -83,6 +111,7 @@ class AsyncQueue:
     def __init__(self, client: "AsyncClient", queue: _queue.Queue) -> None:
         self.client = client
         self.name = queue.name
+        self._queue = queue
         self._described = queue._described
 
     async def put(
@@ -134,13 +163,15 @@ class AsyncQueue:
         min_step: int = 0,
         set_aside: bool = False,
         group: Any = None,
+        fetch: bool = True,
+        view: bool = False,
     ) -> AsyncBatch:
         if group is not None:  # The ranks wait for each other, which would hold up all other calls.
-            arguments = count, wait, at_least, min_step, set_aside, _queue.allocate
+            arguments = count, wait, at_least, min_step, set_aside, fetch, view, _batch.allocate
             take = functools.partial(self.client.client._queue_take, self._described, *arguments)
             rank = Rank(group)
             taking = asyncio.ensure_future(self.client._in_thread(rank.take, take))
-            return AsyncBatch(self.client, await _as_the_others(rank, taking))
+            return AsyncBatch(self.client, self._queue, *await _as_the_others(rank, taking), view)
         taken = await self.client._queue_take(
             self._described,
             count,
@@ -148,10 +179,17 @@ class AsyncQueue:
             at_least=at_least,
             min_step=min_step,
             set_aside=set_aside,
-            allocate=_queue.allocate,
+            fetch=fetch,
+            view=view,
+            allocate=_batch.allocate,
             group=None,
         )
-        return AsyncBatch(self.client, taken)
+        return AsyncBatch(self.client, self._queue, *taken, view)
+
+    def share(self, share: _batch.ShareItems) -> AsyncShare:
+        """The same share of this queue, with coroutines, as after it has been unpickled."""
+        leases = self.client.client._queue_share(self._described, share._leases.text())
+        return AsyncShare(self.client, self._queue, leases, share._buffers, share._view, share)
 
     async def stats(self) -> dict[str, Any]:
         return await self.client._queue_stats(self._described)

@@ -13,10 +13,10 @@ from collections.abc import Callable, Coroutine
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from leasehold import _late_gets, _pending, _torch_state, _wait_for, _workers
-from leasehold._aio_queue import AsyncBatch, AsyncQueue
+from leasehold._aio_queue import AsyncBatch, AsyncQueue, AsyncShare
 from leasehold._native import Client, _CallScope
 
-__all__ = ["AsyncBatch", "AsyncClient", "AsyncQueue", "call", "consume"]
+__all__ = ["AsyncBatch", "AsyncClient", "AsyncQueue", "AsyncShare", "call", "consume"]
 
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
@@ -184,6 +184,7 @@ class AsyncClient:
 
     _queue_put = _awaitable(Client._queue_put)
     _queue_take = _awaitable(Client._queue_take)
+    _queue_fetch = _awaitable(Client._queue_fetch)
     _queue_done = _awaitable(Client._queue_done)
     _queue_hand_back = _awaitable(Client._queue_hand_back)
     _queue_stats = _awaitable(Client._queue_stats)

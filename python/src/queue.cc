@@ -1,12 +1,11 @@
 // The calls under leasehold.Queue and leasehold.Batch, which are in leasehold/_queue.py.
 #include <nanobind/stl/optional.h>
-#include <nanobind/stl/vector.h>
 
 #include <algorithm>
 #include <deque>
-#include <map>
 
 #include "arguments.h"
+#include "batch.h"
 #include "errors.h"
 #include "operation.h"
 
@@ -30,25 +29,6 @@ class QueueName {
  private:
   Key name_;
   QueueOptions options_;
-};
-
-// A take that is cancelled or interrupted drops this before its caller has seen it.
-struct PyBatch {
-  explicit PyBatch(Batch taken) : batch(std::move(taken)) {}
-  PyBatch(PyBatch&&) = default;
-  PyBatch& operator=(PyBatch&&) = delete;
-  ~PyBatch() {
-    const bool is_cut_off = scope && nb::inst_ptr<CallScope>(scope)->is_cancelled();
-    // It cannot tell whether an exception has dropped it.
-    read || (seen && !is_cut_off) ? hand_back(read) : batch.hand_back_unread();
-  }
-
-  void hand_back(bool failed) { failed ? batch.hand_back_failed() : batch.hand_back(); }
-
-  Batch batch;
-  nb::object scope;  // Of the aio.call whose function took it.
-  bool seen = false;
-  bool read = false;  // Its caller has asked for the values.
 };
 
 class QueuePut {
@@ -109,25 +89,24 @@ class QueuePut {
 
 class QueueTake {
  public:
-  // An item of any format but 0 is read into what allocate(size) gives.
   QueueTake(nb::handle queue, int64_t count, double wait, int64_t at_least, int64_t min_step,
-            bool set_aside, nb::handle allocate, nb::handle group)
+            bool set_aside, bool fetch, bool view, nb::handle allocate, nb::handle group)
       : queue_(queue),
         count_(to_unsigned(count, "count")),
-        options_{to_duration(wait, "wait"), to_unsigned(at_least, "at_least"),
-                 to_unsigned(min_step, "min_step"), set_aside},
-        allocate_(nb::borrow(allocate)),
+        options_{.wait = to_duration(wait, "wait"),
+                 .at_least = to_unsigned(at_least, "at_least"),
+                 .min_step = to_unsigned(min_step, "min_step"),
+                 .set_aside = set_aside,
+                 .fetch = fetch,
+                 .view = view},
+        buffers_(allocate),
         group_(nb::borrow(group)) {}
 
   void run(const Client& client, WithGil with_gil) {
     TakeOptions options = options_;
-    options.buffers = [&](std::span<TakenItem> items) {
-      with_gil([&] {
-        for (TakenItem& item : items) {
-          values_.resize(std::max(values_.size(), item.number + 1));
-          if (!give_buffer(item)) break;
-        }
-      });
+    // After the vote, the take goes on without an item that it has no memory for.
+    options.buffers = [&](std::span<TakenItem> pieces) {
+      with_gil([&] { buffers_.give(pieces, !has_passed_vote_); });
     };
     if (!group_.is_none()) {
       options.group = [&](bool has_share) {
@@ -141,82 +120,22 @@ class QueueTake {
     batch.ok() ? void(batch_.emplace(*std::move(batch))) : void(failure_ = batch.error());
   }
 
-  // The batch, and a (value, format, step, redelivered, name) for each item.
+  // The batch, and its items' buffers if they were fetched.
   nb::object finish() {
     if (!batch_) raise(failure_);
-    nb::list items;
-    for (const TakenItem& item : batch_->batch.items()) {
-      const nb::object name = item.parts.empty() ? nb::none() : key_text(item.name);
-      items.append(nb::make_tuple(value_of(item), item.format, item.step, item.redelivered, name));
-    }
-    return nb::make_tuple(nb::cast(*std::move(batch_)), items);
+    const nb::object buffers = options_.fetch ? buffers_.of(batch_->items()) : nb::none();
+    return nb::make_tuple(nb::cast(*std::move(batch_)), buffers);
   }
 
  private:
-  // That of an item of parts is a dict of (value, format) pairs.
-  nb::object value_of(const TakenItem& item) {
-    if (item.parts.empty()) return values_[item.number].object;
-    nb::dict parts;
-    for (const TakenItem& part : item.parts)
-      parts[key_text(part.name)] =
-          nb::make_tuple(parts_[{item.number, part.name}].object, part.format);
-    return parts;
-  }
-
-  // After the vote, the take goes on without an item that it has no memory for.
-  bool give_buffer(TakenItem& item) {
-    try {
-      Destination& to = item.name.empty() ? values_[item.number] : parts_[{item.number, item.name}];
-      item.data = to.allocate(item.size, item.format == 0 ? nb::none() : allocate_);
-      return true;
-    } catch (const nb::python_error& error) {
-      item.too_large = error.matches(PyExc_MemoryError);
-      if (has_passed_vote_ && error.matches(PyExc_Exception)) return false;
-      throw;
-    }
-  }
-
   QueueName queue_;
   size_t count_;
   TakeOptions options_;
-  nb::object allocate_;
+  ItemDestinations buffers_;
   nb::object group_;
-  std::vector<Destination> values_;
-  std::map<std::pair<size_t, std::string>, Destination> parts_;
   std::optional<PyBatch> batch_;
   Error failure_{};
   bool has_passed_vote_ = false;
-};
-
-class QueueDone {
- public:
-  QueueDone(nb::handle batch, std::vector<size_t> indices, bool return_exceptions)
-      : owner_(nb::borrow(batch)),
-        batch_(nb::cast<PyBatch&>(batch).batch),
-        indices_(std::move(indices)),
-        return_exceptions_(return_exceptions) {}
-  void run(const Client& /*client*/, WithGil /*with_gil*/) { results_ = batch_.done(indices_); }
-  nb::object finish() { return unwrap_batch(std::move(results_), return_exceptions_, kCast); }
-
- private:
-  nb::object owner_;
-  Batch& batch_;
-  std::vector<size_t> indices_;
-  bool return_exceptions_;
-  std::vector<Result<bool>> results_;
-};
-
-class QueueHandBack {
- public:
-  QueueHandBack(nb::handle batch, bool failed)
-      : owner_(nb::borrow(batch)), batch_(nb::cast<PyBatch&>(batch)), failed_(failed) {}
-  void run(const Client& /*client*/, WithGil /*with_gil*/) { batch_.hand_back(failed_); }
-  static nb::object finish() { return nb::none(); }
-
- private:
-  nb::object owner_;
-  PyBatch& batch_;
-  bool failed_;
 };
 
 nb::object to_python(std::monostate /*cleared*/) { return nb::none(); }
@@ -252,48 +171,27 @@ nb::object queue(nb::handle self, nb::handle name, std::optional<Strict<int64_t>
   return call_back(nb::module_::import_("leasehold._queue").attr("Queue"), self, described);
 }
 
+PyShare open_share(const PyClient& self, nb::handle queue, const nb::bytes& text) {
+  const Queue opened = unwrap(QueueName(queue).open(self.open()));
+  return PyShare(unwrap(opened.share({text.c_str(), text.size()})));
+}
+
 }  // namespace
 
 void bind_queue(nb::module_& module, ClientClass& client) {
   using nb::handle;
   using std::optional;
-  nb::class_<PyBatch>(module, "_Batch")
-      .def("mark_seen",
-           [](PyBatch& self) {
-             self.seen = true;
-             if (current_scope() != nullptr) self.scope = nb::find(*current_scope());
-           })
-      .def("mark_read", [](PyBatch& self) { self.read = true; })
-      .def("holds_any", [](PyBatch& self) { return self.batch.holds_any(); })
-      .def("key",
-           [](PyBatch& self, size_t i) {
-             return i < self.batch.items().size() ? key_text(self.batch.items()[i].key)
-                                                  : nb::none();
-           })
-      .def("done",
-           [](PyBatch& self, const std::vector<size_t>& indices, bool return_exceptions) {
-             begin_call();
-             return unwrap_batch(Unlocked::run([&] { return self.batch.done(indices); }),
-                                 return_exceptions, kCast);
-           })
-      .def("hand_back", [](PyBatch& self, bool failed) {
-        Unlocked::run([&] {
-          self.hand_back(failed);
-          return true;
-        });
-      });
+  bind_batches(module, client);
+  client.def("_queue_share", open_share);
   client.def("queue", queue, "name"_a.none(), nb::kw_only(), "limit"_a = nb::none(),
              "max_deliveries"_a = QueueOptions().max_deliveries,
              "A handle to the work queue of that name. It sends nothing.");
   define<QueuePut, handle, handle, handle, optional<int64_t>, double, optional<double>, bool>(
       client, "_queue_put", "queue"_a, "items"_a, "parts"_a.none(), "step"_a.none(), "wait"_a,
       "ttl"_a.none(), "return_exceptions"_a);
-  define<QueueTake, handle, int64_t, double, int64_t, int64_t, bool, handle, handle>(
+  define<QueueTake, handle, int64_t, double, int64_t, int64_t, bool, bool, bool, handle, handle>(
       client, "_queue_take", "queue"_a, "count"_a, "wait"_a, "at_least"_a, "min_step"_a,
-      "set_aside"_a, "allocate"_a, "group"_a.none());
-  define<QueueDone, handle, std::vector<size_t>, bool>(client, "_queue_done", "batch"_a,
-                                                       "indices"_a, "return_exceptions"_a);
-  define<QueueHandBack, handle, bool>(client, "_queue_hand_back", "batch"_a, "failed"_a);
+      "set_aside"_a, "fetch"_a, "view"_a, "allocate"_a, "group"_a.none());
   define<OnQueue<&Queue::stats>, handle>(client, "_queue_stats", "queue"_a);
   define<OnQueue<&Queue::clear>, handle>(client, "_queue_clear", "queue"_a);
 }

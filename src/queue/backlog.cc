@@ -265,6 +265,7 @@ void Backlog::hold(const wire::Held& held, Time now) {
   Item* item = find(held.item);
   if (item == nullptr || held.claim == 0 || (!item->led() && held.time > 0s)) return;
   item->seen |= held.why == Return::kDeclined;
+  if (held.shared && item->standing_of(held.claim) == wire::Standing::kEnded) return;
   if (item->claim.id != held.claim) {
     if (item->claimed() && !(item->closed() && held.deliveries > item->deliveries)) return;
     take_up(held.item, *item, held);

@@ -79,6 +79,11 @@ struct Item {
   bool claimed() const {
     return claim.lease == Claim::Lease::kUnsent || claim.lease == Claim::Lease::kLive;
   }
+  wire::Standing standing_of(uint64_t its_claim) const {
+    if (!led()) return wire::Standing::kUnsure;
+    if (claim.id == its_claim && claimed()) return wire::Standing::kLive;
+    return closed() ? wire::Standing::kUnsure : wire::Standing::kEnded;
+  }
   // A claim in the store stands for one more. See item_record.h.
   uint16_t deliveries_to_save() const { return deliveries - (claimed() && deliveries > 0 ? 1 : 0); }
   bool awaits_confirmation(Time now) const {

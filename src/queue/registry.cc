@@ -524,6 +524,23 @@ bool Registry::hold(const wire::Hold& request, Duration lease_time) {
   return heads_all;
 }
 
+std::vector<wire::Standing> Registry::standings(const wire::Hold& request) {
+  const Lock lock(mutex_);
+  Queue* const queue = queues_.find(request.queue);
+  std::vector<wire::Standing> all(request.items.size(), wire::Standing::kUnsure);
+  for (size_t i = 0; i < all.size(); ++i) {
+    const wire::Held& held = request.items[i];
+    if (const Item* item = queue == nullptr ? nullptr : queue->backlog.find(held.item)) {
+      all[i] = item->standing_of(held.claim);
+    } else if (held.item.partition < kPartitions) {
+      const Heads::Head& head = heads_.of(held.item.partition);
+      if (head.self && head.whole && held.item.version >= head.unmerged)
+        all[i] = wire::Standing::kGone;
+    }
+  }
+  return all;
+}
+
 void Registry::collect_due(std::string_view name, Queue& queue, Time now) {
   if (queue.backlog.has_news()) {
     tell_copies(name, queue, now);

@@ -79,6 +79,7 @@ class Registry {
   std::vector<std::pair<NodeId, Duration>> awaited();
   // Gives whether this node heads all of the request's items, and all that are under its claims.
   bool hold(const wire::Hold& request, Duration lease_time);
+  std::vector<wire::Standing> standings(const wire::Hold& request);
   std::optional<Due> take_due();
   std::map<std::string, QueueStats, std::less<>> stats();
   wire::Inspection inspect(const wire::Inspect& request);

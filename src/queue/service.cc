@@ -371,13 +371,17 @@ void Service::deliver(Context& context, const wire::Take& request, const Backlog
 void Service::on(Context& context, const wire::Hold& request, Waiter& waiter) {
   if (const Result<> name = wire::check_queue_name(request.queue); !name.ok())
     return waiter.reply(Status::kInvalid, 0, name.error().message);
-  const bool heads_all = registry_.hold(request, lease_time());
-  for (const wire::Held& held : request.items) save(context, request.queue, held.item);
-  if (!heads_all) return waiter.reply(Status::kWrongNode);
+  if (!request.only_asks) {
+    const bool heads_all = registry_.hold(request, lease_time());
+    for (const wire::Held& held : request.items) save(context, request.queue, held.item);
+    if (!heads_all) return waiter.reply(Status::kWrongNode);
+  }
+  const wire::Standings standings{engine_->replica.store().options().timing.ttl,
+                                  registry_.standings(request)};
   // The partitions may have another head by now.
   if (!engine_->replica.serving() && !request.items.empty())
     return waiter.reply(Status::kBusy, 0, kLapsed);
-  waiter.reply_to<wire::Hold>(engine_->replica.store().options().timing.ttl);
+  waiter.reply_to<wire::Hold>(standings);
 }
 
 // The sender counts on its leases outlasting this process.
@@ -401,7 +405,7 @@ void Service::on(Context& context, const wire::Finish& request, Waiter& waiter) 
 
 // Nothing means not yet.
 std::optional<Service::Leave> Service::what_to_leave(const Locked& at, const Key& key,
-                                                     Item::Fate fate) {
+                                                     uint64_t claim, Item::Fate fate) {
   if (at.pending_for(key) != nullptr) return std::nullopt;
   const store::Object entry = at.find(key);
   if (!entry && at.role().incomplete()) return std::nullopt;
@@ -413,6 +417,11 @@ std::optional<Service::Leave> Service::what_to_leave(const Locked& at, const Key
     Item* item = queue.backlog.find({at.id, entry.version()});
     if (item == nullptr || item->standby) return;
     if (!parsed.standby && item->awaits_confirmation(now)) return;
+    if (const auto standing = item->standing_of(claim);
+        claim != 0 && standing != wire::Standing::kLive) {
+      if (standing == wire::Standing::kEnded) leave = Leave::kTheItem;
+      return;
+    }
     item->fate = fate;
     leave = item->confirmed ? Leave::kNothing : Leave::kReceipt;
   });
@@ -430,8 +439,9 @@ void Service::remove(Context& context, const wire::Finish& request, Item::Fate f
   for (std::optional<Receipt> receipt;; receipt = new_receipt(context)) {
     const Locked at = engine_->replica.lock(context, key);
     if (!spare_namesake(at, request, waiter)) return;
-    const std::optional<Leave> leave = what_to_leave(at, key, fate);
+    const std::optional<Leave> leave = what_to_leave(at, key, request.claim, fate);
     if (!leave) return waiter.reply(Status::kBusy, 0, kUnsettled);
+    if (leave == Leave::kTheItem) return waiter.reply(Status::kLeaseInvalid, 0, wire::kClaimEnded);
     // While the item is there, no earlier attempt has taken effect, whatever the log remembers.
     wire::Finish write = request;
     if (const store::Object entry = at.find(key); at.shard.readable(entry) && is_item(entry))

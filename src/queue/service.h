@@ -69,8 +69,9 @@ class Service final : public cluster::QueueService {
                wire::Delivery& delivery);
   store::Object servable(const cluster::Locked& at, const Backlog::Picked& picked);
   void remove(Context& context, const wire::Finish& request, Item::Fate fate, Waiter waiter);
-  enum class Leave : uint8_t { kNothing, kReceipt, kWhatIsThere };
-  std::optional<Leave> what_to_leave(const cluster::Locked& at, const Key& key, Item::Fate fate);
+  enum class Leave : uint8_t { kNothing, kReceipt, kWhatIsThere, kTheItem };
+  std::optional<Leave> what_to_leave(const cluster::Locked& at, const Key& key, uint64_t claim,
+                                     Item::Fate fate);
   void observe_part(const store::Shard& shard, store::Object object, bool live);
   bool needs_expired(const store::Shard& shard, store::Object object);
   void merge_count(const cluster::Locked& at, const cluster::Operation& restored);

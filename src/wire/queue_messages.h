@@ -111,18 +111,38 @@ struct Held {
   // In a renewal, kUnread says that the take still waits. That holds until one says otherwise.
   Return why = Return::kFailed;
   uint16_t max_deliveries = 0;  // Only a load sets it. Takers say it in their Take.
-  LH_FIELDS(m.item, m.claim, m.time, m.deliveries, m.why, m.max_deliveries)
+  // It is in a share, whose holder may have heard that it has ended. So it is never taken up again.
+  bool shared = false;
+  LH_FIELDS(m.item, m.claim, m.time, m.deliveries, m.why, m.max_deliveries, m.shared)
+};
+
+inline constexpr const char* kClaimEnded =
+    "the item's lease has ended: it was handed back, or its taker has stopped renewing it";
+
+// What a node knows of a claim on an item.
+enum class Standing : uint8_t {
+  kUnsure,  // It is not the head, or may yet hear of the claim.
+  kLive,
+  kEnded,  // Handed back, or not renewed.
+  kGone,   // The item is done, dropped or expired.
+};
+
+struct Standings {
+  Duration ttl{0};  // The node's.
+  std::vector<Standing> items;
+  LH_FIELDS(m.ttl, m.items)
 };
 
 // Renews leases on items that the node heads, or ends them on any copy. It does nothing to an item
-// that is under another claim. The reply is the node's lease TTL.
+// that is under another claim.
 struct Hold {
   static constexpr Type kType{65};
-  using Reply = Duration;
+  using Reply = Standings;
   std::string_view queue;
   std::vector<Held> items;
   std::vector<uint64_t> abandoned;  // The claims of Takes whose replies will not be read.
-  LH_FIELDS(m.queue, m.items, m.abandoned)
+  bool only_asks = false;           // It changes nothing.
+  LH_FIELDS(m.queue, m.items, m.abandoned, m.only_asks)
 };
 
 // What a head knows of an item that has been delivered.
@@ -215,7 +235,8 @@ struct Finish {
   std::string_view key;
   // For an item of parts, the version of its seal. What is newer is of another with the same name.
   Version seal = 0;
-  LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key, m.seal)
+  uint64_t claim = 0;  // If it is set, the item stays unless its lease under that is live.
+  LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key, m.seal, m.claim)
 };
 
 // The writer of these items has heard that they are stored, and has made no standby for them.

@@ -98,7 +98,8 @@ constexpr std::array kQueueProbes{
     "queue.item_withheld",      "queue.lease_expired",   "queue.leases_passed_on",
     "queue.offer_passed",       "queue.receipt",         "queue.standby_became_the_item",
     "queue.standby_not_needed", "queue.offer_withdrawn", "queue.taker_resumed",
-    "sim.done_lost_the_race",   "sim.lead_followed"};
+    "sim.done_lost_the_race",   "sim.lead_followed",     "sim.share_fetched",
+    "sim.share_ended"};
 constexpr std::array kPlacedProbes{"placed.abandoned", "placed.leftover_removed", "placed.refused",
                                    "sim.put_went_round"};
 constexpr std::array kPartsProbes{"queue.item_withheld", "queue.part_repeated", "queue.overdraft",

@@ -13,6 +13,8 @@ const char* broken_by(const Handout& earlier, const Handout& later, const Histor
   if (earlier.key != later.key) return "was delivered under two keys";
   if (earlier.unread || earlier.got > later.asked) return nullptr;
   if (!later.redelivered) return "was delivered again, and did not say so";
+  if (!later.unread && later.asked > earlier.shared && later.got < earlier.share_worked)
+    return "was fetched by a share after another taker had it";
   // A forward step of a node's clock ends its leases early.
   if (later.got + keys.clock_jumps < earlier.held_until) return "had two takers at once";
   return nullptr;
@@ -29,6 +31,10 @@ const char* broken_by(const ItemHistory& item, const History& keys) {
   for (size_t i = 0; i < item.handouts.size(); ++i) {
     if (!item.dones.empty() && item.handouts[i].asked > item.dones[0])
       return "was delivered after it was done";
+    // Any taker that has had it may have finished it.
+    if (item.handouts[i].share_ended < item.handouts[i].held_until - keys.clock_jumps &&
+        item.handouts.size() == 1 && !item.stale)
+      return "had a share that ended before its lease";
     for (size_t earlier = 0; earlier < i; ++earlier) {
       if (const char* what = broken_by(item.handouts[earlier], item.handouts[i], keys)) return what;
     }

@@ -15,7 +15,10 @@ struct Handout {
   Time got{0};
   Time held_until{0};  // By its taker's reckoning: to the end of its lease, or its handing back.
   bool redelivered = false;
-  bool unread = false;  // The client heard of it, and its `take` did not return it.
+  Time shared = kNever;
+  Time share_worked{0};       // When the last fetch that succeeded began.
+  Time share_ended = kNever;  // When the first that gave kLeaseInvalid returned.
+  bool unread = false;        // The client heard of it, and its `take` did not return it.
 };
 
 struct ItemHistory {

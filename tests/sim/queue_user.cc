@@ -97,50 +97,80 @@ void QueueUser::put(size_t count) {
   }
 }
 
-ItemHistory& QueueUser::check_item(const TakenItem& taken, uint64_t min_step) {
+void QueueUser::check_bytes(const TakenItem& taken) {
   const std::string_view bytes = as_text(taken.value());
   const uint64_t value = value_of(bytes);
   world_.trace("client {}: takes item {} as {}", program_.host(), value, taken.key);
   if (!history_.contains(value) || bytes != bytes_of(value, bytes.size()))
-    world_.violate("queue: an item passed its check with the wrong bytes");
-  if (history_[value].stale && min_step > 0)
-    world_.violate("queue: item {} was delivered below min_step", value);
-  return history_[value];
+    return world_.violate("queue: an item passed its check with the wrong bytes");
+  if (&history_[value] != &item_under(taken.key))
+    world_.violate("queue: {} had the bytes of another item", taken.key);
+}
+
+std::vector<Handout*> QueueUser::handouts_of(const Batch& batch, uint64_t min_step) {
+  std::vector<Handout*> handouts;
+  for (const TakenItem& taken : batch.items()) {
+    if (item_under(taken.key).stale && min_step > 0)
+      world_.violate("queue: {} was delivered below min_step", taken.key);
+    // It is the latest delivery of that key that no later item of the batch accounts for.
+    auto later =
+        std::ranges::count(batch.items().subspan(handouts.size() + 1), taken.key, &TakenItem::key);
+    const auto delivery =
+        std::find_if(delivered_.rbegin(), delivered_.rend(),
+                     [&](const Handout* each) { return each->key == taken.key && later-- == 0; });
+    LH_CHECK(delivery != delivered_.rend());
+    handouts.push_back(*delivery);
+    handouts.back()->unread = false;
+    handouts.back()->redelivered = taken.redelivered;
+  }
+  return handouts;
+}
+
+void QueueUser::fetch(const Share& share, std::span<Handout* const> handouts) {
+  for (size_t i = 0; i < handouts.size(); ++i) {
+    const Time asked = world_.now();
+    handouts[i]->shared = std::min(handouts[i]->shared, asked);
+    const Result<Fetched> fetched = share.share({&i, 1})->fetch();
+    if (fetched.ok()) {
+      LH_PROBE("sim.share_fetched");
+      check_bytes(fetched->items[0]);
+      handouts[i]->share_worked = asked;
+    } else if (fetched.error().code == Errc::kLeaseInvalid) {
+      LH_PROBE("sim.share_ended");
+      handouts[i]->share_ended = std::min(handouts[i]->share_ended, world_.now());
+    } else {
+      program_.answer_for(fetched.error());
+    }
+  }
 }
 
 void QueueUser::take(Duration wait, bool reliable) {
   const size_t count = 1 + world_.below(4);
   const TakeOptions options{.wait = wait,
                             .at_least = world_.percent(20) ? count : 1,
-                            .min_step = world_.percent(30) ? kFreshStep : 0};
+                            .min_step = world_.percent(30) ? kFreshStep : 0,
+                            .fetch = reliable || world_.percent(70)};
   delivered_.clear();
   Result<Batch> batch = queue_of(program_).take(count, options);
   if (!batch.ok()) return void(program_.answer_for(batch.error()));
-  std::vector<ItemHistory*> items;
-  std::vector<Handout*> handouts;
+  const std::vector<Handout*> handouts = handouts_of(*batch, options.min_step);
+  std::vector<size_t> all;
   std::vector<size_t> wanted;
   for (const TakenItem& taken : batch->items()) {
-    if (reliable || !world_.percent(20)) wanted.push_back(items.size());
-    items.push_back(&check_item(taken, options.min_step));
-    // It is the latest delivery of that key that no later item of the batch accounts for.
-    auto later =
-        std::ranges::count(batch->items().subspan(items.size()), taken.key, &TakenItem::key);
-    const auto delivery =
-        std::find_if(delivered_.rbegin(), delivered_.rend(),
-                     [&](const Handout* each) { return each->key == taken.key && later-- == 0; });
-    LH_CHECK(delivery != delivered_.rend());
-    if (items.back() != &item_under(taken.key))
-      world_.violate("queue: {} had the bytes of another item", taken.key);
-    handouts.push_back(*delivery);
-    handouts.back()->unread = false;
-    handouts.back()->redelivered = taken.redelivered;
+    if (options.fetch) check_bytes(taken);
+    if (reliable || !world_.percent(20)) wanted.push_back(all.size());
+    all.push_back(all.size());
   }
+  std::optional<Share> share;
+  if (!options.fetch) share = *queue_of(program_).share(batch->share(all)->text());
+  if (share) fetch(*share, handouts);
   if (!reliable && world_.percent(10)) sleep(world_.up_to(2 * kTiming.ttl));
-  const std::vector<Result<bool>> done = batch->done(wanted);
+  const std::vector<Result<bool>> done = share ? share->done(wanted) : batch->done(wanted);
   for (size_t i = 0; i < wanted.size(); ++i) {
-    ItemHistory& item = *items[wanted[i]];
+    ItemHistory& item = item_under(handouts[wanted[i]]->key);
     if (!done[i].ok()) {
-      program_.answer_for(done[i].error());
+      if (!share || done[i].error().code != Errc::kLeaseInvalid)
+        program_.answer_for(done[i].error());
       item.done_in_doubt |= in_doubt(finishes_, handouts[wanted[i]]->key);
     } else if (*done[i]) {
       item.dones.push_back(world_.now());
@@ -151,6 +181,10 @@ void QueueUser::take(Duration wait, bool reliable) {
   finishes_.clear();
   if (!reliable && world_.percent(50)) return batch->abandon();
   for (Handout* each : handouts) each->held_until = std::min(each->held_until, world_.now());
+  if (!share || wanted.size() == all.size()) return;
+  world_.percent(50) ? batch->hand_back() : void(share->hand_back());
+  sleep(world_.up_to(300ms));
+  fetch(*share, handouts);
 }
 
 }  // namespace leasehold::sim

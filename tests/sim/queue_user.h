@@ -12,7 +12,8 @@ class QueueUser final : private Wiretap {
   QueueUser(Fleet& fleet, QueueHistory& history, int host, bool calm);
 
   void put(size_t count);
-  // One that is not `reliable` also stalls, hands items back and forgets them.
+  // One that is not `reliable` also stalls, hands items back and forgets them. Some takes leave
+  // the fetch and the done to a share.
   void take(Duration wait, bool reliable);
 
   Program& program() { return program_; }
@@ -27,7 +28,9 @@ class QueueUser final : private Wiretap {
   void sent(const Request& request) override;
   void heard(const Request& request, const wire::Frame& reply) override;
   ItemHistory& item_under(const std::string& key);
-  ItemHistory& check_item(const TakenItem& taken, uint64_t min_step);
+  void check_bytes(const TakenItem& taken);
+  std::vector<Handout*> handouts_of(const Batch& batch, uint64_t min_step);
+  void fetch(const Share& share, std::span<Handout* const> handouts);
 
   Fleet& fleet_;
   World& world_;

@@ -1,16 +1,15 @@
 // The calls of Queue and Batch.
 #include <exception>
-#include <numeric>
 
 #include "base/error.h"
 #include "client/process.h"
 #include "client/queue/queue_census.h"
+#include "client/queue/queue_items.h"
 #include "client/queue/queue_parts.h"
 #include "client/queue/queue_put.h"
 #include "client/queue/queue_renewer.h"
 #include "client/queue/queue_take.h"
 #include "client/reads/lookup.h"
-#include "client/writes/write.h"
 
 namespace leasehold {
 
@@ -57,18 +56,24 @@ Result<Batch> Queue::take(size_t count, const TakeOptions& options) const {
     if (options.group) options.group(false);
     return valid.error();
   }
-  return client::Taking(cores_->core(), name_, options_.max_deliveries, count, options).run();
+  Result<Batch> batch =
+      client::Taking(client(), name_, options_.max_deliveries, count, options).run();
+  if (batch.ok()) batch->cores_ = cores_;
+  return batch;
 }
+
+Client Queue::client() const { return Client(cores_); }
 
 Result<QueueStats> Queue::stats() const { return client::whole_census(*cores_->core(), {name_}); }
 
 Result<> Queue::clear() const {
-  LH_TRY(Client(cores_).remove_prefix(wire::queue_prefix(name_)));
+  LH_TRY(client().remove_prefix(wire::queue_prefix(name_)));
   return {};
 }
 
 Batch& Batch::operator=(Batch&& other) noexcept {
   const Batch old(std::move(*this));
+  cores_ = std::move(other.cores_);
   core_ = std::move(other.core_);
   claims_ = std::move(other.claims_);
   items_ = std::move(other.items_);
@@ -81,7 +86,7 @@ Batch::~Batch() { hand_back(); }
 bool Batch::holds_any() const { return claims_ && !core_->inherited() && claims_->holds_any(); }
 
 void Batch::let_go(void (*mark)(Claims&)) {
-  if (!claims_ || core_->inherited()) return;
+  if (!claims_ || core_->inherited() || claims_->detached) return;
   mark(*claims_);
   core_->part<client::Renewer>().hand_back(claims_);
 }
@@ -109,45 +114,39 @@ void Batch::abandon() {
   let_go([](Claims& claims) { claims.forget_held(); });
 }
 
-std::vector<Result<bool>> Batch::done() {
-  std::vector<size_t> all(items_.size());
-  std::iota(all.begin(), all.end(), 0);
-  return done(all);
-}
+std::vector<Result<bool>> Batch::done() { return done(client::all_indices(items_.size())); }
 
 std::vector<Result<bool>> Batch::done(std::span<const size_t> indices) {
   if (claims_) claims_->untried = false;
   std::vector<Result<bool>> results(indices.size());
-  std::vector<client::FinishItem> keys;
+  std::vector<client::Finishing> items;
   std::vector<size_t> asked;
   for (size_t i = 0; i < indices.size(); ++i) {
-    if (indices[i] >= items_.size()) {
-      results[i] =
-          fail(Errc::kInvalidArgument, "a batch of {} has no item {}", items_.size(), indices[i]);
-    } else if (core_->inherited()) {
-      results[i] = Error{Errc::kLeaseInvalid, "the batch belongs to the parent process"};
-    } else if (const Claims::State state = claims_->state(items_[indices[i]].number);
-               state == Claims::State::kHeld) {
-      const TakenItem& item = items_[indices[i]];
-      keys.push_back({item.key, item.parts.empty() ? 0 : claims_->version(item.number)});
-      asked.push_back(i);
-    } else if (state != Claims::State::kDone) {
+    if (const Result<> valid = client::check_index(indices[i], items_.size()); !valid.ok()) {
+      results[i] = valid.error();
+      continue;
+    }
+    const TakenItem& item = items_[indices[i]];
+    if (core_->inherited()) {
+      results[i] = client::parents_batch();
+    } else if (const Claims::State state = claims_->state(item.number);
+               state == Claims::State::kReturning || state == Claims::State::kReturned) {
       results[i] = Error{Errc::kLeaseInvalid, "the item has been handed back"};
+    } else if (state == Claims::State::kDone) {
+      results[i] = false;
+    } else if (const Result<> sound = client::check_mapped(item); !sound.ok()) {
+      results[i] = sound.error();
+    } else {
+      items.push_back({&item, item.parts.empty() ? 0 : claims_->version(item.number)});
+      asked.push_back(i);
     }
   }
-  if (keys.empty()) return results;
-  const std::vector<Result<bool>> finished = client::write_finishes(*core_, keys);
-  std::vector<client::FinishItem> parts;
+  if (items.empty()) return results;
+  std::vector<Result<bool>> finished = client::finish_items(*core_, items);
   for (size_t i = 0; i < asked.size(); ++i) {
-    const TakenItem& item = items_[indices[asked[i]]];
-    if (finished[i].ok()) claims_->mark_done(item.number);
-    if (finished[i].ok() && *finished[i]) {
-      for (const TakenItem& part : item.parts) parts.push_back({part.key, keys[i].seal});
-    }
-    results[asked[i]] = finished[i];
+    if (finished[i].ok()) claims_->mark_done(items[i].item->number);
+    results[asked[i]] = std::move(finished[i]);
   }
-  // If this fails, their head removes them.
-  if (!parts.empty()) client::write_finishes(*core_, parts);
   return results;
 }
 

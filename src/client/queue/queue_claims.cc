@@ -54,10 +54,6 @@ Words hand_backs_for_copies(const Routes& routes, const Words& words) {
   return for_copies;
 }
 
-std::optional<Duration> ttl_in(const Result<Duration>& answer) {
-  return answer.ok() ? std::optional(*answer) : std::nullopt;
-}
-
 }  // namespace
 
 // Rounded down, so that many leases go in one message.
@@ -85,6 +81,18 @@ Claims::State Claims::state(size_t number) const {
 Version Claims::version(size_t number) const {
   const Lock lock(mutex_);
   return claims_[number].lease.item.version;
+}
+
+wire::Held Claims::share(size_t number) {
+  const Lock lock(mutex_);
+  claims_[number].lease.shared = true;
+  return claims_[number].lease;
+}
+
+wire::Held Claims::inherited(size_t number) const {
+  wire::Held lease = claims_[number].lease;
+  lease.shared = true;
+  return lease;
 }
 
 void Claims::mark_done(size_t number) {
@@ -184,7 +192,8 @@ Time Claims::collect_due(const Routes& routes, Time now, absl::FunctionRef<bool(
   return next;
 }
 
-Time Claims::settle(const Word& word, Time sent, std::optional<Duration> ttl) {
+Time Claims::settle(const Word& word, Time sent, std::optional<Duration> ttl,
+                    wire::Standing standing) {
   const Lock lock(mutex_);
   Claim& claim = claims_[word.number];
   if (claim.lease.claim != word.lease.claim) return kNever;
@@ -192,6 +201,10 @@ Time Claims::settle(const Word& word, Time sent, std::optional<Duration> ttl) {
   if (renewal) --claim.renewing;
   if (renewal && ttl && word.lease.why != wire::Return::kUnread) claim.waiting = false;
   if (claim.state != (renewal ? State::kHeld : State::kReturning)) return kNever;
+  if (renewal && word.lease.shared && standing > wire::Standing::kLive) {
+    claim.state = State::kOver;
+    return kNever;
+  }
   if (renewal && ttl) return claim.due = renewal_time(sent, claim.ttl = *ttl);
   if (!renewal) {
     claim.failing_since = std::min(claim.failing_since, sent);
@@ -220,10 +233,17 @@ Told tell_heads(Call& call, const Words& words) {
   auto answer = answers.begin();
   Told told;
   for (const HoldRequest& request : std::span(requests).first(to_heads)) {
-    const std::optional<Duration> ttl = request.node != nullptr ? ttl_in(*answer++) : std::nullopt;
-    told.all_heard &= ttl.has_value();
-    for (const Word* word : request.words)
-      told.next_due = std::min(told.next_due, word->claims->settle(*word, call.started(), ttl));
+    const Result<wire::Standings>* reply = request.node != nullptr ? &*answer++ : nullptr;
+    const bool heard =
+        reply != nullptr && reply->ok() && (*reply)->items.size() == request.words.size();
+    const auto ttl = heard ? std::optional((*reply)->ttl) : std::nullopt;
+    told.all_heard &= heard;
+    for (size_t i = 0; i < request.words.size(); ++i) {
+      const Word& word = *request.words[i];
+      const wire::Standing standing = heard ? (*reply)->items[i] : wire::Standing::kUnsure;
+      told.next_due =
+          std::min(told.next_due, word.claims->settle(word, call.started(), ttl, standing));
+    }
   }
   return told;
 }

@@ -31,7 +31,13 @@ using Words = std::vector<std::pair<Endpoint*, std::vector<Word>>>;
 // Those of one take, numbered as they were granted.
 class Claims : public std::enable_shared_from_this<Claims> {
  public:
-  enum class State : uint8_t { kHeld, kReturning, kReturned, kDone };
+  enum class State : uint8_t {
+    kHeld,
+    kReturning,
+    kReturned,
+    kDone,
+    kOver,  // It was in a share, and its head has said that it is no longer live.
+  };
 
   explicit Claims(std::string_view queue) : queue_(queue) {}
   const std::string& queue() const { return queue_; }
@@ -42,6 +48,9 @@ class Claims : public std::enable_shared_from_this<Claims> {
   void replace(size_t number, const wire::Held& lease, Duration ttl, Time since);
   State state(size_t number) const;
   Version version(size_t number) const;
+  wire::Held share(size_t number);  // Gives the lease, which is `shared` from then on.
+  // For a forked child, which may have inherited the lock held.
+  wire::Held inherited(size_t number) const ABSL_NO_THREAD_SAFETY_ANALYSIS;
   void mark_done(size_t number);
   void mark_returning(size_t number, wire::Return why);
   void mark_returning(wire::Return why);  // Every item that is still held.
@@ -50,6 +59,7 @@ class Claims : public std::enable_shared_from_this<Claims> {
 
   // The take ended short of `at_least`, and done() has not been called.
   std::atomic<bool> untried{false};
+  std::atomic<bool> detached{false};  // See Batch::detach().
   // The exceptions that its taker was already dealing with, which say nothing of these items.
   int uncaught_at_take = 0;
   std::exception_ptr handled_at_take;
@@ -64,7 +74,7 @@ class Claims : public std::enable_shared_from_this<Claims> {
   Time collect_due(const Routes& routes, Time now, absl::FunctionRef<bool(Endpoint*)> busy,
                    Words& words);
   // Gives when the claim is next due. `ttl` is empty if the word may not have arrived.
-  Time settle(const Word& word, Time sent, std::optional<Duration> ttl);
+  Time settle(const Word& word, Time sent, std::optional<Duration> ttl, wire::Standing standing);
 
   static Time renewal_time(Time since, Duration ttl);
 

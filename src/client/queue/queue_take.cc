@@ -2,8 +2,10 @@
 
 #include "base/error.h"
 #include "client/core/stopwatch.h"
+#include "client/internals.h"
 #include "client/placement/placement.h"
 #include "client/queue/queue_census.h"
+#include "client/queue/queue_items.h"
 #include "client/queue/queue_renewer.h"
 #include "client/reads/read.h"
 
@@ -17,34 +19,13 @@ constexpr Duration kTimeout = 1s;
 constexpr Duration kSweepTimeout = 250ms;
 // After a wait this long, every node has had time to offer what it has.
 constexpr Duration kLongWait = 100ms;
-constexpr uint64_t kAlignment = 64;
-
-std::optional<uint64_t> step_or_none(uint64_t step) {
-  return step == wire::kNoStep ? std::nullopt : std::optional(step);
-}
-
-void add_part(TakenItem& item, wire::DeliveredPart& delivered) {
-  const wire::PartKey key = wire::PartKey::parse(delivered.key).value_or(wire::PartKey{});
-  item.name = key.item;
-  item.step = step_or_none(std::min(item.step.value_or(wire::kNoStep), key.step));
-  item.parts.push_back({.size = delivered.grant.size,
-                        .step = step_or_none(key.step),
-                        .format = key.format,
-                        .number = item.number,
-                        .name = std::string(key.name)});
-  item.parts.back().key = std::move(delivered.key);
-}
-
-// What has the item's bytes.
-std::span<TakenItem> pieces_of(TakenItem& item) {
-  return item.parts.empty() ? std::span(&item, 1) : std::span(item.parts);
-}
 
 }  // namespace
 
-Taking::Taking(std::shared_ptr<Core> core, std::string_view queue, uint16_t max_deliveries,
-               size_t count, const TakeOptions& options)
-    : core_(*core),
+Taking::Taking(const Client& client, std::string_view queue, uint16_t max_deliveries, size_t count,
+               const TakeOptions& options)
+    : client_(client),
+      core_(*Internals::core(client)),
       count_(count),
       options_(options),
       call_(core_, options.wait),
@@ -56,7 +37,7 @@ Taking::Taking(std::shared_ptr<Core> core, std::string_view queue, uint16_t max_
             .set_aside = options.set_aside,
             .keeps_limits = options.keeps_max_deliveries},
       next_(options.set_aside ? Next::kSweep : Next::kHome) {
-  batch_.core_ = std::move(core);
+  batch_.core_ = Internals::core(client);
 }
 
 Result<Batch> Taking::run() {
@@ -329,12 +310,7 @@ void Taking::enter(wire::Delivered& delivered, const Request& request, Duration 
     return;
   }
   Leased& leased = heard_.items.emplace_back(Leased{
-      {.size = delivered.grant.size,
-       .step = step_or_none(key->step),
-       .format = key->seal ? uint8_t{0} : key->format,
-       .redelivered = delivered.redelivered,
-       .number = number},
-      request.id,
+      describe_item(*key, delivered.grant.size, delivered.redelivered, number), request.id,
       !options_.set_aside && !options_.group && lease.deliveries > (take_.max_deliveries + 1) / 2});
   leased.item.key = std::move(delivered.key);
   // It is kept, and the stamp shows if it is freed. So its read needs no lease or deadline.
@@ -347,7 +323,7 @@ void Taking::enter(wire::Delivered& delivered, const Request& request, Duration 
   };
   if (delivered.parts.empty()) hold(delivered.grant);
   for (wire::DeliveredPart& part : delivered.parts) {
-    add_part(leased.item, part);
+    add_part(leased.item, std::move(part.key), part.grant.size);
     hold(part.grant);
   }
 }
@@ -381,49 +357,43 @@ bool Taking::isolate_suspect() {
   return true;
 }
 
-void Taking::give_buffers(std::span<TakenItem> items) {
-  if (options_.buffers) return options_.buffers(items);
-  uint64_t total = 0;
-  for (const TakenItem& item : items) total += round_up(item.size, kAlignment);
-  std::byte* next = batch_.memory_.emplace_back(new (std::nothrow) std::byte[total]).get();
-  if (next == nullptr) {
-    std::ranges::max_element(items, {}, &TakenItem::size)->too_large = true;
-    return;
+void Taking::map_items(std::span<TakenItem> pieces) {
+  std::vector<Version> versions;
+  for (const Leased& each : heard_.items) {
+    for (const auto& holding : each.holdings) versions.push_back(holding->grant.version);
   }
-  for (TakenItem& item : items)
-    item.data = std::exchange(next, next + round_up(item.size, kAlignment));
+  map_pieces(client_, pieces, versions);
 }
 
 Result<> Taking::read_items() {
   std::vector<Leased>& leased = heard_.items;
   if (leased.empty()) return {};
+  if (!options_.fetch) {
+    for (Leased& each : leased) batch_.items_.push_back(std::move(each.item));
+    call_.progressed(boot_time());
+    return {};
+  }
   std::vector<TakenItem> pieces;
   pieces.reserve(heard_.pieces);
   for (Leased& each : leased) std::ranges::move(pieces_of(each.item), std::back_inserter(pieces));
-  give_buffers(pieces);
-  if (const auto piece = std::ranges::find_if(pieces, &TakenItem::too_large);
-      piece != pieces.end()) {
-    batch_.claims_->mark_returning(piece->number, Return::kFailed);
-    return fail(Errc::kInvalidArgument, "there is no memory for an item of {}",
-                format_size(piece->size));
+  if (options_.view) map_items(pieces);
+  const size_t blocks = batch_.memory_.size();
+  if (const Result<> given = give_buffers(pieces, options_.buffers, batch_.memory_); !given.ok()) {
+    const auto piece = std::ranges::find_if(pieces, &TakenItem::too_large);
+    if (piece != pieces.end()) batch_.claims_->mark_returning(piece->number, Return::kFailed);
+    return given;
   }
   std::vector<RangeRead> reads;
   reads.reserve(pieces.size());
   for (Leased& each : leased) {
     for (size_t i = 0; i < each.holdings.size(); ++i) {
       const TakenItem& piece = pieces_of(each.item)[i] = std::move(pieces[reads.size()]);
-      if (piece.data == nullptr && piece.size > 0)
-        return fail(Errc::kInvalidArgument, "no buffer was given for {}", format_size(piece.size));
-      reads.push_back({each.holdings[i].get(), {piece.data, piece.size}});
+      reads.push_back({each.holdings[i].get(), {piece.data, piece.view ? 0 : piece.size}});
     }
   }
   read_all(call_, reads);
   const auto read = [](const RangeRead& each) { return each.result.ok(); };
-  if (std::ranges::any_of(reads, read)) {
-    call_.progressed(boot_time());
-  } else if (!options_.buffers) {
-    batch_.memory_.pop_back();
-  }
+  std::ranges::any_of(reads, read) ? call_.progressed(boot_time()) : batch_.memory_.resize(blocks);
   std::span<const RangeRead> left = reads;
   for (Leased& each : leased) {
     keep_if_read(each, left.first(each.holdings.size()));

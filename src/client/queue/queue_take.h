@@ -18,7 +18,7 @@ namespace leasehold::client {
 
 class Taking final : private Conversation {
  public:
-  Taking(std::shared_ptr<Core> core, std::string_view queue, uint16_t max_deliveries, size_t count,
+  Taking(const Client& client, std::string_view queue, uint16_t max_deliveries, size_t count,
          const TakeOptions& options);
   ~Taking() override { batch_.hand_back_unread(); }  // If run() has not given it to the caller.
 
@@ -69,8 +69,8 @@ class Taking final : private Conversation {
   void leave_out(size_t number);
   bool isolate_suspect();
   Result<> read_items();
+  void map_items(std::span<TakenItem> pieces);
   void keep_if_read(Leased& leased, std::span<const RangeRead> reads);
-  void give_buffers(std::span<TakenItem> items);
 
   bool emit(size_t item, uint32_t id, Stream& stream) override;
   void on_reply(size_t item, const Reply& reply) override;
@@ -78,6 +78,7 @@ class Taking final : private Conversation {
   rpc::Effect effect() const override { return rpc::Effect::kNone; }  // See Renewer::abandon().
   bool parked() const override { return requests_[0].take.wait > 0s; }
 
+  const Client& client_;
   Core& core_;
   size_t count_;
   const TakeOptions& options_;

@@ -18,9 +18,10 @@ bool RemoveWindow::emit(size_t i, uint32_t id, Stream& stream) {
 bool FinishWindow::emit(size_t i, uint32_t id, Stream& stream) {
   Floors& floors = writes_[i].floors;
   floors.begin_attempt(stream.incarnation, ticks_on(stream));
-  wire::append_request(stream.out.text(), id,
-                       wire::Finish{floors.term(), writes_[i].id, floors.floor(),
-                                    floors.first_floor(), keys_[i], items_[i].seal});
+  wire::append_request(
+      stream.out.text(), id,
+      wire::Finish{floors.term(), writes_[i].id, floors.floor(), floors.first_floor(), keys_[i],
+                   items_[i].seal, items_[i].claim});
   return true;
 }
 

@@ -61,6 +61,7 @@ std::vector<Result<bool>> remove_keys(Core& core, Keys keys, std::function<uint6
 struct FinishItem {
   std::string_view key;
   Version seal = 0;
+  uint64_t claim = 0;
 };
 // Each says whether the item was still there.
 std::vector<Result<bool>> write_finishes(Core& core, std::span<const FinishItem> items);

@@ -1,0 +1,243 @@
+"""What a take gives, and the shares of it that other processes may fetch and finish."""
+
+import functools
+import mmap
+import operator
+import sys
+from collections.abc import Iterable, Iterator, Mapping
+from typing import TYPE_CHECKING, Any
+
+from leasehold._errors import InvalidArgument
+from leasehold._imports import load
+from leasehold._native import Client, View, _Batch, _QueueItems, _Share
+
+if TYPE_CHECKING:
+    from leasehold._queue import Described, Queue
+
+# An item's format. The tensors module needs NumPy, so it is imported only for an item of its own.
+BYTES, TENSORS = range(2)
+
+Buffer = tuple[Any, int]  # With its format.
+Buffers = list[Buffer | dict[str, Buffer]]
+Taken = tuple[_Batch, Buffers | None]
+Indices = Iterable[int] | slice
+
+
+def is_one_value(given: object) -> bool:
+    """Whether iterating over it would give its characters, bytes, keys or fields."""
+    return (
+        isinstance(given, str | bytes | bytearray | memoryview | mmap.mmap)
+        or hasattr(given, "_fields")
+        or (hasattr(given, "keys") and getattr(given, "ndim", None) != 1)  # Not a pandas Series.
+        or isinstance(given, Mapping)
+    )
+
+
+def allocate(size: int) -> Any:
+    return load("leasehold._buffers").allocate(size)
+
+
+def _decode(item: Buffer | dict[str, Buffer]) -> Any:
+    if isinstance(item, dict):
+        return {name: _decode(part) for name, part in item.items()}
+    buffer, item_format = item
+    if item_format == TENSORS:
+        return load("leasehold.tensors").decode(buffer)
+    if type(buffer) is View:
+        return memoryview(buffer)
+    return buffer if item_format == BYTES else bytes(buffer)
+
+
+class Items:
+    """Some items of a queue, each leased to one taker. It is false if there are none."""
+
+    def __init__(
+        self, queue: "Queue", leases: _QueueItems, buffers: Buffers | None, view: bool
+    ) -> None:
+        self._queue = queue
+        self._leases = leases
+        self._buffers = buffers
+        self._view = view
+        self._values: list[Any] | None = None
+
+    @property  # Before 3.12, cached_property has a lock that a forked child may inherit held.
+    def values(self) -> list[Any]:
+        """What was put, or a dict of parts. Arrays are on the CPU, and outlive this.
+
+        It fetches them if the take did not. They are writable, unless they are mapped.
+        """
+        if self._values is None:
+            if self._buffers is None:
+                share = self._select(slice(None))[1]
+                self._buffers = self._queue.client._queue_fetch(share, self._view, allocate)
+            self._note_read()
+            self._values = [_decode(item) for item in self._buffers]
+        return self._values
+
+    @property
+    def sizes(self) -> list[int]:
+        """The bytes that each has as it is stored, with all of its parts."""
+        return self._leases.sizes()
+
+    @property
+    def steps(self) -> list[int | None]:
+        return self._leases.steps()
+
+    @property
+    def redelivered(self) -> list[bool]:
+        """Whether each was delivered before, or may have been by a node that has since failed."""
+        return self._leases.redelivered()
+
+    @property
+    def names(self) -> list[str | None]:
+        """The `item` that each was put as, or None if it had none."""
+        return self._leases.names()
+
+    @property
+    def keys(self) -> list[str]:
+        """Each item's key, which is the same at every delivery."""
+        return self._leases.keys()
+
+    def __len__(self) -> int:
+        return len(self._leases)
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter(self.values)
+
+    def __repr__(self) -> str:
+        return f"<leasehold.{type(self).__name__} of {len(self)}>"
+
+    def _note_read(self) -> None:
+        pass
+
+    def _chosen(self, indices: Indices, call: str) -> list[int]:
+        every = range(len(self))
+        if isinstance(indices, slice):
+            return [*every[indices]]
+        if is_one_value(indices) or not isinstance(indices, Iterable):
+            raise TypeError(f"{call} takes a list of indices, not a {type(indices).__name__}")
+        given = [i.item() if hasattr(i, "item") else i for i in indices]
+        if any(isinstance(i, bool) for i in given):
+            raise TypeError(
+                f"{call} takes indices, not a mask: [i for i, x in enumerate(mask) if x]"
+            )
+        chosen = [every[operator.index(i)] for i in given]
+        if len({*chosen}) < len(chosen):
+            raise InvalidArgument(f"{call} was given an index twice, as by a mask of 0 and 1")
+        return chosen
+
+    def _select(self, indices: Indices) -> tuple["Queue", _Share, Buffers | None]:
+        chosen = self._chosen(indices, "a share")
+        buffers = None if self._buffers is None else [self._buffers[i] for i in chosen]
+        return self._queue, self._leases.share(chosen), buffers
+
+    def _to_finish(self, indices: Iterable[int] | None) -> list[int]:
+        """It raises if what was read through a mapping of theirs cannot be trusted."""
+        chosen = self._chosen(slice(None) if indices is None else indices, "done")
+        if self._view and self._buffers:
+            for item in (self._buffers[i] for i in chosen):
+                for buffer, _ in item.values() if isinstance(item, dict) else [item]:
+                    if type(buffer) is View:
+                        buffer.check()
+        return chosen
+
+
+class BatchItems(Items):
+    _leases: _Batch
+
+    def __init__(self, queue: "Queue", leases: _Batch, buffers: Buffers | None, view: bool) -> None:
+        super().__init__(queue, leases, buffers, view)
+        leases.mark_seen()
+        self._handled_at_take = sys.exc_info()[1]
+
+    def __reduce__(self) -> Any:
+        raise TypeError("a batch cannot be pickled, but its shares can, such as batch[:]")
+
+    def _note_read(self) -> None:
+        self._leases.mark_read()
+
+    def _detach(self) -> tuple["Queue", _Share, Buffers | None, bool]:
+        return self._queue, self._leases.detach(), self._buffers, self._view
+
+    def _has_failed(self, said: bool | None) -> bool:
+        if said is not None:
+            return said
+        handled = sys.exc_info()[1]
+        raising = handled is not None and handled is not self._handled_at_take
+        return raising or self._values is not None
+
+
+class ShareItems(Items):
+    _leases: _Share
+
+    def __init__(
+        self,
+        queue: "Queue",
+        leases: _Share,
+        buffers: Buffers | None,
+        view: bool,
+        whole: Items | None = None,
+    ) -> None:
+        super().__init__(queue, leases, buffers, view)
+        self._whole = whole  # A batch that is dropped hands its items back.
+
+    def __reduce__(self) -> Any:
+        client = self._queue.client.__reduce__()[1]
+        return _load_share, (client, self._queue._described, self._leases.text(), self._view)
+
+
+class _Blocking(Items):
+    def done(
+        self, indices: Iterable[int] | None = None, *, return_exceptions: bool = False
+    ) -> list[Any]:
+        """Frees the items, or those at `indices`. For each item, only one call ever gives True."""
+        return self._leases.done(self._to_finish(indices), return_exceptions)
+
+    def __getitem__(self, indices: Indices) -> "Share":
+        """The share at a slice or a list of indices."""
+        return Share(*self._select(indices), self._view, self)
+
+
+class Share(_Blocking, ShareItems):
+    """Some items of a batch. It can be pickled, without their values, while the taker renews them.
+
+    Once an item's lease has ended, `values` and `done` raise `LeaseInvalid`.
+    """
+
+    def hand_back(self) -> None:
+        """Lets other takers have the items that are not done. It counts as a delivery."""
+        self._leases.hand_back()
+
+
+class Batch(_Blocking, BatchItems):
+    """What a take gives. Leaving `with`, or dropping it, hands back the items that are not done."""
+
+    def hand_back(self, *, failed: bool | None = None) -> None:
+        """Lets other takers have the items that are not done.
+
+        That counts towards `max_deliveries`. For a batch that is short of `at_least` it does so
+        only after `done`, or if it `failed`: by default, in an exception or once `values` was read.
+        """
+        self._leases.hand_back(self._has_failed(failed))
+
+    def detach(self) -> Share:
+        """A share of all, which this process renews until it is done or it is handed back."""
+        return Share(*self._detach())
+
+    def __enter__(self) -> "Batch":
+        return self
+
+    def __exit__(self, *raised: object) -> None:
+        self.hand_back(failed=raised[0] is not None)
+
+
+@functools.lru_cache(maxsize=8)
+def _client_of_shares(*arguments: Any) -> Client:
+    """A new client for each share would cost far more than its fetch."""
+    return Client(*arguments)
+
+
+def _load_share(arguments: tuple[Any, ...], queue: "Described", text: bytes, view: bool) -> Share:
+    client = _client_of_shares(*arguments)
+    handle = load("leasehold._queue").Queue(client, queue)
+    return Share(handle, client._queue_share(queue, text), None, view)

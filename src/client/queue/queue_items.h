@@ -1,0 +1,38 @@
+// What a batch and a share both do with their items. A piece is what has bytes: a whole item, or a
+// part of one.
+#pragma once
+
+#include "client/core/core.h"
+#include "wire/queue_messages.h"
+
+namespace leasehold::client {
+
+// It has no key or parts yet.
+TakenItem describe_item(const wire::ItemKey& key, uint64_t size, bool redelivered, size_t number);
+void add_part(TakenItem& item, std::string key, uint64_t size);
+
+template <typename Item>
+std::span<Item> pieces_of(Item& item) {
+  return item.parts.empty() ? std::span(&item, 1) : std::span<Item>(item.parts);
+}
+
+std::vector<size_t> all_indices(size_t count);
+Result<> check_index(size_t index, size_t count);
+Error parents_batch();
+
+// Gives a view to each that has a sound copy on this host. If there are `versions`, it is of that.
+void map_pieces(const Client& client, std::span<TakenItem> pieces,
+                std::span<const Version> versions = {});
+Result<> check_mapped(const TakenItem& item);
+// To those that have no view: the caller's `buffers`, or else new `memory`.
+Result<> give_buffers(std::span<TakenItem> pieces, const ItemBuffers& buffers, ItemMemory& memory);
+
+// wire::Finish explains the last two.
+struct Finishing {
+  const TakenItem* item;
+  Version seal = 0;
+  uint64_t claim = 0;
+};
+std::vector<Result<bool>> finish_items(Core& core, std::span<const Finishing> items);
+
+}  // namespace leasehold::client
