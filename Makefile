@@ -177,7 +177,7 @@ mutants: test-packages ## Plant bugs one at a time, and see that a test catches 
 
 fuzz: seconds := 3600
 fuzz-short: seconds := 15
-fuzz: ## Fuzz the decoders, requests and recovery for an hour
+fuzz: ## Fuzz the decoders, packing, requests and recovery for an hour
 fuzz fuzz-short: test-packages
 	tests/fuzz/run.sh $(seconds)
 

@@ -8,7 +8,8 @@ file(GLOB sources CONFIGURE_DEPENDS src/*.cc)
 nanobind_add_module(leasehold_python NOMINSIZE NB_SUPPRESS_WARNINGS ${sources})
 set_target_properties(leasehold_python PROPERTIES OUTPUT_NAME _native)
 target_compile_definitions(leasehold_python PRIVATE LEASEHOLD_PYTHON_VERSION="${PROJECT_VERSION}")
-target_link_libraries(leasehold_python PRIVATE leasehold_device leasehold_save absl::cleanup)
+target_link_libraries(leasehold_python PRIVATE leasehold_device leasehold_pack leasehold_save
+                      absl::cleanup)
 # Keeps the client's symbols apart from those of other extensions in the process.
 target_link_options(leasehold_python PRIVATE LINKER:--exclude-libs,ALL)
 

@@ -67,6 +67,17 @@ def dtype_name(dtype: Any) -> str:
     return str(dtype).removeprefix("torch.")
 
 
+@functools.lru_cache(maxsize=256)
+def width_to_narrow(dtype: Any) -> int:
+    """That of bools and integers, or 0. Integers of one byte are mostly pixels or other bytes."""
+    if isinstance(dtype, np.dtype):
+        is_bool, is_integer = dtype.kind == "b", dtype.kind in "iu"
+    else:
+        name = dtype_name(dtype)
+        is_bool, is_integer = name == "bool", name.startswith(("int", "uint"))
+    return int(dtype.itemsize) if is_bool or (is_integer and dtype.itemsize > 1) else 0
+
+
 def _check_tensor(tensor: Any) -> None:
     torch = sys.modules["torch"]
     if tensor.is_nested:
@@ -124,6 +135,12 @@ def to_raw(array: Any) -> Raw:
     """
     if is_tensor(array):
         _check_tensor(array)
+    return described_to_raw(array)
+
+
+def described_to_raw(array: Any) -> Raw:
+    """`to_raw`, for an array that `describe` has just accepted."""
+    if type(array) is not np.ndarray and is_tensor(array):
         if array.numel() == 0:
             return allocate(0)
         dense = (array if is_dense(array) else _dense_copy(array)).cpu()
@@ -190,9 +207,11 @@ def from_raw(spec: Spec, raw: Raw) -> Any:
         torch = _imports.load("torch")
         dtype = getattr(torch, spec.dtype)
         if spec.size == 0:
-            return torch.empty(spec.shape, dtype=dtype, device=getattr(raw, "device", "cpu"))
+            empty = torch.empty(0, dtype=dtype, device=getattr(raw, "device", "cpu"))
+            return empty.reshape(spec.shape)
         flat: Any = raw if is_tensor(raw) else torch.from_numpy(raw)
-        return flat.view(dtype).reshape(spec.shape)
+        flat = flat.view(dtype)
+        return flat if [*flat.shape] == spec.shape else flat.reshape(spec.shape)
     array = np.frombuffer(raw, _parse_dtype(spec.dtype)).reshape(spec.shape)
     return array[()] if spec.kind == "scalar" else array
 

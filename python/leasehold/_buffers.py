@@ -1,4 +1,4 @@
-"""Memory for the large items that a taker is given, used again once nothing refers to it.
+"""Memory for large items and unpacked arrays, used again once nothing refers to it.
 
 Filling fresh pages takes several times as long as filling used ones, and a trainer takes much the
 same at every step. What is spare stays near the most that was in use at once, and the kernel may

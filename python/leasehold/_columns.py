@@ -1,7 +1,7 @@
 """Turns a column of a TensorDict into one object for each row, and rows back into a column.
 
-A row is a fixed-size header and then its bytes. The header has a tensor's dtype and shape. Any
-other value has no dtype, and is in TransferQueue's own encoding.
+A row is a fixed-size header and then its bytes. The header has a tensor's dtype and shape, and says
+whether its bytes are packed. Any other value has no dtype, and is in TransferQueue's own encoding.
 """
 
 import functools
@@ -9,7 +9,7 @@ import itertools
 import math
 import pickle
 import struct
-from collections.abc import Mapping, Sequence, Sized
+from collections.abc import Iterable, Mapping, Sequence, Sized
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -19,14 +19,17 @@ from tensordict import NonTensorData, NonTensorStack, TensorDict, maybe_dense_st
 from transfer_queue.storage.managers.simple_storage_manager import AsyncSimpleStorageManager
 from transfer_queue.utils import serial_utils
 
-from leasehold import _arrays
+from leasehold import _arrays, _packing
 from leasehold._errors import InvalidArgument
 from leasehold._leased import Leased
+from leasehold._native import _pack_arrays, _unpack_arrays
 
 _CHUNK = 64 << 10  # The bytes under one checksum. Only speed depends on it.
 _MAX_DIMENSIONS = 12
 _MAX_NAME = 16
 _HEADER = struct.Struct(f"<{_MAX_NAME}s15xB{_MAX_DIMENSIONS}q")
+_PACKED = 0x80  # Added to the count of dimensions. Old rows have a stamp in the 15 spare bytes.
+_ASIDE = _CHUNK - _HEADER.size  # Of a row's bytes, in its first chunk.
 
 
 class _Row(NamedTuple):
@@ -39,28 +42,34 @@ def _name_of(dtype: torch.dtype) -> str:
 
 
 @functools.lru_cache(maxsize=1 << 12)
-def _pack(dtype: torch.dtype | None = None, shape: tuple[int, ...] = ()) -> bytes:
+def _header(dtype: torch.dtype | None, shape: tuple[int, ...], is_packed: bool) -> bytes:
     name, padding = _name_of(dtype).encode() if dtype else b"", _MAX_DIMENSIONS - len(shape)
-    return _HEADER.pack(name, len(shape), *shape, *[0] * padding)
+    return _HEADER.pack(name, len(shape) + is_packed * _PACKED, *shape, *[0] * padding)
 
 
 @functools.lru_cache(maxsize=1 << 12)
-def _unpack(header: bytes) -> _Row | None:
-    name, dimensions, *shape = _HEADER.unpack(header)
-    dtype = name.rstrip(b"\0").decode()
-    return _Row(dtype, tuple(shape[:dimensions])) if dtype else None
+def _parse(header: bytes) -> tuple[_Row | None, int | None]:
+    """What the row is, and if it is packed, the size that it unpacks to."""
+    name, form, *sizes = _HEADER.unpack(header)
+    is_packed, dimensions = divmod(form, _PACKED)
+    dtype, shape = name.rstrip(b"\0").decode(errors="replace"), tuple(sizes[:dimensions])
+    if not is_packed:
+        return _Row(dtype, shape) if dtype else None, None
+    if not isinstance(found := vars(torch).get(dtype), torch.dtype) or min(shape, default=0) < 0:
+        raise InvalidArgument(f"a row's header is damaged: it has {dtype!r} and {shape}")
+    return _Row(dtype, shape), math.prod(shape) * found.itemsize
 
 
 def row_shapes(column: torch.Tensor) -> list[tuple[int, ...]]:
     if not column.is_nested:
         return [tuple(column.shape[1:])] * len(column)
-    if not _is_packed(column):
+    if not _lies_end_to_end(column):
         return [tuple(row.shape) for row in column.unbind()]
     rest = column.values().shape[1:]
     return [(length, *rest) for length in column.offsets().diff().tolist()]
 
 
-def _is_packed(column: torch.Tensor) -> bool:
+def _lies_end_to_end(column: torch.Tensor) -> bool:
     """Whether a nested tensor's rows lie end to end in its values, and vary only in length.
 
     Its shape may not tell. verl sets the ragged dimension by hand, once a pickle has lost it.
@@ -90,26 +99,42 @@ def column_of(data: TensorDict, field: str) -> Any:
     raise InvalidArgument(f"{field!r} holds a {type(value).__name__}, which has no rows")
 
 
-def split(column: Any) -> list[tuple[bytes, Any]]:
-    """Each row as a (header, data) pair. A tensor's rows point into its memory."""
+def split(column: Any, pack: _packing.Pack) -> list[tuple[bytes, Any]]:
+    """Each row as a (header, data) pair. A tensor's rows point into its memory, or are packed."""
+    dtypes, shapes, rows = _split(column)
+    sizes = [0] * len(rows)
+    if pack != "none":
+        widths = [*map(_arrays.width_to_narrow, dtypes)]
+        tensors = [row if dtype else b"" for dtype, row in zip(dtypes, rows, strict=True)]
+        forms, sizes = _pack_arrays(tensors, widths, pack == "lz4", _arrays.allocate)
+        if forms is not None:
+            rows = [form or row for form, row in zip(_cut(forms, sizes), rows, strict=True)]
+    return [*zip(map(_header, dtypes, shapes, map(bool, sizes)), rows, strict=True)]
+
+
+def _split(column: Any) -> Iterable[Sequence[Any]]:
+    """The rows' dtypes, shapes and bytes."""
     if not isinstance(column, torch.Tensor) or not (column.is_nested or _is_plain(column)):
-        return [_encode(value) for value in column]
+        return _encode_each(column)
     if not column.is_nested:
         elements = column
-    elif _is_packed(column) and _fits_header(column):
+    elif _lies_end_to_end(column) and _fits_header(column):
         elements = column.values()[int(column.offsets()[0]) :]
     else:
-        return [_encode(row) for row in column.unbind()]
+        return _encode_each(column.unbind())
     shapes, dtype = row_shapes(column), column.dtype
     sizes = [math.prod(shape) * dtype.itemsize for shape in shapes]
-    rows = _cut(_arrays.to_raw(elements), sizes)
-    return [(_pack(dtype, shape), row) for shape, row in zip(shapes, rows, strict=True)]
+    return [dtype] * len(shapes), shapes, _cut(_arrays.to_raw(elements), sizes)
 
 
-def _encode(value: Any) -> tuple[bytes, Any]:
+def _encode_each(values: Iterable[Any]) -> Iterable[Sequence[Any]]:
+    return [*zip(*map(_encode, values), strict=True)] or ([], [], [])
+
+
+def _encode(value: Any) -> tuple[torch.dtype | None, tuple[int, ...], Any]:
     if isinstance(value, torch.Tensor) and _is_plain(value):
-        return _pack(value.dtype, tuple(value.shape)), _arrays.to_raw(value)
-    return _pack(), _serialize(value)
+        return value.dtype, tuple(value.shape), _arrays.to_raw(value)
+    return None, (), _serialize(value)
 
 
 class _Encoder(serial_utils.MsgpackEncoder):  # type: ignore[misc]
@@ -180,17 +205,64 @@ def read_rows(leased: Leased, keys: Mapping[str, Sequence[str]]) -> dict[str, An
 def _read_stored(
     leased: Leased, keys: Mapping[str, Sequence[str]]
 ) -> dict[str, tuple[_arrays.Raw, list[_Row | None], list[memoryview]]]:
-    raws, places = {}, {}
-    for field, column in keys.items():
-        sizes = [leased.leases[key].size - _HEADER.size for key in column]
-        raws[field] = _arrays.allocate(sum(sizes))
-        places[field] = _cut(raws[field], sizes)
-    flatten = itertools.chain.from_iterable
-    headers = iter(_read_into(leased, [*flatten(keys.values())], [*flatten(places.values())]))
-    return {
-        field: (raws[field], [*itertools.islice(headers, len(rows))], rows)
-        for field, rows in places.items()
-    }
+    """For each field, its rows' bytes end to end, what each row is, and its part of those bytes.
+
+    Any read fetches whole checksum chunks. So each row's first chunk, which has the header, is read
+    aside and copied, and the rest goes straight to its place unless it is packed.
+    """
+    every = dict.fromkeys(itertools.chain.from_iterable(keys.values()))
+    first_sizes = [min(leased.leases[key].size, _CHUNK) for key in every]
+    firsts = dict(zip(every, _cut(_arrays.allocate(sum(first_sizes)), first_sizes), strict=True))
+    leased.read(firsts, [*firsts.values()])
+    filling = _Filling(leased, firsts)
+    stored = {field: filling.add_column(column) for field, column in keys.items()}
+    filling.finish()
+    return stored
+
+
+class _Filling:
+    """What is left to do for rows whose first chunks have been read."""
+
+    def __init__(self, leased: Leased, firsts: dict[str, memoryview]) -> None:
+        self._leased = leased
+        self._firsts = firsts
+        self._long: list[str] = []
+        self._rests: list[memoryview] = []
+        self._forms: list[memoryview] = []
+        self._unpacked: list[memoryview] = []
+
+    def add_column(
+        self, keys: Sequence[str]
+    ) -> tuple[_arrays.Raw, list[_Row | None], list[memoryview]]:
+        stored = [self._leased.leases[key].size - _HEADER.size for key in keys]
+        if min(stored, default=0) < 0:
+            raise InvalidArgument("a row is too short for its header")
+        headers = [_parse(self._firsts[key][: _HEADER.size].tobytes()) for key in keys]
+        sizes = [
+            own if size is None else _packing.checked_size(own, size)
+            for own, (_, size) in zip(stored, headers, strict=True)
+        ]
+        places = _cut(raw := _arrays.allocate(sum(sizes)), sizes)
+        for key, own, (_, size), place in zip(keys, stored, headers, places, strict=True):
+            if size is None:
+                self._fill(key, place)
+                continue
+            form = self._firsts[key][_HEADER.size :]
+            if len(form) < own:
+                self._fill(key, form := _arrays.allocate(own).data)
+            self._forms.append(form)
+            self._unpacked.append(place)
+        return raw, [row for row, _ in headers], places
+
+    def _fill(self, key: str, place: memoryview) -> None:
+        place[:_ASIDE] = self._firsts[key][_HEADER.size :]
+        if len(place) > _ASIDE:
+            self._long.append(key)
+            self._rests.append(place[_ASIDE:])
+
+    def finish(self) -> None:
+        self._leased.read(self._long, self._rests, _CHUNK)
+        _unpack_arrays(self._forms, self._unpacked)
 
 
 def _assemble(raw: _arrays.Raw, rows: list[_Row | None], places: list[memoryview]) -> Any:
@@ -206,23 +278,6 @@ def pack(values: list[Any]) -> Any:
     if any(isinstance(value, TensorDict) for value in values):
         return NonTensorStack(*map(NonTensorData, values))
     return AsyncSimpleStorageManager._pack_field_values(values)
-
-
-def _read_into(leased: Leased, keys: Sequence[str], places: list[memoryview]) -> list[_Row | None]:
-    """Fills `places` with the rows' bytes, and gives their headers.
-
-    Any read fetches whole checksum chunks. So each row's first chunk, which has the header, is read
-    aside and copied, and the rest goes straight to its place.
-    """
-    aside = _CHUNK - _HEADER.size
-    sizes = [_HEADER.size + min(len(place), aside) for place in places]
-    firsts = _cut(_arrays.allocate(sum(sizes)), sizes)
-    leased.read(keys, firsts)
-    long = [i for i, place in enumerate(places) if len(place) > aside]
-    leased.read([keys[i] for i in long], [places[i][aside:] for i in long], _CHUNK)
-    for first, place in zip(firsts, places, strict=True):
-        place[:aside] = first[_HEADER.size :]
-    return [_unpack(first[: _HEADER.size].tobytes()) for first in firsts]
 
 
 def _joinable_shapes(rows: list[_Row | None]) -> list[_Row]:

@@ -21,6 +21,7 @@ from leasehold._ledger_link import LedgerLink
 from leasehold._native import _OverwriteRoom
 from leasehold._overwrite_plan import OverwritePlan, Sample
 from leasehold._own_steps import own_steps
+from leasehold._packing import Pack
 from leasehold._samples import Cell, Job, Namespace, Rows, cells
 
 _READ_ATTEMPTS = 8
@@ -43,8 +44,10 @@ class _Batch(NamedTuple):
     tags: Tags
 
     @classmethod
-    def of(cls, samples: list[Named], schema: Any, columns: dict[str, Any], tags: Tags) -> "_Batch":
-        split = {field: _columns.split(column) for field, column in columns.items()}
+    def of(
+        cls, samples: list[Named], schema: Any, columns: dict[str, Any], tags: Tags, pack: Pack
+    ) -> "_Batch":
+        split = {field: _columns.split(column, pack) for field, column in columns.items()}
         for field, rows in split.items():
             if len(rows) != len(samples):
                 raise InvalidArgument(f"{field!r} has {len(rows)} rows for {len(samples)} samples")
@@ -98,7 +101,8 @@ class _Shortage:
 
 
 class Samples:
-    def __init__(self, job: Job, ledger: LedgerLink, wait: float) -> None:
+    def __init__(self, job: Job, ledger: LedgerLink, wait: float, pack: Pack) -> None:
+        self._pack = pack
         self._job = job
         self._ledger = ledger
         self._wait = wait
@@ -107,7 +111,7 @@ class Samples:
         self, samples: list[Named], schema: Any, columns: dict[str, Any], tags: Tags = ()
     ) -> None:
         """An overwrite that has no room for both versions makes room, some samples at a time."""
-        whole = await aio.call(_Batch.of, samples, schema, columns, tags)
+        whole = await aio.call(_Batch.of, samples, schema, columns, tags, self._pack)
         shortage = _Shortage(time.monotonic() + self._wait)
         if await self._put_whole(whole, shortage):
             return

@@ -4,6 +4,7 @@ import os
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
+from leasehold import _packing
 from leasehold._errors import InvalidArgument
 from leasehold._native import _seconds_in
 
@@ -37,6 +38,12 @@ def text(value: Any) -> str:
     if not isinstance(value, str | int | float | os.PathLike):
         raise ValueError("a string")
     return str(value)
+
+
+def pack(value: Any) -> Any:
+    if value not in _packing.CHOICES:
+        raise ValueError(f"one of {_packing.CHOICES}")
+    return value
 
 
 def _as_given(value: Any) -> Any:

@@ -57,7 +57,7 @@ def split(
     return Layout(splitter.outline(value, ()), splitter.specs), splitter.arrays
 
 
-def pack(value: Any) -> tuple[bytes, Layout | None, Iterable[Any]]:
+def pack(value: Any) -> tuple[bytes, Layout | None, Collection[Any]]:
     """Its outer containers and their scalars, as bytes. The rest, if any, is split as one list."""
     splitter, others = _Splitter(True, None), []
     packed = _pack(value, lambda part, path: others.append(splitter.outline(part, path, len(path))))

@@ -32,11 +32,12 @@ __all__ = ["LeaseholdStorageManager", "attach"]
 
 _BACKEND = "Leasehold"
 _SETTINGS = _settings.OF_A_CLIENT | {
+    "pack": _settings.pack,
     "prefix": _settings.text,
     "wait": _settings.seconds,
     "ttl": _settings.positive_seconds,
 }
-_DEFAULTS = {"prefix": "transfer-queue", "wait": 60.0, "ttl": None}
+_DEFAULTS = {"pack": "ints", "prefix": "transfer-queue", "wait": 60.0, "ttl": None}
 
 
 class _Importer:
@@ -98,7 +99,7 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
         self._job = Job(client, settings["prefix"], controller_info.id, options, within)
         super().__init__(controller_info, config)
         self._ledger = LedgerLink(self.zmq_context, controller_info, self.storage_manager_id)
-        self._samples = Samples(self._job, self._ledger, wait)
+        self._samples = Samples(self._job, self._ledger, wait, settings["pack"])
         self._saver = _checkpoints.Saver(
             self._job, self._ledger, wait, expires=bool(options["ttl"])
         )

@@ -7,6 +7,7 @@
 #include "client.h"
 #include "hand_over.h"
 #include "lease.h"
+#include "packed_arrays.h"
 #include "packing.h"
 #include "pending_call.h"
 #include "returned_reads.h"
@@ -27,6 +28,7 @@ NB_MODULE(_native, module) {
   });
   bind_hand_over(module);
   bind_returned_reads(module);
+  bind_packed_arrays(module);
   bind_packing(module);
   bind_pending_call(module);
   bind_tensor_memory(module);

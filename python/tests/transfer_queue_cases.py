@@ -220,6 +220,46 @@ def test_a_column_with_too_few_rows_or_none_is_refused(cache):
     assert samples_in(cache) == []
 
 
+@pytest.mark.parametrize("pack", ["ints", "lz4", "none"])
+def test_packed_and_plain_rows_of_a_column_come_back_as_from_the_built_in_backend(
+    cache, built_in, node, pack
+):
+    ids = [torch.randint(150_000, (n,)) for n in (700, 3, 100_000, 29_000)]
+    columns = {
+        "ids": jagged(ids),
+        "some noise": jagged([ids[0], ids[1], torch.randint(1 << 62, (9000,)), ids[3] - 100]),
+        "masks": torch.ones(4, 3, 900, dtype=torch.bool),
+        "zeros": torch.zeros(4, 5000),
+        "mixed": NonTensorStack(ids[0].int(), "a" * 999, ids[2], None),
+    }
+    data = TensorDict(columns, [4])
+    writer = TransferQueueClient(pack, tq.get_client().storage_manager.controller_info)
+    writer.initialize_storage_manager("Leasehold", {"addresses": node.addresses, "pack": pack})
+    meta = writer.put(data, partition_id="packed")
+    sizes = {f: sum(o.size for o in cache.scan() if o.key.endswith(f"/{f}")) for f in columns}
+    assert (sizes["ids"] < sum(row.nbytes for row in ids) / 3) == (pack != "none")
+    assert (sizes["zeros"] < 20_000) == (pack == "lz4")
+    found = tq.get_client().get_data(meta.select_samples([3, 2, 0, 1, 2]))
+    writer.clear_samples(meta)
+    writer.close()
+    forms = {field: form_of(column) for field, column in found.items()}
+    assert forms == put_and_get(built_in, data, [3, 2, 0, 1, 2])
+
+
+@pytest.mark.parametrize(
+    ("at", "false"), [(0, b"load\0"), (32, b"\1"), (37, b"\1"), (39, b"\xff"), (128, b"\xff")]
+)
+def test_a_packed_row_with_a_false_header_is_refused(cache, at, false):
+    tq.kv_put("a", "false", {"x": torch.arange(5000)})
+    [key] = samples_in(cache)
+    row = bytearray(cache.get(key))
+    row[at : at + len(false)] = false
+    cache.put(key, row, keep=True)
+    with pytest.raises(leasehold.InvalidArgument, match=r"damaged|cannot hold"):
+        tq.kv_batch_get(["a"], "false")
+    tq.kv_clear(["a"], "false")
+
+
 def test_a_put_leaves_every_tensor_resizable(cache):
     dense, inside = torch.ones(3, 2), torch.ones(2)
     data = TensorDict({"dense": dense, "inside": NonTensorStack(*[{"x": inside}] * 3)}, [3])

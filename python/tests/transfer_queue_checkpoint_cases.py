@@ -230,7 +230,7 @@ def test_no_call_that_began_before_a_load_changes_what_it_restores(
 
 
 def test_a_load_that_fails_leaves_the_job_as_it_was(node, client, tmp_path):
-    restart(node, wait=0.1)
+    restart(node, wait=0.1, pack="none")
     tq.kv_batch_put(KEYS, "train", DATA)
     tq.save_checkpoint(tmp_path / "old", include_storage=False)
     tq.kv_put("large", "train", {"x": torch.zeros(5 << 20, dtype=torch.int64)})

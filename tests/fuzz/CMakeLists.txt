@@ -10,5 +10,6 @@ function(fuzz_target name)
 endfunction()
 
 fuzz_target(decoders leasehold_wire)
+fuzz_target(packing leasehold_pack)
 fuzz_target(recovery leasehold_store)
 fuzz_target(requests leasehold_queue)

@@ -5,7 +5,7 @@ set -eu
 cd "$(dirname "$0")/../.."
 seconds=$1
 shift
-targets=${*:-decoders recovery requests}
+targets=${*:-decoders packing recovery requests}
 build=build/fuzz
 
 cmake -S . -B $build -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER=clang++ \

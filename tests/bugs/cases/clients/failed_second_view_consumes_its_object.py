@@ -13,7 +13,7 @@ from tests.bugs import rig
 
 cluster = rig.Cluster(3, 32, **rig.FEW_THREADS)
 client = cluster.client()
-tensors.put(client, "rollout", {"tokens": np.arange(100_000)}, reads=1)
+tensors.put(client, "rollout", {"tokens": np.arange(100_000)}, reads=1, pack="none")
 try:
     with client.lease("rollout") as lease:
         if not rig.CONTROL:

@@ -36,7 +36,7 @@ def read():
 def main():
     folder, node = rig.folder(), rig.Node(64)
     with offline.ray_instance():
-        settings = {"addresses": node.address, "wait": 0}
+        settings = {"addresses": node.address, "wait": 0, "pack": "none"}
         tq.init(
             OmegaConf.create({"backend": {"storage_backend": "Leasehold", "Leasehold": settings}})
         )

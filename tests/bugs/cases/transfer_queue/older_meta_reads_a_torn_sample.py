@@ -28,7 +28,7 @@ def put(number, **lengths):
 def main():
     node = rig.Node(64)
     with offline.ray_instance():
-        settings = {"addresses": node.address, "wait": 0}
+        settings = {"addresses": node.address, "wait": 0, "pack": "none"}
         tq.init(
             OmegaConf.create({"backend": {"storage_backend": "Leasehold", "Leasehold": settings}})
         )

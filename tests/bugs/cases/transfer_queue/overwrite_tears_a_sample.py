@@ -46,7 +46,8 @@ def torn():
 
 
 def main():
-    backend = {"storage_backend": "Leasehold", "Leasehold": {"addresses": rig.up(3, 128)}}
+    settings = {"addresses": rig.up(3, 128), "pack": "none"}
+    backend = {"storage_backend": "Leasehold", "Leasehold": settings}
     with offline.ray_instance():
         tq.init(None if "--built-in" in sys.argv else OmegaConf.create({"backend": backend}))
         try:

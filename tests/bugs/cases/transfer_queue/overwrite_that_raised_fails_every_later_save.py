@@ -53,7 +53,7 @@ def main():
     folder, node, saves = rig.folder(), rig.Node(64), []
     other = node.client()
     with offline.ray_instance():
-        settings = {"addresses": node.address, "wait": 3}
+        settings = {"addresses": node.address, "wait": 3, "pack": "none"}
         tq.init(
             OmegaConf.create({"backend": {"storage_backend": "Leasehold", "Leasehold": settings}})
         )

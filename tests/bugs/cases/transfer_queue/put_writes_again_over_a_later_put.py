@@ -34,7 +34,8 @@ class Sampler:
 
 def main():
     with offline.ray_instance():
-        backend = {"storage_backend": "Leasehold", "Leasehold": {"addresses": rig.up(3, 256)}}
+        settings = {"addresses": rig.up(3, 256), "pack": "none"}
+        backend = {"storage_backend": "Leasehold", "Leasehold": settings}
         tq.init(None if "--built-in" in sys.argv else OmegaConf.create({"backend": backend}))
         sampler, lost = Sampler.remote(), 0
         ray.get(sampler.put.remote(KEYS, 0))

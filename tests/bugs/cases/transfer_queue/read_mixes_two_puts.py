@@ -33,7 +33,8 @@ def put(keys, number):
 
 
 def start():
-    backend = {"storage_backend": "Leasehold", "Leasehold": {"addresses": rig.up(3, 256)}}
+    settings = {"addresses": rig.up(3, 256), "pack": "none"}
+    backend = {"storage_backend": "Leasehold", "Leasehold": settings}
     tq.init(None if "--built-in" in sys.argv else OmegaConf.create({"backend": backend}))
 
 

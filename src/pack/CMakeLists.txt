@@ -1,0 +1,1 @@
+leasehold_library(pack USES leasehold_base PkgConfig::lz4)
