@@ -64,6 +64,14 @@ install: cli ## Install the command and the C++ library under PREFIX
 wheel: test-setup ## Build a self-contained wheel in dist/
 	tests/packaging/build-wheel.sh dist
 
+wheel-%: build/python-%/created cli ## The same for that Python, such as wheel-3.12, and run the main job with it
+	@scripts/install-packages deploy/packages.txt python/packages.txt
+	$(<D)/bin/pip install --quiet $(filter "auditwheel% "patchelf% "wheel%,$(test_tools))
+	VIRTUAL_ENV=$(CURDIR)/$(<D) tests/packaging/build-wheel.sh dist
+	$(<D)/bin/python -m venv --clear $(<D)/user
+	$(<D)/user/bin/pip install --quiet dist/leasehold-*-cp$(subst .,,$*)-*.whl
+	$(<D)/user/bin/python -I tests/packaging/main_job.py
+
 test: ## Run every check, or the jobs whose names match ONLY
 check: ## Run the quick checks, with clang-tidy only on what differs from the commit BASE
 check: ONLY := ^quick/ ^lint/text ^cpp/(?!across_nodes|simulation|control_simulation|bench_workloads|promises_huge) \
@@ -210,4 +218,4 @@ clean: ## Remove what was built
 	rm -rf build build-wheel* dist .venv
 
 help:
-	@sed -n 's/^\([a-z -]*\):.*## /\1\t/p' Makefile | expand -t 16
+	@sed -n 's/^\([a-z %-]*\):.*## /\1\t/p' Makefile | expand -t 16
