@@ -5,3 +5,31 @@
 On VMs of two cores, an object cost about 1,000 µs of CPU time at 300 a second, against 400 for memcached. At the peak, our own code took three times what it takes on one machine.
 Polling and timers are the suspects. On one machine a reply comes within microseconds, so polling pays there, and only real links can show what it costs.
 So: where does that time go, and what is lost if nothing polls? Twelve machines are the fewest that give a thread over eight peers, with some to spare.
+
+## The answer
+
+**Polling is not the cause. A build that never polls costs the same, at both rates.** The spinner backs off by itself where replies take milliseconds.
+A model ran `relay` by reference at `8edbc661` on twelve VMs, in three turns of 8 s. One node of each pair headed. Nothing was wrong, failed or lost.
+
+| | As it is | Never polling | memcached, placed alike |
+|---|--:|--:|--:|
+| Closed loop: relayed a second for each machine | 1,450, 1,539, 1,652 | 1,476, 1,554, 1,722 | 2,325, 2,560, 2,411 |
+| Its CPU µs for an object | 240 | 246 | 137 |
+| A read call's mean time, ms; its KB | 118; 902 | 100; 877 | 63; 762 |
+| At 300 a second, with 50 clients: CPU µs | 720 | 750 | 421 |
+| Readers' share of that: own code; kernel | 159; 218 | 157; 229 | 76; 155 |
+| Servers' | 138; 139 | 139; 150 | 37; 105 |
+| Context switches | 9.1 | 9.4 | 6.5 |
+| Put p99, ms | 102, 188, 87 | 164, 211, 109 | 279, 106, 94 |
+
+Three machines of the second column overran one slot, which was probably its fill. The spinner stays as it is.
+
+## Where the time goes instead
+
+These are from `perf` on one machine, for 5 s of each shape.
+
+- **At a low rate, everything runs cold.** A read call then has two objects, not 33, and follows a sleep. memcached's cost triples just as ours does. The profile is flat, so only a shorter path helps.
+- **Idle work is about a fifth of ours at that rate.** Of 1,250 samples in our processes, the clients' janitors took 151, and the node's timers and membership 113.
+- **At the peak, the tunnel takes 60% of the busy time,** in step with the bytes on links. So crossings come first.
+- **Readers are nearly always in a call,** so its length limits the rate. Ours fetch what is past 512 KiB of one node's values in a second round trip, and a placed batch is on one pair.
+- **Readers fault in fresh pages.** Clearing pages was their largest kernel entry at the peak, beside waking others.
