@@ -132,15 +132,11 @@ TEST_F(ControllerTest, ARollingRestartPilesHeadsOnNoNode) {
       ASSERT_TRUE(sim.run_until([&] { return sim.status(node).caught_up; }, 5s));
       std::vector<int> heads(nodes_);
       for (const Partition& each : sim.stored_map().partitions) ++heads[each.chain[0].member];
-      if (nodes == 5) {
-        ASSERT_GT(std::ranges::min(heads), 0) << node;
-      } else {  // Eight replica sets, each with one head.
-        ASSERT_EQ(std::ranges::count(heads, kPartitions / 8), 8) << node;
-      }
+      ASSERT_GT(std::ranges::min(heads), 0) << node;
     }
     sim.run_for(10s);
     for (size_t node = 0; node < nodes_; ++node)
-      EXPECT_LT(sim.heads(node), 1.25 * kPartitions / (nodes == 5 ? 5 : 8)) << node;
+      EXPECT_LT(sim.heads(node), 1.25 * kPartitions / nodes) << node;
   }
 }
 

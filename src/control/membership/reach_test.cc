@@ -26,22 +26,14 @@ TEST_F(ControllerTest, ANodeThatClientsCannotReachHeadsNoChainUntilTheyCan) {
 }
 
 TEST_F(ControllerTest, AClientThatReachesFewNodesDoesNotPileEveryHeadOnThem) {
-  SimCluster& sim = form(5);  // With no replica sets, so that each has heads to lose.
-  complain_for(sim, {1, 2, 3, 4}, 10s);
-  size_t without_heads = 0;
-  for (size_t node = 0; node < 5; ++node) without_heads += sim.heads(node) == 0 ? 1 : 0;
-  EXPECT_EQ(without_heads, 1);
-}
-
-TEST_F(ControllerTest, AClientThatReachesNoHeadTurnsOnlyOneReplicaSetRound) {
-  SimCluster& sim = form(6);
-  std::vector<size_t> heads;
-  for (size_t node = 0; node < nodes_; ++node) {
-    if (sim.heads(node) > 0) heads.push_back(node);
+  for (const size_t nodes : {5, 6}) {  // Without replica sets, and with them.
+    SimCluster& sim = form(nodes);
+    complain_for(sim, {1, 2, 3, 4}, 10s);
+    size_t without_heads = 0;
+    for (size_t node = 0; node < nodes; ++node) without_heads += sim.heads(node) == 0 ? 1 : 0;
+    EXPECT_EQ(without_heads, 1);
+    EXPECT_EQ(sim.violation(), "");
   }
-  ASSERT_EQ(heads.size(), 3);
-  complain_for(sim, heads, 10s);
-  EXPECT_EQ(std::ranges::count_if(heads, [&](size_t node) { return sim.heads(node) == 0; }), 1);
 }
 
 TEST_F(ControllerTest, ANodeThatClientsCannotReachCatchesUpAfterARestart) {

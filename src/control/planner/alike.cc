@@ -25,4 +25,17 @@ std::vector<Alike> quiet_partitions_by_holders(const PartitionMap& map, uint32_t
   return all;
 }
 
+size_t most_with_the_same_copies(const PartitionMap& map, std::span<Alike* const> groups) {
+  const auto largest = std::ranges::max_element(groups, {}, &Alike::size);
+  if (largest == groups.end() || (*largest)->empty()) return 0;
+  const std::vector<Copy>& chain = map.partitions[(*largest)->back()].chain;
+  const auto is_in_it = [&](const Copy& copy) { return holds(chain, copy.member); };
+  size_t count = 0;
+  for (const Alike* alike : groups) {
+    if (!alike->empty() && std::ranges::all_of(map.partitions[alike->back()].chain, is_in_it))
+      count += alike->size();
+  }
+  return count;
+}
+
 }  // namespace leasehold::control

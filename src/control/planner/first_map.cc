@@ -9,8 +9,16 @@ namespace {
 
 constexpr int kMaxRounds = 64;
 
+// The members of a set head in turn, and so share each shard's partitions too.
+void take_turns(const PartitionMap& map, std::vector<Copy>& chain, std::vector<size_t>& turns) {
+  if (mates_in(map, chain, chain[0].member) + 1 < map.copies) return;
+  std::ranges::sort(chain, {}, &Copy::member);
+  std::ranges::rotate(chain, chain.begin() + turns[chain[0].member]++ % map.copies);
+}
+
 void deal(Draft& draft, Ledger& ledger) {
   const std::vector<std::vector<MemberIndex>> mates = mates_of(draft.map);
+  std::vector<size_t> turns(mates.size());
   // One shard after another, since each has a fixed part of a node's table.
   constexpr uint32_t kInAShard = kPartitions / segment::kShards;
   for (uint32_t turn = 0; turn < kPartitions; ++turn) {
@@ -27,6 +35,7 @@ void deal(Draft& draft, Ledger& ledger) {
           ledger.append(id, mate, CopyState::kInSync);
       }
     }
+    ledger.change(id, [&](auto& dealt) { take_turns(draft.map, dealt, turns); });
   }
 }
 

@@ -1,14 +1,15 @@
-// Puts chains in order, without moving data. A replica set keeps the order that most of its chains
-// have, so a member that restarts comes back as its tail, and nothing is handed over. In a stray
-// partition, each member of a set keeps to its end. Members with no set share the heading evenly.
-// One that clients cannot reach goes last.
+// Puts chains in order, without moving data. Each member heads an even share of its partitions, so
+// that the writers of every host have a head there. The chains of a replica set are rotations of
+// one ring, so each member passes its writes on over one link. One that clients cannot reach goes
+// last.
 //
-// A handover holds up a partition's writes for two edits, so it waits until all else is done.
+// A handover holds up a partition's writes for two edits, so it waits until the map stands still.
 #include <cmath>
 
 #include "base/probe.h"
 #include "control/planner/alike.h"
 #include "control/planner/replica_sets.h"
+#include "segment/layout.h"
 
 namespace leasehold::control {
 namespace {
@@ -16,46 +17,51 @@ namespace {
 // Most batches of puts meet even a few, so few rounds are best.
 constexpr size_t kMaxHandovers = 256;
 constexpr double kTolerance = 0.15;  // As a fraction of a member's fair number of heads.
+constexpr double kNoGap = -1e-9;     // Equal ratios may differ by rounding.
+// A map that has stood this long with a repair unfinished may stand for far longer.
+constexpr Duration kLull = 3s;
 
 class ChainOrder {
  public:
-  explicit ChainOrder(const PartitionMap& map) : members_(map.members.size()) {
-    std::vector<size_t> depth(map.members.size());
-    for (const Partition& partition : map.partitions) {
-      for (size_t i = 0; i < partition.chain.size(); ++i) {
-        const MemberIndex member = partition.chain[i].member;
-        members_[member].heads += i == 0 ? 1 : 0;
-        members_[member].fair_heads += 1.0 / map.copies;
-        if (mates_in(map, partition.chain, member) + 1 == map.copies) depth[member] += i;
-      }
-    }
-    const std::vector<std::vector<MemberIndex>> mates = mates_of(map);
-    for (size_t i = 0; i < mates.size(); ++i) {
-      const auto is_ahead = [&](size_t mate) {
-        return std::pair(depth[mate], mate) < std::pair(depth[i], i);
-      };
-      if (!mates[i].empty()) members_[i].place = 2 * std::ranges::count_if(mates[i], is_ahead);
+  explicit ChainOrder(const PartitionMap& map) : map_(map), members_(map.members.size()) {
+    for (PartitionId id = 0; id < kPartitions; ++id) {
+      const std::vector<Copy>& chain = map.partitions[id].chain;
+      if (chain.empty()) continue;
+      count_head(id, chain, 1);
+      const auto able = std::ranges::count_if(chain, std::not_fn(is_joining));
+      for (const Copy& copy : chain)
+        members_[copy.member].fair_heads += is_joining(copy) ? 0 : 1.0 / able;
     }
   }
 
-  void put_last(MemberIndex member) { members_[member].place = SIZE_MAX; }
+  void put_last(MemberIndex member) { members_[member].last = true; }
 
   // How badly the chain is out of order. If that is only a matter of evenness, it is by how much
   // the head would still be ahead of the best other copy, had they changed places.
   double gap(const std::vector<Copy>& chain) const {
-    if (!std::ranges::is_sorted(chain, {}, std::bind_front(&ChainOrder::place, this)))
+    if (!std::ranges::is_sorted(chain, {}, [&](const Copy& copy) { return place(chain, copy); }))
       return INFINITY;
     return ratio(chain[0], -1) - ratio(*best_head(chain), 1);
   }
+  // Handovers begin when some chain is out of order, and then go to any that they can improve.
   bool is_out_of_order(const std::vector<Copy>& chain) const { return gap(chain) > kTolerance; }
+  bool can_improve(const std::vector<Copy>& chain) const { return gap(chain) > kNoGap; }
 
   // Counts its new head as such.
-  std::vector<Copy> arrange(std::vector<Copy> chain) {
-    --members_[chain[0].member].heads;
+  std::vector<Copy> arrange(PartitionId id, std::vector<Copy> chain) {
+    count_head(id, chain, -1);
     std::swap(chain[0], chain[best_head(chain) - chain.cbegin()]);
-    std::ranges::stable_sort(chain, {}, std::bind_front(&ChainOrder::place, this));
-    ++members_[chain[0].member].heads;
+    const std::vector<Copy> headed = chain;
+    std::ranges::stable_sort(chain, {}, [&](const Copy& copy) { return place(headed, copy); });
+    count_head(id, chain, 1);
     return chain;
+  }
+
+  // A host's placed values go where its node heads, and each shard has a fixed part of the table.
+  int lead_in_shard(PartitionId id) const {
+    const std::vector<Copy>& chain = map_.partitions[id].chain;
+    return members_[chain[0].member].by_shard[id % segment::kShards] -
+           members_[best_head(chain)->member].by_shard[id % segment::kShards];
   }
 
   bool is_owed(const std::vector<Copy>& chain, MemberIndex member) const {
@@ -64,26 +70,37 @@ class ChainOrder {
   }
 
  private:
-  static constexpr size_t kNoSet = 1;  // After the heads of sets, and before their other members.
-
   struct Standing {
-    size_t place = kNoSet;
+    bool last = false;
     int heads = 0;
     double fair_heads = 0;
+    std::array<int, segment::kShards> by_shard{};  // The parts of `heads`.
   };
 
-  size_t place(const Copy& copy) const { return members_[copy.member].place; }
+  void count_head(PartitionId id, const std::vector<Copy>& chain, int sign) {
+    members_[chain[0].member].heads += sign;
+    members_[chain[0].member].by_shard[id % segment::kShards] += sign;
+  }
+
+  // A set's ring is in the order of the map's members.
+  std::pair<bool, MemberIndex> place(const std::vector<Copy>& chain, const Copy& copy) const {
+    const MemberIndex head = chain[0].member;
+    const bool is_ring = mates_in(map_, chain, head) + 1 == std::ssize(chain);
+    return {members_[copy.member].last, is_ring ? copy.member - head : 0};
+  }
 
   double ratio(const Copy& copy, int extra) const {
     const Standing& member = members_[copy.member];
-    return member.place == kNoSet ? (member.heads + extra) / member.fair_heads : 0;
+    return (member.heads + extra) / member.fair_heads;
   }
 
   std::vector<Copy>::const_iterator best_head(const std::vector<Copy>& chain) const {
-    return std::ranges::min_element(
-        chain, {}, [&](const Copy& copy) { return std::pair(place(copy), ratio(copy, 1)); });
+    return std::ranges::min_element(chain, {}, [&](const Copy& copy) {
+      return std::pair(members_[copy.member].last, ratio(copy, 1));
+    });
   }
 
+  const PartitionMap& map_;
   std::vector<Standing> members_;
 };
 
@@ -92,7 +109,7 @@ void finish_handover(Draft& draft, ChainOrder& order, PartitionId id) {
   Partition& partition = draft.map.partitions[id];
   if (draft.may_reorder(id)) {
     LH_PROBE("control.head_handed_over");
-    if (order.is_out_of_order(partition.chain)) partition.chain = order.arrange(partition.chain);
+    if (order.can_improve(partition.chain)) partition.chain = order.arrange(id, partition.chain);
     draft.new_term(id);
   } else if (draft.situation.handovers_waived ||
              draft.timers.age(Timers::Kind::kHandover, id, partition.term) >= kHandoverTimeout) {
@@ -103,17 +120,25 @@ void finish_handover(Draft& draft, ChainOrder& order, PartitionId id) {
 
 // The widest gap goes first.
 void start_handovers(PartitionMap& map, ChainOrder& order) {
-  const auto gap = [&](const Alike& alike) { return order.gap(map.partitions[alike[0]].chain); };
-  const auto is_due = [&](const Partition& each) { return order.is_out_of_order(each.chain); };
+  const auto chain_of = [&](const Alike& alike) -> auto& { return map.partitions[alike[0]].chain; };
+  const auto is_due = [&](const Partition& each) {
+    return is_at_rest(map, each) && order.is_out_of_order(each.chain);
+  };
   if (std::ranges::none_of(map.partitions, is_due)) return;
   // Each batch starts somewhere else, so that one that is called off is not tried again at once.
   std::vector<Alike> uneven = quiet_partitions_by_holders(map, map.epoch * 251);
-  std::erase_if(uneven, [&](const Alike& alike) { return !is_due(map.partitions[alike[0]]); });
+  std::erase_if(uneven, [&](const Alike& alike) {
+    return !is_at_rest(map, map.partitions[alike[0]]) || !order.can_improve(chain_of(alike));
+  });
   for (size_t started = 0; started < kMaxHandovers && !uneven.empty(); ++started) {
-    const auto widest = std::ranges::max_element(uneven, {}, gap);
-    Partition& partition = map.partitions[widest->back()];
-    partition.handover = is_due(partition) && order.arrange(partition.chain) != partition.chain;
-    widest->pop_back();
+    const auto widest = std::ranges::max_element(
+        uneven, {}, [&](const Alike& alike) { return order.gap(chain_of(alike)); });
+    if (!order.can_improve(chain_of(*widest))) return;
+    const auto id =
+        std::ranges::max_element(*widest, {}, std::bind_front(&ChainOrder::lead_in_shard, &order));
+    Partition& partition = map.partitions[*id];
+    partition.handover = order.arrange(*id, partition.chain) != partition.chain;
+    widest->erase(id);
     if (widest->empty()) uneven.erase(widest);
   }
 }
@@ -123,7 +148,8 @@ void start_handovers(PartitionMap& map, ChainOrder& order) {
 void order_first_chains(PartitionMap& map) {
   ChainOrder order(map);
   for (int pass = 0; pass < 2; ++pass) {
-    for (Partition& partition : map.partitions) partition.chain = order.arrange(partition.chain);
+    for (PartitionId id = 0; id < kPartitions; ++id)
+      map.partitions[id].chain = order.arrange(id, map.partitions[id].chain);
   }
 }
 
@@ -145,18 +171,21 @@ void order_chains(Draft& draft) {
     order.put_last(i);
     --left;
   }
-  bool at_rest = draft.membership_has_settled();
+  const auto is_suspect = [](const Member& member) { return member.up && member.suspected != 0; };
+  bool may_start = draft.membership_has_settled() && !lacks_quorum(draft.map) &&
+                   std::ranges::none_of(draft.map.members, is_suspect);
+  bool at_rest = true;
   for (PartitionId id = 0; id < kPartitions; ++id) {
     const Partition& partition = draft.map.partitions[id];
-    at_rest &= is_at_rest(draft.map, partition) && !partition.handover;
+    at_rest &= is_at_rest(draft.map, partition);
+    may_start &= !partition.handover;
     if (partition.handover) finish_handover(draft, order, id);
   }
   // The pause before each batch keeps the share of writes that are held up small.
-  if (!at_rest || differ(draft.old, draft.map) ||
-      draft.timers.age(Timers::Kind::kRest, draft.old.epoch) < kHandoverPause) {
-    return;
-  }
-  start_handovers(draft.map, order);
+  const Duration pause = at_rest ? kHandoverPause : kLull;
+  if (may_start && !differ(draft.old, draft.map) &&
+      draft.timers.age(Timers::Kind::kRest, draft.old.epoch) >= pause)
+    start_handovers(draft.map, order);
 }
 
 }  // namespace leasehold::control

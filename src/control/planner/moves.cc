@@ -127,10 +127,7 @@ class Movable {
   }
 
   // The most partitions that a member has with the same others, who are usually its set.
-  size_t most_alike(MemberIndex member) {
-    const std::vector<Alike*>& held = held_by(member);
-    return held.empty() ? 0 : std::ranges::max(held, {}, &Alike::size)->size();
-  }
+  size_t most_alike(MemberIndex member) { return most_with_the_same_copies(map_, held_by(member)); }
 
   static void put_back(const Move& unused) { unused.from->push_back(unused.id); }
 

@@ -1,5 +1,5 @@
-// A replica set is `copies` members, far enough apart, that hold the same partitions in one order.
-// So one of them heads them all, and each has one link for the writes that it passes on.
+// A replica set is `copies` members, far enough apart, that hold the same partitions. Each heads
+// an even share of them, and has one link for the writes that it passes on. See heads.cc.
 //
 // Balance comes first. A partition whose holders are not one set is a stray: strays fill a member
 // that is left over, and one that is larger than the rest of its set. No promise rests on the sets.
@@ -10,9 +10,8 @@
 
 namespace leasehold::control {
 
-// Fewer members form no sets, and each heads a part. Sets saved them 3% to 35% of their CPU on
-// shared cores, but leave half of the machines heading nothing. Lower this if that costs no rate on
-// machines of their own. See journal/cluster/replica-sets.md.
+// Fewer members form no sets. They have few links anyway, and a repair has several sources. Sets
+// were measured on them only while one member headed all. See journal/cluster/replica-sets.md.
 inline constexpr size_t kFewestForSets = 6;
 
 // Ends the sets that have lost a member or are no longer apart, and matches the members that are in

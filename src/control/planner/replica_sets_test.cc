@@ -5,17 +5,35 @@
 
 #include "control/fake/ideal_cluster.h"
 #include "control/fake/map_rules.h"
+#include "segment/layout.h"
 
 namespace leasehold::control {
 namespace {
 
-// Members that head some of their partitions and not others.
-int mixed_roles(const IdealCluster& cluster) {
+// Each member heads its share of its partitions, to within that fraction of it and one partition.
+void expect_even_heads(const IdealCluster& cluster, double tolerance) {
   const std::vector<int> loads = cluster.loads();
   const std::vector<int> heads = cluster.loads(true);
-  int count = 0;
-  for (size_t i = 0; i < loads.size(); ++i) count += heads[i] > 0 && heads[i] < loads[i] ? 1 : 0;
-  return count;
+  for (size_t i = 0; i < loads.size(); ++i) {
+    const double fair = 1.0 * loads[i] / cluster.map().copies;
+    ASSERT_NEAR(heads[i], fair, tolerance * fair + 1) << i;
+  }
+}
+
+// The most by which two members of a set differ in the partitions that they head in one shard.
+int widest_lead_in_a_shard(const PartitionMap& map) {
+  std::vector<std::array<int, segment::kShards>> heads(map.members.size());
+  for (PartitionId id = 0; id < kPartitions; ++id)
+    ++heads[map.partitions[id].chain[0].member][id % segment::kShards];
+  const std::vector<std::vector<MemberIndex>> mates = mates_of(map);
+  int widest = 0;
+  for (size_t i = 0; i < mates.size(); ++i) {
+    for (const MemberIndex mate : mates[i]) {
+      for (size_t shard = 0; shard < segment::kShards; ++shard)
+        widest = std::max(widest, heads[i][shard] - heads[mate][shard]);
+    }
+  }
+  return widest;
 }
 
 void expect_balance(const IdealCluster& cluster) {
@@ -28,7 +46,7 @@ void expect_balance(const IdealCluster& cluster) {
 void expect_perfect_sets(const IdealCluster& cluster) {
   expect_balance(cluster);
   EXPECT_EQ(cluster.strays(), 0);
-  EXPECT_EQ(mixed_roles(cluster), 0);
+  expect_even_heads(cluster, 0.1);
   EXPECT_EQ(std::ranges::max(cluster.next_copies()), 1);
 }
 
@@ -43,44 +61,84 @@ void scatter(IdealCluster& cluster) {
   }
 }
 
-TEST(ReplicaSets, EachMemberOfANewClusterHasOneRoleAndOneNextCopy) {
+TEST(ReplicaSets, EachMemberOfANewClusterHeadsItsShareAndHasOneNextCopy) {
   for (const auto& [nodes, copies] : {std::pair(6, 2), {60, 2}, {256, 2}, {600, 2}, {60, 3}}) {
     SCOPED_TRACE(nodes);
     IdealCluster cluster(copies);
     for (int i = 0; i < nodes; ++i) cluster.add();
     EXPECT_EQ(cluster.settle().edits, 1);
     expect_perfect_sets(cluster);
+    expect_even_heads(cluster, 0);
+    EXPECT_LE(widest_lead_in_a_shard(cluster.map()), 2);
   }
 }
 
-TEST(ReplicaSets, AMemberThatIsLeftOverHasAFullShareAndOnlyItHasTwoRoles) {
+TEST(ReplicaSets, AMemberThatIsLeftOverHasAFullShare) {
   for (const int nodes : {7, 61, 257}) {
     const IdealCluster cluster = cluster_of(nodes);
     expect_balance(cluster);
     EXPECT_NEAR(cluster.strays(), 2.0 * kPartitions / nodes, 1);
-    EXPECT_EQ(mixed_roles(cluster), 1);
+    expect_even_heads(cluster, 0.1);
   }
 }
 
-TEST(ReplicaSets, AHeadThatRestartsBecomesTheTailWithNoHandover) {
-  IdealCluster cluster = cluster_of(8);
-  const NodeId head = cluster.map().members[cluster.map().partitions[0].chain[0].member].id;
-  cluster.restart(head);
-  for (int steps = 0; steps < 40; ++steps) {
-    cluster.step();
-    ASSERT_TRUE(std::ranges::none_of(cluster.map().partitions, &Partition::handover));
+TEST(ReplicaSets, AMemberThatRestartsGetsItsShareOfTheHeadingBack) {
+  for (const uint8_t copies : {2, 3, 4}) {
+    IdealCluster cluster = cluster_of(60, copies);
+    cluster.restart(1);
+    cluster.settle();
+    expect_perfect_sets(cluster);
+    expect_even_heads(cluster, 0);
   }
-  expect_perfect_sets(cluster);
-  EXPECT_EQ(cluster.loads(true)[*cluster.map().find(head)], 0);
 }
 
-TEST(ReplicaSets, AHeadThatClientsCannotReachBecomesTheTail) {
+TEST(ReplicaSets, ItGetsThatWhileAnotherMemberIsAwaited) {
+  IdealCluster cluster(2);
+  cluster.rejoin_wait = 1h;
+  for (int i = 0; i < 60; ++i) cluster.add();
+  cluster.settle();
+  const MemberIndex member = 0;
+  const MemberIndex away = mates_of(cluster.map())[member][0] == 1 ? 2 : 1;
+  const int before = cluster.loads(true)[member];
+  cluster.kill(cluster.map().members[away].id);
+  cluster.settle();
+  cluster.restart(cluster.map().members[member].id);
+  cluster.settle();
+  for (int seconds = 0; seconds < 10; ++seconds) cluster.step(1s);
+  EXPECT_FALSE(is_whole(cluster.map()));
+  EXPECT_NEAR(cluster.loads(true)[member], before, 1);
+}
+
+// As 3f245ef8 founded it.
+TEST(ReplicaSets, SetsWithOneHeadComeToShareItInSmallRoundsAndMoveNothing) {
+  for (const auto& [nodes, copies] : {std::pair(6, 2), {60, 2}, {256, 2}, {60, 3}}) {
+    SCOPED_TRACE(nodes);
+    IdealCluster cluster = cluster_of(nodes, copies);
+    for (Partition& partition : cluster.stored_map().partitions)
+      std::ranges::sort(partition.chain, {}, &Copy::member);
+    int handovers = 0;
+    for (int still = 0; still < 15; still = cluster.step() ? 0 : still + 1) {
+      const auto held = std::ranges::count_if(cluster.map().partitions, &Partition::handover);
+      ASSERT_LE(held, kPartitions / 16);
+      ASSERT_TRUE(is_whole(cluster.map()));
+      handovers += static_cast<int>(held);
+    }
+    EXPECT_LE(handovers, kPartitions - kPartitions / copies + nodes);
+    expect_perfect_sets(cluster);
+    if (copies == 2) EXPECT_LE(widest_lead_in_a_shard(cluster.map()), 8 * 6 / nodes + 2);
+  }
+}
+
+TEST(ReplicaSets, AHeadThatClientsCannotReachIsOnlyATailUntilTheyCan) {
   IdealCluster cluster = cluster_of(8);
   const MemberIndex head = cluster.map().partitions[0].chain[0].member;
-  cluster.node(cluster.map().members[head].id).unreached = true;
-  EXPECT_EQ(cluster.settle().recruits, 0);
+  for (const bool unreached : {true, false}) {
+    cluster.node(cluster.map().members[head].id).unreached = unreached;
+    EXPECT_EQ(cluster.settle().recruits, 0);
+    EXPECT_EQ(cluster.strays(), 0);
+    EXPECT_EQ(cluster.loads(true)[head] == 0, unreached);
+  }
   expect_perfect_sets(cluster);
-  EXPECT_EQ(cluster.loads(true)[head], 0);
 }
 
 TEST(ReplicaSets, AReplacementTakesOnlyWhatItsPredecessorHad) {

@@ -1,6 +1,5 @@
-"""Six nodes are three pairs. A taker on a tail's host waits at the tail, and gets only the items
-that others leave. A writer there puts to another pair, which fills first.
---control uses the heads' hosts.
+"""Six nodes are three pairs. A taker on the host of one node of each gets only the items that
+others leave, and a writer there puts to another node.
 """
 
 import threading
@@ -10,22 +9,22 @@ from collections import Counter
 from tests.bugs import rig
 
 k = rig.Cluster(6, 16, **rig.LEAN)
-pairs = {tuple(chain) for chain in k.chains()}
+pairs = {tuple(sorted(chain, key=k.nodes.index)) for chain in k.chains()}
 
 
-def beside(pair):
-    return k.client_on(k.nodes.index(pair[0 if rig.CONTROL else 1]))
+def beside(node):
+    return k.client_on(k.nodes.index(node))
 
 
 def count(node, queue, figure):
     return sum(each[figure] for each in node.stats()["queues"] if each["name"] == queue)
 
 
-def put_stays_in(pair):
-    before = count(pair[0], "items", "ready")
-    with beside(pair) as client:
+def put_stays_on(node):
+    before = count(node, "items", "ready")
+    with beside(node) as client:
         client.queue("items").put(b"item")
-    return count(pair[0], "items", "ready") > before
+    return count(node, "items", "ready") > before
 
 
 def take(client):
@@ -33,12 +32,12 @@ def take(client):
 
 
 # A slow put is made elsewhere, so one unbroken run is enough.
-puts_stay = rig.until(lambda: all(put_stays_in(pair) for pair in 4 * [*pairs]), 20)
+puts_stay = rig.until(lambda: all(put_stays_on(node) for node in 2 * k.nodes), 20)
 
-takers = [threading.Thread(target=take, args=[beside(pair)]) for pair in pairs]
+takers = [threading.Thread(target=take, args=[beside(node)]) for node in k.nodes]
 for taker in takers:
     taker.start()
-at_heads = rig.until(lambda: sum(count(head, "empty", "takers") for head, _ in pairs) == 3, 20)
+at_home = rig.until(lambda: all(count(node, "empty", "takers") == 1 for node in k.nodes), 20)
 while any(taker.is_alive() for taker in takers):
     k.c.queue("empty").put(b"end")
 
@@ -50,15 +49,15 @@ def take_a_share(client, kind):
 
 ended, taken = threading.Event(), []
 for pair in pairs:
-    for kind, client in ("head", k.client_on(k.nodes.index(pair[0]))), ("tail", beside(pair)):
-        threading.Thread(target=take_a_share, args=[client, kind]).start()
+    for kind, node in zip(["first", "second"], pair, strict=True):
+        threading.Thread(target=take_a_share, args=[beside(node), kind]).start()
 while len(taken) < 600:
     k.c.queue("shared").put(bytes(32 << 10), wait=60)
     time.sleep(0.005)
 ended.set()
 shares = Counter(taken)
 rig.verdict(
-    not (puts_stay and at_heads) or min(shares["head"], shares["tail"]) < len(taken) / 4,
-    f"puts stay in their host's pair: {bool(puts_stay)}; takers wait at heads: {bool(at_heads)}, "
+    not (puts_stay and at_home) or min(shares["first"], shares["second"]) < len(taken) / 4,
+    f"puts stay on their host: {bool(puts_stay)}; takers wait there: {bool(at_home)}, "
     f"and got {dict(shares)}",
 )
