@@ -26,11 +26,9 @@ class AllChores final : public Chores {
   void begin(rpc::Executor& executor) override {
     if (core_.has_job_secret) executor.start([this] { stay_connected(core_); });
   }
-  Outlook look(rpc::Executor& executor) override {
-    const Time next_renewal = core_.part<LeaseRenewer>().renew_due(executor);
-    resend_counts(core_, executor);
-    fence_old_writes(core_, executor);
-    return {next_renewal, !core_.part<Counts>().empty()};
+  Time look(rpc::Executor& executor) override {
+    return std::min({core_.part<LeaseRenewer>().renew_due(executor), resend_counts(core_, executor),
+                     fence_old_writes(core_, executor)});
   }
   void finish() override { deliver_last_counts(core_); }
   void while_waiting_on(Endpoint& node) override { core_.part<LeaseRenewer>().renew_here(node); }

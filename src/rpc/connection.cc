@@ -25,6 +25,8 @@ constexpr Duration kSurelyOpenFor = 10ms;
 constexpr Duration kDoubtFarEndAfter = 1s;
 constexpr Duration kWatchPathAfter = 100ms;
 constexpr Duration kTrimAfter = 1s;
+constexpr Duration kReadLateGrantsEvery = 100ms;
+constexpr Duration kLookAtLateOnesEvery = 2s;  // At dials, and other replies.
 
 bool worth_resetting(wire::Channel& channel, Duration silence) {
   return silence >= kResetSlowAfter || (silence >= kResetCutAfter && channel.rings() == nullptr &&
@@ -310,19 +312,21 @@ Duration Connection::idle_for(Time now) const {
 
 Duration Connection::tidy(Time now) {
   if (hopeless(now)) close(given_up(), false);
-  if (!open()) return kNever;
+  if (!open()) return dialling() ? kLookAtLateOnesEvery : kNever;
   const Duration idle = now - moved_at_;
   const bool releasing = !stream_.endpoint->releases.empty();
-  if (!requests_.empty() || (releasing && now - std::max(moved_at_, looked_at_) > kTrimAfter))
+  if (!requests_.empty() || has_rings() ||
+      (releasing && now - std::max(moved_at_, looked_at_) > kTrimAfter))
     on_polled(POLLIN, now);
   flush(now);
   if (has_output()) rest();  // No one polls it for room.
-  if (idle > kTrimAfter && !std::exchange(trimmed_, true)) {
+  if (idle >= kTrimAfter && !std::exchange(trimmed_, true)) {
     channel_.trim();
     requests_.trim();
   }
   // A late grant holds memory until it has been read.
-  return stream_.grants_due > 0 ? idle / 4 : idle <= 2 * kTrimAfter ? kTrimAfter / 2 : kNever;
+  if (stream_.grants_due > 0) return std::min(idle / 4, kReadLateGrantsEvery);
+  return !trimmed_ ? kTrimAfter : !requests_.empty() ? kLookAtLateOnesEvery : kNever;
 }
 
 // Where the node has settled its writes, those that it has not answered are as good as refused.

@@ -57,6 +57,11 @@ Duration Endpoint::tidy(Time now) {
   return std::min({control_.tidy(now), fetch_.tidy(now), uploads_.tidy(now), waits_.tidy(now)});
 }
 
+bool Endpoint::has_segment() const {
+  const Lock lock(mutex_);
+  return !segments_.empty();
+}
+
 void Endpoint::disconnect() {
   control_.clear();
   fetch_.clear();
@@ -81,6 +86,10 @@ void Endpoint::adopt_connection(Endpoint& seed) {
   {
     const Lock lock(mutex_);
     if (stream->segment) segments_.try_emplace(stream->incarnation, stream->segment);
+  }
+  {
+    const Lock lock(seed.mutex_);
+    seed.segments_.erase(stream->incarnation);
   }
   connection->move_to(*this);
   Pool::give_back(std::move(connection));

@@ -37,6 +37,12 @@ void Task::park(Time until) {
   executor_.parked_.erase(entry);
 }
 
+void Task::park_on(std::span<const pollfd> descriptors, Time until) {
+  for (const pollfd& descriptor : descriptors) executor_.awaited_.emplace_back(this, descriptor);
+  park(until);
+  std::erase_if(executor_.awaited_, [this](const auto& each) { return each.first == this; });
+}
+
 void Executor::stop() {
   if (!thread_) return;
   {
@@ -132,8 +138,18 @@ void Executor::run() {
       has_work_ |= parked_.empty();
       until = std::min(until, boot_time() + kWhileStopping);
     }
-    reactor->turn(until, has_work_, bell_);
-    reactor->sweep();
+    wait(*reactor, until);
+  }
+}
+
+void Executor::wait(Reactor& reactor, Time until) {
+  absl::InlinedVector<pollfd, 4> others;
+  for (const auto& [task, descriptor] : awaited_) others.push_back(descriptor);
+  others.push_back({bell_.get(), POLLIN});
+  reactor.turn(until, has_work_, others);
+  reactor.sweep();
+  for (size_t i = 0; i < awaited_.size(); ++i) {
+    if (others[i].revents != 0) awaited_[i].first->unpark();
   }
 }
 

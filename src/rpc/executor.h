@@ -7,12 +7,15 @@
 // A task must hold no lock while it waits, and must block in no other way.
 #pragma once
 
+#include <poll.h>
+
 #include <array>
 #include <atomic>
 #include <deque>
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/clock.h"
@@ -41,6 +44,8 @@ class Task : public std::enable_shared_from_this<Task> {
   void unpark();
   // Call on the task. It returns by `until`, and may return early for no reason.
   void park(Time until = kNever);
+  // The same, and it returns too once any of these has an event.
+  void park_on(std::span<const pollfd> descriptors, Time until = kNever);
 
  private:
   friend class Executor;
@@ -87,6 +92,7 @@ class Executor {
   bool begin_those_in_line();  // False if no stack could be had.
   void resume(Task& task);
   bool lingers();
+  void wait(Reactor& reactor, Time until);
 
   const Duration linger_;
   Mutex mutex_;
@@ -97,6 +103,7 @@ class Executor {
   // The rest is for the thread.
   std::deque<std::shared_ptr<Task>> runnable_;
   std::multimap<Time, std::shared_ptr<Task>> parked_;
+  std::vector<std::pair<Task*, pollfd>> awaited_;  // By the tasks that are parked on them.
   std::vector<std::unique_ptr<Fiber>> spare_fibers_;
   std::array<std::deque<std::shared_ptr<Task>>, 2> in_line_;  // By kind.
   std::array<size_t, 2> begun_{};

@@ -8,6 +8,7 @@ namespace {
 // Each connection counts against its node's limit. One is kept, since to greet all its clients
 // again takes a node seconds.
 constexpr Duration kKeepSparesFor = 10s;
+constexpr Duration kDropTogether = 1s;
 
 }  // namespace
 
@@ -49,9 +50,17 @@ Duration Pool::tidy(Time now) {
   std::erase_if(idle_, [](const auto& connection) { return connection->closed(); });
   const Connection* const last_used = idle_.empty() ? nullptr : idle_.back().get();
   std::erase_if(idle_, [&](const auto& connection) {
-    return connection.get() != last_used && connection->idle_for(now) >= kKeepSparesFor;
+    if (connection.get() == last_used) return false;
+    const Duration left = kKeepSparesFor - connection->idle_for(now);
+    if (left > 0s) later = std::min(later, std::max(left, kDropTogether));
+    return left <= 0s;
   });
   return later;
+}
+
+int Pool::socket_of_rings() {
+  const Lock lock(mutex_);
+  return !idle_.empty() && idle_.back()->has_rings() ? idle_.back()->channel().fd() : -1;
 }
 
 void Pool::clear() {

@@ -25,6 +25,8 @@ class Pool {
   // Drops the dead and the spares that have long been idle, and has the rest do their chores. Gives
   // how long until there may be more.
   Duration tidy(Time now);
+  // After tidy(), that of a connection by shared memory, or -1. It hangs up if its node ends.
+  int socket_of_rings();
   void drop_spares();
   void clear();
 

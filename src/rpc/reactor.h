@@ -33,8 +33,8 @@ class Reactor {
   void probe(Time now);
   void flush(Time now);
   // Sends and receives what it can. It first sleeps, unless something has set `awake`, until there
-  // is something to do, `bell` is readable, or `until`.
-  void turn(Time until, const bool& awake, const Fd& bell = {});
+  // is something to do, one of the `others` has an event, or `until`.
+  void turn(Time until, const bool& awake, std::span<pollfd> others = {});
   // Returns once `signal` is raised, or at `until`. It may return early. It gives a time after
   // which every connection was looked at.
   Time wait(Signal& signal, Time until);

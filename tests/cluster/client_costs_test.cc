@@ -16,6 +16,7 @@ struct Costs {
   int pushes = 0;  // The sends that are not corked.
 };
 constinit thread_local Costs costs;
+constinit std::atomic<int> asleep_for_good{0};  // Threads.
 
 }  // namespace
 
@@ -51,6 +52,14 @@ ssize_t __wrap_recv(int fd, void* bytes, size_t size, int flags) {
   const ssize_t received = __real_recv(fd, bytes, size, flags);
   if (received <= 0) ++costs.empty_reads;
   return received;
+}
+
+int __real_ppoll(pollfd* entries, nfds_t count, const timespec* limit, const sigset_t* mask);
+int __wrap_ppoll(pollfd* entries, nfds_t count, const timespec* limit, const sigset_t* mask) {
+  asleep_for_good += limit == nullptr ? 1 : 0;
+  const int ready = __real_ppoll(entries, count, limit, mask);
+  asleep_for_good -= limit == nullptr ? 1 : 0;
+  return ready;
 }
 }  // extern "C"
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming,cert-dcl*)
@@ -123,6 +132,15 @@ class ClientCosts : public ClusterTest {
 
   std::string value_ = test_value(0, 64);
 };
+
+TEST_F(ClientCosts, OfAnIdleClientAreNoWakeUps) {
+  for (const Transport transport : {Transport::kTcp, Transport::kShm}) {
+    client_ = connect({.transport = transport});
+    ASSERT_EQ(asleep_for_good, 0);
+    of_reading(16, true);
+    EXPECT_TRUE(eventually([] { return asleep_for_good == 1; }));
+  }
+}
 
 TEST_F(ClientCosts, OfOnePut) {
   const Costs put = of_putting(1);

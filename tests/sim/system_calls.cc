@@ -29,7 +29,7 @@ int poll_for(std::span<pollfd> entries, Duration wait) {
       if (entry.fd >= 0) at(entry.fd).poller = poller;
     }
   };
-  for (const Time until = strand.read_clock() + wait;;) {
+  for (const Time until = wait == kNever ? kNever : strand.read_clock() + wait;;) {
     int ready = 0;
     for (pollfd& entry : entries) {
       const int events = entry.fd < 0 ? 0 : at(entry.fd).events() & (entry.events | POLLHUP);
@@ -131,7 +131,7 @@ int __wrap_poll(pollfd* entries, nfds_t count, int milliseconds) {
 }
 
 int __wrap_ppoll(pollfd* entries, nfds_t count, const timespec* wait, const sigset_t* /*mask*/) {
-  return poll_for({entries, count}, duration_of(*wait));
+  return poll_for({entries, count}, wait != nullptr ? duration_of(*wait) : kNever);
 }
 
 int __wrap_shutdown(int fd, int /*how*/) {

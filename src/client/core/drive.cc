@@ -103,7 +103,7 @@ void ask_others(Call& call, Flow& flow, Time now) {
   Router& router = call.core().router;
   if (!flow.parked && now - flow.moved_at >= kDoubtReachAfter) {
     flow.endpoint->note_silence();
-    call.core().part<Janitor>().look_later();
+    call.core().part<Janitor>().wake();
   }
   const Duration every = flow.parked ? kAskOthersWhileParked : kAskOthersEvery;
   if (Duration(call.random()) % every < call.nap(now, flow.moved_at, kNever))
@@ -192,8 +192,9 @@ Driver::~Driver() {
   }
   reactor_->flush(now);
   reactor_->sweep();
-  if (abandoned_ && !call_.brief()) call_.core().part<Janitor>().wake();
-  if (!call_.brief()) call_.core().part<Janitor>().look_later();
+  Janitor& janitor = call_.core().part<Janitor>();
+  if (abandoned_ && !call_.brief()) janitor.wake();
+  if (!call_.brief() || janitor.has_started()) janitor.look_later();
 }
 
 void Driver::add(std::span<Flow* const> flows) {

@@ -9,9 +9,11 @@ namespace leasehold::client {
 namespace {
 
 constexpr Duration kSoonestLook = 1ms;
-constexpr Duration kIdleLookEvery = 2s;
+constexpr Duration kLookWhileInUse = 1s;
+constexpr Duration kLookAtSegmentsEvery = 2s;  // At those whose connection has closed.
 // A release has no reply, so nothing else shows that its way is blocked.
 constexpr Duration kConfirmAfter = 1s;
+
 // Any request takes a node's releases along, and its reply confirms them.
 struct Pings final : Conversation {
   bool emit(size_t /*item*/, uint32_t id, Stream& stream) override {
@@ -46,9 +48,10 @@ void Janitor::wake() {
   try {
     task_ ? task_->unpark() : void(task_ = executor_.start([this] { run(); }));
   } catch (const std::system_error&) {
+    state_ = State::kAsleep;
     return;
   }
-  woken_ = watching_ = running_ = true;
+  woken_ = running_ = true;
 }
 
 bool Janitor::running() {
@@ -59,44 +62,64 @@ bool Janitor::running() {
 void Janitor::run() {
   chores_.begin(executor_);
   mutex_.lock();
-  for (int quiet_looks = 0; !stopping_;) {
-    if (std::exchange(woken_, false)) quiet_looks = 0;
-    // Callers stop skipping their wake-ups one look before this task stops looking.
-    watching_ = quiet_looks == 0;
+  while (!stopping_) {
+    woken_ = false;
+    const bool was_called = state_.exchange(State::kWatching) == State::kCalled;
     mutex_.unlock();
-    const Chores::Outlook outlook = chores_.look(executor_);
+    const Time next_chore = chores_.look(executor_);
     watch_for_cuts();
-    const Duration later = std::min(tidy(), outlook.has_more ? kLookEvery : kNever);
-    quiet_looks = later != kNever ? 0 : std::min(quiet_looks + 1, 2);
-    const Duration usual = quiet_looks < 2 ? kLookEvery : kIdleLookEvery;
-    rpc::Task::current()->park(
-        std::min(outlook.next_due, boot_time() + std::clamp(later, kSoonestLook, usual)));
+    const Duration later = tidy();
+    const Time now = boot_time();
+    const Time due =
+        later == kNever ? next_chore : std::min(next_chore, now + std::max(later, kSoonestLook));
+    State unchanged = State::kWatching;
+    const bool is_idle = !was_called && due > now + kLookWhileInUse &&
+                         state_.compare_exchange_strong(unchanged, State::kAsleep);
+    is_idle ? sleep_until(due) : rpc::Task::current()->park(std::min(due, now + kLookWhileInUse));
     mutex_.lock();
   }
   mutex_.unlock();
 }
 
+// A node that ends hangs up, and its segment must then go.
+void Janitor::sleep_until(Time due) {
+  std::vector<pollfd> hang_ups;
+  for (Endpoint* node : core_.router.endpoints()) {
+    if (const int socket = node->pool(wire::Role::kControl).socket_of_rings(); socket >= 0) {
+      hang_ups.push_back({.fd = socket});
+    } else if (node->has_segment()) {
+      due = std::min(due, boot_time() + kLookAtSegmentsEvery);
+    }
+  }
+  rpc::Task::current()->park_on(hang_ups, due);
+}
+
 Duration Janitor::tidy() {
   const Time now = boot_time();
   Duration later = kNever;
-  const std::shared_ptr<const Routes> routes = core_.router.current();
   for (Endpoint* node : core_.router.endpoints()) {
     later = std::min(later, node->tidy(now));
-    if (!node->releases.has_unsent() && !node->releases.has_sent_before(now - kConfirmAfter))
-      continue;
-    later = std::min(later, kLookEvery);
-    // Every client has releases for a node that has died, and would dial it at each look.
-    const bool gone =
-        routes && routes->map.cluster != 0 && !routes->lists(*node, node->incarnation());
-    if ((gone && node->suspect(now)) || !releasing_.insert(node).second) continue;
-    executor_.start([this, node] {
-      confirm_releases(*node, boot_time() - kConfirmAfter);
-      if (node->suspect(boot_time())) rpc::sleep(kLookEvery);
-      releasing_.erase(node);
-      if (node->releases.has_unsent()) wake();
-    });
+    later = std::min(later, send_releases(*node, now));
   }
   return later;
+}
+
+Duration Janitor::send_releases(Endpoint& node, Time now) {
+  if (node.releases.empty()) return kNever;
+  if (!node.releases.has_unsent() && !node.releases.has_sent_before(now - kConfirmAfter))
+    return kConfirmAfter;
+  // Every client has releases for a node that has died, and would dial it at each look.
+  const std::shared_ptr<const Routes> routes = core_.router.current();
+  const bool gone = routes && routes->map.cluster != 0 && !routes->lists(node, node.incarnation());
+  if (gone && node.suspect(now)) return kConfirmAfter;
+  if (!releasing_.insert(&node).second) return kConfirmAfter;
+  executor_.start([this, &node] {
+    confirm_releases(node, boot_time() - kConfirmAfter);
+    if (node.suspect(boot_time())) rpc::sleep(kLookEvery);
+    releasing_.erase(&node);
+    if (node.releases.has_unsent()) wake();
+  });
+  return kConfirmAfter;
 }
 
 // With one copy, no other node can take a member's place.

@@ -109,22 +109,21 @@ void await_counts(Core& core, const Counts::Tickets& tickets) {
   if (tickets.empty()) return;
   around_awaiting_counts([&] { deliver_new_counts(core, tickets); });
   if (core.inherited() || core.part<Counts>().empty()) return;
-  core.part<Counts>().put_back(tickets);
-  core.part<Janitor>().look_later();
+  if (core.part<Counts>().put_back(tickets)) core.part<Janitor>().wake();
 }
 
 Result<> deliver_counts(Call& call, Counts::Tickets tickets) {
   return deliver(call, std::move(tickets), kNever);
 }
 
-void resend_counts(Core& core, rpc::Executor& executor) {
+Time resend_counts(Core& core, rpc::Executor& executor) {
   for (Counts::Tickets& overdue : core.part<Counts>().take_overdue()) {
     executor.start([&core, tickets = std::move(overdue)] {
       Call call = Call::following_the_map(core, kLongestChore);
       if (!deliver_counts(call, tickets).ok()) core.part<Counts>().put_back(tickets);
-      core.part<Janitor>().look_later();
     });
   }
+  return core.part<Counts>().any_put_back() ? boot_time() + kLookEvery : kNever;
 }
 
 void deliver_last_counts(Core& core) {

@@ -18,8 +18,8 @@ inline void (*around_awaiting_counts)(absl::FunctionRef<void()>) =
 
 // Sends them until each is answered, or the call ends.
 Result<> deliver_counts(Call& call, Counts::Tickets tickets);
-// Starts a task for each batch of counts whose answers are overdue.
-void resend_counts(Core& core, rpc::Executor& executor);
+// Starts a task for each batch of counts whose answers are overdue. Gives when to call it again.
+Time resend_counts(Core& core, rpc::Executor& executor);
 // Delivers all counts, as the client closes.
 void deliver_last_counts(Core& core);
 // The same for all the counts of those keys, which costs little if they have none. If it fails,

@@ -75,13 +75,16 @@ void AbandonedWrites::note_fenced(std::string_view key, uint64_t id) {
   keys_ = by_key_.size();
 }
 
-void fence_old_writes(Core& core, rpc::Executor& executor) {
-  std::vector<AbandonedWrites::Write> old = core.part<AbandonedWrites>().take_old(boot_time());
-  if (old.empty()) return;
+Time fence_old_writes(Core& core, rpc::Executor& executor) {
+  if (core.part<AbandonedWrites>().empty()) return kNever;
+  const Time now = boot_time();
+  std::vector<AbandonedWrites::Write> old = core.part<AbandonedWrites>().take_old(now);
+  if (old.empty()) return now + kBetweenFences / 5;
   executor.start([&core, writes = std::move(old)] {
     for (size_t first = 0; first < writes.size(); first += kWindow)
       fence(core, std::span(writes).subspan(first, std::min(kWindow, writes.size() - first)));
   });
+  return now + kBetweenFences;
 }
 
 }  // namespace leasehold::client

@@ -59,7 +59,8 @@ class AbandonedWrites {
 
 class Core;
 
-// Starts a task that fences off the writes that have grown old, if there are any.
-void fence_old_writes(Core& core, rpc::Executor& executor);
+// Starts a task that fences off the writes that have grown old, if there are any. Gives when to
+// call it again.
+Time fence_old_writes(Core& core, rpc::Executor& executor);
 
 }  // namespace leasehold::client
