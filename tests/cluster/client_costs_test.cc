@@ -1,4 +1,5 @@
 // What a call costs its own thread. The linker sends each call of NAME to __wrap_NAME.
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -17,6 +18,7 @@ struct Costs {
 };
 constinit thread_local Costs costs;
 constinit std::atomic<int> asleep_for_good{0};  // Threads.
+constinit std::atomic<int> corked_socket{-1};   // Until its bytes are pushed.
 
 }  // namespace
 
@@ -44,6 +46,7 @@ ssize_t __real_sendmsg(int fd, const msghdr* message, int flags);
 ssize_t __wrap_sendmsg(int fd, const msghdr* message, int flags) {
   ++costs.sends;
   costs.pushes += (flags & MSG_MORE) == 0 ? 1 : 0;
+  corked_socket = (flags & MSG_MORE) != 0 ? fd : -1;
   return __real_sendmsg(fd, message, flags);
 }
 
@@ -52,6 +55,12 @@ ssize_t __wrap_recv(int fd, void* bytes, size_t size, int flags) {
   const ssize_t received = __real_recv(fd, bytes, size, flags);
   if (received <= 0) ++costs.empty_reads;
   return received;
+}
+
+int __real_setsockopt(int fd, int level, int name, const void* value, socklen_t size);
+int __wrap_setsockopt(int fd, int level, int name, const void* value, socklen_t size) {
+  if (name == TCP_NODELAY && fd == corked_socket) corked_socket = -1;
+  return __real_setsockopt(fd, level, name, value, size);
 }
 
 int __real_ppoll(pollfd* entries, nfds_t count, const timespec* limit, const sigset_t* mask);
@@ -137,7 +146,8 @@ TEST_F(ClientCosts, OfAnIdleClientAreNoWakeUps) {
   for (const Transport transport : {Transport::kTcp, Transport::kShm}) {
     client_ = connect({.transport = transport});
     ASSERT_EQ(asleep_for_good, 0);
-    of_reading(16, true);
+    put("key", value_);
+    must(client_->lease("key"));
     EXPECT_TRUE(eventually([] { return asleep_for_good == 1; }));
   }
 }
@@ -174,6 +184,13 @@ TEST_F(ClientCosts, OfALeasedBatchAreNoAllocationOrClockReadingAndTwoLocksForEac
   EXPECT_LE(batch.locks, 2 * kKeys + 4 * kNodes);
   EXPECT_LT(batch.clock_readings, kKeys / 3);
   EXPECT_TRUE(eventually([&] { return of_reading(16, true).sends <= 2 * kNodes; }));
+}
+
+TEST_F(ClientCosts, OfReleasesThatRideAreNoPacketsAndThoseLeftBehindFollow) {
+  EXPECT_TRUE(eventually([&] { return of_reading(1, true).pushes == 1; }));
+  EXPECT_TRUE(eventually([] { return corked_socket == -1; }));
+  for (int node = 0; node < kNodes; ++node)
+    EXPECT_TRUE(eventually([&] { return stat(node, "leased_bytes") == 0; }));
 }
 
 TEST_F(ClientCosts, OfAGetOfALargeRolloutAreOneSend) {

@@ -6,6 +6,7 @@ namespace {
 using wire::Type;
 
 constexpr Duration kConnectAgain = 1s;
+constexpr Duration kKernelsCork = 200ms;
 constexpr size_t kNameOfValue = 8;  // It travels with its put, for the wiretap.
 
 ssize_t failure(int code) {
@@ -59,7 +60,7 @@ size_t Stream::share_of(size_t size) {
                                                                   : size;
 }
 
-ssize_t Stream::send(std::span<const iovec> parts) {
+ssize_t Stream::send(std::span<const iovec> parts, bool corked) {
   if (ended_ || !socket_ || full_) host_.wiretap.held_back();
   if (ended_) return failure(EPIPE);
   if (!socket_ || full_) return failure(EAGAIN);
@@ -70,8 +71,13 @@ ssize_t Stream::send(std::span<const iovec> parts) {
   if (full_) host_.wiretap.held_back();
   if (full_) after(host_.fleet.network.delay(), &Stream::drain);
   unsent_.resize(before + taken);
-  pass_on();
+  corked_ = corked;
+  corked ? after(kKernelsCork, &Stream::uncork) : pass_on();
   return static_cast<ssize_t>(taken);
+}
+
+void Stream::uncork() {
+  if (std::exchange(corked_, false) && !ended_) pass_on();
 }
 
 void Stream::drain() {

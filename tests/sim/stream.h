@@ -15,9 +15,10 @@ class Stream final : public Descriptor, public std::enable_shared_from_this<Stre
 
   void connect(Machine& machine);
   void hang_up();
+  void uncork();
   int events() const override;
   // These return as the system calls do.
-  ssize_t send(std::span<const iovec> parts);
+  ssize_t send(std::span<const iovec> parts, bool corked);
   ssize_t receive(std::span<const iovec> parts);
 
  private:
@@ -37,7 +38,8 @@ class Stream final : public Descriptor, public std::enable_shared_from_this<Stre
   std::optional<wire::Role> role_;  // Once it has said hello.
   bool ended_ = false;
   bool full_ = false;
-  std::string unsent_;  // The front of a frame.
+  bool corked_ = false;
+  std::string unsent_;  // What is corked, or else the front of a frame.
   std::string unread_;
   Request request_;  // The last, whose value may be on its way.
   uint64_t value_left_ = 0;

@@ -1,7 +1,9 @@
 // The client's clock, chance and sockets. The linker sends each call of NAME to __wrap_NAME, for
 // every name that CMakeLists.txt finds here. No real socket is ever made.
 #include <netdb.h>
+#include <netinet/tcp.h>
 #include <sys/eventfd.h>
+#include <sys/timerfd.h>
 
 #include "stream.h"
 
@@ -88,6 +90,13 @@ int __wrap_eventfd_read(int fd, eventfd_t* /*value*/) {
   return 0;
 }
 
+int __wrap_timerfd_create(int /*clock*/, int /*flags*/) { return open(std::make_shared<Bell>()); }
+
+int __wrap_timerfd_settime(int fd, int /*flags*/, const itimerspec* time, itimerspec* /*old*/) {
+  at<Bell>(fd).ring_after(host().fleet.world, duration_of(time->it_value));
+  return 0;
+}
+
 // A machine's name is its number, which reads as an IPv4 address.
 int __wrap_getaddrinfo(const char* name, const char* port, const addrinfo* hints,
                        addrinfo** found) {
@@ -100,8 +109,8 @@ int __wrap_socket(int /*domain*/, int /*type*/, int /*protocol*/) {
   return open(std::make_shared<Stream>(host()));
 }
 
-int __wrap_setsockopt(int /*fd*/, int /*level*/, int /*name*/, const void* /*value*/,
-                      socklen_t /*size*/) {
+int __wrap_setsockopt(int fd, int level, int name, const void* /*value*/, socklen_t /*size*/) {
+  if (level == IPPROTO_TCP && name == TCP_NODELAY) at<Stream>(fd).uncork();
   return 0;
 }
 
@@ -113,8 +122,8 @@ int __wrap_connect(int fd, const sockaddr* address, socklen_t /*size*/) {
   return -1;
 }
 
-ssize_t __wrap_sendmsg(int fd, const msghdr* message, int /*flags*/) {
-  return at<Stream>(fd).send({message->msg_iov, message->msg_iovlen});
+ssize_t __wrap_sendmsg(int fd, const msghdr* message, int flags) {
+  return at<Stream>(fd).send({message->msg_iov, message->msg_iovlen}, (flags & MSG_MORE) != 0);
 }
 
 ssize_t __wrap_recvmsg(int fd, msghdr* message, int /*flags*/) {
@@ -141,6 +150,7 @@ int __wrap_shutdown(int fd, int /*how*/) {
 
 int __wrap_close(int fd) {
   if (fd < Host::kFirstDescriptor) return __real_close(fd);
+  if (auto* stream = dynamic_cast<Stream*>(&at(fd))) stream->uncork();
   LH_CHECK(host().descriptors.erase(fd) == 1);
   return 0;
 }
