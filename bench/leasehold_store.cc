@@ -38,26 +38,14 @@ class LeaseholdStore final : public Store {
     }
   }
 
-  // A call has one `reads` for all of its values, so a batch with two counts takes two calls.
   void put_under(const std::string& prefix, std::span<PutOp> ops) override {
-    const auto reads_of = [](const PutOp& op) { return op.options.retention.reads; };
-    const auto [least, most] = std::ranges::minmax_element(ops, {}, reads_of);
-    for (uint32_t reads = reads_of(*least); reads <= reads_of(*most); ++reads) {
-      chosen_.clear();
-      values_.clear();
-      for (size_t i = 0; i < ops.size(); ++i) {
-        if (reads_of(ops[i]) != reads) continue;
-        chosen_.push_back(i);
-        values_.push_back({.data = ops[i].body, .header = ops[i].header});
-      }
-      if (chosen_.empty()) continue;
-      const PutOptions& options = ops[chosen_[0]].options;
-      auto keys = client_.put_many_under(prefix, values_, {options.retention, options.wait});
-      for (size_t n = 0; n < keys.size(); ++n) {
-        PutOp& op = ops[chosen_[n]];
-        op.outcome = keys[n].ok() ? Outcome::kDone : outcome_of(keys[n].error());
-        if (keys[n].ok()) op.key = *std::move(keys[n]);
-      }
+    values_.clear();
+    for (const PutOp& op : ops)
+      values_.push_back({.data = op.body, .header = op.header, .retention = op.options.retention});
+    auto keys = client_.put_many_under(prefix, values_, {.wait = ops.front().options.wait});
+    for (size_t i = 0; i < ops.size(); ++i) {
+      ops[i].outcome = keys[i].ok() ? Outcome::kDone : outcome_of(keys[i].error());
+      if (keys[i].ok()) ops[i].key = *std::move(keys[i]);
     }
   }
 

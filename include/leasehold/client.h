@@ -81,6 +81,7 @@ struct PutValue {
   Bytes data;
   Bytes header;
   std::span<const Bytes> rest;
+  std::optional<Retention> retention;  // In place of the call's.
 };
 
 // A range of a leased object, and where to copy it.

@@ -26,6 +26,7 @@ enum class Reason : uint8_t {
   kNoPlace,     // The bytes are there, but promised or scattered, or the object table is full.
   kJobLimit,    // The key's job is at its limit.
   kQueueLimit,  // The queue is at its limit.
+  kSpilt,       // Another node may suit a placed put better. No program is given this.
   // With kUnavailable:
   kNothingListens = 32,  // The connection was refused.
   kAnotherNode,          // The address now belongs to another node or process.

@@ -6,6 +6,7 @@
 #include "wire/job_messages.h"
 #include "wire/marker.h"
 #include "wire/mirror_messages.h"
+#include "wire/outlook.h"
 #include "wire/prefix_mark.h"
 #include "wire/queue_messages.h"
 #include "wire/slot_promise.h"
@@ -56,8 +57,8 @@ std::optional<Subject> Subject::of(const wire::Frame& request) {
                                           type == wire::Hold::kType || type == wire::Admit::kType ||
                                           type == wire::Snapshot::kType};
   };
-  read_as<wire::Lookup, wire::Count, wire::Contains, wire::Watch, wire::Concede, wire::Finish>(
-      request, subject, [&](const auto& each) { return about(each.key); });
+  read_as<wire::Lookup, wire::Count, wire::Contains, wire::Watch, wire::Concede, wire::Finish,
+          wire::AskOutlook>(request, subject, [&](const auto& each) { return about(each.key); });
   read_as<wire::Put, wire::Reserve, wire::PromiseSlot>(request, subject, [&](const auto& each) {
     return about(each.size == 0 ? wire::subject_of(each.key) : each.key);
   });

@@ -30,8 +30,9 @@ const char* reason_to_shed(const Locked& at, const Operation& write) {
 void note_lag(const Locked& at, const Pending& pending) {
   Peer* next = at.role().next.get();
   const Duration lag = at.shard.now() - pending.attempt.since;
-  if (next == nullptr || lag < kLagScale || pending.repair || pending.op.size > kLargestTimed)
-    return;
+  if (next == nullptr || pending.repair) return;
+  next->pace.note_answer(lag, pending.op.size, at.shard.now());
+  if (lag < kLagScale || pending.op.size > kLargestTimed) return;
   next->lag = lag.count();
   next->lag_holds_until = (at.shard.now() + kLagScale).count();
 }

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "replication/peer_clock.h"
+#include "replication/peer_pace.h"
 #include "store/store.h"
 #include "wire/messages.h"
 #include "wire/replies.h"
@@ -27,6 +28,7 @@ struct Peer {
   // clear this by what they know of the network.
   std::atomic<bool> out_of_reach{false};
   PeerClock clock;
+  PeerPace pace;
   std::atomic<int64_t> lag{0};  // How long it took over a recent write, if that was long.
   std::atomic<int64_t> lag_holds_until{0};
 };

@@ -21,10 +21,12 @@ inline constexpr int64_t kNoFront = INT64_MAX;  // The time of an empty queue's 
 struct Account {
   struct alignas(kCacheLine) Part {
     std::atomic<uint64_t> evictable{0};
+    std::atomic<uint64_t> unread{0};  // Of those.
     std::atomic<uint64_t> leased{0};
     std::atomic<uint64_t> kept{0};
     std::atomic<uint64_t> objects{0};
     std::atomic<int64_t> oldest{kNoFront};
+    std::atomic<bool> oldest_is_unread{false};
   };
 
   uint64_t sum(std::atomic<uint64_t> Part::*field) const {

@@ -140,6 +140,8 @@ void Places::account_to_owner(Object object, int64_t sign, uint64_t record) {
       : leased ? part.leased
                : part.kept,
       sign * static_cast<int64_t>(cost_of(object)));
+  if (object.place() == Place::kUnread)
+    add(part.unread, sign * static_cast<int64_t>(cost_of(object)));
   if (queued) tenant_of(object)->queued_slots += sign * owned_[object.id()].slots;
   if (queued) tenant_of(object)->evictable.add(sign, record);
   if (!queued || sign < 0) return;
@@ -197,6 +199,9 @@ void Places::note_front_of_queue(Object queued) {
   (tenant != nullptr ? tenant->account->parts[shard_].oldest
                      : occupancy_.oldest[queued.slot().place])
       .store(first ? queued_at(first) : kNoFront, std::memory_order_relaxed);
+  if (tenant == nullptr) return;
+  tenant->account->parts[shard_].oldest_is_unread.store(first && first.place() == Place::kUnread,
+                                                        std::memory_order_relaxed);
 }
 
 void Places::append(Object object, uint32_t list) {

@@ -9,6 +9,7 @@
 #include <bitset>
 #include <functional>
 
+#include "base/outlook.h"
 #include "base/prefetch.h"
 #include "lease/token.h"
 #include "store/counters.h"
@@ -119,6 +120,8 @@ class alignas(kCacheLine) Shard {
 
   // Whether evicting could give an entry its slot and a record of that size. It evicts nothing.
   bool could_create(Need need, uint64_t record);
+  // What a new key with a record of that size would evict for its slot.
+  Outlook outlook_for_slot(uint64_t record);
   // Whether a new key would take slots that other jobs' limits entitle them to.
   bool crowds_other_jobs(std::string_view key, uint32_t reads) const;
   // Writes an object that no lookup finds yet, as write `id`. Null if no slot can be had.

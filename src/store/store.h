@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/outlook.h"
 #include "store/hole_survey.h"
 #include "store/large_zone.h"
 #include "store/segment_clock.h"
@@ -109,6 +110,8 @@ class Store {
   Usage usage() const;
   // The bytes that a put of that job, or of none, could have. See vacancy.h.
   uint64_t vacancy(const Account* owner = nullptr) const;
+  // For a put of that size, of that job or of none.
+  Outlook outlook(uint64_t size, const Account* job, Time time) const;
   Counters counters();
   std::byte* base() const { return base_; }
   segment::Memory& memory() const { return memory_; }

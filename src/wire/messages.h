@@ -11,6 +11,7 @@
 #include "base/claim.h"
 #include "base/clock.h"
 #include "base/key_kind.h"
+#include "base/outlook.h"
 #include "base/units.h"
 #include "leasehold/result.h"
 #include "wire/codec.h"
@@ -399,9 +400,10 @@ struct Put {
   bool tentative = false;  // If there is no room it will ask again, so that is no refusal yet.
   KeyKind kind = KeyKind::kValue;  // Nodes still go by the form of the key.
   Deliveries deliveries;           // Of an item or a part that is being loaded.
+  Spill spill;                     // A head that is past these bounds refuses it.
   LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key, m.size, m.retention.keep,
             m.retention.reads, m.retention.ttl, m.if_absent, m.deadline, m.first_term, m.tentative,
-            m.kind, m.deliveries)
+            m.kind, m.deliveries, m.spill)
 };
 
 struct Remove {  // Its fields are a Put's.
@@ -429,7 +431,8 @@ struct Reserve {
   bool tentative = false;  // As in a Put.
   Duration held_up{0};     // How long ago it first found no room on some copy, or 0.
   std::string_view key;    // The room counts against its job.
-  LH_FIELDS(m.id, m.size, m.wait, m.only_ask, m.tentative, m.held_up, m.key)
+  Spill spill;             // As in a Put, but on any copy.
+  LH_FIELDS(m.id, m.size, m.wait, m.only_ask, m.tentative, m.held_up, m.key, m.spill)
 };
 
 struct Cancel {

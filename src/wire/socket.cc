@@ -253,6 +253,11 @@ bool all_acknowledged(int socket) {
   return ioctl(socket, SIOCOUTQ, &bytes) == 0 && bytes == 0;
 }
 
+uint64_t unacknowledged(int socket) {
+  int bytes = 0;
+  return ioctl(socket, SIOCOUTQ, &bytes) == 0 ? std::max(bytes, 0) : 0;
+}
+
 void tune_tcp(const Fd& socket) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);

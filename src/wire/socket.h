@@ -88,6 +88,8 @@ std::optional<size_t> transferred(ssize_t result);
 void hang_up(int socket);
 // Whether the peer's kernel is known to have all that was sent.
 bool all_acknowledged(int socket);
+// How much of that it may still lack. It is 0 if the socket cannot tell.
+uint64_t unacknowledged(int socket);
 
 // Gives how many bytes had arrived, which may be 0. Descriptors travel only over Unix sockets.
 Result<size_t> receive_some(const Fd& socket, MutableBytes buffer, std::vector<Fd>& fds);

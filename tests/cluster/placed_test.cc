@@ -1,4 +1,5 @@
 // Puts whose keys the system chooses.
+#include <map>
 #include <set>
 
 #include "client/internals.h"
@@ -127,6 +128,25 @@ TEST_F(Placed, APutThatWaitsGetsTheRoomThatAnyPairFrees) {
     });
     put_many(1, value, {{.keep = true}, kPatience});
   }
+}
+
+TEST_F(Placed, EachValueOfABatchMayHaveItsOwnRetention) {
+  start(2);
+  const std::vector<PutValue> values{{},
+                                     {.retention = Retention{.reads = 3}},
+                                     {.retention = Retention{.ttl = -1s}},
+                                     {.retention = Retention{}}};
+  const auto keys = client_->put_many_under("job/", values, kKeep);
+  std::map<std::string, std::pair<bool, uint32_t>> stored;
+  for (std::optional<uint64_t> cursor = 0; cursor;) {
+    const ListPage page = must(client_->list("job/", *cursor));
+    for (const ObjectInfo& it : page.objects) stored[it.key] = {it.keep, it.reads_left};
+    cursor = page.next;
+  }
+  EXPECT_EQ(error_code(keys[2]), Errc::kInvalidArgument);
+  EXPECT_EQ(stored, (decltype(stored){{must(keys[0]), {true, 0}},
+                                      {must(keys[1]), {false, 3}},
+                                      {must(keys[3]), {false, 0}}}));
 }
 
 TEST_F(Placed, AShardWithNoSlotsLeftRefusesNoPut) {

@@ -7,6 +7,7 @@
 #include "arbitrary.h"
 #include "cluster/session.h"
 #include "queue/service.h"
+#include "wire/outlook.h"
 #include "wire/snapshot_messages.h"
 
 namespace leasehold::cluster {
@@ -104,7 +105,8 @@ class Run {
       case 6:
         return below(2) == 0 ? frame(wire::Watch{key(), time()}) : mirror_request();
       case 7:
-        return frame(wire::Reserve{below(4), size(), time()});
+        return frame(wire::Reserve{below(4), size(), time()}) +
+               frame(wire::AskOutlook{key(), size()});
       case 8:
         return frame(wire::Cancel{below(4)}) + frame(wire::List{Key(key()).partition()});
       case 9:

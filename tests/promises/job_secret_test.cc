@@ -5,6 +5,7 @@
 #include "support/raw.h"
 #include "wire/job_messages.h"
 #include "wire/mirror_messages.h"
+#include "wire/outlook.h"
 #include "wire/prefix_mark.h"
 #include "wire/queue_messages.h"
 #include "wire/secret.h"
@@ -60,6 +61,7 @@ class JobSecret : public TcpNodeTest {
         Raw::frame(wire::FindVacant{prefix}),
         Raw::frame(wire::Snapshot{prefix}),
         Raw::frame(wire::ReadSnapshot{prefix}),
+        Raw::frame(wire::AskOutlook{key}),
         Raw::frame(wire::PromiseSlot{.id = 2, .key = key}),
         Raw::frame(wire::Reserve{.id = 3, .size = 1, .key = key}),
         Raw::frame(wire::Put{.key = key, .size = 5}) + Raw::payload("value"),

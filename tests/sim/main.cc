@@ -100,8 +100,9 @@ constexpr std::array kQueueProbes{
     "queue.standby_not_needed", "queue.offer_withdrawn", "queue.taker_resumed",
     "sim.done_lost_the_race",   "sim.lead_followed",     "sim.share_fetched",
     "sim.share_ended"};
-constexpr std::array kPlacedProbes{"placed.abandoned", "placed.leftover_removed", "placed.refused",
-                                   "sim.put_went_round"};
+constexpr std::array kPlacedProbes{
+    "placed.abandoned", "placed.leftover_removed", "placed.refused",    "placed.spilt",
+    "placed.compared",  "placed.only_loaded",      "sim.put_went_round"};
 constexpr std::array kPartsProbes{"queue.item_withheld", "queue.part_repeated", "queue.overdraft",
                                   "queue.overdraft_of_a_quiet_item", "queue.share_outdated"};
 constexpr std::array kSavesProbes{"sim.fragment_refused", "sim.prefix_saved_whole"};

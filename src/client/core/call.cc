@@ -76,6 +76,11 @@ void Call::sent_value(uint64_t size, Time now) {
   progressed(now);
 }
 
+void Call::test_silences(Duration first, SilenceTest is_silent) {
+  test_after_ = first;
+  is_silent_ = std::move(is_silent);
+}
+
 void Call::held_up() {
   if (const std::function<void()> work = std::exchange(when_held_up_, {})) work();
 }
@@ -134,6 +139,7 @@ Duration Call::nap(Time now, Time since, Duration silence_timeout) const {
   const Duration silence = std::max<Duration>(now - since, 0s);
   if (silence_timeout_)
     silence_timeout = std::min(silence_timeout, std::max(deadline_ - since, *silence_timeout_));
+  if (silence < test_after_) silence_timeout = std::min(silence_timeout, test_after_);
   return std::min(std::clamp(std::min(silence, deadline_ - now), kPollEvery, kLongestNap),
                   std::max<Duration>(silence_timeout - silence, 1ms));
 }

@@ -32,6 +32,13 @@ class Call {
   // For one attempt. It counts as interrupted once `has_better` says so, which is asked now and
   // then while it makes no progress.
   void leave_when(std::function<bool()> has_better) { has_better_ = std::move(has_better); }
+  // For one attempt. Once a flow has been silent for `first`, `is_silent` may end it before its
+  // time.
+  using SilenceTest = std::function<bool(const rpc::Flow&, Duration silence)>;
+  void test_silences(Duration first, SilenceTest is_silent);
+  bool finds_silent(const rpc::Flow& flow, Duration silence) const {
+    return silence >= test_after_ && is_silent_(flow, silence);
+  }
   // Has `work` done once, if the call should meet a silent node or have to try again.
   void when_held_up(std::function<void()> work) { when_held_up_ = std::move(work); }
   void held_up();
@@ -83,6 +90,8 @@ class Call {
   Duration least_silence_{0};
   Duration for_each_mib_{0};
   std::function<bool()> has_better_;
+  Duration test_after_ = kNever;
+  SilenceTest is_silent_;
   Time moved_at_{0};
   Time polled_at_;
   uint64_t random_;

@@ -173,6 +173,8 @@ void check_silence(Call& call, Flow& flow, Time now) {
     return give_up(flow, Errc::kUnavailable, why);
   }
   if (late || silence >= timeout_of(flow)) return note_failure(flow, why, now);
+  if (call.finds_silent(flow, silence)) return note_failure(flow, why, now);
+  if (call.core().inherited() || is_over(flow)) return;
   if ((is_open(flow) || is_fetch(flow)) && silence >= kAskOthersAfter && call.map_follower())
     ask_others(*call.map_follower(), flow, now);
   if ((flow.parked || flow.queues) && !call.core().inherited() && is_open(flow) && !is_over(flow))

@@ -46,8 +46,7 @@ Chains::Chains(std::shared_ptr<const Routes> routes, std::string_view own_host)
 
 std::optional<Chains::View> Chains::from(std::string_view host) const {
   View view = view_from(host);
-  if (view.nearest.empty() || view.nearness[view.nearest[0]] == Nearness::kElsewhere)
-    return std::nullopt;
+  if (!view.is_near()) return std::nullopt;
   return view;
 }
 

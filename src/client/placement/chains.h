@@ -31,6 +31,10 @@ class Chains {
 
   // Where the chains lie, as seen from one host.
   struct View {
+    bool is_near() const {
+      return !nearest.empty() && nearness[nearest[0]] != Nearness::kElsewhere;
+    }
+
     std::vector<Nearness> nearness;  // For each chain.
     std::vector<uint16_t> nearest;   // The numbers of those that have the best of it.
   };

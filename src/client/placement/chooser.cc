@@ -30,7 +30,9 @@ Chooser::Chooser(const Chains& chains, const Chains::View& view, const Avoided& 
   if (setbacks.empty() && !avoided.any(now)) return;
   records_.reserve(chains_.size());
   for (const Chain& chain : chains_) {
-    Record& record = records_.emplace_back(Record{.avoided = avoided.has(chain.nodes, now)});
+    Record& record = records_.emplace_back(
+        Record{.avoided = avoided.has(chain.nodes, now),
+               .preferred = std::ranges::count(setbacks.preferred_, chain.nodes) > 0});
     for (const Setbacks::Entry& entry : setbacks.entries_) {
       const auto is_in_it = [&](NodeId node) { return std::ranges::count(entry.nodes, node) > 0; };
       const auto shared = std::ranges::count_if(chain.nodes, is_in_it);
@@ -82,7 +84,7 @@ const Chain* Chooser::with_room_for(uint64_t size, uint64_t random) const {
   return draw(all_, random, [&](size_t number) {
     const Record record = record_of(number);
     return rank_if(fits(number) && size < record.least_refused, !record.had_room, record.failed,
-                   record.avoided, record.suspects, view_.nearness[number]);
+                   record.avoided, record.suspects, !record.preferred, view_.nearness[number]);
   });
 }
 

@@ -16,7 +16,9 @@ class Setbacks {
   void forget_refusals();
   // That chain comes first, until it next refuses or fails.
   void note_room(const NodeSet& nodes) { entry_for(nodes) = {.nodes = nodes, .had_room = true}; }
-  bool empty() const { return entries_.empty(); }
+  // Those chains come before the nearest, unless something has gone wrong there.
+  void prefer(std::vector<NodeSet> chains) { preferred_ = std::move(chains); }
+  bool empty() const { return entries_.empty() && preferred_.empty(); }
 
  private:
   friend class Chooser;
@@ -31,6 +33,7 @@ class Setbacks {
   Entry& entry_for(const NodeSet& nodes);
 
   std::vector<Entry> entries_;
+  std::vector<NodeSet> preferred_;
 };
 
 class Chooser {
@@ -55,6 +58,7 @@ class Chooser {
     bool failed = false;
     bool had_room = false;
     bool avoided = false;
+    bool preferred = false;
     // Those of its nodes that are in a chain with a setback. A chain does not say which was at
     // fault.
     uint8_t suspects = 0;

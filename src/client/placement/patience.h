@@ -1,6 +1,6 @@
-// How long a chain may be silent before a placed put goes elsewhere. A put that is made again costs
-// twice, so this follows the slowest of the recent puts, and a cluster that is slow all over is not
-// sent its values again and again. Any thread may use it.
+// How long a chain may be silent before a placed put looks into it, and before the put goes
+// elsewhere whatever it has found. A put that is made again costs twice, so both follow the slowest
+// of the recent puts. Any thread may use it.
 #pragma once
 
 #include <algorithm>
@@ -30,14 +30,20 @@ class Patience {
     uint64_t largest = 0;
   };
 
-  // It holds while a put asks for room and sends. Only so much of a batch lies between two answers.
+  // It is also how long a node then has to answer a question.
   //
-  // A silent chain does not say which of its nodes is at fault, so a put's second attempt may meet
-  // the same one. Only after two `silences` does the whole cluster seem slow.
+  // A put's second attempt may meet the same fault as its first. Only after two `silences` does the
+  // whole cluster seem slow.
+  Duration until_doubt(const Load& load, int silences = 0) const {
+    return grown(
+        kLeast + kMargin * slowest_.load(kRelaxed) + mib_in(load.largest) * kToTakeInEachMiB,
+        silences);
+  }
+  // It holds while a put asks for room and sends. Only so much of a batch lies between two answers.
   Duration for_load(const Load& load, int silences = 0) const {
-    return grown(kLeast + unknown_.load(kRelaxed) + kMargin * slowest_.load(kRelaxed) +
+    return grown(kWithoutEvidence + kMargin * slowest_.load(kRelaxed) +
                      mib_in(std::min(load.bytes, kBuffered)) * for_each_mib() +
-                     mib_in(load.largest) * kToEvictEachMiB,
+                     mib_in(load.largest) * kToTakeInEachMiB,
                  silences);
   }
   // What a head is allowed for passing on a value that it has been sent.
@@ -49,14 +55,14 @@ class Patience {
   void note(const Load& load, Duration took) {
     const auto each = std::chrono::duration_cast<Duration>(took / (1 + mib_in(load.bytes)));
     slowest_.store(std::max(each, decayed(slowest_)), kRelaxed);
-    unknown_.store(unknown_.load(kRelaxed) * 3 / 4, kRelaxed);
   }
 
  private:
-  static constexpr Duration kLeast = 20ms;
+  static constexpr Duration kLeast = 10ms;
+  static constexpr Duration kWithoutEvidence = 1s;  // As TCP begins.
   static constexpr Duration kLongest = 1h;
   static constexpr Duration kForEachMiB = 4ms;
-  static constexpr Duration kToEvictEachMiB = 250us;
+  static constexpr Duration kToTakeInEachMiB = 500us;
   static constexpr uint64_t kBuffered = 4 * kMiB;
   static constexpr int kMargin = 3;
   static constexpr int kDecay = 16;
@@ -71,8 +77,6 @@ class Patience {
 
   // For each MiB, where a request counts as one more.
   std::atomic<Duration> slowest_{10ms};
-  // A new client cannot tell a silent chain from a loaded one, so it begins as TCP does.
-  std::atomic<Duration> unknown_{1s};
 };
 
 }  // namespace leasehold::client

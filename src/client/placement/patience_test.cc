@@ -13,11 +13,14 @@ void note_quick_puts(Patience& patience) {
   for (int i = 0; i < 200; ++i) patience.note(kSmall, 100us);
 }
 
-TEST(Patience, IsLongForANewClientAndShortOncePutsHaveBeenQuick) {
+// A doubt takes as long again to settle.
+TEST(Patience, IsLongWithoutEvidenceButEvenANewClientLooksForThatSoon) {
   Patience patience;
   EXPECT_GE(patience.for_load(kSmall), 1s);
+  EXPECT_LT(2 * patience.until_doubt(kSmall), 100ms);
   note_quick_puts(patience);
-  EXPECT_LT(patience.for_load(kSmall), 21ms);
+  EXPECT_GE(patience.for_load(kSmall), 1s);
+  EXPECT_LT(2 * patience.until_doubt(kSmall), 21ms);
 }
 
 TEST(Patience, IsSeldomSpentWhereEveryPutIsSlowAndUneven) {
@@ -38,10 +41,13 @@ TEST(Patience, IsSeldomSpentWhereEveryPutIsSlowAndUneven) {
 
 TEST(Patience, GrowsFromAPutsThirdAttemptOnAndStaysInRange) {
   const Patience patience;
-  EXPECT_EQ(patience.for_load(kSmall, 1), patience.for_load(kSmall, 0));
-  for (int silences = 1; silences < 5; ++silences)
-    EXPECT_GT(patience.for_load(kSmall, silences + 1), 2 * patience.for_load(kSmall, silences));
-  EXPECT_EQ(patience.for_load({kGiB, kGiB}, 1000), 1h);
+  for (const auto time : {&Patience::until_doubt, &Patience::for_load}) {
+    const auto after = [&](int silences) { return (patience.*time)(kSmall, silences); };
+    EXPECT_EQ(after(1), after(0));
+    for (int silences = 1; silences < 5; ++silences)
+      EXPECT_GT(after(silences + 1), 2 * after(silences));
+    EXPECT_EQ((patience.*time)({kGiB, kGiB}, 1000), 1h);
+  }
 }
 
 TEST(Patience, ForALargeValueIsLongOnlyOnceThatHasBeenSent) {
@@ -50,8 +56,8 @@ TEST(Patience, ForALargeValueIsLongOnlyOnceThatHasBeenSent) {
   note_quick_puts(patience);
   patience.note({kGiB, kGiB}, 1s);
   EXPECT_GT(1024 * patience.for_each_mib(), 3s);
-  EXPECT_LT(patience.for_load({kGiB, kMiB}), 100ms);
-  EXPECT_LT(patience.for_load(kSmall), 25ms);
+  EXPECT_LT(2 * patience.until_doubt({kGiB, kMiB}), 100ms);
+  EXPECT_LT(2 * patience.until_doubt(kSmall), 26ms);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "client/placement/chains.h"
 #include "client/placement/fresh_keys.h"
 #include "client/placement/patience.h"
+#include "client/placement/spilling.h"
 
 namespace leasehold::client {
 
@@ -53,6 +54,7 @@ class Placement {
   Avoided avoided;
   FreshKeys fresh_keys;
   Patience patience;
+  Spilling spilling;
 
  private:
   struct LastTake {

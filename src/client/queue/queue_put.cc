@@ -11,6 +11,7 @@
 #include "client/queue/queue_limit.h"
 #include "client/queue/queue_writes.h"
 #include "client/reads/lookup.h"
+#include "client/writes/lookout.h"
 #include "client/writes/write.h"
 
 namespace leasehold::client {
@@ -63,6 +64,8 @@ class Run {
     bool sound;                 // None of its chain is being avoided.
     size_t rank;                // Among the holders of a limit.
     Placement::Members passed;  // Those holders, if it is not one.
+    const Chain* chain = nullptr;
+    Spill spill;
   };
 
   Duration wait_left() const { return call_.started() + task_.options.wait - boot_time(); }
@@ -99,7 +102,7 @@ class Run {
         if (chain == nullptr) continue;
         const size_t rank = std::ranges::count_if(std::span(homes).first(among),
                                                   [&](uint16_t other) { return other < head; });
-        Target target{head, chain->partition(call_.random()), wary, rank};
+        Target target{head, chain->partition(call_.random()), wary, rank, {}, chain};
         if (std::ranges::count(std::span(homes).first(among), head) == 0)
           target.passed.assign(homes.begin(), homes.begin() + among);
         return target;
@@ -108,10 +111,36 @@ class Run {
     return std::nullopt;
   }
 
+  // Items that no limit ties to its holders spill as placed values do, until one has been refused.
+  std::optional<Target> choose_or_spill(const Chains& chains, const Limit& limit) {
+    if (limit.share != 0 || refusals_ > 0 || in_doubt()) return choose(chains, limit);
+    Comparison advice =
+        lookout_.advise(chains, chains.from_own_host(), size_of(*left_.front().item));
+    std::optional<Target> target = choose(chains, limit);
+    if (!target) return target;
+    if (!advice.better.empty()) {
+      Setbacks setbacks;
+      setbacks.prefer(std::move(advice.better));
+      const Time now = boot_time();
+      const Chain* chain =
+          Chooser(chains, chains.from_own_host(), placement_.avoided, setbacks, now)
+              .with_room_for(0, call_.random());
+      target = {chain->head(),
+                chain->partition(call_.random()),
+                !placement_.avoided.has(chain->nodes, now),
+                0,
+                {},
+                chain};
+    }
+    target->spill = advice.bounds;
+    target->spill.slower_than = {};
+    return target;
+  }
+
   Result<> step(const Chains& chains) {
     const Routes& routes = chains.routes();
     const Limit limit(task_.limit, job_limit_, bytes(), routes);
-    const std::optional<Target> target = choose(chains, limit);
+    const std::optional<Target> target = choose_or_spill(chains, limit);
     if (!target) {
       call_.note({Errc::kUnavailable, "no partition has all of its copies up"});
       return call_.pause();
@@ -145,6 +174,7 @@ class Run {
 
     if (stored.error().code == Errc::kFull) {
       failing_since_ = kNever;
+      if (stored.error().reason == Reason::kSpilt) return {};
       if (admitted && may_fit_another_shard(stored.error())) return {};
       ++refusals_;
       // The holders of a limit are not avoided for being full, since the next would not be one.
@@ -230,9 +260,9 @@ class Run {
     if (!in_doubt()) doubt_since_ = attempt.started();
     if (doubt_left() <= 0s)
       return Error{Errc::kUnavailable, "a put met a fault, and no other node has had room for it"};
-    std::vector<Attempted> attempts =
-        put_once(attempt, puts, !in_doubt(),
-                 in_doubt() ? doubt_since_ + wire::kLongestDoubt : kNever, !last_chance_);
+    std::vector<Attempted> attempts = put_once(
+        attempt, puts, !in_doubt(), in_doubt() ? doubt_since_ + wire::kLongestDoubt : kNever,
+        !last_chance_, wait == 0s && !last_chance_ ? target.spill : Spill());
 
     Result<> trouble;
     std::vector<Entry> left;
@@ -248,6 +278,8 @@ class Run {
       }
       if (!result.ok() && (trouble.ok() || trouble.error().code == Errc::kFull))
         trouble = result.error();
+      if (!result.ok() && result.error().reason == Reason::kSpilt)
+        lookout_.on_spilt(*target.chain, keys[i], size_of(*entry.item));
       if (attempts[i].in_doubt && !std::exchange(entry.in_doubt, true))
         entry.key = std::move(keys[i]);
       left.push_back(std::move(entry));
@@ -256,6 +288,7 @@ class Run {
     if (left.size() < left_.size()) {
       call_.progressed(now);
       full_shards_ = 0;
+      lookout_.on_progress();
     }
     if (left.empty() && wait == 0s) {
       confirm.took = now - attempt.started();
@@ -287,6 +320,8 @@ class Run {
   const Task& task_;
   Call& call_;
   Placement& placement_;
+  const std::string prefix_ = wire::queue_prefix(task_.queue);
+  Lookout lookout_{call_, prefix_};
   std::vector<Entry> left_;
   uint64_t job_limit_ = 0;  // Once a node has said that it matters.
   Time doubt_since_{0};

@@ -6,7 +6,9 @@
 #include "client/placement/chooser.h"
 #include "client/placement/placement.h"
 #include "client/writes/leftovers.h"
+#include "client/writes/lookout.h"
 #include "client/writes/room_scout.h"
+#include "client/writes/vigil.h"
 #include "client/writes/write.h"
 
 namespace leasehold::client {
@@ -42,7 +44,8 @@ class PlacedPut {
       : call_(call),
         placement_(call.core().part<Placement>()),
         prefix_(prefix),
-        options_(options) {}
+        options_(options),
+        lookout_(call, prefix) {}
 
   // At most kWindow values. An error is that of those that were left.
   Result<> put(std::span<const PutValue> values, std::span<Result<std::string>> keys) {
@@ -58,7 +61,8 @@ class PlacedPut {
 
  private:
   struct Entry {
-    PutItem item(const PutOptions& options = {}) const {
+    PutItem item(PutOptions options = {}) const {
+      options.retention = value->retention.value_or(options.retention);
       return {**key, value->data, options, value->header, value->rest};
     }
 
@@ -79,7 +83,10 @@ class PlacedPut {
 
     Kind kind = kSearch;
     Duration wait{0};
+    Spill spill;
     Patience::Load load;
+    absl::InlinedVector<const Chain*, 2> used;
+    std::optional<Vigil> vigil;
     const Chain* left_for = nullptr;  // It had room, so the wait was cut short.
   };
 
@@ -101,7 +108,8 @@ class PlacedPut {
       call_.note({Errc::kUnavailable, "no partition has all of its copies up"});
       return call_.pause();
     }
-    Attempt attempt = plan(*chains);
+    Attempt attempt;
+    plan(attempt, *chains);
     const size_t before = left_.size();
     Trouble trouble = settle(attempt, send(attempt, *chains));
     if (left_.size() < before) note_progress();
@@ -112,29 +120,32 @@ class PlacedPut {
 
   Duration wait_left() const { return call_.started() + options_.wait - boot_time(); }
 
-  Attempt plan(const Chains& chains) {
+  void plan(Attempt& attempt, const Chains& chains) {
     const auto near = options_.near.empty() ? std::nullopt : chains.from(options_.near);
-    const Chooser chooser(chains, near ? *near : chains.from_own_host(), placement_.avoided,
-                          setbacks_, boot_time());
-    Attempt attempt;
+    const Chains::View& view = near ? *near : chains.from_own_host();
+    Comparison advice = lookout_.advise(chains, view, left_.front().item().size());
+    setbacks_.prefer(std::move(advice.better));
+    const Chooser chooser(chains, view, placement_.avoided, setbacks_, boot_time());
     if (search_.refusals < kRefusalsBeforeWaiting || wait_left() <= 0s) {
       const auto choose = [&](uint64_t size) {
         return chooser.with_room_for(size, call_.random());
       };
-      if (deal(chains, attempt.load, choose)) return attempt;
+      if (deal(chains, attempt, choose)) {
+        attempt.spill = advice.bounds;
+        return;
+      }
     }
     // The search must have seen every chain as it is at the end of the wait.
     const bool is_last = chains.are_one_place() || search_began_ >= call_.started() + options_.wait;
     attempt.kind = is_last ? Attempt::kLastChance : Attempt::kWait;
     attempt.wait = std::clamp<Duration>(wait_left(), 0s, turn_);
-    deal(chains, attempt.load, [&](uint64_t size) {
+    deal(chains, attempt, [&](uint64_t size) {
       return chooser.last_resort(size, turn_ == kFirstTurnOfAWait, call_.random());
     });
-    return attempt;
   }
 
   // Gives each value a chain and a new key, and says whether any got one.
-  bool deal(const Chains& chains, Patience::Load& load,
+  bool deal(const Chains& chains, Attempt& attempt,
             absl::FunctionRef<const Chain*(uint64_t size)> choose) {
     const uint64_t stripe = search_.refusals < kRefusalsBeforeScattering ? kStripe : 0;
     uint64_t number = placement_.fresh_keys.take_numbers(left_.size());
@@ -142,12 +153,13 @@ class PlacedPut {
     PartitionId partition = 0;
     uint64_t bytes = 0;
     size_t count = 0;
-    bool any = false;
     for (Entry& entry : left_) {
       const uint64_t size = entry.item().size();
       if (chain == nullptr || bytes + size >= stripe) {
         chain = choose(size);
         bytes = count = 0;
+        if (chain != nullptr && std::ranges::count(attempt.used, chain) == 0)
+          attempt.used.push_back(chain);
       }
       entry.chain = chain;
       if (chain == nullptr) continue;
@@ -155,10 +167,9 @@ class PlacedPut {
       placement_.fresh_keys.make(**entry.key, prefix_, number++, partition,
                                  chains.routes().map.hashing);
       bytes += size + kBytesOfARequest;
-      load.add(size);
-      any = true;
+      attempt.load.add(size);
     }
-    return any;
+    return !attempt.used.empty();
   }
 
   // Gives a result for each value that has a chain.
@@ -182,10 +193,16 @@ class PlacedPut {
     std::optional<RoomScout> scout;
     if (attempt.wait > 0s) {
       const uint64_t least = std::ranges::min(items, {}, &PutItem::size).size();
-      scout.emplace(call_, chains, prefix_, least, options_.retention.reads);
+      scout.emplace(call_, chains, prefix_, least, items.front().options.retention.reads);
       once.leave_when([&] { return scout->look(*left_.front().chain); });
+    } else {
+      const Duration patience = placement_.patience.until_doubt(attempt.load, silences_);
+      attempt.vigil.emplace(call_, chains, prefix_, attempt.used, attempt.load, patience);
+      once.test_silences(patience, [&](const Flow& flow, Duration silence) {
+        return attempt.vigil->is_silent(flow, silence);
+      });
     }
-    std::vector<Attempted> results = put_once(once, items, true, kNever, tentative);
+    std::vector<Attempted> results = put_once(once, items, true, kNever, tentative, attempt.spill);
     if (scout) attempt.left_for = scout->found();
     if (std::ranges::any_of(results, met_silence)) {
       ++silences_;
@@ -218,16 +235,21 @@ class PlacedPut {
     const Error& error = attempted.result.error();
     const NodeSet& nodes = entry.chain->nodes;
     const bool is_silent = met_silence(attempted);
+    const NodeSet blamed = attempt.vigil && is_silent ? attempt.vigil->to_blame(nodes) : nodes;
     if (attempted.in_doubt) {
       LH_PROBE("placed.abandoned");
-      trouble.leftovers.push_back({**entry.key, attempted.sent, is_silent ? nodes : NodeSet()});
+      trouble.leftovers.push_back({**entry.key, attempted.sent, is_silent ? blamed : NodeSet()});
+    }
+    if (error.reason == Reason::kSpilt) {
+      lookout_.on_spilt(*entry.chain, **entry.key, entry.item().size());
+      return false;
     }
     if (error.code == Errc::kUnavailable) {
       call_.note(error);
       trouble.failed = true;
       if (error.reason == Reason::kNeverSent) return false;
       setbacks_.note_failure(nodes);
-      if (is_silent) placement_.avoid(nodes, attempted.in_doubt ? kAvoidSilent : kAvoidBusy);
+      if (is_silent) placement_.avoid(blamed, attempted.in_doubt ? kAvoidSilent : kAvoidBusy);
       return false;
     }
     if (error.code == Errc::kFull && attempt.kind != Attempt::kLastChance) {
@@ -252,6 +274,7 @@ class PlacedPut {
   void note_progress() {
     if (!call_.gave_up()) call_.progressed(boot_time());
     failures_ = 0;
+    lookout_.on_progress();
   }
 
   Result<> recover(const Attempt& attempt, const Trouble& trouble) {
@@ -275,6 +298,7 @@ class PlacedPut {
   Placement& placement_;
   std::string_view prefix_;
   const PlaceOptions& options_;
+  Lookout lookout_;
   absl::InlinedVector<Entry, 1> left_;
   Setbacks setbacks_;
   Search search_;

@@ -95,7 +95,8 @@ void PutWindow::emit_request(size_t i, uint32_t id, Stream& stream) {
       wire::Put{floors.term(), writes_[i].id, floors.floor(), floors.first_floor(), item.key,
                 needs_[i].size, item.options.retention, item.options.if_absent, deadline,
                 floors.first_term(), tentative, leasehold::kind_of(item.key),
-                terms_.deliveries.empty() ? wire::Deliveries{} : terms_.deliveries[i]});
+                terms_.deliveries.empty() ? wire::Deliveries{} : terms_.deliveries[i],
+                floors.in_doubt() ? Spill{} : terms_.spill});
 }
 
 uint64_t PutWindow::ticks_for_floor(const Stream& stream) {
@@ -150,7 +151,8 @@ void PutWindow::reserve_and_route(size_t i, Unsent& unsent) {
                               unsent.routes.map.partition_of(write.hash),
                               keys_[i],
                               items_[i].options.retention.reads,
-                              may_exist};
+                              may_exist,
+                              terms_.spill};
   const bool in_cluster = unsent.routes.map.members.size() > 1;
   if (put.size >= kReserveFirst && in_cluster) return queue_beside_others(put, unsent);
   send_alone(put, unsent);

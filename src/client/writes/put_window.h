@@ -15,6 +15,7 @@ class PutWindow final : public WriteWindow {
     bool keys_are_new = false;
     bool tentative = false;
     Time send_by = kNever;
+    Spill spill;
     Reading reading = Reading::kLatest;
     std::span<const wire::Deliveries> deliveries;
   };

@@ -144,8 +144,9 @@ auto Reservations::ask_for_promises(Call& call, const Put& put, Time until, cons
     const Duration wait = left_until(until);
     const bool tentative = tentative_ || until == kOnlyTry;
     const wire::PromiseSlot slot{put.id, put.key, put.size, true, put.reads, put.if_absent};
-    auto answers = ask_for_room(call, routes_, members,
-                                {put.id, put.size, wait, true, tentative, 0s, put.key}, &slot);
+    auto answers =
+        ask_for_room(call, routes_, members,
+                     {put.id, put.size, wait, true, tentative, 0s, put.key, put.spill}, &slot);
     for (size_t i = 0; i < answers.size(); ++i) {
       if (answers[i].ok() && *answers[i] != Room::kNotThere) hold(put, members[i % members.size()]);
     }

@@ -25,6 +25,7 @@ class Reservations {
     std::string_view key;
     uint32_t reads = 0;
     bool if_absent = false;  // Its key is looked for after its bytes are promised.
+    Spill spill;
   };
 
   // If `tentative`, a put that finds no room will be tried again.

@@ -27,7 +27,7 @@ bool RoomScout::has_room(const Chain& chain) {
   std::string key;
   placement.fresh_keys.make(key, prefix_, placement.fresh_keys.take_numbers(1), partition,
                             chains_.routes().map.hashing);
-  Call once = call_.one_attempt(0s, placement.patience.for_load({}));
+  Call once = call_.one_attempt(0s, 2 * placement.patience.until_doubt({}));
   return Reservations(once, chains_.routes(), true)
       .would_fit({0, call_.core().next_write_id(), size_, partition, key, reads_});
 }

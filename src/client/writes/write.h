@@ -4,6 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "base/outlook.h"
 #include "client/core/call.h"
 #include "client/writes/abandoned_writes.h"
 #include "wire/deliveries.h"
@@ -39,9 +40,11 @@ struct Attempted {
 // for first, since during a repair each miss takes a tombstone on every copy. What leaves after
 // `send_by` is refused, wherever the caller was held up. If `tentative`, the caller will try again
 // should there be no room. If the call is one attempt, the first failure ends it, and the puts that
-// it did not come to fail with Reason::kNeverSent.
+// it did not come to fail with Reason::kNeverSent. A node that is past `spill` refuses with
+// Reason::kSpilt.
 std::vector<Attempted> put_once(Call& call, std::span<const PutItem> items, bool keys_are_new,
-                                Time send_by = kNever, bool tentative = false);
+                                Time send_by = kNever, bool tentative = false,
+                                const Spill& spill = {});
 
 // wire::Remove explains these.
 struct RemoveItem {

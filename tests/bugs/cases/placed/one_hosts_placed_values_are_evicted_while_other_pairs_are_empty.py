@@ -3,8 +3,6 @@ its own pair, which evicts them unread while two other pairs are empty. In the c
 host has no node.
 """
 
-# marks: open
-
 from tests.bugs import rig
 
 cluster = rig.Cluster(6, 32, **rig.LEAN)

@@ -1,0 +1,112 @@
+#include "client/placement/spilling.h"
+
+#include <cmath>
+
+#include "base/key.h"
+
+namespace leasehold::client {
+namespace {
+
+constexpr int kMuchMoreOpen = Outlook::kAllOpen / 4;
+constexpr Duration kOpenRoomKnownFor = 10s;
+constexpr int kMuchSlower = 4;
+// Where the others have queues too, a put that leaves its host only adds a crossing to them. Waits
+// there also differ tenfold by chance.
+constexpr int kMuchSlowerThanBusy = 32;
+constexpr std::chrono::duration<double> kHalfLifeOfAWait = 2s;
+
+uint64_t job_in(std::string_view prefix) {
+  const size_t slash = prefix.find('/');
+  return hash_bytes(prefix.substr(0, slash == std::string_view::npos ? 0 : slash));
+}
+
+// By the median of the other chains. One that was too slow to answer counts as the slowest home.
+Age bound_on_waits(std::span<const Standing> chains) {
+  Age slowest_home{0};
+  for (const Standing& chain : chains) {
+    if (chain.is_home) slowest_home = std::max(slowest_home, chain.outlook.wait);
+  }
+  std::vector<Age> waits;
+  for (const Standing& chain : chains) {
+    if (chain.is_home) continue;
+    waits.push_back(std::max(chain.outlook.wait, chain.is_whole ? Age(0) : slowest_home));
+  }
+  if (waits.empty()) {
+    for (const Standing& chain : chains) waits.push_back(chain.outlook.wait);
+  }
+  std::ranges::sort(waits);
+  const Duration usual = waits[waits.size() / 2];
+  return to_age(Spill::kQuick +
+                (usual < Spill::kQuick ? kMuchSlower : kMuchSlowerThanBusy) * usual);
+}
+
+}  // namespace
+
+// Room comes before speed. Ages differ by chance, so another chain must keep values twice as long.
+// But one that is mostly unread also gives way to any whose victims were read, and are no younger.
+Comparison Comparison::of(std::span<const Standing> chains, Time now) {
+  Spill bounds;
+  for (const Standing& chain : chains) {
+    const int below = std::min<int>(chain.outlook.open - kMuchMoreOpen, Spill::kReserve);
+    bounds.open_below = static_cast<uint8_t>(std::max<int>(bounds.open_below, below));
+  }
+  for (const Standing& chain : chains) {
+    if (chain.outlook.open < bounds.open_below) continue;
+    bounds.younger_than = std::max(bounds.younger_than, chain.outlook.age / 2);
+    if (chain.outlook.unread == Outlook::kSafe)
+      bounds.mostly_younger_than = std::max(bounds.mostly_younger_than, chain.outlook.age);
+  }
+  const auto is_past = [&](const Standing& chain) { return bounds.applies_to(chain.outlook); };
+  Age quickest = Age::max();
+  for (const Standing& chain : chains) {
+    if (!is_past(chain)) quickest = std::min(quickest, chain.outlook.wait);
+  }
+  bounds.slower_than =
+      std::max(bound_on_waits(chains), to_age(Spill::kQuick + 2 * Duration(quickest)));
+
+  Comparison comparison{.bounds = bounds, .made_at = now};
+  if (std::ranges::none_of(chains, [&](const Standing& it) { return it.is_home && is_past(it); }))
+    return comparison;
+  for (const bool is_whole : {true, false}) {
+    if (!comparison.better.empty()) break;
+    for (const Standing& chain : chains) {
+      if (chain.is_whole == is_whole && !is_past(chain)) comparison.better.push_back(chain.nodes);
+    }
+  }
+  return comparison;
+}
+
+// The others may have been emptied since. So no value that was put after the comparison is evicted
+// unread on the strength of it.
+Comparison Spilling::last(std::string_view prefix, Time now) const {
+  const uint64_t name = job_in(prefix);
+  const Lock lock(mutex_);
+  const Job& job = jobs_[name % jobs_.size()];
+  if (job.name != name) return {};
+  Comparison aged = job.comparison;
+  Spill& bounds = aged.bounds;
+  const Duration since = std::chrono::abs(now - aged.made_at);
+  bounds.younger_than = std::max(bounds.younger_than, to_age(since));
+  if (since > kOpenRoomKnownFor) bounds.open_below = Spill::kReserve;
+  bounds.slower_than = Spill::kQuick + std::chrono::ceil<Age>((bounds.slower_than - Spill::kQuick) *
+                                                              std::exp2(-since / kHalfLifeOfAWait));
+  return aged;
+}
+
+bool Spilling::take_recheck(std::string_view prefix, Time now) {
+  const uint64_t name = job_in(prefix);
+  const Lock lock(mutex_);
+  Job& job = jobs_[name % jobs_.size()];
+  if (job.name != name || now < job.recheck_at) return false;
+  job.recheck_at = now + kRecheck;
+  return true;
+}
+
+void Spilling::note(std::string_view prefix, Comparison comparison) {
+  const uint64_t name = job_in(prefix);
+  const Time recheck_at = comparison.better.empty() ? kNever : comparison.made_at + kRecheck;
+  const Lock lock(mutex_);
+  jobs_[name % jobs_.size()] = {name, std::move(comparison), recheck_at};
+}
+
+}  // namespace leasehold::client

@@ -1,0 +1,86 @@
+#include "client/placement/spilling.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace leasehold::client {
+namespace {
+
+using Better = std::vector<NodeSet>;
+
+// The first is the home. Each chain is the one node of its number.
+Comparison compared(const std::vector<Outlook>& outlooks, Time now = Time(0)) {
+  std::vector<Standing> chains;
+  for (const Outlook& outlook : outlooks)
+    chains.push_back({{chains.size()}, outlook, true, chains.empty()});
+  return Comparison::of(chains, now);
+}
+
+Outlook losing(Age age) { return {age, Outlook::kMostlyAtRisk}; }
+Outlook waiting(uint32_t ms) { return {.wait = Age(ms)}; }
+
+TEST(Spilling, AHomeThatLosesUnreadValuesGivesWayToAChainThatIsMuchBetter) {
+  EXPECT_EQ(compared({losing(1s), losing(1s), {}}).better, Better{{2}});
+  EXPECT_EQ(compared({losing(1s), losing(3s), losing(1s)}).better, Better{{1}});
+  EXPECT_EQ(compared({losing(1s), {Age(1100)}}).better, Better{{1}});
+}
+
+TEST(Spilling, ItStaysAmongChainsThatAreAlikeOrWhoseOwnVictimsAreYounger) {
+  EXPECT_EQ(compared({losing(1s), losing(Age(1900)), losing(Age(800))}).better, Better{});
+  EXPECT_EQ(compared({{1s, Outlook::kAtRisk}, {Age(1500)}}).better, Better{});
+  EXPECT_EQ(compared({losing(1h), {1s}}).better, Better{});
+  EXPECT_EQ(compared({{1s}, {}}).better, Better{});
+}
+
+TEST(Spilling, TheLastRoomIsLeftOnlyWhileAnotherChainHasFarMore) {
+  EXPECT_EQ(compared({{.open = 20}, {.open = 200}}).better, Better{{1}});
+  EXPECT_EQ(compared({{.open = 2}, {.open = 40}}).better, Better{});
+  EXPECT_EQ(compared({{.open = 40}, {}}).better, Better{});
+}
+
+TEST(Spilling, ASlowHomeIsLeftUnlessMostChainsAreSlow) {
+  EXPECT_EQ(compared({waiting(50), waiting(2), waiting(3), waiting(60)}).better,
+            (Better{{1}, {2}}));
+  EXPECT_EQ(compared({waiting(1100), waiting(2), waiting(50), waiting(200)}).better, Better{});
+}
+
+TEST(Spilling, ChainsThatAreTooSlowToAnswerDrawNoPutFromASlowHome) {
+  const std::vector<Standing> chains{
+      {{0}, waiting(300), true, true}, {{1}, {}, false}, {{2}, {}, false}, {{3}, waiting(1)}};
+  EXPECT_EQ(Comparison::of(chains, Time(0)).better, Better{});
+}
+
+TEST(Spilling, SomeChainIsAlwaysWithinTheBounds) {
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  for (int trial = 0; trial < 10'000; ++trial) {
+    std::vector<Outlook> chains(1 + random() % 4);
+    for (Outlook& chain : chains) {
+      chain = {Age(random() >> random() % 32), static_cast<Outlook::Unread>(random() % 3),
+               static_cast<uint8_t>(random()), Age(random() % 1000)};
+    }
+    const Spill bounds = compared(chains).bounds;
+    ASSERT_FALSE(std::ranges::all_of(chains, [&](Outlook it) { return bounds.applies_to(it); }));
+  }
+}
+
+TEST(Spilling, AComparisonHoldsOnlyForItsJobAndForValuesThatWerePutBeforeIt) {
+  Spilling spilling;
+  spilling.note("a/rollouts/", compared({losing(1s), losing(1s)}));
+  EXPECT_FALSE(spilling.last("a/other/", Time(900ms)).bounds.applies_to(losing(1s)));
+  EXPECT_TRUE(spilling.last("a/other/", Time(1100ms)).bounds.applies_to(losing(1s)));
+  EXPECT_EQ(spilling.last("b/rollouts/", Time(0)).bounds, Spill::at_any_risk());
+}
+
+TEST(Spilling, OnlyAWriterThatHasLeftHomeComparesAgainUnasked) {
+  Spilling spilling;
+  spilling.note("a/", compared({losing(1s), losing(1s)}));
+  EXPECT_FALSE(spilling.take_recheck("a/", Time(1h)));
+  spilling.note("a/", compared({losing(1s), {}}));
+  EXPECT_FALSE(spilling.take_recheck("a/", Time(100ms)));
+  EXPECT_TRUE(spilling.take_recheck("a/", Time(300ms)));
+  EXPECT_FALSE(spilling.take_recheck("a/", Time(300ms)));
+}
+
+}  // namespace
+}  // namespace leasehold::client
