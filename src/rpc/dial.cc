@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include "base/error.h"
+#include "wire/socket.h"
 
 namespace leasehold::rpc {
 namespace {
@@ -37,6 +38,8 @@ Result<> Dial::connect(const Result<wire::Connector>& connector) {
 Result<> Dial::greet(Stage stage, Result<Fd> socket) {
   LH_TRY(socket);
   if (credentials_.on_socket) credentials_.on_socket(socket->get());
+  // The node speaks first, so only the kernel's probes would show that its end has been reset.
+  if (stage != Stage::kLocal) wire::probe_when_idle(*socket, true);
   stage_ = stage;
   handshake_.emplace(std::move(*socket), role_, credentials_, wanted_);
   return {};
@@ -63,6 +66,7 @@ Result<bool> Dial::advance(Time now) {
   }
   if (!greeted.ok() || stage_ == Stage::kStillThere) return greeted;
   tcp = std::move(handshake_->dialed);
+  wire::probe_when_idle(tcp.socket, false);
   return role_ == wire::Role::kControl && transport_ != Transport::kTcp ? begin_local() : true;
 }
 

@@ -2,8 +2,6 @@
 that go on failing after that fault, though a new client is served. --control: there is no reset.
 """
 
-# marks: open, racing
-
 import contextlib
 
 import leasehold
