@@ -84,6 +84,7 @@ auto JobScope::judge(store::Guard& guard, const wire::Frame& request) const -> R
                                                                             always);
   // Only whoever was given a token, or chose a write's id, knows it.
   read_as<wire::Release, wire::Cancel>(request, allowed, always);
+  read_as<wire::Overtaken>(request, allowed, always);
   read_as<wire::Reserve>(request, allowed, [&](const wire::Reserve& each) {
     return each.key.empty() ? each.size == 0 && each.only_ask  // A renewal has neither.
                             : *allowed;

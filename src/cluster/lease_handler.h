@@ -17,6 +17,9 @@ class LeaseHandler {
   bool serve_lookups(Context& context, const wire::Frame& frame, Bytes& rest);
   bool serve_releases(Context& context, const wire::Frame& frame, Bytes& rest);
 
+  // For the next run of lookups: the bytes that have come behind it. See wire::Overtaken.
+  void note_what_follows(Bytes bytes) { following_ = bytes; }
+
   bool count(Context& context, const wire::Frame& frame);
   bool renew(Context& context, const wire::Frame& frame);
 
@@ -41,6 +44,7 @@ class LeaseHandler {
   Replies& replies_;
   uint16_t account_;       // See Holders.
   wire::OutQueue* queue_;  // See Session::Ports.
+  Bytes following_;
   std::vector<Leaving> leaving_;
   uint64_t drained_ = 0;
 };

@@ -233,6 +233,21 @@ TEST_F(Runs, EachLookupGetsItsOwnAnswerHoweverTheStreamIsCut) {
   }
 }
 
+TEST_F(Runs, AnOvertakenLookupBringsNoLargeValue) {
+  ASSERT_TRUE(store_.put("key", test_value(1, 70'000)));
+  const auto replies_to = [&](const auto&... requests) {
+    std::string in;
+    (wire::append_request(in, 1, requests), ...);
+    Context context{store::Guard(*store_), evictor_, *this};
+    session_.feed(context, as_bytes(in));
+    return std::exchange(out_, {}).size();
+  };
+  const wire::Lookup lookup{"key", wire::kMaxInline, true};
+  EXPECT_LT(replies_to(lookup, wire::Release{}, lookup, wire::Overtaken{}), 1000U);
+  EXPECT_GT(replies_to(wire::Overtaken{}, lookup), 70'000U);
+  EXPECT_FALSE(session_.broken());
+}
+
 TEST_F(Runs, TheNodeHoldsTheLeaseOfAGetUntilItsValueHasLeft) {
   ASSERT_TRUE(store_.put("a", test_value(1, 70'000)));
   ASSERT_TRUE(store_.put("b", test_value(2, 70'000)));

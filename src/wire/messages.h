@@ -76,6 +76,7 @@ enum class Type : uint8_t {
   kConsumptions = 33,
   kNotice = 34,
   kReadChunk = 35,
+  kOvertaken = 97,
   kStreamClosed = 98,
 };
 
@@ -246,6 +247,13 @@ struct Lookup {
   uint64_t deadline = 0;        // In the node's ticks, or 0. After it, the node says kBusy at once.
   Search search;
   LH_FIELDS(m.key, m.inline_limit, m.release_inline, m.deadline, m.search)
+};
+
+// Another copy has answered in place of this one. The node leaves large values out of its grants
+// for the lookups ahead of this that it has yet to serve. It has no reply.
+struct Overtaken {
+  static constexpr Type kType = Type::kOvertaken;
+  LH_FIELDS()
 };
 
 struct Grant {

@@ -47,33 +47,26 @@ TEST_F(AcrossNodes, EvictionSparesBothCopiesOfKeptAndHotObjects) {
   }
 }
 
-TEST_F(AcrossNodes, RolloutsAreReadAtTheTailAndHotKeysAtEveryCopy) {
+TEST_F(AcrossNodes, ABatchIsReadAtOneNodeOfAPairAndClientsSpreadOverBoth) {
   start(2);
-  const Client client = connect({.transport = Transport::kTcp});
-  const client::Core& core = *client::Internals::core(client);
   std::vector<std::string> names;
-  const auto grants_by_heads = [&] {
-    const std::vector<std::string_view> keys(names.begin(), names.end());
-    const std::vector<Maybe<Lease>> leases = client.lease_many(keys);
-    const auto routes = core.router.current();
-    size_t grants = 0;
-    for (size_t i = 0; i < keys.size(); ++i) {
-      const rpc::Endpoint* head = routes->head_of(routes->map.partition_of(hash_key(keys[i])));
-      grants += leases[i]->value().node() == head->address() ? 1 : 0;
+  while (names.size() < 64) put(names.emplace_back(numbered("rollout", names.size())), "value");
+  const std::vector<std::string_view> keys(names.begin(), names.end());
+  std::set<std::string> chosen;
+  for (int i = 0; i < 32; ++i) {
+    const Client client = connect({.transport = Transport::kTcp});
+    must(client.lease(keys[0]));  // Until then, it takes the values to be large.
+    std::set<std::string> granters;
+    // A late reply turns lookups to the other copy, and spoils a try.
+    for (int tries = 0; tries < 3 && granters.size() != 1; ++tries) {
+      granters.clear();
+      for (Maybe<Lease>& lease : client.lease_many(keys))
+        granters.insert(must(std::move(lease)).value().node());
     }
-    return grants;
-  };
-  // A late reply turns lookups to the other copy, and spoils a try.
-  size_t made = 0;
-  EXPECT_TRUE(eventually([&] {
-    names.clear();
-    while (names.size() < 64) put(names.emplace_back(numbered("rollout", made++)), "value");
-    return grants_by_heads() == 0;
-  }));
-  EXPECT_TRUE(eventually([&] {
-    const size_t grants = grants_by_heads();
-    return grants > 8 && grants < 56;
-  }));
+    EXPECT_EQ(granters.size(), 1U);
+    chosen.merge(granters);
+  }
+  EXPECT_EQ(chosen.size(), 2U);
 }
 
 TEST_F(AcrossNodes, ASmallBatchComesWithItsGrantsAndALargeOneIsFetched) {

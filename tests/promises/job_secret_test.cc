@@ -110,7 +110,8 @@ TEST_F(JobSecret, IsGoodForNoOtherKindOfRequest) {
       wire::Ping::kType,         wire::MapRequest::kType,  wire::ListJobs::kType,
       wire::StatsRequest::kType, wire::Release::kType,     wire::Cancel::kType,
       wire::FindMirror::kType,   wire::AwaitMirror::kType, wire::FillMirror::kType,
-      wire::AskFeeder::kType,    wire::EndFeed::kType,     wire::Admin::kType};
+      wire::AskFeeder::kType,    wire::EndFeed::kType,     wire::Admin::kType,
+      wire::Overtaken::kType};
   for (const std::string& request : requests_under("own/"))
     known.insert(static_cast<wire::Type>(request[4]));
   for (int number = 0; number <= UINT8_MAX; ++number) {

@@ -7,7 +7,7 @@ namespace leasehold::sim {
 void Pipe::send_late(std::function<std::string()> read) {
   if (ended_) return;
   ended_ = !read;
-  const Duration delay = network_.delay() + lag_;
+  const Duration delay = network_.delay() + network_.lag(from_, to_->host) + lag_;
   chunks_.push_back({network_.world.now() + delay, std::move(read)});
   if (!std::exchange(busy_, true)) deliver_after(delay);
 }

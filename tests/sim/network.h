@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "world.h"
@@ -14,10 +15,15 @@ class Network {
   Network(World& world, Duration latency) : world(world), latency_(latency) {}
 
   bool passes(int from, int to) const { return !cuts.contains({from, to}); }
+  Duration lag(int from, int to) const {
+    const auto found = lags.find({from, to});
+    return found == lags.end() ? 0s : found->second;
+  }
   Duration delay() { return world.up_to(world.below(1000) < stalls_permille ? 1500ms : latency_); }
 
   World& world;
   std::multiset<std::pair<int, int>> cuts;
+  std::map<std::pair<int, int>, Duration> lags;  // What is sent that way takes so much longer.
   size_t stalls_permille = 0;
 
  private:

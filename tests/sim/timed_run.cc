@@ -11,7 +11,7 @@ constexpr size_t kStillKeys = 64;  // They are put once, and then only read.
 constexpr size_t kBusyKeys = 16;
 constexpr Duration kPutsAfterAKill = 1s;
 constexpr Duration kPutsAfterSilence = 2s;
-constexpr Duration kReadsAfterAKill = 100ms;
+constexpr Duration kReads = 100ms;  // Of a key that no write is waiting on.
 constexpr Duration kPutsAfterACut = 2s;
 constexpr Duration kToLeaveOutAStaller = 3500ms;
 constexpr Duration kCallsBesideAStaller = 100ms;  // Once it is out.
@@ -55,7 +55,8 @@ class TimedRun {
     sleep(2s + world_.up_to(1s));
     Machine& victim = fleet_.machines[world_.below(fleet_.machines.size())];
     (this->*world_.one_of({&TimedRun::kill, &TimedRun::freeze, &TimedRun::stall,
-                           &TimedRun::cut_from_peers}))(victim);
+                           &TimedRun::cut_from_peers, &TimedRun::cut_from_client,
+                           &TimedRun::lag_to_client}))(victim);
     for (const Time back = world_.now(); !fleet_.whole(); sleep(100ms)) {
       if (world_.now() - back > kCatchUp) world_.violate("time: a node did not catch up");
     }
@@ -67,8 +68,7 @@ class TimedRun {
 
   void kill(Machine& victim) {
     fleet_.kill(victim);
-    work_for(3s, victim.refuses ? kPutsAfterAKill : kPutsAfterSilence,
-             victim.refuses ? kReadsAfterAKill : kPutsAfterSilence);
+    work_for(3s, victim.refuses ? kPutsAfterAKill : kPutsAfterSilence);
     sleep(world_.up_to(55s));
     fleet_.start(victim);
   }
@@ -77,7 +77,7 @@ class TimedRun {
   void freeze(Machine& victim) {
     const Time end = world_.now() + 5s + world_.up_to(50s);
     victim.process->life()->paused_until = end;
-    work_for(3s, kPutsAfterSilence, kPutsAfterSilence);
+    work_for(3s, kPutsAfterSilence);
     sleep(end - world_.now());
   }
 
@@ -88,8 +88,8 @@ class TimedRun {
     for (int i = 0; i < pauses; ++i)
       world_.after(i * 500ms, [this, life] { life->paused_until = world_.now() + 450ms; });
     const Time end = world_.now() + pauses * 500ms;
-    work_for(kToLeaveOutAStaller, kPutsAfterSilence, kPutsAfterSilence);
-    work_for(5s, kCallsBesideAStaller, kCallsBesideAStaller);
+    work_for(kToLeaveOutAStaller, kPutsAfterSilence);
+    work_for(5s, kCallsBesideAStaller);
     sleep(end - world_.now());
   }
 
@@ -97,12 +97,49 @@ class TimedRun {
   void cut_from_peers(Machine& victim) {
     for (const Machine& other : fleet_.machines)
       fleet_.network.cuts.insert({{victim.host, other.host}, {other.host, victim.host}});
-    work_for(4s, kPutsAfterACut, kReadsAfterAKill);
+    work_for(4s, kPutsAfterACut);
     sleep(world_.up_to(55s));
     fleet_.network.cuts.clear();
   }
 
-  void work_for(Duration time, Duration put_limit, Duration read_limit) {
+  // The map never changes, so only the client's own choice of copy spares it the wait.
+  void cut_from_client(Machine& victim) {
+    fleet_.network.cuts.insert({victim.host, kFirstClientHost});
+    if (world_.percent(50)) fleet_.network.cuts.insert({kFirstClientHost, victim.host});
+    read_for(4s);
+    fleet_.network.cuts.clear();
+  }
+
+  // The least lag is too little for a second try. Nine reads in ten must not meet it.
+  void lag_to_client(Machine& victim) {
+    const Duration lag = world_.one_of<Duration>({9ms, 30ms, 300ms});
+    fleet_.network.lags[{victim.host, kFirstClientHost}] = lag;
+    read_for(1s);
+    read_waits_.clear();
+    read_for(6s);
+    const size_t late =
+        std::ranges::count_if(read_waits_, [](Duration wait) { return wait >= 9ms; });
+    if (late * 10 > read_waits_.size())
+      world_.violate("time: {} of {} reads waited for a slow copy", late, read_waits_.size());
+    fleet_.network.lags.clear();
+  }
+
+  void read_for(Duration time) {
+    bool working = true;
+    for (int worker = 0; worker < 4; ++worker)
+      user_.program().repeat(working, 40ms, [this] { read(); });
+    sleep(time);
+    working = false;
+    await_idle(world_, {{&user_.program()}});
+  }
+
+  void read() {
+    const size_t count = world_.one_of({1, 1, 16});
+    const std::span<const std::string> keys(&keys_[world_.below(kStillKeys - count + 1)], count);
+    read_waits_.push_back(timed("get", kReads, [&] { return user_.get(keys); }));
+  }
+
+  void work_for(Duration time, Duration put_limit) {
     bool working = true;
     for (int worker = 0; worker < 4; ++worker) {
       user_.program().repeat(working, 40ms, [this, put_limit] {
@@ -113,9 +150,7 @@ class TimedRun {
             "put if absent", put_limit,
             [&] { return put(keys_[world_.below(kStillKeys)], {.if_absent = true}); }, Answer::kNo);
       });
-      user_.program().repeat(working, 40ms, [this, read_limit] {
-        timed("get", read_limit, [&] { return user_.get({&keys_[world_.below(kStillKeys)], 1}); });
-      });
+      user_.program().repeat(working, 40ms, [this] { read(); });
     }
     sleep(time);
     working = false;
@@ -127,14 +162,15 @@ class TimedRun {
     return user_.put({&put, 1});
   }
 
-  void timed(const char* name, Duration limit, const std::function<Answer()>& call,
-             Answer expected = Answer::kYes) {
+  Duration timed(const char* name, Duration limit, const std::function<Answer()>& call,
+                 Answer expected = Answer::kYes) {
     const Time began = world_.now();
     const Answer answer = call();
     ++calls_;
     if (answer != expected) world_.violate("time: a {} failed", name);
     if (world_.now() - began > limit)
       world_.violate("time: a {} took {:.3f} s", name, World::seconds(world_.now() - began));
+    return world_.now() - began;
   }
 
   uint64_t repaired() {
@@ -149,6 +185,7 @@ class TimedRun {
   Fleet fleet_;
   User user_;
   std::vector<std::string> keys_;
+  std::vector<Duration> read_waits_;
   uint64_t calls_ = 0;
   bool done_ = false;
 };

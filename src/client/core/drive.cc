@@ -48,6 +48,10 @@ bool is_long_transfer(const Flow& flow) {
   return flow.moved_at - flow.began_at > kAdvanceAfter && (is_fetch(flow) || is_sending);
 }
 
+bool is_answered_read(const Flow& flow) {
+  return flow.effect != rpc::Effect::kLasting && !flow.failure && !flow.parked && !flow.queues;
+}
+
 // Thousands of fetches may be in line for a connection. Each is woken when its turn comes.
 Duration nap_for(const Call& call, const Flow& flow, Time now) {
   const bool in_line = is_fetch(flow) && is_open(flow) && flow.held_up && flow.sending();
@@ -213,18 +217,25 @@ void Driver::add(std::span<Flow* const> flows) {
   reactor_->probe(now);
 }
 
-void Driver::run(absl::FunctionRef<bool()> enough) {
+void Driver::run(absl::FunctionRef<bool()> enough, Time until) {
   for (bool begun = false;; begun = true) {
-    const Time until = move_flows(begun);
-    if (until == kNever || enough()) return;
-    looked_at_ = reactor_->wait(signal_, until);
+    const Time next = move_flows(begun);
+    if (next == kNever || enough() || looked_at_ >= until) return;
+    looked_at_ = reactor_->wait(signal_, std::min(next, until));
   }
 }
 
-void Driver::run() {
+void Driver::run(Time until) {
   signal_.needs_all = true;
-  run([] { return false; });
+  run([] { return false; }, until);
   signal_.needs_all = false;
+}
+
+void Driver::pass_over_rest() {
+  for (Flow* flow : flows_) {
+    if (!is_over(*flow)) give_up(*flow, Errc::kUnavailable, "no answer");
+  }
+  move_flows(true);
 }
 
 bool Driver::sending() const {
@@ -259,6 +270,7 @@ Time Driver::move_flows(bool begun) {
     if (is_long_transfer(*flow)) call_.bytes_moved(flow->moved_at);
     if (is_over(*flow)) {
       abandoned_ |= flow->failure.has_value();
+      if (is_answered_read(*flow)) flow->endpoint->waits.note(flow->moved_at - flow->began_at, now);
       if (Stopwatch* watch = call_.stopwatch())
         watch->note_exchange(*flow->endpoint, now - flow->began_at);
       flow->stream->connection.detach(*flow, now);
@@ -271,6 +283,10 @@ Time Driver::move_flows(bool begun) {
   const auto is_detached = [](const Flow* flow) { return flow->stream == nullptr; };
   flows_.erase(std::remove_if(flows_.begin(), flows_.end(), is_detached), flows_.end());
   return until;
+}
+
+Time late_at(const Flow& flow, Duration silence) {
+  return flow.moved_at + (is_open(flow) ? silence : std::max(silence, kLeastDialTimeout));
 }
 
 void drive(Call& call, std::span<Flow* const> flows) {

@@ -21,9 +21,13 @@ class Driver {
   ~Driver();
 
   void add(std::span<Flow* const> flows);
-  // Returns when each has finished or failed, or it is `enough`.
-  void run(absl::FunctionRef<bool()> enough);
-  void run();
+  // Returns when each has finished or failed, or it is `enough`, or at `until`.
+  void run(absl::FunctionRef<bool()> enough, Time until = kNever);
+  void run(Time until = kNever);
+  Time looked_at() const { return looked_at_; }  // Every connection has been read since.
+  // Gives up the flows that are left, since other nodes have answered in their place.
+  void pass_over_rest();
+  std::span<Flow* const> flows() const { return flows_; }  // Those that are left.
   bool sending() const;
   bool idle() const { return flows_.empty(); }
 
@@ -39,6 +43,9 @@ class Driver {
   Time looked_at_{0};
   bool abandoned_ = false;
 };
+
+// When an attached flow will have been silent for so long. A handshake gets more time.
+Time late_at(const Flow& flow, Duration silence);
 
 // Returns when each has finished or failed.
 void drive(Call& call, std::span<Flow* const> flows);

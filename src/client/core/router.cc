@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/host.h"
 #include "client/core/core.h"
+#include "client/core/first_to_answer.h"
 #include "client/core/questions.h"
 #include "rpc/thread.h"
 
@@ -24,7 +25,6 @@ constexpr Duration kLongestRefresh = 2s;
 constexpr Duration kSeedTime = 1s;
 constexpr size_t kMostWitnesses = 8;  // Of the seeds, and as many of the members.
 constexpr int kFailuresForASeed = 3;
-constexpr int kMostAskingBesides = 3;
 
 Result<wire::MapReply> ask_for_map(Call& call, Endpoint& from, uint32_t since) {
   const Result<std::string> body =
@@ -193,9 +193,15 @@ Result<std::shared_ptr<const Routes>> Router::routes_of_any_cluster(Call& call) 
 }
 
 Result<> Router::fetch_first(Call& call) {
+  std::vector<Endpoint*> seeds = seeds_;
+  if (seeds.size() > 1) {
+    Call brief = call.briefly(kSeedTime);
+    const auto quickest = std::ranges::find(seeds, first_to_answer(brief, seeds));
+    if (quickest != seeds.end()) std::rotate(seeds.begin(), quickest, quickest + 1);
+  }
   Result<> result;
-  for (Endpoint* seed : seeds_) {
-    Call brief = call.briefly(seeds_.size() == 1 ? call.remaining() : kSeedTime);
+  for (Endpoint* seed : seeds) {
+    Call brief = call.briefly(seeds.size() == 1 ? call.remaining() : kSeedTime);
     result = fetch(brief, *seed, true);
     if (result.ok() || result.error().code != Errc::kUnavailable) break;
   }
@@ -306,11 +312,12 @@ void Router::install(std::shared_ptr<Routes> routes, Endpoint& from, const Route
   routes_ = std::move(routes);
 }
 
-Endpoint* Router::pick_to_ask(Call& call, const Routes& routes, const Endpoint* avoid) {
+std::vector<Endpoint*> Router::nodes_to_ask(Call& call, const Routes& routes,
+                                            const Endpoint* avoid) {
   // Every member may have been replaced. In a large cluster, they are never all suspects at once.
   if (const int failures = failures_;
       failures >= kFailuresForASeed && failures % 2 != 0 && routes.map.cluster != 0)
-    return seeds_[(call.core().salt + next_seed_++) % seeds_.size()];
+    return {seeds_[(call.core().salt + next_seed_++) % seeds_.size()]};
   const Time now = boot_time();
   std::vector<Endpoint*> candidates;
   for (size_t i = 0; i < routes.endpoints.size(); ++i) {
@@ -328,20 +335,24 @@ Endpoint* Router::pick_to_ask(Call& call, const Routes& routes, const Endpoint* 
     if (candidates.size() > 1) std::erase(candidates, failed_last_.load());
     if (candidates.empty()) candidates = seeds_;
   }
-  return candidates.empty() ? nullptr : candidates[call.random() % candidates.size()];
+  if (!candidates.empty()) std::swap(candidates[0], candidates[call.random() % candidates.size()]);
+  return candidates;
 }
 
-Result<> Router::follow(Call& call, const Routes& routes, Endpoint& from, bool newer) {
+bool Router::follow(Call& call, const Routes& routes, const std::vector<Endpoint*>& nodes,
+                    bool newer) {
   const bool alone = routes.map.cluster == 0;
-  const bool seed = !alone && std::count(seeds_.begin(), seeds_.end(), &from) > 0;
-  if (!newer && !seed) {
-    LH_TRY(ask(call, from, wire::Ping{}));
-    // A process that the map does not list may be in a new cluster, whose epochs start again.
-    if (has_newer_.exchange(nullptr) == nullptr &&
-        (alone || routes.lists(from, from.incarnation())))
-      return {};
-  }
-  return fetch(call, from, seed || alone);
+  const auto is_seed = [&](const Endpoint* node) {
+    return !alone && std::ranges::count(seeds_, node) > 0;
+  };
+  const bool needs_no_ping = nodes.size() == 1 && (newer || is_seed(nodes[0]));
+  Endpoint* const from = needs_no_ping ? nodes[0] : first_to_answer(call, nodes);
+  if (from == nullptr) return false;
+  // A process that the map does not list may be in a new cluster, whose epochs start again.
+  if (!newer && !is_seed(from) && has_newer_.exchange(nullptr) == nullptr &&
+      (alone || routes.lists(*from, from->incarnation())))
+    return true;
+  return fetch(call, *from, is_seed(from) || alone).ok();
 }
 
 bool Router::has_rested(Duration least, int times_the_last) const {
@@ -362,17 +373,16 @@ bool Router::refresh(Call& call, const Endpoint* avoid) {
   refreshed_at_ = began.count();
   Endpoint* newer = has_newer_.exchange(nullptr);
   // A call that retries hears only from the node that holds it up, which may be too slow to ask.
-  Endpoint* from = newer == nullptr || failed_refreshes_ > 0
-                       ? pick_to_ask(call, *routes, newer != nullptr ? newer : avoid)
-                       : nullptr;
-  if (from == nullptr) from = newer;
-  if (from == nullptr) return false;
-  unanswering_ = from;
+  std::vector<Endpoint*> nodes;
+  if (newer == nullptr || failed_refreshes_ > 0)
+    nodes = nodes_to_ask(call, *routes, newer != nullptr ? newer : avoid);
+  if (nodes.empty() && newer != nullptr) nodes = {newer};
+  if (nodes.empty()) return false;
   const Duration limit =
       std::clamp(std::max(kRefreshTime * (1 << failed_refreshes_), 3 * refresh_took_.load()),
                  kRefreshTime, kLongestRefresh);
   Call brief = call.briefly(limit);
-  if (follow(brief, *routes, *from, newer != nullptr).ok()) {
+  if (follow(brief, *routes, nodes, newer != nullptr)) {
     refresh_took_ = boot_time() - began;
     answered_at_ = began;
     failed_refreshes_ = failures_ = 0;
@@ -381,24 +391,9 @@ bool Router::refresh(Call& call, const Endpoint* avoid) {
     return true;
   }
   ++failures_;
-  if (routes->map.cluster != 0) failed_last_ = from;
+  if (routes->map.cluster != 0) failed_last_ = nodes[0];
   if (brief.remaining() <= 0s) failed_refreshes_ = std::min(failed_refreshes_ + 1, 3);
   return false;
-}
-
-// The refresh may be resting, so the first of these may meet a silent node too.
-void Router::refresh_if_older(Call& call, Duration age) {
-  const int others = asking_besides_++;
-  const absl::Cleanup done = [this] { --asking_besides_; };
-  if (boot_time() - answered_at_.load() < age || others >= kMostAskingBesides) return;
-  Endpoint* const from = pick_to_ask(call, *current(), unanswering_);
-  if (from == nullptr) return;
-  const Endpoint* const earlier = unanswering_.exchange(from);
-  Call brief = call.briefly(kRefreshTime);
-  if (!ask(brief, *from, wire::Ping{}).ok()) return;
-  const Endpoint* own = from;
-  unanswering_.compare_exchange_strong(own, earlier);
-  if (has_newer_ != nullptr) (void)fetch(brief, *from, false);
 }
 
 Result<> Router::bring_up_to_date(Call& call) {

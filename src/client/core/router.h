@@ -73,8 +73,6 @@ class Router {
   Result<> check_cluster(Call& call);
   // Asks some node other than `avoid` whether the map has changed. True if it answered.
   bool refresh(Call& call, const Endpoint* avoid = nullptr);
-  // Asks one if none has confirmed the map for that long, though a refresh is under way or resting.
-  void refresh_if_older(Call& call, Duration age);
   // Waits until some node has confirmed the map, or sent a newer one, since the call began.
   Result<> bring_up_to_date(Call& call);
   void note_epoch(Endpoint& from, uint32_t epoch);
@@ -98,8 +96,9 @@ class Router {
   Result<> take(wire::MapReply& reply, wire::HeldPartitions partitions, Endpoint& from,
                 const Routes* replaced = nullptr);
   Result<> fetch(Call& call, Endpoint& from, bool seed);
-  Endpoint* pick_to_ask(Call& call, const Routes& routes, const Endpoint* avoid);
-  Result<> follow(Call& call, const Routes& routes, Endpoint& from, bool newer);
+  std::vector<Endpoint*> nodes_to_ask(Call& call, const Routes& routes, const Endpoint* avoid);
+  // Takes the map of the first of them to answer, if that may be newer. False if that fails.
+  bool follow(Call& call, const Routes& routes, const std::vector<Endpoint*>& nodes, bool newer);
   bool has_rested(Duration least, int times_the_last) const;
   void install(std::shared_ptr<Routes> routes, Endpoint& from, const Routes* replaced);
   Endpoint& endpoint(const std::string& address, NodeId id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -115,14 +114,12 @@ class Router {
   std::atomic<size_t> nodes_{0};
   std::atomic<Endpoint*> has_newer_{nullptr};
   std::atomic<bool> fetching_{false};
-  std::atomic<int> asking_besides_{0};
   std::atomic<bool> met_a_borrower_{false};
   std::atomic<int64_t> refreshed_at_{0};
-  std::atomic<Time> answered_at_{Time(0)};             // When the last that was answered began,
-  std::atomic<Duration> refresh_took_{0s};             // and how long it took.
-  std::atomic<int> failed_refreshes_{0};               // Since then, of those that timed out.
-  std::atomic<int> failures_{0};                       // And of any kind.
-  std::atomic<const Endpoint*> unanswering_{nullptr};  // The last that may still owe its answer.
+  std::atomic<Time> answered_at_{Time(0)};  // When the last that was answered began,
+  std::atomic<Duration> refresh_took_{0s};  // and how long it took.
+  std::atomic<int> failed_refreshes_{0};    // Since then, of those that timed out.
+  std::atomic<int> failures_{0};            // And of any kind.
   std::atomic<const Endpoint*> failed_last_{nullptr};
   std::atomic<size_t> next_seed_{0};
   mutable Mutex mutex_;

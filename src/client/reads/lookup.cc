@@ -6,7 +6,9 @@
 #include "base/error.h"
 #include "base/prefetch.h"
 #include "base/recycler.h"
+#include "client/core/race.h"
 #include "client/mirrors/mirror.h"
+#include "client/reads/copy_choice.h"
 #include "client/reads/counts.h"
 #include "client/reads/damaged_copies.h"
 #include "client/reads/own_reads.h"
@@ -20,7 +22,6 @@ using wire::Status;
 constexpr Duration kTimeout = 1s;
 constexpr Duration kLastTimeout = 4s;  // Every copy has failed of late, so all may just be busy.
 constexpr Duration kSlowAnswer = 20ms;
-constexpr uint64_t kGolden = 0x9e3779b97f4a7c15;
 
 // A node decides for each run of lookups whether they had better be fetched. More than that surely
 // had.
@@ -28,17 +29,17 @@ uint32_t inline_limit(size_t items_for_the_node) {
   return items_for_the_node <= wire::kLongestRun ? wire::kMaxInline : wire::kAlwaysInline;
 }
 
-// Of a copy, as the one to ask. Only the last is not hedged against.
-enum Merit : uint8_t { kUnusable, kDamaged, kSuspect, kSlow, kSound, kTail, kNear, kWorthAWait };
+uint32_t bit(size_t place) { return 1U << place; }
 
-class Lookups final : public Conversation {
+class Lookups final : public Contest {
  public:
   Lookups(Call& call, Keys keys, std::span<Found> items, Want want, CarriedValues* values)
       : call_(call), keys_(keys), items_(items), want_(want), values_(values) {}
 
   // Gives whether any item is left, and sets `stuck` unless all of those have a new copy to ask.
   bool attempt(const Routes& routes, bool& stuck) {
-    asked_at_ = answered_at_ = boot_time();
+    asked_at_ = boot_time();
+    routes_ = &routes;
     stuck_ = false;
     tick_ = wire::tick_of(routes.map);
     asked_.resize(items_.size());
@@ -47,8 +48,7 @@ class Lookups final : public Conversation {
     for (size_t i = 0; i < items_.size(); ++i) {
       if (!items_[i].done && !route_straight(routes, i)) route(routes, i);
     }
-    round_.run();
-    if (answered_at_ > asked_at_) call_.core().hedging.note_round(answered_at_ - asked_at_);
+    race_.run();
     stuck = stuck_;
     return std::any_of(items_.begin(), items_.end(), [](const Found& item) { return !item.done; });
   }
@@ -70,30 +70,35 @@ class Lookups final : public Conversation {
   // An item's, in the last attempt.
   struct Asked {
     uint32_t copies = 0;       // A bit for each.
+    uint32_t spares = 0;       // Those that may yet have a second try.
     Endpoint* node = nullptr;  // Null if the one to ask is down.
   };
 
+  using Candidates = absl::InlinedVector<Candidate, 4>;
+
   Path path_of(size_t i) const { return asked_[i].node != nullptr ? Path{asked_[i].node} : Path(); }
 
-  // The usual first attempt: the chain is whole, and the copy that suits the key is sound.
+  void ask(size_t i, Endpoint& node, Duration silence_timeout) {
+    asked_[i].node = &node;
+    race_.add(node, i, silence_timeout);
+  }
+
+  // The usual first attempt: both copies are in sync, and the better one is sound.
   bool route_straight(const Routes& routes, size_t i) {
     Found& item = items_[i];
-    const Routes::Way& way = routes.way(routes.map.partition_of(item.hash));
-    if (item.term != 0 || item.turn != 0 || want_ < Want::kLeasedValue || way.copies != 2 ||
+    const PartitionId id = routes.map.partition_of(item.hash);
+    const Routes::Way& way = routes.way(id);
+    if (item.term != 0 || item.turn != 0 || want_ == Want::kNearLease || way.copies != 2 ||
         way.tail == Routes::Way::kNone || call_.gave_up())
       return false;
-    Core& core = call_.core();
-    const ReadPattern pattern = core.part<ReadPatterns>().guess(keys_[item.index]);
-    const auto is_sound = [&](uint16_t member) {
-      return merit_of(routes, member, item, kSound) == kSound;
-    };
-    if (pattern == ReadPattern::kHeavy || !is_sound(way.head) || !is_sound(way.tail)) return false;
-    const bool at_tail = pattern == ReadPattern::kLight;
-    Endpoint& node = *routes.endpoints[at_tail ? way.tail : way.head];
+    const ReadPattern pattern = guess_for(item);
+    const std::array copies{candidate(routes, id, way.head, 0, item, pattern),
+                            candidate(routes, id, way.tail, 1, item, pattern)};
+    if (std::min(copies[0].merit, copies[1].merit) < Merit::kSlow) return false;
     item.term = way.term;
-    item.asked = at_tail ? 1 : 0;
-    asked_[i] = {0b11, &node};
-    round_.add(node, i, at_tail ? std::min(kTimeout, core.hedging.after()) : kTimeout);
+    item.asked = choose_copy(copies);
+    asked_[i] = {.copies = 0b11, .spares = 0b11 ^ bit(item.asked)};
+    ask(i, *routes.endpoints[item.asked == 0 ? way.head : way.tail], kTimeout);
     return true;
   }
 
@@ -103,92 +108,138 @@ class Lookups final : public Conversation {
       items_[i].on_layer = 0;
       return false;
     }
-    asked_[i].node = routes.endpoints[*holder];
-    round_.add(*routes.endpoints[*holder], i, kTimeout);
+    ask(i, *routes.endpoints[*holder], kTimeout);
     return true;
   }
 
   void route(const Routes& routes, size_t i) {
     Found& item = items_[i];
-    const PartitionId id = routes.map.partition_of(item.hash);
-    const leasehold::Partition& partition = routes.partition(id);
-    if (std::exchange(item.term, partition.term) != partition.term) item.lacking = 0;
+    const leasehold::Partition& partition = routes.partition(routes.map.partition_of(item.hash));
+    const Term earlier = std::exchange(item.term, partition.term);
+    if (earlier != partition.term) item.lacking = 0;
+    asked_[i] = {.copies = asked_[i].copies};
     if (item.on_layer != 0 && route_to_layer(routes, partition, i)) return;
     const size_t copies = std::min<size_t>(partition.chain.size(), 32);
-    const size_t first =
-        (item.lacking != 0 ? 0 : (call_.core().salt ^ id * kGolden >> 32) % 720) + item.turn;
-    const bool only_head = std::exchange(item.at_head, false);
-    const ReadPattern pattern = want_ == Want::kPresence
-                                    ? ReadPattern::kHeavy
-                                    : call_.core().part<ReadPatterns>().guess(keys_[item.index]);
-    Merit best = kUnusable;
-    int candidates = 0;
-    int sound = 0;
     item.head_is_damaged =
         copies > 0 && call_.core().part<DamagedCopies>().contains(
                           item.hash, routes.endpoints[partition.chain[0].member]->id());
     asked_[i].copies = static_cast<uint32_t>((uint64_t{1} << copies) - 1);
-    item.conceding = item.lacking != 0;
-    for (size_t step = 0; step < copies; ++step) {
-      const size_t place = (first + step) % copies;
+    uint32_t unheard = 0;
+    uint32_t up = 0;
+    for (size_t place = 0; place < copies; ++place) {
       const Copy& copy = partition.chain[place];
-      if (copy.state != CopyState::kInSync || (item.lacking >> place & 1) != 0) continue;
-      item.conceding = false;
-      if (!routes.map.members[copy.member].up || (only_head && place != 0)) continue;
-      ++candidates;
-      const Merit merit =
-          merit_of(routes, copy.member, item, merit_of_place(pattern, place, copies));
-      sound += merit >= kSound ? 1 : 0;
-      if (merit > best) item.asked = place;
-      best = std::max(best, merit);
+      unheard |= copy.state == CopyState::kInSync ? bit(place) & ~item.lacking : 0;
+      up |= routes.map.members[copy.member].up ? bit(place) : 0;
     }
-    if (item.conceding) {  // In the chain's order, since values travel that way.
-      item.asked = std::countr_one(item.lacking);
-      candidates = routes.map.members[partition.chain[item.asked].member].up ? 1 : 0;
-    }
-    asked_[i].node =
-        candidates > 0 ? routes.endpoints[partition.chain[item.asked].member] : nullptr;
+    const bool only_head = std::exchange(item.at_head, false);
+    item.conceding = item.lacking != 0 && unheard == 0;
+    // Conceding goes in the chain's order, since values travel that way.
+    const uint32_t usable = up & (item.conceding ? bit(std::countr_one(item.lacking))
+                                  : only_head    ? unheard & bit(0)
+                                                 : unheard);
+    Candidates all = candidates(routes, item, usable);
+    if (usable != 0) item.asked = choose(all, item, earlier != 0);
+    asked_[i].node = usable != 0 ? routes.endpoints[partition.chain[item.asked].member] : nullptr;
     if (call_.gave_up() && call_.has_given_up_on(path_of(i))) {
       item.error = call_.gave_up();
       item.done = true;
       return;
     }
-    if (candidates == 0) {
+    if (usable == 0) {
       stuck_ = item.unanswered = true;
       item.lacking = 0;
       return call_.note({Errc::kUnavailable, "a copy that may hold the key is down"});
     }
-    const size_t member = partition.chain[item.asked].member;
-    round_.add(*routes.endpoints[member], i,
-               candidates == 1                   ? kNever
-               : best <= kSuspect                ? kLastTimeout
-               : sound > 1 && best < kWorthAWait ? std::min(kTimeout, call_.core().hedging.after())
-                                                 : kTimeout);
+    const Merit merit = all[item.asked].merit;
+    for (size_t place = 0; place < copies; ++place) {
+      if (place != item.asked && all[place].merit > Merit::kDamaged) asked_[i].spares |= bit(place);
+    }
+    if (merit == Merit::kNeeded && want_ == Want::kNearLease) asked_[i].spares = 0;
+    ask(i, *asked_[i].node,
+        std::has_single_bit(usable) ? kNever
+        : merit <= Merit::kSuspect  ? kLastTimeout
+                                    : kTimeout);
   }
 
-  Merit merit_of_place(ReadPattern pattern, size_t place, size_t copies) const {
-    if (pattern == ReadPattern::kCounted && place == 0) return kWorthAWait;
-    return pattern == ReadPattern::kLight && want_ != Want::kNearLease && place + 1 == copies
-               ? kTail
-               : kSound;
+  // Retries go round the copies whatever their waits, and a miss goes along the chain.
+  static size_t choose(Candidates& all, const Found& item, bool has_asked) {
+    if (item.turn == 0 && item.lacking == 0) return choose_copy(all);
+    const size_t first = item.lacking != 0 ? item.turn
+                         : has_asked       ? item.asked + 1
+                                           : choose_copy(all) + item.turn;
+    for (size_t step = 0; step < all.size(); ++step) {
+      Candidate& copy = all[(first + step) % all.size()];
+      copy = {.merit = copy.merit, .rank = all.size() - step};
+    }
+    return choose_copy(all);
   }
 
-  Merit merit_of(const Routes& routes, size_t member, const Found& item, Merit of_place) const {
+  ReadPattern guess_for(const Found& item) const {
+    return want_ == Want::kPresence ? ReadPattern::kLight
+                                    : call_.core().part<ReadPatterns>().guess(keys_[item.index]);
+  }
+
+  // One for each place of the chain.
+  Candidates candidates(const Routes& routes, const Found& item, uint32_t usable) const {
+    const PartitionId id = routes.map.partition_of(item.hash);
+    const std::vector<Copy>& chain = routes.partition(id).chain;
+    const ReadPattern pattern = guess_for(item);
+    Candidates all(std::min<size_t>(chain.size(), 32));
+    for (size_t place = 0; place < all.size(); ++place) {
+      if ((usable & bit(place)) != 0)
+        all[place] = candidate(routes, id, chain[place].member, place, item, pattern);
+    }
+    return all;
+  }
+
+  Candidate candidate(const Routes& routes, PartitionId id, size_t member, size_t place,
+                      const Found& item, ReadPattern pattern) const {
     const Endpoint& node = *routes.endpoints[member];
-    if (call_.core().part<DamagedCopies>().contains(item.hash, node.id())) return kDamaged;
-    if (node.suspect(asked_at_)) return kSuspect;
-    if (item.turn == 0 && want_ == Want::kNearLease && routes.on_this_host[member])
-      return kWorthAWait;
-    if (node.slow(asked_at_)) return kSlow;
-    if (item.turn != 0) return kSound;
-    return std::max(of_place, routes.on_this_host[member] ? kNear : kSound);
+    const bool spreads = pattern == ReadPattern::kHeavy || want_ == Want::kNearLease;
+    const bool only_grants = pattern == ReadPattern::kCounted && place == 0;
+    return {merit_of(routes, member, only_grants, item),
+            rank_of(node.id(), call_.core().salt + (spreads ? id : 0)),
+            node.waits.expected(asked_at_)};
+  }
+
+  Merit merit_of(const Routes& routes, size_t member, bool only_grants, const Found& item) const {
+    const Endpoint& node = *routes.endpoints[member];
+    const bool is_near = routes.on_this_host[member];
+    if (call_.core().part<DamagedCopies>().contains(item.hash, node.id())) return Merit::kDamaged;
+    if (node.suspect(asked_at_)) return Merit::kSuspect;
+    if (item.turn == 0 && want_ == Want::kNearLease && is_near) return Merit::kNeeded;
+    if (node.slow(asked_at_)) return Merit::kSlow;
+    if (item.turn != 0) return Merit::kSound;
+    if (only_grants) return Merit::kNeeded;
+    if (is_near) return Merit::kNear;
+    return routes.duties[member].heads > 0 ? Merit::kSound : Merit::kSpared;
+  }
+
+  Endpoint* next_node(size_t i) override {
+    if (asked_[i].spares == 0) return nullptr;
+    const size_t place = choose_copy(candidates(*routes_, items_[i], asked_[i].spares));
+    asked_[i].spares ^= bit(place);
+    const PartitionId id = routes_->map.partition_of(items_[i].hash);
+    return routes_->endpoints[routes_->partition(id).chain[place].member];
   }
 
   rpc::Effect effect() const override {
     return want_ == Want::kPresence ? rpc::Effect::kNone : rpc::Effect::kLease;
   }
 
+  // A node that has just been overtaken may be again, and its value would then cross twice.
   bool emit(size_t i, uint32_t id, Stream& stream) override {
+    emit(i, id, stream,
+         stream.endpoint->on_trial() ? wire::kAlwaysInline : inline_limit(race_.company()));
+    return true;
+  }
+
+  // The first copy may be sending the value.
+  void emit_again(size_t i, uint32_t id, Stream& stream) override {
+    emit(i, id, stream, wire::kAlwaysInline);
+  }
+
+  void emit(size_t i, uint32_t id, Stream& stream, uint32_t largest_value) {
     const std::string_view key = keys_[items_[i].index];
     const Found& item = items_[i];
     const bool head_lacks = (item.lacking & 1) != 0 && item.up_to >= first_version(item.term);
@@ -199,19 +250,29 @@ class Lookups final : public Conversation {
     } else if (want_ == Want::kPresence) {
       wire::append_request(stream.out.text(), id, wire::Contains{key, search});
     } else {
-      const uint32_t limit =
-          want_ <= Want::kNearLease || stream.segment ? 0 : inline_limit(round_.company());
+      const uint32_t limit = want_ <= Want::kNearLease || stream.segment ? 0 : largest_value;
       wire::append_request(
           stream.out.text(), id,
           wire::Lookup{key, limit, want_ == Want::kValue && call_.core().options.release,
-                       stream.deadline_in_ticks(call_.deadline(), round_.now(), tick_), search});
+                       stream.deadline_in_ticks(call_.deadline(), stream.queued_at, tick_),
+                       search});
     }
+  }
+
+  void on_overtaken(Stream& stream) override {
+    if (want_ >= Want::kLeasedValue && !stream.segment)
+      wire::append_request(stream.out.text(), 0, wire::Overtaken{});
+  }
+
+  // A miss needs the first copy's word too, and a refusal may not be that copy's.
+  bool accept(size_t i, const Reply& reply) override {
+    if (reply.status != Status::kOk || !take_grant(items_[i], reply)) return false;
+    items_[i].unanswered = false;
     return true;
   }
 
   void on_reply(size_t i, const Reply& reply) override {
     Found& item = items_[i];
-    answered_at_ = reply.now;
     if (reply.status == Status::kAbsent) {
       on_absent(i, reply);
     } else if (reply.status == Status::kBusy && !item.conceding) {
@@ -224,15 +285,19 @@ class Lookups final : public Conversation {
       try_again(item, error);
       if (wire::Outcome left; reply.status == Status::kUnknown && wire::decode(reply.body, left))
         item.on_layer = left.version;
-    } else if (want_ != Want::kPresence &&
-               !(item.holding = hold(call_, reply, asked_at_, &item.carried))) {
+    } else if (!take_grant(item, reply)) {
       try_again(item, {Errc::kUnavailable, "the node sent a malformed grant"});
-    } else {
-      item.done = item.present = true;
-      if (grants_are_progress_) call_.progressed(reply.now);
-      if (item.holding) on_grant(item, *item.holding);
     }
     item.unanswered = false;
+  }
+
+  bool take_grant(Found& item, const Reply& reply) {
+    if (want_ != Want::kPresence && !(item.holding = hold(call_, reply, asked_at_, &item.carried)))
+      return false;
+    item.done = item.present = true;
+    if (grants_are_progress_) call_.progressed(reply.now);
+    if (item.holding) on_grant(item, *item.holding);
+    return true;
   }
 
   void on_grant(Found& item, Holding& holding) {
@@ -300,10 +365,10 @@ class Lookups final : public Conversation {
   Want want_;
   CarriedValues* values_;
   absl::InlinedVector<Asked, 4> asked_;
-  Round round_{call_, *this};
+  Race race_{call_, *this};
+  const Routes* routes_ = nullptr;  // During an attempt.
   Duration tick_{1};
   Time asked_at_{0};
-  Time answered_at_{0};
   bool stuck_ = false;
 };
 

@@ -13,14 +13,14 @@
 namespace leasehold::client {
 
 enum class ReadPattern : uint8_t {
-  kHeavy,    // Hot or large, so clients spread over its copies. It is the first guess.
-  kLight,    // It is read at the tail, so that a batch wakes fewer nodes.
+  kHeavy,    // Large, so a batch spreads over the copies. It is the first guess.
+  kLight,    // A batch goes to one node of each pair, and so wakes fewer.
   kCounted,  // Only the head grants it.
 };
 
 inline ReadPattern pattern_of(const wire::Grant& grant) {
   if (grant.counted) return ReadPattern::kCounted;
-  return grant.hot || grant.size > wire::kMaxInline ? ReadPattern::kHeavy : ReadPattern::kLight;
+  return grant.size > wire::kMaxInline ? ReadPattern::kHeavy : ReadPattern::kLight;
 }
 
 class ReadPatterns {
