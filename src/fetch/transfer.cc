@@ -115,16 +115,24 @@ void Transfer::note_node_gone() {
   for (Read& read : reads_) read.verdict = Verdict::kNodeGone;
 }
 
-// A large read asks for its bytes late, which spares the node a copy, and then for the stamps. Each
-// request covers kMaxFetchExtents pieces, so that is how often a reply's header comes.
+// Gives the end of the next request, having put the stamps of the reads that begin in it behind it.
+size_t Transfer::end_of_stretch() {
+  const auto is_bytes = [](const Piece& piece) { return piece.kind != Kind::kStamp; };
+  Piece* const first = std::find_if(pieces_.begin() + requested_, pieces_.end(), is_bytes);
+  Piece* end = first;
+  for (uint64_t total = 0;
+       end != pieces_.end() && (total < stretch_of(bytes_) || is_bytes(end[-1]));)
+    total += end++->length;
+  return std::stable_partition(first, end, is_bytes) - pieces_.begin();
+}
+
+// A large transfer asks for its bytes late, which spares the node a copy. It can ask for their
+// stamps only once they have come, and does so with the next stretch. Each request covers
+// kMaxFetchExtents pieces, so that is how often a reply's header comes.
 void Transfer::request_more(wire::OutQueue& out) {
-  const bool late = requested_ == 0 && bytes_ > kLateBytes && !confined_;
   first_requested_ = requested_;
-  requested_ =
-      late ? std::stable_partition(pieces_.begin(), pieces_.end(),
-                                   [](const Piece& piece) { return piece.kind != Kind::kStamp; }) -
-                 pieces_.begin()
-           : pieces_.size();
+  requested_ = bytes_ > kLateBytes && !confined_ ? end_of_stretch() : pieces_.size();
+  const bool late = requested_ < pieces_.size();
   for (size_t first = first_requested_; first < requested_; first += wire::kMaxFetchExtents) {
     const size_t end = std::min<size_t>(requested_, first + wire::kMaxFetchExtents);
     wire::Fetch fetch;

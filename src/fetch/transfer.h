@@ -18,6 +18,10 @@ enum class Verdict : uint8_t { kUnread, kGood, kReused, kNodeGone, kDamaged };
 // Fills `buffer` from `offset` in the `value` that came with the grant.
 Verdict read_carried(const wire::Grant& grant, Bytes value, uint64_t offset, MutableBytes buffer);
 
+// A transfer of `size` bytes gives verdicts on its reads after each stretch of about this much. So
+// a long read that is added as several of this size loses little when its connection fails.
+inline uint64_t stretch_of(uint64_t size) { return std::max(4 * kMiB, size / 8); }
+
 class Transfer {
  public:
   // A reader with a job's secret is `confined`. See ConfinedReply.
@@ -58,6 +62,7 @@ class Transfer {
   };
 
   void accept(const Piece& piece);
+  size_t end_of_stretch();
   void request_more(wire::OutQueue& out);
   std::optional<size_t> receive(wire::Channel& channel);
   std::byte* destination(const Piece& piece);

@@ -19,17 +19,18 @@ TEST_F(SlowCopy, IsPassedOverAndItsLateGrantsAreReleased) {
   };
   for (int i = 0; i < 200; ++i) lease_all();
   std::this_thread::sleep_for(1100ms);  // For it to forget a node that was slow.
-  const uint64_t granted = stat(1, "grants");
-  const auto connections = connections_to(nodes_[1]->address(), getpid());
+  const size_t asked = must(client.lease(keys[0])).value().node() == nodes_[0]->address() ? 0 : 1;
+  const uint64_t granted = stat(asked, "grants");
+  const auto connections = connections_to(nodes_[asked]->address(), getpid());
   ASSERT_FALSE(connections.empty());
   {
-    const Swamped swamped(*nodes_[1]);
+    const Swamped swamped(*nodes_[asked]);
     lease_all();
   }
-  EXPECT_TRUE(eventually([&] { return stat(1, "grants") > granted; }));
+  EXPECT_TRUE(eventually([&] { return stat(asked, "grants") > granted; }));
   EXPECT_TRUE(eventually([&] { return total("leased_bytes") == 0; }));
   for (const std::string& each : connections)
-    EXPECT_TRUE(connections_to(nodes_[1]->address()).contains(each));
+    EXPECT_TRUE(connections_to(nodes_[asked]->address()).contains(each));
 }
 
 TEST_F(SlowCopy, HasItsLateGrantsReleasedByAClientThatCloses) {
@@ -99,6 +100,97 @@ TEST_F(SlowCopy, IsFetchedFromNoLongerOnceItHasLeftTheCluster) {
   const Frozen frozen(*nodes_[stat(0, "grants") > 0 ? 0 : 1]);
   ASSERT_TRUE(eventually([&] { return nodes_[2]->log().find("is down") != std::string::npos; }));
   EXPECT_NE(error_text(lease.read()).find("has left the cluster"), std::string::npos);
+}
+
+// Both nodes are behind proxies, which can hold one connection's replies until the test ends.
+class HeldReplies : public ClusterTest {
+ protected:
+  void SetUp() override {
+    proxies_.resize(2);
+    for (Proxy& proxy : proxies_) {
+      proxy.meddle = [this](std::span<char> piece, bool is_request) {
+        if (is_request) return;
+        const uint64_t before = passed_.fetch_add(piece.size());
+        if (before > hold_after_ || before + piece.size() <= hold_after_) return;
+        ended_.wait(false);
+      };
+    }
+    start(2, {"--memory", "256MiB", "--lease-ttl", "1h"});
+    reader_ = connect({.transport = Transport::kTcp});
+  }
+  void TearDown() override {
+    ended_ = true;
+    ended_.notify_all();
+    ClusterTest::TearDown();
+  }
+
+  // The peers' own traffic is light once the puts are over.
+  void hold_after(uint64_t bytes) {
+    passed_ = 0;
+    hold_after_ = bytes;
+  }
+
+  std::optional<Client> reader_;
+  std::atomic<uint64_t> passed_{0};
+  std::atomic<uint64_t> hold_after_{UINT64_MAX};
+  std::atomic<bool> ended_{false};
+};
+
+TEST_F(HeldReplies, AFetchThatStallsIsFinishedAtTheOtherCopyFromWhereItWas) {
+  const std::string value = test_value(1, 64 * kMiB);
+  put("key", value);
+  hold_after(40 * kMiB);
+  EXPECT_TRUE(must(reader_->get("key")) == value);
+  EXPECT_GT(stat(0, "fetched_bytes") * stat(1, "fetched_bytes"), 0U);
+  EXPECT_LT(passed_, value.size() * 5 / 4);
+  EXPECT_TRUE(eventually([&] { return total("leased_bytes") == 0; }));
+}
+
+TEST_F(HeldReplies, ARangeThatStallsIsFinishedAtTheOtherCopy) {
+  const std::string value = test_value(1, 32 * kMiB);
+  put("key", value);
+  hold_after(20 * kMiB);
+  std::string range(value.size() - 12'345, '\0');
+  EXPECT_EQ(must(reader_->get_into("key", std::as_writable_bytes(std::span(range)), 345)),
+            range.size());
+  EXPECT_TRUE(range == value.substr(345, range.size()));
+  EXPECT_GT(stat(0, "fetched_bytes") * stat(1, "fetched_bytes"), 0U);
+}
+
+TEST_F(HeldReplies, AGetBeginsAgainIfItsFetchStallsAndTheValueHasBeenReplaced) {
+  const std::string fresh = test_value(2, 32 * kMiB);
+  put("key", test_value(1, fresh.size()));
+  std::string buffer;
+  const auto sizes = reader_->get_many_with({{"key"}}, [&](std::span<BufferRequest> requests) {
+    if (buffer.empty()) {
+      put("key", fresh);
+      hold_after(20 * kMiB);
+    }
+    buffer.resize(requests[0].size);
+    requests[0].data = reinterpret_cast<std::byte*>(buffer.data());
+  });
+  EXPECT_EQ(must(sizes[0]), fresh.size());
+  EXPECT_TRUE(buffer == fresh);
+}
+
+TEST_F(HeldReplies, ANodeThatIsOvertakenSendsNoValueWhenItWakes) {
+  const std::string value = test_value(1, 400 * kKiB);
+  put("key", value);
+  must(reader_->list("key"));  // It has now met both nodes.
+  size_t turn = 0;
+  // The client may not ask the node that is held.
+  EXPECT_TRUE(eventually([&] {
+    const uint64_t grants = total("grants");
+    passed_ = 0;
+    {
+      const Swamped swamped(*nodes_[turn++ % 2]);
+      EXPECT_TRUE(must(reader_->get("key")) == value);
+      std::this_thread::sleep_for(100ms);  // For the proxy to pass on all that it was sent.
+    }
+    std::this_thread::sleep_for(200ms);
+    return total("grants") == grants + 2;
+  }));
+  EXPECT_LT(passed_, value.size() * 3 / 2);
 }
 
 TEST_F(SlowCopy, ThatKeepsStallingIsLeftOutAndThenSentOnlyWhatItMissed) {

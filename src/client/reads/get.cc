@@ -84,7 +84,7 @@ void for_each_present(Call& call, Keys keys, Want want, Duration wait,
 }
 
 // Points each read at the caller's memory, or fails it.
-void place(const BufferSource& buffers, const FoundList& present,
+void place(const BufferSource& buffers, Keys keys, const FoundList& present,
            std::span<client::RangeRead> reads) {
   absl::InlinedVector<BufferRequest, 1> requests;
   requests.reserve(present.size());
@@ -96,6 +96,7 @@ void place(const BufferSource& buffers, const FoundList& present,
   for (size_t i = 0; i < reads.size(); ++i) {
     reads[i].holding = present[i].holding.get();
     reads[i].carried = present[i].carried;
+    reads[i].key = keys[present[i].index];
     reads[i].offset = requests[i].offset;
     if (requests[i].data != nullptr) {
       reads[i].buffer = {requests[i].data, requests[i].size};
@@ -161,7 +162,7 @@ void get_all(client::Core& core, Keys keys, const BufferSource& buffers, Duratio
     absl::InlinedVector<client::RangeRead, 1> reads(present.size());
     for (const Found& item : present) item.holding->owner = owner;
     const Time asked = boot_time();
-    place(buffers, present, reads);
+    place(buffers, keys, present, reads);
     excuse(asked, excused_buffers);
     client::read_for_caller(call, reads);
     absl::InlinedVector<client::Holding*, wire::kLongestRun> left;

@@ -6,6 +6,7 @@
 #include "client/core/stopwatch.h"
 #include "client/mirrors/mirror.h"
 #include "client/reads/damaged_copies.h"
+#include "client/reads/detour.h"
 #include "fetch/transfer.h"
 
 namespace leasehold::client {
@@ -19,10 +20,13 @@ constexpr int kFetchAttempts = 2;  // A connection can break while its node live
 // One TCP stream is often slower than its link, so a read of this much is fetched in two halves.
 constexpr uint64_t kWorthTwoStreams = 2 * kMiB;
 
-// A read, or half of one. Each is checked in full, with the stamp read after its own bytes.
+constexpr Duration kLeastSearch = 150ms;  // For a detour, which may need a handshake.
+
+// A read, or a stretch of one. Each is checked in full, with the stamp read after its own bytes.
 struct Part {
   RangeRead* read;
-  uint64_t skip;  // Of the read's buffer.
+  Holding* holding;  // The read's, or its detour.
+  uint64_t skip;     // Of the read's buffer.
   uint64_t size;
   bool second_stream = false;
 };
@@ -54,41 +58,43 @@ Result<> read_carried(RangeRead& read, Time now) {
 class Source final : public Flow {
  public:
   explicit Source(const Part& first)
-      : Flow(first.read->holding->endpoint),
-        first_(first.read),
-        second_stream_(first.second_stream),
-        transfer_(first.read->holding->core.has_job_secret) {
+      : Flow(first.holding->endpoint),
+        first_(first),
+        transfer_(first.holding->core.has_job_secret) {
     role = wire::Role::kFetch;
-    incarnation = first_->holding->incarnation;
+    incarnation = first.holding->incarnation;
   }
 
   bool serves(const Part& part) const {
-    const RangeRead& read = *part.read;
-    const Holding& own = *first_->holding;
-    return read.holding->incarnation == incarnation && !read.holding->segment == !own.segment &&
-           read.in_place == first_->in_place && part.second_stream == second_stream_;
+    return part.holding->incarnation == incarnation &&
+           !part.holding->segment == !first_.holding->segment &&
+           part.read->in_place == first_.read->in_place &&
+           part.second_stream == first_.second_stream;
   }
 
   void add(const Part& part) {
     const RangeRead& read = *part.read;
     parts_.push_back(part);
-    renew_at_ = std::min(renew_at_, read.holding->renew_at());
-    transfer_.add(read.holding->grant, read.offset + part.skip,
+    bytes_ += part.size;
+    renew_at_ = std::min(renew_at_, part.holding->renew_at());
+    transfer_.add(part.holding->grant, read.offset + part.skip,
                   read.buffer.subspan(part.skip, part.size));
+    if (!Detours::may_have_one(read) || part.holding != read.holding) course_ = Course::kStaying;
   }
 
   // False if the bytes must be fetched.
   bool copy_locally() {
-    const Holding& own = *first_->holding;
+    const Holding& own = *first_.holding;
     if (!own.segment) return false;
     const auto segment = own.segment.if_alive(incarnation);
-    segment ? transfer_.copy(*segment, incarnation, first_->in_place) : transfer_.note_node_gone();
+    segment ? transfer_.copy(*segment, incarnation, first_.read->in_place)
+            : transfer_.note_node_gone();
     return true;
   }
 
   std::optional<bool> advance(Time now) override {
     if (pins_.empty() && now >= renew_at_) {
-      for (const Part& part : parts_) pins_.emplace_back(*part.read->holding);
+      for (const Part& part : parts_) pins_.emplace_back(*part.holding);
     }
     if (!stream->connection.take_turn(*this)) return false;
     wire::Channel& channel = stream->connection.channel();
@@ -99,17 +105,52 @@ class Source final : public Flow {
   bool finished() const override { return transfer_.finished(); }
   bool sending() const override { return transfer_.must_ask(); }
 
-  // A part that fails makes its read fail. With `retry`, one that is unread goes in `again`
-  // instead.
-  void judge(Time now, bool retry, Parts& again) const {
+  bool may_leave() const { return course_ == Course::kMayLeave; }
+  bool has_left() const { return course_ == Course::kLeft; }
+
+  void add_unread(std::vector<const RangeRead*>& reads, uint64_t least_size = 0) const {
+    for (size_t i = 0; i < parts_.size(); ++i) {
+      if (transfer_.verdict(i) == Verdict::kUnread && parts_[i].read->buffer.size() >= least_size)
+        reads.push_back(parts_[i].read);
+    }
+  }
+
+  // It gives its node up only if another has all that is still to come.
+  void leave_for(const Detours& detours) {
+    std::vector<const RangeRead*> unread;
+    add_unread(unread);
+    const auto is_elsewhere = [&](const RangeRead* read) {
+      return detours.of(*read) != nullptr || detours.is_outdated(*read);
+    };
+    course_ = std::ranges::all_of(unread, is_elsewhere) ? Course::kLeft : Course::kStaying;
+    if (has_left()) failure = fail(Errc::kUnavailable, "{}: no answer", endpoint->address());
+  }
+
+  // A wait is as if for the most that a lookup brings.
+  void note_wait(Time now) const {
+    if (failure || first_.holding->segment) return;
+    endpoint->waits.note(
+        (moved_at - began_at) / static_cast<int64_t>(1 + bytes_ / wire::kMaxInline), now);
+  }
+
+  // A part that fails makes its read fail. One that is unread goes in `again` instead, if it has a
+  // detour to take, or with `retry`.
+  void judge(Time now, bool retry, const Detours& detours, Parts& again) const {
     for (size_t i = 0; i < parts_.size(); ++i) {
       const Part& part = parts_[i];
-      if (retry && transfer_.verdict(i) == Verdict::kUnread) {
-        again.push_back({part.read, part.skip, part.size});
-        continue;
+      if (transfer_.verdict(i) == Verdict::kUnread && failure->code != Errc::kInterrupted) {
+        Holding* const detour = detours.of(*part.read);
+        if (detour != nullptr && detour != part.holding) {
+          again.push_back({part.read, detour, part.skip, part.size, part.second_stream});
+          continue;
+        }
+        if (retry) {
+          again.push_back({part.read, part.holding, part.skip, part.size});
+          continue;
+        }
       }
       part.read->damaged |= transfer_.verdict(i) == Verdict::kDamaged;
-      Result<> result = outcome(transfer_.verdict(i), *part.read->holding, now);
+      Result<> result = outcome(transfer_.verdict(i), *part.holding, now);
       if (!result.ok() && (part.read->result.ok() || result.error().code == Errc::kInterrupted))
         part.read->result = std::move(result);
     }
@@ -124,8 +165,11 @@ class Source final : public Flow {
                 failure->message);
   }
 
-  const RangeRead* first_;
-  bool second_stream_;
+  enum class Course : uint8_t { kMayLeave, kStaying, kLeft };
+
+  Part first_;
+  Course course_ = Course::kMayLeave;
+  uint64_t bytes_ = 0;
   Parts parts_;
   fetch::Transfer transfer_;
   Time renew_at_ = kNever;
@@ -134,15 +178,52 @@ class Source final : public Flow {
 
 // Whether its connection broke, or was never made, though its node may well be there.
 bool cut_off(const Source& source, std::span<const Source> all, Time now) {
-  return source.failure && source.failure->code == Errc::kUnavailable &&
+  return source.failure && source.failure->code == Errc::kUnavailable && !source.has_left() &&
          std::any_of(all.begin(), all.end(), [&](const Source& each) {
            return each.endpoint == source.endpoint && now - each.moved_at < 1s;
          });
 }
 
-// With `may_retry`, it leaves in `parts` those that were cut off, all for the first stream.
-// `meanwhile` runs once the requests have left.
-void transfer(Call& call, Parts& parts, bool may_retry, absl::FunctionRef<void()> meanwhile) {
+// A source that moves again while its detours are looked for goes on.
+void leave_stalled(Call& call, Driver& driver, std::span<Source* const> stalled, Duration patience,
+                   Detours& detours) {
+  const Time began = driver.looked_at();
+  const bool were_prompt =
+      std::ranges::any_of(stalled, [](const Source* each) { return !each->endpoint->on_trial(); });
+  std::vector<const RangeRead*> unread;
+  for (const Source* source : stalled) source->add_unread(unread);
+  detours.find(call, unread, kLeastSearch + patience);
+  if (were_prompt) call.core().hedging.note_second_try(patience, 0s, boot_time());
+  driver.run([] { return true; });
+  for (Source* source : stalled) {
+    if (source->stream != nullptr && source->moved_at <= began) source->leave_for(detours);
+  }
+}
+
+// Runs the sources until each has finished, failed or left.
+void run_watching(Call& call, Driver& driver, std::span<Source> sources, Detours& detours) {
+  const Duration patience = call.core().hedging.after(driver.looked_at());
+  bool was_prompt = true;
+  for (Time next = driver.looked_at() + patience; !driver.idle();) {
+    driver.run(std::exchange(next, kNever));
+    absl::InlinedVector<Source*, 4> stalled;
+    for (Source& source : sources) {
+      if (source.stream == nullptr || !source.may_leave()) continue;
+      const Time due = late_at(source, patience);
+      next = std::min(next, due);
+      if (due <= driver.looked_at()) stalled.push_back(&source);
+    }
+    if (stalled.empty()) continue;
+    was_prompt = false;
+    leave_stalled(call, driver, stalled, patience, detours);
+  }
+  if (was_prompt) call.core().hedging.note_prompt_round();
+}
+
+// It leaves in `parts` those that have a detour to take. With `may_retry`, it also leaves those
+// that were cut off, all for the first stream. `meanwhile` runs once the requests have left.
+void transfer(Call& call, Parts& parts, bool may_retry, Detours& detours,
+              absl::FunctionRef<void()> meanwhile) {
   absl::InlinedVector<Source, 1> sources;
   for (const Part& part : parts) {
     auto* source = std::find_if(sources.begin(), sources.end(),
@@ -153,33 +234,55 @@ void transfer(Call& call, Parts& parts, bool may_retry, absl::FunctionRef<void()
   for (Source& source : sources) {
     if (!source.copy_locally()) remote.push_back(&source);
   }
+  bool has_copies = false;
   if (!remote.empty()) {
     const std::shared_ptr<const Routes> routes = call.core().router.current();
-    for (Flow* flow : remote)
-      flow->silence_timeout = routes && routes->map.copies > 1 ? kFetchTimeout : kNever;
+    has_copies = routes && routes->map.copies > 1;
+    for (Flow* flow : remote) flow->silence_timeout = has_copies ? kFetchTimeout : kNever;
     Driver driver(call);
     driver.add(remote);
     driver.run([] { return true; });
     meanwhile();
+    if (has_copies && std::ranges::any_of(sources, &Source::may_leave))
+      run_watching(call, driver, sources, detours);
     driver.run();
   }
   parts.clear();
   const Time now = boot_time();
-  for (const Source& source : sources)
-    source.judge(now, may_retry && cut_off(source, sources, now), parts);
+  for (const Source& source : sources) {
+    const bool retry = may_retry && cut_off(source, sources, now);
+    if (has_copies && !retry && source.failure && source.failure->code != Errc::kInterrupted) {
+      std::vector<const RangeRead*> long_reads;  // To begin any other again loses nothing.
+      source.add_unread(long_reads, fetch::stretch_of(0));
+      detours.find(call, long_reads, kLeastSearch);
+    }
+    source.note_wait(now);
+    source.judge(now, retry, detours, parts);
+  }
 }
 
-// The halves meet where a chunk ends, so that none is fetched twice. A node that has just failed,
-// perhaps by refusing a second connection, is asked for only one.
+// Parts meet where a chunk ends, so that none is fetched twice.
+void add_stretches(RangeRead& read, uint64_t from, uint64_t to, bool second_stream, Parts& parts) {
+  const uint64_t stretch = fetch::stretch_of(to - from);
+  while (from < to) {
+    const uint64_t end =
+        std::min(round_up(read.offset + from + stretch, kChunkSize) - read.offset, to);
+    parts.push_back({&read, read.holding, from, end - from, second_stream});
+    from = end;
+  }
+}
+
+// A node that has just failed, perhaps by refusing a second connection, is asked for only one.
 void add_parts(RangeRead& read, Parts& parts) {
   const Holding& holding = *read.holding;
   const uint64_t size = read.buffer.size();
-  if (size < kWorthTwoStreams || holding.segment || holding.endpoint.suspect(boot_time())) {
-    return parts.push_back({&read, 0, size});
-  }
-  const uint64_t half = round_up(read.offset + size / 2, kChunkSize) - read.offset;
-  parts.push_back({&read, 0, half});
-  parts.push_back({&read, half, size - half, true});
+  if (size < kWorthTwoStreams || holding.segment)
+    return parts.push_back({&read, read.holding, 0, size});
+  const uint64_t half = holding.endpoint.suspect(boot_time())
+                            ? size
+                            : round_up(read.offset + size / 2, kChunkSize) - read.offset;
+  add_stretches(read, 0, half, false, parts);
+  add_stretches(read, half, size, true, parts);
 }
 
 Result<> prepare(RangeRead& read, Time now) {
@@ -222,8 +325,9 @@ void read_all(Call& call, std::span<RangeRead> reads) {
   Parts parts;
   parts.reserve(wanted.size());
   for (RangeRead* read : wanted) add_parts(*read, parts);
+  Detours detours;
   for (int attempt = 1; !parts.empty(); ++attempt)
-    transfer(call, parts, attempt < kFetchAttempts, read_all_carried);
+    transfer(call, parts, attempt < kFetchAttempts, detours, read_all_carried);
   read_all_carried();
 }
 
