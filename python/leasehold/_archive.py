@@ -1,43 +1,75 @@
-"""A copy of a TransferQueue job's samples: a ZIP file, with each row as INDEX@PUT/FIELD.bin."""
+"""A copy of a TransferQueue job's samples, as a ZIP file.
 
+Its members 0.rows, 1.rows and so on each hold many rows end to end. rows.json has a list for each,
+with the index, put, field and size of its rows. Earlier releases made each row a member of its own,
+INDEX@PUT/FIELD.bin, which costs more than the row's bytes do.
+"""
+
+import itertools
 import json
 import os
 import uuid
 import zipfile
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 from urllib.parse import quote, unquote
 
 from leasehold._errors import InvalidArgument
 from leasehold._samples import Cell, Namespace, Rows, cells
 
+_T = TypeVar("_T")
+
 _BATCH_BYTES = 64 << 20
+_CONTENTS = "rows.json"
 
 
 def name_of(cell: Cell) -> str:
+    """That of its member in an earlier release's copy."""
     return f"{cell.sample}{cell.put}/{quote(cell.field, safe='')}.bin"
 
 
 def write(namespace: Namespace, rows: Rows, path: Path, check: Callable[[set[Cell]], None]) -> None:
     """Copies those that are stored. If `check` raises for them, the last copy stays."""
-    stored, copied = namespace.scan(), set()
+    stored = namespace.scan()
+    contents: list[list[tuple[int, str, str, int]]] = []
+    copied: set[Cell] = set()
     draft = path.with_name(f"{path.name}.{uuid.uuid4().hex}")
     try:
         with draft.open("xb") as file:
             with zipfile.ZipFile(file, "w") as archive:
                 for batch in _batches((c, stored[c].size) for c in cells(rows) if c in stored):
                     found = namespace.client.get_many([stored[cell].key for cell in batch])
-                    for cell, data in zip(batch, found, strict=True):
-                        if data is not None:
-                            archive.writestr(name_of(cell), data)
-                            copied.add(cell)
+                    own = {c: row for c, row in zip(batch, found, strict=True) if row is not None}
+                    with archive.open(f"{len(contents)}.rows", "w", force_zip64=True) as member:
+                        member.writelines(own.values())
+                    contents.append([(*cell, len(data)) for cell, data in own.items()])
+                    copied.update(own)
+                archive.writestr(_CONTENTS, json.dumps(contents))
             file.flush()
             os.fsync(file.fileno())
         check(copied)
         draft.replace(path)
     finally:
         draft.unlink(missing_ok=True)
+
+
+def members_of(file: zipfile.ZipFile) -> dict[str, dict[Cell, int]]:
+    """The rows in each, in order, with their sizes."""
+    if _CONTENTS in file.namelist():
+        try:
+            contents = json.loads(file.read(_CONTENTS))
+        except zipfile.BadZipFile:
+            raise InvalidArgument(f"{file.filename} is damaged at {_CONTENTS}") from None
+        return {
+            f"{number}.rows": {Cell(index, put, field): size for index, put, field, size in own}
+            for number, own in enumerate(contents)
+        }
+    return {
+        each.filename: {Cell.parse(unquote(each.filename.removesuffix(".bin"))): each.file_size}
+        for each in file.infolist()
+        if each.filename.endswith(".bin")
+    }
 
 
 class Archive:
@@ -47,29 +79,38 @@ class Archive:
         if damaged := file.testzip():
             raise InvalidArgument(f"{file.filename} is damaged at {damaged}")
         self._file = file
-        self.sizes = {
-            Cell.parse(unquote(each.filename.removesuffix(".bin"))): each.file_size
-            for each in file.infolist()
-            if each.filename.endswith(".bin")
-        }
+        self._members = members_of(file)
+        self.sizes = {cell: size for own in self._members.values() for cell, size in own.items()}
 
     def head(self, cell: Cell, size: int) -> bytes:
-        with self._file.open(name_of(cell)) as row:
-            return row.read(size)
+        member = name_of(cell)
+        if member not in self._members:
+            member = next(name for name, own in self._members.items() if cell in own)
+        return bytes(dict(self._rows_in(member))[cell][:size])
 
     def listed(self, name: str) -> Any:
         return json.loads(self._file.read(name)) if name in self._file.namelist() else []
 
     def unpack(self, wanted: Iterable[Cell], namespace: Namespace) -> None:
-        for batch in _batches((c, self.sizes[c]) for c in wanted if c in self.sizes):
-            namespace.put((namespace.key(*cell), self._file.read(name_of(cell))) for cell in batch)
+        chosen = {*wanted}
+        needed = (name for name, own in self._members.items() if not chosen.isdisjoint(own))
+        for batch in _batches((name, self._file.getinfo(name).file_size) for name in needed):
+            rows = (row for name in batch for row in self._rows_in(name))
+            namespace.put([(namespace.key(*cell), data) for cell, data in rows if cell in chosen])
+
+    def _rows_in(self, member: str) -> Iterator[tuple[Cell, memoryview]]:
+        data, sizes = memoryview(self._file.read(member)), self._members[member]
+        if sum(sizes.values()) != len(data):
+            raise InvalidArgument(f"{self._file.filename} is damaged at {member}")
+        bounds = itertools.pairwise(itertools.accumulate(sizes.values(), initial=0))
+        return zip(sizes, (data[start:end] for start, end in bounds), strict=True)
 
 
-def _batches(sized: Iterable[tuple[Cell, int]]) -> Iterator[list[Cell]]:
-    batch: list[Cell] = []
+def _batches(sized: Iterable[tuple[_T, int]]) -> Iterator[list[_T]]:
+    batch: list[_T] = []
     total = 0
-    for cell, size in sized:
-        batch.append(cell)
+    for each, size in sized:
+        batch.append(each)
         total += size
         if total >= _BATCH_BYTES:
             yield batch

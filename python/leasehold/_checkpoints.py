@@ -208,8 +208,8 @@ def _those_in(copy: Path, wanted: set[Cell]) -> set[Cell]:
     if not zipfile.is_zipfile(copy):
         return set()
     with zipfile.ZipFile(copy) as file:
-        names = {*file.namelist()}
-    return {cell for cell in wanted if cell.put and _archive.name_of(cell) in names}
+        members = _archive.members_of(file).values()
+    return {cell for own in members for cell in own if cell.put and cell in wanted}
 
 
 def _has_all(copy: Path, rows: Rows) -> bool:

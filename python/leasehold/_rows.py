@@ -21,7 +21,6 @@ from leasehold._ledger_link import LedgerLink
 from leasehold._native import _OverwriteRoom
 from leasehold._overwrite_plan import OverwritePlan, Sample
 from leasehold._own_steps import own_steps
-from leasehold._packing import Pack
 from leasehold._samples import Cell, Job, Namespace, Rows, cells
 
 _READ_ATTEMPTS = 8
@@ -42,16 +41,6 @@ class _Batch(NamedTuple):
     schema: dict[str, Any]
     rows: dict[str, list[Any]]  # By field.
     tags: Tags
-
-    @classmethod
-    def of(
-        cls, samples: list[Named], schema: Any, columns: dict[str, Any], tags: Tags, pack: Pack
-    ) -> "_Batch":
-        split = {field: _columns.split(column, pack) for field, column in columns.items()}
-        for field, rows in split.items():
-            if len(rows) != len(samples):
-                raise InvalidArgument(f"{field!r} has {len(rows)} rows for {len(samples)} samples")
-        return cls(samples, schema, split, tags)
 
     def part(self, cut: slice) -> "_Batch":
         schema = {
@@ -101,17 +90,19 @@ class _Shortage:
 
 
 class Samples:
-    def __init__(self, job: Job, ledger: LedgerLink, wait: float, pack: Pack) -> None:
-        self._pack = pack
+    def __init__(self, job: Job, ledger: LedgerLink, wait: float) -> None:
         self._job = job
         self._ledger = ledger
         self._wait = wait
 
     async def put(
-        self, samples: list[Named], schema: Any, columns: dict[str, Any], tags: Tags = ()
+        self, samples: list[Named], schema: Any, rows: dict[str, list[Any]], tags: Tags = ()
     ) -> None:
         """An overwrite that has no room for both versions makes room, some samples at a time."""
-        whole = await aio.call(_Batch.of, samples, schema, columns, tags, self._pack)
+        for field, own in rows.items():
+            if len(own) != len(samples):
+                raise InvalidArgument(f"{field!r} has {len(own)} rows for {len(samples)} samples")
+        whole = _Batch(samples, schema, rows, tags)
         shortage = _Shortage(time.monotonic() + self._wait)
         if await self._put_whole(whole, shortage):
             return

@@ -25,6 +25,7 @@ from leasehold import _checkpoints, _columns, _dumps, _ledger_service, _settings
 from leasehold._errors import Error, InvalidArgument
 from leasehold._ledger_link import LedgerLink, samples_of
 from leasehold._native import Client
+from leasehold._packing import Pack
 from leasehold._rows import Samples
 from leasehold._samples import Job, job_with_braces
 
@@ -38,6 +39,7 @@ _SETTINGS = _settings.OF_A_CLIENT | {
     "ttl": _settings.positive_seconds,
 }
 _DEFAULTS = {"pack": "ints", "prefix": "transfer-queue", "wait": 60.0, "ttl": None}
+_QUICK_SAMPLES, _QUICK_ELEMENTS = 16, 1 << 20  # A few milliseconds of the loop.
 
 
 class _Importer:
@@ -99,7 +101,8 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
         self._job = Job(client, settings["prefix"], controller_info.id, options, within)
         super().__init__(controller_info, config)
         self._ledger = LedgerLink(self.zmq_context, controller_info, self.storage_manager_id)
-        self._samples = Samples(self._job, self._ledger, wait, settings["pack"])
+        self._samples = Samples(self._job, self._ledger, wait)
+        self._pack = settings["pack"]
         self._saver = _checkpoints.Saver(
             self._job, self._ledger, wait, expires=bool(options["ttl"])
         )
@@ -116,9 +119,12 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
             raise InvalidArgument(f"{given} samples were given for {metadata.size}")
         if given == 0:
             return {}
-        schema, columns = await aio.call(_columns_of, data, data_parser)
+        if data_parser is None and _is_quick_to_split(data):
+            schema, rows = _rows_of(data, None, self._pack)
+        else:
+            schema, rows = await aio.call(_rows_of, data, data_parser, self._pack)
         tags = _tags.changes_in(metadata) if _is_in_put.get() else ()
-        await self._samples.put(samples_of(metadata), schema, columns, tags)
+        await self._samples.put(samples_of(metadata), schema, rows, tags)
         return schema
 
     async def get_data(
@@ -223,6 +229,22 @@ async def _put(*arguments: Any, **options: Any) -> Any:
         return await _their_put(*arguments, **options)
     finally:
         _is_in_put.reset(outside)
+
+
+def _is_quick_to_split(data: TensorDict) -> bool:
+    """verl puts one sample in a call. A thread for each would mostly fight for the GIL."""
+    if data.batch_size[0] > _QUICK_SAMPLES:
+        return False
+    tensors = [column for column in data.values() if isinstance(column, torch.Tensor)]
+    return all(t.is_cpu for t in tensors) and sum(t.numel() for t in tensors) <= _QUICK_ELEMENTS
+
+
+def _rows_of(
+    data: TensorDict, parser: Callable[[Any], Any] | None, pack: Pack
+) -> tuple[dict[str, Any], dict[str, list[Any]]]:
+    """The schema, and each field's rows."""
+    schema, columns = _columns_of(data, parser)
+    return schema, {field: _columns.split(column, pack) for field, column in columns.items()}
 
 
 def _columns_of(

@@ -4,7 +4,10 @@ import contextlib
 import functools
 import itertools
 import os
+import shutil
 import threading
+import urllib.parse
+import zipfile
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
@@ -18,7 +21,7 @@ from tensordict import NonTensorStack, TensorDict
 import leasehold
 import leasehold.transfer_queue
 import offline
-from leasehold import _checkpoints, _pause, _samples, local
+from leasehold import _archive, _checkpoints, _pause, _samples, local
 from waiting import until
 
 KEYS = ["a", "b"]
@@ -67,6 +70,26 @@ def test_a_checkpoint_with_storage_restores_a_job_on_an_empty_cluster(node, clie
     assert [info for info in client.scan() if "{" in info.key] == []
     tq.close()
     assert [*client.scan()] == []
+
+
+def test_a_copy_in_many_members_loads_and_so_does_one_with_a_member_for_each_row(
+    node, client, tmp_path
+):
+    restart(node)
+    tq.kv_batch_put(KEYS, "train", DATA)
+    with mock.patch.object(_archive, "_BATCH_BYTES", 300):
+        tq.save_checkpoint(tmp_path / "new")
+    shutil.copytree(tmp_path / "new", tmp_path / "old")
+    with zipfile.ZipFile(tmp_path / "new" / _checkpoints.COPY_FILE) as new:
+        assert {"0.rows", "1.rows"} < {*new.namelist()}
+    with zipfile.ZipFile(tmp_path / "old" / _checkpoints.COPY_FILE, "w") as old:
+        for key in (info.key for info in client.scan() if "{" in info.key):
+            sample, field = key.split("}/", 1)[1].split("/", 1)
+            old.writestr(f"{sample}/{urllib.parse.quote(field, safe='')}.bin", client.get(key))
+    for name in ("new", "old"):
+        restart(node)
+        tq.load_checkpoint(tmp_path / name)
+        assert read(KEYS) == {"x": [1, 2], "odd/{name}": ["one", "two"]}
 
 
 @ray.remote(num_cpus=0)
