@@ -19,6 +19,7 @@ from leasehold._native import _TensorMemory
 
 Raw = NDArray[np.uint8]
 
+_OF_NUMPY = (np.ndarray, np.generic)  # A union would be made anew at each use.
 MOVED = "a tensor was moved or resized during the call"
 _USER_DEFINED = 2  # The `isbuiltin` of a dtype that a package has registered, such as bfloat16.
 
@@ -47,9 +48,11 @@ def allocate(size: int) -> Raw:
 
 def describe(array: Any) -> Spec:
     """Raises TypeError, with the cause, unless plain bytes can stand for `array`."""
+    if type(array) is np.ndarray and not (dtype := array.dtype).metadata:  # Only for speed.
+        return Spec("numpy", _dtype_text(dtype, dtype.type), [*array.shape], array.nbytes)
     if is_tensor(array):
         _check_tensor(array)
-        return Spec("torch", dtype_name(array.dtype), [*array.shape], array.nbytes)
+        return Spec("torch", _torch_name(array.dtype), [*array.shape], array.nbytes)
     if not isinstance(array, np.ndarray | np.generic):
         return Spec("bytes", "", [len(array)], len(array))
     if isinstance(array, MaskedArray):
@@ -64,6 +67,11 @@ def dtype_name(dtype: Any) -> str:
     if isinstance(dtype, np.dtype):
         scalar_type: Any = dtype.type
         return _dtype_text(dtype, scalar_type)
+    return _torch_name(dtype)
+
+
+@functools.lru_cache(maxsize=256)
+def _torch_name(dtype: Any) -> str:
     return str(dtype).removeprefix("torch.")
 
 
@@ -145,7 +153,7 @@ def described_to_raw(array: Any) -> Raw:
             return allocate(0)
         dense = (array if is_dense(array) else _dense_copy(array)).cpu()
         return np.asarray(_TensorMemory(dense.untyped_storage(), dense.data_ptr(), dense.nbytes))
-    if isinstance(array, np.ndarray | np.generic):
+    if isinstance(array, _OF_NUMPY):
         return np.ascontiguousarray(array).reshape(-1).view(np.uint8)
     return np.frombuffer(array, np.uint8)
 
@@ -212,7 +220,9 @@ def from_raw(spec: Spec, raw: Raw) -> Any:
         flat: Any = raw if is_tensor(raw) else torch.from_numpy(raw)
         flat = flat.view(dtype)
         return flat if [*flat.shape] == spec.shape else flat.reshape(spec.shape)
-    array = np.frombuffer(raw, _parse_dtype(spec.dtype)).reshape(spec.shape)
+    array = np.frombuffer(raw, _parse_dtype(spec.dtype))
+    if [len(array)] != spec.shape:
+        array = array.reshape(spec.shape)
     return array[()] if spec.kind == "scalar" else array
 
 

@@ -35,7 +35,13 @@ class Codec(NamedTuple):
 
 
 def _content(reduce: Callable[[Any], Any]) -> Codec:
-    return Codec(lambda value: (reduce(value), None), lambda cls, content, _: cls(content))
+    return Codec(lambda value: (reduce(value), None), _restore_content)
+
+
+def _restore_content(cls: Any, content: Any, _: Any) -> Any:
+    if not isinstance(content, bytes | str | dict):  # A number would be taken for a size.
+        raise TypeError(f"a {cls.__name__} is not made of a {type(content).__name__}")
+    return cls(content)
 
 
 def _arguments(reduce: Callable[[Any], list[Any]]) -> Codec:
@@ -78,6 +84,8 @@ def _reduce_objects(array: Any) -> tuple[Any, Any]:
 
 
 def _restore_objects(_: Any, items: list[Any], extra: Any) -> Any:
+    if extra[0] not in ("O", "T"):
+        raise TypeError(f"{extra[0]!r} is no dtype of objects")
     array = np.empty(len(items), extra[0])
     for index, item in enumerate(items):
         array[index] = item
@@ -311,6 +319,9 @@ def arrangement(name: str, extra: Any) -> Any:
 
 
 def restore(name: str, content: Any, extra: Any) -> Any:
+    # No codec gives one there, and a few bytes could stand for any number of items.
+    if range in map(type, [content, extra, *(extra if type(extra) is list else ())]):
+        raise TypeError(f"a {name} is not made of a range")
     if name in _BY_FAMILY:
         module, class_name, extra = extra
         cls = _loaded(module, class_name)

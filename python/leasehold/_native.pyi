@@ -32,7 +32,6 @@ __version__: str
 _MADV_FREE: int
 _MADV_HUGEPAGE: int
 _MOST_GROWTH: int
-_SMALLEST_PACKED: int
 
 def _pack(value: Any, other: Callable[[Any, tuple[Any, ...]], None], /) -> bytes: ...
 def _unpack(packed: bytes, others: list[Any], /) -> Any: ...

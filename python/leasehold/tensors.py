@@ -18,7 +18,6 @@ import numpy as np
 from leasehold import _arrays, _buffers, _packing, _tree
 from leasehold._errors import InvalidArgument
 from leasehold._native import (
-    _SMALLEST_PACKED,
     Client,
     View,
     _batch_getter,
@@ -46,6 +45,7 @@ _PREFIX = struct.Struct("<4sII")
 _OLD_MAGIC, _OLD_PREFIX_SIZE = b"LHT1", 8
 _ALIGNMENT = 64
 _SMALL_PART = 8  # An array is small if the mean of its value's arrays is this many times its size.
+_WORTH_PACKING = 4096  # Bytes of arrays. A smaller value would only get slower.
 _JSON = json.JSONDecoder(parse_constant=float)  # Each NaN is its own object, and so its own key.
 _TO_JSON = json.JSONEncoder(separators=(",", ":"), check_circular=False)
 _DAMAGE = (  # What a false header may cause.
@@ -73,7 +73,7 @@ def encode_parts(value: Any, *, pack: Pack = "ints") -> tuple[Any, ...]:
     magic, text, raws = _MAGIC, b"", [*map(_arrays.described_to_raw, arrays)]
     if layout:
         described: tuple[Any, ...] = layout
-        if pack != "none" and max(map(len, raws), default=0) >= _SMALLEST_PACKED:
+        if pack != "none" and sum(map(len, raws)) >= _WORTH_PACKING:
             widths = [_arrays.width_to_narrow(getattr(each, "dtype", None)) for each in arrays]
             forms, sizes = _pack_arrays(raws, widths, pack == "lz4", _arrays.allocate)
             if forms is not None:
@@ -148,7 +148,7 @@ def _decode(buffer: Any) -> Any:
         layout = _tree.Layout.from_json(described)
         unpacked, end = ({}, end) if sizes is None else _unpacked(raw, end, layout.specs, sizes)
         arrays = []
-        shares_all = isinstance(buffer, View | memoryview)
+        shares_all = isinstance(buffer, (View, memoryview))
         for number, spec in enumerate(layout.specs):
             if (own := unpacked.get(number)) is None:
                 start = end + _padding(end)

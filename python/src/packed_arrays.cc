@@ -79,7 +79,6 @@ void unpack_arrays(const nb::list& packed, const nb::list& arrays) {
 
 void bind_packed_arrays(nb::module_& module) {
   module.attr("_MOST_GROWTH") = pack::kMostGrowth;
-  module.attr("_SMALLEST_PACKED") = pack::kSmallest;
   module.def("_pack_arrays", pack_arrays);
   module.def("_unpack_arrays", unpack_arrays);
 }

@@ -133,6 +133,7 @@ def test_what_does_not_shrink_is_stored_as_before():
     value = [noise.integers(1 << 62, size=50_000), np.arange(9), np.zeros(9999), np.ones(999, "u1")]
     assert stored(value) == stored(value, pack="none")
     assert stored(value).startswith(b"LHT2")
+    assert stored(np.arange(511)) == stored(np.arange(511), pack="none")
 
 
 def test_a_view_has_all_arrays_that_are_not_packed(client):
@@ -152,6 +153,16 @@ def test_an_unknown_pack_is_refused_even_with_nothing_to_pack(client, pack):
         tensors.put(client, "key", 1, pack=pack)
     with pytest.raises(error, match="pack must be one of"):
         tensors.put_many(client, {}, pack=pack)
+
+
+def expect_refusal_in_little_memory(hostile):
+    tracemalloc.start()
+    try:
+        with pytest.raises(leasehold.InvalidArgument, match="cannot be decoded"):
+            tensors.decode(bytearray(hostile))
+        assert tracemalloc.get_traced_memory()[1] < 256 * len(hostile)
+    finally:
+        tracemalloc.stop()
 
 
 def with_header(whole, change):
@@ -178,14 +189,27 @@ def test_a_false_size_is_refused_before_its_memory_is_allocated(library, place, 
 
     whole = stored([library.arange(4096), library.arange(4096)])
     assert len(tensors.decode(bytearray(with_header(whole, lambda *_: None)))[1]) == 4096
-    hostile = bytearray(with_header(whole, change))
-    tracemalloc.start()
-    try:
-        with pytest.raises(leasehold.InvalidArgument, match="cannot be decoded"):
-            tensors.decode(hostile)
-        assert tracemalloc.get_traced_memory()[1] < 256 * len(hostile)
-    finally:
-        tracemalloc.stop()
+    expect_refusal_in_little_memory(with_header(whole, change))
+
+
+MANY = {"builtins.range": [None, {"list": [0, 1 << 22, 1]}]}
+
+
+@pytest.mark.parametrize(
+    "outline",
+    [
+        {"builtins.bytearray": [1 << 26, None]},
+        {"numpy.bytes_": [1 << 26, None]},
+        {"builtins.set": [None, {"list": [MANY]}]},
+        {"builtins.complex": [None, MANY]},
+        {"collections.deque": [MANY, None]},
+        {"numpy.ndarray": [{"list": [""]}, {"list": ["S99999999", 1]}]},
+    ],
+    ids=lambda outline: next(iter(outline)),
+)
+def test_a_short_outline_cannot_stand_for_much_memory(outline):
+    text = json.dumps([outline, []]).encode()
+    expect_refusal_in_little_memory(b"LHT1" + struct.pack("<I", len(text)) + text)
 
 
 def test_a_tensor_of_no_bytes_cannot_claim_elements():
