@@ -81,7 +81,7 @@ bool measure(const std::byte* from, size_t count, T first, Offsets& offsets) {
   T expected = first;
   for (size_t i = 0; i < count; ++i, expected += Rises) {
     const auto distance = static_cast<std::make_signed_t<T>>(element<T>(from, i) - expected);
-    offsets[i] = static_cast<uint32_t>(distance);
+    offsets[i] = static_cast<uint32_t>(int64_t{distance});
     if constexpr (sizeof(T) == 8) far |= static_cast<uint64_t>(distance) + (1U << 31);
   }
   return far <= UINT32_MAX;
