@@ -30,6 +30,8 @@ class Share;
 struct QueueOptions {
   uint64_t limit = 0;  // Writers wait while the queue holds this many bytes. Zero means no limit.
   uint32_t max_deliveries = 10;  // An item is set aside after this many with no done().
+  // Writers wait while this many are reserved, ready or taken. Zero means no limit.
+  uint64_t max_items = 0;
 };
 
 struct QueueItem {
@@ -46,6 +48,15 @@ struct QueueParts {
   uint32_t parts = 0;     // That the whole item has, up to 1,024.
   std::span<const std::string_view> names;
   std::span<const QueueItem> values;  // One for each name.
+};
+
+// The name of the one part of an item that was put whole, under a name.
+inline constexpr std::string_view kOnlyPart{"\0", 1};
+
+struct ReserveOptions {
+  std::optional<uint64_t> step;  // Also that of the item's parts that are put without one.
+  uint64_t size = 0;             // Parts up to this in all then never wait for the `limit`.
+  Duration wait{0};              // For a place.
 };
 
 struct QueuePutOptions {
@@ -72,6 +83,8 @@ struct TakenItem {
   std::optional<View> view;
 
   Bytes value() const { return {data, data == nullptr ? 0 : size}; }
+  // What has the bytes of an item that was put whole: itself, or its kOnlyPart. Otherwise null.
+  const TakenItem* whole() const;
   uint64_t whole_size() const;  // With that of its parts.
 };
 
@@ -79,10 +92,18 @@ struct TakenItem {
 // item, and they have its `number`.
 using ItemBuffers = std::function<void(std::span<TakenItem>)>;
 
+// What a take does about `min_step`.
+enum class Stale : uint8_t {
+  kDrop,  // The items below it that the take meets are dropped, reserved ones too.
+  // It drops nothing, and gives the lowest steps of the whole queue. It gives none while an item
+  // that is reserved at `min_step` or below would be among them.
+  kWait,
+};
+
 struct TakeOptions {
   Duration wait{0};        // For `at_least` items. The batch then has however many have come.
   size_t at_least = 1;     // At most the count that is asked for.
-  uint64_t min_step = 0;   // Items below it that the take meets are dropped.
+  uint64_t min_step = 0;   // See Stale.
   bool set_aside = false;  // Takes only the items that have been set aside.
   ItemBuffers buffers;     // Without it, the batch owns the bytes.
   // For ranks that take together: each gets `at_least` items, or none gets any. It is called once,
@@ -93,6 +114,7 @@ struct TakeOptions {
   bool keeps_max_deliveries = false;
   bool fetch = true;  // If not, the items have no bytes. A Share fetches them.
   bool view = false;  // Maps the items that have a copy on this host, and copies only the rest.
+  Stale stale = Stale::kDrop;
 };
 
 struct FetchOptions {
@@ -112,6 +134,9 @@ class Batch {
   ~Batch();
 
   std::span<const TakenItem> items() const { return items_; }
+  // The names of the items that were dropped, or the keys of those with none. One that a waiting
+  // take has had another node drop is in the next batch that asks that node.
+  std::span<const std::string> dropped() const { return dropped_; }
   bool holds_any() const;  // Whether any is neither done nor handed back.
 
   // Frees items. For each item, at most one call by any taker gives true. False means that it was
@@ -143,6 +168,7 @@ class Batch {
   std::shared_ptr<client::Claims> claims_;  // By the items' numbers.
   std::vector<TakenItem> items_;
   ItemMemory memory_;
+  std::vector<std::string> dropped_;
 };
 
 // It is safe across threads and fork(). A queue needs no creating: it is the items with its name.
@@ -159,6 +185,15 @@ class Queue {
   // for a part that this call has stored, and false for a repeat.
   std::vector<Result<bool>> put_parts(const QueueParts& parts,
                                       const QueuePutOptions& options = {}) const;
+  // An item of one part, kOnlyPart.
+  Result<bool> put_named(std::string_view name, const QueueItem& item,
+                         const QueuePutOptions& options = {}) const;
+  // Waits for a place under `max_items` and `limit`, and this client renews it until the item is
+  // finished, by any writer. False if it is finished or has ended already. A second call for the
+  // item replaces the first.
+  Result<bool> reserve(std::string_view item, const ReserveOptions& options = {}) const;
+  // Gives up this client's reservation. After an error, it lapses within a lease TTL.
+  Result<> unreserve(std::string_view item) const;
   // Up to `count` items, roughly the oldest. It is empty if no node that is up had one ready.
   Result<Batch> take(size_t count, const TakeOptions& options = {}) const;
 

@@ -15,6 +15,7 @@ struct QueueStats {
   uint64_t standbys = 0;    // Items put during a fault, and still on their way to their partition.
   uint64_t unfinished = 0;  // Items that lack some of their parts.
   uint64_t bytes = 0;       // Of all five.
+  uint64_t reserved = 0;    // Items that have a place, and are not finished yet.
   uint64_t takers = 0;      // That are waiting.
   Duration oldest{0};       // The age of the oldest ready item.
 
@@ -35,6 +36,7 @@ struct QueueStats {
                                  {"standbys", &QueueStats::standbys},
                                  {"unfinished", &QueueStats::unfinished},
                                  {"bytes", &QueueStats::bytes},
+                                 {"reserved", &QueueStats::reserved},
                                  {"takers", &QueueStats::takers},
                                  {"delivered", &QueueStats::delivered},
                                  {"redelivered", &QueueStats::redelivered},

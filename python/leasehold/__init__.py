@@ -10,7 +10,7 @@ from leasehold._batch import Batch, Share
 from leasehold._errors import Error, Full, InvalidArgument, LeaseInvalid, Unauthorized, Unavailable
 from leasehold._listing import ObjectInfo, Page, PartialListing
 from leasehold._native import Client, Lease, View, __version__
-from leasehold._queue import Queue
+from leasehold._queue import Queue, Reservation
 
 __all__ = [
     "Batch",
@@ -24,6 +24,7 @@ __all__ = [
     "Page",
     "PartialListing",
     "Queue",
+    "Reservation",
     "Share",
     "Unauthorized",
     "Unavailable",
@@ -32,7 +33,19 @@ __all__ = [
 ]
 
 # Tracebacks and pickles then use the public names.
-_CLASSES = (Client, Lease, View, ObjectInfo, Page, PartialListing, Queue, Batch, Share, Error)
+_CLASSES = (
+    Client,
+    Lease,
+    View,
+    ObjectInfo,
+    Page,
+    PartialListing,
+    Queue,
+    Batch,
+    Share,
+    Reservation,
+    Error,
+)
 for _class in (*_CLASSES, *Error.__subclasses__()):
     _class.__module__ = __name__
 

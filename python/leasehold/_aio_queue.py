@@ -1,12 +1,14 @@
 """Work queues for asyncio. A take that is cancelled hands back whatever it had been given."""
 
 import asyncio
-import functools
+import contextlib
 import sys
 from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any
 
 from leasehold import _batch, _pending, _queue
+from leasehold._errors import Unavailable
+from leasehold._native import _NewReservation
 from leasehold._queue import Name
 from leasehold._ranks import Rank
 
@@ -105,6 +107,22 @@ class AsyncBatch(_AsyncItems, _batch.BatchItems):
         await self.hand_back(failed=raised[0] is not None)
 
 
+class AsyncReservation(_queue.Place):
+    """`Reservation`, for `async with`."""
+
+    def __init__(self, queue: "AsyncQueue", item: Name, made: _NewReservation | None) -> None:
+        super().__init__(item, made)
+        self._queue = queue
+
+    async def __aenter__(self) -> "AsyncReservation":
+        return self
+
+    async def __aexit__(self, *raised: object) -> None:
+        if raised[0] is not None:
+            with contextlib.suppress(Unavailable):  # It then lapses.
+                await self._queue.unreserve(self.item)
+
+
 class AsyncQueue:
     """`Queue`'s calls as coroutines, from `AsyncClient.queue`."""
 
@@ -143,7 +161,7 @@ class AsyncQueue:
         parts: int | None = None,
         return_exceptions: bool = False,
     ) -> list[Any]:
-        items = _queue.encode_all(values)
+        items = _queue.encode_all(values, self._queue._pack)
         return await self.client._queue_put(
             self._described,
             items,
@@ -153,6 +171,16 @@ class AsyncQueue:
             ttl=ttl,
             return_exceptions=return_exceptions,
         )
+
+    async def reserve(
+        self, item: Name, *, step: int | None = None, size: int = 0, wait: float = 0.0
+    ) -> AsyncReservation:
+        made = await self.client._queue_reserve(self._described, item, step, size, wait=wait)
+        return AsyncReservation(self, item, made)
+
+    async def unreserve(self, item: Name) -> None:
+        """A call that is cancelled may never begin, and this one must."""
+        await asyncio.shield(self.client._queue_unreserve(self._described, item))
 
     async def take(
         self,
@@ -165,10 +193,11 @@ class AsyncQueue:
         group: Any = None,
         fetch: bool = True,
         view: bool = False,
+        stale: str = "drop",
     ) -> AsyncBatch:
         if group is not None:  # The ranks wait for each other, which would hold up all other calls.
-            arguments = count, wait, at_least, min_step, set_aside, fetch, view, _batch.allocate
-            take = functools.partial(self.client.client._queue_take, self._described, *arguments)
+            arguments = count, wait, at_least, min_step, set_aside, fetch, view
+            take = self._queue._taking(*arguments, stale=stale)
             rank = Rank(group)
             taking = asyncio.ensure_future(self.client._in_thread(rank.take, take))
             return AsyncBatch(self.client, self._queue, *await _as_the_others(rank, taking), view)
@@ -181,6 +210,7 @@ class AsyncQueue:
             set_aside=set_aside,
             fetch=fetch,
             view=view,
+            waits_for_stragglers=_queue.waits_for_stragglers(stale),
             allocate=_batch.allocate,
             group=None,
         )

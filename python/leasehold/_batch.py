@@ -150,6 +150,11 @@ class BatchItems(Items):
         leases.mark_seen()
         self._handled_at_take = sys.exc_info()[1]
 
+    @property
+    def dropped(self) -> list[str]:
+        """The items that were dropped for their steps: each one's name, or else its key."""
+        return self._leases.dropped()
+
     def __reduce__(self) -> Any:
         raise TypeError("a batch cannot be pickled, but its shares can, such as batch[:]")
 

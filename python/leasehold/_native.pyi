@@ -8,6 +8,7 @@ from typing_extensions import Buffer, Self
 from leasehold._batch import Buffers, Taken
 from leasehold._errors import Error
 from leasehold._listing import ObjectInfo, Page
+from leasehold._packing import Pack
 from leasehold._queue import Described, Queue
 
 class _Array(Protocol):
@@ -129,6 +130,9 @@ class _QueueItems:
     def share(self, indices: list[int], /) -> _Share: ...
     def done(self, indices: list[int], return_exceptions: bool, /) -> list[Any]: ...
 
+class _NewReservation:
+    def keep(self) -> None: ...
+
 class _Share(_QueueItems):
     def text(self) -> bytes: ...
     def hand_back(self) -> None: ...
@@ -136,6 +140,7 @@ class _Share(_QueueItems):
 class _Batch(_QueueItems):
     def mark_seen(self) -> None: ...
     def mark_read(self) -> None: ...
+    def dropped(self) -> list[str]: ...
     def holds_any(self) -> bool: ...
     def detach(self) -> _Share: ...
     def hand_back(self, failed: bool, /) -> None: ...
@@ -274,7 +279,15 @@ class Client:
         replace: bool = False,
         progress: Callable[[float, int], object] | None = None,
     ) -> dict[str, Any]: ...
-    def queue(self, name: _Key, *, limit: int | None = None, max_deliveries: int = 10) -> Queue: ...
+    def queue(
+        self,
+        name: _Key,
+        *,
+        limit: int | None = None,
+        max_deliveries: int = 10,
+        max_items: int | None = None,
+        pack: Pack = "ints",
+    ) -> Queue: ...
     def _queue_put(
         self,
         queue: Described,
@@ -285,6 +298,10 @@ class Client:
         ttl: float | None,
         return_exceptions: bool,
     ) -> builtins.list[Any]: ...
+    def _queue_reserve(
+        self, queue: Described, item: _Key, step: int | None, size: int, wait: float
+    ) -> _NewReservation | None: ...
+    def _queue_unreserve(self, queue: Described, item: _Key) -> None: ...
     def _queue_take(
         self,
         queue: Described,
@@ -295,6 +312,7 @@ class Client:
         set_aside: bool,
         fetch: bool,
         view: bool,
+        waits_for_stragglers: bool,
         allocate: Callable[[int], Any],
         group: Callable[[bool], bool] | None,
     ) -> Taken: ...

@@ -1,34 +1,39 @@
 """Work queues: writers put items, and takers get them without knowing their keys."""
 
 import array
-import functools
+import contextlib
 import operator
 import sys
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any
 
-from leasehold._batch import BYTES, TENSORS, Batch, allocate, is_one_value
-from leasehold._errors import InvalidArgument
+from leasehold import _packing
+from leasehold._batch import BYTES, TENSORS, Batch, Taken, allocate, is_one_value
+from leasehold._errors import InvalidArgument, Unavailable
 from leasehold._imports import load
-from leasehold._native import Client
+from leasehold._native import Client, _NewReservation
+from leasehold._packing import Pack
 from leasehold._ranks import Rank
 
 Name = str | bytes
-Described = tuple[Name, int, int]  # The name, the limit and max_deliveries.
+Described = tuple[Name, int, int, int]  # The name, the limit, max_deliveries and max_items.
+
+_ONLY_PART = b"\0"  # As kOnlyPart in queue.h.
 
 
-def encode(value: Any) -> tuple[Any, int]:
+def encode(value: Any, pack: Pack) -> tuple[Any, int]:
     if type(value) in (bytes, bytearray, memoryview):
         return value, BYTES
-    return load("leasehold.tensors").encode_parts(value), TENSORS
+    return load("leasehold.tensors").encode_parts(value, pack=pack), TENSORS
 
 
-def encode_all(values: Iterable[Any]) -> list[tuple[Any, int]]:
+def encode_all(values: Iterable[Any], pack: Pack) -> list[tuple[Any, int]]:
     if is_one_value(values) or isinstance(values, array.array):
         raise TypeError(f"put_many takes a list of items, not one {type(values).__name__}")
+    encoded = (encode(value, pack) for value in values)
     if not Client._holds_its_items(values):  # It may fill one buffer again and again.
-        return [(_copied(data), form) for data, form in map(encode, values)]
-    return [encode(value) for value in values]
+        return [(_copied(data), form) for data, form in encoded]
+    return [*encoded]
 
 
 def _copied(data: Any) -> bytes:
@@ -40,8 +45,10 @@ def name_parts(
 ) -> tuple[Name, int, list[Name]] | None:
     if item is None and names is None and parts is None:
         return None
+    if item is not None and names is None and parts is None:
+        return item, 1, [_ONLY_PART]
     if item is None or names is None or parts is None:
-        raise InvalidArgument("item, part and parts are given together")
+        raise InvalidArgument("part and parts are given together, and with item")
     if is_one_value(names):
         raise TypeError("put_many takes a list of names as part, one for each value")
     if isinstance(parts, bool):
@@ -49,13 +56,49 @@ def name_parts(
     return item, min(max(operator.index(parts), 0), sys.maxsize), [*names]
 
 
+def waits_for_stragglers(stale: str) -> bool:
+    if stale not in ("drop", "wait"):
+        raise InvalidArgument(f'stale is "drop" or "wait", not {stale!r}')
+    return stale == "wait"
+
+
+class Place:
+    """An item's place in a queue. It is false if the item is finished or has ended already."""
+
+    def __init__(self, item: Name, made: _NewReservation | None) -> None:
+        self.item = item
+        self._is_needed = made is not None
+        if made is not None:
+            made.keep()
+
+    def __bool__(self) -> bool:
+        return self._is_needed
+
+
+class Reservation(Place):
+    """What `reserve` gives. It need not be kept. An exception that leaves `with` gives it up."""
+
+    def __init__(self, queue: "Queue", item: Name, made: _NewReservation | None) -> None:
+        super().__init__(item, made)
+        self._queue = queue
+
+    def __enter__(self) -> "Reservation":
+        return self
+
+    def __exit__(self, *raised: object) -> None:
+        if raised[0] is not None:
+            with contextlib.suppress(Unavailable):  # It then lapses.
+                self._queue.unreserve(self.item)
+
+
 class Queue:
     """A work queue, from `Client.queue`. It can be pickled, as its client can."""
 
-    def __init__(self, client: Client, described: Described) -> None:
+    def __init__(self, client: Client, described: Described, pack: Pack = "ints") -> None:
         self.client = client
         self.name = described[0]
         self._described = described
+        self._pack = _packing.check(pack)
 
     def put(
         self,
@@ -70,12 +113,12 @@ class Queue:
     ) -> bool | None:
         """Stores one item, whole or not at all: bytes, or whatever `leasehold.tensors` stores.
 
-        With `item`, it is the `part` of that name, of an item that is ready once it has `parts`.
-        It then gives True if this call has stored the part, and False if it was a repeat.
+        With `item`, it has that name, or is the `part` of it that is ready once it has `parts`.
+        It then gives True if this call has stored the value, and False if it was a repeat.
         """
         named = name_parts(item, None if part is None else [part], parts)
         stored: list[bool | None] = self.client._queue_put(
-            self._described, [encode(value)], named, step, wait, ttl, False
+            self._described, [encode(value, self._pack)], named, step, wait, ttl, False
         )
         return stored[0]
 
@@ -92,7 +135,7 @@ class Queue:
         return_exceptions: bool = False,
     ) -> list[Any]:
         """`put` for each value, in one message. Each result is that put's, or its error."""
-        items = encode_all(values)
+        items = encode_all(values, self._pack)
         return self.client._queue_put(
             self._described,
             items,
@@ -102,6 +145,20 @@ class Queue:
             ttl,
             return_exceptions,
         )
+
+    def reserve(
+        self, item: Name, *, step: int | None = None, size: int = 0, wait: float = 0.0
+    ) -> Reservation:
+        """Waits for a place under `max_items`, and for `size` under `limit`, or raises Full.
+
+        This client renews it until the item is finished. A put that gives no step has `step`.
+        """
+        made = self.client._queue_reserve(self._described, item, step, size, wait)
+        return Reservation(self, item, made)
+
+    def unreserve(self, item: Name) -> None:
+        """Gives up this client's reservation for the item, if it has one."""
+        self.client._queue_unreserve(self._described, item)
 
     def take(
         self,
@@ -114,16 +171,25 @@ class Queue:
         group: Any = None,
         fetch: bool = True,
         view: bool = False,
+        stale: str = "drop",
     ) -> Batch:
         """Up to `count` items, roughly the oldest, waiting up to `wait` for `at_least` of them.
 
         All ranks of `group` call this together. Each gets `at_least` items, or none gets any.
         Without `fetch`, no bytes are read until the batch or a share is asked for its `values`.
         With `view`, items that are on this host are mapped, and so are read-only.
+        With `stale="wait"`, it drops nothing, gives the lowest steps first, and waits for those
+        that are reserved at `min_step` or below.
         """
-        arguments = count, wait, at_least, min_step, set_aside, fetch, view, allocate
-        take = functools.partial(self.client._queue_take, self._described, *arguments)
+        take = self._taking(count, wait, at_least, min_step, set_aside, fetch, view, stale=stale)
         return Batch(self, *(take(None) if group is None else Rank(group).take(take)), view)
+
+    def _taking(self, *arguments: Any, stale: str) -> Callable[[Any], Taken]:
+        """It checks `stale` only when it is called, since a rank that fails must still vote."""
+        take: Callable[..., Taken] = self.client._queue_take
+        return lambda vote: take(
+            self._described, *arguments, waits_for_stragglers(stale), allocate, vote
+        )
 
     def stats(self) -> dict[str, Any]:
         """The queue's figures, over all nodes."""

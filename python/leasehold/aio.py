@@ -183,6 +183,8 @@ class AsyncClient:
     close = _awaitable(Client.close)
 
     _queue_put = _awaitable(Client._queue_put)
+    _queue_reserve = _awaitable(Client._queue_reserve)
+    _queue_unreserve = _awaitable(Client._queue_unreserve)
     _queue_take = _awaitable(Client._queue_take)
     _queue_fetch = _awaitable(Client._queue_fetch)
     _queue_done = _awaitable(Client._queue_done)

@@ -129,8 +129,8 @@ nb::object ItemDestinations::pair_of(const TakenItem& piece) {
 nb::object ItemDestinations::of(std::span<const TakenItem> items) {
   nb::list all;
   for (const TakenItem& item : items) {
-    if (item.parts.empty()) {
-      all.append(pair_of(item));
+    if (const TakenItem* whole = item.whole()) {
+      all.append(pair_of(*whole));
       continue;
     }
     const nb::dict parts;
@@ -157,6 +157,12 @@ void bind_batches(nb::module_& module, ClientClass& client) {
            [](PyBatch& self) {
              self.seen = true;
              if (current_scope() != nullptr) self.scope = nb::find(*current_scope());
+           })
+      .def("dropped",
+           [](const PyBatch& self) {
+             nb::list names;
+             for (const std::string& name : self.batch.dropped()) names.append(key_text(name));
+             return names;
            })
       .def("mark_read", [](PyBatch& self) { self.read = true; })
       .def("holds_any", [](PyBatch& self) { return self.batch.holds_any(); })

@@ -14,15 +14,15 @@ namespace {
 
 using namespace nb::literals;
 
-// A (name, limit, max_deliveries) tuple.
+// A (name, limit, max_deliveries, max_items) tuple.
 class QueueName {
  public:
   explicit QueueName(nb::handle queue)
       : name_(queue[0]),
         options_{
             to_unsigned(nb::cast<int64_t>(queue[1]), "limit"),
-            static_cast<uint32_t>(std::clamp<int64_t>(nb::cast<int64_t>(queue[2]), 0, INT32_MAX))} {
-  }
+            static_cast<uint32_t>(std::clamp<int64_t>(nb::cast<int64_t>(queue[2]), 0, INT32_MAX)),
+            to_unsigned(nb::cast<int64_t>(queue[3]), "max_items")} {}
 
   Result<Queue> open(const Client& client) const { return client.queue(name_.text(), options_); }
 
@@ -90,7 +90,8 @@ class QueuePut {
 class QueueTake {
  public:
   QueueTake(nb::handle queue, int64_t count, double wait, int64_t at_least, int64_t min_step,
-            bool set_aside, bool fetch, bool view, nb::handle allocate, nb::handle group)
+            bool set_aside, bool fetch, bool view, bool waits_for_stragglers, nb::handle allocate,
+            nb::handle group)
       : queue_(queue),
         count_(to_unsigned(count, "count")),
         options_{.wait = to_duration(wait, "wait"),
@@ -98,7 +99,8 @@ class QueueTake {
                  .min_step = to_unsigned(min_step, "min_step"),
                  .set_aside = set_aside,
                  .fetch = fetch,
-                 .view = view},
+                 .view = view,
+                 .stale = waits_for_stragglers ? Stale::kWait : Stale::kDrop},
         buffers_(allocate),
         group_(nb::borrow(group)) {}
 
@@ -138,6 +140,68 @@ class QueueTake {
   bool has_passed_vote_ = false;
 };
 
+// A reserve that is cancelled or interrupted drops this before its caller has seen it.
+class NewReservation {
+ public:
+  NewReservation(Queue queue, std::string_view item) : queue_(std::move(queue)), item_(item) {}
+  NewReservation(NewReservation&& other) noexcept
+      : queue_(std::exchange(other.queue_, std::nullopt)), item_(std::move(other.item_)) {}
+  NewReservation& operator=(NewReservation&&) = delete;
+  ~NewReservation() {
+    if (queue_) (void)queue_->unreserve(item_);
+  }
+
+  void keep() { queue_.reset(); }
+
+ private:
+  std::optional<Queue> queue_;
+  std::string item_;
+};
+
+class QueueReserve {
+ public:
+  QueueReserve(nb::handle queue, nb::handle item, std::optional<int64_t> step, int64_t size,
+               double wait)
+      : queue_(queue),
+        item_(item),
+        options_{step ? std::optional(to_unsigned(*step, "step")) : std::nullopt,
+                 to_unsigned(size, "size"), to_duration(wait, "wait")} {}
+
+  void run(const Client& client, WithGil /*with_gil*/) {
+    const Result<Queue> queue = queue_.open(client);
+    result_ = queue.ok() ? queue->reserve(item_.text(), options_) : queue.error();
+    if (result_.ok() && *result_) made_.emplace(*queue, item_.text());
+  }
+  nb::object finish() {
+    return unwrap(std::move(result_)) ? nb::cast(*std::move(made_)) : nb::none();
+  }
+
+ private:
+  QueueName queue_;
+  Key item_;
+  ReserveOptions options_;
+  Result<bool> result_;
+  std::optional<NewReservation> made_;
+};
+
+class QueueUnreserve {
+ public:
+  QueueUnreserve(nb::handle queue, nb::handle item) : queue_(queue), item_(item) {}
+  void run(const Client& client, WithGil /*with_gil*/) {
+    const Result<Queue> queue = queue_.open(client);
+    result_ = queue.ok() ? queue->unreserve(item_.text()) : queue.error();
+  }
+  nb::object finish() {
+    unwrap(std::move(result_));
+    return nb::none();
+  }
+
+ private:
+  QueueName queue_;
+  Key item_;
+  Result<> result_;
+};
+
 nb::object to_python(std::monostate /*cleared*/) { return nb::none(); }
 
 nb::object to_python(const QueueStats& stats) {
@@ -164,11 +228,15 @@ class OnQueue {
 };
 
 nb::object queue(nb::handle self, nb::handle name, std::optional<Strict<int64_t>> limit,
-                 Strict<int64_t> max_deliveries) {
+                 Strict<int64_t> max_deliveries, std::optional<Strict<int64_t>> max_items,
+                 nb::handle pack) {
   if (limit && *limit == 0) raise({Errc::kInvalidArgument, "limit must be above 0, or None"});
-  const nb::tuple described = nb::make_tuple(name, limit ? *limit : int64_t{0}, max_deliveries);
+  if (max_items && *max_items == 0)
+    raise({Errc::kInvalidArgument, "max_items must be above 0, or None"});
+  const nb::tuple described = nb::make_tuple(name, limit ? *limit : int64_t{0}, max_deliveries,
+                                             max_items ? *max_items : int64_t{0});
   unwrap(QueueName(described).open(nb::cast<const PyClient&>(self).open()));
-  return call_back(nb::module_::import_("leasehold._queue").attr("Queue"), self, described);
+  return call_back(nb::module_::import_("leasehold._queue").attr("Queue"), self, described, pack);
 }
 
 PyShare open_share(const PyClient& self, nb::handle queue, const nb::bytes& text) {
@@ -184,14 +252,20 @@ void bind_queue(nb::module_& module, ClientClass& client) {
   bind_batches(module, client);
   client.def("_queue_share", open_share);
   client.def("queue", queue, "name"_a.none(), nb::kw_only(), "limit"_a = nb::none(),
-             "max_deliveries"_a = QueueOptions().max_deliveries,
+             "max_deliveries"_a = QueueOptions().max_deliveries, "max_items"_a = nb::none(),
+             "pack"_a.none() = "ints",
              "A handle to the work queue of that name. It sends nothing.");
   define<QueuePut, handle, handle, handle, optional<int64_t>, double, optional<double>, bool>(
       client, "_queue_put", "queue"_a, "items"_a, "parts"_a.none(), "step"_a.none(), "wait"_a,
       "ttl"_a.none(), "return_exceptions"_a);
-  define<QueueTake, handle, int64_t, double, int64_t, int64_t, bool, bool, bool, handle, handle>(
-      client, "_queue_take", "queue"_a, "count"_a, "wait"_a, "at_least"_a, "min_step"_a,
-      "set_aside"_a, "fetch"_a, "view"_a, "allocate"_a, "group"_a.none());
+  define<QueueTake, handle, int64_t, double, int64_t, int64_t, bool, bool, bool, bool, handle,
+         handle>(client, "_queue_take", "queue"_a, "count"_a, "wait"_a, "at_least"_a, "min_step"_a,
+                 "set_aside"_a, "fetch"_a, "view"_a, "waits_for_stragglers"_a, "allocate"_a,
+                 "group"_a.none());
+  nb::class_<NewReservation>(module, "_NewReservation").def("keep", &NewReservation::keep);
+  define<QueueReserve, handle, handle, optional<int64_t>, int64_t, double>(
+      client, "_queue_reserve", "queue"_a, "item"_a.none(), "step"_a.none(), "size"_a, "wait"_a);
+  define<QueueUnreserve, handle, handle>(client, "_queue_unreserve", "queue"_a, "item"_a.none());
   define<OnQueue<&Queue::stats>, handle>(client, "_queue_stats", "queue"_a);
   define<OnQueue<&Queue::clear>, handle>(client, "_queue_clear", "queue"_a);
 }

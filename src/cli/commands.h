@@ -74,6 +74,7 @@ struct QueueArgs {
   uint32_t parts = 0;
   QueuePutOptions put;
   TakeOptions take;
+  std::string stale = "drop";
   std::string output = "-";
   bool peek = false;
 };

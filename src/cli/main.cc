@@ -315,15 +315,19 @@ void add_queue(CLI::App& app) {
   add_time(put, "--wait", args.put.wait, "Queue this long for room");
   add_time(put, "--ttl", args.put.ttl, "Remove it after this long");
   add_size(put, "--limit", args.options.limit, "There is no room while the queue holds this much");
+  add_count(put, "--max-items", args.options.max_items, 1, UINT32_MAX,
+            "Nor while it has this many");
   CLI::Option* parts =
       add_count(put, "--parts", args.parts, 1, 1024, "How many parts the item has");
-  parts->needs(put.add_option("--item", args.item, "Add it as a part of the item of this name")
-                   ->needs(parts));
+  parts->needs(
+      put.add_option("--item", args.item, "The name of the item, or of which it is a part"));
   parts->needs(put.add_option("--part", args.part, "The part's name")->needs(parts));
   CLI::App& take = add("take", "Write one item out, and free it. Exits with 1 if none", queue_take);
   take.add_option("file,-o,--output", args.output, "Default: standard output");
   add_time(take, "--wait", args.take.wait, "Wait this long for an item");
   add_count(take, "--min-step", args.take.min_step, 0, UINT32_MAX, "Drop items of earlier steps");
+  take.add_option("--stale", args.stale, "Or wait for those that are reserved, and drop none")
+      ->check(CLI::IsMember({"drop", "wait"}));
   take.add_flag("--set-aside", args.take.set_aside, "Take an item that has been set aside");
   take.add_flag("--peek", args.peek, "Hand the item back");
   add("stat", "Show its figures, as JSON", queue_stat);

@@ -15,7 +15,7 @@ Queue open(const Session& session, const QueueArgs& args) {
 
 // Parts follow each other, after a line of JSON that lists them.
 void write(const TakenItem& item, Output& output) {
-  if (item.parts.empty()) return output.write(item.value());
+  if (const TakenItem* whole = item.whole()) return output.write(whole->value());
   nlohmann::ordered_json index{{"item", printable(item.name)}};
   for (const TakenItem& part : item.parts)
     index["parts"].push_back({{"name", printable(part.name)}, {"size", part.size}});
@@ -29,9 +29,9 @@ void queue_put(const Session& session, const QueueArgs& args) {
   const Queue queue = open(session, args);
   store_value(session, args.source, args.put.wait, [&](Bytes value) {
     const QueueItem item{value, args.step};
-    if (args.parts == 0) return void(must(queue.put(item, args.put)));
-    const std::string_view part = args.part;
-    const QueueParts parts{args.item, args.parts, {&part, 1}, {&item, 1}};
+    if (args.parts == 0 && args.item.empty()) return void(must(queue.put(item, args.put)));
+    const std::string_view part = args.parts == 0 ? kOnlyPart : args.part;
+    const QueueParts parts{args.item, std::max(args.parts, 1U), {&part, 1}, {&item, 1}};
     print(must(queue.put_parts(parts, args.put)[0]) ? "stored\n" : "repeated\n");
   });
 }
@@ -41,6 +41,7 @@ void queue_take(const Session& session, const QueueArgs& args) {
   Output output(args.output);
   TakeOptions options = args.take;
   options.keeps_max_deliveries = true;
+  options.stale = args.stale == "wait" ? Stale::kWait : Stale::kDrop;
   Batch batch = must(open(session, args).take(1, options));
   if (batch.items().empty()) quit(Exit::kMiss, "'{}' has no item ready", printable(args.name));
   try {

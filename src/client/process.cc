@@ -5,6 +5,7 @@
 #include "client/placement/placement.h"
 #include "client/presence.h"
 #include "client/queue/queue_renewer.h"
+#include "client/queue/queue_reserver.h"
 #include "client/reads/counts.h"
 #include "client/reads/damaged_copies.h"
 #include "client/reads/lease_renewer.h"
@@ -59,13 +60,14 @@ struct Process final : LastingParts, Core {
   // Last, so that they stop first.
   Janitor janitor{*this, chores};
   Renewer renewer{*this};
+  Reserver reserver{*this};
   Leftovers leftovers{*this};
   HelperThreads helper_threads;
 
   auto parts() {
     return std::tie(counts, abandoned_writes, task_writes, read_patterns, damaged_copies,
                     shown_tokens, placement, lease_renewer, static_cast<Chores&>(chores), janitor,
-                    renewer, leftovers, helper_threads);
+                    renewer, reserver, leftovers, helper_threads);
   }
 };
 
@@ -94,6 +96,7 @@ template Leftovers& Core::part();
 template Placement& Core::part();
 template ReadPatterns& Core::part();
 template Renewer& Core::part();
+template Reserver& Core::part();
 template ShownTokens& Core::part();
 template TaskWrites& Core::part();
 

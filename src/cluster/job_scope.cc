@@ -70,8 +70,9 @@ std::optional<Subject> Subject::of(const wire::Frame& request) {
   read_as<wire::List, wire::FindVacant, wire::Snapshot, wire::ReadSnapshot, wire::LockPrefix,
           wire::MeasurePrefix, wire::EvictCopies, wire::PromiseRoom, wire::FindMarkers>(
       request, subject, [&](const auto& each) { return about(each.prefix); });
-  read_as<wire::Take, wire::Hold, wire::Confirm, wire::Admit, wire::Inspect>(
-      request, subject, [&](const auto& each) { return about(wire::queue_prefix(each.queue)); });
+  read_as<wire::Take, wire::Hold, wire::Confirm, wire::Admit, wire::Inspect, wire::KeepPlaces,
+          wire::Turn>(request, subject,
+                      [&](const auto& each) { return about(wire::queue_prefix(each.queue)); });
   return subject;
 }
 

@@ -145,6 +145,7 @@ constexpr Figure kQueueGauges[] = {
     {"standbys", "Items put during a fault, and still on their way to their partition."},
     {"unfinished", "Items that lack some of their parts."},
     {"bytes", "Sizes of the queue's items."},
+    {"reserved", "Items that have a place, and are not finished yet."},
     {"takers", "Takers that wait on this node."},
     {"oldest_seconds", "The age of the oldest ready item."},
 };

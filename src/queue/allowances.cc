@@ -71,17 +71,20 @@ void Allowances::end(uint64_t admission, AssemblyId item, Time now) {
 }
 
 void Allowances::follow(AssemblyId item) {
-  const auto entry = all_.find(item);
-  if (entry == all_.end()) return;
-  Allowance& allowance = entry->second;
+  const uint64_t reserved = reservations_.of(item).value_or(Reservations::Summary{}).size;
+  if (reserved == 0 && !has(item)) return;
+  Allowance& allowance = open(item);
   const Assembly* stored = assemblies_.find(item);
   unused_ -= allowance.unused;
-  if (allowance.coming.empty()) {
-    if (stored == nullptr || !stored->grows()) return void(all_.erase(entry));
+  if (allowance.coming.empty() && stored != nullptr && stored->grows()) {
     const uint64_t missing = stored->wanted - stored->names;
     allowance.bytes = std::min(
         allowance.bytes, stored->bytes + missing * kSlackOverMean * stored->bytes / stored->names);
+  } else if (allowance.coming.empty()) {
+    if (reserved == 0) return void(all_.erase(item));
+    allowance.bytes = 0;
   }
+  allowance.bytes = std::max(allowance.bytes, reserved);
   if (stored != nullptr && stored->complete()) allowance.bytes = 0;
   allowance.unused =
       allowance.bytes - std::min(allowance.bytes, stored != nullptr ? stored->bytes : 0);

@@ -1,10 +1,12 @@
 // The room that a head has set aside for each unfinished item, under its queue's limit.
 //
 // Invariant: an item's allowance covers its stored parts and those that are admitted and on their
-// way. It is in memory only, so a new head has none, and the next part of each item asks again.
+// way, and is at least its reserved size. The rest is in memory only, so under a new head the next
+// part of each item asks again.
 #pragma once
 
 #include "queue/assemblies.h"
+#include "queue/reservations.h"
 
 namespace leasehold::queue {
 
@@ -22,7 +24,8 @@ class Allowances {
     uint64_t for_all = 0;  // Were each missing part as large as these.
   };
 
-  explicit Allowances(const Assemblies& assemblies) : assemblies_(assemblies) {}
+  Allowances(const Assemblies& assemblies, const Reservations& reservations)
+      : assemblies_(assemblies), reservations_(reservations) {}
 
   // Nothing if their put would store nothing: they are repeats, or will be refused.
   std::optional<Need> need_of(const Parts& parts) const;
@@ -31,7 +34,7 @@ class Allowances {
 
   void admit(uint64_t admission, const Parts& parts, uint64_t more);
   void end(uint64_t admission, AssemblyId item, Time now);
-  void follow(AssemblyId item);  // Call when its stored parts have changed.
+  void follow(AssemblyId item);  // Call when its stored parts or reservations have changed.
   void keep_only(const Heads& heads);
 
   bool has(AssemblyId item) const { return all_.contains(item); }
@@ -51,6 +54,7 @@ class Allowances {
   Allowance& open(AssemblyId item);
 
   const Assemblies& assemblies_;
+  const Reservations& reservations_;
   std::map<AssemblyId, Allowance> all_;
   uint64_t unused_ = 0;
   uint64_t ranks_ = 0;

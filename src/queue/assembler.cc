@@ -71,6 +71,15 @@ wire::PartKey Assembler::as_begun(const Locked& at, const wire::PartKey& part) {
   return begun ? other : part;
 }
 
+uint64_t Assembler::reserved_step(const wire::PartKey& part) {
+  uint64_t step = wire::kNoStep;
+  registry_.with(part.queue, [&](Queue& queue, Time /*now*/) {
+    if (queue.reservations.empty()) return;
+    if (const auto reserved = queue.reservations.of(part.assembly())) step = reserved->lowest_step;
+  });
+  return step;
+}
+
 bool Assembler::is_repeat(const Locked& at, std::string_view key) {
   const std::optional<wire::PartKey> given = wire::PartKey::parse(key);
   if (!given || !at.partition.ready || !at.role().is_head()) return false;
@@ -89,7 +98,9 @@ bool Assembler::is_repeat(const Locked& at, std::string_view key) {
 bool Assembler::screen(const Locked& at, cluster::Upload& put) {
   using Kind = Assemblies::Admission::Kind;
   const wire::PartKey given = *wire::PartKey::parse(put.op.key);
-  if (const wire::PartKey begun = as_begun(at, given); begun.weak_hash != given.weak_hash) {
+  wire::PartKey begun = as_begun(at, given);
+  if (begun.step == wire::kNoStep) begun.step = reserved_step(begun);
+  if (begun.weak_hash != given.weak_hash || begun.step != given.step) {
     const std::string key = begun.text();
     put.op.key = std::string_view(key);
     put.hash = hash_key(key);

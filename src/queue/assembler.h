@@ -38,6 +38,7 @@ class Assembler {
   bool tend(cluster::Context& context, std::string_view queue, AssemblyId id);
   void put_last_part(const cluster::Locked& at, cluster::Upload& put, const Key& seal);
   wire::PartKey as_begun(const cluster::Locked& at, const wire::PartKey& part);
+  uint64_t reserved_step(const wire::PartKey& part);
   wire::Status look_up(const cluster::Locked& at, std::string_view key);
 
   cluster::Engine& engine_;

@@ -85,6 +85,11 @@ std::vector<std::string> Assembly::all_keys() const {
   return keys;
 }
 
+std::string_view Assembly::name() const {
+  if (parts.empty()) return {};
+  return wire::PartKey::parse(parts.begin()->second.key).value_or(wire::PartKey{}).item;
+}
+
 void Assemblies::count(AssemblyId id, const Assembly& assembly, bool in) {
   if (!assembly.led || assembly.names == 0) return;
   const bool unsealed = !assembly.was_sealed() && assembly.ending == Ending::kNone;
@@ -223,9 +228,22 @@ void Assemblies::note_receipt(AssemblyId id) {
   if (find(id) != nullptr) change(id, [](Assembly& assembly) { assembly.wants_receipt = false; });
 }
 
-void Assemblies::drop_unfinished(uint64_t min_step) {
+std::vector<AssemblyId> Assemblies::drop_unfinished(uint64_t min_step) {
+  std::vector<AssemblyId> dropped;
   while (!unfinished_.empty() && unfinished_.begin()->first < min_step)
-    end(unfinished_.begin()->second, Ending::kDropped);
+    end(dropped.emplace_back(unfinished_.begin()->second), Ending::kDropped);
+  return dropped;
+}
+
+bool Assemblies::drop(AssemblyId id) {
+  if (const Assembly* known = find(id); known != nullptr && known->ending != Ending::kNone)
+    return false;
+  change(id, [](Assembly& assembly) {
+    assembly.led = true;
+    assembly.ending = Ending::kDropped;
+    assembly.wants_receipt = true;
+  });
+  return true;
 }
 
 // What this node had decided ends with its time as head. Every copy sees a ttl end, but one that

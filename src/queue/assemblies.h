@@ -53,6 +53,7 @@ struct Assembly {
   }
   std::vector<std::string> newest_keys() const;  // One for each name, in their order.
   std::vector<std::string> all_keys() const;
+  std::string_view name() const;  // Empty if it has no parts.
 };
 
 class Assemblies {
@@ -85,7 +86,9 @@ class Assemblies {
   void note_no_slot(AssemblyId id);
   bool take_no_slot(AssemblyId id) { return std::exchange(all_.at(id).no_slot, false); }
   void note_receipt(AssemblyId id);
-  void drop_unfinished(uint64_t min_step);
+  std::vector<AssemblyId> drop_unfinished(uint64_t min_step);  // Gives those that it has dropped.
+  // For one that this node heads, and that may have no part yet. False if it has ended already.
+  bool drop(AssemblyId id);
   void set_led(const Heads& heads, Time now);
   std::vector<AssemblyId> unsealed_in(PartitionId partition) const;
 

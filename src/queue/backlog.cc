@@ -209,14 +209,26 @@ Item* Backlog::find(ItemId id) {
   return entry == items_.end() ? nullptr : &entry->second;
 }
 
+void Backlog::order_by_step() {
+  order_.order_by_step([&](ItemId id) -> const Item& { return items_.at(id); });
+}
+
+std::vector<uint64_t> Backlog::lowest_steps(size_t most) {
+  order_by_step();
+  return order_.lowest_steps(most);
+}
+
 Backlog::Picks Backlog::pick(const wire::Take& request, uint32_t count, Time now, Duration lease) {
   Picks picks;
   const State from = request.set_aside ? State::kAside : State::kReady;
+  if (request.by_step) order_by_step();
   picks.taken.reserve(std::min<size_t>(count, order_.count(from)));
   for (uint64_t bytes = 0, parts = 0;
        order_.count(from) > 0 && parts < wire::kMaxTake && picks.taken.size() < count &&
        picks.stale.size() < wire::kMaxTake && bytes < kMostBytesInATake;) {
-    const ItemId id = *order_.first(from);
+    const auto next = request.by_step ? order_.lowest_step(request.max_step) : order_.first(from);
+    if (!next) break;
+    const ItemId id = *next;
     Item& item = items_.at(id);
     if (item.step < request.min_step) {
       order_.move(id, item, State::kHeld, now + kTimeToDrop);

@@ -32,6 +32,8 @@ class Backlog {
   // Makes ready the items that came by then, and are still to be confirmed.
   void admit_arrivals(Time by);
   void promote(ItemId standby);
+  void set_step(ItemId id, Item& item, uint64_t step) { order_.set_step(id, item, step); }
+  std::vector<uint64_t> lowest_steps(size_t most);  // Of the ready items.
 
   // Leases up to `count` of the oldest items to the request's claim.
   Picks pick(const wire::Take& request, uint32_t count, Time now, Duration lease);
@@ -83,6 +85,7 @@ class Backlog {
   QueueStats stats(Time now) const;
 
  private:
+  void order_by_step();
   void set_lease(ItemId id, Item& item, uint64_t claim, Claim::Lease lease);
   void take_up(ItemId id, Item& item, const wire::Held& held);
   void extend(ItemId id, Item& item, Time until);

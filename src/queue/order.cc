@@ -11,8 +11,11 @@ Order::Place Order::place_of(ItemId id, const Item& item) {
 
 void Order::move(ItemId id, Item& item, Item::State state, Time held_until) {
   if (item.state != Item::State::kIdle) LH_CHECK(line(item.state).erase(place_of(id, item)) == 1);
+  if (by_step_ && item.state == Item::State::kReady)
+    by_step_->erase({item.step, place_of(id, item)});
   item.state = state;
   item.held_until = held_until;
+  if (by_step_ && state == Item::State::kReady) by_step_->emplace(item.step, place_of(id, item));
   if (state != Item::State::kIdle) line(state).insert(line(state).end(), place_of(id, item));
 }
 
@@ -20,6 +23,32 @@ std::optional<ItemId> Order::first(Item::State state, Time by) const {
   const Line& places = line(state);
   if (places.empty() || places.begin()->time > by) return std::nullopt;
   return ItemId{places.begin()->partition, places.begin()->version};
+}
+
+void Order::order_by_step(absl::FunctionRef<const Item&(ItemId)> item_of) {
+  if (by_step_) return;
+  by_step_.emplace();
+  for (const Place& place : line(Item::State::kReady))
+    by_step_->emplace(item_of({place.partition, place.version}).step, place);
+}
+
+void Order::set_step(ItemId id, Item& item, uint64_t step) {
+  if (by_step_ && by_step_->erase({item.step, place_of(id, item)}) > 0)
+    by_step_->emplace(step, place_of(id, item));
+  item.step = step;
+}
+
+std::optional<ItemId> Order::lowest_step(uint64_t at_most) const {
+  if (by_step_->empty() || by_step_->begin()->first > at_most) return std::nullopt;
+  const Place& place = by_step_->begin()->second;
+  return ItemId{place.partition, place.version};
+}
+
+std::vector<uint64_t> Order::lowest_steps(size_t most) const {
+  std::vector<uint64_t> steps;
+  for (auto next = by_step_->begin(); next != by_step_->end() && steps.size() < most; ++next)
+    steps.push_back(next->first);
+  return steps;
 }
 
 Duration Order::longest_wait(Time now) const {

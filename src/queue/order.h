@@ -5,6 +5,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 
 #include "queue/item.h"
 
@@ -19,6 +20,12 @@ class Order {
   // The front of that line, unless its time is after `by`.
   std::optional<ItemId> first(Item::State state, Time by = kNever) const;
   Duration longest_wait(Time now) const;  // Of the ready items.
+
+  // Ready items are in order of their steps too, but only once a taker has wanted that.
+  void order_by_step(absl::FunctionRef<const Item&(ItemId)> item_of);
+  void set_step(ItemId id, Item& item, uint64_t step);
+  std::optional<ItemId> lowest_step(uint64_t at_most) const;
+  std::vector<uint64_t> lowest_steps(size_t most) const;
 
  private:
   // Items that a restart finds all have one time, and versions then give their order.
@@ -35,6 +42,7 @@ class Order {
   const Line& line(Item::State state) const { return lines_[static_cast<size_t>(state)]; }
 
   std::array<Line, static_cast<size_t>(Item::State::kAside) + 1> lines_;
+  std::optional<absl::btree_set<std::pair<uint64_t, Place>>> by_step_;
 };
 
 }  // namespace leasehold::queue

@@ -5,6 +5,7 @@
 #include "queue/backlog.h"
 #include "queue/matcher.h"
 #include "queue/quota.h"
+#include "queue/turns.h"
 
 namespace leasehold::queue {
 
@@ -12,7 +13,10 @@ struct QueueState {
   Backlog backlog;
   Assemblies assemblies;
   Matcher matcher;
-  Quota quota{backlog, assemblies};
+  Reservations reservations;
+  Turns turns;
+  Quota quota{backlog, assemblies, reservations};
+  std::vector<std::string> dropped;  // The names of some that no take has been told of.
   Time used_at{0};
   uint64_t job = 0;
   uint64_t limit = 0;  // 0 until a writer, a loader or another node has given one.
@@ -20,9 +24,12 @@ struct QueueState {
   Supply supply(Time now) const { return {backlog.ready(), backlog.oldest(now)}; }
   QueueStats stats(Time now) const;
   void describe_seal(AssemblyId id);
+  void drop_unfinished(uint64_t min_step);
+  void spend(AssemblyId id);  // Its reservations.
+  wire::ItemPlace place_of(AssemblyId id, uint64_t reservation) const;
   void note_expiring(AssemblyId id);  // If its seal goes, it counts as expired.
-  bool empty() const { return backlog.empty() && assemblies.empty(); }
-  bool idle() const { return empty() && matcher.takers() == 0 && quota.idle(); }
+  bool empty() const { return backlog.empty() && assemblies.empty() && reservations.empty(); }
+  bool idle() const { return empty() && matcher.takers() == 0 && quota.idle() && turns.idle(); }
 };
 
 }  // namespace leasehold::queue

@@ -1,8 +1,9 @@
 // Keeps one queue within its share of a node, by making writers ask first.
 //
 // Invariant: what is stored, admitted and set aside for unfinished items fits in the share, but for
-// an item that finds the node empty, and the Overdraft. The parts of begun items are first in line,
-// oldest item first. The rest are first come, first served.
+// an item that finds the node empty, the Overdraft, and reservations, which fit the whole limit.
+// The parts of begun items are first in line, oldest item first. The rest are first come, first
+// served.
 #pragma once
 
 #include <deque>
@@ -15,8 +16,8 @@ namespace leasehold::queue {
 
 class Quota {
  public:
-  Quota(const Backlog& backlog, const Assemblies& assemblies)
-      : backlog_(backlog), assemblies_(assemblies) {}
+  Quota(const Backlog& backlog, const Assemblies& assemblies, const Reservations& reservations)
+      : backlog_(backlog), assemblies_(assemblies), allowances_(assemblies, reservations) {}
   Quota(const Quota&) = delete;
   Quota& operator=(const Quota&) = delete;
 
@@ -70,7 +71,7 @@ class Quota {
 
   const Backlog& backlog_;
   const Assemblies& assemblies_;
-  Allowances allowances_{assemblies_};
+  Allowances allowances_;
   Overdraft overdraft_{assemblies_, allowances_};
   std::deque<Request> waiting_;  // By rank.
   std::vector<Admission> admitted_;

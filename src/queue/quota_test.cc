@@ -73,7 +73,8 @@ class PartsUnderALimit : public testing::Test {
 
   Backlog backlog_;
   Assemblies assemblies_;
-  Quota quota_{backlog_, assemblies_};
+  Reservations reservations_;
+  Quota quota_{backlog_, assemblies_, reservations_};
   wire::Share share_{kLimit, kLimit, kLimit};
   std::map<uint64_t, std::vector<std::tuple<std::string, Version, uint64_t>>> stored_;
   uint64_t admissions_ = 0;

@@ -8,6 +8,7 @@ namespace leasehold::queue {
 namespace {
 
 constexpr size_t kAssembliesInATick = 256;  // Of each queue.
+constexpr uint32_t kMostSteps = 65536;      // In the answer to an Inspect.
 // Two readings of the time may be so far apart, and an item no older than this is new.
 constexpr Duration kMoment = 250ms;
 
@@ -88,6 +89,7 @@ void Registry::add(const wire::ItemKey& key, ItemId id, store::Object object, Ti
   if (key.seal) {
     queue.assemblies.add_seal({id.partition, key.id}, head.self, id.version);
     queue.describe_seal({id.partition, key.id});
+    queue.spend({id.partition, key.id});
   }
   if (!loose_counts_) return;
   if (const std::optional<wire::Passed> count = loose_counts_->take(id)) {
@@ -125,10 +127,33 @@ void Registry::remove_part(const wire::PartKey& key, store::Object object) {
   queue.quota.serve(queue.used_at);
 }
 
+void Registry::note_reservation(const wire::ReservationKey& key, bool live, bool spent) {
+  const AssemblyId id = key.assembly();
+  const Lock lock(mutex_);
+  Queue& queue = *queues_.open(key.queue, true);
+  const Time now = queue.used_at = clock_.now();
+  live ? queue.reservations.add(key, heads_.of(id.partition).self ? now + lease_time_ : kNever,
+                                spent)
+       : queue.reservations.remove(key);
+  queue.quota.follow(id);
+  queue.quota.serve(now);
+}
+
+std::vector<std::pair<PartitionId, std::string>> Registry::take_ended_reservations() {
+  const Lock lock(mutex_);
+  std::vector<std::pair<PartitionId, std::string>> keys;
+  for (auto& [name, queue] : queues_) {
+    if (!queue.reservations.empty())
+      std::ranges::move(queue.reservations.take_ended(clock_.now()), std::back_inserter(keys));
+  }
+  return keys;
+}
+
 void Registry::note_receipt(const wire::ItemKey& seal, PartitionId partition, store::Object object,
                             bool live) {
   const Lock lock(mutex_);
   const AssemblyId id{partition, seal.id};
+  if (Queue* queue = queues_.find(seal.queue); queue != nullptr && live) queue->spend(id);
   if (is_removal_receipt(object)) {
     queues_.open(seal.queue, true)
         ->assemblies.note_removal_receipt(id, heads_.of(partition).self, live);
@@ -241,6 +266,9 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
   for (auto& [name, queue] : queues_) {
     queue.assemblies.set_led(heads_, now);
     queue.quota.adopt(heads_);
+    for (const AssemblyId id : queue.reservations.set_led(heads_, leases_end))
+      queue.quota.follow(id);
+    if (!queue.turns.idle() && lost[wire::partition_of_line(name)]) queue.turns.resign();
     for (const PartitionId partition : queue.backlog.partitions()) {
       const auto change =
           std::ranges::lower_bound(changes, partition, {}, &Heads::Change::partition);
@@ -580,6 +608,7 @@ void Registry::tick() {
     queue.backlog.expire(now);
     queue.matcher.tick(queue.supply(now), now);
     queue.quota.expire(now);
+    queue.turns.expire(now);
     collect_due(name, queue, now);
   }
   queues_.forget_unused(now);
@@ -604,11 +633,17 @@ wire::Inspection Registry::inspect(const wire::Inspect& request) {
     queue.quota.lend();
     queue.used_at = clock_.now();
   }
-  queue.assemblies.drop_unfinished(request.min_step);
-  return {
+  queue.drop_unfinished(request.min_step);
+  wire::Inspection seen{
       queue.stats(clock_.now()), heads_.headed_whole(),
       request.partitions.empty() ? queue.quota.used() : queue.backlog.bytes_in(request.partitions),
-      queue.quota.finished()};
+      queue.quota.finished(), queue.reservations.lowest_step()};
+  if (request.min_step > 0) seen.dropped_names.swap(queue.dropped);
+  if (request.ready_steps > 0) {
+    queue.backlog.admit_arrivals(clock_.now());
+    seen.ready_steps = queue.backlog.lowest_steps(std::min(request.ready_steps, kMostSteps));
+  }
+  return seen;
 }
 
 }  // namespace leasehold::queue

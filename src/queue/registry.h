@@ -37,6 +37,8 @@ class Registry {
   void remove(std::string_view name, ItemId id, bool ttl_ended);
   void add_part(const wire::PartKey& key, store::Object object);
   void remove_part(const wire::PartKey& key, store::Object object);
+  void note_reservation(const wire::ReservationKey& key, bool live, bool spent);
+  std::vector<std::pair<PartitionId, std::string>> take_ended_reservations();
   // Its ttl has ended, that long ago. Gives whether this node may yet have to leave the receipt.
   bool note_expired(const wire::PartKey& key, store::Object object, Duration overdue);
   void note_receipt(const wire::ItemKey& seal, PartitionId partition, store::Object object,

@@ -60,11 +60,27 @@ void Service::observe(store::Options& options) {
 
 void Service::observe_part(const store::Shard& shard, store::Object object, bool live) {
   const std::optional<wire::PartKey> key = part_in(shard, object);
-  if (!key) return;
+  if (!key) return observe_reservation(shard, object, live);
   if (live) return registry_.add_part(*key, object);
   if (const auto overdue = overdue_by(shard, object))
     registry_.note_expired(*key, object, *overdue);
   registry_.remove_part(*key, object);
+}
+
+void Service::observe_reservation(const store::Shard& shard, store::Object object, bool live) {
+  const std::optional<wire::ReservationKey> key = wire::ReservationKey::parse(object.key());
+  if (!key || shard.partition_of(hash_key(object.key())) != key->assembly().partition) return;
+  const std::string seal = wire::seal_key(key->queue, key->assembly());
+  registry_.note_reservation(*key, live, live && shard.readable(shard.find(Key(seal))));
+}
+
+void Service::remove_ended_reservations(Context& context) {
+  for (const auto& [partition, key] : registry_.take_ended_reservations()) {
+    const Locked at = engine_->replica.lock(context, partition);
+    if (at.partition.ready && at.role().is_head() && at.pending_for(Key(key)) == nullptr)
+      submit(at, own_request(at, key), {}, {});
+  }
+  context.guard.unlock();
 }
 
 // Until its item has a receipt, an expired part is all that would tell a new process of the name.
@@ -115,6 +131,7 @@ void Service::tick(Context& context) {
   send_briefings();
   follow_up(context);
   assembler().tick(context);
+  remove_ended_reservations(context);
   standbys_.tick(*engine_, context, clock_.now());
   receipts_.tick(*engine_, context);
 }
@@ -251,7 +268,9 @@ bool Service::serve(Context& context, const wire::Frame& frame, wire::Role role,
          (type == wire::Confirm::kType && handle<wire::Confirm>(context, frame, waiter)) ||
          (type == wire::Hold::kType && handle<wire::Hold>(context, frame, waiter)) ||
          (type == wire::Admit::kType && handle<wire::Admit>(context, frame, waiter)) ||
-         (type == wire::Inspect::kType && handle<wire::Inspect>(context, frame, waiter));
+         (type == wire::Inspect::kType && handle<wire::Inspect>(context, frame, waiter)) ||
+         (type == wire::KeepPlaces::kType && handle<wire::KeepPlaces>(context, frame, waiter)) ||
+         (type == wire::Turn::kType && handle<wire::Turn>(context, frame, waiter));
 }
 
 template <typename Request>
@@ -286,7 +305,8 @@ void Service::on(Context& context, const wire::Take& request, Waiter& waiter) {
   bool parked = false;
   const bool known = with_queue(request.queue, waiter, [&](Queue& queue, Time now) {
     if (queue.matcher.abandoned(request.claim)) return;
-    queue.assemblies.drop_unfinished(request.min_step);
+    queue.drop_unfinished(request.min_step);
+    if (request.min_step > 0) delivery.dropped_names.swap(queue.dropped);
     // A take that does not wait must find a put that has returned, and may overtake its
     // confirmation.
     if (request.wait <= 0s && request.via != wire::Take::Via::kLead)
@@ -301,9 +321,9 @@ void Service::on(Context& context, const wire::Take& request, Waiter& waiter) {
     // better to ask all the nodes than to wait for the first.
     delivery.again = plan.cold && queue.backlog.ready() > 0;
     const bool sweeps = delivery.again || (plan.cold && request.waited == 0s && request.count > 1);
-    delivery.again |= plan.outdated;
+    delivery.again |= plan.outdated || !delivery.dropped_names.empty();
     parked = request.wait > 0s && plan.here == 0 && delivery.leads.empty() && !sweeps &&
-             request.least_age <= 0s;
+             request.least_age <= 0s && delivery.dropped_names.empty();
     if (parked) queue.matcher.park(request, waiter, now);
     if (request.via == wire::Take::Via::kLead)
       queue.matcher.advertise_to(request.home, plan.here == 0, queue.supply(now), now);
@@ -324,6 +344,25 @@ store::Object Service::servable(const Locked& at, const Backlog::Picked& picked)
                       !at.shard.snapshots().hold(at.id, object.key(), at.shard.now()) &&
                       engine_->reads.contains(at.context, {object.key()}).status == Status::kOk;
   return served ? object : store::Object{};
+}
+
+void Service::drop(Context& context, std::string_view queue, const Backlog::Picked& stale,
+                   wire::Delivery& delivery) {
+  const Locked at = engine_->replica.lock(context, stale.id.partition);
+  const store::Object object = servable(at, stale);
+  if (!object) return;
+  const std::string key(object.key());
+  std::string name = key;
+  if (const wire::ItemKey parsed = *wire::ItemKey::parse(key); parsed.seal) {
+    registry_.with(queue, [&](Queue& its, Time /*now*/) {
+      if (const Assembly* assembly = its.assemblies.find({at.id, parsed.id}))
+        name = assembly->name();
+    });
+  }
+  remove(context, own_request(at, key), Item::Fate::kDropped, {});
+  // One that could not be removed yet is met again.
+  const Locked after = engine_->replica.lock(context, stale.id.partition);
+  if (!servable(after, stale)) delivery.dropped_names.push_back(std::move(name));
 }
 
 void Service::deliver(Context& context, const wire::Take& request, const Backlog::Picks& picks,
@@ -348,13 +387,7 @@ void Service::deliver(Context& context, const wire::Take& request, const Backlog
     cluster::describe_for_reader(at.shard, object, item.grant);
     item.parts = std::move(parts);
   }
-  for (const Backlog::Picked& stale : picks.stale) {
-    const Locked at = engine_->replica.lock(context, stale.id.partition);
-    const store::Object object = servable(at, stale);
-    if (!object) continue;
-    const std::string key(object.key());
-    remove(context, own_request(at, key), Item::Fate::kDropped, {});
-  }
+  for (const Backlog::Picked& stale : picks.stale) drop(context, request.queue, stale, delivery);
   context.guard.unlock();
   delivery.again |= !withheld.empty() || !picks.stale.empty();
   if (picks.taken.empty()) return;
@@ -518,13 +551,45 @@ void Service::on(Context& /*context*/, const wire::Inspect& request, Waiter& wai
   waiter.reply_to<wire::Inspect>(registry_.inspect(request));
 }
 
+void Service::on(Context& context, const wire::KeepPlaces& request, Waiter& waiter) {
+  const auto is_in_range = [](const auto& each) { return each.item.partition < kPartitions; };
+  if (!wire::check_queue_name(request.queue).ok() || request.items.size() > wire::kMaxTake ||
+      !std::ranges::all_of(request.items, is_in_range))
+    return waiter.reply(Status::kInvalid, 0, "a field of the reservation is out of range");
+  wire::Places places{engine_->replica.store().options().timing.ttl};
+  for (const wire::KeepPlaces::Reservation& each : request.items) {
+    const Locked at = engine_->replica.lock(context, each.item.partition);
+    wire::ItemPlace& place = places.items.emplace_back();
+    const bool known = with_queue(request.queue, waiter, [&](Queue& queue, Time now) {
+      place = queue.place_of(each.item, each.id);
+      place.renewed = queue.reservations.renew(each.item, each.id, now + lease_time());
+    });
+    if (!known) return;
+    place.finished |= assembler().has_ended(context, request.queue, each.item);
+    place.known = at.partition.ready && at.role().is_head() && !at.role().incomplete();
+  }
+  if (!engine_->replica.serving()) return waiter.reply(Status::kBusy, 0, kLapsed);
+  waiter.reply_to<wire::KeepPlaces>(places);
+}
+
+void Service::on(Context& context, const wire::Turn& request, Waiter& waiter) {
+  if (request.kind > wire::Turn::Kind::kEnd)
+    return waiter.reply(Status::kInvalid, 0, "a field of the turn is out of range");
+  const Locked at = engine_->replica.lock(context, wire::partition_of_line(request.queue));
+  if (!at.partition.ready || !at.role().is_head() || at.role().handing_over())
+    return waiter.reply(Status::kWrongNode);
+  if (!engine_->replica.serving()) return waiter.reply(Status::kBusy, 0, kLapsed);
+  with_queue(request.queue, waiter,
+             [&](Queue& queue, Time now) { queue.turns.ask(request, waiter, now); });
+}
+
 void Service::on(Context& context, const wire::Decided& /*request*/, Waiter& waiter) {
   waiter.reply_to<wire::Decided>(standbys_.census(engine_->replica, context));
 }
 
 void Service::on(Context& /*context*/, const wire::QueueNotice& notice, Waiter& waiter) {
   with_queue(notice.queue, waiter, [&](Queue& queue, Time now) {
-    queue.assemblies.drop_unfinished(notice.min_step);
+    queue.drop_unfinished(notice.min_step);
     queue.matcher.hear(notice, now);
     queue.matcher.dispatch(queue.supply(now), now);
   });

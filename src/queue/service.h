@@ -61,18 +61,24 @@ class Service final : public cluster::QueueService {
   void on(Context& context, const wire::Confirm& request, Waiter& waiter);
   void on(Context& context, const wire::Admit& request, Waiter& waiter);
   void on(Context& context, const wire::Inspect& request, Waiter& waiter);
+  void on(Context& context, const wire::KeepPlaces& request, Waiter& waiter);
+  void on(Context& context, const wire::Turn& request, Waiter& waiter);
   void on(Context& context, const wire::Supersede& request, Waiter& waiter);
   void on(Context& context, const wire::Decided& request, Waiter& waiter);
   void on(Context& context, const wire::QueueNotice& notice, Waiter& waiter);
 
   void deliver(Context& context, const wire::Take& request, const Backlog::Picks& picks,
                wire::Delivery& delivery);
+  void drop(Context& context, std::string_view queue, const Backlog::Picked& stale,
+            wire::Delivery& delivery);
   store::Object servable(const cluster::Locked& at, const Backlog::Picked& picked);
   void remove(Context& context, const wire::Finish& request, Item::Fate fate, Waiter waiter);
   enum class Leave : uint8_t { kNothing, kReceipt, kWhatIsThere, kTheItem };
   std::optional<Leave> what_to_leave(const cluster::Locked& at, const Key& key, uint64_t claim,
                                      Item::Fate fate);
   void observe_part(const store::Shard& shard, store::Object object, bool live);
+  void observe_reservation(const store::Shard& shard, store::Object object, bool live);
+  void remove_ended_reservations(Context& context);
   bool needs_expired(const store::Shard& shard, store::Object object);
   void merge_count(const cluster::Locked& at, const cluster::Operation& restored);
   void follow_remove(const cluster::Locked& at, const cluster::Operation& remove);

@@ -13,6 +13,7 @@ namespace {
 static_assert(kItemTagSize == kPartitionTagSize);
 constexpr size_t kItemTail = kItemTagSize + kItemDigits;
 constexpr size_t kPartDigits = 16 + 4 + 2 + 2;
+constexpr size_t kReservationDigits = 16 + 16 + 16;
 constexpr std::string_view kSealFormat = "FF";
 constexpr uint32_t kStrongHashFlag = 0x8000;
 
@@ -120,6 +121,29 @@ AssemblyId PartKey::assembly() const {
   return weak_hash ? AssemblyId{partition_of_item(queue, item), hash_bytes(item)}
                    : AssemblyId::of(queue, item);
 }
+
+std::optional<ReservationKey> ReservationKey::parse(std::string_view key) {
+  if (!key.ends_with('^')) return std::nullopt;
+  const std::string_view queue = key.substr(0, key.find(kItemInfix));
+  const size_t name_at = queue.size() + kItemInfix.size() + kItemTagSize + kReservationDigits;
+  if (key.size() <= name_at + 1 || !check_queue_name(queue).ok()) return std::nullopt;
+  const std::string_view fields = key.substr(name_at - kReservationDigits, kReservationDigits);
+  const ReservationKey parsed{queue, key.substr(name_at, key.size() - name_at - 1),
+                              read_hex(fields.substr(0, 16)), read_hex(fields.substr(16, 16)),
+                              read_hex(fields.substr(32))};
+  if (parsed.id == 0 || parsed.size > kMaxReservedSize || parsed.text() != key) return std::nullopt;
+  return parsed;
+}
+
+std::string ReservationKey::text() const {
+  const PartitionTag& tag = group_tag_of(partition_of_item(queue, item));
+  std::string key = queue_prefix(queue).append(tag.begin(), tag.end());
+  for (const uint64_t number : {step, size, id}) append_hex(key, number, 16);
+  key.append(item).push_back('^');
+  return key;
+}
+
+PartitionId partition_of_line(std::string_view queue) { return partition_of_item(queue, ""); }
 
 std::string seal_key(std::string_view queue, AssemblyId id) {
   std::string key = ItemKey{.queue = queue, .id = id.hash}.in(id.partition, Hashing::kByGroup);

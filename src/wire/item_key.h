@@ -11,6 +11,10 @@
 // highest bit of PARTS says that the seal's ID is a strong hash of ITEM.
 //
 //   NAME/~queue/TAG STEP PARTS FORMAT SIZE ITEM PART ~
+//
+// A reservation is an empty kept object in its item's partition too. Its numbers have 16 digits.
+//
+//   NAME/~queue/TAG STEP SIZE ID ITEM ^
 #pragma once
 
 #include <optional>
@@ -25,6 +29,7 @@ inline constexpr size_t kMaxQueueName = 256;
 inline constexpr uint64_t kNoStep = UINT64_MAX;  // Never below a taker's `min_step`.
 inline constexpr uint32_t kMaxParts = 1024;
 inline constexpr size_t kMaxPartName = 255;  // And that of its item.
+inline constexpr uint64_t kMaxReservedSize = uint64_t{1} << 40;
 
 Result<> check_queue_name(std::string_view name);
 
@@ -68,6 +73,21 @@ struct PartKey {
   std::string text() const;
   AssemblyId assembly() const;
 };
+
+struct ReservationKey {
+  std::string_view queue;
+  std::string_view item;
+  uint64_t step = kNoStep;
+  uint64_t size = 0;
+  uint64_t id = 0;  // Each writer's is its own. It is never 0.
+
+  static std::optional<ReservationKey> parse(std::string_view key);
+  std::string text() const;
+  AssemblyId assembly() const { return AssemblyId::of(queue, item); }
+};
+
+// Its head keeps the line of the writers that want a place in the queue.
+PartitionId partition_of_line(std::string_view queue);
 
 std::string seal_key(std::string_view queue, AssemblyId id);
 bool is_seal(std::string_view key);

@@ -9,6 +9,7 @@ namespace leasehold::wire {
 
 inline constexpr uint32_t kMaxTake = 1024;  // Items in one request of any kind.
 inline constexpr Duration kLongestPark = std::chrono::seconds(10);
+inline constexpr Duration kLongestWaitForATurn = std::chrono::seconds(2);  // In one request.
 // A writer makes no attempt at an item this long after one that may have landed.
 inline constexpr Duration kLongestDoubt = std::chrono::minutes(5);
 // A receipt stays so long. The second half is for attempts that are on their way.
@@ -52,8 +53,11 @@ struct Take {
   Duration least_age{0};      // As its Lead says.
   bool keeps_limits = false;  // Its `max_deliveries` is only for items that have had none.
   bool has_swept = false;     // This call has asked every node what it has.
+  bool by_step = false;       // It wants the lowest steps first, and none above `max_step`.
+  uint64_t max_step = kNoStep;
   LH_FIELDS(m.queue, m.via, m.home, m.taker, m.claim, m.count, m.min_step, m.max_deliveries,
-            m.set_aside, m.wait, m.waited, m.least_age, m.keeps_limits, m.has_swept)
+            m.set_aside, m.wait, m.waited, m.least_age, m.keeps_limits, m.has_swept, m.by_step,
+            m.max_step)
 };
 
 struct DeliveredPart {
@@ -92,8 +96,9 @@ struct Delivery {
   // taker abandons its claim there.
   std::vector<NodeId> misinformed;
   bool held_elsewhere = false;  // The wait has ended, and some node has yet to offer what it has.
+  std::vector<std::string> dropped_names;  // See Batch::dropped().
   LH_FIELDS(m.ttl, m.items, m.leads, m.again, m.cold, m.offered, m.dropped, m.misinformed,
-            m.held_elsewhere)
+            m.held_elsewhere, m.dropped_names)
 };
 
 // Why an item is handed back. Only a failure counts towards `max_deliveries`.
@@ -311,8 +316,12 @@ struct Inspection {
   QueueStats stats;     // Of the partitions that the node heads.
   uint64_t headed = 0;  // The sum of their marks.
   uint64_t bytes_for_limit = 0;
-  uint64_t finished_bytes = 0;  // Of those, the items that lack no part.
-  LH_FIELDS(m.stats, m.headed, m.bytes_for_limit, m.finished_bytes)
+  uint64_t finished_bytes = 0;         // Of those, the items that lack no part.
+  uint64_t lowest_reserved = kNoStep;  // The step.
+  std::vector<uint64_t> ready_steps;   // The lowest, in order.
+  std::vector<std::string> dropped_names;
+  LH_FIELDS(m.stats, m.headed, m.bytes_for_limit, m.finished_bytes, m.lowest_reserved,
+            m.ready_steps, m.dropped_names)
 };
 
 struct Inspect {
@@ -323,7 +332,60 @@ struct Inspect {
   bool borrows = false;   // It asks so that another node may use what this one leaves of a limit.
   // With any, `bytes_for_limit` is that of the whole items in these, whichever node heads them.
   std::vector<PartitionId> partitions;
-  LH_FIELDS(m.queue, m.min_step, m.borrows, m.partitions)
+  uint32_t ready_steps = 0;  // How many of those it wants.
+  LH_FIELDS(m.queue, m.min_step, m.borrows, m.partitions, m.ready_steps)
+};
+
+// What a head knows of one item's place in its queue.
+struct ItemPlace {
+  bool known = false;     // The node heads its partition, and has all of that.
+  bool finished = false;  // It has all its parts, or has ended, so a put would do nothing.
+  bool renewed = false;   // The reservation that was named is live.
+  bool shared = false;    // Some other is.
+  uint64_t room = 0;      // That it has under the limit, reserved or stored.
+  LH_FIELDS(m.known, m.finished, m.renewed, m.shared, m.room)
+};
+
+struct Places {
+  Duration ttl{0};
+  std::vector<ItemPlace> items;
+  LH_FIELDS(m.ttl, m.items)
+};
+
+// Renews reservations, and asks after their items.
+struct KeepPlaces {
+  static constexpr Type kType{74};
+  using Reply = Places;
+  struct Reservation {
+    AssemblyId item;
+    uint64_t id = 0;  // 0 renews all of the item's.
+    LH_FIELDS(m.item, m.id)
+  };
+
+  std::string_view queue;
+  std::vector<Reservation> items;
+  LH_FIELDS(m.queue, m.items)
+};
+
+struct TurnState {
+  bool has_turn = false;  // It has had it from when it was given until now.
+  bool is_full = false;   // Its wait has ended, and a writer before it finds no room.
+  LH_FIELDS(m.has_turn, m.is_full)
+};
+
+// To the head of partition_of_line(). See queue/turns.h.
+struct Turn {
+  static constexpr Type kType{75};
+  using Reply = TurnState;
+  enum class Kind : uint8_t { kAsk, kFoundNoRoom, kEnd };
+
+  std::string_view queue;
+  uint64_t id = 0;  // New for each kAsk.
+  Kind kind = Kind::kAsk;
+  Duration waited{0};
+  Duration wait{0};   // What is left of the writer's.
+  Duration lasts{0};  // The turn, from this answer on.
+  LH_FIELDS(m.queue, m.id, m.kind, m.waited, m.wait, m.lasts)
 };
 
 // Between nodes, to the head of an item's key: whether that standby counts as the item. kOk says

@@ -52,3 +52,11 @@ def test_an_item_of_parts_comes_out_behind_its_index(node):
 def test_the_put_of_a_part_says_whether_it_was_a_repeat(node):
     put = "put", "--value", "x", "--item", "p", "--part", "a", "--parts", "2"
     assert [queue(node, *put) for _ in range(2)] == [b"stored\n", b"repeated\n"]
+
+
+def test_named_items_under_max_items_come_lowest_step_first(node):
+    for name, step in (("late", "5"), ("early", "1")):
+        put = "put", "--value", name, "--item", name, "--step", step, "--max-items", "2"
+        assert queue(node, *put) == b"stored\n"
+    queue(node, "put", "--value", "x", "--max-items", "2", code=FULL)
+    assert queue(node, "take", "--min-step", "3", "--stale", "wait") == b"early"

@@ -55,7 +55,8 @@ void fuzz(std::string_view input) {
                  FillMirror, AskFeeder, EndFeed, Gather, Gathered, Take, Delivery, Hold, Handover,
                  Finish, Confirm, Admit, Inspection, QueueNotice, Snapshot, Cut, SnapshotPage,
                  LockPrefix, Footprint, PromiseRoom, EvictCopies, JobReport, Pong, Json, Feeder,
-                 Heard, Admitted, StandbyCensus, Matches, Chunk>(choice, input);
+                 Heard, Admitted, StandbyCensus, Matches, Chunk, Standings, KeepPlaces, Places,
+                 Turn>(choice, input);
   LH_CHECK(frames_of(as_bytes(input), 1 + choice) == frames_of(as_bytes(input), input.size()));
 }
 

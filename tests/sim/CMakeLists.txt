@@ -46,6 +46,8 @@ if(NOT LEASEHOLD_SANITIZE)
   add_test(NAME simulation_of_moving_queues
            COMMAND simulate --seeds 500 --queues --moves --require-probes)
   add_test(NAME simulation_of_parts COMMAND simulate --seeds 500 --parts --require-probes)
+  add_test(NAME simulation_of_reservations
+           COMMAND simulate --seeds 500 --reserving --require-probes)
   add_test(NAME simulation_of_placed_puts COMMAND simulate --seeds 500 --placed --require-probes)
   add_test(NAME simulation_of_saves COMMAND simulate --seeds 300 --saves --require-probes)
   add_test(NAME simulation_of_time_limits COMMAND simulate --seeds 800 --time-limits)

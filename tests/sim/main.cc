@@ -105,6 +105,9 @@ constexpr std::array kPlacedProbes{
     "placed.compared",  "placed.only_loaded",      "sim.put_went_round"};
 constexpr std::array kPartsProbes{"queue.item_withheld", "queue.part_repeated", "queue.overdraft",
                                   "queue.overdraft_of_a_quiet_item", "queue.share_outdated"};
+constexpr std::array kReservingProbes{"queue.reservation_lapsed", "queue.reservation_withdrawn",
+                                      "queue.turn_lapsed", "sim.no_place",
+                                      "sim.reservation_dropped"};
 constexpr std::array kSavesProbes{"sim.fragment_refused", "sim.prefix_saved_whole"};
 
 thread_local uint64_t running_seed = 0;
@@ -132,6 +135,7 @@ struct Options {
   bool readers = false;
   bool queues = false;
   bool parts = false;
+  bool reserving = false;
   bool placed = false;
   bool saves = false;
   bool time_limits = false;
@@ -143,6 +147,7 @@ Verdict run(const Options& options, uint64_t seed) {
   if (options.queues && options.time_limits) return run_timed_queue_seed(seed, options.trace);
   if (options.queues) return run_queue_seed(seed, options.moves, options.trace);
   if (options.parts) return run_parts_seed(seed, options.trace);
+  if (options.reserving) return run_reserving_seed(seed, options.moves, options.trace);
   if (options.placed) return run_placed_seed(seed, options.trace);
   if (options.saves) return run_saves_seed(seed, options.trace);
   if (options.time_limits) return run_timed_seed(seed, options.trace);
@@ -189,6 +194,7 @@ int simulate(const Options& options) {
   using Names = std::span<const char* const>;
   for (const char* name : options.queues        ? Names(kQueueProbes)
                           : options.parts       ? Names(kPartsProbes)
+                          : options.reserving   ? Names(kReservingProbes)
                           : options.placed      ? Names(kPlacedProbes)
                           : options.saves       ? Names(kSavesProbes)
                           : options.merges      ? Names(kMergeProbes)
@@ -231,6 +237,7 @@ int main(int argc, char** argv) {
   app.add_flag("--queues", options.queues, "Run a work queue, in place of calls on keys");
   app.add_flag("--saves", options.saves, "Load, remove and save one prefix");
   app.add_flag("--parts", options.parts, "Run a work queue whose items are made of parts");
+  app.add_flag("--reserving", options.reserving, "Run a work queue whose samplers reserve places");
   app.add_flag("--placed", options.placed, "Run puts whose keys the system names");
   app.add_flag("--time-limits", options.time_limits,
                "Time the calls through one fault or, with --queues, the deliveries");

@@ -8,6 +8,8 @@
 #include "client/queue/queue_parts.h"
 #include "client/queue/queue_put.h"
 #include "client/queue/queue_renewer.h"
+#include "client/queue/queue_reserve.h"
+#include "client/queue/queue_reserver.h"
 #include "client/queue/queue_take.h"
 #include "client/reads/lookup.h"
 
@@ -23,7 +25,7 @@ Result<> check_take(size_t count, const TakeOptions& options) {
   if (count == 0) return Error{Errc::kInvalidArgument, "the count must be at least 1"};
   if (options.at_least == 0 || options.at_least > count)
     return fail(Errc::kInvalidArgument, "at_least must be from 1 to the count, which is {}", count);
-  if (options.set_aside && options.wait > 0s)
+  if (options.set_aside && (options.wait > 0s || options.stale == Stale::kWait))
     return Error{Errc::kInvalidArgument, "items that are set aside cannot be waited for"};
   return {};
 }
@@ -39,16 +41,29 @@ Result<Queue> Client::queue(std::string_view name, const QueueOptions& options) 
 
 std::vector<Result<>> Queue::put_many(std::span<const QueueItem> items,
                                       const QueuePutOptions& options) const {
-  return client::put_items(*cores_->core(), name_, options_.limit, items, options);
+  return client::put_items(*cores_->core(), name_, options_, items, options);
 }
 
 std::vector<Result<bool>> Queue::put_parts(const QueueParts& parts,
                                            const QueuePutOptions& options) const {
-  return client::put_parts(*cores_->core(), name_, options_.limit, parts, options);
+  return client::put_parts(*cores_->core(), name_, options_, parts, options);
 }
 
 Result<> Queue::put(const QueueItem& item, const QueuePutOptions& options) const {
   return std::move(put_many({&item, 1}, options)[0]);
+}
+
+Result<bool> Queue::put_named(std::string_view name, const QueueItem& item,
+                              const QueuePutOptions& options) const {
+  return std::move(put_parts({name, 1, {&kOnlyPart, 1}, {&item, 1}}, options)[0]);
+}
+
+Result<bool> Queue::reserve(std::string_view item, const ReserveOptions& options) const {
+  return client::reserve(*cores_->core(), {name_, options_, item, options});
+}
+
+Result<> Queue::unreserve(std::string_view item) const {
+  return client::unreserve(*cores_->core(), name_, item);
 }
 
 Result<Batch> Queue::take(size_t count, const TakeOptions& options) const {
@@ -67,6 +82,7 @@ Client Queue::client() const { return Client(cores_); }
 Result<QueueStats> Queue::stats() const { return client::whole_census(*cores_->core(), {name_}); }
 
 Result<> Queue::clear() const {
+  cores_->core()->part<client::Reserver>().forget_all(name_);
   LH_TRY(client().remove_prefix(wire::queue_prefix(name_)));
   return {};
 }
@@ -78,6 +94,7 @@ Batch& Batch::operator=(Batch&& other) noexcept {
   claims_ = std::move(other.claims_);
   items_ = std::move(other.items_);
   memory_ = std::move(other.memory_);
+  dropped_ = std::move(other.dropped_);
   return *this;
 }
 

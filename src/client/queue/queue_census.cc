@@ -16,7 +16,7 @@ Census take_census(Call& call, const Routes& routes, const wire::Inspect& questi
     census.nodes.push_back({member});
     questions.add(*routes.endpoints[member], question, silence_timeout);
   }
-  const auto answers = questions.ask();
+  auto answers = questions.ask();
   uint64_t headed = 0;
   for (size_t i = 0; i < answers.size(); ++i) {
     Result<QueueStats>& stats = census.nodes[i].stats;
@@ -26,12 +26,27 @@ Census take_census(Call& call, const Routes& routes, const wire::Inspect& questi
       stats = answers[i]->stats;
       census.nodes[i].bytes_for_limit = answers[i]->bytes_for_limit;
       census.nodes[i].finished_bytes = answers[i]->finished_bytes;
+      census.nodes[i].lowest_reserved = answers[i]->lowest_reserved;
+      census.nodes[i].ready_steps = std::move(answers[i]->ready_steps);
+      std::ranges::move(answers[i]->dropped_names, std::back_inserter(census.dropped_names));
       headed += answers[i]->headed;
     }
   }
   static const uint64_t all = wire::mark_of_all_partitions();
   census.whole = headed == all;
   return census;
+}
+
+Result<> Census::check_whole() const {
+  if (whole) return {};
+  for (const Node& node : nodes) LH_TRY(node.stats);
+  return Error{Errc::kUnavailable,
+               "some partitions have no complete copy up, or are changing heads"};
+}
+
+Duration time_between_censuses(const Routes& routes, int taken) {
+  const Duration longest = std::max<Duration>(8ms, 250us * std::ssize(routes.map.members));
+  return std::min<Duration>(500us * (1 << std::min(taken, 16)), longest);
 }
 
 uint64_t bytes_headed_by(Call& call, const Routes& routes, std::string_view queue,
@@ -76,9 +91,7 @@ Result<QueueStats> whole_census(Core& core, const wire::Inspect& question) {
       if (!node.stats.ok()) total = node.stats;
       if (total.ok()) *total += *node.stats;
     }
-    if (total.ok() && !census.whole)
-      total = Error{Errc::kUnavailable,
-                    "some partitions have no complete copy up, or are changing heads"};
+    if (total.ok() && !census.whole) total = census.check_whole().error();
     if (total.ok() || total.error().code != Errc::kUnavailable) return total;
     call.note(total.error());
     LH_TRY(call.pause());

@@ -12,14 +12,21 @@ struct Census {
     Result<QueueStats> stats;
     uint64_t bytes_for_limit = 0;
     uint64_t finished_bytes = 0;
+    uint64_t lowest_reserved = wire::kNoStep;
+    std::vector<uint64_t> ready_steps;
   };
+
+  Result<> check_whole() const;
 
   std::vector<Node> nodes;
   bool whole = false;  // Each partition was counted by one of them, and by only one.
+  std::vector<std::string> dropped_names;
 };
 
 Census take_census(Call& call, const Routes& routes, const wire::Inspect& question,
                    Duration silence_timeout);
+// For one who waits for a change, and has taken that many so far.
+Duration time_between_censuses(const Routes& routes, int taken);
 // Asks until a census is whole, and gives its sum.
 Result<QueueStats> whole_census(Core& core, const wire::Inspect& question);
 

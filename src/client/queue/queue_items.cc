@@ -8,6 +8,11 @@
 
 namespace leasehold {
 
+const TakenItem* TakenItem::whole() const {
+  if (parts.empty()) return this;
+  return parts.size() == 1 && parts[0].name == kOnlyPart ? parts.data() : nullptr;
+}
+
 uint64_t TakenItem::whole_size() const {
   uint64_t total = size;
   for (const TakenItem& part : parts) total += part.size;

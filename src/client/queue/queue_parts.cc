@@ -8,6 +8,8 @@
 #include "client/core/stopwatch.h"
 #include "client/placement/placement.h"
 #include "client/queue/queue_census.h"
+#include "client/queue/queue_reserve.h"
+#include "client/queue/queue_reserver.h"
 #include "client/queue/queue_writes.h"
 #include "client/reads/lookup.h"
 #include "client/writes/write.h"
@@ -33,12 +35,8 @@ Result<> check_parts(const QueueParts& parts) {
                 "{} names were given for {} values, of an item with {} parts", parts.names.size(),
                 parts.values.size(), parts.parts);
   }
-  const auto is_name = [](std::string_view name) {
-    return !name.empty() && name.size() <= wire::kMaxPartName;
-  };
-  if (!is_name(parts.item) || !std::ranges::all_of(parts.names, is_name))
-    return fail(Errc::kInvalidArgument, "the name of an item or a part has 1 to {} bytes",
-                wire::kMaxPartName);
+  LH_TRY(check_part_name(parts.item));
+  for (const std::string_view name : parts.names) LH_TRY(check_part_name(name));
   if (std::set(parts.names.begin(), parts.names.end()).size() < parts.names.size())
     return Error{Errc::kInvalidArgument, "a part's name was given twice"};
   for (const QueueItem& value : parts.values) LH_TRY(check_item(value, 0));
@@ -54,10 +52,12 @@ class PartsPut {
         parts_(parts),
         id_(wire::AssemblyId::of(task.queue, parts.item)),
         results_(parts.values.size()) {
+    const auto own = call_.core().part<Reserver>().find(task.queue, parts.item);
     for (size_t i = 0; i < parts.values.size(); ++i) {
       const QueueItem& value = parts.values[i];
       keys_.push_back(wire::PartKey{task.queue, parts.item, parts.names[i], parts.parts,
-                                    value.step.value_or(wire::kNoStep), value.format}
+                                    value.step.value_or(own ? own->step : wire::kNoStep),
+                                    value.format}
                           .text());
       left_.push_back({i});
     }
@@ -82,9 +82,7 @@ class PartsPut {
   };
 
   Result<> step(const Routes& routes) {
-    if (routes.map.hashing != Hashing::kByGroup)
-      return Error{Errc::kInvalidArgument,
-                   "items of parts need a cluster that has groups of keys turned on"};
+    LH_TRY(check_has_groups(routes));
     Endpoint* head = routes.head_of(id_.partition);
     wire::Confirm confirm{task_.queue};
     const Result<bool> admitted =
@@ -218,15 +216,23 @@ class PartsPut {
 
 }  // namespace
 
-std::vector<Result<bool>> put_parts(Core& core, std::string_view queue, uint64_t limit,
+std::vector<Result<bool>> put_parts(Core& core, std::string_view queue, const QueueOptions& bounds,
                                     const QueueParts& parts, const QueuePutOptions& options) {
   for (const Result<>& valid : {check_wait(options.wait), check_parts(parts)}) {
     if (!valid.ok()) return std::vector<Result<bool>>(parts.values.size(), valid.error());
   }
   Call call(core, options.wait);
   Stopwatch watch(call, "queue put", queue, parts.values.size());
-  const PartsTask task{call, queue, limit, options};
-  return PartsPut(task, parts).run();
+  if (bounds.max_items != 0 && !parts.values.empty()) {
+    const Reserving place{queue, bounds, parts.item, {parts.values[0].step, 0, options.wait}};
+    if (const Result<bool> placed = reserve_unless_placed(call, place); !placed.ok())
+      return std::vector<Result<bool>>(parts.values.size(), placed.error());
+  }
+  const PartsTask task{call, queue, bounds.limit, options};
+  std::vector<Result<bool>> stored = PartsPut(task, parts).run();
+  if (stored.size() == parts.parts && std::ranges::all_of(stored, &Result<bool>::ok))
+    core.part<Reserver>().forget(queue, parts.item);
+  return stored;
 }
 
 }  // namespace leasehold::client

@@ -6,7 +6,7 @@
 
 namespace leasehold::client {
 
-std::vector<Result<bool>> put_parts(Core& core, std::string_view queue, uint64_t limit,
+std::vector<Result<bool>> put_parts(Core& core, std::string_view queue, const QueueOptions& bounds,
                                     const QueueParts& parts, const QueuePutOptions& options);
 
 }  // namespace leasehold::client

@@ -9,6 +9,7 @@
 #include "client/placement/placement.h"
 #include "client/queue/queue_census.h"
 #include "client/queue/queue_limit.h"
+#include "client/queue/queue_turn.h"
 #include "client/queue/queue_writes.h"
 #include "client/reads/lookup.h"
 #include "client/writes/lookout.h"
@@ -334,22 +335,44 @@ class Run {
   std::set<NodeId> suspects_;
 };
 
+// Gives how many of the items the next run may have.
+Result<uint64_t> await_places(Turn& turn, const QueueOptions& bounds,
+                              std::span<const QueueItem> items, uint64_t longest_run) {
+  if (bounds.max_items == 0) return wire::kMaxTake;
+  const uint64_t first = size_of(items[0]);
+  const Result<uint64_t> places = turn.await(
+      {1, bounds.limit == 0 ? 0 : first, items.size() == 1 ? first : std::max(first, longest_run)});
+  LH_TRY(places);
+  return std::min<uint64_t>(*places, wire::kMaxTake);
+}
+
 }  // namespace
 
 // Once a run has failed, the rest would only wait as long again, and fail too.
-std::vector<Result<>> put_items(Core& core, std::string_view queue, uint64_t limit,
+std::vector<Result<>> put_items(Core& core, std::string_view queue, const QueueOptions& bounds,
                                 std::span<const QueueItem> items, const QueuePutOptions& options) {
   Result<> going = check_wait(options.wait);
   Call call(core, going.ok() ? options.wait : 0s);
   Stopwatch watch(call, "queue put", queue, items.size());
+  const uint64_t limit = bounds.limit;
   const Run::Task task{call, queue, limit, options};
   const uint64_t longest = limit == 0 ? kLongestRun : std::min(limit, kLeastShare) / kRunsInAShare;
   std::vector<Result<>> results(items.size());
   size_t next = 0;
   while (next < items.size() && going.ok()) {
+    if (results[next] = check_item(items[next], limit); !results[next].ok()) {
+      ++next;
+      continue;
+    }
+    Turn turn(call, queue, bounds, options.wait);
+    const Result<uint64_t> places = await_places(turn, bounds, items.subspan(next), longest);
+    if (!places.ok()) {
+      going = places.error();
+      break;
+    }
     Run run(task);
     uint64_t bytes = 0;
-    for (size_t count = 0; next < items.size() && count < wire::kMaxTake; ++next) {
+    for (size_t count = 0; next < items.size() && count < *places; ++next) {
       results[next] = check_item(items[next], limit);
       if (!results[next].ok()) continue;
       bytes += size_of(items[next]);

@@ -8,7 +8,7 @@
 
 namespace leasehold::client {
 
-std::vector<Result<>> put_items(Core& core, std::string_view queue, uint64_t limit,
+std::vector<Result<>> put_items(Core& core, std::string_view queue, const QueueOptions& bounds,
                                 std::span<const QueueItem> items, const QueuePutOptions& options);
 
 }  // namespace leasehold::client

@@ -4,9 +4,9 @@
 #include "client/core/stopwatch.h"
 #include "client/internals.h"
 #include "client/placement/placement.h"
-#include "client/queue/queue_census.h"
 #include "client/queue/queue_items.h"
 #include "client/queue/queue_renewer.h"
+#include "client/queue/queue_stragglers.h"
 #include "client/reads/read.h"
 
 namespace leasehold::client {
@@ -32,11 +32,12 @@ Taking::Taking(const Client& client, std::string_view queue, uint16_t max_delive
       taker_(core_.part<Placement>().begin_take(queue, call_.started())),
       take_{.queue = queue,
             .taker = core_.next_write_id(),
-            .min_step = options.min_step,
+            .min_step = options.stale == Stale::kDrop ? options.min_step : 0,
             .max_deliveries = max_deliveries,
             .set_aside = options.set_aside,
-            .keeps_limits = options.keeps_max_deliveries},
-      next_(options.set_aside ? Next::kSweep : Next::kHome) {
+            .keeps_limits = options.keeps_max_deliveries,
+            .by_step = options.stale == Stale::kWait},
+      next_(first_step()) {
   batch_.core_ = Internals::core(client);
 }
 
@@ -66,7 +67,7 @@ Result<> Taking::gather_with_group() {
   }
   call_.progressed(boot_time());  // The other ranks may have been slow.
   count_ = count;
-  next_ = missing() == 0 ? Next::kEnd : options_.set_aside ? Next::kSweep : Next::kHome;
+  next_ = missing() == 0 ? Next::kEnd : first_step();
   // The other ranks keep their items, whatever becomes of the rest of this one's.
   if (!gather().ok()) hand_back_the_rest();
   return {};
@@ -91,7 +92,7 @@ Result<> Taking::gather() {
     going = routes.ok() ? step(**routes) : routes.error();
     const bool may_give_items = !options_.group || missing() == 0;
     if ((next_ == Next::kEnd || !going.ok()) && may_give_items && !say_it_ends())
-      next_ = Next::kHome;
+      next_ = take_.by_step ? Next::kSweep : Next::kHome;
   }
   return going;
 }
@@ -128,11 +129,11 @@ void Taking::renew(const Words& words) {
 Result<> Taking::step(const Routes& routes) {
   requests_.clear();
   const std::vector<wire::Lead> leads = std::exchange(heard_, {}).leads;
-  if (next_ == Next::kHome && !batch_.items_.empty() && batch_.items_.size() < options_.at_least &&
-      now() < call_.started() + options_.wait)
+  if ((next_ == Next::kHome || take_.by_step) && !batch_.items_.empty() &&
+      batch_.items_.size() < options_.at_least && now() < call_.started() + options_.wait)
     say_it_waits(routes);
   if (next_ == Next::kHome) ask_home(routes);
-  if (next_ == Next::kSweep) sweep(routes);
+  if (next_ == Next::kSweep) take_.by_step ? sweep_by_step(routes) : sweep(routes);
   for (const wire::Lead& lead : leads) {
     const std::optional<uint16_t> member = routes.map.find(lead.node);
     // An offer shows that its node is alive.
@@ -158,15 +159,32 @@ Result<> Taking::step(const Routes& routes) {
   }
   if (heard_.failure && heard_.failure->code != Errc::kUnavailable) return *heard_.failure;
   const bool failed = heard_.failure || (!heard_.answered && next_ != Next::kLeads);
-  next_ = alone && !batch_.items_.empty() ? Next::kEnd : decide(whole_request);
+  next_ = alone && !batch_.items_.empty() ? Next::kEnd
+          : take_.by_step                 ? decide_for_stragglers(routes)
+                                          : decide(whole_request);
   if (next_ == Next::kEnd) return {};
   if (heard_.failure) call_.note(*heard_.failure);
   if (failed || call_.remaining() <= 0s || call_.interrupted(boot_time())) return call_.pause();
   return {};
 }
 
+Taking::Next Taking::first_step() const {
+  return options_.set_aside || options_.stale == Stale::kWait ? Next::kSweep : Next::kHome;
+}
+
+// No node can tell it when to look again, since that depends on them all.
+Taking::Next Taking::decide_for_stragglers(const Routes& routes) {
+  const bool was_cut_short = heard_.pieces >= wire::kMaxTake && missing() > 0;
+  if (batch_.items_.size() >= options_.at_least && !was_cut_short) return Next::kEnd;
+  if (!requests_.empty() || !heard_.answered || heard_.passed_over) return Next::kSweep;
+  const Duration left = call_.started() + options_.wait - asked_at_;
+  if (left <= 0s) return Next::kEnd;
+  rpc::sleep(std::min(time_between_censuses(routes, idle_sweeps_++), left));
+  return Next::kSweep;
+}
+
 Taking::Next Taking::decide(bool whole_request) {
-  const Next first = options_.set_aside ? Next::kSweep : Next::kHome;
+  const Next first = first_step();
   if (missing() == 0) return Next::kEnd;
   // Its home would only send it to the same items again.
   if (heard_.unread && batch_.items_.size() < options_.at_least) return Next::kSweep;
@@ -213,15 +231,15 @@ void Taking::ask_home(const Routes& routes) {
         std::clamp<Duration>(call_.started() + options_.wait - now(), 0s, wire::kLongestPark);
 }
 
-// Asks every node what it has, and then those with the oldest items for them. One that is being
-// avoided may have recovered, so it is asked too, but comes late. Last come those that this
-// take could not read from.
-void Taking::sweep(const Routes& routes) {
+// It leaves out those that do not answer.
+Census Taking::ask_every_node(const Routes& routes) {
   swept_ = true;
-  Census census = take_census(call_, routes, {take_.queue, take_.min_step}, kSweepTimeout);
+  wire::Inspect question{take_.queue, take_.min_step};
+  if (take_.by_step) question.ready_steps = std::min<size_t>(missing(), UINT32_MAX);
+  Census census = take_census(call_, routes, question, kSweepTimeout);
   const auto answered = [](const Census::Node& node) { return node.stats.ok(); };
   if (std::ranges::none_of(census.nodes, answered))
-    census = take_census(call_, routes, {take_.queue, take_.min_step}, kNever);
+    census = take_census(call_, routes, question, kNever);
   const auto id_of = [&](const Census::Node& node) { return routes.map.members[node.member].id; };
   std::erase_if(census.nodes, [&](const Census::Node& node) {
     if (answered(node)) return false;
@@ -235,6 +253,29 @@ void Taking::sweep(const Routes& routes) {
     core_.router.refresh(call_);
     heard_.passed_over = core_.router.current().get() != &routes;
   }
+  std::ranges::move(census.dropped_names, std::back_inserter(batch_.dropped_));
+  return census;
+}
+
+void Taking::sweep_by_step(const Routes& routes) {
+  const bool may_wait = boot_time() < call_.started() + options_.wait;
+  const size_t had = std::min(batch_.items_.size(), options_.at_least);
+  const Census census = ask_every_node(routes);
+  const LowestSteps chosen = choose_lowest_steps(census, options_.min_step,
+                                                 may_wait ? options_.at_least - had : 0, missing());
+  // The wait may have ended during the census, and a short batch be due.
+  heard_.passed_over |= may_wait && boot_time() >= call_.started() + options_.wait;
+  take_.max_step = chosen.max_step;
+  for (size_t i = 0; i < census.nodes.size(); ++i)
+    add_request(routes, census.nodes[i].member, Via::kSweep, chosen.counts[i]);
+}
+
+// Asks every node what it has, and then those with the oldest items for them. One that is being
+// avoided may have recovered, so it is asked too, but comes late. Last come those that this
+// take could not read from.
+void Taking::sweep(const Routes& routes) {
+  Census census = ask_every_node(routes);
+  const auto id_of = [&](const Census::Node& node) { return routes.map.members[node.member].id; };
   std::ranges::stable_sort(census.nodes, std::greater(), [&](const Census::Node& node) {
     return std::tuple(!unreadable_.contains(id_of(node)),
                       !core_.part<Placement>().avoids(id_of(node)), node.stats->oldest);
@@ -258,6 +299,7 @@ void Taking::on_reply(size_t item, const Reply& reply) {
   if (!wire::decode(reply.body, delivery) || delivery.items.size() > requests_[item].take.count)
     return on_failure(item, wire::malformed_reply(), true);
   heard_.answered = true;
+  std::ranges::move(delivery.dropped_names, std::back_inserter(batch_.dropped_));
   heard_.again |= delivery.again;
   heard_.cold |= delivery.cold;
   heard_.held_elsewhere |= delivery.held_elsewhere;

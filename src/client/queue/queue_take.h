@@ -10,6 +10,7 @@
 
 #include "client/core/round.h"
 #include "client/placement/placement.h"
+#include "client/queue/queue_census.h"
 #include "client/queue/queue_claims.h"
 #include "client/reads/holding.h"
 #include "client/reads/read.h"
@@ -60,11 +61,15 @@ class Taking final : private Conversation {
   bool say_it_ends();
   void renew(const Words& words);
   Result<> step(const Routes& routes);
+  Next first_step() const;
   Next decide(bool whole_round);
+  Next decide_for_stragglers(const Routes& routes);
   void add_request(const Routes& routes, uint16_t member, wire::Take::Via via, size_t count,
                    Duration least_age = {});
   void ask_home(const Routes& routes);
+  Census ask_every_node(const Routes& routes);
   void sweep(const Routes& routes);
+  void sweep_by_step(const Routes& routes);
   void enter(wire::Delivered& delivered, const Request& request, Duration ttl, const Reply& reply);
   void leave_out(size_t number);
   bool isolate_suspect();
@@ -86,6 +91,7 @@ class Taking final : private Conversation {
   Placement::Taker taker_;
   wire::Take take_;  // What all of its requests share.
   Next next_;
+  int idle_sweeps_ = 0;  // While it waits for stragglers.
   bool swept_ = false;
   bool asked_ = false;
   bool offered_ = false;  // In its home's last answer.

@@ -28,6 +28,18 @@ Result<> check_item(const QueueItem& item, uint64_t limit) {
               format_size(size_of(item)), format_size(limit));
 }
 
+Result<> check_part_name(std::string_view name) {
+  if (!name.empty() && name.size() <= wire::kMaxPartName) return {};
+  return fail(Errc::kInvalidArgument, "the name of an item or a part has 1 to {} bytes",
+              wire::kMaxPartName);
+}
+
+Result<> check_has_groups(const Routes& routes) {
+  if (routes.map.hashing == Hashing::kByGroup) return {};
+  return Error{Errc::kInvalidArgument,
+               "items of parts need a cluster that has groups of keys turned on"};
+}
+
 Error error_of_put(const Error& last, bool in_doubt) {
   if (!in_doubt || last.code == Errc::kUnavailable || last.code == Errc::kInterrupted) return last;
   return {Errc::kUnavailable, "the put may have happened, and its retry failed: " + last.message};

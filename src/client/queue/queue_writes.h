@@ -14,6 +14,8 @@ inline PutItem put_of(const QueueItem& item, std::string_view key = {},
 inline uint64_t size_of(const QueueItem& item) { return put_of(item).size(); }
 
 Result<> check_item(const QueueItem& item, uint64_t limit);
+Result<> check_part_name(std::string_view name);  // Or an item's.
+Result<> check_has_groups(const Routes& routes);
 
 // Any error but kUnavailable and kInterrupted says that nothing was stored, which is not known once
 // an attempt is in doubt.

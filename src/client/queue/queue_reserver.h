@@ -1,0 +1,65 @@
+// Keeps a process's reservations, in the background.
+//
+// Invariant: a reservation is renewed until its item has ended, or it is forgotten. One that its
+// head no longer has is tried for a while yet, since a load may bring it back.
+#pragma once
+
+#include <map>
+
+#include "client/core/call.h"
+#include "rpc/executor.h"
+#include "wire/queue_messages.h"
+
+namespace leasehold::client {
+
+class Reserver {
+ public:
+  struct Reserved {
+    std::string key;
+    uint64_t step = wire::kNoStep;
+    Time sure_until{0};  // It cannot have lapsed before.
+  };
+
+  explicit Reserver(Core& core) : core_(core) {}
+  ~Reserver();
+
+  Result<> start();  // It fails if the process can have no more threads.
+  // These two give the key that the item had before, if it had one.
+  std::optional<std::string> keep(const wire::ReservationKey& key, Time since, Duration ttl);
+  std::optional<std::string> forget(std::string_view queue, std::string_view item);
+  void forget_all(std::string_view queue);
+  // One that has lapsed is known for a while, so that a late put still has its step.
+  std::optional<Reserved> find(std::string_view queue, std::string_view item) const;
+
+ private:
+  using Name = std::pair<std::string, std::string>;  // The queue, and the item.
+  struct Entry {
+    Reserved reserved;
+    wire::KeepPlaces::Reservation id;
+    Duration ttl;
+    Time due;
+  };
+  struct Renewal {
+    Endpoint* head;
+    std::string queue;
+    std::vector<std::string> items;
+    std::vector<wire::KeepPlaces::Reservation> ids;
+    Duration least_ttl = kNever;
+  };
+
+  void run();
+  std::vector<Renewal> collect_due(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void renew(std::span<const Renewal> renewals);
+  // False unless the head has answered for all.
+  bool settle(const Renewal& renewal, Time sent, const Result<wire::Places>& answer);
+
+  Core& core_;
+  mutable Mutex mutex_;
+  std::map<Name, Entry> entries_ ABSL_GUARDED_BY(mutex_);
+  Time next_ ABSL_GUARDED_BY(mutex_) = kNever;
+  bool stopping_ ABSL_GUARDED_BY(mutex_) = false;
+  std::shared_ptr<rpc::Task> task_ ABSL_GUARDED_BY(mutex_);
+  rpc::Executor executor_;
+};
+
+}  // namespace leasehold::client

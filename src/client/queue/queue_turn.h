@@ -1,0 +1,43 @@
+// A writer's turn to count a whole queue and add to it. See queue/turns.h.
+#pragma once
+
+#include "client/core/call.h"
+#include "wire/queue_messages.h"
+
+namespace leasehold::client {
+
+class Turn {
+ public:
+  struct Wanted {
+    uint64_t items = 0;  // Under `max_items`.
+    uint64_t bytes = 0;  // Under `limit`.
+    uint64_t sends = 0;  // About how many bytes it will store in its turn.
+  };
+
+  // `wait` counts from the start of the call.
+  Turn(Call& call, std::string_view queue, const QueueOptions& options, Duration wait)
+      : call_(call), queue_(queue), options_(options), gives_up_(call.started() + wait) {}
+  Turn(const Turn&) = delete;
+  Turn& operator=(const Turn&) = delete;
+  ~Turn() { end(); }
+
+  // Gives how many items there are places for, once it has the turn and what it wants is free.
+  Result<uint64_t> await(const Wanted& wanted);
+  // Whether no other writer can have had a turn since it counted.
+  bool end();
+
+ private:
+  Maybe<uint64_t> attempt(const Routes& routes, const Wanted& wanted);
+  Result<wire::TurnState> say(wire::Turn::Kind kind);
+
+  Call& call_;
+  std::string_view queue_;
+  const QueueOptions& options_;
+  const Time gives_up_;
+  Endpoint* line_ = nullptr;  // While it may have the turn.
+  uint64_t id_ = 0;
+  Duration lasts_{0};
+  int counts_ = 0;  // In this turn.
+};
+
+}  // namespace leasehold::client
