@@ -520,6 +520,7 @@ This design has been [replaced](../replication/the-count-decides.md), so the fix
 - [One job's waiting takes stopped other jobs' queues](bug-queue-one-jobs-takes-stop-others.md)
 - [Tokens were trained on another attempt's reward](bug-queue-part-does-not-say-repeat.md)
 - [Items of parts went far over the `limit`](bug-queue-parts-pass-limit.md)
+- [Two puts of one part both said that they had stored it](bug-two-puts-stored-one-part.md)
 - [Saves let a queue pass its `limit`](bug-queue-saves-pass-limit.md)
 - [A whole item whose seal had no slot was hidden](bug-queue-seal-with-no-slot.md)
 - [`stats()` left out nodes](bug-queue-stats-by-old-map.md)

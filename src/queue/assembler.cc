@@ -54,6 +54,11 @@ class ReceiptAnswer final : public cluster::Outlet {
   const AssemblyId id_;
 };
 
+// Such a write may be of a part that this head has not admitted, or no longer lists as coming.
+bool has_inherited_writes(const replication::Partition& partition) {
+  return !partition.pending.empty() && partition.pending.front().began < partition.head_since;
+}
+
 }  // namespace
 
 // An item keeps the kind of hash that it was begun with, whichever release puts the rest.
@@ -111,8 +116,8 @@ bool Assembler::screen(const Locked& at, cluster::Upload& put) {
   const std::string seal_text = wire::seal_key(part.queue, id);
   const Key seal(seal_text);
   Assemblies::Admission admission;
-  if (!at.role().incomplete() && at.pending_for(seal) == nullptr &&
-      !has_removal_receipt(at, seal)) {
+  if (!at.role().incomplete() && !has_inherited_writes(at.partition) &&
+      at.pending_for(seal) == nullptr && !has_removal_receipt(at, seal)) {
     registry_.with(part.queue, [&](Queue& queue, Time /*now*/) {
       admission = has_receipt(at, seal)
                       ? Assemblies::Admission{.kind = Kind::kRepeated, .stored_as = seal_text}

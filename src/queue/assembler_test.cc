@@ -1,6 +1,7 @@
 // What a copy does with an item of parts when it takes over from a head that stopped halfway.
 #include <gtest/gtest.h>
 
+#include "cluster/test_outlet.h"
 #include "queue/service.h"
 #include "replication/chain.h"
 
@@ -19,10 +20,10 @@ struct Taker final : cluster::Outlet {
 // The node is member 0. Member 1 is the head that is lost, and member 2 the next copy.
 class NewHead : public testing::Test, public cluster::Links {
  protected:
-  NewHead() {
+  explicit NewHead(std::initializer_list<std::string_view> parts = {"a", "b"}) {
     service_.attach(engine_);
     adopt(1, {{1, CopyState::kInSync, 1}, {0, CopyState::kInSync, 1}});
-    for (const std::string_view name : {"a", "b"})
+    for (const std::string_view name : parts)
       copy(wire::PartKey{"q", "item", name, 2}.text(), {.keep = true});
   }
 
@@ -56,14 +57,14 @@ class NewHead : public testing::Test, public cluster::Links {
     auto map = std::make_shared<PartitionMap>(PartitionMap{.cluster = 1, .copies = 2});
     for (uint16_t i = 0; i < 3; ++i)
       map->members.push_back({.id = i, .incarnation = i, .up = i != 1 || term == 1});
-    map->epoch = term;
+    map->epoch = engine_.replica.epoch() + 1;
     map->partitions.resize(kPartitions);
     map->partitions[item_.partition] = {term, std::move(chain)};
     engine_.adopt(map);
     for (int tick = 0; tick < 200; ++tick) {  // The old head's leases end meanwhile.
       engine_.serve_until(kNever);
       clock_.advance(200ms);
-      answer_all();
+      if (!next_is_silent_) answer_all();
       cluster::Context here = context();
       engine_.tick(here);
     }
@@ -114,6 +115,7 @@ class NewHead : public testing::Test, public cluster::Links {
   uint64_t writes_ = 0;
   std::vector<std::pair<std::shared_ptr<cluster::Peer>, uint32_t>> unanswered_;
   bool seal_was_copied_ = false;
+  bool next_is_silent_ = false;
 };
 
 TEST_F(NewHead, SealsAnItemWhoseSealWasLostWithTheOldOne) {
@@ -125,6 +127,34 @@ TEST_F(NewHead, SealsAnItemWhoseSealWasLostWithTheOldOne) {
   const wire::Delivery taken = take();
   ASSERT_EQ(taken.items.size(), 1U);
   EXPECT_EQ(taken.items[0].parts.size(), 2U);
+}
+
+class NewHeadOfAnEmptyItem : public NewHead {
+ protected:
+  NewHeadOfAnEmptyItem() : NewHead({}) {}
+};
+
+TEST_F(NewHeadOfAnEmptyItem, AdmitsNoRivalOfAPartThatIsStillOnItsWay) {
+  const auto key_at = [](uint64_t step) { return wire::PartKey{"q", "item", "a", 2, step}.text(); };
+  next_is_silent_ = true;
+  const Copy self{0, CopyState::kInSync, 1};
+  const Copy next{2, CopyState::kInSync, 1};
+  adopt(1, {{1, CopyState::kInSync, 1}, self, next});
+  copy(key_at(1), {.keep = true});
+  adopt(2, {self, next});
+
+  const auto answer = std::make_shared<cluster::Answer>();
+  const std::string rival = key_at(2);
+  cluster::Upload put{{.term = 2,
+                       .id = 99,
+                       .floor = first_version(2) + engine_.replica.ticks(),
+                       .key = std::string_view(rival),
+                       .retention = {.keep = true}},
+                      hash_key(rival),
+                      {answer}};
+  cluster::Context here = context();
+  EXPECT_FALSE(service_.screen(engine_.replica.lock(here, item_.partition), put));
+  EXPECT_EQ(answer->status, wire::Status::kBusy);
 }
 
 TEST_F(NewHead, FinishesARemovalThatTheOldOneBegan) {
