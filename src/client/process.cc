@@ -6,6 +6,7 @@
 #include "client/presence.h"
 #include "client/queue/queue_renewer.h"
 #include "client/queue/queue_reserver.h"
+#include "client/reads/carried_values.h"
 #include "client/reads/counts.h"
 #include "client/reads/damaged_copies.h"
 #include "client/reads/lease_renewer.h"
@@ -52,6 +53,7 @@ struct Process final : LastingParts, Core {
   AbandonedWrites abandoned_writes;
   TaskWrites task_writes;
   ReadPatterns read_patterns;
+  RecentSizes recent_sizes;
   DamagedCopies damaged_copies;
   ShownTokens shown_tokens;
   Placement placement{salt, router.host()};
@@ -65,9 +67,10 @@ struct Process final : LastingParts, Core {
   HelperThreads helper_threads;
 
   auto parts() {
-    return std::tie(counts, abandoned_writes, task_writes, read_patterns, damaged_copies,
-                    shown_tokens, placement, lease_renewer, static_cast<Chores&>(chores), janitor,
-                    renewer, reserver, leftovers, helper_threads);
+    return std::tie(counts, abandoned_writes, task_writes, read_patterns, recent_sizes,
+                    damaged_copies, shown_tokens, placement, lease_renewer,
+                    static_cast<Chores&>(chores), janitor, renewer, reserver, leftovers,
+                    helper_threads);
   }
 };
 
@@ -95,6 +98,7 @@ template LeaseRenewer& Core::part();
 template Leftovers& Core::part();
 template Placement& Core::part();
 template ReadPatterns& Core::part();
+template RecentSizes& Core::part();
 template Renewer& Core::part();
 template Reserver& Core::part();
 template ShownTokens& Core::part();

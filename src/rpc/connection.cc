@@ -6,7 +6,6 @@
 #include "base/error.h"
 #include "base/per_thread.h"
 #include "rpc/endpoint.h"
-#include "rpc/reply_buffer.h"
 #include "wire/socket.h"
 
 namespace leasehold::rpc {
@@ -108,7 +107,7 @@ Time Connection::moved_at(const Flow& flow) const {
   // Grants may carry values, and come in order.
   if (flow.effect == Effect::kLease && !queued && !flow.sending() && !flow.parked && !flow.queues)
     return std::max(flow.moved_at, long_reply_at_);
-  const bool receiving = flows_.size() == 1 && frames_.within_frame();
+  const bool receiving = flows_.size() == 1 && replies_.within_frame();
   return queued || receiving || (flow.sending() && open())
              ? std::max({flow.moved_at, moved_at_, turn_ != nullptr ? turn_->moved_at : Time(0)})
              : flow.moved_at;
@@ -210,22 +209,18 @@ bool Connection::send(Time now) {
 bool Connection::receive(Time now) {
   if (closed() || std::exchange(receiving_, true)) return false;
   const absl::Cleanup done = [this] { receiving_ = false; };
-  std::array<std::byte, kKiB> spare;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-  ReplyBuffer* const own =
+  ReplyBuffer* const buffer =
       has_rings() || role_ == wire::Role::kPeer ? nullptr : per_thread<ReplyBuffer>();
-  const MutableBytes scratch = own != nullptr ? own->lend() : MutableBytes();
-  const std::optional<Bytes> bytes = channel_.peek(scratch.empty() ? spare : scratch);
+  bool any_came = false;
+  const ReplyReader::Outcome outcome =
+      replies_.receive(channel_, buffer, [&](const wire::Frame& frame) {
+        any_came = true;
+        return dispatch(frame, now) && !closed();
+      });
   looked_at_ = now;
-  bool sound = bytes.has_value();
-  for (Bytes rest = bytes.value_or(Bytes()); sound && !rest.empty() && !closed();) {
-    const std::optional<wire::Frame> frame = frames_.next(rest);
-    sound = frame ? dispatch(*frame, now) : !frames_.oversized();
-  }
-  if (!scratch.empty()) own->give_back();
-  if (!sound) lose();
-  if (!bytes || bytes->empty()) return false;
-  channel_.consume(*bytes, bytes->size());
-  if (frames_.within_frame()) long_reply_at_ = now;
+  if (outcome == ReplyReader::Outcome::kEnded) lose();
+  if (outcome != ReplyReader::Outcome::kMoved) return any_came;
+  if (replies_.within_frame()) long_reply_at_ = now;
   moved_at_ = now;
   return true;
 }

@@ -1,10 +1,24 @@
 // How a Connection opens.
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
 #include "base/error.h"
 #include "rpc/connection.h"
 #include "rpc/endpoint.h"
 #include "wire/socket.h"
 
 namespace leasehold::rpc {
+namespace {
+
+// 0 unless it is a TCP socket.
+Duration round_trip_of(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_rtt * 1us;
+}
+
+}  // namespace
 
 Connection::Connection(Endpoint& endpoint, Pool& pool, std::unique_ptr<Dial> dial, Time now)
     : pool_(&pool),
@@ -30,6 +44,7 @@ void Connection::move_to(Endpoint& endpoint) {
 void Connection::opened(const wire::Welcome& welcome, Time now) {
   stream_.state = Stream::State::kOpen;
   stream_.incarnation = welcome.incarnation;
+  stream_.round_trip = round_trip_of(channel_.fd());
   stream_.note_ticks(welcome.ticks, now);
   stream_.endpoint->note_incarnation(welcome.incarnation);
   for (Flow* flow : flows_) {

@@ -1,13 +1,15 @@
-// The memory into which a thread receives replies.
+// The memory into which a thread receives replies. It is used again, since fresh pages cost more
+// than the copy into them.
 //
-// Invariant: bytes that keep() has given an owner are not written again while that owner lives.
-// Once none does, the buffer begins again at its front, which is still in the cache.
+// Invariant: bytes that keep() has given an owner are not written again while that owner lives, and
+// nor is a block from take_block().
 #pragma once
 
-#include <algorithm>
 #include <memory>
+#include <vector>
 
-#include "wire/messages.h"
+#include "base/units.h"
+#include "leasehold/types.h"
 
 namespace leasehold::rpc {
 
@@ -16,35 +18,25 @@ class ReplyBuffer {
   using Owner = std::shared_ptr<std::byte[]>;  // NOLINT(modernize-avoid-c-arrays)
 
   // It is empty while it is lent. A reply's handler may have its thread look at another connection.
-  MutableBytes lend() {
-    if (!lent_.empty()) return {};
-    if (block_.use_count() == 1) kept_ = 0;
-    if (size_ - kept_ < kRoom) {
-      size_ = std::clamp(2 * size_, 2 * kRoom, kLargestBlock);
-      block_ = Owner(new std::byte[size_]);
-      kept_ = 0;
-    }
-    return lent_ = {block_.get() + kept_, kRoom};
-  }
+  MutableBytes lend();
   void give_back() { lent_ = {}; }
-
   // Null unless the bytes lie in what is lent. Only this thread may let go of the owner.
-  Owner keep(Bytes bytes) {
-    if (std::less()(bytes.data(), lent_.data()) ||
-        !std::less()(bytes.data(), lent_.data() + lent_.size()))
-      return nullptr;
-    kept_ = std::max<size_t>(kept_, bytes.data() + bytes.size() - block_.get());
-    return block_;
-  }
+  Owner keep(Bytes bytes);
+
+  Owner take_block(size_t size);
 
  private:
-  static constexpr size_t kRoom = wire::kMaxInline + 64 * kKiB;
-  static constexpr size_t kLargestBlock = 8 * kRoom;
+  struct Block {
+    Owner bytes;
+    size_t size;
+  };
 
-  Owner block_;
-  size_t size_ = 0;
+  Owner front_;  // Lent whenever nothing in it is kept, since it is in the cache.
+  Owner later_;  // Lent once that is full.
   size_t kept_ = 0;
   MutableBytes lent_;
+  std::vector<Block> blocks_;
+  size_t size_of_blocks_ = 0;
 };
 
 }  // namespace leasehold::rpc

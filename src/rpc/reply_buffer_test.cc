@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <cstring>
+
 namespace leasehold::rpc {
 namespace {
 
@@ -22,6 +25,16 @@ TEST(ReplyBuffer, NeverLendsWhatIsKeptAndBeginsAgainOnceNothingIs) {
   kept.clear();
   const MutableBytes front = buffer.lend();
   EXPECT_EQ(buffer.keep(front).get(), front.data());
+}
+
+TEST(ReplyBuffer, GivesABlockAgainOnlyOnceItsOwnersHaveGone) {
+  ReplyBuffer buffer;
+  ReplyBuffer::Owner first = buffer.take_block(100 * kKiB);
+  const ReplyBuffer::Owner second = buffer.take_block(100 * kKiB);
+  EXPECT_NE(first, second);
+  const std::byte* const was_first = std::exchange(first, nullptr).get();
+  EXPECT_NE(buffer.take_block(kMiB).get(), was_first);
+  EXPECT_EQ(buffer.take_block(90 * kKiB).get(), was_first);
 }
 
 }  // namespace

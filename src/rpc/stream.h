@@ -40,6 +40,7 @@ struct Stream {
   const uint64_t id;  // Unique in the process.
   uint64_t incarnation = 0;
   std::shared_ptr<const segment::Reader> segment;  // Null over TCP.
+  Duration round_trip{0};                          // Of the network alone, when it opened.
   uint32_t replies_due = 0;  // To the requests that the node answers without waiting.
   uint32_t grants_due = 0;   // To those that ask for a lease.
   Time silent_since{0};      // If any reply is due.

@@ -34,7 +34,7 @@ class FrameReader {
     std::memcpy(&frame.header, partial_.data(), sizeof(Header));
     oversized_ = frame.header.size > max_body_;
     if (frame.header.type == Type::kReply)  // Its value is then not copied again as it grows.
-      partial_.reserve(sizeof(Header) + std::min({frame.header.size, max_body_, 2 * kMaxInline}));
+      partial_.reserve(sizeof(Header) + std::min({frame.header.size, max_body_, 2 * kUsualInline}));
     if (oversized_ || !gather(in, sizeof(Header) + frame.header.size)) return std::nullopt;
     frame.body = std::string_view(partial_).substr(sizeof(Header));
     delivered_ = true;

@@ -24,8 +24,9 @@ namespace leasehold::wire {
 inline constexpr uint32_t kProtocol = 6;
 inline constexpr uint32_t kMaxRequest = 128 * kKiB;
 inline constexpr uint32_t kMaxReply = 512 * kMiB;
-inline constexpr uint32_t kMaxInline = 512 * kKiB;
-inline constexpr uint32_t kAlwaysInline = 4 * kKiB;  // A fetch of so little never pays.
+inline constexpr uint32_t kMaxInline = 4 * kMiB;
+inline constexpr uint32_t kUsualInline = 512 * kKiB;  // Of a run, unless a Lookup allows more.
+inline constexpr uint32_t kAlwaysInline = 4 * kKiB;   // A fetch of so little never pays.
 inline constexpr size_t kLongestRun = 64;  // Of lookups or releases that are served together.
 inline constexpr uint32_t kMaxFetchExtents = 4096;
 inline constexpr uint32_t kMaxReads = 1U << 30;

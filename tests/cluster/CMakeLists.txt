@@ -9,7 +9,8 @@ target_compile_definitions(across_nodes_test PRIVATE
                            LEASEHOLD_CALM_TESTS="${CMAKE_CURRENT_SOURCE_DIR}/calm.txt")
 add_dependencies(across_nodes_test leasehold)
 # See client_costs_test.cc.
-foreach(counted _Znwm pthread_mutex_unlock _ZN9leasehold9boot_timeEv sendmsg recv ppoll setsockopt)
+foreach(counted _Znwm _Znam pthread_mutex_unlock _ZN9leasehold9boot_timeEv
+                sendmsg recv ppoll setsockopt getsockopt)
   target_link_options(across_nodes_test PRIVATE LINKER:--wrap=${counted})
 endforeach()
 

@@ -1,4 +1,5 @@
 // What a call costs its own thread. The linker sends each call of NAME to __wrap_NAME.
+#include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
@@ -10,6 +11,7 @@ namespace {
 
 struct Costs {
   int allocations = 0;
+  int large_allocations = 0;
   int locks = 0;
   int clock_readings = 0;
   int sends = 0;
@@ -18,15 +20,23 @@ struct Costs {
 };
 constinit thread_local Costs costs;
 constinit std::atomic<int> asleep_for_good{0};  // Threads.
-constinit std::atomic<int> corked_socket{-1};   // Until its bytes are pushed.
+constinit std::atomic<int> added_round_trip_us{0};
+constinit std::atomic<int> corked_socket{-1};  // Until its bytes are pushed.
 
 }  // namespace
 
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming,cert-dcl*)
 extern "C" {
+void* __real__Znam(size_t size);
+void* __wrap__Znam(size_t size) {
+  costs.large_allocations += size >= 64 * 1024 ? 1 : 0;
+  return __real__Znam(size);
+}
+
 void* __real__Znwm(size_t size);
 void* __wrap__Znwm(size_t size) {
   ++costs.allocations;
+  costs.large_allocations += size >= 64 * 1024 ? 1 : 0;
   return __real__Znwm(size);
 }
 
@@ -61,6 +71,14 @@ int __real_setsockopt(int fd, int level, int name, const void* value, socklen_t 
 int __wrap_setsockopt(int fd, int level, int name, const void* value, socklen_t size) {
   if (name == TCP_NODELAY && fd == corked_socket) corked_socket = -1;
   return __real_setsockopt(fd, level, name, value, size);
+}
+
+int __real_getsockopt(int fd, int level, int name, void* value, socklen_t* size);
+int __wrap_getsockopt(int fd, int level, int name, void* value, socklen_t* size) {
+  const int result = __real_getsockopt(fd, level, name, value, size);
+  if (level == IPPROTO_TCP && name == TCP_INFO)
+    static_cast<tcp_info*>(value)->tcpi_rtt += added_round_trip_us;
+  return result;
 }
 
 int __real_ppoll(pollfd* entries, nfds_t count, const timespec* limit, const sigset_t* mask);
@@ -128,12 +146,13 @@ class ClientCosts : public ClusterTest {
 
   // The least of many tries, since a dial, a slow node or the janitor may add to any one.
   static Costs least_of(absl::FunctionRef<void()> call) {
-    Costs least{INT_MAX, INT_MAX, INT_MAX, INT_MAX, INT_MAX, INT_MAX};
+    Costs least{INT_MAX, INT_MAX, INT_MAX, INT_MAX, INT_MAX, INT_MAX, INT_MAX};
     for (int tries = 0; tries < 100; ++tries) {
       costs = {};
       call();
-      for (const auto cost : {&Costs::allocations, &Costs::locks, &Costs::clock_readings,
-                              &Costs::sends, &Costs::empty_reads, &Costs::pushes})
+      for (const auto cost :
+           {&Costs::allocations, &Costs::large_allocations, &Costs::locks, &Costs::clock_readings,
+            &Costs::sends, &Costs::empty_reads, &Costs::pushes})
         least.*cost = std::min(least.*cost, costs.*cost);
     }
     return least;
@@ -191,6 +210,28 @@ TEST_F(ClientCosts, OfReleasesThatRideAreNoPacketsAndThoseLeftBehindFollow) {
   EXPECT_TRUE(eventually([] { return corked_socket == -1; }));
   for (int node = 0; node < kNodes; ++node)
     EXPECT_TRUE(eventually([&] { return stat(node, "leased_bytes") == 0; }));
+}
+
+TEST_F(ClientCosts, OfABatchFromAFarNodeAreOneSendAndNoFreshMemory) {
+  added_round_trip_us = 2000;
+  client_ = connect({.transport = Transport::kTcp});
+  std::vector<std::string> values;
+  while (values.size() < 60)
+    values.push_back(test_value(values.size(), values.size() == 7 ? 1'200'000 : 30'000));
+  std::vector<std::string> names;
+  for (const std::string& value : values)
+    put(names.emplace_back(numbered("{batch}/", names.size())), value);
+  const std::vector<std::string_view> keys(names.begin(), names.end());
+  std::vector<std::string> copies = values;
+  std::vector<MutableBytes> buffers;
+  for (std::string& copy : copies) buffers.push_back(std::as_writable_bytes(std::span(copy)));
+  const Costs batch = least_of([&] {
+    for (const MutableBytes buffer : buffers) std::ranges::fill(buffer, std::byte{0});
+    for (const Maybe<uint64_t>& size : client_->get_many_into(keys, buffers)) must(size);
+    EXPECT_TRUE(copies == values);
+  });
+  EXPECT_EQ(batch.sends, 1);
+  EXPECT_EQ(batch.large_allocations, 0);
 }
 
 TEST_F(ClientCosts, OfAGetOfALargeRolloutAreOneSend) {

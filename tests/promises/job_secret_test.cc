@@ -188,12 +188,12 @@ TEST_F(JobSecret, GetsNoneOfTheBytesThatReplaceValuesInUnreadGrants) {
   std::string requests;
   for (int i = 0; i < kValues; ++i) {
     const std::string key = numbered("own/", i);
-    put(key, std::string(wire::kMaxInline, 'a'));
-    requests += Raw::frame(wire::Lookup{key, wire::kMaxInline}) + Raw::frame(wire::Ping{});
+    put(key, std::string(wire::kUsualInline, 'a'));
+    requests += Raw::frame(wire::Lookup{key, wire::kUsualInline}) + Raw::frame(wire::Ping{});
   }
   const Raw raw = dial();
   raw.send(requests);
-  EXPECT_GT(raw.reply().value().body.size(), wire::kMaxInline);
+  EXPECT_GT(raw.reply().value().body.size(), wire::kUsualInline);
   must(client_->remove_prefix("own/"));
   put("other/large", std::string(31 * kMiB, 'b'), {.wait = kPatience});
   for (int i = 1; i < 2 * kValues; ++i)

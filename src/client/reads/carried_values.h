@@ -1,19 +1,54 @@
-// Keeps the values that came with their grants, until the caller has given buffers for them. Most
-// stay where they were received.
+// Decides how many bytes may come with a call's grants, and keeps them until the caller has given
+// buffers for them. Most stay where they were received.
+//
+// Such a value costs a copy more at each end, and a fetch costs the whole call two more round
+// trips. So the longer those take, the more may come. A batch of small values then takes its few
+// large ones along, and one of large values is still fetched.
 #pragma once
 
+#include <atomic>
+
 #include "base/per_thread.h"
+#include "rpc/connection.h"
 #include "rpc/executor.h"
-#include "rpc/reply_buffer.h"
 
 namespace leasehold::client {
 
+// Whether a client's last read was of large values. Any thread may use it.
+class RecentSizes {
+ public:
+  bool are_large() const { return large_.load(std::memory_order_relaxed); }
+  void note(uint64_t bytes, size_t values) {
+    if (const bool large = bytes > values * kLarge; large != are_large())
+      large_.store(large, std::memory_order_relaxed);
+  }
+
+ private:
+  static constexpr uint64_t kLarge = 256 * kKiB;
+
+  std::atomic<bool> large_{true};
+};
+
 class CarriedValues {
  public:
-  Bytes keep(Bytes value) {
+  CarriedValues(const RecentSizes& recent, size_t keys) : recent_(recent), keys_(keys) {}
+
+  // For a lookup among that many to one node. See wire::Lookup.
+  uint32_t limit_among(size_t lookups, const rpc::Stream& stream) const {
+    if (lookups > wire::kLongestRun) return wire::kAlwaysInline;
+    if (keys_ > kMostInABatch) return wire::kUsualInline;
+    const size_t for_one = recent_.are_large() ? wire::kUsualInline : kForAnOutlier;
+    const size_t worth_it = wire::kUsualInline + stream.round_trip / 1us * kCopiedInAMicrosecond;
+    return std::min<size_t>({for_one + (lookups - 1) * kForEachOther, worth_it, wire::kMaxInline});
+  }
+
+  // For the handler of the reply that has the value.
+  Bytes keep(Bytes value, const rpc::Connection& from) {
     if (value.empty()) return {};
-    rpc::ReplyBuffer* const buffer = copies_ ? nullptr : per_thread<rpc::ReplyBuffer>();
-    if (Owner owner = buffer != nullptr ? buffer->keep(value) : nullptr) {
+    Owner owner = from.block_of_reply();
+    rpc::ReplyBuffer* const buffer = owner || copies_ ? nullptr : per_thread<rpc::ReplyBuffer>();
+    if (buffer != nullptr) owner = buffer->keep(value);
+    if (owner) {
       if (owners_.empty() || owners_.back() != owner) owners_.push_back(std::move(owner));
       return value;
     }
@@ -25,6 +60,13 @@ class CarriedValues {
  private:
   using Owner = rpc::ReplyBuffer::Owner;
 
+  static constexpr size_t kMostInABatch = 128;  // A wider call's bytes outweigh its round trips.
+  static constexpr size_t kForAnOutlier = 2 * kMiB;
+  static constexpr size_t kForEachOther = 64 * kKiB;
+  static constexpr size_t kCopiedInAMicrosecond = 4 * kKiB;
+
+  const RecentSizes& recent_;
+  const size_t keys_;
   // Tasks overlap, so their thread's buffer could never begin again.
   const bool copies_ = rpc::Task::current() != nullptr;
   absl::InlinedVector<Owner, 1> owners_;

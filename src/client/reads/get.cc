@@ -39,7 +39,7 @@ void settle_window(Call& call, Keys keys, std::span<const size_t> window, Want w
   while (!todo.empty() && going.ok()) {
     // A miss is final only if its lookup began after the wait. Another key may hold that up.
     const bool waiting = until > call.started() && boot_time() < until;
-    client::CarriedValues values;
+    client::CarriedValues values(call.core().part<client::RecentSizes>(), todo.size());
     client::look_up(call, keys, todo, want, &values);
     const size_t unsettled = todo.size() + missing.size();
     for (const Found& item : todo) {
@@ -160,7 +160,12 @@ void get_all(client::Core& core, Keys keys, const BufferSource& buffers, Duratio
   };
   for_each_present(call, keys, want, wait, results, [&](FoundList& present) {
     absl::InlinedVector<client::RangeRead, 1> reads(present.size());
-    for (const Found& item : present) item.holding->owner = owner;
+    uint64_t bytes = 0;
+    for (const Found& item : present) {
+      item.holding->owner = owner;
+      bytes += item.holding->grant.size;
+    }
+    core.part<client::RecentSizes>().note(bytes, present.size());
     const Time asked = boot_time();
     place(buffers, keys, present, reads);
     excuse(asked, excused_buffers);

@@ -23,12 +23,6 @@ constexpr Duration kTimeout = 1s;
 constexpr Duration kLastTimeout = 4s;  // Every copy has failed of late, so all may just be busy.
 constexpr Duration kSlowAnswer = 20ms;
 
-// A node decides for each run of lookups whether they had better be fetched. More than that surely
-// had.
-uint32_t inline_limit(size_t items_for_the_node) {
-  return items_for_the_node <= wire::kLongestRun ? wire::kMaxInline : wire::kAlwaysInline;
-}
-
 uint32_t bit(size_t place) { return 1U << place; }
 
 class Lookups final : public Contest {
@@ -230,7 +224,9 @@ class Lookups final : public Contest {
   // A node that has just been overtaken may be again, and its value would then cross twice.
   bool emit(size_t i, uint32_t id, Stream& stream) override {
     emit(i, id, stream,
-         stream.endpoint->on_trial() ? wire::kAlwaysInline : inline_limit(race_.company()));
+         values_ == nullptr || stream.endpoint->on_trial()
+             ? wire::kAlwaysInline
+             : values_->limit_among(race_.company(), stream));
     return true;
   }
 
@@ -296,17 +292,17 @@ class Lookups final : public Contest {
       return false;
     item.done = item.present = true;
     if (grants_are_progress_) call_.progressed(reply.now);
-    if (item.holding) on_grant(item, *item.holding);
+    if (item.holding) on_grant(item, *item.holding, reply.stream);
     return true;
   }
 
-  void on_grant(Found& item, Holding& holding) {
+  void on_grant(Found& item, Holding& holding, const Stream& stream) {
     const std::string_view key = keys_[item.index];
     holding.key_hash = item.hash;
     if (item.carried.empty() && worth_mirroring(holding, key)) holding.key = key;
     if (holding.grant.counted) holding.count_under(key);
     call_.core().part<ReadPatterns>().note(key, pattern_of(holding.grant));
-    item.carried = values_ != nullptr ? values_->keep(item.carried) : Bytes();
+    item.carried = values_ != nullptr ? values_->keep(item.carried, stream.connection) : Bytes();
   }
 
   // The first way to the head needs no pause. A node that the map wrongly has as the head does.

@@ -126,11 +126,11 @@ class Source final : public Flow {
     if (has_left()) failure = fail(Errc::kUnavailable, "{}: no answer", endpoint->address());
   }
 
-  // A wait is as if for the most that a lookup brings.
+  // A wait is as if for the most that a lookup usually brings.
   void note_wait(Time now) const {
     if (failure || first_.holding->segment) return;
     endpoint->waits.note(
-        (moved_at - began_at) / static_cast<int64_t>(1 + bytes_ / wire::kMaxInline), now);
+        (moved_at - began_at) / static_cast<int64_t>(1 + bytes_ / wire::kUsualInline), now);
   }
 
   // A part that fails makes its read fail. One that is unread goes in `again` instead, if it has a

@@ -20,7 +20,7 @@ enum class ReadPattern : uint8_t {
 
 inline ReadPattern pattern_of(const wire::Grant& grant) {
   if (grant.counted) return ReadPattern::kCounted;
-  return grant.size > wire::kMaxInline ? ReadPattern::kHeavy : ReadPattern::kLight;
+  return grant.size > wire::kUsualInline ? ReadPattern::kHeavy : ReadPattern::kLight;
 }
 
 class ReadPatterns {
