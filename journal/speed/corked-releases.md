@@ -1,6 +1,6 @@
 # Corked releases and claims
 
-**Every release leaves at once.** Corked claims were taken up again once [quiet cores had shown their gain](what-reads-can-still-save.md).
+**Releases [now ride for up to 1 ms](releases-ride-for-a-millisecond.md).** Corked claims were taken up again once [quiet cores had shown their gain](what-reads-can-still-save.md).
 
 ## The problem
 
