@@ -66,6 +66,9 @@ and not twice, and a flat array is not reshaped. The caller's CPU in µs, before
 | A rollout of 600 tokens, NumPy | 34, 35 | 20, 26 | 119, 124 | 144, 153 |
 | The same, PyTorch | 62, 67 | 43, 40 | 207, 186 | 236, 229 |
 
+Beside `pack="none"`, which has those savings too, a later run of `bench/python/packing.py` was worse: 271 µs against 196 for an unpadded rollout by shared memory, and 654 against 528 in asyncio.
+Padded, it was 236 against 255, and 444 against 506. So on one idle node a short rollout gains only room.
+
 Those decodes also skipped the JSON's white space, which saved about 0.5 µs and was taken back. What remains is the walk over the nest, at 4 to 8 µs an array. Only moving that into C++ would change it.
 
 ## Mistakes

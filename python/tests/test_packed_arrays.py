@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import pickle
 import struct
 import tracemalloc
 
@@ -75,6 +76,22 @@ def test_asyncio_stores_and_reads_a_packed_rollout(node):
     found, size = asyncio.run(relay())
     assert form_of(found) == form_of(rollout())
     assert size < len(stored(rollout(), pack="none")) / 3
+
+
+@pytest.mark.parametrize("options", [{}, {"pack": "lz4"}, {"pack": "none"}], ids=str)
+def test_a_queue_packs_items_and_parts_as_its_handle_says(client, node, options):
+    value, queue = rollout(300, 500, 512, 1024), client.queue("q", **options)
+
+    async def put():
+        async with aio.AsyncClient(node.addresses) as c:
+            await c.queue("q", **options).put(value)
+
+    asyncio.run(put())
+    pickle.loads(pickle.dumps(queue)).put_many([value])
+    queue.put(value, item="a", part="only", parts=1)
+    with client.queue("q").take(3, at_least=3, wait=10, fetch=False) as batch:
+        assert batch.sizes == [len(stored(value, **options))] * 3
+        assert [form_of(each.get("only", each)) for each in batch.values] == [form_of(value)] * 3
 
 
 @st.composite
