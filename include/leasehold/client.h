@@ -155,6 +155,9 @@ using Maybe = Result<std::optional<T>>;  // Empty on a miss.
 
 using Keys = std::span<const std::string_view>;
 
+// Is given the result of key number `index`, and says whether to go on.
+using TakeValue = std::function<bool(size_t index, Maybe<std::string> value)>;
+
 // Batch calls give one result for each item, in order. A `wait` on a read is how long to wait for
 // missing keys to appear.
 class Client {
@@ -177,6 +180,9 @@ class Client {
   // Each get leases, copies, checks and releases, and retries a read that fails its check.
   Maybe<std::string> get(std::string_view key, Duration wait = {}) const;
   std::vector<Maybe<std::string>> get_many(Keys keys, Duration wait = {}) const;
+  // Calls `take` for each key as soon as that key has a result, on the calling thread. A read
+  // counts only as its value is given. It fails only if it cannot begin, or is interrupted.
+  Result<> get_each(Keys keys, const TakeValue& take, Duration wait = {}) const;
   // These give the number of bytes read: the buffer's size, or less where the object ends.
   Maybe<uint64_t> get_into(std::string_view key, MutableBytes buffer, uint64_t offset = 0,
                            Duration wait = {}) const;

@@ -9,10 +9,11 @@ from leasehold import _exit, _imports  # noqa: F401
 from leasehold._batch import Batch, Share
 from leasehold._errors import Error, Full, InvalidArgument, LeaseInvalid, Unauthorized, Unavailable
 from leasehold._listing import ObjectInfo, Page, PartialListing
-from leasehold._native import Client, Lease, View, __version__
+from leasehold._native import Arrivals, Client, Lease, View, __version__
 from leasehold._queue import Queue, Reservation
 
 __all__ = [
+    "Arrivals",
     "Batch",
     "Client",
     "Error",
@@ -37,6 +38,7 @@ _CLASSES = (
     Client,
     Lease,
     View,
+    Arrivals,
     ObjectInfo,
     Page,
     PartialListing,

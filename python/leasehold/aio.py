@@ -9,14 +9,23 @@ import contextlib
 import contextvars
 import functools
 import inspect
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterable
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from leasehold import _late_gets, _pending, _torch_state, _wait_for, _workers
+from leasehold._aio_arrivals import AsyncArrivals
 from leasehold._aio_queue import AsyncBatch, AsyncQueue, AsyncShare
 from leasehold._native import Client, _CallScope
 
-__all__ = ["AsyncBatch", "AsyncClient", "AsyncQueue", "AsyncShare", "call", "consume"]
+__all__ = [
+    "AsyncArrivals",
+    "AsyncBatch",
+    "AsyncClient",
+    "AsyncQueue",
+    "AsyncShare",
+    "call",
+    "consume",
+]
 
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
@@ -194,6 +203,13 @@ class AsyncClient:
 
     async def _in_thread(self, function: Callable[..., _T], *args: Any) -> _T:
         return await call(function, *args)
+
+    def get_each(
+        self, keys: Iterable[str | bytes], *, wait: float = 0.0, return_exceptions: bool = False
+    ) -> AsyncArrivals:
+        """`Client.get_each`, for `async for`."""
+        arrivals = self.client.get_each(keys, wait=wait, return_exceptions=return_exceptions)
+        return AsyncArrivals(self.client, arrivals)
 
     def queue(self, name: str | bytes, **options: Any) -> AsyncQueue:
         """`Client.queue`, with its options."""

@@ -47,6 +47,7 @@ class PyClient {
 using ClientClass = nanobind::class_<PyClient>;
 
 ClientClass bind_client(nanobind::module_& module);
+void bind_get_each(nanobind::module_& module, ClientClass& client);
 void bind_gets(ClientClass& client);
 void bind_jobs(ClientClass& client);
 void bind_overwrite_room(nanobind::module_& module);

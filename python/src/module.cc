@@ -35,6 +35,7 @@ NB_MODULE(_native, module) {
   bind_view(module);
   bind_lease(module);
   ClientClass client = bind_client(module);
+  bind_get_each(module, client);
   bind_gets(client);
   bind_jobs(client);
   bind_overwrite_room(module);

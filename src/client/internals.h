@@ -9,6 +9,7 @@ namespace leasehold::client {
 struct Internals {
   static const std::shared_ptr<Core>& core(const Client& client) { return client.cores_->core(); }
   static void attend_job(const Client& client) { client.cores_->attend_job(); }
+  static Lease lease(std::shared_ptr<Holding> holding) { return Lease(std::move(holding)); }
   static Holding& holding(const Lease& lease) { return *lease.holding_; }
 };
 

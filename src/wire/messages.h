@@ -252,9 +252,8 @@ struct Lookup {
 
 // Another copy has answered in place of this one. The node leaves large values out of its grants
 // for the lookups ahead of this that it has yet to serve. It has no reply.
-struct Overtaken {
+struct Overtaken : Empty {
   static constexpr Type kType = Type::kOvertaken;
-  LH_FIELDS()
 };
 
 struct Grant {

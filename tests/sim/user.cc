@@ -96,12 +96,29 @@ std::vector<Call*> User::begin_gets(std::span<const std::string> keys) {
   return calls;
 }
 
+// A caller that is not calm may stop early. A key that it was not given counts as interrupted.
+std::vector<Maybe<std::string>> User::get_each(Keys keys, Duration wait) {
+  std::vector<Maybe<std::string>> values(keys.size(), Error{Errc::kInterrupted, "not given"});
+  std::set<size_t> given;
+  const auto take = [&](size_t index, Maybe<std::string> value) {
+    if (!given.insert(index).second) world_.violate("get_each gave a key twice");
+    values[index] = std::move(value);
+    if (given.size() == keys.size() || temper_.leaks == 0 || world_.percent(60)) return true;
+    LH_PROBE("sim.get_each_stopped");
+    return false;
+  };
+  if (const Result<> ended = program_.client().get_each(keys, take, wait); !ended.ok())
+    program_.answer_for(ended.error());
+  return values;
+}
+
 Answer User::get(std::span<const std::string> keys) {
   const std::vector<Call*> calls = begin_gets(keys);
   const std::vector<std::string_view> names(keys.begin(), keys.end());
   const Duration wait = world_.percent(3) ? world_.up_to(300ms) : 0s;
   const Time began = boot_time();
-  const std::vector<Maybe<std::string>> values = program_.client().get_many(names, wait);
+  const std::vector<Maybe<std::string>> values =
+      world_.percent(10) ? get_each(names, wait) : program_.client().get_many(names, wait);
   const bool timed_out = boot_time() - began >= kShortestDoubt;
   std::set<std::pair<std::string, Version>> had;
   for (size_t i = 0; i < keys.size(); ++i) {

@@ -50,6 +50,7 @@ class User {
                    std::optional<Time> at = {});
   Call::Answer end_write(const std::string& key, Call& call, Call::Answer answer);
   std::vector<Call*> begin_gets(std::span<const std::string> keys);
+  std::vector<Maybe<std::string>> get_each(Keys keys, Duration wait);
   void hold(Lease& lease, Grants::Had had);
   void release(Lease& lease, Grants::Had had);
   void check_reader(const Lease& lease);

@@ -15,6 +15,7 @@ inline constexpr size_t kCopiers = 8;
 // Each starts its thread at first use.
 struct HelperThreads {
   rpc::Executor helpers;
+  rpc::Executor getters;  // See Arrivals. Its tasks may wait for helpers.
   std::array<rpc::Executor, kCopiers> copiers;
 };
 

@@ -1,4 +1,6 @@
 // The calls that look keys up: get, lease and contains.
+#include "client/reads/get.h"
+
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_set.h>
 
@@ -107,20 +109,6 @@ void place(const BufferSource& buffers, Keys keys, const FoundList& present,
   }
 }
 
-// A value is the caller's only if its count, if any, is in time. A late one is looked up again,
-// which finds a miss or a newer version.
-Result<> result_of_count(const client::Holding& holding) {
-  switch (holding.outcome()) {
-    case ReadOutcome::kTooLate:
-      return Error{Errc::kLeaseInvalid, "other readers had the object's reads first"};
-    case ReadOutcome::kRefused:
-      return Error{Errc::kUnavailable, "no node could count the read, so the object is still there",
-                   Reason::kBusy};
-    default:
-      return {};
-  }
-}
-
 // A call that names a key twice is one reader, and has the value if any of its counts was in time.
 class Twins {
  public:
@@ -146,10 +134,9 @@ class Twins {
 // `take` gives the result of a key whose read has passed its check. The leases that it leaves are
 // released. With an `owner`, those that it takes may outlive the client.
 template <typename T, typename Take>
-void get_all(client::Core& core, Keys keys, const BufferSource& buffers, Duration wait, Want want,
+void get_all(Call& call, Keys keys, const BufferSource& buffers, Duration wait, Want want,
              const std::shared_ptr<client::Core>& owner, std::vector<Maybe<T>>& results,
              Take take) {
-  Call call(core, bounded(wait));
   client::Stopwatch watch(call, "get", keys);
   // Each only once, or a read that always fails would be retried for ever.
   bool excused_buffers = false;
@@ -165,7 +152,7 @@ void get_all(client::Core& core, Keys keys, const BufferSource& buffers, Duratio
       item.holding->owner = owner;
       bytes += item.holding->grant.size;
     }
-    core.part<client::RecentSizes>().note(bytes, present.size());
+    call.core().part<client::RecentSizes>().note(bytes, present.size());
     const Time asked = boot_time();
     place(buffers, keys, present, reads);
     excuse(asked, excused_buffers);
@@ -177,7 +164,7 @@ void get_all(client::Core& core, Keys keys, const BufferSource& buffers, Duratio
         results[item.index] = std::optional(take(item.holding, reads[i].buffer.size()));
       if (item.holding) left.push_back(item.holding.get());
     }
-    client::release_all(core, left);
+    client::release_all(call.core(), left);
     FoundList again;
     Twins twins(present);
     for (size_t i = 0; i < reads.size(); ++i) {
@@ -222,10 +209,33 @@ BufferSource source_of(std::span<const MutableBytes>& buffers, const uint64_t& o
 
 }  // namespace
 
+Result<> client::result_of_count(const Holding& holding) {
+  switch (holding.outcome()) {
+    case ReadOutcome::kTooLate:
+      return Error{Errc::kLeaseInvalid, "other readers had the object's reads first"};
+    case ReadOutcome::kRefused:
+      return Error{Errc::kUnavailable, "no node could count the read, so the object is still there",
+                   Reason::kBusy};
+    default:
+      return {};
+  }
+}
+
+std::vector<Maybe<Lease>> client::get_uncounted(Call& call, const std::shared_ptr<Core>& core,
+                                                Keys keys, const BufferSource& buffers) {
+  std::vector<Maybe<Lease>> leases(keys.size());
+  get_all(call, keys, buffers, 0s, Want::kValue, core, leases,
+          [](std::shared_ptr<Holding>& holding, uint64_t /*size*/) {
+            return Internals::lease(holding->grant.counted ? std::exchange(holding, {}) : holding);
+          });
+  return leases;
+}
+
 std::vector<Maybe<uint64_t>> Client::get_many_with(Keys keys, const BufferSource& buffers,
                                                    Duration wait) const {
   std::vector<Maybe<uint64_t>> sizes(keys.size());
-  get_all(*cores_->core(), keys, buffers, wait, Want::kValue, nullptr, sizes,
+  Call call(*cores_->core(), bounded(wait));
+  get_all(call, keys, buffers, wait, Want::kValue, nullptr, sizes,
           [](const auto& /*holding*/, uint64_t size) { return size; });
   return sizes;
 }
@@ -247,7 +257,8 @@ std::vector<Maybe<Lease>> Client::get_leased(Keys keys, const BufferSource& buff
       if (lease.ok() && *lease) (*lease)->forget_read();
     }
   };
-  get_all(*core, keys, buffers, wait, want, core, leases, take);
+  Call call(*core, bounded(wait));
+  get_all(call, keys, buffers, wait, want, core, leases, take);
   std::move(if_buffers_throws).Cancel();
   hand_over(*core, leases, when);
   return leases;
