@@ -74,6 +74,7 @@ class Backlog {
   std::vector<wire::Passed> take_news(Time now);
   bool has_news() const { return !news_.empty(); }
   void retell(PartitionId partition);
+  bool has_unsaved() const { return !unsaved_.empty(); }
   // For the store: the items whose record has changed since the last call.
   std::vector<ItemId> take_unsaved() { return std::exchange(unsaved_, {}); }
 

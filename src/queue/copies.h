@@ -29,6 +29,7 @@ class Copies {
 
   // Gives the partitions that have become stalled, or have ceased to be, since the last call.
   PartitionSet note_late(std::vector<NodeId> late);
+  bool has_noted(const std::vector<NodeId>& late) const { return late_ == late; }
   // Whether a copy that must hear is down or late, or one is needed and is yet to join.
   bool stalled(PartitionId partition) const { return stalled_[partition]; }
 

@@ -8,6 +8,29 @@ constexpr Duration kForgetAfter = 10min;
 
 }  // namespace
 
+Directory::One::One(Directory& all, std::string_view name, Add add) ABSL_NO_THREAD_SAFETY_ANALYSIS
+    : mutex_(all.stripes_[hash_bytes(name) % all.stripes_.size()].mutex) {
+  mutex_.lock();
+  queue_ = all.find(name);
+  if (queue_ != nullptr || add == Add::kNever) return;
+  mutex_.unlock();
+  all.lock();
+  queue_ = all.open(name, add == Add::kAlways);
+  all.unlock_all_but(&mutex_);
+}
+
+Directory::One::~One() ABSL_NO_THREAD_SAFETY_ANALYSIS { mutex_.unlock(); }
+
+void Directory::lock() ABSL_NO_THREAD_SAFETY_ANALYSIS {
+  for (Stripe& stripe : stripes_) stripe.mutex.lock();
+}
+
+void Directory::unlock_all_but(const Mutex* kept) ABSL_NO_THREAD_SAFETY_ANALYSIS {
+  for (Stripe& stripe : stripes_) {
+    if (&stripe.mutex != kept) stripe.mutex.unlock();
+  }
+}
+
 // Forgets the idle queues that were used longest ago, many at once so that the search is rare.
 bool Directory::make_room(uint64_t job) {
   std::vector<std::pair<Time, std::string_view>> idle;

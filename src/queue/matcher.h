@@ -67,6 +67,7 @@ class Matcher {
   void dispatch(Supply supply, Time now);
   void tick(Supply supply, Time now);
 
+  bool has_due() const { return !notices_.empty() || !resumed_.empty(); }
   std::vector<Addressed> take_notices() { return std::exchange(notices_, {}); }
   std::vector<Resumed> take_resumed() { return std::exchange(resumed_, {}); }
   size_t takers() const { return parked_.size(); }

@@ -32,6 +32,7 @@ PartitionSet known_and_intact(const Briefings& briefings, const PartitionMap& ma
 
 void Registry::attach(Briefings::Flags flags, SavedCounts counts, Duration longest_lease,
                       bool upgraded) {
+  const Directory::All all(queues_);
   const Lock lock(mutex_);
   briefings_.emplace(flags);
   loose_counts_.emplace(counts);
@@ -42,13 +43,13 @@ void Registry::attach(Briefings::Flags flags, SavedCounts counts, Duration longe
 }
 
 void Registry::tell_jobs_by(Directory::JobOf job_of) {
-  const Lock lock(mutex_);
+  const Directory::All all(queues_);
   queues_.tell_jobs_by(std::move(job_of));
 }
 
 void Registry::remove(std::string_view name, ItemId id, bool ttl_ended) {
-  const Lock lock(mutex_);
-  Queue& queue = *queues_.open(name, true);
+  const Directory::One own(queues_, name, Add::kAlways);
+  Queue& queue = *own.get();
   queue.backlog.remove(id, ttl_ended);
   queue.quota.serve(queue.used_at);
 }
@@ -64,44 +65,44 @@ Time Registry::arrival_of(store::Object object, Time segment_now, Time now) {
 }
 
 void Registry::add(const wire::ItemKey& key, ItemId id, store::Object object, Time segment_now) {
-  const Lock lock(mutex_);
-  Queue& queue = *queues_.open(key.queue, true);
+  const Directory::One own(queues_, key.queue, Add::kAlways);
+  Queue& queue = *own.get();
   const Heads::Head& head = heads_.of(id.partition);
-  const Time now = queue.used_at = clock_.now();
-  const bool inherited = id.version < first_version(head.since);
-  const bool closed = inherited && succession_.closed(id.partition);
   Item item{.slot = object.id(),
             .stamp = object.slot().stamp.load(std::memory_order_relaxed),
             .size = object.size(),
             .step = key.step,
-            .arrived = arrival_of(object, segment_now, now),
             .parts = key.seal ? 1U : 0U,
-            .custody = !head.self ? Custody::kCopy
-                       : closed   ? Custody::kClosed
-                                  : Custody::kOpen,
-            .inherited = inherited,
-            .stalled = id.version < stalled_below(id.partition),
+            .inherited = id.version < first_version(head.since),
             .standby = key.standby};
+  std::optional<wire::Passed> count;
+  {
+    const Lock lock(mutex_);
+    queue.used_at = clock_.now();
+    item.arrived = arrival_of(object, segment_now, queue.used_at);
+    const bool closed = item.inherited && succession_.closed(id.partition);
+    item.custody = !head.self ? Custody::kCopy : closed ? Custody::kClosed : Custody::kOpen;
+    item.stalled = id.version < stalled_below(id.partition);
+    if (!briefings_ && !has_record(object)) unrecorded_.set(id.partition);
+    if (loose_counts_) count = loose_counts_->take(id);
+  }
   load_record(object, item, segment_now);
-  item.seen |= head.self && inherited && !head.whole;  // Its layer may have missed a delivery.
-  if (!briefings_ && !has_record(object)) unrecorded_.set(id.partition);
+  item.seen |= head.self && item.inherited && !head.whole;  // Its layer may have missed a delivery.
   queue.backlog.add(id, item);
   if (key.seal) {
     queue.assemblies.add_seal({id.partition, key.id}, head.self, id.version);
     queue.describe_seal({id.partition, key.id});
     queue.spend({id.partition, key.id});
   }
-  if (!loose_counts_) return;
-  if (const std::optional<wire::Passed> count = loose_counts_->take(id)) {
-    queue.backlog.inherit(*count, now);
-    collect_due(key.queue, queue, now);
-  }
+  if (!count) return;
+  queue.backlog.inherit(*count, queue.used_at);
+  post(key.queue, queue, queue.used_at);
 }
 
 void Registry::add_part(const wire::PartKey& key, store::Object object) {
   const AssemblyId id = key.assembly();
-  const Lock lock(mutex_);
-  Queue& queue = *queues_.open(key.queue, true);
+  const Directory::One own(queues_, key.queue, Add::kAlways);
+  Queue& queue = *own.get();
   queue.assemblies.add(id, heads_.of(id.partition).self, key,
                        {std::string(object.key()), object.version(), key.parts, key.step},
                        object.size());
@@ -111,16 +112,15 @@ void Registry::add_part(const wire::PartKey& key, store::Object object) {
 
 bool Registry::note_expired(const wire::PartKey& key, store::Object object, Duration overdue) {
   const AssemblyId id = key.assembly();
-  const Lock lock(mutex_);
+  const Directory::One own(queues_, key.queue, Add::kAlways);
   if (has_map_ && !heads_.of(id.partition).in_sync) return false;
-  return queues_.open(key.queue, true)
-      ->assemblies.note_expired(id, key.name, object.version(), clock_.now() - overdue);
+  return own.get()->assemblies.note_expired(id, key.name, object.version(), read_clock() - overdue);
 }
 
 void Registry::remove_part(const wire::PartKey& key, store::Object object) {
   const AssemblyId id = key.assembly();
-  const Lock lock(mutex_);
-  Queue& queue = *queues_.open(key.queue, true);
+  const Directory::One own(queues_, key.queue, Add::kAlways);
+  Queue& queue = *own.get();
   queue.assemblies.remove(id, key.name, object.version(), object.size());
   if (queue.assemblies.find(id) != nullptr) queue.describe_seal(id);
   queue.quota.follow(id);
@@ -129,9 +129,9 @@ void Registry::remove_part(const wire::PartKey& key, store::Object object) {
 
 void Registry::note_reservation(const wire::ReservationKey& key, bool live, bool spent) {
   const AssemblyId id = key.assembly();
-  const Lock lock(mutex_);
-  Queue& queue = *queues_.open(key.queue, true);
-  const Time now = queue.used_at = clock_.now();
+  const Directory::One own(queues_, key.queue, Add::kAlways);
+  Queue& queue = *own.get();
+  const Time now = queue.used_at = read_clock();
   live ? queue.reservations.add(key, heads_.of(id.partition).self ? now + lease_time_ : kNever,
                                 spent)
        : queue.reservations.remove(key);
@@ -140,30 +140,33 @@ void Registry::note_reservation(const wire::ReservationKey& key, bool live, bool
 }
 
 std::vector<std::pair<PartitionId, std::string>> Registry::take_ended_reservations() {
-  const Lock lock(mutex_);
+  const Directory::All all(queues_);
+  const Time now = read_clock();
   std::vector<std::pair<PartitionId, std::string>> keys;
   for (auto& [name, queue] : queues_) {
     if (!queue.reservations.empty())
-      std::ranges::move(queue.reservations.take_ended(clock_.now()), std::back_inserter(keys));
+      std::ranges::move(queue.reservations.take_ended(now), std::back_inserter(keys));
   }
   return keys;
 }
 
 void Registry::note_receipt(const wire::ItemKey& seal, PartitionId partition, store::Object object,
                             bool live) {
-  const Lock lock(mutex_);
+  const bool is_of_a_removal = is_removal_receipt(object);
+  const Directory::One own(queues_, seal.queue, is_of_a_removal ? Add::kAlways : Add::kNever);
+  Queue* const queue = own.get();
+  if (queue == nullptr) return;
   const AssemblyId id{partition, seal.id};
-  if (Queue* queue = queues_.find(seal.queue); queue != nullptr && live) queue->spend(id);
-  if (is_removal_receipt(object)) {
-    queues_.open(seal.queue, true)
-        ->assemblies.note_removal_receipt(id, heads_.of(partition).self, live);
-  } else if (Queue* queue = queues_.find(seal.queue); queue != nullptr && live) {
+  if (live) queue->spend(id);
+  if (is_of_a_removal) {
+    queue->assemblies.note_removal_receipt(id, heads_.of(partition).self, live);
+  } else if (live) {
     queue->assemblies.note_receipt(id);
   }
 }
 
 std::vector<std::string> Registry::seals_to_come(PartitionId partition, std::string_view prefix) {
-  const Lock lock(mutex_);
+  const Directory::All all(queues_);
   std::vector<std::string> keys;
   queues_.each_under(prefix, [&](std::string_view name, Queue& queue) {
     for (const AssemblyId id : queue.assemblies.unsealed_in(partition))
@@ -174,7 +177,7 @@ std::vector<std::string> Registry::seals_to_come(PartitionId partition, std::str
 
 void Registry::add_states(PartitionId partition, std::string_view prefix,
                           std::vector<store::ItemState>& states) {
-  const Lock lock(mutex_);
+  const Directory::All all(queues_);
   queues_.each_under(prefix.substr(0, prefix.rfind(kItemInfix)),
                      [&](std::string_view /*name*/, Queue& queue) {
                        queue.backlog.add_states(partition, states);
@@ -182,23 +185,26 @@ void Registry::add_states(PartitionId partition, std::string_view prefix,
 }
 
 void Registry::end_waits(std::string_view prefix) {
-  const Lock lock(mutex_);
+  const Directory::All all(queues_);
   queues_.each_under(
       prefix, [](std::string_view /*name*/, Queue& queue) { queue.matcher.end_waits_that_drop(); });
 }
 
 void Registry::keep_limits_in(segment::Memory& memory) {
-  const Lock lock(mutex_);
+  const Directory::All all(queues_);
   queues_.keep_limits_in(memory);
 }
 
 void Registry::note_limit(std::string_view name, uint64_t limit) {
-  const Lock lock(mutex_);
+  if (const Directory::One own(queues_, name, Add::kNever);
+      own.get() == nullptr || own.get()->limit == limit)
+    return;
+  const Directory::All all(queues_);
   queues_.note_limit(name, limit);
 }
 
 std::vector<wire::QueueLimit> Registry::limits_under(std::string_view prefix) {
-  const Lock lock(mutex_);
+  const Directory::All all(queues_);
   std::vector<wire::QueueLimit> limits;
   queues_.each_under(prefix, [&](std::string_view name, const Queue& queue) {
     if (queue.limit != 0 && !queue.empty()) limits.push_back({std::string(name), queue.limit});
@@ -207,7 +213,7 @@ std::vector<wire::QueueLimit> Registry::limits_under(std::string_view prefix) {
 }
 
 std::vector<std::pair<std::string, std::vector<AssemblyId>>> Registry::take_changed_assemblies() {
-  const Lock lock(mutex_);
+  const Directory::All all(queues_);
   std::vector<std::pair<std::string, std::vector<AssemblyId>>> changed;
   for (auto& [name, queue] : queues_) {
     std::vector<AssemblyId> ids = queue.assemblies.take_changed(kAssembliesInATick);
@@ -217,8 +223,8 @@ std::vector<std::pair<std::string, std::vector<AssemblyId>>> Registry::take_chan
 }
 
 void Registry::save(std::string_view queue, ItemId id, const store::Shard& shard) {
-  const Lock lock(mutex_);
-  Queue* const known = queues_.find(queue);
+  const Directory::One own(queues_, queue, Add::kNever);
+  Queue* const known = own.get();
   if (const Item* item = known == nullptr ? nullptr : known->backlog.find(id))
     save_record(shard.holder_of(item->slot, item->stamp), *item, shard.now());
 }
@@ -229,14 +235,17 @@ void Registry::note_settled(SettledVersions settled) {
 }
 
 Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration lease_time) {
+  const Directory::All all(queues_);
   const Lock lock(mutex_);
   const Time now = clock_.now();
-  self_ = self;
   std::erase_if(last_letters_, [&](const auto& each) {
     return std::ranges::count(map.members, each.first, &Member::incarnation) == 0;
   });
   has_map_ = true;
-  epoch_ = map.epoch;
+  heading_ = {.node = self.id,
+              .incarnation = self.incarnation,
+              .epoch = map.epoch,
+              .lease_time = lease_time};
   std::vector<Member> peers;
   std::copy_if(map.members.begin(), map.members.end(), std::back_inserter(peers),
                [&](const Member& each) { return each.up && each.id != self.id; });
@@ -371,6 +380,7 @@ void Registry::send_briefings(absl::FunctionRef<bool(const wire::Briefed&)> must
   }
   if (due.empty()) return;
   const auto held = std::partition(due.begin(), due.end(), std::not_fn(must_wait));
+  const Directory::All all(queues_);
   const Lock lock(mutex_);
   for (auto word = due.begin(); word != due.end(); ++word) {
     if (heads_.of(word->partition).term != word->term) continue;
@@ -417,52 +427,79 @@ void Registry::tend_handovers(Time now) {
 }
 
 void Registry::send_letters(Time now) {
-  outbox_.send_due({.node = self_.id,
-                    .incarnation = self_.incarnation,
-                    .epoch = epoch_,
-                    .lease_time = lease_time_},
-                   now, due_.messages);
+  outbox_.send_due(heading_, now, due_.messages);
   if (!due_.messages.empty()) has_due_ = true;
 }
 
 wire::Heard Registry::inherit(const wire::Handover& handover) {
-  const Lock lock(mutex_);
-  uint64_t& last = last_letters_[handover.incarnation];
-  wire::Heard heard{epoch_};
-  if (handover.number < last) return heard;
-  last = handover.number;
-  const Time now = clock_.now();
-  for (const auto& [name, items, limit] : handover.queues) {
-    Queue* known = queues_.find(name);
-    for (const wire::Passed& passed : items) {
-      if (passed.from == 0 &&
-          (known == nullptr || known->backlog.find(passed.lease.item) == nullptr))
-        loose_counts_->note(name, passed, handover.epoch);
-    }
-    if (known == nullptr) continue;
-    Queue& queue = *known;
-    absl::btree_set<uint64_t> claims;
-    for (wire::Passed passed : items) {
-      passed.lease.time = std::clamp<Duration>(passed.lease.time, 0s, wire::kMaxDuration);
-      heard.refused |= !queue.backlog.inherit(passed, now);
-      claims.insert(passed.lease.claim);
-    }
-    // A taker that has given up may have said so before the head's letter came.
-    for (const uint64_t claim : claims) {
-      if (queue.matcher.abandoned(claim)) queue.backlog.abandon(claim);
-    }
-    collect_due(name, queue, now);
+  wire::Heard heard;
+  {
+    const Lock lock(mutex_);
+    heard.epoch = heading_.epoch;
+    if (is_overtaken(handover)) return heard;
   }
+  for (const wire::PassedItems& each : handover.queues) heard.refused |= !inherit(handover, each);
+  if (!handover.resigned.empty() || !handover.briefed.empty()) hear_words(handover);
+  {
+    const Lock lock(mutex_);
+    if (handover.lease_time > 0s)
+      succession_.note_lease_time(handover.node, std::min(handover.lease_time, wire::kMaxDuration));
+    if (succession_.is_member(handover.node)) succession_.witness(handover.epoch);
+    if (tend_letters(clock_.now())) return heard;
+  }
+  tend_all();
+  return heard;
+}
+
+// A letter that was sent again may be on another thread, so each step of one asks this anew.
+bool Registry::is_overtaken(const wire::Handover& handover) {
+  uint64_t& last = last_letters_[handover.incarnation];
+  last = std::max(last, handover.number);
+  return handover.number < last;
+}
+
+bool Registry::inherit(const wire::Handover& handover, const wire::PassedItems& its) {
+  const Directory::One own(queues_, its.queue, Add::kNever);
+  Queue* const queue = own.get();
+  std::vector<const wire::Passed*> loose;
+  for (const wire::Passed& passed : its.items) {
+    if (passed.from == 0 && (queue == nullptr || queue->backlog.find(passed.lease.item) == nullptr))
+      loose.push_back(&passed);
+  }
+  Time now;
+  {
+    const Lock lock(mutex_);
+    if (is_overtaken(handover)) return true;
+    now = clock_.now();
+    for (const wire::Passed* passed : loose)
+      loose_counts_->note(its.queue, *passed, handover.epoch);
+  }
+  if (queue == nullptr) return true;
+  bool honoured = true;
+  absl::btree_set<uint64_t> claims;
+  for (wire::Passed passed : its.items) {
+    passed.lease.time = std::clamp<Duration>(passed.lease.time, 0s, wire::kMaxDuration);
+    honoured &= queue->backlog.inherit(passed, now);
+    claims.insert(passed.lease.claim);
+  }
+  // A taker that has given up may have said so before the head's letter came.
+  for (const uint64_t claim : claims) {
+    if (queue->matcher.abandoned(claim)) queue->backlog.abandon(claim);
+  }
+  post(its.queue, *queue, now);
+  return honoured;
+}
+
+void Registry::hear_words(const wire::Handover& handover) {
+  const Directory::All all(queues_);
+  const Lock lock(mutex_);
+  if (is_overtaken(handover)) return;
+  const Time now = clock_.now();
   for (const wire::Resigned& word : handover.resigned) {
     raise_counts(word, now);
     succession_.hear(handover.node, word, now);
   }
   for (const wire::Briefed& word : handover.briefed) briefings_->hear(word.partition, word.term);
-  if (handover.lease_time > 0s)
-    succession_.note_lease_time(handover.node, std::min(handover.lease_time, wire::kMaxDuration));
-  if (succession_.is_member(handover.node)) succession_.witness(handover.epoch);
-  tend_handovers(now);
-  return heard;
 }
 
 void Registry::raise_counts(const wire::Resigned& word, Time now) {
@@ -475,50 +512,80 @@ void Registry::raise_counts(const wire::Resigned& word, Time now) {
 }
 
 void Registry::on_handover_reply(uint32_t id, wire::Heard heard) {
+  {
+    const Lock lock(mutex_);
+    outbox_.on_reply(id, heard.refused);
+    succession_.witness(heard.epoch);
+    if (tend_letters(clock_.now())) return;
+  }
+  tend_all();
+}
+
+bool Registry::tend_letters(Time now) {
+  sort_handouts(now);
+  if (!unheard_.empty() || !succession_.all_open() || !copies_.has_noted(outbox_.late(now)))
+    return false;
+  send_letters(now);
+  return true;
+}
+
+void Registry::tend_all() {
+  const Directory::All all(queues_);
   const Lock lock(mutex_);
-  outbox_.on_reply(id, heard.refused);
-  succession_.witness(heard.epoch);
   tend_handovers(clock_.now());
 }
 
 void Registry::send(Handout handout) {
-  const Lock lock(mutex_);
-  const Time now = clock_.now();
-  std::vector<NodeId>& nodes = handout.copies;
-  bool tellable = true;
-  for (const wire::Delivered& item : handout.delivery.items) {
-    tellable &= heads_.of(item.partition).self && !copies_.stalled(item.partition);
-    for (const Copies::Other& copy : copies_.of(item.partition)) {
-      if (copy.must_hear && std::ranges::count(nodes, copy.node) == 0) nodes.push_back(copy.node);
+  {
+    const Directory::One own(queues_, handout.queue, Add::kNever);
+    const Lock lock(mutex_);
+    const Time now = clock_.now();
+    std::vector<NodeId>& nodes = handout.copies;
+    bool tellable = true;
+    for (const wire::Delivered& item : handout.delivery.items) {
+      tellable &= heads_.of(item.partition).self && !copies_.stalled(item.partition);
+      for (const Copies::Other& copy : copies_.of(item.partition)) {
+        if (copy.must_hear && std::ranges::count(nodes, copy.node) == 0) nodes.push_back(copy.node);
+      }
     }
+    if (!tellable) take_back(handout, own.get(), now);
+    outbox_.hold_back(std::move(handout), now);
+    sort_handouts(now);
+    if (unheard_.empty()) return;
   }
-  if (!tellable) take_back(handout, now);
-  outbox_.hold_back(std::move(handout), now);
-  settle_handouts(now);
+  tend_all();
 }
 
 void Registry::recall(Handout& handout) {
+  const Directory::One own(queues_, handout.queue, Add::kNever);
   const Lock lock(mutex_);
-  take_back(handout, clock_.now());
+  take_back(handout, own.get(), clock_.now());
 }
 
-void Registry::take_back(Handout& handout, Time now) {
+void Registry::take_back(Handout& handout, Queue* known, Time now) {
   LH_PROBE("queue.handout_recalled");
   handout.delivery.items.clear();
   handout.delivery.again = true;
   handout.delivery.misinformed = std::exchange(handout.copies, {});
-  Queue* const known = queues_.find(handout.queue);
   if (known == nullptr) return;
   known->backlog.abandon(handout.claim);
   collect_due(handout.queue, *known, now);
 }
 
-void Registry::settle_handouts(Time now) {
+void Registry::sort_handouts(Time now) {
   Outbox::Settled settled = outbox_.take_settled(now);
-  for (Handout& handout : settled.unheard) take_back(handout, now);
-  for (std::vector<Handout>* list : {&settled.heard, &settled.unheard})
-    std::ranges::move(*list, std::back_inserter(due_.handouts));
+  std::ranges::move(settled.heard, std::back_inserter(due_.handouts));
+  std::ranges::move(settled.unheard, std::back_inserter(unheard_));
   if (!due_.handouts.empty()) has_due_ = true;
+}
+
+void Registry::settle_handouts(Time now) {
+  sort_handouts(now);
+  for (Handout& handout : std::exchange(unheard_, {})) {
+    take_back(handout, queues_.find(handout.queue), now);
+    due_.handouts.push_back(std::move(handout));
+    has_due_ = true;
+  }
 }
 
 std::vector<std::pair<NodeId, Duration>> Registry::awaited() {
@@ -527,17 +594,18 @@ std::vector<std::pair<NodeId, Duration>> Registry::awaited() {
 }
 
 bool Registry::hold(const wire::Hold& request, Duration lease_time) {
-  const Lock lock(mutex_);
-  const Time now = clock_.now();
+  const Directory::One own(queues_, request.queue, Add::kIfFew);
+  const Time now = read_clock();
   bool heads_all = true;
-  if (Queue* queue = queues_.open(request.queue, false)) {
+  if (Queue* queue = own.get()) {
     for (wire::Held held : request.items) {
       held.time = std::min(held.time, lease_time);
       queue->backlog.hold(held, now);
       if (held.time <= 0s || held.item.partition >= kPartitions) continue;
       const Heads::Head& head = heads_.of(held.item.partition);
-      if (head.self && !head.whole && queue->backlog.find(held.item) == nullptr)
-        succession_.expect(held.item.partition, now + held.time);
+      if (!head.self || head.whole || queue->backlog.find(held.item) != nullptr) continue;
+      const Lock lock(mutex_);
+      succession_.expect(held.item.partition, now + held.time);
     }
     for (const uint64_t claim : request.abandoned) {
       queue->matcher.abandon(claim);
@@ -545,7 +613,7 @@ bool Registry::hold(const wire::Hold& request, Duration lease_time) {
     }
     queue->used_at = now;
     queue->matcher.dispatch(queue->supply(now), now);
-    collect_due(request.queue, *queue, now);
+    post(request.queue, *queue, now);
   }
   for (const wire::Held& each : request.items)
     heads_all &= each.item.partition < kPartitions && heads_.of(each.item.partition).self;
@@ -553,8 +621,8 @@ bool Registry::hold(const wire::Hold& request, Duration lease_time) {
 }
 
 std::vector<wire::Standing> Registry::standings(const wire::Hold& request) {
-  const Lock lock(mutex_);
-  Queue* const queue = queues_.find(request.queue);
+  const Directory::One own(queues_, request.queue, Add::kNever);
+  Queue* const queue = own.get();
   std::vector<wire::Standing> all(request.items.size(), wire::Standing::kUnsure);
   for (size_t i = 0; i < all.size(); ++i) {
     const wire::Held& held = request.items[i];
@@ -569,6 +637,17 @@ std::vector<wire::Standing> Registry::standings(const wire::Hold& request) {
   return all;
 }
 
+Time Registry::read_clock() {
+  const Lock lock(mutex_);
+  return clock_.now();
+}
+
+void Registry::post(std::string_view name, Queue& queue, Time now) {
+  if (!queue.backlog.has_news() && !queue.backlog.has_unsaved() && !queue.matcher.has_due()) return;
+  const Lock lock(mutex_);
+  collect_due(name, queue, now);
+}
+
 void Registry::collect_due(std::string_view name, Queue& queue, Time now) {
   if (queue.backlog.has_news()) {
     tell_copies(name, queue, now);
@@ -580,7 +659,7 @@ void Registry::collect_due(std::string_view name, Queue& queue, Time now) {
   }
   for (auto& [to, notice] : queue.matcher.take_notices()) {
     notice.queue = name;
-    notice.node = self_.id;
+    notice.node = heading_.node;
     wire::append_request(due_.messages.emplace_back(Message{to}).frame, 0, notice);
     has_due_ = true;
   }
@@ -598,6 +677,7 @@ std::optional<Registry::Due> Registry::take_due() {
 }
 
 void Registry::tick() {
+  const Directory::All all(queues_);
   const Lock lock(mutex_);
   const Time now = clock_.now();
   const std::vector<Member>& peers = queues_.peers();
@@ -616,31 +696,32 @@ void Registry::tick() {
 }
 
 std::map<std::string, QueueStats, std::less<>> Registry::stats() {
-  const Lock lock(mutex_);
+  const Directory::All all(queues_);
+  const Time now = read_clock();
   std::map<std::string, QueueStats, std::less<>> by_name;
-  for (const auto& [name, queue] : queues_) by_name[name] = queue.stats(clock_.now());
+  for (const auto& [name, queue] : queues_) by_name[name] = queue.stats(now);
   return by_name;
 }
 
 // A head above a dormant layer takes puts, but cannot tell how many items there are.
 wire::Inspection Registry::inspect(const wire::Inspect& request) {
-  const Lock lock(mutex_);
-  Queue* const known =
-      request.borrows ? queues_.open(request.queue, false) : queues_.find(request.queue);
+  const Directory::One own(queues_, request.queue, request.borrows ? Add::kIfFew : Add::kNever);
+  Queue* const known = own.get();
   if (known == nullptr) return {.headed = heads_.headed_whole()};
   Queue& queue = *known;
+  const Time now = read_clock();
   if (request.borrows) {
     queue.quota.lend();
-    queue.used_at = clock_.now();
+    queue.used_at = now;
   }
   queue.drop_unfinished(request.min_step);
   wire::Inspection seen{
-      queue.stats(clock_.now()), heads_.headed_whole(),
+      queue.stats(now), heads_.headed_whole(),
       request.partitions.empty() ? queue.quota.used() : queue.backlog.bytes_in(request.partitions),
       queue.quota.finished(), queue.reservations.lowest_step()};
   if (request.min_step > 0) seen.dropped_names.swap(queue.dropped);
   if (request.ready_steps > 0) {
-    queue.backlog.admit_arrivals(clock_.now());
+    queue.backlog.admit_arrivals(now);
     seen.ready_steps = queue.backlog.lowest_steps(std::min(request.ready_steps, kMostSteps));
   }
   return seen;

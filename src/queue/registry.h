@@ -1,5 +1,8 @@
-// Every queue's state on this node, under one lock, which is taken after a shard's. It follows the
-// store and the map, and sends nothing itself.
+// Every queue's state on this node. It follows the store and the map, and sends nothing itself.
+//
+// Invariant: locks are taken in the order of a shard's, a queue's, and `mutex_`. Work on one queue
+// has only that queue's lock, and takes `mutex_` briefly for the time and for what it must tell
+// other nodes. A new map, and whatever else changes several queues, has all the locks.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -66,11 +69,11 @@ class Registry {
   // Calls `work` with the queue and the time. False if the queue is new and there are too many.
   template <typename Work>
   bool with(std::string_view name, Work work) {
-    const Lock lock(mutex_);
-    Queue* queue = queues_.open(name, false);
+    const Directory::One own(queues_, name, Add::kIfFew);
+    Queue* const queue = own.get();
     if (queue == nullptr) return false;
-    work(*queue, queue->used_at = clock_.now());
-    collect_due(name, *queue, queue->used_at);
+    work(*queue, queue->used_at = read_clock());
+    post(name, *queue, queue->used_at);
     return true;
   }
   // It is due once the copies know of its leases, so that they hold if this node then fails. If
@@ -87,46 +90,67 @@ class Registry {
   wire::Inspection inspect(const wire::Inspect& request);
 
  private:
+  using Add = Directory::Add;
+
+  Time read_clock() ABSL_LOCKS_EXCLUDED(mutex_);
+  // False if this node heads some item, and will not honour its lease.
+  bool inherit(const wire::Handover& handover, const wire::PassedItems& its);
+  void hear_words(const wire::Handover& handover);
+  void tend_all();
+
+  // These need the lock of the queue that they are about.
+  void post(std::string_view name, Queue& queue, Time now) ABSL_SHARED_LOCKS_REQUIRED(queues_)
+      ABSL_LOCKS_EXCLUDED(mutex_);
   void collect_due(std::string_view name, Queue& queue, Time now)
+      ABSL_SHARED_LOCKS_REQUIRED(queues_) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void take_back(Handout& handout, Queue* known, Time now) ABSL_SHARED_LOCKS_REQUIRED(queues_)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void take_back(Handout& handout, Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void settle_handouts(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void follow(const Heads::Change& change, std::string_view name, Queue& queue, Time leases_end,
-              Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void raise_counts(const wire::Resigned& word, Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void tell_of_loose_counts(PartitionId partition, Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void brief_copies(PartitionId partition) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  Version stalled_below(PartitionId partition) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void set_stalled(const PartitionSet& changed) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void tell_copies(std::string_view name, Queue& queue, Time now)
+      ABSL_SHARED_LOCKS_REQUIRED(queues_) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Version stalled_below(PartitionId partition) const ABSL_SHARED_LOCKS_REQUIRED(queues_)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Time arrival_of(store::Object object, Time segment_now, Time now)
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void tend_handovers(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+      ABSL_SHARED_LOCKS_REQUIRED(queues_) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  void settle_handouts(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(queues_, mutex_);
+  void follow(const Heads::Change& change, std::string_view name, Queue& queue, Time leases_end,
+              Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(queues_, mutex_);
+  void raise_counts(const wire::Resigned& word, Time now)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(queues_, mutex_);
+  void brief_copies(PartitionId partition) ABSL_EXCLUSIVE_LOCKS_REQUIRED(queues_, mutex_);
+  void set_stalled(const PartitionSet& changed) ABSL_EXCLUSIVE_LOCKS_REQUIRED(queues_, mutex_);
+  void tend_handovers(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(queues_, mutex_);
+
+  // False if some queue must hear of what has changed, which is for tend_all().
+  bool tend_letters(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool is_overtaken(const wire::Handover& handover) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void sort_handouts(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void tell_of_loose_counts(PartitionId partition, Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void send_letters(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  Directory queues_;
+  Heads heads_ ABSL_GUARDED_BY(queues_);
+  bool has_map_ ABSL_GUARDED_BY(queues_) = false;  // Until then, items come from the segment.
+  Duration lease_time_ ABSL_GUARDED_BY(queues_){0};
 
   Mutex mutex_;
   ForwardTime clock_ ABSL_GUARDED_BY(mutex_);
   const Time started_;
   Duration lead_over_segment_ ABSL_GUARDED_BY(mutex_){0};
-  bool has_map_ ABSL_GUARDED_BY(mutex_) = false;  // Until then, items come from the segment.
   std::vector<wire::Briefed> unsent_briefings_ ABSL_GUARDED_BY(mutex_);
   SettledVersions settled_ ABSL_GUARDED_BY(mutex_);
-  Directory queues_ ABSL_GUARDED_BY(mutex_);
-  Heads heads_ ABSL_GUARDED_BY(mutex_);
   Copies copies_ ABSL_GUARDED_BY(mutex_);
   std::optional<LooseCounts> loose_counts_ ABSL_GUARDED_BY(mutex_);
   PartitionSet unrecorded_ ABSL_GUARDED_BY(mutex_);  // They had items with no record at the start.
   std::optional<Briefings> briefings_ ABSL_GUARDED_BY(mutex_);
   Time inherited_until_ ABSL_GUARDED_BY(mutex_){0};
-  Duration lease_time_ ABSL_GUARDED_BY(mutex_){0};
   Succession succession_ ABSL_GUARDED_BY(mutex_);
   Outbox outbox_ ABSL_GUARDED_BY(mutex_);
   size_t probes_ ABSL_GUARDED_BY(mutex_) = 0;
-  uint32_t epoch_ ABSL_GUARDED_BY(mutex_) = 0;
-  Member self_ ABSL_GUARDED_BY(mutex_);
+  wire::Handover heading_ ABSL_GUARDED_BY(mutex_);  // Of this node's letters, by its newest map.
   std::map<uint64_t, uint64_t> last_letters_
-      ABSL_GUARDED_BY(mutex_);  // By their senders' incarnations.
+      ABSL_GUARDED_BY(mutex_);                            // By their senders' incarnations.
+  std::vector<Handout> unheard_ ABSL_GUARDED_BY(mutex_);  // Their items have yet to be taken back.
   Due due_ ABSL_GUARDED_BY(mutex_);
   std::atomic<bool> has_due_{false};
 };

@@ -49,6 +49,7 @@ class Succession {
   bool needs_witness() const;
 
   bool closed(PartitionId partition) const { return closed_.contains(partition); }
+  bool all_open() const { return closed_.empty(); }
   // Gives the partitions that were closed until now, in order.
   std::vector<PartitionId> open(Time now);
 

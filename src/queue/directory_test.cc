@@ -1,0 +1,45 @@
+#include "queue/directory.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+namespace leasehold::queue {
+namespace {
+
+using Add = Directory::Add;
+
+// These two names have different locks. It would never end if they had one.
+TEST(Directory, AQueueThatIsInUseHoldsUpNoOther) {
+  Directory queues;
+  for (const char* name : {"answers", "rollouts"})
+    const Directory::One own(queues, name, Add::kIfFew);
+  const Directory::One busy(queues, "answers", Add::kNever);
+  std::jthread([&] {
+    const Directory::One other(queues, "rollouts", Add::kNever);
+    EXPECT_NE(other.get(), nullptr);
+  }).join();
+}
+
+TEST(Directory, ThreadsThatAddAndUseTheSameQueuesLoseNoChange) {
+  constexpr uint64_t kNames = 300;
+  constexpr uint64_t kThreads = 4;
+  Directory queues;
+  {
+    std::array<std::jthread, kThreads> threads;
+    for (std::jthread& thread : threads) {
+      thread = std::jthread([&] {
+        for (uint64_t i = 0; i < 100 * kNames; ++i) {
+          const Directory::One own(queues, std::to_string(i / 100), Add::kAlways);
+          ++own.get()->limit;
+        }
+      });
+    }
+  }
+  const Directory::All all(queues);
+  EXPECT_EQ(std::distance(queues.begin(), queues.end()), kNames);
+  for (const auto& [name, queue] : queues) EXPECT_EQ(queue.limit, 100 * kThreads) << name;
+}
+
+}  // namespace
+}  // namespace leasehold::queue
