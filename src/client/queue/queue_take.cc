@@ -420,7 +420,7 @@ Result<> Taking::read_items() {
   for (Leased& each : leased) std::ranges::move(pieces_of(each.item), std::back_inserter(pieces));
   if (options_.view) map_items(pieces);
   const size_t blocks = batch_.memory_.size();
-  if (const Result<> given = give_buffers(pieces, options_.buffers, batch_.memory_); !given.ok()) {
+  if (Result<> given = give_buffers(pieces, options_.buffers, batch_.memory_); !given.ok()) {
     const auto piece = std::ranges::find_if(pieces, &TakenItem::too_large);
     if (piece != pieces.end()) batch_.claims_->mark_returning(piece->number, Return::kFailed);
     return given;
