@@ -9,6 +9,12 @@ QueueStats QueueState::stats(Time now) const {
   return stats += assemblies.stats();
 }
 
+void QueueState::set_led(const Heads& heads, Time now, Time leases_end) {
+  assemblies.set_led(heads, now);
+  quota.adopt(heads);
+  for (const AssemblyId id : reservations.set_led(heads, leases_end)) quota.follow(id);
+}
+
 void QueueState::describe_seal(AssemblyId id) {
   const Assembly& assembly = *assemblies.find(id);
   Item* seal = assembly.seal == 0 ? nullptr : backlog.find({id.partition, assembly.seal});

@@ -23,6 +23,8 @@ struct QueueState {
 
   Supply supply(Time now) const { return {backlog.ready(), backlog.oldest(now)}; }
   QueueStats stats(Time now) const;
+  // For all but its backlog. Reservations that it has taken over last until `leases_end`.
+  void set_led(const Heads& heads, Time now, Time leases_end);
   void describe_seal(AssemblyId id);
   void drop_unfinished(uint64_t min_step);
   void spend(AssemblyId id);  // Its reservations.

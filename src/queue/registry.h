@@ -113,6 +113,9 @@ class Registry {
       ABSL_SHARED_LOCKS_REQUIRED(queues_) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   void settle_handouts(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(queues_, mutex_);
+  // For the partition, and for one queue's items in it.
+  void follow(const Heads::Change& change, const PartitionMap& map, Time leases_end, Time now)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(queues_, mutex_);
   void follow(const Heads::Change& change, std::string_view name, Queue& queue, Time leases_end,
               Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(queues_, mutex_);
   void raise_counts(const wire::Resigned& word, Time now)

@@ -67,10 +67,7 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
   queues_.set_peers(std::move(peers));
   // There may be many queues and many changes, but each queue is in few partitions.
   for (auto& [name, queue] : queues_) {
-    queue.assemblies.set_led(heads_, now);
-    queue.quota.adopt(heads_);
-    for (const AssemblyId id : queue.reservations.set_led(heads_, leases_end))
-      queue.quota.follow(id);
+    queue.set_led(heads_, now, leases_end);
     if (!queue.turns.idle() && lost[wire::partition_of_line(name)]) queue.turns.resign();
     for (const PartitionId partition : queue.backlog.partitions()) {
       const auto change =
@@ -84,28 +81,7 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
     }
     tell_copies(name, queue, now);
   }
-  for (const Heads::Change& change : changes) {
-    if (change.was.self) succession_.lose(change.partition);
-    if (gathers_counts(change.now)) {
-      for (const auto& [name, count] : loose_counts_->in(change.partition))
-        outbox_.add(change.now.node, name, {&count, 1}, now);
-    }
-    const bool merges = !change.now.whole && has_lost_a_holder(map, change.partition);
-    const wire::CountBounds forgotten =
-        merges ? loose_counts_->forgotten(change.partition) : wire::CountBounds{};
-    if (change.now.self) {
-      raise_counts({change.partition, change.now.term, 0s, forgotten}, now);
-      succession_.gain(map, change, leases_end, briefings_->knows(change.partition));
-    } else if (change.now.up) {
-      const Duration unsure_for =
-          std::max<Duration>(succession_.unsure_until(change.partition) - now, 0s);
-      const Version known_from = change.was.self && change.planned
-                                     ? succession_.known_from(change.partition, change.was.since)
-                                     : UINT64_MAX;
-      outbox_.add(change.now.node,
-                  {change.partition, change.now.term, unsure_for, forgotten, known_from}, now);
-    }
-  }
+  for (const Heads::Change& change : changes) follow(change, map, leases_end, now);
   for (PartitionId id = 0; id < kPartitions; ++id) {
     if (new_copies[id]) tell_of_loose_counts(id, now);
     if (new_copies[id] && !succession_.closed(id)) brief_copies(id);
@@ -114,6 +90,30 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
   set_stalled(merges_changed);
   tend_handovers(now);
   return heads_;
+}
+
+void Registry::follow(const Heads::Change& change, const PartitionMap& map, Time leases_end,
+                      Time now) {
+  if (change.was.self) succession_.lose(change.partition);
+  if (gathers_counts(change.now)) {
+    for (const auto& [name, count] : loose_counts_->in(change.partition))
+      outbox_.add(change.now.node, name, {&count, 1}, now);
+  }
+  const bool merges = !change.now.whole && has_lost_a_holder(map, change.partition);
+  const wire::CountBounds forgotten =
+      merges ? loose_counts_->forgotten(change.partition) : wire::CountBounds{};
+  if (change.now.self) {
+    raise_counts({change.partition, change.now.term, 0s, forgotten}, now);
+    succession_.gain(map, change, leases_end, briefings_->knows(change.partition));
+  } else if (change.now.up) {
+    const Duration unsure_for =
+        std::max<Duration>(succession_.unsure_until(change.partition) - now, 0s);
+    const Version known_from = change.was.self && change.planned
+                                   ? succession_.known_from(change.partition, change.was.since)
+                                   : UINT64_MAX;
+    outbox_.add(change.now.node,
+                {change.partition, change.now.term, unsure_for, forgotten, known_from}, now);
+  }
 }
 
 void Registry::follow(const Heads::Change& change, std::string_view name, Queue& queue,
