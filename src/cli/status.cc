@@ -44,12 +44,29 @@ const json& matching(const json& list, const json& wanted, const char* field) {
   return found == list.end() ? kNone : *found;
 }
 
+std::string describe_slow(const json& cluster) {
+  std::string text;
+  for (const json& member : cluster.at("members")) {
+    const std::string stage = member.value("slow", "");
+    if (stage.empty()) continue;
+    text +=
+        fmt::format("{} was far slower than its peers, and writes waited {:.0f} ms for it. {}.\n",
+                    address(member), 1000 * member.value("slow_lag_seconds", 0.0),
+                    stage == "demoted" ? "It heads nothing for now"
+                    : stage == "out"   ? "It is left out for now"
+                                       : "It keeps its part, since others are as slow");
+  }
+  return text;
+}
+
 std::string state_of(const json& node, const json& cluster) {
   if (!is_up(node)) return "down";
+  const json member =
+      cluster.is_null() ? json::object() : matching(cluster.at("members"), node, "id");
+  const std::string slow = member.value("slow", "");
+  if (slow == "out") return "too slow";
   if (!node.value("ready", false)) return "not ready";
-  if (cluster.is_null()) return "up";
-  const json& member = matching(cluster.at("members"), node, "id");
-  if (!member.value("draining", false)) return "up";
+  if (!member.value("draining", false)) return slow == "demoted" ? "slow" : "up";
   return number(member, "partitions") == 0 ? "drained" : "draining";
 }
 
@@ -295,7 +312,7 @@ std::string cluster_summary(const json& shown, const json& cluster, const json& 
              state_of_etcd(shown, cluster), number(cluster, "copies_missing"),
              number(cluster, "partitions_repairing"), number(cluster, "partitions_no_room"),
              number(cluster, "partitions_unavailable"), number(cluster, "lost_partitions")) +
-         rack_summary(cluster) + describe_closed(cluster);
+         rack_summary(cluster) + describe_slow(cluster) + describe_closed(cluster);
 }
 
 // The node may have noticed some of them already, so these are bounds.

@@ -70,6 +70,7 @@ class Engine final : public control::DataPlane {
   PrefixLocks prefix_locks;
   LoadRooms load_rooms{replica, jobs};
   QueueService* queues = nullptr;  // Set before any thread uses the engine.
+  std::function<uint64_t()> fetched_bytes = [] { return 0; };  // Likewise.
   const uint64_t piece_size;
   alignas(64) ReleaseTimes release_times;
   PhaseTimes phase_times;

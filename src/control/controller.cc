@@ -81,6 +81,7 @@ void Controller::tick(Duration overslept) {
   freshness_.tick();
   detector_.tick(!presence_.report.unreachable.empty());
   survey_.tick(has_trouble());
+  lags_.tick(presence_.report);
   readiness_.update(!reach_.unreached());
   if (Result<> alone = succession_.tick(); !alone.ok()) health_ = std::move(alone);
   note_pace(overslept);
@@ -412,6 +413,7 @@ void Controller::publish() {
   presence_.evidence.ended = detector_.ended();
   presence_.evidence.silent = detector_.silent();
   presence_.unreached = reach_.unreached();
+  presence_.laggard = lags_.laggard();
   registration_.maintain(presence_);
   joined_ |= registration_.age().has_value();
 }
@@ -445,9 +447,12 @@ void Controller::handle(std::string_view json, Callback<std::string> done) {
   if (op == "ping" && request.contains("survey")) survey_.take_request();
   if (op == "call_back") return done(contact_.call_back(request));
   if (op == "vouch") return done(freshness_.answer(request));
-  if (op == "ping")
-    return done(
-        pong_text(data_.report().kept_bytes, context_.map->lineage, departure_.has_value()));
+  if (op == "ping") {
+    const std::optional<Comparison> asked = comparison_in(request);
+    return done(pong_text(data_.report().kept_bytes, context_.map->lineage, departure_.has_value(),
+                          asked ? std::optional(lags_.answer(*asked)) : std::nullopt,
+                          asked && asked->is_large));
+  }
   if (op == "unreached") return done(reach_.take_complaint(request));
   if (op == "map") return done(freshness_.share_map());
   if (op == "placement") return done(describe_placement(*context_.map).dump());

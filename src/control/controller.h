@@ -10,6 +10,7 @@
 #include "control/membership/departure.h"
 #include "control/membership/failure_detector.h"
 #include "control/membership/freshness.h"
+#include "control/membership/lag_watch.h"
 #include "control/membership/reach.h"
 #include "control/membership/readiness.h"
 #include "control/membership/registration.h"
@@ -82,6 +83,7 @@ class Controller {
   Readiness readiness_{context_};
   Succession succession_{context_};
   Survey survey_{context_};
+  LagWatch lags_{context_};
   Reach reach_{context_};
   Contact contact_{context_};
   std::optional<Departure> departure_;

@@ -16,6 +16,14 @@ struct PartitionTerm {
   LH_FIELDS(m.partition, m.term)
 };
 
+// How long writes wait for a peer.
+struct Lag {
+  NodeId peer = 0;
+  Duration wait{0};
+  bool operator==(const Lag&) const = default;
+  LH_FIELDS(m.peer, m.wait)
+};
+
 // An entry holds only while its partition is still in that term.
 struct Report {
   std::vector<PartitionTerm> filled;    // This node has filled the joining copy that follows it.
@@ -33,6 +41,11 @@ struct Report {
   bool evicts_for_copies = false;  // See replication/fill_debt.h. Stored by RoomReport.
   // A handover has left this node's copy out of order, so it takes no part. Stored by Presence.
   std::vector<PartitionTerm> overtaken;
+  // These two are not stored. Each lag is the age of the oldest write that the last copy of a chain
+  // has yet to answer, if that node is heard from.
+  std::vector<Lag> lags;
+  uint64_t work =
+      0;  // The bytes that this process has taken and served, and some for each request.
 
   bool operator==(const Report&) const = default;
   LH_FIELDS(m.filled, m.restored, m.no_room, m.unreachable, m.quiet, m.checked, m.can_group,

@@ -114,10 +114,34 @@ void add(const Status& status, const Partition& partition, Spread limit, Totals&
       partition.dormant.empty() ? std::ranges::count_if(partition.chain, is_complete) : 0);
 }
 
+const char* name_of(Slowness::Stage stage) {
+  constexpr std::array kNames{"", "demoted", "out", "excused"};
+  return kNames.at(static_cast<size_t>(stage));
+}
+
+void log_slowness(const PartitionMap& from, const PartitionMap& to) {
+  using enum Slowness::Stage;
+  for (const Member& member : to.members) {
+    if (member.slow.since <= from.epoch) continue;
+    const std::string node = fmt::format("epoch {}: node {} at {}", to.epoch, id_text(member.id),
+                                         printable(member.address));
+    if (member.slow.stage == kNone) {
+      spdlog::info("{} no longer counts as slow", node);
+    } else if (member.slow.stage == kExcused) {
+      spdlog::warn("{} is slow, but gets its part back, since others are as slow", node);
+    } else {
+      spdlog::warn("{} {}: it was far slower than its peers, and writes waited {} ms for it", node,
+                   member.slow.stage == kOut ? "is left out" : "is to head no partition",
+                   member.slow.lag / 1ms);
+    }
+  }
+}
+
 const char* state_of(const Member& member) {
   if (member.up) return member.draining ? "draining" : "up";
   if (member.stopped) return "stopped";
   if (is_candidate(member)) return "about to join";
+  if (member.slow.stage == Slowness::Stage::kOut) return "down: it is too slow";
   return member.shunned ? "down: it stalls, or it and its peers cannot reach each other" : "down";
 }
 
@@ -142,12 +166,18 @@ nlohmann::json describe(const Status& status) {
                        {"up", member.up},
                        {"draining", member.draining},
                        {"awaited", member.awaited()},
+                       {"slow", name_of(member.slow.stage)},
+                       {"slow_lag_seconds", member.slow.lag / 1.0s},
                        {"memory_bytes", member.memory},
                        {"partitions", totals.held[i]},
                        {"partitions_waiting", waiting[i]}});
   }
   const auto names_rack = [](const Member& member) { return !member.rack.empty(); };
   if (std::ranges::none_of(map.members, names_rack)) totals.in_one_rack = 0;
+  const auto count_slow = [&](Slowness::Stage stage) {
+    return std::ranges::count(map.members, stage,
+                              [](const Member& each) { return each.slow.stage; });
+  };
   return {{"epoch", map.epoch},
           {"copies", status.copies},
           {"groups", map.hashing == Hashing::kByGroup},
@@ -161,6 +191,8 @@ nlohmann::json describe(const Status& status) {
           {"partitions_in_one_rack", totals.in_one_rack},
           {"copies_missing", totals.missing},
           {"fewest_copies", map.partitions.empty() ? 0 : totals.fewest_copies},
+          {"nodes_demoted", count_slow(Slowness::Stage::kDemoted)},
+          {"nodes_out_as_slow", count_slow(Slowness::Stage::kOut)},
           {"nodes_to_recover",
            std::ranges::count(map.displaced, Displaced::State::kWaiting, &Displaced::state)},
           {"partitions_repairing", totals.repairing},
@@ -212,6 +244,7 @@ void log_changes(const PartitionMap& from, const PartitionMap& to) {
   if (from.epoch == 0) {
     return spdlog::info("epoch {}: the cluster has {} members", to.epoch, to.members.size());
   }
+  log_slowness(from, to);
   size_t changed = 0;
   for (size_t i = 0; i < to.members.size(); ++i) {
     const Member& member = to.members[i];

@@ -99,6 +99,8 @@ constexpr Figure kClusterGauges[] = {
     {"copies_missing", "Copies of partitions that are wanted and not in sync."},
     {"racks", "Racks that the members are in. 0 until each names its own."},
     {"fewest_copies", "Complete copies that are up, of the partition that has fewest."},
+    {"nodes_demoted", "Nodes that head nothing, since they were far slower than the rest."},
+    {"nodes_out_as_slow", "Nodes that are left out, since writes waited for them even so."},
     {"nodes_to_recover", "Replaced nodes that wait to join with their old segments."},
     {"stop_refused_in", "The epoch of the last stop that this node did not obey, or 0."},
     {"partitions_in_one_rack", "Partitions that the loss of one rack could lose, with --rack."},

@@ -51,6 +51,27 @@ constexpr Term first_term(Duration unix_time) {
 // Repair does not take a node's kept bytes past this share of its memory, so that puts go on.
 inline constexpr double kRepairCeiling = 0.9;
 
+// What the editor has done about a member that was far slower than the rest. See
+// control/planner/slow_members.cc.
+struct Slowness {
+  enum class Stage : uint8_t {
+    kNone,
+    kDemoted,  // It heads no chain, so clients also read from it last.
+    kOut,      // It is shunned.
+    kExcused,  // It has its full part again, since another member turned out to be as slow.
+  };
+
+  bool is_held_back() const { return stage == Stage::kDemoted || stage == Stage::kOut; }
+
+  Stage stage = Stage::kNone;
+  uint32_t since = 0;  // The epoch in which the stage began.
+  uint8_t times = 0;   // How often it has been held back lately.
+  Duration lag{0};     // How long writes waited for it then.
+
+  bool operator==(const Slowness&) const = default;
+  LH_FIELDS(m.stage, m.since, m.times, m.lag)
+};
+
 struct Member {
   NodeId id = 0;
   uint64_t incarnation = 0;  // Chosen at random by each process.
@@ -63,7 +84,7 @@ struct Member {
 
   // The editor's own notes.
   uint32_t changed = 0;  // The epoch in which `up` last changed.
-  bool shunned = false;  // Down because it and its peers cannot reach each other.
+  bool shunned = false;  // Down though it runs. See control/planner/outcasts.cc.
   uint8_t shuns = 0;     // How often that has happened lately.
   bool full = false;     // Had no room for a copy, and gets no more for a while.
   uint8_t refusals = 0;  // How often that has happened in a row.
@@ -83,6 +104,7 @@ struct Member {
   bool forced = false;  // It is `stopped`, and exits even if its kept objects end with it.
   // For how long a running cluster had awaited it when this map was made.
   Duration waited{0};
+  Slowness slow;
 
   bool awaited() const { return !up && rejoin_wait > Duration{0}; }
 

@@ -19,7 +19,8 @@ Faults::Faults(Fleet& fleet) : fleet_(fleet), world_(fleet.world), menu_{&Faults
         &Faults::revoke_leases,   &Faults::stall_messages, &Faults::lag_lanes,
         &Faults::step_clock,      &Faults::join,           &Faults::drain,
         &Faults::crash_then_wipe, &Faults::lose_survivors, &Faults::stop_etcd_at_an_edit,
-        &Faults::stall,           &Faults::lose_again,     &Faults::stop_etcd_in_a_handover}) {
+        &Faults::stall,           &Faults::lose_again,     &Faults::stop_etcd_in_a_handover,
+        &Faults::slow_down}) {
     if (world_.percent(35)) menu_.push_back(fault);
   }
   if (fleet.setting.nodes_per_host > 1)
@@ -220,6 +221,16 @@ Task<> Faults::stall() {
     if (machine.awake()) machine.process->life()->paused_until = world_.now() + 450ms;
     co_await Sleep(world_, 500ms);
   }
+  co_return {};
+}
+
+Task<> Faults::slow_down() {
+  const int host = any().host;
+  const Duration delay = 20ms + world_.up_to(130ms);
+  world_.trace("node {} is slower by {:.3f}", host, World::seconds(delay));
+  fleet_.network.slow_hosts[host] += delay;
+  co_await Sleep(world_, 2s + a_while());
+  fleet_.network.slow_hosts[host] -= delay;
   co_return {};
 }
 

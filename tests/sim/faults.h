@@ -43,6 +43,7 @@ class Faults {
   Task<> forget();
   Task<> pause();
   Task<> stall();
+  Task<> slow_down();
   Task<> isolate();
   Task<> split();
   Task<> cut_one_way();

@@ -16,14 +16,18 @@ class Network {
 
   bool passes(int from, int to) const { return !cuts.contains({from, to}); }
   Duration lag(int from, int to) const {
-    const auto found = lags.find({from, to});
-    return found == lags.end() ? 0s : found->second;
+    const auto in = [](const auto& map, const auto& key) {
+      const auto found = map.find(key);
+      return found == map.end() ? 0s : found->second;
+    };
+    return in(lags, std::pair(from, to)) + in(slow_hosts, from) + in(slow_hosts, to);
   }
   Duration delay() { return world.up_to(world.below(1000) < stalls_permille ? 1500ms : latency_); }
 
   World& world;
   std::multiset<std::pair<int, int>> cuts;
   std::map<std::pair<int, int>, Duration> lags;  // What is sent that way takes so much longer.
+  std::map<int, Duration> slow_hosts;            // As does all that those send or get.
   size_t stalls_permille = 0;
 
  private:

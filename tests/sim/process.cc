@@ -294,7 +294,7 @@ void Process::call(const Member& member, std::string json, control::Callback<std
       reply(network.delay(), fail(Errc::kUnavailable, "refused"));
   };
   if (other == nullptr) return refuse();
-  const Duration delay = network.delay();
+  const Duration delay = network.delay() + network.lag(life_->host, machine.host);
   if (other->self().incarnation != member.incarnation) {
     if (network.passes(machine.host, life_->host)) reply(delay, wire::another_is_there());
     return;
@@ -306,7 +306,7 @@ void Process::call(const Member& member, std::string json, control::Callback<std
                       [&network, other, reply, from = life_->host, json = std::move(json)] {
                         other->controller_->handle(json, [&](const Result<std::string>& result) {
                           if (network.passes(other->life_->host, from))
-                            reply(network.delay(), result);
+                            reply(network.delay() + network.lag(other->life_->host, from), result);
                         });
                       });
 }

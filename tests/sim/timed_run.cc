@@ -15,6 +15,7 @@ constexpr Duration kReads = 100ms;  // Of a key that no write is waiting on.
 constexpr Duration kPutsAfterACut = 2s;
 constexpr Duration kToLeaveOutAStaller = 3500ms;
 constexpr Duration kCallsBesideAStaller = 100ms;  // Once it is out.
+constexpr Duration kToLeaveOutASlowNode = 3s;
 constexpr Duration kCatchUp = 10s;
 
 Setting calm_setting(World& world) {
@@ -56,12 +57,12 @@ class TimedRun {
     Machine& victim = fleet_.machines[world_.below(fleet_.machines.size())];
     (this->*world_.one_of({&TimedRun::kill, &TimedRun::freeze, &TimedRun::stall,
                            &TimedRun::cut_from_peers, &TimedRun::cut_from_client,
-                           &TimedRun::lag_to_client}))(victim);
+                           &TimedRun::lag_to_client, &TimedRun::slow_down}))(victim);
     for (const Time back = world_.now(); !fleet_.whole(); sleep(100ms)) {
       if (world_.now() - back > kCatchUp) world_.violate("time: a node did not catch up");
     }
-    if (const uint64_t sent = repaired(); sent > kBusyKeys)
-      world_.violate("time: {} values were copied for {} keys that changed", sent, kBusyKeys);
+    if (const uint64_t sent = repaired(); sent > changed_)
+      world_.violate("time: {} values were copied for {} keys that changed", sent, changed_);
     close_all(world_, {{&user_.program()}});
     done_ = true;
   }
@@ -91,6 +92,27 @@ class TimedRun {
     work_for(kToLeaveOutAStaller, kPutsAfterSilence);
     work_for(5s, kCallsBesideAStaller);
     sleep(end - world_.now());
+  }
+
+  // All that it sends and gets takes longer. Keys enough to spread the work evenly are written.
+  void slow_down(Machine& victim) {
+    const auto write_for = [&](Duration time, Duration limit) {
+      bool working = true;
+      for (size_t i = 0; i < keys_.size(); ++i) {
+        user_.program().repeat(working, 100ms, [this, i, limit] {
+          timed("put", limit, [&] { return put(keys_[i]); });
+        });
+      }
+      sleep(time);
+      working = false;
+      await_idle(world_, {{&user_.program()}});
+    };
+    fleet_.network.slow_hosts[victim.host] = 60ms + world_.up_to(40ms);
+    write_for(kToLeaveOutASlowNode, kPutsAfterSilence);
+    write_for(3s, kCallsBesideAStaller);
+    fleet_.network.slow_hosts.clear();
+    changed_ = keys_.size();
+    sleep(15s);
   }
 
   // Clients and etcd still reach it.
@@ -186,6 +208,7 @@ class TimedRun {
   User user_;
   std::vector<std::string> keys_;
   std::vector<Duration> read_waits_;
+  size_t changed_ = kBusyKeys;
   uint64_t calls_ = 0;
   bool done_ = false;
 };

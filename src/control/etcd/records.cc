@@ -4,6 +4,7 @@
 #include "base/probe.h"
 #include "base/units.h"
 #include "control/etcd/compression.h"
+#include "control/timing.h"
 
 namespace leasehold::control {
 namespace {
@@ -143,6 +144,19 @@ struct MemberAbsence {
   LH_FIELDS(m.forced, m.waited)
 };
 
+// What may follow the displaced members, for each member.
+struct MemberSlowness {
+  static MemberSlowness of(const Member& member) { return {member.slow}; }
+  bool give_to(Member& member) const {
+    member.slow = slow;
+    return slow.stage <= Slowness::Stage::kExcused && slow.times <= kMaxDoublings;
+  }
+
+  Slowness slow;
+  bool operator==(const MemberSlowness&) const = default;
+  LH_FIELDS(m.slow)
+};
+
 template <typename Notes, typename T>
 std::vector<Notes> notes_of(const std::vector<Changed<T>>& changed) {
   std::vector<Notes> notes;
@@ -196,6 +210,7 @@ bool decode_edit(std::string_view entry, Edit& edit) {
   if (!decoder.finished() && !decode_notes<MemberAbsence>(decoder, edit.members)) return false;
   edit.has_displaced = !decoder.finished();
   if (edit.has_displaced) decoder(edit.scalars.displaced);
+  if (!decoder.finished() && !decode_notes<MemberSlowness>(decoder, edit.members)) return false;
   return decoder.finished();
 }
 
@@ -268,11 +283,14 @@ std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
           to.cold_since);
   for (const Changed<Partition>& change : edit.partitions) code_marks(encoder, change.value);
   const std::vector<MemberAbsence> absences = notes_of<MemberAbsence>(edit.members);
-  const bool has_displaced = from.displaced != to.displaced;
+  const std::vector<MemberSlowness> slowness = notes_of<MemberSlowness>(edit.members);
+  const bool has_slowness = slowness != decltype(slowness)(slowness.size());
+  const bool has_displaced = has_slowness || from.displaced != to.displaced;
   const bool has_absences = has_displaced || absences != decltype(absences)(absences.size());
   if (has_absences || from.jobs != to.jobs) encoder(to.jobs);
   if (has_absences) encoder(absences);
   if (has_displaced) encoder(to.displaced);
+  if (has_slowness) encoder(slowness);
   return entry;
 }
 

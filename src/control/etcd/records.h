@@ -179,6 +179,7 @@ struct Presence {
   SurveyReport survey;
   // Of the partitions that displaced members have lost, those in which it has no tombstone.
   std::vector<PartitionTerm> swept;
+  Lag laggard;  // See membership/lag_watch.h.
 
   bool goes_on() const { return !stopped && !evidence.departing; }
 
@@ -192,6 +193,7 @@ struct Presence {
     if (is_at_end(coder)) return;  // And those of format 5 here.
     coder(m.outstays, m.room, m.survey, m.vote.admitting, m.vote.custody, m.swept,
           m.report.overtaken, m.vote.is_overruled, m.vote.jobs);
+    if (!is_at_end(coder)) coder(m.laggard);  // Those of 3f245ef8 lack it.
   }
 };
 

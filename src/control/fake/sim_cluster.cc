@@ -53,8 +53,13 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
   void adopt(std::shared_ptr<const PartitionMap> map) override {
     map_ = std::move(map);
     work_ = finished_work(*map_, self_.id);
+    last_copies_.clear();
     const auto index = map_->find(self_.id);
     if (!index || map_->members[*index].incarnation != self_.incarnation) return;
+    for (const Partition& each : map_->partitions) {
+      if (each.chain.size() > 1 && each.chain.end()[-2].member == *index)
+        last_copies_.insert(each.chain.back().member);
+    }
     for (PartitionId id = 0; id < kSample; ++id) {
       Term since = 0;
       for (const Copy& copy : all_copies(map_->partitions[id])) {
@@ -77,9 +82,10 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
   }
 
   Report report() override {
-    Report report{.objects_of = sim_.machines_[place_].objects_of};
+    Report report{.objects_of = sim_.machines_[place_].objects_of, .work = work_done_};
     if (!serving()) return report;
     report.kept_bytes = sim_.kept_bytes;
+    report.lags = lags();
     report.quiet = work_.quiet;
     report.checked = work_.checked;
     for (const PartitionTerm& fill : work_.filled) {
@@ -123,6 +129,7 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
     for (const Member& peer : map_->members) {
       if (!peer.up || sim_.connected(place_, place_of(peer))) answered_[peer.id] = now();
     }
+    work_done_ += kMiB * sim_.machines_[place_].times_the_work;
     controller_.tick(overslept);
     sim_.schedule_at_node(
         place_, self_.incarnation, kTick,
@@ -150,6 +157,17 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
         .travel_time = std::bind_front(&SimCluster::travel_to_etcd, &sim_, place_)};
   }
 
+  std::vector<Lag> lags() const {
+    std::vector<Lag> lags;
+    for (const uint16_t index : last_copies_) {
+      const size_t last = place_of(map_->members[index]);
+      const Duration wait = 2 * sim_.delay_between(place_, last);
+      if (wait > 0s && sim_.connected(place_, last))
+        lags.push_back({map_->members[index].id, wait});
+    }
+    return lags;
+  }
+
   // Gives all that this node holds of a partition to those copies.
   bool send(PartitionId id, std::span<const Copy> copies) {
     return std::all_of(copies.begin(), copies.end(), [&](const Copy& copy) {
@@ -170,6 +188,8 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
   bool departing_ = false;
   std::shared_ptr<const PartitionMap> map_ = std::make_shared<PartitionMap>();
   Report work_;
+  uint64_t work_done_ = 0;
+  std::set<uint16_t> last_copies_;  // Of the chains in which it is the one before.
   std::map<NodeId, Time> answered_;
   FakeLink link_;
   Controller controller_;
@@ -225,7 +245,7 @@ void SimCluster::call_peer(size_t from, const Member& member, std::string json,
   if (cuts_.contains({from, to})) return;
   if (!running(to) && !cuts_.contains({to, from}))
     return reply(1us * draw(2000), socket_error(ECONNREFUSED));
-  const Duration travel = 1us * draw(2000);
+  const Duration travel = 1us * draw(2000) + delay_between(from, to);
   schedule(travel, [this, from, to, reply] {
     if (!running(to) && !cuts_.contains({to, from})) reply(0s, fail(Errc::kUnavailable, "reset"));
   });
@@ -234,7 +254,8 @@ void SimCluster::call_peer(size_t from, const Member& member, std::string json,
                      if (machines_[to].member.incarnation != wanted && !cuts_.contains({to, from}))
                        return reply(1us * draw(2000), wire::another_is_there());
                      machines_[to].process->controller().handle(json, [&](const auto& result) {
-                       if (!cuts_.contains({to, from})) reply(1us * draw(2000), result);
+                       if (!cuts_.contains({to, from}))
+                         reply(1us * draw(2000) + delay_between(from, to), result);
                      });
                    });
 }

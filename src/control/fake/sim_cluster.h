@@ -34,6 +34,11 @@ class SimCluster {
   // Starts another node, on a copy of that one's segment.
   void clone(size_t node, size_t to);
   void pause(size_t node, Duration duration);
+  // Its calls and writes take so much longer, each way.
+  void slow_down(size_t node, Duration delay, uint64_t times_the_work = 1) {
+    machines_[node].delay = delay;
+    machines_[node].times_the_work = times_the_work;
+  }
   void step_clock_back(size_t node, Duration step);
   void set_rejoin_wait(Duration wait) { options_.rejoin_wait = wait; }  // For later starts.
   void cut_from_etcd(size_t node, bool cut);
@@ -71,6 +76,9 @@ class SimCluster {
   bool running(size_t node) const;
   bool serving(size_t node) const;
   bool listed_up(size_t node) const;
+  const Member& listing(size_t node) const {
+    return stored_.members[stored_.find(machines_[node].member.id).value()];
+  }
   size_t heads(size_t node) const;  // How many chains it is the head of.
   std::optional<size_t> editor() const;
   Status status(size_t node) const;  // Of one that is running.
@@ -104,6 +112,8 @@ class SimCluster {
     Time paused_until{0};
     bool etcd_cut = false;
     Duration etcd_delay{0};
+    Duration delay{0};
+    uint64_t times_the_work = 1;
   };
 
   void schedule(Duration delay, std::function<void()> task);
@@ -111,6 +121,9 @@ class SimCluster {
                         std::function<void()> task);
   std::optional<Duration> travel_to_etcd(size_t node);
   void call_peer(size_t from, const Member& member, std::string json, Callback<std::string> done);
+  Duration delay_between(size_t one, size_t other) const {
+    return machines_[one].delay + machines_[other].delay;
+  }
   bool connected(size_t from, size_t to) const;
   // The machine of a copy, if `from` can reach it and it serves the same term.
   Machine* partner(size_t from, const PartitionMap& map, PartitionId id, const Copy& copy);

@@ -7,6 +7,17 @@
 
 namespace leasehold::control {
 
+// For these two, see lag_watch.h.
+struct Comparison {
+  NodeId about = 0;       // Whom the sender holds against the others.
+  Lag sender;             // With how long its writes wait for that one.
+  bool is_large = false;  // Both the ping and its answer are.
+};
+struct Load {
+  Duration lag{0};  // The longest that the node's writes wait for any other.
+  uint64_t work_rate = 0;
+};
+
 struct Pong {
   enum class Kind : uint8_t {
     kRunning,
@@ -19,6 +30,7 @@ struct Pong {
   EditRun map;  // The last edit of its map.
   bool stopping = false;
   NodeId from = 0;
+  Load load;  // Only for a comparison.
 
   bool denies_secret() const { return error && error->code == Errc::kUnauthorized; }
 };
@@ -26,6 +38,7 @@ struct Pong {
 struct PingOptions {
   bool full_sized = false;
   bool asks_for_survey = false;
+  std::optional<Comparison> comparison;
 };
 
 // Whether a call or a dial failed because that machine has no process at the address. No other
@@ -36,7 +49,12 @@ bool nothing_listens(const Error& error);
 // makes a request take over two jumbo frames.
 void pad(nlohmann::json& request);
 
-std::string pong_text(uint64_t kept_bytes, const Lineage& lineage, bool stopping = false);
+std::optional<Comparison> comparison_in(const nlohmann::json& request);
+std::string pong_text(uint64_t kept_bytes, const Lineage& lineage, bool stopping = false,
+                      const std::optional<Load>& load = {}, bool large = false);
+
+// Up to `count` other members that are up, spread over the list. They change only as the map does.
+std::vector<Member> some_others(const Context& context, size_t count, NodeId except = 0);
 
 void ping(Context& context, const Member& member, std::function<void(const Pong&)> done,
           PingOptions options = {});

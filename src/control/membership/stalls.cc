@@ -15,11 +15,6 @@ constexpr Duration kUnevenDebt = kStallingDebt / 2;
 
 }  // namespace
 
-void Stalls::Debt::add(Duration change, Duration trip_at) {
-  amount = std::clamp(amount + change, Duration{0}, 2 * trip_at);
-  tripped = amount > (tripped ? Duration{0} : trip_at);
-}
-
 void Stalls::note(Duration overslept) {
   const Duration lost = std::clamp(overslept, Duration{0}, kLongestCounted);
   uneven_.add(lost - kTick / 3, kUnevenDebt);

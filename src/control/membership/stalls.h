@@ -3,7 +3,7 @@
 // a slow one. See journal/cluster/slow-nodes.md.
 #pragma once
 
-#include "base/clock.h"
+#include "control/membership/debt.h"
 
 namespace leasehold::control {
 
@@ -20,15 +20,7 @@ class Stalls {
   Pace pace() const;
 
  private:
-  // Time lost beyond an allowance for each tick. It trips when high, and resets only when paid off.
-  struct Debt {
-    Duration amount{0};
-    bool tripped = false;
-
-    void add(Duration change, Duration trip_at);
-  };
-
-  Debt uneven_;
+  Debt uneven_;  // Each is the time lost beyond an allowance for each tick.
   Debt stalling_;
 };
 

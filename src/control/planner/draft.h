@@ -193,9 +193,13 @@ bool donor_is_out_of_place(const PartitionMap& map, const Partition& partition);
 // Whether the member heads no chain and is about to be given some, or is being given them.
 bool awaits_first_heads(const PartitionMap& map, MemberIndex member);  // heads.cc
 
-// How many members may be left out for stalling at one time, and how many for clients' complaints.
+// How many members may be left out at one time, and how many may be kept from heading.
 size_t most_outcasts(const PartitionMap& map);  // outcasts.cc
 void shun_worst(Draft& draft);                  // outcasts.cc
+// Whether fewer than that are out now, for any cause.
+bool may_shun_another(const Draft& draft);   // outcasts.cc
+void shun(Draft& draft, MemberIndex index);  // outcasts.cc
+void judge_slow_members(Draft& draft);       // slow_members.cc
 // Whether every key can be read and written without the member.
 bool can_be_spared(const PartitionMap& map, MemberIndex member);  // outcasts.cc
 // Whether the members that pass the test are enough to take writes.

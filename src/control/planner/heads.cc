@@ -1,7 +1,7 @@
 // Puts chains in order, without moving data. Each member heads an even share of its partitions, so
 // that the writers of every host have a head there. The chains of a replica set are rotations of
 // one ring, so each member passes its writes on over one link. One that clients cannot reach goes
-// last.
+// last, as does one that is demoted for being slow.
 //
 // A handover holds up a partition's writes for two edits, so it waits until the map stands still.
 #include <cmath>
@@ -24,6 +24,8 @@ constexpr Duration kLull = 3s;
 class ChainOrder {
  public:
   explicit ChainOrder(const PartitionMap& map) : map_(map), members_(map.members.size()) {
+    for (size_t i = 0; i < members_.size(); ++i)
+      members_[i].last = map.members[i].slow.is_held_back();
     for (PartitionId id = 0; id < kPartitions; ++id) {
       const std::vector<Copy>& chain = map.partitions[id].chain;
       if (chain.empty()) continue;
@@ -118,6 +120,15 @@ void finish_handover(Draft& draft, ChainOrder& order, PartitionId id) {
   }
 }
 
+// Their writes are held up already, so all go at once.
+void relieve_newly_demoted(PartitionMap& map) {
+  for (Partition& partition : map.partitions) {
+    if (!is_at_rest(map, partition) || map.copies == 1) continue;
+    const Slowness& head = map.members[partition.chain[0].member].slow;
+    partition.handover |= head.stage == Slowness::Stage::kDemoted && head.since == map.epoch;
+  }
+}
+
 // The widest gap goes first.
 void start_handovers(PartitionMap& map, ChainOrder& order) {
   const auto chain_of = [&](const Alike& alike) -> auto& { return map.partitions[alike[0]].chain; };
@@ -181,6 +192,7 @@ void order_chains(Draft& draft) {
     may_start &= !partition.handover;
     if (partition.handover) finish_handover(draft, order, id);
   }
+  relieve_newly_demoted(draft.map);
   // The pause before each batch keeps the share of writes that are held up small.
   const Duration pause = at_rest ? kHandoverPause : kLull;
   if (may_start && !differ(draft.old, draft.map) &&

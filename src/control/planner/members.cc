@@ -248,6 +248,7 @@ void mark_departures(Draft& draft) {
     draft.set_up(member, false);
   }
   shun_worst(draft);
+  judge_slow_members(draft);
 }
 
 // A successor is known for one only in the edit that removes its predecessor, so that edit must be

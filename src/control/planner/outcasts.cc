@@ -1,5 +1,6 @@
-// Members that are running, but hold up writes: they cannot reach their peers, or keep stalling.
-// Such a member is shunned. It is marked down, and leaves and returns as after a restart.
+// Members that are running, but hold up writes: they cannot reach their peers, keep stalling, or
+// are far slower than the rest. Such a member is shunned. It is marked down, and leaves and returns
+// as after a restart.
 #include "base/probe.h"
 #include "control/planner/draft.h"
 #include "control/planner/machines.h"
@@ -27,17 +28,17 @@ bool stands_out_as_slow(const Draft& draft, const Member& member) {
 }
 
 bool is_better_left_out(const Draft& draft, MemberIndex member) {
-  return stands_out_as_slow(draft, draft.map.members[member]) && can_be_spared(draft.map, member);
+  const Member& listed = draft.map.members[member];
+  return (listed.slow.stage == Slowness::Stage::kOut || stands_out_as_slow(draft, listed)) &&
+         can_be_spared(draft.map, member);
 }
 
 std::optional<MemberIndex> find_staller(const Draft& draft) {
   const std::vector<Member>& members = draft.map.members;
-  const size_t out = std::ranges::count_if(members, [&](const Member& member) {
-    return member.shunned && draft.presence(member) != nullptr;
-  });
-  if (out >= most_outcasts(draft.map)) return std::nullopt;
+  if (!may_shun_another(draft)) return std::nullopt;
   for (size_t i = 0; i < members.size(); ++i) {
-    if (!members[i].up || !is_better_left_out(draft, i)) continue;
+    if (!members[i].up || !stands_out_as_slow(draft, members[i]) || !can_be_spared(draft.map, i))
+      continue;
     LH_PROBE("control.staller_found");
     return i;
   }
@@ -99,6 +100,22 @@ size_t most_outcasts(const PartitionMap& map) {
   return std::max<size_t>(map.members.size() / kMembersForEachOutcast, 1);
 }
 
+bool may_shun_another(const Draft& draft) {
+  const size_t out = std::ranges::count_if(draft.map.members, [&](const Member& member) {
+    return member.shunned && draft.presence(member) != nullptr;
+  });
+  return out < most_outcasts(draft.map);
+}
+
+void shun(Draft& draft, MemberIndex index) {
+  LH_PROBE("control.shunned");
+  Member& member = draft.map.members[index];
+  draft.set_up(member, false);
+  member.shunned = true;
+  count_failure(member.shuns);
+  recall_those_needed(draft);
+}
+
 void shun_worst(Draft& draft) {
   auto [worst, returning] = remedy_cuts(draft);
   for (const MemberIndex index : returning) {
@@ -108,13 +125,7 @@ void shun_worst(Draft& draft) {
     member.shunned = false;
   }
   if (!worst) worst = find_staller(draft);
-  if (!worst) return;
-  LH_PROBE("control.shunned");
-  Member& member = draft.map.members[*worst];
-  draft.set_up(member, false);
-  member.shunned = true;
-  count_failure(member.shuns);
-  recall_those_needed(draft);
+  if (worst) shun(draft, *worst);
 }
 
 bool may_end_shunning(const Draft& draft, MemberIndex index) {

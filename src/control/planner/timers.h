@@ -22,6 +22,7 @@ class Timers {
     kAbsence,
     kSuspicion,
     kComplaint,
+    kSlowness,
     kInTheWay,
     kDetour,
     kFull,

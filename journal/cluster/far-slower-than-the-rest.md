@@ -1,0 +1,60 @@
+# A node that is far slower than the rest
+
+## The problem
+
+A node whose link had half of what it needed held 94% of put batches among 40 nodes, for up to 22 s, until it was mended. Nothing complained of it: it took bytes, answered pings, and its timer woke on time.
+[The earlier design](slow-nodes.md) had chosen that, since under overload a closed loop piles its queue on the slowest machine, and healthy machines then differed by 28 times in their waits.
+On 60 VMs, where some are half as fast, [named keys left the machines half idle](../speed/placed-puts-on-sixty-machines.md) for the same reason.
+
+The goal: the other hosts have 90% of their rate back within 3 s, and a cluster that is only busy moves nothing.
+
+## What to measure
+
+Only the last row was built. The others were rejected by reasoning.
+
+| Signal | Why not alone |
+|---|---|
+| The time of the ring's pings | A fair queue, which is Linux's usual one, lets a ping pass a full link. And health should not wait behind bytes at all |
+| A node's rate while it has a queue, against the best that its peers have shown | If it is slow from the start, a closed loop never lets the others show more |
+| How busy its threads are | It misses links, and 27% to 78% was normal |
+| How long writes wait for the next copy | Both nodes of a pair see that, whichever is slow. A hot pair sees it too |
+| **That wait as the harm, and large pings to third parties as the blame** | Chosen |
+
+Each of the three conditions in `lag_watch.h` answers one way to be wrong: all are busy, the node that asks is the slow one, or the pair has more to do. The last matters for placed puts: one host that writes flat out beside idle ones has a queue and calm witnesses.
+
+The node that sees the wait does the asking, so the editor gets one line and not a stream of figures. A cluster with no waits sends nothing.
+
+## What to do about it
+
+A link that is too slow inwards is not cured by losing heads, since every copy takes every write. A short processor often is. So there are two stages, and the first is a trial of at most 3 s.
+Clients needed no new field: a node that heads nothing is read last.
+
+No signal can tell a node with half of what it needs from the slowest of a closed loop. They are the same state. So taking it out is itself the test. In a closed loop the wait is the queue over the node's rate,
+so if another node then has a wait over half as long, little was gained. The first is then excused, and keeps its place under the bound, so that no other is tried for minutes. It is back long before its copies would be made elsewhere.
+
+A large ping cannot show that an idle link has mended, since a token bucket passes it at full speed. So the way back is a trial, with a wait that doubles from 10 s. Each failed trial costs about 2 s of slow puts.
+
+## Measured
+
+`bench/slow_hosts.sh`, single runs at `-O1` on four cores of a machine with a load of 40. Each figure is the median host's put p99 in ms, for the puts that were due in that second. The fault begins in the fifth second. Nothing was wrong, failed or lost.
+
+| Fault | Each second | Demoted, out after |
+|---|---|---|
+| 8 hosts, 200 named puts a second each. One link falls from 400 to 75 Mbit/s | 48, 149, 80, 134, **1158, 2282, 1158**, 82, 95, 22, 292 | 1.6 s, 3.0 s |
+| 6 hosts, 1,500 a second. One node is stopped for most of each 10 ms | 92, 64, 125, 148, **182, 359, 482, 350, 472**, 125, 173, 82 | 2.0 s, 3.2 s |
+| 8 hosts in a closed loop, all links at 100 Mbit/s | 835 to 2,055 | Never. No round found the witnesses calm |
+| 6 hosts in a closed loop, short of cores | 124 to 312 | Never. No round blamed a peer |
+
+In the first, the slow node's partner timed it at 146 to 500 ms, and the witnesses at 0 or 1. The slow node timed the witnesses at 30 to 450, and so blamed nobody.
+
+## Wrong guesses
+
+- The first floor was 40 ms, and a dip below it cleared the evidence. With two writers on each host the wait hovered about 50 ms, and naming took 2.8 s. The floor is 25 ms, and the evidence fades.
+- A fixed second between the stages made the first row take 3.0 s. A queue that has grown by half now ends the trial at 0.5 s.
+- After a node is out, its partner does the work of both, and looked slow for a second. It has last copies, and 1.45 times the work, so either rule spares it.
+
+## What is left
+
+- The partner of a node that is out sends five shares of bytes where it sent three. Where links are over 60% full, it is the next limit.
+- Two slow nodes of one pair blame nobody, and neither could be spared.
+- It has not run on separate machines.

@@ -1,0 +1,126 @@
+// Members that a peer has named as far slower than the rest. See membership/lag_watch.h.
+//
+//                named                 still named
+//     kNone  ----------->  kDemoted  --------------->  kOut
+//       ^   <-----------            <---------------    |
+//       |     its wait                  its wait,       | writes wait as long
+//       |                            or it is needed    v for another member
+//       +------------------------------------------ kExcused
+//                           its wait
+//
+// Nothing shows that an idle member has mended, so it is tried again after a wait that doubles.
+// Members that are not in kNone count towards one bound. So in a cluster where the queue would only
+// pass from one slow member to the next, few are touched, and none stays out long enough to have
+// its copies made elsewhere.
+#include "base/probe.h"
+#include "control/planner/draft.h"
+
+namespace leasehold::control {
+namespace {
+
+using Stage = Slowness::Stage;
+
+constexpr Duration kFirstSlowWait = 10s;  // Doubles each time.
+constexpr Duration kFirstExcuse = 1min;   // Likewise.
+constexpr int kMarkedlyWorse = 2;
+
+// For how long a member that is still named stays demoted, by what its queue has done since.
+Duration trial_of_demotion(Duration lag_before, Duration lag) {
+  if (2 * lag >= 3 * lag_before) return kHandoverTimeout;
+  return kMarkedlyWorse * lag >= lag_before ? 1s : 3s;
+}
+
+class Judge {
+ public:
+  explicit Judge(Draft& draft) : draft_(draft), named_(draft.map.members.size()) {
+    for (const Member& accuser : draft.map.members) {
+      const Presence* node = draft.presence(accuser);
+      if (node == nullptr || !accuser.up || accuser.slow.is_held_back()) continue;
+      const auto index = draft.map.find(node->laggard.peer);
+      if (!index || !draft.map.members[*index].up || node->laggard.wait <= named_[*index]) continue;
+      if (can_be_spared(draft.map, *index)) named_[*index] = node->laggard.wait;
+    }
+  }
+
+  void run() {
+    for (size_t i = 0; i < named_.size(); ++i) {
+      if (slowness(i) != Slowness{}) review(i);
+    }
+    std::optional<MemberIndex> worst;
+    for (size_t i = 0; i < named_.size(); ++i) {
+      if (named_[i] > (worst ? named_[*worst] : 0s) && slowness(i).stage == Stage::kNone) worst = i;
+    }
+    if (worst) has_room() ? hold_back(*worst, Stage::kDemoted) : excuse_those_out(named_[*worst]);
+  }
+
+ private:
+  Slowness& slowness(MemberIndex index) { return draft_.map.members[index].slow; }
+
+  bool has_room() const {
+    const auto counts = [&](const Member& member) {
+      return member.slow.stage != Stage::kNone && draft_.presence(member) != nullptr;
+    };
+    return std::cmp_less(std::ranges::count_if(draft_.map.members, counts),
+                         most_outcasts(draft_.map));
+  }
+
+  void enter(MemberIndex index, Stage stage) {
+    slowness(index).stage = stage;
+    slowness(index).since = draft_.map.epoch;
+  }
+
+  void hold_back(MemberIndex index, Stage stage) {
+    LH_PROBE("control.slow_member_held_back");
+    enter(index, stage);
+    count_failure(slowness(index).times);
+    slowness(index).lag = named_[index];
+    if (stage == Stage::kOut) shun(draft_, index);
+  }
+
+  void review(MemberIndex index) {
+    const Member& member = draft_.map.members[index];
+    Slowness& slow = slowness(index);
+    const Duration age = draft_.timers.age(Timers::Kind::kSlowness, member.id, slow.since);
+    const Duration wait = back_off(kFirstSlowWait, slow.times);
+    const Duration lag = named_[index];
+    switch (slow.stage) {
+      case Stage::kNone:
+        if (age >= wait + kShunMemory) slow = {};
+        return;
+      case Stage::kDemoted:
+        if (lag == 0s && age >= wait) return enter(index, Stage::kNone);
+        if (lag > 0s && age >= trial_of_demotion(slow.lag, lag) && may_shun_another(draft_))
+          hold_back(index, Stage::kOut);
+        return;
+      case Stage::kOut:
+        if (age >= wait || !member.shunned || !can_be_spared(draft_.map, index))
+          enter(index, Stage::kDemoted);
+        return;
+      case Stage::kExcused:
+        if (lag >= kMarkedlyWorse * slow.lag) return hold_back(index, Stage::kDemoted);
+        if (age >= back_off(kFirstExcuse, slow.times)) enter(index, Stage::kNone);
+        return;
+    }
+  }
+
+  // Each returns if its absence has gained little. It must now be markedly worse than that other
+  // member to be held back again.
+  void excuse_those_out(Duration lag_of_another) {
+    for (size_t i = 0; i < named_.size(); ++i) {
+      Slowness& slow = slowness(i);
+      if (slow.stage != Stage::kOut || slow.lag >= kMarkedlyWorse * lag_of_another) continue;
+      LH_PROBE("control.slow_member_excused");
+      enter(i, Stage::kExcused);
+      slow.lag = std::max(slow.lag, lag_of_another);
+    }
+  }
+
+  Draft& draft_;
+  std::vector<Duration> named_;  // How long writes wait for each that is named, and can be spared.
+};
+
+}  // namespace
+
+void judge_slow_members(Draft& draft) { Judge(draft).run(); }
+
+}  // namespace leasehold::control
