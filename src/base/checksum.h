@@ -3,6 +3,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <cstring>
 #include <vector>
 
 #include "base/units.h"
@@ -16,6 +17,31 @@ constexpr uint64_t chunk_count(uint64_t size) { return divide_up(size, kChunkSiz
 
 // The CRC-32C of the bytes that gave `crc`, followed by `bytes`. That of no bytes is 0.
 uint32_t crc32c(Bytes bytes, uint32_t crc = 0);
+uint32_t wide_crc32c(Bytes bytes, uint32_t crc);  // By the library alone.
+
+// The same with no call, for a few bytes such as those of a seal. The library's wide loop takes
+// longer to enter than this to run.
+inline uint32_t short_crc32c(Bytes bytes, uint32_t crc = 0) {
+#ifdef __x86_64__
+  constexpr size_t kShort = 128;
+  if (bytes.size() <= kShort && __builtin_cpu_supports("sse4.2")) {
+    // The intrinsics could be used only in functions that are built for that processor.
+    uint64_t state = ~crc;
+    for (uint64_t word = 0; bytes.size() >= sizeof word; bytes = bytes.subspan(sizeof word)) {
+      std::memcpy(&word, bytes.data(), sizeof word);
+      asm("crc32q %1, %0" : "+r"(state) : "r"(word));
+    }
+    if (uint32_t word = 0; bytes.size() >= sizeof word) {
+      std::memcpy(&word, bytes.data(), sizeof word);
+      asm("crc32l %1, %k0" : "+r"(state) : "r"(word));
+      bytes = bytes.subspan(sizeof word);
+    }
+    for (const std::byte byte : bytes) asm("crc32b %1, %k0" : "+r"(state) : "r"(byte));
+    return ~state;
+  }
+#endif
+  return wide_crc32c(bytes, crc);
+}
 
 // Who will read the destination of a copy next.
 enum class Reuse : uint8_t { kSoon, kLater };

@@ -234,7 +234,8 @@ class Object {
   uint32_t fixed_crc() const {
     const std::array<uint64_t, 2> fixed{size(), slot_->flags};
     const Bytes rest(record() + checksums_at(), ledger_at() - checksums_at());
-    return crc32c(rest, crc32c(as_bytes(key()), crc32c(std::as_bytes(std::span(fixed)))));
+    return short_crc32c(
+        rest, short_crc32c(as_bytes(key()), short_crc32c(std::as_bytes(std::span(fixed)))));
   }
 
  private:
@@ -262,10 +263,10 @@ class Object {
   }
   uint32_t fixed_sum() const { return fixed_crc() & kCheckBits; }
   uint32_t changing_sum() const {
-    uint32_t crc = crc32c(std::as_bytes(std::span(&slot_->version, 1)));
-    if (has(kHasTerms)) crc = crc32c(std::as_bytes(std::span(&terms(), 1)), crc);
+    uint32_t crc = short_crc32c(std::as_bytes(std::span(&slot_->version, 1)));
+    if (has(kHasTerms)) crc = short_crc32c(std::as_bytes(std::span(&terms(), 1)), crc);
     if (has_ledger())
-      crc = crc32c({record() + ledger_at(), Ledger::size_for(ledger().capacity)}, crc);
+      crc = short_crc32c({record() + ledger_at(), Ledger::size_for(ledger().capacity)}, crc);
     return crc & kCheckBits;
   }
   // The seal is adjusted and not made anew, so that earlier damage still shows.

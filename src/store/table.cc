@@ -206,6 +206,11 @@ bool Table::within_bounds(Object object) const {
          covered == footprint(object.size());
 }
 
+// In one piece, its parts find the record's layout only once.
+[[gnu::flatten]] bool Table::intact(Object object) const {
+  return within_bounds(object) && object.matches_seal();
+}
+
 // It is past the heap's end if the ledger, which would be `at` there, cannot be one.
 uint64_t Table::apparent_ledger_size(Object object, uint64_t at) const {
   if (at > heap_used() || !object.has_ledger()) return 0;

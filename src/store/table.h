@@ -63,7 +63,7 @@ class Table {
 
   // These three trust nothing in a slot that is in use, or in its record.
   bool within_bounds(Object object) const;
-  bool intact(Object object) const { return within_bounds(object) && object.matches_seal(); }
+  bool intact(Object object) const;
   uint64_t apparent_record_size(Object object) const;
   void note_damage() const;  // See NodeState::is_damaged().
 
