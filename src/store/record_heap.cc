@@ -19,6 +19,7 @@ std::optional<uint64_t> RecordHeap::allocate(uint64_t size, bool may_use_reserve
   if (size / 4 < kCachedSizes && !cached_records_[size / 4].empty()) {
     const uint64_t record = cached_records_[size / 4].back();
     cached_records_[size / 4].pop_back();
+    cached_bytes_ -= size;
     taken_ += size;
     return record * 4;
   }
@@ -52,6 +53,7 @@ void RecordHeap::free(Extent record) {
   if (size < kCachedSizes && cached_records_[size].size() < kCachedRecords &&
       record.offset + record.length <= reserve_start_) {
     cached_records_[size].push_back(record.offset / 4);
+    cached_bytes_ += record.length;
   } else {
     add_hole(record);
   }
@@ -71,14 +73,13 @@ void RecordHeap::add_hole(Extent hole) {
 
 // If more than `allowed` bytes are cached, frees the size that has the most, and gives true.
 bool RecordHeap::uncache_records(uint64_t allowed) {
+  if (cached_bytes_ <= allowed) return false;
   const auto bytes = [&](uint64_t size) { return size * 4 * cached_records_[size].size(); };
-  uint64_t total = 0;
   uint64_t fullest = 0;
   for (uint64_t size = 0; size < kCachedSizes; ++size) {
-    total += bytes(size);
     if (bytes(size) > bytes(fullest)) fullest = size;
   }
-  if (total <= allowed) return false;
+  cached_bytes_ -= bytes(fullest);
   for (const uint64_t record : cached_records_[fullest]) space_->add({record * 4, fullest * 4});
   cached_records_[fullest].clear();
   return true;

@@ -48,6 +48,7 @@ class RecordHeap {
   uint64_t offset_;
   uint64_t reserve_start_;
   uint64_t taken_ = 0;
+  uint64_t cached_bytes_ = 0;
   // These are large, and lie apart from what every call on the shard reads.
   std::unique_ptr<FreeSpace> space_ = std::make_unique<FreeSpace>();
   std::unique_ptr<FreeSpace> reserve_ = std::make_unique<FreeSpace>();
