@@ -89,7 +89,7 @@ class Decoder {
   explicit Decoder(std::string_view in) : in_(in) {}
 
   template <typename... Fields>
-  void operator()(Fields&... fields) {
+  [[gnu::flatten]] void operator()(Fields&... fields) {
     (get(fields), ...);
   }
 
