@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/checksum.h"
+#include "base/recycler.h"
 #include "lease/token.h"
 #include "replication/environment.h"
 #include "replication/key_text.h"
@@ -111,13 +112,24 @@ struct Overwritten {
 
 // An operation that is done here, and waits for the next node.
 struct Pending {
+  // It leaves the upload its room and checksums.
+  Pending(Upload& upload, Term term)
+      : op(std::move(upload.op)),
+        hash(upload.hash),
+        waiter(std::move(upload.waiter)),
+        asked_in(term),
+        origin(op.origin),
+        began(term),
+        repair(upload.repair),
+        unconfirmed(std::move(upload.unconfirmed)) {}
+
   Operation op;  // As the next node gets it.
-  uint64_t hash = 0;
+  uint64_t hash;
   Waiter waiter;
-  Term asked_in = 0;  // By the waiter.
-  Origin origin{};    // As it came here.
-  Term began = 0;     // On this node.
-  bool repair = false;
+  Term asked_in;  // By the waiter.
+  Origin origin;  // As it came here.
+  Term began;     // On this node.
+  bool repair;
   bool confirmed = false;  // Repair brought it, from a copy that knew it to be on enough nodes.
   bool miss_was_recorded = false;  // For a remove: a miss would have lasted even before it.
   Status result = Status::kOk;
@@ -136,6 +148,8 @@ struct Pending {
     return hold == Hold::kStaged || (op.kind == Kind::kRemove && !repair);
   }
 };
+
+using PendingList = std::list<Pending, Recycler<Pending>>;
 
 // Each step of an operation gives its final answer, or nothing if it goes on to the next node.
 using Verdict = std::optional<Status>;

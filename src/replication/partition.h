@@ -114,7 +114,7 @@ struct Continuity {
 };
 
 struct alignas(kCacheLine) Partition {
-  std::list<Pending> pending;
+  PendingList pending;
   bool ready = false;  // It has a part, and holds nothing that is void or pending from before it.
   bool erasing = false;
   RequestIds request_ids;

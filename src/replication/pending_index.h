@@ -13,7 +13,7 @@ namespace leasehold::replication {
 
 class PendingIndex {
  public:
-  using List = std::list<Pending>;
+  using List = PendingList;
   using Entry = List::iterator;
 
   // It has just been added to the end of `list`.
