@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
 #include <poll.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
@@ -49,6 +51,23 @@ class TcpChannel : public testing::Test {
     while (received_.size() < total && boot_time() < deadline && out_.flush(sender_))
       receive_some();
     return received_.size() == total;
+  }
+
+  static void say(Channel& from, std::string_view text) {
+    const iovec part{const_cast<char*>(text.data()), text.size()};
+    ASSERT_EQ(from.send({&part, 1}), text.size());
+  }
+
+  // Gives "ended" once the stream has.
+  static std::string hear(Channel& at, bool answers = true) {
+    pollfd arrival{at.fd(), POLLIN};
+    EXPECT_EQ(poll(&arrival, 1, 60'000), 1);
+    std::array<std::byte, 100> scratch{};
+    const std::optional<Bytes> bytes = at.peek(scratch);
+    if (!bytes) return "ended";
+    if (!answers) at.note_unanswered(*bytes);
+    at.consume(*bytes, bytes->size());
+    return std::string(as_text(*bytes));
   }
 
   // The socket takes this little at once, so the pipe is drained and stays open.
@@ -127,6 +146,44 @@ TEST_F(TcpChannel, CopiesAreOverwrittenOnlyOnceTheyHaveBeenReceived) {
   }
   ASSERT_TRUE(deliver(expected.size()));
   EXPECT_TRUE(received_ == expected);
+}
+
+TEST_F(TcpChannel, AReplyAcknowledgesTheUnansweredMessageBeforeItsRequest) {
+  constexpr uint32_t kRounds = 400;
+  for (uint32_t i = 0; i < kRounds; ++i) {
+    say(sender_, "release");
+    ASSERT_EQ(hear(receiver_, false), "release");
+    say(sender_, "lookup");
+    ASSERT_EQ(hear(receiver_), "lookup");
+    say(receiver_, "grant");
+    ASSERT_EQ(hear(sender_), "grant");
+  }
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ASSERT_EQ(getsockopt(receiver_.fd(), IPPROTO_TCP, TCP_INFO, &info, &size), 0);
+  EXPECT_LT(info.tcpi_segs_out - info.tcpi_data_segs_out, kRounds / 2);
+}
+
+TEST_F(TcpChannel, BytesThatStayedInTheSocketComeOnlyOnce) {
+  std::mt19937 random(1);
+  for (int i = 0; i < 1000; ++i) {
+    say(sender_, std::to_string(i));
+    ASSERT_EQ(hear(receiver_, random() % 2 == 0), std::to_string(i));
+    if (random() % 4 != 0) continue;
+    say(receiver_, "reply");
+    ASSERT_EQ(hear(sender_), "reply");
+  }
+}
+
+TEST_F(TcpChannel, BytesThatStayedInTheSocketDoNotMakeItsCloseAReset) {
+  say(sender_, "release");
+  ASSERT_EQ(hear(receiver_, false), "release");
+  say(sender_, "lookup");
+  ASSERT_EQ(hear(receiver_), "lookup");
+  receiver_.take_socket();
+  pollfd end{sender_.fd(), POLLIN};
+  ASSERT_EQ(poll(&end, 1, 60'000), 1);
+  EXPECT_EQ(end.revents, POLLIN);
 }
 
 TEST_F(TcpChannel, ThePipeIsKeptButIsNarrowBetweenSends) {
