@@ -159,6 +159,19 @@ TEST_F(Pair, APutReadsTheClockTwiceForEachMessage) {
   EXPECT_LE(tail_.clock.readings, 2U);
 }
 
+// Only a put that must evict looks at its partition before its value comes.
+TEST_F(Pair, MostPutsOnAFullNodeTakeOneLock) {
+  constexpr size_t kPuts = 5000;
+  for (size_t i = 0; i < 2 * kPuts; ++i) {
+    if (i == kPuts) tail_.clock.readings = 0;
+    begin_put("{batch}" + std::to_string(i), std::string(100 + i * 37 % 400, 'v'));
+    head_hears();
+    ASSERT_EQ(to_head_->replies(), kOk);
+  }
+  EXPECT_GT(tail_.store->counters()[store::kEvictions], kPuts);
+  EXPECT_LT(tail_.clock.readings, 4 * kPuts);
+}
+
 // They are overwrites, so that no index grows.
 TEST_F(Pair, APutAllocatesNothingOnEitherNode) {
   const std::string key(60, 'k');
