@@ -1,4 +1,4 @@
-// Serves one session's lookups and releases, a run at a time. Decoding, signing and encoding
+// Serves one session's lookups, releases and hints, a run at a time. Decoding, signing and encoding
 // happen outside the locks, so a hot key's lock is held only to count.
 #pragma once
 
@@ -16,6 +16,7 @@ class LeaseHandler {
   // These are false if `frame` is malformed. They may take more frames of its type from `rest`.
   bool serve_lookups(Context& context, const wire::Frame& frame, Bytes& rest);
   bool serve_releases(Context& context, const wire::Frame& frame, Bytes& rest);
+  bool serve_hints(Context& context, const wire::Frame& frame, Bytes& rest);
 
   // For the next run of lookups: the bytes that have come behind it. See wire::Overtaken.
   void note_what_follows(Bytes bytes) { following_ = bytes; }
@@ -36,6 +37,7 @@ class LeaseHandler {
     lease::Token token;
   };
 
+  void prefetch(Context& context, std::span<const uint64_t> hashes) const;
   bool look_up(Context& context, uint32_t id, const wire::Lookup& request, uint64_t hash,
                wire::Grant& grant);
   void answer_inline(Context& context, uint32_t id, const wire::Grant& grant);

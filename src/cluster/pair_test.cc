@@ -172,6 +172,27 @@ TEST_F(Pair, MostPutsOnAFullNodeTakeOneLock) {
   EXPECT_LT(tail_.clock.readings, 4 * kPuts);
 }
 
+TEST_F(Pair, EachHintOfALongRunReachesItsOwnObject) {
+  constexpr int kKeys = 100;
+  std::string hints;
+  for (int i = 0; i < kKeys; ++i) {
+    const std::string key = std::to_string(i);
+    if (i % 10 != 0) put(key);
+    const store::Object object =
+        store::Guard(*tail_.store).lock(store::shard_of(Key(key).partition())).find(Key(key));
+    if (i % 3 != 0) wire::append_request(hints, 0, wire::Hint{key, object ? object.version() : 1});
+  }
+  link_->take(hints);
+  for (int i = 0; i < kKeys; ++i) {
+    const std::string key = std::to_string(i);
+    Context here = tail_.context();
+    if (const store::Object object = tail_.engine.replica.lock(here, Key(key)).find(Key(key))) {
+      EXPECT_EQ(object.place(), i % 3 != 0 ? store::Place::kRead : store::Place::kUnread) << key;
+    }
+  }
+  EXPECT_FALSE(link_->session->broken());
+}
+
 // They are overwrites, so that no index grows.
 TEST_F(Pair, APutAllocatesNothingOnEitherNode) {
   const std::string key(60, 'k');

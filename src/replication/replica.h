@@ -113,6 +113,7 @@ class Replica {
   Locked lock(Context& context, const Key& key) { return lock(context, partition_of(key.hash)); }
 
   PartitionId partition_of(uint64_t hash) const { return store_.partition_of(hash); }
+  void prefetch_role(PartitionId id) const { partitions_[id].prefetch(); }
   // Starts fetching what a write to the partition will use. It needs no lock.
   void prefetch(PartitionId id) const {
     partitions_[id].prefetch();

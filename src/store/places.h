@@ -85,8 +85,9 @@ class Places {
     if (last_owned_ != 0) prefetch_to_write(&table_.at(last_owned_ - 1).slot());
   }
   // Starts fetching the slots that leaving its list will write.
-  void prefetch_neighbours(Object object) const {
-    for (const uint32_t link : {object.slot().links.previous, object.slot().links.next}) {
+  void prefetch_neighbours(Object object) const { prefetch_neighbours(object.slot().links); }
+  void prefetch_neighbours(Links links) const {  // It needs no lock.
+    for (const uint32_t link : {links.previous, links.next}) {
       if (link - 1 < kHead - 1) prefetch_to_write(&table_.at(link - 1).slot());
     }
   }

@@ -99,6 +99,13 @@ class Store {
   void prefetch(PartitionId partition) const {
     prefetch_to_read(&shards_[shard_of(partition)]->indexes_[partition / kShards]);
   }
+  // Fetches the objects of a run of keys side by side, which one at a time would each wait for
+  // memory four times. No shard may be locked by the caller.
+  void prefetch_objects(std::span<const uint64_t> hashes) const;
+  // Starts fetching the slot that a token names. It needs no lock.
+  void prefetch_slot(uint32_t slot) const {
+    shards_[slot % kShards]->table_.prefetch(slot / kShards);
+  }
   // Whether it has held a key, since it was opened, whose partition depends on the Hashing.
   bool had_grouped_keys() const;
   // Whether the last process on this segment was of an earlier release.
