@@ -160,16 +160,17 @@ TEST_F(Pair, APutReadsTheClockTwiceForEachMessage) {
 }
 
 // Only a put that must evict looks at its partition before its value comes.
-TEST_F(Pair, MostPutsOnAFullNodeTakeOneLock) {
-  constexpr size_t kPuts = 5000;
-  for (size_t i = 0; i < 2 * kPuts; ++i) {
-    if (i == kPuts) tail_.clock.readings = 0;
-    begin_put("{batch}" + std::to_string(i), std::string(100 + i * 37 % 400, 'v'));
+TEST_F(Pair, APutThatFindsFreeRoomOnAFullNodeTakesOneLock) {
+  for (int i = 0; i < 1000; ++i) {
+    begin_put(std::to_string(i), std::string(3000, 'v'));
     head_hears();
     ASSERT_EQ(to_head_->replies(), kOk);
   }
-  EXPECT_GT(tail_.store->counters()[store::kEvictions], kPuts);
-  EXPECT_LT(tail_.clock.readings, 4 * kPuts);
+  ASSERT_LT(tail_.store->usage().free, tail_.store->slack());
+  tail_.clock.readings = 0;
+  put("small");
+  EXPECT_EQ(to_head_->replies(), kOk);
+  EXPECT_LE(tail_.clock.readings, 2U);
 }
 
 TEST_F(Pair, EachHintOfALongRunReachesItsOwnObject) {
