@@ -8,6 +8,9 @@ class Error(Exception):
 
     __slots__ = ("_returned_reads",)
 
+    reason: str | None = None
+    """The cause, for programs, if the class does not say all. A batch has its first failure's."""
+
     @property
     def results(self) -> list[Any] | None:
         """From a batch call: each item's result in order, with an `Error` for each that failed.

@@ -20,6 +20,43 @@ const char* class_name(Errc code) {
   return "Unavailable";
 }
 
+const char* reason_name(Reason reason) {
+  switch (reason) {
+    case Reason::kMemory:
+      return "memory";
+    case Reason::kNoPlace:
+      return "no_place";
+    case Reason::kJobLimit:
+      return "job_limit";
+    case Reason::kQueueLimit:
+      return "queue_limit";
+    case Reason::kNothingListens:
+      return "nothing_listens";
+    case Reason::kAnotherNode:
+      return "another_node";
+    case Reason::kNeverSent:
+      return "never_sent";
+    case Reason::kMalformedReply:
+      return "malformed_reply";
+    case Reason::kBusy:
+      return "busy";
+    case Reason::kMoved:
+      return "moved";
+    case Reason::kNoCompleteCopy:
+      return "no_complete_copy";
+    case Reason::kUnconfirmed:
+      return "unconfirmed";
+    case Reason::kForgotten:
+      return "forgotten";
+    case Reason::kDrainUndone:
+      return "drain_undone";
+    case Reason::kSpilt:
+    case Reason::kOther:
+      break;
+  }
+  return nullptr;
+}
+
 nb::object error_class(const char* name) {
   return nb::module_::import_("leasehold._errors").attr(name);
 }
@@ -34,7 +71,9 @@ void raise_object(nb::handle exception) {
 nb::object make_exception(const Error& error) {
   const nb::object message = own(
       PyUnicode_DecodeUTF8(error.message.data(), std::ssize(error.message), "backslashreplace"));
-  return error_class(class_name(error.code))(message);
+  nb::object exception = error_class(class_name(error.code))(message);
+  if (const char* reason = reason_name(error.reason)) exception.attr("reason") = reason;
+  return exception;
 }
 
 void raise(const Error& error) { raise_object(make_exception(error)); }
@@ -58,6 +97,7 @@ void BatchResults::raise(nb::handle returned_reads) const {
   const nb::object first = list_[first_failure_];
   const nb::object exception = first.type()(nb::str("{} of {} items failed, first item {}: {}")
                                                 .format(failures_, size_, first_failure_, first));
+  exception.attr("reason") = nb::getattr(first, "reason", nb::none());
   exception.attr("results") = list_;
   exception.attr("_returned_reads") = returned_reads;
   raise_object(exception);

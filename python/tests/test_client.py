@@ -86,6 +86,9 @@ def test_a_failed_item_raises_and_carries_the_other_results(client):
         client.put_many(items)
     assert [type(result) for result in raised.value.results] == [int, leasehold.Full, int]
     assert isinstance(client.put_many(items, return_exceptions=True)[1], leasehold.Full)
+    assert raised.value.reason == raised.value.results[1].reason == "memory"
+    assert pickle.loads(pickle.dumps(raised.value)).reason == "memory"
+    assert leasehold.Full("raised by a program").reason is None
     found = client.get_many(["a", "k" * 1025, "big"], return_exceptions=True)
     assert [type(item) for item in found] == [bytes, leasehold.InvalidArgument, type(None)]
 

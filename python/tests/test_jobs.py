@@ -56,6 +56,13 @@ def flood(c, prefix, mib=200):
     c.put_many({f"{prefix}{n}": VALUE for n in range(mib * MIB // len(VALUE))})
 
 
+def test_a_refusal_at_the_limit_has_that_reason(c):
+    c.create_job("leak/", limit=8 * MIB)
+    with pytest.raises(leasehold.Full) as raised:
+        c.put_many_under("leak/", [VALUE] * (9 * MIB // len(VALUE)), keep=True)
+    assert raised.value.reason == "job_limit"
+
+
 def test_kept_objects_stop_at_the_limit_and_others_go_on(c):
     c.create_job("leak/", limit=8 * MIB)
     count, message = keep_until_full(c, "leak/")

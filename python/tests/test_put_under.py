@@ -118,15 +118,16 @@ def test_a_batch_that_is_cancelled_leaves_none_of_its_values(node, client):
 def test_a_batch_that_a_signal_ends_leaves_none_of_its_values(node, client):
     def stop_once_it_waits(*_):
         if total(client, "room_waiters"):
-            signal.setitimer(signal.ITIMER_REAL, 0)
             raise KeyboardInterrupt
+        signal.setitimer(signal.ITIMER_REAL, 0.05)  # A period would nest this in itself if slow.
 
     before = signal.signal(signal.SIGALRM, stop_once_it_waits)
-    signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)
+    signal.setitimer(signal.ITIMER_REAL, 0.05)
     try:
         with leasehold.Client(node.addresses) as writer, pytest.raises(KeyboardInterrupt):
             writer.put_many_under("job/", [bytes(40 * MIB)] * 2, keep=True, wait=60)
     finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
         signal.signal(signal.SIGALRM, before)
     assert total(client, "puts") == 1
     assert listed(client) == []
