@@ -28,26 +28,28 @@ struct Outlook {
   // That of a chain which has both nodes.
   Outlook worst_with(const Outlook& other) const {
     return {std::min(age, other.age), std::max(unread, other.unread), std::min(open, other.open),
-            std::max(wait, other.wait)};
+            std::max(wait, other.wait), std::max(busy, other.busy)};
   }
 
   Age age = Age::max();  // Of the unread value that is at risk, or else of the next victim.
   Unread unread = kSafe;
   uint8_t open = kAllOpen;  // The share of the memory, or of the job's, that is free or evictable.
-  Age wait{0};              // How long the next copy has lately taken over a write.
+  Age wait{0};              // How long the next copy has lately taken over a write,
+  uint8_t busy = 0;         // and for how many hundredths of the time it has owed an answer.
 };
 
 // The default never spills.
 struct Spill {
   static constexpr uint8_t kReserve = Outlook::kAllOpen / 8;  // For puts that cannot go elsewhere.
   static constexpr Age kQuick{20};
+  static constexpr uint8_t kSaturated = 90;  // A chain that is less busy keeps up, however slowly.
 
   // For a writer that knows nothing of the other nodes, and so hopes that they are empty and idle.
   static constexpr Spill at_any_risk() { return {Age::max(), Age::max(), kReserve, kQuick}; }
 
   bool applies_to(const Outlook& node) const {
-    return (slower_than > Age(0) && node.wait > slower_than) || node.open < open_below ||
-           (node.unread >= Outlook::kAtRisk && node.age < younger_than) ||
+    return (slower_than > Age(0) && node.busy >= kSaturated && node.wait > slower_than) ||
+           node.open < open_below || (node.unread >= Outlook::kAtRisk && node.age < younger_than) ||
            (node.unread >= Outlook::kMostlyAtRisk && node.age < mostly_younger_than);
   }
   bool operator==(const Spill&) const = default;

@@ -49,6 +49,7 @@ class Links::Link final : public wire::Connection {
     ++unanswered_;
     unanswered_bytes_ += bytes;
   }
+  Duration since_moved() const { return LinkMonitor::since_moved(channel_.socket()); }
   bool is_backed_up() const { return unanswered_bytes_ > kBacklogToPass; }
 
   void flush_for(cluster::Traffic traffic) {
@@ -122,6 +123,14 @@ class Links::Link final : public wire::Connection {
   LinkMonitor monitor_{lane_ == Lane::kBulk ? kUnheardBulk : kUnheardLink};
   wire::FrameReader frames_{wire::kMaxRequest};
 };
+
+Duration Links::since_moved(const cluster::Peer& peer) const {
+  Duration least = kNever;
+  for (const auto& [name, link] : links_) {
+    if (name.first == &peer) least = std::min(least, link->since_moved());
+  }
+  return least;
+}
 
 void Links::tick() { watch(); }
 

@@ -21,6 +21,7 @@ class Links final : public cluster::Links {
   void send(const std::shared_ptr<cluster::Peer>& peer, cluster::Traffic traffic,
             std::string_view frame, std::span<const Bytes> value,
             std::string_view trailer) override;
+  Duration since_moved(const cluster::Peer& peer) const override;
   void tick();   // Call every kTick, on a thread that serves clients.
   void watch();  // On any other thread, call this at least as often.
   void clear();  // Call once the loop has stopped.

@@ -52,6 +52,8 @@ class Links {
   // Sends `frame`, then `value`, then `trailer`. `value` lies in the segment, and may be read late.
   virtual void send(const std::shared_ptr<Peer>& peer, Traffic traffic, std::string_view frame,
                     std::span<const Bytes> value = {}, std::string_view trailer = {}) = 0;
+  // Where bytes for the peer wait for the network, how long ago some were seen to arrive.
+  virtual Duration since_moved(const Peer& /*peer*/) const { return kNever; }
 
   std::string next_frame;  // Room to make it in.
 };

@@ -15,6 +15,13 @@ namespace {
 constexpr Duration kDoubtAfter = 250ms;
 constexpr Duration kLongestAllowance = 3s;
 
+tcp_info info_of(const Fd& socket) {
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &length);
+  return info;
+}
+
 bool has_unsent(const Fd& socket) {
   int bytes = 0;
   return ioctl(socket.get(), SIOCOUTQNSD, &bytes) == 0 && bytes > 0;
@@ -22,10 +29,14 @@ bool has_unsent(const Fd& socket) {
 
 }  // namespace
 
+Duration LinkMonitor::since_moved(const Fd& socket) {
+  const tcp_info info = info_of(socket);
+  if (info.tcpi_unacked == 0 || !has_unsent(socket)) return kNever;
+  return std::chrono::milliseconds(info.tcpi_last_ack_recv);
+}
+
 LinkMonitor::State LinkMonitor::look(const Fd& socket, bool awaited, Time now) {
-  tcp_info info{};
-  socklen_t length = sizeof info;
-  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &length);
+  const tcp_info info = info_of(socket);
   if (std::exchange(probing_, awaited) != awaited) probe_when_idle(socket, awaited);
 
   if (info.tcpi_unacked == 0 && info.tcpi_probes == 0) {

@@ -23,6 +23,10 @@ class LinkMonitor {
   // `silence_timeout` comes on top of an allowance for the queues on the path.
   explicit LinkMonitor(Duration silence_timeout) : silence_timeout_(silence_timeout) {}
 
+  // If the network limits that socket now, how long ago its peer's kernel last acknowledged
+  // something. Otherwise kNever.
+  static Duration since_moved(const Fd& socket);
+
   // Call several times a second, until it gives kIdle. While a reply is `awaited` an idle
   // connection is probed, so go on calling.
   State look(const Fd& socket, bool awaited, Time now);

@@ -17,8 +17,9 @@ struct AskOutlook {
 
 struct NodeOutlook {
   Outlook outlook;
-  Age unheard = Age::max();  // How long ago the next copy last answered a write.
-  LH_FIELDS(m.outlook.age, m.outlook.unread, m.outlook.open, m.outlook.wait, m.unheard)
+  Age unheard = Age::max();  // How long ago the next copy last answered, or was seen to take bytes.
+  LH_FIELDS(m.outlook.age, m.outlook.unread, m.outlook.open, m.outlook.wait, m.outlook.busy,
+            m.unheard)
 };
 
 }  // namespace leasehold::wire

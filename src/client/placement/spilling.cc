@@ -9,11 +9,16 @@ namespace {
 
 constexpr int kMuchMoreOpen = Outlook::kAllOpen / 4;
 constexpr Duration kOpenRoomKnownFor = 10s;
-constexpr int kMuchSlower = 4;
+constexpr int kMuchSlower = 3;
+constexpr uint8_t kHasTimeToSpare = 80;
 // Where the others have queues too, a put that leaves its host only adds a crossing to them. Waits
 // there also differ tenfold by chance.
 constexpr int kMuchSlowerThanBusy = 32;
-constexpr std::chrono::duration<double> kHalfLifeOfAWait = 2s;
+constexpr std::chrono::duration<double> kHalfLifeOfAWait = 5s;
+constexpr int kWaitsAway = 8;
+constexpr Duration kShortestAway = 1s;
+constexpr Duration kLongestAway = 4s;
+constexpr int kRestsForAComparison = 10;  // In times what it took.
 
 uint64_t job_in(std::string_view prefix) {
   const size_t slash = prefix.find('/');
@@ -22,29 +27,31 @@ uint64_t job_in(std::string_view prefix) {
 
 // By the median of the other chains. One that was too slow to answer counts as the slowest home.
 Age bound_on_waits(std::span<const Standing> chains) {
-  Age slowest_home{0};
+  Outlook home;
   for (const Standing& chain : chains) {
-    if (chain.is_home) slowest_home = std::max(slowest_home, chain.outlook.wait);
+    if (chain.is_home) home = home.worst_with(chain.outlook);
   }
-  std::vector<Age> waits;
+  const bool all_are_homes = std::ranges::all_of(chains, &Standing::is_home);
+  std::vector<Duration> bounds;
   for (const Standing& chain : chains) {
-    if (chain.is_home) continue;
-    waits.push_back(std::max(chain.outlook.wait, chain.is_whole ? Age(0) : slowest_home));
+    if (chain.is_home && !all_are_homes) continue;
+    const Outlook other = chain.is_whole ? chain.outlook : chain.outlook.worst_with(home);
+    const bool has_time = other.busy < kHasTimeToSpare;
+    bounds.push_back((has_time ? kMuchSlower : kMuchSlowerThanBusy) * Duration(other.wait));
   }
-  if (waits.empty()) {
-    for (const Standing& chain : chains) waits.push_back(chain.outlook.wait);
-  }
-  std::ranges::sort(waits);
-  const Duration usual = waits[waits.size() / 2];
-  return to_age(Spill::kQuick +
-                (usual < Spill::kQuick ? kMuchSlower : kMuchSlowerThanBusy) * usual);
+  std::ranges::sort(bounds);
+  return to_age(Spill::kQuick + bounds[bounds.size() / 2]);
 }
 
 }  // namespace
 
 // Room comes before speed. Ages differ by chance, so another chain must keep values twice as long.
 // But one that is mostly unread also gives way to any whose victims were read, and are no younger.
-Comparison Comparison::of(std::span<const Standing> chains, Time now) {
+Comparison Comparison::of(std::span<const Standing> answers, Time now, Time slow_until) {
+  std::vector<Standing> chains(answers.begin(), answers.end());
+  for (Standing& chain : chains) {
+    if (chain.is_home && now < slow_until) chain.outlook.busy = Spill::kSaturated;
+  }
   Spill bounds;
   for (const Standing& chain : chains) {
     const int below = std::min<int>(chain.outlook.open - kMuchMoreOpen, Spill::kReserve);
@@ -67,6 +74,13 @@ Comparison Comparison::of(std::span<const Standing> chains, Time now) {
   Comparison comparison{.bounds = bounds, .made_at = now};
   if (std::ranges::none_of(chains, [&](const Standing& it) { return it.is_home && is_past(it); }))
     return comparison;
+  comparison.slow_until = slow_until;
+  for (const Standing& chain : answers) {
+    if (!chain.is_home || !Spill{.slower_than = bounds.slower_than}.applies_to(chain.outlook))
+      continue;
+    comparison.slow_until =
+        now + std::clamp<Duration>(kWaitsAway * chain.outlook.wait, kShortestAway, kLongestAway);
+  }
   for (const bool is_whole : {true, false}) {
     if (!comparison.better.empty()) break;
     for (const Standing& chain : chains) {
@@ -102,9 +116,13 @@ bool Spilling::take_recheck(std::string_view prefix, Time now) {
   return true;
 }
 
-void Spilling::note(std::string_view prefix, Comparison comparison) {
+void Spilling::note(std::string_view prefix, Comparison comparison, Duration took) {
   const uint64_t name = job_in(prefix);
-  const Time recheck_at = comparison.better.empty() ? kNever : comparison.made_at + kRecheck;
+  const Time recheck_at =
+      comparison.better.empty()
+          ? kNever
+          : std::max(comparison.slow_until,
+                     comparison.made_at + std::max(kRecheck, kRestsForAComparison * took));
   const Lock lock(mutex_);
   jobs_[name % jobs_.size()] = {name, std::move(comparison), recheck_at};
 }

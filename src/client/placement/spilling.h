@@ -21,24 +21,27 @@ struct Standing {
 };
 
 struct Comparison {
-  static Comparison of(std::span<const Standing> chains, Time now);
+  // `slow_until` is that of the last comparison.
+  static Comparison of(std::span<const Standing> chains, Time now, Time slow_until = Time::min());
 
   Spill bounds = Spill::at_any_risk();
   // If a home was past the bounds, the chains that were within them.
   std::vector<NodeSet> better;
   Time made_at = Time::min();
+  // A slow home looks idle as soon as it has been left, and each try of it costs a whole wait.
+  Time slow_until = Time::min();
 };
 
 class Spilling {
  public:
-  // While its puts leave their host, a process compares the chains again this often.
+  // While its puts leave their host, a process compares the chains again at most this often.
   static constexpr Duration kRecheck = 200ms;
 
   // The last comparison, with bounds that are stricter the longer ago that was.
   Comparison last(std::string_view prefix, Time now) const;
   // True for one caller, once it is time to compare again.
   bool take_recheck(std::string_view prefix, Time now);
-  void note(std::string_view prefix, Comparison comparison);
+  void note(std::string_view prefix, Comparison comparison, Duration took = 0s);
 
  private:
   // Each job has room of its own on a node. A prefix's first part stands for its job.

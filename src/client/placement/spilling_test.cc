@@ -10,15 +10,16 @@ namespace {
 using Better = std::vector<NodeSet>;
 
 // The first is the home. Each chain is the one node of its number.
-Comparison compared(const std::vector<Outlook>& outlooks, Time now = Time(0)) {
+Comparison compared(const std::vector<Outlook>& outlooks, Time now = Time(0),
+                    Time slow_until = Time::min()) {
   std::vector<Standing> chains;
   for (const Outlook& outlook : outlooks)
     chains.push_back({{chains.size()}, outlook, true, chains.empty()});
-  return Comparison::of(chains, now);
+  return Comparison::of(chains, now, slow_until);
 }
 
 Outlook losing(Age age) { return {age, Outlook::kMostlyAtRisk}; }
-Outlook waiting(uint32_t ms) { return {.wait = Age(ms)}; }
+Outlook waiting(uint32_t ms, uint8_t busy = 100) { return {.wait = Age(ms), .busy = busy}; }
 
 TEST(Spilling, AHomeThatLosesUnreadValuesGivesWayToAChainThatIsMuchBetter) {
   EXPECT_EQ(compared({losing(1s), losing(1s), {}}).better, Better{{2}});
@@ -40,9 +41,22 @@ TEST(Spilling, TheLastRoomIsLeftOnlyWhileAnotherChainHasFarMore) {
 }
 
 TEST(Spilling, ASlowHomeIsLeftUnlessMostChainsAreSlow) {
-  EXPECT_EQ(compared({waiting(50), waiting(2), waiting(3), waiting(60)}).better,
+  EXPECT_EQ(compared({waiting(50), waiting(2, 30), waiting(3, 40), waiting(60)}).better,
             (Better{{1}, {2}}));
   EXPECT_EQ(compared({waiting(1100), waiting(2), waiting(50), waiting(200)}).better, Better{});
+}
+
+TEST(Spilling, WhereAllLinksAreSlowOnlyAHomeThatCannotKeepUpIsLeft) {
+  EXPECT_EQ(compared({waiting(700), waiting(80, 60), waiting(90, 70)}).better, (Better{{1}, {2}}));
+  EXPECT_EQ(compared({waiting(700, 70), waiting(0, 0), waiting(0, 0)}).better, Better{});
+}
+
+TEST(Spilling, ASlowHomeIsTriedAgainOnlyAfterSeveralOfItsWaits) {
+  const Time until = compared({waiting(300), waiting(2)}).slow_until;
+  const Comparison meanwhile = compared({waiting(300, 10), waiting(2)}, Time(1s), until);
+  EXPECT_EQ(meanwhile.better, Better{{1}});
+  EXPECT_EQ(compared({waiting(300, 10), waiting(2)}, Time(3s), meanwhile.slow_until).better,
+            Better{});
 }
 
 TEST(Spilling, ChainsThatAreTooSlowToAnswerDrawNoPutFromASlowHome) {
@@ -57,7 +71,8 @@ TEST(Spilling, SomeChainIsAlwaysWithinTheBounds) {
     std::vector<Outlook> chains(1 + random() % 4);
     for (Outlook& chain : chains) {
       chain = {Age(random() >> random() % 32), static_cast<Outlook::Unread>(random() % 3),
-               static_cast<uint8_t>(random()), Age(random() % 1000)};
+               static_cast<uint8_t>(random()), Age(random() % 1000),
+               static_cast<uint8_t>(70 + random() % 30)};
     }
     const Spill bounds = compared(chains).bounds;
     ASSERT_FALSE(std::ranges::all_of(chains, [&](Outlook it) { return bounds.applies_to(it); }));

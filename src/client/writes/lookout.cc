@@ -30,7 +30,7 @@ Comparison Lookout::advise(const Chains& chains, const Chains::View& view, uint6
                : !last.better.empty() && placement_.spilling.take_recheck(prefix_, now);
   if (is_stale) {
     last = compare(chains, view, last, refusal_ ? refusal_->size : size);
-    placement_.spilling.note(prefix_, last);
+    placement_.spilling.note(prefix_, last, last.made_at - now);
   }
   refusal_.reset();
   compared_at_ = last.made_at;
@@ -96,7 +96,7 @@ Comparison Lookout::compare(const Chains& chains, const Chains::View& view, cons
         standing.outlook = standing.outlook.worst_with(canvass[next]->node.outlook);
     }
   }
-  return Comparison::of(standings, boot_time());
+  return Comparison::of(standings, boot_time(), last.slow_until);
 }
 
 }  // namespace leasehold::client

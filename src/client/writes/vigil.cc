@@ -74,8 +74,11 @@ bool Vigil::test(const Chain& chain, const rpc::Flow& flow, Duration silence) {
   const size_t nodes = chain.members.size();
   canvass.add(chain, nodes);
   const std::vector<size_t> witnesses = add_witnesses(canvass, chain);
+  // A head knows better than a new client how long its next copy takes.
   const auto hears_next = [&](size_t i) {
-    return canvass[i] && canvass[i]->node.unheard < patience_ / kQuickerBy;
+    return canvass[i] &&
+           canvass[i]->node.unheard <
+               std::max<Duration>(patience_ / kQuickerBy, canvass[i]->node.outlook.wait);
   };
   // The first node that has neither answered nor been heard by the one before it.
   const auto first_missing = [&] {
@@ -99,8 +102,9 @@ bool Vigil::test(const Chain& chain, const rpc::Flow& flow, Duration silence) {
     return true;
   }
   const auto kib = static_cast<int64_t>(std::min(load_.largest, kLargestUnanswered) / kKiB);
-  return nodes > 1 && std::min<Duration>(silence, canvass[0]->node.unheard) >=
-                          kTestsOfALink * patience_ + kSlowestMiB * kib / 1024;
+  return nodes > 1 && !hears_next(0) &&
+         std::min<Duration>(silence, canvass[0]->node.unheard) >=
+             kTestsOfALink * patience_ + kSlowestMiB * kib / 1024;
 }
 
 }  // namespace leasehold::client
