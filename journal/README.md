@@ -28,6 +28,7 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [What ending the losses cost in speed](speed/cost-of-ending-the-losses.md) | Plain `relay` got no slower |
 | [What the fixes since 22cea203 cost](speed/cost-of-the-fixes.md) | Within the spread of the runs |
 | [Placed puts](speed/placed-puts.md) | The system names a value, and keeps it on its writer's host |
+| [When a placed put leaves its host](speed/spilling.md) | A node refuses it before evicting what is unread, and silence is judged by contrast |
 | [What a thin batch costs, and the sustained rate](speed/thin-batches.md) | Why batches of one key for each node sustain so little |
 | [Large puts in a cluster](speed/large-puts.md) | Large puts reserve ahead, and are passed on as they arrive |
 | [Several streams for one large read](speed/streams.md) | A read of 2 MiB or more uses two connections |

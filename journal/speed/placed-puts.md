@@ -119,6 +119,6 @@ The worst gap was a batch of tiny values, which is under one stripe, so one pair
 
 The length of a run in one partition made no difference that the noise let us see. 16 keeps a shard from taking all of a stripe. This changes nothing for a host with one node, whose values all go to its pair. Its effect on the rate of a saturated cluster was not measured.
 
-## Still to do
+## Since then
 
-A chain evicts before it refuses, so one host's plain values have only its pair's memory. That needs the nodes' reports of their room and their victims' age.
+A chain evicts before it refuses, so one host's plain values had only its pair's memory. [Spilling](spilling.md) ended that, and replaced the patience above by evidence.

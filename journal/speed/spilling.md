@@ -1,0 +1,74 @@
+# When a placed put leaves its host
+
+## The problem
+
+A placed put goes to its writer's own pair, which saves a crossing of a link. The first version left it only on a refusal or on a guess, and that failed in three ways.
+
+- A pair evicts before it refuses. One host that wrote half as much as six nodes hold lost values while two pairs were empty.
+- A writer guessed from its own last puts how long silence is normal. A new one had to allow 1 s, or it sent its first puts twice on a loaded cluster.
+- A host whose partner had half the link fell seconds behind.
+
+The opposite failure matters as much. On [real machines](polling-on-separate-machines.md) bytes on links decide the rate, a healthy closed loop has waits of 0.2 to 1.1 s, and hosts differ by twice. No put may leave its host then.
+
+## Who decides
+
+| Option | Why not, or why |
+|---|---|
+| Each reply to a put reports the node's room, as first designed | The report comes after the eviction. A first call of 1,024 values, a command that puts once, and 50 writers on one host all outrun it |
+| The same, looking ahead | Among old values that were read, the victims' age falls from an hour to a second at one put. No smooth figure foretells that |
+| Nodes tell each other | That traffic grows with the square of the nodes |
+| Try other chains with the values themselves | A refused batch has crossed a link for nothing |
+| **The put carries bounds, and the node refuses it before it evicts** | Chosen. It is exact for a first call, and costs 13 bytes. A refusal by the own node wastes only a copy in shared memory |
+
+After a refusal the writer asks some chains for their outlook, and sets its bounds by the best. Where all are alike the bounds let its own node pass, so it does not ask again until they have aged.
+A new writer assumes that the others are empty and idle. A full node whose values are read in time is within even those bounds.
+
+## What counts as short of room
+
+- **Only unread values.** A host that writes ten times as much as the rest, and is read in time, loses nothing by staying.
+- **Twice the age.** A first rule sent a put to any node whose next victim had been read. With 1% of values never read, each node would soon have one at the front of its queue, and refuse for ever. That rule now holds only where most of a node is unread, and the other's victims are no younger.
+- **A margin for the evictor's leeway.** A test with mixed sizes lost one unread value though older read ones were left, since a put that tidies may take a victim that is a sixteenth younger. The warning now comes a twelfth early.
+- **The last eighth.** Kept values of one host could fill its pair, and named keys that hash there have no other place.
+
+A job has one queue for read and unread values, so its account now has the unread bytes, and whether each shard's oldest is unread.
+
+## Silent or loaded
+
+A put that has heard nothing for 10 ms, plus three times its slowest recent put for each MiB, asks its chain's nodes and two others. It leaves only if one of its own is silent while another answers at once.
+Bytes that leave its socket, and a head that hears its next copy, overrule that. The old guess remains only as a ceiling of 1 s.
+
+| Tried | Result |
+|---|---|
+| The head's word counts if it heard its partner within the whole patience | The simulator passed a paused node in 47 ms, against a limit of 30. An age of 11.2 ms was cut to 11. Half the patience gives about 22 ms |
+| Answers alone as evidence | On links of 200 Mbit/s two new clients, of 32, left a healthy chain. The likely cause is that their question to the partner waited behind the head's bytes |
+| The head also reports its usual wait, and whether the partner's kernel is taking bytes | No new client did so in the next two runs. One put of the slow host itself went elsewhere, after 2 s |
+
+Six hosts in namespaces relayed 1,500 objects a second each, on four cores of a machine with a load of 55 to 75 (`bench/placed_hosts.sh`). That was not set from a peak, which such a machine does not have. Times are for hosts other than the one that was cut off.
+
+| Fault | The attempts that met it took, ms | Each host's slowest put, ms |
+|---|---|---|
+| Kill | 0 to 50 | 53 to 100 |
+| Pause, twice | 40 to 86, and one of 186 | 96 to 533 |
+| Silence, three times | 41 to 82 | 87 to 881 |
+
+So the detour is within 100 ms, but the slowest put was not shown to be. Hosts that had no part in the fault were as slow, and in the runs that logged slow calls most of those came after the fault had ended.
+
+## A slow partner
+
+Eight hosts had links of 200 Mbit/s, and one had half of that. Each offered 235 objects a second, which is 70% of the closed loop's rate. Each row is one or two runs of 8 or 16 s.
+
+| The own chain is left if | The partner's put p50, ms | Others that left |
+|---|---|---|
+| Never | 2,483 | |
+| Its wait is 4 times the others', or 32 times if theirs are over 20 ms | 1,325 | Not logged |
+| It is also 90% busy, and the factor is 4 while others are under 80% busy | 990; 1,552 | Four of six, in bursts |
+| The factor is 6, and it stays away for six waits | 780; 1,376 | One put |
+| The factor is 3 while others are under 80% busy, and it stays away for 1 to 4 s | 1,887 | Not logged |
+
+The first rule was a wrong guess. On such links a lone batch takes 70 ms, so 20 ms says nothing of load. The share of the time in which a head is owed an answer does.
+The second rule came home after 0.2 s, since a chain that has been left looks idle, and each return cost every writer a second.
+
+## Crossings
+
+Once every node heads, a byte crosses 2.3 links among eight saturated hosts, as with memcached placed alike. The least is 2.29 there: one copy, and 1.5 reads of which six in seven are remote.
+With the slow host in a closed loop it is 2.3 too. A log of that run had 61 comparisons by 32 writers, and none made a put leave its host.
