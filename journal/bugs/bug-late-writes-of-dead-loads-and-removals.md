@@ -12,6 +12,7 @@
 | A rollback succeeded with 18 of 24 keys | Its own remove had timed out, was repeated under a new id, and landed after the key had been stored | A lock's write that ends in doubt is fenced off before the next write of its key | `--saves`, in 1 of 3,000 further seeds |
 | An overtaken loader removed 4 of a later load's keys | The node had come up after its lock was taken, and had never heard of it | Where a node recalls a load, a write waits until the node has its lock | `--saves`, in another of those, and `prefix_locks_test.cc` |
 | An overtaken loader could get a write in, if that and a renewal were held up together on the way to a node that had just come up | The node took the late renewal for a new lock, since it cannot order two loads | It names the last load that it recalls. The loader has half of the nodes renew its lock, and only then repeats that name | `prefix_locks_test.cc`. It was never seen in a run |
+| A load that a removal had ended stored one key afterwards, and a save took that for the whole | The node had come up during the load, and recalled no other, so it did not wait for the lock. The two fixes above were too narrow | Every write of a lock waits until the node has it, and every node to which a renewal is new asks for that second round | `--saves`, in 1 of about 1,000 seeds |
 | A removal succeeded, and left 6 of a load's 24 keys | It was stuck while the nodes restarted, a load came, and it did not survey again. Why the nodes had lost its lock was not traced | It surveys until no node has newly reported a load | `--saves`, in 1 of 3,700 seeds |
 | A dead loader's late `EvictCopies` could evict a later load's only copy | It named no lock | It does | None |
 | A failed loader's late `~loading` could stop the saves after a later load | It was put with an ordinary id | It is not sent once the lock may have lapsed | None |

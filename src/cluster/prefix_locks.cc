@@ -45,8 +45,8 @@ PrefixLocks::Answer PrefixLocks::apply(const wire::LockPrefix& request, Time now
   const bool is_new = own == all_.end();
   if (is_new && request.has_lapsed) return {{kNotRecalled}};
   if (is_new && request.renews && !request.ends) {
-    const uint64_t last = last_load_over(request.prefix);
-    if (last != request.outlasts) return {{.standing = kMayBeLate, .last_load = last}};
+    const uint64_t last = last_work_over(request.prefix);
+    if (last != request.outlasts) return {{.standing = kMayBeLate, .last_work = last}};
   }
   if (!is_new && own->ended) return {{}, wire::Status::kLeaseInvalid};
   const auto is_rival = [&](const Held& each) {
@@ -84,10 +84,10 @@ PrefixLocks::Answer PrefixLocks::apply(const wire::LockPrefix& request, Time now
   return {{request.use == kRemove && recalls_load_within(request.prefix) ? kFollowsALoad : kHeld}};
 }
 
-uint64_t PrefixLocks::last_load_over(std::string_view prefix) const {
-  uint64_t last = 0;
+uint64_t PrefixLocks::last_work_over(std::string_view prefix) const {
+  uint64_t last = wire::kNoEarlierWork;
   for (const Held& each : all_) {
-    if (each.use == kLoad && overlap(each.prefix, prefix)) last = each.id;
+    if (each.tears(prefix)) last = each.id;
   }
   return last;
 }
@@ -141,15 +141,11 @@ bool PrefixLocks::fences(std::string_view key, uint64_t write) const {
   return own != all_.rend() && own->ended;
 }
 
-bool PrefixLocks::doubts(std::string_view key, uint64_t write) const {
+bool PrefixLocks::doubts(uint64_t write) const {
   if ((write & wire::kLoadsBit) == 0) return false;
   const Lock lock(mutex_);
-  bool follows_a_load = false;
-  for (auto each = all_.rbegin(); each != all_.rend(); ++each) {
-    if (wire::load_of(each->id) == wire::load_of(write)) return false;
-    follows_a_load |= each->use == kLoad && key.starts_with(each->prefix);
-  }
-  return follows_a_load;
+  return std::ranges::none_of(
+      all_, [&](const Held& each) { return wire::load_of(each.id) == wire::load_of(write); });
 }
 
 bool PrefixLocks::recalls_load_within(std::string_view prefix) const {

@@ -35,8 +35,8 @@ class PrefixLocks {
 
   bool is_held(std::string_view prefix, uint64_t id) const;  // By a load.
   bool fences(std::string_view key, uint64_t write) const;   // Whether its lock has ended.
-  // Whether the write is of a lock that this node has not heard of, where a load may have ended it.
-  bool doubts(std::string_view key, uint64_t write) const;
+  // Whether the write is of a lock that this node has not heard of. It may have ended elsewhere.
+  bool doubts(uint64_t write) const;
   // Whether a save of the prefix would have only a part of it.
   bool is_changing(std::string_view prefix, Time now) const;
   // Earlier releases recorded unfinished work here, and stored no marker. These keys stand for it.
@@ -56,7 +56,7 @@ class PrefixLocks {
   std::list<Held>::iterator find(std::string_view prefix, uint64_t id)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool recalls_load_within(std::string_view prefix) const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
-  uint64_t last_load_over(std::string_view prefix) const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
+  uint64_t last_work_over(std::string_view prefix) const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   bool make_room(uint64_t asker, Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void keep() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void note_whole(const Held& done, Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

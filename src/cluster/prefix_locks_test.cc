@@ -97,27 +97,30 @@ TEST_F(PrefixLocksTest, ALoadFencesTheRemovalsOfPartsOfItsPrefixThatHadBegun) {
   EXPECT_FALSE(locks_.fences("a/b/key", kAfter + 5));
 }
 
-TEST_F(PrefixLocksTest, AWriteWaitsForItsLockWhereAnotherLoadHasBeen) {
+TEST_F(PrefixLocksTest, AWriteWaitsForItsLock) {
   constexpr uint64_t kUnheard = wire::kLoadsBit + 7 * wire::kWritesOfALoad;
+  EXPECT_TRUE(locks_.doubts(kUnheard + 5));
   EXPECT_TRUE(takes({"a/", 1, kLoad, true, true}));
-  EXPECT_TRUE(locks_.doubts("a/key", kUnheard + 5));
-  EXPECT_FALSE(locks_.doubts("b/key", kUnheard + 5));
-  EXPECT_FALSE(locks_.doubts("a/key", 5));
+  EXPECT_TRUE(locks_.doubts(kUnheard + 5));
+  EXPECT_FALSE(locks_.doubts(5));
   EXPECT_TRUE(takes({"a/room/", kUnheard}));
-  EXPECT_FALSE(locks_.doubts("a/key", kUnheard + 5));
+  EXPECT_FALSE(locks_.doubts(kUnheard + 5));
 }
 
-TEST_F(PrefixLocksTest, ARenewalThatIsNewHereMustBeKnownToOutlastTheLastLoad) {
+TEST_F(PrefixLocksTest, ARenewalThatIsNewHereMustBeKnownToOutlastTheLastWork) {
   constexpr uint64_t kLate = wire::kLoadsBit + 7 * wire::kWritesOfALoad;
   EXPECT_TRUE(takes({"a/", 1, kLoad, true, true}));
   const PrefixLocks::Answer answer =
       locks_.apply({.prefix = "a/", .id = kLate, .renews = true}, now_);
   EXPECT_EQ(answer.standing, kMayBeLate);
-  EXPECT_TRUE(locks_.doubts("a/key", kLate + 5));
+  EXPECT_TRUE(locks_.doubts(kLate + 5));
   EXPECT_TRUE(takes({"a/", 2, kLoad, true, true}));
-  EXPECT_FALSE(takes({.prefix = "a/", .id = kLate, .renews = true, .outlasts = answer.last_load}));
-  EXPECT_TRUE(takes({.prefix = "a/", .id = kLate, .renews = true, .outlasts = 2}));
-  EXPECT_TRUE(takes({.prefix = "b/", .id = 3, .renews = true}));
+  EXPECT_FALSE(takes({.prefix = "a/", .id = kLate, .renews = true, .outlasts = answer.last_work}));
+  EXPECT_TRUE(takes({"a/", 4, kRemove, true, true}));
+  EXPECT_FALSE(takes({.prefix = "a/", .id = kLate, .renews = true, .outlasts = 2}));
+  EXPECT_TRUE(takes({.prefix = "a/", .id = kLate, .renews = true, .outlasts = 4}));
+  EXPECT_FALSE(takes({.prefix = "b/", .id = 3, .renews = true}));
+  EXPECT_TRUE(takes({.prefix = "b/", .id = 3, .renews = true, .outlasts = wire::kNoEarlierWork}));
 }
 
 TEST_F(PrefixLocksTest, OneJobsLocksNeitherShutOutNorDisplaceOthers) {

@@ -11,19 +11,21 @@ inline constexpr Duration kPrefixLockTtl = std::chrono::seconds(5);
 inline constexpr const char* kLoadOvertaken =
     "this load was held up, and has lost its lock, or its prefix was removed during the load";
 
+inline constexpr uint64_t kNoEarlierWork = 1;  // No lock has this id.
+
 struct LockAnswer {
   enum class Standing : uint8_t {
     kHeld,
     kFollowsALoad,  // A removal holds it, and a load may have stored keys until now.
     kBlocked,       // Another lock is in the way for `rival_lasts`.
     kNotRecalled,   // It `has_lapsed`, and the node may have forgotten a later one too.
-    kMayBeLate,     // It is a renewal that is new here, and may have been sent before `last_load`.
+    kMayBeLate,     // It is a renewal that is new here, and may have been sent before `last_work`.
   };
 
   Standing standing = Standing::kHeld;
   Duration rival_lasts{0};
-  uint64_t last_load = 0;
-  LH_FIELDS(m.standing, m.rival_lasts, m.last_load)
+  uint64_t last_work = 0;  // The id of the node's last load or removal of the prefix.
+  LH_FIELDS(m.standing, m.rival_lasts, m.last_work)
 };
 
 // Takes, renews or ends a lock. kLeaseInvalid means that it has ended, or passed to another.
@@ -40,7 +42,7 @@ struct LockPrefix {
   uint64_t era = 0;         // At the end of a whole load. It changes whenever the nodes lose data.
   bool has_lapsed = false;  // Half of the nodes have not renewed it within its time.
   bool renews = false;      // A load has taken it before.
-  uint64_t outlasts = 0;    // The `last_load` that this node gave before half of them renewed it.
+  uint64_t outlasts = 0;    // The `last_work` that this node gave before half of them renewed it.
   LH_FIELDS(m.prefix, m.id, m.use, m.ends, m.is_whole, m.era, m.has_lapsed, m.renews, m.outlasts)
 };
 

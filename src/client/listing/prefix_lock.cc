@@ -43,14 +43,14 @@ bool PrefixLock::has_lapsed() const {
   return confirmed != Time(0) && boot_time() - confirmed >= wire::kPrefixLockTtl;
 }
 
-// Had the node's last load overtaken this one, half of the nodes would not have renewed it since.
+// Had the node's last work ended this load, half of the nodes would not have renewed it since.
 wire::LockPrefix PrefixLock::request_for(const Endpoint& node, bool ends) const {
-  const Time confirmed = confirmed_at_;
-  wire::LockPrefix request{request_.prefix, request_.id, request_.use, ends,
-                           is_whole_,       era_,        has_lapsed(), confirmed != Time(0)};
+  wire::LockPrefix request{
+      request_.prefix, request_.id, request_.use, ends,
+      is_whole_,       era_,        has_lapsed(), confirmed_at_.load() != Time(0)};
   const Lock lock(mutex_);
-  const auto last = last_loads_.find(&node);
-  if (last != last_loads_.end() && last->second.heard_at < confirmed && !lost_)
+  const auto last = last_works_.find(&node);
+  if (last != last_works_.end() && last->second.heard_at < vouched_at_.load() && !lost_)
     request.outlasts = last->second.id;
   return request;
 }
@@ -68,15 +68,17 @@ Result<Duration> PrefixLock::tell(Call& call, std::span<Endpoint* const> nodes, 
   std::optional<Error> failure;
   size_t recalled = 0;
   size_t forgotten = 0;
+  size_t strangers = 0;
   auto node = nodes.begin();
   for (const Result<wire::LockAnswer>& answer : questions.ask()) {
     const Endpoint* from = *node++;
     if (answer.ok()) {
       longest = std::max(longest, answer->rival_lasts);
       forgotten += answer->standing == kNotRecalled ? 1 : 0;
+      strangers += answer->standing == kMayBeLate ? 1 : 0;
       const Lock lock(mutex_);
-      if (answer->standing == kMayBeLate && last_loads_[from].id != answer->last_load)
-        last_loads_[from] = {answer->last_load, boot_time()};
+      if (answer->standing == kMayBeLate && last_works_[from].id != answer->last_work)
+        last_works_[from] = {answer->last_work, boot_time()};
       if (answer->standing != kHeld && answer->standing != kFollowsALoad) continue;
       ++recalled;
       if (known_to_.insert(from).second && answer->standing == kFollowsALoad) ++loads_met_;
@@ -89,6 +91,7 @@ Result<Duration> PrefixLock::tell(Call& call, std::span<Endpoint* const> nodes, 
   if (2 * forgotten > nodes.size()) lost_ = true;
   if (confirmed_at_.load() != Time(0) && recalled > 0 && 2 * recalled >= nodes.size())
     confirmed_at_ = asked;
+  if (recalled > 0 && 2 * recalled >= nodes.size() - strangers) vouched_at_ = asked;
   if (longest == 0s && failure) return *failure;
   return longest;
 }

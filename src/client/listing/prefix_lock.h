@@ -50,7 +50,7 @@ class PrefixLock {
   std::vector<Result<bool>> remove(Keys keys);
 
  private:
-  struct LastLoad {
+  struct LastWork {
     uint64_t id = 0;
     Time heard_at{0};
   };
@@ -69,6 +69,7 @@ class PrefixLock {
   const wire::LockPrefix request_;
   std::atomic<Time> renewed_at_{Time(0)};
   std::atomic<Time> confirmed_at_{Time(0)};  // It is 0 until a load has taken the lock.
+  std::atomic<Time> vouched_at_{Time(0)};    // By half of the nodes to which it was not new.
   std::atomic<uint64_t> era_{0};
   std::atomic<uint32_t> loads_met_{0};
   std::atomic<bool> is_whole_{false};
@@ -76,7 +77,7 @@ class PrefixLock {
   std::atomic<bool> lost_{false};
   mutable Mutex mutex_;
   std::set<const Endpoint*> known_to_ ABSL_GUARDED_BY(mutex_);
-  std::map<const Endpoint*, LastLoad> last_loads_ ABSL_GUARDED_BY(mutex_);
+  std::map<const Endpoint*, LastWork> last_works_ ABSL_GUARDED_BY(mutex_);
   uint64_t membership_ ABSL_GUARDED_BY(mutex_) = 0;  // When it changes, some may have forgotten.
   std::vector<Endpoint*> told_;                      // Guarded by the mutex until the end.
 };
