@@ -1,8 +1,9 @@
 // How long a node may be silent before a second one is tried as well. Any thread may use it.
 //
-// Invariant: under steady conditions, about one round in 60 has a second try, however busy the
-// cluster is. The time grows by a quarter with each round that has one, and shrinks by a 256th with
-// each that has none.
+// Invariant: under steady conditions, at most about one round in 60 has a second try, however busy
+// the cluster is. The time grows by a quarter with each round that has one, and shrinks by a 256th
+// with each that has none. That alone learns too slowly for a client that makes few rounds, so the
+// time is also at least four usual rounds.
 #pragma once
 
 #include <algorithm>
@@ -18,31 +19,54 @@ class Hedging {
   static constexpr Duration kLongest = 1s;
 
   Duration after(Time now) const {
-    const int64_t halvings = std::chrono::abs(now - raised_at_.load(kRelaxed)) / kHalfLife;
-    return std::max(kLeast, unfaded_.load(kRelaxed) / (1 << std::min<int64_t>(halvings, 16)));
+    return std::clamp(std::max(raised_.at(now), kMargin * usual_.at(now)), kLeast, kLongest);
   }
 
-  void note_prompt_round() {
-    const Duration time = unfaded_.load(kRelaxed);
-    if (time > kLeast) unfaded_.store(time - time / kShrink, kRelaxed);
+  void note_prompt_round() { raised_.shrink(); }
+  // For a whole round, to which after() gave `used`. One long round counts only as somewhat late.
+  void note_wait(Duration used, Duration wait, Time now) {
+    const Duration usual = usual_.at(now);
+    const Duration step = std::min(wait, 2 * used) - usual;
+    usual_.set(usual + step / (step > 0s ? kRise : kFall), now);
   }
-
-  // `used` is what after() gave that round, so that rounds which meet one fault together count
-  // once. If the second node was slow too, the whole cluster is, and the time grows faster.
-  void note_second_try(Duration used, Duration second_wait, Time now) {
-    const Duration raised = std::clamp(2 * second_wait, used + used / 4, 4 * used);
-    unfaded_.store(std::clamp(raised, after(now), kLongest), kRelaxed);
-    raised_at_.store(now, kRelaxed);
+  // Rounds that meet one fault together have used the same time, and so count once.
+  void note_second_try(Duration used, Time now) {
+    raised_.set(std::clamp(used + used / 4, raised_.at(now), kLongest), now);
   }
 
  private:
-  static constexpr int kShrink = 256;
-  // For a process that reads too seldom to unlearn an overload by its rounds.
-  static constexpr Duration kHalfLife = 8s;
-  static constexpr auto kRelaxed = std::memory_order_relaxed;
+  // It halves every few seconds, for a client that reads too seldom to unlearn an overload.
+  class Fading {
+   public:
+    explicit Fading(Duration first) : time_(first) {}
 
-  std::atomic<Duration> unfaded_{kLeast};
-  std::atomic<Time> raised_at_{Time(0)};
+    Duration at(Time now) const {
+      const Time set_at = set_at_.load(kRelaxed);
+      const int64_t halvings = set_at == kNever ? 0 : std::chrono::abs(now - set_at) / 8s;
+      return Duration(time_.load(kRelaxed).count() >> std::min<int64_t>(halvings, 63));
+    }
+    void set(Duration time, Time now) {
+      time_.store(time, kRelaxed);
+      set_at_.store(now, kRelaxed);
+    }
+    void shrink() {
+      if (const Duration time = time_.load(kRelaxed); time > kLeast)
+        time_.store(time - time / 256, kRelaxed);
+    }
+
+   private:
+    static constexpr auto kRelaxed = std::memory_order_relaxed;
+
+    std::atomic<Duration> time_;
+    std::atomic<Time> set_at_{kNever};
+  };
+
+  static constexpr int kMargin = 4;
+  static constexpr int kRise = 4;
+  static constexpr int kFall = 16;
+
+  Fading raised_{0s};
+  Fading usual_{15ms};  // A new client cannot tell a silent node from a busy cluster.
 };
 
 }  // namespace leasehold::client

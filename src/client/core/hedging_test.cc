@@ -19,10 +19,10 @@ class HedgingTest : public testing::Test {
       const Duration patience = hedging_.after(now_);
       const Duration wait = draw();
       now_ += 1ms;
-      wait <= patience
-          ? hedging_.note_prompt_round()
-          : hedging_.note_second_try(patience, std::min(draw(), wait - patience), now_);
-      second_tries += wait > patience ? 1 : 0;
+      const bool is_late = wait > patience;
+      hedging_.note_wait(patience, is_late ? std::min(wait, patience + draw()) : wait, now_);
+      is_late ? hedging_.note_second_try(patience, now_) : hedging_.note_prompt_round();
+      second_tries += is_late ? 1 : 0;
     }
     return second_tries;
   }
@@ -40,7 +40,11 @@ TEST_F(HedgingTest, GivesUnderOneRoundIn50ASecondTryHoweverBusyTheClusterIs) {
 
 TEST_F(HedgingTest, LearnsOfAnOverloadWithinAFewRounds) {
   run(1000, 100us);
-  EXPECT_LT(run(100, 150ms), 15);
+  EXPECT_LT(run(100, 150ms), 8);
+}
+
+TEST_F(HedgingTest, GivesANewClientOfASaturatedClusterFewSecondTries) {
+  EXPECT_LE(run(30, 150ms), 3);
 }
 
 TEST_F(HedgingTest, UnlearnsAnOverloadByRoundsOrByTime) {
@@ -52,7 +56,8 @@ TEST_F(HedgingTest, UnlearnsAnOverloadByRoundsOrByTime) {
 }
 
 TEST_F(HedgingTest, CountsTheRoundsThatMeetOneFaultOnce) {
-  for (int i = 0; i < 1000; ++i) hedging_.note_second_try(Hedging::kLeast, 100us, now_);
+  run(100, 100us);
+  for (int i = 0; i < 1000; ++i) hedging_.note_second_try(Hedging::kLeast, now_);
   EXPECT_LT(hedging_.after(now_), 2 * Hedging::kLeast);
 }
 

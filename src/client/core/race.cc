@@ -24,16 +24,16 @@ void Race::add(Endpoint& node, size_t item, Duration silence_timeout) {
 
 void Race::run() {
   if (entries_.empty()) return;
-  Hedging& hedging = call_.core().hedging;
-  doubted_at_ = answered_at_ = kNever;
+  lesson_ = Lesson::kPrompt;
   {
     Driver driver(call_);
     first_.begin(driver);
-    const Duration patience = hedging.after(driver.looked_at());
-    driver.run(driver.looked_at() + patience);
+    const Time began = driver.looked_at();
+    const Duration patience = call_.core().hedging.after(began);
+    driver.run(began + patience);
     if (open_ > 0) pursue(driver, patience);
+    teach(patience, began, driver.looked_at());
   }
-  if (later_.empty()) hedging.note_prompt_round();
   first_.end();
   for (Round& round : later_) round.end();
   later_.clear();
@@ -53,9 +53,13 @@ void Race::pursue(Driver& driver, Duration patience) {
       contest_.on_overtaken(*flow->stream);
   }
   driver.pass_over_rest();
-  if (doubted_at_ == kNever) return;
-  const Time now = boot_time();
-  call_.core().hedging.note_second_try(patience, std::min(answered_at_, now) - doubted_at_, now);
+}
+
+void Race::teach(Duration patience, Time began, Time ended) const {
+  if (lesson_ > Lesson::kLate || (lesson_ == Lesson::kPrompt && !later_.empty())) return;
+  Hedging& hedging = call_.core().hedging;
+  hedging.note_wait(patience, ended - began, ended);
+  lesson_ == Lesson::kLate ? hedging.note_second_try(patience, ended) : hedging.note_prompt_round();
 }
 
 bool Race::is_over() {
@@ -82,7 +86,7 @@ Time Race::try_others(Driver& driver, Duration patience) {
       if (entry.awaited == 0) close(entry);
       continue;
     }
-    if (was_prompt) doubted_at_ = std::min(doubted_at_, now);
+    if (was_prompt) lesson_ = std::max(lesson_, Lesson::kLate);
     ++entry.awaited;
     round.add(*entry.last, entries_.size() + later_tries_.size(), entry.silence_timeout);
     later_tries_.push_back(&entry - entries_.data());
@@ -117,7 +121,6 @@ bool Race::emit(size_t number, uint32_t id, Stream& stream) {
 
 void Race::on_reply(size_t number, const Reply& reply) {
   Entry& entry = entry_of(number);
-  if (!is_first(number)) answered_at_ = std::min(answered_at_, reply.now);
   if (!entry.is_open) return drop(reply);
   if (is_first(number)) {
     close(entry);
@@ -133,6 +136,7 @@ void Race::on_failure(size_t number, const Error& error, bool sent) {
   Entry& entry = entry_of(number);
   if (!entry.is_open) return;
   if (!is_first(number)) return note_no_answer(entry);
+  lesson_ = Lesson::kFailed;
   error.code == Errc::kUnavailable ? note_no_answer(entry) : close(entry);
   contest_.on_failure(entry.item, error, sent);
 }

@@ -44,7 +44,12 @@ class Race final : private Conversation {
     bool is_open = true;
   };
 
+  // What a run says of the cluster's pace. A node that has failed, or is known to be slow, says
+  // nothing.
+  enum class Lesson : uint8_t { kPrompt, kLate, kFailed };
+
   void pursue(Driver& driver, Duration patience);
+  void teach(Duration patience, Time began, Time ended) const;
   bool is_over();
   // Gives when more may be due.
   Time try_others(Driver& driver, Duration patience);
@@ -69,9 +74,8 @@ class Race final : private Conversation {
   Round first_{call_, *this};
   std::list<Round> later_;
   size_t open_ = 0;
-  bool next_is_due_ = false;   // Some open entry awaits nothing.
-  Time doubted_at_ = kNever;   // When a node that had been prompt was first found silent.
-  Time answered_at_ = kNever;  // When a later try first had a reply.
+  bool next_is_due_ = false;  // Some open entry awaits nothing.
+  Lesson lesson_ = Lesson::kPrompt;
 };
 
 }  // namespace leasehold::client

@@ -193,7 +193,7 @@ void leave_stalled(Call& call, Driver& driver, std::span<Source* const> stalled,
   std::vector<const RangeRead*> unread;
   for (const Source* source : stalled) source->add_unread(unread);
   detours.find(call, unread, kLeastSearch + patience);
-  if (were_prompt) call.core().hedging.note_second_try(patience, 0s, boot_time());
+  if (were_prompt) call.core().hedging.note_second_try(patience, boot_time());
   driver.run([] { return true; });
   for (Source* source : stalled) {
     if (source->stream != nullptr && source->moved_at <= began) source->leave_for(detours);
