@@ -8,6 +8,8 @@
 namespace leasehold::cluster {
 namespace {
 
+using replication::Sending;
+
 leasehold::Partition above_a_layer(Term term, std::vector<Copy> chain) {
   return {.term = term,
           .chain = std::move(chain),
@@ -236,9 +238,9 @@ TEST_F(OneNode, APutIsExposedToAJoinerThatCameAfterItBegan) {
   adopt({1, {in_sync(0), in_sync(1)}});
   write({});
   adopt({2, {in_sync(0), in_sync(1), joining(2, 2)}});
-  EXPECT_FALSE(sent_.exposed);
+  EXPECT_FALSE(sent_.exposed());
   adopt({3, {in_sync(0), joining(2, 2)}});
-  EXPECT_TRUE(sent_.exposed);
+  EXPECT_TRUE(sent_.exposed());
 }
 
 TEST_F(OneNode, AFullJoinerRefusesAKeptPutUnlessItWasExposed) {
@@ -251,8 +253,7 @@ TEST_F(OneNode, AFullJoinerRefusesAKeptPutUnlessItWasExposed) {
                         .key = key_.text,
                         .retention = {.keep = true},
                         .version = first_version(1),
-                        .resent = true,
-                        .exposed = exposed};
+                        .sending = exposed ? Sending::kExposed : Sending::kResent};
     Context here = context();
     submit(engine_.replica.lock(here, key_.partition()), {put, key_.hash, {answer}});
     EXPECT_EQ(answer->status, exposed ? Status::kNoCopy : Status::kFull);
@@ -331,8 +332,8 @@ TEST_F(OneNode, AWriteThatIsSentAgainInTheNewTermIsAnsweredInIt) {
   adopt({1, {in_sync(2), in_sync(0), in_sync(1)}});
   write({.origin = Origin::kChain, .version = first_version(1) + 1});
   adopt(with_old_copy(2, {in_sync(2), in_sync(0), joining(3, 2)}));
-  const auto answer =
-      write({.origin = Origin::kChain, .version = first_version(1) + 1, .resent = true});
+  const auto answer = write(
+      {.origin = Origin::kChain, .version = first_version(1) + 1, .sending = Sending::kResent});
   next_copy_answers(Status::kOk);
   EXPECT_EQ(answer->status, Status::kOk);
 }
@@ -351,7 +352,7 @@ TEST_F(OneNode, AShortChainServesOnlyThoseRestoredValuesThatEveryHolderHas) {
   EXPECT_EQ(contains(), Status::kOk);
   const std::string in_flight = next_key();
   key_ = Key(in_flight);
-  write({.origin = Origin::kRestore, .version = first_version(1) + 2, .resent = true});
+  write({.origin = Origin::kRestore, .version = first_version(1) + 2, .sending = Sending::kResent});
   EXPECT_EQ(contains(), Status::kBusy);
 }
 

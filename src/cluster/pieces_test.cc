@@ -51,7 +51,7 @@ TEST_F(Head, SendsTheWholeValueAtOnceAndAsNewIfItsPiecesAreMissing) {
   next_copy_answers(Status::kInvalid);
   EXPECT_EQ(sent_header_.type, Type::kCopyValue);
   pass(20ms);
-  EXPECT_FALSE(sent_.resent);
+  EXPECT_FALSE(sent_.resent());
   next_copy_answers(Status::kOk);
   EXPECT_EQ(contains(), Status::kOk);
 }

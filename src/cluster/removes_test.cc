@@ -67,7 +67,7 @@ class RemovesAtTheTail : public Removes {
 TEST_F(RemovesAtTheTail, OneThatTheHeadSendsAgainHasTheSameAnswer) {
   store_value();
   ASSERT_EQ(write(first_)->status, Status::kOk);
-  first_.resent = true;
+  first_.note_resent();
   EXPECT_EQ(write(first_)->status, Status::kOk);
 }
 

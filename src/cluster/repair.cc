@@ -161,7 +161,7 @@ bool Repair::finished(const Locked& at) {
   }
   return partition.role.repairs && job.outstanding == 0 &&
          std::ranges::none_of(partition.pending, [&](const Pending& each) {
-           return each.op.resent || each.op.term != partition.role.term ||
+           return each.op.resent() || each.op.term != partition.role.term ||
                   (each.op.kind == Kind::kRemove && each.op.version <= job.newest_when_done);
          });
 }

@@ -77,7 +77,7 @@ Verdict answer_check(const Locked& at, Pending& pending) {
   if (entry.version() >= theirs && !at.in_doubt(entry) && !shares_a_count) return Status::kOk;
   LH_PROBE("chain.value_confirmed");
   op.kind = Kind::kPut;
-  op.resent = true;
+  op.note_resent();
   at.pin(pending, entry);
   return std::nullopt;
 }

@@ -107,7 +107,7 @@ bool leaves_slots(const Locked& at, const Key& key, uint64_t count) {
 Verdict admit_key(const Locked& at, const Pending& put) {
   if (would_evict_on_trust(at, put)) return Status::kReserveFirst;
   const bool is_fill = put.origin == Origin::kFill;
-  if (at.shard.tombstones() == 0 || (put.op.resent && !is_fill)) return std::nullopt;
+  if (at.shard.tombstones() == 0 || (put.op.resent() && !is_fill)) return std::nullopt;
   const store::Need need = need_of(at, put.key());
   if (is_full_of_tombstones(at, need, put.origin)) {
     LH_PROBE("chain.full_of_tombstones");
@@ -121,7 +121,7 @@ Verdict admit_key(const Locked& at, const Pending& put) {
 Verdict wait_for_slot(const Locked& at, const Pending& put) {
   if (!ask_for_slots(at)) return std::nullopt;
   if (put.origin == Origin::kFill) return Status::kBusy;
-  return put.op.resent ? Verdict() : Status::kCrowded;
+  return put.op.resent() ? Verdict() : Status::kCrowded;
 }
 
 bool ask_for_slots(const Locked& at) {

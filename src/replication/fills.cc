@@ -48,7 +48,7 @@ Verdict begin_fill(const Locked& at, Pending& pending) {
     op.kind = Kind::kRemove;
     return std::nullopt;
   }
-  op.resent = !entry.confirmed();
+  op.sending = entry.confirmed() ? Sending::kFirst : Sending::kResent;
   if (op.kind == Kind::kPut) {
     at.pin(pending, entry);
     op.size = entry.size();
@@ -103,7 +103,7 @@ Status answer_offer(const Locked& at, const Operation& offer, const Key& key) {
   const Object entry = at.shard.find(key);
   LH_PROBE("chain.old_value_kept");
   if (entry.counted() && !adopt_tally(at, entry, offer.tally)) return Status::kFull;
-  if (!offer.resent) entry.confirm();
+  if (!offer.resent()) entry.confirm();
   return Status::kOk;
 }
 
@@ -125,7 +125,8 @@ Verdict screen_fill(const Locked& at, Pending& pending) {
     LH_PROBE("repair.headroom_kept");
     return Status::kFull;
   }
-  pending.confirmed = !std::exchange(op.resent, true);
+  pending.confirmed = !op.resent();
+  op.note_resent();
   return std::nullopt;
 }
 

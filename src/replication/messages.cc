@@ -19,7 +19,7 @@ Operation opened(Kind kind, const wire::Envelope& envelope) {
           .key = envelope.key,
           .version = envelope.version,
           .link = envelope.link,
-          .resent = envelope.resent};
+          .sending = envelope.resent ? Sending::kResent : Sending::kFirst};
 }
 
 Version first_floor_of(const auto& write) {
@@ -109,7 +109,7 @@ Operation operation_of(const wire::CopyValue& message) {
   put.size = message.size;
   put.retention = message.retention;
   put.if_absent = message.if_absent;
-  put.exposed = message.exposed;
+  if (message.exposed) put.sending = Sending::kExposed;
   put.tally = message.tally;
   put.heat = message.heat;
   put.was_if_absent = message.was_if_absent;
@@ -124,8 +124,8 @@ Operation operation_of(const wire::CopyRemove& message) {
   remove.id = message.id;
   remove.consumes = message.consumes;
   remove.tally.latest = message.reads;
-  remove.unfound = message.unfound;
-  remove.retried = message.retried;
+  if (message.unfound)
+    remove.finding = message.retried ? Finding::kUnfoundAgain : Finding::kUnfound;
   return remove;
 }
 
@@ -172,13 +172,14 @@ void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, At
                                 op.link,
                                 op.key,
                                 op.version,
-                                op.resent,
+                                op.resent(),
                                 std::exchange(op.highest_floor, 0)};
   switch (op.kind) {
     case Kind::kRemove:
       return links.send(
           peer, op.consumes ? Traffic::kUrgent : Traffic::kLive,
-          frame(wire::CopyRemove{envelope, op.id, op.consumes, op.unfound, op.retried,
+          frame(wire::CopyRemove{envelope, op.id, op.consumes, op.unfound(),
+                                 op.finding == Finding::kUnfoundAgain,
                                  op.consumes ? op.tally.latest : std::vector<AddedCount>()}));
     case Kind::kCount:
       return links.send(
@@ -201,9 +202,9 @@ void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, At
     attempt.id = 0;
     return;
   }
-  const wire::CopyValue copy{envelope,     op.id,      op.ttl_ends,  op.size, op.retention,
-                             op.if_absent, op.exposed, op.tally,     op.heat, op.was_if_absent,
-                             op.idle,      op.damaged, op.deliveries};
+  const wire::CopyValue copy{envelope,     op.id,        op.ttl_ends,  op.size, op.retention,
+                             op.if_absent, op.exposed(), op.tally,     op.heat, op.was_if_absent,
+                             op.idle,      op.damaged,   op.deliveries};
   const uint32_t digest = op.damaged ? present_digest(at, value) : digest_of(value.checksums());
   if (in_pieces) return links.send(peer, Traffic::kBulk, frame(wire::CopyPieces{copy, digest}));
   links.send(peer, bulk ? Traffic::kBulk : Traffic::kLive, frame(copy), bytes_of(at, value),

@@ -21,6 +21,20 @@ using wire::Status;
 // turns into a remove.
 enum class Kind : uint8_t { kPut, kRemove, kCount, kRecordMiss, kOffer, kCheck };
 
+// What may have become of an operation before it came here. Each includes the one before.
+enum class Sending : uint8_t {
+  kFirst,
+  kResent,   // It may have been applied, and read, further down the chain.
+  kExposed,  // It may have been read on a copy that this one knows nothing of.
+};
+
+// Whether a remove has found its key. It is logged only by copies that know that it has.
+enum class Finding : uint8_t {
+  kSettled,      // It has, or its id says that nobody can tell.
+  kUnfound,      // Not on any copy so far.
+  kUnfoundAgain  // The same, but an earlier attempt may have, under another version.
+};
+
 // What a count does to its object's tally.
 struct Counting {
   Version of = 0;
@@ -56,19 +70,22 @@ struct Operation {
   Version version = 0;
   uint64_t link = 0;
   Time ttl_ends{0};
-  bool resent = false;
-  bool exposed = false;
+  Sending sending = Sending::kFirst;
   Tally tally;
   Counting counting;
   bool consumes = false;
-  bool unfound = false;
-  bool retried = false;
+  Finding finding = Finding::kSettled;
   uint8_t heat = 0;
   Duration idle{0};
   bool damaged = false;
   bool room_was_set_aside = false;  // For repair, on this node. It is not sent.
   bool may_be_declined = false;
   wire::Deliveries deliveries;
+
+  bool resent() const { return sending >= Sending::kResent; }
+  bool exposed() const { return sending == Sending::kExposed; }
+  void note_resent() { sending = std::max(sending, Sending::kResent); }
+  bool unfound() const { return finding != Finding::kSettled; }
 };
 
 // An operation whose bytes, if it has any, have arrived.
@@ -165,7 +182,7 @@ inline bool refused(Status status) {
 
 // Otherwise its put is still under way.
 inline bool may_have_been_stored(const Operation& put) {
-  return put.origin == Origin::kChain ? put.resent : put.origin != Origin::kClient;
+  return put.origin == Origin::kChain ? put.resent() : put.origin != Origin::kClient;
 }
 
 inline bool is_evictable(const Retention& retention) {

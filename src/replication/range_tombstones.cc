@@ -152,7 +152,7 @@ Verdict apply_range_tombstones(const Locked& at, Pending& pending) {
   for (const RangeTombstone& range : ranges) {
     const Version version = remove_for(range, pending.key(), op.version, op.was_if_absent);
     if (version == 0) continue;
-    if (op.kind == Kind::kPut && !op.resent && is_evictable(op.retention) &&
+    if (op.kind == Kind::kPut && !op.resent() && is_evictable(op.retention) &&
         leaves_out(range, pending.key()) && pages_only_show_eviction(at, pending.key()))
       continue;
     if (op.kind == Kind::kPut) LH_PROBE("chain.value_came_after_its_range");

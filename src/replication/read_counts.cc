@@ -187,7 +187,7 @@ bool bring_value_along(const Locked& at, Pending& pending) {
   op.kind = Kind::kPut;
   op.id = 0;
   op.version = object.version();
-  op.resent = true;
+  op.note_resent();
   at.pin(pending, object);
   return true;
 }

@@ -80,7 +80,7 @@ Status fence_off(const Locked& at, const wire::Recall& write) {
 Verdict give_version(const Locked& at, Pending& pending) {
   Operation& op = pending.op;
   Replica& replica = at.replica;
-  op.resent = false;
+  op.sending = Sending::kFirst;
   // A floor from this node's future came from an earlier process, and would pass any fence.
   const Version fence = at.partition.fence.height_for(op.id, at.shard.now());
   if (op.floor < fence || op.floor > replica.newest_version(at)) {
@@ -93,7 +93,7 @@ Verdict give_version(const Locked& at, Pending& pending) {
     op.version = replica.logged(at, op.id);
     if (op.version != 0) {
       LH_PROBE("chain.retry_found_done");
-      op.resent = true;
+      op.note_resent();
       return repeat(at, pending);
     }
     const bool blind = op.kind == Kind::kRemove && replica.logged(at, blind_id(op.id)) != 0;

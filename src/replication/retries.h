@@ -9,7 +9,7 @@
 namespace leasehold::replication {
 
 // Gives a client's write its version. If an earlier attempt has taken effect, that is its version,
-// and `pending.op.resent` is set.
+// and `pending.op` is marked as resent.
 Verdict give_version(const Locked& at, Pending& pending);
 
 // Moves a client's first attempt into the present term, if the head has not changed since its own.

@@ -60,7 +60,7 @@ Past past_of(const Locked& at, const Operation& put, Object entry) {
   const Role& role = at.role();
   if (entry && !at.is_old(entry))
     return entry.version() < put.version ? Past::kUnseen : Past::kLapsed;
-  if (role.joining() && put.exposed) return Past::kUnknown;
+  if (role.joining() && put.exposed()) return Past::kUnknown;
   // A value that cannot lapse would be here.
   if (put.retention.keep && put.retention.ttl == 0s && put.retention.reads == 0)
     return Past::kUnseen;
@@ -83,9 +83,9 @@ bool may_pass_over(const Locked& at, const Pending& write) {
 // joiner is sent it again before it is in sync, and an in-sync copy keeps the sender waiting.
 Verdict without_room(const Locked& at, Pending& pending) {
   Operation& op = pending.op;
-  const bool repairs = op.resent && op.id == 0;
-  if (!is_evictable(op.retention) || !(op.exposed || repairs)) {
-    if (!op.exposed && !may_pass_over(at, pending)) return Status::kFull;
+  const bool repairs = op.resent() && op.id == 0;
+  if (!is_evictable(op.retention) || !(op.exposed() || repairs)) {
+    if (!op.exposed() && !may_pass_over(at, pending)) return Status::kFull;
     LH_PROBE("chain.copy_owed");
     return at.role().joining() ? Status::kNoCopy : Status::kBusy;
   }
@@ -93,7 +93,7 @@ Verdict without_room(const Locked& at, Pending& pending) {
   at.shard.report_eviction(op.key, op.version);
   if (needs_no_tombstone(at, pending)) return Status::kOk;
   if (!at.shard.remove(pending.key(), op.version, op.id))
-    return op.exposed ? Status::kBusy : Status::kFull;
+    return op.exposed() ? Status::kBusy : Status::kFull;
   op.kind = Kind::kRemove;
   pending.result = Status::kNoCopy;
   return std::nullopt;
@@ -112,7 +112,7 @@ Verdict check_absence(const Locked& at, const Key& key) {
 
 Verdict apply_put(const Locked& at, Upload& upload, Pending& pending) {
   Operation& op = pending.op;
-  if (op.resent) {
+  if (op.resent()) {
     const Object entry = at.shard.find(pending.key());
     const bool present = at.shard.readable(entry);
     if (present && entry.version() == op.version) {
@@ -131,7 +131,7 @@ Verdict apply_put(const Locked& at, Upload& upload, Pending& pending) {
         LH_PROBE("chain.put_came_and_went");
         return at.role().may_fall_back && !present ? pass_on_absence(at, pending) : Status::kOk;
       }
-      op.exposed = past == Past::kUnknown;
+      op.sending = past == Past::kUnknown ? Sending::kExposed : Sending::kResent;
     }
   }
   if (op.if_absent && !at.role().joining()) {
@@ -148,7 +148,7 @@ Verdict apply_put(const Locked& at, Upload& upload, Pending& pending) {
   if (op.damaged) upload.chunker.spoil();
   const lease::Timing& timing = at.replica.store().options().timing;
   // No checkpoint passes a value that is in doubt, and some copy may lack.
-  const bool in_doubt = op.resent && pending.origin == Origin::kChain &&
+  const bool in_doubt = op.resent() && pending.origin == Origin::kChain &&
                         at.role().missed_writes() && !at.role().incomplete() &&
                         !is_evictable(op.retention);
   // A seal follows a part that has found a slot. Without it, no taker could free that.
@@ -165,6 +165,11 @@ Verdict apply_put(const Locked& at, Upload& upload, Pending& pending) {
   return std::nullopt;
 }
 
+bool has_found_it_before(const Locked& at, const Operation& remove) {
+  return (remove.resent() || remove.finding == Finding::kUnfoundAgain) &&
+         at.replica.logged(at, remove.id) != 0;
+}
+
 // A copy logs a remove under its id once it knows that some copy has found the key, since a retry
 // that finds the id says so. One that found nothing anywhere has done nothing, and may run again.
 Verdict apply_remove(const Locked& at, Pending& pending) {
@@ -175,20 +180,20 @@ Verdict apply_remove(const Locked& at, Pending& pending) {
   pending.miss_was_recorded = records_miss(at, entry);
   if (pending.origin == Origin::kClient && !existed) {
     const bool blind = !entry && at.role().incomplete() && !wire::PrefixMark::in(op.key);
-    op.unfound = !blind && op.id != 0;
-    op.retried = op.first_floor != 0;
+    op.finding = blind || op.id == 0   ? Finding::kSettled
+                 : op.first_floor == 0 ? Finding::kUnfound
+                                       : Finding::kUnfoundAgain;
     if (blind) {
       LH_PROBE("chain.blind_remove");
       op.id = blind_id(op.id);
       pending.result = Status::kTooOld;
     }
-  } else if (op.unfound &&
-             (existed || ((op.resent || op.retried) && at.replica.logged(at, op.id) != 0))) {
-    op.unfound = false;
+  } else if (op.unfound() && (existed || has_found_it_before(at, op))) {
+    op.finding = Finding::kSettled;
     pending.result = Status::kOk;
   }
   if (op.consumes) log_reads(at, op);
-  if (!at.shard.remove(pending.key(), op.version, op.unfound ? 0 : op.id)) {
+  if (!at.shard.remove(pending.key(), op.version, op.unfound() ? 0 : op.id)) {
     if (!entry && may_pass_over(at, pending)) return Status::kNoCopy;
     // A merge moves to another node only if its restorer hears that this one is full.
     return ask_for_slots(at) || pending.origin != Origin::kRestore ? Status::kBusy : Status::kFull;
@@ -266,7 +271,7 @@ Verdict apply_write(const Locked& at, Upload& upload, Pending& pending) {
     if (const Verdict verdict = apply_count(at, pending)) return verdict;
   } else if (pending.origin == Origin::kClient) {
     const Verdict verdict = give_version(at, pending);
-    if (verdict || pending.op.resent) return verdict;
+    if (verdict || pending.op.resent()) return verdict;
   } else if (pending.origin != Origin::kChain) {
     if (const Verdict verdict = screen_fill(at, pending)) return verdict;
   }
@@ -280,7 +285,7 @@ Verdict apply_write(const Locked& at, Upload& upload, Pending& pending) {
 Status finish_write(const Locked& at, Pending& pending, Status status) {
   const Operation& op = pending.op;
   // A later copy has found the key.
-  if (op.unfound && status == Status::kOk) at.shard.log().add(at.id, op.id, op.version);
+  if (op.unfound() && status == Status::kOk) at.shard.log().add(at.id, op.id, op.version);
   if (pending.hold != Hold::kNothing && reached_all(at, pending, status)) pending.object.confirm();
   if (pending.hold == Hold::kPinned) {
     at.unpin(pending);
