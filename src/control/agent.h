@@ -21,6 +21,7 @@ namespace leasehold::control {
 struct PeerCalls {
   // Delivers `json` to Agent::handle.
   std::function<Result<std::string>(const Member&, std::string_view json, Duration timeout)> call;
+  decltype(call) call_for_health;  // See Peers.
   std::function<Result<std::shared_ptr<Lifeline>>(const Member&, Duration timeout)> tie;
 };
 

@@ -187,8 +187,9 @@ class AgentTest : public testing::Test {
     };
     const auto tie = [](const Member&, Duration) { return std::shared_ptr<Lifeline>(); };
     ++starts_;
-    Result<std::unique_ptr<Agent>> agent = Agent::start(
-        options_, {id, starts_, starts_, std::to_string(id), "", 1}, nodes_[id]->data, {call, tie});
+    Result<std::unique_ptr<Agent>> agent =
+        Agent::start(options_, {id, starts_, starts_, std::to_string(id), "", 1}, nodes_[id]->data,
+                     {call, call, tie});
     ASSERT_TRUE(agent.ok()) << agent.error().message;
     const std::unique_lock lock(nodes_[id]->calls);
     nodes_[id]->agent = *std::move(agent);

@@ -8,8 +8,9 @@ namespace {
 
 class Request final : public rpc::Flow {
  public:
-  Request(rpc::Endpoint& peer, uint64_t process, std::string_view json) : Flow(peer), json_(json) {
-    role = wire::Role::kPeer;
+  Request(rpc::Endpoint& peer, wire::Role as, uint64_t process, std::string_view json)
+      : Flow(peer), json_(json) {
+    role = as;
     incarnation = process;
     signal = &signal_;
   }
@@ -69,9 +70,9 @@ Result<std::string> PeerCaller::call(const Member& peer, std::string_view json, 
   rpc::this_thread.spinner = wire::Spinner::never();
   const std::shared_ptr<rpc::Endpoint> endpoint = endpoint_of(peer);
   for (;;) {
-    Request request(*endpoint, peer.incarnation, json);
+    Request request(*endpoint, role_, peer.incarnation, json);
     Result<std::string> answer = request.run(deadline);
-    answer.ok() ? endpoint->pool(wire::Role::kPeer).drop_spares() : endpoint->retire();
+    answer.ok() ? endpoint->pool(role_).drop_spares() : endpoint->retire();
     if (answer.ok() || !request.reused() || boot_time() >= deadline) return answer;
   }
 }

@@ -9,7 +9,8 @@ namespace leasehold::node {
 
 class PeerCaller {
  public:
-  explicit PeerCaller(wire::Credentials credentials) : credentials_(std::move(credentials)) {}
+  explicit PeerCaller(wire::Credentials credentials, wire::Role role = wire::Role::kPeer)
+      : credentials_(std::move(credentials)), role_(role) {}
 
   // It blocks. Several threads may call it at once. Nobody but that very process is sent a proof.
   Result<std::string> call(const Member& peer, std::string_view json, Duration timeout);
@@ -23,6 +24,7 @@ class PeerCaller {
   std::shared_ptr<rpc::Endpoint> endpoint_of(const Member& peer);
 
   wire::Credentials credentials_;
+  wire::Role role_;
   Mutex mutex_;
   std::map<std::string, Known> known_ ABSL_GUARDED_BY(mutex_);  // By address.
 };

@@ -210,7 +210,7 @@ bool Connection::receive(Time now) {
   if (closed() || std::exchange(receiving_, true)) return false;
   const absl::Cleanup done = [this] { receiving_ = false; };
   ReplyBuffer* const buffer =
-      has_rings() || role_ == wire::Role::kPeer ? nullptr : per_thread<ReplyBuffer>();
+      has_rings() || role_ >= wire::Role::kPeer ? nullptr : per_thread<ReplyBuffer>();
   bool any_came = false;
   const ReplyReader::Outcome outcome =
       replies_.receive(channel_, buffer, [&](const wire::Frame& frame) {

@@ -17,7 +17,7 @@ void Endpoint::attach(Reactor& reactor, Flow& flow, Time now) {
   Connection* connection = reactor.find(own, true, now, flow.effect, flow.parked);
   if (connection == nullptr) {
     // A fetch must get through, to learn that its node has restarted.
-    const uint64_t process = flow.role == wire::Role::kPeer ? flow.incarnation : 0;
+    const uint64_t process = flow.role >= wire::Role::kPeer ? flow.incarnation : 0;
     auto dial = std::make_unique<Dial>(flow.role, transport_, credentials_);
     if (const Result<> begun = dial->begin(address_, {id_, process}, now); !begun.ok()) {
       flow.failure =

@@ -41,7 +41,7 @@ class Gate::Greeting final : public Connection {
     const bool decoded = frame && frame->header.type == Type::kHello && decode(frame->body, hello_);
     if (hello_.protocol != kProtocol)
       return refuse(Status::kInvalid, other_protocol(kProtocol, hello_.protocol));
-    if (!decoded || !rest.empty() || hello_.role > Role::kLifeline ||
+    if (!decoded || !rest.empty() || hello_.role > Role::kHealth ||
         (local_ && hello_.role != Role::kControl)) {
       return refuse(Status::kInvalid,
                     "malformed frame: expected a hello, and nothing more until the reply");

@@ -139,7 +139,7 @@ struct Challenge {
   LH_FIELDS(m.protocol, m.nonce, m.node, m.incarnation)
 };
 
-enum class Role : uint8_t { kControl, kFetch, kPeer, kLifeline };
+enum class Role : uint8_t { kControl, kFetch, kPeer, kLifeline, kHealth };
 
 // Names the job whose secret a client holds. It is a part of that secret's text.
 struct JobTicket {

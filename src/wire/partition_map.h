@@ -96,7 +96,7 @@ struct Member {
   bool untried = false;   // It came with no data, and every repair since has yet to end.
   uint64_t progress = 0;  // That its process is known to have saved in its segment.
   bool stopped = false;   // Its process was ordered to exit, with the whole cluster.
-  // The epoch since which it may not renew its time to serve, as its machine is silent. Otherwise
+  // The epoch since which it may not renew its time to serve, as it may be about to go. Otherwise
   // 0.
   uint32_t suspected = 0;
   std::string rack;     // Empty if it was given none.

@@ -85,6 +85,10 @@ class Peers {
   // Delivers `json` to Controller::handle in that very process, and fails after kPeerTimeout. If
   // someone else is at its address, the error is wire::another_is_there().
   virtual void call(const Member& member, std::string json, Callback<std::string> done) = 0;
+  // The same, but at neither end does it wait behind other calls, or behind clients' bytes.
+  virtual void call_for_health(const Member& member, std::string json, Callback<std::string> done) {
+    call(member, std::move(json), std::move(done));
+  }
   // Gives null if the way to that member allows of no lifeline.
   virtual void tie(const Member& member, Callback<std::shared_ptr<Lifeline>> done) = 0;
 };

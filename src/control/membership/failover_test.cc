@@ -30,6 +30,17 @@ TEST_F(ControllerTest, ASilentMachineIsFencedWhileItIsWaitedFor) {
   }
 }
 
+TEST_F(ControllerTest, APausedNodeIsFencedBeforeItsWaitIsOver) {
+  SimCluster& sim = form(6, 2, 1, 1min);
+  for (size_t round = 0; round < 6; ++round) {
+    sim.run_for(1ms * sim.draw(1000));
+    sim.pause(follower(round % 2), 2s);
+    EXPECT_LE(time_to_writes(), 1500ms);
+    ASSERT_TRUE(heals());
+    sim.run_for(20s);  // Its watcher forgets how slow it was.
+  }
+}
+
 // A full etcd still answers its reads, and takes no registration.
 TEST_F(ControllerTest, ASuspectStopsServingThoughItGoesOnReadingTheMap) {
   SimCluster& sim = form(6);

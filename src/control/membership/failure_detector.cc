@@ -39,7 +39,7 @@ void FailureDetector::tend(const std::shared_ptr<Watch>& watch) {
   if (watch->pinging.start(now)) {
     if (!watch->asked_at) watch->asked_at = now;
     ping(context_, watch->member, [this, watch](const Pong& pong) { take(watch, pong); },
-         {.full_sized = full_sized_});
+         {.full_sized = full_sized_, .for_health = true});
   }
   tend_lifeline(watch);
   const Duration limit = watch->is_silent()

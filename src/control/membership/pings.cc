@@ -96,7 +96,8 @@ void ping(Context& context, const Member& member, std::function<void(const Pong&
     options.full_sized = asked->is_large;
   }
   if (options.full_sized) pad(request);
-  context.peers.call(member, request.dump(), std::move(answered));
+  const auto call = options.for_health ? &Peers::call_for_health : &Peers::call;
+  (context.peers.*call)(member, request.dump(), std::move(answered));
 }
 
 void ping_each(Context& context, const std::vector<Member>& members, const Pongs& done) {

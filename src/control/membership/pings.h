@@ -37,6 +37,7 @@ struct Pong {
 
 struct PingOptions {
   bool full_sized = false;
+  bool for_health = false;  // See Peers::call_for_health.
   bool asks_for_survey = false;
   std::optional<Comparison> comparison;
 };

@@ -10,6 +10,8 @@ namespace leasehold::control {
 namespace {
 
 constexpr int kManyAbsent = 3;
+// Of a member that stalls for as long as its map stays fresh, and then registers again.
+constexpr Duration kOrdinaryAbsence = kFreshness - kPingTimeout + kTick;
 
 struct Holdings {
   bool in_chain = false;
@@ -35,17 +37,17 @@ bool is_refusing(const Draft& draft, const Member& member) {
   });
 }
 
-// The wait for a member whose machine is silent runs side by side with its fence.
+// The wait runs side by side with the member's fence: all of it if its machine is silent, and
+// otherwise the part that an ordinary stall does not reach, since a suspect costs two edits.
 bool may_yet_register(Draft& draft, Member& member, bool etcd_is_suspect) {
   if (draft.ended.contains(member.incarnation) || is_refusing(draft, member)) return false;
   const bool silent = draft.silent.contains(member.incarnation);
-  if (silent && member.suspected == 0) {
+  const Duration absence = draft.timers.age(Timers::Kind::kAbsence, member.id);
+  if (member.suspected == 0 && (silent || (!etcd_is_suspect && absence >= kOrdinaryAbsence))) {
     LH_PROBE("control.suspected");
     member.suspected = draft.map.epoch;
   }
-  return draft.timers.age(Timers::Kind::kAbsence, member.id) < (etcd_is_suspect ? kReregisterTime
-                                                                : silent        ? kSilenceWait
-                                                                                : kAbsenceWait);
+  return absence < (etcd_is_suspect ? kReregisterTime : silent ? kSilenceWait : kAbsenceWait);
 }
 
 void update_notes(Draft& draft, Member& member) {
