@@ -33,3 +33,8 @@ These are from `perf` on one machine, for 5 s of each shape.
 - **At the peak, the tunnel takes 60% of the busy time,** in step with the bytes on links. So crossings come first.
 - **Readers are nearly always in a call,** so its length limits the rate. Ours fetch what is past 512 KiB of one node's values in a second round trip, and a placed batch is on one pair.
 - **Readers fault in fresh pages.** Clearing pages was their largest kernel entry at the peak, beside waking others.
+
+## The next question
+
+Every node now heads, a far node's batch comes in one round trip, and puts and reads leave nodes that seem slow. One machine has no round trip to save, and its hosts are not uneven and saturated at once.
+So: on the same twelve machines, do the crossings fall to memcached's, and does anything spill, race or get demoted that should not? That must be known before sixty are borrowed.
