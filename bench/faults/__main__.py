@@ -38,7 +38,8 @@ def _set_up(
 def _measure(name: str, event: Event, peak: Scene, plain: bool) -> None:
     scene = Scene(peak.cluster, peak.probe, event.load * peak.rate, peak.node_flags)
     scene.cluster.wait_until_still()
-    with relaying(scene.cluster, scene.rate, event.seconds, plain) as relay:
+    kind = "plain" if plain else "reads"
+    with relaying(scene.cluster, scene.rate, event.seconds, kind) as relay:
         seen = event.act(scene)
     worst = (max(relay[f"{call}_wait_p99_us_each_second"]) / 1e6 for call in ("put", "read"))
     cells = [

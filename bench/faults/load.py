@@ -19,6 +19,11 @@ from .cluster import Cluster
 Figures = dict[str, Any]
 
 LEAD_IN_WINDOW = 1  # Seconds that relaying() measures before it enters.
+RELAYS = {
+    "plain": "--reads false",
+    "reads": "--reads true",
+    "placed": "--reads true --by-reference true",
+}
 
 _LEAD_SECONDS = 2  # For the clients to connect.
 _WARMUP_SECONDS = 1
@@ -50,13 +55,11 @@ def peak_of(cluster: Cluster) -> float:
 
 
 @contextlib.contextmanager
-def relaying(cluster: Cluster, rate: float, seconds: float, plain: bool) -> Iterator[Figures]:
+def relaying(cluster: Cluster, rate: float, seconds: float, kind: str) -> Iterator[Figures]:
     """The figures are there after the block."""
     start = time.time() + _LEAD_SECONDS
     options = f"--fill none --timeline true --rate {rate:.0f} --start-at {start}"
-    relay = _start_relay(
-        cluster, f"{options} --duration {seconds}s --reads {str(not plain).lower()}"
-    )
+    relay = _start_relay(cluster, f"{options} --duration {seconds}s {RELAYS[kind]}")
     time.sleep(_LEAD_SECONDS + _WARMUP_SECONDS + LEAD_IN_WINDOW)
     figures: Figures = {}
     try:

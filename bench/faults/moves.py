@@ -1,15 +1,16 @@
 """What moves cost, and whether every answer stays right: python -m bench.faults.moves [MOVE...]
 
 The moves follow one another on one cluster of full nodes in racks, under `relay` at a fixed rate,
-plain and then with `reads=`. Removes, counted reads and a queue run beside it. A row's rate and
-waits are of the calls that were due from the move's start until the map stood still, and waits
-include queueing. It exits with 1 if anything was wrong, lost or failed.
+plain, with `reads=`, and with placed puts that have `reads=`. Removes, counted reads and a queue
+run beside it. A row's rate and waits are of the calls that were due from the move's start until the
+map stood still, and waits include queueing. It exits with 1 if anything was wrong, lost or failed.
 
 It needs root or user namespaces. Over 30 nodes need net.ipv4.neigh.default.gc_thresh3 to be the
 square of their number.
 """
 
 import argparse
+import json
 import math
 import signal
 import sys
@@ -23,7 +24,7 @@ from tests.chaos.testbed import Program, end_all
 
 from .audits import FINDINGS, Audit
 from .cluster import KEPT_SIZE, Cluster, address_of, formed, own_network
-from .load import LEAD_IN_WINDOW, Figures, fill, peak_of, relaying
+from .load import LEAD_IN_WINDOW, RELAYS, Figures, fill, peak_of, relaying
 
 _FAULT_SECONDS = 4
 _STILL_SECONDS = 3  # Longer than the editor's pauses between the rounds of a move.
@@ -147,13 +148,13 @@ class Cost:
         ]
 
 
-def _measure(rig: Rig, name: str, plain: bool, calm: Cost | None) -> tuple[Cost, bool]:
+def _measure(rig: Rig, name: str, kind: str, calm: Cost | None) -> tuple[Cost, bool]:
     """Prints a row, and says whether every answer was right."""
     cluster, audit, epoch = rig.cluster, Audit(rig.cluster), rig.cluster.view()["epoch"]
     window = 2 * _FAULT_SECONDS if name == "calm" else rig.args.seconds
     with (
         audit.running(rig.args.audits),
-        relaying(cluster, rig.rate, LEAD_IN_WINDOW + window, plain) as relay,
+        relaying(cluster, rig.rate, LEAD_IN_WINDOW + window, kind) as relay,
     ):
         began = time.monotonic()
         MOVES[name](rig)
@@ -164,7 +165,7 @@ def _measure(rig: Rig, name: str, plain: bool, calm: Cost | None) -> tuple[Cost,
     findings["lost"] += cluster.count_missing_kept()
     cost = Cost.during(relay, min(math.ceil(took), window))
     cells = [
-        f"{name}, {'plain' if plain else 'reads='}",
+        f"{name}, {kind}",
         f"{took:.0f}" + (f" ({window} under `relay`)" if took > window + 1 else ""),
         f"{edits}",
         *cost.cells(calm or cost),
@@ -173,6 +174,7 @@ def _measure(rig: Rig, name: str, plain: bool, calm: Cost | None) -> tuple[Cost,
         ", ".join(f"{count} {finding}" for finding, count in findings.items() if count) or "None",
     ]
     print(f"| {' | '.join(cells)} |", flush=True)
+    (rig.args.logs / f"{name}-{kind}.json").write_text(json.dumps(relay))
     _retire_the_drained(cluster)
     return cost, findings.total() == 0
 
@@ -190,7 +192,7 @@ def _parse_arguments() -> argparse.Namespace:
     add("--kept", type=float, default=0.5, help="the share of it that kept objects take")
     add("--mbit", type=int, help="caps what each node receives, so that links have backlogs")
     add("--node-flags", default="", help="more for `serve`, such as ='--repair-rate 16MiB'")
-    add("--relay", choices=("plain", "reads", "both"), default="both")
+    add("--relay", choices=RELAYS, action="append", help="may be repeated; default: each")
     add("--load", type=float, default=0.7, help="relay's rate, as a share of its peak")
     add("--rate", type=float, help="or else in puts a second")
     add("--seconds", type=int, default=45, help="of relay, which should outlast each move")
@@ -222,10 +224,10 @@ def main() -> None:
         print("Puts left at the end | Removed, consumed, done | Findings |")
         print("|---|--:|--:|--:|--:|--:|--:|--:|---|")
         verdicts = []
-        for plain in {"plain": [True], "reads": [False], "both": [True, False]}[args.relay]:
-            calm, is_right = _measure(rig, "calm", plain, None)
+        for kind in args.relay or RELAYS:
+            calm, is_right = _measure(rig, "calm", kind, None)
             moves = args.moves or ("join", "drain", "kill")
-            verdicts += [is_right, *(_measure(rig, name, plain, calm)[1] for name in moves)]
+            verdicts += [is_right, *(_measure(rig, name, kind, calm)[1] for name in moves)]
     sys.exit(0 if all(verdicts) else 1)
 
 
