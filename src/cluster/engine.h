@@ -71,6 +71,8 @@ class Engine final : public control::DataPlane {
   LoadRooms load_rooms{replica, jobs};
   QueueService* queues = nullptr;  // Set before any thread uses the engine.
   std::function<uint64_t()> fetched_bytes = [] { return 0; };  // Likewise.
+  // Likewise. It asks for the next tick() to come early. Any thread may call it.
+  std::function<void(Duration)> tick_within = [](Duration) {};
   const uint64_t piece_size;
   alignas(64) ReleaseTimes release_times;
   PhaseTimes phase_times;
@@ -89,6 +91,7 @@ class Engine final : public control::DataPlane {
   Repair repair_;
   ForwardTime tick_clock_;
   Time last_tick_;
+  std::atomic<Time> adopted_at_{Time(0)};
   std::atomic<uint64_t> objects_of_{0};
   Mutex mutex_;
   control::Report report_ ABSL_GUARDED_BY(mutex_);

@@ -44,7 +44,7 @@ Controller::Controller(const ClusterOptions& options, const Member& self, const 
       saved_(options.name, self, std::move(storage), data),
       registration_(context_, [this](const Error& error) { note_failure(error); }),
       editor_(
-          context_, [this] { poll_soon(); },
+          context_, [this] { poll_for_edit(); },
           [this](const std::vector<Member>& admitted) {
             return survives(saved_.note_admissions(admitted));
           }),
@@ -86,21 +86,31 @@ void Controller::tick(Duration overslept) {
   if (Result<> alone = succession_.tick(); !alone.ok()) health_ = std::move(alone);
   note_pace(overslept);
   resume_writes();
-  if (now >= next_report_) {
-    next_report_ = now + (repairing_ ? 0s : kRetryPeriod);
-    // A node that hovers about half full must not keep writing to etcd.
-    const bool may_be_roomy = presence_.report.roomy || repairing_;
-    presence_.report = data_.report();
-    presence_.report.roomy &= may_be_roomy;
-    presence_.swept = awaiting_displaced(*context_.map, context_.self.id);
-    std::erase_if(presence_.swept,
-                  [this](PartitionTerm each) { return !is_swept_(each.partition); });
-    presence_.room = room_.assess(presence_.report);
-    for (const NodeId peer : presence_.report.unreachable) complained_at_[peer] = now;
-    std::erase_if(complained_at_,
-                  [&](const auto& entry) { return now - entry.second > kComplaintEcho; });
-  }
+  gather_report();
   publish();
+}
+
+void Controller::report() {
+  if (!active() || context_.now() < next_report_) return;
+  gather_report();
+  publish();
+}
+
+void Controller::gather_report() {
+  const Time now = context_.now();
+  if (now < next_report_) return;
+  next_report_ = now + (repairing_ ? std::min(next_look(now - context_.adopted_at), kRetryPeriod)
+                                   : kRetryPeriod);
+  // A node that hovers about half full must not keep writing to etcd.
+  const bool may_be_roomy = presence_.report.roomy || repairing_;
+  presence_.report = data_.report();
+  presence_.report.roomy &= may_be_roomy;
+  presence_.swept = awaiting_displaced(*context_.map, context_.self.id);
+  std::erase_if(presence_.swept, [this](PartitionTerm each) { return !is_swept_(each.partition); });
+  presence_.room = room_.assess(presence_.report);
+  for (const NodeId peer : presence_.report.unreachable) complained_at_[peer] = now;
+  std::erase_if(complained_at_,
+                [&](const auto& entry) { return now - entry.second > kComplaintEcho; });
 }
 
 // A single suspect may only be busy, and must not be pinged by every node for that.
@@ -123,6 +133,11 @@ void Controller::poll_soon() {
   poll();
 }
 
+void Controller::poll_for_edit() {
+  edit_is_unread_ = true;
+  poll_soon();
+}
+
 // A node that restarts reads only what it has missed, and each entry of the log once.
 std::shared_ptr<const PartitionMap> Controller::newest_known() const {
   if (freshness_.held_back()) return freshness_.held_back();
@@ -132,6 +147,7 @@ std::shared_ptr<const PartitionMap> Controller::newest_known() const {
 void Controller::poll() {
   const Time sent = context_.now();
   if (!active() || !polling_.start(sent)) return;
+  edit_is_unread_ = false;
   const Keys& keys = context_.keys;
   const std::shared_ptr<const PartitionMap> base = newest_known();
   std::vector<KeyRange> reads{
@@ -160,9 +176,9 @@ void Controller::take_reading(Time sent, const PartitionMap& base, Result<Outcom
   const bool was_urgent = editor_.is_urgent();
   if (active()) survives(digest(sent, base, *std::move(outcome)));
   polling_.finish(sent + kPollPeriod);
-  // Changes that came meanwhile wait for the next tick, which bounds the rate of polls, unless
-  // calls are waiting for them.
-  if (was_urgent || awaits_edit_) poll();
+  // Reports that came meanwhile wait for the next tick, which bounds the rate of polls, unless
+  // calls are waiting for them. They do wait while the copies of a chain have different maps.
+  if (was_urgent || edit_is_unread_) poll();
 }
 
 Result<> Controller::digest(Time sent, const PartitionMap& base, Outcome outcome) {
@@ -305,7 +321,7 @@ void Controller::adopt(PartitionMap map) {
   const PartitionMap& adopted = *context_.map;
   const Member* self = context_.listed();
   presence_.leaving.clear();
-  repairing_ = awaits_edit_ = false;
+  repairing_ = false;
   next_report_ = {};
   latest_service_ = self != nullptr && self->suspected != 0
                         ? std::min(latest_service_, freshness_.serve_until())
@@ -329,7 +345,6 @@ void Controller::adopt(PartitionMap map) {
     for (const Copy& copy : partition.chain) {
       const Member& member = adopted.members[copy.member];
       repairing_ |= is_joining(copy);
-      awaits_edit_ |= partition.handover || !member.up;
       if (!member.up) presence_.adopted = std::max(presence_.adopted, member.changed);
       if (copy.member == index && copy.state != CopyState::kInSync) {
         presence_.leaving.push_back({id, partition.term});
@@ -391,7 +406,7 @@ void Controller::watch() {
   if (watching_all_ == editor_.seated()) return;
   watching_all_ = editor_.seated();
   context_.etcd.watch(editor_.seated() ? context_.keys.all() : context_.keys.map(),
-                      [this] { poll_soon(); });
+                      [this] { editor_.seated() ? poll_soon() : poll_for_edit(); });
 }
 
 // A node registers only once it has seen that its options suit the cluster. Keep-alives get through

@@ -35,6 +35,9 @@ class Controller {
 
   // To be called after each sleep of kTick, with how much longer that took.
   void tick(Duration overslept);
+  // Tells the editor of the data plane's progress. Between ticks, call it after time_to_report().
+  void report();
+  Duration time_to_report() { return active() ? next_report_ - context_.now() : kTick; }
   // See Agent::handle. A peer's request is answered before this returns.
   void handle(std::string_view json, Callback<std::string> done);
   // See Departure. Call `stop` after `done`.
@@ -54,6 +57,8 @@ class Controller {
   void poll();
   void take_reading(Time sent, const PartitionMap& base, Result<Outcome> outcome);
   void poll_soon();
+  void poll_for_edit();
+  void gather_report();
   Result<> digest(Time sent, const PartitionMap& base, Outcome outcome);
   Result<> recover(const Head& head, const Reading& reading);
   Result<> follow(const Head& head, const PartitionMap& base, const std::vector<Entry>& log);
@@ -102,7 +107,7 @@ class Controller {
   Time last_read_{0};
   Time resume_at_ = kNever;   // When the handovers of this map are given up.
   bool repairing_ = false;    // Whether the map gives this node something to report on.
-  bool awaits_edit_ = false;  // Whether it holds up the writes of one of its chains.
+  bool edit_is_unread_ = false;
   PeerCheck peers_ = PeerCheck::kDue;
   Time peers_checked_{0};
   bool may_register_ = false;

@@ -2,6 +2,8 @@
 // kFreshness, and kOutsiderWait must outlast kVouchGrace, on any two nodes' clocks.
 #pragma once
 
+#include <algorithm>
+
 #include "base/clock.h"
 
 namespace leasehold::control {
@@ -18,6 +20,9 @@ inline constexpr size_t kFewestToLeaveOneOut = 3;
 inline constexpr Duration kOutsiderWait = kVouchGrace + kVouchGrace / 10;
 
 inline constexpr Duration kTick = 25ms;
+// Calls wait for what follows an edit: writes that are sent again in the new term, and the reports
+// that end a handover. So a node looks often just after a new map, and then less and less.
+constexpr Duration next_look(Duration map_age) { return std::max<Duration>(map_age / 2, 1ms); }
 inline constexpr Duration kPollPeriod = 175ms;
 inline constexpr Duration kRetryPeriod = 100ms;
 inline constexpr Duration kVouchAfter = 275ms;  // The age of a confirmation at which to ask peers.

@@ -246,6 +246,7 @@ Process::Process(Fleet& fleet, Machine& machine)
     engine.lone_origin = 1h + world.now() + fleet.history.clock_jumps + world.now() / 10;
   engine_ = std::make_unique<cluster::Engine>(*store_, machine.clock, engine);
   queues_.attach(*engine_);
+  engine_->tick_within = std::bind_front(&Process::tick_early, this);
   while (workers_.size() < kWorkers) workers_.push_back(std::make_unique<Worker>(*this));
   if (!fleet.setting.lone) {
     controller_ = std::make_unique<control::Controller>(
@@ -348,6 +349,15 @@ void Process::run_timers() {
   engine_->tick(context);
   machine_.leases->check(true);
   if (controller_) controller_->tick(std::exchange(overslept_, 0s));
+}
+
+void Process::tick_early(Duration time) {
+  fleet_.world.after(time + 50us, life_, [this, number = ++early_ticks_] {
+    if (number != early_ticks_) return;
+    cluster::Context context = workers_.back()->context();
+    engine_->tick(context);
+    if (controller_) controller_->report();
+  });
 }
 
 void Process::tick() {

@@ -42,6 +42,7 @@ class Process final : public control::Peers {
 
   control::FakeLink::Wiring wiring();
   void tick();
+  void tick_early(Duration time);
 
   Fleet& fleet_;
   Machine& machine_;
@@ -54,6 +55,7 @@ class Process final : public control::Peers {
   std::list<std::shared_ptr<Accepted>> accepted_;
   control::FakeLink etcd_;
   std::unique_ptr<control::Controller> controller_;
+  uint64_t early_ticks_ = 0;  // Only the last that was asked for comes.
   Duration overslept_{0};  // Before the timers that are due.
 };
 
