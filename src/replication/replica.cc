@@ -192,19 +192,19 @@ void Replica::adopt(const std::shared_ptr<const PartitionMap>& map) {
   const bool listed = self && map->members[*self].incarnation == self_.incarnation;
   if (listed) note_catching_up(*map, *self);
   const auto last = published_map();
-  const bool same_peers = listed_up_ && last && last->map()->members == map->members;
+  auto published = std::make_shared<const wire::PublishedMap>(map, last.get());
+  const bool same_peers = !alone_ && listed_up_ && last &&
+                          std::ranges::equal(last->map()->members, map->members, give_same_roles);
   for (uint32_t number = 0; number < store::kShards; ++number) {
     store::Guard guard(store_);
     for (uint32_t id = number; id < kPartitions; id += store::kShards) {
-      if (same_peers && idle_[id] && last->map()->partitions[id].term == map->partitions[id].term)
-        continue;
+      if (same_peers && !published->has_changed(id)) continue;
       Role role = listed ? role_in(*map, id, *self, peers) : Role{};
       idle_[id] = role.since == 0;
       assume(guard.lock(number), id, std::move(role), listed);
     }
   }
   listed_up_ = listed && map->members[*self].up;
-  auto published = std::make_shared<const wire::PublishedMap>(map, published_map().get());
   {
     const Lock lock(mutex_);
     published_map_.swap(published);

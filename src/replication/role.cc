@@ -116,6 +116,14 @@ bool has_new_predecessor(const Role& was, const Role& now) {
   });
 }
 
+bool give_same_roles(Member was, const Member& now) {
+  was.progress = now.progress;
+  was.waited = now.waited;
+  was.full = now.full;
+  was.refusals = now.refusals;
+  return was == now;
+}
+
 Role role_in(const PartitionMap& map, PartitionId id, uint16_t self, Peers peers) {
   const Partition& partition = map.partitions[id];
   const std::vector<Copy>& chain = partition.chain;

@@ -94,6 +94,9 @@ struct Role {
 // Whether a copy that stays in its chain now follows one that it did not follow before.
 bool has_new_predecessor(const Role& was, const Role& now);
 
+// Whether two entries of a member differ only in notes that role_in() does not read.
+bool give_same_roles(Member was, const Member& now);
+
 // `peers` has an entry for each of the map's members.
 Role role_in(const PartitionMap& map, PartitionId id, uint16_t self,
              std::span<const std::shared_ptr<Peer>> peers);

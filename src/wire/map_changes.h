@@ -16,6 +16,7 @@ class PublishedMap {
   // The body of a reply to a client that has the map of that epoch, or 0 for none.
   std::string since(uint32_t epoch) const;
   const std::shared_ptr<const PartitionMap>& map() const { return map_; }
+  bool has_changed(PartitionId id) const { return changed_[id] == map_->epoch; }
   size_t members() const { return map_->members.size(); }
 
  private:
