@@ -4,7 +4,7 @@
 
 #include "base/probe.h"
 #include "control/membership/pings.h"
-#include "control/planner/draft.h"
+#include "control/planner/rounds.h"
 #include "control/recovery/votes.h"
 #include "control/status.h"
 
@@ -133,6 +133,11 @@ void Editor::edit(const Reading& reading, const Situation& situation) {
   const Time now = context_.now();
   const PartitionMap blank{.cluster = context_.self.incarnation | 1, .copies = context_.copies};
   const PartitionMap& map = context_.map->epoch == 0 ? blank : *context_.map;
+  if (awaits_answers(map, situation) && !holds_up_calls(map)) {
+    urgent_ = true;
+    wake_ = now;
+    return;
+  }
   timers_.begin_round(now);
   PartitionMap next = plan(map, situation, timers_);
   if (!has_terms_for(next)) return;

@@ -46,6 +46,10 @@ inline constexpr Duration kLongestLapse = 4s;
 
 // How long membership must stand still before the first map, and before data moves for balance.
 inline constexpr Duration kSettleTime = 500ms;
+// How long a fill that has ended waits for the others of its round. See planner/rounds.cc.
+inline constexpr Duration kLongestMoveRound = 5s;
+inline constexpr Duration kLongestRepairRound = 500ms;
+inline constexpr Duration kLongestAnswer = 50ms;  // To an edit, for which the others' answers wait.
 inline constexpr Duration kHandoverPause = 200ms;
 inline constexpr Duration kHandoverTimeout = 500ms;
 // A head that has had no new map for this long goes on with its writes, and the editor gives up a

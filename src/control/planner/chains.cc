@@ -1,14 +1,12 @@
 // How copies advance and leave. Every acknowledged write that is not counted as lost is on each
 // in-sync copy of the chain, or on each holder of one dormant layer.
 #include "base/probe.h"
-#include "control/planner/draft.h"
+#include "control/planner/rounds.h"
 
 namespace leasehold::control {
 namespace {
 
-bool is_current(const Draft& draft, const PartitionTerm& claim) {
-  return claim.partition < kPartitions && draft.map.partitions[claim.partition].term == claim.term;
-}
+using Held = const std::bitset<kPartitions>&;
 
 // The first joiner, if `member` is the copy that fills it.
 Copy* filled_by(Partition& partition, MemberIndex member) {
@@ -23,9 +21,9 @@ bool restores(const Partition& partition, MemberIndex member) {
          partition.dormant.front().front().member == member;
 }
 
-void apply_reports_on_old_copies(Draft& draft, MemberIndex from, const Report& report) {
+void apply_reports_on_old_copies(Draft& draft, MemberIndex from, const Report& report, Held held) {
   for (const PartitionTerm& claim : report.checked) {
-    if (!is_current(draft, claim)) continue;
+    if (!is_current(draft, claim) || held[claim.partition]) continue;
     for (OldCopy& old : draft.map.partitions[claim.partition].fallback.old_copies) {
       if (old.member != from) continue;
       old.checked = true;
@@ -34,10 +32,10 @@ void apply_reports_on_old_copies(Draft& draft, MemberIndex from, const Report& r
   }
 }
 
-void apply_report(Draft& draft, MemberIndex from, const Report& report) {
+void apply_report(Draft& draft, MemberIndex from, const Report& report, Held held) {
   PartitionMap& map = draft.map;
   for (const PartitionTerm& claim : report.filled) {
-    if (!is_current(draft, claim)) continue;
+    if (!is_current(draft, claim) || held[claim.partition]) continue;
     // An empty partition is filled without a word from the joiner, which may be dead.
     Copy* joiner = filled_by(map.partitions[claim.partition], from);
     if (joiner != nullptr && draft.has_agreed(claim.partition, *joiner) &&
@@ -164,11 +162,12 @@ void drop_from(Draft& draft, PartitionId id) {
 }  // namespace
 
 void apply_reports(Draft& draft) {
+  const std::bitset<kPartitions> held = fills_held_back(draft);
   for (size_t i = 0; i < draft.map.members.size(); ++i) {
     const Presence* node = draft.presence(draft.map.members[i]);
     if (node == nullptr) continue;
-    apply_report(draft, i, node->report);
-    apply_reports_on_old_copies(draft, i, node->report);
+    apply_report(draft, i, node->report, held);
+    apply_reports_on_old_copies(draft, i, node->report, held);
   }
 }
 

@@ -8,6 +8,7 @@
 #include "control/planner/alike.h"
 #include "control/planner/ledger.h"
 #include "control/planner/replica_sets.h"
+#include "control/planner/rounds.h"
 
 namespace leasehold::control {
 namespace {
@@ -205,38 +206,50 @@ class Balancer {
   // A member gives only while its excess is above `floor`. One with room takes an odd copy only if
   // the map was `at_rest`: a trickle of such moves would hold up its far larger rounds of rings.
   Balancer(Draft& draft, Ledger& ledger, Movable& movable, double floor, bool at_rest)
-      : draft_(draft), ledger_(ledger), movable_(movable), floor_(floor), at_rest_(at_rest) {
-    for (size_t i = 0; i < draft.map.members.size(); ++i) {
-      if (!ledger.takes_copies(i)) continue;
-      if (ledger.excess(i) < 0) receivers_.push_back(i);
-      if (ledger.excess(i) > floor) donors_.push_back(i);
+      : draft_(draft), ledger_(ledger), movable_(movable), floor_(floor), at_rest_(at_rest) {}
+
+  // True if no move made the shares more even: such a move only passes an odd copy to the set that
+  // has the rest of its partition. Its donor may then want one, in the same round.
+  bool run() {
+    do {
+      find_members();
+    } while (start_some());
+    return were_even_;
+  }
+
+ private:
+  void find_members() {
+    donors_.clear();
+    for (size_t i = 0; i < draft_.map.members.size(); ++i) {
+      if (!ledger_.takes_copies(i)) continue;
+      if (ledger_.excess(i) < 0) receivers_.push_back(i);
+      if (ledger_.excess(i) > floor_) donors_.push_back(i);
     }
-    for (const PartitionId id : short_of_copies(draft.map)) {
+    for (const PartitionId id : short_of_copies_) {
       std::erase_if(receivers_, [&](MemberIndex member) {
-        return is_needed_for_repair(draft, ledger, id, member);
+        return is_needed_for_repair(draft_, ledger_, id, member);
       });
     }
   }
 
-  // Each turn starts a move or gives up on a receiver. True if none made the shares more even: such
-  // a move only passes an odd copy to the set that has the rest of its partition.
-  bool run() {
-    bool were_even = true;
+  // Each turn starts a move or gives up on a receiver.
+  bool start_some() {
+    bool started = false;
     while (!receivers_.empty()) {
       const auto emptiest = std::min_element(
           receivers_.begin(), receivers_.end(),
           [&](MemberIndex a, MemberIndex b) { return ledger_.excess(a) < ledger_.excess(b); });
       if (const auto next = find_move(*emptiest)) {
-        were_even &= !may_give(next->donor, next->receiver, 1 + kRounding);
+        started = true;
+        were_even_ &= !may_give(next->donor, next->receiver, 1 + kRounding);
         move(ledger_, next->id, next->donor, next->receiver);
       } else {
         receivers_.erase(emptiest);
       }
     }
-    return were_even;
+    return started;
   }
 
- private:
   bool may_give(MemberIndex donor, MemberIndex receiver, double lead) const {
     return ledger_.excess(donor) - ledger_.excess(receiver) > lead &&
            ledger_.excess(donor) > floor_ && ledger_.can_give(donor);
@@ -278,6 +291,8 @@ class Balancer {
   Movable& movable_;
   double floor_;
   bool at_rest_;
+  bool were_even_ = true;
+  const std::vector<PartitionId> short_of_copies_ = short_of_copies(draft_.map);
   std::vector<MemberIndex> donors_;
   std::vector<MemberIndex> receivers_;
 };
@@ -327,6 +342,7 @@ void start_moves(Draft& draft, Ledger& ledger) {
   };
   if (std::ranges::all_of(map.partitions, is_repaired))
     form_replica_sets(draft.map, ledger.shares());
+  if (!is_between_rounds(draft)) return;
   move_misplaced(draft, ledger);
   // Copies that must move anyway go to the emptiest members, and balance comes after them.
   for (size_t i = 0; i < map.members.size(); ++i) {

@@ -27,6 +27,8 @@ class Timers {
     kDetour,
     kFull,
     kNoRoom,
+    kFilled,
+    kMove,
     kHandover,
     kRest
   };
