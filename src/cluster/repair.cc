@@ -12,9 +12,6 @@ namespace {
 using replication::RepairJob;
 
 constexpr size_t kPage = 32;
-constexpr double kBurstSeconds = 0.04;
-constexpr double kTurnSeconds = 0.002;
-constexpr double kLeastTurn = kMiB;
 constexpr size_t kMaxChecks = 256;  // In flight for one partition.
 constexpr double kCheckCost = 512;
 constexpr double kComparisonCost = 32;  // For each value.
@@ -29,64 +26,34 @@ void scan_page(const Locked& at) {
   }
 }
 
-uint64_t cost_of_all_served(store::Store& store) {
-  uint64_t cost = 0;
-  store::Guard guard(store);
-  for (uint32_t number = 0; number < store::kShards; ++number) {
-    const auto& counters = guard.lock(number).counters();
-    cost += (counters[store::kPuts] + counters[store::kGrants]) * replication::repair_cost(0) +
-            counters[store::kPutBytes];
-  }
-  return cost;
-}
-
 }  // namespace
 
-void Repair::set_pace(Duration elapsed, Replica& replica) {
-  const bool held_back = allowance_ < 0;
-  if (!held_back && rate_ == RepairPace::kLeast) return served_.reset();
-  const uint64_t served = cost_of_all_served(replica.store());
-  const Duration in_use =
-      replica.repair_bytes_in_flight > 0
-          ? elapsed
-          : std::max(round_ended_, replica.repair_answered_at.load()) - round_began_;
-  if (served_) rate_ = pace_.after({elapsed, in_use, held_back, served - *served_});
-  served_ = served;
+void Repair::enrol(const Locked& at) {
+  if (!at.role().repairs && !at.role().checks()) return;
+  budget_.enrol(at);
+  want_turns_.push_back(at.id);
 }
 
-void Repair::begin_round(Duration elapsed, Replica& replica) {
-  if (paced_) set_pace(elapsed, replica);
-  round_began_ = replica.clock().now();
-  const double earned = rate_ * std::chrono::duration<double>(elapsed).count();
-  for (double* allowance : {&allowance_, &allowance_of_merges_})
-    *allowance = std::min(*allowance + earned, rate_ * kBurstSeconds);
+void Repair::run_round(Duration elapsed, Replica& replica, Context& context) {
+  context.guard.unlock();
+  budget_.begin_round(elapsed, replica);
+  while (!want_turns_.empty()) {
+    for (const PartitionId id : std::exchange(want_turns_, {})) take_turn(replica, context, id);
+  }
 }
 
 // Lets go of the lock between steps, so that clients come first.
 void Repair::take_turn(Replica& replica, Context& context, PartitionId id) {
-  left_of_turn_ = std::max(rate_ * kTurnSeconds, kLeastTurn);
+  left_of_turn_ = budget_.turn();
   while (step(replica.lock(context, id))) {
     context.guard.unlock();
     if (left_of_turn_ <= 0) return want_turns_.push_back(id);
   }
 }
 
-void Repair::end_round(Replica& replica, Context& context) {
-  while (!want_turns_.empty()) {
-    for (const PartitionId id : std::exchange(want_turns_, {})) take_turn(replica, context, id);
-  }
-  round_ended_ = replica.clock().now();
-}
-
-// Keys are unavailable until a merge ends, so it does not wait for what fills have sent.
-bool Repair::may_send(const Locked& at) const {
-  return (at.role().repairs == Origin::kRestore ? allowance_of_merges_ : allowance_) > 0;
-}
-
 void Repair::spend(const Locked& at, double bytes) {
-  allowance_ -= bytes;
+  budget_.spend(at, bytes);
   left_of_turn_ -= bytes;
-  if (at.role().repairs == Origin::kRestore) allowance_of_merges_ -= bytes;
 }
 
 bool Repair::step(const Locked& at) {
@@ -100,8 +67,7 @@ bool Repair::step(const Locked& at) {
     if (job.cursor < kEndPosition) scan_page(at);
   }
   for (size_t sent = 0; sent < kPage && !(job.keys.empty() && job.wanted.empty()); ++sent) {
-    const uint64_t before = at.replica.repair_bytes_in_flight;
-    if (!may_send(at) || static_cast<double>(before) > 2 * rate_ * kBurstSeconds) return false;
+    if (!budget_.may_send(at)) return false;
     const bool asks = role.next_returned && job.wanted.empty();
     if (job.probing && !asks && job.outstanding > 0) return false;
     std::vector<std::string>& keys = job.wanted.empty() ? job.keys : job.wanted;
@@ -128,7 +94,7 @@ bool Repair::check(const Locked& at) {
   if (job.is_done() && std::exchange(job.check_again, false)) job.cursor = 0;
   if (job.keys.empty()) return compare(at, at.role().head);
   for (size_t sent = 0; sent < kPage && !job.keys.empty(); ++sent, job.keys.pop_back()) {
-    if (job.checks.size() >= kMaxChecks || !may_send(at)) return false;
+    if (job.checks.size() >= kMaxChecks || !budget_.may_send(at)) return false;
     spend(at, kCheckCost);
     const store::Object entry = at.shard.find(Key(job.keys.back()));
     if (at.shard.readable(entry) && at.is_old(entry)) replication::check(at, entry);
@@ -139,7 +105,7 @@ bool Repair::check(const Locked& at) {
 bool Repair::compare(const Locked& at, const std::shared_ptr<Peer>& peer) {
   const RepairJob& job = at.partition.repair;
   replication::pump_comparison(at, peer);
-  if (job.comparison || job.cursor == kEndPosition || !may_send(at)) return false;
+  if (job.comparison || job.cursor == kEndPosition || !budget_.may_send(at)) return false;
   spend(at, kComparisonCost * static_cast<double>(replication::compare_page(at, peer)));
   return true;
 }

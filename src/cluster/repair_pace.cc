@@ -1,20 +1,20 @@
 #include "cluster/repair_pace.h"
 
-#include <algorithm>
-
 namespace leasehold::cluster {
 
-double RepairPace::after(const Round& round) {
-  constexpr Duration kLate = 40ms;  // The thread has timers to ring too.
-  constexpr double kMemorySeconds = 0.25;
-  constexpr double kStep = 1.125;
-  const double seconds = std::chrono::duration<double>(round.length).count();
-  load_ = (load_ * kMemorySeconds + static_cast<double>(round.served)) / (kMemorySeconds + seconds);
-  const bool keeps_up =
-      round.length < kLate && static_cast<double>(round.in_flight) <= rate_ * seconds / 2;
-  const bool has_time = round.in_use < (load_ < kBusy ? 0.95 : 0.5) * round.length;
-  const double most = !round.held_back || !keeps_up ? kLeast : has_time ? kMost : kUsual;
-  return rate_ = std::clamp(most, rate_ / kStep, rate_ * kStep);
+// What a burst's first request waited for was there before it: other senders' bytes, or clients'
+// own. That counts for half, since a busy machine has such waits with no repair at all.
+double RepairPace::after(const Round& round, const Aim& aim) {
+  constexpr double kLargestCut = 0.5;
+  constexpr double kLargestRise = 1.5;
+  if (round.quickest != kNever) {
+    unqueued_ = std::min(unqueued_, round.quickest);
+    const Duration wait =
+        std::max({round.slowest - round.quickest, (round.quickest - unqueued_) / 2, Duration(1)});
+    const double room = static_cast<double>(aim.wait.count()) / static_cast<double>(wait.count());
+    window_ *= std::clamp(room, kLargestCut, round.held_back ? kLargestRise : 1);
+  }
+  return window_ = std::clamp(window_, std::min(aim.least, kMost), kMost);
 }
 
 }  // namespace leasehold::cluster

@@ -1,9 +1,13 @@
-// Chooses how fast repair sends, where the operator has not. Repair sends in rounds. Up to kUsual,
-// the rate rises while the link, the sending thread and the receivers keep up. Beyond that, each
-// round's bytes must have arrived within it, and within half of it if the node has other traffic.
+// Chooses how much repair may have in flight to one receiver, where the operator has set no rate.
 //
-// Invariant: the rate is never below kLeast, so repair always ends.
+// Repair sends a burst in each round. Clients' bytes share the links and the receiver's threads, so
+// a client waits for repair about as long as repair's own last request does. The window follows
+// that wait. Senders to one receiver all see its queue, and so share one budget with no messages.
+//
+// Invariant: the window is never below `least`, so repair always ends.
 #pragma once
+
+#include <algorithm>
 
 #include "base/clock.h"
 #include "base/units.h"
@@ -12,25 +16,24 @@ namespace leasehold::cluster {
 
 class RepairPace {
  public:
-  static constexpr double kLeast = 512.0 * kMiB;
-  static constexpr double kUsual = 2048.0 * kMiB;
-  static constexpr double kMost = 8192.0 * kMiB;
-  static constexpr double kBusy = 32.0 * kMiB;  // Of other traffic, a second.
+  static constexpr double kMost = 160.0 * kMiB;  // 8 GiB a second.
 
   struct Round {
-    Duration length{0};
-    Duration in_use{0};      // Until all that repair had sent was answered.
+    Duration quickest = kNever;  // Of the answers that came in it.
+    Duration slowest{0};
     bool held_back = false;  // Repair would have sent more.
-    uint64_t served = 0;     // Other traffic, counted as repair's own operations are.
-    uint64_t in_flight = 0;  // At its end.
+  };
+  struct Aim {
+    Duration wait{0};  // That repair may add to a client's.
+    double least = 0;
   };
 
-  // Gives the bytes a second for the next round.
-  double after(const Round& round);
+  // Gives the bytes that may be in flight in the next round.
+  double after(const Round& round, const Aim& aim);
 
  private:
-  double rate_ = kLeast;
-  double load_ = 0;
+  double window_ = 0;
+  Duration unqueued_ = kNever;  // The quickest answer so far.
 };
 
 }  // namespace leasehold::cluster

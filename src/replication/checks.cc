@@ -33,7 +33,7 @@ void on_check_reply(const Locked& at, uint32_t id, Status status, Version held) 
   const auto check = std::find_if(job.checks.begin(), job.checks.end(),
                                   [&](const HeadRequest& each) { return each.attempt.id == id; });
   if (check == job.checks.end()) return;
-  check->attempt = {};
+  job.answers.note(std::exchange(check->attempt, {}), at.shard.now());
   if (!took_effect(status) && !refused(status)) return;
   const Operation asked = std::move(check->op);
   job.checks.erase(check);

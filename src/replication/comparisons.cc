@@ -48,7 +48,7 @@ size_t compare_page(const Locked& at, const std::shared_ptr<Peer>& peer) {
 void pump_comparison(const Locked& at, const std::shared_ptr<Peer>& peer) {
   std::optional<Comparison>& page = at.partition.repair.comparison;
   if (!page || peer->retired || (page->attempt.id != 0 && page->attempt.link == peer->link)) return;
-  page->attempt = {.id = next_request_id(at), .link = peer->link};
+  page->attempt = {.id = next_request_id(at), .link = peer->link, .since = at.shard.now()};
   at.context.links.send(peer, Traffic::kBulk,
                         frame_of(at.context, page->attempt.id, page->request));
 }
@@ -57,7 +57,7 @@ void pump_comparison(const Locked& at, const std::shared_ptr<Peer>& peer) {
 bool on_comparison_reply(const Locked& at, uint32_t id, Status status, std::string_view body) {
   RepairJob& job = at.partition.repair;
   if (!job.comparison || job.comparison->attempt.id != id) return false;
-  job.comparison->attempt = {};
+  job.answers.note(std::exchange(job.comparison->attempt, {}), at.shard.now());
   const Result<wire::Matches> matches = wire::reply_to<wire::Compare>(status, body);
   if (!matches.ok() || matches->held.size() != job.comparison->values.size()) return true;
   for (size_t i = 0; i < matches->held.size(); ++i) {

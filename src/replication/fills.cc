@@ -73,6 +73,7 @@ void finish_fill(const Locked& at, Pending& pending, Status status) {
     }
   }
   if (op.term != at.role().term) return;
+  job.answers.note(pending.attempt, at.shard.now());
   report_restore(at, pending.key(), op.version, status);
   if (!took_effect(status)) {
     job.keys.emplace_back(op.key);

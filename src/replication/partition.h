@@ -63,6 +63,18 @@ struct LogTransfer {
   Attempt attempt;
 };
 
+// How long repair's requests have taken since the timer last looked.
+struct AnswerTimes {
+  Duration quickest = kNever;
+  Duration slowest{0};
+
+  void note(const Attempt& answered, Time now) {
+    if (answered.since == Time(0)) return;
+    quickest = std::min(quickest, now - answered.since);
+    slowest = std::max(slowest, now - answered.since);
+  }
+};
+
 // It lasts for one term.
 struct RepairJob {
   Time put_by{0};  // As in an Attempt, for all the values of earlier terms.
@@ -74,6 +86,7 @@ struct RepairJob {
   std::vector<HeadRequest> checks;
   bool check_again = false;
   size_t outstanding = 0;
+  AnswerTimes answers;
   Time paused_until{0};
   bool no_room = false;
   bool probing = false;  // Since a refusal, one value goes at a time until one is taken.

@@ -204,6 +204,7 @@ void Replica::adopt(const std::shared_ptr<const PartitionMap>& map) {
       assume(guard.lock(number), id, std::move(role), listed);
     }
   }
+  partitions_held_ = kPartitions - idle_.count();
   listed_up_ = listed && map->members[*self].up;
   {
     const Lock lock(mutex_);

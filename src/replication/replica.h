@@ -181,6 +181,7 @@ class Replica {
   static uint64_t ticks_in(Duration time);
   uint32_t epoch() const { return epoch_.load(std::memory_order_relaxed); }
   std::shared_ptr<const wire::PublishedMap> published_map() const;
+  size_t partitions_held() const { return partitions_held_; }
   bool serving() const { return listed_up_ && !departing_ && clock_.now().count() < deadline_; }
   // Set if the segment's objects belong to another cluster. The node then takes no part.
   bool foreign() const { return foreign_; }
@@ -230,6 +231,7 @@ class Replica {
   std::atomic<uint64_t> ticks_{0};
   std::atomic<int64_t> ticked_at_{0};
   std::atomic<uint32_t> epoch_{0};
+  std::atomic<size_t> partitions_held_{0};
   std::atomic<uint64_t> links_{0};
   std::atomic<int64_t> deadline_{0};
   std::atomic<bool> listed_up_{false};

@@ -7,6 +7,8 @@ namespace {
 
 using Peers = std::span<const std::shared_ptr<Peer>>;
 
+bool is_filled(const Copy& copy) { return copy.state != CopyState::kJoining; }
+
 size_t count_returned(const Partition& partition) {
   return std::count_if(partition.chain.begin(), partition.chain.end(), [&](const Copy& copy) {
     return partition.fallback.find(copy.member) != nullptr;
@@ -82,7 +84,6 @@ bool awaits_old_copy(const PartitionMap& map, const Partition& partition) {
 // The holders from when the partition was last whole are those that came first.
 bool replaces_lost_copy(const PartitionMap& map, const Partition& partition, const Copy& joiner) {
   const Fallback& fallback = partition.fallback;
-  const auto is_filled = [](const Copy& copy) { return copy.state != CopyState::kJoining; };
   if (map.members[joiner.member].untried || are_enough(map, partition, is_filled) ||
       std::ranges::count(fallback.heirs, joiner.member) > 0)
     return false;
@@ -138,6 +139,7 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self, Peers peers
             .old_copies = old_copies_of(map, partition),
             .enough_copies = all_up && fallback.announced_in == 0 &&
                              are_enough(map, partition, [](const Copy&) { return true; }),
+            .lacks_copies = !are_enough(map, partition, is_filled),
             .has_past_holders = has_past_holders,
             .may_fall_back = fallback.covers() && has_past_holders,
             .records_misses = fallback.covers() && (!all_up || holders_outside),

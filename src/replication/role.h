@@ -50,6 +50,7 @@ struct Role {
   Duty duty = Duty::kNone;
   OldCopies old_copies = OldCopies::kNone;
   bool enough_copies = false;     // The chain is long enough, and all of it is up.
+  bool lacks_copies = false;      // Too few of it are in sync.
   bool has_past_holders = false;  // There are old copies or layers.
   bool may_fall_back = false;     // They would stand in, were the chain lost.
   // A holder that no miss can ask may have to stand in for this chain. See misses.h.
