@@ -42,6 +42,7 @@ class Engine final : public control::DataPlane {
   void depart() override { replica.depart(); }
   control::Report report() override;
   Version last_version(PartitionId partition) override;
+  uint64_t sum_of_versions() override;
   control::Damage damage() override;
 
   // For a node on its own. It serves what is left of its damaged partitions, and counts them.

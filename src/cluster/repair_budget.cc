@@ -10,7 +10,6 @@ constexpr double kRoundSeconds = 0.02;
 constexpr double kTurnSeconds = 0.002;
 constexpr double kLeastTurn = kMiB;
 constexpr double kNoticeableTraffic = kMiB;
-constexpr Duration kWholeRound = 20ms;
 constexpr Duration kWaitForRepair = 10ms;
 constexpr Duration kWaitForMove = 4ms;
 // However long clients wait, a partition is sent at this share of the rate at which they use it,
@@ -66,7 +65,7 @@ RepairPace::Aim RepairBudget::aim_of(Need need, size_t partitions, size_t held) 
                         static_cast<double>(std::max(held, partitions));
   const double least = (need == Need::kMove ? kLeastForMoves : kLeastForRepair) /
                        static_cast<double>(std::max(flows_.size(), kFewestReceivers));
-  return {.wait = need == Need::kMerge || traffic_ < kNoticeableTraffic ? kWholeRound
+  return {.wait = need == Need::kMerge || traffic_ < kNoticeableTraffic ? RepairPace::kIdleWait
                   : need == Need::kRepair                               ? kWaitForRepair
                                                                         : kWaitForMove,
           .least = std::max(least, kShareOfTraffic * in_use)};

@@ -17,6 +17,8 @@ namespace leasehold::cluster {
 class RepairPace {
  public:
   static constexpr double kMost = 160.0 * kMiB;  // 8 GiB a second.
+  // Where there are no clients. A burst is then answered just before the next round.
+  static constexpr Duration kIdleWait = 19ms;
 
   struct Round {
     Duration quickest = kNever;  // Of the answers that came in it.

@@ -2,58 +2,88 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
 namespace leasehold::cluster {
 namespace {
 
+constexpr int kRounds = 50;  // In a second.
+constexpr double kLeast = 64.0 * kKiB;
+
 struct PacedSecond {
   double arrived = 0;
-  double most_in_flight = 0;
+  Duration longest_queue{0};
 };
 
-// The second of two seconds. Both arguments are bytes a second.
-PacedSecond send_paced(RepairPace& pace, double link, double served) {
-  constexpr int kRounds = 50;
+Duration in_seconds(double seconds) { return std::chrono::duration_cast<Duration>(seconds * 1s); }
+
+// Senders take turns through a round at one link, of so many bytes a second. Gives the third second.
+PacedSecond send_paced(int senders, double link, Duration wait, Duration round_trip = 200us) {
+  struct Burst {
+    double bytes;
+    Time sent, first_answer, last_answer;
+  };
+  std::vector<RepairPace> paces(senders);
+  std::vector<std::deque<Burst>> in_flight(senders);
   PacedSecond last;
-  double in_flight = 0;
-  Duration in_use{0};
-  for (int round = 0; round < 2 * kRounds; ++round) {
-    if (round == kRounds) last = {};
-    in_flight += pace.after({20ms, in_use, true, static_cast<uint64_t>(served / kRounds),
-                             static_cast<uint64_t>(in_flight)}) /
-                 kRounds;
-    const double arrived = std::min(in_flight, link / kRounds);
-    in_use = std::chrono::duration_cast<Duration>(arrived / link * 1s);
-    last = {last.arrived + arrived, std::max(last.most_in_flight, in_flight)};
-    in_flight -= arrived;
+  Time free_at{0};
+  for (int turn = 0; turn < 3 * kRounds * senders; ++turn) {
+    if (turn == 2 * kRounds * senders) last = {};
+    const Time now = Duration(turn * 1s) / (kRounds * senders);
+    std::deque<Burst>& own = in_flight[turn % senders];
+    RepairPace::Round round{.held_back = true};
+    for (; !own.empty() && own[0].last_answer <= now; own.pop_front()) {
+      round.quickest = std::min(round.quickest, own[0].first_answer - own[0].sent);
+      round.slowest = std::max(round.slowest, own[0].last_answer - own[0].sent);
+      last.arrived += own[0].bytes;
+    }
+    double bytes = paces[turn % senders].after(round, {wait, kLeast});
+    for (const Burst& each : own) bytes -= each.bytes;
+    if (bytes <= 0) continue;
+    const Time begins = std::max(now, free_at);
+    free_at = begins + in_seconds(bytes / link);
+    own.push_back({bytes, now, begins + round_trip, free_at + round_trip});
+    last.longest_queue = std::max(last.longest_queue, free_at - now);
   }
   return last;
 }
 
 TEST(RepairPace, FillsAnIdleLinkAndQueuesLittle) {
-  for (const double link : {1.25e9, 3e9, 6e9}) {
-    RepairPace pace;
-    const PacedSecond second = send_paced(pace, link, 0);
+  for (const double link : {37e6, 1.25e9, 3e9, 6e9}) {
+    const PacedSecond second = send_paced(1, link, RepairPace::kIdleWait);
     EXPECT_GT(second.arrived, 0.88 * link);
-    EXPECT_LT(second.most_in_flight, 0.06 * link);
+    EXPECT_LT(second.longest_queue, 60ms);
   }
 }
 
-TEST(RepairPace, LeavesHalfOfAFastLinkToClients) {
-  RepairPace pace;
-  send_paced(pace, 6e9, 0);
-  EXPECT_NEAR(send_paced(pace, 6e9, 2 * RepairPace::kBusy).arrived, 3e9, 0.2e9);
-  EXPECT_GT(send_paced(pace, 6e9, 0).arrived, 5e9);
+TEST(RepairPace, LeavesHalfOfALinkOfAnySpeedToClients) {
+  for (const double link : {37e6, 1.25e9, 6e9})
+    EXPECT_NEAR(send_paced(1, link, 10ms).arrived, link / 2, link / 30);
 }
 
-TEST(RepairPace, KeepsTheUsualRateBesideClients) {
-  RepairPace pace;
-  EXPECT_NEAR(send_paced(pace, 3e9, 2 * RepairPace::kBusy).arrived, RepairPace::kUsual, 1);
+TEST(RepairPace, SendersToOneReceiverShareOneBudget) {
+  for (const int senders : {4, 12, 60}) {
+    const PacedSecond second = send_paced(senders, 1.25e9, 4ms);
+    EXPECT_GT(second.arrived, 0.7e9) << senders;
+    EXPECT_LT(second.longest_queue, 25ms) << senders;
+  }
 }
 
-TEST(RepairPace, DoesNotRiseWhileRepairIsIdleOrTimersAreLate) {
+TEST(RepairPace, ADistantReceiverIsNotTakenForABusyOne) {
+  EXPECT_GT(send_paced(1, 1.25e9, 10ms, 25ms).arrived, 0.25e9);
+}
+
+TEST(RepairPace, DoesNotRiseWhileRepairIsIdleOrUnanswered) {
   RepairPace pace;
-  EXPECT_EQ(pace.after({20ms, 0ms, false}), RepairPace::kLeast);
-  EXPECT_EQ(pace.after({100ms, 0ms, true}), RepairPace::kLeast);
+  EXPECT_EQ(pace.after({}, {10ms, kLeast}), kLeast);
+  EXPECT_EQ(pace.after({1ms, 1ms, false}, {10ms, kLeast}), kLeast);
+  EXPECT_EQ(pace.after({.held_back = true}, {10ms, kLeast}), kLeast);
+}
+
+TEST(RepairPace, GoesOnHoweverLateTheAnswersAre) {
+  RepairPace pace;
+  for (int round = 0; round < kRounds; ++round)
+    EXPECT_EQ(pace.after({1s * round, 2s * round + 1s, true}, {10ms, kLeast}), kLeast);
 }
 
 }  // namespace

@@ -84,6 +84,13 @@ class DataPlane {
   // The highest version that this node's copy of the partition has taken.
   virtual Version last_version(PartitionId partition) = 0;
 
+  // It changes with any write.
+  virtual uint64_t sum_of_versions() {
+    uint64_t sum = 0;
+    for (PartitionId id = 0; id < kPartitions; ++id) sum += last_version(id);
+    return sum;
+  }
+
   // What its start found. It is forgotten once a map lists the node's present incarnation.
   virtual Damage damage() { return {}; }
 };

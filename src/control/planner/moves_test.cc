@@ -57,6 +57,42 @@ TEST(Planner, AMovesJoinerIsFilledByTheCopyThatItReplaces) {
   }
 }
 
+size_t count_joiners(const PartitionMap& map) {
+  return std::ranges::count_if(
+      map.partitions, [](const Partition& each) { return is_joining(each.chain.back()); });
+}
+
+TEST(Planner, FillsEndTogetherAndASlowOneHoldsUpTheRestOnlyForAWhile) {
+  IdealCluster cluster = cluster_of(4);
+  cluster.add();
+  const NodeId slow = cluster.add();
+  while (!has_a_move(cluster.map())) cluster.step();
+  cluster.deaf = {slow};
+  while (cluster.step(1ms)) continue;
+  const size_t round = count_joiners(cluster.map());
+  for (Duration waited{0}; waited < kLongestMoveRound - 1s; waited += 100ms)
+    ASSERT_FALSE(cluster.step(100ms));
+  cluster.step(1s);
+  ASSERT_TRUE(cluster.step());
+  EXPECT_GT(count_joiners(cluster.map()), 0);
+  EXPECT_LT(count_joiners(cluster.map()), round);
+  cluster.deaf = {};
+  cluster.settle();
+  EXPECT_NEAR(cluster.load(slow), kPartitions / 3.0, 1);
+}
+
+TEST(Planner, NoMoveStartsWhileARoundIsUnderWay) {
+  IdealCluster cluster = cluster_of(12);
+  for (int i = 0; i < 3; ++i) cluster.add();
+  for (int step = 0; step < 300; ++step) {
+    const size_t joiners = count_joiners(cluster.map());
+    const bool was_moving = has_a_move(cluster.map());
+    cluster.step();
+    ASSERT_FALSE(was_moving && count_joiners(cluster.map()) > joiners);
+  }
+  EXPECT_NEAR(cluster.load(15), kPartitions * 2 / 15.0, 1);
+}
+
 // The least part of its table that a member has used when the first of its shards is full.
 double least_usable_table(const PartitionMap& map) {
   std::vector<std::array<int, segment::kShards>> held(map.members.size());

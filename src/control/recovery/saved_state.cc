@@ -49,18 +49,12 @@ Result<> SavedState::enlist() {
   return save();
 }
 
-uint64_t SavedState::sum_of_versions() const {
-  uint64_t sum = 0;
-  for (PartitionId id = 0; id < kPartitions; ++id) sum += data_.last_version(id);
-  return sum;
-}
-
 Lineage SavedState::last_change(uint64_t versions) const {
   return versions == record_.versions ? record_.changed : tip_of(map_->lineage);
 }
 
 Result<> SavedState::keep(std::shared_ptr<const PartitionMap> map) {
-  const uint64_t versions = sum_of_versions();
+  const uint64_t versions = data_.sum_of_versions();
   const bool ordered = map->epoch >= record_.floor && std::exchange(record_.ordered, false);
   const bool changes_jobs = map_->epoch != 0 && map->jobs != map_->jobs;
   record_.changed = ordered || changes_jobs ? tip_of(map->lineage) : last_change(versions);

@@ -40,7 +40,7 @@ class SavedState {
   bool admits(const Lineage& lineage) const;
 
   // The last map under which this node's copies took a write, or were filled or erased.
-  Lineage last_change() const { return last_change(sum_of_versions()); }
+  Lineage last_change() const { return last_change(data_.sum_of_versions()); }
   Version last_version(PartitionId id) const { return data_.last_version(id); }
 
   const std::shared_ptr<const PartitionMap>& shared_map() const { return map_; }
@@ -74,7 +74,6 @@ class SavedState {
   };
 
   bool is_listed(const Ancestry::Process& process) const;
-  uint64_t sum_of_versions() const;
   Lineage last_change(uint64_t versions) const;
 
   const std::string name_;
