@@ -85,11 +85,12 @@ class Engine final : public control::DataPlane {
  private:
   void tend_queues(Context& context, control::Report& report);
   void tend_shard(Context& context, uint32_t shard, size_t& sweep_budget, control::Report& report);
-  void tend(Context& context, PartitionId id, size_t& sweep_budget, control::Report& report);
+  void tend(Context& context, PartitionId id, size_t& sweep_budget);
   void add_to(control::Report& report, const Locked& at);
 
   double checkpoint_at_;
   Repair repair_;
+  std::vector<PartitionId> tended_;  // In this tick.
   ForwardTime tick_clock_;
   Time last_tick_;
   std::atomic<Time> adopted_at_{Time(0)};

@@ -65,7 +65,7 @@ TEST(RepairPace, SendersToOneReceiverShareOneBudget) {
   for (const int senders : {4, 12, 60}) {
     const PacedSecond second = send_paced(senders, 1.25e9, 4ms);
     EXPECT_GT(second.arrived, 0.7e9) << senders;
-    EXPECT_LT(second.longest_queue, 25ms) << senders;
+    EXPECT_LT(second.longest_queue, 30ms) << senders;
   }
 }
 

@@ -159,6 +159,12 @@ void drop_from(Draft& draft, PartitionId id) {
   draft.new_term(id);
 }
 
+bool enough_stay_in_sync(const Draft& draft, const Partition& partition) {
+  return are_enough(draft.map, partition, [&](const Copy& copy) {
+    return !copy.replaced && !is_joining(copy) && draft.is_up(copy);
+  });
+}
+
 }  // namespace
 
 void apply_reports(Draft& draft) {
@@ -185,6 +191,24 @@ void drop_down_copies(Draft& draft) {
   }
 }
 
+// It comes before placement, so that the edit which ends a round can begin the next. A copy that
+// leaves for a detour is no donor, and is not counted on.
+void drop_donors(Draft& draft) {
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    Partition& partition = draft.map.partitions[id];
+    const auto old = std::ranges::find_if(partition.chain, &Copy::replaced);
+    const auto detours = [](const Copy& copy) {
+      return copy.state == CopyState::kLeaving && !copy.replaced;
+    };
+    if (old == partition.chain.end() || old->state != CopyState::kLeaving ||
+        !draft.has_agreed(id, *old) || std::ranges::any_of(partition.chain, detours) ||
+        must_give_way(draft, partition) || !enough_stay_in_sync(draft, partition))
+      continue;
+    partition.chain.erase(old);
+    draft.new_term(id);
+  }
+}
+
 void retire_replaced(Draft& draft) {
   for (PartitionId id = 0; id < kPartitions; ++id) {
     Partition& partition = draft.map.partitions[id];
@@ -192,9 +216,8 @@ void retire_replaced(Draft& draft) {
     std::vector<Copy>& chain = partition.chain;
     const auto old =
         std::find_if(chain.begin(), chain.end(), [](const Copy& copy) { return copy.replaced; });
-    const bool enough_stay = are_enough(draft.map, partition, [&](const Copy& copy) {
-      return !copy.replaced && !is_joining(copy) && draft.is_up(copy);
-    });
+    if (old == chain.end() && std::ranges::count(chain, CopyState::kLeaving, &Copy::state) == 0) continue;
+    const bool enough_stay = enough_stay_in_sync(draft, partition);
     for (Copy& copy : chain) {
       const bool needed = !copy.replaced || !enough_stay;
       if (copy.state != CopyState::kLeaving || !needed) continue;
@@ -202,13 +225,7 @@ void retire_replaced(Draft& draft) {
       copy.state = CopyState::kInSync;
       draft.new_term(id);
     }
-    if (old == chain.end() || !enough_stay) continue;
-    if (old->state == CopyState::kLeaving && draft.has_agreed(id, *old)) {
-      chain.erase(old);
-      draft.new_term(id);
-    } else {
-      old->state = CopyState::kLeaving;
-    }
+    if (old != chain.end() && enough_stay) old->state = CopyState::kLeaving;
   }
 }
 

@@ -178,6 +178,7 @@ void settle_displaced(Draft& draft);        // displaced.cc
 void note_arrivals(Draft& draft);           // arrivals.cc
 void retire_stand_in_chains(Draft& draft);  // stand_ins.cc
 void release_old_copies(Draft& draft);      // old_copies.cc
+void drop_donors(Draft& draft);             // chains.cc
 void place_copies(Draft& draft);            // placement.cc
 void retire_replaced(Draft& draft);         // chains.cc
 void put_donors_last(Draft& draft);         // donors.cc

@@ -69,13 +69,13 @@ TEST(Planner, FillsEndTogetherAndASlowOneHoldsUpTheRestOnlyForAWhile) {
   while (!has_a_move(cluster.map())) cluster.step();
   cluster.deaf = {slow};
   while (cluster.step(1ms)) continue;
-  const size_t round = count_joiners(cluster.map());
   for (Duration waited{0}; waited < kLongestMoveRound - 1s; waited += 100ms)
     ASSERT_FALSE(cluster.step(100ms));
   cluster.step(1s);
   ASSERT_TRUE(cluster.step());
-  EXPECT_GT(count_joiners(cluster.map()), 0);
-  EXPECT_LT(count_joiners(cluster.map()), round);
+  EXPECT_TRUE(std::ranges::any_of(cluster.map().partitions, [](const Partition& each) {
+    return std::ranges::count(each.chain, CopyState::kLeaving, &Copy::state) > 0;
+  }));
   cluster.deaf = {};
   cluster.settle();
   EXPECT_NEAR(cluster.load(slow), kPartitions / 3.0, 1);
@@ -86,9 +86,8 @@ TEST(Planner, NoMoveStartsWhileARoundIsUnderWay) {
   for (int i = 0; i < 3; ++i) cluster.add();
   for (int step = 0; step < 300; ++step) {
     const size_t joiners = count_joiners(cluster.map());
-    const bool was_moving = has_a_move(cluster.map());
     cluster.step();
-    ASSERT_FALSE(was_moving && count_joiners(cluster.map()) > joiners);
+    ASSERT_FALSE(joiners > 0 && count_joiners(cluster.map()) > joiners);
   }
   EXPECT_NEAR(cluster.load(15), kPartitions * 2 / 15.0, 1);
 }

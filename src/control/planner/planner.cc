@@ -154,6 +154,7 @@ PartitionMap plan(const PartitionMap& map, const Situation& situation, Timers& t
   note_arrivals(draft);
   retire_stand_in_chains(draft);
   release_old_copies(draft);
+  drop_donors(draft);
   place_copies(draft);
   release_old_copies(draft);
   retire_replaced(draft);
