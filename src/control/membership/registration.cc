@@ -78,8 +78,9 @@ void Registration::write(std::string value) {
   // It may arrive after the farewell.
   Transaction transaction{.guards = {{context_.keys.farewell(context_.self)}},
                           .writes = {{context_.keys.node(context_.self), value, lease_}}};
-  auto done = [this, value = std::move(value), lease = lease_](const Result<Outcome>& outcome) {
-    writing_.finish(context_.now() + (outcome.ok() ? 0s : kRetryPeriod));
+  auto done = [this, value = std::move(value), lease = lease_,
+               sent = context_.now()](const Result<Outcome>& outcome) {
+    writing_.finish(sent + (outcome.ok() ? 0s : kRetryPeriod));
     if (!outcome.ok()) {
       next_keep_alive_ = Time{0};
       return failed_(outcome.error());
