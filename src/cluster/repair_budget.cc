@@ -33,10 +33,10 @@ uint64_t cost_of_all_served(store::Store& store) {
 }  // namespace
 
 auto RepairBudget::flow_of(const Role& role) -> FlowId {
-  return {(role.checks() ? role.head : role.next)->member.id,
-          role.repairs == Origin::kRestore ? Need::kMerge
-          : role.lacks_copies              ? Need::kRepair
-                                           : Need::kMove};
+  return {(role.checks() ? role.head : role.next)->member.id, role.repairs == Origin::kRestore
+                                                                  ? Need::kMerge
+                                                              : role.lacks_copies ? Need::kRepair
+                                                                                  : Need::kMove};
 }
 
 void RepairBudget::enrol(const Locked& at) {
@@ -47,7 +47,8 @@ void RepairBudget::enrol(const Locked& at) {
   demand.round.quickest = std::min(demand.round.quickest, answers.quickest);
   demand.round.slowest = std::max(demand.round.slowest, answers.slowest);
   for (const Pending& each : at.partition.pending) {
-    if (each.repair) demand.in_flight += static_cast<double>(replication::repair_cost(each.op.size));
+    if (each.repair)
+      demand.in_flight += static_cast<double>(replication::repair_cost(each.op.size));
   }
 }
 

@@ -17,7 +17,8 @@ struct PacedSecond {
 
 Duration in_seconds(double seconds) { return std::chrono::duration_cast<Duration>(seconds * 1s); }
 
-// Senders take turns through a round at one link, of so many bytes a second. Gives the third second.
+// Senders take turns through a round at one link, of so many bytes a second. Gives the third
+// second.
 PacedSecond send_paced(int senders, double link, Duration wait, Duration round_trip = 200us) {
   struct Burst {
     double bytes;

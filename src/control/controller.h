@@ -105,8 +105,8 @@ class Controller {
   bool trusts_saved_map_ = true;  // To be one that etcd's log goes on from.
   Time next_warning_{0};
   Time last_read_{0};
-  Time resume_at_ = kNever;   // When the handovers of this map are given up.
-  bool repairing_ = false;    // Whether the map gives this node something to report on.
+  Time resume_at_ = kNever;  // When the handovers of this map are given up.
+  bool repairing_ = false;   // Whether the map gives this node something to report on.
   bool edit_is_unread_ = false;
   PeerCheck peers_ = PeerCheck::kDue;
   Time peers_checked_{0};

@@ -56,7 +56,7 @@ class Process final : public control::Peers {
   control::FakeLink etcd_;
   std::unique_ptr<control::Controller> controller_;
   uint64_t early_ticks_ = 0;  // Only the last that was asked for comes.
-  Duration overslept_{0};  // Before the timers that are due.
+  Duration overslept_{0};     // Before the timers that are due.
 };
 
 }  // namespace leasehold::sim

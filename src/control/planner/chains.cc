@@ -216,7 +216,8 @@ void retire_replaced(Draft& draft) {
     std::vector<Copy>& chain = partition.chain;
     const auto old =
         std::find_if(chain.begin(), chain.end(), [](const Copy& copy) { return copy.replaced; });
-    if (old == chain.end() && std::ranges::count(chain, CopyState::kLeaving, &Copy::state) == 0) continue;
+    if (old == chain.end() && std::ranges::count(chain, CopyState::kLeaving, &Copy::state) == 0)
+      continue;
     const bool enough_stay = enough_stay_in_sync(draft, partition);
     for (Copy& copy : chain) {
       const bool needed = !copy.replaced || !enough_stay;

@@ -58,8 +58,8 @@ TEST(Planner, AMovesJoinerIsFilledByTheCopyThatItReplaces) {
 }
 
 size_t count_joiners(const PartitionMap& map) {
-  return std::ranges::count_if(
-      map.partitions, [](const Partition& each) { return is_joining(each.chain.back()); });
+  return std::ranges::count_if(map.partitions,
+                               [](const Partition& each) { return is_joining(each.chain.back()); });
 }
 
 TEST(Planner, FillsEndTogetherAndASlowOneHoldsUpTheRestOnlyForAWhile) {

@@ -83,12 +83,14 @@ bool awaits_answers(const PartitionMap& map, const Situation& situation) {
       if (copy.state == CopyState::kLeaving) leaving[copy.member] = {id, partition.term};
     }
   }
-  const auto lacks = [](const std::vector<PartitionTerm>& claims, std::optional<PartitionTerm> one) {
+  const auto lacks = [](const std::vector<PartitionTerm>& claims,
+                        std::optional<PartitionTerm> one) {
     return one && std::ranges::count(claims, *one) == 0;
   };
   return std::ranges::any_of(situation.nodes, [&](const Presence& node) {
     const std::optional<MemberIndex> index = map.find(node.member.id);
-    return index && (lacks(node.report.quiet, quiet[*index]) || lacks(node.leaving, leaving[*index]));
+    return index &&
+           (lacks(node.report.quiet, quiet[*index]) || lacks(node.leaving, leaving[*index]));
   });
 }
 
