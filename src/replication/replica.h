@@ -198,7 +198,6 @@ class Replica {
   std::shared_ptr<Peer> peer(NodeId id) const;
 
   std::atomic<uint64_t> repair_bytes_in_flight{0};
-  std::atomic<Time> repair_answered_at{Time(0)};  // When those last fell to 0.
   std::atomic<uint64_t> requests_shed{0};
   std::atomic<uint64_t> note_bytes{0};  // Of all the shards' KeyNotes.
   UnconfirmedBytes unconfirmed;
