@@ -34,7 +34,11 @@ bool worth_resetting(wire::Channel& channel, Duration silence) {
 
 template <typename Chosen>
 void erase_flows(absl::InlinedVector<Flow*, 2>& flows, Chosen chosen) {
-  flows.erase(std::remove_if(flows.begin(), flows.end(), chosen), flows.end());
+  size_t kept = 0;
+  for (Flow* flow : flows) {
+    if (!chosen(flow)) flows[kept++] = flow;
+  }
+  while (flows.size() > kept) flows.pop_back();
 }
 
 void fail_flow(Flow& flow, const Endpoint& node, const Error& why, bool was_open) {

@@ -26,6 +26,12 @@ template <typename T>
 concept Plain = std::has_unique_object_representations_v<T> && !Message<T> &&
                 !std::is_same_v<T, std::string_view> && !std::is_same_v<T, bool>;
 
+// A list that travels as one run of bytes. The grant of a 16 GB value has 250,000 checksums.
+template <typename List>
+concept OfPlain = Plain<typename List::value_type> && requires(List list) {
+  list.data();
+};
+
 // Hands each field's bytes to `sink`, in order.
 template <typename Sink>
 class FieldWriter {
@@ -55,7 +61,11 @@ class FieldWriter {
   template <typename List, typename = typename List::value_type>
   requires(!Plain<List>) void put(const List& list) {
     put(static_cast<uint32_t>(list.size()));
-    for (const auto& item : list) put(item);
+    if constexpr (OfPlain<List>) {
+      if (!list.empty()) sink_(list.data(), list.size() * sizeof list[0]);
+    } else {
+      for (const auto& item : list) put(item);
+    }
   }
 
   Sink sink_;
@@ -134,8 +144,15 @@ class Decoder {
     uint32_t count = 0;
     get(count);
     list.clear();
-    // Growing item by item means that a false count costs no more memory than the input backs.
-    for (uint32_t i = 0; i < count && ok_; ++i) get(list.emplace_back());
+    // Either way, a false count costs no more memory than the input backs.
+    if constexpr (OfPlain<List>) {
+      const std::string_view bytes = take(count * sizeof list[0]);
+      if (bytes.empty()) return;
+      list.resize(count);
+      std::memcpy(static_cast<void*>(list.data()), bytes.data(), bytes.size());
+    } else {
+      for (uint32_t i = 0; i < count && ok_; ++i) get(list.emplace_back());
+    }
   }
 
   std::string_view in_;

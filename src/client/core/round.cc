@@ -21,7 +21,7 @@ Error Reply::error() const {
 Round::Exchange& Round::exchange_with(Endpoint& endpoint) {
   auto* const known = std::ranges::find(exchanges_, &endpoint, &Exchange::endpoint);
   if (known != exchanges_.end()) return *known;
-  if (exchanges_.size() == 1)
+  if (exchanges_.size() == kFewKeys)
     exchanges_.reserve(std::min(call_.core().router.nodes(), kUsualNodes));
   return exchanges_.emplace_back(*this, endpoint);
 }
@@ -46,17 +46,23 @@ void Round::run() {
 
 void Round::begin(Driver& driver) {
   absl::InlinedVector<Flow*, kUsualNodes> flows;
+  const rpc::Effect effect = conversation_.effect();
+  const bool parked = conversation_.parked();
+  const bool queues = conversation_.queues();
+  bool has_values = false;
   for (Exchange& exchange : exchanges_) {
-    exchange.effect = conversation_.effect();
-    exchange.parked = conversation_.parked();
-    exchange.queues = conversation_.queues();
+    exchange.effect = effect;
+    exchange.parked = parked;
+    exchange.queues = queues;
+    has_values |= exchange.bytes > 0;
     flows.push_back(&exchange);
   }
   // A batch ends with its largest part, which can be copied down its chain while the rest is sent.
-
-  std::ranges::sort(flows, {}, [](const Flow* flow) {
-    return std::pair(~static_cast<const Exchange*>(flow)->bytes, flow);
-  });
+  if (has_values) {
+    std::ranges::sort(flows, {}, [](const Flow* flow) {
+      return std::pair(~static_cast<const Exchange*>(flow)->bytes, flow);
+    });
+  }
   driver.add(flows);
 }
 
@@ -66,7 +72,9 @@ bool Round::over() const {
 }
 
 void Round::end() {
-  for (Exchange& exchange : exchanges_) exchange.report_failure();
+  for (Exchange& exchange : exchanges_) {
+    if (exchange.failure) exchange.report_failure();
+  }
   exchanges_.clear();
 }
 
@@ -81,7 +89,6 @@ void Round::report_failures() {
 }
 
 void Round::Exchange::report_failure() {
-  if (!failure) return;
   round_->call_.note(*failure);
   for (size_t i = 0; i < items.size(); ++i) {
     if (!items[i].answered)

@@ -9,6 +9,8 @@ namespace leasehold::client {
 
 // Batches are cut to this size, which is within what a node lets one connection have waiting.
 inline constexpr size_t kWindow = 1024;
+// A call of so many needs no memory from the heap, whose code is cold for a thread that has slept.
+inline constexpr size_t kFewKeys = 4;
 
 struct Question;
 
@@ -102,7 +104,7 @@ class Round {
 
   Call& call_;
   Conversation& conversation_;
-  absl::InlinedVector<Exchange, 1> exchanges_;
+  absl::InlinedVector<Exchange, kFewKeys> exchanges_;
   size_t company_ = 0;
   Time now_{0};
 };

@@ -44,7 +44,9 @@ void settle_window(Call& call, Keys keys, std::span<const size_t> window, Want w
     client::CarriedValues values(call.core().part<client::RecentSizes>(), todo.size());
     client::look_up(call, keys, todo, want, &values);
     const size_t unsettled = todo.size() + missing.size();
+    bool all_are_present = true;
     for (const Found& item : todo) {
+      all_are_present &= item.present;
       if (item.error) {
         results[item.index] = *item.error;
       } else if (!item.present && waiting) {
@@ -52,7 +54,8 @@ void settle_window(Call& call, Keys keys, std::span<const size_t> window, Want w
       }
     }
     const auto is_not_there = [](const Found& item) { return !item.present; };
-    todo.erase(std::remove_if(todo.begin(), todo.end(), is_not_there), todo.end());
+    if (!all_are_present)
+      todo.erase(std::remove_if(todo.begin(), todo.end(), is_not_there), todo.end());
     if (!todo.empty()) use(todo);
     // Leases may have expired while another key took all the time.
     if (todo.size() + missing.size() < unsettled && keys.size() > 1) call.progressed(boot_time());
@@ -88,7 +91,7 @@ void for_each_present(Call& call, Keys keys, Want want, Duration wait,
 // Points each read at the caller's memory, or fails it.
 void place(const BufferSource& buffers, Keys keys, const FoundList& present,
            std::span<client::RangeRead> reads) {
-  absl::InlinedVector<BufferRequest, 1> requests;
+  absl::InlinedVector<BufferRequest, client::kFewKeys> requests;
   requests.reserve(present.size());
   for (const Found& item : present) requests.push_back({item.index, item.holding->grant.size});
   {
@@ -146,7 +149,7 @@ void get_all(Call& call, Keys keys, const BufferSource& buffers, Duration wait, 
       call.progressed(now);
   };
   for_each_present(call, keys, want, wait, results, [&](FoundList& present) {
-    absl::InlinedVector<client::RangeRead, 1> reads(present.size());
+    absl::InlinedVector<client::RangeRead, client::kFewKeys> reads(present.size());
     uint64_t bytes = 0;
     for (const Found& item : present) {
       item.holding->owner = owner;
@@ -158,13 +161,17 @@ void get_all(Call& call, Keys keys, const BufferSource& buffers, Duration wait, 
     excuse(asked, excused_buffers);
     client::read_for_caller(call, reads);
     absl::InlinedVector<client::Holding*, wire::kLongestRun> left;
+    bool all_are_final = true;
     for (size_t i = 0; i < reads.size(); ++i) {
       Found& item = present[i];
+      all_are_final &= reads[i].result.ok() && !item.holding->grant.counted;
       if (reads[i].result.ok())
         results[item.index] = std::optional(take(item.holding, reads[i].buffer.size()));
-      if (item.holding) left.push_back(item.holding.get());
+      if (!item.holding) continue;
+      item.holding->grant.released ? void(item.holding->end()) : left.push_back(item.holding.get());
     }
-    client::release_all(call.core(), left);
+    if (!left.empty()) client::release_all(call.core(), left);
+    if (all_are_final) return present.clear();
     FoundList again;
     Twins twins(present);
     for (size_t i = 0; i < reads.size(); ++i) {

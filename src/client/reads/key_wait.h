@@ -14,7 +14,7 @@ namespace leasehold::client {
 
 class KeyWait final : private Conversation {
  public:
-  using Indices = absl::InlinedVector<size_t, 1>;
+  using Indices = absl::InlinedVector<size_t, kFewKeys>;
 
   KeyWait(Call& call, Keys keys, Time until)
       : call_(call), keys_(keys), until_(until), driver_(call) {}

@@ -33,7 +33,7 @@ struct Found {
   bool unanswered = false;  // In its last attempt.
   bool done = false;
 };
-using FoundList = absl::InlinedVector<Found, 1>;
+using FoundList = absl::InlinedVector<Found, kFewKeys>;
 
 enum class Want : uint8_t {
   kPresence,
