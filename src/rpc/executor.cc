@@ -29,6 +29,8 @@ void Task::interrupt() {
   unpark();
 }
 
+bool Task::is_followed() const { return !executor_.runnable_.empty(); }
+
 void Task::unpark() { executor_.wake(shared_from_this()); }
 
 void Task::park(Time until) {

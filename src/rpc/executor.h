@@ -40,6 +40,8 @@ class Task : public std::enable_shared_from_this<Task> {
   // Its client calls end with kInterrupted from now on.
   void interrupt();
   bool interrupted() const { return is_cancelled(&interrupted_); }
+  // Call on the task. Whether others will run before its thread next looks at the connections.
+  bool is_followed() const;
   // Ends its present or next park().
   void unpark();
   // Call on the task. It returns by `until`, and may return early for no reason.

@@ -4,8 +4,10 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include <future>
+
 #include "cluster.h"
-#include "rpc/thread.h"
+#include "rpc/executor.h"
 
 namespace {
 
@@ -232,6 +234,27 @@ TEST_F(ClientCosts, OfABatchFromAFarNodeAreOneSendAndNoFreshMemory) {
   });
   EXPECT_EQ(batch.sends, 1);
   EXPECT_EQ(batch.large_allocations, 0);
+}
+
+TEST_F(ClientCosts, OfGetsByTasksOfOneTurnAreAFewSends) {
+  constexpr int kTasks = 64;
+  put("key", value_);
+  rpc::Executor executor;
+  EXPECT_TRUE(eventually([&] {
+    std::promise<int> sends;
+    std::future<int> counted = sends.get_future();
+    int left = kTasks;
+    executor.start([&] {
+      costs = {};
+      for (int i = 0; i < kTasks; ++i) {
+        executor.start([&] {
+          EXPECT_TRUE(get("key") == value_);
+          if (--left == 0) sends.set_value(costs.sends);
+        });
+      }
+    });
+    return counted.get() <= kTasks / 8;
+  }));
 }
 
 TEST_F(ClientCosts, OfAGetOfALargeRolloutAreOneSend) {

@@ -8,6 +8,7 @@ namespace leasehold::client {
 namespace {
 
 constexpr size_t kUsualNodes = 64;
+constexpr size_t kWorthAPacket = 2 * kKiB;  // The node can begin on these while more are queued.
 
 }  // namespace
 
@@ -115,7 +116,10 @@ std::optional<bool> Round::Exchange::advance(Time now) {
   }
   queued_to = stream->out.sent() + stream->out.size();
   if (id_ == 0 && !upload) connection.end_turn();
-  connection.flush(now);
+  // The lookups of tasks that run in one turn share a packet, which their executor sends.
+  const bool may_share = effect == rpc::Effect::kLease && signal->task != nullptr &&
+                         signal->task->is_followed() && stream->out.size() < kWorthAPacket;
+  if (!may_share) connection.flush(now);
   return true;
 }
 
