@@ -11,7 +11,6 @@
 namespace leasehold::rpc {
 namespace {
 
-constexpr size_t kSpareFibers = 64;
 // A stack is two mappings, and by default a process may have 65,530.
 constexpr size_t kMostOfAKind = 4096;         // That each executor may always have.
 constexpr size_t kMostInTheProcess = 20'480;  // Up to this, more that wait may begin.
@@ -133,7 +132,8 @@ void Executor::run() {
       begun ? resume(*task) : get_in_line(task);
     }
     const bool has_stacks = begin_those_in_line();
-    Time until = has_bell() && has_stacks ? kNever : boot_time() + kWhileShortOfMeans;
+    const Time now = boot_time();
+    Time until = has_bell() && has_stacks ? spare_fibers_.trim(now) : now + kWhileShortOfMeans;
     if (!parked_.empty()) until = std::min(until, parked_.begin()->first);
     has_work_ = !runnable_.empty() || lingers();
     if (const Lock lock(mutex_); stopping_) {
@@ -165,14 +165,12 @@ bool Executor::has_room_for(Task::Kind kind) const {
 }
 
 bool Executor::give_fiber(Task& task) {
-  if (spare_fibers_.empty()) {
+  task.fiber_ = spare_fibers_.take();
+  if (!task.fiber_) {
     task.fiber_ = Fiber::make([] {
       this_thread.task->body_();
       this_thread.task->body_ = nullptr;
     });
-  } else {
-    task.fiber_ = std::move(spare_fibers_.back());
-    spare_fibers_.pop_back();
   }
   if (!task.fiber_) return false;
   task.in_line_ = false;
@@ -209,8 +207,7 @@ void Executor::resume(Task& task) {
   if (!finished) return;
   --begun_[task.kind_];
   if (task.kind_ == Task::kWaiting) --waiting_in_the_process;
-  if (spare_fibers_.size() < kSpareFibers) spare_fibers_.push_back(std::move(task.fiber_));
-  task.fiber_.reset();
+  spare_fibers_.keep(std::move(task.fiber_));
 }
 
 void sleep(Duration duration) {

@@ -21,7 +21,7 @@
 #include "base/clock.h"
 #include "base/mutex.h"
 #include "leasehold/result.h"
-#include "rpc/fiber.h"
+#include "rpc/spare_fibers.h"
 #include "rpc/thread.h"
 
 namespace leasehold::rpc {
@@ -106,7 +106,7 @@ class Executor {
   std::deque<std::shared_ptr<Task>> runnable_;
   std::multimap<Time, std::shared_ptr<Task>> parked_;
   std::vector<std::pair<Task*, pollfd>> awaited_;  // By the tasks that are parked on them.
-  std::vector<std::unique_ptr<Fiber>> spare_fibers_;
+  SpareFibers spare_fibers_;
   std::array<std::deque<std::shared_ptr<Task>>, 2> in_line_;  // By kind.
   std::array<size_t, 2> begun_{};
   wire::Spinner between_tasks_;

@@ -34,6 +34,25 @@ TEST(Executor, RunsThousandsOfWaitingTasksOnOneThread) {
   EXPECT_EQ(Task::current(), nullptr);
 }
 
+TEST(SpareFibers, AreKeptWhileWavesOfTasksNeedThemAndThenDropped) {
+  SpareFibers spares;
+  int made = 0;
+  Time now = 1h;
+  for (; now < 1h + 5s; now += 100ms) {
+    std::vector<std::unique_ptr<Fiber>> wave(256);
+    for (std::unique_ptr<Fiber>& fiber : wave) {
+      fiber = spares.take();
+      made += fiber ? 0 : 1;
+      if (!fiber) fiber = Fiber::make([] {});
+    }
+    for (std::unique_ptr<Fiber>& fiber : wave) spares.keep(std::move(fiber));
+    spares.trim(now);
+  }
+  EXPECT_EQ(made, 256);
+  EXPECT_EQ(spares.trim(spares.trim(now + 1s)), kNever);
+  EXPECT_EQ(spares.size(), SpareFibers::kAlwaysKept);
+}
+
 TEST(Executor, WakesSleepersInTheOrderOfTheirTimes) {
   std::vector<int> order;
   std::latch done(3);
