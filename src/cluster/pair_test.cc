@@ -194,6 +194,20 @@ TEST_F(Pair, EachHintOfALongRunReachesItsOwnObject) {
   EXPECT_FALSE(link_->session->broken());
 }
 
+TEST_F(Pair, TheOtherCopyHearsOfACountedReadByItsCountAlone) {
+  put("key", {.reads = 2});
+  to_head_->out.clear();
+  ask(wire::Lookup{.key = "key"});
+  wire::Grant grant;
+  to_head_->for_each_reply(
+      [&](const wire::Frame& frame) { ASSERT_TRUE(wire::decode(frame.body, grant)); });
+  EXPECT_EQ(head_.sent, "");
+  ask(wire::Count{grant.token, "key", grant.version, grant.reads_left, grant.floor, 0, 77});
+  link_->take(head_.sent);
+  Context here = tail_.context();
+  EXPECT_EQ(tail_.engine.replica.lock(here, Key("key")).find(Key("key")).slot().heat, 1);
+}
+
 // They are overwrites, so that no index grows.
 TEST_F(Pair, APutAllocatesNothingOnEitherNode) {
   const std::string key(60, 'k');

@@ -141,8 +141,10 @@ Verdict count_at_head(const Locked& at, Pending& pending, Object object) {
 Verdict count_at_follower(const Locked& at, Pending& pending) {
   const Operation& op = pending.op;
   at.state().raise_last_version(op.version);
-  if (const Object object = counted_version(at, at.shard.find(pending.key()), op.counting.of))
+  if (const Object object = counted_version(at, at.shard.find(pending.key()), op.counting.of)) {
+    at.shard.note_remote_lease(object);
     return adopt_tally(at, object, op.tally, op.counting.hold) ? Verdict{} : Status::kFull;
+  }
   if (at.role().joining() && at.role().may_fall_back) pending.result = Status::kNoCopy;
   return std::nullopt;
 }

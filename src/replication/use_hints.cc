@@ -14,6 +14,8 @@ constexpr uint64_t kHintEvery = 64;
 
 bool worth_a_hint(const Locked& at, store::Object object, uint32_t grants) {
   if (at.role().others.empty() || object.has(store::kMirror)) return false;
+  // No copy can evict it before a count has come, and that tells of the use.
+  if (object.counted() && object.terms().ended < object.terms().reads) return false;
   const uint32_t last_used = object.slot().queued;
   const bool idle = store::is_queue(object.place()) &&
                     (store::queue_time(at.shard.now()) - last_used > kIdleQueueTime ||
