@@ -36,12 +36,14 @@ A large ping cannot show that an idle link has mended, since a token bucket pass
 
 ## Measured
 
-`bench/slow_hosts.sh`, single runs at `-O1` on four cores of a machine with a load of 40. Each figure is the median host's put p99 in ms, for the puts that were due in that second. The fault begins in the fifth second. Nothing was wrong, failed or lost.
+`bench/slow_hosts.sh`, single runs at `-O1` on four cores of a machine with a load of 40. Each figure is the median host's put p99 in ms, for the puts that were due in that second. The fault begins in the fifth second. Nothing was wrong or lost, and only the one call below failed.
 
 | Fault | Each second | Demoted, out after |
 |---|---|---|
 | 8 hosts, 200 named puts a second each. One link falls from 400 to 75 Mbit/s | 48, 149, 80, 134, **1158, 2282, 1158**, 82, 95, 22, 292 | 1.6 s, 3.0 s |
 | 6 hosts, 1,500 a second. One node is stopped for most of each 10 ms | 92, 64, 125, 148, **182, 359, 482, 350, 472**, 125, 173, 82 | 2.0 s, 3.2 s |
+| The first again, with the shorter trial. The link mends after 8 s | 71, 164, 122, 144, **526, 1745, 608**, 87, 94, 37, 331 | 1.7 s, 2.4 s. Back 20 s later, and heading 20 s after that |
+| 8 hosts in a closed loop at 100 Mbit/s, three of them at half of that | 105 to 11,811. One call failed | One went out, and was excused 7 s later. Nothing more in 30 s |
 | 8 hosts in a closed loop, all links at 100 Mbit/s | 835 to 2,055 | Never. No round found the witnesses calm |
 | 6 hosts in a closed loop, short of cores | 124 to 312 | Never. No round blamed a peer |
 
@@ -52,6 +54,7 @@ In the first, the slow node's partner timed it at 146 to 500 ms, and the witness
 - The first floor was 40 ms, and a dip below it cleared the evidence. With two writers on each host the wait hovered about 50 ms, and naming took 2.8 s. The floor is 25 ms, and the evidence fades.
 - A fixed second between the stages made the first row take 3.0 s. A queue that has grown by half now ends the trial at 0.5 s.
 - After a node is out, its partner does the work of both, and looked slow for a second. It has last copies, and 1.45 times the work, so either rule spares it.
+- A node that was out was awaited for its `--rejoin-wait`. With no segment that is 5 s, so the two later runs made its copies elsewhere and moved them back, in up to 200 edits. That short wait is meant for a node that returns empty. One that is out still has its data, and is now awaited for a minute at least.
 
 ## What is left
 

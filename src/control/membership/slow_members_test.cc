@@ -63,6 +63,15 @@ TEST_F(ControllerTest, ANodeThatStaysSlowIsTriedLessAndLessOften) {
   EXPECT_EQ(returns, 3);  // After 20, 40 and 80 s.
 }
 
+TEST_F(ControllerTest, ANodeThatIsOutForASpellHasNoCopyMadeElsewhereHoweverShortItsRejoinWait) {
+  SimCluster& sim = form(8, 2, 1, 5s);
+  sim.slow_down(3, 100ms);
+  ASSERT_TRUE(sim.run_until([&] { return !sim.listed_up(3); }, 4s));
+  sim.slow_down(3, 0s);
+  EXPECT_FALSE(sim.run_until([&] { return !sim.listed_up(3) && !sim.listing(3).awaited(); }, 25s));
+  EXPECT_TRUE(sim.healthy());
+}
+
 TEST_F(ControllerTest, NoNodeIsTouchedInAClusterThatIsBusyAllOver) {
   SimCluster& sim = form(8);
   for (size_t node = 0; node < nodes_; ++node) sim.slow_down(node, node == 3 ? 100ms : 20ms);

@@ -22,6 +22,8 @@ using Stage = Slowness::Stage;
 
 constexpr Duration kFirstSlowWait = 10s;  // Doubles each time.
 constexpr Duration kFirstExcuse = 1min;   // Likewise.
+// A shorter one is meant for a node that will come back empty. This one keeps its data.
+constexpr Duration kLeastRejoinWait = 1min;
 constexpr int kMarkedlyWorse = 2;
 
 // For how long a member that is still named stays demoted, by what its queue has done since.
@@ -74,7 +76,10 @@ class Judge {
     enter(index, stage);
     count_failure(slowness(index).times);
     slowness(index).lag = named_[index];
-    if (stage == Stage::kOut) shun(draft_, index);
+    if (stage != Stage::kOut) return;
+    shun(draft_, index);
+    Duration& awaited_for = draft_.map.members[index].rejoin_wait;
+    awaited_for = std::max(awaited_for, kLeastRejoinWait);
   }
 
   void review(MemberIndex index) {
