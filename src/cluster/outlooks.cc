@@ -5,14 +5,21 @@
 namespace leasehold::cluster {
 namespace {
 
+constexpr uint64_t kPassesInARoom = 1024;
+
+uint64_t size_of(const wire::AskOutlook& value) { return std::min(value.size, store::kMaxValue); }
+
+Outlook outlook_for_slot(const Locked& at, const wire::AskOutlook& value) {
+  return at.shard.outlook_for_slot(store::record_size({.key = value.key}, size_of(value), 1));
+}
+
 Outlook outlook_at(const Locked& at, const JobTable& jobs, const wire::AskOutlook& value) {
-  const uint64_t size = std::min(value.size, store::kMaxValue);
   const JobRecord* job = job_of(jobs.records, value.key);
   const Time now = at.shard.now();
   Outlook outlook =
       at.replica.store()
-          .outlook(size, job != nullptr ? &jobs.account_of(*job) : nullptr, now)
-          .worst_with(at.shard.outlook_for_slot(store::record_size({.key = value.key}, size, 1)));
+          .outlook(size_of(value), job != nullptr ? &jobs.account_of(*job) : nullptr, now)
+          .worst_with(outlook_for_slot(at, value));
   if (const std::shared_ptr<Peer>& next = at.role().next) {
     outlook.wait = to_age(next->pace.wait(now));
     outlook.busy = static_cast<uint8_t>(100 * next->pace.busy(now));
@@ -37,14 +44,27 @@ wire::NodeOutlook outlook_for(Engine& engine, Context& context, const JobTable& 
   return {outlook_at(at, jobs, value), to_age(unheard(at))};
 }
 
-// One that has its room already has done its harm.
-bool spills(Engine& engine, Context& context, const JobTable& jobs, uint64_t write,
-            const wire::AskOutlook& value, const Spill& bounds) {
-  if (bounds == Spill{} ||
-      !bounds.applies_to(outlook_at(engine.replica.lock(context, Key(value.key)), jobs, value)))
+// A write that has its room already has done its harm.
+bool SpillGate::refuses(Context& context, const JobTable& jobs, uint64_t write,
+                        const wire::AskOutlook& value, const Spill& bounds) {
+  if (bounds == Spill{}) return false;
+  const store::Store& store = engine_.replica.store();
+  const JobRecord* job = job_of(jobs.records, value.key);
+  const Locked at = engine_.replica.lock(context, Key(value.key));
+  const uint64_t cost = store.prices().cost(size_of(value), 1);
+  if (pass_.turn == context.began && pass_.job == job && pass_.bounds == bounds &&
+      cost <= pass_.bytes_left && !bounds.applies_to(outlook_for_slot(at, value))) {
+    pass_.bytes_left -= cost;
     return false;
+  }
+  if (!bounds.applies_to(outlook_at(at, jobs, value))) {
+    const uint64_t room = job != nullptr ? jobs.account_of(*job).share.load() : UINT64_MAX;
+    pass_ = {context.began, job, bounds, std::min(room, store.capacity()) / kPassesInARoom};
+    return false;
+  }
+  pass_ = {};
   context.guard.unlock();
-  return !engine.rooms.holds(write);
+  return !engine_.rooms.holds(write);
 }
 
 wire::Response spilt() {
