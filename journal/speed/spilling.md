@@ -32,6 +32,11 @@ A new writer assumes that the others are empty and idle. A full node whose value
 
 A job has one queue for read and unread values, so its account now has the unread bytes, and whether each shard's oldest is unread.
 
+With the refusal switched off, one host lost 512 of 1,024 values in its first call, 4 of 10 large ones, 145 of 400 in a job, and all 256 beside a queue. With it, none.
+Where six hosts wrote alike through three turnovers, at most 0.2% of values left their host, whether or not they were read.
+
+The outlook reads all 32 shards' queues, which took 4.8% of a node's time in batches of 100 bytes, at `-O1`. One outlook now serves the values that follow it, up to 1/1,024 of the room, and takes 0.4%.
+
 ## Silent or loaded
 
 A put that has heard nothing for 10 ms, plus three times its slowest recent put for each MiB, asks its chain's nodes and two others. It leaves only if one of its own is silent while another answers at once.
@@ -63,12 +68,30 @@ Eight hosts had links of 200 Mbit/s, and one had half of that. Each offered 235 
 | Its wait is 4 times the others', or 32 times if theirs are over 20 ms | 1,325 | Not logged |
 | It is also 90% busy, and the factor is 4 while others are under 80% busy | 990; 1,552 | Four of six, in bursts |
 | The factor is 6, and it stays away for six waits | 780; 1,376 | One put |
-| The factor is 3 while others are under 80% busy, and it stays away for 1 to 4 s | 1,887 | Not logged |
+| The factor is 3 while others are under 80% busy, and it stays away for 1 to 4 s | 1,887; 377; 646 | In the run that was logged, 4% of the other six hosts' batches |
 
 The first rule was a wrong guess. On such links a lone batch takes 70 ms, so 20 ms says nothing of load. The share of the time in which a head is owed an answer does.
 The second rule came home after 0.2 s, since a chain that has been left looks idle, and each return cost every writer a second.
+
+The last rule is kept, but its gain is modest and its runs differ widely. The partner put 255, 224 and 208 objects a second, where with the factor of 6 it put 211 and 172. Offers are random, so healthy hosts range from 192 to 307.
+Its batches took 360 ms elsewhere and 527 at home, since they still cross its own link. For the slow host itself, and for healthy ones in a burst, leaving was a loss: about 1,100 against 560 ms, and 500 against 240. A byte crossed 2.4 to 2.6 links.
+A writer cannot yet tell whether its own link or its partner's is the limit. Comparing its puts' times at home and away would tell, and was not built. A partner with half the CPU was not tried.
 
 ## Crossings
 
 Once every node heads, a byte crosses 2.3 links among eight saturated hosts, as with memcached placed alike. The least is 2.29 there: one copy, and 1.5 reads of which six in seven are remote.
 With the slow host in a closed loop it is 2.3 too. A log of that run had 61 comparisons by 32 writers, and none made a put leave its host.
+
+## What `reads=` still costs
+
+A value of `put_many_under` may now have its own retention, so the benchmark makes one call for a batch. Six hosts each put 1,000 objects a second, twice in turn, at `-O1` on a busy machine. No sustained rate was measured.
+
+| For an object | Plain | `reads=` |
+|---|--:|--:|
+| Writers' CPU µs | 17, 18 | 14, 15 |
+| Readers' | 146, 150 | 149, 163 |
+| Nodes' | 179, 195 | 243, 259 |
+| Crossings | 2.2, 2.3 | 2.6, 2.6 |
+
+The whole costs a fifth more, and nearly all of that is in the nodes. Writers are 5% of it, and their profile is flat, so nothing more was cut there.
+Only a head grants such an object, and that is on the writer's host. So a reader never uses its own host's copy, which matters among six hosts and hardly among 60.
