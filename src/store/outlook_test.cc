@@ -22,7 +22,7 @@ class Outlooks : public testing::TestWithParam<bool> {
   }
 
   std::string put(uint64_t size = kSize, Retention retention = {}) {
-    const std::string key = fmt::format("job/{}", puts_++);
+    std::string key = fmt::format("job/{}", puts_++);
     store_.step_clock(1ms);
     if (Account* job = owners_[0].account)
       LH_CHECK(store_->charge(*job, store_->prices().cost(size, 1), 0, UINT64_MAX));

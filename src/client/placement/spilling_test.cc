@@ -13,6 +13,7 @@ using Better = std::vector<NodeSet>;
 Comparison compared(const std::vector<Outlook>& outlooks, Time now = Time(0),
                     Time slow_until = Time::min()) {
   std::vector<Standing> chains;
+  chains.reserve(outlooks.size());
   for (const Outlook& outlook : outlooks)
     chains.push_back({{chains.size()}, outlook, true, chains.empty()});
   return Comparison::of(chains, now, slow_until);

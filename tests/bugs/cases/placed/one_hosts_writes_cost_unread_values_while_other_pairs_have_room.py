@@ -9,7 +9,7 @@ import leasehold
 from tests.bugs import rig
 
 MIB = 1 << 20
-cluster = rig.Cluster(6, 32, **rig.LEAN, max_objects=4096)
+cluster = rig.Cluster(6, 32, **rig.LEAN, max_objects=32768)
 c = cluster.c
 
 
@@ -31,7 +31,7 @@ def large_values():
 
 
 def values_that_fill_the_table():
-    return lost(writer().put_many_under("a/", [b"tiny"] * 7000))
+    return lost(writer().put_many_under("a/", [b"tiny"] * 56_000))
 
 
 def beside_values_that_were_read():
