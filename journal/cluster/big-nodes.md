@@ -4,6 +4,8 @@ Every figure is one run, over loopback, with all nodes, etcd and the clients on 
 
 ## Repair from one source
 
+[Pacing repair](pacing-repair.md) has since replaced the rates of this section.
+
 In 0.3, four partners sent a lost node's copies, at 512 MiB a second each. Pairs leave one, so the same rate took four times as long.
 
 Three nodes held 2.7 GB of rollouts in 32 partitions, or 4 GB for the first figure of 2.3. Every value was read back. The p99 is of single puts meanwhile, and was 1 to 2 ms before, or 6 to 18 ms beside 5,000 rollouts a second.

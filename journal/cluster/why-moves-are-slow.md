@@ -1,8 +1,9 @@
 # Why a move makes calls slow
 
-**Open.** A join or a drain under load makes put p99 12 to 40 times worse, and takes 100 to 400 edits of the map. A model looked for the cause with [the rig for moves](../testing/moves-under-load.md). Nothing was changed.
+At `3f245ef8`, a join or a drain under load made put p99 12 to 40 times worse, and took 100 to 400 edits of the map. A model looked for the cause with [the rig for moves](../testing/moves-under-load.md).
+Another then [changed four things](#what-was-changed). **The goal of 3 times calm is met on slow links, and missed on loopback.**
 
-All runs are single ones: three nodes join twelve of 256 MiB, under 3,000 puts a second with `reads=`. Nodes, etcd and clients shared 4 cores of a busy machine, in a build at `-O1`.
+The first runs are single ones: three nodes join twelve of 256 MiB, under 3,000 puts a second with `reads=`. Nodes, etcd and clients shared 4 cores of a busy machine, in a build at `-O1`.
 So take the ratios, and not the times. The counts come from a line that the editor logged for each edit, which was not kept.
 
 ## It is not the bytes, and not the handovers alone
@@ -49,10 +50,62 @@ On machines of their own, the 5 ms would not starve other nodes, but the rounds 
 - 14 to 28% of handovers ended with the chain as it was. One is called off if a write is in flight for 0.5 s, and is tried again 0.2 s later. Under `--mbit 300`, put p99 was 4.5 s.
 - In those 0.2 s the tail fills the joiner, though only the donor's fill counts.
 
-## What to try, in order
+## It was not only starved cores
 
-1. Make an edit cost what changed: share unchanged partitions between maps, and adopt only those whose entry or members differ.
-2. Move in rounds, with one or two edits a second. The donor's place can be prepared in the edit that ends the last round.
-3. Let the donor fill the joiner from its own place, or send the values that only it has. Without that handover, the join took a third of the edits and under half of the time.
-4. Answer a request of an old term wherever the chain has the same head. `carry_forward` does so only for first attempts at writes.
-5. Only then pace the bytes by clients' waits. With a capped link they do matter.
+At an eighth of the peak, with no other load, a join still took the median put from 3 ms to 250. So the waits were in the design, and low load shows them with less noise.
+
+| After an edit | It waited for |
+|---|---|
+| A write that the next copy refused, since the two had different terms | The data plane's next tick, 20 ms, and another if that copy was still behind |
+| A handover's word that it is quiet | That tick, and then the controller's, 25 ms |
+| A node whose poll was in flight when the edit came | The controller's next tick |
+
+## What was changed
+
+Three nodes join twelve, under 2,000 puts a second with `reads=`, on 4 cores at `-O3`. Each row has the changes above it. **These are single runs on a machine whose load average went from 30 to 95**, and calm put p99 was 8 to 83 ms.
+So the counts of edits and the profiles are firmer than the waits, and no change has been timed alone on a quiet machine.
+
+| Change | Edits | Put p99, ms | Read p99, ms |
+|---|--:|--:|--:|
+| None | 121 | 508 | 1,036 |
+| Look again 1 ms after a new map, and then after half of its age | 106 | 405 | 726 |
+| Take up only changed partitions, and end fills together (two runs) | 141, 86 | 208, 224 | 292, 267 |
+| [Pace repair](pacing-repair.md) | 139 | 184 | 169 |
+| Start moves only between rounds, and gather the answers to an edit | 51 | 143 | 170 |
+
+**Taking up a map.** A node skipped the partitions in which it had no part, but only if the members were unchanged. The editor notes each member's progress in the map, so in a move they seldom were.
+`Replica::assume` and `role_in` fell from 1,114 samples of the membership threads' 5,898 to under 80 of 7,044, at three times the rate of sampling.
+
+**Rounds.** Ending fills together did not lower the count of edits. A log of each edit showed why: 70 of 139 began one to five moves, or ended their handovers. The balancer chose its receivers once for each edit,
+and a member that had just passed on an odd copy wanted one only in the next. It now runs until nothing more can move, and not at all while a round is under way.
+Each head's answer to a handover also took an edit of its own, so the editor now waits up to 50 ms for all of them.
+
+Strict rounds took 106 edits to grow from 2 nodes to 60 in the planner's test, which allows 100. So the edit that drops a round's donors now begins the next, and a round is three edits. A join then took 37 and 44.
+
+**A race that this uncovered.** `AMachineThatIsSilentForAMomentIsNotMarkedDown` began to fail. It did so in 4 of 32 seeds, and in 2 without the quicker poll. The first guess was the pause after a lost poll, and ending that changed nothing.
+A trace showed a lost write of the node's own registration, which was followed by a pause of 100 ms. That pause now counts from when the write was sent, and those seeds pass.
+
+## Under load
+
+Single runs on the same machine, at half of the peak, with the rig's other loads on one thread each.
+
+| | Seconds | Edits | Rate, of calm | Put p99, ms: calm, move | Read p99, ms: calm, move |
+|---|--:|--:|--:|--:|--:|
+| `--mbit 300`, `reads=`: a join | 12 | 44 | 98% | 228, 638 | 160, 352 |
+| Its drain | 14 | 74 | 102% | 228, 329 | 160, 294 |
+| Loopback, placed puts: a join | 6 | 37 | 101% | 45, 193 | 43, 415 |
+| A kill, its repair, and regrouping | 14 | 78 | 98% | 45, 139 | 43, 212 |
+| A rack's cut and return | 12 | 27 | 97% | 45, 1,283 | 43, 2,198 |
+
+Nothing was wrong, lost or failed. With `--mbit 300`, a join had taken 1,023 edits, with a put p99 of 16 s and 12 failed calls. The rack's waits are of its cut: the worst second after its return had 625 ms for puts and 768 for reads.
+
+## What is left
+
+A round's handovers hold up named puts and counted reads for two edits, which took 50 to 100 ms here. On nodes of 256 MiB a round lasts half a second, so far more than 1% of calls meet one. On large nodes a round should last minutes. That was not run.
+
+| Idea | Why it was not built |
+|---|---|
+| Share unchanged partitions between maps | An edit still costs a node about 3 ms, of which a third is allocating the 4,096 chains, and much of the rest is cache misses in a dozen passes over them. Chains that are stored inline would mend both, and change a type in 40 files. This is the next thing to do |
+| Let a head that is the donor fill its joiner directly, with no handover | It must still stop answering reads before it leaves, and only a head grants a counted read. Those would wait just as long |
+| Let a copy take a write of another term | Joiners judge versions by the term in which they joined. Sending again within a millisecond or two gains nearly as much, and needs no new proof |
+| Rest between rounds | Keeping the waits to 1% of the time needs 10 s for each round, which would only hide them from p99 |

@@ -77,4 +77,4 @@ The command with `--mbit 300` was then run once on those 20 cores, and once at `
 | `f4758880`, at 2,623 a second | 1,023, 16 s | 12 failed | 747, 9.8 s | None |
 
 Repair's least rate is 512 MiB/s, which is fourteen times such a link. The rates differ and the runs are single, so they do not show whether awaiting fills has made that worse.
-[Why a move makes calls slow](../cluster/why-moves-are-slow.md) has what is known.
+[Why a move makes calls slow](../cluster/why-moves-are-slow.md) has the cause, and the runs after it was mended.

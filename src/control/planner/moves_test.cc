@@ -4,7 +4,7 @@
 #include <numeric>
 
 #include "control/fake/ideal_cluster.h"
-#include "control/planner/draft.h"
+#include "control/planner/rounds.h"
 #include "segment/layout.h"
 
 namespace leasehold::control {
@@ -90,6 +90,19 @@ TEST(Planner, NoMoveStartsWhileARoundIsUnderWay) {
     ASSERT_FALSE(joiners > 0 && count_joiners(cluster.map()) > joiners);
   }
   EXPECT_NEAR(cluster.load(15), kPartitions * 2 / 15.0, 1);
+}
+
+TEST(Planner, TheEditorAwaitsEveryHeadsAnswerToAHandoverForAMoment) {
+  PartitionMap map = cluster_of(3).map();
+  Situation situation;
+  for (Partition& partition : map.partitions) partition.handover = true;
+  for (const Member& member : map.members)
+    situation.nodes.push_back({.member = member, .report = finished_work(map, member.id)});
+  EXPECT_FALSE(awaits_answers(map, situation));
+  situation.nodes[1].report.quiet.clear();
+  EXPECT_TRUE(awaits_answers(map, situation));
+  situation.map_age = kLongestAnswer;
+  EXPECT_FALSE(awaits_answers(map, situation));
 }
 
 // The least part of its table that a member has used when the first of its shards is full.
