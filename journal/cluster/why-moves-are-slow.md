@@ -76,7 +76,7 @@ So the counts of edits and the profiles are firmer than the waits, and no change
 **Taking up a map.** A node skipped the partitions in which it had no part, but only if the members were unchanged. The editor notes each member's progress in the map, so in a move they seldom were.
 `Replica::assume` and `role_in` fell from 1,114 samples of the membership threads' 5,898 to under 80 of 7,044, at three times the rate of sampling.
 
-**Rounds.** Ending fills together did not lower the count of edits. A log of each edit showed why: 70 of 139 began one to five moves, or ended their handovers. The balancer chose its receivers once for each edit,
+**Rounds.** Ending fills together did not lower the count of edits. A log of each edit showed why: about 70 of 139 began one to five moves, or ended their handovers. The balancer chose its receivers once for each edit,
 and a member that had just passed on an odd copy wanted one only in the next. It now runs until nothing more can move, and not at all while a round is under way.
 Each head's answer to a handover also took an edit of its own, so the editor now waits up to 50 ms for all of them.
 
@@ -97,7 +97,7 @@ Single runs on the same machine, at half of the peak, with the rig's other loads
 | A kill, its repair, and regrouping | 14 | 78 | 98% | 45, 139 | 43, 212 |
 | A rack's cut and return | 12 | 27 | 97% | 45, 1,283 | 43, 2,198 |
 
-Nothing was wrong, lost or failed. With `--mbit 300`, a join had taken 1,023 edits, with a put p99 of 16 s and 12 failed calls. The rack's waits are of its cut: the worst second after its return had 625 ms for puts and 768 for reads.
+Nothing was wrong, lost or failed. With `--mbit 300`, a join on 20 cores had taken 1,023 edits, with a put p99 of 16 s and 12 failed calls. The rack's waits are of its cut: the worst second after its return had 625 ms for puts and 768 for reads.
 
 ## What is left
 

@@ -18,6 +18,30 @@ TEST_F(Timer, LeavesAloneAPartitionThatOtherNodesHaveRepaired) {
   EXPECT_FALSE(visits_a_partition());
 }
 
+TEST_F(Timer, LeavesAloneAPartitionThatAnEditHasNotChanged) {
+  auto map = std::make_shared<PartitionMap>(*map_with({1, {in_sync(2), in_sync(0)}}));
+  engine_.adopt(map);
+  pass(20ms);
+  map = std::make_shared<PartitionMap>(*map);
+  ++map->epoch;
+  ++map->members[2].progress;
+  engine_.adopt(map);
+  EXPECT_FALSE(visits_a_partition());
+}
+
+TEST_F(Timer, ComesEarlyOnlyJustAfterANewMap) {
+  std::vector<Duration> asked;
+  engine_.tick_within = [&](Duration time) { asked.push_back(time); };
+  adopt({1, {in_sync(0), in_sync(1)}});
+  ASSERT_FALSE(asked.empty());
+  EXPECT_EQ(asked[0], 0s);
+  pass(1ms);
+  EXPECT_GT(asked.back(), 0s);
+  asked.clear();
+  pass(1s);
+  EXPECT_TRUE(asked.empty());
+}
+
 TEST_F(Timer, LeavesAloneAPartitionThatTheNodeHasLeft) {
   adopt({1, {in_sync(2), in_sync(0)}});
   adopt(with_old_copy(2, {in_sync(2), joining(3, 2)}));
