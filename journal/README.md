@@ -118,7 +118,8 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [No room is reserved for repair](cluster/room-for-repair.md) | No reserve ships, since one design cut capacity unasked and the other removed no rule |
 | [Starting, and running in containers](cluster/deploying.md) | A node checks its limits as it starts |
 | [Seeing why a job is slow](cluster/seeing-why-a-job-is-slow.md) | Sampled histograms by phase, and a log of slow calls |
-| [Why a move makes calls slow](cluster/why-moves-are-slow.md) | Open: each edit costs every node a pass over the whole map. From [the rig for moves](testing/moves-under-load.md) |
+| [Why a move makes calls slow](cluster/why-moves-are-slow.md) | Edits were many, dear and followed up late. Moves now go in rounds. From [the rig for moves](testing/moves-under-load.md) |
+| [Pacing repair](cluster/pacing-repair.md) | A sender is paced by the wait that it adds at each receiver |
 | [The command line, monitoring and CI](cluster/operations.md) | The command line and monitoring |
 
 ## Work queues

@@ -49,7 +49,7 @@ TEST_F(ControllerTest, ANodeThatCopesAsATailKeepsItsCopies) {
   sim.slow_down(3, 0s);
   EXPECT_FALSE(sim.run_until([&] { return members_down() > 0 || sim.heads(3) > 0; }, 8s));
   EXPECT_TRUE(sim.run_until([&] { return !is_touched(sim); }, 60s));
-  EXPECT_NEAR(sim.heads(3), kPartitions / 8, 40);
+  EXPECT_NEAR(sim.heads(3), kPartitions / 8.0, 40);
 }
 
 TEST_F(ControllerTest, ANodeThatStaysSlowIsTriedLessAndLessOften) {

@@ -13,7 +13,7 @@ constexpr int kMaxRounds = 64;
 void take_turns(const PartitionMap& map, std::vector<Copy>& chain, std::vector<size_t>& turns) {
   if (mates_in(map, chain, chain[0].member) + 1 < map.copies) return;
   std::ranges::sort(chain, {}, &Copy::member);
-  std::ranges::rotate(chain, chain.begin() + turns[chain[0].member]++ % map.copies);
+  std::rotate(chain.begin(), chain.begin() + turns[chain[0].member]++ % map.copies, chain.end());
 }
 
 void deal(Draft& draft, Ledger& ledger) {
