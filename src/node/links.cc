@@ -4,7 +4,6 @@
 
 #include "wire/frame_reader.h"
 #include "wire/link_monitor.h"
-#include "base/trial.h"
 
 namespace leasehold::node {
 namespace {
@@ -49,7 +48,6 @@ class Links::Link final : public wire::Connection {
   void expect_reply(uint64_t bytes) {
     ++unanswered_;
     unanswered_bytes_ += bytes;
-    last_request_end_ = out_.sent() + out_.size();
   }
   Duration since_moved() const { return LinkMonitor::since_moved(channel_.socket()); }
   bool is_backed_up() const { return unanswered_bytes_ > kBacklogToPass; }
@@ -94,7 +92,6 @@ class Links::Link final : public wire::Connection {
       unanswered_bytes_ -= unanswered_bytes_ / std::max<int64_t>(unanswered_, 1);
       --unanswered_;
     }
-    if (unanswered_ == 0 && out_.sent() <= last_request_end_ && trial('n')) channel_.note_all_received();
     owner_.engine_.leave(context);
     if (!sound) close();
     return bytes.size();
@@ -120,7 +117,6 @@ class Links::Link final : public wire::Connection {
 
   int64_t unanswered_ = 0;
   uint64_t unanswered_bytes_ = 0;  // As if the requests were all of one size.
-  uint64_t last_request_end_ = 0;
   bool in_use_ = false;            // Something may be unsent, unheard or unanswered.
   bool replied_ = false;           // Since the last watch().
   Time moved_at_{0};

@@ -3,20 +3,17 @@
 #include <fcntl.h>
 
 #include <array>
-#include <bit>
 #include <csignal>
 #include <cstring>
 
 #include "base/forks.h"
 #include "base/per_thread.h"
 #include "base/units.h"
-#include "base/trial.h"
 
 namespace leasehold::wire {
 namespace {
 
-constexpr size_t kPipeBytes = kMiB;
-constexpr size_t kUsualPages = 32;
+constexpr int kPipeBytes = kMiB;
 constexpr size_t kCopiesBytes = 128 * kKiB;
 
 // Each thread has one, which is empty and narrow between sends. Wide pipes count against a small
@@ -29,12 +26,12 @@ class Pipe {
   int to() const { return ends_[1]; }
 
   // False if the kernel refuses.
-  bool widen_for(size_t pages) {
+  bool widen() {
     if (inherited()) close();
     if (to() < 0 && pipe2(ends_.data(), O_NONBLOCK | O_CLOEXEC) != 0) return false;
-    return resize(std::clamp<size_t>(std::bit_ceil(pages), kUsualPages, kPipeBytes / kPageSize));
+    return fcntl(to(), F_SETPIPE_SZ, kPipeBytes) >= 0;
   }
-  bool narrow() { return resize(kUsualPages); }
+  bool narrow() const { return fcntl(to(), F_SETPIPE_SZ, kPageSize) >= 0; }
 
   // A forked child only forgets its parent's pipe, since the numbers may be other files by now.
   void close() {
@@ -42,25 +39,17 @@ class Pipe {
       if (end >= 0 && !inherited()) ::close(end);
     }
     forks_ = forks_so_far();
-    pages_ = 0;
   }
 
  private:
-  bool resize(size_t pages) {
-    if (pages != pages_ && fcntl(to(), F_SETPIPE_SZ, pages * kPageSize) < 0) return false;
-    pages_ = pages;
-    return true;
-  }
   bool inherited() const { return forks_ != forks_so_far(); }
 
   std::array<int, 2> ends_{-1, -1};
   uint64_t forks_ = forks_so_far();
-  size_t pages_ = 0;
 };
 
 // splice() has no MSG_NOSIGNAL.
 ssize_t quietly_splice(int pipe, int socket, size_t size, bool more) {
-  if (trial_set('L')) return splice(pipe, nullptr, socket, nullptr, size, SPLICE_F_NONBLOCK | (more ? SPLICE_F_MORE : 0));
   sigset_t broken_pipe;
   sigset_t before;
   sigemptyset(&broken_pipe);
@@ -74,13 +63,6 @@ ssize_t quietly_splice(int pipe, int socket, size_t size, bool more) {
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
   errno = cause;
   return sent;
-}
-
-size_t pages_touched(std::span<const iovec> parts) {
-  size_t pages = 0;
-  for (const iovec& part : parts)
-    pages += divide_up(reinterpret_cast<uintptr_t>(part.iov_base) % kPageSize + part.iov_len, kPageSize);
-  return pages;
 }
 
 std::span<iovec> after(std::span<iovec> pages, size_t size) {
@@ -122,7 +104,7 @@ ssize_t Splicer::send(int socket, std::span<const iovec> parts, std::span<const 
   Pipe* const pipe = per_thread<Pipe>();
   Pages pages = lasting_pages(parts, lasting);
   errno = ENOBUFS;
-  if (pages.empty() || pipe == nullptr || !pipe->widen_for(pages_touched(pages))) return -1;
+  if (pages.empty() || pipe == nullptr || !pipe->widen()) return -1;
   ssize_t total = 0;
   bool drained = true;
   for (std::span<iovec> rest(pages); !rest.empty() && drained;) {
