@@ -21,6 +21,29 @@ class LateEcho final : public Connection {
   }
 };
 
+class ClosesWhenSilent final : public Connection {
+ public:
+  using Connection::Connection;
+
+ private:
+  size_t on_bytes(Bytes bytes) override { return bytes.size(); }
+  void on_silence(Duration /*silence*/) override { close(); }
+};
+
+// The loop has no timer while it is empty.
+TEST(LoopTest, NoticesSilenceAgainOnceItHasAConnection) {
+  Loop loop("test", {});
+  loop.start();
+  for (int i = 0; i < 3; ++i) {
+    std::array<int, 2> ends{};
+    ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), 0);
+    const Fd own(ends[0]);
+    loop.add(std::make_shared<ClosesWhenSilent>(Channel(Fd(ends[1]))));
+    char heard = 0;
+    EXPECT_EQ(recv(own.get(), &heard, 1, 0), 0);
+  }
+}
+
 TEST(LoopTest, TicksAgainAndAgainWithNothingToWakeIt) {
   std::latch ticked(20);
   int ticks = 0;
