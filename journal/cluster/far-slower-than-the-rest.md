@@ -59,5 +59,6 @@ In the first, the slow node's partner timed it at 146 to 500 ms, and the witness
 ## What is left
 
 - The partner of a node that is out sends five shares of bytes where it sent three. Where links are over 60% full, it is the next limit.
+- A node that mends just as it is taken out stays out for 20 s. The chaos test's `slow-link` met that in its last fault: it saw a whole cluster, the node left 5 ms later, and its old copy's memory was not free within 4 s. A shorter first wait would make every lasting fault strike twice, so that stands.
 - Two slow nodes of one pair blame nobody, and neither could be spared.
 - It has not run on separate machines.
