@@ -10,7 +10,7 @@ constexpr size_t kLent = 576 * kKiB;
 constexpr size_t kLendingBlock = 2 * kMiB;
 constexpr size_t kSmallestBlock = 16 * kKiB;
 constexpr size_t kMostHeld = 16 * kMiB;
-constexpr size_t kMostBlocks = 64;
+constexpr size_t kMostBlocks = 320;
 
 }  // namespace
 

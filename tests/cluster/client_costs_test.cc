@@ -226,6 +226,7 @@ TEST_F(ClientCosts, OfABatchFromAFarNodeAreOneSendAndNoFreshMemory) {
   const std::vector<std::string_view> keys(names.begin(), names.end());
   std::vector<std::string> copies = values;
   std::vector<MutableBytes> buffers;
+  buffers.reserve(copies.size());
   for (std::string& copy : copies) buffers.push_back(std::as_writable_bytes(std::span(copy)));
   const Costs batch = least_of([&] {
     for (const MutableBytes buffer : buffers) std::ranges::fill(buffer, std::byte{0});
@@ -238,7 +239,7 @@ TEST_F(ClientCosts, OfABatchFromAFarNodeAreOneSendAndNoFreshMemory) {
 
 TEST_F(ClientCosts, OfGetsByTasksOfOneTurnAreAFewSends) {
   constexpr int kTasks = 64;
-  put("key", value_);
+  put("key", value_ = test_value(0, 40'000));
   rpc::Executor executor;
   EXPECT_TRUE(eventually([&] {
     std::promise<int> sends;

@@ -37,6 +37,9 @@ class CarriedValues {
   uint32_t limit_among(size_t lookups, const rpc::Stream& stream) const {
     if (lookups > wire::kLongestRun) return wire::kAlwaysInline;
     if (keys_ > kMostInABatch) return wire::kUsualInline;
+    // Its node may serve it in one run with other tasks' lookups, which could share no fetch.
+    const bool is_among_others = is_a_tasks_ && keys_ == 1 && stream.grants_due > 1;
+    if (is_among_others && !recent_.are_large()) return wire::kMaxInline;
     const size_t for_one = recent_.are_large() ? wire::kUsualInline : kForAnOutlier;
     const size_t worth_it = wire::kUsualInline + stream.round_trip / 1us * kCopiedInAMicrosecond;
     return std::min<size_t>({for_one + (lookups - 1) * kForEachOther, worth_it, wire::kMaxInline});
@@ -45,21 +48,24 @@ class CarriedValues {
   // For the handler of the reply that has the value.
   Bytes keep(Bytes value, const rpc::Connection& from) {
     if (value.empty()) return {};
+    rpc::ReplyBuffer* const buffer = per_thread<rpc::ReplyBuffer>();
     Owner owner = from.block_of_reply();
-    rpc::ReplyBuffer* const buffer = owner || copies_ ? nullptr : per_thread<rpc::ReplyBuffer>();
-    if (buffer != nullptr) owner = buffer->keep(value);
+    if (!owner && buffer != nullptr && !is_a_tasks_) owner = buffer->keep(value);
     if (owner) {
       if (owners_.empty() || owners_.back() != owner) owners_.push_back(std::move(owner));
       return value;
     }
-    std::byte* const copy = owners_.emplace_back(new std::byte[value.size()]).get();
-    std::memcpy(copy, value.data(), value.size());
-    return {copy, value.size()};
+    owners_.push_back(buffer != nullptr && value.size() > kLargestFromTheHeap
+                          ? buffer->take_block(value.size())
+                          : Owner(new std::byte[value.size()]));
+    std::memcpy(owners_.back().get(), value.data(), value.size());
+    return {owners_.back().get(), value.size()};
   }
 
  private:
   using Owner = rpc::ReplyBuffer::Owner;
 
+  static constexpr size_t kLargestFromTheHeap = 8 * kKiB;
   static constexpr size_t kMostInABatch = 128;  // A wider call's bytes outweigh its round trips.
   static constexpr size_t kForAnOutlier = 2 * kMiB;
   static constexpr size_t kForEachOther = 64 * kKiB;
@@ -67,8 +73,8 @@ class CarriedValues {
 
   const RecentSizes& recent_;
   const size_t keys_;
-  // Tasks overlap, so their thread's buffer could never begin again.
-  const bool copies_ = rpc::Task::current() != nullptr;
+  // Tasks overlap, so their thread's buffer could never begin again. Their values are copied.
+  const bool is_a_tasks_ = rpc::Task::current() != nullptr;
   absl::InlinedVector<Owner, 1> owners_;
 };
 
