@@ -185,6 +185,9 @@ class Queue {
   // for a part that this call has stored, and false for a repeat.
   std::vector<Result<bool>> put_parts(const QueueParts& parts,
                                       const QueuePutOptions& options = {}) const;
+  // The same for items of different names, at once. It gives a result for each value, in order.
+  std::vector<Result<bool>> put_parts_of_many(std::span<const QueueParts> items,
+                                              const QueuePutOptions& options = {}) const;
   // An item of one part, kOnlyPart.
   Result<bool> put_named(std::string_view name, const QueueItem& item,
                          const QueuePutOptions& options = {}) const;

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any
 from leasehold import _batch, _pending, _queue
 from leasehold._errors import Unavailable
 from leasehold._native import _NewReservation
-from leasehold._queue import Name
+from leasehold._queue import Name, Names
 from leasehold._ranks import Rank
 
 if TYPE_CHECKING:
@@ -143,9 +143,9 @@ class AsyncQueue:
         part: Name | None = None,
         parts: int | None = None,
     ) -> bool | None:
-        names = None if part is None else [part]
+        items, names = (None if name is None else [name] for name in (item, part))
         stored: list[bool | None] = await self.put_many(
-            [value], step=step, wait=wait, ttl=ttl, item=item, part=names, parts=parts
+            [value], step=step, wait=wait, ttl=ttl, item=items, part=names, parts=parts
         )
         return stored[0]
 
@@ -156,8 +156,8 @@ class AsyncQueue:
         step: int | None = None,
         wait: float = 0.0,
         ttl: float | None = None,
-        item: Name | None = None,
-        part: Iterable[Name] | None = None,
+        item: Names | None = None,
+        part: Names | None = None,
         parts: int | None = None,
         return_exceptions: bool = False,
     ) -> list[Any]:
@@ -165,7 +165,7 @@ class AsyncQueue:
         return await self.client._queue_put(
             self._described,
             items,
-            _queue.name_parts(item, part, parts),
+            _queue.name_parts(len(items), item, part, parts),
             step,
             wait=wait,
             ttl=ttl,

@@ -305,7 +305,7 @@ class Client:
         self,
         queue: Described,
         items: builtins.list[tuple[Any, int]],
-        parts: tuple[_Key, int, builtins.list[_Key]] | None,
+        parts: tuple[builtins.list[_Key], int, builtins.list[_Key]] | None,
         step: int | None,
         wait: float,
         ttl: float | None,

@@ -16,6 +16,7 @@ from leasehold._packing import Pack
 from leasehold._ranks import Rank
 
 Name = str | bytes
+Names = Name | Iterable[Name]  # One for all values, or one for each.
 Described = tuple[Name, int, int, int]  # The name, the limit, max_deliveries and max_items.
 
 _ONLY_PART = b"\0"  # As kOnlyPart in queue.h.
@@ -41,19 +42,28 @@ def _copied(data: Any) -> bytes:
 
 
 def name_parts(
-    item: Name | None, names: Iterable[Name] | None, parts: int | None
-) -> tuple[Name, int, list[Name]] | None:
-    if item is None and names is None and parts is None:
+    count: int, item: Names | None, part: Names | None, parts: int | None
+) -> tuple[list[Name], int, list[Name]] | None:
+    """The item of each of `count` values, how many parts those have, and each value's part."""
+    if item is None and part is None and parts is None:
         return None
-    if item is not None and names is None and parts is None:
-        return item, 1, [_ONLY_PART]
-    if item is None or names is None or parts is None:
+    if item is not None and part is None and parts is None:
+        part, parts = [_ONLY_PART] * count, 1
+    if item is None or part is None or parts is None:
         raise InvalidArgument("part and parts are given together, and with item")
-    if is_one_value(names):
-        raise TypeError("put_many takes a list of names as part, one for each value")
     if isinstance(parts, bool):
         raise TypeError("parts is a number, not a bool")
-    return item, min(max(operator.index(parts), 0), sys.maxsize), [*names]
+    if is_one_value(item) and is_one_value(part):
+        raise TypeError("put_many takes a list of names as item or as part, one for each value")
+    return (
+        _for_each(item, count),
+        min(max(operator.index(parts), 0), sys.maxsize),
+        _for_each(part, count),
+    )
+
+
+def _for_each(names: Any, count: int) -> list[Name]:
+    return [names] * count if is_one_value(names) or not isinstance(names, Iterable) else [*names]
 
 
 def waits_for_stragglers(stale: str) -> bool:
@@ -116,7 +126,9 @@ class Queue:
         With `item`, it has that name, or is the `part` of it that is ready once it has `parts`.
         It then gives True if this call has stored the value, and False if it was a repeat.
         """
-        named = name_parts(item, None if part is None else [part], parts)
+        named = name_parts(
+            1, None if item is None else [item], None if part is None else [part], parts
+        )
         stored: list[bool | None] = self.client._queue_put(
             self._described, [encode(value, self._pack)], named, step, wait, ttl, False
         )
@@ -129,17 +141,20 @@ class Queue:
         step: int | None = None,
         wait: float = 0.0,
         ttl: float | None = None,
-        item: Name | None = None,
-        part: Iterable[Name] | None = None,
+        item: Names | None = None,
+        part: Names | None = None,
         parts: int | None = None,
         return_exceptions: bool = False,
     ) -> list[Any]:
-        """`put` for each value, in one message. Each result is that put's, or its error."""
+        """`put` for each value, at once. Each result is that put's, or its error.
+
+        `item`, `part` or both are lists, with a name for each value.
+        """
         items = encode_all(values, self._pack)
         return self.client._queue_put(
             self._described,
             items,
-            name_parts(item, part, parts),
+            name_parts(len(items), item, part, parts),
             step,
             wait,
             ttl,

@@ -1,4 +1,5 @@
 // The calls under leasehold.Queue and leasehold.Batch, which are in leasehold/_queue.py.
+#include <absl/container/flat_hash_map.h>
 #include <nanobind/stl/optional.h>
 
 #include <algorithm>
@@ -33,18 +34,14 @@ class QueueName {
 
 class QueuePut {
  public:
-  // `items` are (value, format) pairs. `parts` is None, or (item, parts, the name of each).
+  // `items` are (value, format) pairs. `parts` is None, or (the item of each, parts, the name of
+  // each).
   QueuePut(nb::handle queue, nb::handle items, nb::handle parts, std::optional<int64_t> step,
            double wait, std::optional<double> ttl, bool return_exceptions)
       : queue_(queue),
         options_{to_duration(wait, "wait"), ttl ? to_positive_duration(*ttl, "ttl") : Duration(0)},
-        return_exceptions_(return_exceptions) {
-    if (!parts.is_none()) {
-      for (const nb::handle name : parts[2]) names_.push_back(keys_.emplace_back(name).text());
-      parts_ = {
-          keys_.emplace_back(parts[0]).text(),
-          static_cast<uint32_t>(std::clamp<int64_t>(nb::cast<int64_t>(parts[1]), 0, INT32_MAX))};
-    }
+        return_exceptions_(return_exceptions),
+        has_names_(!parts.is_none()) {
     const nb::tuple pairs = to_tuple(items);
     values_.reserve(pairs.size());
     for (const nb::handle pair : pairs) {
@@ -55,14 +52,17 @@ class QueuePut {
                         .format = nb::cast<uint8_t>(pair[1]),
                         .rest = value.rest});
     }
+    if (has_names_) group_by_item(parts);
   }
 
   void run(const Client& client, WithGil /*with_gil*/) {
     const Result<Queue> queue = queue_.open(client);
     if (!queue.ok()) {
       results_.assign(items_.size(), queue.error());
-    } else if (parts_) {
-      results_ = queue->put_parts({parts_->item, parts_->parts, names_, items_}, options_);
+    } else if (has_names_) {
+      std::vector<Result<bool>> stored = queue->put_parts_of_many(parts_, options_);
+      results_.resize(stored.size());
+      for (size_t i = 0; i < stored.size(); ++i) results_[order_[i]] = std::move(stored[i]);
     } else {
       for (const Result<>& put : queue->put_many(items_, options_))
         results_.push_back(put.ok() ? Result<bool>(true) : put.error());
@@ -71,19 +71,50 @@ class QueuePut {
 
   nb::object finish() {
     return unwrap_batch(std::move(results_), return_exceptions_, [&](bool stored) -> nb::object {
-      return parts_ ? nb::cast(stored) : nb::none();
+      return has_names_ ? nb::cast(stored) : nb::none();
     });
   }
 
  private:
+  // Items keep the order in which they first come.
+  void group_by_item(nb::handle parts) {
+    const nb::tuple items = to_tuple(parts[0]);
+    const nb::tuple names = to_tuple(parts[2]);
+    if (items.size() != items_.size() || names.size() != items_.size())
+      raise({Errc::kInvalidArgument, "item and part need one name for each value"});
+    const auto wanted =
+        static_cast<uint32_t>(std::clamp<int64_t>(nb::cast<int64_t>(parts[1]), 0, INT32_MAX));
+    absl::flat_hash_map<std::string_view, size_t> numbers;
+    std::vector<std::vector<size_t>> members;
+    for (size_t i = 0; i < items.size(); ++i) {
+      const auto [known, is_new] =
+          numbers.try_emplace(keys_.emplace_back(items[i]).text(), parts_.size());
+      if (is_new) parts_.push_back({known->first, wanted});
+      (is_new ? members.emplace_back() : members[known->second]).push_back(i);
+    }
+    const std::vector<QueueItem> given = items_;
+    names_.resize(given.size());
+    for (size_t n = 0; n < members.size(); ++n) {
+      parts_[n].names = std::span(names_).subspan(order_.size(), members[n].size());
+      parts_[n].values = std::span(items_).subspan(order_.size(), members[n].size());
+      for (const size_t i : members[n]) {
+        names_[order_.size()] = keys_.emplace_back(names[i]).text();
+        items_[order_.size()] = given[i];
+        order_.push_back(i);
+      }
+    }
+  }
+
   QueueName queue_;
   QueuePutOptions options_;
   bool return_exceptions_;
+  bool has_names_;
   std::vector<Value> values_;
   std::vector<QueueItem> items_;
   std::deque<Key> keys_;
   std::vector<std::string_view> names_;
-  std::optional<QueueParts> parts_;
+  std::vector<QueueParts> parts_;
+  std::vector<size_t> order_;  // Where the caller had each of `items_`.
   std::vector<Result<bool>> results_;
 };
 

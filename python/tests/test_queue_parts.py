@@ -271,3 +271,31 @@ def test_a_cancelled_rank_has_the_outcome_of_the_others(node, client, when):
         queue.put(b"item")
     assert asyncio.run(cancel_it())
     assert (votes, got) == (([True], [b"item"]) if when == "voting" else ([False], []))
+
+
+@pytest.mark.parametrize("bounds", [{}, {"limit": 1 << 20}, {"max_items": 2000}])
+def test_one_call_puts_parts_of_many_items(client, bounds):
+    queue, names = client.queue("q", **bounds), [str(n) for n in range(1100)]
+    tokens = [name.encode() for name in names]
+    assert queue.put_many(tokens, item=names, part="tokens", parts=2) == [True] * 1100
+    mixed = queue.put_many(
+        [b"a", b"b", b"c"], item=["0", "1", "0"], part=["r", "r", "tokens"], parts=2
+    )
+    assert mixed == [True, True, False]
+    rewards = queue.put_many([b"z"] * 1100, item=names, part="r", parts=2)
+    assert rewards == [False, False] + [True] * 1098
+    assert queue.put_many([b"whole"], item=["named"]) == [True]
+    batch = queue.take(2000)
+    expected = {name: {"tokens": name.encode(), "r": b"z"} for name in names}
+    expected["0"]["r"], expected["1"]["r"], expected["named"] = b"a", b"b", b"whole"
+    assert dict(zip(batch.names, batch.values, strict=True)) == expected
+
+
+@pytest.mark.parametrize(
+    "names", [{"item": ["a"]}, {"item": ["a", "a"]}, {"item": ["a", ""]}, {"part": ["p"]}]
+)
+def test_names_that_do_not_match_their_values_store_nothing(client, names):
+    queue = client.queue("q")
+    with pytest.raises(leasehold.InvalidArgument):
+        queue.put_many([b"1", b"2"], **{"item": ["a", "b"], "part": "p", "parts": 2, **names})
+    assert queue.stats()["bytes"] == 0

@@ -46,7 +46,12 @@ std::vector<Result<>> Queue::put_many(std::span<const QueueItem> items,
 
 std::vector<Result<bool>> Queue::put_parts(const QueueParts& parts,
                                            const QueuePutOptions& options) const {
-  return client::put_parts(*cores_->core(), name_, options_, parts, options);
+  return put_parts_of_many({&parts, 1}, options);
+}
+
+std::vector<Result<bool>> Queue::put_parts_of_many(std::span<const QueueParts> items,
+                                                   const QueuePutOptions& options) const {
+  return client::put_parts(*cores_->core(), name_, options_, items, options);
 }
 
 Result<> Queue::put(const QueueItem& item, const QueuePutOptions& options) const {

@@ -1,5 +1,7 @@
 #include "client/queue/queue_parts.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <set>
 
 #include "base/error.h"
@@ -37,30 +39,33 @@ Result<> check_parts(const QueueParts& parts) {
   }
   LH_TRY(check_part_name(parts.item));
   for (const std::string_view name : parts.names) LH_TRY(check_part_name(name));
-  if (std::set(parts.names.begin(), parts.names.end()).size() < parts.names.size())
+  if (parts.names.size() > 1 &&
+      std::set(parts.names.begin(), parts.names.end()).size() < parts.names.size())
     return Error{Errc::kInvalidArgument, "a part's name was given twice"};
   for (const QueueItem& value : parts.values) LH_TRY(check_item(value, 0));
   return {};
 }
 
-// Some parts of one item, from the first attempt until each has its result.
+// Up to a window of parts, from the first attempt until each has its result. Under a limit they are
+// of one item, since each asks its own head for room.
 class PartsPut {
  public:
-  PartsPut(const PartsTask& task, const QueueParts& parts)
+  PartsPut(const PartsTask& task, std::span<const QueueParts> items)
       : task_(task),
         call_(task.call),
-        parts_(parts),
-        id_(wire::AssemblyId::of(task.queue, parts.item)),
-        results_(parts.values.size()) {
-    const auto own = call_.core().part<Reserver>().find(task.queue, parts.item);
-    for (size_t i = 0; i < parts.values.size(); ++i) {
-      const QueueItem& value = parts.values[i];
-      keys_.push_back(wire::PartKey{task.queue, parts.item, parts.names[i], parts.parts,
-                                    value.step.value_or(own ? own->step : wire::kNoStep),
-                                    value.format}
-                          .text());
-      left_.push_back({i});
+        parts_(items[0]),
+        id_(wire::AssemblyId::of(task.queue, parts_.item)) {
+    for (const QueueParts& parts : items) {
+      const auto own = call_.core().part<Reserver>().find(task.queue, parts.item);
+      for (size_t i = 0; i < parts.values.size(); ++i) {
+        const QueueItem& value = parts.values[i];
+        const uint64_t step = value.step.value_or(own ? own->step : wire::kNoStep);
+        const wire::PartKey key{task.queue,  parts.item, parts.names[i],
+                                parts.parts, step,       value.format};
+        left_.push_back({left_.size(), &value, key.text()});
+      }
     }
+    results_.resize(left_.size());
   }
 
   std::vector<Result<bool>> run() {
@@ -78,21 +83,24 @@ class PartsPut {
   using Others = wire::Admit::Others;
   struct Part {
     size_t index;
+    const QueueItem* value;
+    std::string key;
     bool in_doubt = false;  // An earlier write of it may have happened, and no node could tell.
   };
 
   Result<> step(const Routes& routes) {
     LH_TRY(check_has_groups(routes));
-    Endpoint* head = routes.head_of(id_.partition);
     wire::Confirm confirm{task_.queue};
-    const Result<bool> admitted =
-        head == nullptr
-            ? Error{Errc::kUnavailable, "the node that heads the item's partition is down"}
-            : admit(routes, *head, confirm);
+    const Result<bool> admitted = admit(routes, confirm);
     if (admitted.ok() && !*admitted) return {};
     if (admitted.ok()) {
+      std::vector<Endpoint*> heads;  // Its confirmation also wakes a taker.
+      for (const Part& part : left_) {
+        Endpoint* head = routes.head_of(routes.map.partition_of(hash_key(part.key)));
+        if (head != nullptr && std::ranges::count(heads, head) == 0) heads.push_back(head);
+      }
       store();
-      send_confirm(call_, *head, confirm);  // It also wakes a taker.
+      for (Endpoint* head : heads) send_confirm(call_, *head, confirm);
     } else if (admitted.error().code == Errc::kUnavailable) {
       call_.note(admitted.error());
     } else {
@@ -146,8 +154,11 @@ class PartsPut {
   }
 
   // False if other writers have used the room that it had found, and it should ask again.
-  Result<bool> admit(const Routes& routes, Endpoint& head, wire::Confirm& confirm) {
+  Result<bool> admit(const Routes& routes, wire::Confirm& confirm) {
     if (task_.limit == 0 || std::ranges::any_of(left_, &Part::in_doubt)) return true;
+    Endpoint* const head = routes.head_of(id_.partition);
+    if (head == nullptr)
+      return Error{Errc::kUnavailable, "the node that heads the item's partition is down"};
     const Stopwatch::During phase(call_, Stopwatch::Phase::kLimit);
     const wire::PartKey earlier{.queue = task_.queue, .item = parts_.item, .weak_hash = true};
     const uint64_t headed = routes.duties[routes.way(id_.partition).head].heads;
@@ -158,8 +169,7 @@ class PartsPut {
                         .weak_hash = earlier.assembly().hash,
                         .wanted = parts_.parts};
     for (const Part& part : left_)
-      request.parts.push_back(
-          {std::string(parts_.names[part.index]), size_of(parts_.values[part.index])});
+      request.parts.push_back({std::string(parts_.names[part.index]), size_of(*part.value)});
     if (refusals_ > 0) LH_TRY(borrow(routes, request));
     request.put_wait = wait_left();
     request.wait = std::clamp<Duration>(
@@ -169,7 +179,7 @@ class PartsPut {
     Call attempt =
         call_.one_attempt(request.wait, call_.core().part<Placement>().silence_timeout(0));
     const Question undo(confirm);
-    const Result<std::string> answer = ask(attempt, head, Question(request), &undo);
+    const Result<std::string> answer = ask(attempt, *head, Question(request), &undo);
     LH_TRY(answer);
     const Result<wire::Admitted> admitted = wire::reply_to<wire::Admit>(wire::Status::kOk, *answer);
     LH_TRY(admitted);
@@ -180,11 +190,10 @@ class PartsPut {
     const PutOptions options{{.keep = true, .ttl = task_.options.ttl}, true, task_.options.wait};
     std::vector<PutItem> puts;
     puts.reserve(left_.size());
-    for (const Part& part : left_)
-      puts.push_back(put_of(parts_.values[part.index], keys_[part.index], options));
+    for (const Part& part : left_) puts.push_back(put_of(*part.value, part.key, options));
     const std::vector<Attempted> attempts = put_once(call_, puts, false);
-    const std::vector<Part> tried = std::exchange(left_, {});
-    for (size_t n = 0; n < tried.size(); ++n) settle(tried[n], attempts[n]);
+    std::vector<Part> tried = std::exchange(left_, {});
+    for (size_t n = 0; n < tried.size(); ++n) settle(std::move(tried[n]), attempts[n]);
   }
 
   // A write keeps its id through a failover, so the head tells its retry from another's repeat.
@@ -192,7 +201,7 @@ class PartsPut {
     Result<bool>& result = results_[part.index];
     part.in_doubt |= attempt.in_doubt;
     if (!attempt.result.ok() && attempt.result.error().code == Errc::kUnavailable) {
-      left_.push_back(part);
+      left_.push_back(std::move(part));
     } else if (!attempt.result.ok()) {
       result = error_of_put(attempt.result.error(), part.in_doubt);
     } else if (!*attempt.result && part.in_doubt) {
@@ -206,33 +215,78 @@ class PartsPut {
 
   const PartsTask& task_;
   Call& call_;
-  const QueueParts& parts_;
+  const QueueParts& parts_;  // These two are of the first item.
   const wire::AssemblyId id_;
-  std::vector<std::string> keys_;
   std::vector<Part> left_;
   int refusals_ = 0;  // For the limit.
   std::vector<Result<bool>> results_;
 };
 
+Result<> check_items(std::span<const QueueParts> items) {
+  absl::flat_hash_set<std::string_view> names;
+  for (const QueueParts& parts : items) {
+    LH_TRY(check_parts(parts));
+    if (items.size() > 1 && !names.insert(parts.item).second)
+      return Error{Errc::kInvalidArgument, "an item's name was given twice"};
+  }
+  return {};
+}
+
+size_t values_in(std::span<const QueueParts> items) {
+  size_t count = 0;
+  for (const QueueParts& parts : items) count += parts.values.size();
+  return count;
+}
+
+// Where the queue has bounds, one item's turn must not keep back those before it.
+size_t items_in_a_run(std::span<const QueueParts> items, const QueueOptions& bounds) {
+  if (bounds.limit != 0 || bounds.max_items != 0) return 1;
+  size_t count = 0;
+  for (size_t values = 0;
+       count < items.size() && (values += items[count].values.size()) <= kWindow;)
+    ++count;
+  return count;
+}
+
+std::vector<Result<bool>> put_run(const PartsTask& task, const QueueOptions& bounds,
+                                  std::span<const QueueParts> items) {
+  if (const QueueParts& parts = items[0]; bounds.max_items != 0 && !parts.values.empty()) {
+    const Reserving place{
+        task.queue, bounds, parts.item, {parts.values[0].step, 0, task.options.wait}};
+    if (const Result<bool> placed = reserve_unless_placed(task.call, place); !placed.ok())
+      return std::vector<Result<bool>>(parts.values.size(), placed.error());
+  }
+  std::vector<Result<bool>> stored = PartsPut(task, items).run();
+  std::span<const Result<bool>> left = stored;
+  for (const QueueParts& parts : items) {
+    if (parts.values.size() == parts.parts &&
+        std::ranges::all_of(left.first(parts.parts), &Result<bool>::ok))
+      task.call.core().part<Reserver>().forget(task.queue, parts.item);
+    left = left.subspan(parts.values.size());
+  }
+  return stored;
+}
+
 }  // namespace
 
 std::vector<Result<bool>> put_parts(Core& core, std::string_view queue, const QueueOptions& bounds,
-                                    const QueueParts& parts, const QueuePutOptions& options) {
-  for (const Result<>& valid : {check_wait(options.wait), check_parts(parts)}) {
-    if (!valid.ok()) return std::vector<Result<bool>>(parts.values.size(), valid.error());
+                                    std::span<const QueueParts> items,
+                                    const QueuePutOptions& options) {
+  static_assert(wire::kMaxParts <= kWindow);
+  const size_t values = values_in(items);
+  for (const Result<>& valid : {check_wait(options.wait), check_items(items)}) {
+    if (!valid.ok()) return std::vector<Result<bool>>(values, valid.error());
   }
   Call call(core, options.wait);
-  Stopwatch watch(call, "queue put", queue, parts.values.size());
-  if (bounds.max_items != 0 && !parts.values.empty()) {
-    const Reserving place{queue, bounds, parts.item, {parts.values[0].step, 0, options.wait}};
-    if (const Result<bool> placed = reserve_unless_placed(call, place); !placed.ok())
-      return std::vector<Result<bool>>(parts.values.size(), placed.error());
-  }
+  Stopwatch watch(call, "queue put", queue, values);
   const PartsTask task{call, queue, bounds.limit, options};
-  std::vector<Result<bool>> stored = PartsPut(task, parts).run();
-  if (stored.size() == parts.parts && std::ranges::all_of(stored, &Result<bool>::ok))
-    core.part<Reserver>().forget(queue, parts.item);
-  return stored;
+  std::vector<Result<bool>> results;
+  while (!items.empty()) {
+    const size_t count = items_in_a_run(items, bounds);
+    std::ranges::move(put_run(task, bounds, items.first(count)), std::back_inserter(results));
+    items = items.subspan(count);
+  }
+  return results;
 }
 
 }  // namespace leasehold::client

@@ -1,4 +1,4 @@
-// Puts parts of an item. They have only one place to go, and wait for its failover. They take
+// Puts parts of items. They have only one place to go, and wait for its failover. They take
 // effect once by their names.
 #pragma once
 
@@ -7,6 +7,7 @@
 namespace leasehold::client {
 
 std::vector<Result<bool>> put_parts(Core& core, std::string_view queue, const QueueOptions& bounds,
-                                    const QueueParts& parts, const QueuePutOptions& options);
+                                    std::span<const QueueParts> items,
+                                    const QueuePutOptions& options);
 
 }  // namespace leasehold::client
