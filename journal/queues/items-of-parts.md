@@ -67,3 +67,16 @@ Each figure is their bytes a second as a share of that of whole items of a part'
 | 1 MiB | 98%, 85% | 103%, 93% |
 
 A later run on three cores of an AMD EPYC, before the third reader's fixes, gave 86% to 112% at 4 KiB, and 83% to 93% at 27 KB.
+
+## Parts of many items in one call
+
+A reward worker had to add its column in one call for each item. A model that tried the queue as a new user found that 256 items of two parts took 25 times as long as plain ones, from the first put to `done`.
+`put_many` now takes a list of items, and sends up to 1,024 parts at once. These are medians of 15 cycles of 256 items of 4 KiB a value, in ms, on four cores of a busy machine:
+
+| Nodes | Plain | Two parts, a call for each | Two parts, a call for each column |
+|---|--:|--:|--:|
+| 1 | 3.2 | 26.5 | 11.7 |
+| 3 | 7.5 | 79.9 | 26.1 |
+
+That is 3.5 to 3.7 times the plain cycle, and the goal was 3. Three is also the floor: such an item has three writes in and three out, where a plain one has one of each. The profile is flat, with no function above 4%.
+Under a `limit` or `max_items` the items still go one at a time. If all asked for room before any was stored, a call with more than fits would wait for itself.
