@@ -12,7 +12,7 @@
 
 **Cost.** One ping a second on each TCP connection where such a call waits.
 
-## Not fixed: a half-open handshake
+## A half-open handshake
 
 **Found by** a model tester.
 
@@ -20,6 +20,8 @@
 
 **Cause.** The node speaks first, so a dial sends nothing and never meets the reset. `Dial::hopeless` keeps it for 8 s, and each later call takes it from the pool.
 
-**Test.** `clients/gets_fail_on_a_half_open_handshake`, expected to fail.
+**Fix.** The kernel probes a socket after each second of silence until its handshake is over, and the node's reset then closes it. Such a dial looks like one in a busy node's queue, where a new one would be last, so a shorter wait would have harmed those. A busy node's kernel answers the probes.
 
-**No fix was tried.** Such a dial looks like one in a busy node's queue, where a new one would be last, so a shorter wait would harm those. TCP's keepalive, during the handshake alone, might tell them apart.
+**Test.** `clients/gets_fail_on_a_half_open_handshake`.
+
+**Cost.** Four more system calls for each connection.
