@@ -195,7 +195,8 @@ bool Connection::send(Time now) {
   const uint64_t before = out_.sent();
   const std::optional<size_t> sent = out_.flush(channel_);
   // A refusal may have come before the connection was closed.
-  if (!sent && !receive(now)) lose();
+  // A reply's handler may be sending, and the replies behind that one must still be heard.
+  if (!sent && !receiving_ && !receive(now)) lose();
   full_ = sent == 0 && !has_rings();
   if (sent.value_or(0) == 0) return false;
   moved_at_ = now;
