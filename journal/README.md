@@ -10,6 +10,7 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [Where the time of the main job goes](speed/where-the-time-goes.md) | The table, the profile, and what to attack next |
 | [The first `put_under` on 60 machines](speed/placed-puts-on-sixty-machines.md) | The main job at its full size, and where the time goes there |
 | [Polling on separate machines](speed/polling-on-separate-machines.md) | Polling costs nothing there. Bytes on links and round trips do |
+| [Reading round a slow copy](speed/slow-copies.md) | A second try races the first. Repeated lookups were not the excess on links |
 | [Reading on other hosts, and a rig of uneven ones](speed/reading-on-other-hosts.md) | Couriers carry keys to other machines. Placed puts pass slow hosts, and named keys do not |
 | [`relay` on 60 and 252 machines](speed/separate-machines.md) | Named keys ran at 0.44 of memcached, and a prototype that placed its puts at 1.4 |
 | [A pair at its limit, and the cost of one key](speed/a-pair-at-its-limit.md) | A saturated pair relays 0.65 of memcached's rate, and what each change would gain |
