@@ -56,7 +56,8 @@ Two of twelve hosts had half of 200 Mbit/s, at fixed rates. Each cell is one run
 
 The gain by reference is small, and was not traced. The benchmark reads under leases, which cannot move.
 
-The simulator now holds each read of a quiet key to 100 ms through a kill, a pause, a stall, a cut and a lag. Before, 62 of 120 seeds broke that or its check of lagging copies, and now none of 200 do. No such run was made on real nodes at 70% of peak.
+The simulator now holds each read of a quiet key to 100 ms through a kill, a pause, a stall, a cut and a lag. Before, 62 of 120 seeds broke that or its check of lagging copies, and now none of 200 do.
+On six real nodes, four lightly loaded readers of kept keys waited at most 39 ms through a kill and 20 ms through a pause, beside 21 ms in calm, in one run each. No run was made at 70% of peak.
 A get of 64 MiB whose connection stalled after 40 moved 113 MiB before, and moves under 80.
 
 ## A bug that the race exposed

@@ -58,6 +58,26 @@ class Connections : public testing::Test {
   Waiting flow_{endpoint_, signal_};
 };
 
+TEST_F(Connections, RepliesThatHaveComeAreHeardThoughAHandlersSendFails) {
+  struct Releasing : Waiting {
+    using Waiting::Waiting;
+    void on_reply(uint32_t number, const wire::Frame& frame, Time now) override {
+      Waiting::on_reply(number, frame, now);
+      wire::append_request(stream->out.text(), 0, wire::Release{});
+      stream->connection.flush(now);
+    }
+  } flow(endpoint_, signal_);
+  Paired connection(endpoint_, wire::Role::kControl);
+  connection.attach(flow, kNow);
+  std::string replies;
+  for (const uint32_t number : {0, 1})
+    wire::append_frame(replies, {.id = connection.submit(flow, number)}, wire::Empty{});
+  connection.hear(replies);
+  connection.node = {};
+  connection.receive(kNow);
+  EXPECT_EQ(flow.replies, (std::vector<uint32_t>{0, 1}));
+}
+
 TEST_F(Connections, AFetchIsNotPolledAgainUntilItsCallHasLooked) {
   Paired connection(endpoint_, wire::Role::kFetch);
   const auto readable = [&] {
