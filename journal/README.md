@@ -101,6 +101,9 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [Members that are written off for their address](cluster/displaced-members.md) | An address is no identity, so their segments wait for `recover` |
 | [Failing over on evidence](cluster/failing-over-on-evidence.md) | Better evidence of a death, and no shorter timeouts |
 | [A slow node](cluster/slow-nodes.md) | A node judges itself by how late its timer wakes |
+| [A node that is far slower than the rest](cluster/far-slower-than-the-rest.md) | A wait shows the harm, and large pings to third parties the blame |
+| [A paused node](cluster/a-paused-node.md) | Pings have their own threads. A put still waits over 1 s |
+| [Every node heads](cluster/every-node-heads.md) | A pair has two chains, so a placed put enters at its own host |
 | [Overload that passes for a fault](cluster/overload.md) | Overload must not pass for a fault |
 | [Replica sets](cluster/replica-sets.md) | Fixed pairs, where balance allows |
 | [Racks](cluster/racks.md) | Each partition has one limit for machines and one for racks |

@@ -38,3 +38,18 @@ These are from `perf` on one machine, for 5 s of each shape.
 
 Every node now heads, a far node's batch comes in one round trip, and puts and reads leave nodes that seem slow. One machine has no round trip to save, and its hosts are not uneven and saturated at once.
 So: on the same twelve machines, do the crossings fall to memcached's, and does anything spill, race or get demoted that should not? That must be known before sixty are borrowed.
+
+**The crossings are now memcached's, and by reference runs at 0.9 of memcached placed alike.** These are two turns of closed loops, on twelve other VMs. Nothing of Leasehold's was wrong, failed or lost.
+
+| | Relayed a second for each machine | Bytes on all interfaces, for each byte put | A read call, ms | CPU µs |
+|---|--:|--:|--:|--:|
+| By reference, at `8edbc661` | 1,317, 1,316 | 9.0 | 118 | 268 |
+| By reference | 1,865, 1,980 | 7.3 | 53 | 235 |
+| The same, with `reads=` | 1,269, 1,303 | 7.8 | 179 | 358 |
+| memcached, placed alike | 2,244, 1,985 | 7.2 | 68 | 143 |
+| Named keys, at `8edbc661` | 694, 530 | 11 | 104 | 474 |
+| Named keys | 875, 685 | 10 | 58 | 463 |
+| memcached, hashed | 1,374, 1,408 | 9.4 | 123 | 173 |
+
+- **`reads=` is now the gap.** Its readers are in a call 95% of the time, and its writers idle for a third of theirs. A count is two more round trips, on links that are full.
+- **Three nodes were demoted, and one of those was left out,** in the first run of named keys. That was the faster of the two. Its return took about 350 edits of the map, during the runs that followed. This build did not yet move in rounds.

@@ -221,6 +221,7 @@ TEST_F(ClientCosts, OfABatchFromAFarNodeAreOneSendAndNoFreshMemory) {
   while (values.size() < 60)
     values.push_back(test_value(values.size(), values.size() == 7 ? 1'200'000 : 30'000));
   std::vector<std::string> names;
+  names.reserve(values.size());
   for (const std::string& value : values)
     put(names.emplace_back(numbered("{batch}/", names.size())), value);
   const std::vector<std::string_view> keys(names.begin(), names.end());
