@@ -54,7 +54,7 @@ Instructions are for one put on both nodes, with values of up to 1,000 bytes. Th
 | The same for releases | | 2.2 and 2.2 | Yes, since it is one line |
 | A link uses the pages for its headers again, once all its requests are answered | | Sending: 24.5 and 24.3 | No |
 
-The first row's look had been the first to touch the partition and its index. Without it, staging took those misses: 1.2 µs became 1.9.
+The first row's look had been the first to touch the partition and its index. Without it, staging seems to take those misses: it rose from about 1.2 µs to 1.6, in separate runs.
 
 What is left of the 30,000 is mostly promises that memcached does not make. The store checks an object's seal whenever it has lain in memory, keeps its keys in order for listings, evicts in one order across 32 shards, and frees into extents that any put can use.
 
@@ -71,12 +71,12 @@ In timelines of nine batches, head and tail did take turns of about 256 KiB. But
 
 ## Counted reads
 
-With `reads=`, the threads took about 113 µs for an object where plain puts took about 95, in separate runs. Sending rose from 25 µs to 38, and counts took 17 µs of our code on the two nodes, against 3 for releases. Nothing was evicted, which saved 4.
+With `reads=`, the threads took about 113 µs for an object where plain puts took about 95, in separate runs at 6,000 and 10,000 a second. Sending rose from 25 µs to 38, and counts and claims took 20 µs of our code on the two nodes, against 3 for releases. Nothing was evicted, which saved 4.
 
 A count takes four messages where a release takes one, and wakes a node three times. That is the price of having it on every copy before a get returns, and only more counts in a message can lower it. So the goal of a tenth more than plain puts was missed.
 Holding counts for 1 ms at the head would, by estimate, join 1.75 of them and cost a timer's wake-up, which cancels the gain. It was not tried.
 
-Hints were the one waste. No copy can evict an object before its counts have come, so it now gets none. They had cost 3.2 µs for an object. The count itself marks the object as read.
+Hints were the one waste. No copy can evict an object before its counts have come, so it now gets none. They had cost 3.2 µs for an object in the profile, and the change was not timed alone. The count itself marks the object as read.
 
 ## An idle node
 
@@ -90,7 +90,7 @@ The goal of 8 ms a second was missed. An idle node of the earlier build took 26 
 | Control, mostly for pings | 1.7 | 52 |
 | Handshakes and fetches | 0.6 | 21 |
 
-The last row is gone, since a loop with no connections now sets no timer. The others go with the periods of failover and of leases. A ping passes through five threads on two nodes, so a new design of membership is where the rest can be saved.
+The last row is gone, since a loop with no connections now sets no timer. The others go with the periods of failover and of leases. A ping passes through four threads on two nodes, so a new design of membership is where the rest can be saved.
 
 ## Wrong guesses
 
