@@ -19,7 +19,7 @@
 #endif
 
 #include "base/partition_tag.h"
-#include "cluster/session.h"
+#include "cluster/test_connection.h"
 #include "node/huge_heap.h"
 #include "queue/service.h"
 
@@ -30,7 +30,6 @@ constexpr size_t kBatch = 64;
 constexpr size_t kInAPartition = 16;
 constexpr size_t kObjectsInANode = 20'000;
 constexpr size_t kBatchesBeforeReading = 12;
-constexpr size_t kTurn = 256 * kKiB;
 
 struct Node final : Links {
   Node(uint16_t number, uint64_t bytes)
@@ -78,38 +77,7 @@ struct Node final : Links {
   std::vector<std::pair<size_t, Bytes>> values;
 };
 
-struct Connection final : Outlet {
-  explicit Connection(Node& owner) : node(owner) {}
-
-  static std::shared_ptr<Connection> to(Node& node, wire::Role role) {
-    auto made = std::make_shared<Connection>(node);
-    made->session.emplace(node.engine, role, Session::Ports{made->out, made, [] { return false; }});
-    return made;
-  }
-  void reply(uint32_t id, wire::Response response) override {
-    session->reply(id, std::move(response));
-  }
-  bool closed() const override { return false; }
-
-  void take(std::string_view bytes) {
-    for (size_t at = 0; at < bytes.size(); at += kTurn) {
-      Context context = node.context();
-      session->feed(context, as_bytes(bytes.substr(at, kTurn)));
-    }
-  }
-  void for_each_reply(const auto& visit) {
-    wire::FrameReader frames(wire::kMaxReply);
-    for (Bytes rest = as_bytes(out); const auto frame = frames.next(rest);) {
-      LH_CHECK(frame->header.status == Status::kOk);
-      visit(*frame);
-    }
-    out.clear();
-  }
-
-  Node& node;
-  std::string out;
-  std::optional<Session> session;
-};
+using Connection = TestConnection<Node>;
 
 class Pair {
  public:
@@ -132,7 +100,7 @@ class Pair {
     const std::string copies = head_.sent();
     timed("the tail takes it", [&] { tail_takes_puts(copies); });
     timed("the head answers it", [&] { head_answers_puts(); });
-    writer_->for_each_reply([](const wire::Frame& /*frame*/) {});
+    LH_CHECK(writer_->replies() == std::vector(kBatch, Status::kOk));
     while (unread_.size() > kBatchesBeforeReading * kBatch) {
       std::swap(unread_.front(), unread_[random_() % (unread_.size() / 2)]);
       read(unread_.front());
@@ -184,7 +152,8 @@ class Pair {
       wire::append_request(request, 1, wire::Lookup{.key = key, .deadline = UINT64_MAX});
       timed("a lookup", [&] { looks_up(reader, request); });
       wire::Grant grant;
-      reader.for_each_reply([&](const wire::Frame& frame) { wire::decode(frame.body, grant); });
+      reader.for_each_reply(
+          [&](const wire::Frame& frame) { LH_CHECK(wire::decode(frame.body, grant)); });
       request.clear();
       if (reads_ > 0) {
         count(key, grant);
@@ -204,7 +173,7 @@ class Pair {
     const std::string copy = head_.sent();
     timed("the tail takes the count", [&] { tail_takes_count(copy); });
     timed("the head answers the count", [&] { head_answers_count(); });
-    at_head_->for_each_reply([](const wire::Frame& /*frame*/) {});
+    LH_CHECK(at_head_->replies() == std::vector{Status::kOk});
   }
 
   void hear() {
@@ -214,14 +183,14 @@ class Pair {
     });
   }
   // NOLINTBEGIN(clang-diagnostic-unknown-attributes)
-  [[gnu::noipa]] void head_takes_puts(std::string_view bytes) { writer_->take(bytes); }
-  [[gnu::noipa]] void tail_takes_puts(std::string_view bytes) { link_->take(bytes); }
+  [[gnu::noipa]] void head_takes_puts(std::string_view bytes) { writer_->feed(bytes); }
+  [[gnu::noipa]] void tail_takes_puts(std::string_view bytes) { link_->feed(bytes); }
   [[gnu::noipa]] void head_answers_puts() { hear(); }
-  [[gnu::noipa]] static void looks_up(Connection& at, std::string_view bytes) { at.take(bytes); }
-  [[gnu::noipa]] static void releases(Connection& at, std::string_view bytes) { at.take(bytes); }
-  [[gnu::noipa]] void other_takes_hints(std::string_view bytes) { back_->take(bytes); }
-  [[gnu::noipa]] void head_takes_count(std::string_view bytes) { at_head_->take(bytes); }
-  [[gnu::noipa]] void tail_takes_count(std::string_view bytes) { link_->take(bytes); }
+  [[gnu::noipa]] static void looks_up(Connection& at, std::string_view bytes) { at.feed(bytes); }
+  [[gnu::noipa]] static void releases(Connection& at, std::string_view bytes) { at.feed(bytes); }
+  [[gnu::noipa]] void other_takes_hints(std::string_view bytes) { back_->feed(bytes); }
+  [[gnu::noipa]] void head_takes_count(std::string_view bytes) { at_head_->feed(bytes); }
+  [[gnu::noipa]] void tail_takes_count(std::string_view bytes) { link_->feed(bytes); }
   [[gnu::noipa]] void head_answers_count() { hear(); }
   // NOLINTEND(clang-diagnostic-unknown-attributes)
 

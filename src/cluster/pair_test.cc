@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/test_allocations.h"
-#include "cluster/session.h"
+#include "cluster/test_connection.h"
 
 namespace leasehold::cluster {
 namespace {
@@ -48,40 +48,7 @@ struct Node final : Links {
   std::string sent;
 };
 
-struct Connection final : Outlet {
-  explicit Connection(Node& owner) : node(owner) {}
-
-  static std::shared_ptr<Connection> to(Node& node, wire::Role role) {
-    auto made = std::make_shared<Connection>(node);
-    made->session.emplace(node.engine, role, Session::Ports{made->out, made, [] { return false; }});
-    return made;
-  }
-
-  void reply(uint32_t id, wire::Response response) override {
-    session->reply(id, std::move(response));
-  }
-  bool closed() const override { return false; }
-
-  void take(std::string& bytes) {
-    Context here = node.context();
-    session->feed(here, as_bytes(bytes));
-    bytes.clear();
-  }
-  void for_each_reply(const auto& visit) {
-    wire::FrameReader frames(wire::kMaxReply);
-    for (Bytes rest = as_bytes(out); const auto frame = frames.next(rest);) visit(*frame);
-    out.clear();
-  }
-  Statuses replies() {
-    Statuses all;
-    for_each_reply([&](const wire::Frame& frame) { all.push_back(frame.header.status); });
-    return all;
-  }
-
-  Node& node;
-  std::string out;
-  std::optional<Session> session;
-};
+using Connection = TestConnection<Node>;
 
 class Pair : public testing::Test {
  protected:

@@ -17,15 +17,6 @@ size_t capacity_for(size_t size) { return size * 100 / 68 + 8; }
 
 }  // namespace
 
-std::optional<uint32_t> Index::likely(uint32_t position) const {
-  if (entries_.empty()) return std::nullopt;
-  size_t i = home(position);
-  for (size_t probes = 0; probes < kLongestProbe && entries_[i].used(); ++probes, i = after(i)) {
-    if (entries_[i].position == position) return entries_[i].id();
-  }
-  return std::nullopt;
-}
-
 void Index::insert(const Key& key, uint32_t id) {
   const uint32_t position = position_of(key.hash);
   if (++size_ * size_t{100} > entries_.size() * 85) resize(capacity_for(size_));

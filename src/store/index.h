@@ -45,8 +45,6 @@ class alignas(64) Index {
   void prefetch(uint32_t position) const {
     prefetch_to_read(offset_by(entries_.data(), home(position) * sizeof(Entry)), kCacheLine + 1);
   }
-  // The slot that find() would try first.
-  std::optional<uint32_t> likely(uint32_t position) const;
   void insert(const Key& key, uint32_t id);
   void erase(const Key& key, uint32_t id);
   // Adds the slots of about `count` entries, from position `from`, and gives the next position.

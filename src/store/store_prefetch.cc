@@ -14,7 +14,7 @@ void Store::prefetch_objects(std::span<const uint64_t> hashes) const
   struct Way {
     const Shard* shard;
     const Index* index;
-    uint32_t position;
+    uint64_t hash;
     std::optional<uint32_t> id;
     const std::byte* record = nullptr;
     Links neighbours;
@@ -23,7 +23,7 @@ void Store::prefetch_objects(std::span<const uint64_t> hashes) const
   for (const uint64_t hash : hashes) {
     const PartitionId partition = partition_of(hash);
     const Shard* shard = shards_[shard_of(partition)].get();
-    ways.push_back({shard, &shard->indexes_[partition / kShards], position_of(hash)});
+    ways.push_back({shard, &shard->indexes_[partition / kShards], hash});
     prefetch_to_write(&shard->mutex_);
     prefetch_to_read(ways.back().index);
   }
@@ -36,11 +36,11 @@ void Store::prefetch_objects(std::span<const uint64_t> hashes) const
     }
   };
   under_lock([](Way& way) {
-    way.index->prefetch(way.position);
+    way.index->prefetch(position_of(way.hash));
     way.shard->prefetch_members();
   });
   under_lock([](Way& way) {
-    way.id = way.index->likely(way.position);
+    way.id = way.index->find({"", way.hash}, [](uint32_t /*any*/) { return true; });
     if (way.id) way.shard->places_.prefetch_note(*way.id);
   });
   // The segment's tables may be on small pages. A lock would wait for each walk of the page tables.
