@@ -36,6 +36,8 @@ An unfinished item holds a place only through a reservation. Had stored parts co
 Waiting only for reservations *below* `min_step` is too late: they are out of bounds already. So it waits for those at `min_step` too, and gives the lowest steps first, so that the straggler is in that batch.
 It does not wait if the batch can be filled at or below the straggler's step. Otherwise samplers that keep reserving at step 0 would starve a trainer whose `min_step` is 0.
 At the end of its `wait` it gives nothing, since a trainer that polls with short waits would otherwise never wait at all.
+The first version could deadlock, which I found by rereading it. A straggler larger than its `size` waited for the `limit`, which was full of items that the trainer would not take before the straggler.
+Letting it over the limit would make `size=0` a way round any limit, so the take passes over an item whose put is waiting for room.
 
 `bench/python/queue_staleness.py`, on three local nodes and four busy cores, one run each:
 

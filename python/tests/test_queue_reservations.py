@@ -203,3 +203,14 @@ def test_coroutines_and_their_cancellation(node):
             assert (batch.values, batch.steps, batch.dropped) == ([b"x"], [1], [])
 
     asyncio.run(main())
+
+
+def test_a_take_does_not_wait_for_a_straggler_that_waits_for_it(client):
+    queue = client.queue("q", limit=1000)
+    queue.reserve("outgrown", step=1)
+    queue.put(bytes(900), item="fresh", step=2)
+    with ThreadPoolExecutor(1) as pool:
+        putting = pool.submit(queue.put, bytes(900), item="outgrown", wait=20)
+        with queue.take(min_step=1, stale="wait", wait=10) as batch:
+            assert batch.names == ["fresh"] and batch.done() == [True]
+        assert putting.result()

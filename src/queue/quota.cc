@@ -26,6 +26,11 @@ uint64_t Quota::used() const {
   return backlog_.bytes() + assemblies_.stats().bytes + admitted_bytes_ + allowances_.unused();
 }
 
+bool Quota::holds_back(AssemblyId item) const {
+  return std::ranges::any_of(waiting_,
+                             [&](const Request& each) { return each.parts.item == item; });
+}
+
 void Quota::refuse(const Request& request) const {
   const uint64_t more =
       request.has_parts() ? allowances_.need_of(request.parts).value_or(Allowances::Need{}).for_all

@@ -337,9 +337,12 @@ wire::Inspection Registry::inspect(const wire::Inspect& request) {
   wire::Inspection seen{
       queue.stats(now), heads_.headed_whole(),
       request.partitions.empty() ? queue.quota.used() : queue.backlog.bytes_in(request.partitions),
-      queue.quota.finished(), queue.reservations.lowest_step()};
+      queue.quota.finished()};
   if (request.min_step > 0) seen.dropped_names.swap(queue.dropped);
   if (request.ready_steps > 0) {
+    // One that has outgrown its size may be waiting for the room that only a take can make.
+    seen.lowest_reserved =
+        queue.reservations.lowest_step(std::bind_front(&Quota::holds_back, &queue.quota));
     queue.backlog.admit_arrivals(now);
     seen.ready_steps = queue.backlog.lowest_steps(std::min(request.ready_steps, kMostSteps));
   }

@@ -128,8 +128,11 @@ bool Reservations::has_live(AssemblyId item, uint64_t other_than) const {
          });
 }
 
-uint64_t Reservations::lowest_step() const {
-  return by_step_.empty() ? wire::kNoStep : by_step_.begin()->first;
+uint64_t Reservations::lowest_step(absl::FunctionRef<bool(AssemblyId)> is_left_out) const {
+  for (const auto& [step, item] : by_step_) {
+    if (!is_left_out(item)) return step;
+  }
+  return wire::kNoStep;
 }
 
 std::vector<wire::AssemblyId> Reservations::wholly_below(uint64_t step) const {

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <map>
 
@@ -42,7 +43,7 @@ class Reservations {
   std::optional<Summary> of(AssemblyId item) const;
   bool has_live(AssemblyId item, uint64_t other_than) const;
   uint64_t items() const { return by_step_.size(); }
-  uint64_t lowest_step() const;
+  uint64_t lowest_step(absl::FunctionRef<bool(AssemblyId)> is_left_out) const;
   std::vector<AssemblyId> wholly_below(uint64_t step) const;
 
   bool empty() const { return all_.empty(); }

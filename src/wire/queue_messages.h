@@ -317,7 +317,7 @@ struct Inspection {
   uint64_t headed = 0;  // The sum of their marks.
   uint64_t bytes_for_limit = 0;
   uint64_t finished_bytes = 0;         // Of those, the items that lack no part.
-  uint64_t lowest_reserved = kNoStep;  // The step.
+  uint64_t lowest_reserved = kNoStep;  // The step. It comes only with `ready_steps`.
   std::vector<uint64_t> ready_steps;   // The lowest, in order.
   std::vector<std::string> dropped_names;
   LH_FIELDS(m.stats, m.headed, m.bytes_for_limit, m.finished_bytes, m.lowest_reserved,
