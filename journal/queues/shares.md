@@ -34,3 +34,15 @@ Each unpickled `Client` is a new one, with its own connections and mappings. Sha
 ## Views
 
 An item's lease ends at `done`, and arrays outlive that. So a view takes an ordinary read lease by key, which also finds a tail on this host, and compares its version with the delivery's.
+
+The goal for 67 MB was 1.5 ms, three times Ray's. It is missed: a mapped take has a median of 2.9 ms, against about 4.5 for a copy into memory that the process has used before. Those are for two local nodes, on four cores of a busy machine.
+That is 23 GB/s, so nearly all of it should be one core's checksum, which Ray does not compute. Leaving the checksum out would weaken what every other read promises.
+
+I tried checking ranges of 1 MiB on up to eight threads. The machine's cores were all taken by other work, so the trial settles nothing, and the change is not in:
+
+| 67 MB, least and median of 20, in ms | One thread | Several |
+|---|--:|--:|
+| In one item | 2.8, 3.7 | 2.1, 3.4 |
+| In 32 | 4.2, 4.9 | 4.6, 5.7 |
+
+`bench/python/queue_takes.py` times it. Try it again on idle cores.
