@@ -60,6 +60,11 @@ Beside plain puts, at 9,000 a second, it took 5.5 messages against 3.9, and 329 
 A count is a write that both copies must have before its reader returns. So a node's part of a batch is six messages, where a plain one is three, or two if its release rides. The nodes' extra time is spread over the write path: no function of ours had over a twentieth of it.
 Only waiting for more counts to share a message could change that, and every reader would wait with them. It was not tried.
 
+On twelve separate machines `reads=` relayed 0.67 of what plain puts did, and its read calls took 179 ms against 53. So the client's round trips were counted. The suspect was a lookup that the tail sends on to the head, but only a client's first call meets that.
+The one to spare was in `abandon()`. A lease that has been read whole and is abandoned sends a count that is no read, and waited for both copies to have it. `relay` abandons 1% of its leases, so a call of 64 keys made 1.64 such trips in turn, and not one.
+The janitor now sends that count. If it is lost, the lease's claim expires, as that of a reader which really crashed does.
+Here, calls of 1 MB took 3.9, 4.1 and 4.0 ms before, and 3.2, 2.8 and 6.5 after, while the machine's load was four times its cores. Programs that never abandon a lease gain nothing.
+
 ## Large values and wide calls
 
 These ran by TCP on the same four busy cores. Calls of 15,000 and of 150,000 values of 2 KB, on four nodes, cost the same for each key. A lease that is held takes about 600 bytes.

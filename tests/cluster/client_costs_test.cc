@@ -6,6 +6,8 @@
 
 #include <future>
 
+#include "client/internals.h"
+#include "client/reads/counts.h"
 #include "cluster.h"
 #include "rpc/executor.h"
 
@@ -58,7 +60,7 @@ ssize_t __real_sendmsg(int fd, const msghdr* message, int flags);
 ssize_t __wrap_sendmsg(int fd, const msghdr* message, int flags) {
   ++costs.sends;
   costs.pushes += (flags & MSG_MORE) == 0 ? 1 : 0;
-  corked_socket = (flags & MSG_MORE) != 0 ? fd : -1;
+  if (gettid() == getpid()) corked_socket = (flags & MSG_MORE) != 0 ? fd : -1;
   return __real_sendmsg(fd, message, flags);
 }
 
@@ -208,7 +210,7 @@ TEST_F(ClientCosts, OfALeasedBatchAreNoAllocationOrClockReadingAndTwoLocksForEac
 }
 
 TEST_F(ClientCosts, OfReleasesThatRideAreNoPacketsAndThoseLeftBehindFollow) {
-  EXPECT_TRUE(eventually([&] { return of_reading(1, true).pushes == 1; }));
+  EXPECT_TRUE(eventually([&] { return of_reading(1, true).pushes == 1 && costs.pushes == 1; }));
   EXPECT_TRUE(eventually([] { return corked_socket == -1; }));
   for (int node = 0; node < kNodes; ++node)
     EXPECT_TRUE(eventually([&] { return stat(node, "leased_bytes") == 0; }));
@@ -257,6 +259,17 @@ TEST_F(ClientCosts, OfGetsByTasksOfOneTurnAreAFewSends) {
     });
     return counted.get() <= kTasks / 8;
   }));
+}
+
+TEST_F(ClientCosts, OfAbandoningALeaseThatWasReadAreNoRoundTrip) {
+  put("key", value_, {{.reads = 1}});
+  Lease lease = must(client_->lease("key")).value();
+  EXPECT_EQ(must(lease.read()), value_);
+  costs = {};
+  lease.abandon();
+  EXPECT_EQ(costs.sends, 0);
+  EXPECT_TRUE(eventually(
+      [&] { return client::Internals::core(*client_)->part<client::Counts>().empty(); }));
 }
 
 TEST_F(ClientCosts, OfAGetOfALargeRolloutAreOneSend) {

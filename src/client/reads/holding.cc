@@ -369,6 +369,9 @@ void Holding::abandon() {
     deadline_ = 0;
   }
   arrive();
+  // Its count is no read, and if that were lost, the expiry of its claim would do the same.
+  if (const auto count = core.options.release ? take_count() : std::nullopt)
+    leave_counts_to_janitor(core, {*count});
   send(claim);
 }
 

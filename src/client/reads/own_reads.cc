@@ -108,7 +108,10 @@ void deliver_new_counts(Core& core, const Counts::Tickets& tickets) {
 void await_counts(Core& core, const Counts::Tickets& tickets) {
   if (tickets.empty()) return;
   around_awaiting_counts([&] { deliver_new_counts(core, tickets); });
-  if (core.inherited() || core.part<Counts>().empty()) return;
+  if (!core.inherited() && !core.part<Counts>().empty()) leave_counts_to_janitor(core, tickets);
+}
+
+void leave_counts_to_janitor(Core& core, const Counts::Tickets& tickets) {
   if (core.part<Counts>().put_back(tickets)) core.part<Janitor>().wake();
 }
 

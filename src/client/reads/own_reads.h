@@ -12,7 +12,10 @@ namespace leasehold::client {
 
 // For counts that have just been added.
 void await_counts(Core& core, const Counts::Tickets& tickets);
-// That may be called from any destructor. A binding sets this once, to let go of its interpreter.
+// The same, for those that nobody waits for.
+void leave_counts_to_janitor(Core& core, const Counts::Tickets& tickets);
+// await_counts() may be called from any destructor. A binding sets this once, to let go of its
+// interpreter.
 inline void (*around_awaiting_counts)(absl::FunctionRef<void()>) =
     [](absl::FunctionRef<void()> wait) { wait(); };
 
