@@ -1,7 +1,7 @@
 # Why a move makes calls slow
 
 At `3f245ef8`, a join or a drain under load made put p99 12 to 40 times worse, and took 100 to 400 edits of the map. A model looked for the cause with [the rig for moves](../testing/moves-under-load.md).
-Another then [changed four things](#what-was-changed). **The goal of 3 times calm is met on slow links, and missed on loopback.**
+Another then [changed four things](#what-was-changed). **The goal of 3 times calm was met in one run on slow links at half of the peak, and is missed on loopback.**
 
 The first runs are single ones: three nodes join twelve of 256 MiB, under 3,000 puts a second with `reads=`. Nodes, etcd and clients shared 4 cores of a busy machine, in a build at `-O1`.
 So take the ratios, and not the times. The counts come from a line that the editor logged for each edit, which was not kept.
@@ -98,6 +98,9 @@ Single runs on the same machine, at half of the peak, with the rig's other loads
 | A rack's cut and return | 12 | 27 | 97% | 45, 1,283 | 43, 2,198 |
 
 Nothing was wrong, lost or failed. With `--mbit 300`, a join on 20 cores had taken 1,023 edits, with a put p99 of 16 s and 12 failed calls. The rack's waits are of its cut: the worst second after its return had 625 ms for puts and 768 for reads.
+
+At 70% of the peak, with the other loads on four threads each, a join kept 98% of the rate in 54 edits. Put p99 went from 161 ms to 1,124, and read p99 from 363 to 2,718: **7 times calm, where the goal is 3.**
+That build was at `-O1`, and the load average was 140. Before the changes, at `-O3` and a load average of 68, the same join kept 78%, and put p99 went from 111 ms to 4,060.
 
 ## What is left
 
