@@ -2,6 +2,7 @@
 
 #include "setting.h"
 #include "wire/frame_reader.h"
+#include "wire/item_key.h"
 
 namespace leasehold::sim {
 namespace {
@@ -60,6 +61,12 @@ void Grants::overhear(const Server& server, std::string_view requests, std::stri
   if (first.type == Type::kRelease || first.type == Type::kCount) server.leases->check(false);
 }
 
+// Only the item's own key says which of the two counts.
+bool Grants::stands_by_for_a_lost_key(std::string_view key) const {
+  const std::optional<wire::ItemKey> item = wire::ItemKey::parse(key);
+  return item && item->standby && !history_.keys.at(wire::item_key_of(key)).losses.empty();
+}
+
 void Grants::on_grant(const Server& server, std::string_view key, wire::Grant grant) {
   server.leases->granted(grant);
   const uint64_t value = *server.segment->at<uint64_t>(grant.extents[0].offset);
@@ -67,7 +74,8 @@ void Grants::on_grant(const Server& server, std::string_view key, wire::Grant gr
     world_.violate("P1: a grant carried the wrong bytes");
   KeyHistory& of_key = history_.keys.find(key)->second;
   const Version last = std::exchange(versions_[value], grant.version);
-  if (last != 0 && last != grant.version && !of_key.went_back(last, grant.version, world_.now()))
+  if (last != 0 && last != grant.version && !of_key.went_back(last, grant.version, world_.now()) &&
+      !stands_by_for_a_lost_key(key))
     world_.violate("once: a put of {} took effect twice: value {}", key, value);
   add(grant.token, {server, grant, &of_key, value});
 }

@@ -44,6 +44,7 @@ class Grants {
   void note_unread(const wire::TokenBytes& token, Had had) { entries_.at(token).unread = had; }
 
  private:
+  bool stands_by_for_a_lost_key(std::string_view key) const;
   void on_grant(const Server& server, std::string_view key, wire::Grant grant);
   void on_release(const Server& server, const wire::Release& release);
   void on_count(const Server& server, const wire::Count& count);
