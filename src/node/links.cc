@@ -15,8 +15,7 @@ constexpr Duration kUnheardLink = 900ms;
 constexpr Duration kUnheardBulk = 2s;  // There is more to send again.
 constexpr Duration kStuckLink = 10s;   // For one that the peer's kernel still hears.
 constexpr uint64_t kMaxHintBacklog = 4 * kMiB;
-// TCP sends about so much at once on any link. More may wait in the socket for round trips.
-constexpr uint64_t kBacklogToPass = 16 * kKiB;
+constexpr uint64_t kBacklogToPass = kMiB;    // About a millisecond of a link.
 constexpr uint64_t kFullPacket = 16 * kKiB;  // Hints wait for no more company than this.
 constexpr Duration kLongestIdleWait = 100ms;
 constexpr uint64_t kIdleBytesPerMs = 16 * kMiB;
