@@ -22,6 +22,7 @@ The first form carried up to 4 MiB always. On loopback that was worse. These run
 | A call, ms | 2.2, 2.7, 3.1 | 2.5, 3.7, 3.3 |
 
 A fetch is sent by reference, and lands in the caller's buffer. A value that comes with its grant is copied once more at each end, which takes about 0.5 ms for each MiB here. So it pays only where two round trips take longer than that.
+It was no better for calls that are spread over 60 quiet nodes: 239 and 246 µs for an object against 236 and 238, and a tenth less in the closed loop.
 
 ## The design
 
@@ -31,6 +32,8 @@ A fetch is sent by reference, and lands in the caller's buffer. A value that com
 - A reply that comes in parts is received into a block of its own, and its value stays there. A thread keeps up to 16 MiB of such blocks for its next calls.
 
 On twelve separate machines, a read call then took 53 ms, where it had taken 118. That build had other changes too, and this one was not timed alone. The kernel at hand cannot add delay to a link, so `ClientCosts` pretends that the round trip is 2 ms, and holds a batch of 3 MB to one send and no fresh memory.
+
+A link whose round trip is short at the handshake, and long only under load, keeps the low limit. The kernel's running figure would not do, since it includes the node's own delays and the late acknowledgements of releases. To time the fetch of stamps would, and was not built.
 
 ## Not built
 

@@ -1,6 +1,6 @@
 # Releases ride for a millisecond
 
-**A release may wait in the kernel for 1 ms, to leave with the next request. That saves a tenth of the main job's messages, and 3% to 7% of its CPU time.**
+**A release may wait in the kernel for 1 ms, to leave with the next request. On 16 nodes that saves 3% to 7% of the CPU time. On 60 it saves none, and only takes 1 ms off a read call.**
 
 ## The problem
 
@@ -48,3 +48,18 @@ None of the others was built.
 | Nodes' | 128, 128, 125 | 123, 119, 117 |
 | All | 191, 192, 188 | 186, 178, 176 |
 | Read p50, µs | 582, 684, 569 | 533, 557, 498 |
+
+## On 60 nodes
+
+The guess was that the gain would carry over. It did not. These runs had 60 nodes on 32 quiet Zen 3 cores, at 100,000 objects a second by reference, and one build with switches. A model made two of each.
+
+| | CPU µs for an object | Read p50, ms | Messages | The closed loop, thousands a second |
+|---|---|---|---|---|
+| No riding | 235, 240 | 3.8, 3.3 | 3.65, 3.69 | 145 |
+| **A hold of 1 ms** | 236, 238 | 2.2, 2.7 | 3.68, 3.49 | 147 |
+| 2 ms | 229, 237 | | | |
+| 4 ms | 223, 233 | 1.8, 1.9 | | |
+| Gets, which send no release | 207 | | | |
+
+Few releases ride there, probably because a call takes over 2 ms and asks only some of the 30 pairs. The rest are sent by the timer's thread, which took 2.5% of all CPU time. That shortens the reader's call, whose length limits the rate, so riding stays.
+A hold of 4 ms would leave too little of the promised 5, and 2 ms is within the noise. The last row is 13% cheaper, so releases that wake no node, as by UDP, are still worth a trial.

@@ -78,4 +78,4 @@ These ran by TCP on the same four busy cores. Calls of 15,000 and of 150,000 val
 A value of 16,000 MiB was put, and read by ranges, by a client whose memory peaked at 77 MB. Another client's small gets took at most 10 ms meanwhile.
 Each lookup of it brings all its checksums, which are 1 MB. They are now coded in one copy, which took a `get_into` of 4 KiB from 1,415 µs to 595. A `read_into` under one lease takes 61, so that is the way to read many ranges. Grants of only a range's checksums were not built.
 
-Large reads cost a client 0.30 s for each GB, of which most is the kernel's one copy, and the node about 0.1 s. So four cores of clients allow 13 GB/s. That is computed, and was not run on eight cores.
+Large reads cost a client 0.30 s for each GB, of which most is the kernel's one copy, and the node about 0.1 s. So four cores of clients allow 13 GB/s. On eight quiet Zen 3 cores that they shared with their node, four clients read values of 128 MiB at 11.3 GB/s by loopback, in one run that also compared every byte.
