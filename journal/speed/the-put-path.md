@@ -1,6 +1,6 @@
 # The node's put path
 
-**A put now runs 16,600 instructions at the head and 13,400 at the tail, down from 20,000 and 15,800. That saves under 1 µs of the nodes' 80, because a put's time is mostly the store's cache misses.** The goal of memcached's 5,400 was missed.
+**A put now runs 16,600 instructions at the head and 13,400 at the tail, down from 20,000 and 15,800. On 60 nodes that saves about 2 µs of their 145 for an object, because a put's time is mostly the store's cache misses.** The goal of memcached's 5,400 was missed.
 
 A model made these runs, on four cores of a machine whose load average was 25 to 90. Only figures from within one run, or from one core at one time, can be compared.
 
@@ -57,6 +57,19 @@ Instructions are for one put on both nodes, with values of up to 1,000 bytes. Th
 The first row's look had been the first to touch the partition and its index. Without it, staging seems to take those misses: it rose from about 1.2 µs to 1.6, in separate runs.
 
 What is left of the 30,000 is mostly promises that memcached does not make. The store checks an object's seal whenever it has lain in memory, keeps its keys in order for listings, evicts in one order across 32 shards, and frees into extents that any put can use.
+
+## All together, on a quiet machine
+
+These are 60 nodes on 32 idle Zen 3 cores, by reference at 100,000 objects a second, in µs for an object. "After" has the changes that were kept above, and [TCP's acknowledgements on replies](acknowledgements-ride-on-replies.md). By then most releases rode with the next request.
+
+| | Before | After |
+|---|---|---|
+| The nodes' own code | 68, 69, 69, 70 | 68, 67, 67, 67 |
+| Their kernel | 77, 76, 76, 76 | 76, 73, 77, 76 |
+| All processes | 236, 235, 236, 236 | 235, 229, 236, 234 |
+| `bench hot` on one node, millions of reads a second | 1.26, 1.31 | 1.41, 1.39 |
+
+The last row was to check that fetching a run's objects together costs a warm node nothing. It gained 9% instead.
 
 ## Not built
 
