@@ -10,6 +10,10 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [Where the time of the main job goes](speed/where-the-time-goes.md) | The table, the profile, and what to attack next |
 | [The first `put_under` on 60 machines](speed/placed-puts-on-sixty-machines.md) | The main job at its full size, and where the time goes there |
 | [Polling on separate machines](speed/polling-on-separate-machines.md) | Polling costs nothing there. Bytes on links and round trips do |
+| [One round trip for a batch](speed/one-round-trip-for-a-batch.md) | More comes with the grants where round trips are long. On loopback that only costs copies |
+| [The client's straight path](speed/the-clients-straight-path.md) | Why there is still one read path, what awaited gets wasted, and what `reads=` and large values cost |
+| [Releases ride for a millisecond](speed/releases-ride-for-a-millisecond.md) | Built and removed: it saved nothing on 60 nodes, and a stopped reader delayed its release |
+| [The janitor wakes only for work](speed/the-janitor-sleeps.md) | Each chore says when it is due, so an idle client never wakes |
 | [Reading round a slow copy](speed/slow-copies.md) | A second try races the first. Repeated lookups were not the excess on links |
 | [Reading on other hosts, and a rig of uneven ones](speed/reading-on-other-hosts.md) | Couriers carry keys to other machines. Placed puts pass slow hosts, and named keys do not |
 | [`relay` on 60 and 252 machines](speed/separate-machines.md) | Named keys ran at 0.44 of memcached, and a prototype that placed its puts at 1.4 |

@@ -1,6 +1,6 @@
 # Corked releases and claims
 
-**Releases [now ride for up to 1 ms](releases-ride-for-a-millisecond.md).** Corked claims were taken up again once [quiet cores had shown their gain](what-reads-can-still-save.md).
+**Every release leaves at once.** [A hold of 1 ms](releases-ride-for-a-millisecond.md) was later tried too. Corked claims were taken up again once [quiet cores had shown their gain](what-reads-can-still-save.md).
 
 ## The problem
 

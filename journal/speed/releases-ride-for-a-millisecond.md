@@ -1,6 +1,7 @@
 # Releases ride for a millisecond
 
-**A release may wait in the kernel for 1 ms, to leave with the next request. On 16 nodes that saves 3% to 7% of the CPU time. On 60 it saves none, and only takes 1 ms off a read call.**
+**This was built and removed, so every release leaves at once.** A release waited in the kernel for up to 1 ms, to leave with the next request. On 16 nodes that saved 3% to 7% of the CPU time, but on 60 it saved none, and a reader that was stopped broke the promise of 5 ms.
+It is in the commit "Let releases ride with the next request for up to 1 ms".
 
 ## The problem
 
@@ -22,6 +23,8 @@ A connection does this only if a request followed three of its last eight releas
 | Ends, even by `os._exit` or SIGKILL | As the kernel closes the socket |
 | Forks | After 1 ms, from the parent. If the parent ends in that time and the child keeps its sockets, after the kernel's 0.2 s |
 | Is stopped by a signal or a debugger within that millisecond | After the kernel's 0.2 s. This is what it costs: such a pause now delays a release that had returned |
+
+Eight Python readers were tried in each of five such ways, on a machine loaded to four times its cores. Polls of `stats` found the memory free after 2 to 12 ms when they slept, computed, exited or were killed. Six of the eight that stopped themselves took 205 to 212 ms.
 
 The janitor's thread was the first choice for the timer. But a look at a million leases takes it far longer than 5 ms.
 
@@ -61,5 +64,5 @@ The guess was that the gain would carry over. It did not. These runs had 60 node
 | 4 ms | 223, 233 | 1.8, 1.9 | | |
 | Gets, which send no release | 207 | | | |
 
-Few releases ride there, probably because a call takes over 2 ms and asks only some of the 30 pairs. The rest are sent by the timer's thread, which took 2.5% of all CPU time. That shortens the reader's call, whose length limits the rate, so riding stays.
+Few releases ride there, probably because a call takes over 2 ms and asks only some of the 30 pairs. The rest are sent by the timer's thread, which took 2.5% of all CPU time. That takes 1 ms off the reader's call, which is not worth a thread and a new condition on a promise.
 A hold of 4 ms would leave too little of the promised 5, and 2 ms is within the noise. The last row is 13% cheaper, so releases that wake no node, as by UDP, are still worth a trial.

@@ -19,7 +19,7 @@ This is `relay` by reference on 16 hosts, on four cores of a busy machine. A mod
 | Copies and checksums of ours | 8 | 5 |
 | The library's other code, roughly | 12 | 20 |
 
-So in batches no straight path could save much, and [releases](releases-ride-for-a-millisecond.md) came first. The 860 lines were spread evenly: 210 for holdings and results, 155 for the lookup, 150 for the connection, 130 for the round and its driver, and 80 for the reactor.
+So in batches no straight path could save much, and [releases](releases-ride-for-a-millisecond.md) were tried first. The 860 lines were spread evenly: 210 for holdings and results, 155 for the lookup, 150 for the connection, 130 for the round and its driver, and 80 for the reactor.
 
 ## Why there is no second path
 
@@ -36,7 +36,7 @@ A call of up to four keys keeps its lists on the stack. It skips the steps for m
 | Two keys, leased and released | | 21,420; 1,054 | 19,135; 954 |
 | Sixteen | 90,820; 1,033 | 97,872; 1,080 | 91,889; 1,020 |
 
-So the trims only pay for the new features. No gain in time was shown, or looked for.
+The last two columns include corked releases, which have since been removed. So the trims only pay for the new features. No gain in time was shown, or looked for.
 
 Two more were dropped. Not to probe an idle connection before a lookup saves a system call, but the lookup must then be able to begin again, and [an earlier bound](what-reads-can-still-save.md) showed no gain.
 Not to poll a connection whose part is over would hide its end from a later write of the same call.
@@ -57,7 +57,7 @@ That took the segments from 1.5 to 0.65, and saved no time: the values' copies t
 ## `reads=` stays dearer than a tenth
 
 Beside plain puts, at 9,000 a second, it took 5.5 messages against 3.9, and 329 µs against 271. Readers cost the same, and the nodes 248 against 190.
-A count is a write that both copies must have before its reader returns. So a node's part of a batch is six messages, where a plain one is three, or two if its release rides. The nodes' extra time is spread over the write path: no function of ours had over a twentieth of it.
+A count is a write that both copies must have before its reader returns. So a node's part of a batch is six messages, where a plain one is three. The nodes' extra time is spread over the write path: no function of ours had over a twentieth of it.
 Only waiting for more counts to share a message could change that, and every reader would wait with them. It was not tried.
 
 On twelve separate machines `reads=` relayed 0.67 of what plain puts did, and its read calls took 179 ms against 53. So the client's round trips were counted. The suspect was a lookup that the tail sends on to the head, but only a client's first call meets that.

@@ -51,10 +51,7 @@ Error given_up() { return {Errc::kUnavailable, "another call gave up on the conn
 
 }  // namespace
 
-Connection::~Connection() {
-  if (cork_) cork_->note_closed();
-  stream_.endpoint->releases.send_again(stream_.id);
-}
+Connection::~Connection() { stream_.endpoint->releases.send_again(stream_.id); }
 
 bool Connection::suits(Effect effect) {
   if (effect == Effect::kLasting) return flows_with(Effect::kLease) == 0 && stream_.grants_due == 0;
@@ -66,7 +63,6 @@ void Connection::attach(Flow& flow, Time now) {
   flow.stream = &stream_;
   flow.began_at = flow.moved_at = now;
   flows_.push_back(&flow);
-  rides_.note_request(now);
   if (role_ == wire::Role::kFetch || flow.upload) take_turn(flow);
 }
 
@@ -170,27 +166,7 @@ void Connection::check_far_end(const Flow& flow, Time now) {
   wire::append_request(out_.text(), requests_.submit({}), wire::Ping{});
 }
 
-bool Connection::note_releases(Time now) {
-  rides_.note_release(now);
-  return rides_.are_likely() && !has_rings();
-}
-
-const std::shared_ptr<Cork>& Connection::flush_corked(Time now) {
-  channel_.set_corked(true);
-  send(now);
-  channel_.set_corked(false);
-  if (!cork_) cork_ = std::make_shared<Cork>(channel_.fd());
-  cork_->set_holding(true);
-  return cork_;
-}
-
 bool Connection::flush(Time now) {
-  if (!has_output() || !send(now)) return false;
-  if (cork_) cork_->set_holding(false);
-  return true;
-}
-
-bool Connection::send(Time now) {
   if (!has_output() || full_ || role_ == wire::Role::kFetch) return false;
   const uint64_t before = out_.sent();
   const std::optional<size_t> sent = out_.flush(channel_);

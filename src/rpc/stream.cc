@@ -53,7 +53,10 @@ void Stream::add_claims_before_counts(Time now) {
   Releases::List due;
   queue_releases(*this, due);
   const auto is_claim = [](const wire::Release& each) { return each.claim == Claim::kOpen; };
-  if (alone && std::ranges::all_of(due, is_claim)) connection.flush_corked(now);
+  if (!alone || !std::ranges::all_of(due, is_claim)) return;
+  connection.channel().set_corked(true);
+  connection.flush(now);
+  connection.channel().set_corked(false);
 }
 
 void Stream::note_ticks(uint64_t heard, Time now) {

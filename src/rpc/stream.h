@@ -24,7 +24,7 @@ struct Stream {
   // Queues the endpoint's releases that are due. See Releases::send_on().
   uint64_t add_releases();
   // The same, when a count is about to follow. If they are all claims, they wait for it in the
-  // kernel, and so wake the node once with it. Nothing pulls that cork.
+  // kernel, and so wake the node once with it. A release never waits.
   void add_claims_before_counts(Time now);
 
   void note_ticks(uint64_t heard, Time now);

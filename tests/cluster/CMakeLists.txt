@@ -10,7 +10,7 @@ target_compile_definitions(across_nodes_test PRIVATE
 add_dependencies(across_nodes_test leasehold)
 # See client_costs_test.cc.
 foreach(counted _Znwm _Znam pthread_mutex_unlock _ZN9leasehold9boot_timeEv
-                sendmsg recv ppoll setsockopt getsockopt)
+                sendmsg recv ppoll getsockopt)
   target_link_options(across_nodes_test PRIVATE LINKER:--wrap=${counted})
 endforeach()
 

@@ -25,7 +25,6 @@ struct Costs {
 constinit thread_local Costs costs;
 constinit std::atomic<int> asleep_for_good{0};  // Threads.
 constinit std::atomic<int> added_round_trip_us{0};
-constinit std::atomic<int> corked_socket{-1};  // Until its bytes are pushed.
 
 }  // namespace
 
@@ -60,7 +59,6 @@ ssize_t __real_sendmsg(int fd, const msghdr* message, int flags);
 ssize_t __wrap_sendmsg(int fd, const msghdr* message, int flags) {
   ++costs.sends;
   costs.pushes += (flags & MSG_MORE) == 0 ? 1 : 0;
-  if (gettid() == getpid()) corked_socket = (flags & MSG_MORE) != 0 ? fd : -1;
   return __real_sendmsg(fd, message, flags);
 }
 
@@ -69,12 +67,6 @@ ssize_t __wrap_recv(int fd, void* bytes, size_t size, int flags) {
   const ssize_t received = __real_recv(fd, bytes, size, flags);
   if (received <= 0) ++costs.empty_reads;
   return received;
-}
-
-int __real_setsockopt(int fd, int level, int name, const void* value, socklen_t size);
-int __wrap_setsockopt(int fd, int level, int name, const void* value, socklen_t size) {
-  if (name == TCP_NODELAY && fd == corked_socket) corked_socket = -1;
-  return __real_setsockopt(fd, level, name, value, size);
 }
 
 int __real_getsockopt(int fd, int level, int name, void* value, socklen_t* size);
@@ -207,13 +199,6 @@ TEST_F(ClientCosts, OfALeasedBatchAreNoAllocationOrClockReadingAndTwoLocksForEac
   EXPECT_LE(batch.locks, 2 * kKeys + 4 * kNodes);
   EXPECT_LT(batch.clock_readings, kKeys / 3);
   EXPECT_TRUE(eventually([&] { return of_reading(16, true).sends <= 2 * kNodes; }));
-}
-
-TEST_F(ClientCosts, OfReleasesThatRideAreNoPacketsAndThoseLeftBehindFollow) {
-  EXPECT_TRUE(eventually([&] { return of_reading(1, true).pushes == 1 && costs.pushes == 1; }));
-  EXPECT_TRUE(eventually([] { return corked_socket == -1; }));
-  for (int node = 0; node < kNodes; ++node)
-    EXPECT_TRUE(eventually([&] { return stat(node, "leased_bytes") == 0; }));
 }
 
 TEST_F(ClientCosts, OfABatchFromAFarNodeAreOneSendAndNoFreshMemory) {

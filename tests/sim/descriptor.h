@@ -20,18 +20,13 @@ class Descriptor {
   }
 };
 
-// An eventfd, or a timerfd.
-class Bell final : public Descriptor, public std::enable_shared_from_this<Bell> {
+// An eventfd.
+class Bell final : public Descriptor {
  public:
   int events() const override { return rung_ ? POLLIN : 0; }
   void ring() {
     rung_ = true;
     changed();
-  }
-  void ring_after(World& world, Duration wait) {
-    world.after(wait, [weak = weak_from_this()] {
-      if (const std::shared_ptr<Bell> self = weak.lock()) self->ring();
-    });
   }
   void answer() { rung_ = false; }
 

@@ -1,9 +1,7 @@
 // The client's clock, chance and sockets. The linker sends each call of NAME to __wrap_NAME, for
 // every name that CMakeLists.txt finds here. No real socket is ever made.
 #include <netdb.h>
-#include <netinet/tcp.h>
 #include <sys/eventfd.h>
-#include <sys/timerfd.h>
 
 #include "stream.h"
 
@@ -90,13 +88,6 @@ int __wrap_eventfd_read(int fd, eventfd_t* /*value*/) {
   return 0;
 }
 
-int __wrap_timerfd_create(int /*clock*/, int /*flags*/) { return open(std::make_shared<Bell>()); }
-
-int __wrap_timerfd_settime(int fd, int /*flags*/, const itimerspec* time, itimerspec* /*old*/) {
-  at<Bell>(fd).ring_after(host().fleet.world, duration_of(time->it_value));
-  return 0;
-}
-
 // A machine's name is its number, which reads as an IPv4 address.
 int __wrap_getaddrinfo(const char* name, const char* port, const addrinfo* hints,
                        addrinfo** found) {
@@ -109,8 +100,8 @@ int __wrap_socket(int /*domain*/, int /*type*/, int /*protocol*/) {
   return open(std::make_shared<Stream>(host()));
 }
 
-int __wrap_setsockopt(int fd, int level, int name, const void* /*value*/, socklen_t /*size*/) {
-  if (level == IPPROTO_TCP && name == TCP_NODELAY) at<Stream>(fd).uncork();
+int __wrap_setsockopt(int /*fd*/, int /*level*/, int /*name*/, const void* /*value*/,
+                      socklen_t /*size*/) {
   return 0;
 }
 

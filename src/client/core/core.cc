@@ -53,20 +53,10 @@ void Core::send_releases(std::span<Endpoint* const> endpoints, bool counts_follo
   const Time now = boot_time();
   {
     const rpc::Reactor::Scope reactor;
-    absl::InlinedVector<std::shared_ptr<rpc::Cork>, wire::kLongestRun> corked;
     for (Endpoint* endpoint : endpoints) {
-      Stream* const stream = endpoint->open_stream(*reactor, now);
-      if (stream == nullptr) continue;
-      if (counts_follow) {
-        stream->add_claims_before_counts(now);
-        continue;
-      }
-      const bool alone = stream->out.empty();
-      stream->add_releases();
-      if (alone && stream->connection.note_releases(now) && corks_.prepare())
-        corked.push_back(stream->connection.flush_corked(now));
+      if (Stream* stream = endpoint->open_stream(*reactor, now))
+        counts_follow ? stream->add_claims_before_counts(now) : void(stream->add_releases());
     }
-    corks_.add(corked);
     reactor->flush(now);
   }
   const bool left = std::any_of(endpoints.begin(), endpoints.end(),

@@ -39,7 +39,6 @@ class Core {
   ~Core() = default;
 
  private:
-  rpc::Corks corks_;
   uint64_t forks_;
   std::atomic<uint64_t> write_ids_;
 };
