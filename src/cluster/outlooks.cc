@@ -41,7 +41,8 @@ Duration unheard(const Locked& at) {
 wire::NodeOutlook outlook_for(Engine& engine, Context& context, const JobTable& jobs,
                               const wire::AskOutlook& value) {
   const Locked at = engine.replica.lock(context, Key(value.key));
-  return {outlook_at(at, jobs, value), to_age(unheard(at))};
+  return {outlook_at(at, jobs, value), to_age(unheard(at)),
+          static_cast<uint16_t>(bytes_that_decide_job(jobs.records, value.key))};
 }
 
 // A write that has its room already has done its harm.

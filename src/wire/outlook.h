@@ -18,8 +18,9 @@ struct AskOutlook {
 struct NodeOutlook {
   Outlook outlook;
   Age unheard = Age::max();  // How long ago the next copy last answered, or was seen to take bytes.
+  uint16_t scope = 0;  // All keys that begin with that many of this one's bytes share its room.
   LH_FIELDS(m.outlook.age, m.outlook.unread, m.outlook.open, m.outlook.wait, m.outlook.busy,
-            m.unheard)
+            m.unheard, m.scope)
 };
 
 }  // namespace leasehold::wire

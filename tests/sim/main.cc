@@ -101,8 +101,8 @@ constexpr std::array kQueueProbes{
     "sim.done_lost_the_race",   "sim.lead_followed",     "sim.share_fetched",
     "sim.share_ended"};
 constexpr std::array kPlacedProbes{
-    "placed.abandoned", "placed.leftover_removed", "placed.refused",    "placed.spilt",
-    "placed.compared",  "placed.only_loaded",      "sim.put_went_round"};
+    "placed.abandoned", "placed.leftover_removed", "placed.refused",     "placed.spilt",
+    "placed.compared",  "placed.only_loaded",      "sim.put_went_round", "sim.one_host_wrote"};
 constexpr std::array kPartsProbes{"queue.item_withheld", "queue.part_repeated", "queue.overdraft",
                                   "queue.overdraft_of_a_quiet_item", "queue.share_outdated"};
 constexpr std::array kReservingProbes{"queue.reservation_lapsed", "queue.reservation_withdrawn",

@@ -1,6 +1,7 @@
 // One seed of puts whose keys the system names. Writers put kept values under faults, and readers
 // check and remove them. No name may be used twice, each key that was returned must be readable,
-// and nothing else may be left. Then one node is paused, and puts must go round it in time.
+// and nothing else may be left. Then one node is paused, and puts must go round it in time. Or
+// one host writes alone, and no unread value may be evicted while some chain is half empty.
 #include "base/partition_tag.h"
 #include "base/probe.h"
 #include "faults.h"
@@ -20,6 +21,8 @@ constexpr Duration kNodesPause = 1s;
 constexpr Duration kQuickLink = 100us;
 constexpr Duration kOneDetour = 30ms;
 constexpr Duration kManyDetours = 400ms;
+constexpr size_t kChainsCompared = 12;
+constexpr size_t kLargestOfALoneWriter = 300;
 
 class PlacedRun final : private Wiretap {
  public:
@@ -43,6 +46,8 @@ class PlacedRun final : private Wiretap {
   }
 
  private:
+  using Holders = std::set<uint16_t>;  // Members of the map.
+
   struct Sent {
     std::string key;
     uint64_t write;
@@ -131,6 +136,7 @@ class PlacedRun final : private Wiretap {
     for (Program* user : others) user->stop_refusing_maps();
     become_empty();
     if (setting_.roomy && setting_.latency == kQuickLink) go_round_a_paused_node();
+    if (!setting_.roomy) write_from_one_host();
     close_all(world_, programs_);
     ended_ = true;
   }
@@ -169,20 +175,57 @@ class PlacedRun final : private Wiretap {
     return std::nullopt;
   }
 
+  static Holders holders_of(const Partition& partition) {
+    Holders members;
+    for (const Copy& copy : partition.chain) members.insert(copy.member);
+    return members;
+  }
+
+  std::set<Holders> chains() const {
+    std::set<Holders> all;
+    for (const Partition& partition : fleet_.map().partitions) all.insert(holders_of(partition));
+    return all;
+  }
+
+  void write_from_one_host() {
+    const std::set<Holders> all = chains();
+    if (setting_.lone || all.size() > kChainsCompared) return;
+    Wiretap& tap = *this;
+    Program& writer = users_.emplace_back(fleet_, users_.back().host() + 1, tap, 10s, true);
+    programs_.push_back(&writer);
+    writer.place_beside(any_machine());
+    writer.spawn([&] { fill_all_but_one(all, writer); });
+    await_idle(world_, programs_);
+    for (const std::string& key : unread_) {
+      const Result<bool> present = auditor().client().contains(key);
+      if (present.ok() && !*present)
+        return world_.violate("placed: {} was evicted unread beside a chain with room", key);
+    }
+  }
+
+  void fill_all_but_one(const std::set<Holders>& all, Program& writer) {
+    const auto is_half_empty = [&](uint16_t index) {
+      const Member& member = fleet_.map().members[index];
+      const store::Store& store = fleet_.process_at(member.address)->engine().replica.store();
+      return 2 * store.free_for(kLargestOfALoneWriter) > member.memory;
+    };
+    const auto has_room = [&](const Holders& it) { return std::ranges::all_of(it, is_half_empty); };
+    while (std::ranges::any_of(all, has_room)) {
+      if (!put(writer, 1 + world_.below(2), kLargestOfALoneWriter, {}))
+        return world_.violate("placed: a put failed beside a chain with room");
+    }
+    LH_PROBE("sim.one_host_wrote");
+  }
+
   void go_round_a_paused_node() {
     const Machine& paused = any_machine();
-    const auto has_it = [&](const Copy& copy) {
-      return fleet_.map().members[copy.member].address == paused.address();
+    const auto has_it = [&](uint16_t member) {
+      return fleet_.map().members[member].address == paused.address();
     };
-    bool any_clear = false;
-    std::set<std::set<uint16_t>> struck;
-    for (const Partition& partition : fleet_.map().partitions) {
-      std::set<uint16_t> members;
-      for (const Copy& copy : partition.chain) members.insert(copy.member);
-      std::ranges::any_of(partition.chain, has_it) ? void(struck.insert(members))
-                                                   : void(any_clear = true);
-    }
-    if (setting_.lone || !any_clear) return;
+    const std::set<Holders> all = chains();
+    const auto struck = std::ranges::count_if(
+        all, [&](const Holders& chain) { return std::ranges::any_of(chain, has_it); });
+    if (setting_.lone || struck == std::ssize(all)) return;
     for (int i = 0; i < kWarmUpPuts; ++i) put(auditor(), 1, 1, {{.keep = true}});
     paused.process->life()->paused_until = world_.now() + kNodesPause;
     world_.trace("node {} pauses", paused.host);
@@ -192,7 +235,7 @@ class PlacedRun final : private Wiretap {
         return world_.violate("placed: a put failed for one paused node");
       const Duration took = world_.now() - began;
       if (took > 10ms) LH_PROBE("sim.put_went_round");
-      if (took > (struck.size() == 1 ? kOneDetour : kManyDetours))
+      if (took > (struck == 1 ? kOneDetour : kManyDetours))
         return world_.violate("placed: a put took {:.3f} s for one paused node",
                               World::seconds(took));
     }

@@ -22,18 +22,22 @@ inline constexpr Duration kAvoidFull = 200ms;
 
 class Avoided {
  public:
-  void add(const NodeSet& nodes, Time until, Time now);
+  // A chain that has refused a value of that `size` is not avoided for much smaller ones.
+  void add(const NodeSet& nodes, Time until, Time now, uint64_t size = 0);
   void remove(const NodeSet& nodes);
 
   bool any(Time now) const { return now < last_end_.load(std::memory_order_relaxed); }
   // When a chain of those nodes stops being avoided, or else `now`.
   Time until(const NodeSet& chain, Time now) const;
   bool has(const NodeSet& chain, Time now) const { return until(chain, now) > now; }
+  uint64_t least_size(const NodeSet& chain,
+                      Time now) const;  // Or UINT64_MAX, if it is not avoided.
 
  private:
   struct Entry {
     NodeSet nodes;
     Time until;
+    uint64_t least_size;
   };
 
   std::atomic<Time> last_end_{Time(0)};

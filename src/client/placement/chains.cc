@@ -57,7 +57,7 @@ Chains::View Chains::view_from(std::string_view host) const {
   const auto is_there = [&](uint16_t member) {
     return serves_host(routes_->map.members[member], host);
   };
-  View view;
+  View view{.host = std::string(host)};
   view.nearness.reserve(chains_.size());
   Nearness best = Nearness::kElsewhere;
   for (const Chain& chain : chains_) {

@@ -35,6 +35,7 @@ class Chains {
       return !nearest.empty() && nearness[nearest[0]] != Nearness::kElsewhere;
     }
 
+    std::string host;
     std::vector<Nearness> nearness;  // For each chain.
     std::vector<uint16_t> nearest;   // The numbers of those that have the best of it.
   };

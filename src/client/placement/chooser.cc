@@ -31,7 +31,7 @@ Chooser::Chooser(const Chains& chains, const Chains::View& view, const Avoided& 
   records_.reserve(chains_.size());
   for (const Chain& chain : chains_) {
     Record& record = records_.emplace_back(
-        Record{.avoided = avoided.has(chain.nodes, now),
+        Record{.least_avoided = avoided.least_size(chain.nodes, now),
                .preferred = std::ranges::count(setbacks.preferred_, chain.nodes) > 0});
     for (const Setbacks::Entry& entry : setbacks.entries_) {
       const auto is_in_it = [&](NodeId node) { return std::ranges::count(entry.nodes, node) > 0; };
@@ -84,7 +84,8 @@ const Chain* Chooser::with_room_for(uint64_t size, uint64_t random) const {
   return draw(all_, random, [&](size_t number) {
     const Record record = record_of(number);
     return rank_if(fits(number) && size < record.least_refused, !record.had_room, record.failed,
-                   record.avoided, record.suspects, !record.preferred, view_.nearness[number]);
+                   size >= record.least_avoided, record.suspects, !record.preferred,
+                   view_.nearness[number]);
   });
 }
 
@@ -97,7 +98,8 @@ const Chain* Chooser::last_resort(uint64_t size, bool nearest, uint64_t random) 
 
 const Chain* Chooser::headed_by(uint16_t head, bool wary, uint64_t random) const {
   return draw(all_, random, [&](size_t number) {
-    return rank_if(chains_[number].head() == head && !(wary && record_of(number).avoided));
+    return rank_if(chains_[number].head() == head &&
+                   (!wary || record_of(number).least_avoided == UINT64_MAX));
   });
 }
 

@@ -55,9 +55,9 @@ class Chooser {
   // What has gone wrong at a chain.
   struct Record {
     uint64_t least_refused = UINT64_MAX;
+    uint64_t least_avoided = UINT64_MAX;
     bool failed = false;
     bool had_room = false;
-    bool avoided = false;
     bool preferred = false;
     // Those of its nodes that are in a chain with a setback. A chain does not say which was at
     // fault.

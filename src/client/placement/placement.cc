@@ -85,9 +85,9 @@ Placement::Members Placement::homes_within_limit(const Routes& routes, std::stri
   return members;
 }
 
-void Placement::avoid(const NodeSet& nodes, Duration time) {
+void Placement::avoid(const NodeSet& nodes, Duration time, uint64_t size) {
   const Time now = boot_time();
-  avoided.add(nodes, now + time, now);
+  avoided.add(nodes, now + time, now, size);
 }
 
 void Placement::avoid_if_silent(NodeId node, const Error& failure) {

@@ -29,7 +29,7 @@ class Placement {
   // The same for a queue with a limit, but the first `holders` are the same for every client.
   Members homes_within_limit(const Routes& routes, std::string_view queue, size_t holders) const;
 
-  void avoid(const NodeSet& nodes, Duration time);
+  void avoid(const NodeSet& nodes, Duration time, uint64_t size = 0);
   // For a request that has failed. One that was interrupted or refused says nothing of its node.
   void avoid_if_silent(NodeId node, const Error& failure);
   bool avoids(NodeId node) const { return avoided.has({node}, boot_time()); }

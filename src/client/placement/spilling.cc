@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include "base/key.h"
-
 namespace leasehold::client {
 namespace {
 
@@ -19,11 +17,7 @@ constexpr int kWaitsAway = 8;
 constexpr Duration kShortestAway = 1s;
 constexpr Duration kLongestAway = 4s;
 constexpr int kRestsForAComparison = 10;  // In times what it took.
-
-uint64_t job_in(std::string_view prefix) {
-  const size_t slash = prefix.find('/');
-  return hash_bytes(prefix.substr(0, slash == std::string_view::npos ? 0 : slash));
-}
+constexpr size_t kMostComparisons = 64;
 
 // By the median of the other chains. One that was too slow to answer counts as the slowest home.
 Age bound_on_waits(std::span<const Standing> chains) {
@@ -72,6 +66,8 @@ Comparison Comparison::of(std::span<const Standing> answers, Time now, Time slow
       std::max(bound_on_waits(chains), to_age(Spill::kQuick + 2 * Duration(quickest)));
 
   Comparison comparison{.bounds = bounds, .made_at = now};
+  if (std::ranges::any_of(chains, &Standing::is_whole))
+    comparison.scope = std::ranges::max_element(chains, {}, &Standing::scope)->scope;
   if (std::ranges::none_of(chains, [&](const Standing& it) { return it.is_home && is_past(it); }))
     return comparison;
   comparison.slow_until = slow_until;
@@ -91,40 +87,50 @@ Comparison Comparison::of(std::span<const Standing> answers, Time now, Time slow
 }
 
 // The others may have been emptied since. So no value that was put after the comparison is evicted
-// unread on the strength of it.
-Comparison Spilling::last(std::string_view prefix, Time now) const {
-  const uint64_t name = job_in(prefix);
+// unread on the strength of it. A chain that it did not see may have had room all along.
+Comparison Spilling::last(const Aim& aim, Time now) const {
   const Lock lock(mutex_);
-  const Job& job = jobs_[name % jobs_.size()];
-  if (job.name != name) return {};
-  Comparison aged = job.comparison;
+  const auto entry =
+      std::ranges::find_if(entries_, [&](const Entry& it) { return it.is_for(aim); });
+  if (entry == entries_.end()) return {};
+  Comparison aged = entry->comparison;
   Spill& bounds = aged.bounds;
   const Duration since = std::chrono::abs(now - aged.made_at);
   bounds.younger_than = std::max(bounds.younger_than, to_age(since));
   if (since > kOpenRoomKnownFor) bounds.open_below = Spill::kReserve;
+  if (since > kRecheck && aged.epoch != aim.epoch) {
+    const Age slower_than = bounds.slower_than;
+    bounds = Spill::at_any_risk();
+    bounds.slower_than = slower_than;
+  }
   bounds.slower_than = Spill::kQuick + std::chrono::ceil<Age>((bounds.slower_than - Spill::kQuick) *
                                                               std::exp2(-since / kHalfLifeOfAWait));
   return aged;
 }
 
-bool Spilling::take_recheck(std::string_view prefix, Time now) {
-  const uint64_t name = job_in(prefix);
+bool Spilling::take_recheck(const Aim& aim, Time now) {
   const Lock lock(mutex_);
-  Job& job = jobs_[name % jobs_.size()];
-  if (job.name != name || now < job.recheck_at) return false;
-  job.recheck_at = now + kRecheck;
+  const auto entry =
+      std::ranges::find_if(entries_, [&](const Entry& it) { return it.is_for(aim); });
+  if (entry == entries_.end() || now < entry->recheck_at) return false;
+  entry->recheck_at = now + kRecheck;
   return true;
 }
 
-void Spilling::note(std::string_view prefix, Comparison comparison, Duration took) {
-  const uint64_t name = job_in(prefix);
+void Spilling::note(const Aim& aim, Comparison comparison, Duration took) {
   const Time recheck_at =
       comparison.better.empty()
           ? kNever
           : std::max(comparison.slow_until,
                      comparison.made_at + std::max(kRecheck, kRestsForAComparison * took));
+  Entry entry{std::string(aim.prefix.substr(0, comparison.scope)), std::string(aim.host),
+              aim.whole_mib(), std::move(comparison), recheck_at};
   const Lock lock(mutex_);
-  jobs_[name % jobs_.size()] = {name, std::move(comparison), recheck_at};
+  std::erase_if(entries_, [&](const Entry& it) {
+    return it.has_room_of(aim) && it.whole_mib >= aim.whole_mib();
+  });
+  if (entries_.size() == kMostComparisons) entries_.pop_back();
+  entries_.insert(entries_.begin(), std::move(entry));
 }
 
 }  // namespace leasehold::client

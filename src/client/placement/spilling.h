@@ -3,11 +3,11 @@
 // a put stays on its host, and asks nobody. Any thread may use it.
 #pragma once
 
-#include <array>
 #include <span>
 #include <string_view>
 
 #include "base/outlook.h"
+#include "base/units.h"
 #include "client/placement/avoided.h"
 
 namespace leasehold::client {
@@ -18,6 +18,7 @@ struct Standing {
   Outlook outlook;       // The worst of its nodes that answered.
   bool is_whole = true;  // All of them did.
   bool is_home = false;  // The writer would use it, were all alike.
+  size_t scope = 0;      // See wire::NodeOutlook.
 };
 
 struct Comparison {
@@ -30,6 +31,10 @@ struct Comparison {
   Time made_at = Time::min();
   // A slow home looks idle as soon as it has been left, and each try of it costs a whole wait.
   Time slow_until = Time::min();
+  // It holds for every prefix that begins with that many of the same bytes.
+  size_t scope = std::string_view::npos;
+  // Of the map whose chains it stands for. It has none if it left out some that were avoided.
+  std::optional<uint32_t> epoch = 0;
 };
 
 class Spilling {
@@ -37,22 +42,39 @@ class Spilling {
   // While its puts leave their host, a process compares the chains again at most this often.
   static constexpr Duration kRecheck = 200ms;
 
+  // Each job has room of its own on a node, and each host has homes of its own. Chains that
+  // are alike for a large value may differ for a smaller one.
+  struct Aim {
+    uint64_t whole_mib() const { return size / kMiB; }
+
+    std::string_view prefix;
+    std::string_view host;
+    uint64_t size = 0;
+    uint32_t epoch = 0;  // Of the map.
+  };
+
   // The last comparison, with bounds that are stricter the longer ago that was.
-  Comparison last(std::string_view prefix, Time now) const;
+  Comparison last(const Aim& aim, Time now) const;
   // True for one caller, once it is time to compare again.
-  bool take_recheck(std::string_view prefix, Time now);
-  void note(std::string_view prefix, Comparison comparison, Duration took = 0s);
+  bool take_recheck(const Aim& aim, Time now);
+  void note(const Aim& aim, Comparison comparison, Duration took = 0s);
 
  private:
-  // Each job has room of its own on a node. A prefix's first part stands for its job.
-  struct Job {
-    std::optional<uint64_t> name;
+  struct Entry {
+    bool has_room_of(const Aim& aim) const {
+      return aim.prefix.substr(0, comparison.scope) == start && aim.host == host;
+    }
+    bool is_for(const Aim& aim) const { return has_room_of(aim) && whole_mib <= aim.whole_mib(); }
+
+    std::string start;
+    std::string host;
+    uint64_t whole_mib;
     Comparison comparison;
     Time recheck_at = kNever;
   };
 
   mutable Mutex mutex_;
-  std::array<Job, 16> jobs_ ABSL_GUARDED_BY(mutex_);  // By the hash.
+  std::vector<Entry> entries_ ABSL_GUARDED_BY(mutex_);  // The newest is first.
 };
 
 }  // namespace leasehold::client

@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "base/prefixed.h"
+
 namespace leasehold::client {
 namespace {
 
@@ -80,22 +82,76 @@ TEST(Spilling, SomeChainIsAlwaysWithinTheBounds) {
   }
 }
 
-TEST(Spilling, AComparisonHoldsOnlyForItsJobAndForValuesThatWerePutBeforeIt) {
+struct Job {
+  std::string prefix;
+};
+
+// Whether a comparison for one prefix is taken to hold for the other.
+bool carries_over(const std::vector<Job>& jobs, const std::string& from, std::string_view to) {
+  const Standing chain{{0}, losing(1s), true, true, bytes_that_decide_job(jobs, from + "name")};
   Spilling spilling;
-  spilling.note("a/rollouts/", compared({losing(1s), losing(1s)}));
-  EXPECT_FALSE(spilling.last("a/other/", Time(900ms)).bounds.applies_to(losing(1s)));
-  EXPECT_TRUE(spilling.last("a/other/", Time(1100ms)).bounds.applies_to(losing(1s)));
-  EXPECT_EQ(spilling.last("b/rollouts/", Time(0)).bounds, Spill::at_any_risk());
+  spilling.note({from}, Comparison::of({&chain, 1}, Time(0)));
+  return spilling.last({to}, Time(0)).bounds != Spill::at_any_risk();
+}
+
+TEST(Spilling, AComparisonHoldsForTheKeysThatShareItsRoomAndNoOthers) {
+  const std::vector<Job> jobs{{"job1-"}, {"job2-"}, {"team/a/"}, {"team/b/"}};
+  const std::vector<std::string> prefixes{"",         "job",     "job1-",  "job1-x/",
+                                          "job2-",    "job3-",   "team/",  "team/a/1",
+                                          "team/a/2", "team/b/", "team/c", "unrelated"};
+  for (const std::string& from : prefixes) {
+    for (const std::string& to : prefixes) {
+      if (job_of(jobs, from) != job_of(jobs, to)) {
+        EXPECT_FALSE(carries_over(jobs, from, to)) << from << " " << to;
+      } else if (job_of(jobs, from) != nullptr || from == to) {
+        EXPECT_TRUE(carries_over(jobs, from, to)) << from << " " << to;
+      }
+      EXPECT_TRUE(carries_over({}, from, to));
+    }
+  }
+  EXPECT_TRUE(carries_over(jobs, "step1/", "step2/"));
+}
+
+TEST(Spilling, AComparisonHoldsOnlyForItsHostAndForValuesThatWerePutBeforeIt) {
+  Spilling spilling;
+  spilling.note({"a/", "own"}, compared({losing(1s), losing(1s)}));
+  EXPECT_FALSE(spilling.last({"a/", "own"}, Time(900ms)).bounds.applies_to(losing(1s)));
+  EXPECT_TRUE(spilling.last({"a/", "own"}, Time(1100ms)).bounds.applies_to(losing(1s)));
+  EXPECT_EQ(spilling.last({"a/", "other"}, Time(0)).bounds, Spill::at_any_risk());
+}
+
+TEST(Spilling, AComparisonHoldsForNoValueThatIsMuchSmallerThanItsOwn) {
+  Spilling spilling;
+  const auto bounds_for = [&](uint64_t size) {
+    return spilling.last({"a/", "", size}, Time(0)).bounds;
+  };
+  const Comparison tight = compared({losing(8s), losing(8s)});
+  const Comparison lax = compared({losing(1s), losing(1s)});
+  spilling.note({"a/", "", 20 * kMiB}, lax);
+  EXPECT_EQ(bounds_for(10 * kMiB), Spill::at_any_risk());
+  spilling.note({"a/", "", kKiB}, tight);
+  EXPECT_EQ(bounds_for(20 * kMiB), tight.bounds);
+  spilling.note({"a/", "", 20 * kMiB}, lax);
+  EXPECT_EQ(bounds_for(0), tight.bounds);
+  EXPECT_EQ(bounds_for(30 * kMiB), lax.bounds);
+}
+
+TEST(Spilling, AComparisonSoonLapsesUnderAnotherMap) {
+  Spilling spilling;
+  spilling.note({.epoch = 0}, compared({losing(1h), losing(1h)}));
+  EXPECT_FALSE(spilling.last({.epoch = 0}, Time(1s)).bounds.applies_to(losing(1h)));
+  EXPECT_FALSE(spilling.last({.epoch = 1}, Time(100ms)).bounds.applies_to(losing(1h)));
+  EXPECT_TRUE(spilling.last({.epoch = 1}, Time(1s)).bounds.applies_to(losing(1h)));
 }
 
 TEST(Spilling, OnlyAWriterThatHasLeftHomeComparesAgainUnasked) {
   Spilling spilling;
-  spilling.note("a/", compared({losing(1s), losing(1s)}));
-  EXPECT_FALSE(spilling.take_recheck("a/", Time(1h)));
-  spilling.note("a/", compared({losing(1s), {}}));
-  EXPECT_FALSE(spilling.take_recheck("a/", Time(100ms)));
-  EXPECT_TRUE(spilling.take_recheck("a/", Time(300ms)));
-  EXPECT_FALSE(spilling.take_recheck("a/", Time(300ms)));
+  spilling.note({"a/"}, compared({losing(1s), losing(1s)}));
+  EXPECT_FALSE(spilling.take_recheck({"a/"}, Time(1h)));
+  spilling.note({"a/"}, compared({losing(1s), {}}));
+  EXPECT_FALSE(spilling.take_recheck({"a/"}, Time(100ms)));
+  EXPECT_TRUE(spilling.take_recheck({"a/"}, Time(300ms)));
+  EXPECT_FALSE(spilling.take_recheck({"a/"}, Time(300ms)));
 }
 
 }  // namespace

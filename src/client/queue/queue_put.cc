@@ -80,6 +80,11 @@ class Run {
     for (const Entry& entry : left_) total += size_of(*entry.item);
     return total;
   }
+  uint64_t least_size() const {
+    uint64_t least = UINT64_MAX;
+    for (const Entry& entry : left_) least = std::min(least, size_of(*entry.item));
+    return least;
+  }
 
   // A node that is in no cluster has no other to stand by for it. Giving up on it would only send
   // it the same work again, and leave a receipt for each item.
@@ -115,8 +120,8 @@ class Run {
   // Items that no limit ties to its holders spill as placed values do, until one has been refused.
   std::optional<Target> choose_or_spill(const Chains& chains, const Limit& limit) {
     if (limit.share != 0 || refusals_ > 0 || in_doubt()) return choose(chains, limit);
-    Comparison advice =
-        lookout_.advise(chains, chains.from_own_host(), size_of(*left_.front().item));
+    const uint64_t least = least_size();
+    Comparison advice = lookout_.advise(chains, chains.from_own_host(), least);
     std::optional<Target> target = choose(chains, limit);
     if (!target) return target;
     if (!advice.better.empty()) {
@@ -179,7 +184,8 @@ class Run {
       if (admitted && may_fit_another_shard(stored.error())) return {};
       ++refusals_;
       // The holders of a limit are not avoided for being full, since the next would not be one.
-      if (limit.share == 0) placement_.avoid(nodes_of(routes, target->partition), kAvoidFull);
+      if (limit.share == 0)
+        placement_.avoid(nodes_of(routes, target->partition), kAvoidFull, least_size());
       if (last_place) longest_wait_ = std::min(2 * longest_wait_, wire::kMaxDuration);
       return last_chance_ && wait_left() <= 0s ? stored : Result<>();
     }
@@ -280,7 +286,7 @@ class Run {
       if (!result.ok() && (trouble.ok() || trouble.error().code == Errc::kFull))
         trouble = result.error();
       if (!result.ok() && result.error().reason == Reason::kSpilt)
-        lookout_.on_spilt(*target.chain, keys[i], size_of(*entry.item));
+        lookout_.on_spilt(*target.chain, keys[i]);
       if (attempts[i].in_doubt && !std::exchange(entry.in_doubt, true))
         entry.key = std::move(keys[i]);
       left.push_back(std::move(entry));

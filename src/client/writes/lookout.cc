@@ -23,28 +23,28 @@ Comparison Lookout::advise(const Chains& chains, const Chains::View& view, uint6
     return {.bounds = {}};
   }
   const Time now = boot_time();
-  Comparison last = placement_.spilling.last(prefix_, now);
+  const Spilling::Aim aim{prefix_, view.host, size, chains.routes().map.epoch};
+  Comparison last = placement_.spilling.last(aim, now);
   // Another call may have compared them since this one was turned away.
-  const bool is_stale =
-      refusal_ ? spills_ > 1 || last.made_at == compared_at_
-               : !last.better.empty() && placement_.spilling.take_recheck(prefix_, now);
+  const bool is_stale = refusal_
+                            ? spills_ > 1 || last.made_at <= compared_at_
+                            : !last.better.empty() && placement_.spilling.take_recheck(aim, now);
   if (is_stale) {
-    last = compare(chains, view, last, refusal_ ? refusal_->size : size);
-    placement_.spilling.note(prefix_, last, last.made_at - now);
+    last = compare(chains, view, last, size);
+    placement_.spilling.note(aim, last, last.made_at - now);
   }
   refusal_.reset();
   compared_at_ = last.made_at;
   return last;
 }
 
-void Lookout::on_spilt(const Chain& chain, std::string_view key, uint64_t size) {
-  if (!refusal_) refusal_ = {chain.nodes, chain.head(), std::string(key), size};
+void Lookout::on_spilt(const Chain& chain, std::string_view key) {
+  if (!refusal_) refusal_ = {chain.nodes, chain.head(), std::string(key)};
 }
 
 // The chain that has refused comes first. No two have the same nodes.
 std::vector<const Chain*> Lookout::choose(const Chains& chains, const Chains::View& view,
-                                          const Comparison& last) {
-  const Time now = boot_time();
+                                          const Comparison& last, uint64_t size) {
   std::vector<const Chain*> chosen;
   const auto add = [&](std::span<const uint16_t> numbers, size_t most, const auto& suits) {
     most += chosen.size();
@@ -55,7 +55,7 @@ std::vector<const Chain*> Lookout::choose(const Chains& chains, const Chains::Vi
         chosen.push_back(&chain);
     }
   };
-  const auto is_usable = [&](const Chain& it) { return !placement_.avoided.has(it.nodes, now); };
+  const auto is_usable = [&](const Chain& it) { return !is_avoided(it, size); };
   add(chains.numbers(), 1, [&](const Chain& chain) { return has_refused(chain); });
   if (view.is_near()) add(view.nearest, kMostOfAKind, is_usable);
   add(chains.numbers(), kMostOfAKind, [&](const Chain& chain) {
@@ -72,11 +72,17 @@ bool Lookout::has_refused(const Chain& chain) const {
   return refusal_ && chain.nodes == refusal_->nodes && chain.head() == refusal_->head;
 }
 
+bool Lookout::is_avoided(const Chain& chain, uint64_t size) const {
+  return size >= placement_.avoided.least_size(chain.nodes, boot_time());
+}
+
 // A node that does not answer in time counts as empty. A put that then goes there finds out.
 Comparison Lookout::compare(const Chains& chains, const Chains::View& view, const Comparison& last,
                             uint64_t size) {
   LH_PROBE("placed.compared");
-  const std::vector<const Chain*> chosen = choose(chains, view, last);
+  const bool passes_over =
+      std::ranges::any_of(chains.all(), [&](const Chain& it) { return is_avoided(it, size); });
+  const std::vector<const Chain*> chosen = choose(chains, view, last, size);
   if (chosen.empty()) return {.made_at = boot_time()};
   Canvass canvass(call_, chains.routes(), prefix_, size);
   for (const Chain* chain : chosen)
@@ -92,11 +98,14 @@ Comparison Lookout::compare(const Chains& chains, const Chains::View& view, cons
         has_refused(*chain) || (view.is_near() && std::ranges::binary_search(view.nearest, number));
     for (const size_t end = next + chain->members.size(); next < end; ++next) {
       standing.is_whole &= canvass[next].has_value();
-      if (canvass[next])
-        standing.outlook = standing.outlook.worst_with(canvass[next]->node.outlook);
+      if (!canvass[next]) continue;
+      standing.outlook = standing.outlook.worst_with(canvass[next]->node.outlook);
+      standing.scope = std::max<size_t>(standing.scope, canvass[next]->node.scope);
     }
   }
-  return Comparison::of(standings, boot_time(), last.slow_until);
+  Comparison comparison = Comparison::of(standings, boot_time(), last.slow_until);
+  comparison.epoch = passes_over ? std::nullopt : std::optional(chains.routes().map.epoch);
+  return comparison;
 }
 
 }  // namespace leasehold::client

@@ -13,10 +13,11 @@ class Lookout {
   Lookout(Call& call, std::string_view prefix)
       : call_(call), placement_(call.core().part<Placement>()), prefix_(prefix) {}
 
-  // Gives the bounds for the next attempt, whose first value has that size, and where it is to go.
+  // Gives the bounds for the next attempt, whose smallest value has that size, and where it is to
+  // go.
   Comparison advise(const Chains& chains, const Chains::View& view, uint64_t size);
   // A node has refused a value of that attempt with Reason::kSpilt.
-  void on_spilt(const Chain& chain, std::string_view key, uint64_t size);
+  void on_spilt(const Chain& chain, std::string_view key);
   void on_progress() { spills_ = 0; }
 
  private:
@@ -24,12 +25,12 @@ class Lookout {
     NodeSet nodes;
     uint16_t head;
     std::string key;
-    uint64_t size;
   };
 
   bool has_refused(const Chain& chain) const;
+  bool is_avoided(const Chain& chain, uint64_t size) const;
   std::vector<const Chain*> choose(const Chains& chains, const Chains::View& view,
-                                   const Comparison& last);
+                                   const Comparison& last, uint64_t size);
   Comparison compare(const Chains& chains, const Chains::View& view, const Comparison& last,
                      uint64_t size);
 

@@ -119,11 +119,16 @@ class PlacedPut {
   }
 
   Duration wait_left() const { return call_.started() + options_.wait - boot_time(); }
+  uint64_t least_size() const {
+    uint64_t least = UINT64_MAX;
+    for (const Entry& entry : left_) least = std::min(least, entry.item().size());
+    return least;
+  }
 
   void plan(Attempt& attempt, const Chains& chains) {
     const auto near = options_.near.empty() ? std::nullopt : chains.from(options_.near);
     const Chains::View& view = near ? *near : chains.from_own_host();
-    Comparison advice = lookout_.advise(chains, view, left_.front().item().size());
+    Comparison advice = lookout_.advise(chains, view, least_size());
     setbacks_.prefer(std::move(advice.better));
     const Chooser chooser(chains, view, placement_.avoided, setbacks_, boot_time());
     if (search_.refusals < kRefusalsBeforeWaiting || wait_left() <= 0s) {
@@ -241,7 +246,7 @@ class PlacedPut {
       trouble.leftovers.push_back({**entry.key, attempted.sent, is_silent ? blamed : NodeSet()});
     }
     if (error.reason == Reason::kSpilt) {
-      lookout_.on_spilt(*entry.chain, **entry.key, entry.item().size());
+      lookout_.on_spilt(*entry.chain, **entry.key);
       return false;
     }
     if (error.code == Errc::kUnavailable) {
@@ -260,7 +265,7 @@ class PlacedPut {
         return false;
       }
       setbacks_.note_refusal(nodes, entry.item().size());
-      placement_.avoid(nodes, kAvoidFull);
+      placement_.avoid(nodes, kAvoidFull, entry.item().size());
       return false;
     }
     if (error.code == Errc::kInterrupted) {

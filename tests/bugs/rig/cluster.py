@@ -102,14 +102,23 @@ class Cluster:
         members, chains = self._placement()
         return [[members[i] for i in chain] for chain in chains]
 
-    def tags(self):
-        """Gives a function from two nodes' numbers to a {tag} whose keys are now on those two."""
+    def locator(self):
+        """Gives a function from a key that ends in a {tag} to the nodes that now hold it."""
         xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
         xxh3.restype, xxh3.argtypes = ctypes.c_uint64, [ctypes.c_char_p, ctypes.c_size_t]
-        chains, tags = self.chains(), {}
-        for tag in (b"t%d" % number for number in range(3000)):
-            chain = chains[xxh3(tag, len(tag)) % len(chains)]
-            tags.setdefault(tuple(map(self.nodes.index, chain)), f"{{{tag.decode()}}}")
+        chains = self.chains()
+
+        def nodes_of(key):
+            tag = key[key.index("{") + 1 : -1].encode()
+            return chains[xxh3(tag, len(tag)) % len(chains)]
+
+        return nodes_of
+
+    def tags(self):
+        """Gives a function from two nodes' numbers to a {tag} whose keys are now on those two."""
+        nodes_of, tags = self.locator(), {}
+        for tag in (f"{{t{number}}}" for number in range(3000)):
+            tags.setdefault(tuple(map(self.nodes.index, nodes_of(tag))), tag)
         return lambda a, b: tags.get((a, b)) or tags[b, a]
 
     def until(self, test, seconds=40):

@@ -5,20 +5,11 @@ do not fill. A few may always go round a node that the machine has stalled.
 
 # marks: cores=2
 
-import ctypes
-
 from tests.bugs import rig
 
 cluster = rig.Cluster(6, 32, **rig.LEAN)
 writers = [cluster.client_on(number) for number in range(6)]
-chains = cluster.chains()
-xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
-xxh3.restype, xxh3.argtypes = ctypes.c_uint64, [ctypes.c_char_p, ctypes.c_size_t]
-
-
-def nodes_of(key):
-    tag = key[key.index("{") + 1 : -1].encode()
-    return chains[xxh3(tag, len(tag)) % len(chains)]
+nodes_of = cluster.locator()
 
 
 def share_that_leaves(read):
