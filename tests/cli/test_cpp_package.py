@@ -25,4 +25,4 @@ def test_the_manuals_program_builds_and_runs(node, tmp_path):
     library = next(prefix.rglob("libleasehold.so"))
     symbols = output("nm", "-DC", "--defined-only", "--format=just-symbols", library).splitlines()
     classes = {symbol.split("::")[1] for symbol in symbols}
-    assert classes == {"Batch", "Client", "Lease", "Queue", "View", "weights"}
+    assert classes == {"Batch", "Client", "Lease", "Queue", "Share", "TakenItem", "View", "weights"}
