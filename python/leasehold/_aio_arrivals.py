@@ -1,5 +1,6 @@
 """`AsyncClient.get_each`."""
 
+import asyncio
 from typing import Any
 
 from leasehold import _pending
@@ -16,6 +17,7 @@ class AsyncArrivals:
         return self
 
     async def __anext__(self) -> tuple[int, Any]:
+        await asyncio.sleep(0)  # Other tasks get their turn, however many keys are ready.
         while (item := self._arrivals._take()) is None:
             if self._arrivals._ended():
                 self.close()

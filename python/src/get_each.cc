@@ -47,6 +47,7 @@ class PyArrivals {
       nb::object item = item_of(*arrivals, *arrival);
       if (!item) continue;
       std::move(unless_given).Cancel();
+      arrivals->note_given();
       if (const nb::object result = item[1]; !return_exceptions_ && is_error(result))
         raise_object(result);
       return item;

@@ -1,6 +1,8 @@
 import asyncio
+import itertools
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -144,3 +146,30 @@ def test_a_cancelled_function_uses_none_of_the_reads_that_it_was_given(client):
 
     asyncio.run(main())
     assert unread(client) == set(KEYS)
+
+
+def test_other_tasks_run_between_keys_that_are_ready(node):
+    async def main():
+        async with aio.AsyncClient(node.addresses) as c:
+            await c.put_many(dict.fromkeys(KEYS[:8], b"x"), reads=1)
+            async with c.get_each(KEYS[:8]) as arrivals:
+                await anext(arrivals)
+                asyncio.get_running_loop().call_soon(asyncio.current_task().cancel)
+                with pytest.raises(asyncio.CancelledError):
+                    async for _ in arrivals:
+                        pass
+            assert len(unread(c.client)) == 7
+
+    asyncio.run(main())
+
+
+def test_threads_that_share_an_iterator_get_every_key_beside_a_rival(client):
+    keys = KEYS[:3]
+    with ThreadPoolExecutor(4) as threads:
+        for _ in range(300):
+            client.put_many(dict.fromkeys(keys, b"old"), reads=1)
+            arrivals = client.get_each(keys)
+            given = [next(arrivals)]
+            client.get_many(keys)
+            given += itertools.chain(*threads.map(list, [arrivals] * 4))
+            assert sorted(index for index, _ in given) == [0, 1, 2]

@@ -54,7 +54,7 @@ Result<> Arrivals::wait() {
     if (core_->inherited()) return Error{Errc::kInvalidArgument, "the call is the parent's"};
     eventfd_t rings = 0;
     eventfd_read(bell_.get(), &rings);
-    if (const Lock lock(mutex_); !ready_.empty() || untaken_ == 0 || stopped_) return {};
+    if (const Lock lock(mutex_); !ready_.empty() || ungiven_ == 0 || stopped_) return {};
     if (call.interrupted(boot_time())) return Error{Errc::kInterrupted, "interrupted"};
     pollfd bell{bell_.get(), POLLIN};
     rpc::Task* const task = rpc::Task::current();
@@ -69,23 +69,19 @@ std::optional<Arrivals::Arrival> Arrivals::take() {
   if (ready_.empty() || stopped_) return std::nullopt;
   Arrival first = std::move(ready_.front());
   ready_.pop_front();
-  --untaken_;
   return first;
+}
+
+void Arrivals::note_given() {
+  if (core_->inherited()) return;
+  const Lock lock(mutex_);
+  if (--ungiven_ == 0) eventfd_write(bell_.get(), 1);
 }
 
 bool Arrivals::ended() const {
   if (core_->inherited()) return false;
   const Lock lock(mutex_);
-  return untaken_ == 0 || stopped_;
-}
-
-void Arrivals::get_again(size_t index) {
-  if (core_->inherited()) return;
-  {
-    const Lock lock(mutex_);
-    ++untaken_;
-  }
-  start_getting({index}, Pace::kPatient);
+  return ungiven_ == 0 || stopped_;
 }
 
 void Arrivals::stop() {
@@ -93,7 +89,7 @@ void Arrivals::stop() {
   std::deque<Arrival> left;
   for (;; rpc::sleep(100us)) {
     const Lock lock(mutex_);
-    if (!std::exchange(stopped_, true) && untaken_ > 0) {
+    if (!std::exchange(stopped_, true) && ungiven_ > 0) {
       for (const std::shared_ptr<rpc::Task>& task : tasks_) task->interrupt();
       belief_.restore();
     }
@@ -112,6 +108,7 @@ void Arrivals::stop() {
 
 // A task may wait for a key or for the client's helpers, and those that wait have more stacks.
 void Arrivals::start(std::function<void()> work) {
+  if (core_->inherited()) return;
   const Lock lock(mutex_);
   if (stopped_) return;
   const auto place = tasks_.emplace(tasks_.end());
@@ -242,6 +239,7 @@ Result<> Client::get_each(Keys keys, const TakeValue& take, Duration wait) const
       }
       value = counted.ok() ? Maybe<std::string>(std::move(next->value)) : counted.error();
     }
+    arrivals.note_given();
     if (!take(next->index, std::move(value))) break;
   }
   return {};

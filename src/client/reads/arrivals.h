@@ -3,8 +3,8 @@
 // Each chain's keys have a task, which asks for them in batches. A key that would hold its batch
 // up, because it is large or needs a retry, moves to a task of its own.
 //
-// Invariant: each key is in one place: with a task, ready, or taken. No read counts until its taker
-// releases the lease. Any thread may use it.
+// Invariant: each key is in one place: with a task, ready, with a taker, or given. No read counts
+// until its taker releases the lease. Any thread may use it.
 #pragma once
 
 #include <deque>
@@ -27,10 +27,12 @@ class Arrivals {
 
   // Returns once take() has something to give, or will never have.
   Result<> wait();
+  // Each that it gives must be followed by note_given(), or by get_again() if its result did not
+  // reach the caller.
   std::optional<Arrival> take();
-  bool ended() const;  // Every key has been taken, or it has been stopped.
-  // For a key that was taken, and whose value did not reach the caller.
-  void get_again(size_t index);
+  void note_given();
+  void get_again(size_t index) { start_getting({index}, Pace::kPatient); }
+  bool ended() const;  // Every key has been given, or it has been stopped.
   // Ends the tasks, and gives back the reads that have not been taken.
   void stop();
 
@@ -66,7 +68,7 @@ class Arrivals {
   mutable Mutex mutex_;
   std::list<std::shared_ptr<rpc::Task>> tasks_ ABSL_GUARDED_BY(mutex_);
   std::deque<Arrival> ready_ ABSL_GUARDED_BY(mutex_);
-  size_t untaken_ ABSL_GUARDED_BY(mutex_) = keys_.size();
+  size_t ungiven_ ABSL_GUARDED_BY(mutex_) = keys_.size();
   bool stopped_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
