@@ -12,13 +12,13 @@ import functools
 import inspect
 import re
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from leasehold import _imports
-from leasehold._arrays import is_tensor
+from leasehold._arrays import is_array, is_tensor
 
 _JSON_INT_BITS = 2048  # Python refuses to print or parse very long decimals.
 _SURROGATE = re.compile("[\ud800-\udfff]")  # JSON would join two into one character.
@@ -27,25 +27,40 @@ _FACTORIES = {cls.__name__: cls for cls in (bool, dict, float, int, list, set, s
 SETS = ("builtins.set", "builtins.frozenset")
 JAGGED = "torch.nested._internal.nested_tensor.NestedTensor"
 ARRAYS = ("numpy.ndarray", "torch.Tensor", JAGGED)  # Each is one array, stored as several items.
+COPYING = ("builtins.bytearray", "numpy.bytes_", "torch.Tensor")  # The arrays in their content.
+
+
+def _is_plain(extra: Any) -> bool:
+    if isinstance(extra, list | tuple):
+        return all(map(_is_plain, extra))
+    return extra is None or isinstance(extra, int | str)
 
 
 class Codec(NamedTuple):
+    """`restore` is given only such things as `reduce` gives. In their place, a number, a range or
+    an array could stand for any number of items."""
+
     reduce: Callable[[Any], tuple[Any, Any]]
     restore: Callable[[Any, Any, Any], Any]  # From the class, the content and the extra.
+    content: type
+    accepts_extra: Callable[[Any], bool] = _is_plain
 
 
-def _content(reduce: Callable[[Any], Any]) -> Codec:
-    return Codec(lambda value: (reduce(value), None), _restore_content)
+def _content(reduce: Callable[[Any], Any], content: type) -> Codec:
+    return Codec(lambda value: (reduce(value), None), lambda cls, given, _: cls(given), content)
 
 
-def _restore_content(cls: Any, content: Any, _: Any) -> Any:
-    if not isinstance(content, bytes | str | dict):  # A number would be taken for a size.
-        raise TypeError(f"a {cls.__name__} is not made of a {type(content).__name__}")
-    return cls(content)
+def _arguments(reduce: Callable[[Any], list[Any]], *types: type) -> Codec:
+    return Codec(
+        lambda value: (None, reduce(value)),
+        lambda cls, _, arguments: cls(*arguments),
+        type(None),
+        lambda extra: type(extra) is list and len(extra) == len(types) and _are(extra, types),
+    )
 
 
-def _arguments(reduce: Callable[[Any], list[Any]]) -> Codec:
-    return Codec(lambda value: (None, reduce(value)), lambda cls, _, arguments: cls(*arguments))
+def _are(values: Iterable[Any], types: Iterable[type]) -> bool:
+    return all(map(isinstance, values, types))
 
 
 def _slots(value: Any) -> dict[str, Any]:
@@ -86,6 +101,8 @@ def _reduce_objects(array: Any) -> tuple[Any, Any]:
 def _restore_objects(_: Any, items: list[Any], extra: Any) -> Any:
     if extra[0] not in ("O", "T"):
         raise TypeError(f"{extra[0]!r} is no dtype of objects")
+    if extra[0] == "T" and not all(isinstance(item, str) for item in items):
+        raise TypeError("an array of strings holds something else")
     array = np.empty(len(items), extra[0])
     for index, item in enumerate(items):
         array[index] = item
@@ -115,6 +132,8 @@ def _restore_jagged(cls: Any, parts: dict[str, Any], extra: Any) -> Any:
 def _restore_nested(_: Any, rows: list[Any], dtype: Any) -> Any:
     if any(row is None for row in rows):
         return None
+    if not all(is_tensor(row) and not row.is_nested for row in rows):
+        raise TypeError("the rows of a nested tensor must be plain tensors")
     return sys.modules["torch"].nested.nested_tensor(rows, dtype=dtype)
 
 
@@ -134,9 +153,16 @@ def _reduce_tensordict(value: Any) -> tuple[Any, Any]:
     return dict(value.items()), [value.batch_size, _device(value), value.names]
 
 
-def _restore_tensordict(cls: Any, entries: dict[str, Any], extra: Any) -> Any:
+def _with_batch(cls: Any, content: Any, extra: Any) -> Any:
     batch_size, device, names = extra
-    return cls(entries, batch_size, device=device, names=names if any(names) else None)
+    return cls(content, batch_size, device=device and "cpu", names=names if any(names) else None)
+
+
+def _restore_tensordict(cls: Any, entries: dict[str, Any], extra: Any) -> Any:
+    for each in entries.values():  # It would convert any other.
+        if not (each is None or is_array(each) or hasattr(each, "batch_size")):
+            raise TypeError(f"a TensorDict holds no {type(each).__name__}")
+    return _with_batch(cls, entries, extra)
 
 
 # In these two, the extra is a list only if there is more to say than its first item.
@@ -147,7 +173,7 @@ def _reduce_non_tensor(value: Any) -> tuple[Any, Any]:
 
 def _restore_non_tensor(cls: Any, content: list[Any], extra: Any) -> Any:
     extra = extra if type(extra) is list else [extra, None, []]
-    return _restore_tensordict(
+    return _with_batch(
         lambda data, size, **options: cls(data, batch_size=size, **options), content[0], extra
     )
 
@@ -165,64 +191,78 @@ def _restore_stack(cls: Any, items: list[Any], extra: Any) -> Any:
     if empty is None:
         return cls(*items, stack_dim=dimension, stack_dim_name=name)
     batch_size, device, names = empty
-    stack = cls(stack_dim=dimension, batch_size=batch_size, device=device)
+    stack = cls(stack_dim=dimension, batch_size=batch_size, device=device and "cpu")
     if any(names):
         stack.names = names
     return stack
 
 
-_STACK = Codec(_reduce_stack, _restore_stack)
+_STACK = Codec(_reduce_stack, _restore_stack, list)
 
 # Each is for exactly the class of that name, and not for its subclasses.
 _BY_CLASS = {
-    "builtins.bytearray": _content(bytes),
-    "builtins.complex": _arguments(lambda value: [value.real, value.imag]),
-    "builtins.frozenset": _arguments(lambda value: [[*value]]),
-    "builtins.int": _arguments(lambda value: [hex(value), 16]),
-    "builtins.range": _arguments(lambda value: [value.start, value.stop, value.step]),
-    "builtins.set": _arguments(lambda value: [[*value]]),
-    "builtins.str": _arguments(
-        lambda value: [value.encode("utf-8", "surrogatepass"), "utf-8", "surrogatepass"]
+    "builtins.bytearray": _content(bytes, bytes),
+    "builtins.complex": _arguments(lambda value: [value.real, value.imag], float, float),
+    "builtins.frozenset": _arguments(lambda value: [[*value]], list),
+    "builtins.int": _arguments(lambda value: [hex(value), 16], str, int),
+    "builtins.range": _arguments(
+        lambda value: [value.start, value.stop, value.step], int, int, int
     ),
-    "collections.Counter": _content(dict),
+    "builtins.set": _arguments(lambda value: [[*value]], list),
+    "builtins.str": _arguments(
+        lambda value: [value.encode("utf-8", "surrogatepass"), "utf-8", "surrogatepass"],
+        bytes,
+        str,
+        str,
+    ),
+    "collections.Counter": _content(dict, dict),
     # A state dict has the versions of its modules in an attribute.
     "collections.OrderedDict": Codec(
         lambda value: (dict(value), vars(value)),
         lambda cls, items, attributes: _with_attributes(cls(items), attributes),
+        dict,
+        lambda attributes: type(attributes) is dict,
     ),
     "collections.defaultdict": Codec(
-        _reduce_defaultdict, lambda cls, items, name: cls(name and _FACTORIES[name], items)
+        _reduce_defaultdict, lambda cls, items, name: cls(name and _FACTORIES[name], items), dict
     ),
     "collections.deque": Codec(
-        lambda value: ([*value], value.maxlen), lambda cls, items, most: cls(items, most)
+        lambda value: ([*value], value.maxlen), lambda cls, items, most: cls(items, most), list
     ),
     "types.SimpleNamespace": Codec(
-        lambda value: (vars(value), None), lambda cls, attributes, _: cls(**attributes)
+        lambda value: (vars(value), None), lambda cls, attributes, _: cls(**attributes), dict
     ),
-    "uuid.UUID": _arguments(lambda value: [value.hex]),
+    "uuid.UUID": _arguments(lambda value: [value.hex], str),
     # As arrays these would lose their trailing NULs, and could not be empty.
-    "numpy.bytes_": _content(lambda value: bytes(memoryview(value))),
-    "numpy.str_": _content(lambda value: "".join([*value])),
+    "numpy.bytes_": _content(lambda value: bytes(memoryview(value)), bytes),
+    "numpy.str_": _content(lambda value: "".join([*value]), str),
     "numpy.memmap": Codec(
-        lambda value: (np.asarray(value), None), lambda cls, array, _: array.view(cls)
+        lambda value: (np.asarray(value), None), lambda cls, array, _: array.view(cls), object
     ),
-    "numpy.ndarray": Codec(_reduce_objects, _restore_objects),
-    "torch.Size": _arguments(lambda value: [[*value]]),
-    "torch.Tensor": Codec(lambda value: ([*value.unbind()], value.dtype), _restore_nested),
-    "torch.device": _arguments(lambda value: [str(value)]),
+    "numpy.ndarray": Codec(_reduce_objects, _restore_objects, list),
+    "torch.Size": _arguments(lambda value: [[*value]], list),
+    "torch.Tensor": Codec(
+        lambda value: ([*value.unbind()], value.dtype),
+        _restore_nested,
+        list,
+        lambda dtype: isinstance(dtype, sys.modules["torch"].dtype),
+    ),
+    "torch.device": _arguments(lambda value: [str(value)], str),
     "torch.dtype": Codec(
         lambda value: (None, str(value).removeprefix("torch.")),
         lambda _, __, name: getattr(sys.modules["torch"], name),
+        type(None),
     ),
-    JAGGED: Codec(_reduce_jagged, _restore_jagged),
+    JAGGED: Codec(_reduce_jagged, _restore_jagged, dict),
     "torch.nn.Parameter": Codec(
         lambda value: (value.detach(), value.requires_grad),
         _restore_parameter,
+        object,
     ),
     "tensordict.LazyStackedTensorDict": _STACK,
-    "tensordict.NonTensorData": Codec(_reduce_non_tensor, _restore_non_tensor),
+    "tensordict.NonTensorData": Codec(_reduce_non_tensor, _restore_non_tensor, list),
     "tensordict.NonTensorStack": _STACK,
-    "tensordict.TensorDict": Codec(_reduce_tensordict, _restore_tensordict),
+    "tensordict.TensorDict": Codec(_reduce_tensordict, _restore_tensordict, dict),
 }
 
 
@@ -246,14 +286,27 @@ def _restore_named_tuple(cls: Any, items: tuple[Any, ...], fields: tuple[str, ..
     return cls._make(items)
 
 
+def _restore_member(cls: Any, _: Any, extra: list[Any]) -> Any:
+    """The class's own error would print the value, which may have any length as text."""
+    (value,) = extra
+    if not (
+        is_json(value)
+        or _is_plain(value)
+        or any(each.value == value for each in cls.__members__.values())
+    ):
+        raise TypeError(f"{cls.__name__} has no member with that {type(value).__name__}")
+    return cls(value)
+
+
 # These are for the user's own classes, whose names are stored beside the extra.
 _BY_FAMILY = {
     "dataclass": Codec(
         lambda value: (_attributes(value), None),
         lambda cls, attributes, _: _with_attributes(object.__new__(cls), attributes),
+        dict,
     ),
-    "enum": _arguments(lambda member: [member.value]),
-    "namedtuple": Codec(_reduce_named_tuple, _restore_named_tuple),
+    "enum": _arguments(lambda member: [member.value], object)._replace(restore=_restore_member),
+    "namedtuple": Codec(_reduce_named_tuple, _restore_named_tuple, tuple),
 }
 
 
@@ -319,15 +372,16 @@ def arrangement(name: str, extra: Any) -> Any:
 
 
 def restore(name: str, content: Any, extra: Any) -> Any:
-    # No codec gives one there, and a few bytes could stand for any number of items.
-    if range in map(type, [content, extra, *(extra if type(extra) is list else ())]):
-        raise TypeError(f"a {name} is not made of a range")
     if name in _BY_FAMILY:
-        module, class_name, extra = extra
+        module, class_name, extra = list.copy(extra)  # Another type may be costly to unpack.
         cls = _loaded(module, class_name)
         if not isinstance(cls, type) or _family(cls) != name:
             raise TypeError(f"it needs the {name} {class_name}; import {module} first")
-        return _BY_FAMILY[name].restore(cls, content, extra)
-    codec = _BY_CLASS[name]
-    module, class_name = name.rsplit(".", 1)
-    return codec.restore(getattr(_imports.load(module), class_name), content, extra)
+        codec = _BY_FAMILY[name]
+    else:
+        codec = _BY_CLASS[name]
+        module, class_name = name.rsplit(".", 1)
+        cls = getattr(_imports.load(module), class_name)
+    if not (isinstance(content, codec.content) and codec.accepts_extra(extra)):
+        raise TypeError(f"a {name} is not made of such parts")
+    return codec.restore(cls, content, extra)

@@ -146,22 +146,47 @@ def _why_not(value: Any) -> str:
 
 
 def _build(outline: Any, arrays: Sequence[Any]) -> Any:
-    if not isinstance(outline, dict):
-        return outline
-    ((kind, content),) = outline.items()
-    if kind == "array":
-        return arrays[content]
-    if kind == "inline":
-        raw = np.frombuffer(bytes.fromhex(content[1]), np.uint8)
-        return _arrays.from_raw(Spec(*content[0]), raw)
-    if kind == "dict":
-        return {_build(key, arrays): _build(item, arrays) for key, item in content}
-    items = [_build(item, arrays) for item in content]
-    if kind in ("list", "tuple"):
-        return items if kind == "list" else tuple(items)
-    if items[0] is None and content[0] is not None:
-        return None
-    return _codecs.restore(kind, *items)
+    return _Builder(arrays).build(outline)
+
+
+class _Builder:
+    """It copies no array twice, so what it allocates is bounded by the arrays and the outline."""
+
+    def __init__(self, arrays: Sequence[Any]) -> None:
+        self._arrays = arrays
+        self._copied: set[int] = set()
+
+    def build(self, outline: Any, copies: bool = False) -> Any:
+        if not isinstance(outline, dict):
+            return outline
+        ((kind, content),) = outline.items()
+        if kind == "array":
+            return self._to_copy(content) if copies else self._arrays[content]
+        if kind == "inline":
+            return _from_inline(Spec(*content[0]), content[1])
+        if kind == "dict":
+            return {self.build(key): self.build(item, copies) for key, item in content}
+        if kind in ("list", "tuple"):
+            items = [self.build(item, copies) for item in content]
+            return items if kind == "list" else tuple(items)
+        inner, extra = content
+        built = self.build(inner, copies or kind in _codecs.COPYING)
+        if built is None and inner is not None:
+            return None
+        return _codecs.restore(kind, built, _build(extra, []))
+
+    def _to_copy(self, number: int) -> Any:
+        if number < 0 or number in self._copied:
+            raise InvalidArgument(f"array {number} is used twice")
+        self._copied.add(number)
+        return self._arrays[number]
+
+
+def _from_inline(spec: Spec, text: str) -> Any:
+    value = _arrays.from_raw(spec, np.frombuffer(bytes.fromhex(text), np.uint8))
+    if not isinstance(value, bytes | np.generic):
+        raise InvalidArgument("an array cannot be part of the outline")
+    return value
 
 
 def paths(layout: Layout) -> list[Path]:

@@ -50,6 +50,7 @@ _JSON = json.JSONDecoder(parse_constant=float)  # Each NaN is its own object, an
 _TO_JSON = json.JSONEncoder(separators=(",", ":"), check_circular=False)
 _DAMAGE = (  # What a false header may cause.
     ArithmeticError,
+    AssertionError,
     AttributeError,
     LookupError,
     RuntimeError,

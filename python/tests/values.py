@@ -5,6 +5,7 @@ import dataclasses
 import enum
 import math
 import types
+import uuid
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -239,3 +240,29 @@ def _numpy_contents(array):
     else:
         items = [form_of(item) for item in array.flat] if array.dtype.hasobject else array.tobytes()
     return array.dtype, array.dtype.type, array.shape, items
+
+
+def one_of_each_codec():
+    """Add only at the end, since the releases' archives have them by number."""
+    ids = torch.arange(6)
+    rows, named = [ids[:2], ids[2:]], TensorDict({"x": ids}, [6], names=["n"])
+    return [
+        *(bytearray(b"ab"), 1j, frozenset([1]), 7**900, range(3), {np.int32(3)}, "\ud83d"),
+        collections.Counter(a=1),
+        collections.OrderedDict(a=ids),
+        collections.defaultdict(list, a=1),
+        collections.deque([1], 3),
+        types.SimpleNamespace(a=1),
+        uuid.UUID(int=5),
+        *(np.bytes_(b"a"), np.str_("a"), np.arange(3).view(np.memmap), object_array([1, "a"])),
+        np.array(["a"], "T"),
+        *(torch.Size([2]), torch.device("cpu"), torch.int8, torch.nn.Parameter(torch.ones(2))),
+        torch.nested.nested_tensor(rows),
+        torch.nested.nested_tensor(rows, layout=torch.jagged),
+        named,
+        LazyStackedTensorDict(named, named),
+        LazyStackedTensorDict(stack_dim=0, batch_size=[2]),
+        NonTensorData("a", batch_size=[2]),
+        NonTensorStack(NonTensorData("a"), NonTensorData("b")),
+        *(Transition(1, 2), Rollout(1), Finish.STOP),
+    ]
