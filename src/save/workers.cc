@@ -21,8 +21,12 @@ Result<> Workers::run(absl::FunctionRef<Result<>()> work) {
     return false;
   };
   client::Call call(core_);
-  if (report_) report_();
-  LH_TRY(client::run_helpers(call, client::kCopiers, step, client::kCopiers, report_));
+  const auto report = [&] {
+    if (report_) report_();
+    return true;
+  };
+  report();
+  LH_TRY(client::run_helpers(call, client::kCopiers, step, client::kCopiers, report));
   if (core_.options.interrupted && core_.options.interrupted())  // However short the work was.
     return Error{Errc::kInterrupted, "interrupted"};
   LH_TRY(core_.router.check_cluster(call));  // Helpers follow a new one without a word.

@@ -7,7 +7,7 @@
 namespace leasehold::client {
 
 Result<> run_helpers(Call& call, size_t count, absl::FunctionRef<bool(Call&)> step, size_t copiers,
-                     const std::function<void()>& meanwhile) {
+                     const std::function<bool()>& meanwhile) {
   const std::span<rpc::Executor> threads =
       copiers > 0 ? std::span(call.core().part<HelperThreads>().copiers).first(copiers)
                   : std::span(&call.core().part<HelperThreads>().helpers, 1);
@@ -35,10 +35,12 @@ Result<> run_helpers(Call& call, size_t count, absl::FunctionRef<bool(Call&)> st
     return ended.wait_for(lock, caller != nullptr ? 0ms : 20ms, [&] { return running == 0; });
   };
   bool interrupted = false;
-  while (!await_end()) {
-    if (const rpc::CallersCode callers; meanwhile && !interrupted) meanwhile();
-    if (interrupted || !call.interrupted(boot_time())) continue;
-    interrupted = true;
+  for (bool going = true; !await_end();) {
+    if (!going) continue;
+    if (const rpc::CallersCode callers; meanwhile) going = meanwhile();
+    interrupted = call.interrupted(boot_time());
+    going = going && !interrupted;
+    if (going) continue;
     if (call.core().inherited()) break;  // A signal handler has forked, and they are the parent's.
     for (const auto& helper : helpers) helper->interrupt();
   }

@@ -24,9 +24,9 @@ struct HelperThreads {
 // which is interrupted if `call` is. In a child that is forked meanwhile, it returns at once, and a
 // step may have been half way through anything. Steps that block, or copy more than one core can,
 // are instead spread over that many of the client's `copiers`, and then do need locks. The caller
-// runs `meanwhile` every 20 ms.
+// runs `meanwhile` every 20 ms. If that gives false, the steps are interrupted and `call` is not.
 Result<> run_helpers(Call& call, size_t count, absl::FunctionRef<bool(Call&)> step,
-                     size_t copiers = 0, const std::function<void()>& meanwhile = {});
+                     size_t copiers = 0, const std::function<bool()>& meanwhile = {});
 
 // A task that works beside its caller. Its end interrupts the task, and waits for it. The caller
 // must be able to do without the work, which is left undone if no thread can be started.

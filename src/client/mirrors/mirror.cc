@@ -5,6 +5,7 @@
 #include "client/core/helpers.h"
 #include "client/core/round.h"
 #include "client/core/stopwatch.h"
+#include "client/mirrors/origin_watch.h"
 #include "client/mirrors/swarm.h"
 #include "client/placement/fresh_keys.h"
 
@@ -99,12 +100,13 @@ Result<> read_absent(const Call& whole, Call& call, Swarm& swarm, Piece& piece,
   return piece.read_origin(call, bytes);
 }
 
-// Once a piece has failed, the others that would come from the same node fail with it.
-void fetch_absent(Call& call, std::span<Piece* const> pieces) {
+// Once a piece has failed, the others that would come from the same node fail with it. It stops
+// early if the watch has found a way round a silent node, and gives how many it has begun.
+Result<size_t> fetch_absent(Call& call, std::span<Piece* const> pieces, OriginWatch& watch) {
   Swarm swarm;
   size_t next = 0;
   absl::flat_hash_map<const Endpoint*, Error> failed;
-  const Result<> ran = run_helpers(call, std::min(pieces.size(), kHelpers), [&](Call& own) {
+  const auto step = [&](Call& own) {
     if (next == pieces.size()) return false;
     Piece& piece = *pieces[next++];
     const Endpoint* node = &piece.origin().endpoint;
@@ -121,10 +123,26 @@ void fetch_absent(Call& call, std::span<Piece* const> pieces) {
     piece.result = buffer ? read(*buffer) : read_through(piece, read);
     if (!piece.result.ok() && node->suspect(boot_time()))
       failed.emplace(node, piece.result.error());
+    watch.note_progress();
     return true;
-  });
-  for (Piece* piece : pieces) {
-    if (!ran.ok()) piece->result = ran;
+  };
+  LH_TRY(run_helpers(call, std::min(pieces.size(), kHelpers), step, 0,
+                     [&] { return !watch.finds_detour(pieces); }));
+  return next;
+}
+
+void fetch_all_absent(Call& call, std::vector<Piece*> pieces, OriginWatch& watch) {
+  while (!pieces.empty()) {
+    const Result<size_t> begun = fetch_absent(call, pieces, watch);
+    if (!begun.ok()) {
+      for (Piece* piece : pieces) piece->result = begun.error();
+      return;
+    }
+    if (!watch.has_detours_to_take()) return;
+    const auto is_whole = [](const Piece* piece) { return piece->result.ok(); };
+    const auto unbegun = pieces.begin() + static_cast<ptrdiff_t>(*begun);
+    pieces.erase(std::remove_if(pieces.begin(), unbegun, is_whole), unbegun);
+    watch.take_detours(pieces);
   }
 }
 
@@ -172,10 +190,10 @@ struct RollCall final : Conversation {
 };
 
 // A lease ends with its node's process, which a mirror cannot show. A piece that is only being
-// mirrored gives its caller nothing to trust.
+// mirrored gives its caller nothing to trust, and a get promises only the bytes.
 void check_origins(Call& call, std::span<Piece> pieces) {
   const auto is_unchecked = [](const Piece& piece) {
-    return piece.result.ok() && piece.by_mirrors && piece.has_buffer();
+    return piece.result.ok() && piece.by_mirrors && piece.has_buffer() && piece.get == nullptr;
   };
   RollCall roll;
   for (const Piece& piece : pieces) {
@@ -206,7 +224,8 @@ void read_pieces(Call& call, std::span<Piece> pieces) {
   for (size_t first = 0; first < pieces.size(); first += kPiecesAtOnce)
     read_present(call, pieces.subspan(first, std::min(kPiecesAtOnce, pieces.size() - first)),
                  absent);
-  if (!absent.empty()) fetch_absent(call, absent);
+  OriginWatch watch(call);
+  fetch_all_absent(call, std::move(absent), watch);
   check_origins(call, pieces);
 }
 
@@ -220,6 +239,9 @@ void read_from_mirrors(Call& call, ReadList& reads) {
     const Slice slice{{static_cast<int64_t>(read->offset), read->buffer.size()}, read->buffer};
     Piece::cut(*read->holding, {&slice, 1}, pieces);
     owners.resize(pieces.size(), read);
+  }
+  for (size_t i = 0; i < pieces.size(); ++i) {
+    if (Detours::may_have_one(*owners[i])) pieces[i].get = owners[i];
   }
   reads.erase(mirrored, reads.end());
   read_pieces(call, pieces);

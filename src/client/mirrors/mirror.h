@@ -2,8 +2,8 @@
 // copies that into the host's own node, and the rest read it there by shared memory.
 //
 // A mirror is found by the key, version and checksums of the reader's own lease. That lease still
-// comes from an in-sync copy, and is checked at its own node after the copy, so a mirror cannot
-// make a read stale.
+// comes from an in-sync copy, so a mirror cannot make a read stale. One that the program holds is
+// checked at its own node after the copy.
 #pragma once
 
 #include "client/mirrors/piece.h"

@@ -25,9 +25,11 @@ class Piece {
   void deliver(Bytes bytes) const;
 
   Result<> read_origin(Call& call, MutableBytes bytes) const;
+  void move_to(Holding& same_version) { origin_ = &same_version; }
 
   Result<> result;
-  bool by_mirrors = false;  // Its origin may have had no part in the read.
+  const RangeRead* get = nullptr;  // Set if it is part of a read that may have a detour.
+  bool by_mirrors = false;         // Its origin may have had no part in the read.
 
  private:
   Piece(Holding& origin, uint64_t window, std::span<const Slice> slices);

@@ -12,6 +12,8 @@ namespace leasehold::client {
 
 class Detours {
  public:
+  static constexpr Duration kLeastSearch = 150ms;  // It may need a handshake.
+
   // Only the head grants a `reads` object.
   static bool may_have_one(const RangeRead& read) {
     return !read.key.empty() && !read.holding->grant.counted;

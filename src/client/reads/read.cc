@@ -20,8 +20,6 @@ constexpr int kFetchAttempts = 2;  // A connection can break while its node live
 // One TCP stream is often slower than its link, so a read of this much is fetched in two halves.
 constexpr uint64_t kWorthTwoStreams = 2 * kMiB;
 
-constexpr Duration kLeastSearch = 150ms;  // For a detour, which may need a handshake.
-
 // A read, or a stretch of one. Each is checked in full, with the stamp read after its own bytes.
 struct Part {
   RangeRead* read;
@@ -192,7 +190,7 @@ void leave_stalled(Call& call, Driver& driver, std::span<Source* const> stalled,
       std::ranges::any_of(stalled, [](const Source* each) { return !each->endpoint->on_trial(); });
   std::vector<const RangeRead*> unread;
   for (const Source* source : stalled) source->add_unread(unread);
-  detours.find(call, unread, kLeastSearch + patience);
+  detours.find(call, unread, Detours::kLeastSearch + patience);
   if (were_prompt) call.core().hedging.note_second_try(patience, boot_time());
   driver.run([] { return true; });
   for (Source* source : stalled) {
@@ -254,7 +252,7 @@ void transfer(Call& call, Parts& parts, bool may_retry, Detours& detours,
     if (has_copies && !retry && source.failure && source.failure->code != Errc::kInterrupted) {
       std::vector<const RangeRead*> long_reads;  // To begin any other again loses nothing.
       source.add_unread(long_reads, fetch::stretch_of(0));
-      detours.find(call, long_reads, kLeastSearch);
+      detours.find(call, long_reads, Detours::kLeastSearch);
     }
     source.note_wait(now);
     source.judge(now, retry, detours, parts);

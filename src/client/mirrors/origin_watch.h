@@ -1,0 +1,36 @@
+// Moves the pieces of a get to another copy when their node goes silent. A piece may wait long for
+// its turn at a sound node, so the watch pings that node whenever no piece has ended for a while.
+//
+// Invariant: a piece moves at most once, and only if another copy has granted a lease in the time
+// that its own node has left a ping unanswered.
+#pragma once
+
+#include "client/mirrors/piece.h"
+#include "client/reads/detour.h"
+
+namespace leasehold::client {
+
+// It must outlive the use of those pieces' origins.
+class OriginWatch {
+ public:
+  explicit OriginWatch(Call& call) : call_(call) {}
+
+  void note_progress() { progressed_at_ = boot_time(); }  // Any thread may call this one.
+  // Call it now and then while the pieces are being fetched.
+  bool finds_detour(std::span<Piece* const> pieces);
+  bool has_detours_to_take() const { return !leaving_.empty(); }
+  // Once no fetch is under way. A piece whose value has been replaced fails, and leaves the list.
+  void take_detours(std::vector<Piece*>& pieces);
+
+ private:
+  void leave_silent_nodes(std::span<const RangeRead* const> gets, Duration patience);
+
+  Call& call_;
+  std::atomic<Time> progressed_at_{boot_time()};
+  Time pinged_at_{0};
+  std::vector<const RangeRead*> leaving_;
+  Detours detours_;
+  std::vector<Pin> pins_;
+};
+
+}  // namespace leasehold::client
