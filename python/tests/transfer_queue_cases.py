@@ -546,8 +546,8 @@ def test_calls_may_each_come_from_a_new_event_loop(queue):
 @pytest.mark.parametrize("has_tags", [False, True])
 def test_a_batch_that_fills_most_of_the_cluster_can_be_overwritten(cache, queue, has_tags):
     keys = [str(i) for i in range(50)]
-    for turn in range(3):
-        rows = [torch.full([(1 << 17) + i * turn], i + turn) for i in range(50)]
+    for turn in range(3):  # Integers would be packed, and fill nothing.
+        rows = [torch.full([(1 << 17) + i * turn], i + turn).double() for i in range(50)]
         data = TensorDict({"x": jagged(rows), "y": torch.arange(50)}, [50])
         tq.kv_batch_put(keys, "p", data, tags=[{key: turn} for key in keys] if has_tags else None)
         assert tq.kv_list("p")["p"] == {key: {key: turn} if has_tags else {} for key in keys}
