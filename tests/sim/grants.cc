@@ -73,9 +73,10 @@ void Grants::on_grant(const Server& server, std::string_view key, wire::Grant gr
   if (!grant.value.empty() && std::exchange(grant.value, {}) != bytes_of(value, grant.size))
     world_.violate("P1: a grant carried the wrong bytes");
   KeyHistory& of_key = history_.keys.find(key)->second;
-  const Version last = std::exchange(versions_[value], grant.version);
-  if (last != 0 && last != grant.version && !of_key.went_back(last, grant.version, world_.now()) &&
-      !stands_by_for_a_lost_key(key))
+  const Granted last = std::exchange(last_grants_[value], {&of_key, grant.version});
+  if (last.version != 0 && last.version != grant.version &&
+      !of_key.went_back(last.version, grant.version, world_.now()) &&
+      (last.key == &of_key || !stands_by_for_a_lost_key(key)))
     world_.violate("once: a put of {} took effect twice: value {}", key, value);
   add(grant.token, {server, grant, &of_key, value});
 }

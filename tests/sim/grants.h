@@ -36,7 +36,7 @@ class Grants {
   // `requests` are all of one type. Those about leases are answered at once.
   void overhear(const Server& server, std::string_view requests, std::string_view replies);
   const Entry& under(const wire::TokenBytes& token) const { return entries_.at(token); }
-  Version version_of(uint64_t value) { return versions_[value]; }
+  Version version_of(uint64_t value) { return last_grants_[value].version; }
   // Its holder has not read it.
   void forbid_counting(const wire::TokenBytes& token) { entries_.at(token).may_count = false; }
   // Its count has been answered, so the node that took the count has let go of the lease.
@@ -44,6 +44,11 @@ class Grants {
   void note_unread(const wire::TokenBytes& token, Had had) { entries_.at(token).unread = had; }
 
  private:
+  struct Granted {
+    const KeyHistory* key = nullptr;
+    Version version = 0;
+  };
+
   bool stands_by_for_a_lost_key(std::string_view key) const;
   void on_grant(const Server& server, std::string_view key, wire::Grant grant);
   void on_release(const Server& server, const wire::Release& release);
@@ -53,7 +58,7 @@ class Grants {
   World& world_;
   History& history_;
   std::map<wire::TokenBytes, Entry> entries_;
-  std::map<uint64_t, Version> versions_;
+  std::map<uint64_t, Granted> last_grants_;  // Of each value.
 };
 
 // The bytes that `value` names. They begin with it.

@@ -169,7 +169,10 @@ void QueueUser::take(Duration wait, bool reliable) {
   for (size_t i = 0; i < wanted.size(); ++i) {
     ItemHistory& item = item_under(handouts[wanted[i]]->key);
     if (!done[i].ok()) {
-      if (!share || done[i].error().code != Errc::kLeaseInvalid)
+      Time& share_ended = handouts[wanted[i]]->share_ended;
+      if (share && done[i].error().code == Errc::kLeaseInvalid)
+        share_ended = std::min(share_ended, world_.now());
+      else
         program_.answer_for(done[i].error());
       item.done_in_doubt |= in_doubt(finishes_, handouts[wanted[i]]->key);
     } else if (*done[i]) {

@@ -100,15 +100,19 @@ std::vector<Call*> User::begin_gets(std::span<const std::string> keys) {
 std::vector<Maybe<std::string>> User::get_each(Keys keys, Duration wait) {
   std::vector<Maybe<std::string>> values(keys.size(), Error{Errc::kInterrupted, "not given"});
   std::set<size_t> given;
+  bool stopped = false;
   const auto take = [&](size_t index, Maybe<std::string> value) {
     if (!given.insert(index).second) world_.violate("get_each gave a key twice");
     values[index] = std::move(value);
     if (given.size() == keys.size() || temper_.leaks == 0 || world_.percent(60)) return true;
     LH_PROBE("sim.get_each_stopped");
+    stopped = true;
     return false;
   };
   if (const Result<> ended = program_.client().get_each(keys, take, wait); !ended.ok())
     program_.answer_for(ended.error());
+  else if (!stopped && given.size() < keys.size())
+    world_.violate("get_each left out a key");
   return values;
 }
 
@@ -117,8 +121,9 @@ Answer User::get(std::span<const std::string> keys) {
   const std::vector<std::string_view> names(keys.begin(), keys.end());
   const Duration wait = world_.percent(3) ? world_.up_to(300ms) : 0s;
   const Time began = boot_time();
+  const bool is_each = world_.percent(10);
   const std::vector<Maybe<std::string>> values =
-      world_.percent(10) ? get_each(names, wait) : program_.client().get_many(names, wait);
+      is_each ? get_each(names, wait) : program_.client().get_many(names, wait);
   const bool timed_out = boot_time() - began >= kShortestDoubt;
   std::set<std::pair<std::string, Version>> had;
   for (size_t i = 0; i < keys.size(); ++i) {
@@ -130,8 +135,8 @@ Answer User::get(std::span<const std::string> keys) {
       KeyHistory& key = fleet_.history.keys[keys[i]];
       const bool is_unconfirmed =
           witness_.could_not_tell(keys[i], calls[i]->version, calls[i]->began, timed_out);
-      // A call is one reader, though each of its repeats of a key may count.
-      const bool is_repeat = !had.emplace(keys[i], calls[i]->version).second;
+      // A batch is one reader, though each of its repeats of a key may count.
+      const bool is_repeat = !is_each && !had.emplace(keys[i], calls[i]->version).second;
       (is_unconfirmed || is_repeat ? key.unconfirmed_reads : key.whole_reads)
           .emplace(calls[i]->version, calls[i]->began);
       key.had.emplace(calls[i]->version, calls[i]->began);
