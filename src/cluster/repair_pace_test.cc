@@ -9,6 +9,8 @@ namespace {
 
 constexpr int kRounds = 50;  // In a second.
 constexpr double kLeast = 64.0 * kKiB;
+constexpr Duration kIdle = RepairPace::kIdleWait;
+constexpr Duration kBusy = 10ms;
 
 struct PacedSecond {
   double arrived = 0;
@@ -17,9 +19,10 @@ struct PacedSecond {
 
 Duration in_seconds(double seconds) { return std::chrono::duration_cast<Duration>(seconds * 1s); }
 
-// Senders take turns through a round at one link, of so many bytes a second. Gives the third
-// second.
-PacedSecond send_paced(int senders, double link, Duration wait, Duration round_trip = 200us) {
+// Senders take turns through a round at one link, of so many bytes a second. They aim at each of
+// `waits` for a second. Gives the last second.
+PacedSecond send_paced(int senders, double link, const std::vector<Duration>& waits,
+                       Duration round_trip = 200us) {
   struct Burst {
     double bytes;
     Time sent, first_answer, last_answer;
@@ -28,8 +31,9 @@ PacedSecond send_paced(int senders, double link, Duration wait, Duration round_t
   std::vector<std::deque<Burst>> in_flight(senders);
   PacedSecond last;
   Time free_at{0};
-  for (int turn = 0; turn < 3 * kRounds * senders; ++turn) {
-    if (turn == 2 * kRounds * senders) last = {};
+  for (int turn = 0; turn < std::ssize(waits) * kRounds * senders; ++turn) {
+    if (turn % (kRounds * senders) == 0) last = {};
+    const Duration wait = waits[turn / (kRounds * senders)];
     const Time now = Duration(turn * 1s) / (kRounds * senders);
     std::deque<Burst>& own = in_flight[turn % senders];
     RepairPace::Round round{.held_back = true};
@@ -51,27 +55,29 @@ PacedSecond send_paced(int senders, double link, Duration wait, Duration round_t
 
 TEST(RepairPace, FillsAnIdleLinkAndQueuesLittle) {
   for (const double link : {37e6, 1.25e9, 3e9, 6e9}) {
-    const PacedSecond second = send_paced(1, link, RepairPace::kIdleWait);
+    const PacedSecond second = send_paced(1, link, {kIdle, kIdle});
     EXPECT_GT(second.arrived, 0.88 * link);
     EXPECT_LT(second.longest_queue, 60ms);
   }
 }
 
 TEST(RepairPace, LeavesHalfOfALinkOfAnySpeedToClients) {
-  for (const double link : {37e6, 1.25e9, 6e9})
-    EXPECT_NEAR(send_paced(1, link, 10ms).arrived, link / 2, link / 30);
+  for (const double link : {37e6, 1.25e9, 6e9}) {
+    EXPECT_NEAR(send_paced(1, link, {kIdle, kIdle, kBusy, kBusy}).arrived, link / 2, link / 30);
+    EXPECT_GT(send_paced(1, link, {kBusy, kBusy, kIdle, kIdle}).arrived, link * 5 / 6);
+  }
 }
 
 TEST(RepairPace, SendersToOneReceiverShareOneBudget) {
   for (const int senders : {4, 12, 60}) {
-    const PacedSecond second = send_paced(senders, 1.25e9, 4ms);
+    const PacedSecond second = send_paced(senders, 1.25e9, {4ms, 4ms, 4ms});
     EXPECT_GT(second.arrived, 0.7e9) << senders;
     EXPECT_LT(second.longest_queue, 30ms) << senders;
   }
 }
 
 TEST(RepairPace, ADistantReceiverIsNotTakenForABusyOne) {
-  EXPECT_GT(send_paced(1, 1.25e9, 10ms, 25ms).arrived, 0.25e9);
+  EXPECT_GT(send_paced(1, 1.25e9, {kBusy, kBusy, kBusy}, 25ms).arrived, 0.25e9);
 }
 
 TEST(RepairPace, DoesNotRiseWhileRepairIsIdleOrUnanswered) {

@@ -133,6 +133,7 @@ TEST_F(ControllerTest, ARollingRestartPilesHeadsOnNoNode) {
       std::vector<int> heads(nodes_);
       for (const Partition& each : sim.stored_map().partitions) ++heads[each.chain[0].member];
       ASSERT_GT(std::ranges::min(heads), 0) << node;
+      if (nodes == 16) ASSERT_LE(std::ranges::max(heads), kPartitions / 8) << node;  // One set's.
     }
     sim.run_for(10s);
     for (size_t node = 0; node < nodes_; ++node)
