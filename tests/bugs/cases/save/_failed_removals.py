@@ -20,16 +20,17 @@ def client_after_failures(prefix_of):
     if not rig.fill(c, (f"job/{n % PARTS}/key-{n}" for n in range(40_000)), b"x", keep=True):
         rig.setup_failed("the table has room")
 
-    def try_to_remove(part):
-        client = node.client(timeout=0.3, transport="tcp")
+    def try_to_remove(part, timeout):
+        client = node.client(timeout=timeout, transport="tcp")
         with client, contextlib.suppress(leasehold.Unavailable):
             client.remove_prefix(prefix_of(part))
 
     keys = c.stats()[0]["objects"]
     link.on_request = lambda data: b"/key-" not in data
     with ThreadPoolExecutor(32) as pool:
-        for _ in range(10):
-            [*pool.map(try_to_remove, range(8 if rig.CONTROL else PARTS))]
+        # On a busy machine, a short try ends before it has stored its marker.
+        for timeout in 0.3, 0.6, 1.2, 2.4, 4.8:
+            [*pool.map(try_to_remove, range(8 if rig.CONTROL else PARTS), [timeout] * PARTS)]
             if (markers := c.stats()[0]["objects"] - keys) == SLOTS_FOR_MARKERS or rig.CONTROL:
                 break
         else:

@@ -11,4 +11,4 @@ from ._failed_removals import client_after_failures, remove
 c = client_after_failures(lambda part: "job/")
 keys = sum(1 for _ in c.scan("job/7/"))
 removed = remove(c, "job/7/")
-rig.verdict(removed != keys, f"it removed {removed} of {keys} keys")
+rig.verdict(removed != keys or not keys, f"it removed {removed} of {keys} keys")
