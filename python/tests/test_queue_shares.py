@@ -3,7 +3,6 @@
 import asyncio
 import multiprocessing
 import pickle
-import time
 
 import numpy as np
 import pytest
@@ -11,17 +10,11 @@ from torch.utils.data import DataLoader, IterableDataset
 
 import leasehold
 from leasehold import aio, local
+from waiting import until
 
 
 def copy_of(share):
     return pickle.loads(pickle.dumps(share))
-
-
-def until(condition):
-    deadline = time.monotonic() + 30
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.01)
 
 
 def test_a_take_describes_its_items_without_their_bytes(any_client):
