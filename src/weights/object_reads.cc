@@ -1,5 +1,7 @@
 #include "weights/object_reads.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "base/error.h"
 #include "client/core/stopwatch.h"
 #include "client/mirrors/mirror.h"
