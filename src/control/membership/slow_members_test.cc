@@ -145,5 +145,26 @@ TEST_F(ControllerTest, AnExcusedNodeThatGetsFarWorseGoesAgain) {
   EXPECT_TRUE(sim.run_until([&] { return !sim.listed_up(3); }, 5s));
 }
 
+// In a small cluster, only one node at a time may be in any stage.
+TEST_F(ControllerTest, AFarSlowerNodeTakesThePlaceOfOneThatWasALittleSlow) {
+  for (const Stage stage : {Stage::kDemoted, Stage::kOut, Stage::kExcused}) {
+    SCOPED_TRACE(static_cast<int>(stage));
+    SimCluster& sim = form(8, 2, 1, 75s);
+    const size_t next = partner_of(sim, 3) == 4 ? 5 : 4;
+    sim.slow_down(3, 30ms);
+    ASSERT_TRUE(
+        sim.run_until([&] { return stage_of(sim, 3) >= std::min(stage, Stage::kOut); }, 5s));
+    sim.slow_down(3, 0s);
+    if (stage == Stage::kExcused) sim.slow_down(next, 30ms);
+    ASSERT_TRUE(sim.run_until([&] { return stage_of(sim, 3) == stage; }, 5s));
+    sim.slow_down(next, 150ms);
+    size_t most_down = 0;
+    sim.on_edit([&] { most_down = std::max<size_t>(most_down, members_down()); });
+    EXPECT_TRUE(sim.run_until([&] { return !sim.listed_up(next) && sim.listed_up(3); }, 6s));
+    EXPECT_EQ(most_down, 1);
+    EXPECT_EQ(sim.violation(), "");
+  }
+}
+
 }  // namespace
 }  // namespace leasehold::control

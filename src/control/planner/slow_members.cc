@@ -11,7 +11,7 @@
 // Nothing shows that an idle member has mended, so it is tried again after a wait that doubles.
 // Members that are not in kNone count towards one bound. So in a cluster where the queue would only
 // pass from one slow member to the next, few are touched, and none stays out long enough to have
-// its copies made elsewhere.
+// its copies made elsewhere. A member leaves any stage to make room for one that is far worse.
 #include "base/probe.h"
 #include "control/planner/draft.h"
 
@@ -52,18 +52,22 @@ class Judge {
     for (size_t i = 0; i < named_.size(); ++i) {
       if (named_[i] > (worst ? named_[*worst] : 0s) && slowness(i).stage == Stage::kNone) worst = i;
     }
-    if (worst) has_room() ? hold_back(*worst, Stage::kDemoted) : excuse_those_out(named_[*worst]);
+    if (!worst) return;
+    if (!has_room()) release_far_quicker(named_[*worst]);
+    has_room() ? hold_back(*worst, Stage::kDemoted) : excuse_those_out(named_[*worst]);
   }
 
  private:
   Slowness& slowness(MemberIndex index) { return draft_.map.members[index].slow; }
 
+  bool counts(const Member& member) const {
+    return member.slow.stage != Stage::kNone && draft_.presence(member) != nullptr;
+  }
+
   bool has_room() const {
-    const auto counts = [&](const Member& member) {
-      return member.slow.stage != Stage::kNone && draft_.presence(member) != nullptr;
-    };
-    return std::cmp_less(std::ranges::count_if(draft_.map.members, counts),
-                         most_outcasts(draft_.map));
+    return std::cmp_less(
+        std::ranges::count_if(draft_.map.members, std::bind_front(&Judge::counts, this)),
+        most_outcasts(draft_.map));
   }
 
   void enter(MemberIndex index, Stage stage) {
@@ -106,6 +110,20 @@ class Judge {
         if (age >= back_off(kFirstExcuse, slow.times)) enter(index, Stage::kNone);
         return;
     }
+  }
+
+  // A member that was a little slow must not shield one that is far worse. Each such change at
+  // least doubles the lag, so two members cannot take turns for long.
+  void release_far_quicker(Duration lag_of_another) {
+    std::optional<MemberIndex> quickest;
+    const auto lag = [&](MemberIndex index) {
+      return std::max(slowness(index).lag, named_[index]);
+    };
+    for (size_t i = 0; i < named_.size(); ++i) {
+      if (counts(draft_.map.members[i]) && (!quickest || lag(i) < lag(*quickest))) quickest = i;
+    }
+    if (quickest && lag_of_another >= kMarkedlyWorse * lag(*quickest))
+      enter(*quickest, Stage::kNone);
   }
 
   // Each returns if its absence has gained little. It must now be markedly worse than that other
