@@ -43,7 +43,10 @@ bool may_yet_register(Draft& draft, Member& member, bool etcd_is_suspect) {
   if (draft.ended.contains(member.incarnation) || is_refusing(draft, member)) return false;
   const bool silent = draft.silent.contains(member.incarnation);
   const Duration absence = draft.timers.age(Timers::Kind::kAbsence, member.id);
-  if (member.suspected == 0 && (silent || (!etcd_is_suspect && absence >= kOrdinaryAbsence))) {
+  // The last of many to register again has not stalled.
+  const bool lost_by_etcd =
+      draft.timers.latch(Timers::Kind::kLostByEtcd, member.id, etcd_is_suspect);
+  if (member.suspected == 0 && (silent || (!lost_by_etcd && absence >= kOrdinaryAbsence))) {
     LH_PROBE("control.suspected");
     member.suspected = draft.map.epoch;
   }

@@ -20,6 +20,7 @@ class Timers {
     kMemberState,
     kAwaited,
     kAbsence,
+    kLostByEtcd,
     kSuspicion,
     kComplaint,
     kSlowness,
@@ -53,6 +54,13 @@ class Timers {
     const Time start = earlier == previous_.end() ? now_ - first : earlier->second;
     current_[name] = start;
     return now_ - start;
+  }
+
+  // Whether the condition holds, or has held since the last round in which this was not read.
+  bool latch(Kind kind, uint64_t subject, bool condition) {
+    if (!condition && !previous_.contains({kind, subject, 0})) return false;
+    age(kind, subject);
+    return true;
   }
 
   JobEditor jobs;  // A new editor's is the stricter too.
