@@ -69,21 +69,34 @@ TEST_F(Overload, ABusyCopyKeepsItsLinksAndItsPlace) {
     }
     return ends;
   };
-  // Each head has one thread, so the connection that carries this write is the one that all will.
+  // Each head has one thread, so the connection that carries this write is the one that all of
+  // its kind will. Large values and small ones have a link each.
+  const std::string small_value = test_value(2, 128 * kKiB);
   std::set<std::string> links;
   for (const size_t head : {0, 2}) {
-    auto before = bytes_sent_to(nodes_[1]->address(), nodes_[head]->pid());
-    put(key_on({head, 1}), value);
-    for (const auto& [end, bytes] : bytes_sent_to(nodes_[1]->address(), nodes_[head]->pid())) {
-      if (bytes - before[end] >= value.size()) links.insert(end);
+    for (const std::string& written : {value, small_value}) {
+      auto before = bytes_sent_to(nodes_[1]->address(), nodes_[head]->pid());
+      put(key_on({head, 1}), written);
+      for (const auto& [end, bytes] : bytes_sent_to(nodes_[1]->address(), nodes_[head]->pid())) {
+        if (bytes - before[end] >= written.size()) links.insert(end);
+      }
     }
   }
-  ASSERT_EQ(links.size(), 2);
-  // The others are for pings, which are dialled anew when late. One peer pings it now, and both
-  // may.
+  ASSERT_EQ(links.size(), 4);
+  // The others are for pings, which are dialled anew when late. One peer watches its health, and
+  // each whose writes wait for it times it.
+  constexpr size_t kPingers = 3;
   ASSERT_TRUE(eventually([&] { return from_peers().size() > links.size(); }));
   client_ = connect();
   const std::set<std::string> peers = from_peers();
+  const auto count_new = [&] {
+    std::set<std::string> ends = from_peers();
+    std::erase_if(ends, [&](const std::string& end) { return peers.contains(end); });
+    if (ends.size() <= kPingers) return ends.size();
+    // One listing may have both a connection and the one that replaced it.
+    std::erase_if(ends, [still = from_peers()](const auto& end) { return !still.contains(end); });
+    return ends.size();
+  };
   links.merge(connections_to(nodes_[1]->address(), getpid()));
   const std::string small = key_on({2, 1});
 
@@ -91,7 +104,7 @@ TEST_F(Overload, ABusyCopyKeepsItsLinksAndItsPlace) {
   auto large = std::async([&] { return client_->put_many(items); });
   auto lone = std::async([&] { put(small, "value"); });
   for (const Time until = boot_time() + 5s; boot_time() < until; std::this_thread::sleep_for(100ms))
-    EXPECT_LE(from_peers().size(), peers.size() + 1);
+    EXPECT_LE(count_new(), kPingers);
   swamped.reset();
   lone.get();
   for (const auto& result : large.get()) EXPECT_EQ(error_text(result), "no error");
