@@ -397,6 +397,7 @@ def inject(bed: Testbed, kind: str, rng: random.Random, log: Lines) -> Fault:
         fault.end = time.time()
         bed.wait_until_whole()
         fault.healed = time.time()
+        bed.outlast_trials()
     finally:
         log.add(asdict(fault))
     return fault

@@ -21,6 +21,7 @@ from .clocks import BootClock, WallClock, wrapper_of
 from .network import Host, Network
 
 _PORT = 7400
+_LONGEST_TRIAL_SECONDS = 3  # Of a demotion. See docs/cluster.md.
 _PATIENCE_SECONDS = 60
 # The share of each copy's room that clients may fill with kept rollouts.
 _KEPT_SHARE = 0.12
@@ -276,6 +277,12 @@ class Testbed:
         wait_until(
             "the cluster to be whole", lambda: sum(map(whole, self.stats())) == len(self.nodes)
         )
+
+    def outlast_trials(self) -> None:
+        """Writes that queued during a fault may have a demoted node left out just after it."""
+        if any(stats.get("cluster", {}).get("nodes_demoted") for stats in self.last_stats):
+            time.sleep(_LONGEST_TRIAL_SECONDS)
+            self.wait_until_whole()
 
     def lost_partitions(self) -> int:
         return int(max(s.get("cluster", {}).get("lost_partitions", 0) for s in self.last_stats))
