@@ -7,6 +7,8 @@
 
 #include "arguments.h"
 #include "batch.h"
+#include "client/internals.h"
+#include "client/queue/queue_reserve.h"
 #include "errors.h"
 #include "operation.h"
 
@@ -174,18 +176,22 @@ class QueueTake {
 // A reserve that is cancelled or interrupted drops this before its caller has seen it.
 class NewReservation {
  public:
-  NewReservation(Queue queue, std::string_view item) : queue_(std::move(queue)), item_(item) {}
+  NewReservation(const Client& client, std::string_view queue, std::string_view item)
+      : client_(client), queue_(queue), item_(item) {}
   NewReservation(NewReservation&& other) noexcept
-      : queue_(std::exchange(other.queue_, std::nullopt)), item_(std::move(other.item_)) {}
+      : client_(std::exchange(other.client_, std::nullopt)),
+        queue_(std::move(other.queue_)),
+        item_(std::move(other.item_)) {}
   NewReservation& operator=(NewReservation&&) = delete;
   ~NewReservation() {
-    if (queue_) (void)queue_->unreserve(item_);
+    if (client_) client::undo_reserve(*client::Internals::core(*client_), queue_, item_);
   }
 
-  void keep() { queue_.reset(); }
+  void keep() { client_.reset(); }
 
  private:
-  std::optional<Queue> queue_;
+  std::optional<Client> client_;
+  std::string queue_;
   std::string item_;
 };
 
@@ -201,7 +207,7 @@ class QueueReserve {
   void run(const Client& client, WithGil /*with_gil*/) {
     const Result<Queue> queue = queue_.open(client);
     result_ = queue.ok() ? queue->reserve(item_.text(), options_) : queue.error();
-    if (result_.ok() && *result_) made_.emplace(*queue, item_.text());
+    if (result_.ok() && *result_) made_.emplace(client, queue->name(), item_.text());
   }
   nb::object finish() {
     return unwrap(std::move(result_)) ? nb::cast(*std::move(made_)) : nb::none();

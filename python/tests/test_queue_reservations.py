@@ -214,3 +214,86 @@ def test_a_take_does_not_wait_for_a_straggler_that_waits_for_it(client):
         with queue.take(min_step=1, stale="wait", wait=10) as batch:
             assert batch.names == ["fresh"] and batch.done() == [True]
         assert putting.result()
+
+
+@pytest.mark.parametrize("way", ["put", "reserve"])
+def test_writers_that_wait_for_one_name_share_its_place(spread, way):
+    queue = spread.queue("q", max_items=1)
+    queue.reserve("earlier")
+
+    def write(part):
+        if way == "reserve":
+            return bool(queue.reserve("group", wait=10))
+        return queue.put(b"", item="group", part=part, parts=8, wait=10)
+
+    with ThreadPoolExecutor(8) as pool:
+        written = pool.map(write, "abcdefgh")
+        time.sleep(0.3)  # So that they meet in the line.
+        queue.unreserve("earlier")
+        assert [*written] == [True] * 8
+
+
+def test_a_place_grows_while_other_samplers_wait_for_theirs(spread):
+    queue = spread.queue("q", max_items=1, limit=1 << 20)
+    queue.reserve("a", size=1000)
+    with ThreadPoolExecutor(1) as pool:
+        waiting = pool.submit(queue.reserve, "b", wait=10)
+        time.sleep(0.3)  # So that it has the turn.
+        assert queue.reserve("a", size=2000)
+        queue.unreserve("a")
+        assert waiting.result()
+
+
+def test_a_put_that_fails_keeps_no_place(client):
+    queue = client.queue("q", max_items=2, limit=1000)
+    queue.put(bytes(900), item="fresh", step=2)
+    with pytest.raises(leasehold.Full, match="limit"):
+        queue.put(bytes(900), item="refused", step=1)
+    assert queue.stats()["reserved"] == 0
+    assert queue.take(min_step=1, stale="wait").names == ["fresh"]
+
+
+def test_a_place_that_was_cleared_lets_no_put_pass_max_items(spread):
+    queue = spread.queue("q", max_items=1)
+    queue.reserve("cleared")
+    spread.remove_prefix("q/")
+    queue.put(b"", item="new")
+    with pytest.raises(leasehold.Full, match="max_items"):
+        queue.put(b"", item="cleared")
+
+
+def test_plain_puts_that_wait_for_memory_keep_to_max_items(spread):
+    queue = spread.queue("q", max_items=1)
+    filler = {f"q/filler/{i}": bytes(1 << 18) for i in range(600)}
+    spread.put_many(filler, keep=True, return_exceptions=True)
+    with ThreadPoolExecutor(3) as pool:
+        puts = [pool.submit(queue.put, bytes(1 << 20), wait=5) for _ in range(3)]
+        time.sleep(3)  # Longer than a turn lasts by itself.
+        spread.remove_prefix("q/filler/")
+        refusals = [isinstance(put.exception(), leasehold.Full) for put in puts]
+    assert (sorted(refusals), queue.stats()["ready"]) == ([False, True, True], 1)
+
+
+@pytest.mark.parametrize("other_call", ["before", "after"])
+def test_a_cancelled_reserve_leaves_the_place_of_another_call(node, other_call):
+    async def main():
+        async with aio.AsyncClient(node.addresses) as client:
+            queue = client.queue("q", max_items=1)
+            for turns in range(200):
+                if other_call == "before":
+                    await queue.reserve("a", step=1)
+                task = asyncio.ensure_future(queue.reserve("a", step=2))
+                await asyncio.sleep(0)
+                time.sleep(turns * 1e-5)  # The call goes on, and the loop does not hear of it.
+                task.cancel()
+                if other_call == "after":
+                    await queue.reserve("a", step=1)
+                await asyncio.wait([task])
+                del task
+                await asyncio.sleep(0.005)
+                assert (await queue.stats())["reserved"] == 1
+                await queue.unreserve("a")
+                await queue.reserve("b", wait=5)
+                await queue.unreserve("b")
+
+    asyncio.run(main())

@@ -21,8 +21,11 @@ class Line : public testing::Test {
  protected:
   std::shared_ptr<WriterInLine> say(uint64_t id, Kind kind, Duration waited = 0s,
                                     Duration wait = 1h) {
+    return say({"q", id, kind, waited, wait, 1s});
+  }
+  std::shared_ptr<WriterInLine> say(const wire::Turn& request) {
     auto writer = std::make_shared<WriterInLine>();
-    turns_.ask({"q", id, kind, waited, wait, 1s}, {writer}, now_);
+    turns_.ask(request, {writer}, now_);
     return writer;
   }
 
@@ -60,6 +63,33 @@ TEST_F(Line, OneThatWillNotWaitIsRefusedOnlyOnceAnotherFindsNoRoom) {
   say(1, Kind::kFoundNoRoom);
   EXPECT_TRUE(impatient->state->is_full);
   EXPECT_FALSE(patient->state);
+}
+
+TEST_F(Line, OneThatFindsNoRoomYieldsToAnItemWithAPlaceOrAnOlderWriter) {
+  say(1, Kind::kAsk);
+  say(1, Kind::kFoundNoRoom);
+  const auto growing = say({.queue = "q", .id = 2, .lasts = 1s, .is_placed = true});
+  EXPECT_FALSE(growing->state);
+  EXPECT_FALSE(say(1, Kind::kFoundNoRoom)->state->has_turn);
+  EXPECT_TRUE(growing->state->has_turn);
+  say(3, Kind::kAsk);
+  say(2, Kind::kEnd);
+  const auto older = say(4, Kind::kAsk, 5s);
+  EXPECT_FALSE(say(3, Kind::kFoundNoRoom)->state->has_turn);
+  EXPECT_TRUE(older->state->has_turn);
+}
+
+TEST_F(Line, TheEndOfATurnSendsTheWritersOfItsItemToLookAgain) {
+  const auto ask_for = [&](uint64_t id, uint64_t item) {
+    return say({.queue = "q", .id = id, .wait = 1h, .lasts = 1s, .item = item});
+  };
+  ask_for(1, 7);
+  const auto of_another = ask_for(2, 8);
+  const auto of_the_same = ask_for(3, 7);
+  say(1, Kind::kEnd);
+  EXPECT_TRUE(of_another->state->has_turn);
+  ASSERT_TRUE(of_the_same->state);
+  EXPECT_FALSE(of_the_same->state->has_turn || of_the_same->state->is_full);
 }
 
 }  // namespace

@@ -383,9 +383,11 @@ struct Turn {
   uint64_t id = 0;  // New for each kAsk.
   Kind kind = Kind::kAsk;
   Duration waited{0};
-  Duration wait{0};   // What is left of the writer's.
-  Duration lasts{0};  // The turn, from this answer on.
-  LH_FIELDS(m.queue, m.id, m.kind, m.waited, m.wait, m.lasts)
+  Duration wait{0};        // What is left of the writer's.
+  Duration lasts{0};       // The turn, from this answer on.
+  uint64_t item = 0;       // The hash of its name, if it has one.
+  bool is_placed = false;  // The item has a place, and wants only more room.
+  LH_FIELDS(m.queue, m.id, m.kind, m.waited, m.wait, m.lasts, m.item, m.is_placed)
 };
 
 // Between nodes, to the head of an item's key: whether that standby counts as the item. kOk says

@@ -79,6 +79,8 @@ class PartsPut {
     return std::move(results_);
   }
 
+  bool may_have_stored() const { return may_have_stored_; }
+
  private:
   using Others = wire::Admit::Others;
   struct Part {
@@ -200,6 +202,7 @@ class PartsPut {
   void settle(Part part, const Attempted& attempt) {
     Result<bool>& result = results_[part.index];
     part.in_doubt |= attempt.in_doubt;
+    may_have_stored_ |= attempt.in_doubt || attempt.result.ok();
     if (!attempt.result.ok() && attempt.result.error().code == Errc::kUnavailable) {
       left_.push_back(std::move(part));
     } else if (!attempt.result.ok()) {
@@ -219,6 +222,7 @@ class PartsPut {
   const wire::AssemblyId id_;
   std::vector<Part> left_;
   int refusals_ = 0;  // For the limit.
+  bool may_have_stored_ = false;
   std::vector<Result<bool>> results_;
 };
 
@@ -248,15 +252,27 @@ size_t items_in_a_run(std::span<const QueueParts> items, const QueueOptions& bou
   return count;
 }
 
+// The writers of an item's other parts may count on its place, so only a whole one gives that back.
+std::vector<Result<bool>> put_under_max_items(const PartsTask& task, const QueueOptions& bounds,
+                                              const QueueParts& parts) {
+  const Reserving place{
+      task.queue, bounds, parts.item, {parts.values[0].step, 0, task.options.wait}};
+  std::vector<Result<bool>> stored;
+  const Result<> placed = put_in_a_place(task.call, place, [&] {
+    PartsPut put(task, {&parts, 1});
+    stored = put.run();
+    const bool is_whole = parts.values.size() == parts.parts;
+    return is_whole && !put.may_have_stored() ? PlaceIs::kUnused : PlaceIs::kUsed;
+  });
+  if (!placed.ok()) stored.assign(parts.values.size(), placed.error());
+  return stored;
+}
+
 std::vector<Result<bool>> put_run(const PartsTask& task, const QueueOptions& bounds,
                                   std::span<const QueueParts> items) {
-  if (const QueueParts& parts = items[0]; bounds.max_items != 0 && !parts.values.empty()) {
-    const Reserving place{
-        task.queue, bounds, parts.item, {parts.values[0].step, 0, task.options.wait}};
-    if (const Result<bool> placed = reserve_unless_placed(task.call, place); !placed.ok())
-      return std::vector<Result<bool>>(parts.values.size(), placed.error());
-  }
-  std::vector<Result<bool>> stored = PartsPut(task, items).run();
+  std::vector<Result<bool>> stored = bounds.max_items != 0 && !items[0].values.empty()
+                                         ? put_under_max_items(task, bounds, items[0])
+                                         : PartsPut(task, items).run();
   std::span<const Result<bool>> left = stored;
   for (const QueueParts& parts : items) {
     if (parts.values.size() == parts.parts &&

@@ -25,6 +25,7 @@ constexpr size_t kFullChains = 6;  // That are tried before the cluster counts a
 constexpr uint64_t kTinyItem = kKiB;
 constexpr size_t kFullShards = 48;
 constexpr Duration kPingTime = 50ms;
+constexpr Duration kLongestWaitInATurn = 16s;
 
 // Some items, from the first attempt until each has its result.
 class Run {
@@ -34,6 +35,7 @@ class Run {
     std::string_view queue;
     uint64_t limit;
     const QueuePutOptions& options;
+    Turn* turn;  // Under `max_items`. It must last while an item may land.
   };
 
   explicit Run(const Task& task)
@@ -155,10 +157,13 @@ class Run {
     const size_t places = std::max({std::min(members * (members - 1) / 2, kFullChains),
                                     limit.holders * (limit.share != 0), size_t{1}});
     if (refusals_ % places == 0) last_pass_ = places == 1 || wait_left() <= 0s;
-    if (places == 1) longest_wait_ = wire::kMaxDuration;
+    if (places == 1 && task_.turn == nullptr) longest_wait_ = wire::kMaxDuration;
     // The holders may soon be back, with room.
     if (!target->passed.empty()) longest_wait_ = kFirstTurnOfAWait;
-    const bool last_place = (refusals_ + 1) % places == 0;
+    // Other writers hear that it finds no room, so one with a turn waits only after a refusal.
+    const bool last_place =
+        (refusals_ + 1) % places == 0 && (task_.turn == nullptr || refusals_ > 0);
+    if (last_place) LH_TRY(keep_the_turn());
     const Duration wait =
         last_place ? std::clamp<Duration>(std::min(wait_left(), doubt_left()), 0s, longest_wait_)
                    : 0s;
@@ -197,6 +202,14 @@ class Run {
                           boot_time() - failing_since_ < placement_.silence_timeout(0);
     if (target->sound) avoid_the_silent(routes, target->partition, is_brief);
     return call_.pause();
+  }
+
+  // It may wait twice, for the limit and for memory. A count could include an item that is in
+  // doubt.
+  Result<> keep_the_turn() {
+    if (task_.turn == nullptr || wait_left() <= 0s || in_doubt()) return {};
+    longest_wait_ = std::min(longest_wait_, kLongestWaitInATurn);
+    return task_.turn->keep_through(2 * std::min(wait_left(), longest_wait_), left_.size());
   }
 
   bool may_fit_another_shard(const Error& refusal) {
@@ -361,7 +374,6 @@ std::vector<Result<>> put_items(Core& core, std::string_view queue, const QueueO
   Call call(core, going.ok() ? options.wait : 0s);
   Stopwatch watch(call, "queue put", queue, items.size());
   const uint64_t limit = bounds.limit;
-  const Run::Task task{call, queue, limit, options};
   const uint64_t longest = limit == 0 ? kLongestRun : std::min(limit, kLeastShare) / kRunsInAShare;
   std::vector<Result<>> results(items.size());
   size_t next = 0;
@@ -376,6 +388,7 @@ std::vector<Result<>> put_items(Core& core, std::string_view queue, const QueueO
       going = places.error();
       break;
     }
+    const Run::Task task{call, queue, limit, options, bounds.max_items != 0 ? &turn : nullptr};
     Run run(task);
     uint64_t bytes = 0;
     for (size_t count = 0; next < items.size() && count < *places; ++next) {

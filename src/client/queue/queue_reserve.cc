@@ -39,25 +39,38 @@ class Reservation {
         key_{task.queue, task.item, task.options.step.value_or(wire::kNoStep), task.options.size} {}
 
   Result<bool> run() {
-    for (;;) {
-      key_.id = call_.core().next_write_id();
-      const Result<wire::ItemPlace> place = look(use_ == For::kAPut ? 0 : key_.id);
-      LH_TRY(place);
-      if (place->finished || place->renewed) return !place->finished;
-      const Result<bool> stands = store_in_turn(*place);
-      LH_TRY(stands);
-      if (*stands) break;
-      LH_PROBE("queue.reservation_withdrawn");
-      LH_TRY(remove_reservation(call_, key_.text()));
-      LH_TRY(call_.pause());
-    }
-    if (use_ == For::kAPut) return true;
+    Result<bool> is_needed = place();
+    if (!is_needed.ok()) withdraw();
+    if (!is_needed.ok() || !may_be_stored_ || use_ == For::kAPut) return is_needed;
     if (const auto earlier = call_.core().part<Reserver>().keep(key_, stored_at_, ttl_))
       withdraw_briefly(call_.core(), *earlier);
     return true;
   }
 
+  void withdraw() {
+    if (may_be_stored_) withdraw_briefly(call_.core(), key_.text());
+  }
+
  private:
+  Result<bool> place() {
+    for (;;) {
+      key_.id = call_.core().next_write_id();
+      const Result<wire::ItemPlace> place = look_before_storing();
+      LH_TRY(place);
+      if (place->finished || place->renewed) return !place->finished;
+      const Result<bool> stands = store_in_turn(*place);
+      LH_TRY(stands);
+      if (*stands) return true;
+      if (!may_be_stored_) continue;
+      LH_PROBE("queue.reservation_withdrawn");
+      LH_TRY(remove_reservation(call_, key_.text()));
+      may_be_stored_ = false;
+      LH_TRY(call_.pause());
+    }
+  }
+
+  Result<wire::ItemPlace> look_before_storing() { return look(use_ == For::kAPut ? 0 : key_.id); }
+
   // It renews the reservation with that id.
   Result<wire::ItemPlace> look(uint64_t id) {
     const wire::KeepPlaces request{task_.queue, {{key_.assembly(), id}}};
@@ -84,7 +97,20 @@ class Reservation {
     const uint64_t size = std::max<uint64_t>(key_.size, place.shared ? 0 : 1);
     const bool asks_for_bytes = task_.bounds.limit != 0 && use_ == For::kItsCaller;
     return {.items = task_.bounds.max_items != 0 && !place.shared ? 1U : 0U,
-            .bytes = asks_for_bytes ? size - std::min(size, place.room) : 0};
+            .bytes = asks_for_bytes ? size - std::min(size, place.room) : 0,
+            .item = key_.assembly().hash,
+            .is_placed = place.shared};
+  }
+
+  // False if another writer has given the item a place meanwhile, or has finished it.
+  Result<bool> await(Turn& turn, const Turn::Wanted& more) {
+    bool is_as_it_was = true;
+    LH_TRY(turn.await(more, [&]() -> Result<bool> {
+      const Result<wire::ItemPlace> now = look_before_storing();
+      LH_TRY(now);
+      return is_as_it_was = !now->finished && wanted(*now) == more;
+    }));
+    return is_as_it_was;
   }
 
   // Gives whether it may stand.
@@ -92,17 +118,18 @@ class Reservation {
     const Turn::Wanted more = wanted(place);
     const bool needs_turn = more.items != 0 || more.bytes != 0;
     Turn turn(call_, task_.queue, task_.bounds, task_.options.wait);
-    if (needs_turn) LH_TRY(turn.await(more));
+    if (needs_turn) {
+      Result<bool> has_turn = await(turn, more);
+      if (!has_turn.ok() || !*has_turn) return has_turn;
+    }
     const std::string key = key_.text();
     stored_at_ = boot_time();
     const Duration wait = std::max<Duration>(call_.started() + task_.options.wait - stored_at_, 0s);
     const PutItem put{key, {}, {{.keep = true}, true, wait}};
     const Attempted stored = std::move(put_once(call_, {&put, 1}, true)[0]);
     const bool was_alone = !needs_turn || turn.end();
-    if (!stored.result.ok()) {
-      if (stored.in_doubt) withdraw_briefly(call_.core(), key);
-      return stored.result.error();
-    }
+    may_be_stored_ = stored.result.ok() || stored.in_doubt;
+    LH_TRY(stored.result);
     if (!was_alone || (!place.shared && boot_time() < stored_at_ + ttl_ / 3)) return was_alone;
     // It has counted on another reservation, or has been slow enough to lapse.
     stored_at_ = boot_time();
@@ -117,6 +144,7 @@ class Reservation {
   wire::ReservationKey key_;
   Duration ttl_{0};
   Time stored_at_{0};
+  bool may_be_stored_ = false;  // Under `key_`.
 };
 
 Result<> check_reservation(const Reserving& task) {
@@ -140,10 +168,16 @@ Result<bool> reserve(Core& core, const Reserving& task) {
   return Reservation(call, task, Reservation::For::kItsCaller).run();
 }
 
-Result<bool> reserve_unless_placed(Call& call, const Reserving& task) {
-  const auto own = call.core().part<Reserver>().find(task.queue, task.item);
-  if (own && boot_time() < own->sure_until) return true;
-  return Reservation(call, task, Reservation::For::kAPut).run();
+// It asks even if this client has a reservation, since a clear or a load may have removed that.
+Result<> put_in_a_place(Call& call, const Reserving& task, absl::FunctionRef<PlaceIs()> put) {
+  Reservation reservation(call, task, Reservation::For::kAPut);
+  LH_TRY(reservation.run());
+  if (put() == PlaceIs::kUnused) reservation.withdraw();
+  return {};
+}
+
+void undo_reserve(Core& core, std::string_view queue, std::string_view item) {
+  if (const auto key = core.part<Reserver>().undo_keep(queue, item)) withdraw_briefly(core, *key);
 }
 
 Result<> unreserve(Core& core, std::string_view queue, std::string_view item) {

@@ -4,6 +4,8 @@
 // while its item had a place already. Any other is removed, and its writer gets in line again.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "client/core/call.h"
 #include "wire/queue_messages.h"
 
@@ -16,11 +18,15 @@ struct Reserving {
   ReserveOptions options;
 };
 
-// These give false if the item is finished or has ended.
+// It gives false if the item is finished or has ended.
 Result<bool> reserve(Core& core, const Reserving& task);
-// For the put of a part. Nothing but such puts renews a reservation that this has made.
-Result<bool> reserve_unless_placed(Call& call, const Reserving& task);
 
+enum class PlaceIs : uint8_t { kUsed, kUnused };
+// Calls `put` once the item has a place. Only later puts renew a reservation that this has made.
+Result<> put_in_a_place(Call& call, const Reserving& task, absl::FunctionRef<PlaceIs()> put);
+
+// For a reserve whose caller will not hear of it. The place stays if another call has had it too.
+void undo_reserve(Core& core, std::string_view queue, std::string_view item);
 Result<> unreserve(Core& core, std::string_view queue, std::string_view item);
 
 }  // namespace leasehold::client

@@ -36,6 +36,7 @@ std::optional<std::string> Reserver::keep(const wire::ReservationKey& key, Time 
   const auto [entry, is_new] = entries_.try_emplace(Name(key.queue, key.item));
   Entry earlier = std::exchange(
       entry->second, {{key.text(), key.step, since + ttl}, {key.assembly(), key.id}, ttl, due});
+  if (since < earlier.reserved.sure_until) entry->second.keeps += earlier.keeps;
   if (due < next_) {
     next_ = due;
     task_->unpark();
@@ -47,6 +48,13 @@ std::optional<std::string> Reserver::forget(std::string_view queue, std::string_
   const Lock lock(mutex_);
   auto entry = entries_.extract(Name(queue, item));
   return entry ? std::optional(std::move(entry.mapped().reserved.key)) : std::nullopt;
+}
+
+std::optional<std::string> Reserver::undo_keep(std::string_view queue, std::string_view item) {
+  const Lock lock(mutex_);
+  const auto entry = entries_.find(Name(queue, item));
+  if (entry == entries_.end() || --entry->second.keeps > 0) return std::nullopt;
+  return std::move(entries_.extract(entry).mapped().reserved.key);
 }
 
 void Reserver::forget_all(std::string_view queue) {

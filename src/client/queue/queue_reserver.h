@@ -27,6 +27,8 @@ class Reserver {
   // These two give the key that the item had before, if it had one.
   std::optional<std::string> keep(const wire::ReservationKey& key, Time since, Duration ttl);
   std::optional<std::string> forget(std::string_view queue, std::string_view item);
+  // It forgets the reservation and gives its key, unless another keep() still wants it.
+  std::optional<std::string> undo_keep(std::string_view queue, std::string_view item);
   void forget_all(std::string_view queue);
   // One that has lapsed is known for a while, so that a late put still has its step.
   std::optional<Reserved> find(std::string_view queue, std::string_view item) const;
@@ -38,6 +40,7 @@ class Reserver {
     wire::KeepPlaces::Reservation id;
     Duration ttl;
     Time due;
+    uint64_t keeps = 1;  // Since the item last had no place.
   };
   struct Renewal {
     Endpoint* head;
