@@ -480,7 +480,7 @@ void Service::remove(Context& context, const wire::Finish& request, Item::Fate f
     if (const store::Object entry = at.find(key); at.shard.readable(entry) && is_item(entry))
       write.first_floor = 0;
     if (leave == Leave::kNothing && may_be_overruled(at, write))
-      return waiter.reply(Status::kUnknown, 0, "the node cannot tell which taker was first");
+      return waiter.reply(Status::kTooOld, 0, "the node cannot tell which taker was first");
     if (leave == Leave::kNothing) return submit(at, write, {}, std::move(waiter));
     if (!receipt) continue;
     receipt->owner = hash_bytes(wire::encode(request.id));

@@ -181,6 +181,36 @@ TEST_F(QueueAcrossNodes, DeliversAgainAfterAFailoverAndOneDoneSucceeds) {
   EXPECT_EQ(finish(after).size() + (other.get() ? 1 : 0), 1);
 }
 
+// A taker goes on asking for its whole timeout, unless the answer is one that cannot change.
+TEST_F(QueueAcrossNodes, ARetryOfADoneFromBeforeAMergeGetsAFinalAnswer) {
+  durable_ = true;
+  start(4);
+  put_all(new_client(), {"item"});
+  const std::vector<size_t> chain = holders();
+  const std::string key = take_exactly(new_client(), 1).items()[0].key;
+  Version first_floor = 0;
+  const auto send_done = [&] {
+    const PartitionMap map = map_of(chain[0]);
+    const Partition& partition = map.partitions[Key(key).partition()];
+    const Raw raw(map.members[partition.chain.at(0).member].address, wire::Role::kControl);
+    const Version floor = first_version(partition.term) + raw.welcome().ticks;
+    const auto reply = raw.call(wire::Finish{partition.term, 1, floor, first_floor, key});
+    if (first_floor == 0 && reply.header.status == wire::Status::kOk) first_floor = floor;
+    return reply.header.status;
+  };
+  ASSERT_TRUE(eventually([&] { return send_done() == wire::Status::kOk; }));
+  const std::string neighbour =
+      wire::ItemKey{.queue = "other"}.in(Key(key).partition(), Hashing::kByGroup);
+  for (const size_t node : chain) nodes_[node]->pause();
+  for (const size_t node : chain) nodes_[node]->kill();
+  put(neighbour, "on fresh copies", {{.keep = true}});
+  for (const size_t node : chain) nodes_[node]->launch();
+  ASSERT_TRUE(eventually([&] { return settled(); }));
+  wire::Status status{};
+  EXPECT_TRUE(eventually([&] { return (status = send_done()) == wire::Status::kTooOld; }))
+      << int(status);
+}
+
 TEST_F(QueueAcrossNodes, LeavesAnItemWithItsTakerWhenItsHeadIsKilled) {
   start(3, {"--lease-ttl", "8s"});
   const Queue queue = new_client();
