@@ -403,6 +403,23 @@ TEST_F(ReadCounts, SoDoesOneWhoseLogHasTurnedOver) {
   EXPECT_FALSE(wire::RecentWrites::decode(answer->version).covers(31s));
 }
 
+// Its reader would otherwise return the value, though others may have had all of its reads.
+TEST_F(ReadCounts, AStandInThatSawAValueReplacedCanTellThoughItsChainHasStopped) {
+  adopt({2, {in_sync(1), joining(0, 2)}});
+  run_for(20s);
+  const Version value = first_version(2) + 7;
+  write({.origin = Origin::kChain, .retention = {.reads = 1}, .version = value});
+  write({.origin = Origin::kChain, .version = value + 1});
+  adopt({3, {in_sync(0, 2), in_sync(2, 3)}, {{in_sync(1)}}});
+  const auto can_tell = [&](Version granted) {
+    const auto answer = begin({{}, key_.text, granted, 1, granted, granted, ++ids_});
+    EXPECT_EQ(answer->status, Status::kTooOld);
+    return wire::RecentWrites::decode(answer->version).covers(10s);
+  };
+  EXPECT_TRUE(can_tell(value));
+  EXPECT_FALSE(can_tell(kVersion));  // That may have been consumed before it joined.
+}
+
 TEST_F(ReadCounts, AReplacedValueGivesTheReadsThatItHadLeftAndNoMore) {
   store_as_head({.reads = 2});
   read(lease(), Claim::kNone);

@@ -19,19 +19,24 @@ void turn_into_remove(Operation& count, std::vector<AddedCount> to_log) {
   count.tally.latest = std::move(to_log);
 }
 
-// Whatever has consumed a value within so long is in this copy's log.
-Duration reach_of_log(const Locked& at) {
-  const Version horizon = at.state().horizon;
-  const bool lacks_a_layers = horizon % first_version(1) == 0 && !at.replica.alone() &&
-                              horizon > first_version(at.role().since);
-  if (lacks_a_layers) return 0s;
+// Whatever this copy has logged within so long is still there.
+Duration age_of_log(const Locked& at) {
   const store::WriteLog& log = at.shard.log();
   for (const LogMark& mark : at.extras.counts.log_marks) {
-    if (log.added() - mark.writes > log.capacity()) continue;
-    const Duration reach = at.shard.now() - mark.at;
-    return at.replica.alone() ? reach : std::min(reach, recent_writes(at).span);
+    if (log.added() - mark.writes <= log.capacity()) return at.shard.now() - mark.at;
   }
   return 0s;
+}
+
+// Whatever has consumed the count's value within so long is in this copy's log. A later put of its
+// key waited for that to reach the whole chain, so no layer can have it alone.
+Duration reach_of_log(const Locked& at, const Operation& count, Object entry) {
+  const Version joined = first_version(at.role().since);
+  if (at.replica.alone() || (at.shard.readable(entry) && count.first_floor >= joined))
+    return age_of_log(at);
+  const Version horizon = at.state().horizon;
+  const bool lacks_a_layers = horizon % first_version(1) == 0 && horizon > joined;
+  return lacks_a_layers ? 0s : std::min(age_of_log(at), recent_writes(at).span);
 }
 
 // The chain may have changed since, so the remove goes down it again, unless a put has.
@@ -96,7 +101,7 @@ Verdict count_on_gone_value(const Locked& at, Pending& pending, Object entry) {
     if (read != 0 && read >= consumption) return confirm_read(at, pending, entry);
     if (op.first_floor != 0 && op.first_floor < at.state().horizon && consumption == 0) {
       LH_PROBE("counts.beyond_the_log");
-      op.version = wire::RecentWrites{at.role().since, reach_of_log(at)}.encode();
+      op.version = wire::RecentWrites{at.role().since, reach_of_log(at, op, entry)}.encode();
       return Status::kTooOld;
     }
   }
