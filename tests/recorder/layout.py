@@ -6,6 +6,7 @@ at the start of each run.
 
 import contextlib
 import ctypes
+import itertools
 import queue
 import threading
 from time import monotonic as now
@@ -24,6 +25,14 @@ def partition(key):
     if start >= 0 and (end := raw.find(b"}", start)) > start + 1:
         raw = raw[start + 1 : end]
     return _xxh3(raw, len(raw)) % PARTITIONS
+
+
+def key_in_each_partition(prefix):
+    keys, names = {}, (f"{prefix}{i}" for i in itertools.count())
+    while len(keys) < PARTITIONS:
+        key = next(names)
+        keys[partition(key)] = key
+    return [keys[number] for number in range(PARTITIONS)]
 
 
 class Health(NamedTuple):

@@ -45,6 +45,7 @@ class Script:
         for key in ("big/0", "cold/0", "cold/0", "ballast/0", *["probe/writer/0"] * 6):
             self.call("get", key=key, **self.put(key, keep=True))
         self.put("fill/0")
+        self.put("placed/one/0", under="placed/one/")
         self.put("soft/0")
         self.put("ttl/0", keep=True, ttl=6.0)
         for key in ("reads/0", "relay/0"):

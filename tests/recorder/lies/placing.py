@@ -1,0 +1,32 @@
+"""Lies about placed puts."""
+
+from .features import full_node
+from .tools import after, chain, fault, find, lie, only_put
+
+
+@lie("placed/", "N1 names")
+def key_is_given_twice(ops, events):
+    put = only_put(ops)
+    after(ops, put, id=1, version=put["version"] + 1)
+
+
+@lie("rest", "N3 leftovers")
+def abandoned_value_stays(ops, events):
+    find(ops, final=True)[0]["found"].append(["placed/nobody/0", 64, 1, False, 0])
+
+
+@lie("placed/", "N4 room")
+def full_beside_a_chain_with_room(ops, events):
+    put = only_put(ops)
+    roomy = full_node(put["t0"], "y")
+    roomy["nodes"]["y"][0] = 1 << 30
+    events += [chain(put.pop("key"), 0, "y"), roomy]
+    put["res"] = "Full"
+
+
+@lie("placed/", "N5 round")
+def placed_put_waits_for_a_failover(ops, events):
+    put = only_put(ops)
+    find(events, event="run")[0]["nodes"] = 9
+    events.append(fault(put, "pause"))
+    put["t1"] += put.get("wait", 0) + 1.6
