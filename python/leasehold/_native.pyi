@@ -207,9 +207,9 @@ class Client:
         values: Iterable[_Value],
         *,
         wait: float = 0.0,
-        keep: bool = False,
-        reads: int | None = None,
-        ttl: float | None = None,
+        keep: bool | Sequence[bool] = False,
+        reads: int | Sequence[int | None] | None = None,
+        ttl: float | Sequence[float | None] | None = None,
         near: str | None = None,
         return_exceptions: bool = False,
     ) -> builtins.list[str | Any]: ...

@@ -1,9 +1,12 @@
 // The client's puts and removes.
 #include <nanobind/stl/optional.h>
+#include <nanobind/stl/variant.h>
+#include <nanobind/stl/vector.h>
 
 #include <algorithm>
 
 #include "arguments.h"
+#include "base/error.h"
 #include "client/internals.h"
 #include "client/writes/placed_put.h"
 #include "errors.h"
@@ -84,6 +87,41 @@ std::vector<Value> to_values(nb::handle values) {
   });
 }
 
+// An option for all of a batch, or one for each of its values.
+template <typename T>
+using OneOrEach = std::variant<T, std::vector<T>>;
+
+template <typename T>
+T option_for(const OneOrEach<T>& option, size_t value) {
+  return option.index() == 0 ? std::get<0>(option) : T(std::get<1>(option)[value]);
+}
+
+template <typename T>
+bool is_for_each(const OneOrEach<T>& option, std::string_view name, size_t values) {
+  const std::vector<T>* each = std::get_if<1>(&option);
+  if (each != nullptr && each->size() != values) {
+    raise(fail(Errc::kInvalidArgument, "{} has {} entries, for {} values", name, each->size(),
+               values));
+  }
+  return each != nullptr;
+}
+
+// Gives one for each value, or else one for all.
+std::vector<Retention> to_retentions(size_t values, const OneOrEach<bool>& keep,
+                                     const OneOrEach<std::optional<int64_t>>& reads,
+                                     const OneOrEach<std::optional<double>>& ttl) {
+  const bool differ =
+      std::max({is_for_each(keep, "keep", values), is_for_each(reads, "reads", values),
+                is_for_each(ttl, "ttl", values)});
+  std::vector<Retention> retentions(differ ? values : 1);
+  for (size_t i = 0; i < retentions.size(); ++i) {
+    retentions[i] =
+        to_put_options(0, option_for(keep, i), option_for(reads, i), option_for(ttl, i), false)
+            .retention;
+  }
+  return retentions;
+}
+
 class Put {
  public:
   Put(nb::handle key, nb::handle data, double wait, bool keep, std::optional<int64_t> reads,
@@ -156,11 +194,21 @@ class PlacedValues {
       const PutItem item = value.item();
       values.push_back({item.data, item.header, item.rest});
     }
+    for (size_t i = 0; i < retentions_.size(); ++i) values[i].retention = retentions_[i];
     core_ = client::Internals::core(client);
     keys_ = client::put_placed(*core_, prefix_.text(), values, options_);
   }
 
  protected:
+  size_t size() const { return values_.size(); }
+  void retain(std::vector<Retention> retentions) {
+    if (retentions.size() == 1) {
+      options_.retention = retentions[0];
+    } else {
+      retentions_ = std::move(retentions);
+    }
+  }
+
   // A signal's handler that raised just after the call would drop its result. So those that are due
   // run first, and later ones wait for a batch that is large enough to take a while over this.
   template <typename Convert>
@@ -177,6 +225,7 @@ class PlacedValues {
   Key prefix_;
   std::optional<Key> near_;
   std::vector<Value> values_;
+  std::vector<Retention> retentions_;  // If the values have their own.
   PlaceOptions options_;
   std::shared_ptr<client::Core> core_;
   std::vector<Result<std::string>> keys_;
@@ -201,12 +250,13 @@ class PutUnder : public PlacedValues {
 
 class PutManyUnder : public PlacedValues {
  public:
-  PutManyUnder(nb::handle prefix, nb::handle values, double wait, bool keep,
-               std::optional<int64_t> reads, std::optional<double> ttl, nb::handle near,
-               bool return_exceptions)
-      : PlacedValues(prefix, to_values(values), to_put_options(wait, keep, reads, ttl, false),
-                     near),
-        return_exceptions_(return_exceptions) {}
+  PutManyUnder(nb::handle prefix, nb::handle values, double wait, const OneOrEach<bool>& keep,
+               const OneOrEach<std::optional<int64_t>>& reads,
+               const OneOrEach<std::optional<double>>& ttl, nb::handle near, bool return_exceptions)
+      : PlacedValues(prefix, to_values(values), {.wait = to_duration(wait, "wait")}, near),
+        return_exceptions_(return_exceptions) {
+    retain(to_retentions(size(), keep, reads, ttl));
+  }
   nb::object finish() {
     return hand_over_keys(
         [&](auto keys) { return unwrap_batch(std::move(keys), return_exceptions_, key_text); });
@@ -287,10 +337,13 @@ void bind_writes(ClientClass& client) {
       "keep"_a = false, "reads"_a = nb::none(), "ttl"_a = nb::none(), "near"_a = nb::none(),
       "Stores any buffer under a new key that begins with `prefix`, and gives that key. The value "
       "goes to this host's node, or to that of the host `near`.");
-  define<PutManyUnder, handle, handle, double, bool, optional<int64_t>, optional<double>, handle,
-         bool>(client, "put_many_under", "prefix"_a.none(), "values"_a, nb::kw_only(),
-               "wait"_a = 0.0, "keep"_a = false, "reads"_a = nb::none(), "ttl"_a = nb::none(),
-               "near"_a = nb::none(), "return_exceptions"_a = false, "put_under() for each value.");
+  define<PutManyUnder, handle, handle, double, OneOrEach<bool>, OneOrEach<optional<int64_t>>,
+         OneOrEach<optional<double>>, handle, bool>(
+      client, "put_many_under", "prefix"_a.none(), "values"_a, nb::kw_only(), "wait"_a = 0.0,
+      "keep"_a = false, "reads"_a = nb::none(), "ttl"_a = nb::none(), "near"_a = nb::none(),
+      "return_exceptions"_a = false,
+      "put_under() for each value. `keep`, `reads` and `ttl` may be lists, with an entry for "
+      "each.");
   define<Remove, handle>(
       client, "remove", "key"_a.none(),
       "Hides the key at once, frees it at the last release, and says whether it existed.");

@@ -38,6 +38,19 @@ def test_keep_reads_and_ttl_are_as_for_put(client):
     until(lambda: not client.contains(brief))
 
 
+def test_each_value_of_a_batch_may_have_a_retention_of_its_own(client):
+    options = {"keep": [True, False, True], "reads": (None, 2, None), "ttl": [None, 600, 0.05]}
+    kept, counted, brief = client.put_many_under("own/", [b"a", b"b", b"c"], **options)
+    assert [each.keep for each in client.scan(kept)] == [True]
+    assert [client.get(counted) for _ in range(3)] == [b"b", b"b", None]
+    until(lambda: not client.contains(brief))
+    assert client.put_many_under("own/", [], reads=[]) == []
+    for bad in {"reads": [1]}, {"reads": [1, 0]}, {"keep": [True] * 3}, {"ttl": [1, -1]}:
+        with pytest.raises(leasehold.InvalidArgument):
+            client.put_many_under("own/", [b"a", b"b"], **bad)
+    assert listed(client, "own/") == [kept]
+
+
 def test_a_prefix_of_any_bytes_comes_back_in_its_key(client):
     key = client.put_under(b"\x00\xfe/", b"value")
     assert client.get(key) == b"value"
