@@ -6,7 +6,7 @@ namespace leasehold::client {
 namespace {
 
 constexpr int kMuchMoreOpen = Outlook::kAllOpen / 4;
-constexpr Duration kOpenRoomKnownFor = 10s;
+constexpr Duration kRoomKnownFor = 10s;
 constexpr int kMuchSlower = 3;
 constexpr uint8_t kHasTimeToSpare = 80;
 // Where the others have queues too, a put that leaves its host only adds a crossing to them. Waits
@@ -97,8 +97,7 @@ Comparison Spilling::last(const Aim& aim, Time now) const {
   Spill& bounds = aged.bounds;
   const Duration since = std::chrono::abs(now - aged.made_at);
   bounds.younger_than = std::max(bounds.younger_than, to_age(since));
-  if (since > kOpenRoomKnownFor) bounds.open_below = Spill::kReserve;
-  if (since > kRecheck && aged.epoch != aim.epoch) {
+  if (since > (aged.epoch == aim.epoch ? kRoomKnownFor : kRecheck)) {
     const Age slower_than = bounds.slower_than;
     bounds = Spill::at_any_risk();
     bounds.slower_than = slower_than;

@@ -136,10 +136,11 @@ TEST(Spilling, AComparisonHoldsForNoValueThatIsMuchSmallerThanItsOwn) {
   EXPECT_EQ(bounds_for(30 * kMiB), lax.bounds);
 }
 
-TEST(Spilling, AComparisonSoonLapsesUnderAnotherMap) {
+TEST(Spilling, AComparisonLapsesAndSoonerUnderAnotherMap) {
   Spilling spilling;
   spilling.note({.epoch = 0}, compared({losing(1h), losing(1h)}));
   EXPECT_FALSE(spilling.last({.epoch = 0}, Time(1s)).bounds.applies_to(losing(1h)));
+  EXPECT_TRUE(spilling.last({.epoch = 0}, Time(11s)).bounds.applies_to(losing(1h)));
   EXPECT_FALSE(spilling.last({.epoch = 1}, Time(100ms)).bounds.applies_to(losing(1h)));
   EXPECT_TRUE(spilling.last({.epoch = 1}, Time(1s)).bounds.applies_to(losing(1h)));
 }
