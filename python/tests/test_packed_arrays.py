@@ -209,6 +209,26 @@ def test_a_false_size_is_refused_before_its_memory_is_allocated(library, place, 
     expect_refusal_in_little_memory(with_header(whole, change))
 
 
+MANY = {"builtins.range": [None, {"list": [0, 1 << 22, 1]}]}
+
+
+@pytest.mark.parametrize(
+    "outline",
+    [
+        {"builtins.bytearray": [1 << 26, None]},
+        {"numpy.bytes_": [1 << 26, None]},
+        {"builtins.set": [None, {"list": [MANY]}]},
+        {"builtins.complex": [None, MANY]},
+        {"collections.deque": [MANY, None]},
+        {"numpy.ndarray": [{"list": [""]}, {"list": ["S99999999", 1]}]},
+    ],
+    ids=lambda outline: next(iter(outline)),
+)
+def test_a_short_outline_cannot_stand_for_much_memory(outline):
+    text = json.dumps([outline, []]).encode()
+    expect_refusal_in_little_memory(b"LHT1" + struct.pack("<I", len(text)) + text)
+
+
 def test_a_tensor_of_no_bytes_cannot_claim_elements():
     def change(specs):
         specs[0][2] = [1 << 20]
