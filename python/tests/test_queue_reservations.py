@@ -9,13 +9,7 @@ import pytest
 
 import leasehold
 from leasehold import aio, local
-
-
-def until(condition):
-    deadline = time.monotonic() + 30
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.01)
+from waiting import until
 
 
 @pytest.fixture(scope="module")
