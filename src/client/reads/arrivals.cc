@@ -143,8 +143,12 @@ void Arrivals::get(Indices due, Pace pace) {
     Indices missing;
     for (std::span<const size_t> rest(due); !rest.empty() && !call.interrupted(boot_time());) {
       const std::span window = rest.first(std::min(wire::kLongestRun, rest.size()));
-      get_window(call, window, pace, missing);
+      const bool was_answered = get_window(call, window, pace, missing);
       rest = rest.subspan(window.size());
+      if (was_answered || rest.size() <= wire::kLongestRun) continue;
+      const std::span second_half = rest.subspan(rest.size() / 2);
+      start_getting({second_half.begin(), second_half.end()}, pace);
+      rest = rest.first(rest.size() / 2);
     }
     if (!key_wait && missing.empty()) return;
     if (!key_wait) key_wait.emplace(call, keys_, until_);
@@ -154,7 +158,7 @@ void Arrivals::get(Indices due, Pace pace) {
   }
 }
 
-void Arrivals::get_window(Call& call, std::span<const size_t> window, Pace pace, Indices& missing) {
+bool Arrivals::get_window(Call& call, std::span<const size_t> window, Pace pace, Indices& missing) {
   const Time began = boot_time();
   std::vector<std::string_view> keys;
   std::vector<Arrival> all;
@@ -178,6 +182,9 @@ void Arrivals::get_window(Call& call, std::span<const size_t> window, Pace pace,
   std::vector<Maybe<Lease>> leases = get_uncounted(attempt, core_, keys, give_buffers);
   call.progressed(boot_time());
 
+  const bool was_answered = std::ranges::none_of(leases, [](const Maybe<Lease>& lease) {
+    return !lease.ok() && lease.error().code == Errc::kUnavailable;
+  });
   Indices apart;
   std::vector<Arrival> ready;
   for (size_t i = 0; i < all.size(); ++i) {
@@ -192,6 +199,7 @@ void Arrivals::get_window(Call& call, std::span<const size_t> window, Pace pace,
   }
   add_ready(ready);
   if (!apart.empty()) set_apart(apart);
+  return was_answered;
 }
 
 void Arrivals::set_apart(const Indices& indices) {

@@ -1,7 +1,8 @@
 // Gets a batch in the background, and gives each key's result as soon as that key has one.
 //
 // Each chain's keys have a task, which asks for them in batches. A key that would hold its batch
-// up, because it is large or needs a retry, moves to a task of its own.
+// up, because it is large or needs a retry, moves to a task of its own. A task whose batch
+// was held up gives half of its other keys to a new one, so their waits do not add up.
 //
 // Invariant: each key is in one place: with a task, ready, with a taker, or given. No read counts
 // until its taker releases the lease. Any thread may use it.
@@ -52,7 +53,8 @@ class Arrivals {
   void start_getting(Indices indices, Pace pace);
   void deal_out();
   void get(Indices due, Pace pace);
-  void get_window(Call& call, std::span<const size_t> window, Pace pace, Indices& missing);
+  // False if it has waited in vain for some node.
+  bool get_window(Call& call, std::span<const size_t> window, Pace pace, Indices& missing);
   void set_apart(const Indices& indices);
   void add_ready(std::span<Arrival> arrivals);
   void fail_all(std::span<const size_t> indices, const Error& error);
