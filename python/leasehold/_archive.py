@@ -56,15 +56,17 @@ def write(namespace: Namespace, rows: Rows, path: Path, check: Callable[[set[Cel
 
 def members_of(file: zipfile.ZipFile) -> dict[str, dict[Cell, int]]:
     """The rows in each, in order, with their sizes."""
-    if _CONTENTS in file.namelist():
+    if names := {name for name in file.namelist() if name == _CONTENTS or name.endswith(".rows")}:
         try:
-            contents = json.loads(file.read(_CONTENTS))
-        except zipfile.BadZipFile:
+            members = {
+                f"{number}.rows": {Cell(index, put, field): size for index, put, field, size in own}
+                for number, own in enumerate(json.loads(file.read(_CONTENTS)))
+            }
+        except (zipfile.BadZipFile, KeyError, TypeError, ValueError):
             raise InvalidArgument(f"{file.filename} is damaged at {_CONTENTS}") from None
-        return {
-            f"{number}.rows": {Cell(index, put, field): size for index, put, field, size in own}
-            for number, own in enumerate(contents)
-        }
+        if odd := names ^ {_CONTENTS, *members}:
+            raise InvalidArgument(f"{file.filename} is damaged at {min(odd)}")
+        return members
     return {
         each.filename: {Cell.parse(unquote(each.filename.removesuffix(".bin"))): each.file_size}
         for each in file.infolist()

@@ -92,6 +92,24 @@ def test_a_copy_in_many_members_loads_and_so_does_one_with_a_member_for_each_row
         assert read(KEYS) == {"x": [1, 2], "odd/{name}": ["one", "two"]}
 
 
+def test_a_copy_whose_members_disagree_is_refused_and_the_samples_stay(node, tmp_path):
+    restart(node)
+    tq.kv_batch_put(KEYS, "train", DATA)
+    tq.save_checkpoint(tmp_path / "saved")
+    path = tmp_path / "saved" / _checkpoints.COPY_FILE
+    with zipfile.ZipFile(path) as whole:
+        rows, contents = whole.read("0.rows"), whole.read("rows.json")
+    damaged = [{"0.rows": rows}, {"rows.json": contents}]
+    damaged += [{"0.rows": rows, "rows.json": false} for false in ("[]", "[[[1,", "[[[1, 2]]]")]
+    for members in damaged:
+        with zipfile.ZipFile(path, "w") as copy:
+            for name, data in members.items():
+                copy.writestr(name, data)
+        with pytest.raises(leasehold.InvalidArgument, match="damaged"):
+            tq.load_checkpoint(tmp_path / "saved")
+        assert read(KEYS) == {"x": [1, 2], "odd/{name}": ["one", "two"]}
+
+
 @ray.remote(num_cpus=0)
 class Worker:
     def __init__(self):
