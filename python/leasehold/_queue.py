@@ -63,6 +63,8 @@ def name_parts(
 
 
 def _for_each(names: Any, count: int) -> list[Name]:
+    if isinstance(names, set | frozenset) and len(names) > 1:
+        raise TypeError("a set of names has no order, so give a list with one for each value")
     return [names] * count if is_one_value(names) or not isinstance(names, Iterable) else [*names]
 
 

@@ -299,3 +299,12 @@ def test_names_that_do_not_match_their_values_store_nothing(client, names):
     with pytest.raises(leasehold.InvalidArgument):
         queue.put_many([b"1", b"2"], **{"item": ["a", "b"], "part": "p", "parts": 2, **names})
     assert queue.stats()["bytes"] == 0
+
+
+def test_names_that_cannot_be_matched_with_their_values_are_refused(client):
+    queue = client.queue("q")
+    with pytest.raises(TypeError, match="no order"):
+        queue.put_many([b"1", b"2"], item={"a", "b"})
+    with pytest.raises(leasehold.InvalidArgument, match="an item's name was given twice"):
+        queue.put_many([b"1", b"2"], item=["a", "a"])
+    assert queue.stats()["ready"] == 0

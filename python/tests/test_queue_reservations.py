@@ -169,6 +169,7 @@ def test_an_exception_gives_the_place_up(client):
         lambda c: c.queue("q").reserve(""),
         lambda c: c.queue("q").reserve("a", size=-1),
         lambda c: c.queue("q").reserve("a", size=1 << 50),
+        lambda c: c.queue("q").reserve("a", size=1 << 39),  # No node could hold it.
         lambda c: c.queue("q", limit=10).reserve("a", size=11),
         lambda c: c.queue("q").take(stale="keep"),
         lambda c: c.queue("q").take(stale="wait", set_aside=True),
@@ -261,11 +262,16 @@ def test_plain_puts_that_wait_for_memory_keep_to_max_items(spread):
     filler = {f"q/filler/{i}": bytes(1 << 18) for i in range(600)}
     spread.put_many(filler, keep=True, return_exceptions=True)
     with ThreadPoolExecutor(3) as pool:
-        puts = [pool.submit(queue.put, bytes(1 << 20), wait=5) for _ in range(3)]
+        puts = [pool.submit(queue.put, bytes(1 << 20), wait=60) for _ in range(3)]
         time.sleep(3)  # Longer than a turn lasts by itself.
         spread.remove_prefix("q/filler/")
-        refusals = [isinstance(put.exception(), leasehold.Full) for put in puts]
-    assert (sorted(refusals), queue.stats()["ready"]) == ([False, True, True], 1)
+        counts = []
+        for _ in puts:
+            with queue.take(wait=30) as batch:
+                time.sleep(0.2)  # For any other put that is under way.
+                counts.append(queue.stats()["ready"] + len(batch))
+                batch.done()
+    assert counts == [1, 1, 1]
 
 
 @pytest.mark.parametrize("other_call", ["before", "after"])
@@ -291,3 +297,57 @@ def test_a_cancelled_reserve_leaves_the_place_of_another_call(node, other_call):
                 await queue.unreserve("b")
 
     asyncio.run(main())
+
+
+def test_a_second_attempt_has_the_room_that_the_first_left_set_aside(client):
+    queue = client.queue("q", limit=4000)
+    for name in "ab":
+        queue.reserve(name, size=2000)
+        queue.put(bytes(1000), item=name, part="prompt", parts=2)
+        queue.unreserve(name)
+    for name in "ab":
+        with pytest.raises(leasehold.Full):
+            queue.reserve(name, size=2001)
+        assert queue.reserve(name, size=2000)
+
+
+def test_a_take_does_not_wait_for_stragglers_whose_larger_sizes_wait_for_it(client):
+    queue = client.queue("q", limit=1000)
+    for name in "ab":
+        queue.reserve(name, step=1, size=10)
+    queue.put(bytes(900), item="fresh", step=2)
+    with pytest.raises(leasehold.Full):
+        queue.reserve("a", step=1, size=400)
+    assert not queue.take(min_step=1, stale="wait")
+    with ThreadPoolExecutor(2) as pool:
+        growing = [pool.submit(queue.reserve, name, step=1, size=400, wait=20) for name in "ab"]
+        with queue.take(min_step=1, stale="wait", wait=10) as batch:
+            assert batch.names == ["fresh"] and batch.done() == [True]
+        assert all(each.result() for each in growing)
+    queue.put(b"", item="later", step=2)
+    assert not queue.take(min_step=1, stale="wait")
+
+
+def test_thousands_of_dropped_items_are_all_named(client):
+    queue = client.queue("q")
+    names = [str(i) for i in range(3000)]
+    queue.put_many([b""] * len(names), item=names, part="p", parts=2, step=1)
+    assert sorted(queue.take(min_step=2).dropped) == sorted(names)
+
+
+def test_names_that_were_dropped_before_a_clear_are_not_reported(client):
+    queue = client.queue("q")
+    names = [str(i) for i in range(1500)]
+    queue.put_many([b""] * len(names), item=names, part="p", parts=2, step=1)
+    queue.put(b"", step=2)
+    assert queue.take(min_step=2).done() == [True]  # It ends before it has heard of them all.
+    queue.clear()
+    assert queue.take(min_step=1).dropped == []
+
+
+def test_a_take_for_stragglers_may_want_more_than_a_node_lists(client):
+    queue = client.queue("q")
+    count = (1 << 16) + 1
+    queue.put_many([b""] * count, step=1)
+    queue.reserve("later", step=1)
+    assert len(queue.take(count, at_least=count, min_step=1, stale="wait", fetch=False)) == count

@@ -40,6 +40,7 @@ class Allowances {
   bool has(AssemblyId item) const { return all_.contains(item); }
   // When its last put ended, or kNever while one is under way. It must have an allowance.
   Time quiet_since(AssemblyId item) const;
+  uint64_t bytes_of(AssemblyId item) const { return has(item) ? all_.at(item).bytes : 0; }
   uint64_t unused() const { return unused_; }
 
  private:

@@ -1,6 +1,11 @@
 #include "queue/queue_state.h"
 
 namespace leasehold::queue {
+namespace {
+
+constexpr size_t kMostDroppedNames = 65536;
+
+}  // namespace
 
 QueueStats QueueState::stats(Time now) const {
   QueueStats stats = backlog.stats(now);
@@ -28,7 +33,7 @@ void QueueState::describe_seal(AssemblyId id) {
 void QueueState::drop_unfinished(uint64_t min_step) {
   if (min_step == 0) return;
   const auto note = [&](std::string_view name) {
-    if (dropped.size() < wire::kMaxTake) dropped.emplace_back(name);
+    if (dropped.size() < kMostDroppedNames) dropped.emplace_back(name);
   };
   for (const AssemblyId id : assemblies.drop_unfinished(min_step))
     note(assemblies.find(id)->name());
@@ -37,6 +42,14 @@ void QueueState::drop_unfinished(uint64_t min_step) {
     if (begun != nullptr && (begun->names > 0 || !begun->coming.empty())) continue;
     if (assemblies.drop(id)) note(reservations.of(id)->name);
   }
+}
+
+std::vector<std::string> QueueState::take_dropped() {
+  const auto first = dropped.end() - std::min<ptrdiff_t>(std::ssize(dropped), wire::kMaxTake);
+  std::vector<std::string> names(std::make_move_iterator(first),
+                                 std::make_move_iterator(dropped.end()));
+  dropped.erase(first, dropped.end());
+  return names;
 }
 
 void QueueState::spend(AssemblyId id) {
@@ -51,6 +64,11 @@ wire::ItemPlace QueueState::place_of(AssemblyId id, uint64_t reservation) const 
           .shared = reservations.has_live(id, reservation),
           .room = std::max(assembly != nullptr ? assembly->bytes : 0,
                            reservations.of(id).value_or(Reservations::Summary{}).size)};
+}
+
+uint64_t QueueState::set_aside_for(AssemblyId id) const {
+  const uint64_t allowance = quota.allowance_of(id);
+  return allowance - std::min(allowance, place_of(id, 0).room);
 }
 
 void QueueState::note_expiring(AssemblyId id) {

@@ -27,8 +27,11 @@ struct QueueState {
   void set_led(const Heads& heads, Time now, Time leases_end);
   void describe_seal(AssemblyId id);
   void drop_unfinished(uint64_t min_step);
-  void spend(AssemblyId id);  // Its reservations.
+  std::vector<std::string> take_dropped();  // As many as go in one reply.
+  void spend(AssemblyId id);                // Its reservations.
   wire::ItemPlace place_of(AssemblyId id, uint64_t reservation) const;
+  // What the item's parts have had set aside, beyond the room of its place.
+  uint64_t set_aside_for(AssemblyId id) const;
   void note_expiring(AssemblyId id);  // If its seal goes, it counts as expired.
   bool empty() const { return backlog.empty() && assemblies.empty() && reservations.empty(); }
   bool idle() const { return empty() && matcher.takers() == 0 && quota.idle() && turns.idle(); }

@@ -34,6 +34,7 @@ class Quota {
   // Both are of the partitions that this node heads.
   uint64_t used() const;
   uint64_t finished() const;  // The bytes of items that lack no part.
+  uint64_t allowance_of(AssemblyId item) const { return allowances_.bytes_of(item); }
   bool holds_back(AssemblyId item) const;
   bool idle() const { return waiting_.empty() && admitted_.empty(); }
 

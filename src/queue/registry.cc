@@ -7,7 +7,6 @@ namespace leasehold::queue {
 namespace {
 
 constexpr size_t kAssembliesInATick = 256;  // Of each queue.
-constexpr uint32_t kMostSteps = 65536;      // In the answer to an Inspect.
 // Two readings of the time may be so far apart, and an item no older than this is new.
 constexpr Duration kMoment = 250ms;
 
@@ -169,8 +168,10 @@ void Registry::add_states(PartitionId partition, std::string_view prefix,
 
 void Registry::end_waits(std::string_view prefix) {
   const Directory::All all(queues_);
-  queues_.each_under(
-      prefix, [](std::string_view /*name*/, Queue& queue) { queue.matcher.end_waits_that_drop(); });
+  queues_.each_under(prefix, [](std::string_view /*name*/, Queue& queue) {
+    queue.matcher.end_waits_that_drop();
+    queue.dropped.clear();
+  });
 }
 
 void Registry::keep_limits_in(segment::Memory& memory) {
@@ -334,17 +335,19 @@ wire::Inspection Registry::inspect(const wire::Inspect& request) {
     queue.used_at = now;
   }
   queue.drop_unfinished(request.min_step);
-  wire::Inspection seen{
-      queue.stats(now), heads_.headed_whole(),
-      request.partitions.empty() ? queue.quota.used() : queue.backlog.bytes_in(request.partitions),
-      queue.quota.finished()};
-  if (request.min_step > 0) seen.dropped_names.swap(queue.dropped);
+  wire::Inspection seen{queue.stats(now), heads_.headed_whole(),
+                        request.partitions.empty()
+                            ? queue.quota.used() - queue.set_aside_for(request.reserving)
+                            : queue.backlog.bytes_in(request.partitions),
+                        queue.quota.finished()};
+  if (request.min_step > 0) seen.dropped_names = queue.take_dropped();
   if (request.ready_steps > 0) {
     // One that has outgrown its size may be waiting for the room that only a take can make.
     seen.lowest_reserved =
-        queue.reservations.lowest_step(std::bind_front(&Quota::holds_back, &queue.quota));
+        queue.reservations.lowest_step(now, std::bind_front(&Quota::holds_back, &queue.quota));
     queue.backlog.admit_arrivals(now);
-    seen.ready_steps = queue.backlog.lowest_steps(std::min(request.ready_steps, kMostSteps));
+    seen.ready_steps =
+        queue.backlog.lowest_steps(std::min(request.ready_steps, wire::kMostReadySteps));
   }
   return seen;
 }

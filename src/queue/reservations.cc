@@ -61,6 +61,12 @@ bool Reservations::renew(AssemblyId item, uint64_t id, Time until) {
   return found;
 }
 
+void Reservations::note_outgrown(AssemblyId item, Time until) {
+  change(item, [&](auto& entries) {
+    for (auto& [id, entry] : entries) entry.outgrown_until = until;
+  });
+}
+
 void Reservations::spend(AssemblyId item) {
   change(item, [&](auto& entries) {
     for (auto& [id, entry] : entries) {
@@ -128,9 +134,11 @@ bool Reservations::has_live(AssemblyId item, uint64_t other_than) const {
          });
 }
 
-uint64_t Reservations::lowest_step(absl::FunctionRef<bool(AssemblyId)> is_left_out) const {
+uint64_t Reservations::lowest_step(Time now,
+                                   absl::FunctionRef<bool(AssemblyId)> is_left_out) const {
+  const auto is_outgrown = [&](const auto& each) { return now < each.second.outgrown_until; };
   for (const auto& [step, item] : by_step_) {
-    if (!is_left_out(item)) return step;
+    if (!is_left_out(item) && !std::ranges::all_of(all_.at(item), is_outgrown)) return step;
   }
   return wire::kNoStep;
 }

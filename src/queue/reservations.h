@@ -33,6 +33,8 @@ class Reservations {
   void remove(const wire::ReservationKey& key);
   // All of the item's, if `id` is 0. Gives whether it has found a live one.
   bool renew(AssemblyId item, uint64_t id, Time until);
+  // A writer waits for a larger one until then. That ends when one is added.
+  void note_outgrown(AssemblyId item, Time until);
   void spend(AssemblyId item);  // It is finished, or has ended.
   // Gives the items that it has begun or ceased to head.
   std::vector<AssemblyId> set_led(const Heads& heads, Time until);
@@ -43,7 +45,8 @@ class Reservations {
   std::optional<Summary> of(AssemblyId item) const;
   bool has_live(AssemblyId item, uint64_t other_than) const;
   uint64_t items() const { return by_step_.size(); }
-  uint64_t lowest_step(absl::FunctionRef<bool(AssemblyId)> is_left_out) const;
+  // It leaves out the outgrown too.
+  uint64_t lowest_step(Time now, absl::FunctionRef<bool(AssemblyId)> is_left_out) const;
   std::vector<AssemblyId> wholly_below(uint64_t step) const;
 
   bool empty() const { return all_.empty(); }
@@ -61,6 +64,7 @@ class Reservations {
     uint64_t size;
     State state;
     Time due;  // For its removal, or kNever on a copy.
+    Time outgrown_until{0};
 
     bool counts() const { return due != kNever && state != State::kSpent; }
   };

@@ -13,6 +13,7 @@ using wire::Status;
 using Queue = Registry::Queue;
 
 constexpr Duration kWithheldFor = 50ms;
+constexpr Duration kOutgrownFor = 2 * wire::kLongestWaitForATurn;  // Its writer says so after each.
 constexpr const char* kLapsed = "the node's membership has lapsed";
 
 // It is all zeros if there is none.
@@ -306,7 +307,7 @@ void Service::on(Context& context, const wire::Take& request, Waiter& waiter) {
   const bool known = with_queue(request.queue, waiter, [&](Queue& queue, Time now) {
     if (queue.matcher.abandoned(request.claim)) return;
     queue.drop_unfinished(request.min_step);
-    if (request.min_step > 0) delivery.dropped_names.swap(queue.dropped);
+    if (request.min_step > 0) delivery.dropped_names = queue.take_dropped();
     // A take that does not wait must find a put that has returned, and may overtake its
     // confirmation.
     if (request.wait <= 0s && request.via != wire::Take::Via::kLead)
@@ -556,13 +557,17 @@ void Service::on(Context& context, const wire::KeepPlaces& request, Waiter& wait
   if (!wire::check_queue_name(request.queue).ok() || request.items.size() > wire::kMaxTake ||
       !std::ranges::all_of(request.items, is_in_range))
     return waiter.reply(Status::kInvalid, 0, "a field of the reservation is out of range");
-  wire::Places places{engine_->replica.store().options().timing.ttl};
+  store::Store& store = engine_->replica.store();
+  wire::Places places{store.options().timing.ttl, store.capacity()};
   for (const wire::KeepPlaces::Reservation& each : request.items) {
     const Locked at = engine_->replica.lock(context, each.item.partition);
     wire::ItemPlace& place = places.items.emplace_back();
     const bool known = with_queue(request.queue, waiter, [&](Queue& queue, Time now) {
       place = queue.place_of(each.item, each.id);
       place.renewed = queue.reservations.renew(each.item, each.id, now + lease_time());
+      if (request.waits_for_room > 0s)
+        queue.reservations.note_outgrown(each.item,
+                                         now + std::min(request.waits_for_room, kOutgrownFor));
     });
     if (!known) return;
     place.finished |= assembler().has_ended(context, request.queue, each.item);

@@ -9,6 +9,7 @@ namespace leasehold::wire {
 
 inline constexpr uint32_t kMaxTake = 1024;  // Items in one request of any kind.
 inline constexpr Duration kLongestPark = std::chrono::seconds(10);
+inline constexpr uint32_t kMostReadySteps = 65536;
 inline constexpr Duration kLongestWaitForATurn = std::chrono::seconds(2);  // In one request.
 // A writer makes no attempt at an item this long after one that may have landed.
 inline constexpr Duration kLongestDoubt = std::chrono::minutes(5);
@@ -332,8 +333,10 @@ struct Inspect {
   bool borrows = false;   // It asks so that another node may use what this one leaves of a limit.
   // With any, `bytes_for_limit` is that of the whole items in these, whichever node heads them.
   std::vector<PartitionId> partitions;
-  uint32_t ready_steps = 0;  // How many of those it wants.
-  LH_FIELDS(m.queue, m.min_step, m.borrows, m.partitions, m.ready_steps)
+  uint32_t ready_steps = 0;  // How many of those it wants, up to kMostReadySteps.
+  // `bytes_for_limit` leaves out what a reservation for this item would take over.
+  AssemblyId reserving;
+  LH_FIELDS(m.queue, m.min_step, m.borrows, m.partitions, m.ready_steps, m.reserving)
 };
 
 // What a head knows of one item's place in its queue.
@@ -348,8 +351,9 @@ struct ItemPlace {
 
 struct Places {
   Duration ttl{0};
+  uint64_t capacity = 0;  // The node's. All parts of an item must fit in it.
   std::vector<ItemPlace> items;
-  LH_FIELDS(m.ttl, m.items)
+  LH_FIELDS(m.ttl, m.capacity, m.items)
 };
 
 // Renews reservations, and asks after their items.
@@ -364,7 +368,8 @@ struct KeepPlaces {
 
   std::string_view queue;
   std::vector<Reservation> items;
-  LH_FIELDS(m.queue, m.items)
+  Duration waits_for_room{0};  // How much longer the items wait for larger reservations.
+  LH_FIELDS(m.queue, m.items, m.waits_for_room)
 };
 
 struct TurnState {

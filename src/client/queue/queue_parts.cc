@@ -29,9 +29,12 @@ struct PartsTask {
   const QueuePutOptions& options;
 };
 
+Error item_given_twice() { return {Errc::kInvalidArgument, "an item's name was given twice"}; }
+
 Result<> check_parts(const QueueParts& parts) {
   if (parts.parts == 0 || parts.parts > wire::kMaxParts)
     return fail(Errc::kInvalidArgument, "parts is from 1 to {}", wire::kMaxParts);
+  if (std::ranges::count(parts.names, kOnlyPart) > 1) return item_given_twice();
   if (parts.names.size() != parts.values.size() || parts.names.size() > parts.parts) {
     return fail(Errc::kInvalidArgument,
                 "{} names were given for {} values, of an item with {} parts", parts.names.size(),
@@ -230,8 +233,7 @@ Result<> check_items(std::span<const QueueParts> items) {
   absl::flat_hash_set<std::string_view> names;
   for (const QueueParts& parts : items) {
     LH_TRY(check_parts(parts));
-    if (items.size() > 1 && !names.insert(parts.item).second)
-      return Error{Errc::kInvalidArgument, "an item's name was given twice"};
+    if (items.size() > 1 && !names.insert(parts.item).second) return item_given_twice();
   }
   return {};
 }

@@ -16,6 +16,12 @@ namespace {
 
 constexpr Duration kTimeToWithdraw = 250ms;  // If that fails, the reservation lapses.
 
+Result<> check_size(uint64_t size, uint64_t most, std::string_view of_what) {
+  if (size <= most) return {};
+  return fail(Errc::kInvalidArgument, "a size of {} is larger than {} of {}", format_size(size),
+              of_what, format_size(most));
+}
+
 Result<> remove_reservation(Call& call, std::string_view key) {
   const RemoveItem item{key};
   const std::vector<Result<bool>> removed = write_removes(call, {&item, 1});
@@ -69,11 +75,16 @@ class Reservation {
     }
   }
 
-  Result<wire::ItemPlace> look_before_storing() { return look(use_ == For::kAPut ? 0 : key_.id); }
+  Result<wire::ItemPlace> look_before_storing(Duration waits_for_room = 0s) {
+    return look(use_ == For::kAPut ? 0 : key_.id, waits_for_room);
+  }
+  Duration wait_left() const {
+    return std::max<Duration>(call_.started() + task_.options.wait - boot_time(), 0s);
+  }
 
   // It renews the reservation with that id.
-  Result<wire::ItemPlace> look(uint64_t id) {
-    const wire::KeepPlaces request{task_.queue, {{key_.assembly(), id}}};
+  Result<wire::ItemPlace> look(uint64_t id, Duration waits_for_room = 0s) {
+    const wire::KeepPlaces request{task_.queue, {{key_.assembly(), id}}, waits_for_room};
     for (;;) {
       const Result<std::shared_ptr<const Routes>> routes = call_.core().router.routes(call_);
       LH_TRY(routes);
@@ -84,6 +95,7 @@ class Reservation {
         if (!answer.ok() && answer.error().code != Errc::kUnavailable) return answer.error();
         if (answer.ok() && answer->items.size() == 1 && answer->items[0].known) {
           ttl_ = answer->ttl;
+          LH_TRY(check_size(key_.size, answer->capacity, "its node's memory"));
           return answer->items[0];
         }
       }
@@ -98,7 +110,7 @@ class Reservation {
     const bool asks_for_bytes = task_.bounds.limit != 0 && use_ == For::kItsCaller;
     return {.items = task_.bounds.max_items != 0 && !place.shared ? 1U : 0U,
             .bytes = asks_for_bytes ? size - std::min(size, place.room) : 0,
-            .item = key_.assembly().hash,
+            .item = key_.assembly(),
             .is_placed = place.shared};
   }
 
@@ -106,7 +118,7 @@ class Reservation {
   Result<bool> await(Turn& turn, const Turn::Wanted& more) {
     bool is_as_it_was = true;
     LH_TRY(turn.await(more, [&]() -> Result<bool> {
-      const Result<wire::ItemPlace> now = look_before_storing();
+      const Result<wire::ItemPlace> now = look_before_storing(more.is_placed ? wait_left() : 0s);
       LH_TRY(now);
       return is_as_it_was = !now->finished && wanted(*now) == more;
     }));
@@ -124,8 +136,7 @@ class Reservation {
     }
     const std::string key = key_.text();
     stored_at_ = boot_time();
-    const Duration wait = std::max<Duration>(call_.started() + task_.options.wait - stored_at_, 0s);
-    const PutItem put{key, {}, {{.keep = true}, true, wait}};
+    const PutItem put{key, {}, {{.keep = true}, true, wait_left()}};
     const Attempted stored = std::move(put_once(call_, {&put, 1}, true)[0]);
     const bool was_alone = !needs_turn || turn.end();
     may_be_stored_ = stored.result.ok() || stored.in_doubt;
@@ -153,9 +164,7 @@ Result<> check_reservation(const Reserving& task) {
   LH_TRY(check_item({.step = task.options.step}, 0));
   const uint64_t most = task.bounds.limit != 0 ? std::min(task.bounds.limit, wire::kMaxReservedSize)
                                                : wire::kMaxReservedSize;
-  if (task.options.size <= most) return {};
-  return fail(Errc::kInvalidArgument, "a size of {} is larger than the queue's limit of {}",
-              format_size(task.options.size), format_size(most));
+  return check_size(task.options.size, most, "the queue's limit");
 }
 
 }  // namespace

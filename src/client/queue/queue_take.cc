@@ -235,7 +235,7 @@ void Taking::ask_home(const Routes& routes) {
 Census Taking::ask_every_node(const Routes& routes) {
   swept_ = true;
   wire::Inspect question{take_.queue, take_.min_step};
-  if (take_.by_step) question.ready_steps = std::min<size_t>(missing(), UINT32_MAX);
+  if (take_.by_step) question.ready_steps = std::min<size_t>(missing(), wire::kMostReadySteps);
   Census census = take_census(call_, routes, question, kSweepTimeout);
   const auto answered = [](const Census::Node& node) { return node.stats.ok(); };
   if (std::ranges::none_of(census.nodes, answered))
@@ -261,8 +261,9 @@ void Taking::sweep_by_step(const Routes& routes) {
   const bool may_wait = boot_time() < call_.started() + options_.wait;
   const size_t had = std::min(batch_.items_.size(), options_.at_least);
   const Census census = ask_every_node(routes);
-  const LowestSteps chosen = choose_lowest_steps(census, options_.min_step,
-                                                 may_wait ? options_.at_least - had : 0, missing());
+  const size_t most = std::min<size_t>(missing(), wire::kMostReadySteps);
+  const size_t least = may_wait ? std::min(options_.at_least - had, most) : 0;
+  const LowestSteps chosen = choose_lowest_steps(census, options_.min_step, least, most);
   // The wait may have ended during the census, and a short batch be due.
   heard_.passed_over |= may_wait && boot_time() >= call_.started() + options_.wait;
   take_.max_step = chosen.max_step;

@@ -64,8 +64,9 @@ Maybe<uint64_t> Turn::attempt(const Routes& routes) {
     if (state->is_full) return no_place("the queue is full, and other writers wait for a place");
     if (!state->has_turn) return std::optional<uint64_t>();
   }
-  const Census census = take_census(call_, routes, {.queue = queue_, .borrows = wanted_.bytes > 0},
-                                    call_.core().part<Placement>().silence_timeout(0));
+  const Census census = take_census(
+      call_, routes, {.queue = queue_, .borrows = wanted_.bytes > 0, .reserving = wanted_.item},
+      call_.core().part<Placement>().silence_timeout(0));
   LH_TRY(census.check_whole());
   uint64_t items = 0;
   uint64_t bytes = 0;
@@ -96,7 +97,7 @@ Result<wire::TurnState> Turn::say(Kind kind, Duration longer) {
   const Duration lasts =
       kTurnLasts + kLongerForEachMiB * static_cast<int64_t>(wanted_.sends / kMiB) + longer;
   const Question request(wire::Turn{queue_, id_, kind, now - call_.started(), gives_up_ - now,
-                                    lasts, wanted_.item, wanted_.is_placed});
+                                    lasts, wanted_.item.hash, wanted_.is_placed});
   const Question undo(wire::Turn{queue_, id_, Kind::kEnd});
   Call attempt = kind == Kind::kEnd
                      ? Call::uninterrupted(call_.core(), kTimeToEndATurn)

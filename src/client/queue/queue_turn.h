@@ -11,10 +11,10 @@ namespace leasehold::client {
 class Turn {
  public:
   struct Wanted {
-    uint64_t items = 0;  // Under `max_items`.
-    uint64_t bytes = 0;  // Under `limit`.
-    uint64_t sends = 0;  // About how many bytes it will store in its turn.
-    uint64_t item = 0;   // The hash of its name, if it has one.
+    uint64_t items = 0;     // Under `max_items`.
+    uint64_t bytes = 0;     // Under `limit`.
+    uint64_t sends = 0;     // About how many bytes it will store in its turn.
+    wire::AssemblyId item;  // If it has a name.
     bool is_placed = false;
 
     bool operator==(const Wanted&) const = default;
