@@ -193,7 +193,7 @@ struct RollCall final : Conversation {
 // mirrored gives its caller nothing to trust, and a get promises only the bytes.
 void check_origins(Call& call, std::span<Piece> pieces) {
   const auto is_unchecked = [](const Piece& piece) {
-    return piece.result.ok() && piece.by_mirrors && piece.has_buffer() && piece.get == nullptr;
+    return piece.result.ok() && piece.by_mirrors && piece.has_buffer() && piece.key.empty();
   };
   RollCall roll;
   for (const Piece& piece : pieces) {
@@ -240,9 +240,7 @@ void read_from_mirrors(Call& call, ReadList& reads) {
     Piece::cut(*read->holding, {&slice, 1}, pieces);
     owners.resize(pieces.size(), read);
   }
-  for (size_t i = 0; i < pieces.size(); ++i) {
-    if (Detours::may_have_one(*owners[i])) pieces[i].get = owners[i];
-  }
+  for (size_t i = 0; i < pieces.size(); ++i) pieces[i].key = owners[i]->key;
   reads.erase(mirrored, reads.end());
   read_pieces(call, pieces);
   for (size_t i = 0; i < pieces.size(); ++i) {

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "client/core/round.h"
+#include "client/reads/detour.h"
 
 namespace leasehold::client {
 namespace {
@@ -25,59 +26,61 @@ struct SignsOfLife final : Conversation {
 // The pings of one long wait come ever more seldom, since all of a job's readers may share it.
 bool OriginWatch::finds_detour(std::span<Piece* const> pieces) {
   const Time now = boot_time();
-  const Duration patience = call_.core().hedging.after(now);
+  const Duration patience = call_.core().hedging.after(now) * caution_;
   const Time since = progressed_at_;
-  const Duration interval = std::clamp(pinged_at_ - since, patience, Hedging::kLongest);
+  const Duration interval = std::max(patience, std::min(pinged_at_ - since, Hedging::kLongest));
   const std::shared_ptr<const Routes> routes = call_.core().router.current();
   if (now - std::max(since, pinged_at_) < interval || !routes || routes->map.copies < 2)
     return false;
-  std::vector<const RangeRead*> gets;
+  std::vector<RangeRead> gets;
   for (const Piece* piece : pieces) {
-    const bool may_move = piece->get != nullptr && piece->get->holding == &piece->origin();
-    if (may_move && (gets.empty() || gets.back() != piece->get)) gets.push_back(piece->get);
+    if (!piece->key.empty() && (gets.empty() || gets.back().holding != &piece->origin()))
+      gets.push_back({.holding = &piece->origin(), .key = piece->key});
   }
   if (!gets.empty()) leave_silent_nodes(gets, patience);
   pinged_at_ = boot_time();
   return has_detours_to_take();
 }
 
-void OriginWatch::leave_silent_nodes(std::span<const RangeRead* const> gets, Duration patience) {
+void OriginWatch::leave_silent_nodes(std::span<const RangeRead> gets, Duration patience) {
   SignsOfLife pings;
   Round round(call_, pings);
-  for (const RangeRead* get : gets) {
-    if (pings.awaited.insert(&get->holding->endpoint).second) round.add(get->holding->endpoint, 0);
+  for (const RangeRead& get : gets) {
+    if (pings.awaited.insert(&get.holding->endpoint).second) round.add(get.holding->endpoint, 0);
   }
-  const auto has_answered = [&](const RangeRead* get) {
-    return !pings.awaited.contains(&get->holding->endpoint);
-  };
   Driver driver(call_);
   round.begin(driver);
   driver.run(driver.looked_at() + patience);
-  std::ranges::remove_copy_if(gets, std::back_inserter(leaving_), has_answered);
-  detours_.find(call_, leaving_, Detours::kLeastSearch + patience);
+  std::vector<const RangeRead*> stalled;
+  for (const RangeRead& get : gets) {
+    if (pings.awaited.contains(&get.holding->endpoint)) stalled.push_back(&get);
+  }
+  Detours found;
+  found.find(call_, stalled, Detours::kLeastSearch + patience);
   driver.run([] { return true; });
-  std::erase_if(leaving_, [&](const RangeRead* get) {
-    return has_answered(get) || !(detours_.of(*get) != nullptr || detours_.is_outdated(*get));
-  });
   driver.pass_over_rest();
+  for (const RangeRead* get : stalled) {
+    if (!pings.awaited.contains(&get->holding->endpoint)) continue;
+    Holding* const detour = found.of(*get);
+    if (detour != nullptr) detours_.emplace_back(*detour);
+    if (detour != nullptr || found.is_outdated(*get)) leaving_[get->holding] = detour;
+  }
 }
 
 void OriginWatch::take_detours(std::vector<Piece*>& pieces) {
-  const absl::flat_hash_set<const RangeRead*> leaving(leaving_.begin(), leaving_.end());
-  for (const RangeRead* get : std::exchange(leaving_, {})) {
-    if (Holding* const detour = detours_.of(*get)) pins_.emplace_back(*detour);
-  }
   std::erase_if(pieces, [&](Piece* piece) {
-    if (!leaving.contains(piece->get)) return false;
-    Holding* const detour = detours_.of(*piece->get);
-    if (detour != nullptr) {
-      piece->move_to(*detour);
-    } else {
-      piece->result = fail(Errc::kLeaseInvalid, "{} is silent, and the value has been replaced",
-                           piece->origin().endpoint.address());
+    const auto leaving = leaving_.find(&piece->origin());
+    if (leaving == leaving_.end()) return false;
+    if (leaving->second != nullptr) {
+      piece->move_to(*leaving->second);
+      return false;
     }
-    return detour == nullptr;
+    piece->result = fail(Errc::kLeaseInvalid, "{} is silent, and the value has been replaced",
+                         piece->origin().endpoint.address());
+    return true;
   });
+  leaving_.clear();
+  caution_ *= 2;
   note_progress();
 }
 

@@ -1,12 +1,13 @@
 // Moves the pieces of a get to another copy when their node goes silent. A piece may wait long for
 // its turn at a sound node, so the watch pings that node whenever no piece has ended for a while.
 //
-// Invariant: a piece moves at most once, and only if another copy has granted a lease in the time
-// that its own node has left a ping unanswered.
+// Invariant: a piece moves only if another copy has granted a lease in the time that its own node
+// has left a ping unanswered. A move drops what is on its way, so each doubles the next one's wait.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "client/mirrors/piece.h"
-#include "client/reads/detour.h"
 
 namespace leasehold::client {
 
@@ -23,14 +24,15 @@ class OriginWatch {
   void take_detours(std::vector<Piece*>& pieces);
 
  private:
-  void leave_silent_nodes(std::span<const RangeRead* const> gets, Duration patience);
+  void leave_silent_nodes(std::span<const RangeRead> gets, Duration patience);
 
   Call& call_;
   std::atomic<Time> progressed_at_{boot_time()};
   Time pinged_at_{0};
-  std::vector<const RangeRead*> leaving_;
-  Detours detours_;
-  std::vector<Pin> pins_;
+  int64_t caution_ = 1;
+  // Each origin's detour, or null if its value has been replaced.
+  absl::flat_hash_map<const Holding*, Holding*> leaving_;
+  std::vector<Pin> detours_;
 };
 
 }  // namespace leasehold::client

@@ -28,8 +28,8 @@ class Piece {
   void move_to(Holding& same_version) { origin_ = &same_version; }
 
   Result<> result;
-  const RangeRead* get = nullptr;  // Set if it is part of a read that may have a detour.
-  bool by_mirrors = false;         // Its origin may have had no part in the read.
+  std::string_view key;     // Set if it is part of a get, and so may come from another copy.
+  bool by_mirrors = false;  // Its origin may have had no part in the read.
 
  private:
   Piece(Holding& origin, uint64_t window, std::span<const Slice> slices);

@@ -2,9 +2,11 @@
 
 The reader's host has a node, so the value comes through a mirror. The node that has granted the
 lease is paused before the fetch, and the others are slow to suspect it. The second get finds the
-mirror whole, and during the third the value has been replaced. --control pauses no node.
+mirror whole, and during the third the value has been replaced. During the fourth, the other copy
+is paused too at first. --control pauses no node.
 """
 
+import threading
 import time
 
 from tests.bugs import rig
@@ -12,18 +14,18 @@ from tests.bugs import rig
 from ._hosts import cluster_with_one_near_node
 
 SIZE = 24 * rig.MiB
-LONGEST = 2.0
+LONGEST = 2.5
 
 
-def get_through_a_pause(cluster, key, meanwhile=lambda: None):
+def get_through_a_pause(cluster, key, meanwhile=lambda other: None):
     """Gives the value, and the seconds from the pause."""
     holders, began = cluster.nodes[:2], []
     grants = [node.stats()["grants"] for node in holders]
 
     def allocate(size):
         if not began:
-            granter = holders[holders[0].stats()["grants"] == grants[0]]
-            meanwhile()
+            granter, other = holders[:: 1 if holders[0].stats()["grants"] > grants[0] else -1]
+            meanwhile(other)
             if not rig.CONTROL:
                 granter.pause()
             began.append(time.monotonic())
@@ -38,6 +40,12 @@ def get_through_a_pause(cluster, key, meanwhile=lambda: None):
     return found, waited
 
 
+def pause_briefly(node):
+    if not rig.CONTROL:
+        node.pause()
+        threading.Timer(0.6, node.resume).start()
+
+
 def main():
     cluster = cluster_with_one_near_node(3, 256, suspect_after="5s", **rig.FEW_THREADS)
     key = cluster.tags()(0, 1) + "shard"
@@ -47,9 +55,11 @@ def main():
     if cluster.nodes[2].stats()["mirror_bytes"] < SIZE:
         rig.setup_failed("the value was not mirrored")
     cluster.c.put(key, second, keep=True)
-    gets.append(get_through_a_pause(cluster, key, lambda: cluster.c.put(key, third, keep=True)))
+    gets.append(get_through_a_pause(cluster, key, lambda _: cluster.c.put(key, third, keep=True)))
+    cluster.c.put(key, first, keep=True)
+    gets.append(get_through_a_pause(cluster, key, pause_briefly))
     values, waits = zip(*gets, strict=True)
-    is_right = values[:2] == (first, first) and values[2] in (second, third)
+    is_right = values[0] == values[1] == values[3] == first and values[2] in (second, third)
     return is_right and max(waits) < LONGEST, f"right: {is_right}, and the gets took {waits} s"
 
 
