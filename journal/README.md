@@ -206,6 +206,7 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [A rig for moves under load](testing/moves-under-load.md) | Joins, drains and kills on full nodes, with every answer checked |
 | [Counted reads, tried by another model](testing/attack-on-counted-reads.md) | What broke once the count decided, and what held |
 | [Placed puts, tried by another model](testing/placed-puts-as-a-user.md) | Six bugs, most of them values that an interruption left behind |
+| [Reads and packing, tried by another model](testing/reads-and-packing-as-a-user.md) | Three bugs in `get_each`, a bound on what an outline takes, and mirrored gets that leave a silent node |
 | [Spilling and even heads, tried by another model](testing/spilling-and-heads-as-a-user.md) | A writer applied one comparison of chains to other jobs, sizes, hosts and maps |
 | [Moves and slow nodes, tried by another model](testing/moves-and-slow-nodes-as-a-user.md) | No loss. A slightly slow node shielded a far slower one, and a crawling link goes unseen |
 | [Other inputs for markers, parts and orders](testing/other-inputs-for-markers-parts-and-orders.md) | Four bugs, all in markers, and none a loss |

@@ -77,7 +77,7 @@ Those decodes also skipped the JSON's white space, which saved about 0.5 µs and
 - **I first put a row's flag in its header's spare bytes.** Rows of 0.3.0 have a stamp there, and would have been taken for packed. It is now the top bit of the count of dimensions.
 - **Unpacked arrays first had fresh memory**, which broke the promise that a queue uses large arrays' memory again.
 - **Headers could already allocate without bound**: a tensor of no bytes with any shape, which also gave out uninitialised memory, a bytearray by its size, and a set by a range. Those are refused.
-  An outline can still name one array many times, and have each copied into a bytearray.
+  An outline could still name one array many times, and have each copied into a bytearray. That and others were [mended later](../testing/reads-and-packing-as-a-user.md#false-outlines).
 - Nine tests filled a node, or slowed a put, with constant int64 arrays. They now turn packing off.
 
 ## The limit on growth

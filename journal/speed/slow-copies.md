@@ -81,4 +81,4 @@ It is read into fresh memory and copied again, since its tasks may not take the 
 ## Left open
 
 - A miss needs every copy, also for a key that was written once: each copy evicts by itself. So misses still fail while only clients cannot reach a node.
-- A get of 4 MiB or more through a mirror still waits for the map, or 3 s.
+- A get of 4 MiB or more through a mirror still waited for the map, or 3 s. It [now moves](../testing/reads-and-packing-as-a-user.md#a-mirrored-get).
