@@ -22,7 +22,11 @@ A writer that has been turned away compares some chains. If they are alike it re
 - **Chains that were not seen.** The first draft compared again five times a second while any chain was avoided. It missed chains that were absent from the map, and asked even where nothing was at risk. Now such a comparison lapses after 0.2 s, as does one of another map. Only a node that is about to evict then costs a message.
 - **Later copies.** A head would need its next copy's outlook, for each job. Or a later copy would refuse a write that the head has already evicted for. Either changes the messages between nodes, and was not built. In a replica set both nodes hold the same values, so this matters below six nodes and for stray partitions.
 
-The simulator now ends each seed on small nodes with a new writer on one host. No unread value may go while some chain is half empty. That load passed 1,100 seeds, of which about two thirds reach the check. It has one job and no fault, so the bug cases guard the finds above.
+## The simulator's clients were on no node's host
+
+The simulator now ends each seed on small nodes with a new writer on one host. No head may evict an unread value while some chain is half empty. The check has one job and no fault, so the bug cases guard the finds above.
+
+Its first form passed 1,100 seeds, but with spilling switched off it failed only 1 of 40. A trace showed the writer's puts spread over all nodes. Simulated clients were given a node's address as their host's name, and the map has the host's number. So neither they nor `near` had ever matched a node, in the placed load or in the timed queues. With the right name, 15 of 40 seeds catch that mutant.
 
 ## What held
 
@@ -47,4 +51,7 @@ These are six hosts at 1,200 objects a second each, which is about a fifth to a 
 | Kill | 32 to 103 |
 | Silence | 62 to 221. The logged ones came together, as the link returned and that host sent its backlog |
 
-Not tried: a partner with a slow link or processor, delayed links, clusters of six or more founded by a release, and separate machines.
+A partner that ran for 2 ms in every 42 got the puts of three light writers for 8 of 10 s. They made 66 calls a second, where they had made 490. Each took about 43 ms. The head was probably just under the 90% of busy time that spilling needs.
+With stalls of 120 ms, or a cut between the two, puts left at once. The slowest took 245 and 75 ms.
+
+Not tried: a partner with a slow link, delayed links, clusters of six or more founded by a release, and separate machines.

@@ -56,6 +56,7 @@ class Fleet {
   }
   // Several of `machines` may stand for the nodes of one host.
   size_t host_of(const Machine& machine) const { return machine.host / setting.nodes_per_host; }
+  std::string host_name(const Machine& machine) const { return std::to_string(host_of(machine)); }
   const PartitionMap& map() const { return map_; }
   // The incarnations in a partition's chain, in any term that it has had.
   const std::vector<uint64_t>& chain_in(PartitionId id, Term term) const {

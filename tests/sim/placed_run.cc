@@ -1,7 +1,7 @@
 // One seed of puts whose keys the system names. Writers put kept values under faults, and readers
 // check and remove them. No name may be used twice, each key that was returned must be readable,
 // and nothing else may be left. Then one node is paused, and puts must go round it in time. Or
-// one host writes alone, and no unread value may be evicted while some chain is half empty.
+// one host writes alone, and no head may evict an unread value while some chain is half empty.
 #include "base/partition_tag.h"
 #include "base/probe.h"
 #include "faults.h"
@@ -101,7 +101,7 @@ class PlacedRun final : private Wiretap {
 
   void write(Program& user) {
     if (values_ >= kMostValues) return;
-    const std::string near = world_.percent(15) ? any_machine().address() : "";
+    const std::string near = world_.percent(15) ? fleet_.host_name(any_machine()) : "";
     put(user, world_.percent(20) ? 2 + world_.below(4) : 1, setting_.largest_value,
         {{.keep = true}, world_.percent(15) ? world_.up_to(2s) : 0s, near});
   }
@@ -161,15 +161,19 @@ class PlacedRun final : private Wiretap {
     }
   }
 
+  static bool holds(const Machine& machine, std::string_view text) {
+    const Key key(text);
+    store::Guard guard(machine.process->engine().replica.store());
+    const store::Shard& shard = guard.lock(store::shard_of(key.partition()));
+    return shard.readable(shard.find(key));
+  }
+
   // An operator who goes back to older copies may bring back what has been removed.
   std::optional<std::string> any_stored() {
     for (const auto& [name, sent] : sent_) {
-      const Key key(sent.key);
       if (!fleet_.history.keys[sent.key].reversions.empty()) continue;
       for (const Machine& machine : fleet_.machines) {
-        store::Guard guard(machine.process->engine().replica.store());
-        const store::Shard& shard = guard.lock(store::shard_of(key.partition()));
-        if (shard.readable(shard.find(key))) return sent.key;
+        if (holds(machine, sent.key)) return sent.key;
       }
     }
     return std::nullopt;
@@ -194,25 +198,37 @@ class PlacedRun final : private Wiretap {
     Program& writer = users_.emplace_back(fleet_, users_.back().host() + 1, tap, 10s, true);
     programs_.push_back(&writer);
     writer.place_beside(any_machine());
-    writer.spawn([&] { fill_all_but_one(all, writer); });
+    writer.spawn([&] { write_while_there_is_room(all, writer); });
     await_idle(world_, programs_);
-    for (const std::string& key : unread_) {
-      const Result<bool> present = auditor().client().contains(key);
-      if (present.ok() && !*present)
-        return world_.violate("placed: {} was evicted unread beside a chain with room", key);
-    }
   }
 
-  void fill_all_but_one(const std::set<Holders>& all, Program& writer) {
+  std::vector<std::vector<std::string>> unread_on_each_node() {
+    std::vector<std::vector<std::string>> held;
+    for (const Machine& machine : fleet_.machines) {
+      std::ranges::copy_if(unread_, std::back_inserter(held.emplace_back()),
+                           [&](const std::string& key) { return holds(machine, key); });
+    }
+    return held;
+  }
+
+  void write_while_there_is_room(const std::set<Holders>& all, Program& writer) {
     const auto is_half_empty = [&](uint16_t index) {
       const Member& member = fleet_.map().members[index];
       const store::Store& store = fleet_.process_at(member.address)->engine().replica.store();
       return 2 * store.free_for(kLargestOfALoneWriter) > member.memory;
     };
     const auto has_room = [&](const Holders& it) { return std::ranges::all_of(it, is_half_empty); };
-    while (std::ranges::any_of(all, has_room)) {
-      if (!put(writer, 1 + world_.below(2), kLargestOfALoneWriter, {}))
+    for (size_t left = kMostValues; left > 0 && std::ranges::any_of(all, has_room); --left) {
+      const std::vector<std::vector<std::string>> held = unread_on_each_node();
+      if (!put(writer, 1, kLargestOfALoneWriter, {}))
         return world_.violate("placed: a put failed beside a chain with room");
+      // A later copy is not told the put's bounds, and may evict.
+      const Partition& partition = fleet_.map().partitions[Key(unread_.back()).partition()];
+      const size_t head = std::stoul(fleet_.map().members[partition.chain[0].member].address);
+      for (const std::string& key : held[head]) {
+        if (!holds(fleet_.machines[head], key))
+          return world_.violate("placed: {} was evicted unread beside a chain with room", key);
+      }
     }
     LH_PROBE("sim.one_host_wrote");
   }

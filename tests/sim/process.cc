@@ -233,12 +233,11 @@ Process::Process(Fleet& fleet, Machine& machine)
   store_ = std::move(*store);
 
   const std::string address = machine.address();
-  cluster::EngineOptions engine{
-      .self = {header.node_id, header.incarnation, header.boots, address,
-               std::to_string(fleet.host_of(machine)), header.geometry.memory},
-      .stall_timeout = kStallTimeout,
-      .repair_rate = fleet.setting.repair_rate,
-      .checkpoint_at = fleet.setting.checkpoint_at};
+  cluster::EngineOptions engine{.self = {header.node_id, header.incarnation, header.boots, address,
+                                         fleet.host_name(machine), header.geometry.memory},
+                                .stall_timeout = kStallTimeout,
+                                .repair_rate = fleet.setting.repair_rate,
+                                .checkpoint_at = fleet.setting.checkpoint_at};
   if (fleet.setting.hosts_are_racks) engine.self.rack = std::exchange(engine.self.host, address);
   if (fleet.setting.large_puts) engine.piece_size = kPieceSize;
   for (unsigned char& byte : engine.token_secret) byte = world.bits();
