@@ -1,6 +1,6 @@
 # Spilling and even heads, tried by a model that did not write them
 
-A model used placed puts on real nodes for about 35 minutes, starting at `d470a446`. The build was `-O1`, and the machine had a load of 55 to 135 on 32 cores, so times are rough.
+A model used placed puts on real nodes for about 40 minutes, starting at `d470a446`. The build was `-O1`, and the machine had a load of 55 to 135 on 32 cores, so times are rough.
 
 ## What broke
 
@@ -27,6 +27,8 @@ A writer that has been turned away compares some chains. If they are alike it re
 The simulator now ends each seed on small nodes with a new writer on one host. No head may evict an unread value while some chain is half empty. The check has one job and no fault, so the bug cases guard the finds above.
 
 Its first form passed 1,100 seeds, but with spilling switched off it failed only 1 of 40. A trace showed the writer's puts spread over all nodes. Simulated clients were given a node's address as their host's name, and the map has the host's number. So neither they nor `near` had ever matched a node, in the placed load or in the timed queues. With the right name, 15 of 40 seeds catch that mutant.
+
+Two of the next 3,400 seeds failed. In one, a move had erased the key, so the check now ends at a change of the map. The other was a bug. One busy answer made every chain that shared a node with that one a suspect, and suspects ranked behind the chain that had just turned the put away. The put went back there seven times, and then evicted. A better chain now comes first.
 
 ## What held
 

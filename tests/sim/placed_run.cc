@@ -218,10 +218,12 @@ class PlacedRun final : private Wiretap {
       return 2 * store.free_for(kLargestOfALoneWriter) > member.memory;
     };
     const auto has_room = [&](const Holders& it) { return std::ranges::all_of(it, is_half_empty); };
+    const uint32_t epoch = fleet_.map().epoch;
     for (size_t left = kMostValues; left > 0 && std::ranges::any_of(all, has_room); --left) {
       const std::vector<std::vector<std::string>> held = unread_on_each_node();
       if (!put(writer, 1, kLargestOfALoneWriter, {}))
         return world_.violate("placed: a put failed beside a chain with room");
+      if (fleet_.map().epoch != epoch || !fleet_.whole()) return;  // A move erases, and may evict.
       // A later copy is not told the put's bounds, and may evict.
       const Partition& partition = fleet_.map().partitions[Key(unread_.back()).partition()];
       const size_t head = std::stoul(fleet_.map().members[partition.chain[0].member].address);

@@ -84,7 +84,7 @@ const Chain* Chooser::with_room_for(uint64_t size, uint64_t random) const {
   return draw(all_, random, [&](size_t number) {
     const Record record = record_of(number);
     return rank_if(fits(number) && size < record.least_refused, !record.had_room, record.failed,
-                   size >= record.least_avoided, record.suspects, !record.preferred,
+                   size >= record.least_avoided, !record.preferred, record.suspects,
                    view_.nearness[number]);
   });
 }

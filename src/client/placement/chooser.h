@@ -16,7 +16,7 @@ class Setbacks {
   void forget_refusals();
   // That chain comes first, until it next refuses or fails.
   void note_room(const NodeSet& nodes) { entry_for(nodes) = {.nodes = nodes, .had_room = true}; }
-  // Those chains come before the nearest, unless something has gone wrong there.
+  // Those chains come before the nearest, unless they have failed or are avoided.
   void prefer(std::vector<NodeSet> chains) { preferred_ = std::move(chains); }
   bool empty() const { return entries_.empty() && preferred_.empty(); }
 

@@ -66,6 +66,18 @@ TEST_F(Choosing, BothHostsOfAPairWriteToIt) {
   EXPECT_EQ(heads_from("h3"), std::set{2});
 }
 
+TEST_F(Choosing, ABetterChainIsUsedThoughItSharesANodeWithOneThatFailed) {
+  setbacks_.note_failure({1, 3});
+  setbacks_.prefer({{3, 4}});
+  EXPECT_EQ(heads_from("h4"), std::set{2});
+}
+
+TEST_F(Choosing, AChainThatRefusedALargeValueStillGetsSmallOnes) {
+  avoided_.add({3, 4}, kNow + 1s, kNow, 8 * kMiB);
+  EXPECT_EQ(heads_from("h2"), std::set{2});
+  EXPECT_FALSE(heads_from("h2", 8 * kMiB).contains(2));
+}
+
 TEST_F(Choosing, AHostPrefersWhatItsNodeHeadsUnlessThatIsNextToNothing) {
   const auto turn_round = [&](PartitionId below) {
     map_ = paired_map(8);
