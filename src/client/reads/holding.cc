@@ -121,6 +121,8 @@ Result<> Holding::renew(Call& call) {
   rpc::Releases::List due;
   replace(old, *fresh, asked_at, due);
   if (!due.empty()) core.release(endpoint, due);
+  const Lock lock(mutex_);
+  last_shown_.reset();  // The program may release that one, and keep the lease.
   return {};
 }
 
@@ -145,9 +147,16 @@ void Holding::count_under(std::string_view looked_up) {
 }
 
 wire::TokenBytes Holding::show_token() {
-  if (grant.counted && !core.inherited() && !token_was_shown_.exchange(true))
-    core.part<ShownTokens>().add(*this);
-  return token();
+  if (!grant.counted || core.inherited()) return token();
+  if (!token_was_shown_.exchange(true)) core.part<ShownTokens>().add(*this);
+  const Lock lock(mutex_);
+  return last_shown_.emplace(token_);
+}
+
+bool Holding::is_named_by(const wire::TokenBytes& given) const {
+  if (core.inherited()) return given == grant.token;
+  const Lock lock(mutex_);
+  return given == token_ || given == last_shown_;
 }
 
 std::optional<wire::Release> Holding::arrive() {

@@ -53,6 +53,8 @@ class Holding : public std::enable_shared_from_this<Holding> {
   // For a `reads` object, as its grant comes.
   void count_under(std::string_view looked_up);
   wire::TokenBytes show_token();  // To the program.
+  // The token last shown goes on naming the lease through renewals that the program cannot see.
+  bool is_named_by(const wire::TokenBytes& given) const;
   // Gives the claim to send, if there is one.
   std::optional<wire::Release> hand_over();
   // Ranges that cover the value, in any order, add up to one whole read. See CountedRead.
@@ -122,6 +124,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   std::atomic<bool> token_was_shown_{false};
   mutable Mutex mutex_;
   wire::TokenBytes token_ ABSL_GUARDED_BY(mutex_);
+  std::optional<wire::TokenBytes> last_shown_ ABSL_GUARDED_BY(mutex_);
   Time expires_at_ ABSL_GUARDED_BY(mutex_){deadline_.load()};  // Even once it has gone.
   Stage stage_ ABSL_GUARDED_BY(mutex_) = Stage::kHeld;
   int pins_ ABSL_GUARDED_BY(mutex_) = 0;

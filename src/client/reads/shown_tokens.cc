@@ -17,7 +17,7 @@ void ShownTokens::remove(Holding& holding) {
 std::shared_ptr<Holding> ShownTokens::holding_of(const wire::TokenBytes& token) {
   const Lock lock(mutex_);
   for (Holding* each : holdings_) {
-    if (each->token() == token) return each->weak_from_this().lock();
+    if (each->is_named_by(token)) return each->weak_from_this().lock();
   }
   return nullptr;
 }
