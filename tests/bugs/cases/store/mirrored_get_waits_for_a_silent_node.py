@@ -14,7 +14,8 @@ from tests.bugs import rig
 from ._hosts import cluster_with_one_near_node
 
 SIZE = 24 * rig.MiB
-LONGEST = 2.5
+LONGEST = 2.0
+LONGEST_WITH_BOTH_PAUSED = 2.5
 
 
 def get_through_a_pause(cluster, key, meanwhile=lambda other: None):
@@ -60,7 +61,8 @@ def main():
     gets.append(get_through_a_pause(cluster, key, pause_briefly))
     values, waits = zip(*gets, strict=True)
     is_right = values[0] == values[1] == values[3] == first and values[2] in (second, third)
-    return is_right and max(waits) < LONGEST, f"right: {is_right}, and the gets took {waits} s"
+    is_quick = max(waits[:3]) < LONGEST and waits[3] < LONGEST_WITH_BOTH_PAUSED
+    return is_right and is_quick, f"right: {is_right}, and the gets took {waits} s"
 
 
 rig.run(main)
