@@ -9,6 +9,7 @@ Where a test was changed or replaced, a model that had not made the change judge
 - [Checking deltas and streams](test-changes-deltas-and-streams.md)
 - [Tests that changed with failover on evidence](test-changes-failover.md)
 - [Tests that changed with `init` and with damage as a crash](test-changes-founding-and-damage.md)
+- [Tests that changed with shared heads, spilling, packing and shares](test-changes-heads-spilling-and-packing.md)
 - [Tests that changed with jobs, saves, items of parts and the last work on speed](test-changes-last-features.md)
 - [Tests that changed with the fixes of the last known losses](test-changes-last-losses.md)
 - [Tests that changed with the fixes that brought protocol 5](test-changes-protocol-5.md)
