@@ -1,6 +1,6 @@
 # Spilling and even heads, tried by a model that did not write them
 
-A model used placed puts on real nodes for about 40 minutes, starting at `d470a446`. The build was `-O1`, and the machine had a load of 55 to 135 on 32 cores, so times are rough.
+A model used placed puts on real nodes for about 45 minutes, starting at `d470a446`. The build was `-O1`, and the machine had a load of 55 to 135 on 32 cores, so times are rough.
 
 ## What broke
 
@@ -21,6 +21,12 @@ A writer that has been turned away compares some chains. If they are alike it re
 - **Sizes.** A comparison holds for values of at least as many whole MiB, and an attempt takes the bounds of its smallest value. That alone mended only the batch that held both sizes. The refused value had also put every chain on the list to avoid, so the next comparison saw none but the home. That list now has sizes too.
 - **Chains that were not seen.** The first draft compared again five times a second while any chain was avoided. It missed chains that were absent from the map, and asked even where nothing was at risk. Now such a comparison lapses after 0.2 s, as does one of another map. Only a node that is about to evict then costs a message.
 - **Later copies.** A head would need its next copy's outlook, for each job. Or a later copy would refuse a write that the head has already evicted for. Either changes the messages between nodes, and was not built. In a replica set both nodes hold the same values, so this matters below six nodes and for stray partitions.
+
+## A batch was refused beside room
+
+`Placed.ABatchThatIsLargerThanAPairFillsThemAllAndTheRestIsRefused` failed in 4 of 50 runs under load, and in 10 of 100 with the changes above. Three or four more values fitted after the batch had been refused.
+Since both nodes of a pair head, one attempt can send values to each. The likely cause is that they hold room on one node and are refused on the other, in both directions.
+Such a refusal no longer rules the pair out, and later attempts enter it at one end. The test then passed 80 of 80 runs. Chains that share only some of their nodes can still cross.
 
 ## The simulator's clients were on no node's host
 

@@ -81,6 +81,15 @@ class PlacedPut {
   struct Attempt {
     enum Kind : uint8_t { kSearch, kWait, kLastChance };
 
+    // A used chain that has the same nodes in another order. Values that pass each other there
+    // each hold room on one node, and may all be refused on the next though some would fit.
+    const Chain* twin_of(const Chain* chain) const {
+      const auto* const twin = std::ranges::find_if(used, [&](const Chain* other) {
+        return chain != nullptr && other != chain && other->nodes == chain->nodes;
+      });
+      return twin != used.end() ? *twin : nullptr;
+    }
+
     Kind kind = kSearch;
     Duration wait{0};
     Spill spill;
@@ -162,6 +171,8 @@ class PlacedPut {
       const uint64_t size = entry.item().size();
       if (chain == nullptr || bytes + size >= stripe) {
         chain = choose(size);
+        if (const Chain* twin = attempt.twin_of(chain); twin != nullptr && search_.refusals > 0)
+          chain = twin;
         bytes = count = 0;
         if (chain != nullptr && std::ranges::count(attempt.used, chain) == 0)
           attempt.used.push_back(chain);
@@ -264,6 +275,7 @@ class PlacedPut {
         trouble.full_shard = true;
         return false;
       }
+      if (attempt.twin_of(entry.chain) != nullptr) return false;
       setbacks_.note_refusal(nodes, entry.item().size());
       placement_.avoid(nodes, kAvoidFull, entry.item().size());
       return false;
