@@ -29,7 +29,7 @@ Still unchecked: spilling of plain values or in a job, where placed puts land, w
 | 31913 | 6 in 3 racks | 8 | | The same 4 | Not checked: a mistake in the recorder's new code ended it, and its events were lost |
 | 932569 | 6 in 3 racks | 6 | 548,714 | 95% to 100% of 4 | 9, all late or failed |
 | 467755 | 5 | All 50 | 2,159,649 | 56% to 99% of 8 | 26. One reader too many, two errors of the checker, and 23 late. 103 of 103 lies were caught |
-| 698730 | 6 in 3 racks | All 54 | | 51% to 98% of 8 | 8, by a check without the rules for jobs. One reader too many, two false releases, and five late or failed |
+| 698730 | 6 in 3 racks | All 54 | 2,771,781 | 51% to 98% of 8 | 23. One reader too many, two false releases, 15 evictions from a job, and five late or failed |
 
 ## Fixed
 
@@ -48,6 +48,7 @@ It is final now. `ARetryOfADoneFromBeforeAMergeGetsAFinalAnswer` had the old sta
   So an ordinary stop seems to be enough, and the reader need not stay away.
 - **Two releases gave false though they began in time.** In 698730 each reader's host was isolated for longer than its lease, and the object was evicted once that had expired. The guarantees allow that, and K15 release has no such excuse. The check was left as it is.
   That run also had two late puts to a queue with a `limit` in a pause, two late calls with a `timeout` of 1.5 s, and a put that failed in `slow-link` and `cut-peers`. They were not traced.
+- **A job under its limit had 15 plain objects evicted** in 698730. The first was in `kill-then-kill`, where the node's sampled room was 9.2 MiB and the excuse needs under 9. That may be the sampling, and is not proved. The others were not looked at.
 - **A count holds an event loop.** 19 of that run's 20 calls over their `timeout` were asyncio's, in `kill-two` and a storm, and they end together. That is the known issue, which [has no fix](../replication/a-get-waits-for-its-count.md) that keeps every value. While it stands, a run in which a chain stops under a count cannot pass.
   The other was a get with a `timeout` of 1.5 s that took 4.1 s in `recover-empty`. It probably waited for its count, which the checker allows only a second `timeout`.
 - **A last copy was taken out while its partner was out as slow.** In 31913, on starved cores, a node was left out as slow. Its partner then headed all of the pair's partitions, answered clients late or never, and was taken out three times in 25 s. Each time 641 partitions waited for it.
