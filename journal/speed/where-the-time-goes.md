@@ -1,6 +1,77 @@
 # Where the time of the main job goes
 
-**By reference, 60 nodes sustain 100,000 objects a second, and the hardware's limit is about 376,000. Nodes and readers spend their time on small messages, and the slowest puts wait behind their own writer.**
+**By reference, 60 nodes sustain 101,000 objects a second, and the hardware's limit is about 376,000. That is 1.08 times hashed memcached, so the goal of 1.5 was missed. Small messages for reads take about half of the CPU, and the slowest puts wait behind their own writer.**
+
+This is 60 nodes with two copies on quiet VMs of 32 Zen 3 cores. A model made the runs, at `964733d3` and the hour before it. [The first table](#before-every-node-headed) has the commands and the limit.
+
+## With every node a head
+
+Three searches each, in turn. Costs are medians, in µs for an object. Nothing was wrong, failed or lost. One of nine clusters by reference edited its map twice during a search, for a reason that was not recorded, and had no demoted node afterwards.
+
+| | Named | By reference | With 4 MiB rings | The same, `reads=` | memcached, hashed | memcached, placed |
+|---|--:|--:|--:|--:|--:|--:|
+| Thousands a second, each run | 58, 73, 75 | 98, 101, 107 | 101, 111, 111 | 63, 78, 78 | 94, 101, 86 | 135, 135, 137 |
+| The closed loop | 104, 102, 103 | 138, 144, 143 | 155, 148, 149 | 109, 112, 110 | 135, 150, 149 | 164, 173, 162 |
+| CPU µs | 332 | 226 | 218 | 314 | 179 | 149 |
+| Writers': own code; kernel | 7; 23 | 8; 4 | 8; 4 | 7; 4 | 2; 37 | 2; 24 |
+| Readers' | 22; 62 | 21; 53 | 21; 47 | 30; 56 | 8; 34 | 9; 33 |
+| Servers' | 91; 128 | 67; 73 | 68; 71 | 95; 126 | 26; 73 | 20; 62 |
+| Messages; context switches | 6.9; 3.3 | 3.7; 2.0 | 3.4; 1.7 | 6.1; 3.0 | 5.3; 1.7 | 3.9; 0.9 |
+
+`8edbc661`, in which one node of a pair heads, sustained 82 and 105 thousand by reference on another VM, in turn with 81 and 101 for an early build of this one. So no gain is shown on one machine.
+
+**What holds the put p99.** A batch takes 2.1 ms on an idle cluster and 3.5 at the limit, where memcached placed alike takes 1.6 and 2.8. The slowest 1% have 2.9 MB in place of 1.7. They wait 4 ms for their writer's last call, and take 7.4 ms in their own.
+The twelve readers are 93% occupied there, and fall behind from about 110,000 a second. So a shorter put alone would gain a tenth at most. With `reads=` the readers fall behind first, at a put p99 of 7 ms.
+
+**The profile** at 100,000 a second, in shares of all CPU time: control threads take 30% in the kernel and 23% outside it, readers 22% and 10%, and writers 5% in all. Small sends take about 30%, the nodes' waiting 7%, and receiving 9%. Sending down the chain takes 4%, and checksums 7%.
+
+## Each switch, alone
+
+By reference at a fixed rate, for 3 s a run. The switches were environment variables, in the commit "Try switches on reads, rings and heads". Each table is from one VM.
+
+| At 100,000 a second | CPU µs | Read p50, ms |
+|---|---|---|
+| [Releases ride](releases-ride-for-a-millisecond.md) for 1 ms; 2 ms; 4 ms | 236, 238; 229, 237; 223, 233 | 2.2, 2.7; 2.3, 2.4; 1.8, 1.9 |
+| They leave at once | 235, 240 | 3.8, 3.3 |
+| Gets, which need no release | 207 | 2.0 |
+| Values of up to 4 MiB come with their grants | 239, 246 | 2.6, 2.6 |
+| All readers favour the same node of a pair | 222, 230 | 2.2, 2.3 |
+| Before and after [the put path's changes](the-put-path.md) | 236, 235, 236, 236; 235, 229, 236, 234 | 2.6; 2.5 |
+
+| At 110,000 a second | CPU µs | Put p99, ms |
+|---|---|---|
+| None | 225, 222, 218, 223 | 10.0, 9.8, 10.6, 11.1 |
+| No polling in nodes; in clients | 223, 225; 223 | 9.8, 10.2; 10.1 |
+| A node reads 128 KiB in a turn; 512 KiB | 230, 226; 226, 222 | 10.0, 10.2; 10.3, 10.9 |
+| No sends by reference; from 32 KiB | 229, 233; 217, 219 | 12.6, 13.1; 10.0, 10.2 |
+| A request ring of 512 KiB; **4 MiB** | 223, 229; 221, 221 | 11.7, 11.7; **9.2, 9.6** |
+| One node of a pair heads nearly all | 221, 223 | 13.3, 11.8 |
+| Each node pinned to a core | 189, 192 | 10.7, 11.4 |
+
+On a third VM, six runs each gave a put p99 of 10.0 to 11.0 ms with the ring of 1 MiB, 9.4 to 10.9 with 2 MiB, and 8.8 to 10.3 with 4 MiB. Waking the writer when an eighth of the ring is free gave 9.4 to 11.5.
+**The larger ring is the one gain found,** of 3% to 10% in the searches. It is not in the product yet: it changes the protocol's layout, takes 3 MiB more for each busy client, and cost a lone node 5% in one pair of runs.
+Pinning is no setting for real hosts, which have one node each. It suggests that a seventh of the cost here comes from threads that move between cores.
+
+## Named keys fell
+
+Their closed loop gave 104, 102 and 103 thousand, beside 113, 113 and 120 for `3f245ef8`. The lowest rates that missed 10 ms were 59, 77 and 77 thousand, beside 80, 88 and 80. The script did not print the rates that the older build held.
+
+| Closed loop | First VM | Later on it | Second VM | Messages |
+|---|---|---|---|--:|
+| An even share of heads | 102, 101 | 97, 96 | 97, 95 | 6.2 to 6.4 |
+| One node heads an eighth | 99, 100 | 95, 96 | | 5.9 |
+| One node heads nearly all | 100, 103 | 104, 105 | 104 | 5.4 to 5.7 |
+| `8edbc661` | 111, 108 | | 104, 101 | 5.5 |
+
+So [every node heading](../cluster/every-node-heads.md) explains the messages, and all of the fall in two series of three. The readers' choice of copies, riding releases and carried values were each switched off, and explain none.
+The even share stays. It takes 2 ms off a placed put's p99, and on twelve separate machines named keys rose, from 694 and 530 a second to 875 and 685.
+
+## Wrong guesses
+
+- "A placed batch passes the writer, the head and the tail one after the other." It is already passed on in pieces of 256 KiB, and other sizes gain nothing.
+- "An uneven share of heads will recover half of the fall." It saved a twentieth of the messages, and no time.
+
+## Before every node headed
 
 This is 60 nodes with two copies on one quiet VM of 32 Zen 3 cores, which is not the full size: Kestrel has 60 machines, which have [a table of their own](placed-puts-on-sixty-machines.md). It was taken with the first `put_under`, where one node of a pair heads, and with counts that decide. Models made the runs.
 
@@ -10,7 +81,7 @@ build/leasehold bench sockets --group 64 --refer-from 16KiB     # the limit; --g
 bench/profile.sh bench/peers/compare.sh cluster --gib 30 --only leasehold --keys reference --set rate=90000 --set readers=12 --print-only
 ```
 
-## The table
+### The table
 
 Each column is the median of three searches for the highest rate with a put p99 of 10 ms. Times in µs are for one object, from the kernel's counts for each process.
 
@@ -42,7 +113,7 @@ By reference, the twelve readers are also 93% occupied, and in one search they f
 
 **Host by host.** Among [60 hosts in namespaces](reading-on-other-hosts.md) that cores limit, half of the hosts, 90% and the last put at least 829, 723 and 658 named objects a second. By reference they put 1,295, 1,103 and 1,007. So the tail is short, unless a host is slow.
 
-## The profile, by reference at 87,000 a second
+### The profile, by reference at 87,000 a second
 
 | Share of all CPU time, % | Own code and libraries | Kernel |
 |---|--:|--:|
@@ -54,7 +125,7 @@ By reference, the twelve readers are also 93% occupied, and in one search they f
 Sending by TCP takes 34%, of which 24 points are loopback's delivery and the waking of the receiver. Receiving takes 13%, and scheduling 7%. The largest single entry is the unlock that ends a reader's wake-up of a node, at 11%.
 The kernel's copies take 8%, and checksums 6%. Our largest own function, `Shard::find`, takes 1%.
 
-## What to attack, in order
+### What to attack, in order
 
 The gains are estimates from the table, and none has been tried.
 
@@ -65,7 +136,7 @@ The gains are estimates from the table, and none has been tried.
 5. **Both copies from the writer,** which shortens the 7 ms that the slowest puts spend in their call.
 6. **Thin reads.** With 192 readers, one search each held 60,000 by reference, 16,000 named, and for memcached 63,000 hashed and 102,000 placed. A reader then costs about 165 µs. A search is only as good as its unluckiest trial.
 
-## Beside `3f245ef8`
+### Beside `3f245ef8`
 
 In the same turns, `3f245ef8` sustained 74, 80 and 86 thousand named keys a second, and its closed loop gave 108, 114 and 114. So named keys were slower than it in all six pairs of runs, by 8% at the median, with 5% to 6% more CPU time.
 The newer build always ran first in a turn, and its benchmark counts more. With `reads=`, `3f245ef8` sustained 78, 75 and 75 beside 78, 81 and 77, and its closed loop gave 86, 92 and 94 beside 83, 94 and 96. Nothing was wrong, failed or lost.
@@ -81,6 +152,6 @@ The newer build always ran first in a turn, and its benchmark counts more. With 
 So any loss is under 2%. In two profiles of each of the last two rows, at 80,000 a second, no function's share differed by more than 0.3 points, and the nodes' own code took 16.3% and 16.2%.
 The sustained search was not repeated. A build with `LEASEHOLD_UNITS=OFF` was meant to run too, but did not finish, and its log was not kept.
 
-## Large rollouts by reference
+### Large rollouts by reference
 
 On six nodes they first ran at 4.5, 5.9 and 3.9 GB/s, beside 7.2, 5.6 and 7.8 with named keys. A reader with a node of its own mirrored every large value into it. Since a placed value is mirrored only once it has had several readers, they run at 7.9, 8.2 and 7.5, beside 7.7, 7.8 and 7.6.
