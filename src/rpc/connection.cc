@@ -1,4 +1,3 @@
-#include "base/trial.h"
 #include "rpc/connection.h"
 
 #include <absl/cleanup/cleanup.h>
@@ -14,7 +13,7 @@ namespace {
 
 // How much to queue before sending. A node's ring takes less, so that the node starts sooner.
 constexpr uint64_t kWindow = 2 * kMiB;
-const uint64_t kRingWindow = 32 * kKiB;
+constexpr uint64_t kRingWindow = 32 * kKiB;
 // With a batch on top, this is within what a node lets one connection have waiting.
 constexpr size_t kMostRequests = 2048;
 // TCP tries ever more rarely after a cut, so a new connection is through sooner. A node that is

@@ -8,7 +8,6 @@
 
 #include <atomic>
 
-#include "base/trial.h"
 #include "base/per_thread.h"
 #include "rpc/connection.h"
 #include "rpc/executor.h"
@@ -42,7 +41,7 @@ class CarriedValues {
     const bool is_among_others = is_a_tasks_ && keys_ == 1 && stream.grants_due > 1;
     if (is_among_others && !recent_.are_large()) return wire::kMaxInline;
     const size_t for_one = recent_.are_large() ? wire::kUsualInline : kForAnOutlier;
-    const size_t worth_it = wire::kUsualInline + (stream.round_trip / 1us * TRIAL("CARRY", 1)) * kCopiedInAMicrosecond;
+    const size_t worth_it = wire::kUsualInline + stream.round_trip / 1us * kCopiedInAMicrosecond;
     return std::min<size_t>({for_one + (lookups - 1) * kForEachOther, worth_it, wire::kMaxInline});
   }
 

@@ -1,4 +1,3 @@
-#include "base/trial.h"
 #include "client/reads/lookup.h"
 
 #include <bit>
@@ -193,7 +192,7 @@ class Lookups final : public Contest {
     const bool spreads = pattern == ReadPattern::kHeavy || want_ == Want::kNearLease;
     const bool only_grants = pattern == ReadPattern::kCounted && place == 0;
     return {merit_of(routes, member, only_grants, item),
-            rank_of(node.id(), (TRIAL("SALT", 1) ? call_.core().salt : 0) + (spreads && TRIAL("SPREAD", 1) ? id : 0)),
+            rank_of(node.id(), call_.core().salt + (spreads ? id : 0)),
             node.waits.expected(asked_at_)};
   }
 

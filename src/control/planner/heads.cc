@@ -6,7 +6,6 @@
 // A handover holds up a partition's writes for two edits, so it waits until the map stands still.
 #include <cmath>
 
-#include "base/trial.h"
 #include "base/probe.h"
 #include "control/planner/alike.h"
 #include "control/planner/replica_sets.h"
@@ -32,12 +31,8 @@ class ChainOrder {
       if (chain.empty()) continue;
       count_head(id, chain, 1);
       const auto able = std::ranges::count_if(chain, std::not_fn(is_joining));
-      const double minor = 1.0 / TRIAL("HEADS", 2);
-      for (const Copy& copy : chain) {
-        const bool is_minor = copy.member == std::ranges::max(chain, {}, &Copy::member).member;
-        const double share = able != 2 ? 1.0 / able : is_minor ? minor : 1 - minor;
-        members_[copy.member].fair_heads += is_joining(copy) ? 0 : share;
-      }
+      for (const Copy& copy : chain)
+        members_[copy.member].fair_heads += is_joining(copy) ? 0 : 1.0 / able;
     }
   }
 
