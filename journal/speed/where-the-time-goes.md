@@ -6,7 +6,7 @@ This is 60 nodes with two copies on quiet VMs of 32 Zen 3 cores. A model made th
 
 ## With every node a head
 
-Three searches each, in turn. Costs are medians, in µs for an object. Nothing was wrong, failed or lost. One of nine clusters by reference edited its map twice during a search, for a reason that was not recorded, and had no demoted node afterwards.
+Three searches each, in turn. Costs are medians, in µs for an object. Nothing was wrong, failed or lost. One of six clusters by reference edited its map twice during a search, for a reason that was not recorded, and had no demoted node afterwards.
 
 | | Named | By reference | With 4 MiB rings | The same, `reads=` | memcached, hashed | memcached, placed |
 |---|--:|--:|--:|--:|--:|--:|
