@@ -76,7 +76,6 @@ bool Lookout::is_avoided(const Chain& chain, uint64_t size) const {
   return size >= placement_.avoided.least_size(chain.nodes, boot_time());
 }
 
-// A node that does not answer in time counts as empty. A put that then goes there finds out.
 Comparison Lookout::compare(const Chains& chains, const Chains::View& view, const Comparison& last,
                             uint64_t size) {
   LH_PROBE("placed.compared");
@@ -104,7 +103,8 @@ Comparison Lookout::compare(const Chains& chains, const Chains::View& view, cons
     }
   }
   Comparison comparison = Comparison::of(standings, boot_time(), last.slow_until);
-  comparison.epoch = passes_over ? std::nullopt : std::optional(chains.routes().map.epoch);
+  const bool saw_all = !passes_over && std::ranges::all_of(standings, &Standing::is_whole);
+  comparison.epoch = saw_all ? std::optional(chains.routes().map.epoch) : std::nullopt;
   return comparison;
 }
 
