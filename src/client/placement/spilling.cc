@@ -37,18 +37,6 @@ Age bound_on_waits(std::span<const Standing> chains) {
   return to_age(Spill::kQuick + bounds[bounds.size() / 2]);
 }
 
-// One that has not answered may be empty. But where others have, it is more likely the slowest of
-// all, and every writer that asked it would send its puts there.
-void drop_unheard(std::vector<Standing>& chains) {
-  if (std::ranges::any_of(chains, [](const Standing& it) { return it.is_whole && !it.is_home; }))
-    std::erase_if(chains, [](const Standing& it) { return !it.is_whole && !it.is_home; });
-}
-
-// A full chain that cannot keep up has old victims for that very reason.
-bool is_only_slow_to_fill(const Outlook& chain) {
-  return chain.age != Age::max() && Spill{.slower_than = Spill::kQuick}.applies_to(chain);
-}
-
 }  // namespace
 
 // Room comes before speed. Ages differ by chance, so another chain must keep values twice as long.
@@ -58,8 +46,6 @@ Comparison Comparison::of(std::span<const Standing> answers, Time now, Time slow
   for (Standing& chain : chains) {
     if (chain.is_home && now < slow_until) chain.outlook.busy = Spill::kSaturated;
   }
-  const Age slower_than = bound_on_waits(chains);
-  drop_unheard(chains);
   Spill bounds;
   for (const Standing& chain : chains) {
     const int below = std::min<int>(chain.outlook.open - kMuchMoreOpen, Spill::kReserve);
@@ -67,8 +53,7 @@ Comparison Comparison::of(std::span<const Standing> answers, Time now, Time slow
   }
   for (const Standing& chain : chains) {
     if (chain.outlook.open < bounds.open_below) continue;
-    if (chain.is_home || !is_only_slow_to_fill(chain.outlook))
-      bounds.younger_than = std::max(bounds.younger_than, chain.outlook.age / 2);
+    bounds.younger_than = std::max(bounds.younger_than, chain.outlook.age / 2);
     if (chain.outlook.unread == Outlook::kSafe)
       bounds.mostly_younger_than = std::max(bounds.mostly_younger_than, chain.outlook.age);
   }
@@ -77,7 +62,8 @@ Comparison Comparison::of(std::span<const Standing> answers, Time now, Time slow
   for (const Standing& chain : chains) {
     if (!is_past(chain)) quickest = std::min(quickest, chain.outlook.wait);
   }
-  bounds.slower_than = std::max(slower_than, to_age(Spill::kQuick + 2 * Duration(quickest)));
+  bounds.slower_than =
+      std::max(bound_on_waits(chains), to_age(Spill::kQuick + 2 * Duration(quickest)));
 
   Comparison comparison{.bounds = bounds, .made_at = now};
   if (std::ranges::any_of(chains, &Standing::is_whole))

@@ -33,7 +33,7 @@ struct Comparison {
   Time slow_until = Time::min();
   // It holds for every prefix that begins with that many of the same bytes.
   size_t scope = std::string_view::npos;
-  // Of the map whose chains it stands for. It has none if it left out some, as silent or avoided.
+  // Of the map whose chains it stands for. It has none if it left out some that were avoided.
   std::optional<uint32_t> epoch = 0;
 };
 

@@ -68,23 +68,6 @@ TEST(Spilling, ChainsThatAreTooSlowToAnswerDrawNoPutFromASlowHome) {
   EXPECT_EQ(Comparison::of(chains, Time(0)).better, Better{});
 }
 
-TEST(Spilling, ASilentChainIsTakenForEmptyOnlyIfNoOtherHasAnswered) {
-  std::vector<Standing> chains{{{0}, losing(1s), true, true}, {{1}, {}, false}};
-  EXPECT_EQ(Comparison::of(chains, Time(0)).better, Better{{1}});
-  chains.push_back({{2}, losing(1s)});
-  EXPECT_EQ(Comparison::of(chains, Time(0)).better, Better{});
-}
-
-TEST(Spilling, AChainWhoseVictimsAreOldSinceItCannotKeepUpDrawsNoPut) {
-  Outlook home = losing(1s);
-  Outlook other = losing(5s);
-  home.wait = other.wait = Age(300);
-  home.busy = 100;
-  EXPECT_EQ(compared({home, other}).better, Better{{1}});
-  other.busy = 100;
-  EXPECT_EQ(compared({home, other}).better, Better{});
-}
-
 TEST(Spilling, SomeChainIsAlwaysWithinTheBounds) {
   std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   for (int trial = 0; trial < 10'000; ++trial) {

@@ -76,6 +76,7 @@ bool Lookout::is_avoided(const Chain& chain, uint64_t size) const {
   return size >= placement_.avoided.least_size(chain.nodes, boot_time());
 }
 
+// A node that does not answer in time counts as empty. A put that then goes there finds out.
 Comparison Lookout::compare(const Chains& chains, const Chains::View& view, const Comparison& last,
                             uint64_t size) {
   LH_PROBE("placed.compared");
@@ -103,8 +104,7 @@ Comparison Lookout::compare(const Chains& chains, const Chains::View& view, cons
     }
   }
   Comparison comparison = Comparison::of(standings, boot_time(), last.slow_until);
-  const bool saw_all = !passes_over && std::ranges::all_of(standings, &Standing::is_whole);
-  comparison.epoch = saw_all ? std::optional(chains.routes().map.epoch) : std::nullopt;
+  comparison.epoch = passes_over ? std::nullopt : std::optional(chains.routes().map.epoch);
   return comparison;
 }
 
