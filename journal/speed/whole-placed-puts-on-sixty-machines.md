@@ -52,3 +52,8 @@ With the slow links the cluster kept 88% to 96% of its rate. The slowest machine
 
 The second row was our guess. A chain that does not answer counts as empty, and a slow one has old victims, so either could draw the puts of every writer whose own victims are unread.
 It gained nothing here, where nearly every value had been read, so it was committed and reverted. To test it, first leave unread values on every node, beside a sick one.
+
+## Beside memcached on the second sixty
+
+With the links mended, and 20 s for clients to connect, by reference relayed 2,039 and 2,156, in turn with hashed memcached's 1,211 and 1,041. **That is 1.7 and 2.1.**
+Three plain values were lost in our first run, just after the links had mended, and memcached lost 8 and 1.
