@@ -41,6 +41,7 @@ This design has been [replaced](../replication/the-count-decides.md), so the fix
 - [Counted reads made a stand-in count as used](bug-counted-reads-use-a-stand-in.md)
 - [A crashed reader's object stays if its node restarts](bug-crashed-readers-lease-is-forgotten.md)
 - [A copy that was cut off delivered what its crashed partner had consumed](bug-cut-copy-serves-consumed-objects.md)
+- [The claims of a huge batch died with their reader](bug-claims-of-a-huge-batch-died-with-their-reader.md)
 - [Dead readers stopped an object's counts](bug-dead-readers-stop-counts.md)
 - [An evicted `reads` object came back with an old count](bug-evicted-object-returns-with-an-old-count.md)
 - [A view that failed its check had still consumed its object](bug-failed-view-consumes.md)

@@ -55,5 +55,5 @@ It gained nothing here, where nearly every value had been read, so it was commit
 
 ## Beside memcached on the second sixty
 
-With the links mended, and 20 s for clients to connect, by reference relayed 2,039 and 2,156, in turn with hashed memcached's 1,211 and 1,041. **That is 1.7 and 2.1.**
-Three plain values were lost in our first run, just after the links had mended, and memcached lost 8 and 1.
+With the links mended, and 20 s for clients to connect, by reference relayed 2,039, 2,156 and 2,156, in turn with hashed memcached's 1,211, 1,041 and 1,067. **That is 1.7, 2.1 and 2.0.**
+Three plain values were lost in our first run, just after the links had mended, and memcached lost 8, 1 and 1.

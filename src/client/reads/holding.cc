@@ -44,6 +44,7 @@ void tell_each_node(Core& core, std::span<Holding* const> holdings,
   Counts::Tickets counts;
   bool counts_follow = true;
   size_t released = 0;  // By the program.
+  size_t claimed = 0;
   for (Holding* holding : holdings) {
     const std::optional<wire::Release> release = (holding->*step)();
     if (&holding->core != &core) {
@@ -53,6 +54,7 @@ void tell_each_node(Core& core, std::span<Holding* const> holdings,
     if (const auto count = holding->take_count()) counts.push_back(*count);
     if (!release) continue;
     if (holding->owner && release->claim == Claim::kNone) ++released;
+    if (release->claim == Claim::kOpen) ++claimed;
     counts_follow = counts_follow && release->claim == Claim::kOpen && holding->whole_read() &&
                     holding->check(now + kOutlastsACork).ok();
     holding->endpoint.releases.add({&*release, 1}, now);
@@ -61,7 +63,9 @@ void tell_each_node(Core& core, std::span<Holding* const> holdings,
   std::ranges::sort(nodes, {}, &Endpoint::id);
   nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
   if (!nodes.empty()) core.send_releases(nodes, counts_follow);
-  if (released > 0) see_releases_off(core, nodes, released);
+  // A reader that dies with its claims unsent leaves their objects kept.
+  if (const size_t owed = released + (counts_follow ? 0 : claimed); owed > 0)
+    see_releases_off(core, nodes, owed);
   if (!counts.empty()) await_counts_of(core, holdings, counts);
 }
 
