@@ -66,6 +66,19 @@ Their closed loop gave 104, 102 and 103 thousand, beside 113, 113 and 120 for `3
 So [every node heading](../cluster/every-node-heads.md) explains the messages, and all of the fall in two series of three. The readers' choice of copies, riding releases and carried values were each switched off, and explain none.
 The even share stays. It takes 2 ms off a placed put's p99, and on twelve separate machines named keys rose, from 694 and 530 a second to 875 and 685.
 
+## Other shapes
+
+These are of `dd1b015c`, in turn on one VM. Leasehold had no wrong, failed or lost read.
+
+| | Leasehold | memcached |
+|---|---|---|
+| 192 readers, sustained, thousands a second | 60, 68 by reference | 58, 66 hashed |
+| Large rollouts, GB/s | 8.3, 8.4 named; 8.4, 8.3, 7.6 by reference | 4.5, 5.1, 4.5 hashed; 5.1, 4.6 placed. It lost 8 reads |
+| One pair, thousands a second | 16, 20, 20 | 30, 34, 30. One run lost 759 reads |
+| An idle node among 60, ms a second; with its share of etcd | 18; 25, where `8edbc661` took 16; 23 | |
+
+The pair had a core for each server, 1,500 writing and 1,500 reading processes, puts of 1 or 3 keys, and reads within 100 ms. Its servers spent 106 to 130 µs on an object, and memcached's 63 to 71.
+
 ## Wrong guesses
 
 - "A placed batch passes the writer, the head and the tail one after the other." It is already passed on in pieces of 256 KiB, and other sizes gain nothing.
