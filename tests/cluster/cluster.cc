@@ -144,7 +144,7 @@ void ClusterTest::TearDown() {
   parents_.clear();
 }
 
-bool ClusterTest::settled() {
+bool ClusterTest::settled() try {
   for (const auto& node : nodes_) {
     const Reply reply = Raw(node->address(), wire::Role::kControl).call(wire::MapRequest{});
     wire::MapReply whole;
@@ -153,6 +153,8 @@ bool ClusterTest::settled() {
     if (!spread(map_, nodes_.size()) || map_.epoch != before) return false;
   }
   return true;
+} catch (const std::runtime_error&) {
+  return false;  // A node that was just launched may not listen yet.
 }
 
 Client ClusterTest::connect(ClientOptions options) const {

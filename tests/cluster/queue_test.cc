@@ -201,6 +201,7 @@ TEST_F(QueueAcrossNodes, ARetryOfADoneFromBeforeAMergeGetsAFinalAnswer) {
   ASSERT_TRUE(eventually([&] { return send_done() == wire::Status::kOk; }));
   const std::string neighbour =
       wire::ItemKey{.queue = "other"}.in(Key(key).partition(), Hashing::kByGroup);
+  ASSERT_EQ(get(neighbour), std::nullopt);  // The client needs the map before its only seed dies.
   for (const size_t node : chain) nodes_[node]->pause();
   for (const size_t node : chain) nodes_[node]->kill();
   put(neighbour, "on fresh copies", {{.keep = true}});
