@@ -71,6 +71,7 @@ This design has been [replaced](../replication/the-count-decides.md), so the fix
 - [`read_slices` counted a few bytes as a whole read, and a whole read as none](bug-slices-miscount-reads.md)
 - [With `release=False`, `release_unread` did not give a read back](bug-spent-lease-cannot-be-given-back.md)
 - [A read counted twice if its token was released during a renewal](bug-token-released-during-a-renewal.md)
+- [A release by an older token passed for a read](bug-older-token-passes-for-a-read.md)
 - [Nodes with different lease TTLs lost an unread object](bug-unequal-ttls-lose-unread-objects.md)
 - [Unread `reads=k` objects were evicted](bug-unread-objects-evicted.md)
 

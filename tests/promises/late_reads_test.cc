@@ -53,6 +53,46 @@ TEST_P(LateReads, ALeaseHoldsUpNoOtherReader) {
   EXPECT_FALSE(slow.release());
 }
 
+TEST_P(LateReads, EveryTokenOfALeaseTellsThatItCameTooLate) {
+  start();
+  put("rollout", "value", {{.reads = 1}});
+  std::optional<Lease> slow = read_whole("rollout");
+  std::vector<std::string> tokens{slow->token()};
+  for (int renewal = 0; renewal < 2; ++renewal) {
+    must(slow->renew());
+    tokens.push_back(slow->token());
+  }
+  EXPECT_EQ(must(connect().get("rollout")), "value");
+  for (const std::string& token : tokens) EXPECT_FALSE(client_->release(token));
+  slow.reset();
+  for (const std::string& token : tokens) EXPECT_FALSE(client_->release(token));
+}
+
+TEST_P(LateReads, ATokenTellsOfALeaseThatLeftScopeTooLate) {
+  start();
+  put("rollout", "value", {{.reads = 1}});
+  std::optional<Lease> slow = read_whole("rollout");
+  const std::string token = slow->token();
+  EXPECT_EQ(must(connect().get("rollout")), "value");
+  slow.reset();
+  EXPECT_FALSE(client_->release(token));
+}
+
+TEST_P(LateReads, ATokenFromBeforeARenewalCountsTheReadOnceAndLeavesTheLease) {
+  start();
+  put("rollout", "value", {{.reads = 2}});
+  Lease held = read_whole("rollout");
+  const std::string old = held.token();
+  must(held.renew());
+  EXPECT_NE(held.token(), old);
+  EXPECT_TRUE(client_->release(old));
+  EXPECT_EQ(held.outcome(), ReadOutcome::kCounted);
+  must(held.renew());
+  EXPECT_TRUE(held.release());
+  EXPECT_EQ(must(connect().get("rollout")), "value");
+  EXPECT_TRUE(stat_becomes("payload_bytes", 0));
+}
+
 TEST_P(LateReads, ALateGetMissesAndTheRestOfItsBatchDoesNot) {
   start();
   const std::array<std::string_view, 3> keys{"taken", "free", "free"};

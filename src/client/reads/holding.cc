@@ -87,8 +87,8 @@ Holding::Holding(Core& core, Endpoint& endpoint, const Stream& stream, wire::Gra
 
 Holding::~Holding() {
   if (core.inherited()) return;
-  if (token_was_shown_) core.part<ShownTokens>().remove(*this);
   release();
+  if (!shown_.empty()) core.part<ShownTokens>().retire(shown_, outcome_);
   if (renewal_asked) core.part<LeaseRenewer>().forget(*this);
 }
 
@@ -126,7 +126,7 @@ Result<> Holding::renew(Call& call) {
   replace(old, *fresh, asked_at, due);
   if (!due.empty()) core.release(endpoint, due);
   const Lock lock(mutex_);
-  last_shown_.reset();  // The program may release that one, and keep the lease.
+  shown_before_renewal_ = shown_.size() - (!shown_.empty() && shown_.back() == token_ ? 1 : 0);
   return {};
 }
 
@@ -152,15 +152,14 @@ void Holding::count_under(std::string_view looked_up) {
 
 wire::TokenBytes Holding::show_token() {
   if (!grant.counted || core.inherited()) return token();
-  if (!token_was_shown_.exchange(true)) core.part<ShownTokens>().add(*this);
-  const Lock lock(mutex_);
-  return last_shown_.emplace(token_);
-}
-
-bool Holding::is_named_by(const wire::TokenBytes& given) const {
-  if (core.inherited()) return given == grant.token;
-  const Lock lock(mutex_);
-  return given == token_ || given == last_shown_;
+  wire::TokenBytes token;
+  {
+    const Lock lock(mutex_);
+    token = token_;
+    if (shown_.empty() || shown_.back() != token) shown_.push_back(token);
+  }
+  core.part<ShownTokens>().add(token, *this);
+  return token;
 }
 
 std::optional<wire::Release> Holding::arrive() {
@@ -185,22 +184,22 @@ bool Holding::spend_if_due() {
 }
 
 // Says whether it has added a count.
-bool Holding::add_count(bool verified) {
+bool Holding::add_count(bool verified, bool keep_lease) {
   if (key.empty()) return false;
   std::optional<Claim> claim = read_.count(verified);
   if (!claim) return false;
   if (claim == Claim::kOpen && token_ == grant.token && endpoint.releases.take_back(token_))
     claim = Claim::kNone;
-  queue_count(verified, *claim, grant.reads_left);
+  queue_count(verified, *claim, grant.reads_left, keep_lease || pins_ > 0);
   return true;
 }
 
 // A second count of a spent lease, which is no read either, undoes the first.
 void Holding::take_back_if_due() {
-  if (read_.take_back()) queue_count(false, Claim::kSpent, 0);
+  if (read_.take_back()) queue_count(false, Claim::kSpent, 0, false);
 }
 
-void Holding::queue_count(bool verified, Claim claim, uint32_t reads_left) {
+void Holding::queue_count(bool verified, Claim claim, uint32_t reads_left, bool keep_lease) {
   if (added_) core.part<Counts>().put_back({*added_});
   if (verified) outcome_ = std::make_shared<std::atomic<ReadOutcome>>(ReadOutcome::kUnconfirmed);
   added_ = core.part<Counts>().add({.granter = &endpoint,
@@ -217,7 +216,7 @@ void Holding::queue_count(bool verified, Claim claim, uint32_t reads_left) {
                                     .floor = grant.floor,
                                     .id = core.next_write_id(),
                                     .verified = verified,
-                                    .keeps_lease = verified && stage_ != Stage::kGone && pins_ > 0,
+                                    .keeps_lease = verified && stage_ != Stage::kGone && keep_lease,
                                     .claim = claim});
 }
 
@@ -333,10 +332,11 @@ std::optional<wire::Release> Holding::last_claim() {
   return std::nullopt;
 }
 
-void Holding::count() {
+void Holding::count_by(const wire::TokenBytes& shown) {
   {
     const Lock lock(mutex_);
-    add_count(true);
+    const auto renewed = std::span(shown_).first(shown_before_renewal_);
+    add_count(true, std::ranges::find(renewed, shown) != renewed.end());
   }
   send(std::nullopt);
 }

@@ -53,8 +53,6 @@ class Holding : public std::enable_shared_from_this<Holding> {
   // For a `reads` object, as its grant comes.
   void count_under(std::string_view looked_up);
   wire::TokenBytes show_token();  // To the program.
-  // The token last shown goes on naming the lease through renewals that the program cannot see.
-  bool is_named_by(const wire::TokenBytes& given) const;
   // Gives the claim to send, if there is one.
   std::optional<wire::Release> hand_over();
   // Ranges that cover the value, in any order, add up to one whole read. See CountedRead.
@@ -72,8 +70,9 @@ class Holding : public std::enable_shared_from_this<Holding> {
   // Gives the release to send, if it is due now. A whole read adds a count instead, which waits
   // only for offers.
   std::optional<wire::Release> end();
-  // Adds the count of a lease that has been read whole. It does not end it.
-  void count();
+  // Adds the count of a lease that has been read whole, as the program releases a token that it was
+  // shown. The node ends the lease, unless it is pinned or the program has renewed it since.
+  void count_by(const wire::TokenBytes& shown);
   // Each count that one of the above has added is given once, to be awaited.
   std::optional<Counts::Ticket> take_count();
   // Sends what one of the above has given, and awaits what it has added.
@@ -108,9 +107,9 @@ class Holding : public std::enable_shared_from_this<Holding> {
   };
 
   std::optional<wire::Release> end_as(Stage stage);
-  bool add_count(bool verified) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool add_count(bool verified, bool keep_lease = false) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void take_back_if_due() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void queue_count(bool verified, Claim claim, uint32_t reads_left)
+  void queue_count(bool verified, Claim claim, uint32_t reads_left, bool keep_lease)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   std::optional<wire::Release> take_release() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   std::optional<wire::Release> last_claim() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -121,11 +120,11 @@ class Holding : public std::enable_shared_from_this<Holding> {
   const Time granted_at_;
   std::atomic<int64_t> deadline_;        // 0 once it has gone.
   std::atomic<bool> on_its_way_{false};  // To a caller. One of the pins is then for that.
-  std::atomic<bool> token_was_shown_{false};
   mutable Mutex mutex_;
   wire::TokenBytes token_ ABSL_GUARDED_BY(mutex_);
-  std::optional<wire::TokenBytes> last_shown_ ABSL_GUARDED_BY(mutex_);
-  Time expires_at_ ABSL_GUARDED_BY(mutex_){deadline_.load()};  // Even once it has gone.
+  std::vector<wire::TokenBytes> shown_ ABSL_GUARDED_BY(mutex_);  // Oldest first.
+  size_t shown_before_renewal_ ABSL_GUARDED_BY(mutex_) = 0;      // The last that the program made.
+  Time expires_at_ ABSL_GUARDED_BY(mutex_){deadline_.load()};    // Even once it has gone.
   Stage stage_ ABSL_GUARDED_BY(mutex_) = Stage::kHeld;
   int pins_ ABSL_GUARDED_BY(mutex_) = 0;
   CountedRead read_ ABSL_GUARDED_BY(mutex_);  // It stays unread unless the object has `reads`.

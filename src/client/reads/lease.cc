@@ -211,11 +211,8 @@ bool Client::release(std::string_view token) const {
   uint64_t incarnation = 0;
   if (!wire::decode(token, release.token)) return true;
   wire::Decoder{token}(incarnation);
-  if (const std::shared_ptr<Holding> own =
-          core.part<client::ShownTokens>().holding_of(release.token)) {
-    own->count();
-    if (own->outcome() != ReadOutcome::kNone) return is_in_time(own.get());
-  }
+  const ReadOutcome outcome = core.part<client::ShownTokens>().count(release.token);
+  if (outcome != ReadOutcome::kNone) return outcome == ReadOutcome::kCounted;
   client::Call call(core);
   for (int attempt = 0; attempt < 2; ++attempt) {
     const Result<std::shared_ptr<const client::Routes>> routes =

@@ -4,22 +4,34 @@
 
 namespace leasehold::client {
 
-void ShownTokens::add(Holding& holding) {
+void ShownTokens::add(const wire::TokenBytes& token, Holding& holding) {
   const Lock lock(mutex_);
-  holdings_.insert(&holding);
+  holdings_.emplace(token, &holding);
 }
 
-void ShownTokens::remove(Holding& holding) {
+void ShownTokens::retire(std::span<const wire::TokenBytes> tokens, const Counts::Outcome& outcome) {
   const Lock lock(mutex_);
-  holdings_.erase(&holding);
-}
-
-std::shared_ptr<Holding> ShownTokens::holding_of(const wire::TokenBytes& token) {
-  const Lock lock(mutex_);
-  for (Holding* each : holdings_) {
-    if (each->is_named_by(token)) return each->weak_from_this().lock();
+  for (const wire::TokenBytes& token : tokens) {
+    holdings_.erase(token);
+    if (!outcome || *outcome == ReadOutcome::kCounted) continue;
+    if (uncounted_.emplace(token, outcome).second) oldest_first_.push_back(token);
   }
-  return nullptr;
+  for (; oldest_first_.size() > kRemembered; oldest_first_.pop_front())
+    uncounted_.erase(oldest_first_.front());
+}
+
+ReadOutcome ShownTokens::count(const wire::TokenBytes& token) {
+  std::shared_ptr<Holding> holding;
+  {
+    const Lock lock(mutex_);
+    if (const auto gone = uncounted_.find(token); gone != uncounted_.end()) return *gone->second;
+    const auto named = holdings_.find(token);
+    if (named == holdings_.end()) return ReadOutcome::kNone;
+    holding = named->second->weak_from_this().lock();
+    if (!holding) return named->second->outcome();  // Its destructor has yet to retire it.
+  }
+  holding->count_by(token);
+  return holding->outcome();
 }
 
 }  // namespace leasehold::client
