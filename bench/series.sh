@@ -11,6 +11,7 @@
 #   reference       put by reference; memcached is placed alike. Otherwise keys are named and hashed
 #   reads           with reads=
 #   large           rollouts of about 4 MiB, in batches of 4
+#   slot=SECONDS    for a run that is longer than the others, such as one with faults
 #   --NAME=VALUE    an option of `leasehold bench relay`, such as --rate=300
 #
 # The clock alone keeps the machines in step, and a run that overruns its slot is ended. So a sick
@@ -38,6 +39,7 @@ options_of() {
       reference) echo --by-reference=true ;;
       reads) echo --reads=true ;;
       large) printf '%s\n' '--sizes=100% lognormal 4MiB 0.8' --max-size=64MiB --batch=4 --writers=2 --readers=3 ;;
+      slot=*) ;;
       --*=*) echo "$word" ;;
       *) echo "$0: a shape cannot have '$word'" >&2 && exit 2 ;;
     esac
@@ -76,7 +78,8 @@ done
 for turn in $(seq "$turns"); do
   for shape in "${shapes[@]}"; do
     mapfile -t options < <(options_of "$shape")
-    in_slot "${SLOT:-40}" relay "${shape%%,*}" $((next + lead)) --fill none "${common[@]}" \
+    [[ $shape =~ ,slot=([0-9]+) ]] && slot=${BASH_REMATCH[1]} || slot=${SLOT:-40}
+    in_slot "$slot" relay "${shape%%,*}" $((next + lead)) --fill none "${common[@]}" \
       "${options[@]}" >"$out/$turn-$shape.json"
   done
 done
