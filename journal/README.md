@@ -119,6 +119,7 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [Stopping a whole cluster, and segments by default](cluster/stop.md) | One edit stops every member, and members have segments by default |
 | [Restarts](cluster/restarts.md) | A node that restarts is awaited, and is ready only once it has caught up |
 | [256 nodes on one machine](cluster/256-nodes.md) | They form, stop and start within 6 s each |
+| [250 machines](cluster/250-machines.md) | `put_under`, 13,000 clients, a slow link, a kill and a rack on separate machines |
 | [What a restart costs a busy cluster](cluster/rolling-restarts.md) | Where a restart's time goes on a busy cluster |
 | [A restart of all, behind a short link to etcd](cluster/restart-behind-a-short-link-to-etcd.md) | The map's log is compressed |
 | [Dialling peers, and being reachable](cluster/dialling-and-reach.md) | One thread dials, and a node joins only if peers can call it |
