@@ -32,6 +32,9 @@ struct QueueOptions {
   uint32_t max_deliveries = 10;  // An item is set aside after this many with no done().
   // Writers wait while this many are reserved, ready or taken. Zero means no limit.
   uint64_t max_items = 0;
+  // Each of these gets every item, which is stored once and goes when all are done with it. Names
+  // have letters, digits, '_', '-' and '.'.
+  std::vector<std::string> readers;
 };
 
 struct QueueItem {
@@ -45,9 +48,19 @@ struct QueueItem {
 // Some parts of one item. Other writers may put the others.
 struct QueueParts {
   std::string_view item;  // Names have 1 to 255 bytes.
-  uint32_t parts = 0;     // That the whole item has, up to 1,024.
+  uint32_t parts = 0;     // That the whole item has, up to 1,024. With readers, 0 leaves it open.
   std::span<const std::string_view> names;
   std::span<const QueueItem> values;  // One for each name.
+};
+
+// What a reader adds to some items: for each new part, its name and one value for each item.
+struct AddedPart {
+  std::string_view name;
+  std::span<const QueueItem> values;  // Their steps are ignored.
+};
+struct Additions {
+  std::span<const AddedPart> parts;
+  Duration wait{0};  // For room on the items' nodes. They never wait for the queue's `limit`.
 };
 
 // The name of the one part of an item that was put whole, under a name.
@@ -115,6 +128,10 @@ struct TakeOptions {
   bool fetch = true;  // If not, the items have no bytes. A Share fetches them.
   bool view = false;  // Maps the items that have a copy on this host, and copies only the rest.
   Stale stale = Stale::kDrop;
+  // These are for a queue with readers. An item is ready once it has both lists of parts.
+  std::string reader;
+  std::vector<std::string> parts;  // It fetches only these, or all if there are none.
+  std::vector<std::string> after;
 };
 
 struct FetchOptions {
@@ -143,7 +160,11 @@ class Batch {
   // done already, or has been dropped or has expired. After an error, it may be done or not.
   // An item whose view fails its check is not freed.
   std::vector<Result<bool>> done();
-  std::vector<Result<bool>> done(std::span<const size_t> indices);
+  // In a queue with readers it is so for each reader, which may `add` parts. Each item then gets all
+  // of them in the same step, or none, and only while its lease is live.
+  std::vector<Result<bool>> done(std::span<const size_t> indices, const Additions& add = {});
+  // The same, but this reader is given the items again, and their deliveries count from zero.
+  std::vector<Result<bool>> hand_back(std::span<const size_t> indices, const Additions& add);
   // Some of its items, for use elsewhere. The batch still renews them, and hands them back.
   Result<Share> share(std::span<const size_t> indices) const;
   // A share of all. The batch no longer hands them back, and its client renews each until a share
@@ -161,6 +182,7 @@ class Batch {
   friend class client::Taking;
   friend class Queue;
   Batch() = default;
+  std::vector<Result<bool>> end(std::span<const size_t> indices, const Additions& add, bool goes_on);
   void let_go(void (*mark)(client::Claims&));
 
   std::shared_ptr<client::PerProcess> cores_;
@@ -203,7 +225,8 @@ class Queue {
   // The share that gave that text(), in any process.
   Result<Share> share(std::string_view text) const;
 
-  Result<QueueStats> stats() const;
+  // With a reader, they are of the items that it has yet to finish, and have no bytes.
+  Result<QueueStats> stats(std::string_view reader = {}) const;
   // Removes every item, taken or not.
   Result<> clear() const;
 
@@ -212,7 +235,7 @@ class Queue {
   friend class Client;
   friend class Share;
   Queue(std::shared_ptr<client::PerProcess> cores, std::string_view name, QueueOptions options)
-      : cores_(std::move(cores)), name_(name), options_(options) {}
+      : cores_(std::move(cores)), name_(name), options_(std::move(options)) {}
   Client client() const;
 
   std::shared_ptr<client::PerProcess> cores_;
@@ -237,7 +260,8 @@ class Share {
   Result<Fetched> fetch(const FetchOptions& options = {}) const;
   // As a batch's, but it frees an item only under its lease.
   std::vector<Result<bool>> done() const;
-  std::vector<Result<bool>> done(std::span<const size_t> indices) const;
+  std::vector<Result<bool>> done(std::span<const size_t> indices, const Additions& add = {}) const;
+  std::vector<Result<bool>> hand_back(std::span<const size_t> indices, const Additions& add) const;
   Result<> hand_back() const;  // What is not done. It counts towards `max_deliveries`.
 
  private:
@@ -245,6 +269,7 @@ class Share {
   friend class Queue;
   Share(Queue queue, std::shared_ptr<const client::ShareState> state)
       : queue_(std::move(queue)), state_(std::move(state)) {}
+  std::vector<Result<bool>> end(std::span<const size_t> indices, const Additions& add, bool goes_on) const;
 
   Queue queue_;
   std::shared_ptr<const client::ShareState> state_;

@@ -57,12 +57,14 @@ class _AsyncItems(_batch.Items):
         return self.values
 
     async def done(
-        self, indices: Iterable[int] | None = None, *, return_exceptions: bool = False
+        self, indices: Iterable[int] | None = None, *, add: _batch.Add | None = None, wait: float = 0.0, return_exceptions: bool = False
     ) -> list[Any]:
-        chosen = self._to_finish(indices)
+        return await self._end(*self._to_end(indices, add), False, wait, return_exceptions)
+
+    async def _end(self, chosen: list[int], added: _batch.Added, goes_on: bool, wait: float, return_exceptions: bool) -> list[Any]:
         if self._client.client._is_closed():  # Its thread has gone with it.
-            return await self._client._in_thread(self._leases.done, chosen, return_exceptions)
-        return await self._client._queue_done(self._leases, chosen, return_exceptions)
+            return await self._client._in_thread(self._leases.done, chosen, added, goes_on, wait, return_exceptions)
+        return await self._client._queue_done(self._leases, chosen, added, goes_on, wait=wait, return_exceptions=return_exceptions)
 
     def __getitem__(self, indices: _batch.Indices) -> "AsyncShare":
         return AsyncShare(self._client, *self._select(indices), self._view, self)
@@ -75,8 +77,11 @@ class AsyncShare(_AsyncItems, _batch.ShareItems):
         super().__init__(*share)
         self._client = client
 
-    async def hand_back(self) -> None:
+    async def hand_back(self, indices: Iterable[int] | None = None, *, add: _batch.Add | None = None, wait: float = 0.0) -> list[bool] | None:
+        if self._goes_on(add, indices):
+            return await self._end(*self._to_end(indices, add), True, wait, False)
         await self._client._in_thread(self._leases.hand_back)
+        return None
 
 
 class AsyncBatch(_AsyncItems, _batch.BatchItems):
@@ -89,7 +94,9 @@ class AsyncBatch(_AsyncItems, _batch.BatchItems):
     def detach(self) -> AsyncShare:
         return AsyncShare(self._client, *self._detach())
 
-    async def hand_back(self, *, failed: bool | None = None) -> None:
+    async def hand_back(self, indices: Iterable[int] | None = None, *, add: _batch.Add | None = None, wait: float = 0.0, failed: bool | None = None) -> list[bool] | None:
+        if self._goes_on(add, indices):
+            return await self._end(*self._to_end(indices, add), True, wait, False)
         failed = self._has_failed(failed)
         if self._client.client._is_closed():
             self._leases.hand_back(failed)
@@ -99,6 +106,7 @@ class AsyncBatch(_AsyncItems, _batch.BatchItems):
             except BaseException:  # A call that is cancelled may never have begun.
                 self._leases.hand_back(failed)
                 raise
+        return None
 
     async def __aenter__(self) -> "AsyncBatch":
         return self
@@ -165,7 +173,7 @@ class AsyncQueue:
         return await self.client._queue_put(
             self._described,
             items,
-            _queue.name_parts(len(items), item, part, parts),
+            _queue.name_parts(len(items), item, part, parts, self._described),
             step,
             wait=wait,
             ttl=ttl,
@@ -194,10 +202,13 @@ class AsyncQueue:
         fetch: bool = True,
         view: bool = False,
         stale: str = "drop",
+        reader: str | None = None,
+        parts: Iterable[Name] | None = None,
+        after: Iterable[Name] | None = None,
     ) -> AsyncBatch:
         if group is not None:  # The ranks wait for each other, which would hold up all other calls.
             arguments = count, wait, at_least, min_step, set_aside, fetch, view
-            take = self._queue._taking(*arguments, stale=stale)
+            take = self._queue._taking(*arguments, stale=stale, needs=(reader, parts, after))
             rank = Rank(group)
             taking = asyncio.ensure_future(self.client._in_thread(rank.take, take))
             return AsyncBatch(self.client, self._queue, *await _as_the_others(rank, taking), view)
@@ -211,6 +222,9 @@ class AsyncQueue:
             fetch=fetch,
             view=view,
             waits_for_stragglers=_queue.waits_for_stragglers(stale),
+            reader=reader,
+            parts=_queue.wanted_parts(parts),
+            after=after,
             allocate=_batch.allocate,
             group=None,
         )
@@ -221,8 +235,8 @@ class AsyncQueue:
         leases = self.client.client._queue_share(self._described, share._leases.text())
         return AsyncShare(self.client, self._queue, leases, share._buffers, share._view, share)
 
-    async def stats(self) -> dict[str, Any]:
-        return await self.client._queue_stats(self._described)
+    async def stats(self, reader: str | None = None) -> dict[str, Any]:
+        return await self.client._queue_stats(self._described, reader)
 
     async def clear(self) -> None:
         await self.client._queue_clear(self._described)

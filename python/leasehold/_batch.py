@@ -21,6 +21,8 @@ Buffer = tuple[Any, int]  # With its format.
 Buffers = list[Buffer | dict[str, Buffer]]
 Taken = tuple[_Batch, Buffers | None]
 Indices = Iterable[int] | slice
+Add = Mapping[Any, Iterable[Any]]  # For each new part's name, one value for each item.
+Added = list[tuple[Any, list[Buffer]]]
 
 
 def is_one_value(given: object) -> bool:
@@ -131,6 +133,23 @@ class Items:
         buffers = None if self._buffers is None else [self._buffers[i] for i in chosen]
         return self._queue, self._leases.share(chosen), buffers
 
+    def _to_end(self, indices: Iterable[int] | None, add: Add | None) -> tuple[list[int], Added]:
+        chosen = self._to_finish(indices)
+        if add is None:
+            return chosen, []
+        if not isinstance(add, Mapping):
+            raise TypeError(f"add is a dict of lists, not a {type(add).__name__}")
+        added = [(name, self._queue._encode_column(values)) for name, values in add.items()]
+        for name, values in added:
+            if len(values) != len(chosen):
+                raise InvalidArgument(f"{name!r} has {len(values)} values for {len(chosen)} items")
+        return chosen, added
+
+    def _goes_on(self, add: Add | None, indices: Iterable[int] | None) -> bool:
+        if add is None and indices is not None:
+            raise InvalidArgument("hand_back takes indices only with add")
+        return add is not None
+
     def _to_finish(self, indices: Iterable[int] | None) -> list[int]:
         """It raises if what was read through a mapping of theirs cannot be trusted."""
         chosen = self._chosen(slice(None) if indices is None else indices, "done")
@@ -188,15 +207,19 @@ class ShareItems(Items):
 
     def __reduce__(self) -> Any:
         client = self._queue.client.__reduce__()[1]
-        return _load_share, (client, self._queue._described, self._leases.text(), self._view)
+        return _load_share, (client, self._queue._described, self._leases.text(), self._view, self._queue._pack)
 
 
 class _Blocking(Items):
     def done(
-        self, indices: Iterable[int] | None = None, *, return_exceptions: bool = False
+        self, indices: Iterable[int] | None = None, *, add: Add | None = None, wait: float = 0.0, return_exceptions: bool = False
     ) -> list[Any]:
-        """Frees the items, or those at `indices`. For each item, only one call ever gives True."""
-        return self._leases.done(self._to_finish(indices), return_exceptions)
+        """Frees the items, or those at `indices`. For each item, only one call ever gives True.
+
+        With readers, that is so for each reader. `add` has one value for each of those items under
+        each new part's name. An item gets them in the same step, and only while its lease is live.
+        """
+        return self._leases.done(*self._to_end(indices, add), False, wait, return_exceptions)
 
     def __getitem__(self, indices: Indices) -> "Share":
         """The share at a slice or a list of indices."""
@@ -209,21 +232,33 @@ class Share(_Blocking, ShareItems):
     Once an item's lease has ended, `values` and `done` raise `LeaseInvalid`.
     """
 
-    def hand_back(self) -> None:
-        """Lets other takers have the items that are not done. It counts as a delivery."""
+    def hand_back(self, indices: Iterable[int] | None = None, *, add: Add | None = None, wait: float = 0.0) -> list[bool] | None:
+        """Lets other takers have the items that are not done. It counts as a delivery.
+
+        With `add`, it is as for a batch.
+        """
+        if self._goes_on(add, indices):
+            return self._leases.done(*self._to_end(indices, add), True, wait, False)
         self._leases.hand_back()
+        return None
 
 
 class Batch(_Blocking, BatchItems):
     """What a take gives. Leaving `with`, or dropping it, hands back the items that are not done."""
 
-    def hand_back(self, *, failed: bool | None = None) -> None:
+    def hand_back(self, indices: Iterable[int] | None = None, *, add: Add | None = None, wait: float = 0.0, failed: bool | None = None) -> list[bool] | None:
         """Lets other takers have the items that are not done.
 
         That counts towards `max_deliveries`. For a batch that is short of `at_least` it does so
         only after `done`, or if it `failed`: by default, in an exception or once `values` was read.
+
+        With `add` it works as `done` does, but this reader is given the items again, and their
+        deliveries count from zero.
         """
+        if self._goes_on(add, indices):
+            return self._leases.done(*self._to_end(indices, add), True, wait, False)
         self._leases.hand_back(self._has_failed(failed))
+        return None
 
     def detach(self) -> Share:
         """A share of all, which this process renews until it is done or it is handed back."""
@@ -242,7 +277,7 @@ def _client_of_shares(*arguments: Any) -> Client:
     return Client(*arguments)
 
 
-def _load_share(arguments: tuple[Any, ...], queue: "Described", text: bytes, view: bool) -> Share:
+def _load_share(arguments: tuple[Any, ...], queue: "Described", text: bytes, view: bool, pack: str) -> Share:
     client = _client_of_shares(*arguments)
-    handle = load("leasehold._queue").Queue(client, queue)
+    handle = load("leasehold._queue").Queue(client, queue, pack)
     return Share(handle, client._queue_share(queue, text), None, view)

@@ -17,7 +17,8 @@ from leasehold._ranks import Rank
 
 Name = str | bytes
 Names = Name | Iterable[Name]  # One for all values, or one for each.
-Described = tuple[Name, int, int, int]  # The name, the limit, max_deliveries and max_items.
+# The name, the limit, max_deliveries, max_items and the readers.
+Described = tuple[Name, int, int, int, tuple[str, ...] | None]
 
 _ONLY_PART = b"\0"  # As kOnlyPart in queue.h.
 
@@ -42,24 +43,24 @@ def _copied(data: Any) -> bytes:
 
 
 def name_parts(
-    count: int, item: Names | None, part: Names | None, parts: int | None
+    count: int, item: Names | None, part: Names | None, parts: int | None, queue: Described
 ) -> tuple[list[Name], int, list[Name]] | None:
     """The item of each of `count` values, how many parts those have, and each value's part."""
     if item is None and part is None and parts is None:
         return None
     if item is not None and part is None and parts is None:
         part, parts = [_ONLY_PART] * count, 1
-    if item is None or part is None or parts is None:
-        raise InvalidArgument("part and parts are given together, and with item")
+    if item is None or part is None or (parts is None and queue[4] is None):
+        raise InvalidArgument("part is given with item, and with parts unless there are readers")
     if isinstance(parts, bool):
         raise TypeError("parts is a number, not a bool")
     if is_one_value(item) and is_one_value(part):
         raise TypeError("put_many takes a list of names as item or as part, one for each value")
-    return (
-        _for_each(item, count),
-        min(max(operator.index(parts), 0), sys.maxsize),
-        _for_each(part, count),
-    )
+    # To the library, 0 is no count at all. It refuses one that is too large.
+    wanted = 0 if parts is None else min(operator.index(parts), sys.maxsize)
+    if parts is not None and wanted < 1:
+        wanted = sys.maxsize
+    return _for_each(item, count), wanted, _for_each(part, count)
 
 
 def _for_each(names: Any, count: int) -> list[Name]:
@@ -72,6 +73,14 @@ def waits_for_stragglers(stale: str) -> bool:
     if stale not in ("drop", "wait"):
         raise InvalidArgument(f'stale is "drop" or "wait", not {stale!r}')
     return stale == "wait"
+
+
+def wanted_parts(parts: Iterable[Name] | None) -> Iterable[Name] | None:
+    if parts is None or is_one_value(parts):  # The library refuses a lone name.
+        return parts
+    if names := [*parts]:
+        return names
+    raise InvalidArgument("parts must have a name, or be None for all of them")
 
 
 class Place:
@@ -126,10 +135,11 @@ class Queue:
         """Stores one item, whole or not at all: bytes, or whatever `leasehold.tensors` stores.
 
         With `item`, it has that name, or is the `part` of it that is ready once it has `parts`.
+        With readers, `parts` may be left out, and the item is then ready with its first part.
         It then gives True if this call has stored the value, and False if it was a repeat.
         """
         named = name_parts(
-            1, None if item is None else [item], None if part is None else [part], parts
+            1, None if item is None else [item], None if part is None else [part], parts, self._described
         )
         stored: list[bool | None] = self.client._queue_put(
             self._described, [encode(value, self._pack)], named, step, wait, ttl, False
@@ -156,7 +166,7 @@ class Queue:
         return self.client._queue_put(
             self._described,
             items,
-            name_parts(len(items), item, part, parts),
+            name_parts(len(items), item, part, parts, self._described),
             step,
             wait,
             ttl,
@@ -189,6 +199,9 @@ class Queue:
         fetch: bool = True,
         view: bool = False,
         stale: str = "drop",
+        reader: str | None = None,
+        parts: Iterable[Name] | None = None,
+        after: Iterable[Name] | None = None,
     ) -> Batch:
         """Up to `count` items, roughly the oldest, waiting up to `wait` for `at_least` of them.
 
@@ -197,20 +210,28 @@ class Queue:
         With `view`, items that are on this host are mapped, and so are read-only.
         With `stale="wait"`, it drops nothing, gives the lowest steps first, and waits for those
         that are reserved at `min_step` or below.
+        A `reader` is given an item once it has `parts` and `after`, and fetches only `parts`.
         """
-        take = self._taking(count, wait, at_least, min_step, set_aside, fetch, view, stale=stale)
+        arguments = count, wait, at_least, min_step, set_aside, fetch, view
+        take = self._taking(*arguments, stale=stale, needs=(reader, parts, after))
         return Batch(self, *(take(None) if group is None else Rank(group).take(take)), view)
 
-    def _taking(self, *arguments: Any, stale: str) -> Callable[[Any], Taken]:
-        """It checks `stale` only when it is called, since a rank that fails must still vote."""
+    def _encode_column(self, values: Iterable[Any]) -> list[tuple[Any, int]]:
+        if is_one_value(values) or isinstance(values, set | frozenset) or not isinstance(values, Iterable):
+            raise TypeError(f"add takes a list of values for each part, not a {type(values).__name__}")
+        return encode_all(values, self._pack)
+
+    def _taking(self, *arguments: Any, stale: str, needs: tuple[Any, Any, Any]) -> Callable[[Any], Taken]:
+        """It checks them only when it is called, since a rank that fails must still vote."""
         take: Callable[..., Taken] = self.client._queue_take
+        reader, parts, after = needs
         return lambda vote: take(
-            self._described, *arguments, waits_for_stragglers(stale), allocate, vote
+            self._described, *arguments, waits_for_stragglers(stale), reader, wanted_parts(parts), after, allocate, vote
         )
 
-    def stats(self) -> dict[str, Any]:
-        """The queue's figures, over all nodes."""
-        return self.client._queue_stats(self._described)
+    def stats(self, reader: str | None = None) -> dict[str, Any]:
+        """The queue's figures over all nodes, or those of one of its readers."""
+        return self.client._queue_stats(self._described, reader)
 
     def clear(self) -> None:
         """Removes every item, taken or not."""

@@ -3,6 +3,8 @@
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/vector.h>
 
+#include <list>
+
 #include "errors.h"
 #include "operation.h"
 #include "view.h"
@@ -34,19 +36,45 @@ class QueueFetch {
 
 class QueueDone {
  public:
-  QueueDone(nb::handle batch, std::vector<size_t> indices, bool return_exceptions)
+  // `add` has a pair for each new part: its name, and a (value, format) pair for each item.
+  QueueDone(nb::handle batch, std::vector<size_t> indices, nb::handle add, bool goes_on, double wait,
+            bool return_exceptions)
       : owner_(nb::borrow(batch)),
         items_(nb::cast<PyItems&>(batch)),
         indices_(std::move(indices)),
-        return_exceptions_(return_exceptions) {}
-  void run(const Client& /*client*/, WithGil /*with_gil*/) { results_ = items_.done(indices_); }
+        goes_on_(goes_on),
+        wait_(to_duration(wait, "wait")),
+        return_exceptions_(return_exceptions) {
+    for (const nb::handle part : add) {
+      std::vector<QueueItem>& column = columns_.emplace_back();
+      for (const nb::handle pair : part[1])
+        column.push_back(to_item(values_.emplace_back(pair[0]), pair[1]));
+      parts_.push_back({names_.emplace_back(part[0]).text(), column});
+    }
+  }
+
+  void run(const Client& /*client*/, WithGil /*with_gil*/) { results_ = end(); }
   nb::object finish() { return unwrap_batch(std::move(results_), return_exceptions_, kCast); }
+  // It needs no client, so it works after that is closed.
+  nb::object run_here() {
+    begin_call();
+    results_ = Unlocked::run([&] { return end(); });
+    return finish();
+  }
 
  private:
+  std::vector<Result<bool>> end() { return items_.end(indices_, {parts_, wait_}, goes_on_); }
+
   nb::object owner_;
   PyItems& items_;
   std::vector<size_t> indices_;
+  bool goes_on_;
+  Duration wait_;
   bool return_exceptions_;
+  std::list<Key> names_;
+  std::list<Value> values_;
+  std::list<std::vector<QueueItem>> columns_;
+  std::vector<AddedPart> parts_;
   std::vector<Result<bool>> results_;
 };
 
@@ -87,14 +115,17 @@ void bind_items(nb::module_& module) {
            [](const PyItems& self, const std::vector<size_t>& indices) {
              return PyShare(unwrap(self.share(indices)));
            })
-      .def("done", [](PyItems& self, const std::vector<size_t>& indices, bool return_exceptions) {
-        begin_call();
-        return unwrap_batch(Unlocked::run([&] { return self.done(indices); }), return_exceptions,
-                            kCast);
+      .def("done", [](nb::handle self, std::vector<size_t> indices, nb::handle add, bool goes_on, double wait, bool return_exceptions) {
+        return QueueDone(self, std::move(indices), add, goes_on, wait, return_exceptions).run_here();
       });
 }
 
 }  // namespace
+
+QueueItem to_item(const Value& value, nb::handle format) {
+  const PutItem put = value.item();
+  return {.data = put.data, .header = put.header, .format = nb::cast<uint8_t>(format), .rest = put.rest};
+}
 
 PyBatch::~PyBatch() {
   const bool is_cut_off = scope && nb::inst_ptr<CallScope>(scope)->is_cancelled();
@@ -175,8 +206,8 @@ void bind_batches(nb::module_& module, ClientClass& client) {
       });
   define<QueueFetch, handle, bool, handle>(client, "_queue_fetch", "share"_a, "view"_a,
                                            "allocate"_a);
-  define<QueueDone, handle, std::vector<size_t>, bool>(client, "_queue_done", "batch"_a,
-                                                       "indices"_a, "return_exceptions"_a);
+  define<QueueDone, handle, std::vector<size_t>, handle, bool, double, bool>(client, "_queue_done", "batch"_a,
+                                                       "indices"_a, "add"_a, "goes_on"_a, "wait"_a, "return_exceptions"_a);
   define<QueueHandBack, handle, bool>(client, "_queue_hand_back", "batch"_a, "failed"_a);
 }
 

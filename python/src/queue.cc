@@ -17,7 +17,16 @@ namespace {
 
 using namespace nb::literals;
 
-// A (name, limit, max_deliveries, max_items) tuple.
+std::vector<std::string> to_names(nb::handle names) {
+  std::vector<std::string> all;
+  if (names.is_none()) return all;
+  const nb::tuple given = to_tuple(names);
+  all.reserve(given.size());
+  for (const nb::handle name : given) all.emplace_back(Key(name).text());
+  return all;
+}
+
+// A (name, limit, max_deliveries, max_items, readers) tuple.
 class QueueName {
  public:
   explicit QueueName(nb::handle queue)
@@ -25,7 +34,7 @@ class QueueName {
         options_{
             to_unsigned(nb::cast<int64_t>(queue[1]), "limit"),
             static_cast<uint32_t>(std::clamp<int64_t>(nb::cast<int64_t>(queue[2]), 0, INT32_MAX)),
-            to_unsigned(nb::cast<int64_t>(queue[3]), "max_items")} {}
+            to_unsigned(nb::cast<int64_t>(queue[3]), "max_items"), to_names(queue[4])} {}
 
   Result<Queue> open(const Client& client) const { return client.queue(name_.text(), options_); }
 
@@ -47,12 +56,8 @@ class QueuePut {
     const nb::tuple pairs = to_tuple(items);
     values_.reserve(pairs.size());
     for (const nb::handle pair : pairs) {
-      const PutItem value = values_.emplace_back(pair[0]).item();
-      items_.push_back({.data = value.data,
-                        .step = step ? std::optional(to_unsigned(*step, "step")) : std::nullopt,
-                        .header = value.header,
-                        .format = nb::cast<uint8_t>(pair[1]),
-                        .rest = value.rest});
+      items_.push_back(to_item(values_.emplace_back(pair[0]), pair[1]));
+      if (step) items_.back().step = to_unsigned(*step, "step");
     }
     if (has_names_) group_by_item(parts);
   }
@@ -123,7 +128,7 @@ class QueuePut {
 class QueueTake {
  public:
   QueueTake(nb::handle queue, int64_t count, double wait, int64_t at_least, int64_t min_step,
-            bool set_aside, bool fetch, bool view, bool waits_for_stragglers, nb::handle allocate,
+            bool set_aside, bool fetch, bool view, bool waits_for_stragglers, nb::handle reader, nb::handle parts, nb::handle after, nb::handle allocate,
             nb::handle group)
       : queue_(queue),
         count_(to_unsigned(count, "count")),
@@ -133,7 +138,8 @@ class QueueTake {
                  .set_aside = set_aside,
                  .fetch = fetch,
                  .view = view,
-                 .stale = waits_for_stragglers ? Stale::kWait : Stale::kDrop},
+                 .stale = waits_for_stragglers ? Stale::kWait : Stale::kDrop,
+ .reader = reader.is_none() ? "" : std::string(Key(reader).text()), .parts = to_names(parts), .after = to_names(after)},
         buffers_(allocate),
         group_(nb::borrow(group)) {}
 
@@ -239,39 +245,55 @@ class QueueUnreserve {
   Result<> result_;
 };
 
-nb::object to_python(std::monostate /*cleared*/) { return nb::none(); }
-
-nb::object to_python(const QueueStats& stats) {
-  nb::dict figures;
-  for (const auto& [name, field] : QueueStats::counts()) figures[name] = stats.*field;
-  figures["oldest_seconds"] = std::chrono::duration<double>(stats.oldest).count();
-  return figures;
-}
-
-// A method of Queue that takes nothing.
-template <auto kMethod>
-class OnQueue {
+class QueueFigures {
  public:
-  explicit OnQueue(nb::handle queue) : queue_(queue) {}
+  QueueFigures(nb::handle queue, nb::handle reader)
+      : queue_(queue), reader_(reader.is_none() ? "" : Key(reader).text()) {}
   void run(const Client& client, WithGil /*with_gil*/) {
     const Result<Queue> queue = queue_.open(client);
-    result_ = queue.ok() ? ((*queue).*kMethod)() : queue.error();
+    result_ = queue.ok() ? queue->stats(reader_) : queue.error();
   }
-  nb::object finish() { return to_python(unwrap(std::move(result_))); }
+  nb::object finish() {
+    const QueueStats stats = unwrap(std::move(result_));
+    nb::dict figures;
+    for (const auto& [name, field] : QueueStats::counts()) figures[name] = stats.*field;
+    figures["oldest_seconds"] = std::chrono::duration<double>(stats.oldest).count();
+    return figures;
+  }
 
  private:
   QueueName queue_;
-  std::invoke_result_t<decltype(kMethod), Queue> result_;
+  std::string reader_;
+  Result<QueueStats> result_;
+};
+
+class QueueClear {
+ public:
+  explicit QueueClear(nb::handle queue) : queue_(queue) {}
+  void run(const Client& client, WithGil /*with_gil*/) {
+    const Result<Queue> queue = queue_.open(client);
+    result_ = queue.ok() ? queue->clear() : queue.error();
+  }
+  nb::object finish() {
+    unwrap(std::move(result_));
+    return nb::none();
+  }
+
+ private:
+  QueueName queue_;
+  Result<> result_;
 };
 
 nb::object queue(nb::handle self, nb::handle name, std::optional<Strict<int64_t>> limit,
                  Strict<int64_t> max_deliveries, std::optional<Strict<int64_t>> max_items,
-                 nb::handle pack) {
+                 nb::handle pack, nb::handle readers) {
   if (limit && *limit == 0) raise({Errc::kInvalidArgument, "limit must be above 0, or None"});
   if (max_items && *max_items == 0)
     raise({Errc::kInvalidArgument, "max_items must be above 0, or None"});
   const nb::tuple described = nb::make_tuple(name, limit ? *limit : int64_t{0}, max_deliveries,
-                                             max_items ? *max_items : int64_t{0});
+                                             max_items ? *max_items : int64_t{0}, readers.is_none() ? nb::none() : nb::object(to_tuple(readers)));
+  if (!readers.is_none() && nb::len(described[4]) == 0)
+    raise({Errc::kInvalidArgument, "readers must have a name, or be None"});
   unwrap(QueueName(described).open(nb::cast<const PyClient&>(self).open()));
   return call_back(nb::module_::import_("leasehold._queue").attr("Queue"), self, described, pack);
 }
@@ -290,21 +312,21 @@ void bind_queue(nb::module_& module, ClientClass& client) {
   client.def("_queue_share", open_share);
   client.def("queue", queue, "name"_a.none(), nb::kw_only(), "limit"_a = nb::none(),
              "max_deliveries"_a = QueueOptions().max_deliveries, "max_items"_a = nb::none(),
-             "pack"_a.none() = "ints",
+             "pack"_a.none() = "ints", "readers"_a = nb::none(),
              "A handle to the work queue of that name. It sends nothing.");
   define<QueuePut, handle, handle, handle, optional<int64_t>, double, optional<double>, bool>(
       client, "_queue_put", "queue"_a, "items"_a, "parts"_a.none(), "step"_a.none(), "wait"_a,
       "ttl"_a.none(), "return_exceptions"_a);
-  define<QueueTake, handle, int64_t, double, int64_t, int64_t, bool, bool, bool, bool, handle,
+  define<QueueTake, handle, int64_t, double, int64_t, int64_t, bool, bool, bool, bool, handle, handle, handle, handle,
          handle>(client, "_queue_take", "queue"_a, "count"_a, "wait"_a, "at_least"_a, "min_step"_a,
-                 "set_aside"_a, "fetch"_a, "view"_a, "waits_for_stragglers"_a, "allocate"_a,
+                 "set_aside"_a, "fetch"_a, "view"_a, "waits_for_stragglers"_a, "reader"_a.none(), "parts"_a.none(), "after"_a.none(), "allocate"_a,
                  "group"_a.none());
   nb::class_<NewReservation>(module, "_NewReservation").def("keep", &NewReservation::keep);
   define<QueueReserve, handle, handle, optional<int64_t>, int64_t, double>(
       client, "_queue_reserve", "queue"_a, "item"_a.none(), "step"_a.none(), "size"_a, "wait"_a);
   define<QueueUnreserve, handle, handle>(client, "_queue_unreserve", "queue"_a, "item"_a.none());
-  define<OnQueue<&Queue::stats>, handle>(client, "_queue_stats", "queue"_a);
-  define<OnQueue<&Queue::clear>, handle>(client, "_queue_clear", "queue"_a);
+  define<QueueFigures, handle, handle>(client, "_queue_stats", "queue"_a, "reader"_a.none());
+  define<QueueClear, handle>(client, "_queue_clear", "queue"_a);
 }
 
 }  // namespace leasehold::python

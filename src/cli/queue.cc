@@ -26,12 +26,15 @@ void write(const TakenItem& item, Output& output) {
 }  // namespace
 
 void queue_put(const Session& session, const QueueArgs& args) {
+  if (!args.part.empty() && args.parts == 0 && args.options.readers.empty())
+    quit(Exit::kInvalid, "--part requires --parts or --readers");
   const Queue queue = open(session, args);
   store_value(session, args.source, args.put.wait, [&](Bytes value) {
     const QueueItem item{value, args.step};
     if (args.parts == 0 && args.item.empty()) return void(must(queue.put(item, args.put)));
-    const std::string_view part = args.parts == 0 ? kOnlyPart : args.part;
-    const QueueParts parts{args.item, std::max(args.parts, 1U), {&part, 1}, {&item, 1}};
+    const bool is_whole = args.parts == 0 && args.part.empty();
+    const std::string_view part = is_whole ? kOnlyPart : args.part;
+    const QueueParts parts{args.item, is_whole ? 1 : args.parts, {&part, 1}, {&item, 1}};
     print(must(queue.put_parts(parts, args.put)[0]) ? "stored\n" : "repeated\n");
   });
 }
@@ -58,7 +61,7 @@ void queue_take(const Session& session, const QueueArgs& args) {
 }
 
 void queue_stat(const Session& session, const QueueArgs& args) {
-  const QueueStats stats = must(open(session, args).stats());
+  const QueueStats stats = must(open(session, args).stats(args.take.reader));
   nlohmann::ordered_json figures;
   for (const auto& [name, field] : QueueStats::counts()) figures[name] = stats.*field;
   figures["oldest_seconds"] = std::chrono::duration<double>(stats.oldest).count();

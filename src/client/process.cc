@@ -4,6 +4,7 @@
 #include "client/core/janitor.h"
 #include "client/placement/placement.h"
 #include "client/presence.h"
+#include "client/queue/queue_readers.h"
 #include "client/queue/queue_renewer.h"
 #include "client/queue/queue_reserver.h"
 #include "client/reads/carried_values.h"
@@ -63,13 +64,14 @@ struct Process final : LastingParts, Core {
   Janitor janitor{*this, chores};
   Renewer renewer{*this};
   Reserver reserver{*this};
+  Agreements agreements;
   Leftovers leftovers{*this};
   HelperThreads helper_threads;
 
   auto parts() {
     return std::tie(counts, abandoned_writes, task_writes, read_patterns, recent_sizes,
                     damaged_copies, shown_tokens, placement, lease_renewer,
-                    static_cast<Chores&>(chores), janitor, renewer, reserver, leftovers,
+                    static_cast<Chores&>(chores), janitor, renewer, reserver, agreements, leftovers,
                     helper_threads);
   }
 };
@@ -89,6 +91,7 @@ Part& Core::part() {
 }
 
 template AbandonedWrites& Core::part();
+template Agreements& Core::part();
 template Chores& Core::part();
 template Counts& Core::part();
 template DamagedCopies& Core::part();

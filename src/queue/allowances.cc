@@ -85,7 +85,7 @@ void Allowances::follow(AssemblyId item) {
     allowance.bytes = 0;
   }
   allowance.bytes = std::max(allowance.bytes, reserved);
-  if (stored != nullptr && stored->complete()) allowance.bytes = 0;
+  if (stored != nullptr && stored->is_written()) allowance.bytes = 0;
   allowance.unused =
       allowance.bytes - std::min(allowance.bytes, stored != nullptr ? stored->bytes : 0);
   unused_ += allowance.unused;

@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "queue/item_record.h"
 #include "queue/removal.h"
+#include "queue/tickets.h"
 #include "replication/chain.h"
 
 namespace leasehold::queue {
@@ -39,12 +40,13 @@ class JointAnswer final : public cluster::Outlet {
 // Tells an item whose receipt has found no room on some copy.
 class ReceiptAnswer final : public cluster::Outlet {
  public:
-  ReceiptAnswer(Registry& registry, std::string_view queue, AssemblyId id)
-      : registry_(registry), queue_(queue), id_(id) {}
+  ReceiptAnswer(Registry& registry, std::string_view queue, AssemblyId id, cluster::Waiter next)
+      : registry_(registry), queue_(queue), id_(id), next_(std::move(next)) {}
 
   void reply(uint32_t /*id*/, wire::Response response) override {
     if (replication::refused(response.status))
       registry_.with(queue_, [&](Queue& its, Time /*now*/) { its.assemblies.note_no_slot(id_); });
+    next_.reply(std::move(response));
   }
   bool closed() const override { return false; }
 
@@ -52,17 +54,43 @@ class ReceiptAnswer final : public cluster::Outlet {
   Registry& registry_;
   const std::string queue_;
   const AssemblyId id_;
+  const cluster::Waiter next_;
 };
 
-// Such a write may be of a part that this head has not admitted, or no longer lists as coming.
-bool has_inherited_writes(const replication::Partition& partition) {
-  return !partition.pending.empty() && partition.pending.front().began < partition.head_since;
+// Answers a Tend once each of the writes that it has led to has had its own answer.
+class TendAnswer final : public cluster::Outlet {
+ public:
+  explicit TendAnswer(cluster::Waiter asker) : asker_(std::move(asker)) {}
+
+  void await_one_more() { ++awaited_; }
+  void close(wire::Tended answer) {
+    answer_ = answer;
+    reply(0, {});
+  }
+  void reply(uint32_t /*id*/, wire::Response /*response*/) override {
+    if (--awaited_ == 0) asker_.reply_to<wire::Tend>(answer_);
+  }
+  bool closed() const override { return false; }
+
+ private:
+  const cluster::Waiter asker_;
+  wire::Tended answer_;
+  std::atomic<int> awaited_{1};
+};
+
+// If a reader's last part went before the receipt came, a new head would give it the item again.
+const std::string& part_to_spare(const Assembly& assembly) {
+  const auto rank = [](const auto& each) {
+    return std::pair<bool, const std::string&>(!each.second.addition.is_last(), each.second.key);
+  };
+  return std::ranges::max_element(assembly.parts, {}, rank)->second.key;
 }
 
 }  // namespace
 
 // An item keeps the kind of hash that it was begun with, whichever release puts the rest.
 wire::PartKey Assembler::as_begun(const Locked& at, const wire::PartKey& part) {
+  if (!part.readers.empty()) return part;
   wire::PartKey other = part;
   other.weak_hash = !other.weak_hash;
   const std::string seal = wire::seal_key(other.queue, other.assembly());
@@ -95,7 +123,8 @@ bool Assembler::is_repeat(const Locked& at, std::string_view key) {
   bool stored = false;
   registry_.with(part.queue, [&](Queue& queue, Time /*now*/) {
     const Assembly* assembly = queue.assemblies.find(part.assembly());
-    stored = assembly != nullptr && assembly->parts.contains(part.name);
+    stored = assembly != nullptr && (assembly->has_readers() ? has_part(*assembly, part)
+ : assembly->parts.contains(part.name));
   });
   return stored;
 }
@@ -104,7 +133,7 @@ bool Assembler::screen(const Locked& at, cluster::Upload& put) {
   using Kind = Assemblies::Admission::Kind;
   const wire::PartKey given = *wire::PartKey::parse(put.op.key);
   wire::PartKey begun = as_begun(at, given);
-  if (begun.step == wire::kNoStep) begun.step = reserved_step(begun);
+  if (begun.step == wire::kNoStep && !begun.addition) begun.step = reserved_step(begun);
   if (begun.weak_hash != given.weak_hash || begun.step != given.step) {
     const std::string key = begun.text();
     put.op.key = std::string_view(key);
@@ -115,6 +144,7 @@ bool Assembler::screen(const Locked& at, cluster::Upload& put) {
   const AssemblyId id{at.id, part.assembly().hash};
   const std::string seal_text = wire::seal_key(part.queue, id);
   const Key seal(seal_text);
+  if (!part.readers.empty()) return Tickets(engine_, registry_).screen(at, put, part);
   Assemblies::Admission admission;
   if (!at.role().incomplete() && !has_inherited_writes(at.partition) &&
       at.pending_for(seal) == nullptr && !has_removal_receipt(at, seal)) {
@@ -201,9 +231,13 @@ Assembler::Step Assembler::next_step(const Locked& at, Queue& queue, AssemblyId 
   const Assembly* assembly = queue.assemblies.settle(id, pending_in(at));
   if (assembly == nullptr || !assembly->led) return {};
   if (!at.partition.ready || !at.role().is_head() || at.role().incomplete() ||
-      at.pending_for(seal) != nullptr || !assembly->coming.empty())
+      at.pending_for(seal) != nullptr)
     return {Kind::kWait};
   const bool ended = has_receipt(at, seal);
+  if (assembly->has_readers() && !ended && assembly->ending == Ending::kNone) {
+    if (Step step = ticket_step(at, queue, id); assembly->ending == Ending::kNone) return step;
+  }
+  if (!assembly->coming.empty()) return {Kind::kWait};
   const bool sealed = !ended && at.shard.readable(at.find(seal));
   if (assembly->ending != Ending::kNone) queue.note_expiring(id);
   if (ended || (assembly->ending != Ending::kNone && !assembly->wants_receipt)) {
@@ -216,9 +250,8 @@ Assembler::Step Assembler::next_step(const Locked& at, Queue& queue, AssemblyId 
     if (sealed || assembly->parts.empty() || !queue.assemblies.take_no_slot(id))
       return {Kind::kLeaveReceipt};
     // Some copy has no slot for it. Keys order the parts by step, so the item keeps its own.
-    const auto key_of = [](const auto& each) -> const std::string& { return each.second.key; };
     LH_PROBE("queue.part_made_way_for_a_receipt");
-    return {Kind::kRemove, {key_of(*std::ranges::max_element(assembly->parts, {}, key_of))}};
+    return {Kind::kRemove, {part_to_spare(*assembly)}};
   }
   if (sealed == assembly->complete()) return {};
   if (sealed) return {Kind::kRemove, {std::string(seal.text)}};
@@ -229,7 +262,30 @@ Assembler::Step Assembler::next_step(const Locked& at, Queue& queue, AssemblyId 
           {assembly->parts.begin()->second.key}};
 }
 
-bool Assembler::tend(cluster::Context& context, std::string_view queue, AssemblyId id) {
+Assembler::Step Assembler::ticket_step(const Locked& at, Queue& queue, AssemblyId id) {
+  Tickets::Plan plan = Tickets(engine_, registry_).plan(at, queue, id);
+  if (plan.ending != Ending::kNone) queue.assemblies.end(id, plan.ending);
+  if (plan.looks_again) queue.assemblies.look_again(id);
+  const bool has_writes = !plan.to_remove.empty() || !plan.to_put.empty();
+  return {plan.awaits_writes ? Step::Kind::kWait
+          : has_writes       ? Step::Kind::kTickets
+                             : Step::Kind::kNone,
+          std::move(plan.to_remove), std::move(plan.to_put)};
+}
+
+// Room can be had only with no shard locked, and the item may change meanwhile.
+void Assembler::write_tickets(cluster::Context& context, AssemblyId id, const Step& step,
+                              absl::FunctionRef<cluster::Waiter()> waiter) {
+  for (const std::string& key : step.to_put) {
+    std::optional<store::Room> room = empty_room(engine_.replica, context);
+    const Locked at = engine_.replica.lock(context, id.partition);
+    if (Tickets(engine_, registry_).is_due(at, key))
+      put_seal(at, key, {}, std::move(room), waiter());
+  }
+}
+
+auto Assembler::tend(cluster::Context& context, std::string_view queue, AssemblyId id,
+                     absl::FunctionRef<cluster::Waiter()> waiter) -> Step::Kind {
   using Kind = Step::Kind;
   const std::string seal_text = wire::seal_key(queue, id);
   const Key seal(seal_text);
@@ -244,24 +300,40 @@ bool Assembler::tend(cluster::Context& context, std::string_view queue, Assembly
     put_seal(at, seal.text,
              has_record(part) ? replication::deliveries_in(part.terms(), at.shard.now())
                               : wire::Deliveries{},
-             std::move(room), {});
+             std::move(room), waiter());
   } else if (step.kind == Kind::kLeaveReceipt) {
     submit(at, own_request(at, seal.text), Receipt{.room = std::move(room)},
-           {std::make_shared<ReceiptAnswer>(registry_, queue, id)});
-  } else if (step.kind == Kind::kRemove &&
-             (!has_receipt(at, seal) || look_up(at, seal.text) == Status::kAbsent)) {
+           {std::make_shared<ReceiptAnswer>(registry_, queue, id, waiter())});
+  } else if (step.kind == Kind::kTickets || (step.kind == Kind::kRemove &&
+             (!has_receipt(at, seal) || look_up(at, seal.text) == Status::kAbsent))) {
     // A receipt reads as a miss only once it is on every copy.
     for (const std::string& key : step.keys) {
-      if (at.pending_for(Key(key)) == nullptr) submit(at, own_request(at, key), {}, {});
+      if (at.pending_for(Key(key)) == nullptr) submit(at, own_request(at, key), {}, waiter());
     }
+    write_tickets(context, id, step, waiter);
   }
-  return step.kind == Kind::kNone;
+  return step.kind;
+}
+
+void Assembler::tend_now(cluster::Context& context, const wire::Tend& request,
+                         cluster::Waiter waiter) {
+  const auto answer = std::make_shared<TendAnswer>(std::move(waiter));
+  wire::Tended tended;
+  for (const AssemblyId id : request.items) {
+    const Step::Kind taken = tend(context, request.queue, id, [&] {
+      answer->await_one_more();
+      return cluster::Waiter{answer};
+    });
+    tended.again |= taken == Step::Kind::kWait || taken == Step::Kind::kLeaveReceipt;
+  }
+  context.guard.unlock();
+  answer->close(tended);
 }
 
 void Assembler::tick(cluster::Context& context) {
   for (const auto& [queue, ids] : registry_.take_changed_assemblies()) {
     for (const AssemblyId id : ids) {
-      if (!tend(context, queue, id))
+      if (tend(context, queue, id, [] { return cluster::Waiter{}; }) != Step::Kind::kNone)
         registry_.with(queue, [&](Queue& its, Time /*now*/) { its.assemblies.look_again(id); });
     }
   }

@@ -20,6 +20,7 @@ class Assembler {
   bool screen(const cluster::Locked& at, cluster::Upload& put);
   bool is_repeat(const cluster::Locked& at, std::string_view key);
   void tick(cluster::Context& context);
+  void tend_now(cluster::Context& context, const wire::Tend& request, cluster::Waiter waiter);
   bool has_ended(cluster::Context& context, std::string_view queue, AssemblyId id);
   // Lists the parts for a taker. False unless a lookup would be given each of them now.
   bool describe(const cluster::Locked& at, const wire::ItemKey& seal,
@@ -27,15 +28,20 @@ class Assembler {
 
  private:
   struct Step {
-    enum class Kind : uint8_t { kNone, kWait, kSeal, kLeaveReceipt, kRemove };
+    enum class Kind : uint8_t { kNone, kWait, kSeal, kLeaveReceipt, kRemove, kTickets };
     Kind kind = Kind::kNone;
     std::vector<std::string> keys;  // To remove.
+    std::vector<std::string> to_put;
   };
 
-  static Step next_step(const cluster::Locked& at, Registry::Queue& queue, AssemblyId id,
+  Step next_step(const cluster::Locked& at, Registry::Queue& queue, AssemblyId id,
                         const Key& seal);
-  // False if it must be looked at again.
-  bool tend(cluster::Context& context, std::string_view queue, AssemblyId id);
+  // Gives the step that it has taken. The answer to each of its writes goes to a `waiter()`.
+  Step::Kind tend(cluster::Context& context, std::string_view queue, AssemblyId id,
+                  absl::FunctionRef<cluster::Waiter()> waiter);
+  void write_tickets(cluster::Context& context, AssemblyId id, const Step& step,
+                     absl::FunctionRef<cluster::Waiter()> waiter);
+  Step ticket_step(const cluster::Locked& at, Registry::Queue& queue, AssemblyId id);
   void put_last_part(const cluster::Locked& at, cluster::Upload& put, const Key& seal);
   wire::PartKey as_begun(const cluster::Locked& at, const wire::PartKey& part);
   uint64_t reserved_step(const wire::PartKey& part);

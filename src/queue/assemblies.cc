@@ -45,6 +45,7 @@ void describe_by_parts(Assembly& assembly) {
   uint32_t wanted = 0;
   uint64_t step = wire::kNoStep;
   for (const auto& [name, part] : assembly.parts) {
+    if (part.addition) continue;
     wanted = std::max(wanted, part.wanted);
     step = std::min(step, part.step);
     if (wanted == assembly.wanted && step == assembly.step) return;
@@ -52,6 +53,11 @@ void describe_by_parts(Assembly& assembly) {
   if (assembly.parts.empty()) return;
   assembly.wanted = wanted;
   assembly.step = step;
+}
+
+bool has_writers_part(const Assembly& assembly, std::string_view name) {
+  const auto [first, end] = assembly.parts.equal_range(name);
+  return std::any_of(first, end, [](const auto& each) { return !each.second.addition; });
 }
 
 // Parts that are all newer than a seal that has gone are of another item with the same name.
@@ -80,7 +86,8 @@ std::vector<std::string> Assembly::newest_keys() const {
 
 std::vector<std::string> Assembly::all_keys() const {
   std::vector<std::string> keys;
-  keys.reserve(parts.size());
+  keys.reserve(parts.size() + tickets.size());
+  for (const Ticket& ticket : tickets) keys.push_back(ticket.key);
   for (const auto& [name, part] : parts) keys.push_back(part.key);
   return keys;
 }
@@ -91,12 +98,16 @@ std::string_view Assembly::name() const {
 }
 
 void Assemblies::count(AssemblyId id, const Assembly& assembly, bool in) {
-  if (!assembly.led || assembly.names == 0) return;
+  if (!assembly.led || assembly.parts.empty()) return;
   const bool unsealed = !assembly.was_sealed() && assembly.ending == Ending::kNone;
   counts_.bytes += in ? assembly.bytes : -assembly.bytes;
-  if (unsealed) counts_.unfinished += in ? 1 : -1;
+  const bool is_with_readers = assembly.has_readers() && assembly.complete();
+  if (unsealed) (is_with_readers ? counts_.ready : counts_.unfinished) += in ? 1 : -1;
+  if (unsealed && (by_readers_[assembly.readers] += in ? 1 : -1) == 0)
+    by_readers_.erase(assembly.readers);
   if (!assembly.grows()) return;
   growing_bytes_ += in ? assembly.bytes : -assembly.bytes;
+  if (assembly.has_readers()) return;  // Each reader drops for itself.
   in ? void(unfinished_.emplace(assembly.step, id)) : void(unfinished_.erase({assembly.step, id}));
 }
 
@@ -106,15 +117,17 @@ void Assemblies::change(AssemblyId id, absl::FunctionRef<void(Assembly&)> work) 
   count(id, assembly, false);
   work(assembly);
   note_seal(assembly);
+  assembly.progress.reset();
   count(id, assembly, true);
   if (!assembly.parts.empty() || !assembly.coming.empty() || assembly.seal != 0 ||
-      assembly.removed || awaits_receipt(assembly)) {
+      !assembly.tickets.empty() || assembly.removed || awaits_receipt(assembly)) {
     if (assembly.led) changed_.insert(id);
     return;
   }
   if (assembly.led && !assembly.was_sealed()) {  // The Backlog counts the others.
     counts_.expired += assembly.ending == Ending::kExpired ? 1 : 0;
     counts_.dropped += assembly.ending == Ending::kDropped ? 1 : 0;
+    counts_.done += assembly.ending == Ending::kDone ? 1 : 0;
   }
   changed_.erase(id);
   all_.erase(entry);
@@ -138,6 +151,13 @@ Assemblies::Admission Assemblies::admit(AssemblyId id, const wire::PartKey& part
   return admission;
 }
 
+void Assemblies::expect(AssemblyId id, std::string_view key) {
+  change(id, [&](Assembly& assembly) {
+    assembly.led = true;
+    assembly.coming.emplace(key, key);
+  });
+}
+
 const Assembly* Assemblies::settle(AssemblyId id, IsPending pending) {
   if (const Assembly* known = find(id); known == nullptr || known->coming.empty()) return known;
   change(id, [&](Assembly& assembly) { forget_failed_puts(assembly, pending); });
@@ -147,13 +167,16 @@ const Assembly* Assemblies::settle(AssemblyId id, IsPending pending) {
 void Assemblies::add(AssemblyId id, bool led, const wire::PartKey& key, Assembly::Part part,
                      uint64_t size) {
   change(id, [&](Assembly& assembly) {
-    if (const auto put = assembly.coming.find(key.name); put != assembly.coming.end())
-      assembly.coming.erase(put);
+    const auto put = assembly.coming.find(key.readers.empty() ? key.name : part.key);
+    if (put != assembly.coming.end()) assembly.coming.erase(put);
+    if (assembly.parts.empty()) assembly.readers = key.readers;
     assembly.led = led;
     if (!led) forget_ending(assembly);  // The head knew of none.
-    assembly.wanted = assembly.names == 0 ? key.parts : std::max(assembly.wanted, key.parts);
-    assembly.step = assembly.names == 0 ? key.step : std::min(assembly.step, key.step);
-    assembly.names += assembly.parts.contains(key.name) ? 0 : 1;
+    if (!key.addition) {
+      assembly.wanted = assembly.names == 0 ? key.parts : std::max(assembly.wanted, key.parts);
+      assembly.step = assembly.names == 0 ? key.step : std::min(assembly.step, key.step);
+      assembly.names += has_writers_part(assembly, key.name) ? 0 : 1;
+    }
     assembly.bytes += size;
     assembly.parts.emplace(key.name, std::move(part));
   });
@@ -163,8 +186,10 @@ void Assemblies::remove(AssemblyId id, std::string_view name, Version version, u
   change(id, [&](Assembly& assembly) {
     const auto part = find_part(assembly, name, version);
     if (part == assembly.parts.end()) return;
+    const bool was_added(part->second.addition);
     assembly.parts.erase(part);
-    assembly.names -= assembly.parts.contains(name) ? 0 : 1;
+    assembly.names -= was_added || has_writers_part(assembly, name) ? 0 : 1;
+    if (assembly.parts.empty()) assembly.dropping.reset();
     assembly.bytes -= size;
     describe_by_parts(assembly);
   });
@@ -181,6 +206,23 @@ void Assemblies::remove_seal(AssemblyId id, Version version) {
   change(id, [&](Assembly& assembly) {
     if (assembly.seal == version) assembly.seal = 0;
   });
+}
+
+void Assemblies::add_ticket(AssemblyId id, bool led, Assembly::Ticket ticket) {
+  change(id, [&](Assembly& assembly) {
+    assembly.led = led;
+    assembly.tickets.push_back(std::move(ticket));
+  });
+}
+
+void Assemblies::remove_ticket(AssemblyId id, Version version) {
+  change(id, [&](Assembly& assembly) {
+    std::erase_if(assembly.tickets, [&](const auto& each) { return each.version == version; });
+  });
+}
+
+void Assemblies::drop_for(AssemblyId id, uint8_t reader) {
+  change(id, [&](Assembly& assembly) { assembly.dropping.set(reader); });
 }
 
 void Assemblies::end(AssemblyId id, Ending ending) {
@@ -259,6 +301,7 @@ void Assemblies::set_led(const Heads& heads, Time now) {
       assembly.led = heads.of(id.partition).self;
       assembly.coming.clear();
       assembly.last_seal = 0;
+      assembly.dropping.reset();
       assembly.no_slot = false;
       if (assembly.expired_at == kNever || !heads.of(id.partition).in_sync) {
         forget_ending(assembly);

@@ -10,6 +10,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 
+#include <bitset>
 #include <map>
 
 #include "base/clock.h"
@@ -27,13 +28,21 @@ struct Assembly {
     uint32_t wanted;
     uint64_t step;
     bool expired = false;
+    wire::Addition addition;  // With one, `wanted` is the count of that's parts.
   };
-  enum class Ending : uint8_t { kNone, kExpired, kDropped };
+  struct Ticket {
+    std::string key;
+    std::string reader;
+    uint64_t round;
+    Version version;
+  };
+  enum class Ending : uint8_t { kNone, kExpired, kDropped, kDone };
 
   // By name. A merge can bring back an attempt that had failed, and then a name comes twice.
   std::multimap<std::string, Part, std::less<>> parts;
-  std::map<std::string, std::string, std::less<>> coming;  // The keys of admitted puts, by name.
-  uint32_t names = 0;                                      // In `parts`.
+  // The keys of admitted puts. They are by name, or for an item with readers by key.
+  std::map<std::string, std::string, std::less<>> coming;
+  uint32_t names = 0;  // In `parts`, but for those that readers have added.
   uint32_t wanted = 0;
   uint64_t bytes = 0;
   uint64_t step = wire::kNoStep;
@@ -46,6 +55,15 @@ struct Assembly {
   Ending ending = Ending::kNone;
   Time expired_at = kNever;
 
+  // These are for an item with readers. See progress.h.
+  std::string readers;
+  std::vector<Ticket> tickets;
+  std::bitset<wire::kMaxReaders> dropping;  // The readers whose takes have found it too old.
+  mutable std::shared_ptr<const struct Progress> progress;  // Null after a change.
+
+  bool has_readers() const { return !readers.empty() || !tickets.empty(); }
+  // No writer has more to put. With readers, that is known only if they have said how many.
+  bool is_written() const { return complete() && wanted > 0; }
   bool was_sealed() const { return last_seal != 0; }
   bool complete() const { return names > 0 && names >= wanted && ending == Ending::kNone; }
   bool grows() const {
@@ -68,6 +86,7 @@ class Assemblies {
 
   Admission admit(AssemblyId id, const wire::PartKey& part, std::string_view key,
                   IsPending pending);
+  void expect(AssemblyId id, std::string_view key);  // For an item with readers.
   void count_repeat() { ++counts_.repeated; }
   // Gives the assembly, without the puts that have failed. It may then be gone.
   const Assembly* settle(AssemblyId id, IsPending pending);
@@ -77,6 +96,10 @@ class Assemblies {
   void remove(AssemblyId id, std::string_view name, Version version, uint64_t size);
   void add_seal(AssemblyId id, bool led, Version version);
   void remove_seal(AssemblyId id, Version version);
+  void add_ticket(AssemblyId id, bool led, Assembly::Ticket ticket);
+  void remove_ticket(AssemblyId id, Version version);
+  void drop_for(AssemblyId id, uint8_t reader);
+  void end(AssemblyId id, Assembly::Ending ending);
   // Only the first call for a part ends its item. Gives whether that still awaits its receipt.
   bool note_expired(AssemblyId id, std::string_view name, Version version, Time when);
   void note_removed(AssemblyId id);
@@ -98,12 +121,13 @@ class Assemblies {
 
   bool empty() const { return all_.empty(); }
   uint64_t growing_bytes() const { return growing_bytes_; }  // Of those that it heads.
+  // Of the items that it heads: how many have each list of readers, which may be empty.
+  const std::map<std::string, uint64_t, std::less<>>& by_readers() const { return by_readers_; }
   const QueueStats& stats() const { return counts_; }
 
  private:
   // Every change goes through this, which keeps the sums, and forgets an assembly that has nothing.
   void change(AssemblyId id, absl::FunctionRef<void(Assembly&)> work);
-  void end(AssemblyId id, Assembly::Ending ending);
   void count(AssemblyId id, const Assembly& assembly, bool in);
 
   std::map<AssemblyId, Assembly> all_;
@@ -111,6 +135,7 @@ class Assemblies {
   absl::btree_set<AssemblyId> changed_;
   AssemblyId cursor_;
   uint64_t growing_bytes_ = 0;
+  std::map<std::string, uint64_t, std::less<>> by_readers_;
   QueueStats counts_;
 };
 

@@ -219,16 +219,24 @@ std::vector<uint64_t> Backlog::lowest_steps(size_t most) {
 }
 
 Backlog::Picks Backlog::pick(const wire::Take& request, uint32_t count, Time now, Duration lease) {
+  if (request.by_step) order_by_step();
+  return pick(request, count, now, lease, [&] {
+    return request.by_step ? order_.lowest_step(request.max_step)
+                           : order_.first(request.set_aside ? State::kAside : State::kReady);
+  });
+}
+
+Backlog::Picks Backlog::pick(const wire::Take& request, uint32_t count, Time now, Duration lease,
+                             absl::FunctionRef<std::optional<ItemId>()> next) {
   Picks picks;
   const State from = request.set_aside ? State::kAside : State::kReady;
-  if (request.by_step) order_by_step();
   picks.taken.reserve(std::min<size_t>(count, order_.count(from)));
   for (uint64_t bytes = 0, parts = 0;
        order_.count(from) > 0 && parts < wire::kMaxTake && picks.taken.size() < count &&
        picks.stale.size() < wire::kMaxTake && bytes < kMostBytesInATake;) {
-    const auto next = request.by_step ? order_.lowest_step(request.max_step) : order_.first(from);
-    if (!next) break;
-    const ItemId id = *next;
+    const std::optional<ItemId> found = next();
+    if (!found) break;
+    const ItemId id = *found;
     Item& item = items_.at(id);
     if (item.step < request.min_step) {
       order_.move(id, item, State::kHeld, now + kTimeToDrop);

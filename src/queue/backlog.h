@@ -37,6 +37,9 @@ class Backlog {
 
   // Leases up to `count` of the oldest items to the request's claim.
   Picks pick(const wire::Take& request, uint32_t count, Time now, Duration lease);
+  // The same, of those that `next` names in turn.
+  Picks pick(const wire::Take& request, uint32_t count, Time now, Duration lease,
+             absl::FunctionRef<std::optional<ItemId>()> next);
   // Call for a picked item before sending it. False if it is no longer this node's to give.
   bool commit(ItemId id, uint64_t claim, bool again);
   // Takes back a delivery that could not be made, and keeps the item out of reach until then.
@@ -78,6 +81,7 @@ class Backlog {
   // For the store: the items whose record has changed since the last call.
   std::vector<ItemId> take_unsaved() { return std::exchange(unsaved_, {}); }
 
+  Order& order() { return order_; }
   bool empty() const { return items_.empty(); }
   size_t ready() const { return order_.count(Item::State::kReady); }
   uint64_t bytes() const { return counts_.bytes; }

@@ -9,7 +9,7 @@ constexpr Duration kForgetAfter = 10min;
 }  // namespace
 
 Directory::One::One(Directory& all, std::string_view name, Add add) ABSL_NO_THREAD_SAFETY_ANALYSIS
-    : mutex_(all.stripes_[hash_bytes(name) % all.stripes_.size()].mutex) {
+    : mutex_(all.stripes_[hash_bytes(wire::root_of(name)) % all.stripes_.size()].mutex) {
   mutex_.lock();
   queue_ = all.find(name);
   if (queue_ != nullptr || add == Add::kNever) return;
@@ -44,7 +44,7 @@ bool Directory::make_room(uint64_t job) {
   if (empty < kMostQueues) return true;
   std::ranges::sort(idle);
   idle.resize(std::min(idle.size(), kMostQueues / 4));
-  for (const auto& [used_at, name] : idle) queues_.erase(queues_.find(name));
+  for (const auto& [used_at, name] : idle) forget(queues_.find(name));
   return !idle.empty() || empty_of_job < kMostQueues;
 }
 
@@ -57,10 +57,20 @@ QueueState* Directory::open(std::string_view name, bool always) {
   if (QueueState* known = find(name)) return known;
   const uint64_t job = job_of_ ? job_of_(name) : 0;
   if (!always && queues_.size() >= kMostQueues && !make_room(job)) return nullptr;
-  QueueState& queue = queues_[std::string(name)];
+  auto& [its_name, queue] = *queues_.try_emplace(std::string(name)).first;
+  queue.name = its_name;
   queue.job = job;
   queue.matcher.set_peers(peers_);
+  if (const std::optional<wire::ReaderName> reader = wire::ReaderName::parse(its_name)) {
+    open(reader->is_lane() ? reader->queue : wire::lane_name(reader->queue, reader->reader), true)
+        ->adopt(queue, *reader);
+  }
   return &queue;
+}
+
+auto Directory::forget(Queues::iterator entry) -> Queues::iterator {
+  if (QueueState* parent = entry->second.parent) parent->disown(entry->second);
+  return queues_.erase(entry);
 }
 
 void Directory::each_under(std::string_view prefix,
@@ -99,7 +109,7 @@ void Directory::forget_unused(Time now) {
   for (auto entry = queues_.begin(); entry != queues_.end();) {
     QueueState& queue = entry->second;
     if (!queue.idle()) queue.used_at = now;
-    entry = now - queue.used_at > kForgetAfter ? queues_.erase(entry) : std::next(entry);
+    entry = now - queue.used_at > kForgetAfter ? forget(entry) : std::next(entry);
   }
 }
 

@@ -1,4 +1,5 @@
-// The queues that one node knows of, by name, and their locks. A name's hash picks its lock.
+// The queues that one node knows of, by name, and their locks. A name's hash picks its lock,
+// and the queues of its readers have the same.
 //
 // Invariant: a queue is added or forgotten only under all the locks, so any one is enough to find
 // it. A queue is forgotten only while it is idle. Clients can make it hold only so many
@@ -65,14 +66,17 @@ class ABSL_LOCKABLE Directory {
     Mutex mutex;
   };
 
+  using Queues = std::map<std::string, QueueState, std::less<>>;
+
   void lock();
   void unlock_all_but(const Mutex* kept);
   // Unless `always`, it gives nothing if the queue is new and there are too many.
   QueueState* open(std::string_view name, bool always);
   bool make_room(uint64_t job);
+  Queues::iterator forget(Queues::iterator entry);
 
   std::array<Stripe, 16> stripes_;
-  std::map<std::string, QueueState, std::less<>> queues_;
+  Queues queues_;
   JobOf job_of_;
   std::vector<Member> peers_;
   std::optional<SavedLimits> saved_limits_;

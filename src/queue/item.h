@@ -58,6 +58,7 @@ struct Item {
   Time arrived{0};
   uint32_t parts = 0;  // Not 0 for a seal, which has their lowest step. See Assembler.
   uint64_t parts_size = 0;
+  uint64_t assembly = 0;  // The ID in its key. For a ticket, that names its item.
 
   Custody custody = Custody::kCopy;
   bool inherited = false;  // Another process has headed it.

@@ -13,6 +13,7 @@ void Order::move(ItemId id, Item& item, Item::State state, Time held_until) {
   if (item.state != Item::State::kIdle) LH_CHECK(line(item.state).erase(place_of(id, item)) == 1);
   if (by_step_ && item.state == Item::State::kReady)
     by_step_->erase({item.step, place_of(id, item)});
+  note_change(id);
   item.state = state;
   item.held_until = held_until;
   if (by_step_ && state == Item::State::kReady) by_step_->emplace(item.step, place_of(id, item));
@@ -23,6 +24,10 @@ std::optional<ItemId> Order::first(Item::State state, Time by) const {
   const Line& places = line(state);
   if (places.empty() || places.begin()->time > by) return std::nullopt;
   return ItemId{places.begin()->partition, places.begin()->version};
+}
+
+void Order::each(Item::State state, absl::FunctionRef<void(ItemId)> visit) const {
+  for (const Place& place : line(state)) visit({place.partition, place.version});
 }
 
 void Order::order_by_step(absl::FunctionRef<const Item&(ItemId)> item_of) {
@@ -36,6 +41,7 @@ void Order::set_step(ItemId id, Item& item, uint64_t step) {
   if (by_step_ && by_step_->erase({item.step, place_of(id, item)}) > 0)
     by_step_->emplace(step, place_of(id, item));
   item.step = step;
+  note_change(id);
 }
 
 std::optional<ItemId> Order::lowest_step(uint64_t at_most) const {

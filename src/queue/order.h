@@ -26,8 +26,15 @@ class Order {
   void set_step(ItemId id, Item& item, uint64_t step);
   std::optional<ItemId> lowest_step(uint64_t at_most) const;
   std::vector<uint64_t> lowest_steps(size_t most) const;
+  void each(Item::State state, absl::FunctionRef<void(ItemId)> visit) const;
 
- private:
+  // While it is watched, it lists the items that have moved or changed. See Selection.
+  void watch(bool on) { on ? void(changed_.emplace()) : changed_.reset(); }
+  void note_change(ItemId id) {
+    if (changed_) changed_->push_back(id);
+  }
+  std::vector<ItemId> take_changes() { return std::exchange(changed_.value(), {}); }
+
   // Items that a restart finds all have one time, and versions then give their order.
   struct Place {
     Time time;
@@ -35,6 +42,8 @@ class Order {
     PartitionId partition;
     auto operator<=>(const Place&) const = default;
   };
+
+ private:
   using Line = absl::btree_set<Place>;
 
   static Place place_of(ItemId id, const Item& item);
@@ -43,6 +52,7 @@ class Order {
 
   std::array<Line, static_cast<size_t>(Item::State::kAside) + 1> lines_;
   std::optional<absl::btree_set<std::pair<uint64_t, Place>>> by_step_;
+  std::optional<std::vector<ItemId>> changed_;
 };
 
 }  // namespace leasehold::queue

@@ -1,5 +1,7 @@
 #include "queue/queue_state.h"
 
+#include "base/error.h"
+
 namespace leasehold::queue {
 namespace {
 
@@ -7,11 +9,72 @@ constexpr size_t kMostDroppedNames = 65536;
 
 }  // namespace
 
-QueueStats QueueState::stats(Time now) const {
-  QueueStats stats = backlog.stats(now);
+Supply QueueState::supply(Time now) {
+  return selection ? selected().supply(now) : Supply{backlog.ready(), backlog.oldest(now)};
+}
+
+QueueStats QueueState::stats(Time now) {
+  QueueStats stats = holder().backlog.stats(now);
   stats.takers = matcher.takers();
   stats.reserved = reservations.items();
-  return stats += assemblies.stats();
+  stats += assemblies.stats();
+  for (QueueState* child : holder().children) {
+    if (child != this) stats.takers += child->selection ? child->matcher.takers() : 0;
+  }
+  if (parent == nullptr && !children.empty()) count_tickets(stats);
+  if (!selection) return stats;
+  const Supply ready = supply(now);
+  stats.ready = ready.ready;
+  stats.oldest = ready.oldest;
+  stats.unfinished = selection->lacking().size();
+  return stats;
+}
+
+Backlog::Picks QueueState::pick(const wire::Take& request, uint32_t count, Time now,
+                                Duration lease) {
+  if (!selection) return backlog.pick(request, count, now, lease);
+  Backlog& tickets = parent->backlog;
+  return tickets.pick(request, count, now, lease, [&] {
+    const std::optional<ItemId> next = request.set_aside ? tickets.order().first(Item::State::kAside)
+                                                         : selected().first(request);
+    const Assembly* item = next ? root().assemblies.find(item_of(*next)) : nullptr;
+    if (item != nullptr) tickets.find(*next)->parts = selection->parts_of(*item).size();
+    return next;
+  });
+}
+
+std::vector<uint64_t> QueueState::lowest_ready_steps(size_t most) {
+  return selection ? selected().lowest_steps(most) : backlog.lowest_steps(most);
+}
+
+// One that has outgrown its size may be waiting for the room that only a take can make.
+uint64_t QueueState::lowest_awaited_step(Time now) {
+  QueueState& queue = root();
+  const uint64_t reserved = queue.reservations.lowest_step(
+      now, [&](AssemblyId id) { return queue.quota.holds_back(id) || queue.is_with_readers(id); });
+  if (!selection) return reserved;
+  for (const auto& [step, ticket] : Selection::Steps(selected().lacking())) {
+    if (step >= reserved) break;
+    if (may_get_its_parts(ticket)) return step;
+  }
+  return reserved;
+}
+
+Result<> QueueState::check_readers(std::string_view readers) {
+  const auto& lists = assemblies.by_readers();
+  const auto other = std::ranges::find_if(lists, [&](const auto& each) { return each.first != readers; });
+  const auto count = [&](Item::State state) { return backlog.order().count(state); };
+  using enum Item::State;
+  if (other == lists.end() &&
+      (readers.empty() || count(kArriving) + count(kReady) + count(kHeld) + count(kAside) == 0))
+    return {};
+  return fail(Errc::kInvalidArgument,
+              "this handle has readers=[{}], but the queue has items that were put with readers=[{}]",
+              readers, other == lists.end() ? "" : other->first);
+}
+
+void QueueState::note_dropped(std::string_view item) {
+  if (dropped.size() < kMostDroppedNames) dropped.emplace_back(item);
 }
 
 void QueueState::set_led(const Heads& heads, Time now, Time leases_end) {
@@ -22,6 +85,13 @@ void QueueState::set_led(const Heads& heads, Time now, Time leases_end) {
 
 void QueueState::describe_seal(AssemblyId id) {
   const Assembly& assembly = *assemblies.find(id);
+  for (const Assembly::Ticket& ticket : assembly.tickets) {
+    Item* const item = find_ticket(id, ticket);
+    if (item == nullptr) continue;
+    item->parts_size = assembly.bytes;
+    lane_of(ticket.reader)->backlog.set_step({id.partition, ticket.version}, *item, assembly.step);
+  }
+  if (assembly.has_readers() && assembly.is_written()) spend(id);
   Item* seal = assembly.seal == 0 ? nullptr : backlog.find({id.partition, assembly.seal});
   if (seal == nullptr) return;
   seal->parts = std::max(assembly.names, 1U);
@@ -32,15 +102,13 @@ void QueueState::describe_seal(AssemblyId id) {
 // Once an item is begun, its parts say its step.
 void QueueState::drop_unfinished(uint64_t min_step) {
   if (min_step == 0) return;
-  const auto note = [&](std::string_view name) {
-    if (dropped.size() < kMostDroppedNames) dropped.emplace_back(name);
-  };
+  if (selection) return drop_tickets(min_step);
   for (const AssemblyId id : assemblies.drop_unfinished(min_step))
-    note(assemblies.find(id)->name());
+    note_dropped(assemblies.find(id)->name());
   for (const AssemblyId id : reservations.wholly_below(min_step)) {
     const Assembly* begun = assemblies.find(id);
     if (begun != nullptr && (begun->names > 0 || !begun->coming.empty())) continue;
-    if (assemblies.drop(id)) note(reservations.of(id)->name);
+    if (assemblies.drop(id)) note_dropped(reservations.of(id)->name);
   }
 }
 
@@ -60,8 +128,10 @@ void QueueState::spend(AssemblyId id) {
 
 wire::ItemPlace QueueState::place_of(AssemblyId id, uint64_t reservation) const {
   const Assembly* assembly = assemblies.find(id);
-  return {.finished = assembly != nullptr && assembly->seal != 0,
-          .shared = reservations.has_live(id, reservation),
+  const bool is_placed = is_with_readers(id);
+  return {.finished = assembly != nullptr && (assembly->seal != 0 || (is_placed && assembly->is_written())),
+          .renewed = is_placed && reservation == 0,
+          .shared = is_placed || reservations.has_live(id, reservation),
           .room = std::max(assembly != nullptr ? assembly->bytes : 0,
                            reservations.of(id).value_or(Reservations::Summary{}).size)};
 }
@@ -73,7 +143,12 @@ uint64_t QueueState::set_aside_for(AssemblyId id) const {
 
 void QueueState::note_expiring(AssemblyId id) {
   const Assembly* assembly = assemblies.find(id);
-  if (assembly == nullptr || !assembly->was_sealed()) return;
+  if (assembly == nullptr) return;
+  for (const Assembly::Ticket& ticket : assembly->tickets) {
+    Item* const item = find_ticket(id, ticket);
+    if (item != nullptr && item->fate == Item::Fate::kUncounted) item->fate = Item::Fate::kExpired;
+  }
+  if (!assembly->was_sealed()) return;
   if (Item* seal = backlog.find({id.partition, assembly->seal})) seal->fate = Item::Fate::kExpired;
 }
 

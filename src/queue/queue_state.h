@@ -1,10 +1,12 @@
-// All that one node keeps in memory of one queue. It refers to no other queue, and to no map.
+// All that one node keeps in memory of one queue. It refers to no map. A queue with readers has a
+// child for the lane of each, and a lane has one for each Selection. They all share one lock.
 #pragma once
 
 #include "queue/assemblies.h"
 #include "queue/backlog.h"
 #include "queue/matcher.h"
 #include "queue/quota.h"
+#include "queue/selection.h"
 #include "queue/turns.h"
 
 namespace leasehold::queue {
@@ -20,12 +22,30 @@ struct QueueState {
   Time used_at{0};
   uint64_t job = 0;
   uint64_t limit = 0;  // 0 until a writer, a loader or another node has given one.
+  std::string_view name;
+  QueueState* parent = nullptr;
+  std::vector<QueueState*> children;
+  std::optional<Selection> selection;
 
-  Supply supply(Time now) const { return {backlog.ready(), backlog.oldest(now)}; }
-  QueueStats stats(Time now) const;
+  QueueState& root() { return parent == nullptr ? *this : parent->root(); }
+  QueueState& holder() { return selection ? *parent : *this; }  // Of the items that takers get.
+  void adopt(QueueState& child, const wire::ReaderName& its_name);
+  void disown(QueueState& child);
+
+  Supply supply(Time now);
+  QueueStats stats(Time now);
+  Backlog::Picks pick(const wire::Take& request, uint32_t count, Time now, Duration lease);
+  std::vector<uint64_t> lowest_ready_steps(size_t most);
+  uint64_t lowest_awaited_step(Time now);  // See wire::Inspection::lowest_reserved.
+  // Fails if this node heads items of the queue that have other readers.
+  Result<> check_readers(std::string_view readers);
+  Result<> check_asker(std::string_view readers = "") {
+    return root().check_readers(selection ? selection->name().readers : readers);
+  }
   // For all but its backlog. Reservations that it has taken over last until `leases_end`.
   void set_led(const Heads& heads, Time now, Time leases_end);
-  void describe_seal(AssemblyId id);
+  void describe_seal(AssemblyId id);  // Or its tickets.
+  Item* find_ticket(AssemblyId id, const Assembly::Ticket& ticket);
   void drop_unfinished(uint64_t min_step);
   std::vector<std::string> take_dropped();  // As many as go in one reply.
   void spend(AssemblyId id);                // Its reservations.
@@ -34,7 +54,21 @@ struct QueueState {
   uint64_t set_aside_for(AssemblyId id) const;
   void note_expiring(AssemblyId id);  // If its seal goes, it counts as expired.
   bool empty() const { return backlog.empty() && assemblies.empty() && reservations.empty(); }
-  bool idle() const { return empty() && matcher.takers() == 0 && quota.idle() && turns.idle(); }
+  bool idle() const {
+    return empty() && children.empty() && matcher.takers() == 0 && quota.idle() && turns.idle();
+  }
+
+ private:
+  bool is_with_readers(AssemblyId id) const;
+  void note_dropped(std::string_view item);
+  void count_tickets(QueueStats& stats);
+  QueueState* lane_of(std::string_view reader);
+  // These are for a selection.
+  Selection& selected();  // It is brought up to date.
+  void review(ItemId ticket);
+  AssemblyId item_of(ItemId ticket);
+  bool may_get_its_parts(ItemId ticket);
+  void drop_tickets(uint64_t min_step);
 };
 
 }  // namespace leasehold::queue

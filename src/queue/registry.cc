@@ -1,5 +1,6 @@
 #include "queue/registry.h"
 
+#include "base/error.h"
 #include "queue/item_record.h"
 #include "queue/removal.h"
 
@@ -29,10 +30,15 @@ void Registry::tell_jobs_by(Directory::JobOf job_of) {
   queues_.tell_jobs_by(std::move(job_of));
 }
 
-void Registry::remove(std::string_view name, ItemId id, bool ttl_ended) {
-  const Directory::One own(queues_, name, Add::kAlways);
+void Registry::remove(const wire::ItemKey& key, ItemId id, bool ttl_ended) {
+  const Directory::One own(queues_, key.queue, Add::kAlways);
   Queue& queue = *own.get();
   queue.backlog.remove(id, ttl_ended);
+  if (key.seal && queue.parent != nullptr) {
+    queue.root().assemblies.remove_ticket({id.partition, key.id}, id.version);
+  } else if (key.seal) {
+    queue.assemblies.remove_seal({id.partition, key.id}, id.version);
+  }
   queue.quota.serve(queue.used_at);
 }
 
@@ -55,6 +61,7 @@ void Registry::add(const wire::ItemKey& key, ItemId id, store::Object object, Ti
             .size = object.size(),
             .step = key.step,
             .parts = key.seal ? 1U : 0U,
+            .assembly = key.id,
             .inherited = id.version < first_version(head.since),
             .standby = key.standby};
   std::optional<wire::Passed> count;
@@ -71,7 +78,12 @@ void Registry::add(const wire::ItemKey& key, ItemId id, store::Object object, Ti
   load_record(object, item, segment_now);
   item.seen |= head.self && item.inherited && !head.whole;  // Its layer may have missed a delivery.
   queue.backlog.add(id, item);
-  if (key.seal) {
+  if (key.seal && queue.parent != nullptr) {
+    const std::string reader(wire::ReaderName::parse(key.queue)->reader);
+    queue.root().assemblies.add_ticket({id.partition, key.id}, head.self,
+                                       {std::string(object.key()), reader, key.step, id.version});
+    queue.root().describe_seal({id.partition, key.id});
+  } else if (key.seal) {
     queue.assemblies.add_seal({id.partition, key.id}, head.self, id.version);
     queue.describe_seal({id.partition, key.id});
     queue.spend({id.partition, key.id});
@@ -86,8 +98,9 @@ void Registry::add_part(const wire::PartKey& key, store::Object object) {
   const Directory::One own(queues_, key.queue, Add::kAlways);
   Queue& queue = *own.get();
   queue.assemblies.add(id, heads_.of(id.partition).self, key,
-                       {std::string(object.key()), object.version(), key.parts, key.step},
+                       {std::string(object.key()), object.version(), key.parts, key.step, false, key.addition},
                        object.size());
+  if (!key.readers.empty()) has_seen_readers_ = true;
   queue.quota.follow(id);
   queue.describe_seal(id);
 }
@@ -114,6 +127,7 @@ void Registry::note_reservation(const wire::ReservationKey& key, bool live, bool
   const Directory::One own(queues_, key.queue, Add::kAlways);
   Queue& queue = *own.get();
   const Time now = queue.used_at = read_clock();
+  spent |= queue.place_of(id, 0).finished;
   live ? queue.reservations.add(key, heads_.of(id.partition).self ? now + lease_time_ : kNever,
                                 spent)
        : queue.reservations.remove(key);
@@ -229,11 +243,10 @@ bool Registry::hold(const wire::Hold& request, Duration lease_time) {
     }
     for (const uint64_t claim : request.abandoned) {
       queue->matcher.abandon(claim);
-      heads_all &= queue->backlog.abandon(claim);
+      heads_all &= queue->holder().backlog.abandon(claim);
     }
     queue->used_at = now;
-    queue->matcher.dispatch(queue->supply(now), now);
-    post(request.queue, *queue, now);
+    dispatch(queue->holder(), now);
   }
   for (const wire::Held& each : request.items)
     heads_all &= each.item.partition < kPartitions && heads_.of(each.item.partition).self;
@@ -257,12 +270,24 @@ std::vector<wire::Standing> Registry::standings(const wire::Hold& request) {
   return all;
 }
 
+void Registry::dispatch(std::string_view name) {
+  const Directory::One own(queues_, name, Add::kNever);
+  if (own.get() != nullptr) dispatch(*own.get(), read_clock());
+}
+
+void Registry::dispatch(Queue& queue, Time now) {
+  queue.matcher.dispatch(queue.supply(now), now);
+  post(queue.name, queue, now);
+  for (Queue* child : queue.children) dispatch(*child, now);
+}
+
 Time Registry::read_clock() {
   const Lock lock(mutex_);
   return clock_.now();
 }
 
 void Registry::post(std::string_view name, Queue& queue, Time now) {
+  if (queue.selection) post(queue.parent->name, *queue.parent, now);
   if (!queue.backlog.has_news() && !queue.backlog.has_unsaved() && !queue.matcher.has_due()) return;
   const Lock lock(mutex_);
   collect_due(name, queue, now);
@@ -319,17 +344,23 @@ std::map<std::string, QueueStats, std::less<>> Registry::stats() {
   const Directory::All all(queues_);
   const Time now = read_clock();
   std::map<std::string, QueueStats, std::less<>> by_name;
-  for (const auto& [name, queue] : queues_) by_name[name] = queue.stats(now);
+  for (auto& [name, queue] : queues_) {
+    if (!queue.selection) by_name[name] = queue.stats(now);
+  }
   return by_name;
 }
 
 // A head above a dormant layer takes puts, but cannot tell how many items there are.
-wire::Inspection Registry::inspect(const wire::Inspect& request) {
-  const Directory::One own(queues_, request.queue, request.borrows ? Add::kIfFew : Add::kNever);
+Result<wire::Inspection> Registry::inspect(const wire::Inspect& request) {
+  const bool is_of_a_reader = wire::root_of(request.queue) != request.queue;
+  const Directory::One own(queues_, request.queue,
+                           request.borrows || is_of_a_reader ? Add::kIfFew : Add::kNever);
   Queue* const known = own.get();
-  if (known == nullptr) return {.headed = heads_.headed_whole()};
+  if (known == nullptr) return wire::Inspection{.headed = is_of_a_reader ? 0 : heads_.headed_whole()};
   Queue& queue = *known;
   const Time now = read_clock();
+  if (request.checks_readers) LH_TRY(queue.check_asker(request.readers));
+  if (is_of_a_reader) queue.used_at = now;
   if (request.borrows) {
     queue.quota.lend();
     queue.used_at = now;
@@ -342,12 +373,10 @@ wire::Inspection Registry::inspect(const wire::Inspect& request) {
                         queue.quota.finished()};
   if (request.min_step > 0) seen.dropped_names = queue.take_dropped();
   if (request.ready_steps > 0) {
-    // One that has outgrown its size may be waiting for the room that only a take can make.
-    seen.lowest_reserved =
-        queue.reservations.lowest_step(now, std::bind_front(&Quota::holds_back, &queue.quota));
+    seen.lowest_reserved = queue.lowest_awaited_step(now);
     queue.backlog.admit_arrivals(now);
     seen.ready_steps =
-        queue.backlog.lowest_steps(std::min(request.ready_steps, wire::kMostReadySteps));
+        queue.lowest_ready_steps(std::min(request.ready_steps, wire::kMostReadySteps));
   }
   return seen;
 }

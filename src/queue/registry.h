@@ -37,7 +37,7 @@ class Registry {
   void tell_jobs_by(Directory::JobOf job_of);
   // An item has come into the store, or is leaving it.
   void add(const wire::ItemKey& key, ItemId id, store::Object object, Time segment_now);
-  void remove(std::string_view name, ItemId id, bool ttl_ended);
+  void remove(const wire::ItemKey& key, ItemId id, bool ttl_ended);
   void add_part(const wire::PartKey& key, store::Object object);
   void remove_part(const wire::PartKey& key, store::Object object);
   void note_reservation(const wire::ReservationKey& key, bool live, bool spent);
@@ -76,6 +76,10 @@ class Registry {
     post(name, *queue, queue->used_at);
     return true;
   }
+  // Offers what is ready to the takers of the queue, and to those of its readers.
+  void dispatch(std::string_view name);
+  // Whether it has ever had a part of an item with readers.
+  bool has_seen_readers() const { return has_seen_readers_.load(std::memory_order_relaxed); }
   // It is due once the copies know of its leases, so that they hold if this node then fails. If
   // one is late, it is due without its items.
   void send(Handout handout);
@@ -87,7 +91,7 @@ class Registry {
   std::vector<wire::Standing> standings(const wire::Hold& request);
   std::optional<Due> take_due();
   std::map<std::string, QueueStats, std::less<>> stats();
-  wire::Inspection inspect(const wire::Inspect& request);
+  Result<wire::Inspection> inspect(const wire::Inspect& request);
 
  private:
   using Add = Directory::Add;
@@ -100,6 +104,8 @@ class Registry {
 
   // These need the lock of the queue that they are about.
   void post(std::string_view name, Queue& queue, Time now) ABSL_SHARED_LOCKS_REQUIRED(queues_)
+      ABSL_LOCKS_EXCLUDED(mutex_);
+  void dispatch(Queue& queue, Time now) ABSL_SHARED_LOCKS_REQUIRED(queues_)
       ABSL_LOCKS_EXCLUDED(mutex_);
   void collect_due(std::string_view name, Queue& queue, Time now)
       ABSL_SHARED_LOCKS_REQUIRED(queues_) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -156,6 +162,7 @@ class Registry {
   std::vector<Handout> unheard_ ABSL_GUARDED_BY(mutex_);  // Their items have yet to be taken back.
   Due due_ ABSL_GUARDED_BY(mutex_);
   std::atomic<bool> has_due_{false};
+  std::atomic<bool> has_seen_readers_{false};
 };
 
 }  // namespace leasehold::queue

@@ -42,9 +42,14 @@ struct Receipt {
 void submit(const cluster::Locked& at, const wire::Finish& request, std::optional<Receipt> receipt,
             cluster::Waiter waiter);
 
-// Puts an empty item there, unless the key exists. See Assembler.
+// Puts an empty kept object there, unless the key exists: a seal, a ticket or an end mark.
 void put_seal(const cluster::Locked& at, std::string_view key, const wire::Deliveries& deliveries,
               std::optional<store::Room> room, cluster::Waiter waiter);
+
+// Such a write may be of a part that this head has not admitted, or no longer lists as coming.
+inline bool has_inherited_writes(const replication::Partition& partition) {
+  return !partition.pending.empty() && partition.pending.front().began < partition.head_since;
+}
 
 // Has a client's remove leave a receipt where it is, and find nothing.
 void spare_receipt(const cluster::Locked& at, cluster::Upload& remove);

@@ -45,6 +45,7 @@ class Reservations {
   std::optional<Summary> of(AssemblyId item) const;
   bool has_live(AssemblyId item, uint64_t other_than) const;
   uint64_t items() const { return by_step_.size(); }
+  uint64_t items_but(absl::FunctionRef<bool(AssemblyId)> is_left_out) const;
   // It leaves out the outgrown too.
   uint64_t lowest_step(Time now, absl::FunctionRef<bool(AssemblyId)> is_left_out) const;
   std::vector<AssemblyId> wholly_below(uint64_t step) const;

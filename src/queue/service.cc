@@ -4,6 +4,7 @@
 #include "base/probe.h"
 #include "queue/dismantler.h"
 #include "queue/item_record.h"
+#include "queue/tickets.h"
 
 namespace leasehold::queue {
 namespace {
@@ -50,12 +51,8 @@ void Service::observe(store::Options& options) {
       registry_.note_receipt(*key, id.partition, object, live);
     if (!is_item(object)) return;
     live ? registry_.add(*key, id, object, shard.now())
-         : registry_.remove(key->queue, id, !shard.readable(object));
+         : registry_.remove(*key, id, !shard.readable(object));
     if (key->standby) standbys_.observe(id, object, live);
-    if (!key->seal || live) return;
-    registry_.with(key->queue, [&](Queue& queue, Time /*now*/) {
-      queue.assemblies.remove_seal({id.partition, key->id}, id.version);
-    });
   };
 }
 
@@ -189,10 +186,24 @@ bool Service::screen(const Locked& at, cluster::Upload& write) {
   const Version first = first_version(op.term);
   const std::optional<uint64_t> height =
       fence_.refuses(op.key, op.floor - std::min(op.floor, first));
-  if (!height) return !is_part || assembler().screen(at, write);
+  if (!height) return screen_readers(wire::root_of(op.key), write) && (!is_part || assembler().screen(at, write));
   at.state().raise_last_version(first + *height);
   write.waiter.reply(Status::kStale, first + *height);
   return false;
+}
+
+// It passes what a load puts, and a retry, whose first attempt may have been stored.
+bool Service::screen_readers(std::string_view queue, const cluster::Upload& put) {
+  const cluster::Operation& op = put.op;
+  const std::optional<wire::PartKey> part = wire::PartKey::parse(op.key);
+  const std::string_view readers = part ? part->readers : "";
+  if ((readers.empty() && !registry_.has_seen_readers()) || (op.id & wire::kLoadsBit) != 0 ||
+      op.first_floor != 0 || (part && part->addition))
+    return true;
+  Result<> agreed;
+  registry_.with(queue, [&](Queue& its, Time /*now*/) { agreed = its.check_readers(readers); });
+  if (!agreed.ok()) put.waiter.reply(Status::kInvalid, 0, agreed.error().message);
+  return agreed.ok();
 }
 
 bool Service::screen_remove(const Locked& at, cluster::Upload& write) {
@@ -271,6 +282,7 @@ bool Service::serve(Context& context, const wire::Frame& frame, wire::Role role,
          (type == wire::Admit::kType && handle<wire::Admit>(context, frame, waiter)) ||
          (type == wire::Inspect::kType && handle<wire::Inspect>(context, frame, waiter)) ||
          (type == wire::KeepPlaces::kType && handle<wire::KeepPlaces>(context, frame, waiter)) ||
+         (type == wire::Tend::kType && handle<wire::Tend>(context, frame, waiter)) ||
          (type == wire::Turn::kType && handle<wire::Turn>(context, frame, waiter));
 }
 
@@ -286,7 +298,7 @@ bool Service::handle(Context& context, const wire::Frame& frame, Waiter& waiter)
 // If it is false, the request has been answered.
 template <typename Work>
 bool Service::with_queue(std::string_view name, const Waiter& waiter, Work work) {
-  if (name.empty() || name.size() > wire::kMaxQueueName) {
+  if (name.empty() || (name.size() > wire::kMaxQueueName && !wire::ReaderName::parse(name))) {
     waiter.reply(Status::kInvalid, 0, wire::check_queue_name(name).error().message);
     return false;
   }
@@ -304,8 +316,11 @@ void Service::on(Context& context, const wire::Take& request, Waiter& waiter) {
   wire::Delivery delivery{.ttl = engine_->replica.store().options().timing.ttl};
   Backlog::Picks picks;
   bool parked = false;
+  Result<> agreed;
+  std::string holder;  // Of the items.
   const bool known = with_queue(request.queue, waiter, [&](Queue& queue, Time now) {
     if (queue.matcher.abandoned(request.claim)) return;
+    if (agreed = queue.check_asker(); !agreed.ok()) return;
     queue.drop_unfinished(request.min_step);
     if (request.min_step > 0) delivery.dropped_names = queue.take_dropped();
     // A take that does not wait must find a put that has returned, and may overtake its
@@ -314,13 +329,14 @@ void Service::on(Context& context, const wire::Take& request, Waiter& waiter) {
       queue.backlog.admit_arrivals(now);
     Matcher::Plan plan = request.set_aside ? Matcher::Plan{.here = request.count}
                                            : queue.matcher.plan(request, queue.supply(now), now);
-    picks = queue.backlog.pick(request, plan.here, now, lease_time());
+    picks = queue.pick(request, plan.here, now, lease_time());
+    if (!picks.taken.empty()) holder = queue.holder().name;
     if (!picks.stale.empty()) delivery.dropped = queue.backlog.stats(now).dropped;
     delivery.leads = std::move(plan.leads);
     delivery.cold = plan.cold;
     // A cold node cannot tell whose items are the oldest. And a new taker that wants many does
     // better to ask all the nodes than to wait for the first.
-    delivery.again = plan.cold && queue.backlog.ready() > 0;
+    delivery.again = plan.cold && queue.supply(now).ready > 0;
     const bool sweeps = delivery.again || (plan.cold && request.waited == 0s && request.count > 1);
     delivery.again |= plan.outdated || !delivery.dropped_names.empty();
     parked = request.wait > 0s && plan.here == 0 && delivery.leads.empty() && !sweeps &&
@@ -331,8 +347,9 @@ void Service::on(Context& context, const wire::Take& request, Waiter& waiter) {
     queue.matcher.dispatch(queue.supply(now), now);
   });
   if (!known || parked) return;
+  if (!agreed.ok()) return waiter.reply(Status::kInvalid, 0, agreed.error().message);
   deliver(context, request, picks, delivery);
-  Handout handout{std::string(request.queue), request.claim, std::move(delivery),
+  Handout handout{std::move(holder), request.claim, std::move(delivery),
                   std::move(waiter)};
   handout.delivery.items.empty() ? answer(handout) : registry_.send(std::move(handout));
 }
@@ -366,6 +383,15 @@ void Service::drop(Context& context, std::string_view queue, const Backlog::Pick
   if (!servable(after, stale)) delivery.dropped_names.push_back(std::move(name));
 }
 
+bool Service::describe_parts(const Locked& at, const wire::Take& request,
+                             const Backlog::Picked& picked, std::string_view key,
+                             std::vector<wire::DeliveredPart>& parts) {
+  if (wire::is_ticket(key))
+    return Tickets(*engine_, registry_).describe(at, request.queue, picked, parts);
+  return assembler().describe(at, *wire::ItemKey::parse(key), parts) &&
+         parts.size() == picked.item.parts;
+}
+
 void Service::deliver(Context& context, const wire::Take& request, const Backlog::Picks& picks,
                       wire::Delivery& delivery) {
   std::vector<ItemId> withheld;
@@ -374,9 +400,7 @@ void Service::deliver(Context& context, const wire::Take& request, const Backlog
     const Locked at = engine_->replica.lock(context, picked.id.partition);
     const store::Object object = servable(at, picked);
     std::vector<wire::DeliveredPart> parts;
-    if (!object || (picked.item.parts > 0 &&
-                    (!assembler().describe(at, *wire::ItemKey::parse(object.key()), parts) ||
-                     parts.size() != picked.item.parts))) {
+    if (!object || ((picked.item.parts > 0 || wire::is_seal(object.key())) && !describe_parts(at, request, picked, object.key(), parts))) {
       LH_PROBE("queue.item_withheld");
       withheld.push_back(picked.id);
       continue;
@@ -387,15 +411,17 @@ void Service::deliver(Context& context, const wire::Take& request, const Backlog
                         picked.item.deliveries > 1 || picked.item.seen});
     cluster::describe_for_reader(at.shard, object, item.grant);
     item.parts = std::move(parts);
+    item.step = picked.item.step;
   }
   for (const Backlog::Picked& stale : picks.stale) drop(context, request.queue, stale, delivery);
   context.guard.unlock();
   delivery.again |= !withheld.empty() || !picks.stale.empty();
   if (picks.taken.empty()) return;
   registry_.with(request.queue, [&](Queue& queue, Time now) {
-    for (const ItemId id : withheld) queue.backlog.withhold(id, request.claim, now + kWithheldFor);
+    Backlog& backlog = queue.holder().backlog;
+    for (const ItemId id : withheld) backlog.withhold(id, request.claim, now + kWithheldFor);
     const size_t gone = std::erase_if(delivery.items, [&](const wire::Delivered& item) {
-      return !queue.backlog.commit({item.partition, item.grant.version}, request.claim,
+      return !backlog.commit({item.partition, item.grant.version}, request.claim,
                                    item.redelivered);
     });
     delivery.again |= gone > 0;
@@ -403,7 +429,7 @@ void Service::deliver(Context& context, const wire::Take& request, const Backlog
 }
 
 void Service::on(Context& context, const wire::Hold& request, Waiter& waiter) {
-  if (const Result<> name = wire::check_queue_name(request.queue); !name.ok())
+  if (const Result<> name = wire::check_name_in_request(request.queue); !name.ok())
     return waiter.reply(Status::kInvalid, 0, name.error().message);
   if (!request.only_asks) {
     const bool heads_all = registry_.hold(request, lease_time());
@@ -430,7 +456,7 @@ void Service::on(Context& context, const wire::Handover& request, Waiter& waiter
 
 void Service::on(Context& context, const wire::Finish& request, Waiter& waiter) {
   const bool is_part = wire::PartKey::parse(request.key).has_value();
-  if ((!is_part && !wire::ItemKey::parse(request.key)) || !check_key(request.key).ok())
+  if ((!is_part && !wire::ItemKey::parse(request.key)) || !check_key(request.key).ok() || wire::is_ticket(request.key))
     return waiter.reply(Status::kInvalid, 0, "that is not the key of an item");
   if (!is_part) return remove(context, request, Item::Fate::kDone, std::move(waiter));
   const Locked at = engine_->replica.lock(context, Key(request.key));
@@ -513,13 +539,16 @@ void Service::on(Context& context, const wire::Supersede& request, Waiter& waite
 
 void Service::on(Context& /*context*/, const wire::Confirm& request, Waiter& waiter) {
   if (request.limit != 0) registry_.note_limit(request.queue, request.limit);
+  bool has_readers = false;
   const bool known = with_queue(request.queue, waiter, [&](Queue& queue, Time now) {
     for (const ItemId id : request.items) queue.backlog.confirm(id);
     queue.matcher.note_put(request.took);
     queue.quota.end(request.admission, now);
     queue.quota.serve(now);
     queue.matcher.dispatch(queue.supply(now), now);
+    has_readers = !queue.children.empty();
   });
+  if (has_readers) registry_.dispatch(request.queue);
   if (known) waiter.reply(Status::kOk);
 }
 
@@ -546,10 +575,21 @@ void Service::on(Context& context, const wire::Admit& request, Waiter& waiter) {
 }
 
 void Service::on(Context& /*context*/, const wire::Inspect& request, Waiter& waiter) {
-  if (const Result<> name = wire::check_queue_name(request.queue); !name.ok())
+  if (const Result<> name = wire::check_name_in_request(request.queue); !name.ok())
     return waiter.reply(Status::kInvalid, 0, name.error().message);
   if (!engine_->replica.serving()) return waiter.reply(Status::kBusy, 0, kLapsed);
-  waiter.reply_to<wire::Inspect>(registry_.inspect(request));
+  const Result<wire::Inspection> seen = registry_.inspect(request);
+  seen.ok() ? waiter.reply_to<wire::Inspect>(*seen)
+            : waiter.reply(Status::kInvalid, 0, seen.error().message);
+}
+
+void Service::on(Context& context, const wire::Tend& request, Waiter& waiter) {
+  const auto is_in_range = [](AssemblyId id) { return id.partition < kPartitions; };
+  if (!wire::check_queue_name(request.queue).ok() || request.items.size() > wire::kMaxTake ||
+      !std::ranges::all_of(request.items, is_in_range))
+    return waiter.reply(Status::kInvalid, 0, "a field of the request is out of range");
+  registry_.dispatch(request.queue);
+  assembler().tend_now(context, request, std::move(waiter));
 }
 
 void Service::on(Context& context, const wire::KeepPlaces& request, Waiter& waiter) {
@@ -564,7 +604,7 @@ void Service::on(Context& context, const wire::KeepPlaces& request, Waiter& wait
     wire::ItemPlace& place = places.items.emplace_back();
     const bool known = with_queue(request.queue, waiter, [&](Queue& queue, Time now) {
       place = queue.place_of(each.item, each.id);
-      place.renewed = queue.reservations.renew(each.item, each.id, now + lease_time());
+      place.renewed |= queue.reservations.renew(each.item, each.id, now + lease_time());
       if (request.waits_for_room > 0s)
         queue.reservations.note_outgrown(each.item,
                                          now + std::min(request.waits_for_room, kOutgrownFor));

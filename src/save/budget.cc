@@ -99,14 +99,14 @@ Result<> Budget::place(Entries& entries, const Entries& last, absl::FunctionRef<
       return Error{Errc::kInvalidArgument,
                    "items of parts need a cluster that has groups of keys turned on"};
     }
-    if (whole_item(entry) || is_seal(entry)) continue;
+    if (whole_item(entry) || may_overdraw(entry)) continue;
     const PartitionId partition = partition_of(entry);
     const Chain chain = chain_of(partition);
     add(entry, partition, is_evictable(entry) ? chain.first(1) : chain, -1);
   }
   LH_TRY(verdict());
   for (const Entry& entry : entries) {
-    if (is_seal(entry)) add(entry, -1);  // It takes room, but is never refused for lack of it.
+    if (may_overdraw(entry)) add(entry, -1);
   }
   bool fits = true;
   for (Entry& entry : entries) {
@@ -142,7 +142,7 @@ Budget::Surplus Budget::place_other_copies(const Entries& entries) {
 Result<> Budget::take_in_turn(const Entry& entry, const std::optional<Entry>& mark,
                               std::vector<Stage>& stages) {
   if (add(entry, -1)) return {};
-  if (is_seal(entry)) {
+  if (may_overdraw(entry)) {
     // It overdraws a node as its last part arrives, so that part must overtake no other put.
     const size_t end = stages.back().end;
     if (stages[stages.size() - 2].end + 1 < end) {

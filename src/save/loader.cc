@@ -123,7 +123,7 @@ Result<> Loader::store_batch(Run batch, Bytes values, client::PrefixLock& lock) 
   std::vector<const Entry*> entries;
   for (const Entry* entry : batch) {
     const Bytes value = std::exchange(values, values.subspan(entry->size)).first(entry->size);
-    if (is_seal(*entry)) continue;
+    if (is_made_anew(*entry)) continue;
     puts.push_back(put_of(*entries.emplace_back(entry), value));
     deliveries.push_back(entry->deliveries);
   }

@@ -45,6 +45,10 @@ std::optional<wire::ItemKey> whole_item(const Entry& entry) {
 
 bool is_seal(const Entry& entry) { return item_of(entry).value_or(wire::ItemKey{}).seal; }
 
+bool is_made_anew(const Entry& entry) { return is_seal(entry) && !wire::is_ticket(entry.key); }
+
+bool may_overdraw(const Entry& entry) { return is_seal(entry) || wire::is_end_mark(entry.key); }
+
 bool is_receipt(const Entry& entry) { return receipt_of(entry).has_value(); }
 
 bool has_nothing(const Index& index) { return std::ranges::all_of(index.entries, is_receipt); }
@@ -126,7 +130,7 @@ std::vector<NarrowQueue> narrow_queues(const Entries& entries, std::span<const w
 void pass_seals_to_parts(Entries& entries) {
   absl::flat_hash_map<std::string, Entries> parts;  // By their seal.
   for (const Entry& entry : entries) {
-    if (is_seal(entry)) parts[entry.key];
+    if (is_made_anew(entry)) parts[entry.key];
   }
   if (parts.empty()) return;
   Entries others;

@@ -11,7 +11,9 @@ namespace leasehold::save {
 // One that has no parts, and so may be in any partition.
 std::optional<wire::ItemKey> whole_item(const Entry& entry);
 bool is_receipt(const Entry& entry);
-bool is_seal(const Entry& entry);
+bool is_seal(const Entry& entry);       // Or a ticket.
+bool is_made_anew(const Entry& entry);  // A load does not put it.
+bool may_overdraw(const Entry& entry);  // It takes room, but is never refused for lack of it.
 bool has_nothing(const Index& index);  // But receipts.
 bool is_queued(const Entry& entry);
 

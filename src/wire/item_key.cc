@@ -16,6 +16,7 @@ constexpr size_t kPartDigits = 16 + 4 + 2 + 2;
 constexpr size_t kReservationDigits = 16 + 16 + 16;
 constexpr std::string_view kSealFormat = "FF";
 constexpr uint32_t kStrongHashFlag = 0x8000;
+constexpr uint32_t kReadersFlag = 0x4000;
 
 void append_hex(std::string& out, uint64_t value, int digits) {
   while (digits-- > 0) out += "0123456789abcdef"[value >> (4 * digits) & 15];
@@ -36,6 +37,48 @@ uint64_t read_checked_hex(std::string_view digits) {
 
 PartitionId partition_of_item(std::string_view queue, std::string_view item) {
   return hash_bytes(item, hash_bytes(queue)) % kPartitions;
+}
+
+// Takes the digits off the text.
+uint64_t take_hex(std::string_view& text, size_t digits) {
+  const uint64_t value = read_hex(text.substr(0, digits));
+  text.remove_prefix(std::min(digits, text.size()));
+  return value;
+}
+
+// Leaves the names of the item and the part. False if the fields are malformed.
+bool take_readers(std::string_view& text, PartKey& part) {
+  const size_t size = take_hex(text, 2);
+  Addition& addition = part.addition;
+  addition.kind = static_cast<Addition::Kind>(take_hex(text, 1));
+  if (addition) {
+    addition.reader = take_hex(text, 2);
+    for (uint64_t* field : {&addition.ticket, &addition.claim, &addition.id})
+      *field = take_hex(text, 16);
+  }
+  if (size == 0 || size >= text.size()) return false;
+  part.readers = text.substr(0, size);
+  text.remove_prefix(size);
+  return addition.kind <= Addition::Kind::kDropped && addition.reader < kMaxReaders &&
+         addition.reader <= std::ranges::count(part.readers, ',');
+}
+
+void append_readers(std::string& key, const PartKey& part) {
+  const Addition& addition = part.addition;
+  append_hex(key, part.readers.size(), 2);
+  append_hex(key, static_cast<uint8_t>(addition.kind), 1);
+  if (addition) {
+    append_hex(key, addition.reader, 2);
+    for (const uint64_t field : {addition.ticket, addition.claim, addition.id})
+      append_hex(key, field, 16);
+  }
+  key.append(part.readers);
+}
+
+std::string as_seal(const ItemKey& item, PartitionId partition) {
+  std::string key = item.in(partition, Hashing::kByGroup);
+  std::ranges::copy(kSealFormat, key.end() - kSealFormat.size());
+  return key;
 }
 
 }  // namespace
@@ -89,20 +132,21 @@ std::optional<PartKey> PartKey::parse(std::string_view key) {
       queue.find('{') != std::string_view::npos || queue.front() == '\xff')
     return std::nullopt;
   const std::string_view fields = key.substr(names_at - kPartDigits, kPartDigits);
-  const std::string_view names = key.substr(names_at, key.size() - names_at - 1);
-  const std::string_view item = names.substr(0, read_hex(fields.substr(22)));
+  std::string_view names = key.substr(names_at, key.size() - names_at - 1);
   const auto parts = static_cast<uint32_t>(read_hex(fields.substr(16, 4)));
-  const PartKey part{queue,
-                     item,
-                     names.substr(item.size()),
-                     parts & ~kStrongHashFlag,
-                     read_hex(fields.substr(0, 16)),
-                     static_cast<uint8_t>(read_hex(fields.substr(20, 2))),
-                     (parts & kStrongHashFlag) == 0};
+  PartKey part{.queue = queue,
+               .parts = parts & ~(kStrongHashFlag | kReadersFlag),
+               .step = read_hex(fields.substr(0, 16)),
+               .format = static_cast<uint8_t>(read_hex(fields.substr(20, 2))),
+               .weak_hash = (parts & kStrongHashFlag) == 0};
+  const bool has_readers = (parts & kReadersFlag) != 0;
+  if (has_readers && (part.weak_hash || !take_readers(names, part))) return std::nullopt;
+  part.item = names.substr(0, read_hex(fields.substr(22)));
+  part.name = names.substr(part.item.size());
   const bool placed =
-      std::ranges::equal(group_tag_of(partition_of_item(queue, item)),
+      std::ranges::equal(group_tag_of(partition_of_item(queue, part.item)),
                          key.substr(queue.size() + kItemInfix.size(), kItemTagSize));
-  if (!placed || part.parts == 0 || part.parts > kMaxParts) return std::nullopt;
+  if (!placed || (part.parts == 0 && !has_readers) || part.parts > kMaxParts) return std::nullopt;
   return part;
 }
 
@@ -110,9 +154,10 @@ std::string PartKey::text() const {
   const PartitionTag& tag = group_tag_of(partition_of_item(queue, item));
   std::string key = queue_prefix(queue).append(tag.begin(), tag.end());
   append_hex(key, step, 16);
-  append_hex(key, parts | (weak_hash ? 0 : kStrongHashFlag), 4);
+  append_hex(key, parts | (weak_hash ? 0 : kStrongHashFlag) | (readers.empty() ? 0 : kReadersFlag), 4);
   append_hex(key, format, 2);
   append_hex(key, item.size(), 2);
+  if (!readers.empty()) append_readers(key, *this);
   key.append(item).append(name).push_back('~');
   return key;
 }
@@ -146,9 +191,23 @@ std::string ReservationKey::text() const {
 PartitionId partition_of_line(std::string_view queue) { return partition_of_item(queue, ""); }
 
 std::string seal_key(std::string_view queue, AssemblyId id) {
-  std::string key = ItemKey{.queue = queue, .id = id.hash}.in(id.partition, Hashing::kByGroup);
-  std::ranges::copy(kSealFormat, key.end() - kSealFormat.size());
-  return key;
+  return as_seal({.queue = queue, .id = id.hash}, id.partition);
+}
+
+std::string ticket_key(std::string_view queue, std::string_view reader, AssemblyId id,
+                       uint64_t round) {
+  return as_seal({lane_name(queue, reader), round, id.hash}, id.partition);
+}
+
+bool is_ticket(std::string_view key) {
+  if (!key.ends_with(kSealFormat)) return false;
+  const std::optional<ReaderName> name = ReaderName::parse(queue_of(key));
+  return name && name->is_lane();
+}
+
+bool is_end_mark(std::string_view key) {
+  const std::optional<PartKey> part = PartKey::parse(key);
+  return part && part->name.empty() && part->addition.kind >= Addition::Kind::kDone;
 }
 
 bool is_seal(std::string_view key) { return key.ends_with(kSealFormat) && !queue_of(key).empty(); }

@@ -12,6 +12,11 @@
 //
 //   NAME/~queue/TAG STEP PARTS FORMAT SIZE ITEM PART ~
 //
+// The next bit of PARTS says that the item has readers. It then has no seal, and its PARTS may be 0.
+// SIZE is followed by that of READERS, in 2 digits, and by an Addition's kind, in 1. Unless that is
+// 0, the Addition's other fields come next, in 2, 16, 16 and 16. READERS stands before ITEM.
+// A reader's ticket has the form of a seal in its lane, with its round as STEP. See reader_names.h.
+//
 // A reservation is an empty kept object in its item's partition too. Its numbers have 16 digits.
 //
 //   NAME/~queue/TAG STEP SIZE ID ITEM ^
@@ -22,6 +27,7 @@
 
 #include "base/key.h"
 #include "wire/codec.h"
+#include "wire/reader_names.h"
 
 namespace leasehold::wire {
 
@@ -59,15 +65,32 @@ struct AssemblyId {
   LH_FIELDS(m.partition, m.hash)
 };
 
+// What a reader stores as its turn with an item ends. It is one part or several, and the last to be
+// put says what becomes of the item. If the reader adds nothing, that part is empty and has no name.
+struct Addition {
+  enum class Kind : uint8_t { kNone, kStaged, kGoesOn, kDone, kDropped };
+
+  Kind kind = Kind::kNone;  // So it is for a writer's part.
+  uint8_t reader = 0;
+  Version ticket = 0;  // That the reader was given.
+  uint64_t claim = 0;  // If it is set, the lease under that must be live.
+  uint64_t id = 0;     // The same in all of its parts, and in no others.
+
+  explicit operator bool() const { return kind != Kind::kNone; }
+  bool is_last() const { return kind > Kind::kStaged; }
+};
+
 struct PartKey {
   std::string_view queue;
   std::string_view item;
   std::string_view name;
-  uint32_t parts = 0;
+  uint32_t parts = 0;  // Of the item, or of the addition.
   uint64_t step = kNoStep;
   uint8_t format = 0;
   bool weak_hash =
       false;  // An earlier release has begun its item, and other names may share its id.
+  std::string_view readers;
+  Addition addition;
 
   static std::optional<PartKey> parse(std::string_view key);
   std::string text() const;
@@ -90,7 +113,12 @@ struct ReservationKey {
 PartitionId partition_of_line(std::string_view queue);
 
 std::string seal_key(std::string_view queue, AssemblyId id);
-bool is_seal(std::string_view key);
+bool is_seal(std::string_view key);  // Or a ticket.
+std::string ticket_key(std::string_view queue, std::string_view reader, AssemblyId id,
+                       uint64_t round);
+bool is_ticket(std::string_view key);
+// The empty part by which a reader that adds nothing is done, or has dropped the item.
+bool is_end_mark(std::string_view key);
 std::string standby_key(std::string_view item_key, PartitionId partition, Hashing hashing);
 std::string item_key_of(std::string_view standby_key);
 

@@ -73,8 +73,9 @@ struct Delivered {
   uint16_t deliveries = 0;   // That this node knows of, this one included.
   bool redelivered = false;  // It has been delivered before, or may have been.
   Grant grant;               // It has no token. The item is kept, so it needs no read lease.
-  std::vector<DeliveredPart> parts;  // If it is a seal.
-  LH_FIELDS(m.key, m.partition, m.deliveries, m.redelivered, m.grant, m.parts)
+  std::vector<DeliveredPart> parts;  // If it is a seal or a ticket.
+  uint64_t step = kNoStep;
+  LH_FIELDS(m.key, m.partition, m.deliveries, m.redelivered, m.grant, m.parts, m.step)
 };
 
 struct Lead {
@@ -336,7 +337,25 @@ struct Inspect {
   uint32_t ready_steps = 0;  // How many of those it wants, up to kMostReadySteps.
   // `bytes_for_limit` leaves out what a reservation for this item would take over.
   AssemblyId reserving;
-  LH_FIELDS(m.queue, m.min_step, m.borrows, m.partitions, m.ready_steps, m.reserving)
+  bool checks_readers = false;  // It is refused, as a take is, if the items have other readers.
+  std::string_view readers;     // The asker's, unless `queue` says them.
+  LH_FIELDS(m.queue, m.min_step, m.borrows, m.partitions, m.ready_steps, m.reserving,
+            m.checks_readers, m.readers)
+};
+
+struct Tended {
+  bool again = false;  // Another request may do more at once.
+  LH_FIELDS(m.again)
+};
+
+// Has a head take the next steps for items with readers now, and not at its next tick. It is
+// answered once the writes of those steps are.
+struct Tend {
+  static constexpr Type kType{78};
+  using Reply = Tended;
+  std::string_view queue;
+  std::vector<AssemblyId> items;
+  LH_FIELDS(m.queue, m.items)
 };
 
 // What a head knows of one item's place in its queue.

@@ -56,7 +56,7 @@ void fuzz(std::string_view input) {
                  Finish, Confirm, Admit, Inspection, QueueNotice, Snapshot, Cut, SnapshotPage,
                  LockPrefix, Footprint, PromiseRoom, EvictCopies, JobReport, Pong, Json, Feeder,
                  Heard, Admitted, StandbyCensus, Matches, Chunk, Standings, KeepPlaces, Places,
-                 Turn>(choice, input);
+                 Turn, Tend, Tended>(choice, input);
   LH_CHECK(frames_of(as_bytes(input), 1 + choice) == frames_of(as_bytes(input), input.size()));
 }
 

@@ -73,6 +73,7 @@ class JobSecret : public TcpNodeTest {
         Raw::frame(wire::Admit{queue}),
         Raw::frame(wire::Inspect{queue}),
         Raw::frame(wire::KeepPlaces{queue}),
+        Raw::frame(wire::Tend{queue}),
         Raw::frame(wire::Turn{queue}),
         Raw::frame(wire::Finish{.key = wire::ItemKey{queue}.in(0, Hashing::kByGroup)}),
     };

@@ -7,6 +7,7 @@
 #include "client/queue/queue_items.h"
 #include "client/queue/queue_parts.h"
 #include "client/queue/queue_put.h"
+#include "client/queue/queue_readers.h"
 #include "client/queue/queue_renewer.h"
 #include "client/queue/queue_reserve.h"
 #include "client/queue/queue_reserver.h"
@@ -30,17 +31,49 @@ Result<> check_take(size_t count, const TakeOptions& options) {
   return {};
 }
 
+// Gives the name that its requests carry.
+Result<std::string> prepare_take(client::Core& core, std::string_view queue, const QueueOptions& own,
+                                 size_t count, const TakeOptions& options) {
+  LH_TRY(check_take(count, options));
+  const std::string readers = client::readers_of(own);
+  Result<std::string> name = client::name_for_take(queue, readers, options);
+  if (!name.ok() || readers.empty()) return name;
+  client::Call call(core);
+  LH_TRY(core.part<client::Agreements>().check(call, queue, readers));
+  return name;
+}
+
+// In a queue with readers, every item has a name.
+std::vector<Result<>> put_with_new_names(const Queue& queue, client::Core& core,
+                                         std::span<const QueueItem> items,
+                                         const QueuePutOptions& options) {
+  std::vector<std::string> names(items.size());
+  std::vector<QueueParts> named(items.size());
+  const uint64_t call = client::Call(core).random();
+  for (size_t i = 0; i < items.size(); ++i) {
+    names[i] = fmt::format("{:016x}{:016x}", call, core.next_write_id());
+    named[i] = {names[i], 1, {&kOnlyPart, 1}, {&items[i], 1}};
+  }
+  std::vector<Result<>> results;
+  results.reserve(items.size());
+  for (const Result<bool>& stored : queue.put_parts_of_many(named, options))
+    results.push_back(stored.ok() ? Result<>() : stored.error());
+  return results;
+}
+
 }  // namespace
 
 Result<Queue> Client::queue(std::string_view name, const QueueOptions& options) const {
   LH_TRY(wire::check_queue_name(name));
   if (options.max_deliveries == 0 || options.max_deliveries >= UINT16_MAX)
     return fail(Errc::kInvalidArgument, "max_deliveries is from 1 to {}", UINT16_MAX - 1);
+  if (!options.readers.empty()) LH_TRY(wire::join_readers(options.readers));
   return Queue(cores_, name, options);
 }
 
 std::vector<Result<>> Queue::put_many(std::span<const QueueItem> items,
                                       const QueuePutOptions& options) const {
+  if (!options_.readers.empty()) return put_with_new_names(*this, *cores_->core(), items, options);
   return client::put_items(*cores_->core(), name_, options_, items, options);
 }
 
@@ -72,19 +105,24 @@ Result<> Queue::unreserve(std::string_view item) const {
 }
 
 Result<Batch> Queue::take(size_t count, const TakeOptions& options) const {
-  if (const Result<> valid = check_take(count, options); !valid.ok()) {
+  const Result<std::string> name = prepare_take(*cores_->core(), name_, options_, count, options);
+  if (!name.ok()) {
     if (options.group) options.group(false);
-    return valid.error();
+    return name.error();
   }
   Result<Batch> batch =
-      client::Taking(client(), name_, options_.max_deliveries, count, options).run();
+      client::Taking(client(), *name, options_.max_deliveries, count, options).run();
   if (batch.ok()) batch->cores_ = cores_;
   return batch;
 }
 
 Client Queue::client() const { return Client(cores_); }
 
-Result<QueueStats> Queue::stats() const { return client::whole_census(*cores_->core(), {name_}); }
+Result<QueueStats> Queue::stats(std::string_view reader) const {
+  if (reader.empty()) return client::whole_census(*cores_->core(), {name_});
+  LH_TRY(client::check_reader(client::readers_of(options_), reader));
+  return client::whole_census(*cores_->core(), {wire::lane_name(name_, reader)});
+}
 
 Result<> Queue::clear() const {
   cores_->core()->part<client::Reserver>().forget_all(name_);
@@ -138,7 +176,17 @@ void Batch::abandon() {
 
 std::vector<Result<bool>> Batch::done() { return done(client::all_indices(items_.size())); }
 
-std::vector<Result<bool>> Batch::done(std::span<const size_t> indices) {
+std::vector<Result<bool>> Batch::done(std::span<const size_t> indices, const Additions& add) {
+  return end(indices, add, false);
+}
+
+std::vector<Result<bool>> Batch::hand_back(std::span<const size_t> indices, const Additions& add) {
+  return end(indices, add, true);
+}
+
+std::vector<Result<bool>> Batch::end(std::span<const size_t> indices, const Additions& add, bool goes_on) {
+  if (const Result<> valid = client::check_end(items_, add, indices.size(), goes_on); !valid.ok())
+    return std::vector<Result<bool>>(indices.size(), valid.error());
   if (claims_) claims_->untried = false;
   std::vector<Result<bool>> results(indices.size());
   std::vector<client::Finishing> items;
@@ -159,14 +207,15 @@ std::vector<Result<bool>> Batch::done(std::span<const size_t> indices) {
     } else if (const Result<> sound = client::check_mapped(item); !sound.ok()) {
       results[i] = sound.error();
     } else {
-      items.push_back({&item, item.parts.empty() ? 0 : claims_->version(item.number)});
+      const wire::Held lease = item.parts.empty() ? wire::Held{} : claims_->lease(item.number);
+      items.push_back({&item, lease.item.version, add.parts.empty() ? 0 : lease.claim});
       asked.push_back(i);
     }
   }
   if (items.empty()) return results;
-  std::vector<Result<bool>> finished = client::finish_items(*core_, items);
+  std::vector<Result<bool>> finished = client::finish_items(*core_, items, add, asked, goes_on);
   for (size_t i = 0; i < asked.size(); ++i) {
-    if (finished[i].ok()) claims_->mark_done(items[i].item->number);
+    if (finished[i].ok()) claims_->mark_ended(items[i].item->number, goes_on && *finished[i] ? Claims::State::kReturned : Claims::State::kDone);
     results[asked[i]] = std::move(finished[i]);
   }
   return results;

@@ -78,9 +78,9 @@ Claims::State Claims::state(size_t number) const {
   return claims_[number].state;
 }
 
-Version Claims::version(size_t number) const {
+wire::Held Claims::lease(size_t number) const {
   const Lock lock(mutex_);
-  return claims_[number].lease.item.version;
+  return claims_[number].lease;
 }
 
 wire::Held Claims::share(size_t number) {
@@ -95,9 +95,9 @@ wire::Held Claims::inherited(size_t number) const {
   return lease;
 }
 
-void Claims::mark_done(size_t number) {
+void Claims::mark_ended(size_t number, State state) {
   const Lock lock(mutex_);
-  claims_[number].state = State::kDone;
+  claims_[number].state = state;
 }
 
 void Claims::mark_returning(Claim& claim, wire::Return why) {

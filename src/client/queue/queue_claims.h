@@ -47,11 +47,12 @@ class Claims : public std::enable_shared_from_this<Claims> {
   // Has that number stand for a later lease on the same item.
   void replace(size_t number, const wire::Held& lease, Duration ttl, Time since);
   State state(size_t number) const;
-  Version version(size_t number) const;
+  Version version(size_t number) const { return lease(number).item.version; }
+  wire::Held lease(size_t number) const;
   wire::Held share(size_t number);  // Gives the lease, which is `shared` from then on.
   // For a forked child, which may have inherited the lock held.
   wire::Held inherited(size_t number) const ABSL_NO_THREAD_SAFETY_ANALYSIS;
-  void mark_done(size_t number);
+  void mark_ended(size_t number, State state);  // As done, or as returned.
   void mark_returning(size_t number, wire::Return why);
   void mark_returning(wire::Return why);  // Every item that is still held.
   void forget_held();                     // Leaves them to expire.

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "client/internals.h"
+#include "client/queue/queue_readers.h"
 #include "client/writes/write.h"
 
 namespace leasehold {
@@ -42,9 +43,9 @@ void allocate_for(std::span<TakenItem> pieces, ItemMemory& memory) {
 
 }  // namespace
 
-TakenItem describe_item(const wire::ItemKey& key, uint64_t size, bool redelivered, size_t number) {
+TakenItem describe_item(const wire::ItemKey& key, uint64_t step, uint64_t size, bool redelivered, size_t number) {
   return {.size = size,
-          .step = step_or_none(key.step),
+          .step = step_or_none(key.seal ? step : key.step),
           .format = key.seal ? uint8_t{0} : key.format,
           .redelivered = redelivered,
           .number = number};
@@ -124,7 +125,18 @@ Result<> give_buffers(std::span<TakenItem> pieces, const ItemBuffers& buffers, I
   return {};
 }
 
-std::vector<Result<bool>> finish_items(Core& core, std::span<const Finishing> items) {
+Result<> check_end(std::span<const TakenItem> items, const Additions& add, size_t count, bool goes_on) {
+  if (add.parts.empty())
+    return goes_on ? Error{Errc::kInvalidArgument, "there is no part to add"} : Result<>();
+  if (!items.empty() && !wire::is_ticket(items[0].key))
+    return Error{Errc::kInvalidArgument, "parts can be added only in a queue with readers"};
+  return check_additions(add, count);
+}
+
+std::vector<Result<bool>> finish_items(Core& core, std::span<const Finishing> items, const Additions& add, std::span<const size_t> places, bool goes_on) {
+  using enum wire::Addition::Kind;
+  if (wire::is_ticket(items[0].item->key))
+    return end_turns(core, items, goes_on ? kGoesOn : kDone, add, places);
   std::vector<FinishItem> keys;
   keys.reserve(items.size());
   for (const Finishing& each : items) keys.push_back({each.item->key, each.seal, each.claim});

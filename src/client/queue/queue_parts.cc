@@ -10,6 +10,7 @@
 #include "client/core/stopwatch.h"
 #include "client/placement/placement.h"
 #include "client/queue/queue_census.h"
+#include "client/queue/queue_readers.h"
 #include "client/queue/queue_reserve.h"
 #include "client/queue/queue_reserver.h"
 #include "client/queue/queue_writes.h"
@@ -27,15 +28,25 @@ struct PartsTask {
   std::string_view queue;
   uint64_t limit;
   const QueuePutOptions& options;
+  std::string_view readers;
 };
 
 Error item_given_twice() { return {Errc::kInvalidArgument, "an item's name was given twice"}; }
 
-Result<> check_parts(const QueueParts& parts) {
-  if (parts.parts == 0 || parts.parts > wire::kMaxParts)
+// A reader's end mark has a longer key, and that must fit too.
+Result<> check_keys(const QueueParts& parts, std::string_view queue, std::string_view readers) {
+  wire::PartKey key{.queue = queue, .item = parts.item, .readers = readers, .addition = {wire::Addition::Kind::kDone}};
+  for (const std::string_view name : parts.names) key.name = name.size() > key.name.size() ? name : key.name;
+  return check_key_of_part(key.text());
+}
+
+Result<> check_parts(const QueueParts& parts, bool has_readers) {
+  if ((parts.parts == 0 && !has_readers) || parts.parts > wire::kMaxParts)
     return fail(Errc::kInvalidArgument, "parts is from 1 to {}", wire::kMaxParts);
+  if (parts.names.size() > wire::kMaxParts)
+    return fail(Errc::kInvalidArgument, "an item has up to {} parts", wire::kMaxParts);
   if (std::ranges::count(parts.names, kOnlyPart) > 1) return item_given_twice();
-  if (parts.names.size() != parts.values.size() || parts.names.size() > parts.parts) {
+  if (parts.names.size() != parts.values.size() || (parts.parts > 0 && parts.names.size() > parts.parts)) {
     return fail(Errc::kInvalidArgument,
                 "{} names were given for {} values, of an item with {} parts", parts.names.size(),
                 parts.values.size(), parts.parts);
@@ -64,7 +75,7 @@ class PartsPut {
         const QueueItem& value = parts.values[i];
         const uint64_t step = value.step.value_or(own ? own->step : wire::kNoStep);
         const wire::PartKey key{task.queue,  parts.item, parts.names[i],
-                                parts.parts, step,       value.format};
+                                parts.parts, step,       value.format, false, task.readers};
         left_.push_back({left_.size(), &value, key.text()});
       }
     }
@@ -104,7 +115,9 @@ class PartsPut {
         Endpoint* head = routes.head_of(routes.map.partition_of(hash_key(part.key)));
         if (head != nullptr && std::ranges::count(heads, head) == 0) heads.push_back(head);
       }
+      std::vector<wire::AssemblyId> items = task_.readers.empty() ? std::vector<wire::AssemblyId>() : items_left();
       store();
+      if (!items.empty()) have_tended(call_, task_.queue, items);
       for (Endpoint* head : heads) send_confirm(call_, *head, confirm);
     } else if (admitted.error().code == Errc::kUnavailable) {
       call_.note(admitted.error());
@@ -114,6 +127,12 @@ class PartsPut {
       return asks_again ? Result<>() : admitted.error();
     }
     return left_.empty() ? Result<>() : call_.pause();
+  }
+
+  std::vector<wire::AssemblyId> items_left() const {
+    std::set<wire::AssemblyId> items;
+    for (const Part& part : left_) items.insert(wire::PartKey::parse(part.key)->assembly());
+    return {items.begin(), items.end()};
   }
 
   Duration wait_left() const { return call_.started() + task_.options.wait - boot_time(); }
@@ -229,10 +248,11 @@ class PartsPut {
   std::vector<Result<bool>> results_;
 };
 
-Result<> check_items(std::span<const QueueParts> items) {
+Result<> check_items(std::span<const QueueParts> items, std::string_view queue, std::string_view readers) {
   absl::flat_hash_set<std::string_view> names;
   for (const QueueParts& parts : items) {
-    LH_TRY(check_parts(parts));
+    LH_TRY(check_parts(parts, !readers.empty()));
+    if (!readers.empty()) LH_TRY(check_keys(parts, queue, readers));
     if (items.size() > 1 && !names.insert(parts.item).second) return item_given_twice();
   }
   return {};
@@ -277,7 +297,7 @@ std::vector<Result<bool>> put_run(const PartsTask& task, const QueueOptions& bou
                                          : PartsPut(task, items).run();
   std::span<const Result<bool>> left = stored;
   for (const QueueParts& parts : items) {
-    if (parts.values.size() == parts.parts &&
+    if (parts.parts > 0 && parts.values.size() == parts.parts &&
         std::ranges::all_of(left.first(parts.parts), &Result<bool>::ok))
       task.call.core().part<Reserver>().forget(task.queue, parts.item);
     left = left.subspan(parts.values.size());
@@ -292,12 +312,15 @@ std::vector<Result<bool>> put_parts(Core& core, std::string_view queue, const Qu
                                     const QueuePutOptions& options) {
   static_assert(wire::kMaxParts <= kWindow);
   const size_t values = values_in(items);
-  for (const Result<>& valid : {check_wait(options.wait), check_items(items)}) {
+  const std::string readers = readers_of(bounds);
+  for (const Result<>& valid : {check_wait(options.wait), check_items(items, queue, readers)}) {
     if (!valid.ok()) return std::vector<Result<bool>>(values, valid.error());
   }
   Call call(core, options.wait);
   Stopwatch watch(call, "queue put", queue, values);
-  const PartsTask task{call, queue, bounds.limit, options};
+  if (const Result<> agreed = core.part<Agreements>().check(call, queue, readers); !agreed.ok())
+    return std::vector<Result<bool>>(values, agreed.error());
+  const PartsTask task{call, queue, bounds.limit, options, readers};
   std::vector<Result<bool>> results;
   while (!items.empty()) {
     const size_t count = items_in_a_run(items, bounds);

@@ -16,12 +16,7 @@ constexpr int kAbandonAttempts = 8;
 }  // namespace
 
 Renewer::~Renewer() {
-  {
-    const Lock lock(mutex_);
-    stopping_ = true;
-    if (!task_) return;
-  }
-  executor_.stop();
+  if (!background_.stop()) return;
   std::vector<Abandoned> abandoned;
   {
     const Lock lock(mutex_);
@@ -44,24 +39,10 @@ bool Renewer::hand_back_all() {
   return tell_heads(call, words).all_heard;
 }
 
-Result<> Renewer::start() {
-  const Lock lock(mutex_);
-  if (task_) return {};
-  LH_TRY(executor_.prepare());
-  task_ = executor_.start([this] { run(); });
-  return {};
-}
-
-void Renewer::wake_by(Time when) {
-  if (when >= next_ || stopping_) return;
-  next_ = when;
-  task_->unpark();
-}
-
 void Renewer::keep(const std::shared_ptr<Claims>& claims, Time due) {
   const Lock lock(mutex_);
   kept_.try_emplace(claims, ++numbered_);
-  wake_by(due);
+  background_.wake_by(due);
 }
 
 void Renewer::hand_back(const std::shared_ptr<Claims>& claims) {
@@ -73,7 +54,7 @@ void Renewer::hand_back(const std::shared_ptr<Claims>& claims) {
     due = tell_heads(call, words).next_due;
   }
   const Lock lock(mutex_);
-  claims->holds_any() ? wake_by(due) : void(kept_.erase(claims));
+  claims->holds_any() ? background_.wake_by(due) : void(kept_.erase(claims));
 }
 
 void Renewer::abandon(Endpoint& node, std::string_view queue, uint64_t claim) {
@@ -81,27 +62,16 @@ void Renewer::abandon(Endpoint& node, std::string_view queue, uint64_t claim) {
   auto list = std::ranges::find(abandoned_, &node, &Abandoned::node);
   if (list == abandoned_.end()) list = abandoned_.insert(list, {&node});
   list->claims[std::string(queue)].push_back(claim);
-  wake_by(Time(0));
+  background_.wake_by(Time(0));
 }
 
-void Renewer::run() {
-  mutex_.lock();
-  while (!stopping_) {
-    if (const Time until = next_; boot_time() < until) {
-      mutex_.unlock();
-      rpc::Task::current()->park(until);
-      mutex_.lock();
-      continue;
-    }
-    next_ = kNever;
+void Renewer::do_what_is_due() {
+  {
+    const Lock lock(mutex_);
     for (Abandoned& each : std::exchange(abandoned_, {}))
-      executor_.start(
-          [this, each = std::move(each)]() mutable { send_until_heard(std::move(each)); });
-    mutex_.unlock();
-    renew_due();
-    mutex_.lock();
+      background_.spawn([this, each = std::move(each)]() mutable { send_until_heard(std::move(each)); });
   }
-  mutex_.unlock();
+  renew_due();
 }
 
 std::vector<std::shared_ptr<Claims>> Renewer::kept() {
@@ -129,20 +99,16 @@ void Renewer::renew_due() {
     next = std::min(next, claims->collect_due(*routes, now, busy, words));
   for (auto& list : words) {
     busy_[list.first] = false;
-    executor_.start([this, own = Words{std::move(list)}] { renew(own); });
+    background_.spawn([this, own = Words{std::move(list)}] { renew(own); });
   }
-  const Lock lock(mutex_);
-  next_ = std::min(next_, next);
+  background_.wake_by(next);
 }
 
 void Renewer::renew(const Words& words) {
   Call call = Call::following_the_map(core_, kLongestRenewal);
   const Told told = tell_heads(call, words);
   const bool more_is_due = busy_.extract(words[0].first).mapped();
-  {
-    const Lock lock(mutex_);
-    wake_by(more_is_due ? Time(0) : told.next_due);
-  }
+  background_.wake_by(more_is_due ? Time(0) : told.next_due);
   if (!told.all_heard) core_.router.refresh(call);
 }
 

@@ -5,8 +5,8 @@
 
 #include <map>
 
+#include "client/queue/queue_background.h"
 #include "client/queue/queue_claims.h"
-#include "rpc/executor.h"
 
 namespace leasehold::client {
 
@@ -19,7 +19,7 @@ class Renewer {
   ~Renewer();
 
   // Call before asking for items. It fails if the process can have no more threads.
-  Result<> start();
+  Result<> start() { return background_.start(); }
   // Renews the claims, and hands back those that are marked, until none is left. Call it again
   // whenever one is added, with the time when that is due.
   void keep(const std::shared_ptr<Claims>& claims, Time due);
@@ -34,8 +34,7 @@ class Renewer {
     std::map<std::string, std::vector<uint64_t>, std::less<>> claims;  // By queue.
   };
 
-  void wake_by(Time when) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void run();
+  void do_what_is_due();
   bool hand_back_all();  // That are marked. False unless every head has heard.
   std::vector<std::shared_ptr<Claims>> kept();
   void renew_due();
@@ -51,12 +50,9 @@ class Renewer {
   std::map<std::shared_ptr<Claims>, uint64_t> kept_ ABSL_GUARDED_BY(mutex_);
   uint64_t numbered_ ABSL_GUARDED_BY(mutex_) = 0;
   std::vector<Abandoned> abandoned_ ABSL_GUARDED_BY(mutex_);
-  Time next_ ABSL_GUARDED_BY(mutex_) = kNever;
-  bool stopping_ ABSL_GUARDED_BY(mutex_) = false;
-  std::shared_ptr<rpc::Task> task_ ABSL_GUARDED_BY(mutex_);
   // For the tasks: the heads that have one, and whether more has fallen due for each.
   std::map<Endpoint*, bool> busy_;
-  rpc::Executor executor_;
+  Background background_{[this] { do_what_is_due(); }};
 };
 
 }  // namespace leasehold::client

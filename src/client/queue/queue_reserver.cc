@@ -13,22 +13,6 @@ constexpr Duration kLongestRound = 8s;
 
 }  // namespace
 
-Reserver::~Reserver() {
-  {
-    const Lock lock(mutex_);
-    stopping_ = true;
-  }
-  executor_.stop();
-}
-
-Result<> Reserver::start() {
-  const Lock lock(mutex_);
-  if (task_) return {};
-  LH_TRY(executor_.prepare());
-  task_ = executor_.start([this] { run(); });
-  return {};
-}
-
 std::optional<std::string> Reserver::keep(const wire::ReservationKey& key, Time since,
                                           Duration ttl) {
   const Time due = Claims::renewal_time(since, ttl);
@@ -37,10 +21,7 @@ std::optional<std::string> Reserver::keep(const wire::ReservationKey& key, Time 
   Entry earlier = std::exchange(
       entry->second, {{key.text(), key.step, since + ttl}, {key.assembly(), key.id}, ttl, due});
   if (since < earlier.reserved.sure_until) entry->second.keeps += earlier.keeps;
-  if (due < next_) {
-    next_ = due;
-    task_->unpark();
-  }
+  background_.wake_by(due);
   return is_new ? std::nullopt : std::optional(std::move(earlier.reserved.key));
 }
 
@@ -69,31 +50,19 @@ std::optional<Reserver::Reserved> Reserver::find(std::string_view queue,
   return entry == entries_.end() ? std::nullopt : std::optional(entry->second.reserved);
 }
 
-void Reserver::run() {
-  mutex_.lock();
-  while (!stopping_) {
-    const Time until = next_;
-    const Time now = boot_time();
-    const std::vector<Renewal> due = now < until ? std::vector<Renewal>() : collect_due(now);
-    mutex_.unlock();
-    now < until ? rpc::Task::current()->park(until) : renew(due);
-    mutex_.lock();
-  }
-  mutex_.unlock();
-}
-
 // Each is due again soon, unless its head answers.
 std::vector<Reserver::Renewal> Reserver::collect_due(Time now) {
+  const Lock lock(mutex_);
   std::erase_if(entries_, [&](const auto& each) {
     return now - each.second.reserved.sure_until > kKnownAfterItsEnd;
   });
   const std::shared_ptr<const Routes> routes = core_.router.current();
   std::vector<Renewal> renewals;
-  next_ = kNever;
+  Time next = kNever;
   for (auto& [name, entry] : entries_) {
     const bool is_due = entry.due <= now;
     if (is_due) entry.due = now + std::min(kRenewAgainAfter, entry.ttl / 8);
-    next_ = std::min(next_, entry.due);
+    next = std::min(next, entry.due);
     if (!is_due) continue;
     Endpoint* const head = routes->head_of(entry.id.item.partition);
     const std::string& queue = name.first;
@@ -105,6 +74,7 @@ std::vector<Reserver::Renewal> Reserver::collect_due(Time now) {
     renewal->ids.push_back(entry.id);
     renewal->least_ttl = std::min(renewal->least_ttl, entry.ttl);
   }
+  background_.wake_by(next);
   return renewals;
 }
 

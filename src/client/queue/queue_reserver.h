@@ -7,7 +7,7 @@
 #include <map>
 
 #include "client/core/call.h"
-#include "rpc/executor.h"
+#include "client/queue/queue_background.h"
 #include "wire/queue_messages.h"
 
 namespace leasehold::client {
@@ -21,9 +21,8 @@ class Reserver {
   };
 
   explicit Reserver(Core& core) : core_(core) {}
-  ~Reserver();
 
-  Result<> start();  // It fails if the process can have no more threads.
+  Result<> start() { return background_.start(); }
   // These two give the key that the item had before, if it had one.
   std::optional<std::string> keep(const wire::ReservationKey& key, Time since, Duration ttl);
   std::optional<std::string> forget(std::string_view queue, std::string_view item);
@@ -50,8 +49,7 @@ class Reserver {
     Duration least_ttl = kNever;
   };
 
-  void run();
-  std::vector<Renewal> collect_due(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  std::vector<Renewal> collect_due(Time now);
   void renew(std::span<const Renewal> renewals);
   // False unless the head has answered for all.
   bool settle(const Renewal& renewal, Time sent, const Result<wire::Places>& answer);
@@ -59,10 +57,7 @@ class Reserver {
   Core& core_;
   mutable Mutex mutex_;
   std::map<Name, Entry> entries_ ABSL_GUARDED_BY(mutex_);
-  Time next_ ABSL_GUARDED_BY(mutex_) = kNever;
-  bool stopping_ ABSL_GUARDED_BY(mutex_) = false;
-  std::shared_ptr<rpc::Task> task_ ABSL_GUARDED_BY(mutex_);
-  rpc::Executor executor_;
+  Background background_{[this] { renew(collect_due(boot_time())); }};
 };
 
 }  // namespace leasehold::client

@@ -24,6 +24,8 @@ struct client::ShareState {
     items.push_back(std::move(item));
     leases.push_back(lease);
   }
+  // The queue, or its reader's lane.
+  std::string_view holder() const { return queue_of(items[0].key); }
 
   std::vector<TakenItem> items;
   std::vector<wire::Held> leases;  // One for each.
@@ -38,10 +40,11 @@ using wire::Standing;
 struct SharedItem {
   std::string key;
   uint64_t size = 0;
+  uint64_t step = wire::kNoStep;
   bool redelivered = false;
   wire::Held lease;
   std::vector<wire::PartSize> parts;  // By their keys.
-  LH_FIELDS(m.key, m.size, m.redelivered, m.lease, m.parts)
+  LH_FIELDS(m.key, m.size, m.step, m.redelivered, m.lease, m.parts)
 };
 
 // Leaves in `unsure` those of which no head could tell.
@@ -121,7 +124,7 @@ Result<Share> Batch::share(std::span<const size_t> indices) const {
     state->add(item,
                core_->inherited() ? claims_->inherited(item.number) : claims_->share(item.number));
   }
-  return Share(Queue(cores_, claims_ ? claims_->queue() : "", {}), std::move(state));
+  return Share(Queue(cores_, claims_ ? wire::root_of(claims_->queue()) : "", {}), std::move(state));
 }
 
 Result<Share> Batch::detach() {
@@ -145,7 +148,7 @@ std::span<const TakenItem> Share::items() const { return state_->items; }
 std::string Share::text() const {
   std::vector<SharedItem> all;
   for (const TakenItem& item : state_->items) {
-    all.push_back({item.key, item.size, item.redelivered, state_->leases[item.number]});
+    all.push_back({item.key, item.size, item.step.value_or(wire::kNoStep), item.redelivered, state_->leases[item.number]});
     for (const TakenItem& part : item.parts) all.back().parts.push_back({part.key, part.size});
   }
   return wire::encode(all);
@@ -158,12 +161,16 @@ Result<Share> Queue::share(std::string_view text) const {
   auto state = std::make_shared<ShareState>();
   for (SharedItem& each : all) {
     const std::optional<wire::ItemKey> key = wire::ItemKey::parse(each.key);
-    if (!key || key->queue != name_ || each.lease.item.partition >= kPartitions ||
+    if (!key || wire::root_of(key->queue) != name_ || each.lease.item.partition >= kPartitions ||
         each.lease.claim == 0)
       return malformed;
-    TakenItem item = client::describe_item(*key, each.size, each.redelivered, 0);
+    TakenItem item = client::describe_item(*key, each.step, each.size, each.redelivered, 0);
     item.key = std::move(each.key);
     for (wire::PartSize& part : each.parts) client::add_part(item, std::move(part.name), part.size);
+    const auto is_a_part = [](const TakenItem& part) { return wire::PartKey::parse(part.key).has_value(); };
+    if (key->seal == item.parts.empty() || !std::ranges::all_of(item.parts, is_a_part) ||
+        (!state->items.empty() && queue_of(item.key) != state->holder()))
+      return malformed;
     state->add(std::move(item), each.lease);
   }
   return Share(*this, std::move(state));
@@ -180,7 +187,7 @@ Result<Fetched> Share::fetch(const FetchOptions& options) const {
   LH_TRY(client::give_buffers(pieces, options.buffers, fetched.memory));
   const Result<> copied = copy_unmapped(client, pieces);
   if (!copied.ok() && copied.error().code != Errc::kLeaseInvalid) return copied.error();
-  LH_TRY(check_leases(*queue_.cores_->core(), queue_.name(), state_->leases));
+  LH_TRY(check_leases(*queue_.cores_->core(), state_->holder(), state_->leases));
   LH_TRY(copied);
   auto next = pieces.begin();
   for (TakenItem& item : fetched.items) {
@@ -193,7 +200,17 @@ std::vector<Result<bool>> Share::done() const {
   return done(client::all_indices(state_->items.size()));
 }
 
-std::vector<Result<bool>> Share::done(std::span<const size_t> indices) const {
+std::vector<Result<bool>> Share::done(std::span<const size_t> indices, const Additions& add) const {
+  return end(indices, add, false);
+}
+
+std::vector<Result<bool>> Share::hand_back(std::span<const size_t> indices, const Additions& add) const {
+  return end(indices, add, true);
+}
+
+std::vector<Result<bool>> Share::end(std::span<const size_t> indices, const Additions& add, bool goes_on) const {
+  if (const Result<> valid = client::check_end(state_->items, add, indices.size(), goes_on); !valid.ok())
+    return std::vector<Result<bool>>(indices.size(), valid.error());
   std::vector<client::Finishing> items;
   for (const size_t index : indices) {
     if (const Result<> valid = client::check_index(index, state_->items.size()); !valid.ok())
@@ -203,7 +220,7 @@ std::vector<Result<bool>> Share::done(std::span<const size_t> indices) const {
     items.push_back({&item, item.parts.empty() ? 0 : lease.item.version, lease.claim});
   }
   if (items.empty()) return {};
-  return client::finish_items(*queue_.cores_->core(), items);
+  return client::finish_items(*queue_.cores_->core(), items, add, client::all_indices(items.size()), goes_on);
 }
 
 Result<> Share::hand_back() const {
@@ -213,7 +230,7 @@ Result<> Share::hand_back() const {
   LH_TRY(core.router.routes(call));
   auto& renewer = core.part<client::Renewer>();
   LH_TRY(renewer.start());
-  const auto claims = std::make_shared<client::Claims>(queue_.name());
+  const auto claims = std::make_shared<client::Claims>(state_->holder());
   // It does not know the leases' TTL, so it tries for as long as any call.
   for (const wire::Held& lease : state_->leases)
     claims->add(lease, call.remaining(), call.started());

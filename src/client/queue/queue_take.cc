@@ -234,7 +234,7 @@ void Taking::ask_home(const Routes& routes) {
 // It leaves out those that do not answer.
 Census Taking::ask_every_node(const Routes& routes) {
   swept_ = true;
-  wire::Inspect question{take_.queue, take_.min_step};
+  wire::Inspect question{.queue = take_.queue, .min_step = take_.min_step, .checks_readers = true};
   if (take_.by_step) question.ready_steps = std::min<size_t>(missing(), wire::kMostReadySteps);
   Census census = take_census(call_, routes, question, kSweepTimeout);
   const auto answered = [](const Census::Node& node) { return node.stats.ok(); };
@@ -318,7 +318,7 @@ void Taking::on_reply(size_t item, const Reply& reply) {
   }
   if (delivery.items.empty()) return;
   if (offered_) taker_.supplier = requests_[item].id;
-  if (!batch_.claims_) batch_.claims_ = std::make_shared<Claims>(take_.queue);
+  if (!batch_.claims_) batch_.claims_ = std::make_shared<Claims>(options_.reader.empty() ? take_.queue : wire::lane_name(wire::root_of(take_.queue), options_.reader));
   for (wire::Delivered& each : delivery.items) enter(each, requests_[item], delivery.ttl, reply);
   core_.part<Renewer>().keep(batch_.claims_, Claims::renewal_time(asked_at_, delivery.ttl));
 }
@@ -326,7 +326,7 @@ void Taking::on_reply(size_t item, const Reply& reply) {
 void Taking::enter(wire::Delivered& delivered, const Request& request, Duration ttl,
                    const Reply& reply) {
   const std::optional<wire::ItemKey> key = wire::ItemKey::parse(delivered.key);
-  if (!key || delivered.partition >= kPartitions) return;
+  if (!key || delivered.partition >= kPartitions || (key->seal && delivered.parts.empty())) return;
   const wire::Held lease{{delivered.partition, delivered.grant.version},
                          request.take.claim,
                          wire::kMaxDuration,
@@ -353,7 +353,7 @@ void Taking::enter(wire::Delivered& delivered, const Request& request, Duration 
     return;
   }
   Leased& leased = heard_.items.emplace_back(Leased{
-      describe_item(*key, delivered.grant.size, delivered.redelivered, number), request.id,
+      describe_item(*key, delivered.step, delivered.grant.size, delivered.redelivered, number), request.id,
       !options_.set_aside && !options_.group && lease.deliveries > (take_.max_deliveries + 1) / 2});
   leased.item.key = std::move(delivered.key);
   // It is kept, and the stamp shows if it is freed. So its read needs no lease or deadline.

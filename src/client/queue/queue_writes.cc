@@ -34,6 +34,13 @@ Result<> check_part_name(std::string_view name) {
               wire::kMaxPartName);
 }
 
+Result<> check_key_of_part(std::string_view key) {
+  if (key.size() <= kMaxKeySize) return {};
+  return fail(Errc::kInvalidArgument,
+              "the names of the queue, its readers, the item and the part are {} bytes too long",
+              key.size() - kMaxKeySize);
+}
+
 Result<> check_has_groups(const Routes& routes) {
   if (routes.map.hashing == Hashing::kByGroup) return {};
   return Error{Errc::kInvalidArgument,

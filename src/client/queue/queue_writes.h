@@ -15,6 +15,7 @@ inline uint64_t size_of(const QueueItem& item) { return put_of(item).size(); }
 
 Result<> check_item(const QueueItem& item, uint64_t limit);
 Result<> check_part_name(std::string_view name);  // Or an item's.
+Result<> check_key_of_part(std::string_view key);
 Result<> check_has_groups(const Routes& routes);
 
 // Any error but kUnavailable and kInterrupted says that nothing was stored, which is not known once

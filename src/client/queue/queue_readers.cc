@@ -1,0 +1,210 @@
+#include "client/queue/queue_readers.h"
+
+#include <map>
+#include <set>
+
+#include "base/error.h"
+#include "client/core/questions.h"
+#include "client/core/stopwatch.h"
+#include "client/placement/placement.h"
+#include "client/queue/queue_census.h"
+#include "client/queue/queue_writes.h"
+#include "client/reads/lookup.h"
+#include "client/writes/write.h"
+
+namespace leasehold::client {
+namespace {
+
+constexpr size_t kMostAgreements = 4096;
+constexpr int kRoundsOfTending = 8;
+constexpr Duration kFirstPauseInTending = 50us;
+
+// The turns that one call ends. Their other parts are stored first, and then the last of each.
+class TurnEnds {
+ public:
+  TurnEnds(Call& call, std::span<const Finishing> items, const Additions& add)
+      : call_(call), add_(add), results_(items.size(), true) {
+    keys_.reserve(items.size());
+    for (const Finishing& each : items) {
+      wire::PartKey& key = keys_.emplace_back(*wire::PartKey::parse(each.item->parts[0].key));
+      const std::string_view reader = wire::ReaderName::parse(queue_of(each.item->key))->reader;
+      key.step = wire::kNoStep;
+      key.parts = std::max<size_t>(add.parts.size(), 1);
+      key.addition = {.reader = wire::number_of_reader(key.readers, reader).value_or(0),
+                      .ticket = each.seal,
+                      .claim = each.claim,
+                      .id = call.core().next_write_id()};
+    }
+  }
+
+  std::vector<Result<bool>> run(wire::Addition::Kind kind, std::span<const size_t> places) {
+    static const QueueItem kNothing;
+    const size_t count = add_.parts.size();
+    for (size_t i = 0; i < keys_.size(); ++i) {
+      for (size_t part = 0; part + 1 < count; ++part)
+        enter(i, wire::Addition::Kind::kStaged, add_.parts[part].name, add_.parts[part].values[places[i]]);
+    }
+    flush();
+    for (size_t i = 0; i < keys_.size(); ++i) {
+      count == 0 ? enter(i, kind, "", kNothing)
+                 : enter(i, kind, add_.parts.back().name, add_.parts.back().values[places[i]]);
+    }
+    flush();
+    std::vector<wire::AssemblyId> ended;
+    for (size_t i = 0; i < keys_.size(); ++i) {
+      if (is_going(i)) ended.push_back(keys_[i].assembly());
+    }
+    have_tended(call_, keys_[0].queue, ended);
+    return std::move(results_);
+  }
+
+ private:
+  struct Write {
+    size_t item;
+    std::string key;
+    const QueueItem* value;
+    bool is_last;
+  };
+
+  bool is_going(size_t item) const { return results_[item].ok() && *results_[item]; }
+
+  void enter(size_t item, wire::Addition::Kind kind, std::string_view name, const QueueItem& value) {
+    if (!is_going(item)) return;
+    wire::PartKey key = keys_[item];
+    key.addition.kind = kind;
+    key.name = name;
+    key.format = value.format;
+    std::string text = key.text();
+    if (const Result<> fits = check_key_of_part(text); !fits.ok())
+      return void(results_[item] = fits.error());
+    writes_.push_back({item, std::move(text), &value, key.addition.is_last()});
+    if (writes_.size() == kWindow) flush();
+  }
+
+  void flush() {
+    if (writes_.empty()) return;
+    std::vector<PutItem> puts;
+    puts.reserve(writes_.size());
+    for (const Write& write : writes_)
+      puts.push_back(put_of(*write.value, write.key, {{.keep = true}, true, add_.wait}));
+    const std::vector<Attempted> attempts = put_once(call_, puts, true);
+    for (size_t n = 0; n < attempts.size(); ++n) {
+      const auto& [result, in_doubt, sent] = attempts[n];
+      if (!is_going(writes_[n].item)) continue;
+      results_[writes_[n].item] =
+          result.ok() ? Result<bool>(result->has_value())
+                      : error_of_put(result.error(), in_doubt && writes_[n].is_last);
+    }
+    writes_.clear();
+  }
+
+  Call& call_;
+  const Additions& add_;
+  std::vector<wire::PartKey> keys_;  // What the parts of each addition share.
+  std::vector<Write> writes_;
+  std::vector<Result<bool>> results_;
+};
+
+}  // namespace
+
+Result<> Agreements::check(Call& call, std::string_view queue, std::string_view readers) {
+  if (readers.empty()) return {};
+  std::pair<std::string, std::string> both(queue, readers);
+  if (const Lock lock(mutex_); checked_.contains(both)) return {};
+  const Result<std::shared_ptr<const Routes>> routes = call.core().router.routes(call);
+  LH_TRY(routes);
+  const Census census =
+      take_census(call, **routes, {.queue = queue, .checks_readers = true, .readers = readers},
+                  call.core().part<Placement>().silence_timeout(0));
+  for (const Census::Node& node : census.nodes) {
+    if (!node.stats.ok() && node.stats.error().code != Errc::kUnavailable) return node.stats.error();
+  }
+  const Lock lock(mutex_);
+  if (checked_.size() == kMostAgreements) checked_.clear();
+  checked_.insert(std::move(both));
+  return {};
+}
+
+Result<> check_reader(std::string_view readers, std::string_view reader) {
+  if (wire::number_of_reader(readers, reader) || (readers.empty() && reader.empty())) return {};
+  if (reader.empty())
+    return fail(Errc::kInvalidArgument, "a take must name its reader, which is one of {}", readers);
+  return fail(Errc::kInvalidArgument, "'{}' is no reader of this handle, which has readers=[{}]",
+              reader, readers);
+}
+
+Result<std::string> name_for_take(std::string_view queue, std::string_view readers,
+                                  const TakeOptions& options) {
+  LH_TRY(check_reader(readers, options.reader));
+  if (readers.empty()) {
+    if (options.parts.empty() && options.after.empty()) return std::string(queue);
+    return Error{Errc::kInvalidArgument, "a take names parts only in a queue with readers"};
+  }
+  std::map<std::string_view, bool> is_fetched;
+  for (const std::string& part : options.after) is_fetched[part] = false;
+  for (const std::string& part : options.parts) is_fetched[part] = true;
+  wire::ReaderName name{queue, options.reader, readers};
+  for (const auto& [part, fetched] : is_fetched) {
+    LH_TRY(check_part_name(part));
+    name.needs.push_back({part, fetched});
+  }
+  std::string text = name.text();
+  if (text.size() <= wire::kMaxSelectionName) return text;
+  return fail(Errc::kInvalidArgument, "the names in a take have over {} bytes in all",
+              wire::kMaxSelectionName);
+}
+
+void have_tended(Call& call, std::string_view queue, std::span<const wire::AssemblyId> items) {
+  const std::shared_ptr<const Routes> routes = call.core().router.current();
+  std::map<uint16_t, std::vector<wire::Tend>> by_head;
+  for (const wire::AssemblyId item : items) {
+    if (routes->head_of(item.partition) == nullptr) continue;
+    std::vector<wire::Tend>& own = by_head[routes->way(item.partition).head];
+    if (own.empty() || own.back().items.size() == wire::kMaxTake) own.push_back({queue});
+    own.back().items.push_back(item);
+  }
+  std::vector<std::pair<Endpoint*, wire::Tend>> left;
+  for (auto& [head, requests] : by_head) {
+    for (wire::Tend& request : requests) left.emplace_back(routes->endpoints[head], std::move(request));
+  }
+  for (int round = 0; round < kRoundsOfTending && !left.empty(); ++round) {
+    if (round > 1) rpc::sleep(kFirstPauseInTending * (1 << round));
+    Questions<wire::Tend> questions(call);
+    for (const auto& [head, request] : left)
+      questions.add(*head, request, call.core().part<Placement>().silence_timeout(0));
+    const auto answers = questions.ask();
+    auto asked = std::exchange(left, {});
+    for (size_t i = 0; i < asked.size(); ++i) {
+      if (!answers[i].ok()) continue;
+      answers[i]->again ? left.push_back(std::move(asked[i]))
+                        : send_confirm(call, *asked[i].first, {queue});  // It wakes takers.
+    }
+  }
+}
+
+Result<> check_additions(const Additions& add, size_t count) {
+  LH_TRY(check_wait(add.wait));
+  if (add.parts.size() > wire::kMaxParts)
+    return fail(Errc::kInvalidArgument, "an item has up to {} parts", wire::kMaxParts);
+  std::set<std::string_view> names;
+  for (const auto& [name, values] : add.parts) {
+    LH_TRY(check_part_name(name));
+    if (!names.insert(name).second)
+      return Error{Errc::kInvalidArgument, "a part's name was given twice"};
+    if (values.size() != count) {
+      return fail(Errc::kInvalidArgument, "'{}' has {} values, and there are {} items", name,
+                  values.size(), count);
+    }
+  }
+  return {};
+}
+
+std::vector<Result<bool>> end_turns(Core& core, std::span<const Finishing> items,
+                                    wire::Addition::Kind kind, const Additions& add,
+                                    std::span<const size_t> places) {
+  Call call(core, add.wait);
+  Stopwatch watch(call, "done", wire::root_of(items[0].item->key), items.size());
+  return TurnEnds(call, items, add).run(kind, places);
+}
+
+}  // namespace leasehold::client

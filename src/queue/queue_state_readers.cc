@@ -1,0 +1,124 @@
+// The part of QueueState that joins a queue, the lanes of its readers, and their selections.
+#include <set>
+
+#include "base/probe.h"
+#include "queue/queue_state.h"
+
+namespace leasehold::queue {
+
+void QueueState::adopt(QueueState& child, const wire::ReaderName& its_name) {
+  child.parent = this;
+  children.push_back(&child);
+  if (its_name.is_lane()) return;
+  child.selection.emplace(its_name);
+  if (children.size() == 1) backlog.order().watch(true);
+  backlog.order().each(Item::State::kReady, [&](ItemId id) { child.review(id); });
+}
+
+void QueueState::disown(QueueState& child) {
+  std::erase(children, &child);
+  if (children.empty()) backlog.order().watch(false);
+}
+
+QueueState* QueueState::lane_of(std::string_view reader) {
+  const auto lane = std::ranges::find(children, reader, [&](const QueueState* each) {
+    return each->name.substr(name.size() + kItemInfix.size());
+  });
+  return lane == children.end() ? nullptr : *lane;
+}
+
+Item* QueueState::find_ticket(AssemblyId id, const Assembly::Ticket& ticket) {
+  QueueState* const lane = lane_of(ticket.reader);
+  return lane == nullptr ? nullptr : lane->backlog.find({id.partition, ticket.version});
+}
+
+bool QueueState::is_with_readers(AssemblyId id) const {
+  const Assembly* const item = assemblies.find(id);
+  return item != nullptr && item->has_readers() && item->complete();
+}
+
+// An item is set aside if any reader has set it aside, and otherwise taken if any has it.
+void QueueState::count_tickets(QueueStats& stats) {
+  std::set<AssemblyId> counted;
+  for (const auto& [state, field] : {std::pair(Item::State::kAside, &QueueStats::set_aside),
+                                     std::pair(Item::State::kHeld, &QueueStats::taken)}) {
+    uint64_t& count = stats.*field;
+    for (QueueState* lane : children) {
+      lane->backlog.order().each(state, [&](ItemId ticket) {
+        const AssemblyId id{ticket.partition, lane->backlog.find(ticket)->assembly};
+        if (!is_with_readers(id) || !assemblies.find(id)->led || !counted.insert(id).second) return;
+        ++count;
+        --stats.ready;
+      });
+    }
+  }
+  for (QueueState* lane : children) {
+    const QueueStats its = lane->stats(used_at);
+    stats.takers += its.takers;
+    stats.delivered += its.delivered;
+    stats.redelivered += its.redelivered;
+    stats.oldest = std::max(stats.oldest, its.oldest);
+  }
+  stats.reserved = reservations.items_but([&](AssemblyId id) { return is_with_readers(id); });
+}
+
+AssemblyId QueueState::item_of(ItemId ticket) {
+  return {ticket.partition, parent->backlog.find(ticket)->assembly};
+}
+
+void QueueState::review(ItemId ticket) {
+  selection->remove(ticket);
+  const Item* const known = parent->backlog.find(ticket);
+  if (known == nullptr || known->state != Item::State::kReady) return;
+  const Assembly* const item = root().assemblies.find(item_of(ticket));
+  if (item != nullptr && due_ticket_with(*item, ticket.version) != nullptr)
+    selection->add(ticket, *known, *item);
+}
+
+Selection& QueueState::selected() {
+  for (const ItemId ticket : parent->backlog.order().take_changes()) {
+    for (QueueState* each : parent->children) each->review(ticket);
+  }
+  return *selection;
+}
+
+// It may if it has a reservation or another reader can work on it, unless one has given it up.
+bool QueueState::may_get_its_parts(ItemId ticket) {
+  QueueState& queue = root();
+  const AssemblyId id = item_of(ticket);
+  const Assembly* const item = queue.assemblies.find(id);
+  if (item == nullptr || item->dropping.any() ||
+      std::ranges::any_of(Progress::of(*item).readers, &Progress::Reader::has_dropped))
+    return false;
+  bool may = queue.reservations.has_live(id, 0) || !item->coming.empty();
+  for (const Progress::Reader& reader : Progress::of(*item).readers) {
+    if (reader.end != nullptr || reader.name == selection->name().reader) continue;
+    const auto others = std::ranges::find(item->tickets, reader.name, &Assembly::Ticket::reader);
+    const Item* const known = others == item->tickets.end() ? nullptr : queue.find_ticket(id, *others);
+    if (known != nullptr && known->state == Item::State::kAside) return false;
+    if (known == nullptr || known->state != Item::State::kReady || others->round != reader.round) {
+      may = true;
+      continue;
+    }
+    const std::vector<QueueState*>& takes = queue.lane_of(reader.name)->children;
+    may |= takes.empty() || std::ranges::any_of(takes, [&](QueueState* each) {
+             return each->selected().is_fit({id.partition, others->version});
+           });
+  }
+  return may;
+}
+
+void QueueState::drop_tickets(uint64_t min_step) {
+  for (const ItemId ticket : selected().below(min_step)) {
+    const AssemblyId id = item_of(ticket);
+    const Assembly* const item = root().assemblies.find(id);
+    const Assembly::Ticket* const due = item == nullptr ? nullptr : due_ticket_with(*item, ticket.version);
+    parent->backlog.order().note_change(ticket);
+    if (due == nullptr) continue;
+    LH_PROBE("queue.reader_dropped_an_item");
+    note_dropped(item->name());
+    root().assemblies.drop_for(id, *Progress::of(*item).turn_of(*due));
+  }
+}
+
+}  // namespace leasehold::queue
