@@ -160,8 +160,8 @@ class Batch {
   // done already, or has been dropped or has expired. After an error, it may be done or not.
   // An item whose view fails its check is not freed.
   std::vector<Result<bool>> done();
-  // In a queue with readers it is so for each reader, which may `add` parts. Each item then gets all
-  // of them in the same step, or none, and only while its lease is live.
+  // In a queue with readers it is so for each reader, which may `add` parts. Each item then gets
+  // all of them in the same step, or none, and only while its lease is live.
   std::vector<Result<bool>> done(std::span<const size_t> indices, const Additions& add = {});
   // The same, but this reader is given the items again, and their deliveries count from zero.
   std::vector<Result<bool>> hand_back(std::span<const size_t> indices, const Additions& add);
@@ -182,7 +182,8 @@ class Batch {
   friend class client::Taking;
   friend class Queue;
   Batch() = default;
-  std::vector<Result<bool>> end(std::span<const size_t> indices, const Additions& add, bool goes_on);
+  std::vector<Result<bool>> end(std::span<const size_t> indices, const Additions& add,
+                                bool goes_on);
   void let_go(void (*mark)(client::Claims&));
 
   std::shared_ptr<client::PerProcess> cores_;
@@ -269,7 +270,8 @@ class Share {
   friend class Queue;
   Share(Queue queue, std::shared_ptr<const client::ShareState> state)
       : queue_(std::move(queue)), state_(std::move(state)) {}
-  std::vector<Result<bool>> end(std::span<const size_t> indices, const Additions& add, bool goes_on) const;
+  std::vector<Result<bool>> end(std::span<const size_t> indices, const Additions& add,
+                                bool goes_on) const;
 
   Queue queue_;
   std::shared_ptr<const client::ShareState> state_;

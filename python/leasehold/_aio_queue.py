@@ -57,14 +57,30 @@ class _AsyncItems(_batch.Items):
         return self.values
 
     async def done(
-        self, indices: Iterable[int] | None = None, *, add: _batch.Add | None = None, wait: float = 0.0, return_exceptions: bool = False
+        self,
+        indices: Iterable[int] | None = None,
+        *,
+        add: _batch.Add | None = None,
+        wait: float = 0.0,
+        return_exceptions: bool = False,
     ) -> list[Any]:
         return await self._end(*self._to_end(indices, add), False, wait, return_exceptions)
 
-    async def _end(self, chosen: list[int], added: _batch.Added, goes_on: bool, wait: float, return_exceptions: bool) -> list[Any]:
+    async def _end(
+        self,
+        chosen: list[int],
+        added: _batch.Added,
+        goes_on: bool,
+        wait: float,
+        return_exceptions: bool,
+    ) -> list[Any]:
         if self._client.client._is_closed():  # Its thread has gone with it.
-            return await self._client._in_thread(self._leases.done, chosen, added, goes_on, wait, return_exceptions)
-        return await self._client._queue_done(self._leases, chosen, added, goes_on, wait=wait, return_exceptions=return_exceptions)
+            return await self._client._in_thread(
+                self._leases.done, chosen, added, goes_on, wait, return_exceptions
+            )
+        return await self._client._queue_done(
+            self._leases, chosen, added, goes_on, wait=wait, return_exceptions=return_exceptions
+        )
 
     def __getitem__(self, indices: _batch.Indices) -> "AsyncShare":
         return AsyncShare(self._client, *self._select(indices), self._view, self)
@@ -77,7 +93,13 @@ class AsyncShare(_AsyncItems, _batch.ShareItems):
         super().__init__(*share)
         self._client = client
 
-    async def hand_back(self, indices: Iterable[int] | None = None, *, add: _batch.Add | None = None, wait: float = 0.0) -> list[bool] | None:
+    async def hand_back(
+        self,
+        indices: Iterable[int] | None = None,
+        *,
+        add: _batch.Add | None = None,
+        wait: float = 0.0,
+    ) -> list[bool] | None:
         if self._goes_on(add, indices):
             return await self._end(*self._to_end(indices, add), True, wait, False)
         await self._client._in_thread(self._leases.hand_back)
@@ -94,7 +116,14 @@ class AsyncBatch(_AsyncItems, _batch.BatchItems):
     def detach(self) -> AsyncShare:
         return AsyncShare(self._client, *self._detach())
 
-    async def hand_back(self, indices: Iterable[int] | None = None, *, add: _batch.Add | None = None, wait: float = 0.0, failed: bool | None = None) -> list[bool] | None:
+    async def hand_back(
+        self,
+        indices: Iterable[int] | None = None,
+        *,
+        add: _batch.Add | None = None,
+        wait: float = 0.0,
+        failed: bool | None = None,
+    ) -> list[bool] | None:
         if self._goes_on(add, indices):
             return await self._end(*self._to_end(indices, add), True, wait, False)
         failed = self._has_failed(failed)

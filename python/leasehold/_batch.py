@@ -207,12 +207,23 @@ class ShareItems(Items):
 
     def __reduce__(self) -> Any:
         client = self._queue.client.__reduce__()[1]
-        return _load_share, (client, self._queue._described, self._leases.text(), self._view, self._queue._pack)
+        return _load_share, (
+            client,
+            self._queue._described,
+            self._leases.text(),
+            self._view,
+            self._queue._pack,
+        )
 
 
 class _Blocking(Items):
     def done(
-        self, indices: Iterable[int] | None = None, *, add: Add | None = None, wait: float = 0.0, return_exceptions: bool = False
+        self,
+        indices: Iterable[int] | None = None,
+        *,
+        add: Add | None = None,
+        wait: float = 0.0,
+        return_exceptions: bool = False,
     ) -> list[Any]:
         """Frees the items, or those at `indices`. For each item, only one call ever gives True.
 
@@ -232,7 +243,9 @@ class Share(_Blocking, ShareItems):
     Once an item's lease has ended, `values` and `done` raise `LeaseInvalid`.
     """
 
-    def hand_back(self, indices: Iterable[int] | None = None, *, add: Add | None = None, wait: float = 0.0) -> list[bool] | None:
+    def hand_back(
+        self, indices: Iterable[int] | None = None, *, add: Add | None = None, wait: float = 0.0
+    ) -> list[bool] | None:
         """Lets other takers have the items that are not done. It counts as a delivery.
 
         With `add`, it is as for a batch.
@@ -246,7 +259,14 @@ class Share(_Blocking, ShareItems):
 class Batch(_Blocking, BatchItems):
     """What a take gives. Leaving `with`, or dropping it, hands back the items that are not done."""
 
-    def hand_back(self, indices: Iterable[int] | None = None, *, add: Add | None = None, wait: float = 0.0, failed: bool | None = None) -> list[bool] | None:
+    def hand_back(
+        self,
+        indices: Iterable[int] | None = None,
+        *,
+        add: Add | None = None,
+        wait: float = 0.0,
+        failed: bool | None = None,
+    ) -> list[bool] | None:
         """Lets other takers have the items that are not done.
 
         That counts towards `max_deliveries`. For a batch that is short of `at_least` it does so
@@ -277,7 +297,9 @@ def _client_of_shares(*arguments: Any) -> Client:
     return Client(*arguments)
 
 
-def _load_share(arguments: tuple[Any, ...], queue: "Described", text: bytes, view: bool, pack: str) -> Share:
+def _load_share(
+    arguments: tuple[Any, ...], queue: "Described", text: bytes, view: bool, pack: str
+) -> Share:
     client = _client_of_shares(*arguments)
     handle = load("leasehold._queue").Queue(client, queue, pack)
     return Share(handle, client._queue_share(queue, text), None, view)

@@ -139,7 +139,11 @@ class Queue:
         It then gives True if this call has stored the value, and False if it was a repeat.
         """
         named = name_parts(
-            1, None if item is None else [item], None if part is None else [part], parts, self._described
+            1,
+            None if item is None else [item],
+            None if part is None else [part],
+            parts,
+            self._described,
         )
         stored: list[bool | None] = self.client._queue_put(
             self._described, [encode(value, self._pack)], named, step, wait, ttl, False
@@ -217,16 +221,31 @@ class Queue:
         return Batch(self, *(take(None) if group is None else Rank(group).take(take)), view)
 
     def _encode_column(self, values: Iterable[Any]) -> list[tuple[Any, int]]:
-        if is_one_value(values) or isinstance(values, set | frozenset) or not isinstance(values, Iterable):
-            raise TypeError(f"add takes a list of values for each part, not a {type(values).__name__}")
+        if (
+            is_one_value(values)
+            or isinstance(values, set | frozenset)
+            or not isinstance(values, Iterable)
+        ):
+            raise TypeError(
+                f"add takes a list of values for each part, not a {type(values).__name__}"
+            )
         return encode_all(values, self._pack)
 
-    def _taking(self, *arguments: Any, stale: str, needs: tuple[Any, Any, Any]) -> Callable[[Any], Taken]:
+    def _taking(
+        self, *arguments: Any, stale: str, needs: tuple[Any, Any, Any]
+    ) -> Callable[[Any], Taken]:
         """It checks them only when it is called, since a rank that fails must still vote."""
         take: Callable[..., Taken] = self.client._queue_take
         reader, parts, after = needs
         return lambda vote: take(
-            self._described, *arguments, waits_for_stragglers(stale), reader, wanted_parts(parts), after, allocate, vote
+            self._described,
+            *arguments,
+            waits_for_stragglers(stale),
+            reader,
+            wanted_parts(parts),
+            after,
+            allocate,
+            vote,
         )
 
     def stats(self, reader: str | None = None) -> dict[str, Any]:

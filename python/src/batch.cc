@@ -37,8 +37,8 @@ class QueueFetch {
 class QueueDone {
  public:
   // `add` has a pair for each new part: its name, and a (value, format) pair for each item.
-  QueueDone(nb::handle batch, std::vector<size_t> indices, nb::handle add, bool goes_on, double wait,
-            bool return_exceptions)
+  QueueDone(nb::handle batch, std::vector<size_t> indices, nb::handle add, bool goes_on,
+            double wait, bool return_exceptions)
       : owner_(nb::borrow(batch)),
         items_(nb::cast<PyItems&>(batch)),
         indices_(std::move(indices)),
@@ -115,8 +115,10 @@ void bind_items(nb::module_& module) {
            [](const PyItems& self, const std::vector<size_t>& indices) {
              return PyShare(unwrap(self.share(indices)));
            })
-      .def("done", [](nb::handle self, std::vector<size_t> indices, nb::handle add, bool goes_on, double wait, bool return_exceptions) {
-        return QueueDone(self, std::move(indices), add, goes_on, wait, return_exceptions).run_here();
+      .def("done", [](nb::handle self, std::vector<size_t> indices, nb::handle add, bool goes_on,
+                      double wait, bool return_exceptions) {
+        return QueueDone(self, std::move(indices), add, goes_on, wait, return_exceptions)
+            .run_here();
       });
 }
 
@@ -124,7 +126,10 @@ void bind_items(nb::module_& module) {
 
 QueueItem to_item(const Value& value, nb::handle format) {
   const PutItem put = value.item();
-  return {.data = put.data, .header = put.header, .format = nb::cast<uint8_t>(format), .rest = put.rest};
+  return {.data = put.data,
+          .header = put.header,
+          .format = nb::cast<uint8_t>(format),
+          .rest = put.rest};
 }
 
 PyBatch::~PyBatch() {
@@ -206,8 +211,9 @@ void bind_batches(nb::module_& module, ClientClass& client) {
       });
   define<QueueFetch, handle, bool, handle>(client, "_queue_fetch", "share"_a, "view"_a,
                                            "allocate"_a);
-  define<QueueDone, handle, std::vector<size_t>, handle, bool, double, bool>(client, "_queue_done", "batch"_a,
-                                                       "indices"_a, "add"_a, "goes_on"_a, "wait"_a, "return_exceptions"_a);
+  define<QueueDone, handle, std::vector<size_t>, handle, bool, double, bool>(
+      client, "_queue_done", "batch"_a, "indices"_a, "add"_a, "goes_on"_a, "wait"_a,
+      "return_exceptions"_a);
   define<QueueHandBack, handle, bool>(client, "_queue_hand_back", "batch"_a, "failed"_a);
 }
 

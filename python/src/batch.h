@@ -16,7 +16,8 @@ class PyItems {
   virtual ~PyItems() = default;
   virtual std::span<const TakenItem> items() const = 0;
   virtual Result<Share> share(std::span<const size_t> indices) const = 0;
-  virtual std::vector<Result<bool>> end(std::span<const size_t> indices, const Additions& add, bool goes_on) = 0;
+  virtual std::vector<Result<bool>> end(std::span<const size_t> indices, const Additions& add,
+                                        bool goes_on) = 0;
 };
 
 // A take that is cancelled or interrupted drops this before its caller has seen it.
@@ -30,7 +31,8 @@ struct PyBatch final : PyItems {
   Result<Share> share(std::span<const size_t> indices) const override {
     return batch.share(indices);
   }
-  std::vector<Result<bool>> end(std::span<const size_t> indices, const Additions& add, bool goes_on) override {
+  std::vector<Result<bool>> end(std::span<const size_t> indices, const Additions& add,
+                                bool goes_on) override {
     return goes_on ? batch.hand_back(indices, add) : batch.done(indices, add);
   }
   void hand_back(bool failed) { failed ? batch.hand_back_failed() : batch.hand_back(); }
@@ -48,7 +50,8 @@ struct PyShare final : PyItems {
   Result<Share> share(std::span<const size_t> indices) const override {
     return shared.share(indices);
   }
-  std::vector<Result<bool>> end(std::span<const size_t> indices, const Additions& add, bool goes_on) override {
+  std::vector<Result<bool>> end(std::span<const size_t> indices, const Additions& add,
+                                bool goes_on) override {
     return goes_on ? shared.hand_back(indices, add) : shared.done(indices, add);
   }
 

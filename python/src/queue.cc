@@ -128,8 +128,8 @@ class QueuePut {
 class QueueTake {
  public:
   QueueTake(nb::handle queue, int64_t count, double wait, int64_t at_least, int64_t min_step,
-            bool set_aside, bool fetch, bool view, bool waits_for_stragglers, nb::handle reader, nb::handle parts, nb::handle after, nb::handle allocate,
-            nb::handle group)
+            bool set_aside, bool fetch, bool view, bool waits_for_stragglers, nb::handle reader,
+            nb::handle parts, nb::handle after, nb::handle allocate, nb::handle group)
       : queue_(queue),
         count_(to_unsigned(count, "count")),
         options_{.wait = to_duration(wait, "wait"),
@@ -139,7 +139,9 @@ class QueueTake {
                  .fetch = fetch,
                  .view = view,
                  .stale = waits_for_stragglers ? Stale::kWait : Stale::kDrop,
- .reader = reader.is_none() ? "" : std::string(Key(reader).text()), .parts = to_names(parts), .after = to_names(after)},
+                 .reader = reader.is_none() ? "" : std::string(Key(reader).text()),
+                 .parts = to_names(parts),
+                 .after = to_names(after)},
         buffers_(allocate),
         group_(nb::borrow(group)) {}
 
@@ -290,9 +292,10 @@ nb::object queue(nb::handle self, nb::handle name, std::optional<Strict<int64_t>
   if (limit && *limit == 0) raise({Errc::kInvalidArgument, "limit must be above 0, or None"});
   if (max_items && *max_items == 0)
     raise({Errc::kInvalidArgument, "max_items must be above 0, or None"});
-  const nb::tuple described = nb::make_tuple(name, limit ? *limit : int64_t{0}, max_deliveries,
-                                             max_items ? *max_items : int64_t{0}, readers.is_none() ? nb::none() : nb::object(to_tuple(readers)));
-  if (!readers.is_none() && nb::len(described[4]) == 0)
+  const nb::tuple described = nb::make_tuple(
+      name, limit ? *limit : int64_t{0}, max_deliveries, max_items ? *max_items : int64_t{0},
+      readers.is_none() ? nb::none() : nb::object(to_tuple(readers)));
+  if (!readers.is_none() && to_names(described[4]).empty())
     raise({Errc::kInvalidArgument, "readers must have a name, or be None"});
   unwrap(QueueName(described).open(nb::cast<const PyClient&>(self).open()));
   return call_back(nb::module_::import_("leasehold._queue").attr("Queue"), self, described, pack);
@@ -317,10 +320,11 @@ void bind_queue(nb::module_& module, ClientClass& client) {
   define<QueuePut, handle, handle, handle, optional<int64_t>, double, optional<double>, bool>(
       client, "_queue_put", "queue"_a, "items"_a, "parts"_a.none(), "step"_a.none(), "wait"_a,
       "ttl"_a.none(), "return_exceptions"_a);
-  define<QueueTake, handle, int64_t, double, int64_t, int64_t, bool, bool, bool, bool, handle, handle, handle, handle,
-         handle>(client, "_queue_take", "queue"_a, "count"_a, "wait"_a, "at_least"_a, "min_step"_a,
-                 "set_aside"_a, "fetch"_a, "view"_a, "waits_for_stragglers"_a, "reader"_a.none(), "parts"_a.none(), "after"_a.none(), "allocate"_a,
-                 "group"_a.none());
+  define<QueueTake, handle, int64_t, double, int64_t, int64_t, bool, bool, bool, bool, handle,
+         handle, handle, handle, handle>(
+      client, "_queue_take", "queue"_a, "count"_a, "wait"_a, "at_least"_a, "min_step"_a,
+      "set_aside"_a, "fetch"_a, "view"_a, "waits_for_stragglers"_a, "reader"_a.none(),
+      "parts"_a.none(), "after"_a.none(), "allocate"_a, "group"_a.none());
   nb::class_<NewReservation>(module, "_NewReservation").def("keep", &NewReservation::keep);
   define<QueueReserve, handle, handle, optional<int64_t>, int64_t, double>(
       client, "_queue_reserve", "queue"_a, "item"_a.none(), "step"_a.none(), "size"_a, "wait"_a);

@@ -306,7 +306,9 @@ void add_queue(CLI::App& app) {
   const auto add = [&](const char* name, const char* help, auto run) -> CLI::App& {
     auto& client = lasting<ClientCommand>(queue, name, help);
     client.command.add_option("name", args.name, "The queue's")->required();
-    client.command.add_option("--readers", args.options.readers, "Each gets every item")->delimiter(',')->allow_extra_args(false);
+    client.command.add_option("--readers", args.options.readers, "Each gets every item")
+        ->delimiter(',')
+        ->allow_extra_args(false);
     client.on_run([&args, run](const Session& session) { run(session, args); });
     return client.command;
   };
@@ -320,7 +322,8 @@ void add_queue(CLI::App& app) {
             "Nor while it has this many");
   CLI::Option* parts =
       add_count(put, "--parts", args.parts, 1, 1024, "How many parts the item has");
-  CLI::Option* item = put.add_option("--item", args.item, "The name of the item, or of which it is a part");
+  CLI::Option* item =
+      put.add_option("--item", args.item, "The name of the item, or of which it is a part");
   parts->needs(put.add_option("--part", args.part, "The part's name")->needs(item));
   CLI::App& take = add("take", "Write one item out, and free it. Exits with 1 if none", queue_take);
   take.add_option("file,-o,--output", args.output, "Default: standard output");
@@ -331,9 +334,14 @@ void add_queue(CLI::App& app) {
   take.add_flag("--set-aside", args.take.set_aside, "Take an item that has been set aside");
   take.add_flag("--peek", args.peek, "Hand the item back");
   take.add_option("--reader", args.take.reader, "Which of the readers it is for");
-  take.add_option("--parts", args.take.parts, "Wait for these parts, and write only them")->delimiter(',')->allow_extra_args(false);
-  take.add_option("--after", args.take.after, "Wait for these parts too")->delimiter(',')->allow_extra_args(false);
-  add("stat", "Show its figures, as JSON", queue_stat).add_option("--reader", args.take.reader, "Show those of one of the readers");
+  take.add_option("--parts", args.take.parts, "Wait for these parts, and write only them")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  take.add_option("--after", args.take.after, "Wait for these parts too")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  add("stat", "Show its figures, as JSON", queue_stat)
+      .add_option("--reader", args.take.reader, "Show those of one of the readers");
   add("clear", "Remove every item", queue_clear);
 }
 

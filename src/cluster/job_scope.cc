@@ -71,8 +71,8 @@ std::optional<Subject> Subject::of(const wire::Frame& request) {
           wire::MeasurePrefix, wire::EvictCopies, wire::PromiseRoom, wire::FindMarkers>(
       request, subject, [&](const auto& each) { return about(each.prefix); });
   read_as<wire::Take, wire::Hold, wire::Confirm, wire::Admit, wire::Inspect, wire::KeepPlaces,
-          wire::Turn, wire::Tend>(request, subject,
-                      [&](const auto& each) { return about(wire::queue_prefix(each.queue)); });
+          wire::Turn, wire::Tend>(
+      request, subject, [&](const auto& each) { return about(wire::queue_prefix(each.queue)); });
   return subject;
 }
 

@@ -124,7 +124,7 @@ bool Assembler::is_repeat(const Locked& at, std::string_view key) {
   registry_.with(part.queue, [&](Queue& queue, Time /*now*/) {
     const Assembly* assembly = queue.assemblies.find(part.assembly());
     stored = assembly != nullptr && (assembly->has_readers() ? has_part(*assembly, part)
- : assembly->parts.contains(part.name));
+                                                             : assembly->parts.contains(part.name));
   });
   return stored;
 }
@@ -304,8 +304,9 @@ auto Assembler::tend(cluster::Context& context, std::string_view queue, Assembly
   } else if (step.kind == Kind::kLeaveReceipt) {
     submit(at, own_request(at, seal.text), Receipt{.room = std::move(room)},
            {std::make_shared<ReceiptAnswer>(registry_, queue, id, waiter())});
-  } else if (step.kind == Kind::kTickets || (step.kind == Kind::kRemove &&
-             (!has_receipt(at, seal) || look_up(at, seal.text) == Status::kAbsent))) {
+  } else if (step.kind == Kind::kTickets ||
+             (step.kind == Kind::kRemove &&
+              (!has_receipt(at, seal) || look_up(at, seal.text) == Status::kAbsent))) {
     // A receipt reads as a miss only once it is on every copy.
     for (const std::string& key : step.keys) {
       if (at.pending_for(Key(key)) == nullptr) submit(at, own_request(at, key), {}, waiter());

@@ -34,8 +34,7 @@ class Assembler {
     std::vector<std::string> to_put;
   };
 
-  Step next_step(const cluster::Locked& at, Registry::Queue& queue, AssemblyId id,
-                        const Key& seal);
+  Step next_step(const cluster::Locked& at, Registry::Queue& queue, AssemblyId id, const Key& seal);
   // Gives the step that it has taken. The answer to each of its writes goes to a `waiter()`.
   Step::Kind tend(cluster::Context& context, std::string_view queue, AssemblyId id,
                   absl::FunctionRef<cluster::Waiter()> waiter);

@@ -71,7 +71,8 @@ std::optional<AssemblyName> AssemblyName::of(std::string_view key, PartitionId p
   if (const auto part = wire::PartKey::parse(key); part && part->assembly().partition == partition)
     return AssemblyName{std::string(part->queue), part->assembly()};
   if (const auto item = wire::ItemKey::parse(key);
-      item && item->seal && !wire::is_ticket(key) && key == wire::seal_key(item->queue, {partition, item->id}))
+      item && item->seal && !wire::is_ticket(key) &&
+      key == wire::seal_key(item->queue, {partition, item->id}))
     return AssemblyName{std::string(item->queue), {partition, item->id}};
   if (!wire::is_ticket(key)) return std::nullopt;
   const wire::ItemKey ticket = *wire::ItemKey::parse(key);

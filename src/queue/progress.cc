@@ -36,7 +36,8 @@ Progress progress_of(const Assembly& item) {
     if (!addition.is_last()) continue;
     progress.lasts.push_back(&part);
     Progress::Reader& reader = progress.readers[addition.reader];
-    addition.kind == wire::Addition::Kind::kGoesOn ? void(++reader.round) : void(reader.end = &part);
+    addition.kind == wire::Addition::Kind::kGoesOn ? void(++reader.round)
+                                                   : void(reader.end = &part);
   }
   return progress;
 }

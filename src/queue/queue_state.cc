@@ -35,8 +35,8 @@ Backlog::Picks QueueState::pick(const wire::Take& request, uint32_t count, Time 
   if (!selection) return backlog.pick(request, count, now, lease);
   Backlog& tickets = parent->backlog;
   return tickets.pick(request, count, now, lease, [&] {
-    const std::optional<ItemId> next = request.set_aside ? tickets.order().first(Item::State::kAside)
-                                                         : selected().first(request);
+    const std::optional<ItemId> next =
+        request.set_aside ? tickets.order().first(Item::State::kAside) : selected().first(request);
     const Assembly* item = next ? root().assemblies.find(item_of(*next)) : nullptr;
     if (item != nullptr) tickets.find(*next)->parts = selection->parts_of(*item).size();
     return next;
@@ -62,15 +62,17 @@ uint64_t QueueState::lowest_awaited_step(Time now) {
 
 Result<> QueueState::check_readers(std::string_view readers) {
   const auto& lists = assemblies.by_readers();
-  const auto other = std::ranges::find_if(lists, [&](const auto& each) { return each.first != readers; });
+  const auto other =
+      std::ranges::find_if(lists, [&](const auto& each) { return each.first != readers; });
   const auto count = [&](Item::State state) { return backlog.order().count(state); };
   using enum Item::State;
   if (other == lists.end() &&
       (readers.empty() || count(kArriving) + count(kReady) + count(kHeld) + count(kAside) == 0))
     return {};
-  return fail(Errc::kInvalidArgument,
-              "this handle has readers=[{}], but the queue has items that were put with readers=[{}]",
-              readers, other == lists.end() ? "" : other->first);
+  return fail(
+      Errc::kInvalidArgument,
+      "this handle has readers=[{}], but the queue has items that were put with readers=[{}]",
+      readers, other == lists.end() ? "" : other->first);
 }
 
 void QueueState::note_dropped(std::string_view item) {
@@ -129,7 +131,8 @@ void QueueState::spend(AssemblyId id) {
 wire::ItemPlace QueueState::place_of(AssemblyId id, uint64_t reservation) const {
   const Assembly* assembly = assemblies.find(id);
   const bool is_placed = is_with_readers(id);
-  return {.finished = assembly != nullptr && (assembly->seal != 0 || (is_placed && assembly->is_written())),
+  return {.finished =
+              assembly != nullptr && (assembly->seal != 0 || (is_placed && assembly->is_written())),
           .renewed = is_placed && reservation == 0,
           .shared = is_placed || reservations.has_live(id, reservation),
           .room = std::max(assembly != nullptr ? assembly->bytes : 0,

@@ -94,7 +94,8 @@ bool QueueState::may_get_its_parts(ItemId ticket) {
   for (const Progress::Reader& reader : Progress::of(*item).readers) {
     if (reader.end != nullptr || reader.name == selection->name().reader) continue;
     const auto others = std::ranges::find(item->tickets, reader.name, &Assembly::Ticket::reader);
-    const Item* const known = others == item->tickets.end() ? nullptr : queue.find_ticket(id, *others);
+    const Item* const known =
+        others == item->tickets.end() ? nullptr : queue.find_ticket(id, *others);
     if (known != nullptr && known->state == Item::State::kAside) return false;
     if (known == nullptr || known->state != Item::State::kReady || others->round != reader.round) {
       may = true;
@@ -112,7 +113,8 @@ void QueueState::drop_tickets(uint64_t min_step) {
   for (const ItemId ticket : selected().below(min_step)) {
     const AssemblyId id = item_of(ticket);
     const Assembly* const item = root().assemblies.find(id);
-    const Assembly::Ticket* const due = item == nullptr ? nullptr : due_ticket_with(*item, ticket.version);
+    const Assembly::Ticket* const due =
+        item == nullptr ? nullptr : due_ticket_with(*item, ticket.version);
     parent->backlog.order().note_change(ticket);
     if (due == nullptr) continue;
     LH_PROBE("queue.reader_dropped_an_item");

@@ -97,9 +97,10 @@ void Registry::add_part(const wire::PartKey& key, store::Object object) {
   const AssemblyId id = key.assembly();
   const Directory::One own(queues_, key.queue, Add::kAlways);
   Queue& queue = *own.get();
-  queue.assemblies.add(id, heads_.of(id.partition).self, key,
-                       {std::string(object.key()), object.version(), key.parts, key.step, false, key.addition},
-                       object.size());
+  queue.assemblies.add(
+      id, heads_.of(id.partition).self, key,
+      {std::string(object.key()), object.version(), key.parts, key.step, false, key.addition},
+      object.size());
   if (!key.readers.empty()) has_seen_readers_ = true;
   queue.quota.follow(id);
   queue.describe_seal(id);
@@ -356,7 +357,8 @@ Result<wire::Inspection> Registry::inspect(const wire::Inspect& request) {
   const Directory::One own(queues_, request.queue,
                            request.borrows || is_of_a_reader ? Add::kIfFew : Add::kNever);
   Queue* const known = own.get();
-  if (known == nullptr) return wire::Inspection{.headed = is_of_a_reader ? 0 : heads_.headed_whole()};
+  if (known == nullptr)
+    return wire::Inspection{.headed = is_of_a_reader ? 0 : heads_.headed_whole()};
   Queue& queue = *known;
   const Time now = read_clock();
   if (request.checks_readers) LH_TRY(queue.check_asker(request.readers));

@@ -135,7 +135,8 @@ bool Reservations::has_live(AssemblyId item, uint64_t other_than) const {
 }
 
 uint64_t Reservations::items_but(absl::FunctionRef<bool(AssemblyId)> is_left_out) const {
-  return std::ranges::count_if(by_step_, [&](const auto& each) { return !is_left_out(each.second); });
+  return std::ranges::count_if(by_step_,
+                               [&](const auto& each) { return !is_left_out(each.second); });
 }
 
 uint64_t Reservations::lowest_step(Time now,

@@ -186,7 +186,9 @@ bool Service::screen(const Locked& at, cluster::Upload& write) {
   const Version first = first_version(op.term);
   const std::optional<uint64_t> height =
       fence_.refuses(op.key, op.floor - std::min(op.floor, first));
-  if (!height) return screen_readers(wire::root_of(op.key), write) && (!is_part || assembler().screen(at, write));
+  if (!height)
+    return screen_readers(wire::root_of(op.key), write) &&
+           (!is_part || assembler().screen(at, write));
   at.state().raise_last_version(first + *height);
   write.waiter.reply(Status::kStale, first + *height);
   return false;
@@ -349,8 +351,7 @@ void Service::on(Context& context, const wire::Take& request, Waiter& waiter) {
   if (!known || parked) return;
   if (!agreed.ok()) return waiter.reply(Status::kInvalid, 0, agreed.error().message);
   deliver(context, request, picks, delivery);
-  Handout handout{std::move(holder), request.claim, std::move(delivery),
-                  std::move(waiter)};
+  Handout handout{std::move(holder), request.claim, std::move(delivery), std::move(waiter)};
   handout.delivery.items.empty() ? answer(handout) : registry_.send(std::move(handout));
 }
 
@@ -400,7 +401,8 @@ void Service::deliver(Context& context, const wire::Take& request, const Backlog
     const Locked at = engine_->replica.lock(context, picked.id.partition);
     const store::Object object = servable(at, picked);
     std::vector<wire::DeliveredPart> parts;
-    if (!object || ((picked.item.parts > 0 || wire::is_seal(object.key())) && !describe_parts(at, request, picked, object.key(), parts))) {
+    if (!object || ((picked.item.parts > 0 || wire::is_seal(object.key())) &&
+                    !describe_parts(at, request, picked, object.key(), parts))) {
       LH_PROBE("queue.item_withheld");
       withheld.push_back(picked.id);
       continue;
@@ -421,8 +423,7 @@ void Service::deliver(Context& context, const wire::Take& request, const Backlog
     Backlog& backlog = queue.holder().backlog;
     for (const ItemId id : withheld) backlog.withhold(id, request.claim, now + kWithheldFor);
     const size_t gone = std::erase_if(delivery.items, [&](const wire::Delivered& item) {
-      return !backlog.commit({item.partition, item.grant.version}, request.claim,
-                                   item.redelivered);
+      return !backlog.commit({item.partition, item.grant.version}, request.claim, item.redelivered);
     });
     delivery.again |= gone > 0;
   });
@@ -456,7 +457,8 @@ void Service::on(Context& context, const wire::Handover& request, Waiter& waiter
 
 void Service::on(Context& context, const wire::Finish& request, Waiter& waiter) {
   const bool is_part = wire::PartKey::parse(request.key).has_value();
-  if ((!is_part && !wire::ItemKey::parse(request.key)) || !check_key(request.key).ok() || wire::is_ticket(request.key))
+  if ((!is_part && !wire::ItemKey::parse(request.key)) || !check_key(request.key).ok() ||
+      wire::is_ticket(request.key))
     return waiter.reply(Status::kInvalid, 0, "that is not the key of an item");
   if (!is_part) return remove(context, request, Item::Fate::kDone, std::move(waiter));
   const Locked at = engine_->replica.lock(context, Key(request.key));

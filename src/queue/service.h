@@ -68,8 +68,9 @@ class Service final : public cluster::QueueService {
   void on(Context& context, const wire::Decided& request, Waiter& waiter);
   void on(Context& context, const wire::QueueNotice& notice, Waiter& waiter);
 
-  bool describe_parts(const cluster::Locked& at, const wire::Take& request, const Backlog::Picked& picked,
- std::string_view key, std::vector<wire::DeliveredPart>& parts);
+  bool describe_parts(const cluster::Locked& at, const wire::Take& request,
+                      const Backlog::Picked& picked, std::string_view key,
+                      std::vector<wire::DeliveredPart>& parts);
   bool screen_readers(std::string_view queue, const cluster::Upload& put);
   void deliver(Context& context, const wire::Take& request, const Backlog::Picks& picks,
                wire::Delivery& delivery);

@@ -107,7 +107,9 @@ Ruling rule_on(Registry::Queue& queue, const Assembly* item, const PartKey& part
   }
   if (part.addition.is_last()) {
     // The rest went when its lease lapsed, though the taker has taken that up again.
-    const auto is_its_own = [&](const Assembly::Part* each) { return each->addition.id == part.addition.id; };
+    const auto is_its_own = [&](const Assembly::Part* each) {
+      return each->addition.id == part.addition.id;
+    };
     if (std::ranges::count_if(Progress::of(*item).staged, is_its_own) + 1 != part.parts)
       return {Status::kLeaseInvalid, wire::kClaimEnded};
   }
@@ -115,11 +117,12 @@ Ruling rule_on(Registry::Queue& queue, const Assembly* item, const PartKey& part
 }
 
 std::string drop_mark(std::string_view queue, const Assembly& item, uint8_t reader) {
-  return PartKey{.queue = queue,
-                 .item = item.name(),
-                 .parts = 1,
-                 .readers = item.readers,
-                 .addition = {.kind = Addition::Kind::kDropped, .reader = reader, .id = reader + 1U}}
+  return PartKey{
+      .queue = queue,
+      .item = item.name(),
+      .parts = 1,
+      .readers = item.readers,
+      .addition = {.kind = Addition::Kind::kDropped, .reader = reader, .id = reader + 1U}}
       .text();
 }
 
@@ -153,7 +156,9 @@ bool can_rule(const cluster::Locked& at, const Key& seal) {
 
 }  // namespace
 
-bool has_part(const Assembly& item, const PartKey& part) { return stored_as(item, part) != nullptr; }
+bool has_part(const Assembly& item, const PartKey& part) {
+  return stored_as(item, part) != nullptr;
+}
 
 // A load stores an item's parts one by one, and they say nothing until all are there.
 bool Tickets::is_being_loaded(std::string_view queue) const {
@@ -203,11 +208,13 @@ bool Tickets::describe(const cluster::Locked& at, std::string_view selection,
   std::vector<std::string> lasts;
   registry_.with(selection, [&](Registry::Queue& queue, Time /*now*/) {
     const Assembly* item = queue.root().assemblies.settle(id, pending_in(at));
-    const Assembly::Ticket* due = item == nullptr ? nullptr : due_ticket_with(*item, ticket.id.version);
+    const Assembly::Ticket* due =
+        item == nullptr ? nullptr : due_ticket_with(*item, ticket.id.version);
     if (due == nullptr || !queue.selection ||
         is_ending_its_turn(*item, *Progress::of(*item).turn_of(*due)))
       return;
-    for (const Assembly::Part* part : queue.selection->parts_of(*item)) parts.push_back({part->key});
+    for (const Assembly::Part* part : queue.selection->parts_of(*item))
+      parts.push_back({part->key});
     for (const Assembly::Part* last : Progress::of(*item).lasts) lasts.push_back(last->key);
   });
   // Each lookup has a part that is in doubt sent on.

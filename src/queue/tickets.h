@@ -1,6 +1,7 @@
-// Gives an item to each of its readers. The item is only its parts. For each reader that is not done
-// with it, the head keeps a ticket: an empty item in that reader's lane, which is leased, counted
-// and handed over as any other. A reader's turn ends with one write, the last part of its addition.
+// Gives an item to each of its readers. The item is only its parts. For each reader that is not
+// done with it, the head keeps a ticket: an empty item in that reader's lane, which is leased,
+// counted and handed over as any other. A reader's turn ends with one write, the last part of its
+// addition.
 //
 // Invariant: that part is admitted only for the reader's present ticket, and only once the rest of
 // the addition is stored. A ticket is delivered only while no such part is stored or on its way.

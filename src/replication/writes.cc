@@ -153,7 +153,8 @@ Verdict apply_put(const Locked& at, Upload& upload, Pending& pending) {
                         !is_evictable(op.retention);
   // A seal follows a part that has found a slot. Without it, no taker could free that.
   const bool urgent =
-      in_doubt || (!may_have_been_stored(op) && op.retention.reads == 0 && op.size == 0 && (wire::is_seal(op.key) || wire::is_end_mark(op.key)));
+      in_doubt || (!may_have_been_stored(op) && op.retention.reads == 0 && op.size == 0 &&
+                   (wire::is_seal(op.key) || wire::is_end_mark(op.key)));
   pending.object =
       at.shard.stage(pending.key(), describe(op, upload.chunker, at.shard.now(), timing),
                      *upload.room, op.id, urgent);

@@ -14,7 +14,7 @@ bool is_receipt(const Entry& entry);
 bool is_seal(const Entry& entry);       // Or a ticket.
 bool is_made_anew(const Entry& entry);  // A load does not put it.
 bool may_overdraw(const Entry& entry);  // It takes room, but is never refused for lack of it.
-bool has_nothing(const Index& index);  // But receipts.
+bool has_nothing(const Index& index);   // But receipts.
 bool is_queued(const Entry& entry);
 
 // Leaves one entry for each item that has not ended, and moves items to the back, oldest first.

@@ -154,7 +154,8 @@ std::string PartKey::text() const {
   const PartitionTag& tag = group_tag_of(partition_of_item(queue, item));
   std::string key = queue_prefix(queue).append(tag.begin(), tag.end());
   append_hex(key, step, 16);
-  append_hex(key, parts | (weak_hash ? 0 : kStrongHashFlag) | (readers.empty() ? 0 : kReadersFlag), 4);
+  append_hex(key, parts | (weak_hash ? 0 : kStrongHashFlag) | (readers.empty() ? 0 : kReadersFlag),
+             4);
   append_hex(key, format, 2);
   append_hex(key, item.size(), 2);
   if (!readers.empty()) append_readers(key, *this);

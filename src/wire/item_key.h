@@ -12,10 +12,10 @@
 //
 //   NAME/~queue/TAG STEP PARTS FORMAT SIZE ITEM PART ~
 //
-// The next bit of PARTS says that the item has readers. It then has no seal, and its PARTS may be 0.
-// SIZE is followed by that of READERS, in 2 digits, and by an Addition's kind, in 1. Unless that is
-// 0, the Addition's other fields come next, in 2, 16, 16 and 16. READERS stands before ITEM.
-// A reader's ticket has the form of a seal in its lane, with its round as STEP. See reader_names.h.
+// The next bit of PARTS says that the item has readers. It then has no seal, and its PARTS may be
+// 0. SIZE is followed by that of READERS, in 2 digits, and by an Addition's kind, in 1. Unless that
+// is 0, the Addition's other fields come next, in 2, 16, 16 and 16. READERS stands before ITEM. A
+// reader's ticket has the form of a seal in its lane, with its round as STEP. See reader_names.h.
 //
 // A reservation is an empty kept object in its item's partition too. Its numbers have 16 digits.
 //
@@ -66,7 +66,8 @@ struct AssemblyId {
 };
 
 // What a reader stores as its turn with an item ends. It is one part or several, and the last to be
-// put says what becomes of the item. If the reader adds nothing, that part is empty and has no name.
+// put says what becomes of the item. If the reader adds nothing, that part is empty and has no
+// name.
 struct Addition {
   enum class Kind : uint8_t { kNone, kStaged, kGoesOn, kDone, kDropped };
 

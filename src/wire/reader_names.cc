@@ -86,7 +86,8 @@ std::string ReaderName::text() const {
   if (is_lane()) return name;
   name += fmt::format("/{}/", readers);
   for (const auto& [part, is_fetched] : needs)
-    name += fmt::format("{}{:02x}{}", is_fetched ? kFetchedLetter : kAwaitedLetter, part.size(), part);
+    name +=
+        fmt::format("{}{:02x}{}", is_fetched ? kFetchedLetter : kAwaitedLetter, part.size(), part);
   return name;
 }
 

@@ -130,9 +130,10 @@ class Run {
   std::string request_in_a_job(bool writes) {
     using namespace wire;
     if (!writes) {
-      return any_of<Take, wire::Hold, Finish, Confirm, Admit, Inspect, KeepPlaces, Turn, Tend, Handover,
-                    Supersede, QueueNotice, Snapshot, ReadSnapshot, LockPrefix, MeasurePrefix,
-                    PromiseRoom, EvictCopies, FindMarkers, ListJobs, List, Remove, Reserve>();
+      return any_of<Take, wire::Hold, Finish, Confirm, Admit, Inspect, KeepPlaces, Turn, Tend,
+                    Handover, Supersede, QueueNotice, Snapshot, ReadSnapshot, LockPrefix,
+                    MeasurePrefix, PromiseRoom, EvictCopies, FindMarkers, ListJobs, List, Remove,
+                    Reserve>();
     }
     const std::string name(arbitrary_.text());
     arbitrary_.remember(Key(name).partition());

@@ -93,6 +93,17 @@ class Script:
         self.call("pdone", item="parts")
         self.call("pstats", stats={})
 
+    def pipeline(self):
+        parts = {"tokens": self.value()}
+        self.call("rput", name="0", added=dict(parts))
+        for reader, added in ("score", ["reward", "reason"]), ("train", []):
+            items = [{"name": "0", "item": "ticket", "parts": dict(parts)}]
+            self.call("rtake", reader=reader, items=items)
+            values = {name: self.value() for name in added}
+            self.call("rend", via="done", reader=reader, name="0", added=values)
+            parts.update(values)
+        self.call("rstats", stats={})
+
     def weights(self):
         for version in (1, 2):
             tag = next(self.ids)
@@ -121,7 +132,7 @@ def stats(when, kept):
 @pytest.fixture
 def honest():
     s, queues = Script(), ("plain", "stepped", "bursty", "limited", "poison")
-    for act in (s.keys, s.listings, s.leases, s.parts, s.weights, s.jobs, s.saves):
+    for act in (s.keys, s.listings, s.leases, s.parts, s.pipeline, s.weights, s.jobs, s.saves):
         act()
     for name in queues:
         s.queue(name)

@@ -48,6 +48,7 @@ if(NOT LEASEHOLD_SANITIZE)
   add_test(NAME simulation_of_parts COMMAND simulate --seeds 500 --parts --require-probes)
   add_test(NAME simulation_of_reservations
            COMMAND simulate --seeds 500 --reserving --require-probes)
+  add_test(NAME simulation_of_pipelines COMMAND simulate --seeds 300 --pipeline --require-probes)
   add_test(NAME simulation_of_placed_puts COMMAND simulate --seeds 500 --placed --require-probes)
   add_test(NAME simulation_of_saves COMMAND simulate --seeds 300 --saves --require-probes)
   add_test(NAME simulation_of_time_limits COMMAND simulate --seeds 1400 --time-limits)

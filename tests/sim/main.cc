@@ -108,6 +108,8 @@ constexpr std::array kPartsProbes{"queue.item_withheld", "queue.part_repeated", 
 constexpr std::array kReservingProbes{"queue.reservation_lapsed", "queue.reservation_withdrawn",
                                       "queue.turn_lapsed", "sim.no_place",
                                       "sim.reservation_dropped"};
+constexpr std::array kPipelineProbes{"queue.addition_after_its_lease", "queue.staged_part_removed",
+                                     "queue.reader_dropped_an_item"};
 constexpr std::array kSavesProbes{"sim.fragment_refused", "sim.prefix_saved_whole"};
 
 thread_local uint64_t running_seed = 0;
@@ -136,6 +138,7 @@ struct Options {
   bool queues = false;
   bool parts = false;
   bool reserving = false;
+  bool pipeline = false;
   bool placed = false;
   bool saves = false;
   bool time_limits = false;
@@ -148,6 +151,7 @@ Verdict run(const Options& options, uint64_t seed) {
   if (options.queues) return run_queue_seed(seed, options.moves, options.trace);
   if (options.parts) return run_parts_seed(seed, options.trace);
   if (options.reserving) return run_reserving_seed(seed, options.moves, options.trace);
+  if (options.pipeline) return run_pipeline_seed(seed, options.moves, options.trace);
   if (options.placed) return run_placed_seed(seed, options.trace);
   if (options.saves) return run_saves_seed(seed, options.trace);
   if (options.time_limits) return run_timed_seed(seed, options.trace);
@@ -195,6 +199,7 @@ int simulate(const Options& options) {
   for (const char* name : options.queues        ? Names(kQueueProbes)
                           : options.parts       ? Names(kPartsProbes)
                           : options.reserving   ? Names(kReservingProbes)
+                          : options.pipeline    ? Names(kPipelineProbes)
                           : options.placed      ? Names(kPlacedProbes)
                           : options.saves       ? Names(kSavesProbes)
                           : options.merges      ? Names(kMergeProbes)
@@ -238,6 +243,7 @@ int main(int argc, char** argv) {
   app.add_flag("--saves", options.saves, "Load, remove and save one prefix");
   app.add_flag("--parts", options.parts, "Run a work queue whose items are made of parts");
   app.add_flag("--reserving", options.reserving, "Run a work queue whose samplers reserve places");
+  app.add_flag("--pipeline", options.pipeline, "Run a work queue with several readers");
   app.add_flag("--placed", options.placed, "Run puts whose keys the system names");
   app.add_flag("--time-limits", options.time_limits,
                "Time the calls through one fault or, with --queues, the deliveries");

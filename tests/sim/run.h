@@ -33,6 +33,7 @@ Verdict run_queue_seed(uint64_t seed, bool moves, bool tracing);
 // The same, with items that are made of parts.
 Verdict run_parts_seed(uint64_t seed, bool tracing);
 // The same, with samplers that reserve their places.
+Verdict run_pipeline_seed(uint64_t seed, bool moves, bool tracing);
 Verdict run_reserving_seed(uint64_t seed, bool moves, bool tracing);
 // The same cluster and faults, under puts whose keys the system names.
 Verdict run_placed_seed(uint64_t seed, bool tracing);

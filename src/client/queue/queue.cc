@@ -32,8 +32,9 @@ Result<> check_take(size_t count, const TakeOptions& options) {
 }
 
 // Gives the name that its requests carry.
-Result<std::string> prepare_take(client::Core& core, std::string_view queue, const QueueOptions& own,
-                                 size_t count, const TakeOptions& options) {
+Result<std::string> prepare_take(client::Core& core, std::string_view queue,
+                                 const QueueOptions& own, size_t count,
+                                 const TakeOptions& options) {
   LH_TRY(check_take(count, options));
   const std::string readers = client::readers_of(own);
   Result<std::string> name = client::name_for_take(queue, readers, options);
@@ -184,7 +185,8 @@ std::vector<Result<bool>> Batch::hand_back(std::span<const size_t> indices, cons
   return end(indices, add, true);
 }
 
-std::vector<Result<bool>> Batch::end(std::span<const size_t> indices, const Additions& add, bool goes_on) {
+std::vector<Result<bool>> Batch::end(std::span<const size_t> indices, const Additions& add,
+                                     bool goes_on) {
   if (const Result<> valid = client::check_end(items_, add, indices.size(), goes_on); !valid.ok())
     return std::vector<Result<bool>>(indices.size(), valid.error());
   if (claims_) claims_->untried = false;
@@ -215,7 +217,9 @@ std::vector<Result<bool>> Batch::end(std::span<const size_t> indices, const Addi
   if (items.empty()) return results;
   std::vector<Result<bool>> finished = client::finish_items(*core_, items, add, asked, goes_on);
   for (size_t i = 0; i < asked.size(); ++i) {
-    if (finished[i].ok()) claims_->mark_ended(items[i].item->number, goes_on && *finished[i] ? Claims::State::kReturned : Claims::State::kDone);
+    if (finished[i].ok())
+      claims_->mark_ended(items[i].item->number, goes_on && *finished[i] ? Claims::State::kReturned
+                                                                         : Claims::State::kDone);
     results[asked[i]] = std::move(finished[i]);
   }
   return results;

@@ -43,7 +43,8 @@ void allocate_for(std::span<TakenItem> pieces, ItemMemory& memory) {
 
 }  // namespace
 
-TakenItem describe_item(const wire::ItemKey& key, uint64_t step, uint64_t size, bool redelivered, size_t number) {
+TakenItem describe_item(const wire::ItemKey& key, uint64_t step, uint64_t size, bool redelivered,
+                        size_t number) {
   return {.size = size,
           .step = step_or_none(key.seal ? step : key.step),
           .format = key.seal ? uint8_t{0} : key.format,
@@ -125,7 +126,8 @@ Result<> give_buffers(std::span<TakenItem> pieces, const ItemBuffers& buffers, I
   return {};
 }
 
-Result<> check_end(std::span<const TakenItem> items, const Additions& add, size_t count, bool goes_on) {
+Result<> check_end(std::span<const TakenItem> items, const Additions& add, size_t count,
+                   bool goes_on) {
   if (add.parts.empty())
     return goes_on ? Error{Errc::kInvalidArgument, "there is no part to add"} : Result<>();
   if (!items.empty() && !wire::is_ticket(items[0].key))
@@ -133,7 +135,9 @@ Result<> check_end(std::span<const TakenItem> items, const Additions& add, size_
   return check_additions(add, count);
 }
 
-std::vector<Result<bool>> finish_items(Core& core, std::span<const Finishing> items, const Additions& add, std::span<const size_t> places, bool goes_on) {
+std::vector<Result<bool>> finish_items(Core& core, std::span<const Finishing> items,
+                                       const Additions& add, std::span<const size_t> places,
+                                       bool goes_on) {
   using enum wire::Addition::Kind;
   if (wire::is_ticket(items[0].item->key))
     return end_turns(core, items, goes_on ? kGoesOn : kDone, add, places);

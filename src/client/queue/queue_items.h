@@ -8,7 +8,8 @@
 namespace leasehold::client {
 
 // It has no key or parts yet.
-TakenItem describe_item(const wire::ItemKey& key, uint64_t step, uint64_t size, bool redelivered, size_t number);
+TakenItem describe_item(const wire::ItemKey& key, uint64_t step, uint64_t size, bool redelivered,
+                        size_t number);
 void add_part(TakenItem& item, std::string key, uint64_t size);
 
 template <typename Item>
@@ -34,8 +35,11 @@ struct Finishing {
   uint64_t claim = 0;
 };
 // Fails unless those items, which are of one take, can be given `add` for `count` of them.
-Result<> check_end(std::span<const TakenItem> items, const Additions& add, size_t count, bool goes_on);
+Result<> check_end(std::span<const TakenItem> items, const Additions& add, size_t count,
+                   bool goes_on);
 // Item i has the values at `places[i]` of `add`.
-std::vector<Result<bool>> finish_items(Core& core, std::span<const Finishing> items, const Additions& add, std::span<const size_t> places, bool goes_on);
+std::vector<Result<bool>> finish_items(Core& core, std::span<const Finishing> items,
+                                       const Additions& add, std::span<const size_t> places,
+                                       bool goes_on);
 
 }  // namespace leasehold::client

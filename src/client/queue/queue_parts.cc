@@ -35,8 +35,12 @@ Error item_given_twice() { return {Errc::kInvalidArgument, "an item's name was g
 
 // A reader's end mark has a longer key, and that must fit too.
 Result<> check_keys(const QueueParts& parts, std::string_view queue, std::string_view readers) {
-  wire::PartKey key{.queue = queue, .item = parts.item, .readers = readers, .addition = {wire::Addition::Kind::kDone}};
-  for (const std::string_view name : parts.names) key.name = name.size() > key.name.size() ? name : key.name;
+  wire::PartKey key{.queue = queue,
+                    .item = parts.item,
+                    .readers = readers,
+                    .addition = {wire::Addition::Kind::kDone}};
+  for (const std::string_view name : parts.names)
+    key.name = name.size() > key.name.size() ? name : key.name;
   return check_key_of_part(key.text());
 }
 
@@ -46,7 +50,8 @@ Result<> check_parts(const QueueParts& parts, bool has_readers) {
   if (parts.names.size() > wire::kMaxParts)
     return fail(Errc::kInvalidArgument, "an item has up to {} parts", wire::kMaxParts);
   if (std::ranges::count(parts.names, kOnlyPart) > 1) return item_given_twice();
-  if (parts.names.size() != parts.values.size() || (parts.parts > 0 && parts.names.size() > parts.parts)) {
+  if (parts.names.size() != parts.values.size() ||
+      (parts.parts > 0 && parts.names.size() > parts.parts)) {
     return fail(Errc::kInvalidArgument,
                 "{} names were given for {} values, of an item with {} parts", parts.names.size(),
                 parts.values.size(), parts.parts);
@@ -74,8 +79,8 @@ class PartsPut {
       for (size_t i = 0; i < parts.values.size(); ++i) {
         const QueueItem& value = parts.values[i];
         const uint64_t step = value.step.value_or(own ? own->step : wire::kNoStep);
-        const wire::PartKey key{task.queue,  parts.item, parts.names[i],
-                                parts.parts, step,       value.format, false, task.readers};
+        const wire::PartKey key{task.queue, parts.item,   parts.names[i], parts.parts,
+                                step,       value.format, false,          task.readers};
         left_.push_back({left_.size(), &value, key.text()});
       }
     }
@@ -115,7 +120,8 @@ class PartsPut {
         Endpoint* head = routes.head_of(routes.map.partition_of(hash_key(part.key)));
         if (head != nullptr && std::ranges::count(heads, head) == 0) heads.push_back(head);
       }
-      std::vector<wire::AssemblyId> items = task_.readers.empty() ? std::vector<wire::AssemblyId>() : items_left();
+      std::vector<wire::AssemblyId> items =
+          task_.readers.empty() ? std::vector<wire::AssemblyId>() : items_left();
       store();
       if (!items.empty()) have_tended(call_, task_.queue, items);
       for (Endpoint* head : heads) send_confirm(call_, *head, confirm);
@@ -248,7 +254,8 @@ class PartsPut {
   std::vector<Result<bool>> results_;
 };
 
-Result<> check_items(std::span<const QueueParts> items, std::string_view queue, std::string_view readers) {
+Result<> check_items(std::span<const QueueParts> items, std::string_view queue,
+                     std::string_view readers) {
   absl::flat_hash_set<std::string_view> names;
   for (const QueueParts& parts : items) {
     LH_TRY(check_parts(parts, !readers.empty()));

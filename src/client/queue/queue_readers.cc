@@ -42,7 +42,8 @@ class TurnEnds {
     const size_t count = add_.parts.size();
     for (size_t i = 0; i < keys_.size(); ++i) {
       for (size_t part = 0; part + 1 < count; ++part)
-        enter(i, wire::Addition::Kind::kStaged, add_.parts[part].name, add_.parts[part].values[places[i]]);
+        enter(i, wire::Addition::Kind::kStaged, add_.parts[part].name,
+              add_.parts[part].values[places[i]]);
     }
     flush();
     for (size_t i = 0; i < keys_.size(); ++i) {
@@ -68,7 +69,8 @@ class TurnEnds {
 
   bool is_going(size_t item) const { return results_[item].ok() && *results_[item]; }
 
-  void enter(size_t item, wire::Addition::Kind kind, std::string_view name, const QueueItem& value) {
+  void enter(size_t item, wire::Addition::Kind kind, std::string_view name,
+             const QueueItem& value) {
     if (!is_going(item)) return;
     wire::PartKey key = keys_[item];
     key.addition.kind = kind;
@@ -117,7 +119,8 @@ Result<> Agreements::check(Call& call, std::string_view queue, std::string_view 
       take_census(call, **routes, {.queue = queue, .checks_readers = true, .readers = readers},
                   call.core().part<Placement>().silence_timeout(0));
   for (const Census::Node& node : census.nodes) {
-    if (!node.stats.ok() && node.stats.error().code != Errc::kUnavailable) return node.stats.error();
+    if (!node.stats.ok() && node.stats.error().code != Errc::kUnavailable)
+      return node.stats.error();
   }
   const Lock lock(mutex_);
   if (checked_.size() == kMostAgreements) checked_.clear();
@@ -165,7 +168,8 @@ void have_tended(Call& call, std::string_view queue, std::span<const wire::Assem
   }
   std::vector<std::pair<Endpoint*, wire::Tend>> left;
   for (auto& [head, requests] : by_head) {
-    for (wire::Tend& request : requests) left.emplace_back(routes->endpoints[head], std::move(request));
+    for (wire::Tend& request : requests)
+      left.emplace_back(routes->endpoints[head], std::move(request));
   }
   for (int round = 0; round < kRoundsOfTending && !left.empty(); ++round) {
     if (round > 1) rpc::sleep(kFirstPauseInTending * (1 << round));

@@ -69,7 +69,8 @@ void Renewer::do_what_is_due() {
   {
     const Lock lock(mutex_);
     for (Abandoned& each : std::exchange(abandoned_, {}))
-      background_.spawn([this, each = std::move(each)]() mutable { send_until_heard(std::move(each)); });
+      background_.spawn(
+          [this, each = std::move(each)]() mutable { send_until_heard(std::move(each)); });
   }
   renew_due();
 }

@@ -148,7 +148,8 @@ std::span<const TakenItem> Share::items() const { return state_->items; }
 std::string Share::text() const {
   std::vector<SharedItem> all;
   for (const TakenItem& item : state_->items) {
-    all.push_back({item.key, item.size, item.step.value_or(wire::kNoStep), item.redelivered, state_->leases[item.number]});
+    all.push_back({item.key, item.size, item.step.value_or(wire::kNoStep), item.redelivered,
+                   state_->leases[item.number]});
     for (const TakenItem& part : item.parts) all.back().parts.push_back({part.key, part.size});
   }
   return wire::encode(all);
@@ -167,7 +168,9 @@ Result<Share> Queue::share(std::string_view text) const {
     TakenItem item = client::describe_item(*key, each.step, each.size, each.redelivered, 0);
     item.key = std::move(each.key);
     for (wire::PartSize& part : each.parts) client::add_part(item, std::move(part.name), part.size);
-    const auto is_a_part = [](const TakenItem& part) { return wire::PartKey::parse(part.key).has_value(); };
+    const auto is_a_part = [](const TakenItem& part) {
+      return wire::PartKey::parse(part.key).has_value();
+    };
     if (key->seal == item.parts.empty() || !std::ranges::all_of(item.parts, is_a_part) ||
         (!state->items.empty() && queue_of(item.key) != state->holder()))
       return malformed;
@@ -204,12 +207,15 @@ std::vector<Result<bool>> Share::done(std::span<const size_t> indices, const Add
   return end(indices, add, false);
 }
 
-std::vector<Result<bool>> Share::hand_back(std::span<const size_t> indices, const Additions& add) const {
+std::vector<Result<bool>> Share::hand_back(std::span<const size_t> indices,
+                                           const Additions& add) const {
   return end(indices, add, true);
 }
 
-std::vector<Result<bool>> Share::end(std::span<const size_t> indices, const Additions& add, bool goes_on) const {
-  if (const Result<> valid = client::check_end(state_->items, add, indices.size(), goes_on); !valid.ok())
+std::vector<Result<bool>> Share::end(std::span<const size_t> indices, const Additions& add,
+                                     bool goes_on) const {
+  if (const Result<> valid = client::check_end(state_->items, add, indices.size(), goes_on);
+      !valid.ok())
     return std::vector<Result<bool>>(indices.size(), valid.error());
   std::vector<client::Finishing> items;
   for (const size_t index : indices) {
@@ -220,7 +226,8 @@ std::vector<Result<bool>> Share::end(std::span<const size_t> indices, const Addi
     items.push_back({&item, item.parts.empty() ? 0 : lease.item.version, lease.claim});
   }
   if (items.empty()) return {};
-  return client::finish_items(*queue_.cores_->core(), items, add, client::all_indices(items.size()), goes_on);
+  return client::finish_items(*queue_.cores_->core(), items, add, client::all_indices(items.size()),
+                              goes_on);
 }
 
 Result<> Share::hand_back() const {

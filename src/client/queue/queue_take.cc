@@ -318,7 +318,10 @@ void Taking::on_reply(size_t item, const Reply& reply) {
   }
   if (delivery.items.empty()) return;
   if (offered_) taker_.supplier = requests_[item].id;
-  if (!batch_.claims_) batch_.claims_ = std::make_shared<Claims>(options_.reader.empty() ? take_.queue : wire::lane_name(wire::root_of(take_.queue), options_.reader));
+  if (!batch_.claims_)
+    batch_.claims_ = std::make_shared<Claims>(
+        options_.reader.empty() ? take_.queue
+                                : wire::lane_name(wire::root_of(take_.queue), options_.reader));
   for (wire::Delivered& each : delivery.items) enter(each, requests_[item], delivery.ttl, reply);
   core_.part<Renewer>().keep(batch_.claims_, Claims::renewal_time(asked_at_, delivery.ttl));
 }
@@ -353,7 +356,8 @@ void Taking::enter(wire::Delivered& delivered, const Request& request, Duration 
     return;
   }
   Leased& leased = heard_.items.emplace_back(Leased{
-      describe_item(*key, delivered.step, delivered.grant.size, delivered.redelivered, number), request.id,
+      describe_item(*key, delivered.step, delivered.grant.size, delivered.redelivered, number),
+      request.id,
       !options_.set_aside && !options_.group && lease.deliveries > (take_.max_deliveries + 1) / 2});
   leased.item.key = std::move(delivered.key);
   // It is kept, and the stamp shows if it is freed. So its read needs no lease or deadline.
