@@ -123,14 +123,16 @@ def test_answers_keep_their_rewards_after_any_crash_of_a_worker(node):
     def for_one_batch():
         return client, task, SimpleNamespace(is_set=iter([False, True]).__next__)
 
-    for _ in range(8):  # So that the reward worker has something to crash on.
+    for _ in range(8 * len(job.ANSWERS)):  # So that the reward worker has something to crash on.
         job.sample(*for_one_batch())
     workers = [(job.sample, for_one_batch), (job.score, for_one_batch)]
-    take = functools.partial(client.queue(job.GROUPS).take, steps * job.RANKS)
+    take = functools.partial(
+        job.groups(client).take, steps * job.RANKS, reader="train", after=["rewards"]
+    )
     for group in take_groups_after_every_crash(steps * job.RANKS, workers, take):
-        for made in group.values():
-            answers = made["tokens"][:, -job.NEW_TOKENS :].tolist()
-            assert made["rewards"].tolist() == [task.reward("", each) for each in answers]
+        answers = job.column(group, "tokens")[:, -job.NEW_TOKENS :].tolist()
+        assert len(answers) == len(job.ANSWERS) * job.SLICE
+        assert group["rewards"].tolist() == [task.reward("", each) for each in answers]
 
 
 def test_the_job_runs_again_after_a_rank_has_crashed(node, tmp_path):

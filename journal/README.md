@@ -146,6 +146,7 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [Parts under a limit](queues/parts-under-a-limit.md) | Each item has an allowance, and each node one overdraft |
 | [Shares of a batch](queues/shares.md) | A share is a list of claims. It reads as a get does, and then asks the heads |
 | [Reservations](queues/reservations.md) | A reservation is a stored object, and writers count the queue in turns |
+| [Several readers](queues/readers.md) | Each reader leases a ticket, and one stored part ends its turn |
 | [The queues' locks](queues/locks.md) | A name's hash picks one of 16 locks, and a map takes them all |
 | [What counts as a delivery](queues/counting-deliveries.md) | A delivery counts if there is a sign that it was tried |
 | [Deliveries through a merge](queues/deliveries-through-a-merge.md) | A joiner keeps the counts in memory |

@@ -1,13 +1,15 @@
 """Asynchronous GRPO: samplers, a reward worker and a trainer's ranks, which share only a cluster.
 
-    trainer -> prompts -> samplers -> answers -> reward worker -> groups -> trainer
+A group is one item of one queue, and each kind of worker is a reader that adds its own parts:
 
-A group is one item, with all answers to a prompt and their rewards. A worker puts before it calls
-`done`, so nothing is lost. If its work is then done twice, the repeated part does nothing. Two
-samplings of a prompt differ, so answers and their rewards are one part, and stay or go together.
+    the trainer puts "prompt" -> samplers add "answers0", "answers1" -> "rewards" -> the trainer
+
+A part is added in the same step as its worker is done, and only under a live lease. So whoever
+crashes, a group is trained on once, and its rewards are those of its answers.
 The trainer's state is only in a save, so after a rank's crash the job is run again from the last.
 """
 
+import contextlib
 import multiprocessing
 import tempfile
 from collections.abc import Callable, Iterator
@@ -21,10 +23,10 @@ import leasehold
 from leasehold import weights
 
 PREFIX = "grpo/"
-PROMPTS, ANSWERS, GROUPS = PREFIX + "prompts", PREFIX + "answers", PREFIX + "groups"
 POLICY, TRAINER = PREFIX + "policy", PREFIX + "trainer"
 RANKS, SAMPLERS = 2, 3
-SLICES, SLICE = 2, 4  # A group has this many slices of this many answers. Any sampler makes any.
+ANSWERS = ["answers0", "answers1"]  # Any sampler makes any of these slices of a group.
+SLICE = 4  # Answers in each.
 NEW_TOKENS = 3
 AHEAD = 2  # Prompts are out for this many steps, which is what paces the samplers.
 CLIP = 0.2
@@ -60,6 +62,10 @@ class Report(NamedTuple):
     lag: int
 
 
+def groups(client: leasehold.Client) -> leasehold.Queue:
+    return client.queue(PREFIX + "groups", readers=["sample", "score", "train"])
+
+
 def log_probs(model: Any, tokens: torch.Tensor) -> torch.Tensor:
     logits = model(tokens[:, :-1], logits_to_keep=NEW_TOKENS).logits.float()
     return torch.distributions.Categorical(logits=logits).log_prob(tokens[:, -NEW_TOKENS:])
@@ -80,33 +86,36 @@ def sample(client: leasehold.Client, task: Task, finished: Event) -> None:
     model = task.model(torch.bfloat16).requires_grad_(False)
     version = 0
     while not finished.is_set():
-        with client.queue(PROMPTS).take(wait=1.0) as batch:
-            for group, index, prompt in batch:
+        with groups(client).take(reader="sample", wait=1.0) as batch:
+            for group in batch:
                 if new := weights.fetch(client, POLICY, into=model, newer_than=version):
                     version, step = new.version, new.step
-                made = generate(model, prompt)
-                client.queue(ANSWERS).put((group, index, made), step=step, wait=PATIENCE)
-            batch.done()
+                made = {**generate(model, group["prompt"]), "step": step}
+                name, *others = (name for name in ANSWERS if name not in group)
+                end = batch.hand_back if others else batch.done
+                with contextlib.suppress(leasehold.LeaseInvalid):  # Another sampler has it now.
+                    end(add={name: [made]}, wait=PATIENCE)
 
 
 def score(client: leasehold.Client, task: Task, finished: Event) -> None:
-    groups = client.queue(GROUPS)
     while not finished.is_set():
-        with client.queue(ANSWERS).take(16, wait=1.0) as batch:
-            for (group, index, made), step in zip(batch, batch.steps, strict=True):
-                answers = made["tokens"][:, -NEW_TOKENS:].tolist()
-                made["rewards"] = torch.tensor([task.reward(group, each) for each in answers])
-                groups.put(
-                    made, item=group, part=f"{index}", parts=SLICES, step=step, wait=PATIENCE
-                )
-            batch.done()
+        with groups(client).take(16, reader="score", parts=ANSWERS, wait=1.0) as batch:
+            rewards = []
+            for name, group in zip(batch.names, batch, strict=True):
+                answers = column(group, "tokens")[:, -NEW_TOKENS:].tolist()
+                rewards.append(torch.tensor([task.reward(str(name), each) for each in answers]))
+            with contextlib.suppress(leasehold.LeaseInvalid):
+                batch.done(add={"rewards": rewards}, wait=PATIENCE)
+
+
+def column(group: dict[str, Any], field: str) -> torch.Tensor:
+    return torch.cat([group[name][field] for name in ANSWERS])
 
 
 def ask(client: leasehold.Client, task: Task, step: int) -> None:
     """Hands out the prompts of one step: a group for each rank."""
-    groups = [f"{step}/{rank}" for rank in range(RANKS)]
-    slices = [(group, index, task.prompt(group)) for group in groups for index in range(SLICES)]
-    client.queue(PROMPTS).put_many(slices, wait=PATIENCE)
+    names = [f"{step}/{rank}" for rank in range(RANKS)]
+    groups(client).put_many(map(task.prompt, names), item=names, part="prompt", wait=PATIENCE)
 
 
 def publish(client: leasehold.Client, model: Any, step: int) -> None:
@@ -115,11 +124,10 @@ def publish(client: leasehold.Client, model: Any, step: int) -> None:
 
 
 def loss_and_reward(model: Any, group: dict[str, Any]) -> tuple[torch.Tensor, float]:
-    samples = [group[f"{index}"] for index in range(SLICES)]
-    rewards = torch.cat([each["rewards"] for each in samples])
+    rewards = group["rewards"]
     advantages = ((rewards - rewards.mean()) / (rewards.std() + 1e-6))[:, None]
-    now = log_probs(model, torch.cat([each["tokens"] for each in samples]))
-    ratio = (now - torch.cat([each["log_probs"] for each in samples])).exp()
+    now = log_probs(model, column(group, "tokens"))
+    ratio = (now - column(group, "log_probs")).exp()
     gain = torch.minimum(ratio * advantages, ratio.clamp(1 - CLIP, 1 + CLIP) * advantages)
     return -gain.mean(), rewards.mean().item()
 
@@ -140,15 +148,19 @@ def train(client: leasehold.Client, job: Job, report: Callable[[Report], None]) 
 
     replicated = torch.nn.parallel.DistributedDataParallel(model)
     while step < job.last_step:
-        with client.queue(GROUPS).take(wait=10.0, group=dist.group.WORLD) as batch:
+        with groups(client).take(
+            reader="train", after=["rewards"], wait=10.0, group=dist.group.WORLD
+        ) as batch:
             if not batch:  # Then it is so on every rank.
                 continue
-            loss, reward = loss_and_reward(replicated, batch.values[0])
+            [group] = batch
+            loss, reward = loss_and_reward(replicated, group)
             optimizer.zero_grad()
             loss.backward()
             optimizer.step()
             batch.done()
-            report(Report(step, str(batch.names[0]), reward, step - (batch.steps[0] or 0)))
+            lag = step - min(group[name]["step"] for name in ANSWERS)
+            report(Report(step, str(batch.names[0]), reward, lag))
         if leads:
             publish(client, model, step + 1)
             ask(client, job.task, step + AHEAD)

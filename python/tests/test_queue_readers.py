@@ -245,7 +245,7 @@ def test_handles_that_disagree_are_refused(spread):
         lambda: spread.queue("q").take(),
         lambda: spread.queue("q").put(b"", item="0"),
     ):
-        with pytest.raises(InvalidArgument, match="readers=.reward,train."):
+        with pytest.raises(InvalidArgument, match="reward,train"):
             call()
     spread.queue("q2").put(b"")
     with pytest.raises(InvalidArgument, match="readers"):

@@ -1,5 +1,6 @@
 """Runs the functions in docs/recipes.md, as a reader who pastes them would."""
 
+import contextlib
 import importlib
 import itertools
 import multiprocessing
@@ -68,6 +69,39 @@ def test_epochs(recipes, client):
     recipes.train_for_epochs(queue, 20, 8, 3, trained.extend)
     assert [sorted(trained[at : at + 20]) for at in (0, 20, 40)] == [[*range(20)]] * 3
     assert queue.stats()["done"] == 20
+
+
+def test_multi_turn_episodes(recipes, client):
+    queue, lengths = client.queue("q", readers=["play", "train"]), [1, 3, 25]
+    queue.put_many(lengths, item=[*map(str, lengths)], part="prompt")
+    calls = itertools.count()
+
+    def generate(episode):
+        if next(calls) % 4 == 3:
+            raise ZeroDivisionError
+        return len(episode), 1.0 if len(episode) == episode["prompt"] else None
+
+    while queue.stats("play")["ready"]:
+        with contextlib.suppress(ZeroDivisionError):
+            recipes.play_one_turn(queue, generate)
+    with recipes.take_episodes(queue, 3) as batch:
+        found = sorted([*episode.values()] for episode in batch)
+        batch.done()
+    assert found == [[length, 1.0, *range(1, length + 1)] for length in lengths]
+    assert queue.stats()["bytes"] == 0
+
+
+def test_a_replay_buffer_keeps_the_newest_and_outlives_its_learner(recipes, client):
+    queue = client.queue("q")
+    buffer = recipes.Replay(queue, 20)
+    for start in range(0, 50, 10):
+        queue.put_many([*range(start, start + 10)])
+        buffer.refresh()
+    assert len({*buffer.sample(8)} & {*range(30, 50)}) == 8
+    buffer = recipes.Replay(queue, 20)
+    buffer.refresh()
+    assert sorted(buffer.sample(20)) == [*range(30, 50)]
+    assert queue.stats()["done"] == 30
 
 
 def test_a_bound_on_staleness(recipes, client):

@@ -77,6 +77,8 @@ struct QueueArgs {
   std::string stale = "drop";
   std::string output = "-";
   bool peek = false;
+  std::vector<std::string> add;  // Each is NAME=FILE.
+  bool goes_on = false;
 };
 void queue_put(const Session& session, const QueueArgs& args);
 void queue_take(const Session& session, const QueueArgs& args);

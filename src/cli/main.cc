@@ -340,6 +340,12 @@ void add_queue(CLI::App& app) {
   take.add_option("--after", args.take.after, "Wait for these parts too")
       ->delimiter(',')
       ->allow_extra_args(false);
+  CLI::Option* added = take.add_option("--add", args.add, "Add the part NAME=FILE as it is done")
+                           ->allow_extra_args(false)
+                           ->excludes("--peek");
+  take.add_flag("--hand-back", args.goes_on,
+                "Add the parts, and give the item to this reader again")
+      ->needs(added);
   add("stat", "Show its figures, as JSON", queue_stat)
       .add_option("--reader", args.take.reader, "Show those of one of the readers");
   add("clear", "Remove every item", queue_clear);

@@ -1,4 +1,6 @@
 // The commands on a work queue.
+#include <deque>
+#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "base/units.h"
@@ -23,6 +25,33 @@ void write(const TakenItem& item, Output& output) {
   for (const TakenItem& part : item.parts) output.write(part.value());
 }
 
+std::pair<std::string_view, std::string> name_and_path(std::string_view added) {
+  const size_t equals = added.find('=');
+  if (equals == std::string_view::npos)
+    quit(Exit::kInvalid, "--add takes NAME=FILE, not '{}'", printable(added));
+  return {added.substr(0, equals), std::string(added.substr(equals + 1))};
+}
+
+// The files are read only now, since they may be made from the item.
+bool end_turn(Batch& batch, const QueueArgs& args) {
+  std::deque<std::string> contents;
+  std::deque<QueueItem> values;
+  std::vector<AddedPart> parts;
+  parts.reserve(args.add.size());
+  for (const std::string& added : args.add) {
+    const auto [name, path] = name_and_path(added);
+    std::ifstream file(path, std::ios::binary);
+    std::string& bytes = contents.emplace_back();
+    for (std::array<char, 65536> block{}; file.read(block.data(), block.size()).gcount() > 0;)
+      bytes.append(block.data(), file.gcount());
+    if (!file.eof()) quit(Exit::kInvalid, "cannot read '{}'", printable(path));
+    parts.push_back({name, {&values.emplace_back(QueueItem{as_bytes(bytes)}), 1}});
+  }
+  const std::array<size_t, 1> only{0};
+  const Additions add{parts, args.take.wait};
+  return must((args.goes_on ? batch.hand_back(only, add) : batch.done(only, add))[0]);
+}
+
 }  // namespace
 
 void queue_put(const Session& session, const QueueArgs& args) {
@@ -41,6 +70,9 @@ void queue_put(const Session& session, const QueueArgs& args) {
 
 // The item is done only once it has been written, so a failure to write hands it back.
 void queue_take(const Session& session, const QueueArgs& args) {
+  std::ranges::for_each(args.add, name_and_path);
+  if (!args.add.empty() && args.take.reader.empty())
+    quit(Exit::kInvalid, "--add requires --reader");
   Output output(args.output);
   TakeOptions options = args.take;
   options.keeps_max_deliveries = true;
@@ -56,7 +88,7 @@ void queue_take(const Session& session, const QueueArgs& args) {
     throw;
   }
   if (args.peek) return batch.hand_back_unread();
-  if (!must(batch.done()[0]))
+  if (!end_turn(batch, args))
     quit(Exit::kChanged, "the item was written, but another taker had finished it, or it had gone");
 }
 

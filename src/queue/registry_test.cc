@@ -591,7 +591,7 @@ class Merges : public Handovers {
   }
 
   void add_joiner(bool filled) {
-    if (!filled) nodes_[2].remove("q", kItem, false);
+    if (!filled) nodes_[2].remove({"q"}, kItem, false);
     join(1, 2, {1, 2, 3});
     run(100ms, true);
   }
@@ -656,7 +656,7 @@ TEST_F(Merges, ACountOutlastsTheProcessOfAJoinerThatLacksTheItem) {
   deliver_once();
   deliver_once();
   restart(2);
-  nodes_[2].remove("q", kItem, false);
+  nodes_[2].remove({"q"}, kItem, false);
   lose_the_head(0);
   EXPECT_EQ(count_on(0), 2);
 }

@@ -60,3 +60,21 @@ def test_named_items_under_max_items_come_lowest_step_first(node):
         assert queue(node, *put) == b"stored\n"
     queue(node, "put", "--value", "x", "--max-items", "2", code=FULL)
     assert queue(node, "take", "--min-step", "3", "--stale", "wait") == b"early"
+
+
+def test_readers_add_parts_and_wait_for_them(node, tmp_path):
+    def take(reader, *options, **expected):
+        return queue(
+            node, "take", "--readers", "score,train", "--reader", reader, *options, **expected
+        )
+
+    queue(
+        node, "put", "--readers", "score,train", "--value", "t", "--item", "i", "--part", "tokens"
+    )
+    (added := tmp_path / "added").write_text("1")
+    take("train", "--after", "reward", code=MISS)
+    take("score", "--add", f"turn={added}", "--hand-back")
+    assert take("score", "--parts", "turn", "--add", f"reward={added}").endswith(b"}\n1")
+    assert take("train", "--after", "reward").endswith(b"}\n1t1")
+    figures = queue(node, "stat", "--readers", "score,train", "--reader", "train")
+    assert json.loads(figures)["done"] == 1

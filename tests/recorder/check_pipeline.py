@@ -13,6 +13,13 @@ def check_pipeline(c):
     for take in c.unkeyed["rtake"]:
         for item in take.get("items", ()):
             deliveries[item["name"]].append({**take, "items": len(take["items"]), **item})
+    for op in c.unkeyed["rend"]:
+        if op["res"] != "LeaseInvalid":
+            c.service(op)
+            continue
+        since = op.get("taken", op["t0"])
+        may_have_lapsed = c.in_force(since, op["t1"]) or c.stalled(op["c"], since, op["t1"]) > 1
+        c.expect("Q18", may_have_lapsed, "an addition was refused under a live lease", op)
     for name in writes.keys() | deliveries.keys():
         _item(c, writes[name], deliveries[name])
 

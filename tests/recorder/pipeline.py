@@ -25,13 +25,13 @@ def put(r, name, size):
     r.call("rput", "put", [line], lambda: [queue(r).put(data, item=name, part="tokens")])
 
 
-def end_turn(r, reader, batch, index, size):
+def end_turn(r, reader, batch, index, size, taken):
     goes_on = reader == "score" and "turn" not in batch.values[index]
     names = ["turn"] if goes_on else SCORES if reader == "score" else []
     add = {name: [value(next(r.ids), size)] for name in names}
     line = {"name": batch.names[index], "added": {name: describe(add[name][0]) for name in add}}
     end = batch.hand_back if goes_on else batch.done
-    r.call("rend", end.__name__, [line], lambda: end([index], add=add), reader=reader)
+    r.call("rend", end.__name__, [line], lambda: end([index], add=add), reader=reader, taken=taken)
 
 
 def work(r, reader, count, wait, size, finishes):
@@ -50,13 +50,14 @@ def work(r, reader, count, wait, size, finishes):
         after = SCORES[:1] if reader == "train" else None
         return [[queue(r).take(count, wait=wait, reader=reader, after=after)]]
 
+    taken = now()
     [got] = r.call("rtake", "take", [{}], take, seen, reader=reader, wait=wait)
     if not got:
         return 0
     with got[0] as batch:
         for index in range(len(batch)):
             if finishes():
-                end_turn(r, reader, batch, index, size)
+                end_turn(r, reader, batch, index, size, taken)
         return len(batch)
 
 

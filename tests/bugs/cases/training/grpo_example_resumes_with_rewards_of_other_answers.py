@@ -51,11 +51,8 @@ def start_workers(node):
 
 
 def is_mixed(group):
-    for index in range(job.SLICES):
-        answers = group[f"{index}"]["tokens"][:, -job.NEW_TOKENS :]
-        if answers.sum(1).tolist() != group[f"{index}"]["rewards"].tolist():
-            return True
-    return False
+    answers = job.column(group, "tokens")[:, -job.NEW_TOKENS :]
+    return answers.sum(1).tolist() != group["rewards"].tolist()
 
 
 task, folder, first, second = Sums(), rig.folder(), rig.Node(64), rig.Node(64)
@@ -65,8 +62,9 @@ for _ in range(ROUNDS):
     job.publish(c, task.model(torch.float32), 0)
     for step in range(STEPS):
         job.ask(c, task, step)
+    scored_before = job.groups(c).stats("score")["done"]
     end_workers = start_workers(first)
-    while c.queue(job.GROUPS).stats()["ready"] < 5:
+    while job.groups(c).stats("score")["done"] < scored_before + 5:
         time.sleep(0.005)
     if rig.CONTROL:
         end_workers()
@@ -74,7 +72,9 @@ for _ in range(ROUNDS):
     end_workers()
     other.load(folder, replace=True)
     end_workers = start_workers(second)
-    with other.queue(job.GROUPS).take(count, at_least=count, wait=20) as batch:
+    with job.groups(other).take(
+        count, at_least=count, wait=20, reader="train", after=["rewards"]
+    ) as batch:
         if len(batch) != count:
             rig.verdict(True, f"only {len(batch)} of {count} groups were finished")
         mixed.append(sum(map(is_mixed, batch)))

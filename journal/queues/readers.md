@@ -1,0 +1,51 @@
+# Several readers
+
+## The problem
+
+A model that tried the queue as a new user ran multi-turn GRPO with a reward worker, a reference worker, an evaluator and a trainer.
+
+- Four readers needed four queues, so 128 MiB of samples took 1,028 with two copies.
+- A reward worker could not take an unfinished item, so the tokens needed a second route. After a sampler's crash, they then got another sampling's reward.
+- Each turn stored its episode again, 26 times over for 50 turns.
+
+## Where a reader's lease lives
+
+Only the last option was built. The others were judged by reading.
+
+| Option | Verdict |
+|---|---|
+| A queue of pointers for each reader, beside one kept value | The client would have to keep several partitions in step. A crash leaks the value or frees it early, and `limit` bounds nothing |
+| A lease and a count for each reader in one item | An item's record in the segment has room for one. Handovers, merges and saves would each need a new form |
+| **An empty item for each reader, in a queue of its own, in the item's partition** | Chosen. Leases, counts, handovers and merges needed no change |
+
+## How `done(add=)` is one step
+
+| Option | Verdict |
+|---|---|
+| Store the parts, then turn the ticket into a receipt that names them | Receipts go after 10 minutes, and saves treat them so. `hand_back(add=)` has no receipt at all |
+| Put all added parts in one object | A take of one part would need ranges in grants, shares and views |
+| **The last added part says that the turn has ended** | Chosen. One added part is one write. All state is in ordinary kept objects, and tickets follow from them |
+
+A plain `done` and a drop are an empty part of the same kind. Those and tickets may overdraw a job or an object table, as seals do, since nothing else frees room there.
+
+Parts arrive one by one in a load, and a head would give an item to a reader whose end had yet to come. So a head leaves tickets alone while a load has its lock on the queue.
+
+## Takes that need different parts
+
+The matcher knows only how many items are ready, and that now depends on the take.
+
+| Option | Verdict |
+|---|---|
+| Require one list of parts for each reader | A sampler that waits for the next turn could not say so |
+| Let the last take set the list | Two takers would hide items from each other |
+| Poll every node, as `stale="wait"` does | Its cost grows with takers times nodes |
+| **A queue's name for each list, with its own matcher** | Chosen. Notices between nodes go by name, so they carry the list with no change |
+
+## Smaller choices
+
+- `min_step` drops for one reader only. Otherwise an evaluator that wants fresh items would cost the trainer its samples.
+- `after=` was not in the first design. But a trainer must wait for the reward and fetch every turn, whose names it cannot list.
+- `hand_back(add=)` makes a new ticket, so an episode of 50 turns is not set aside at its tenth.
+- Added parts never wait for the `limit`, since only the readers can make room. Later puts with no `parts=` do not either. I first meant to use the overdraft for them, but it never sees such an item finish, so its patience would double for every item of a batch.
+- The readers are in each part's key, not in a record of the queue, which would outlive the items. So only a node that has items can refuse a handle, and a client asks every node once.
+- A head tends items every 100 ms. A client asks it to do so at once, which costs a round trip for each call. Without that, a take could miss a put that had returned.
