@@ -35,6 +35,7 @@ struct QueueOptions {
   // Each of these gets every item, which is stored once and goes when all are done with it. Names
   // have letters, digits, '_', '-' and '.'.
   std::vector<std::string> readers;
+  uint32_t copies = 0;  // Of the items that this handle puts, as in PlaceOptions.
 };
 
 struct QueueItem {

@@ -37,6 +37,8 @@ enum class Reason : uint8_t {
   kNoCompleteCopy,  // Every complete copy of the key's partition is down.
   kUnconfirmed,     // The write may be on too few copies.
   kForgotten,       // The nodes can no longer tell whether the write happened.
+  kOnlyCopyDown,    // The value has `copies` of 1, and its node is down. It may come back.
+  kLost,            // It had, and its node has been given up. It will not come back.
   // With kInvalidArgument:
   kDrainUndone = 64,
 };

@@ -202,6 +202,7 @@ class Client:
         reads: int | None = None,
         ttl: float | None = None,
         near: str | None = None,
+        copies: int | None = None,
     ) -> str: ...
     def put_many_under(
         self,
@@ -213,6 +214,7 @@ class Client:
         reads: int | Sequence[int | None] | None = None,
         ttl: float | Sequence[float | None] | None = None,
         near: str | None = None,
+        copies: int | None = None,
         return_exceptions: bool = False,
     ) -> builtins.list[str | Any]: ...
     def get(self, key: _Key, *, wait: float = 0.0) -> bytes | None: ...
@@ -303,6 +305,7 @@ class Client:
         max_items: int | None = None,
         pack: Pack = "ints",
         readers: Iterable[str] | None = None,
+        copies: int | None = None,
     ) -> Queue: ...
     def _queue_put(
         self,

@@ -17,8 +17,8 @@ from leasehold._ranks import Rank
 
 Name = str | bytes
 Names = Name | Iterable[Name]  # One for all values, or one for each.
-# The name, the limit, max_deliveries, max_items and the readers.
-Described = tuple[Name, int, int, int, tuple[str, ...] | None]
+# The name, the limit, max_deliveries, max_items, the readers and copies.
+Described = tuple[Name, int, int, int, tuple[str, ...] | None, int]
 
 _ONLY_PART = b"\0"  # As kOnlyPart in queue.h.
 

@@ -165,6 +165,13 @@ Duration to_positive_duration(double seconds, const char* name) {
   return to_duration(seconds, name);
 }
 
+uint32_t to_copies(std::optional<int64_t> copies) {
+  if (copies && (*copies < 1 || *copies > UINT8_MAX))
+    raise(fail(Errc::kInvalidArgument, "copies must be from 1 to {}, or None, not {}", UINT8_MAX,
+               *copies));
+  return copies.value_or(0);
+}
+
 uint64_t to_unsigned(int64_t number, const char* name) {
   if (number < 0) raise(fail(Errc::kInvalidArgument, "{} must be 0 or more, not {}", name, number));
   return static_cast<uint64_t>(number);

@@ -100,6 +100,7 @@ nb::tuple to_tuple(nb::handle items, size_t count, const char* name);
 Duration to_duration(double seconds, const char* name);
 Duration to_positive_duration(double seconds, const char* name);
 uint64_t to_unsigned(int64_t number, const char* name);
+uint32_t to_copies(std::optional<int64_t> copies);
 PutOptions to_put_options(double wait, bool keep, std::optional<int64_t> reads,
                           std::optional<double> ttl, bool if_absent);
 

@@ -48,6 +48,10 @@ const char* reason_name(Reason reason) {
       return "unconfirmed";
     case Reason::kForgotten:
       return "forgotten";
+    case Reason::kOnlyCopyDown:
+      return "only_copy_down";
+    case Reason::kLost:
+      return "lost";
     case Reason::kDrainUndone:
       return "drain_undone";
     case Reason::kSpilt:

@@ -26,7 +26,7 @@ std::vector<std::string> to_names(nb::handle names) {
   return all;
 }
 
-// A (name, limit, max_deliveries, max_items, readers) tuple.
+// A (name, limit, max_deliveries, max_items, readers, copies) tuple.
 class QueueName {
  public:
   explicit QueueName(nb::handle queue)
@@ -34,7 +34,8 @@ class QueueName {
         options_{
             to_unsigned(nb::cast<int64_t>(queue[1]), "limit"),
             static_cast<uint32_t>(std::clamp<int64_t>(nb::cast<int64_t>(queue[2]), 0, INT32_MAX)),
-            to_unsigned(nb::cast<int64_t>(queue[3]), "max_items"), to_names(queue[4])} {}
+            to_unsigned(nb::cast<int64_t>(queue[3]), "max_items"), to_names(queue[4]),
+            nb::cast<uint32_t>(queue[5])} {}
 
   Result<Queue> open(const Client& client) const { return client.queue(name_.text(), options_); }
 
@@ -288,13 +289,13 @@ class QueueClear {
 
 nb::object queue(nb::handle self, nb::handle name, std::optional<Strict<int64_t>> limit,
                  Strict<int64_t> max_deliveries, std::optional<Strict<int64_t>> max_items,
-                 nb::handle pack, nb::handle readers) {
+                 nb::handle pack, nb::handle readers, std::optional<Strict<int64_t>> copies) {
   if (limit && *limit == 0) raise({Errc::kInvalidArgument, "limit must be above 0, or None"});
   if (max_items && *max_items == 0)
     raise({Errc::kInvalidArgument, "max_items must be above 0, or None"});
   const nb::tuple described = nb::make_tuple(
       name, limit ? *limit : int64_t{0}, max_deliveries, max_items ? *max_items : int64_t{0},
-      readers.is_none() ? nb::none() : nb::object(to_tuple(readers)));
+      readers.is_none() ? nb::none() : nb::object(to_tuple(readers)), to_copies(copies));
   if (!readers.is_none() && to_names(described[4]).empty())
     raise({Errc::kInvalidArgument, "readers must have a name, or be None"});
   unwrap(QueueName(described).open(nb::cast<const PyClient&>(self).open()));
@@ -315,7 +316,7 @@ void bind_queue(nb::module_& module, ClientClass& client) {
   client.def("_queue_share", open_share);
   client.def("queue", queue, "name"_a.none(), nb::kw_only(), "limit"_a = nb::none(),
              "max_deliveries"_a = QueueOptions().max_deliveries, "max_items"_a = nb::none(),
-             "pack"_a.none() = "ints", "readers"_a = nb::none(),
+             "pack"_a.none() = "ints", "readers"_a = nb::none(), "copies"_a = nb::none(),
              "A handle to the work queue of that name. It sends nothing.");
   define<QueuePut, handle, handle, handle, optional<int64_t>, double, optional<double>, bool>(
       client, "_queue_put", "queue"_a, "items"_a, "parts"_a.none(), "step"_a.none(), "wait"_a,

@@ -177,8 +177,10 @@ class PutMany {
 class PlacedValues {
  public:
   PlacedValues(nb::handle prefix, std::vector<Value> values, const PutOptions& options,
-               nb::handle near)
-      : prefix_(prefix), values_(std::move(values)), options_{options.retention, options.wait} {
+               nb::handle near, std::optional<int64_t> copies)
+      : prefix_(prefix),
+        values_(std::move(values)),
+        options_{options.retention, options.wait, {}, to_copies(copies)} {
     if (!near.is_none()) options_.near = near_.emplace(near).text();
   }
   PlacedValues(const PlacedValues&) = delete;
@@ -234,8 +236,9 @@ class PlacedValues {
 class PutUnder : public PlacedValues {
  public:
   PutUnder(nb::handle prefix, nb::handle data, double wait, bool keep, std::optional<int64_t> reads,
-           std::optional<double> ttl, nb::handle near)
-      : PlacedValues(prefix, alone(data), to_put_options(wait, keep, reads, ttl, false), near) {}
+           std::optional<double> ttl, nb::handle near, std::optional<int64_t> copies)
+      : PlacedValues(prefix, alone(data), to_put_options(wait, keep, reads, ttl, false), near,
+                     copies) {}
   nb::object finish() {
     return hand_over_keys([](auto keys) { return key_text(unwrap(std::move(keys[0]))); });
   }
@@ -252,8 +255,9 @@ class PutManyUnder : public PlacedValues {
  public:
   PutManyUnder(nb::handle prefix, nb::handle values, double wait, const OneOrEach<bool>& keep,
                const OneOrEach<std::optional<int64_t>>& reads,
-               const OneOrEach<std::optional<double>>& ttl, nb::handle near, bool return_exceptions)
-      : PlacedValues(prefix, to_values(values), {.wait = to_duration(wait, "wait")}, near),
+               const OneOrEach<std::optional<double>>& ttl, nb::handle near,
+               std::optional<int64_t> copies, bool return_exceptions)
+      : PlacedValues(prefix, to_values(values), {.wait = to_duration(wait, "wait")}, near, copies),
         return_exceptions_(return_exceptions) {
     retain(to_retentions(size(), keep, reads, ttl));
   }
@@ -332,16 +336,18 @@ void bind_writes(ClientClass& client) {
       client, "put_many", "items"_a, nb::kw_only(), "wait"_a = 0.0, "keep"_a = false,
       "reads"_a = nb::none(), "ttl"_a = nb::none(), "if_absent"_a = false,
       "return_exceptions"_a = false, "put() for each item of a mapping, or each pair.");
-  define<PutUnder, handle, handle, double, bool, optional<int64_t>, optional<double>, handle>(
+  define<PutUnder, handle, handle, double, bool, optional<int64_t>, optional<double>, handle,
+         optional<int64_t>>(
       client, "put_under", "prefix"_a.none(), "data"_a.none(), nb::kw_only(), "wait"_a = 0.0,
       "keep"_a = false, "reads"_a = nb::none(), "ttl"_a = nb::none(), "near"_a = nb::none(),
+      "copies"_a = nb::none(),
       "Stores any buffer under a new key that begins with `prefix`, and gives that key. The value "
-      "goes to this host's node, or to that of the host `near`.");
+      "goes to this host's node, or to that of the host `near`. `copies=1` keeps one copy.");
   define<PutManyUnder, handle, handle, double, OneOrEach<bool>, OneOrEach<optional<int64_t>>,
-         OneOrEach<optional<double>>, handle, bool>(
+         OneOrEach<optional<double>>, handle, optional<int64_t>, bool>(
       client, "put_many_under", "prefix"_a.none(), "values"_a, nb::kw_only(), "wait"_a = 0.0,
       "keep"_a = false, "reads"_a = nb::none(), "ttl"_a = nb::none(), "near"_a = nb::none(),
-      "return_exceptions"_a = false,
+      "copies"_a = nb::none(), "return_exceptions"_a = false,
       "put_under() for each value. `keep`, `reads` and `ttl` may be lists, with an entry for "
       "each.");
   define<Remove, handle>(

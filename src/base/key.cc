@@ -10,6 +10,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "base/single_keys.h"
 
 namespace leasehold {
 
@@ -43,8 +44,14 @@ uint64_t hash_key(std::string_view key) {
   constexpr uint64_t kGroupBits = uint64_t{kPartitions - 1} * kPartitions;
   const uint64_t whole = hash_bytes(key);
   const std::string_view group = group_of(key);
-  return (whole & ~kGroupBits) |
-         (group.empty() ? whole : hash_bytes(group)) % kPartitions * kPartitions;
+  if (group.empty()) {
+    if (is_single_mark(key)) return hash_at(kPartitions + whole % kPartitions, position_of(whole));
+    return (whole & ~kGroupBits) | whole % kPartitions * kPartitions;
+  }
+  if (const std::optional<PartitionId> single = single_partition_of(key, group))
+    return hash_at(*single, position_of(whole));
+  const uint64_t hash = (whole & ~kGroupBits) | hash_bytes(group) % kPartitions * kPartitions;
+  return is_single_hash(hash) ? hash ^ kSingleBits : hash;
 }
 
 Result<> check_key(std::string_view key) {

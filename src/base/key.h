@@ -17,6 +17,11 @@ using PartitionId = uint16_t;
 inline constexpr uint32_t kPartitions = LEASEHOLD_PARTITIONS;
 static_assert(std::has_single_bit(kPartitions));
 
+// After those come as many single partitions, which keep one copy. No key hashes to one: only the
+// keys of base/single_keys.h are there. A map has them only once some client has used one.
+inline constexpr uint32_t kAllPartitions = 2 * kPartitions;
+constexpr bool is_single(size_t partition) { return partition >= kPartitions; }
+
 Result<> check_key(std::string_view key);
 
 // A key's hash tag, as in Redis Cluster: what lies between its first `{` and the next `}`. It is
@@ -51,9 +56,24 @@ constexpr bool is_note_key(std::string_view key) {
 //
 //  63         32 31    24 23                  12 11                     0
 //  | position   |        | partition by group   | partition by whole key |
+//
+// For a single partition, bits 24 to 31 are set, and the last field is the other's complement.
 uint64_t hash_key(std::string_view key);
 
+inline constexpr uint64_t kSingleBits = 0xff00'0000;
+constexpr bool is_single_hash(uint64_t hash) {
+  return (hash & kSingleBits) == kSingleBits && ~(hash ^ hash / kPartitions) % kPartitions == 0;
+}
+
+// A hash that lies at that position of the partition, under either Hashing.
+constexpr uint64_t hash_at(PartitionId partition, uint32_t position) {
+  const uint64_t own = partition % kPartitions;
+  return uint64_t{position} << 32 | own * kPartitions |
+         (is_single(partition) ? kSingleBits | ~own % kPartitions : own);
+}
+
 constexpr PartitionId partition_of(uint64_t hash, Hashing hashing = Hashing::kByGroup) {
+  if (is_single_hash(hash)) return kPartitions + hash / kPartitions % kPartitions;
   return (hashing == Hashing::kByGroup ? hash / kPartitions : hash) % kPartitions;
 }
 

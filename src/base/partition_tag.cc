@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/single_keys.h"
+
 namespace leasehold {
 namespace {
 
@@ -18,7 +20,8 @@ PartitionTag tag_number(uint32_t number, char open, char close) {
 
 const PartitionTag& group_tag_of(PartitionId partition) {
   static const auto tags = [] {
-    std::array<PartitionTag, kPartitions> found{};
+    std::array<PartitionTag, kAllPartitions> found{};
+    for (PartitionId id = kPartitions; id < kAllPartitions; ++id) found[id] = single_tag_of(id);
     for (uint32_t number = 0, left = kPartitions; left > 0; ++number) {
       const PartitionTag tag = tag_number(number, '{', '}');
       PartitionTag& first =
@@ -36,7 +39,7 @@ const PartitionTag& group_tag_of(PartitionId partition) {
 // is if the cluster turns groups on.
 void tag_for_partition(std::string& key, size_t tag_at, PartitionId partition, Hashing hashing) {
   for (uint32_t number = 0;; ++number) {
-    const bool by_group = hashing == Hashing::kByGroup;
+    const bool by_group = hashing == Hashing::kByGroup || is_single(partition);
     const PartitionTag tag = by_group ? group_tag_of(partition) : tag_number(number, '(', ')');
     std::copy(tag.begin(), tag.end(), &key[tag_at]);
     if (by_group || partition_of(hash_key(key), hashing) == partition) return;

@@ -14,7 +14,7 @@ inline constexpr std::string_view kKeyDigits =
 inline constexpr size_t kPartitionTagSize = 6;
 using PartitionTag = std::array<char, kPartitionTagSize>;
 
-// A `{tag}` whose group is in that partition.
+// A `{tag}` whose group is in that partition. For a single one, see single_keys.h.
 const PartitionTag& group_tag_of(PartitionId partition);
 
 // Overwrites the key's characters from `tag_at` with a tag. The key must have no `{` before it, and

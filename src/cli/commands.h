@@ -43,6 +43,7 @@ struct PutArgs {
   Source source;
   PutOptions options;
   std::string near;
+  uint32_t copies = 0;
   bool escaped = false;  // The key was given so, and one that is printed is too.
 };
 void put(const Session& session, const PutArgs& args);

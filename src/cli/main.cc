@@ -203,6 +203,12 @@ void add_source(CLI::App& command, Source& source) {
       ->excludes(file);
 }
 
+void add_copies(CLI::App& command, uint32_t& copies) {
+  command.add_option("--copies", copies, "1 keeps one copy, of a value that can be made again")
+      ->check(CLI::Range(1, UINT8_MAX))
+      ->type_name("N");
+}
+
 void add_put(CLI::App& app) {
   const auto add = [&](const char* name, const char* key, const char* help, auto run) {
     auto& args = lasting<PutArgs>();
@@ -232,6 +238,7 @@ void add_put(CLI::App& app) {
       add("put-under", "prefix", "Store one under a new key, and print that key", put_under);
   placed.add_option("--near", placed_args.near, "Store it on the node with this --host")
       ->type_name("HOST");
+  add_copies(placed, placed_args.copies);
 }
 
 void add_get(CLI::App& app) {
@@ -318,6 +325,7 @@ void add_queue(CLI::App& app) {
   add_time(put, "--wait", args.put.wait, "Queue this long for room");
   add_time(put, "--ttl", args.put.ttl, "Remove it after this long");
   add_size(put, "--limit", args.options.limit, "There is no room while the queue holds this much");
+  add_copies(put, args.options.copies);
   add_count(put, "--max-items", args.options.max_items, 1, UINT32_MAX,
             "Nor while it has this many");
   CLI::Option* parts =

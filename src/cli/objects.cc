@@ -83,7 +83,7 @@ void put_under(const Session& session, const PutArgs& args) {
   must(client::FreshKeys::check_prefix(args.key));
   Result<std::string> key;
   store_value(session, args.source, args.options.wait, [&](Bytes value) {
-    const PlaceOptions options{args.options.retention, args.options.wait, args.near};
+    const PlaceOptions options{args.options.retention, args.options.wait, args.near, args.copies};
     key = must(session.client.put_under(args.key, value, options));
   });
   try {

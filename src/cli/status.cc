@@ -290,6 +290,13 @@ std::string state_of_etcd(const json& nodes, const json& cluster) {
   return count == 0 ? "reachable" : fmt::format("UNREACHABLE from {} of the nodes", count);
 }
 
+std::string describe_singles(const json& cluster) {
+  if (number(cluster, "single_partitions") == 0) return "";
+  return fmt::format("Single partitions, for values with one copy: {} unavailable, {} lost.\n",
+                     number(cluster, "single_partitions_unavailable"),
+                     number(cluster, "lost_single_partitions"));
+}
+
 std::string cluster_summary(const json& shown, const json& cluster, const json& before) {
   if (cluster.is_null()) return "";
   std::vector<Row> rows{{"MEMBER", "ID", "HOST", "STATE", "PARTITIONS",
@@ -312,7 +319,8 @@ std::string cluster_summary(const json& shown, const json& cluster, const json& 
              state_of_etcd(shown, cluster), number(cluster, "copies_missing"),
              number(cluster, "partitions_repairing"), number(cluster, "partitions_no_room"),
              number(cluster, "partitions_unavailable"), number(cluster, "lost_partitions")) +
-         rack_summary(cluster) + describe_slow(cluster) + describe_closed(cluster);
+         describe_singles(cluster) + rack_summary(cluster) + describe_slow(cluster) +
+         describe_closed(cluster);
 }
 
 // The node may have noticed some of them already, so these are bounds.
@@ -321,8 +329,9 @@ void discount_silent(json& cluster, const json& nodes) {
   uint64_t copies = 0;
   for (const json& member : cluster.at("members")) {
     if (!is_up(member) || is_up(matching(nodes, member, "id"))) continue;
-    members += number(member, "partitions") > 0 ? 1 : 0;
-    copies += number(member, "partitions");
+    const uint64_t ordinary = number(member, "partitions") - number(member, "single_partitions");
+    members += ordinary > 0 ? 1 : 0;
+    copies += ordinary;
   }
   const auto raise = [&](const char* field, uint64_t least) {
     cluster[field] = std::max(number(cluster, field), least);

@@ -83,6 +83,7 @@ class Engine final : public control::DataPlane {
   std::atomic<uint64_t> gathered_bytes{0};
 
  private:
+  void add_singles_alone();
   void tend_queues(Context& context, control::Report& report);
   void tend_shard(Context& context, uint32_t shard, size_t& sweep_budget, control::Report& report);
   void tend(Context& context, PartitionId id, size_t& sweep_budget);
@@ -95,6 +96,8 @@ class Engine final : public control::DataPlane {
   Time last_tick_;
   std::atomic<Time> adopted_at_{Time(0)};
   std::atomic<uint64_t> objects_of_{0};
+  Mutex adoption_;
+  std::atomic<bool> lacks_singles_{false};
   Mutex mutex_;
   control::Report report_ ABSL_GUARDED_BY(mutex_);
 };

@@ -43,7 +43,7 @@ std::vector<store::Account*> JobShares::adopt(const PartitionMap& map) {
   unswept_.clear();
   const std::optional<uint16_t> self = map.find(replica_.self().id);
   for (uint32_t shard = 0; shard < store::kShards && !jobs_.empty(); ++shard) {
-    for (size_t id = shard; id < map.partitions.size(); id += store::kShards)
+    for (size_t id = shard; id < map.ordinary().size(); id += store::kShards)
       holds(map.partitions[id], self) ? void(++held_) : unswept_.push_back(id);
   }
   even_ = self ? even_part(map, map.members[*self]) : 0;

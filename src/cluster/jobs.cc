@@ -16,7 +16,7 @@ uint32_t partitions_in_sync(const PartitionMap& map, std::optional<uint16_t> sel
   const auto is_own = [&](const Copy& copy) {
     return copy.member == self && copy.state != CopyState::kJoining;
   };
-  return std::ranges::count_if(map.partitions, [&](const leasehold::Partition& partition) {
+  return std::ranges::count_if(map.ordinary(), [&](const leasehold::Partition& partition) {
     return std::ranges::any_of(partition.chain, is_own);
   });
 }

@@ -154,7 +154,7 @@ Status take_survey(const Locked& at, const wire::List& request, bool reads_keys,
 
 Status list(Replica& replica, Context& context, const wire::List& request, wire::Survey& survey,
             QueueService* queues) {
-  if (request.partition >= kPartitions) return Status::kInvalid;
+  if (request.partition >= kAllPartitions) return Status::kInvalid;
   const Status status =
       take_survey(replica.lock(context, request.partition), request, true, survey, queues);
   context.guard.unlock();
@@ -165,7 +165,8 @@ wire::Vacant find_vacant(Replica& replica, Context& context, const wire::FindVac
                          QueueService* queues) {
   std::array<std::vector<wire::FindVacant::Asked>, store::kShards> by_shard;
   for (const auto& asked : request.partitions) {
-    if (asked.partition < kPartitions) by_shard[store::shard_of(asked.partition)].push_back(asked);
+    if (asked.partition < kAllPartitions)
+      by_shard[store::shard_of(asked.partition)].push_back(asked);
   }
   wire::Vacant vacant;
   for (uint32_t shard = 0; shard < store::kShards; ++shard) {

@@ -92,7 +92,8 @@ std::optional<wire::Footprint> measure_prefix(Engine& engine, Context& context,
   context.guard.unlock();
   wire::Footprint page{request.partition, request.from};
   if (!engine.replica.serving() || !measure_node(engine, request.prefix, page)) return std::nullopt;
-  for (size_t seen = 0; seen < kMeasuredInAPage && page.partition < kPartitions;) {
+  for (size_t seen = 0;
+       seen < kMeasuredInAPage && page.partition < engine.replica.partition_count();) {
     const Locked at = engine.replica.lock(context, static_cast<PartitionId>(page.partition));
     std::vector<store::Object> entries;
     // A removal does not reach a copy outside the chain.
@@ -109,6 +110,7 @@ std::optional<wire::Footprint> measure_prefix(Engine& engine, Context& context,
     ++page.partition;
     page.from = 0;
   }
+  if (page.partition >= engine.replica.partition_count()) page.partition = kAllPartitions;
   return page;
 }
 

@@ -43,7 +43,7 @@ TEST_F(Repairs, ASenderKeepsItsOrderAndTellsEachValuesAge) {
   }
   adopt(with_old_copy(2, {in_sync(0), joining(2, 2)}));
   EXPECT_GE(sent_.idle, 1s);
-  for (int i = 0; i < 8; ++i, sent_header_.id -= kPartitions) next_copy_answers(Status::kOk);
+  for (int i = 0; i < 8; ++i, sent_header_.id -= kAllPartitions) next_copy_answers(Status::kOk);
   expect_evictions({0, 1, 2, 3, 4, 5, 6, 7});
 }
 
@@ -60,7 +60,7 @@ TEST_F(Repairs, AFullJoinerIsSentOneValueAtATimeUntilItTakesOne) {
   };
   adopt(with_old_copy(2, {in_sync(0), joining(2, 2)}));
   ASSERT_EQ(in_flight(), 8);
-  for (int i = 0; i < 8; ++i, sent_header_.id -= kPartitions) next_copy_answers(Status::kFull);
+  for (int i = 0; i < 8; ++i, sent_header_.id -= kAllPartitions) next_copy_answers(Status::kFull);
   for (const Status answer : {Status::kFull, Status::kOk}) {
     pass(1100ms);
     ASSERT_EQ(in_flight(), 1);

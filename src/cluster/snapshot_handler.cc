@@ -165,7 +165,8 @@ Status SnapshotHandler::take_step(Context& context, uint32_t shard, const wire::
   const auto occupied = request.step == SnapshotStep::kCut ? locked.partitions_with(request.prefix)
                                                            : store::PrefixIndex::Partitions();
   Status worst = Status::kOk;
-  for (PartitionId id = 0; id < kPartitions && request.step <= SnapshotStep::kCut; ++id) {
+  for (PartitionId id = 0;
+       id < engine_.replica.partition_count() && request.step <= SnapshotStep::kCut; ++id) {
     if (store::shard_of(id) != shard) continue;
     if (begins) {
       snapshot->hold(id, locked.now() + wire::kLongestHold);
@@ -223,7 +224,8 @@ void SnapshotHandler::on(Context& context, uint32_t id, const wire::Snapshot& re
 
 void SnapshotHandler::on(Context& context, uint32_t id, const wire::ReadSnapshot& request) {
   const PartitionId partition = request.partition;
-  if (partition >= kPartitions || request.from < request.saved_below || request.from > kEndPosition)
+  if (partition >= kAllPartitions || request.from < request.saved_below ||
+      request.from > kEndPosition)
     return replies_.send(id, Status::kInvalid, 0, "a field of the snapshot is out of range");
   store::Shard& shard = context.guard.lock(store::shard_of(partition));
   store::Snapshot* snapshot = shard.snapshots().find(request.id, request.prefix);

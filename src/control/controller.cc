@@ -335,7 +335,7 @@ void Controller::adopt(PartitionMap map) {
   }
   const auto index = static_cast<MemberIndex>(self - adopted.members.data());
   const uint32_t confirmed = presence_.adopted;
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = 0; id < adopted.partition_count(); ++id) {
     const Partition& partition = adopted.partitions[id];
     presence_.adopted = std::max(presence_.adopted, partition.fallback.announced_in);
     if (!holds(partition, index)) continue;
@@ -384,7 +384,7 @@ void Controller::note_last_versions() {
   const auto serves = [&](const Copy& copy) {
     return !is_joining(copy) && map.members[copy.member].up;
   };
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = 0; id < map.partition_count(); ++id) {
     const Partition& partition = map.partitions[id];
     if (holds(partition.chain, *index) ? !is_up || std::ranges::none_of(partition.chain, serves)
                                        : !partition.dormant.empty() && has_data(partition, *index))
@@ -497,7 +497,7 @@ void Controller::stop(const std::function<void()>& done) {
   if (registration_.lease() == 0) return done();
   if (saved_.save().ok()) presence_.progress = saved_.progress();
   presence_.last_versions.clear();
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = 0; id < kAllPartitions; ++id) {
     if (const Version last = data_.last_version(id)) presence_.last_versions.push_back({id, last});
   }
   const Transaction farewell = registration_.farewell(presence_);

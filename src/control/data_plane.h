@@ -41,6 +41,7 @@ struct Report {
   bool evicts_for_copies = false;  // See replication/fill_debt.h. Stored by RoomReport.
   // A handover has left this node's copy out of order, so it takes no part. Stored by Presence.
   std::vector<PartitionTerm> overtaken;
+  bool wants_singles = false;  // A request has named one, and the map has none. Stored by Presence.
   // These two are not stored. Each lag is the age of the oldest write that the last copy of a chain
   // has yet to answer, if that node is heard from.
   std::vector<Lag> lags;
@@ -87,7 +88,7 @@ class DataPlane {
   // It changes with any write.
   virtual uint64_t sum_of_versions() {
     uint64_t sum = 0;
-    for (PartitionId id = 0; id < kPartitions; ++id) sum += last_version(id);
+    for (PartitionId id = 0; id < kAllPartitions; ++id) sum += last_version(id);
     return sum;
   }
 

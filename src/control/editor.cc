@@ -38,7 +38,7 @@ bool is_spent(const Entry& entry, const PartitionMap& map) {
   if (entry.lease != 0 || !wire::decode(entry.value, node)) return false;
   const auto index = map.find(node.member.id);
   if (!index || map.members[*index].incarnation != node.member.incarnation) return true;
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = 0; id < map.partition_count(); ++id) {
     if (holds(map.partitions[id].chain, *index) || stood_in_unused(map, id, *index, node))
       return false;
   }

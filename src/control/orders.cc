@@ -77,7 +77,7 @@ void write_order(Context& context, const Order& order, Time deadline, Callback<>
 // What the members that are up would keep, were each partition to have all its copies on them.
 uint64_t once_repaired(const PartitionMap& map, uint64_t kept_bytes) {
   size_t present = 0;
-  for (const Partition& partition : map.partitions) {
+  for (const Partition& partition : map.ordinary()) {
     const size_t in_sync = std::ranges::count_if(partition.chain, [&](const Copy& copy) {
       return map.members[copy.member].up && copy.state != CopyState::kJoining;
     });

@@ -18,15 +18,17 @@ struct Totals {
   uint64_t repairing = 0;
   uint64_t no_room = 0;
   uint64_t unavailable = 0;
+  uint64_t singles_unavailable = 0;
   uint64_t in_one_rack = 0;
   size_t fewest_copies = SIZE_MAX;
   std::vector<uint64_t> held;
+  std::vector<uint64_t> ordinary_held;
 };
 
 // For each member, how many partitions cannot reopen without it.
 std::vector<uint64_t> count_waiting(const PartitionMap& map) {
   std::vector<uint64_t> counts(map.members.size());
-  for (const Partition& partition : map.partitions) {
+  for (const Partition& partition : map.ordinary()) {
     for (const MemberIndex member : absent_from_last_chains(map, partition)) ++counts[member];
   }
   return counts;
@@ -99,15 +101,16 @@ void add(const Status& status, const Partition& partition, Spread limit, Totals&
   for (const OldCopy& old : partition.fallback.old_copies) {
     totals.held[old.member] += holds(partition.chain, old.member) ? 0 : 1;
   }
+  totals.repairing += changing ? 1 : 0;
+  totals.no_room += partition.no_room ? 1 : 0;
+  (partition.single ? totals.singles_unavailable : totals.unavailable) += all_there ? 0 : 1;
+  if (partition.single) return;
   // Until a layer is restored, no copy holds the whole partition.
   const size_t answering = count_apart(map, partition.chain, limit, [&](const Copy& copy) {
     return partition.dormant.empty() && is_complete(copy) &&
            !status.silent.contains(map.members[copy.member].id);
   });
   totals.missing += map.copies - std::min<size_t>(answering, map.copies);
-  totals.repairing += changing ? 1 : 0;
-  totals.no_room += partition.no_room ? 1 : 0;
-  totals.unavailable += all_there ? 0 : 1;
   totals.in_one_rack += may_go_with_a_rack(status, partition) ? 1 : 0;
   totals.fewest_copies = std::min<size_t>(
       totals.fewest_copies,
@@ -151,8 +154,11 @@ nlohmann::json describe(const Status& status) {
   const PartitionMap& map = *status.map;
   Totals totals{.held = std::vector<uint64_t>(map.members.size())};
   const Machines machines(map);
-  for (const Partition& partition : map.partitions)
-    add(status, partition, machines.limit(), totals);
+  totals.ordinary_held = totals.held;
+  for (PartitionId id = 0; id < map.partition_count(); ++id) {
+    add(status, map.partitions[id], machines.limit(), totals);
+    if (id + 1 == kPartitions) totals.ordinary_held = totals.held;
+  }
   if (map.partitions.empty()) totals.missing = uint64_t{kPartitions} * status.copies;
   const std::vector<uint64_t> waiting = count_waiting(map);
   nlohmann::json members = nlohmann::json::array();
@@ -170,6 +176,7 @@ nlohmann::json describe(const Status& status) {
                        {"slow_lag_seconds", member.slow.lag / 1.0s},
                        {"memory_bytes", member.memory},
                        {"partitions", totals.held[i]},
+                       {"single_partitions", totals.held[i] - totals.ordinary_held[i]},
                        {"partitions_waiting", waiting[i]}});
   }
   const auto names_rack = [](const Member& member) { return !member.rack.empty(); };
@@ -199,7 +206,10 @@ nlohmann::json describe(const Status& status) {
           {"partitions_no_room", totals.no_room},
           {"partitions_unavailable", totals.unavailable},
           {"partitions_to_recover", count_to_recover(map)},
-          {"lost_partitions", map.lost_partitions}};
+          {"lost_partitions", map.lost_partitions},
+          {"single_partitions", map.partition_count() - map.ordinary().size()},
+          {"single_partitions_unavailable", totals.singles_unavailable},
+          {"lost_single_partitions", map.lost_singles}};
 }
 
 nlohmann::json describe_placement(const PartitionMap& map) {
@@ -207,16 +217,21 @@ nlohmann::json describe_placement(const PartitionMap& map) {
   for (const Member& member : map.members) members.push_back(member.address);
   std::vector<std::vector<uint16_t>> chains;
   std::vector<std::vector<uint16_t>> past_holders;
+  std::vector<std::vector<uint16_t>> single_chains;
   for (const Partition& partition : map.partitions) {
-    std::vector<uint16_t>& chain = chains.emplace_back();
+    std::vector<uint16_t>& chain = (partition.single ? single_chains : chains).emplace_back();
     for (const Copy& copy : partition.chain) chain.push_back(copy.member);
+    if (partition.single) continue;
     std::vector<uint16_t>& past = past_holders.emplace_back();
     for (const Layer& layer : partition.dormant) {
       for (const Copy& copy : layer) past.push_back(copy.member);
     }
     for (const OldCopy& old : partition.fallback.old_copies) past.push_back(old.member);
   }
-  return {{"members", members}, {"chains", chains}, {"past_holders", past_holders}};
+  return {{"members", members},
+          {"chains", chains},
+          {"past_holders", past_holders},
+          {"single_chains", single_chains}};
 }
 
 bool is_failing_over(const PartitionMap& map) {
@@ -281,6 +296,10 @@ void log_changes(const PartitionMap& from, const PartitionMap& to) {
         "epoch {}: repair has no room for {} partitions, and new nodes are not ready until it has; "
         "if this lasts, add a node or remove kept objects",
         to.epoch, stuck);
+  }
+  if (to.lost_singles > from.lost_singles) {
+    spdlog::warn("epoch {}: {} single partitions are given up, with their values of copies=1",
+                 to.epoch, to.lost_singles - from.lost_singles);
   }
   if (to.lost_partitions > from.lost_partitions) {
     spdlog::error(

@@ -108,10 +108,13 @@ constexpr Figure kClusterGauges[] = {
     {"partitions_no_room", "Partitions whose repair has no room."},
     {"partitions_unavailable", "Partitions whose older keys wait for a node, or for recover."},
     {"partitions_to_recover", "Partitions that have only older copies, and wait for recover."},
+    {"single_partitions", "Partitions for values with one copy. 0 until the first is put."},
+    {"single_partitions_unavailable", "Those of them whose values wait for a node."},
 };
 
 constexpr Figure kClusterCounters[] = {
     {"lost_partitions", "Times that a partition's old keys were declared lost."},
+    {"lost_single_partitions", "Times that a partition of values with one copy was given up."},
 };
 
 constexpr Figure kClientGauges[] = {

@@ -8,7 +8,7 @@ void Briefings::adopt(const PartitionMap& map, NodeId self) {
     return copy.member == member && copy.state != CopyState::kJoining;
   };
   const auto holds = [&](const Layer& copies) { return std::ranges::any_of(copies, is_whole); };
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = 0; id < map.partition_count(); ++id) {
     const Partition& partition = map.partitions[id];
     Standing& standing = standings_[id];
     if (!standing.needed) knows(id) ? void(standing.needed = 0) : need(id, partition.term);
@@ -20,7 +20,7 @@ void Briefings::adopt(const PartitionMap& map, NodeId self) {
     // While it was down it may have become an old copy, and then have stood in for a lost one.
     const Member& own = map.members[*member];
     if (own.up && std::exchange(standing.up_since, own.changed) != own.changed &&
-        partition.fallback.margin + 1 < map.copies)
+        partition.fallback.margin + 1 < map.copies_of(partition))
       need(id, partition.term);
   }
 }
@@ -33,7 +33,7 @@ void Briefings::need(PartitionId partition, Term term) {
 }
 
 void Briefings::hear(PartitionId partition, Term term) {
-  if (partition >= kPartitions) return;
+  if (partition >= kAllPartitions) return;
   Standing& standing = standings_[partition];
   standing.heard = std::max<std::optional<Term>>(standing.heard, term);
   if (standing.needed && standing.heard >= standing.needed) flags_[partition] = 0;

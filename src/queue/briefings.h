@@ -8,8 +8,8 @@
 #pragma once
 
 #include <atomic>
-#include <span>
 
+#include "store/node_state.h"
 #include "wire/partition_map.h"
 
 namespace leasehold::queue {
@@ -17,7 +17,7 @@ namespace leasehold::queue {
 class Briefings {
  public:
   // By partition: not 0 while this node does not know.
-  using Flags = std::span<std::atomic<uint8_t>, kPartitions>;
+  using Flags = store::ByPartition<std::atomic<uint8_t>>;
 
   explicit Briefings(Flags flags) : flags_(flags) {}
 
@@ -40,7 +40,7 @@ class Briefings {
   void need(PartitionId partition, Term term);
 
   Flags flags_;
-  std::vector<Standing> standings_ = std::vector<Standing>(kPartitions);
+  std::vector<Standing> standings_ = std::vector<Standing>(kAllPartitions);
 };
 
 }  // namespace leasehold::queue

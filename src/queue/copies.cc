@@ -5,7 +5,7 @@ namespace leasehold::queue {
 PartitionSet Copies::adopt(const PartitionMap& map, const Heads& heads) {
   PartitionSet changed;
   late_.reset();
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = 0; id < map.partition_count(); ++id) {
     const Partition& partition = map.partitions[id];
     if (!heads.of(id).self) {
       chains_.erase(id);

@@ -8,7 +8,7 @@
 
 namespace leasehold::queue {
 
-using PartitionSet = std::bitset<kPartitions>;
+using PartitionSet = std::bitset<kAllPartitions>;
 
 class Copies {
  public:

@@ -36,7 +36,7 @@ class Heads {
 
  private:
   uint64_t headed_whole_ = 0;
-  std::vector<Head> heads_ = std::vector<Head>(kPartitions);
+  std::vector<Head> heads_ = std::vector<Head>(kAllPartitions);
 };
 
 }  // namespace leasehold::queue

@@ -4,7 +4,7 @@ namespace leasehold::queue {
 
 void LooseCounts::adopt(const PartitionMap& map) {
   epoch_ = map.epoch;
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = 0; id < map.partition_count(); ++id) {
     const Partition& partition = map.partitions[id];
     has_past_holders_[id] = !partition.fallback.old_copies.empty() || !partition.dormant.empty();
   }
@@ -28,7 +28,7 @@ wire::CountBounds LooseCounts::forgotten(PartitionId partition) const {
 // Only the newest head's word on a lease can take a delivery back.
 void LooseCounts::note(std::string_view queue, const wire::Passed& word, uint32_t epoch) {
   const wire::ItemId id = word.lease.item;
-  if (id.partition >= kPartitions || is_needless(id, epoch)) return;
+  if (id.partition >= kAllPartitions || is_needless(id, epoch)) return;
   Count& count = counts_[id];
   const bool overrules = word.lease.claim != 0 && word.term >= count.word.term;
   if (!overrules && word.lease.deliveries < count.word.lease.deliveries) return;
@@ -52,7 +52,7 @@ std::optional<wire::Passed> LooseCounts::take(wire::ItemId id) {
 }
 
 void LooseCounts::note(const wire::Resigned& word) {
-  if (word.partition >= kPartitions) return;
+  if (word.partition >= kAllPartitions) return;
   wire::Resigned& all = for_all_[word.partition];
   all.term = std::max(all.term, word.term);
   include(all.forgotten, word.forgotten);

@@ -44,7 +44,7 @@ class LooseCounts {
   std::map<PartitionId, wire::CountBounds> forgotten_;
   absl::btree_map<wire::ItemId, Count> counts_;
   absl::btree_map<PartitionId, wire::Resigned> for_all_;
-  std::vector<bool> has_past_holders_ = std::vector<bool>(kPartitions);
+  std::vector<bool> has_past_holders_ = std::vector<bool>(kAllPartitions);
   uint32_t epoch_ = 0;
 };
 

@@ -20,7 +20,7 @@ void Registry::attach(Briefings::Flags flags, SavedCounts counts, Duration longe
   briefings_.emplace(flags);
   loose_counts_.emplace(counts);
   inherited_until_ = started_ + longest_lease;
-  for (PartitionId id = 0; id < kPartitions && !upgraded; ++id) {
+  for (PartitionId id = 0; id < kAllPartitions && !upgraded; ++id) {
     if (unrecorded_[id]) briefings_->forget(id);
   }
 }
@@ -236,7 +236,7 @@ bool Registry::hold(const wire::Hold& request, Duration lease_time) {
     for (wire::Held held : request.items) {
       held.time = std::min(held.time, lease_time);
       queue->backlog.hold(held, now);
-      if (held.time <= 0s || held.item.partition >= kPartitions) continue;
+      if (held.time <= 0s || held.item.partition >= kAllPartitions) continue;
       const Heads::Head& head = heads_.of(held.item.partition);
       if (!head.self || head.whole || queue->backlog.find(held.item) != nullptr) continue;
       const Lock lock(mutex_);
@@ -250,7 +250,7 @@ bool Registry::hold(const wire::Hold& request, Duration lease_time) {
     dispatch(queue->holder(), now);
   }
   for (const wire::Held& each : request.items)
-    heads_all &= each.item.partition < kPartitions && heads_.of(each.item.partition).self;
+    heads_all &= each.item.partition < kAllPartitions && heads_.of(each.item.partition).self;
   return heads_all;
 }
 
@@ -262,7 +262,7 @@ std::vector<wire::Standing> Registry::standings(const wire::Hold& request) {
     const wire::Held& held = request.items[i];
     if (const Item* item = queue == nullptr ? nullptr : queue->backlog.find(held.item)) {
       all[i] = item->standing_of(held.claim);
-    } else if (held.item.partition < kPartitions) {
+    } else if (held.item.partition < kAllPartitions) {
       const Heads::Head& head = heads_.of(held.item.partition);
       if (head.self && head.whole && held.item.version >= head.unmerged)
         all[i] = wire::Standing::kGone;

@@ -9,14 +9,14 @@ namespace {
 bool gathers_counts(const Heads::Head& head) { return head.up && !head.whole && !head.self; }
 
 bool has_lost_a_holder(const PartitionMap& map, PartitionId partition) {
-  return map.partitions[partition].fallback.margin + 1 < map.copies;
+  return map.partitions[partition].fallback.margin + 1 < map.copies_of(map.partitions[partition]);
 }
 
 // No item of a chain is given out while it is stopped, whoever stands in for it. So a merge's head
 // that knew of its own items' deliveries still does, unless it has replaced a lost holder.
 PartitionSet known_and_intact(const Briefings& briefings, const PartitionMap& map) {
   PartitionSet known;
-  for (PartitionId id = 0; id < kPartitions; ++id)
+  for (PartitionId id = 0; id < map.partition_count(); ++id)
     known[id] = briefings.knows(id) && !has_lost_a_holder(map, id);
   return known;
 }
@@ -51,7 +51,7 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
   briefings_->adopt(map, self.id);
   loose_counts_->adopt(map);
   PartitionSet merges_changed;
-  for (PartitionId id = 0; id < kPartitions; ++id)
+  for (PartitionId id = 0; id < map.partition_count(); ++id)
     merges_changed[id] =
         heads_.of(id).unmerged != first_version(map.partitions[id].fallback.merging);
   const std::vector<Heads::Change> changes = heads_.adopt(map, self);
@@ -82,7 +82,7 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
     tell_copies(name, queue, now);
   }
   for (const Heads::Change& change : changes) follow(change, map, leases_end, now);
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = 0; id < map.partition_count(); ++id) {
     if (new_copies[id]) tell_of_loose_counts(id, now);
     if (new_copies[id] && !succession_.closed(id)) brief_copies(id);
   }

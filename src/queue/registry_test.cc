@@ -30,7 +30,8 @@ class Handovers : public testing::Test {
     std::construct_at(&nodes_[node], clock_);
     nodes_[node].with("q",
                       [&](Registry::Queue& queue, Time) { queue.backlog.add(kItem, recorded); });
-    nodes_[node].attach(flags_[node], {highest_[node], named_[node]}, kLeaseTime, false);
+    nodes_[node].attach({flags_[node], unused_}, {{highest_[node], named_[node]}, {unused_, {}}},
+                        kLeaseTime, false);
   }
   // Its segment has the item as free.
   void restart(size_t node) {
@@ -133,6 +134,7 @@ class Handovers : public testing::Test {
   std::array<std::array<std::atomic<uint8_t>, kPartitions>, 4> flags_{};
   std::array<std::array<std::atomic<uint8_t>, kPartitions>, 4> highest_{};
   std::array<std::array<std::atomic<uint64_t>, 8>, 4> named_{};
+  std::array<std::atomic<uint8_t>, kPartitions> unused_{};  // These maps have no single partitions.
   uint64_t claim_ = 0;
   std::optional<size_t> handed_;  // The items in the last reply to a take.
 };

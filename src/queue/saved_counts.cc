@@ -16,39 +16,46 @@ uint16_t widened(uint8_t count) { return count == UINT8_MAX ? UINT16_MAX : count
 }  // namespace
 
 void SavedCounts::save(wire::ItemId id, uint16_t deliveries) {
-  const uint64_t name = uint64_t{id.partition} << kHashBits | hash_of(id.version);
+  const Tables& tables = tables_[id.partition / kPartitions];
+  const uint64_t name = uint64_t{id.partition % kPartitions} << kHashBits | hash_of(id.version);
   const uint64_t entry = name << 8 | std::min<uint16_t>(deliveries, UINT8_MAX);
-  std::atomic<uint64_t>* lowest = named_.data();
-  for (std::atomic<uint64_t>& each : named_) {
+  std::atomic<uint64_t>* lowest = tables.named.data();
+  for (std::atomic<uint64_t>& each : tables.named) {
     if (each >> 8 == name) return each.store(entry);
     if (count_in(each) < count_in(*lowest)) lowest = &each;
   }
   const bool displaces = count_in(entry) > count_in(*lowest);
   const uint64_t left_out = displaces ? lowest->load() : entry;
-  std::atomic<uint8_t>& highest = highest_[partition_in(left_out) % kPartitions];
+  std::atomic<uint8_t>& highest = tables.highest[partition_in(left_out) % kPartitions];
   highest = std::max<uint8_t>(highest, count_in(left_out));
   if (displaces) *lowest = entry;
 }
 
 std::map<PartitionId, wire::CountBounds> SavedCounts::load() const {
   std::map<PartitionId, wire::CountBounds> bounds;
-  for (PartitionId id = 0; id < kPartitions; ++id) {
-    if (highest_[id] != 0) bounds[id].rest = widened(highest_[id]);
-  }
-  for (const uint64_t entry : named_) {
-    const Count count{entry >> 8 & ((uint64_t{1} << kHashBits) - 1), widened(count_in(entry))};
-    if (count.deliveries != 0)
-      include(bounds[partition_in(entry) % kPartitions], {.named = {count}});
+  for (const uint32_t first : {0U, kPartitions}) {
+    const auto& [highest, named] = tables_[first / kPartitions];
+    for (PartitionId id = 0; id < kPartitions; ++id) {
+      if (highest[id] != 0) bounds[first + id].rest = widened(highest[id]);
+    }
+    for (const uint64_t entry : named) {
+      const Count count{entry >> 8 & ((uint64_t{1} << kHashBits) - 1), widened(count_in(entry))};
+      if (count.deliveries != 0)
+        include(bounds[first + partition_in(entry) % kPartitions], {.named = {count}});
+    }
   }
   return bounds;
 }
 
 void SavedCounts::keep_only(const std::vector<bool>& partitions) {
-  for (PartitionId id = 0; id < kPartitions; ++id) {
-    if (highest_[id] != 0 && !partitions[id]) highest_[id] = 0;
-  }
-  for (std::atomic<uint64_t>& each : named_) {
-    if (each != 0 && !partitions[partition_in(each) % kPartitions]) each = 0;
+  for (uint32_t first = 0; first < partitions.size(); first += kPartitions) {
+    const auto& [highest, named] = tables_[first / kPartitions];
+    for (PartitionId id = 0; id < kPartitions; ++id) {
+      if (highest[id] != 0 && !partitions[first + id]) highest[id] = 0;
+    }
+    for (std::atomic<uint64_t>& each : named) {
+      if (each != 0 && !partitions[first + partition_in(each) % kPartitions]) each = 0;
+    }
   }
 }
 

@@ -18,7 +18,12 @@ class SavedCounts {
   using Highest = std::span<std::atomic<uint8_t>, kPartitions>;
   using Named = std::span<std::atomic<uint64_t>>;  // | partition:12 | hash:44 | count:8 |
 
-  SavedCounts(Highest highest, Named named) : highest_(highest), named_(named) {}
+  struct Tables {
+    Highest highest;
+    Named named;
+  };
+
+  SavedCounts(Tables ordinary, Tables singles) : tables_{ordinary, singles} {}
 
   void save(wire::ItemId id, uint16_t deliveries);
   // Gives the counts of each partition that has any.
@@ -26,8 +31,7 @@ class SavedCounts {
   void keep_only(const std::vector<bool>& partitions);
 
  private:
-  Highest highest_;
-  Named named_;
+  std::array<Tables, 2> tables_;
 };
 
 // The most deliveries that the item can have had.

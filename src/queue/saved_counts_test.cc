@@ -10,12 +10,16 @@ namespace {
 class CountsInTheSegment : public testing::Test {
  protected:
   uint16_t after_a_restart(wire::ItemId id) {
-    return bound_for(SavedCounts(highest_, named_).load()[id.partition], id.version);
+    return bound_for(
+        SavedCounts({highest_, named_}, {single_highest_, single_named_}).load()[id.partition],
+        id.version);
   }
 
   std::array<std::atomic<uint8_t>, kPartitions> highest_{};
   std::array<std::atomic<uint64_t>, 16> named_{};
-  SavedCounts counts_{highest_, named_};
+  std::array<std::atomic<uint8_t>, kPartitions> single_highest_{};
+  std::array<std::atomic<uint64_t>, 16> single_named_{};
+  SavedCounts counts_{{highest_, named_}, {single_highest_, single_named_}};
 };
 
 TEST_F(CountsInTheSegment, AnItemThatKeepsFailingRaisesNoOthersCount) {

@@ -96,14 +96,17 @@ void Service::attach(cluster::Engine& engine) {
   engine_ = &engine;
   engine.queues = this;
   store::Store& store = engine.replica.store();
-  registry_.attach(store.state().unbriefed,
-                   {store.state().highest_deliveries, store.state().named_deliveries},
-                   Duration(store.state().longest_span), store.follows_an_upgrade());
+  store::NodeState& state = store.state();
+  store::NodeState& singles = store.single_state();
+  registry_.attach({state.unbriefed, singles.unbriefed},
+                   {{state.highest_deliveries, state.named_deliveries},
+                    {singles.highest_deliveries, singles.named_deliveries}},
+                   Duration(state.longest_span), store.follows_an_upgrade());
   registry_.tell_jobs_by(
       [&engine](std::string_view name) { return job_of_queue(engine, name).nonce; });
   if (!engine.replica.alone()) return;
-  PartitionMap map = lone_map(engine.replica.self());
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  PartitionMap map = lone_map(engine.replica.self(), engine.replica.has_singles());
+  for (PartitionId id = 0; id < map.partition_count(); ++id) {
     if (store.state().is_damaged(store::shard_of(id))) map.partitions[id].chain.clear();
   }
   adopt(map);
@@ -225,7 +228,7 @@ bool Service::screen_remove(const Locked& at, cluster::Upload& write) {
 }
 
 void Service::save(Context& context, std::string_view queue, ItemId id) {
-  if (id.partition < kPartitions)
+  if (id.partition < kAllPartitions)
     registry_.save(queue, id, engine_->replica.lock(context, id.partition).shard);
 }
 
@@ -561,7 +564,7 @@ void Service::on(Context& context, const wire::Admit& request, Waiter& waiter) {
   }
   const AssemblyId earlier{request.item.partition, request.weak_hash};
   if (request.item != AssemblyId{}) {
-    if (earlier.partition >= kPartitions || request.parts.size() > wire::kMaxParts)
+    if (earlier.partition >= kAllPartitions || request.parts.size() > wire::kMaxParts)
       return waiter.reply(Status::kInvalid, 0, "a field of the admission is out of range");
     if (!engine_->replica.lock(context, earlier.partition).role().is_head())
       return waiter.reply(Status::kWrongNode);
@@ -586,7 +589,7 @@ void Service::on(Context& /*context*/, const wire::Inspect& request, Waiter& wai
 }
 
 void Service::on(Context& context, const wire::Tend& request, Waiter& waiter) {
-  const auto is_in_range = [](AssemblyId id) { return id.partition < kPartitions; };
+  const auto is_in_range = [](AssemblyId id) { return id.partition < kAllPartitions; };
   if (!wire::check_queue_name(request.queue).ok() || request.items.size() > wire::kMaxTake ||
       !std::ranges::all_of(request.items, is_in_range))
     return waiter.reply(Status::kInvalid, 0, "a field of the request is out of range");
@@ -595,7 +598,7 @@ void Service::on(Context& context, const wire::Tend& request, Waiter& waiter) {
 }
 
 void Service::on(Context& context, const wire::KeepPlaces& request, Waiter& waiter) {
-  const auto is_in_range = [](const auto& each) { return each.item.partition < kPartitions; };
+  const auto is_in_range = [](const auto& each) { return each.item.partition < kAllPartitions; };
   if (!wire::check_queue_name(request.queue).ok() || request.items.size() > wire::kMaxTake ||
       !std::ranges::all_of(request.items, is_in_range))
     return waiter.reply(Status::kInvalid, 0, "a field of the reservation is out of range");

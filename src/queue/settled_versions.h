@@ -14,7 +14,8 @@ namespace leasehold::queue {
 class SettledVersions {
  public:
   // See Replica::first_unsettled(). What it gave at any earlier time is safe.
-  explicit SettledVersions(std::vector<Version> first_unsettled = std::vector<Version>(kPartitions))
+  explicit SettledVersions(
+      std::vector<Version> first_unsettled = std::vector<Version>(kAllPartitions))
       : first_unsettled_(std::move(first_unsettled)) {}
 
   // Each run confirms only its settled part.

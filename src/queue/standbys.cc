@@ -107,7 +107,7 @@ uint64_t Standbys::add_those_in_store(std::vector<wire::ItemGroup>& undecided) {
 wire::StandbyCensus Standbys::census(cluster::Replica& replica, cluster::Context& context) {
   std::vector<wire::ItemGroup> undecided;
   const uint64_t headed = add_those_in_store(undecided);
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = 0; id < replica.partition_count(); ++id) {
     const cluster::Locked at = replica.lock(context, id);
     for (const cluster::Pending& write : at.partition.pending) {
       const std::optional<wire::ItemKey> key = wire::ItemKey::parse(write.op.key);

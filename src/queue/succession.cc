@@ -85,7 +85,7 @@ void Succession::expect(PartitionId partition, Time lease_end) {
 }
 
 void Succession::hear(NodeId from, const wire::Resigned& word, Time now) {
-  if (word.partition >= kPartitions) return;
+  if (word.partition >= kAllPartitions) return;
   Term& term = words_[{word.partition, from}];
   term = std::max(term, word.term);
   if (word.known_from != UINT64_MAX && word.term >= known_from_[word.partition].first)

@@ -68,7 +68,7 @@ class Succession {
   std::map<PartitionId, Closed> closed_;
   std::map<std::pair<PartitionId, NodeId>, Term> words_;  // One may come before its map.
   std::map<PartitionId, std::pair<Term, Version>> known_from_;
-  std::vector<Time> unsure_until_ = std::vector<Time>(kPartitions);
+  std::vector<Time> unsure_until_ = std::vector<Time>(kAllPartitions);
   std::map<NodeId, Duration> lease_times_;
   std::vector<NodeId> members_;  // Sorted.
   uint64_t witnessed_ = 0;

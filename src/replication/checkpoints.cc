@@ -22,10 +22,6 @@ struct Placed {
 };
 using Values = std::vector<Placed>;
 
-uint64_t hash_at(PartitionId id, uint32_t position) {
-  return uint64_t{position} << 32 | uint64_t{id} * (kPartitions + 1);
-}
-
 // Above a layer, the head does not know what is left.
 bool may_checkpoint(const Locked& at) {
   const Role& role = at.role();

@@ -190,7 +190,7 @@ void review_continuity(Replica& replica, store::Shard& shard, ShardExtras& extra
   if (is_intact(role)) {
     continuity = {.unbroken = true, .was_intact = true};
   } else if (!may_continue(role) && std::exchange(continuity.unbroken, false)) {
-    continuity.had_up_to = state.partitions[id].last_version;
+    continuity.had_up_to = replica.store().state_of(id).last_version;
   }
   if (role.since == 0) continuity = {};
   const bool begins = role.joining() && shard.empty(id) && partition.pending.empty();

@@ -15,7 +15,7 @@ constexpr uint64_t kFewPieces = 64;
 // Those of the shard that a sweep or a checkpoint is about to drop.
 uint64_t passing_tombstones(const Locked& at) {
   uint64_t count = 0;
-  for (uint32_t id = at.shard.number(); id < kPartitions; id += store::kShards) {
+  for (uint32_t id = at.shard.number(); id < at.replica.partition_count(); id += store::kShards) {
     const Locked other = at.replica.lock(at.context, id);
     const bool swept =
         !at.shard.keeps_tombstones(id) && other.partition.sweep_cursor != kEndPosition;

@@ -30,7 +30,7 @@ class KeyNotes {
   uint64_t bytes() const { return bytes_; }
 
  private:
-  using Partitions = std::bitset<kPartitions / store::kShards>;
+  using Partitions = std::bitset<kAllPartitions / store::kShards>;
 
   absl::flat_hash_map<PartitionId, absl::flat_hash_set<uint64_t>> keys_;
   // By how they are hashed, and then by hash. Most prefixes are added for many partitions.

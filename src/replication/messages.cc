@@ -71,11 +71,11 @@ uint32_t present_digest(const Locked& at, Object value) {
 }  // namespace
 
 uint32_t next_request_id(const Locked& at, Speed speed) {
-  const auto id_of = [&](uint32_t number) { return number * kPartitions + at.id; };
+  const auto id_of = [&](uint32_t number) { return number * kAllPartitions + at.id; };
   const auto is_in_use = [&](uint32_t number) {
     return at.extras.pending.awaiting(at.partition.pending, id_of(number)).has_value();
   };
-  return id_of(at.partition.request_ids.next(speed, kFirstForeignId / kPartitions, is_in_use));
+  return id_of(at.partition.request_ids.next(speed, kFirstForeignId / kAllPartitions, is_in_use));
 }
 
 Operation operation_of(const wire::Put& message) {

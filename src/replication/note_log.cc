@@ -18,7 +18,7 @@ auto NoteLog::recover() -> std::map<PartitionId, std::vector<Note>> {
     if (offset_of(i) % kPageSize == 0 && !memory_.reserve(offset_of(i), kPageSize)) return {};
     const Entry& entry = *memory_.at<Entry>(offset_of(i));
     check = crc32c(std::as_bytes(std::span(&entry, 1)), check);
-    std::vector<Note>& own = notes[entry.partition % kPartitions];
+    std::vector<Note>& own = notes[entry.partition % kAllPartitions];
     if (entry.kind == Kind::kOpening) {
       own.clear();
     } else if (entry.kind == Kind::kHash) {

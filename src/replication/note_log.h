@@ -45,7 +45,7 @@ class NoteLog {
   segment::Memory& memory_;
   std::atomic<store::LogEnd>& end_;
   Mutex mutex_;
-  std::bitset<kPartitions> open_ ABSL_GUARDED_BY(mutex_);
+  std::bitset<kAllPartitions> open_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace leasehold::replication

@@ -20,7 +20,7 @@ uint32_t PeerClock::ask(Time now, uint64_t link) {
   const Lock lock(mutex_);
   if (std::exchange(asked_on_, link) == link) return 0;
   asked_at_ = now;
-  return id_ = id_ % (kPartitions - 1) + 1;
+  return id_ = id_ % (kAllPartitions - 1) + 1;
 }
 
 void PeerClock::take_answer(uint32_t id, Time now, Time peers_uptime) {

@@ -17,7 +17,7 @@ namespace leasehold::replication {
 class PeerClock {
  public:
   // No other request to a peer has an id this low.
-  static constexpr bool is_question(uint32_t id) { return id > 0 && id < kPartitions; }
+  static constexpr bool is_question(uint32_t id) { return id > 0 && id < kAllPartitions; }
 
   // Nothing unless it has been measured since then. Clocks drift, so an earlier measurement than a
   // value's put might end its ttl too soon.

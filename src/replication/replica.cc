@@ -69,7 +69,8 @@ Replica::Replica(store::Store& store, const Clock& clock, Member self,
       clock_(clock),
       self_(std::move(self)),
       alone_(lone_origin.has_value()),
-      partitions_(kPartitions),
+      partitions_(kAllPartitions),
+      partition_count_(store.has_single_entries() ? kAllPartitions : kPartitions),
       tick_clock_(clock),
       started_(tick_clock_.now()),
       tick_origin_(lone_origin.value_or(Duration(0)).count() >> wire::kLoneTickShift) {
@@ -82,7 +83,7 @@ Replica::Replica(store::Store& store, const Clock& clock, Member self,
     recover_continuity(*this, partitions_, extras_);
     return;
   }
-  auto map = std::make_shared<PartitionMap>(lone_map(self_));
+  auto map = std::make_shared<PartitionMap>(lone_map(self_, has_singles()));
   if (store.had_grouped_keys()) map->hashing = store.state().hashing;
   if (store.state().cluster == 0) replace_damaged_versions(*map);
   adopt(map);
@@ -93,10 +94,10 @@ Replica::Replica(store::Store& store, const Clock& clock, Member self,
 void Replica::replace_damaged_versions(const PartitionMap& map) {
   store::NodeState& node = store_.state();
   Version newest = ticks();
-  for (const store::PartitionState& state : node.partitions)
-    newest = std::max(newest, state.last_version);
-  for (PartitionId id = 0; id < kPartitions; ++id) {
-    store::PartitionState& state = node.partitions[id];
+  for (PartitionId id = 0; id < kAllPartitions; ++id)
+    newest = std::max(newest, store_.state_of(id).last_version);
+  for (PartitionId id = 0; id < map.partition_count(); ++id) {
+    store::PartitionState& state = store_.state_of(id);
     if (!state.is_blank() || !node.is_damaged(store::shard_of(id))) continue;
     store::Guard guard(store_);
     const store::Shard& shard = guard.lock(store::shard_of(id));
@@ -135,7 +136,7 @@ Version Replica::next_version(const Locked& at) {
 }
 
 Version Replica::newest_version(const Locked& at) const {
-  return std::max(store_.state().partitions[at.id].last_version,
+  return std::max(store_.state_of(at.id).last_version,
                   first_version(at.partition.role.term) + ticks());
 }
 
@@ -143,7 +144,7 @@ Version Replica::newest_version(const Locked& at) const {
 // have reached another.
 Version Replica::logged(const Locked& at, uint64_t id) const {
   const Version version = at.shard.log().find(at.id, id);
-  return alone_ || version >= first_version(store_.state().partitions[at.id].since) ? version : 0;
+  return alone_ || version >= first_version(store_.state_of(at.id).since) ? version : 0;
 }
 
 // Several threads may do this at once. Were the number to fall, the peer would refuse every write.
@@ -178,7 +179,7 @@ void Replica::adopt(const std::shared_ptr<const PartitionMap>& map) {
   if (store_.state().cluster != map->cluster) {
     foreign_ = store_.counters()[store::kObjects] > 0;
     if (foreign_) return;
-    for (store::PartitionState& state : store_.state().partitions) state.set_since(0);
+    for (PartitionId id = 0; id < kAllPartitions; ++id) store_.state_of(id).set_since(0);
     // Terms start again, so the old versions would hold the horizons far in the future.
     for (uint32_t number = 0; number < store::kShards; ++number)
       store::Guard(store_).lock(number).log().clear();
@@ -187,6 +188,7 @@ void Replica::adopt(const std::shared_ptr<const PartitionMap>& map) {
   foreign_ = !store_.hash_by(map->hashing);
   if (foreign_) return;
   if (!alone_) tick_origin_ = ticks_in(map->sequence_origin);
+  partition_count_ = map->partition_count();
   const Peers peers = update_peers(*map);
   const std::optional<uint16_t> self = map->find(self_.id);
   const bool listed = self && map->members[*self].incarnation == self_.incarnation;
@@ -197,14 +199,14 @@ void Replica::adopt(const std::shared_ptr<const PartitionMap>& map) {
                           std::ranges::equal(last->map()->members, map->members, give_same_roles);
   for (uint32_t number = 0; number < store::kShards; ++number) {
     store::Guard guard(store_);
-    for (uint32_t id = number; id < kPartitions; id += store::kShards) {
+    for (uint32_t id = number; id < map->partition_count(); id += store::kShards) {
       if (same_peers && !published->has_changed(id)) continue;
       Role role = listed ? role_in(*map, id, *self, peers) : Role{};
-      idle_[id] = role.since == 0;
+      held_[id] = role.since != 0;
       assume(guard.lock(number), id, std::move(role), listed);
     }
   }
-  partitions_held_ = kPartitions - idle_.count();
+  partitions_held_ = held_.count();
   listed_up_ = listed && map->members[*self].up;
   {
     const Lock lock(mutex_);
@@ -236,7 +238,7 @@ void Replica::note_catching_up(const PartitionMap& map, uint16_t self) {
   const auto is_filled = [](const Copy& copy) { return copy.state != CopyState::kJoining; };
   bool in_sync = false;
   bool moving = false;
-  for (const leasehold::Partition& partition : map.partitions) {
+  for (const leasehold::Partition& partition : map.ordinary()) {
     const auto own = std::ranges::find(partition.chain, self, &Copy::member);
     const bool holds = own != partition.chain.end();
     const bool joins = holds && !is_filled(*own);
@@ -286,7 +288,7 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
       store_.state().set_damaged(shard.number(), false);
     }
   }
-  store_.state().partitions[id].verify();
+  store_.state_of(id).verify();
   Partition& partition = partitions_[id];
   if (is_overtaken(partition, role)) {
     LH_PROBE("chain.overtaken");
@@ -305,7 +307,7 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
     partition.head_since = now.term;
   if (now.reads() || now.since == 0) partition.last_reads.reset();
   partition.followed_from = followed_from(was, now, partition.followed_from, shard.now());
-  store::PartitionState& state = store_.state().partitions[id];
+  store::PartitionState& state = store_.state_of(id);
   const Term since = state.since;
   const bool is_void = now.since == 0 ? since != 0 || !shard.empty(id)
                                       : since < now.base || since > std::max(now.term, now.since);
@@ -340,7 +342,7 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
 }
 
 void Replica::finish_erasing(PartitionId id) {
-  store::PartitionState& state = store_.state().partitions[id];
+  store::PartitionState& state = store_.state_of(id);
   state.change([&] { state.last_version = state.horizon = 0; });
   partitions_[id].erasing = false;
   partitions_[id].sweep_cursor = kEndPosition;
@@ -349,7 +351,7 @@ void Replica::finish_erasing(PartitionId id) {
 // A copy that joins with its old data first lets go of the writes that it had in flight.
 void Replica::begin_part(PartitionId id) {
   Partition& partition = partitions_[id];
-  store::PartitionState& state = store_.state().partitions[id];
+  store::PartitionState& state = store_.state_of(id);
   const Role& role = partition.role;
   if (state.since < role.since && !partition.erasing && partition.pending.empty()) {
     const Version joined = first_version(role.incomplete() ? role.term : role.since);
@@ -451,7 +453,7 @@ bool Replica::has_client_writes() {
   store::Guard guard(store_);
   for (uint32_t number = 0; number < store::kShards; ++number) {
     guard.lock(number);
-    for (uint32_t id = number; id < kPartitions; id += store::kShards) {
+    for (uint32_t id = number; id < partition_count(); id += store::kShards) {
       if (std::ranges::any_of(partitions_[id].pending, is_clients)) return true;
     }
   }
@@ -459,14 +461,14 @@ bool Replica::has_client_writes() {
 }
 
 std::vector<Version> Replica::first_unsettled() {
-  std::vector<Version> versions(kPartitions);
+  std::vector<Version> versions(kAllPartitions);
   for (uint32_t number = 0; number < store::kShards; ++number) {
     store::Guard guard(store_);
     guard.lock(number);
-    for (uint32_t id = number; id < kPartitions; id += store::kShards) {
+    for (uint32_t id = number; id < partition_count(); id += store::kShards) {
       const Partition& partition = partitions_[id];
-      if (idle_[id] || !partition.ready || !partition.role.is_head()) continue;
-      versions[id] = store_.state().partitions[id].last_version + 1;
+      if (!held_[id] || !partition.ready || !partition.role.is_head()) continue;
+      versions[id] = store_.state_of(id).last_version + 1;
       for (const Pending& each : partition.pending) {
         if (each.hold == Hold::kStaged) versions[id] = std::min(versions[id], each.op.version);
       }

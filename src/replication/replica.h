@@ -23,7 +23,7 @@ struct ShardExtras {
   PendingIndex pending;
   std::list<Upload> follow_ups;  // Empty whenever the shard is unlocked.
   // The partitions that the timer must visit. It clears the bit of one that it finds idle.
-  std::bitset<kPartitions / store::kShards> to_tend;
+  std::bitset<kAllPartitions / store::kShards> to_tend;
   Watchers watchers;
   CountBooks counts;
   Time starved_until{0};  // A write has lately found no slot.
@@ -104,6 +104,7 @@ class Replica {
 
   Locked lock(Context& context, PartitionId id) {
     const uint32_t shard = store::shard_of(id);
+    if (is_single(id) && !has_singles()) wants_singles_ = true;
     partitions_[id].prefetch();
     prefetch_to_read(&extras_[shard]);
     store_.prefetch(id);
@@ -118,7 +119,7 @@ class Replica {
   void prefetch(PartitionId id) const {
     partitions_[id].prefetch();
     store_.prefetch(id);
-    prefetch_to_write(&store_.state().partitions[id]);
+    prefetch_to_write(&store_.state_of(id));
     prefetch_to_write(&extras_[store::shard_of(id)], 4 * kCacheLine);
   }
 
@@ -181,6 +182,10 @@ class Replica {
   static uint64_t ticks_in(Duration time);
   uint32_t epoch() const { return epoch_.load(std::memory_order_relaxed); }
   std::shared_ptr<const wire::PublishedMap> published_map() const;
+  uint32_t partition_count() const { return partition_count_.load(std::memory_order_relaxed); }
+  bool has_singles() const { return partition_count() > kPartitions; }
+  // Whether a request has named a single partition, and the map has none.
+  bool wants_singles() const { return wants_singles_ && !has_singles(); }
   size_t partitions_held() const { return partitions_held_; }
   bool serving() const { return listed_up_ && !departing_ && clock_.now().count() < deadline_; }
   // Set if the segment's objects belong to another cluster. The node then takes no part.
@@ -218,6 +223,8 @@ class Replica {
   Member self_;
   bool alone_;
   std::vector<Partition> partitions_;
+  std::atomic<uint32_t> partition_count_;  // It never falls. See Engine::adopt().
+  std::atomic<bool> wants_singles_{false};
   std::array<ShardExtras, store::kShards> extras_;
   RepairRoom repair_room_{store_};
   NoteLog note_log_{store_};
@@ -237,7 +244,7 @@ class Replica {
   std::atomic<bool> departing_{false};
   std::atomic<bool> foreign_{false};
   std::atomic<bool> catching_up_{true};  // It has not had all its copies since it came up.
-  std::bitset<kPartitions> idle_;        // It has no part in these. Only adopt() uses this.
+  std::bitset<kAllPartitions> held_;     // It has some part in these. Only adopt() uses this.
   bool came_for_repair_ = false;
   uint32_t came_up_ = 0;  // In that epoch. Only adopt() uses this.
 
@@ -246,8 +253,6 @@ class Replica {
   std::shared_ptr<const wire::PublishedMap> published_map_ ABSL_GUARDED_BY(mutex_);
 };
 
-inline store::PartitionState& Locked::state() const {
-  return replica.store().state().partitions[id];
-}
+inline store::PartitionState& Locked::state() const { return replica.store().state_of(id); }
 
 }  // namespace leasehold::replication

@@ -22,8 +22,9 @@ OldCopies old_copies_of(const PartitionMap& map, const Partition& partition) {
   if (!fallback.covers() || fallback.old_copies.empty()) return OldCopies::kNone;
   const size_t holders =
       fallback.old_copies.size() + partition.chain.size() - count_returned(partition);
-  return holders > map.copies || fallback.margin + 1 < map.copies ? OldCopies::kBehind
-                                                                  : OldCopies::kCurrent;
+  return holders > map.copies_of(partition) || fallback.margin + 1 < map.copies_of(partition)
+             ? OldCopies::kBehind
+             : OldCopies::kCurrent;
 }
 
 void add_layers(Role& role, const PartitionMap& map, const Partition& partition, uint16_t self,
@@ -89,12 +90,13 @@ bool replaces_lost_copy(const PartitionMap& map, const Partition& partition, con
     return false;
   const OldCopy* own = fallback.find(joiner.member);
   if (own == nullptr || !own->has_claim()) return true;
-  int earlier = map.copies - 1 - fallback.margin;  // Those that have been written off.
+  int earlier =
+      map.copies_of(partition) - 1 - fallback.margin;  // Those that have been written off.
   for (const OldCopy& old : fallback.old_copies)
     earlier += old.has_claim() && old.since < own->since;
   for (const Copy& copy : partition.chain)
     earlier += is_filled(copy) && fallback.find(copy.member) == nullptr && copy.since < own->since;
-  return earlier >= map.copies;
+  return earlier >= map.copies_of(partition);
 }
 
 void add_holders(Role& role, const Partition& partition, uint16_t self, Peers peers) {
@@ -145,7 +147,8 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self, Peers peers
             .records_misses = fallback.covers() && (!all_up || holders_outside),
             .awaits_old_copy = awaits_old_copy(map, partition),
             .merging = fallback.merging,
-            .void_before = fallback.void_before};
+            .void_before = fallback.void_before,
+            .lost_in = partition.lost_in};
   if (!chain.empty() && chain[0].member != self) role.head = peers[chain[0].member];
   if (!partition.dormant.empty()) add_layers(role, map, partition, self, peers);
   for (size_t place = 0; place < chain.size(); ++place) {

@@ -64,6 +64,7 @@ struct Role {
   Layers layers;
   Term merging = 0;  // For these two, see Fallback.
   Term void_before = 0;
+  Term lost_in = 0;
 
   std::shared_ptr<Peer> head;
   std::shared_ptr<Peer> next;

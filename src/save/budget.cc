@@ -114,11 +114,13 @@ Result<> Budget::place(Entries& entries, const Entries& last, absl::FunctionRef<
     if (!item) continue;
     const auto take = [&](PartitionId id) { return take_if_free(entry, id, chain_of(id)); };
     if (!entry.home) entry.home = partition_of(entry);
+    const bool single = is_single(*entry.home);
     std::optional<PartitionId> found;
     if (fits)
-      found = items_stay && take(*entry.home) ? entry.home : dealer_.deal(item->queue, take);
+      found =
+          items_stay && take(*entry.home) ? entry.home : dealer_.deal(item->queue, single, take);
     fits = found.has_value();
-    const PartitionId partition = found ? *found : dealer_.any();
+    const PartitionId partition = found ? *found : dealer_.any(single);
     if (!fits) add(entry, partition, chain_of(partition), -1);
     item->id = new_id();  // Under its old one, the cluster may have a receipt.
     entry.key = item->in(partition, hashing);

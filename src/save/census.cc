@@ -57,7 +57,7 @@ Result<> walk_nodes(client::Call& call, std::string_view prefix, Census& census)
       walks[i].add(std::move(page));
       census.rooms[walks[i].member] = walks[i].room();
     }
-    std::erase_if(walks, [](const Walk& walk) { return walk.last.partition >= kPartitions; });
+    std::erase_if(walks, [](const Walk& walk) { return walk.last.partition >= kAllPartitions; });
     call.progressed(boot_time());
   }
   return {};

@@ -21,12 +21,15 @@ size_t holders_of(const NarrowQueue& queue, const client::Routes& routes,
 Dealer::Dealer(const client::Placement& placement,
                const std::shared_ptr<const client::Routes>& routes,
                std::span<const NarrowQueue> narrow, const std::vector<JobInfo>& jobs) {
-  for (PartitionId id = 0; id < kPartitions; ++id) all_.partitions.push_back(id);
+  for (PartitionId id = 0; id < kAllPartitions; ++id)
+    hands_[id / kPartitions].all.partitions.push_back(id);
   for (const NarrowQueue& queue : narrow) {
     const size_t holders = holders_of(queue, *routes, jobs);
     client::Placement::Members homes = placement.homes_within_limit(*routes, queue.name, holders);
     homes.resize(std::min(homes.size(), holders));
-    narrow_[queue.name].partitions = placement.chains(routes)->in_turns(homes);
+    for (const size_t kind : {0, 1})
+      hands_[kind].narrow[queue.name].partitions =
+          placement.chains(routes, kind == 1)->in_turns(homes);
   }
 }
 
@@ -37,13 +40,14 @@ std::optional<PartitionId> Dealer::Hand::deal(absl::FunctionRef<bool(PartitionId
   return std::nullopt;
 }
 
-std::optional<PartitionId> Dealer::deal(std::string_view queue,
+std::optional<PartitionId> Dealer::deal(std::string_view queue, bool single,
                                         absl::FunctionRef<bool(PartitionId)> take) {
-  if (const auto own = narrow_.find(queue); own != narrow_.end()) {
+  auto& [all, narrow] = hands_[single ? 1 : 0];
+  if (const auto own = narrow.find(queue); own != narrow.end()) {
     if (const std::optional<PartitionId> partition = own->second.deal(take)) return partition;
-    narrow_.erase(own);
+    narrow.erase(own);
   }
-  return all_.deal(take);
+  return all.deal(take);
 }
 
 }  // namespace leasehold::save

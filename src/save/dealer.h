@@ -16,9 +16,9 @@ class Dealer {
          std::span<const NarrowQueue> narrow, const std::vector<JobInfo>& jobs);
 
   // Offers partitions in turn, the queue's own first, until one is taken.
-  std::optional<PartitionId> deal(std::string_view queue,
+  std::optional<PartitionId> deal(std::string_view queue, bool single,
                                   absl::FunctionRef<bool(PartitionId)> take);
-  PartitionId any() { return all_.next(); }
+  PartitionId any(bool single) { return hands_[single ? 1 : 0].all.next(); }
 
  private:
   struct Hand {
@@ -29,8 +29,12 @@ class Dealer {
     size_t turn = 0;
   };
 
-  Hand all_;
-  std::map<std::string, Hand, std::less<>> narrow_;
+  struct Hands {
+    Hand all;
+    std::map<std::string, Hand, std::less<>> narrow;
+  };
+
+  std::array<Hands, 2> hands_;  // Of the ordinary partitions, and of the single ones.
 };
 
 }  // namespace leasehold::save

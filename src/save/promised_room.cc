@@ -40,7 +40,7 @@ std::vector<wire::PromiseRoom> PromisedRoom::requests(const client::Routes& rout
     }
   };
   const Lock lock(mutex_);
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = 0; id < routes.partition_count(); ++id) {
     const std::vector<Copy>& chain = routes.partition(id).chain;
     for (const Copy& copy : chain) include(needs_[id].on_each_copy, id, copy);
     if (!chain.empty()) include(needs_[id].on_the_head, id, chain[0]);
@@ -69,7 +69,7 @@ Result<> PromisedRoom::obtain(Census census,
   const std::shared_ptr<const client::Routes> routes = census.routes;
   {
     const Lock lock(mutex_);
-    needs_.assign(kPartitions, {});
+    needs_.assign(kAllPartitions, {});
     census_ = std::move(census);
     for (const std::span<const Entry> some : entries) {
       for (const Entry& entry : some) add(entry, 1);

@@ -16,7 +16,7 @@ constexpr int kMostRestarts = 5;
 constexpr size_t kMostCursors = 32;  // For each worker.
 constexpr uint16_t kNoHead = UINT16_MAX;
 
-bool is_no_partition(PartitionId id) { return id >= kPartitions; }
+bool is_no_partition(PartitionId id) { return id >= kAllPartitions; }
 
 bool may_pass(const Error& error) {
   return error.code == Errc::kUnavailable || error.code == Errc::kLeaseInvalid;
@@ -24,7 +24,7 @@ bool may_pass(const Error& error) {
 
 // A merge that has room is waited for. One that has none may last, so its holders are asked.
 Result<> check_heads(const client::Routes& routes, bool passes_stuck_merges) {
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = 0; id < routes.partition_count(); ++id) {
     const Partition& partition = routes.partition(id);
     const bool passes = passes_stuck_merges && partition.no_room && partition.dormant.size() == 1;
     if (routes.head_of(id) == nullptr || !(partition.dormant.empty() || passes))
@@ -124,7 +124,7 @@ Result<> Snapshot::hold_and_cut(Call& call) {
     }
   });
   cuts_.assign(routes_->endpoints.size(), {});
-  std::ranges::fill(heads_, kNoHead);
+  heads_.assign(routes_->partition_count(), kNoHead);
   for (std::vector<uint16_t> asked = members_;;) {
     const bool had_all = has_all_heads();
     LH_TRY(gather_cuts(call, asked));
@@ -153,6 +153,8 @@ Result<wire::Cut> Snapshot::cut_in(const Result<wire::Cut>& answer) const {
   if (cut.terms.size() != cut.headed.size() || std::ranges::any_of(cut.headed, is_no_partition) ||
       std::ranges::any_of(cut.occupied, is_no_partition))
     return wire::malformed_reply();
+  if (std::ranges::any_of(cut.headed, [&](PartitionId id) { return id >= heads_.size(); }))
+    return Error{Errc::kUnavailable, "the single partitions were made as the save began"};
   if (cut.membership != wire::membership_of(routes_->map))
     return Error{Errc::kUnavailable, "a node has come or gone as the save began"};
   return cut;
@@ -164,13 +166,13 @@ Result<> Snapshot::gather_cuts(Call& call, std::span<const uint16_t> members) {
   client::Questions<wire::Snapshot> questions(call);
   for (const uint16_t member : members) {
     wire::Snapshot request{prefix_, id_, Step::kCut, {}, vacant_layers_};
-    for (PartitionId id = 0; id < kPartitions; ++id) {
+    for (PartitionId id = 0; id < heads_.size(); ++id) {
       if (heads_[id] != kNoHead && heads_[id] != member) request.cut_elsewhere.push_back(id);
     }
     questions.add(*routes_->endpoints[member], request, kSilence);
   }
   const auto answers = questions.ask();
-  std::vector<Term> earliest(kPartitions, std::numeric_limits<Term>::max());
+  std::vector<Term> earliest(kAllPartitions, std::numeric_limits<Term>::max());
   for (size_t i = 0; i < members.size(); ++i) {
     Result<wire::Cut> cut = cut_in(answers[i]);
     LH_TRY(cut);

@@ -57,7 +57,7 @@ class Snapshot {
   std::vector<uint16_t> members_;  // That are up.
   std::vector<wire::VacantLayer> vacant_layers_;
   std::vector<wire::Cut> cuts_;
-  std::array<uint16_t, kPartitions> heads_{};  // The member that cut each.
+  std::vector<uint16_t> heads_;  // The member that cut each.
   std::vector<PartitionId> occupied_;
   std::atomic<size_t> begun_{0};  // Of those.
   std::atomic<uint64_t> positions_walked_{0};

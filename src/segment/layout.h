@@ -31,9 +31,10 @@ inline constexpr uint64_t kNotesRoom = 16 * kMiB;  // For each of their two plac
 inline constexpr uint64_t kLargestNotes = 4 * kMiB;
 inline constexpr uint64_t kMemoRoom = kMiB;  // Each place goes on with one for each topic.
 inline constexpr uint32_t kMemoTopics = 3;
-// The rest of both places. See replication/note_log.h.
+// The rest of both places, but for the state of the single partitions at the end of the second. See
+// replication/note_log.h.
 inline constexpr uint64_t kNoteLogStart = kLargestNotes + kMemoTopics * kMemoRoom;
-inline constexpr uint64_t kNoteLogRoom = 2 * (kNotesRoom - kNoteLogStart);
+inline constexpr uint64_t kNoteLogRoom = 2 * (kNotesRoom - kNoteLogStart) - kStateSize;
 inline constexpr uint64_t kMinMemory = 4 * kKiB;
 inline constexpr uint64_t kMaxMemory = 2048 * kGiB;
 
@@ -61,8 +62,9 @@ struct Geometry {
     return notes_offset(place) + kLargestNotes + topic * kMemoRoom;
   }
   uint64_t note_log_offset(uint64_t byte) const {
-    return notes_offset(0) + byte + (byte < kNoteLogRoom / 2 ? 1 : 2) * kNoteLogStart;
+    return notes_offset(0) + byte + (byte < kNotesRoom - kNoteLogStart ? 1 : 2) * kNoteLogStart;
   }
+  uint64_t single_state_offset() const { return notes_offset(2) - kStateSize; }
   uint64_t seals_offset(uint32_t shard) const {
     return notes_offset(2) + shard * slots * kSealSize;
   }

@@ -37,7 +37,7 @@ TEST_F(Memos, TheLargestShareNoRoomWithTheNotesOrTheirLog) {
     std::memset(memory_.at<char>(geometry.notes_offset(place)), '?', kLargestNotes);
   for (uint64_t byte = 0; byte < kNoteLogRoom; byte += kPageSize)
     std::memset(memory_.at<char>(geometry.note_log_offset(byte)), '?', kPageSize);
-  EXPECT_EQ(geometry.note_log_offset(kNoteLogRoom), geometry.seals_offset(0));
+  EXPECT_EQ(geometry.note_log_offset(kNoteLogRoom), geometry.single_state_offset());
   for (const Memo::Topic topic : {kPrefixLocks, kClients})
     EXPECT_TRUE(after_restart(topic) == text(topic, 'b'));
 }

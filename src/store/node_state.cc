@@ -1,6 +1,7 @@
 #include "store/node_state.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/error.h"
 
@@ -73,6 +74,7 @@ void NodeState::set_clock_offset(int64_t offset) {
 
 // A kill falls between instructions, so only the compiler has to be kept in order.
 void NodeState::set_record(PartitionId id, RecordKind kind) {
+  if (is_single(id)) return;
   std::atomic_signal_fence(std::memory_order_seq_cst);
   records[shard_of(id)][id / kShards].store(kind, std::memory_order_relaxed);
   std::atomic_signal_fence(std::memory_order_seq_cst);
@@ -82,6 +84,23 @@ void NodeState::set_damaged(uint32_t shard, bool is) {
   for (uint32_t id = shard; is && id < kPartitions; id += kShards)
     set_record(id, RecordKind::kNone);
   damaged[shard] = is ? kSet : 0;
+}
+
+Result<> open_single_state(segment::Memory& memory) {
+  NodeState& first = *memory.at<NodeState>(segment::kStateOffset);
+  if (!memory.reserve(memory.geometry().single_state_offset(), segment::kStateSize))
+    return fail(Errc::kFull, "its file system has no room for the node's state");
+  NodeState& second = single_state_in(memory);
+  const bool is_new = first.has_single_state == 0;
+  if (is_new) std::memset(static_cast<void*>(&second), 0, sizeof second);
+  const bool is_wiped = !is_new && second.zeros_pass_its_checks();
+  LH_TRY(second.verify());
+  for (uint32_t shard = 0; shard < kShards; ++shard) {
+    if (is_wiped || second.is_damaged(shard)) first.set_damaged(shard, true);
+    second.damaged[shard] = 0;
+  }
+  first.has_single_state = UINT64_MAX;
+  return {};
 }
 
 }  // namespace leasehold::store

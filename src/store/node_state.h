@@ -6,6 +6,7 @@
 
 #include "base/key.h"
 #include "leasehold/result.h"
+#include "segment/memory.h"
 #include "store/check.h"
 #include "store/damage.h"
 #include "store/object.h"
@@ -94,7 +95,10 @@ struct NodeState {
   bool zeros_pass_its_checks() const { return has_checks.accepts(Check::sum(1)); }  // Until that.
   void set_keys_of(uint64_t new_cluster, Hashing new_hashing);
   void set_clock_offset(int64_t offset);
-  RecordKind record_of(PartitionId id) const { return records[shard_of(id)][id / kShards]; }
+  // A single partition has none: no other copy could have what it lacks.
+  RecordKind record_of(PartitionId id) const {
+    return is_single(id) ? RecordKind::kNone : records[shard_of(id)][id / kShards].load();
+  }
   void set_record(PartitionId id, RecordKind kind);
   // It may have lost an entry, and neither the map nor an operator has taken note of that.
   bool is_damaged(uint32_t shard) const { return damaged[shard] != 0; }
@@ -123,7 +127,33 @@ struct NodeState {
   Check last_time_check;
   std::atomic<LogEnd> note_log;           // See replication/note_log.h.
   std::atomic<uint64_t> accepted_losses;  // Of partitions, by `recover` on a node with no etcd.
+  // While it is 0, the place of the single partitions' state may hold an earlier release's notes.
+  std::atomic<uint64_t> has_single_state;
 };
 static_assert(sizeof(NodeState) <= segment::kStateSize);
+
+// One of a NodeState's arrays, for every partition. The single ones have a second NodeState, in
+// which only these arrays count.
+template <typename T>
+class ByPartition {
+ public:
+  using Part = std::array<T, kPartitions>;
+
+  ByPartition(Part& ordinary, Part& singles) : parts_{&ordinary, &singles} {}
+  T& operator[](PartitionId id) const { return (*parts_[id / kPartitions])[id % kPartitions]; }
+
+ private:
+  std::array<Part*, 2> parts_;
+};
+
+inline NodeState& single_state_in(segment::Memory& memory) {
+  return *memory.at<NodeState>(memory.geometry().single_state_offset());
+}
+inline ByPartition<PartitionState> partition_states_in(segment::Memory& memory) {
+  return {memory.at<NodeState>(segment::kStateOffset)->partitions,
+          single_state_in(memory).partitions};
+}
+// Makes that state, or checks it. Its damage is noted in the first.
+Result<> open_single_state(segment::Memory& memory);
 
 }  // namespace leasehold::store

@@ -24,7 +24,7 @@
 
 namespace leasehold::store {
 
-inline constexpr size_t kOwnPartitions = kPartitions / kShards;  // Of one shard.
+inline constexpr size_t kOwnPartitions = kAllPartitions / kShards;  // Of one shard.
 
 // Partitions are numbered within the shard here.
 class PrefixIndex {

@@ -26,6 +26,7 @@ Store::Store(segment::Memory& memory, const Clock& clock, Options options)
       base_(memory.base()),
       options_(std::move(options)),
       state_(*memory.at<NodeState>(segment::kStateOffset)),
+      partition_states_(partition_states_in(memory)),
       clock_(clock, state_, options_.running_clock),
       bounds_{memory.geometry().arena_offset(), memory.geometry().memory},
       arena_(bounds_),
@@ -43,6 +44,7 @@ Result<std::unique_ptr<Store>> Store::open(segment::Memory& memory, const Clock&
   const bool zeros_pass = state.zeros_pass_its_checks();
   LH_TRY(state.verify());
   if (zeros_pass) state.has_checks.set(Check::sum(1));  // So that a start that fails hides nothing.
+  LH_TRY(open_single_state(memory));
   auto store = std::make_unique<Store>(memory, clock, std::move(options));
   LH_TRY(store->recover(threads));
   if (zeros_pass) {
@@ -58,6 +60,13 @@ void Store::check_blank_partitions() {
     if (!state_.partitions[id].is_blank() || Guard(*this).lock(shard_of(id)).empty(id)) continue;
     state_.set_damaged(shard_of(id), true);
   }
+}
+
+bool Store::has_single_entries() {
+  for (PartitionId id = kPartitions; id < kAllPartitions; ++id) {
+    if (!Guard(*this).lock(shard_of(id)).empty(id)) return true;
+  }
+  return false;
 }
 
 Result<> Store::recover(unsigned threads) {
@@ -96,7 +105,7 @@ Result<> Store::recover(unsigned threads) {
   for_each_shard(threads, [&](uint32_t number) {
     Guard guard(*this);
     Shard& shard = guard.lock(number);
-    for (uint32_t partition = number; partition < kPartitions; partition += kShards) {
+    for (uint32_t partition = number; partition < kAllPartitions; partition += kShards) {
       shard.keep_tombstones(partition, state_.cluster != 0);
     }
     shard.file_recovered();

@@ -128,6 +128,9 @@ class Store {
   const Turnover& turnover() const { return turnover_; }
   Newcomers& newcomers() { return newcomers_; }
   NodeState& state() const { return state_; }
+  NodeState& single_state() const { return single_state_in(memory_); }
+  PartitionState& state_of(PartitionId id) const { return partition_states_[id]; }
+  bool has_single_entries();
   const Options& options() const { return options_; }
 
  private:
@@ -160,6 +163,7 @@ class Store {
   std::byte* base_;
   Options options_;
   NodeState& state_;
+  ByPartition<PartitionState> partition_states_;
   std::atomic<Hashing> hashing_{
       state_.hashing.load()};  // The segment's is checked only at a start.
   SegmentClock clock_;

@@ -7,8 +7,9 @@
 namespace leasehold::store {
 
 WriteLog::WriteLog(segment::Memory& memory, uint32_t shard)
-    : node_(*memory.at<NodeState>(segment::kStateOffset)),
-      state_(node_.shards[shard]),
+    : shard_(shard),
+      partitions_(partition_states_in(memory)),
+      state_(memory.at<NodeState>(segment::kStateOffset)->shards[shard]),
       entries_(memory.at<Entry>(memory.geometry().log_offset(shard)),
                memory.geometry().log_entries) {}
 
@@ -16,9 +17,8 @@ void WriteLog::recover(const Table& table) {
   for (const Entry& entry : used()) sum_ ^= sum_of(entry.tag, entry.version);
   if (!state_.log_check.accepts(sum_ ^ Check::sum(state_.log_next))) {
     spdlog::warn("a write log of the segment is damaged; retries of earlier writes will fail");
-    for (auto id = static_cast<uint32_t>(&state_ - node_.shards.data()); id < kPartitions;
-         id += kShards)
-      node_.partitions[id].raise_horizon(node_.partitions[id].last_version);
+    for (uint32_t id = shard_; id < kAllPartitions; id += kShards)
+      partitions_[id].raise_horizon(partitions_[id].last_version);
     state_.log_next = entries_.size();  // It may be what is damaged.
     clear();
   }
@@ -46,13 +46,13 @@ void WriteLog::intend(const Entry& entry, Object object, State undone) {
 }
 
 void WriteLog::add(PartitionId partition, uint64_t id, Version version, Object object) {
-  node_.partitions[partition].raise_last_version(version);
+  partitions_[partition].raise_last_version(version);
   if (id == 0) return;
   const uint64_t next = state_.log_next.load(std::memory_order_relaxed);
   Entry& entry = entries_[next % entries_.size()];
   likely_next_ = &entry + 1;
   if (const uint64_t old = entry.tag.load(std::memory_order_relaxed); old != 0) {
-    node_.partitions[old % kPartitions].raise_horizon(entry.version);
+    partitions_[partition_in(old)].raise_horizon(entry.version);
     erase(entry);
   }
   change([&] {
@@ -100,7 +100,7 @@ std::map<Version, std::vector<uint64_t>> WriteLog::by_version(PartitionId partit
   std::map<Version, std::vector<uint64_t>> found;
   for (const Entry& entry : used()) {
     const uint64_t tag = entry.tag.load(std::memory_order_relaxed);
-    if (tag != 0 && tag % kPartitions == partition)
+    if (tag != 0 && partition_in(tag) == partition)
       found[entry.version].push_back(tag / kPartitions);
   }
   return found;

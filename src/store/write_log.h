@@ -25,7 +25,7 @@ class WriteLog {
   // Starts fetching what add() will write.
   void prefetch(PartitionId partition) const {
     prefetch_to_write(&state_);
-    prefetch_to_write(&node_.partitions[partition]);
+    prefetch_to_write(&partitions_[partition]);
     prefetch_to_write(likely_next_);
   }
   void end() { state_.intent.store(0, std::memory_order_release); }
@@ -43,7 +43,7 @@ class WriteLog {
   std::vector<Version> own_ids(PartitionId partition) const;
   // All of the partition's writes, each as the part of its id that is kept.
   std::map<Version, std::vector<uint64_t>> by_version(PartitionId partition) const;
-  static uint64_t kept_of(uint64_t id) { return tag_of(0, id) / kPartitions; }
+  static uint64_t kept_of(uint64_t id) { return id * kPartitions / kPartitions; }
 
  private:
   // The partition takes the place of the identity's low bits.
@@ -53,8 +53,13 @@ class WriteLog {
   };
   static_assert(sizeof(Entry) == segment::kLogEntrySize);
 
+  // A single partition is written as an ordinary one of the next shard, which this log never has.
   static uint64_t tag_of(PartitionId partition, uint64_t id) {
-    return id * kPartitions + partition;
+    return id * kPartitions + (partition + partition / kPartitions) % kPartitions;
+  }
+  PartitionId partition_in(uint64_t tag) const {
+    return shard_of(tag % kPartitions) == shard_ ? tag % kPartitions
+                                                 : kPartitions + (tag - 1) % kPartitions;
   }
   // Chains of the entries whose tags hash alike, newest first. Entries are numbered from 1 as they
   // are added, so one that the ring has passed ends its chain, and nothing is ever unlinked.
@@ -86,7 +91,8 @@ class WriteLog {
   void erase(Entry& entry);
   void intend(const Entry& entry, Object object, State undone);
 
-  NodeState& node_;
+  uint32_t shard_;
+  ByPartition<PartitionState> partitions_;
   ShardState& state_;
   std::span<Entry> entries_;
   const Entry* likely_next_ = nullptr;

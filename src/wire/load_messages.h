@@ -118,7 +118,7 @@ struct MeasurePrefix {
 };
 
 struct Footprint {
-  uint32_t partition = 0;  // These two begin the next page, unless the first is kPartitions.
+  uint32_t partition = 0;  // These two begin the next page, unless the first is kAllPartitions.
   uint64_t from = 0;
   // Of this page.
   std::string key;  // Any one that has a value.

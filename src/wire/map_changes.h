@@ -41,6 +41,7 @@ class HeldPartitions {
   // held. False if the result is malformed, and so must not be used.
   bool take(MapReply& reply);
   const Partition& operator[](PartitionId id) const { return *current_[id]; }
+  uint32_t size() const { return current_.size(); }
 
  private:
   void replace_all(std::vector<Partition> partitions);

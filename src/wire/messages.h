@@ -107,6 +107,7 @@ enum class Status : uint8_t {
   kReserveFirst = 18,  // The put was not stored. It may find room if it reserves on every copy.
   kQueued = 19,        // A Reserve is still in line for room. Send it again.
   kMakingRoom = 20,    // The same, and the node is evicting for it or surveying its room.
+  kLost = 21,          // The key is absent, and its single partition was given up after its put.
 };
 
 struct Header {

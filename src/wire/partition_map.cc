@@ -4,11 +4,17 @@
 
 namespace leasehold {
 
-PartitionMap lone_map(Member self) {
+PartitionMap lone_map(Member self, bool with_singles) {
   self.up = true;
-  PartitionMap map{.epoch = 1, .members = {std::move(self)}};
-  map.partitions.assign(kPartitions, Partition{.chain = {Copy{.since = 1}}});
+  PartitionMap map{.epoch = with_singles ? 2U : 1U, .members = {std::move(self)}};
+  map.partitions.resize(kPartitions);
+  if (with_singles) add_singles(map, 0);
+  for (Partition& partition : map.partitions) partition.chain = {Copy{.since = 1}};
   return map;
+}
+
+void add_singles(PartitionMap& map, Term term) {
+  map.partitions.resize(kAllPartitions, {.term = term, .single = true});
 }
 
 size_t count_apart(const PartitionMap& map, const std::vector<Copy>& chain, Spread spread,
@@ -25,7 +31,8 @@ size_t count_apart(const PartitionMap& map, const std::vector<Copy>& chain, Spre
 
 bool are_enough(const PartitionMap& map, const Partition& partition,
                 absl::FunctionRef<bool(const Copy&)> test) {
-  return count_apart(map, partition.chain, partition.fallback.spread, test) >= map.copies;
+  return count_apart(map, partition.chain, partition.fallback.spread, test) >=
+         map.copies_of(partition);
 }
 
 std::vector<uint16_t> expected_back(const PartitionMap& map, const Partition& partition) {
@@ -60,14 +67,24 @@ bool fill_is_put_off(const PartitionMap& map, const Partition& partition) {
   const std::vector<Copy>& chain = partition.chain;
   const size_t in_sync =
       chain.size() - std::ranges::count(chain, CopyState::kJoining, &Copy::state);
-  if (in_sync >= map.copies || has_lost_layer(partition)) return false;
+  if (in_sync >= map.copies_of(partition) || has_lost_layer(partition)) return false;
   if (!partition.dormant.empty()) {
     const Member& restorer = map.members[partition.dormant[0][0].member];
     if (partition.fallback.merging == 0 || !(restorer.up || restorer.awaited()) ||
         std::ranges::any_of(chain, &Copy::replaced))
       return false;
   }
-  return in_sync + expected_back(map, partition).size() >= map.copies;
+  return in_sync + expected_back(map, partition).size() >= map.copies_of(partition);
+}
+
+bool lacks_its_holder(const PartitionMap& map, const Partition& partition) {
+  const auto is_away = [&](const std::vector<Copy>& copies) {
+    return !copies.empty() && std::ranges::none_of(copies, [&](const Copy& copy) {
+      return map.members[copy.member].up && copy.state != CopyState::kJoining;
+    });
+  };
+  return partition.dormant.empty() ? is_away(partition.chain)
+                                   : std::ranges::any_of(partition.dormant, is_away);
 }
 
 bool is_giving_way(const Partition& partition) {
@@ -80,7 +97,8 @@ bool well_formed(const PartitionMap& map) {
   const auto is_sound = [&](const Displaced& member) {
     return std::ranges::all_of(member.held, exists) && std::ranges::all_of(member.lost, exists);
   };
-  return map.partitions.size() == kPartitions && std::ranges::all_of(map.displaced, is_sound) &&
+  return (map.partitions.size() == kPartitions || map.partitions.size() == kAllPartitions) &&
+         std::ranges::all_of(map.displaced, is_sound) &&
          std::ranges::all_of(map.partitions, [&](const Partition& partition) {
            return well_formed(partition, map.members.size());
          });

@@ -14,6 +14,9 @@
 //
 // A layer with no holder is lost. Nothing older is used until an operator has chosen.
 //
+// A single partition follows the same rules with one copy, but is given up with no operator. See
+// control/planner/singles.cc.
+//
 // Until a partition is whole again, nothing that leaves its chain or its layers is erased. So every
 // acknowledged write stays on `copies` of its holders, less those that have been written off.
 #pragma once
@@ -22,6 +25,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -260,6 +264,9 @@ struct Partition {
   // it has none pending. All copies then hold the same writes, so the next term may reorder them.
   // If that term is late, the head goes on. See replication::Role::overtaken.
   bool handover = false;
+  bool single = false;  // It follows from the partition's number, and is not stored or sent.
+  // For a single one, the term in which its values were last given up, or 0. Stored in etcd.
+  Term lost_in = 0;
   Fallback fallback;  // Stored in etcd, and not sent to clients.
 
   bool operator==(const Partition&) const = default;
@@ -296,7 +303,7 @@ struct PartitionMap {
   uint8_t copies = 1;
   uint64_t lost_partitions = 0;  // How many times a partition's old keys were declared lost.
   std::vector<Member> members;
-  std::vector<Partition> partitions;  // kPartitions of them.
+  std::vector<Partition> partitions;  // kPartitions of them, or kAllPartitions.
   // It changes only from kWholeKey, and only while no node serves.
   Hashing hashing = Hashing::kByGroup;
   // How far into its kTermPeriod the cluster was made. Stored in etcd, and not sent to clients.
@@ -306,6 +313,15 @@ struct PartitionMap {
   uint32_t cold_since = 0;
   std::vector<JobRecord> jobs;       // Likewise.
   std::vector<Displaced> displaced;  // Likewise. The oldest is first.
+  uint64_t lost_singles = 0;         // Likewise. How many times a single partition was given up.
+
+  uint32_t partition_count() const { return partitions.size(); }
+  bool has_singles() const { return partitions.size() > kPartitions; }
+  // All but the single ones.
+  std::span<const Partition> ordinary() const {
+    return std::span(partitions).first(std::min<size_t>(partitions.size(), kPartitions));
+  }
+  uint8_t copies_of(const Partition& partition) const { return partition.single ? 1 : copies; }
 
   PartitionId partition_of(uint64_t hash) const { return leasehold::partition_of(hash, hashing); }
 
@@ -350,11 +366,17 @@ std::vector<uint16_t> expected_back(const PartitionMap& map, const Partition& pa
 // filled with the old ones.
 bool fill_is_put_off(const PartitionMap& map, const Partition& partition);
 
+// Whether some of a single partition's values are only on members that are down.
+bool lacks_its_holder(const PartitionMap& map, const Partition& partition);
+
 // Whether a chain is about to become a layer. It then takes no writes, and nothing is restored.
 bool is_giving_way(const Partition& partition);
 
 // The map of a node on its own: it heads every partition, in term 0.
-PartitionMap lone_map(Member self);
+PartitionMap lone_map(Member self, bool with_singles = false);
+
+// Gives the map its single partitions, in that term and with no copies.
+void add_singles(PartitionMap& map, Term term);
 
 // Whether a decoded map has every partition, and names only members that it lists.
 bool well_formed(const PartitionMap& map);

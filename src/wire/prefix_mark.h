@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/key_kind.h"
+#include "base/single_keys.h"
 #include "wire/marker.h"
 #include "wire/partition_map.h"
 
@@ -38,7 +39,8 @@ struct PrefixMark {
     std::map<PartitionId, std::string> keys;
     std::string key = std::string(kMarkTag) + encode(*this) + encode(uint32_t{0});
     for (uint32_t salt = 0; !partitions.empty(); ++salt) {
-      std::memcpy(key.data() + key.size() - sizeof salt, &salt, sizeof salt);
+      const uint32_t own = is_single(*partitions.begin()) ? kSingleSalt | salt : salt;
+      std::memcpy(key.data() + key.size() - sizeof own, &own, sizeof own);
       if (const PartitionId id = Key(key).partition(); partitions.erase(id) > 0) keys[id] = key;
     }
     return keys;

@@ -20,6 +20,8 @@ std::pair<Errc, Reason> meaning_of(Status status) {
       return {Errc::kUnavailable, Reason::kMoved};
     case Status::kUnknown:
       return {Errc::kUnavailable, Reason::kNoCompleteCopy};
+    case Status::kLost:
+      return {Errc::kUnavailable, Reason::kLost};
     case Status::kUnsure:
       return {Errc::kUnavailable, Reason::kUnconfirmed};
     case Status::kTooOld:

@@ -11,7 +11,7 @@ add_library(simulated OBJECT ${logic} ${src}/control/fake/fake_etcd.cc
             ${src}/control/fake/map_rules.cc ${src}/fetch/transfer.cc ${src}/segment/reader.cc
             ${src}/base/key.cc ${src}/wire/item_key.cc ${src}/wire/map_changes.cc
             ${src}/wire/partition_map.cc ${src}/segment/memo.cc ${src}/base/partition_tag.cc
-            ${src}/weights/set.cc)
+            ${src}/base/single_keys.cc ${src}/weights/set.cc)
 target_compile_definitions(simulated PUBLIC LEASEHOLD_PARTITIONS=8 LEASEHOLD_SHARDS=2
                            LEASEHOLD_RESERVE_FIRST=1000 LEASEHOLD_PAGE_VALUES=2)
 target_compile_options(simulated PUBLIC -O1)
@@ -50,6 +50,8 @@ if(NOT LEASEHOLD_SANITIZE)
            COMMAND simulate --seeds 500 --reserving --require-probes)
   add_test(NAME simulation_of_pipelines COMMAND simulate --seeds 300 --pipeline --require-probes)
   add_test(NAME simulation_of_placed_puts COMMAND simulate --seeds 500 --placed --require-probes)
+  add_test(NAME simulation_of_one_copy COMMAND simulate --seeds 400 --one-copy --require-probes)
+  add_test(NAME simulation_of_queues_with_one_copy COMMAND simulate --seeds 200 --queues --one-copy)
   add_test(NAME simulation_of_saves COMMAND simulate --seeds 300 --saves --require-probes)
   add_test(NAME simulation_of_time_limits COMMAND simulate --seeds 1400 --time-limits)
   add_test(NAME simulation_of_queue_times COMMAND simulate --seeds 200 --queues --time-limits)

@@ -24,7 +24,7 @@ std::string describe(const PartitionMap& map) {
                           member.up ? "" : "down");
     }
   };
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = 0; id < map.partition_count(); ++id) {
     text += fmt::format(" [p{} t{}", id, map.partitions[id].term);
     add(map.partitions[id].chain);
     for (const Layer& layer : map.partitions[id].dormant) {
@@ -237,14 +237,17 @@ void Fleet::follow_map() {
     world.violate("map: {}", lawful.error().message);
   if (next.lost_partitions > map_.lost_partitions) {
     if (within_budget_) world.violate("P7: a partition was lost within the fault budget");
-    note_loss([&](PartitionId id) { return !keys_are_safe_ && may_have_lost(map_, next, id); });
+    note_loss([&](PartitionId id) {
+      return !keys_are_safe_ && !is_single(id) && may_have_lost(map_, next, id);
+    });
   }
   if (within_budget_ && std::ranges::any_of(next.partitions, has_lost_layer))
     world.violate("P7: a partition needs an operator within the fault budget");
+  note_single_losses(next);
   note_reversions(next);
   member_counts_.note_stored(next.epoch, next.members.size());
   map_ = std::move(next);
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = 0; id < map_.partition_count(); ++id) {
     std::vector<uint64_t>& chain = chains_[{id, map_.partitions[id].term}] = {};
     for (const Copy& copy : map_.partitions[id].chain)
       chain.push_back(map_.members[copy.member].incarnation);
@@ -263,10 +266,36 @@ void Fleet::note_loss(const std::function<bool(PartitionId)>& lost) {
   }
 }
 
+// A single partition may be given up only for a holder that was lost, or down for the whole wait.
+void Fleet::note_single_losses(const PartitionMap& next) {
+  const auto is_given_up = [&](PartitionId id) {
+    return is_single(id) && id < std::min(map_.partition_count(), next.partition_count()) &&
+           next.partitions[id].lost_in > map_.partitions[id].lost_in;
+  };
+  const auto is_gone = [&](NodeId id) {
+    const Duration down = down_since_.contains(id) ? world.now() - down_since_[id] : 0s;
+    return wiped_.contains(id) || down >= setting.rejoin_wait * 9 / 10;
+  };
+  uint64_t given_up = 0;
+  for (PartitionId id = kPartitions; id < kAllPartitions; ++id) {
+    if (!is_given_up(id)) continue;
+    ++given_up;
+    if (std::ranges::none_of(holders_of(map_, id), is_gone))
+      world.violate("single: partition {} was given up too soon", id);
+  }
+  if (next.epoch == map_.epoch + 1 && next.lost_singles != map_.lost_singles + given_up)
+    world.violate("single: {} losses were miscounted", given_up);
+  if (given_up > 0) note_loss(is_given_up);
+  for (const Member& member : next.members)
+    member.up ? void(down_since_.erase(member.id))
+              : void(down_since_.try_emplace(member.id, world.now()));
+}
+
 // Only an operator takes keys back in time, and only with a counted loss.
 void Fleet::note_reversions(const PartitionMap& next) {
   if (!recover_was_ordered_ || !goes_back() || next.lost_partitions == map_.lost_partitions) return;
   for (auto& [name, key] : history.keys) {
+    if (is_single_hash(hash_key(name))) continue;
     const Term term = next.partitions[partition_of(hash_key(name))].term;
     if (!key.losses.empty() && key.losses.back() == world.now())
       key.reversions.push_back({world.now(), first_version(term), survivors_of(name, next)});

@@ -93,6 +93,7 @@ class Fleet {
   bool lost_too_many() const;
   void follow_map();
   void note_loss(const std::function<bool(PartitionId)>& lost);
+  void note_single_losses(const PartitionMap& next);
   void note_reversions(const PartitionMap& next);
   std::set<Version> survivors_of(std::string_view key, const PartitionMap& map) const;
   bool goes_back() const { return (map_.cluster & 2) != 0; }
@@ -102,6 +103,7 @@ class Fleet {
   MemberCounts member_counts_;
   std::map<std::pair<PartitionId, Term>, std::vector<uint64_t>> chains_;
   std::map<NodeId, size_t> wiped_;  // On which host.
+  std::map<NodeId, Time> down_since_;
   std::set<NodeId> lost_since_whole_;
   bool enough_hosts_ = false;  // The cluster has had `copies` of them since it was whole.
   bool recover_was_ordered_ = false;

@@ -103,6 +103,10 @@ constexpr std::array kQueueProbes{
 constexpr std::array kPlacedProbes{
     "placed.abandoned", "placed.leftover_removed", "placed.refused",     "placed.spilt",
     "placed.compared",  "placed.only_loaded",      "sim.put_went_round", "sim.one_host_wrote"};
+constexpr std::array kOneCopyProbes{"single.partitions_added",      "single.moved",
+                                    "single.member_overdue",        "single.given_up",
+                                    "single.only_copy_down",        "single.read_of_a_lost_value",
+                                    "sim.single_outlived_a_restart"};
 constexpr std::array kPartsProbes{"queue.item_withheld", "queue.part_repeated", "queue.overdraft",
                                   "queue.overdraft_of_a_quiet_item", "queue.share_outdated"};
 constexpr std::array kReservingProbes{"queue.reservation_lapsed", "queue.reservation_withdrawn",
@@ -140,6 +144,7 @@ struct Options {
   bool reserving = false;
   bool pipeline = false;
   bool placed = false;
+  bool one_copy = false;
   bool saves = false;
   bool time_limits = false;
   bool trace = false;
@@ -148,10 +153,11 @@ struct Options {
 
 Verdict run(const Options& options, uint64_t seed) {
   if (options.queues && options.time_limits) return run_timed_queue_seed(seed, options.trace);
-  if (options.queues) return run_queue_seed(seed, options.moves, options.trace);
+  if (options.queues) return run_queue_seed(seed, options.moves, options.one_copy, options.trace);
   if (options.parts) return run_parts_seed(seed, options.trace);
   if (options.reserving) return run_reserving_seed(seed, options.moves, options.trace);
   if (options.pipeline) return run_pipeline_seed(seed, options.moves, options.trace);
+  if (options.one_copy) return run_one_copy_seed(seed, options.moves, options.trace);
   if (options.placed) return run_placed_seed(seed, options.trace);
   if (options.saves) return run_saves_seed(seed, options.trace);
   if (options.time_limits) return run_timed_seed(seed, options.trace);
@@ -200,6 +206,7 @@ int simulate(const Options& options) {
                           : options.parts       ? Names(kPartsProbes)
                           : options.reserving   ? Names(kReservingProbes)
                           : options.pipeline    ? Names(kPipelineProbes)
+                          : options.one_copy    ? Names(kOneCopyProbes)
                           : options.placed      ? Names(kPlacedProbes)
                           : options.saves       ? Names(kSavesProbes)
                           : options.merges      ? Names(kMergeProbes)
@@ -245,6 +252,7 @@ int main(int argc, char** argv) {
   app.add_flag("--reserving", options.reserving, "Run a work queue whose samplers reserve places");
   app.add_flag("--pipeline", options.pipeline, "Run a work queue with several readers");
   app.add_flag("--placed", options.placed, "Run puts whose keys the system names");
+  app.add_flag("--one-copy", options.one_copy, "Run puts with one copy or, with --queues, items");
   app.add_flag("--time-limits", options.time_limits,
                "Time the calls through one fault or, with --queues, the deliveries");
   app.add_flag("--trace", options.trace, "Print every fault, map, message between nodes and call");

@@ -14,9 +14,9 @@ constexpr size_t kMostItems = 400;       // The tables have room for their recei
 
 class QueueRun {
  public:
-  QueueRun(World& world, bool moves)
+  QueueRun(World& world, bool moves, bool one_copy)
       : world_(world),
-        setting_(without_long_keys(world, moves)),
+        setting_(without_long_keys(world, moves, one_copy)),
         fleet_(world, setting_),
         faults_(fleet_),
         auditor_(fleet_, history_, kFirstClientHost - 1, true) {
@@ -38,10 +38,11 @@ class QueueRun {
   }
 
  private:
-  static Setting without_long_keys(World& world, bool moves) {
+  static Setting without_long_keys(World& world, bool moves, bool one_copy) {
     Setting setting(world, false);
     setting.long_keys = false;
     if (moves) setting.favour_moves(world);
+    setting.one_copy = one_copy;
     return setting;
   }
 
@@ -129,9 +130,9 @@ class QueueRun {
 
 }  // namespace
 
-Verdict run_queue_seed(uint64_t seed, bool moves, bool tracing) {
+Verdict run_queue_seed(uint64_t seed, bool moves, bool one_copy, bool tracing) {
   World world(seed, tracing);
-  return QueueRun(world, moves).judge();
+  return QueueRun(world, moves, one_copy).judge();
 }
 
 }  // namespace leasehold::sim

@@ -29,7 +29,7 @@ Verdict run_readers_seed(uint64_t seed, bool tracing);
 // Nodes restart on segments that have damaged slots.
 Verdict run_damage_seed(uint64_t seed, bool tracing);
 // The same cluster and faults, under a work queue.
-Verdict run_queue_seed(uint64_t seed, bool moves, bool tracing);
+Verdict run_queue_seed(uint64_t seed, bool moves, bool one_copy, bool tracing);
 // The same, with items that are made of parts.
 Verdict run_parts_seed(uint64_t seed, bool tracing);
 // The same, with samplers that reserve their places.
@@ -37,6 +37,7 @@ Verdict run_pipeline_seed(uint64_t seed, bool moves, bool tracing);
 Verdict run_reserving_seed(uint64_t seed, bool moves, bool tracing);
 // The same cluster and faults, under puts whose keys the system names.
 Verdict run_placed_seed(uint64_t seed, bool tracing);
+Verdict run_one_copy_seed(uint64_t seed, bool moves, bool tracing);
 // The same cluster and faults, while a prefix is loaded, removed and saved.
 Verdict run_saves_seed(uint64_t seed, bool tracing);
 // One node of a calm cluster fails and returns, and calls must keep to their time limits.

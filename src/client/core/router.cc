@@ -78,7 +78,7 @@ bool has_begun_anew(const PartitionMap& found, const PartitionMap& known, const 
 void note_heads(const Routes& routes) {
   std::vector<bool> heads(routes.endpoints.size());
   for (PartitionId id = 0; id < kPartitions; ++id) {
-    const std::vector<Copy>& chain = routes.partition(id).chain;
+    const std::vector<Copy>& chain = routes.partitions[id].chain;
     if (!chain.empty()) heads[chain[0].member] = true;
   }
   const Time now = boot_time();
@@ -90,10 +90,10 @@ std::vector<Routes::Way> ways_of(const Routes& routes) {
   const auto is_sound = [&](const Copy& copy) {
     return is_up(copy) && copy.state == CopyState::kInSync;
   };
-  std::vector<Routes::Way> ways(routes.map.cluster == 0 ? 1 : kPartitions);
+  std::vector<Routes::Way> ways(routes.map.cluster == 0 ? 1 : routes.partition_count());
   for (size_t id = 0; id < ways.size(); ++id) {
-    const std::vector<Copy>& chain = routes.partition(id).chain;
-    ways[id].term = routes.partition(id).term;
+    const std::vector<Copy>& chain = routes.partitions[id].chain;
+    ways[id].term = routes.partitions[id].term;
     ways[id].copies = chain.size();
     if (!chain.empty() && is_up(chain[0])) ways[id].head = chain[0].member;
     if (chain.size() > 1 && std::ranges::all_of(chain, is_sound))
@@ -104,7 +104,8 @@ std::vector<Routes::Way> ways_of(const Routes& routes) {
 
 std::vector<Routes::Duties> duties_in(const Routes& routes) {
   std::vector<Routes::Duties> duties(routes.map.members.size());
-  for (const Routes::Way& way : routes.ways) {
+  for (const Routes::Way& way :
+       std::span(routes.ways).first(std::min<size_t>(routes.ways.size(), kPartitions))) {
     if (way.head != Routes::Way::kNone) ++duties[way.head].heads;
   }
   return duties;
@@ -150,8 +151,23 @@ std::vector<Endpoint*> Router::endpoints() const {
 // The first to tell of a newer map is asked for it. The last of a batch is its slowest node.
 void Router::note_epoch(Endpoint& from, uint32_t epoch) {
   Endpoint* none = nullptr;
-  if (epoch > epoch_.load(std::memory_order_relaxed))
-    has_newer_.compare_exchange_strong(none, &from);
+  if (epoch <= epoch_.load(std::memory_order_relaxed)) return;
+  has_newer_.compare_exchange_strong(none, &from);
+  for (uint32_t heard = newest_heard_;
+       heard < epoch && !newest_heard_.compare_exchange_weak(heard, epoch);) {
+  }
+}
+
+Result<bool> Router::finds_singles(Call& call) {
+  const Time asked_at = boot_time();
+  for (const uint32_t heard = newest_heard_;;) {
+    const std::shared_ptr<const Routes> routes = current();
+    if (!routes) return false;
+    if (routes->has_singles()) return true;
+    // That epoch may have been another cluster's.
+    if (routes->map.epoch >= heard || was_confirmed_since(asked_at)) return false;
+    if (!refresh(call)) LH_TRY(call.pause());
+  }
 }
 
 Result<std::shared_ptr<const Routes>> Router::routes(Call& call) {
@@ -306,7 +322,7 @@ void Router::install(std::shared_ptr<Routes> routes, Endpoint& from, const Route
       endpoint.retire();
   }
   cluster_ = routes->map.cluster;
-  epoch_ = routes->map.epoch;
+  if (epoch_.exchange(routes->map.epoch) >= routes->map.epoch) newest_heard_ = 0;
   nodes_ = routes->endpoints.size();
   has_newer_ = nullptr;
   routes_ = std::move(routes);

@@ -28,7 +28,7 @@ struct Routes {
     uint16_t copies = 0;
   };
 
-  // How many ways a member is the head of.
+  // How many ways a member is the head of, but for those of single partitions.
   struct Duties {
     int heads = 0;
   };
@@ -41,8 +41,11 @@ struct Routes {
   std::vector<Duties> duties;  // For each member.
 
   // A lone node's partitions are all alike, so one of them stays in the cache for all.
-  const Partition& partition(PartitionId id) const { return partitions[map.cluster == 0 ? 0 : id]; }
-  const Way& way(PartitionId id) const { return ways[map.cluster == 0 ? 0 : id]; }
+  // Until the map has single partitions, a request for one goes to some node, which asks for them.
+  const Partition& partition(PartitionId id) const { return partitions[id & (ways.size() - 1)]; }
+  const Way& way(PartitionId id) const { return ways[id & (ways.size() - 1)]; }
+  uint32_t partition_count() const { return partitions.size(); }
+  bool has_singles() const { return partition_count() > kPartitions; }
   Endpoint* endpoint(uint16_t member) const {
     return member == Way::kNone ? nullptr : endpoints[member];
   }
@@ -75,6 +78,10 @@ class Router {
   bool refresh(Call& call, const Endpoint* avoid = nullptr);
   // Waits until some node has confirmed the map, or sent a newer one, since the call began.
   Result<> bring_up_to_date(Call& call);
+  bool was_confirmed_since(Time time) const { return answered_at_.load() >= time; }
+  // For a call that is to see every key, once it has asked about the ordinary partitions: whether
+  // any answer may have come under a map that has single ones too.
+  Result<bool> finds_singles(Call& call);
   void note_epoch(Endpoint& from, uint32_t epoch);
 
   // The one that the program believes it is using. It takes no lock, so a forked child may ask.
@@ -111,6 +118,7 @@ class Router {
   std::atomic<uint64_t> cluster_;
   std::atomic<uint64_t> announced_;
   std::atomic<uint32_t> epoch_{0};
+  std::atomic<uint32_t> newest_heard_{0};  // The epoch of a reply, if it was above `epoch_`.
   std::atomic<size_t> nodes_{0};
   std::atomic<Endpoint*> has_newer_{nullptr};
   std::atomic<bool> fetching_{false};

@@ -14,16 +14,16 @@
 namespace leasehold {
 namespace {
 
-constexpr uint64_t kEndCursor = uint64_t{kPartitions} << 32;
+constexpr uint64_t kEndCursor = uint64_t{kAllPartitions} << 32;
 constexpr size_t kFirstPartitions = 4;
 constexpr uint64_t kFirstRank = uint64_t{1} << 45;
 
 // The next few partitions that are not vacant, each from its start or from the cursor.
-std::vector<client::Page> pages_from(uint64_t cursor, size_t count,
+std::vector<client::Page> pages_from(uint64_t cursor, size_t count, uint32_t end,
                                      const client::Partitions& vacant) {
   std::vector<client::Page> pages;
   cursor %= kFirstRank;
-  for (uint64_t id = cursor >> 32; id < kPartitions && pages.size() < count; ++id) {
+  for (uint64_t id = cursor >> 32; id < end && pages.size() < count; ++id) {
     const uint32_t from = id == cursor >> 32 ? static_cast<uint32_t>(cursor) : 0;
     if (!vacant[id]) pages.push_back({static_cast<PartitionId>(id), from});
   }
@@ -190,10 +190,18 @@ Result<ListPage> Client::list(std::string_view prefix, uint64_t cursor, size_t l
   client::Surveyor surveyor(call, prefix, client::Surveyor::Aim::kList);
   ListPage listed;
   std::optional<client::Partitions> vacant;
+  uint32_t end = kPartitions;
   for (size_t partitions = kFirstPartitions;;) {
     std::vector<client::Page> pages =
-        pages_from(cursor, partitions, vacant.value_or(client::Partitions()));
-    if (pages.empty()) return listed;
+        pages_from(cursor, partitions, end, vacant.value_or(client::Partitions()));
+    if (pages.empty()) {
+      if (std::exchange(end, kAllPartitions) == kAllPartitions) return listed;
+      LH_TRY(call.core().router.routes(call));
+      const Result<bool> has_more = call.core().router.finds_singles(call);
+      LH_TRY(has_more);
+      if (!*has_more) return listed;
+      continue;
+    }
     LH_TRY(fetch(call, surveyor, pages));
     LH_TRY(lengthen(call, surveyor, pages, limit - std::min(limit, listed.objects.size())));
     partitions = vacant ? partitions_for(limit - std::min(limit, listed.objects.size()), pages)

@@ -81,7 +81,7 @@ class Removal {
   Result<client::Partitions> unlocked_among(client::Partitions partitions) {
     const std::shared_ptr<const client::Routes> routes = call_.core().router.current();
     std::map<client::Endpoint*, client::Partitions> by_node;
-    for (PartitionId id = 0; id < kPartitions; ++id) {
+    for (PartitionId id = 0; id < routes->partition_count(); ++id) {
       if (!partitions[id]) continue;
       for (const Copy& copy : routes->partition(id).chain)
         by_node[routes->endpoints[copy.member]].set(id);
@@ -133,7 +133,7 @@ class Removal {
   Result<> walk_all() {
     const Result<client::Partitions> vacant = client::vacant_partitions(call_, prefix_);
     LH_TRY(vacant);
-    for (PartitionId id = 0; id < kPartitions; ++id) {
+    for (PartitionId id = 0; id < kAllPartitions; ++id) {
       if (!(*vacant)[id]) due_.push_back({id});
     }
     while (!due_.empty()) {

@@ -51,9 +51,9 @@ std::optional<uint16_t> last_restorer(const PartitionMap& map, const Partition& 
 void await_own_counts(Call& call, const PartitionMap& map, std::string_view prefix,
                       std::span<Page> pages) {
   Core& core = call.core();
-  std::bitset<kPartitions> asked;
+  std::bitset<kAllPartitions> asked;
   for (const Page& page : pages) asked.set(page.partition);
-  std::bitset<kPartitions> owed;
+  std::bitset<kAllPartitions> owed;
   const auto is_owed = [&](std::string_view key, uint64_t hash) {
     const PartitionId id = map.partition_of(hash);
     if (!asked[id] || !key.starts_with(prefix)) return false;

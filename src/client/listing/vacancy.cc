@@ -15,7 +15,7 @@ class Questions final : private Conversation {
 
   // False if no chain that may be vacant is so long.
   bool ask(Call& call, size_t place) {
-    for (PartitionId id = 0; id < kPartitions; ++id) {
+    for (PartitionId id = 0; id < routes_.partition_count(); ++id) {
       const Partition& partition = routes_.partition(id);
       if (partition.chain.empty()) vacant_[id] = false;
       if (!vacant_[id] || place >= partition.chain.size()) continue;
@@ -45,7 +45,7 @@ class Questions final : private Conversation {
     wire::Vacant answer;
     if (reply.status != wire::Status::kOk || !wire::decode(reply.body, answer)) return;
     for (const PartitionId id : answer.partitions) {
-      if (id < kPartitions) vacant_[id] = true;
+      if (id < kAllPartitions) vacant_[id] = true;
     }
   }
 
@@ -64,12 +64,17 @@ Duration first_silence_timeout(const Call& call) {
 }
 
 Result<Partitions> vacant_partitions(Call& call, std::string_view prefix, bool lasting) {
-  const auto routes = call.core().router.routes(call);
-  LH_TRY(routes);
-  Partitions vacant = ~Partitions();
-  for (size_t place = 0; Questions(**routes, {prefix, {}, lasting}, vacant).ask(call, place);)
-    ++place;
-  return vacant;
+  for (;;) {
+    const auto routes = call.core().router.routes(call);
+    LH_TRY(routes);
+    Partitions vacant = ~Partitions();
+    for (size_t place = 0; Questions(**routes, {prefix, {}, lasting}, vacant).ask(call, place);)
+      ++place;
+    if ((*routes)->has_singles()) return vacant;
+    const Result<bool> has_more = call.core().router.finds_singles(call);
+    LH_TRY(has_more);
+    if (!*has_more) return vacant;
+  }
 }
 
 }  // namespace leasehold::client

@@ -10,7 +10,7 @@
 
 namespace leasehold::client {
 
-using Partitions = std::bitset<kPartitions>;
+using Partitions = std::bitset<kAllPartitions>;
 
 // How long a node may be silent before a listing or a removal first goes on without it.
 Duration first_silence_timeout(const Call& call);

@@ -9,16 +9,17 @@ namespace leasehold::client {
 namespace {
 
 bool takes_writes(const PartitionMap& map, const Partition& partition) {
-  return partition.chain.size() >= map.copies && partition.dormant.empty() && !partition.handover &&
-         partition.chain[0].state == CopyState::kInSync &&
+  return partition.chain.size() >= map.copies_of(partition) && partition.dormant.empty() &&
+         !partition.handover && partition.chain[0].state == CopyState::kInSync &&
          std::ranges::all_of(partition.chain,
                              [&](const Copy& copy) { return map.members[copy.member].up; });
 }
 
-std::vector<Chain> chains_in(const Routes& routes) {
+std::vector<Chain> chains_in(const Routes& routes, bool single) {
   std::vector<Chain> chains;
   absl::flat_hash_map<decltype(Chain::members), size_t> numbers;
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  const uint32_t end = single ? routes.partition_count() : kPartitions;
+  for (PartitionId id = single ? kPartitions : 0; id < end; ++id) {
     const Partition& partition = routes.partition(id);
     if (!takes_writes(routes.map, partition)) continue;
     decltype(Chain::members) members;
@@ -36,9 +37,10 @@ std::vector<Chain> chains_in(const Routes& routes) {
 
 }  // namespace
 
-Chains::Chains(std::shared_ptr<const Routes> routes, std::string_view own_host)
+Chains::Chains(std::shared_ptr<const Routes> routes, std::string_view own_host, bool single)
     : routes_(std::move(routes)),
-      chains_(chains_in(*routes_)),
+      single_(single),
+      chains_(chains_in(*routes_, single)),
       numbers_(chains_.size()),
       own_(view_from(own_host)) {
   std::iota(numbers_.begin(), numbers_.end(), 0);
@@ -53,7 +55,7 @@ std::optional<Chains::View> Chains::from(std::string_view host) const {
 // The few partitions that a replica set's tail heads would grow too large if they took all that its
 // host writes.
 Chains::View Chains::view_from(std::string_view host) const {
-  const MemberList tails = tails_in(*routes_);
+  const MemberList tails = single_ ? MemberList() : tails_in(*routes_);
   const auto is_there = [&](uint16_t member) {
     return serves_host(routes_->map.members[member], host);
   };

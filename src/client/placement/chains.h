@@ -1,4 +1,5 @@
-// The chains of one map that can take a write now, each with its partitions. It never changes.
+// The chains of one map that can take a write now, each with its partitions: the ordinary ones, or
+// the single ones. It never changes.
 #pragma once
 
 #include "client/placement/avoided.h"
@@ -21,13 +22,16 @@ enum class Nearness : uint8_t { kHeadedThere, kCopiedThere, kElsewhere };
 
 class Chains {
  public:
-  Chains(std::shared_ptr<const Routes> routes, std::string_view own_host);
+  Chains(std::shared_ptr<const Routes> routes, std::string_view own_host, bool single = false);
 
   const Routes& routes() const { return *routes_; }
   std::span<const Chain> all() const { return chains_; }
   std::span<const uint16_t> numbers() const { return numbers_; }  // Of them all.
   // Whether every chain has every member, so that a write has nowhere else to go.
-  bool are_one_place() const { return routes_->map.members.size() <= routes_->map.copies; }
+  bool are_one_place() const {
+    return routes_->map.members.size() <= (single_ ? 1 : routes_->map.copies);
+  }
+  bool are_single() const { return single_; }
 
   // Where the chains lie, as seen from one host.
   struct View {
@@ -50,6 +54,7 @@ class Chains {
   View view_from(std::string_view host) const;
 
   std::shared_ptr<const Routes> routes_;
+  bool single_;
   std::vector<Chain> chains_;
   std::vector<uint16_t> numbers_;
   View own_;

@@ -4,6 +4,7 @@
 //
 // NAME is a number of 128 bits in 22 characters, of which the first is a digit. TAG puts the key in
 // its partition. Since a key ends in its tag, it has the form of none of the cluster's own keys.
+// In a single partition, it has the longer ending of base/single_keys.h.
 //
 // Invariant: no name is given twice. Each process counts up from a random number of its own, and a
 // forked child draws another. Any thread may use it.
@@ -11,8 +12,8 @@
 
 #include <atomic>
 
-#include "base/partition_tag.h"
 #include "base/random.h"
+#include "base/single_keys.h"
 
 namespace leasehold::client {
 
@@ -21,7 +22,7 @@ class FreshKeys {
   static constexpr size_t kNameSize = 22;
   static constexpr size_t kLongestPrefix = kMaxKeySize - kNameSize - kPartitionTagSize;
 
-  static Result<> check_prefix(std::string_view prefix);
+  static Result<> check_prefix(std::string_view prefix, bool single = false);
   // A caller may have named a key so too, so this may guide speed only.
   static bool has_their_form(std::string_view key);
 
@@ -29,7 +30,7 @@ class FreshKeys {
   uint64_t take_numbers(size_t count) { return low_.fetch_add(count, std::memory_order_relaxed); }
   // It reuses the memory of `key`.
   void make(std::string& key, std::string_view prefix, uint64_t number, PartitionId partition,
-            Hashing hashing) const;
+            Hashing hashing, Birth birth = {}) const;
 
  private:
   const uint64_t high_ = random_value<uint64_t>();

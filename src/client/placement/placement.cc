@@ -33,11 +33,14 @@ std::vector<bool> may_hold_a_share(const Routes& routes) {
   return std::ranges::count(but_tails, true) > 0 ? but_tails : may;
 }
 
-std::shared_ptr<const Chains> Placement::chains(const std::shared_ptr<const Routes>& routes) const {
-  if (const Lock lock(mutex_); chains_ && &chains_->routes() == routes.get()) return chains_;
-  auto made = std::make_shared<const Chains>(routes, host_);
+std::shared_ptr<const Chains> Placement::chains(const std::shared_ptr<const Routes>& routes,
+                                                bool single) const {
+  const size_t kind = single ? 1 : 0;
+  if (const Lock lock(mutex_); chains_[kind] && &chains_[kind]->routes() == routes.get())
+    return chains_[kind];
+  auto made = std::make_shared<const Chains>(routes, host_, single);
   const Lock lock(mutex_);
-  return chains_ = std::move(made);
+  return chains_[kind] = std::move(made);
 }
 
 bool Placement::prefer(const Routes& routes, std::span<uint16_t> members, uint64_t turn) const {

@@ -21,7 +21,8 @@ class Placement {
   Placement(uint64_t salt, std::string host) : salt_(salt), host_(std::move(host)) {}
 
   // They are worked out once for each map.
-  std::shared_ptr<const Chains> chains(const std::shared_ptr<const Routes>& routes) const;
+  std::shared_ptr<const Chains> chains(const std::shared_ptr<const Routes>& routes,
+                                       bool single = false) const;
 
   Members nearest_first(const Routes& routes) const;  // Those that are up.
   // The same, for a writer. The first changes from turn to turn.
@@ -73,7 +74,7 @@ class Placement {
   std::atomic<Duration> slow_put_{0s};
   std::atomic<uint64_t> bytes_put_{0};
   mutable Mutex mutex_;
-  mutable std::shared_ptr<const Chains> chains_ ABSL_GUARDED_BY(mutex_);
+  mutable std::array<std::shared_ptr<const Chains>, 2> chains_ ABSL_GUARDED_BY(mutex_);
   std::array<LastTake, 16> last_takes_ ABSL_GUARDED_BY(mutex_);  // By the hash.
 };
 

@@ -122,8 +122,12 @@ void Spilling::note(const Aim& aim, Comparison comparison, Duration took) {
           ? kNever
           : std::max(comparison.slow_until,
                      comparison.made_at + std::max(kRecheck, kRestsForAComparison * took));
-  Entry entry{std::string(aim.prefix.substr(0, comparison.scope)), std::string(aim.host),
-              aim.whole_mib(), std::move(comparison), recheck_at};
+  Entry entry{std::string(aim.prefix.substr(0, comparison.scope)),
+              std::string(aim.host),
+              aim.whole_mib(),
+              std::move(comparison),
+              recheck_at,
+              aim.single};
   const Lock lock(mutex_);
   std::erase_if(entries_, [&](const Entry& it) {
     return it.has_room_of(aim) && it.whole_mib >= aim.whole_mib();

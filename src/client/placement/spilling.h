@@ -51,6 +51,7 @@ class Spilling {
     std::string_view host;
     uint64_t size = 0;
     uint32_t epoch = 0;  // Of the map.
+    bool single = false;
   };
 
   // The last comparison, with bounds that are stricter the longer ago that was.
@@ -62,7 +63,8 @@ class Spilling {
  private:
   struct Entry {
     bool has_room_of(const Aim& aim) const {
-      return aim.prefix.substr(0, comparison.scope) == start && aim.host == host;
+      return aim.prefix.substr(0, comparison.scope) == start && aim.host == host &&
+             aim.single == single;
     }
     bool is_for(const Aim& aim) const { return has_room_of(aim) && whole_mib <= aim.whole_mib(); }
 
@@ -71,6 +73,7 @@ class Spilling {
     uint64_t whole_mib;
     Comparison comparison;
     Time recheck_at = kNever;
+    bool single = false;
   };
 
   mutable Mutex mutex_;

@@ -58,7 +58,7 @@ uint64_t bytes_headed_by(Call& call, const Routes& routes, std::string_view queu
   for (const Member& member : members)
     may_answer.push_back(member.up && !placement.avoids(member.id));
   std::map<uint16_t, std::vector<PartitionId>> by_copy;
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = 0; id < routes.partition_count(); ++id) {
     if (std::ranges::count(heads, routes.way(id).head) == 0) continue;
     const std::vector<Copy>& chain = routes.partition(id).chain;
     const auto copy = std::ranges::find_if(

@@ -12,6 +12,7 @@
 #include "client/queue/queue_turn.h"
 #include "client/queue/queue_writes.h"
 #include "client/reads/lookup.h"
+#include "client/writes/copies.h"
 #include "client/writes/lookout.h"
 #include "client/writes/write.h"
 
@@ -36,6 +37,7 @@ class Run {
     uint64_t limit;
     const QueuePutOptions& options;
     Turn* turn;  // Under `max_items`. It must last while an item may land.
+    uint32_t copies;
   };
 
   explicit Run(const Task& task)
@@ -47,8 +49,9 @@ class Run {
   Result<> run() {
     Result<> going;
     while (!left_.empty() && going.ok()) {
-      const Result<std::shared_ptr<const Routes>> routes = call_.core().router.routes(call_);
-      going = routes.ok() ? step(*placement_.chains(*routes)) : routes.error();
+      // A standby has every copy, since receipts are kept only for those of ordinary partitions.
+      const auto chains = chains_for(call_, prefix_, in_doubt() ? 0 : task_.copies);
+      going = chains.ok() ? step(**chains) : chains.error();
     }
     for (const Entry& entry : left_) *entry.result = error_of_put(going.error(), entry.in_doubt);
     return going;
@@ -154,8 +157,9 @@ class Run {
       return call_.pause();
     }
     const size_t members = routes.map.members.size();
-    const size_t places = std::max({std::min(members * (members - 1) / 2, kFullChains),
-                                    limit.holders * (limit.share != 0), size_t{1}});
+    const size_t sets = chains.are_single() ? members : members * (members - 1) / 2;
+    const size_t places =
+        std::max({std::min(sets, kFullChains), limit.holders * (limit.share != 0), size_t{1}});
     if (refusals_ % places == 0) last_pass_ = places == 1 || wait_left() <= 0s;
     if (places == 1 && task_.turn == nullptr) longest_wait_ = wire::kMaxDuration;
     // The holders may soon be back, with room.
@@ -388,7 +392,8 @@ std::vector<Result<>> put_items(Core& core, std::string_view queue, const QueueO
       going = places.error();
       break;
     }
-    const Run::Task task{call, queue, limit, options, bounds.max_items != 0 ? &turn : nullptr};
+    const Run::Task task{
+        call, queue, limit, options, bounds.max_items != 0 ? &turn : nullptr, bounds.copies};
     Run run(task);
     uint64_t bytes = 0;
     for (size_t count = 0; next < items.size() && count < *places; ++next) {

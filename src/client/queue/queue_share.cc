@@ -162,7 +162,7 @@ Result<Share> Queue::share(std::string_view text) const {
   auto state = std::make_shared<ShareState>();
   for (SharedItem& each : all) {
     const std::optional<wire::ItemKey> key = wire::ItemKey::parse(each.key);
-    if (!key || wire::root_of(key->queue) != name_ || each.lease.item.partition >= kPartitions ||
+    if (!key || wire::root_of(key->queue) != name_ || each.lease.item.partition >= kAllPartitions ||
         each.lease.claim == 0)
       return malformed;
     TakenItem item = client::describe_item(*key, each.step, each.size, each.redelivered, 0);

@@ -329,7 +329,8 @@ void Taking::on_reply(size_t item, const Reply& reply) {
 void Taking::enter(wire::Delivered& delivered, const Request& request, Duration ttl,
                    const Reply& reply) {
   const std::optional<wire::ItemKey> key = wire::ItemKey::parse(delivered.key);
-  if (!key || delivered.partition >= kPartitions || (key->seal && delivered.parts.empty())) return;
+  if (!key || delivered.partition >= kAllPartitions || (key->seal && delivered.parts.empty()))
+    return;
   const wire::Held lease{{delivered.partition, delivered.grant.version},
                          request.take.claim,
                          wire::kMaxDuration,

@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "base/error.h"
 #include "base/prefetch.h"
+#include "base/probe.h"
 #include "base/recycler.h"
 #include "client/core/race.h"
 #include "client/mirrors/mirror.h"
@@ -106,6 +107,18 @@ class Lookups final : public Contest {
     return true;
   }
 
+  // Such a value can be made again, so its reader does not wait. The map must be from this call.
+  bool is_only_copy_down(const Routes& routes, const leasehold::Partition& partition, Found& item) {
+    if (!partition.single || !lacks_its_holder(routes.map, partition) ||
+        !call_.core().router.was_confirmed_since(call_.started()) ||
+        call_.core().router.current().get() != &routes)
+      return false;
+    LH_PROBE("single.only_copy_down");
+    item.error = {Errc::kUnavailable, "the node with the value's only copy is down",
+                  Reason::kOnlyCopyDown};
+    return item.done = true;
+  }
+
   void route(const Routes& routes, size_t i) {
     Found& item = items_[i];
     const leasehold::Partition& partition = routes.partition(routes.map.partition_of(item.hash));
@@ -113,6 +126,7 @@ class Lookups final : public Contest {
     if (earlier != partition.term) item.lacking = 0;
     asked_[i] = {.copies = asked_[i].copies};
     if (item.on_layer != 0 && route_to_layer(routes, partition, i)) return;
+    if (earlier != 0 && is_only_copy_down(routes, partition, item)) return;
     const size_t copies = std::min<size_t>(partition.chain.size(), 32);
     item.head_is_damaged =
         copies > 0 && call_.core().part<DamagedCopies>().contains(
@@ -273,6 +287,10 @@ class Lookups final : public Contest {
       on_absent(i, reply);
     } else if (reply.status == Status::kBusy && !item.conceding) {
       on_busy(item, reply);
+    } else if (reply.status == Status::kLost) {
+      item.error = {Errc::kUnavailable, "the value's only copy was on a node that has been lost",
+                    Reason::kLost};
+      item.done = true;
     } else if (reply.status == Status::kAskHead) {
       on_ask_head(item, reply);
     } else if (reply.status != Status::kOk || item.conceding) {

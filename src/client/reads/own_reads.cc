@@ -64,7 +64,7 @@ class Attempts final : public Conversation {
   Counts& counts_;
   const Routes& routes_;
   const Counts::Tickets& tickets_;
-  std::bitset<kPartitions> refusing_;
+  std::bitset<kAllPartitions> refusing_;
   absl::flat_hash_set<const Endpoint*> failed_;
 };
 

@@ -23,7 +23,7 @@ Comparison Lookout::advise(const Chains& chains, const Chains::View& view, uint6
     return {.bounds = {}};
   }
   const Time now = boot_time();
-  const Spilling::Aim aim{prefix_, view.host, size, chains.routes().map.epoch};
+  const Spilling::Aim aim{prefix_, view.host, size, chains.routes().map.epoch, chains.are_single()};
   Comparison last = placement_.spilling.last(aim, now);
   // Another call may have compared them since this one was turned away.
   const bool is_stale = refusal_

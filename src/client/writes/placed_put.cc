@@ -5,6 +5,7 @@
 #include "client/core/stopwatch.h"
 #include "client/placement/chooser.h"
 #include "client/placement/placement.h"
+#include "client/writes/copies.h"
 #include "client/writes/leftovers.h"
 #include "client/writes/lookout.h"
 #include "client/writes/room_scout.h"
@@ -110,9 +111,9 @@ class PlacedPut {
   Result<> step() {
     if (rpc::is_cancelled() && call_.interrupted(boot_time()))
       return Error{Errc::kInterrupted, "interrupted"};
-    const Result<std::shared_ptr<const Routes>> routes = call_.core().router.routes(call_);
-    LH_TRY(routes);
-    const std::shared_ptr<const Chains> chains = placement_.chains(*routes);
+    const Result<std::shared_ptr<const Chains>> found = chains_for(call_, prefix_, options_.copies);
+    LH_TRY(found);
+    const std::shared_ptr<const Chains>& chains = *found;
     if (chains->all().empty()) {
       call_.note({Errc::kUnavailable, "no partition has all of its copies up"});
       return call_.pause();
@@ -180,8 +181,9 @@ class PlacedPut {
       entry.chain = chain;
       if (chain == nullptr) continue;
       if (count++ % kValuesInAPartition == 0) partition = chain->partition(call_.random());
-      placement_.fresh_keys.make(**entry.key, prefix_, number++, partition,
-                                 chains.routes().map.hashing);
+      placement_.fresh_keys.make(
+          **entry.key, prefix_, number++, partition, chains.routes().map.hashing,
+          {chains.routes().map.cluster, chains.routes().way(partition).term});
       bytes += size + kBytesOfARequest;
       attempt.load.add(size);
     }
@@ -331,7 +333,7 @@ class PlacedPut {
 std::vector<Result<std::string>> put_placed(Core& core, std::string_view prefix,
                                             std::span<const PutValue> values,
                                             const PlaceOptions& options) {
-  for (const Result<>& valid : {FreshKeys::check_prefix(prefix),
+  for (const Result<>& valid : {FreshKeys::check_prefix(prefix, options.copies == 1),
                                 check_put_options({options.retention, false, options.wait})}) {
     if (!valid.ok()) return {values.size(), valid.error()};
   }

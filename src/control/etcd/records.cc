@@ -120,6 +120,7 @@ struct MemberMarks {
 // What format 5 adds after those, for each partition of the edit.
 void code_marks(auto& coder, auto& partition) {
   coder(partition.fallback.heirs, partition.fallback.spread.per_rack);
+  if (partition.single) coder(partition.lost_in);
   for (auto& machine : partition.fallback.lost) coder(machine.rack);
   for (auto& old : partition.fallback.old_copies) coder(old.joined_in, old.stopped_in, old.left_in);
   if (partition.dormant.empty()) return;
@@ -192,6 +193,7 @@ bool decode_edit(std::string_view entry, Edit& edit) {
   for (size_t i = 0; i < members; ++i) edit.members[i].value.rejoin_wait = more.rejoin_waits[i];
   for (size_t i = 0; i < partitions; ++i) {
     Partition& partition = edit.partitions[i].value;
+    partition.single = is_single(edit.partitions[i].index);
     partition.fallback = std::move(fallbacks[i]);
     // For formats up to 3, which have no notes. Each layer was made along with a new term.
     if (!partition.dormant.empty() && partition.fallback.merging == 0)
@@ -205,6 +207,7 @@ bool decode_edit(std::string_view entry, Edit& edit) {
   if (!decode_notes<MemberMarks>(decoder, edit.members)) return false;
   decoder(edit.scalars.cold_since);
   for (Changed<Partition>& change : edit.partitions) code_marks(decoder, change.value);
+  if (edit.changes_singles()) decoder(edit.scalars.lost_singles);
   edit.has_jobs = !decoder.finished();
   if (edit.has_jobs) decoder(edit.scalars.jobs);
   if (!decoder.finished() && !decode_notes<MemberAbsence>(decoder, edit.members)) return false;
@@ -219,11 +222,13 @@ bool apply(Edit& edit, PartitionMap& map) {
   if (edit.base != map.epoch) return false;
   if (!edit.has_jobs) edit.scalars.jobs = std::move(map.jobs);
   if (!edit.has_displaced) edit.scalars.displaced = std::move(map.displaced);
+  if (!edit.changes_singles()) edit.scalars.lost_singles = map.lost_singles;
+  const bool has_singles = map.has_singles() || edit.changes_singles();
   edit.scalars.members = std::move(map.members);
   edit.scalars.partitions = std::move(map.partitions);
   map = std::move(edit.scalars);
   return patch(map.members, edit.member_count, edit.members) &&
-         patch(map.partitions, kPartitions, edit.partitions);
+         patch(map.partitions, has_singles ? kAllPartitions : kPartitions, edit.partitions);
 }
 
 }  // namespace
@@ -282,6 +287,7 @@ std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
           notes_of<PartitionNotes>(edit.partitions), notes_of<MemberMarks>(edit.members),
           to.cold_since);
   for (const Changed<Partition>& change : edit.partitions) code_marks(encoder, change.value);
+  if (edit.changes_singles()) encoder(to.lost_singles);
   const std::vector<MemberAbsence> absences = notes_of<MemberAbsence>(edit.members);
   const std::vector<MemberSlowness> slowness = notes_of<MemberSlowness>(edit.members);
   const bool has_slowness = slowness != decltype(slowness)(slowness.size());

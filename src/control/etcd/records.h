@@ -193,7 +193,7 @@ struct Presence {
     if (is_at_end(coder)) return;  // And those of format 5 here.
     coder(m.outstays, m.room, m.survey, m.vote.admitting, m.vote.custody, m.swept,
           m.report.overtaken, m.vote.is_overruled, m.vote.jobs);
-    if (!is_at_end(coder)) coder(m.laggard);  // Those of 3f245ef8 lack it.
+    if (!is_at_end(coder)) coder(m.laggard, m.report.wants_singles);  // Those of 3f245ef8 lack it.
   }
 };
 
@@ -296,6 +296,9 @@ struct Edit {
   uint16_t member_count = 0;
   std::vector<Changed<Member>> members;
   std::vector<Changed<Partition>> partitions;
+
+  // The first edit that does has them all.
+  bool changes_singles() const { return !partitions.empty() && is_single(partitions.back().index); }
   LH_FIELDS(m.base, m.scalars.cluster, m.scalars.epoch, m.scalars.author, m.scalars.copies,
             m.scalars.lost_partitions, m.scalars.members, m.scalars.partitions, m.member_count,
             m.members, m.partitions)

@@ -18,7 +18,7 @@ constexpr int kStillSteps = 15;
 Report finished_work(const PartitionMap& map, NodeId id) {
   Report report;
   const auto self = map.find(id);
-  for (PartitionId p = 0; self && p < kPartitions; ++p) {
+  for (PartitionId p = 0; self && p < map.partition_count(); ++p) {
     const Partition& partition = map.partitions[p];
     const std::vector<Copy>& chain = partition.chain;
     if (chain.empty()) continue;
@@ -87,7 +87,7 @@ Presence IdealCluster::obey(Presence node) const {
   }
   const auto version = versions.find(node.member.id);
   node.last_versions.clear();
-  for (PartitionId p = 0; p < kPartitions; ++p) {
+  for (PartitionId p = 0; p < map_.partition_count(); ++p) {
     if (has_data(map_.partitions[p], *self))
       node.last_versions.push_back({p, version == versions.end() ? 1 : version->second});
     for (const Copy& copy : map_.partitions[p].chain) {
@@ -137,7 +137,7 @@ void IdealCluster::count_costs(const PartitionMap& next) {
   log_bytes_ = head.log_bytes;
 
   std::vector<uint64_t> joiners(next.members.size());
-  for (PartitionId p = 0; p < kPartitions; ++p) {
+  for (PartitionId p = 0; p < map_.partition_count(); ++p) {
     for (const Copy& copy : next.partitions[p].chain) {
       if (!is_joining(copy)) continue;
       costs_.most_joiners = std::max(costs_.most_joiners, ++joiners[copy.member]);

@@ -144,6 +144,7 @@ bool erases_too_soon(const PartitionMap& from, const PartitionMap& to, Partition
 
 // The map does not name its losses, but none is of a partition that has margin left.
 bool may_be_counted_lost(const PartitionMap& from, const PartitionMap& to, PartitionId id) {
+  if (is_single(id)) return to.partitions[id].lost_in > from.partitions[id].lost_in;
   return to.lost_partitions > from.lost_partitions && !to.partitions[id].fallback.covers();
 }
 
@@ -210,7 +211,7 @@ const char* fault_in_step(const PartitionMap& from, const PartitionMap& to, Part
   const Partition& partition = to.partitions[id];
   const std::vector<Place> after = places_of(to, id);
   if (const char* fault = fault_in(partition, after)) return fault;
-  if (from.partitions.empty()) return nullptr;
+  if (id >= from.partition_count()) return nullptr;
   if (const char* fault = fault_in_reopening(from, to, id)) return fault;
   if (erases_too_soon(from, to, id, nodes) || erases_an_intact_copy(from, to, id))
     return "a copy was given up before the partition was whole";
@@ -275,8 +276,9 @@ Result<> check_step(const PartitionMap& from, const PartitionMap& to,
     return fail(Errc::kInvalidArgument, "epoch {} is malformed", to.epoch);
   }
   const bool same_members = from.members == to.members;
-  for (PartitionId id = 0; id < kPartitions; ++id) {
-    if (same_members && from.partitions[id] == to.partitions[id]) continue;
+  for (PartitionId id = 0; id < to.partition_count(); ++id) {
+    if (same_members && id < from.partition_count() && from.partitions[id] == to.partitions[id])
+      continue;
     if (const char* fault = fault_in_step(from, to, id, nodes)) {
       return fail(Errc::kInvalidArgument, "epoch {}, partition {}: {}", to.epoch, id, fault);
     }
@@ -287,8 +289,9 @@ Result<> check_step(const PartitionMap& from, const PartitionMap& to,
 bool is_whole(const PartitionMap& map) {
   const Spread limit = Machines(map).limit();
   const auto whole = [&](const Partition& partition) {
-    return partition.dormant.empty() && partition.chain.size() == map.copies &&
-           count_apart(map, partition.chain, limit, std::not_fn(is_joining)) == map.copies &&
+    return partition.dormant.empty() && partition.chain.size() == map.copies_of(partition) &&
+           count_apart(map, partition.chain, limit, std::not_fn(is_joining)) ==
+               map.copies_of(partition) &&
            std::all_of(partition.chain.begin(), partition.chain.end(), [&](const Copy& copy) {
              return copy.state == CopyState::kInSync && map.members[copy.member].up;
            });

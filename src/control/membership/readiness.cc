@@ -52,7 +52,7 @@ size_t partitions_to_wait_for(const PartitionMap& map, uint16_t member, bool unt
   const Machines machines(map);
   const size_t places = machines.places(
       machines.limit(), [](const Member& each) { return each.up && !each.draining; });
-  return std::ranges::count_if(map.partitions, [&](const Partition& each) {
+  return std::ranges::count_if(map.ordinary(), [&](const Partition& each) {
     if (is_under_repair(map, each, untried && !heir) &&
         (untried || can_bring_copy_back(map, each, member) || fills_an_heir(each, member)))
       return true;
@@ -66,7 +66,7 @@ void Readiness::note_predecessor() {
   const PartitionMap& map = *context_.map;
   const auto member = std::ranges::find(map.members, context_.self.address, &Member::address);
   if (heir_ || member == map.members.end() || member->id == context_.self.id) return;
-  heir_ = std::ranges::any_of(map.partitions, [&](const Partition& each) {
+  heir_ = std::ranges::any_of(map.ordinary(), [&](const Partition& each) {
     return has_data(each, member - map.members.begin());
   });
 }
@@ -75,7 +75,7 @@ bool Readiness::awaits_a_source(MemberIndex self) const {
   const PartitionMap& map = *context_.map;
   if (map.copies == 1) return false;  // No member has what another has lost.
   std::set<MemberIndex> absent;
-  for (const Partition& each : map.partitions) {
+  for (const Partition& each : map.ordinary()) {
     if (heir_ && !is_meant_for(each, self)) continue;
     for (const MemberIndex index : absent_from_last_chains(map, each)) absent.insert(index);
   }

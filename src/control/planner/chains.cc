@@ -6,7 +6,7 @@
 namespace leasehold::control {
 namespace {
 
-using Held = const std::bitset<kPartitions>&;
+using Held = const std::bitset<kAllPartitions>&;
 
 // The first joiner, if `member` is the copy that fills it.
 Copy* filled_by(Partition& partition, MemberIndex member) {
@@ -168,7 +168,7 @@ bool enough_stay_in_sync(const Draft& draft, const Partition& partition) {
 }  // namespace
 
 void apply_reports(Draft& draft) {
-  const std::bitset<kPartitions> held = fills_held_back(draft);
+  const std::bitset<kAllPartitions> held = fills_held_back(draft);
   for (size_t i = 0; i < draft.map.members.size(); ++i) {
     const Presence* node = draft.presence(draft.map.members[i]);
     if (node == nullptr) continue;
@@ -184,7 +184,7 @@ void drop_down_copies(Draft& draft) {
   }
   const bool fresh_copies = allows_fresh_copies(draft.map);
   const auto serves = [&](const Copy& copy) { return draft.is_up(copy) && !is_joining(copy); };
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = 0; id < draft.map.partition_count(); ++id) {
     const std::vector<Copy>& chain = draft.map.partitions[id].chain;
     if (!loses_only_departing(draft, chain) && !may_drop(draft, chain, fenced)) continue;
     std::ranges::any_of(chain, serves) ? drop_from(draft, id) : stop_chain(draft, id, fresh_copies);
@@ -194,7 +194,7 @@ void drop_down_copies(Draft& draft) {
 // It comes before placement, so that the edit which ends a round can begin the next. A copy that
 // leaves for a detour is no donor, and is not counted on.
 void drop_donors(Draft& draft) {
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = 0; id < draft.map.partition_count(); ++id) {
     Partition& partition = draft.map.partitions[id];
     const auto old = std::ranges::find_if(partition.chain, &Copy::replaced);
     const auto detours = [](const Copy& copy) {
@@ -210,7 +210,7 @@ void drop_donors(Draft& draft) {
 }
 
 void retire_replaced(Draft& draft) {
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = 0; id < draft.map.partition_count(); ++id) {
     Partition& partition = draft.map.partitions[id];
     if (must_give_way(draft, partition) || draft.detoured.contains(id)) continue;
     std::vector<Copy>& chain = partition.chain;

@@ -123,7 +123,7 @@ class Cuts {
              (last == nullptr || last->report.unreachable.empty() ||
               std::ranges::count(node->survey.missed, next.id) > 0);
     };
-    return std::ranges::any_of(map_.partitions, [&](const Partition& partition) {
+    return std::ranges::any_of(map_.ordinary(), [&](const Partition& partition) {
       const std::vector<Copy>& chain = partition.chain;
       const auto at = std::ranges::find(chain, from, &Copy::member);
       return chain.end() - at > 2 && at[1].member == middle &&
@@ -141,7 +141,7 @@ class Cuts {
       return map_.members[copy.member].shunned && all_[member].cut.contains(copy.member);
     };
     LastCopy kind = LastCopy::kNone;
-    for (const Partition& each : map_.partitions) {
+    for (const Partition& each : map_.ordinary()) {
       if (!is_last_of(each.chain) && std::ranges::none_of(each.dormant, is_last_of)) continue;
       if (std::ranges::none_of(each.chain, is_out_for_it) &&
           std::ranges::none_of(each.fallback.old_copies, is_out_for_it))
@@ -189,7 +189,7 @@ class Cuts {
   void find_islanders() {
     const std::set<MemberIndex> side = far_side();
     if (side.size() < map_.copies) return;
-    for (const Partition& partition : map_.partitions) {
+    for (const Partition& partition : map_.ordinary()) {
       for (const MemberIndex member : island_of(partition, side)) islanders_.insert(member);
     }
   }

@@ -16,7 +16,7 @@ bool donor_is_out_of_place(const PartitionMap& map, const Partition& partition) 
 
 // order_chains() calls off a handover that takes too long. Writes then get a pause.
 void put_donors_last(Draft& draft) {
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = 0; id < draft.map.partition_count(); ++id) {
     Partition& partition = draft.map.partitions[id];
     std::vector<Copy>& chain = partition.chain;
     const auto joiner = std::ranges::find_if(chain, is_joining);

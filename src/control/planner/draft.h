@@ -145,7 +145,7 @@ inline bool is_whole(const PartitionMap& map, const Partition& partition) {
 
 // Whether the chain is at full strength, with nothing joining or leaving.
 inline bool is_quiet(const PartitionMap& map, const Partition& partition) {
-  return partition.chain.size() == map.copies &&
+  return partition.chain.size() == map.copies_of(partition) &&
          std::all_of(partition.chain.begin(), partition.chain.end(), [&](const Copy& copy) {
            return copy.state == CopyState::kInSync && !copy.replaced && map.members[copy.member].up;
          });
@@ -173,6 +173,7 @@ void remove_members(Draft& draft);          // members.cc
 void admit_members(Draft& draft);           // members.cc
 void count_quorums(Draft& draft);           // quorums.cc
 void compare_last_chains(Draft& draft);     // last_chains.cc
+void give_up_singles(Draft& draft);         // singles.cc
 void settle_lost_layers(Draft& draft);      // lost_layers.cc
 void settle_displaced(Draft& draft);        // displaced.cc
 void note_arrivals(Draft& draft);           // arrivals.cc
@@ -183,6 +184,7 @@ void place_copies(Draft& draft);            // placement.cc
 void retire_replaced(Draft& draft);         // chains.cc
 void put_donors_last(Draft& draft);         // donors.cc
 void order_chains(Draft& draft);            // heads.cc
+void add_singles_if_wanted(Draft& draft);   // singles.cc
 void time_absences(Draft& draft);           // absences.cc
 
 void place_first_copies(Draft& draft);       // first_map.cc

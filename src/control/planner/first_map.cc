@@ -2,7 +2,6 @@
 // no data yet, so its moves finish at once and its chains can be reordered.
 #include "control/planner/ledger.h"
 #include "control/planner/replica_sets.h"
-#include "segment/layout.h"
 
 namespace leasehold::control {
 namespace {
@@ -19,11 +18,8 @@ void take_turns(const PartitionMap& map, std::vector<Copy>& chain, std::vector<s
 void deal(Draft& draft, Ledger& ledger) {
   const std::vector<std::vector<MemberIndex>> mates = mates_of(draft.map);
   std::vector<size_t> turns(mates.size());
-  // One shard after another, since each has a fixed part of a node's table.
-  constexpr uint32_t kInAShard = kPartitions / segment::kShards;
   for (uint32_t turn = 0; turn < kPartitions; ++turn) {
-    const auto id =
-        static_cast<PartitionId>(turn % kInAShard * segment::kShards + turn / kInAShard);
+    const PartitionId id = shard_by_shard(turn);
     const std::vector<Copy>& chain = draft.map.partitions[id].chain;
     while (chain.size() < draft.map.copies) {
       auto member = ledger.pick(id, Ledger::Fit::kGood);

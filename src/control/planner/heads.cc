@@ -123,7 +123,7 @@ void finish_handover(Draft& draft, ChainOrder& order, PartitionId id) {
 // Their writes are held up already, so all go at once.
 void relieve_newly_demoted(PartitionMap& map) {
   for (Partition& partition : map.partitions) {
-    if (!is_at_rest(map, partition) || map.copies == 1) continue;
+    if (!is_at_rest(map, partition) || map.copies_of(partition) == 1) continue;
     const Slowness& head = map.members[partition.chain[0].member].slow;
     partition.handover |= head.stage == Slowness::Stage::kDemoted && head.since == map.epoch;
   }
@@ -135,7 +135,7 @@ void start_handovers(PartitionMap& map, ChainOrder& order) {
   const auto is_due = [&](const Partition& each) {
     return is_at_rest(map, each) && order.is_out_of_order(each.chain);
   };
-  if (std::ranges::none_of(map.partitions, is_due)) return;
+  if (std::ranges::none_of(map.ordinary(), is_due)) return;
   // Each batch starts somewhere else, so that one that is called off is not tried again at once.
   std::vector<Alike> uneven = quiet_partitions_by_holders(map, map.epoch * 251);
   std::erase_if(uneven, [&](const Alike& alike) {
@@ -166,9 +166,9 @@ void order_first_chains(PartitionMap& map) {
 
 bool awaits_first_heads(const PartitionMap& map, MemberIndex member) {
   const auto at_rest = [&](const Partition& each) { return is_at_rest(map, each); };
-  if (!std::ranges::all_of(map.partitions, at_rest)) return false;
+  if (!std::ranges::all_of(map.ordinary(), at_rest)) return false;
   const ChainOrder order(map);
-  return std::ranges::any_of(map.partitions, [&](const Partition& each) {
+  return std::ranges::any_of(map.ordinary(), [&](const Partition& each) {
     return (each.handover && holds(each.chain, member)) || order.is_owed(each.chain, member);
   });
 }

@@ -113,7 +113,7 @@ void track_former_joiners(Draft& draft, PartitionId id) {
 }
 
 void doubt_layers_of(Draft& draft, MemberIndex member) {
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = 0; id < draft.map.partition_count(); ++id) {
     for (Layer& layer : draft.map.partitions[id].dormant) {
       for (Copy& holder : layer) {
         if (holder.member != member || holder.stopped_in != 0) continue;
@@ -126,7 +126,7 @@ void doubt_layers_of(Draft& draft, MemberIndex member) {
 
 void compare_last_chains(Draft& draft) {
   if (!allows_reopening(draft)) return;
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = 0; id < draft.map.partition_count(); ++id) {
     hear_joiners(draft, id);
     for (Layer& layer : draft.map.partitions[id].dormant) compare_holders(draft, id, layer);
   }

@@ -24,7 +24,8 @@ std::vector<MemberIndex> lasting_holders(const PartitionMap& map, const Partitio
   add(false);
   if (layered) std::ranges::copy(expected_back(map, partition), std::back_inserter(holders));
   add(true);
-  if (layered && holders.size() > map.copies) holders.resize(map.copies);
+  if (layered && holders.size() > map.copies_of(partition))
+    holders.resize(map.copies_of(partition));
   return holders;
 }
 
@@ -47,14 +48,15 @@ std::vector<std::set<MemberIndex>> cut_links_of(const Draft& draft) {
 
 }  // namespace
 
-Ledger::Ledger(Draft& draft)
+Ledger::Ledger(Draft& draft, PartitionId first)
     : draft_(draft),
-      shares_(shares_of(draft.map)),
+      first_(first),
+      shares_(shares_of(draft.map, draft.map.copies_of(draft.map.partitions[first]))),
       tallies_(draft.map.members.size()),
       cut_(cut_links_of(draft)),
       move_limit_(move_limit(draft.map, shares_)),
       random_(draft.map.cluster + draft.map.epoch) {
-  for (size_t id = 0; id < draft.map.partitions.size(); ++id) count(id, 1);
+  for (size_t id = first; id < end(); ++id) count(id, 1);
 }
 
 void Ledger::count(PartitionId id, int sign) {
@@ -85,6 +87,13 @@ void Ledger::append(PartitionId id, MemberIndex member, CopyState state) {
     chain.push_back(
         {.member = member, .state = state, .since = draft_.new_term(id), .sparse = sparse});
   });
+}
+
+void Ledger::move(PartitionId id, MemberIndex donor, MemberIndex receiver) {
+  change(id, [donor](auto& chain) {
+    for (Copy& copy : chain) copy.replaced = copy.member == donor;
+  });
+  append(id, receiver, CopyState::kJoining);
 }
 
 void Ledger::set_aside(PartitionId id, Copy copy) {

@@ -15,9 +15,19 @@
 
 namespace leasehold::control {
 
+// The order in which to deal partitions out, since each shard has a fixed part of a node's table.
+constexpr PartitionId shard_by_shard(uint32_t turn) {
+  constexpr uint32_t kInAShard = kPartitions / segment::kShards;
+  return turn % kInAShard * segment::kShards + turn / kInAShard;
+}
+
 class Ledger {
  public:
-  explicit Ledger(Draft& draft);
+  // It counts kPartitions from `first`: the ordinary ones, or the single ones.
+  explicit Ledger(Draft& draft, PartitionId first = 0);
+
+  uint32_t first() const { return first_; }
+  uint32_t end() const { return first_ + kPartitions; }
 
   // How particular to be about a receiver. Each level gives up one wish of the level before. None
   // puts more copies in one place than the partition's `spread` allows.
@@ -44,6 +54,7 @@ class Ledger {
 
   void change(PartitionId id, absl::FunctionRef<void(std::vector<Copy>& chain)> edit);
   void append(PartitionId id, MemberIndex member, CopyState state);
+  void move(PartitionId id, MemberIndex donor, MemberIndex receiver);
   // Takes a copy that answers no reads out of its chain. It keeps its data.
   void set_aside(PartitionId id, Copy copy);
 
@@ -100,6 +111,7 @@ class Ledger {
   int limit_of(MemberIndex member) const { return move_limit_ * (is_roomy(member) ? 3 : 1); }
 
   Draft& draft_;
+  PartitionId first_;
   Shares shares_;
   std::vector<Tally> tallies_;
   std::vector<std::set<MemberIndex>> cut_;
@@ -110,6 +122,8 @@ class Ledger {
 // Starts moves: off draining members and crowded places, then from fuller members to emptier ones,
 // and then into replica sets.
 void start_moves(Draft& draft, Ledger& ledger);  // moves.cc
+// Likewise for the single partitions, which have no sets.
+void start_single_moves(Draft& draft, Ledger& ledger);  // singles.cc
 // Takes a copy out of the chain if it holds up writes.
 void go_round_an_obstacle(Draft& draft, Ledger& ledger, PartitionId id);  // detours.cc
 

@@ -25,7 +25,7 @@ Losses losses_in(const PartitionMap& map, const Situation& situation) {
     if (situation.forgets(map.members[i].id)) forgotten.push_back(i);
   }
   Losses losses;
-  for (size_t id = 0; id < map.partitions.size(); ++id) {
+  for (size_t id = 0; id < map.ordinary().size(); ++id) {
     const Partition& partition = map.partitions[id];
     const auto has_part = [&](MemberIndex member) { return has_data(partition, member); };
     const uint8_t layers =

@@ -4,7 +4,7 @@
 // A lost layer may have replaced or removed any older value, and nothing that is left says which.
 // To serve the older copies may take keys back in time, and to drop them loses keys that nobody had
 // touched. So the partition waits, unless there is nothing to choose between. The loss is counted
-// when it opens.
+// when it opens. A single partition never waits, since its values can be made again.
 #include <span>
 
 #include "base/probe.h"
@@ -71,9 +71,16 @@ void open_on_older_data(Partition& partition) {
 }  // namespace
 
 void settle_lost_layers(Draft& draft) {
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = 0; id < draft.map.partition_count(); ++id) {
     Partition& partition = draft.map.partitions[id];
     if (!has_lost_layer(partition)) continue;
+    if (partition.single) {
+      LH_PROBE("single.given_up");
+      partition.lost_in = draft.new_term(id);
+      drop_older_data(partition);
+      ++draft.map.lost_singles;
+      continue;
+    }
     const std::optional<Verb> choice = choice_for_partition(draft.situation, draft.map, id);
     const bool afresh = choice == Verb::kRecoverEmpty || !may_have_older_data(draft, id);
     if (!afresh && !choice) continue;

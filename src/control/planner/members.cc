@@ -107,7 +107,7 @@ void erase_member(Draft& draft, MemberIndex index) {
   const auto last = static_cast<MemberIndex>(map.members.size() - 1);
   std::swap(map.members[index], map.members[last]);
   map.members.pop_back();
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = 0; id < draft.map.partition_count(); ++id) {
     const auto renumber = [&](auto& copies) {
       for (auto& copy : copies) {
         if (copy.member != last) continue;
@@ -189,7 +189,7 @@ bool takes_over_a_drain(const Draft& draft, const Member& node, MemberIndex pred
 void write_off_damage(Draft& draft, MemberIndex member, const Damage& damage) {
   for (const PartitionId id : damage.partitions) {
     LH_PROBE("control.damaged_copy_returned");
-    if (id < kPartitions) write_off(draft, id, member, /*keeps_data=*/true);
+    if (id < draft.map.partition_count()) write_off(draft, id, member, /*keeps_data=*/true);
   }
 }
 
@@ -224,7 +224,7 @@ void readmit(Draft& draft, MemberIndex index, const Presence& node, bool in_chai
   member.suspected = 0;
   member.full = false;  // Its own copies need no room.
   draft.set_up(member, true);
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = 0; id < draft.map.partition_count(); ++id) {
     if (holds(draft.map.partitions[id], index)) draft.new_term(id);
   }
 }

@@ -20,13 +20,6 @@ constexpr double kRegroupShare = 1.0 / 64;
 // Each round takes several edits, however few bytes it moves. So one with room takes fewer.
 constexpr double kRoomyRegroupShare = 1.0 / 2;
 
-void move(Ledger& ledger, PartitionId id, MemberIndex donor, MemberIndex receiver) {
-  ledger.change(id, [donor](auto& chain) {
-    for (Copy& copy : chain) copy.replaced = copy.member == donor;
-  });
-  ledger.append(id, receiver, CopyState::kJoining);
-}
-
 std::optional<MemberIndex> misplaced_copy(const Draft& draft, const Ledger& ledger,
                                           PartitionId id) {
   std::optional<MemberIndex> worst;
@@ -50,7 +43,7 @@ void move_misplaced(Draft& draft, Ledger& ledger) {
     if (!receiver && !ledger.takes_copies(*donor)) {
       receiver = ledger.pick(id, Ledger::Fit::kEvenIfFull, donor);
     }
-    if (receiver && ledger.can_receive(*receiver)) move(ledger, id, *donor, *receiver);
+    if (receiver && ledger.can_receive(*receiver)) ledger.move(id, *donor, *receiver);
   }
 }
 
@@ -242,7 +235,7 @@ class Balancer {
       if (const auto next = find_move(*emptiest)) {
         started = true;
         were_even_ &= !may_give(next->donor, next->receiver, 1 + kRounding);
-        move(ledger_, next->id, next->donor, next->receiver);
+        ledger_.move(next->id, next->donor, next->receiver);
       } else {
         receivers_.erase(emptiest);
       }
@@ -326,7 +319,7 @@ bool start_ring(const Draft& draft, Ledger& ledger, Movable& movable, MemberInde
     Movable::put_back(ring.back());
     ring.pop_back();
   }
-  for (const Movable::Move& each : ring) move(ledger, each.id, each.donor, each.receiver);
+  for (const Movable::Move& each : ring) ledger.move(each.id, each.donor, each.receiver);
   if (!ring.empty()) LH_PROBE("control.regrouped");
   return !ring.empty();
 }
@@ -340,9 +333,9 @@ void start_moves(Draft& draft, Ledger& ledger) {
     return is_whole(map, each) &&
            std::ranges::all_of(each.chain, std::bind_front(&Draft::is_up, &draft));
   };
-  if (std::ranges::all_of(map.partitions, is_repaired))
+  if (std::ranges::all_of(map.ordinary(), is_repaired))
     form_replica_sets(draft.map, ledger.shares());
-  if (!is_between_rounds(draft)) return;
+  if (!is_between_rounds(draft, ledger.first())) return;
   move_misplaced(draft, ledger);
   // Copies that must move anyway go to the emptiest members, and balance comes after them.
   for (size_t i = 0; i < map.members.size(); ++i) {
@@ -350,7 +343,7 @@ void start_moves(Draft& draft, Ledger& ledger) {
   }
   Movable movable(map, ledger);
   const bool at_rest =
-      std::ranges::all_of(map.partitions, std::bind_front(is_at_rest, std::cref(map)));
+      std::ranges::all_of(map.ordinary(), std::bind_front(is_at_rest, std::cref(map)));
   if (!Balancer(draft, ledger, movable, 0, at_rest).run() || !at_rest) return;
   // What the emptiest may hold can be on none of the fullest, so that it takes two moves.
   if (!Balancer(draft, ledger, movable, -INFINITY, at_rest).run()) return;

@@ -62,17 +62,18 @@ void clear_notes_on_layers(Partition& partition) {
 // All of a whole partition is on the copies that stay, so from now on it is as safe as they are.
 void begin_anew(const PartitionMap& map, Partition& partition, Spread limit) {
   Fallback& fallback = partition.fallback;
-  fallback.margin = map.copies - 1;
+  fallback.margin = map.copies_of(partition) - 1;
   fallback.lost.clear();
   fallback.layered_in = 0;
   fallback.heirs.clear();
   const auto stays = [](const Copy& copy) { return !is_joining(copy) && !copy.replaced; };
   Spread& spread = fallback.spread;
-  spread.per_machine = std::min(spread.per_machine, map.copies);
+  spread.per_machine = std::min(spread.per_machine, map.copies_of(partition));
   for (const auto most : {&Spread::per_machine, &Spread::per_rack}) {
     Spread tighter = spread;
     for (tighter.*most = limit.*most; tighter.*most < spread.*most; ++(tighter.*most)) {
-      if (count_apart(map, partition.chain, tighter, stays) >= map.copies) spread = tighter;
+      if (count_apart(map, partition.chain, tighter, stays) >= map.copies_of(partition))
+        spread = tighter;
     }
   }
 }
@@ -149,7 +150,7 @@ void write_off(Draft& draft, PartitionId id, MemberIndex member, bool keeps_data
 }
 
 void write_off(Draft& draft, MemberIndex member) {
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = 0; id < draft.map.partition_count(); ++id) {
     std::erase(draft.map.partitions[id].fallback.heirs, member);
     write_off(draft, id, member, /*keeps_data=*/false);
   }
@@ -162,7 +163,7 @@ void release_old_copies(Draft& draft) {
   const Spread limit = Machines(draft.map).limit();
   // Copies come together only once the other machines have left the cluster for good.
   const bool may_loosen = count_up(draft.map) >= draft.map.copies;
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = 0; id < draft.map.partition_count(); ++id) {
     Partition& partition = draft.map.partitions[id];
     std::vector<Copy>& chain = partition.chain;
     if (partition.dormant.empty()) clear_notes_on_layers(partition);

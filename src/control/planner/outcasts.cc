@@ -90,7 +90,7 @@ bool can_be_spared(const PartitionMap& map, MemberIndex member) {
   };
   const auto stays = [&](MemberIndex other) { return other != member && map.members[other].up; };
   return can_take_writes(map, stays) &&
-         std::ranges::all_of(map.partitions, [&](const Partition& partition) {
+         std::ranges::all_of(map.ordinary(), [&](const Partition& partition) {
            return !holds(partition, member) ||
                   (partition.dormant.empty() && std::ranges::any_of(partition.chain, serves));
          });

@@ -101,14 +101,15 @@ bool may_start_chain(const Draft& draft, const Partition& partition) {
 // A fresh chain is worth starting if it can take writes.
 bool has_members_for_fresh_chain(const Draft& draft, const Ledger& ledger, PartitionId id) {
   const PartitionMap& map = draft.map;
+  const size_t copies = map.copies_of(map.partitions[id]);
   size_t free = 0;
-  for (size_t i = 0; i < map.members.size() && free < map.copies; ++i) {
+  for (size_t i = 0; i < map.members.size() && free < copies; ++i) {
     free += ledger.fits(id, i, Fit::kEvenIfCut, {}) ? 1 : 0;
   }
   const std::vector<OldCopy>& old = map.partitions[id].fallback.old_copies;
   const size_t returning = std::count_if(
       old.begin(), old.end(), [&](const OldCopy& copy) { return map.members[copy.member].up; });
-  return free > 0 && free + returning >= map.copies;
+  return free > 0 && free + returning >= copies;
 }
 
 // An old copy needs little sent to it, and no more room. But above a layer it cannot be checked,
@@ -155,7 +156,7 @@ void recruit(Draft& draft, Ledger& ledger, PartitionId id, bool fresh_copies) {
 // Each was the emptiest in its turn, but the last few partitions may have had little choice. Those
 // that this edit adds have no data yet, so they can be changed at no cost.
 void even_out_new_stand_ins(Draft& draft, Ledger& ledger) {
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = ledger.first(); id < ledger.end(); ++id) {
     const Partition& partition = draft.map.partitions[id];
     if (partition.term == draft.old.partitions[id].term || partition.chain.empty() ||
         !fill_is_put_off(draft.map, partition))
@@ -179,7 +180,8 @@ void relieve_stand_ins(Draft& draft, Ledger& ledger, PartitionId id) {
   const Partition& partition = draft.map.partitions[id];
   const std::vector<Copy>& chain = partition.chain;
   const auto in_sync = std::find_if(chain.begin(), chain.end(), is_joining) - chain.begin();
-  if (in_sync == std::ssize(chain) || in_sync >= draft.map.copies || chain[0].sparse) return;
+  if (in_sync == std::ssize(chain) || in_sync >= draft.map.copies_of(partition) || chain[0].sparse)
+    return;
   // The chain may be about to stop, and only a joiner with no old copy can carry it on.
   if (std::none_of(chain.begin(), chain.begin() + in_sync, std::bind_front(&Draft::is_up, &draft)))
     return;
@@ -318,19 +320,20 @@ bool awaits_holders(const Draft& draft, const Partition& partition) {
           std::ranges::all_of(absent_from_last_chains(draft.map, partition), is_awaited));
 }
 
-}  // namespace
-
-void place_copies(Draft& draft) {
-  Ledger ledger(draft);
-  for (const PartitionId id : draft.stuck) reroute(draft, ledger, id);
+void place_copies_from(Draft& draft, PartitionId first) {
+  Ledger ledger(draft, first);
+  for (const PartitionId id : draft.stuck) {
+    if (is_single(id) == is_single(first)) reroute(draft, ledger, id);
+  }
   const bool may_revive = holders_have_answered(draft);
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = ledger.first(); id < ledger.end(); ++id) {
     if (may_revive || !draft.map.partitions[id].chain.empty()) wake_layer(draft, ledger, id);
   }
   const bool fresh_copies = allows_fresh_copies(draft.map);
   bool awaiting = false;
   std::vector<PartitionId> stuck_merges;
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId turn = 0; turn < kPartitions; ++turn) {
+    const PartitionId id = is_single(first) ? first + shard_by_shard(turn) : turn;
     go_round_an_obstacle(draft, ledger, id);
     relieve_stand_ins(draft, ledger, id);
     recruit(draft, ledger, id, fresh_copies);
@@ -341,7 +344,14 @@ void place_copies(Draft& draft) {
   even_out_new_stand_ins(draft, ledger);
   turn_merges_round(draft, stuck_merges);
   if (draft.membership_has_settled() && !awaiting && !lacks_quorum(draft.map))
-    start_moves(draft, ledger);
+    is_single(first) ? start_single_moves(draft, ledger) : start_moves(draft, ledger);
+}
+
+}  // namespace
+
+void place_copies(Draft& draft) {
+  place_copies_from(draft, 0);
+  if (draft.map.has_singles()) place_copies_from(draft, kPartitions);
 }
 
 }  // namespace leasehold::control

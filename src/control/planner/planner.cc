@@ -29,7 +29,7 @@ void turn_on_groups(Draft& draft) {
   draft.map.hashing = Hashing::kByGroup;
   // A key that changes its partition may have had a version in any other.
   draft.terms_above = std::ranges::max(draft.old.partitions, {}, &Partition::term).term;
-  for (PartitionId id = 0; id < kPartitions; ++id) draft.new_term(id);
+  for (PartitionId id = 0; id < draft.map.partition_count(); ++id) draft.new_term(id);
 }
 
 // Whoever gave an order sees in the map whether it was carried out.
@@ -148,6 +148,7 @@ PartitionMap plan(const PartitionMap& map, const Situation& situation, Timers& t
   turn_on_groups(draft);
   admit_members(draft);
   count_quorums(draft);
+  give_up_singles(draft);
   compare_last_chains(draft);
   settle_lost_layers(draft);
   settle_displaced(draft);
@@ -160,6 +161,7 @@ PartitionMap plan(const PartitionMap& map, const Situation& situation, Timers& t
   retire_replaced(draft);
   put_donors_last(draft);
   order_chains(draft);
+  add_singles_if_wanted(draft);
   time_absences(draft);
   return std::move(draft.map);
 }

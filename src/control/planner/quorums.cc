@@ -72,7 +72,7 @@ void count_quorums(Draft& draft) {
     map.cold_since = map.epoch;
   }
   std::map<uint32_t, Count> counts;
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = 0; id < draft.map.partition_count(); ++id) {
     uint32_t& epoch = map.partitions[id].fallback.announced_in;
     if (epoch == 0) continue;
     if (!counts.contains(epoch)) counts[epoch] = count_who_saved(draft, epoch);

@@ -142,7 +142,7 @@ class Matcher {
 
   void count_shared() {
     shared_.emplace();
-    for (const Partition& partition : map_.partitions) {
+    for (const Partition& partition : map_.ordinary()) {
       for (const Copy& a : partition.chain) {
         for (const Copy& b : partition.chain) ++(*shared_)[{a.member, b.member}];
       }

@@ -16,8 +16,8 @@ bool is_filling(const Draft& draft, const Partition& partition) {
          (partition.fallback.unchecked(joiner->member) || !fill_is_put_off(draft.map, partition));
 }
 
-std::bitset<kPartitions> reported_in(const Draft& draft) {
-  std::bitset<kPartitions> reported;
+std::bitset<kAllPartitions> reported_in(const Draft& draft) {
+  std::bitset<kAllPartitions> reported;
   for (const Presence& node : draft.situation.nodes) {
     for (const auto* claims : {&node.report.filled, &node.report.checked}) {
       for (const PartitionTerm& claim : *claims) {
@@ -30,19 +30,19 @@ std::bitset<kPartitions> reported_in(const Draft& draft) {
 
 struct Round {
   Duration longest_wait;
-  std::bitset<kPartitions> ended;
+  std::bitset<kAllPartitions> ended;
   bool all_have_ended = true;
   bool is_overdue = false;
 };
 
 }  // namespace
 
-std::bitset<kPartitions> fills_held_back(Draft& draft) {
-  const std::bitset<kPartitions> reported = reported_in(draft);
+std::bitset<kAllPartitions> fills_held_back(Draft& draft) {
+  const std::bitset<kAllPartitions> reported = reported_in(draft);
   if (reported.none()) return {};
   Round moves{kLongestMoveRound};
   Round repairs{kLongestRepairRound};
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = 0; id < draft.map.partition_count(); ++id) {
     const Partition& partition = draft.map.partitions[id];
     // Calls wait for a partition that has layers.
     if (!partition.dormant.empty() || !is_filling(draft, partition)) continue;
@@ -52,7 +52,7 @@ std::bitset<kPartitions> fills_held_back(Draft& draft) {
     round.is_overdue |= reported[id] && draft.timers.age(Timers::Kind::kFilled, id,
                                                          partition.term) >= round.longest_wait;
   }
-  std::bitset<kPartitions> held;
+  std::bitset<kAllPartitions> held;
   for (const Round* round : {&moves, &repairs}) {
     if (!round->all_have_ended && !round->is_overdue) held |= round->ended;
   }
@@ -60,9 +60,9 @@ std::bitset<kPartitions> fills_held_back(Draft& draft) {
   return held;
 }
 
-bool is_between_rounds(Draft& draft) {
+bool is_between_rounds(Draft& draft, PartitionId first) {
   bool is_under_way = false;
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = first; id < first + kPartitions; ++id) {
     const Partition& partition = draft.map.partitions[id];
     const bool moves = std::ranges::any_of(partition.chain, &Copy::replaced) && !partition.no_room;
     is_under_way |= (moves || partition.handover) &&
@@ -76,7 +76,7 @@ bool awaits_answers(const PartitionMap& map, const Situation& situation) {
   if (situation.map_age >= kLongestAnswer || map.partitions.empty()) return false;
   std::vector<std::optional<PartitionTerm>> quiet(map.members.size());
   std::vector<std::optional<PartitionTerm>> leaving(map.members.size());
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = 0; id < map.partition_count(); ++id) {
     const Partition& partition = map.partitions[id];
     if (partition.handover) quiet[partition.chain[0].member] = {id, partition.term};
     for (const Copy& copy : partition.chain) {

@@ -42,7 +42,9 @@ void split(const Place& place, double total, std::vector<double>& targets) {
 
 }  // namespace
 
-Shares shares_of(const PartitionMap& map) {
+Shares shares_of(const PartitionMap& map) { return shares_of(map, map.copies); }
+
+Shares shares_of(const PartitionMap& map, uint8_t copies) {
   const Machines machines(map);
   Shares shares{.target = std::vector<double>(map.members.size()), .limit = machines.limit()};
   Place cluster;
@@ -58,7 +60,7 @@ Shares shares_of(const PartitionMap& map) {
     for (Place* place : {&cluster, &rack, &machine, &machine.parts[i]})
       place->weight += static_cast<double>(std::max<uint64_t>(member.memory, 1));
   }
-  split(cluster, map.copies * kPartitions, shares.target);
+  split(cluster, copies * kPartitions, shares.target);
   return shares;
 }
 

@@ -15,5 +15,6 @@ struct Shares {
 };
 
 Shares shares_of(const PartitionMap& map);
+Shares shares_of(const PartitionMap& map, uint8_t copies);
 
 }  // namespace leasehold::control

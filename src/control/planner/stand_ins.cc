@@ -125,7 +125,7 @@ void put_oldest_layer_first(Partition& partition) {
 }
 
 void retire_stand_in_chains(Draft& draft) {
-  for (PartitionId id = 0; id < kPartitions; ++id) {
+  for (PartitionId id = 0; id < draft.map.partition_count(); ++id) {
     const Partition& partition = draft.map.partitions[id];
     if (partition.chain.empty()) continue;
     if (!must_give_way(draft, partition)) {
@@ -163,7 +163,7 @@ void restart_on_old_copies(Draft& draft, PartitionId id) {
   }
   if (!fallback.covers() || away.size() > fallback.margin || has_lost_layer(partition) ||
       count_apart(draft.map, takers, fallback.spread, std::bind_front(&Draft::is_up, &draft)) <
-          draft.map.copies)
+          draft.map.copies_of(partition))
     return;
   LH_PROBE("control.restarted_on_old_copies");
   draft.new_term(id);

@@ -107,7 +107,7 @@ Custody custody_of(const PartitionMap& map, NodeId node,
                    absl::FunctionRef<bool(PartitionId)> has_taken_any) {
   const auto member = map.find(node);
   Custody custody;
-  for (PartitionId id = 0; member && id < kPartitions; ++id) {
+  for (PartitionId id = 0; member && id < map.partition_count(); ++id) {
     if (!has_data(map.partitions[id], *member)) continue;
     if (const List list = list_for(map.partitions[id], *member, has_taken_any(id)))
       (custody.*list).push_back(id);

@@ -66,7 +66,7 @@ const Presence* Votes::leader() const {
 bool Votes::could_take_writes(const std::vector<Member>& members) const {
   const Machines machines(map_);
   Spread loosest = machines.limit();
-  for (const Partition& partition : map_.partitions) loosest.loosen_to(partition.fallback.spread);
+  for (const Partition& partition : map_.ordinary()) loosest.loosen_to(partition.fallback.spread);
   return machines.places(loosest, [&](const Member& member) {
     return std::ranges::count(members, member.id, &Member::id) > 0;
   }) >= map_.copies;

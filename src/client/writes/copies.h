@@ -1,0 +1,17 @@
+// What a caller's `copies` means for the partitions that its values go to.
+#pragma once
+
+#include "client/core/call.h"
+#include "client/placement/chains.h"
+
+namespace leasehold::client {
+
+// The cluster adds its single partitions when a request first names one. This waits for that. `key`
+// is one of theirs that the caller may read.
+Result<> await_singles(Call& call, std::string_view key);
+
+// The chains of the current map for values under that prefix. `copies` is as in PlaceOptions.
+Result<std::shared_ptr<const Chains>> chains_for(Call& call, std::string_view prefix,
+                                                 uint32_t copies);
+
+}  // namespace leasehold::client

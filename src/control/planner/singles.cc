@@ -1,0 +1,98 @@
+// Single partitions keep one copy, of values that can be made again. They stop, reopen and move as
+// any partition does, and are spread by memory alone. The rest of the planner counts on the
+// ordinary ones only, so a member is never kept in, or waited for, for the sake of these.
+//
+// Invariant: a single partition is given up only once its member has been written off, or has been
+// down for the whole of --rejoin-wait while the cluster ran. `lost_in` then says so to its readers.
+#include <cmath>
+
+#include "base/probe.h"
+#include "control/planner/ledger.h"
+#include "control/planner/rounds.h"
+
+namespace leasehold::control {
+namespace {
+
+constexpr double kLeastLead = 1 + 1e-6;  // Each move then lowers the sum of the squared excesses.
+
+// A newcomer or a drain may end a member's own wait early, but only so that repair may begin.
+bool is_overdue(const Draft& draft, const Member& member, Duration wait) {
+  const bool is_returning = draft.running(member.id) != nullptr && !member.shunned;
+  return !member.up && !member.awaited() && !is_returning && draft.time_in_state(member) >= wait;
+}
+
+std::optional<MemberIndex> emptiest_receiver(const Draft& draft, const Ledger& ledger,
+                                             PartitionId id, MemberIndex donor, Ledger::Fit fit) {
+  std::optional<MemberIndex> emptiest;
+  for (size_t i = 0; i < draft.map.members.size(); ++i) {
+    if ((!emptiest || ledger.excess(i) < ledger.excess(*emptiest)) && ledger.can_receive(i) &&
+        ledger.fits(id, i, fit, donor))
+      emptiest = i;
+  }
+  return emptiest;
+}
+
+double least_excess(const Draft& draft, const Ledger& ledger) {
+  double least = INFINITY;
+  for (size_t i = 0; i < draft.map.members.size(); ++i) {
+    if (ledger.takes_copies(i) && ledger.can_receive(i) && !draft.map.members[i].full)
+      least = std::min(least, ledger.excess(i));
+  }
+  return least;
+}
+
+}  // namespace
+
+// They get their copies in the next edit.
+void add_singles_if_wanted(Draft& draft) {
+  const auto wants = [](const auto& node) { return node.second->report.wants_singles; };
+  if (draft.map.has_singles() || lacks_quorum(draft.map) ||
+      std::ranges::none_of(draft.newest, wants))
+    return;
+  LH_PROBE("single.partitions_added");
+  // A map that was put back may have had them before.
+  add_singles(draft.map, std::ranges::max(draft.map.partitions, {}, &Partition::term).term);
+}
+
+void give_up_singles(Draft& draft) {
+  PartitionMap& map = draft.map;
+  if (!map.has_singles() || count_up(map) == map.members.size() || !allows_fresh_copies(map))
+    return;
+  Duration wait{0};
+  for (const auto& [id, node] : draft.newest) wait = std::max(wait, node->rejoin_wait);
+  for (size_t member = 0; member < map.members.size(); ++member) {
+    if (!is_overdue(draft, map.members[member], wait)) continue;
+    for (PartitionId id = kPartitions; id < kAllPartitions; ++id) {
+      const Partition& partition = map.partitions[id];
+      if (!has_data(partition, member) || holds(partition.chain, member)) continue;
+      LH_PROBE("single.member_overdue");
+      write_off(draft, id, member, /*keeps_data=*/false);
+    }
+  }
+}
+
+void start_single_moves(Draft& draft, Ledger& ledger) {
+  using Fit = Ledger::Fit;
+  if (!is_between_rounds(draft, ledger.first())) return;
+  double least = least_excess(draft, ledger);
+  for (PartitionId id = ledger.first(); id < ledger.end(); ++id) {
+    if (!is_quiet(draft, id)) continue;
+    const MemberIndex donor = draft.map.partitions[id].chain[0].member;
+    const bool must_go = !ledger.takes_copies(donor);
+    const auto leads = [&](double excess) {
+      return ledger.excess(donor) > 0 && ledger.excess(donor) - excess > kLeastLead &&
+             draft.map.partitions[id].dormant.empty();
+    };
+    if (!ledger.can_give(donor) || !(must_go || leads(least))) continue;
+    auto receiver = emptiest_receiver(draft, ledger, id, donor, Fit::kGood);
+    // A drain that is stuck for room is started all the same, so that the statistics say why.
+    if (!receiver && must_go)
+      receiver = emptiest_receiver(draft, ledger, id, donor, Fit::kEvenIfFull);
+    if (!receiver || !(must_go || leads(ledger.excess(*receiver)))) continue;
+    LH_PROBE("single.moved");
+    ledger.move(id, donor, *receiver);
+    least = least_excess(draft, ledger);
+  }
+}
+
+}  // namespace leasehold::control
