@@ -235,6 +235,21 @@ def test_readers_finish_in_a_job_that_is_full(tmp_path):
         assert queue.stats()["bytes"] == 0
 
 
+@pytest.mark.parametrize("nodes", [1, 2])
+@pytest.mark.parametrize("padding", [1, 250])
+def test_readers_finish_in_turn_in_a_table_that_is_full(nodes, padding):
+    with (
+        local.cluster(nodes, "64MiB", max_objects=4096) as running,
+        leasehold.Client(running.addresses) as client,
+    ):
+        queue, names = client.queue("q", readers=[*"abcd"]), [f"{n:{padding}}" for n in range(6000)]
+        stored = queue.put_many([b""] * len(names), item=names, return_exceptions=True).count(True)
+        assert 0 < stored < len(names)
+        for reader in "abcd":
+            assert take(queue, stored, reader).done() == [True] * stored
+        until(lambda: queue.stats()["done"] == stored)
+
+
 def test_handles_that_disagree_are_refused(spread):
     fill(spread.queue("q", readers=READERS), 1)
     assert spread.queue("q", readers=READERS[::-1]).take(reader="train")

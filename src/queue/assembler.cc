@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "queue/item_record.h"
+#include "queue/joint_answer.h"
 #include "queue/removal.h"
 #include "queue/tickets.h"
 #include "replication/chain.h"
@@ -15,27 +16,6 @@ using cluster::Locked;
 using wire::Status;
 using Ending = Assembly::Ending;
 using Queue = Registry::Queue;
-
-// Holds the answer to a last part until its seal has had one too, so that a take which follows the
-// put finds the item. A seal that fails is written again later.
-class JointAnswer final : public cluster::Outlet {
- public:
-  static constexpr uint32_t kPart = 1;
-  static constexpr uint32_t kSeal = 2;
-
-  explicit JointAnswer(cluster::Waiter writer) : writer_(std::move(writer)) {}
-
-  void reply(uint32_t id, wire::Response response) override {
-    if (id == kPart) answer_ = std::move(response);
-    if (--awaited_ == 0) writer_.reply(std::move(answer_));
-  }
-  bool closed() const override { return writer_.outlet && writer_.outlet->closed(); }
-
- private:
-  const cluster::Waiter writer_;
-  wire::Response answer_;
-  std::atomic<int> awaited_{2};
-};
 
 // Tells an item whose receipt has found no room on some copy.
 class ReceiptAnswer final : public cluster::Outlet {
@@ -57,27 +37,6 @@ class ReceiptAnswer final : public cluster::Outlet {
   const cluster::Waiter next_;
 };
 
-// Answers a Tend once each of the writes that it has led to has had its own answer.
-class TendAnswer final : public cluster::Outlet {
- public:
-  explicit TendAnswer(cluster::Waiter asker) : asker_(std::move(asker)) {}
-
-  void await_one_more() { ++awaited_; }
-  void close(wire::Tended answer) {
-    answer_ = answer;
-    reply(0, {});
-  }
-  void reply(uint32_t /*id*/, wire::Response /*response*/) override {
-    if (--awaited_ == 0) asker_.reply_to<wire::Tend>(answer_);
-  }
-  bool closed() const override { return false; }
-
- private:
-  const cluster::Waiter asker_;
-  wire::Tended answer_;
-  std::atomic<int> awaited_{1};
-};
-
 // If a reader's last part went before the receipt came, a new head would give it the item again.
 const std::string& part_to_spare(const Assembly& assembly) {
   const auto rank = [](const auto& each) {
@@ -90,7 +49,7 @@ const std::string& part_to_spare(const Assembly& assembly) {
 
 // An item keeps the kind of hash that it was begun with, whichever release puts the rest.
 wire::PartKey Assembler::as_begun(const Locked& at, const wire::PartKey& part) {
-  if (!part.readers.empty()) return part;
+  if (part.has_readers()) return part;
   wire::PartKey other = part;
   other.weak_hash = !other.weak_hash;
   const std::string seal = wire::seal_key(other.queue, other.assembly());
@@ -144,7 +103,7 @@ bool Assembler::screen(const Locked& at, cluster::Upload& put) {
   const AssemblyId id{at.id, part.assembly().hash};
   const std::string seal_text = wire::seal_key(part.queue, id);
   const Key seal(seal_text);
-  if (!part.readers.empty()) return Tickets(engine_, registry_).screen(at, put, part);
+  if (part.has_readers()) return Tickets(engine_, registry_).screen(at, put, part);
   Assemblies::Admission admission;
   if (!at.role().incomplete() && !has_inherited_writes(at.partition) &&
       at.pending_for(seal) == nullptr && !has_removal_receipt(at, seal)) {
@@ -167,7 +126,7 @@ bool Assembler::screen(const Locked& at, cluster::Upload& put) {
     return true;
   }
   if (admission.kind == Kind::kLast) {
-    put_last_part(at, put, seal);
+    put_with_seals(at, put, {&seal_text, 1});
   } else if (admission.kind == Kind::kOtherCount) {
     put.waiter.reply(
         Status::kInvalid, 0,
@@ -180,19 +139,6 @@ bool Assembler::screen(const Locked& at, cluster::Upload& put) {
     put.waiter.reply(Status::kBusy, 0, "the item's other parts are not settled yet");
   }
   return false;
-}
-
-void Assembler::put_last_part(const Locked& at, cluster::Upload& put, const Key& seal) {
-  const auto answer = std::make_shared<JointAnswer>(std::move(put.waiter));
-  put.waiter = {answer, JointAnswer::kPart};
-  const std::string key(put.op.key.view());
-  const wire::Deliveries deliveries = put.op.deliveries;
-  replication::submit(at, std::move(put));
-  if (at.pending_for(Key(key)) == nullptr && !at.shard.readable(at.find(Key(key))))
-    return answer->reply(JointAnswer::kSeal, {Status::kAbsent});  // The part was refused.
-  std::optional<store::Room> room = empty_room(at.replica, at.context);
-  put_seal(engine_.replica.lock(at.context, seal), seal.text, deliveries, std::move(room),
-           {answer, JointAnswer::kSeal});
 }
 
 bool Assembler::has_ended(cluster::Context& context, std::string_view queue, AssemblyId id) {
@@ -318,17 +264,14 @@ auto Assembler::tend(cluster::Context& context, std::string_view queue, Assembly
 
 void Assembler::tend_now(cluster::Context& context, const wire::Tend& request,
                          cluster::Waiter waiter) {
-  const auto answer = std::make_shared<TendAnswer>(std::move(waiter));
+  JointAnswer answer(std::move(waiter));
   wire::Tended tended;
   for (const AssemblyId id : request.items) {
-    const Step::Kind taken = tend(context, request.queue, id, [&] {
-      answer->await_one_more();
-      return cluster::Waiter{answer};
-    });
+    const Step::Kind taken = tend(context, request.queue, id, [&] { return answer.other(); });
     tended.again |= taken == Step::Kind::kWait || taken == Step::Kind::kLeaveReceipt;
   }
   context.guard.unlock();
-  answer->close(tended);
+  answer.own().reply_to<wire::Tend>(tended);
 }
 
 void Assembler::tick(cluster::Context& context) {

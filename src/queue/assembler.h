@@ -41,7 +41,6 @@ class Assembler {
   void write_tickets(cluster::Context& context, AssemblyId id, const Step& step,
                      absl::FunctionRef<cluster::Waiter()> waiter);
   Step ticket_step(const cluster::Locked& at, Registry::Queue& queue, AssemblyId id);
-  void put_last_part(const cluster::Locked& at, cluster::Upload& put, const Key& seal);
   wire::PartKey as_begun(const cluster::Locked& at, const wire::PartKey& part);
   uint64_t reserved_step(const wire::PartKey& part);
   wire::Status look_up(const cluster::Locked& at, std::string_view key);

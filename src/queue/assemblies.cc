@@ -93,8 +93,9 @@ std::vector<std::string> Assembly::all_keys() const {
 }
 
 std::string_view Assembly::name() const {
-  if (parts.empty()) return {};
-  return wire::PartKey::parse(parts.begin()->second.key).value_or(wire::PartKey{}).item;
+  const auto named = parts.upper_bound("");  // An end mark does not have it.
+  if (named == parts.end()) return {};
+  return wire::PartKey::parse(named->second.key).value_or(wire::PartKey{}).item;
 }
 
 void Assemblies::count(AssemblyId id, const Assembly& assembly, bool in) {
@@ -103,7 +104,7 @@ void Assemblies::count(AssemblyId id, const Assembly& assembly, bool in) {
   counts_.bytes += in ? assembly.bytes : -assembly.bytes;
   const bool is_with_readers = assembly.has_readers() && assembly.complete();
   if (unsealed) (is_with_readers ? counts_.ready : counts_.unfinished) += in ? 1 : -1;
-  if (unsealed && (by_readers_[assembly.readers] += in ? 1 : -1) == 0)
+  if (unsealed && assembly.names > 0 && (by_readers_[assembly.readers] += in ? 1 : -1) == 0)
     by_readers_.erase(assembly.readers);
   if (!assembly.grows()) return;
   growing_bytes_ += in ? assembly.bytes : -assembly.bytes;
@@ -167,9 +168,9 @@ const Assembly* Assemblies::settle(AssemblyId id, IsPending pending) {
 void Assemblies::add(AssemblyId id, bool led, const wire::PartKey& key, Assembly::Part part,
                      uint64_t size) {
   change(id, [&](Assembly& assembly) {
-    const auto put = assembly.coming.find(key.readers.empty() ? key.name : part.key);
+    const auto put = assembly.coming.find(key.has_readers() ? part.key : key.name);
     if (put != assembly.coming.end()) assembly.coming.erase(put);
-    if (assembly.parts.empty()) assembly.readers = key.readers;
+    if (!key.marked && assembly.name().empty()) assembly.readers = key.readers;
     assembly.led = led;
     if (!led) forget_ending(assembly);  // The head knew of none.
     if (!key.addition) {

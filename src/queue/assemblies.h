@@ -61,7 +61,10 @@ struct Assembly {
   std::bitset<wire::kMaxReaders> dropping;  // The readers whose takes have found it too old.
   mutable std::shared_ptr<const struct Progress> progress;  // Null after a change.
 
-  bool has_readers() const { return !readers.empty() || !tickets.empty(); }
+  bool has_readers() const {
+    return !readers.empty() || !tickets.empty() ||
+           (!parts.empty() && parts.begin()->second.addition);
+  }
   // No writer has more to put. With readers, that is known only if they have said how many.
   bool is_written() const { return complete() && wanted > 0; }
   bool was_sealed() const { return last_seal != 0; }

@@ -101,7 +101,7 @@ void Registry::add_part(const wire::PartKey& key, store::Object object) {
       id, heads_.of(id.partition).self, key,
       {std::string(object.key()), object.version(), key.parts, key.step, false, key.addition},
       object.size());
-  if (!key.readers.empty()) has_seen_readers_ = true;
+  if (key.has_readers()) has_seen_readers_ = true;
   queue.quota.follow(id);
   queue.describe_seal(id);
 }

@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "cluster/queue_service.h"
+#include "queue/joint_answer.h"
 #include "replication/chain.h"
 
 namespace leasehold::queue {
@@ -67,6 +68,22 @@ void put_seal(const cluster::Locked& at, std::string_view key, const wire::Deliv
   upload.op.deliveries = deliveries;
   upload.room = std::move(room);
   replication::submit(at, std::move(upload));
+}
+
+void put_with_seals(const cluster::Locked& at, cluster::Upload& put,
+                    std::span<const std::string> seals) {
+  JointAnswer answer(std::move(put.waiter));
+  put.waiter = answer.own();
+  const std::string key(put.op.key.view());
+  const wire::Deliveries deliveries = put.op.deliveries;
+  replication::submit(at, std::move(put));
+  if (at.pending_for(Key(key)) == nullptr && !at.shard.readable(at.find(Key(key))))
+    return;  // The part was refused.
+  for (const std::string& seal : seals) {
+    std::optional<store::Room> room = empty_room(at.replica, at.context);
+    put_seal(at.replica.lock(at.context, Key(seal)), seal, deliveries, std::move(room),
+             answer.other());
+  }
 }
 
 // As a put if absent, it is answered once the receipt is known to be on every copy.

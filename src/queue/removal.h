@@ -46,6 +46,11 @@ void submit(const cluster::Locked& at, const wire::Finish& request, std::optiona
 void put_seal(const cluster::Locked& at, std::string_view key, const wire::Deliveries& deliveries,
               std::optional<store::Room> room, cluster::Waiter waiter);
 
+// Submits a client's put of the part that makes its item ready, and then the item's seal or its
+// tickets, before another item's part can take their slots. It unlocks the shard.
+void put_with_seals(const cluster::Locked& at, cluster::Upload& put,
+                    std::span<const std::string> seals);
+
 // Such a write may be of a part that this head has not admitted, or no longer lists as coming.
 inline bool has_inherited_writes(const replication::Partition& partition) {
   return !partition.pending.empty() && partition.pending.front().began < partition.head_since;

@@ -97,7 +97,7 @@ Ruling rule_on_lease(Registry::Queue& queue, const Assembly& item, const PartKey
 Ruling rule_on(Registry::Queue& queue, const Assembly* item, const PartKey& part, bool is_loaded) {
   if (item == nullptr) return {part.addition && !is_loaded ? Status::kExists : Status::kOk};
   if (item->ending != Assembly::Ending::kNone) return not_settled();
-  if (!part.addition && !item->parts.empty() && item->readers != part.readers)
+  if (!part.addition && !item->name().empty() && item->readers != part.readers)
     return {Status::kInvalid, "the item was begun with other readers"};
   if (const Assembly::Part* stored = stored_as(*item, part)) return {.stored_as = stored->key};
   if (is_loaded) return {};
@@ -116,14 +116,20 @@ Ruling rule_on(Registry::Queue& queue, const Assembly* item, const PartKey& part
   return rule_on_names(*item, part);
 }
 
-std::string drop_mark(std::string_view queue, const Assembly& item, uint8_t reader) {
-  return PartKey{
-      .queue = queue,
-      .item = item.name(),
-      .parts = 1,
-      .readers = item.readers,
-      .addition = {.kind = Addition::Kind::kDropped, .reader = reader, .id = reader + 1U}}
-      .text();
+// The item's tickets, if it lacks them and that writer's part makes it ready.
+std::vector<std::string> first_tickets(const Assembly& item, const PartKey& part) {
+  size_t names = item.names;
+  uint32_t wanted = item.names > 0 ? item.wanted : 0;
+  for (const auto& [name, key] : item.coming) {
+    const PartKey coming = *PartKey::parse(key);
+    names += coming.addition ? 0 : 1;
+    wanted = std::max(wanted, coming.addition ? 0 : coming.parts);
+  }
+  std::vector<std::string> keys;
+  if (item.complete() || !item.tickets.empty() || names != std::max(wanted, 1U)) return keys;
+  for (const std::string_view reader : wire::split_readers(part.readers))
+    keys.push_back(wire::ticket_key(part.queue, reader, part.assembly(), 0));
+  return keys;
 }
 
 // The tickets and the marks of drops that the item lacks.
@@ -135,7 +141,7 @@ std::vector<std::string> keys_to_put(std::string_view queue, AssemblyId id, cons
     if (reader.end != nullptr || is_ending_its_turn(item, number)) continue;
     const auto is_its_own = [&](const auto& ticket) { return progress.turn_of(ticket) == number; };
     if (item.dropping[number]) {
-      keys.push_back(drop_mark(queue, item, number));
+      keys.push_back(PartKey::end_mark(queue, id, Addition::Kind::kDropped, number).text());
     } else if (std::ranges::none_of(item.tickets, is_its_own)) {
       keys.push_back(wire::ticket_key(queue, reader.name, id, reader.round));
     }
@@ -147,6 +153,12 @@ Item::Fate fate_of(const Progress& progress, const Assembly::Ticket& ticket) {
   const auto reader = std::ranges::find(progress.readers, ticket.reader, &Progress::Reader::name);
   if (reader == progress.readers.end() || reader->end == nullptr) return Item::Fate::kUncounted;
   return reader->has_dropped() ? Item::Fate::kDropped : Item::Fate::kDone;
+}
+
+void store_under(const Key& key, cluster::Upload& put) {
+  put.op.key = key.text;
+  put.hash = key.hash;
+  put.in_pieces = false;
 }
 
 bool can_rule(const cluster::Locked& at, const Key& seal) {
@@ -169,25 +181,35 @@ bool Tickets::screen(const cluster::Locked& at, cluster::Upload& put, const Part
   const AssemblyId id = part.assembly();
   const std::string seal_text = wire::seal_key(part.queue, id);
   const Key seal(seal_text);
+  const bool is_loaded = (put.op.id & wire::kLoadsBit) != 0;
+  const std::string key =
+      wire::is_end_mark(put.op.key)
+          ? PartKey::end_mark(part.queue, id, part.addition.kind, part.addition.reader).text()
+          : std::string(put.op.key.view());
+  std::vector<std::string> tickets;
   Ruling ruling = not_settled();
   if (can_rule(at, seal) && !has_removal_receipt(at, seal)) {
     registry_.with(part.queue, [&](Registry::Queue& queue, Time /*now*/) {
-      ruling = has_receipt(at, seal) ? Ruling{.stored_as = seal_text}
-                                     : rule_on(queue, queue.assemblies.settle(id, pending_in(at)),
-                                               part, (put.op.id & wire::kLoadsBit) != 0);
+      ruling = has_receipt(at, seal)
+                   ? Ruling{.stored_as = seal_text}
+                   : rule_on(queue, queue.assemblies.settle(id, pending_in(at)), part, is_loaded);
       if (ruling.refusal != Status::kOk) return;
-      if (ruling.stored_as.empty()) return queue.assemblies.expect(id, put.op.key);
-      if (!part.addition) queue.assemblies.count_repeat();
+      if (!ruling.stored_as.empty())
+        return part.addition ? void() : queue.assemblies.count_repeat();
+      queue.assemblies.expect(id, key);
+      if (!part.addition && !is_loaded) tickets = first_tickets(*queue.assemblies.find(id), part);
     });
   }
   put.op.if_absent = true;
-  if (ruling.refusal == Status::kOk && ruling.stored_as.empty()) return true;
+  if (ruling.refusal == Status::kOk && ruling.stored_as.empty()) {
+    if (key != put.op.key.view()) store_under(Key(key), put);
+    if (!tickets.empty()) put_with_seals(at, put, tickets);
+    return tickets.empty();
+  }
   // The chain says that the key exists only once that is so on every copy, and it knows a retry.
   if (const Key stored(ruling.stored_as); ruling.refusal == Status::kOk) {
     if (at.shard.readable(at.find(stored)) && at.pending_for(stored) == nullptr) {
-      put.op.key = stored.text;
-      put.hash = stored.hash;
-      put.in_pieces = false;
+      store_under(stored, put);
       return true;
     }
     ruling = not_settled();
@@ -238,7 +260,7 @@ Tickets::Plan Tickets::plan(const cluster::Locked& at, Registry::Queue& queue, A
   const Progress& progress = Progress::of(item);
   Plan plan{keys_to_put(queue.name, id, item)};
   for (const Assembly::Ticket& ticket : item.tickets) {
-    if (item.names > 0 && progress.turn_of(ticket)) continue;
+    if (item.names > 0 ? progress.turn_of(ticket).has_value() : !item.coming.empty()) continue;
     plan.to_remove.push_back(ticket.key);
     if (Item* known = queue.find_ticket(id, ticket)) known->fate = fate_of(progress, ticket);
   }

@@ -39,6 +39,10 @@ PartitionId partition_of_item(std::string_view queue, std::string_view item) {
   return hash_bytes(item, hash_bytes(queue)) % kPartitions;
 }
 
+PartitionId partition_of(const PartKey& part) {
+  return part.marked ? part.marked->partition : partition_of_item(part.queue, part.item);
+}
+
 // Takes the digits off the text.
 uint64_t take_hex(std::string_view& text, size_t digits) {
   const uint64_t value = read_hex(text.substr(0, digits));
@@ -51,12 +55,19 @@ bool take_readers(std::string_view& text, PartKey& part) {
   const size_t size = take_hex(text, 2);
   Addition& addition = part.addition;
   addition.kind = static_cast<Addition::Kind>(take_hex(text, 1));
+  if (size == 0) {
+    const auto reader = static_cast<uint8_t>(take_hex(text, 2));
+    const AssemblyId item{static_cast<PartitionId>(take_hex(text, 4)), part.step};
+    part = PartKey::end_mark(part.queue, item, addition.kind, reader);
+    return text.empty() && item.partition < kPartitions && reader < kMaxReaders &&
+           (addition.kind == Addition::Kind::kDone || addition.kind == Addition::Kind::kDropped);
+  }
   if (addition) {
     addition.reader = take_hex(text, 2);
     for (uint64_t* field : {&addition.ticket, &addition.claim, &addition.id})
       *field = take_hex(text, 16);
   }
-  if (size == 0 || size >= text.size()) return false;
+  if (size >= text.size()) return false;
   part.readers = text.substr(0, size);
   text.remove_prefix(size);
   return addition.kind <= Addition::Kind::kDropped && addition.reader < kMaxReaders &&
@@ -67,8 +78,9 @@ void append_readers(std::string& key, const PartKey& part) {
   const Addition& addition = part.addition;
   append_hex(key, part.readers.size(), 2);
   append_hex(key, static_cast<uint8_t>(addition.kind), 1);
+  if (addition) append_hex(key, addition.reader, 2);
+  if (part.marked) return append_hex(key, part.marked->partition, 4);
   if (addition) {
-    append_hex(key, addition.reader, 2);
     for (const uint64_t field : {addition.ticket, addition.claim, addition.id})
       append_hex(key, field, 16);
   }
@@ -143,27 +155,35 @@ std::optional<PartKey> PartKey::parse(std::string_view key) {
   if (has_readers && (part.weak_hash || !take_readers(names, part))) return std::nullopt;
   part.item = names.substr(0, read_hex(fields.substr(22)));
   part.name = names.substr(part.item.size());
-  const bool placed =
-      std::ranges::equal(group_tag_of(partition_of_item(queue, part.item)),
-                         key.substr(queue.size() + kItemInfix.size(), kItemTagSize));
+  const bool placed = std::ranges::equal(
+      group_tag_of(partition_of(part)), key.substr(queue.size() + kItemInfix.size(), kItemTagSize));
   if (!placed || (part.parts == 0 && !has_readers) || part.parts > kMaxParts) return std::nullopt;
   return part;
 }
 
+PartKey PartKey::end_mark(std::string_view queue, AssemblyId item, Addition::Kind kind,
+                          uint8_t reader) {
+  return {.queue = queue,
+          .parts = 1,
+          .addition = {.kind = kind, .reader = reader, .id = reader + 1U},
+          .marked = item};
+}
+
 std::string PartKey::text() const {
-  const PartitionTag& tag = group_tag_of(partition_of_item(queue, item));
+  const PartitionTag& tag = group_tag_of(partition_of(*this));
   std::string key = queue_prefix(queue).append(tag.begin(), tag.end());
-  append_hex(key, step, 16);
-  append_hex(key, parts | (weak_hash ? 0 : kStrongHashFlag) | (readers.empty() ? 0 : kReadersFlag),
+  append_hex(key, marked ? marked->hash : step, 16);
+  append_hex(key, parts | (weak_hash ? 0 : kStrongHashFlag) | (has_readers() ? kReadersFlag : 0),
              4);
   append_hex(key, format, 2);
   append_hex(key, item.size(), 2);
-  if (!readers.empty()) append_readers(key, *this);
+  if (has_readers()) append_readers(key, *this);
   key.append(item).append(name).push_back('~');
   return key;
 }
 
 AssemblyId PartKey::assembly() const {
+  if (marked) return *marked;
   return weak_hash ? AssemblyId{partition_of_item(queue, item), hash_bytes(item)}
                    : AssemblyId::of(queue, item);
 }

@@ -12,10 +12,13 @@
 //
 //   NAME/~queue/TAG STEP PARTS FORMAT SIZE ITEM PART ~
 //
-// The next bit of PARTS says that the item has readers. It then has no seal, and its PARTS may be
-// 0. SIZE is followed by that of READERS, in 2 digits, and by an Addition's kind, in 1. Unless that
-// is 0, the Addition's other fields come next, in 2, 16, 16 and 16. READERS stands before ITEM. A
-// reader's ticket has the form of a seal in its lane, with its round as STEP. See reader_names.h.
+// The next bit of PARTS says that the item has readers. It then has no seal, and PARTS may be 0.
+// SIZE is followed by that of READERS, in 2 digits, and by an Addition's kind, in 1. Unless that is
+// 0, the Addition's other fields come next, in 2, 16, 16 and 16. READERS stands before ITEM.
+//
+// A reader's ticket has the form of a seal in its lane, with its round as STEP. See reader_names.h.
+// An end mark is stored in a short form, which takes no more of the table than its ticket. That has
+// no READERS or ITEM. Its STEP is the item's hash, and after its reader come 4 digits of partition.
 //
 // A reservation is an empty kept object in its item's partition too. Its numbers have 16 digits.
 //
@@ -92,7 +95,11 @@ struct PartKey {
       false;  // An earlier release has begun its item, and other names may share its id.
   std::string_view readers;
   Addition addition;
+  std::optional<AssemblyId> marked;  // Only in the short form of an end mark.
 
+  static PartKey end_mark(std::string_view queue, AssemblyId item, Addition::Kind kind,
+                          uint8_t reader);
+  bool has_readers() const { return !readers.empty() || marked; }
   static std::optional<PartKey> parse(std::string_view key);
   std::string text() const;
   AssemblyId assembly() const;

@@ -17,7 +17,8 @@
 
 namespace leasehold::wire {
 
-inline constexpr size_t kMaxReaders = 64;
+// The tickets of one item may overdraw a shard, and must leave it some of the slots that it keeps.
+inline constexpr size_t kMaxReaders = 16;
 inline constexpr size_t kMaxReadersText = 255;
 inline constexpr size_t kMaxSelectionName = 16384;
 

@@ -120,10 +120,7 @@ class PartsPut {
         Endpoint* head = routes.head_of(routes.map.partition_of(hash_key(part.key)));
         if (head != nullptr && std::ranges::count(heads, head) == 0) heads.push_back(head);
       }
-      std::vector<wire::AssemblyId> items =
-          task_.readers.empty() ? std::vector<wire::AssemblyId>() : items_left();
       store();
-      if (!items.empty()) have_tended(call_, task_.queue, items);
       for (Endpoint* head : heads) send_confirm(call_, *head, confirm);
     } else if (admitted.error().code == Errc::kUnavailable) {
       call_.note(admitted.error());
@@ -133,12 +130,6 @@ class PartsPut {
       return asks_again ? Result<>() : admitted.error();
     }
     return left_.empty() ? Result<>() : call_.pause();
-  }
-
-  std::vector<wire::AssemblyId> items_left() const {
-    std::set<wire::AssemblyId> items;
-    for (const Part& part : left_) items.insert(wire::PartKey::parse(part.key)->assembly());
-    return {items.begin(), items.end()};
   }
 
   Duration wait_left() const { return call_.started() + task_.options.wait - boot_time(); }

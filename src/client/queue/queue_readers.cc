@@ -19,6 +19,37 @@ constexpr size_t kMostAgreements = 4096;
 constexpr int kRoundsOfTending = 8;
 constexpr Duration kFirstPauseInTending = 50us;
 
+// Has the heads replace or remove the items' tickets now, so that a call which follows finds what
+// it should. If that fails, they do so by themselves.
+void have_tended(Call& call, std::string_view queue, std::span<const wire::AssemblyId> items) {
+  const std::shared_ptr<const Routes> routes = call.core().router.current();
+  std::map<uint16_t, std::vector<wire::Tend>> by_head;
+  for (const wire::AssemblyId item : items) {
+    if (routes->head_of(item.partition) == nullptr) continue;
+    std::vector<wire::Tend>& own = by_head[routes->way(item.partition).head];
+    if (own.empty() || own.back().items.size() == wire::kMaxTake) own.push_back({queue});
+    own.back().items.push_back(item);
+  }
+  std::vector<std::pair<Endpoint*, wire::Tend>> left;
+  for (auto& [head, requests] : by_head) {
+    for (wire::Tend& request : requests)
+      left.emplace_back(routes->endpoints[head], std::move(request));
+  }
+  for (int round = 0; round < kRoundsOfTending && !left.empty(); ++round) {
+    if (round > 1) rpc::sleep(kFirstPauseInTending * (1 << round));
+    Questions<wire::Tend> questions(call);
+    for (const auto& [head, request] : left)
+      questions.add(*head, request, call.core().part<Placement>().silence_timeout(0));
+    const auto answers = questions.ask();
+    auto asked = std::exchange(left, {});
+    for (size_t i = 0; i < asked.size(); ++i) {
+      if (!answers[i].ok()) continue;
+      answers[i]->again ? left.push_back(std::move(asked[i]))
+                        : send_confirm(call, *asked[i].first, {queue});  // It wakes takers.
+    }
+  }
+}
+
 // The turns that one call ends. Their other parts are stored first, and then the last of each.
 class TurnEnds {
  public:
@@ -46,17 +77,25 @@ class TurnEnds {
               add_.parts[part].values[places[i]]);
     }
     flush();
-    for (size_t i = 0; i < keys_.size(); ++i) {
-      count == 0 ? enter(i, kind, "", kNothing)
-                 : enter(i, kind, add_.parts.back().name, add_.parts.back().values[places[i]]);
+    for (std::vector<size_t> left = all_indices(keys_.size());;) {
+      for (const size_t i : left) {
+        count == 0 ? enter(i, kind, "", kNothing)
+                   : enter(i, kind, add_.parts.back().name, add_.parts.back().values[places[i]]);
+      }
+      flush();
+      std::vector<wire::AssemblyId> ended;
+      for (const size_t i : left) {
+        if (is_going(i)) ended.push_back(keys_[i].assembly());
+      }
+      have_tended(call_, keys_[0].queue, ended);
+      // In a full table, an end mark needs the slot that the ticket of an earlier one gives up.
+      std::erase_if(left, [&](size_t i) {
+        return results_[i].ok() || results_[i].error().code != Errc::kFull;
+      });
+      if (count > 0 || left.empty() || (ended.empty() && !call_.pause().ok()))
+        return std::move(results_);
+      for (const size_t i : left) results_[i] = true;
     }
-    flush();
-    std::vector<wire::AssemblyId> ended;
-    for (size_t i = 0; i < keys_.size(); ++i) {
-      if (is_going(i)) ended.push_back(keys_[i].assembly());
-    }
-    have_tended(call_, keys_[0].queue, ended);
-    return std::move(results_);
   }
 
  private:
@@ -155,35 +194,6 @@ Result<std::string> name_for_take(std::string_view queue, std::string_view reade
   if (text.size() <= wire::kMaxSelectionName) return text;
   return fail(Errc::kInvalidArgument, "the names in a take have over {} bytes in all",
               wire::kMaxSelectionName);
-}
-
-void have_tended(Call& call, std::string_view queue, std::span<const wire::AssemblyId> items) {
-  const std::shared_ptr<const Routes> routes = call.core().router.current();
-  std::map<uint16_t, std::vector<wire::Tend>> by_head;
-  for (const wire::AssemblyId item : items) {
-    if (routes->head_of(item.partition) == nullptr) continue;
-    std::vector<wire::Tend>& own = by_head[routes->way(item.partition).head];
-    if (own.empty() || own.back().items.size() == wire::kMaxTake) own.push_back({queue});
-    own.back().items.push_back(item);
-  }
-  std::vector<std::pair<Endpoint*, wire::Tend>> left;
-  for (auto& [head, requests] : by_head) {
-    for (wire::Tend& request : requests)
-      left.emplace_back(routes->endpoints[head], std::move(request));
-  }
-  for (int round = 0; round < kRoundsOfTending && !left.empty(); ++round) {
-    if (round > 1) rpc::sleep(kFirstPauseInTending * (1 << round));
-    Questions<wire::Tend> questions(call);
-    for (const auto& [head, request] : left)
-      questions.add(*head, request, call.core().part<Placement>().silence_timeout(0));
-    const auto answers = questions.ask();
-    auto asked = std::exchange(left, {});
-    for (size_t i = 0; i < asked.size(); ++i) {
-      if (!answers[i].ok()) continue;
-      answers[i]->again ? left.push_back(std::move(asked[i]))
-                        : send_confirm(call, *asked[i].first, {queue});  // It wakes takers.
-    }
-  }
 }
 
 Result<> check_additions(const Additions& add, size_t count) {

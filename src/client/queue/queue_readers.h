@@ -29,10 +29,6 @@ Result<std::string> name_for_take(std::string_view queue, std::string_view reade
                                   const TakeOptions& options);
 Result<> check_reader(std::string_view readers, std::string_view reader);
 
-// Has the heads issue and remove the items' tickets now, so that a take which follows finds what
-// it should. If that fails, they do so by themselves.
-void have_tended(Call& call, std::string_view queue, std::span<const wire::AssemblyId> items);
-
 // The additions have a value for each of `count` items.
 Result<> check_additions(const Additions& add, size_t count);
 // Ends their reader's turn with the items, which are tickets. Item i has the values at `places[i]`.
