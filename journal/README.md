@@ -93,6 +93,7 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [Things that come late, or not at all](replication/late-and-lost.md) | Messages that come late, or never |
 | [Counting a read as a write](replication/counting-reads-as-writes.md) | A `reads=k` read is counted at the head, as a write |
 | [The count decides](replication/the-count-decides.md) | Grants are free, and a count is answered "counted" or "too late" |
+| [A count's fate travels](replication/a-counts-fate-travels.md) | Repair carries who consumed each value, and a stopping node settles every count |
 | [A get waits for its count](replication/a-get-waits-for-its-count.md) | A get returns once it has counted |
 | [A tally lists its counts](replication/listing-the-counts.md) | An object's record lists its counts, so each is added once |
 | [A second look at reads that are counted as writes](replication/counted-reads-second-look.md) | An independent check of counted reads |

@@ -43,6 +43,8 @@ It is final now. `ARetryOfADoneFromBeforeAMergeGetsAFinalAnswer` had the old sta
 
 ## Not fixed
 
+The first two have [since been mended](../replication/a-counts-fate-travels.md).
+
 - **A reader too many after a merge.** In 467755 the head of a `reads=3` object was paused just after two more readers had its bytes. Its chain stopped twice, and its `ttl` ended. Both gets returned 9 s later, as the partition opened. That fits the known issue of a lost answer and a merge.
 - **A reader too many as every node stopped.** In 698730 four gets had a `reads=3` object whose two copies were told to stop 0.2 s apart. One returned 5 ms after the head had exited, and one 3 s later, as the partition opened. It is probably a count that a stopping node never answered, which the guarantees assume away. It was not traced.
   So an ordinary stop seems to be enough, and the reader need not stay away.

@@ -40,6 +40,7 @@ class Engine final : public control::DataPlane {
   void adopt(std::shared_ptr<const PartitionMap> map) override;
   void serve_until(Time deadline) override { replica.serve_until(deadline); }
   void depart() override { replica.depart(); }
+  bool is_counting() override { return replica.has_client_writes(/*only_counts=*/true); }
   control::Report report() override;
   Version last_version(PartitionId partition) override;
   uint64_t sum_of_versions() override;

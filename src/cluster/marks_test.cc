@@ -142,6 +142,7 @@ TEST_F(Marks, AFillDoesNotSendAMarkThatTheChainHasBrought) {
   write_mark("", 2, Origin::kClient);
   ASSERT_EQ(sent_.origin, Origin::kChain);
   next_copy_answers(Status::kAbsent);
+  pass(20ms);  // For the page of consumptions.
   pass(20ms);
   EXPECT_EQ(engine_.report().filled.size(), 1);
 }

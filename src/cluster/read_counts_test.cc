@@ -4,12 +4,13 @@
 #include <bit>
 
 #include "cluster/test_node.h"
-#include "replication/gone_values.h"
-#include "replication/rival_reads.h"
+#include "replication/consumptions.h"
 #include "wire/recent_writes.h"
 
 namespace leasehold::cluster {
 namespace {
+
+constexpr auto consumption_of = store::id_of_consumption;
 
 class ReadCounts : public OneNode {
  protected:
@@ -122,6 +123,15 @@ class ReadCounts : public OneNode {
                   .tally = tally,
                   .counting = {.of = kVersion, .hold = hold}})
         ->status;
+  }
+
+  std::shared_ptr<Answer> take_page(wire::Consumptions page) {
+    page.partition = key_.partition();
+    page.term = term_;
+    auto answer = std::make_shared<Answer>();
+    Context here = context();
+    take_consumptions(engine_.replica.lock(here, key_), page, {answer});
+    return answer;
   }
 
   // With no stall, and a next copy that answers.
@@ -374,14 +384,95 @@ TEST_F(ReadCounts, AHeadThatLoggedTheLastReadCanTellWhateverElseItsLogLacks) {
   EXPECT_TRUE(has_counted(again(earlier_count(8, 1))));
 }
 
-TEST_F(ReadCounts, AHeadThatJoinedLaterSaysHowFarBackItCanTell) {
+TEST_F(ReadCounts, AHeadThatJoinedLaterCanTellFromWhatItsFillBrought) {
   adopt({2, {in_sync(1), joining(0, 2)}});
+  take_page({.is_last = true, .each = {{kVersion + 1, {consumption_of(kVersion), 8}}}});
   adopt({3, {in_sync(0, 2), in_sync(1)}});
-  run_for(20s);
+  EXPECT_EQ(complete(again(earlier_count(9, 1))), Status::kTooLate);
+  EXPECT_TRUE(has_counted(again(earlier_count(8, 1))));
+}
+
+// It has expired or been replaced, so its reader has lost nothing.
+TEST_F(ReadCounts, AValueThatNoCopyConsumedHasNoReaderInDoubtAfterAMoveAndARestart) {
+  adopt({2, {in_sync(1), joining(0, 2)}});
+  take_page({.is_last = true});
+  adopt({3, {}, {{in_sync(0, 2), in_sync(1)}}});
+  adopt({4, {in_sync(0, 2), in_sync(1)}});
+  EXPECT_EQ(complete(again(earlier_count(8, 1))), Status::kTooLate);
+  Context here = context();
+  const Locked at = engine_.replica.lock(here, key_);
+  EXPECT_LT(at.state().horizon, kVersion);  // The next process goes by these two.
+  EXPECT_EQ(at.state().whole_from(), 3U);
+}
+
+TEST_F(ReadCounts, AFillDropsWhatAnOldCopyNeverHadAcknowledged) {
+  store_as_head({.reads = 1});
+  begin(earlier_count(8, 1));
+  adopt({.term = 3, .chain = {in_sync(1), joining(2, 3)}, .fallback = {.old_copies = {{0, 1}}}});
+  adopt({.term = 4, .chain = {in_sync(1), joining(0, 4)}, .fallback = {.old_copies = {{0, 1}}}});
+  EXPECT_EQ(take_page({.is_last = true})->status, Status::kOk);
+  adopt({5, {in_sync(0, 4), in_sync(1)}});
+  EXPECT_EQ(complete(again(earlier_count(8, 1))), Status::kTooLate);
+}
+
+TEST_F(ReadCounts, AFillEndsOnlyOnceItsJoinerHasTheConsumptions) {
+  store_as_head({.reads = 2});
+  for (const uint64_t id : {8, 9}) ASSERT_TRUE(has_counted(earlier_count(id, 2)));
+  answers_pages_ = false;
+  adopt({3, {in_sync(0), joining(2, 3)}});
+  run_for(1s);
+  EXPECT_TRUE(engine_.report().filled.empty());
+  ASSERT_EQ(pages_.size(), 1U);
+  ASSERT_EQ(pages_[0].each.size(), 1U);
+  EXPECT_EQ(pages_[0].each[0].ids,
+            (std::vector<uint64_t>{store::WriteLog::kept_of(consumption_of(kVersion)), 8, 9}));
+  answers_pages_ = true;
+  run_for(1s);
+  EXPECT_EQ(engine_.report().filled.size(), 1U);
+}
+
+TEST_F(ReadCounts, ALayersConsumptionsPassDownTheWholeChain) {
+  adopt(merging(4, {in_sync(0, 4), in_sync(1, 4)}));
+  const auto answer =
+      take_page({.origin = Origin::kRestore, .each = {{kVersion + 1, {consumption_of(7), 8}}}});
+  EXPECT_EQ(answer->status, std::nullopt);
+  ASSERT_EQ(pages_.size(), 1U);
+  pass(20ms);
+  EXPECT_EQ(answer->status, Status::kOk);
+}
+
+TEST_F(ReadCounts, ADepartingHeadFinishesItsCountsAndRefusesMore) {
+  store_as_head({.reads = 3});
+  const auto first = begin(earlier_count(8, 3));
+  engine_.depart();
+  EXPECT_EQ(begin(earlier_count(9, 3))->status, Status::kBusy);
+  EXPECT_TRUE(engine_.is_counting());
+  next_copy_answers(Status::kOk);
+  EXPECT_EQ(first->status, Status::kOk);
+  EXPECT_FALSE(engine_.is_counting());
+}
+
+TEST_F(ReadCounts, AStoppingHeadSaysWhichCountItHasBegun) {
+  store_as_head({.reads = 3});
+  const auto begun = begin(earlier_count(8, 3));
+  const auto waiting = begin(earlier_count(9, 3));
+  engine_.replica.stopping = true;
+  engine_.replica.give_up_client_writes();
+  EXPECT_EQ(begun->status, Status::kUnsure);
+  next_copy_answers(Status::kOk);
+  EXPECT_EQ(waiting->status, Status::kBusy);
+}
+
+TEST_F(ReadCounts, AHeadWhoseSourceHadForgottenSaysHowFarBackItCanTell) {
+  adopt({2, {in_sync(1), joining(0, 2)}});
+  run_for(1min);
+  take_page({.horizon = kVersion + 5, .reach = 10s, .is_last = true});
+  adopt({3, {in_sync(0, 2), in_sync(1)}});
+  run_for(10s);
   EXPECT_EQ(complete(earlier_count(8, 1)), Status::kTooLate);
   const auto answer = begin(again(earlier_count(8, 1)));
   ASSERT_EQ(answer->status, Status::kTooOld);
-  EXPECT_TRUE(wire::RecentWrites::decode(answer->version).covers(10s));
+  EXPECT_TRUE(wire::RecentWrites::decode(answer->version).covers(15s));
   EXPECT_FALSE(wire::RecentWrites::decode(answer->version).covers(21s));
 }
 
@@ -411,13 +502,11 @@ TEST_F(ReadCounts, AStandInThatSawAValueReplacedCanTellThoughItsChainHasStopped)
   write({.origin = Origin::kChain, .retention = {.reads = 1}, .version = value});
   write({.origin = Origin::kChain, .version = value + 1});
   adopt({3, {in_sync(0, 2), in_sync(2, 3)}, {{in_sync(1)}}});
-  const auto can_tell = [&](Version granted) {
-    const auto answer = begin({{}, key_.text, granted, 1, granted, granted, ++ids_});
-    EXPECT_EQ(answer->status, Status::kTooOld);
-    return wire::RecentWrites::decode(answer->version).covers(10s);
+  const auto retry = [&](Version granted) {
+    return begin({{}, key_.text, granted, 1, granted, granted, ++ids_})->status;
   };
-  EXPECT_TRUE(can_tell(value));
-  EXPECT_FALSE(can_tell(kVersion));  // That may have been consumed before it joined.
+  EXPECT_EQ(retry(value), Status::kTooLate);
+  EXPECT_EQ(retry(kVersion), Status::kUnknown);  // Until the layer has said if it consumed that.
 }
 
 TEST_F(ReadCounts, AReplacedValueGivesTheReadsThatItHadLeftAndNoMore) {
@@ -705,10 +794,8 @@ class RivalReads : public ReadCounts {
     begin(earlier_count(reads, reads));
     adopt(merging(4, {in_sync(0)}));
   }
-  Status layer_says(const wire::Consumption& consumption) {
-    Context here = context();
-    return take_consumptions(engine_.replica.lock(here, key_),
-                             {key_.partition(), term_, {consumption}});
+  std::optional<Status> layer_says(const wire::Consumption& consumption) {
+    return take_page({.origin = Origin::kRestore, .each = {consumption}})->status;
   }
   void end_merge() { adopt({5, {in_sync(0), in_sync(2, 5)}}); }
   bool wins(uint64_t id) { return has_counted(again(earlier_count(id, 1))); }
@@ -716,7 +803,7 @@ class RivalReads : public ReadCounts {
 
 TEST_F(RivalReads, TheReaderOfTheLaterChainHasTheValue) {
   consume_alone(1);
-  EXPECT_EQ(layer_says({kLater, {replication::id_of_consumption(kVersion), 9}}), Status::kOk);
+  EXPECT_EQ(layer_says({kLater, {consumption_of(kVersion), 9}}), Status::kOk);
   end_merge();
   EXPECT_EQ(complete(again(earlier_count(1, 1))), Status::kTooLate);
   EXPECT_TRUE(wins(9));
@@ -724,7 +811,7 @@ TEST_F(RivalReads, TheReaderOfTheLaterChainHasTheValue) {
 
 TEST_F(RivalReads, AReaderThatBothChainsCountedKeepsItsRead) {
   consume_alone(2);
-  layer_says({kLater, {replication::id_of_consumption(kVersion), 1, 9}});
+  layer_says({kLater, {consumption_of(kVersion), 1, 9}});
   end_merge();
   EXPECT_TRUE(wins(1));
   EXPECT_FALSE(wins(2));
@@ -732,7 +819,7 @@ TEST_F(RivalReads, AReaderThatBothChainsCountedKeepsItsRead) {
 
 TEST_F(RivalReads, AnotherValuesConsumptionOverrulesNothing) {
   consume_alone(1);
-  layer_says({kLater, {replication::id_of_consumption(kVersion + 1), 9}});
+  layer_says({kLater, {consumption_of(kVersion + 1), 9}});
   end_merge();
   EXPECT_TRUE(wins(1));
 }
@@ -752,17 +839,28 @@ TEST_F(RivalReads, ThoseWhoWaitedShareWhatALaterTallyLeaves) {
   EXPECT_NE(wins(3), wins(4));
 }
 
+TEST_F(RivalReads, AnEarlierLayersConsumptionYieldsToTheHeadsLaterTally) {
+  store_as_head({.reads = 3});
+  for (const uint64_t id : {1, 9}) ASSERT_TRUE(has_counted(earlier_count(id, 3)));
+  adopt(merging(4, {in_sync(0)}));
+  layer_says({kVersion + 3, {consumption_of(kVersion), 1, 2, 3}});
+  write({.kind = Kind::kRemove, .origin = Origin::kRestore, .id = 77, .version = kVersion + 3});
+  end_merge();
+  EXPECT_TRUE(wins(1) && wins(9));
+  EXPECT_NE(wins(2), wins(3));
+}
+
 TEST_F(RivalReads, ALayerSendsItsConsumptionsBeforeAnyKey) {
   store_as_head({.reads = 1});
   ASSERT_TRUE(has_counted(earlier_count(1, 1)));
   put_another_key({.keep = true});
+  answers_pages_ = false;
+  sent_header_ = {};
   adopt({.term = 4, .chain = {in_sync(2)}, .dormant = {{in_sync(0)}}, .fallback = {.merging = 4}});
-  run_for(1s);
-  ASSERT_EQ(sent_header_.type, wire::Type::kConsumptions);
-  {
-    Context here = context();
-    engine_.on_peer_reply(here, *sent_to_, {.id = sent_header_.id}, wire::encode(wire::Outcome{}));
-  }
+  run_for(500ms);
+  ASSERT_EQ(pages_.size(), 1U);
+  EXPECT_EQ(sent_header_.id, 0U);
+  answers_pages_ = true;
   run_for(1s);
   EXPECT_EQ(sent_header_.type, wire::Type::kCopyValue);
 }

@@ -3,8 +3,8 @@
 #include "replication/chain.h"
 #include "replication/checks.h"
 #include "replication/comparisons.h"
+#include "replication/consumptions.h"
 #include "replication/fills.h"
-#include "replication/rival_reads.h"
 
 namespace leasehold::cluster {
 namespace {
@@ -61,7 +61,9 @@ bool Repair::step(const Locked& at) {
   RepairJob& job = at.partition.repair;
   if (!at.partition.ready || at.shard.now() < job.paused_until) return false;
   if (role.checks()) return check(at);
-  if (!role.repairs || !replication::send_consumptions(at)) return false;
+  if (!role.repairs) return false;
+  spend(at, static_cast<double>(replication::send_consumptions(at)));
+  if (role.repairs == Origin::kRestore && !replication::has_sent_consumptions(at)) return false;
   if (job.keys.empty() && job.wanted.empty()) {
     if (role.next_returned) return compare(at, role.next);
     if (job.cursor < kEndPosition) scan_page(at);
@@ -125,7 +127,7 @@ bool Repair::finished(const Locked& at) {
     for (const Pending& each : partition.pending)
       job.newest_when_done = std::max(*job.newest_when_done, each.op.version);
   }
-  return partition.role.repairs && job.outstanding == 0 &&
+  return partition.role.repairs && job.outstanding == 0 && replication::has_sent_consumptions(at) &&
          std::ranges::none_of(partition.pending, [&](const Pending& each) {
            return each.op.resent() || each.op.term != partition.role.term ||
                   (each.op.kind == Kind::kRemove && each.op.version <= job.newest_when_done);

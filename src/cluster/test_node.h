@@ -36,10 +36,15 @@ class OneNode : public testing::Test, public Links {
 
   void send(const std::shared_ptr<Peer>& peer, Traffic traffic, std::string_view frame,
             std::span<const Bytes> /*value*/, std::string_view /*trailer*/) override {
-    sent_to_ = peer;
-    sent_as_ = traffic;
     wire::Header header;
     ASSERT_TRUE(wire::decode(frame.substr(0, sizeof header), header));
+    if (header.type == wire::Type::kConsumptions) {
+      ASSERT_TRUE(wire::decode(frame.substr(sizeof header), pages_.emplace_back()));
+      page_in_flight_ = {peer, header.id};
+      return;
+    }
+    sent_to_ = peer;
+    sent_as_ = traffic;
     if (header.id != 0) sent_header_ = header;
     const auto decode = [&](auto message) {
       EXPECT_TRUE(wire::decode(frame.substr(sizeof header), message));
@@ -83,6 +88,11 @@ class OneNode : public testing::Test, public Links {
     clock_.advance(time);
     Context here = context();
     engine_.tick(here);
+    if (page_in_flight_ && answers_pages_) answer_page(here);
+  }
+  void answer_page(Context& here) {
+    const auto [peer, id] = *std::exchange(page_in_flight_, std::nullopt);
+    engine_.on_peer_reply(here, *peer, {.id = id}, wire::encode(wire::Outcome{}));
   }
 
   std::shared_ptr<Answer> write(Operation write) {
@@ -210,6 +220,9 @@ class OneNode : public testing::Test, public Links {
   std::optional<What> noticed_;
   uint64_t notice_number_ = 0;
   uint64_t keys_ = 0;
+  std::vector<wire::Consumptions> pages_;  // These leave the other records of sending alone.
+  std::optional<std::pair<std::shared_ptr<Peer>, uint32_t>> page_in_flight_;
+  bool answers_pages_ = true;
 };
 
 }  // namespace leasehold::cluster

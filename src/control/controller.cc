@@ -477,13 +477,12 @@ void Controller::handle(std::string_view json, Callback<std::string> done) {
 void Controller::depart(const std::function<void()>& done) {
   const auto announce = [this] {
     if (!active()) return;
-    data_.depart();
     presence_.evidence.departing = true;
     // As for a farewell, its progress lets the map tell an earlier copy of the segment.
     if (survives(saved_.save())) publish();
   };
   if (departure_) return done();
-  departure_.emplace(context_, announce, done);
+  departure_.emplace(context_, data_, announce, done);
   advance_departure();
 }
 

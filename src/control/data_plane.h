@@ -79,6 +79,8 @@ class DataPlane {
   // From now on it answers nothing by itself. It still heads and passes on writes, since the rest
   // of a chain refuses those once the node has left it.
   virtual void depart() = 0;
+  // Whether a reader's count is on its way down a chain. A node that departs takes no more.
+  virtual bool is_counting() { return false; }
 
   virtual Report report() = 0;
 

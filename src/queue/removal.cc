@@ -113,7 +113,7 @@ bool spare_namesake(const cluster::Locked& at, const wire::Finish& request,
 
 bool may_be_overruled(const cluster::Locked& at, const wire::Finish& retry) {
   const Version logged = retry.first_floor == 0 ? 0 : at.replica.logged(at, retry.id);
-  return logged != 0 && logged < at.state().horizon;
+  return logged != 0 && logged < at.horizon();
 }
 
 wire::Finish own_request(const cluster::Locked& at, std::string_view key) {

@@ -77,6 +77,9 @@ Verdict admit(const Locked& at, const Upload& upload) {
   // A short chain may be waiting for a layer's holders, and they for room that only a remove can
   // make. So that goes ahead, though it is not acknowledged.
   const bool makes_room = op.kind == Kind::kRemove && role.incomplete();
+  // The edit that takes a departing head out would leave the reader in doubt.
+  if (op.origin == Origin::kClient && op.kind == Kind::kCount && op.id != 0 && !at.fresh())
+    return Status::kBusy;
   if (op.origin == Origin::kClient &&
       (!at.is_member() || at.replica.stopping || !(role.enough_copies || makes_room)))
     return Status::kBusy;

@@ -1,16 +1,16 @@
 #include "replication/gone_values.h"
 
 #include "base/probe.h"
-#include "replication/admission.h"
 #include "replication/checks.h"
+#include "replication/consumptions.h"
+#include "replication/read_counts.h"
 #include "replication/stuck_merges.h"
+#include "wire/recent_writes.h"
 
 namespace leasehold::replication {
 namespace {
 
 using store::Object;
-
-constexpr uint64_t kMarksInALog = 16;
 
 void turn_into_remove(Operation& count, std::vector<AddedCount> to_log) {
   count.kind = Kind::kRemove;
@@ -19,24 +19,19 @@ void turn_into_remove(Operation& count, std::vector<AddedCount> to_log) {
   count.tally.latest = std::move(to_log);
 }
 
-// Whatever this copy has logged within so long is still there.
-Duration age_of_log(const Locked& at) {
-  const store::WriteLog& log = at.shard.log();
-  for (const LogMark& mark : at.extras.counts.log_marks) {
-    if (log.added() - mark.writes <= log.capacity()) return at.shard.now() - mark.at;
-  }
-  return 0s;
+// Whether a layer that has yet to be restored may have consumed the count's value. A put that this
+// copy has had since the grant waited for that to reach the whole chain.
+bool may_be_in_a_layer(const Locked& at, const Operation& count, Object entry) {
+  const Role& role = at.role();
+  return role.incomplete() &&
+         count.first_floor < first_version(at.shard.readable(entry) ? role.since : role.term);
 }
 
-// Whatever has consumed the count's value within so long is in this copy's log. A later put of its
-// key waited for that to reach the whole chain, so no layer can have it alone.
-Duration reach_of_log(const Locked& at, const Operation& count, Object entry) {
-  const Version joined = first_version(at.role().since);
-  if (at.replica.alone() || (at.shard.readable(entry) && count.first_floor >= joined))
-    return age_of_log(at);
-  const Version horizon = at.state().horizon;
-  const bool lacks_a_layers = horizon % first_version(1) == 0 && horizon > joined;
-  return lacks_a_layers ? 0s : std::min(age_of_log(at), recent_writes(at).span);
+// A node on its own also raises its horizon on a new segment. The value was then lost with the old.
+bool may_have_been_forgotten(const Locked& at, const Operation& count) {
+  const store::WriteLog& log = at.shard.log();
+  return count.first_floor < at.state().horizon &&
+         (!at.replica.alone() || log.added() > log.capacity());
 }
 
 // The chain may have changed since, so the remove goes down it again, unless a put has.
@@ -50,10 +45,6 @@ Verdict confirm_read(const Locked& at, Pending& pending, Object entry) {
 }
 
 }  // namespace
-
-uint64_t id_of_consumption(Version value) {
-  return std::max<uint64_t>(hash_bytes(as_text(std::as_bytes(std::span(&value, 1)))), 1);
-}
 
 // The id of a read that is the last is logged in one step with the remove.
 void consume(Operation& count, std::vector<AddedCount> counts) {
@@ -89,20 +80,27 @@ Verdict count_on_gone_value(const Locked& at, Pending& pending, Object entry) {
     confirm(at, pending.key());
     return Status::kBusy;
   }
+  store::WriteLog& log = at.shard.log();
   // No other copy takes these reads, since it has not been the head since the grant.
   if (const Object hidden = leased_by(at, op.counting); hidden && take_hidden_read(hidden)) {
     LH_PROBE("counts.read_of_a_replaced_value");
-    at.shard.log().add(at.id, op.id, at.replica.next_version(at));
+    // Its last read overrules any that a head took while it was cut off.
+    const Version version = at.replica.next_version(at);
+    if (reads_left(hidden) == 0) log.add(at.id, id_of_consumption(op.counting.of), version);
+    log.add(at.id, op.id, version);
     return Status::kOk;
   }
   if (!op.counting.is_first) {
-    const Version read = at.replica.logged(at, op.id);
-    const Version consumption = at.replica.logged(at, id_of_consumption(op.counting.of));
+    const Version read = log.find(at.id, op.id);
+    const Version consumption = log.find(at.id, id_of_consumption(op.counting.of));
     if (read != 0 && read >= consumption) return confirm_read(at, pending, entry);
-    if (op.first_floor != 0 && op.first_floor < at.state().horizon && consumption == 0) {
-      LH_PROBE("counts.beyond_the_log");
-      op.version = wire::RecentWrites{at.role().since, reach_of_log(at, op, entry)}.encode();
-      return Status::kTooOld;
+    if (op.first_floor != 0 && consumption == 0) {
+      if (may_be_in_a_layer(at, op, entry)) return Status::kUnknown;
+      if (may_have_been_forgotten(at, op)) {
+        LH_PROBE("counts.beyond_the_log");
+        op.version = wire::RecentWrites{at.role().since, reach_of_consumptions(at)}.encode();
+        return Status::kTooOld;
+      }
     }
   }
   LH_PROBE("counts.too_late");
@@ -112,14 +110,6 @@ Verdict count_on_gone_value(const Locked& at, Pending& pending, Object entry) {
 Object leased_by(const Locked& at, const Counting& count) {
   if (!count.lease) return {};
   return at.shard.holder_of(count.lease->slot / store::kShards, count.lease->generation);
-}
-
-void mark_log(const Locked& any) {
-  std::vector<LogMark>& marks = any.extras.counts.log_marks;
-  const store::WriteLog& log = any.shard.log();
-  if (!marks.empty() && log.added() - marks.back().writes < log.capacity() / kMarksInALog) return;
-  if (marks.size() > kMarksInALog) marks.erase(marks.begin());
-  marks.push_back({log.added(), any.shard.now()});
 }
 
 }  // namespace leasehold::replication

@@ -2,15 +2,15 @@
 //
 // Invariant: the remove that consumes a value logs the ids of all its reads, on every copy, and so
 // does its eviction. A count that is sent again is told that it was too late only if the log would
-// have its id. See rival_reads.h for logs that disagree.
+// have its id. consumptions.h takes those ids to later copies.
 #pragma once
 
 #include "replication/replica.h"
 
 namespace leasehold::replication {
 
-// It is logged just before the ids of that value's reads, so while the log has it, it has them.
-uint64_t id_of_consumption(Version value);
+using store::id_of_consumption;
+
 // Turns a count into the remove that consumes its value. `counts` are those of the tally.
 void consume(Operation& count, std::vector<AddedCount> counts);
 // These come before and after that remove, on each copy.
@@ -22,8 +22,5 @@ bool take_hidden_read(store::Object value);
 Verdict count_on_gone_value(const Locked& at, Pending& pending, store::Object entry);
 // The value that Counting::lease holds, if any.
 store::Object leased_by(const Locked& at, const Counting& count);
-
-// For the timer. It notes how far back in time the shard's log reaches.
-void mark_log(const Locked& any);
 
 }  // namespace leasehold::replication

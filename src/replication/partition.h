@@ -56,11 +56,19 @@ struct Comparison {
   Attempt attempt;
 };
 
-// See rival_reads.h.
+// See consumptions.h for these two.
 struct LogTransfer {
-  std::vector<wire::Consumption> left;
-  wire::Consumptions page;
+  uint64_t cursor = 0;
+  uint64_t end = 0;  // Later entries reach the receiver as writes.
+  std::optional<wire::Consumptions> page;
   Attempt attempt;
+  Duration waited{0};  // For the last attempt at this page.
+  bool is_done = false;
+};
+
+struct RelayedPage {
+  uint32_t id = 0;
+  Waiter sender;
 };
 
 // How long repair's requests have taken since the timer last looked.
@@ -83,6 +91,8 @@ struct RepairJob {
   std::vector<std::string> wanted;  // The receiver has said that it lacks these.
   std::optional<Comparison> comparison;
   std::optional<LogTransfer> log;
+  std::optional<RelayedPage> relayed_page;
+  std::optional<uint64_t> logged_before_pages;  // On their receiver.
   std::vector<HeadRequest> checks;
   bool check_again = false;
   size_t outstanding = 0;
@@ -142,6 +152,7 @@ struct alignas(kCacheLine) Partition {
   uint64_t sweep_cursor = kEndPosition;  // Of erasing, or of clearing out tombstones and marks.
   // From then on, no head has admitted a write in a term before this copy's `since`.
   Time followed_from = kNever;
+  Time has_consumptions_from{0};  // Of the copies that it has had its data from.
   FloorHistory floors;
   std::optional<std::vector<Version>> last_reads;  // From the write log, while it is an old copy.
   RepairJob repair;

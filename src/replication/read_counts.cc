@@ -162,7 +162,7 @@ Verdict refuse_grant(const Locked& at, const Key& key, Object object, const wire
 }
 
 Version floor_for_counts(const Locked& at) {
-  return std::max({at.state().last_version, at.state().horizon, first_version(at.role().term)});
+  return std::max({at.state().last_version, at.horizon(), first_version(at.role().term)});
 }
 
 bool takes_counts(const Locked& at) {
@@ -210,7 +210,8 @@ bool adopt_tally(const Locked& at, Object object, const Tally& tally, Duration h
 Verdict merge_tally(const Locked& at, Pending& pending) {
   Operation& op = pending.op;
   const Object object = counted_version(at, at.shard.find(pending.key()), op.version);
-  if (!object) overrule_consumption(at, op);
+  if (!object && op.origin == Origin::kRestore)
+    overrule_consumption(at, op.version, op.retention.reads, op.tally);
   if (!object || op.kind != Kind::kPut) return Status::kOk;
   const Tally own = tally_of(at, object);
   Tally higher = std::pair(own.verified, own.spent) < std::pair(op.tally.verified, op.tally.spent)

@@ -61,6 +61,15 @@ bool is_overtaken(const Partition& partition, const Role& role) {
                            has_new_predecessor(was, role));
 }
 
+static_assert(kMaxTerm < store::PartitionState::kTermLimit);
+
+void set_terms(store::PartitionState& state, Term since, Term whole_from) {
+  whole_from = std::max({whole_from, since, state.whole_from()});
+  if (whole_from - since > store::PartitionState::kLongestOffset)
+    state.raise_horizon(first_version(std::exchange(whole_from, since)));
+  state.set_since(since, whole_from);
+}
+
 }  // namespace
 
 Replica::Replica(store::Store& store, const Clock& clock, Member self,
@@ -106,7 +115,7 @@ void Replica::replace_damaged_versions(const PartitionMap& map) {
     for (const store::Object entry : entries) newest = std::max(newest, entry.version());
     state.change([&] {
       state.last_version = state.horizon = newest;
-      state.since = map.partitions[id].chain[0].since;
+      state.terms = map.partitions[id].chain[0].since;
     });
   }
 }
@@ -144,7 +153,7 @@ Version Replica::newest_version(const Locked& at) const {
 // have reached another.
 Version Replica::logged(const Locked& at, uint64_t id) const {
   const Version version = at.shard.log().find(at.id, id);
-  return alone_ || version >= first_version(store_.state_of(at.id).since) ? version : 0;
+  return alone_ || version >= first_version(store_.state_of(at.id).since()) ? version : 0;
 }
 
 // Several threads may do this at once. Were the number to fall, the peer would refuse every write.
@@ -308,7 +317,7 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
   if (now.reads() || now.since == 0) partition.last_reads.reset();
   partition.followed_from = followed_from(was, now, partition.followed_from, shard.now());
   store::PartitionState& state = store_.state_of(id);
-  const Term since = state.since;
+  const Term since = state.since();
   const bool is_void = now.since == 0 ? since != 0 || !shard.empty(id)
                                       : since < now.base || since > std::max(now.term, now.since);
   if (listed && !partition.erasing && is_void) {
@@ -319,7 +328,7 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
   if (partition.erasing && shard.empty(id) && partition.pending.empty()) finish_erasing(id);
   begin_part(id);
   // A dormant layer may hold a write that never got here, and the log cannot speak for that.
-  if (now.incomplete()) state.raise_horizon(first_version(now.term));
+  if (now.incomplete() && state.since() != 0) set_terms(state, state.since(), now.term);
 
   // A joiner needs none for the copies before it. Should they become a layer, that has
   // every write that the joiner has.
@@ -353,12 +362,15 @@ void Replica::begin_part(PartitionId id) {
   Partition& partition = partitions_[id];
   store::PartitionState& state = store_.state_of(id);
   const Role& role = partition.role;
-  if (state.since < role.since && !partition.erasing && partition.pending.empty()) {
-    const Version joined = first_version(role.incomplete() ? role.term : role.since);
-    state.raise_horizon(alone_ ? ticks() : joined);
-    state.set_since(role.since);
+  if (state.since() < role.since && !partition.erasing && partition.pending.empty()) {
+    if (alone_) {
+      state.raise_horizon(ticks());
+      state.set_since(role.since);
+    } else {
+      set_terms(state, role.since, role.incomplete() ? role.term : role.since);
+    }
   }
-  partition.ready = role.since != 0 && state.since >= role.since;
+  partition.ready = role.since != 0 && state.since() >= role.since;
 }
 
 size_t Replica::sweep(const Locked& at) {
@@ -448,8 +460,11 @@ std::shared_ptr<Peer> Replica::peer(NodeId id) const {
   return nullptr;
 }
 
-bool Replica::has_client_writes() {
-  const auto is_clients = [](const Pending& each) { return each.origin == Origin::kClient; };
+bool Replica::has_client_writes(bool only_counts) {
+  const auto is_clients = [&](const Pending& each) {
+    return each.origin == Origin::kClient &&
+           (!only_counts || each.op.kind == Kind::kCount || each.op.consumes);
+  };
   store::Guard guard(store_);
   for (uint32_t number = 0; number < store::kShards; ++number) {
     guard.lock(number);
@@ -458,6 +473,17 @@ bool Replica::has_client_writes() {
     }
   }
   return false;
+}
+
+void Replica::give_up_client_writes() {
+  store::Guard guard(store_);
+  for (PartitionId id = 0; id < partitions_.size(); ++id) {
+    guard.lock(store::shard_of(id));
+    for (Pending& each : partitions_[id].pending) {
+      if (each.origin == Origin::kClient)
+        std::exchange(each.waiter, {}).reply(Status::kUnsure, 0, "the node is stopping");
+    }
+  }
 }
 
 std::vector<Version> Replica::first_unsettled() {

@@ -44,6 +44,9 @@ struct Locked {
 
   const Role& role() const { return partition.role; }
   store::PartitionState& state() const;
+  // The log has every write of the partition with a higher version. For consumptions, which travel
+  // between copies, state().horizon is enough.
+  Version horizon() const { return std::max(state().horizon, first_version(state().whole_from())); }
   Pending* pending_for(const Key& key) const { return extras.pending.find(partition.pending, key); }
   void needs_tending() const { extras.to_tend.set(id / store::kShards); }
   // Has the chain start another operation of this partition, once the present step is over.
@@ -193,7 +196,9 @@ class Replica {
   size_t watchers();
   // Once this is set, and no client's write is in flight, none ever is.
   std::atomic<bool> stopping{false};
-  bool has_client_writes();
+  bool has_client_writes(bool only_counts = false);
+  // Answers those that are still in flight as unsure.
+  void give_up_client_writes();
   // For each partition, a version below which every put on any copy has been published here, or 0
   // where this node is not the head. Only the caller of adopt() may ask.
   std::vector<Version> first_unsettled();

@@ -26,13 +26,13 @@ void raise_fence(const Locked& at, uint64_t id) {
 
 // Whether a write with that floor may have taken effect, and have left the log since.
 bool is_beyond_the_log(const Locked& at, Version floor) {
-  return at.partition.floors.version_at(floor) < at.state().horizon;
+  return at.partition.floors.version_at(floor) < at.horizon();
 }
 
 // Whether the partition has been without a complete copy since that version. Only this raises the
 // horizon to the start of a term on a copy whose log still counts.
 bool is_from_before_a_merge(const Locked& at, Version version) {
-  const Version horizon = at.state().horizon;
+  const Version horizon = at.horizon();
   return !at.replica.alone() && version < horizon && horizon % first_version(1) == 0;
 }
 

@@ -12,6 +12,7 @@
 #include "replication/range_tombstones.h"
 #include "replication/read_counts.h"
 #include "replication/retries.h"
+#include "replication/rival_reads.h"
 #include "wire/item_key.h"
 
 namespace leasehold::replication {
@@ -69,7 +70,7 @@ Past past_of(const Locked& at, const Operation& put, Object entry) {
   // A joiner has served no one, and giving up a value that must be kept needs better grounds.
   if (role.joining() && put.version < first_version(role.since) && !is_evictable(put.retention))
     return Past::kUnseen;
-  return put.version <= at.state().horizon ? Past::kUnknown : Past::kUnseen;
+  return put.version <= at.horizon() ? Past::kUnknown : Past::kUnseen;
 }
 
 // An old copy that has joined a merge must not hold it up. It is filled afterwards.
@@ -194,6 +195,11 @@ Verdict apply_remove(const Locked& at, Pending& pending) {
     pending.result = Status::kOk;
   }
   if (op.consumes) log_reads(at, op);
+  if (!op.consumes && at.role().merging != 0) {
+    if (const Object value = at.shard.find(pending.key());
+        at.shard.readable(value) && value.counted())
+      overrule_consumption(at, value.version(), value.terms().reads, value.tally());
+  }
   if (!at.shard.remove(pending.key(), op.version, op.unfound() ? 0 : op.id)) {
     if (!entry && may_pass_over(at, pending)) return Status::kNoCopy;
     // A merge moves to another node only if its restorer hears that this one is full.

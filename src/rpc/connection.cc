@@ -330,10 +330,11 @@ Duration Connection::tidy(Time now) {
 }
 
 // Where the node has settled its writes, those that it has not answered are as good as refused.
+// That goes for counts too.
 void Connection::on_closed_by_node(const wire::StreamClosed& notice, Time now) {
   const std::string body = wire::encode(wire::Outcome{.message = notice.why});
   requests_.for_each([&](uint32_t id, const Request& request) {
-    if (notice.settled && request.effect == Effect::kLasting)
+    if (notice.settled && request.effect != Effect::kLease)
       complete(id, {{.status = wire::Status::kBusy, .id = id}, body}, now);
   });
   close({Errc::kUnavailable, notice.why}, true);

@@ -20,7 +20,7 @@ uint32_t keys_sum(const NodeState& state) {
 void blank(PartitionState& partition) {
   partition.check.during([&] {
     partition.horizon = PartitionState::kBlank;
-    partition.last_version = partition.since = 0;
+    partition.last_version = partition.terms = 0;
     return partition.sum();
   });
 }

@@ -35,6 +35,8 @@ static_assert(sizeof(ShardState) == 64);
 struct PartitionState {
   // The horizon of a state that says nothing. Zeros would pass their check, so they are damage.
   static constexpr Version kBlank = 1;
+  static constexpr uint32_t kTermLimit = 1 << 20;
+  static constexpr uint32_t kLongestOffset = UINT32_MAX / kTermLimit - 1;
 
   // Every change goes through this.
   template <typename Change>
@@ -53,22 +55,31 @@ struct PartitionState {
   void raise_horizon(Version version) {
     if (version > horizon) change([&] { horizon = version; });
   }
-  void set_since(uint32_t term) {
-    change([&] { since.store(term, std::memory_order_relaxed); });
+  // The term in which this copy began, or 0 while it is void.
+  uint32_t since() const { return terms.load(std::memory_order_relaxed) % kTermLimit; }
+  // The log lacks other copies' writes of the terms before this one.
+  uint32_t whole_from() const {
+    const uint32_t offset = terms.load(std::memory_order_relaxed) / kTermLimit;
+    return offset == 0 ? 0 : since() + offset - 1;
+  }
+  // `whole_from` is 0, or up to kLongestOffset terms after `term`.
+  void set_since(uint32_t term, uint32_t whole_from = 0) {
+    const uint32_t offset = whole_from == 0 ? 0 : whole_from - term + 1;
+    change([&] { terms.store(term + offset * kTermLimit, std::memory_order_relaxed); });
   }
   void verify() const {
     if (is_zeros() || !check.accepts(sum()))
       exit_for_damage("the state of a partition, last at version", last_version);
   }
-  bool is_blank() const { return last_version == 0 && horizon == kBlank && since == 0; }
-  bool is_zeros() const { return last_version == 0 && horizon == 0 && since == 0; }
+  bool is_blank() const { return last_version == 0 && horizon == kBlank && terms == 0; }
+  bool is_zeros() const { return last_version == 0 && horizon == 0 && terms == 0; }
   uint32_t sum() const {
-    return Check::sum(last_version, horizon, since.load(std::memory_order_relaxed));
+    return Check::sum(last_version, horizon, terms.load(std::memory_order_relaxed));
   }
 
   Version last_version;
   Version horizon;              // The write log may have forgotten writes up to this version.
-  std::atomic<uint32_t> since;  // The term in which this copy began, or 0 while it is void.
+  std::atomic<uint32_t> terms;  // 20 bits of since(), and above them an offset for whole_from().
   Check check;
 };
 static_assert(sizeof(PartitionState) == 24);

@@ -68,7 +68,7 @@ TEST_F(DamagedState, AFlippedBitInAMembersPartitionEndsTheNodeAndVoidsThatCopy) 
       ASSERT_EXIT(partition_.set_since(4), testing::ExitedWithCode(kDamageExitCode), "partition");
     }
     ASSERT_TRUE(store_.restart().ok());
-    ASSERT_TRUE(state_.is_damaged(0) && partition_.since == 0) << bit;
+    ASSERT_TRUE(state_.is_damaged(0) && partition_.terms == 0) << bit;
     state_.set_damaged(0, false);
     partition_.set_since(3);
   }

@@ -6,6 +6,10 @@
 
 namespace leasehold::store {
 
+uint64_t id_of_consumption(Version value) {
+  return std::max<uint64_t>(hash_bytes(as_text(std::as_bytes(std::span(&value, 1)))), 1);
+}
+
 WriteLog::WriteLog(segment::Memory& memory, uint32_t shard)
     : shard_(shard),
       partitions_(partition_states_in(memory)),
@@ -47,7 +51,10 @@ void WriteLog::intend(const Entry& entry, Object object, State undone) {
 
 void WriteLog::add(PartitionId partition, uint64_t id, Version version, Object object) {
   partitions_[partition].raise_last_version(version);
-  if (id == 0) return;
+  if (id != 0) add_foreign(partition, id, version, object);
+}
+
+void WriteLog::add_foreign(PartitionId partition, uint64_t id, Version version, Object object) {
   const uint64_t next = state_.log_next.load(std::memory_order_relaxed);
   Entry& entry = entries_[next % entries_.size()];
   likely_next_ = &entry + 1;
@@ -96,14 +103,44 @@ std::vector<Version> WriteLog::own_ids(PartitionId partition) const {
   return versions;
 }
 
-std::map<Version, std::vector<uint64_t>> WriteLog::by_version(PartitionId partition) const {
-  std::map<Version, std::vector<uint64_t>> found;
+std::vector<uint64_t> WriteLog::ids_with(PartitionId partition, Version version) const {
+  std::vector<uint64_t> ids;
   for (const Entry& entry : used()) {
     const uint64_t tag = entry.tag.load(std::memory_order_relaxed);
-    if (tag != 0 && partition_in(tag) == partition)
-      found[entry.version].push_back(tag / kPartitions);
+    if (tag != 0 && partition_in(tag) == partition && entry.version == version)
+      ids.push_back(tag / kPartitions);
   }
-  return found;
+  return ids;
+}
+
+Version WriteLog::next_run(PartitionId partition, uint64_t& cursor, uint64_t end,
+                           std::vector<uint64_t>& ids) const {
+  Version version = 0;
+  ids.clear();
+  cursor = std::max(cursor, added() - used().size());
+  for (size_t place = cursor % entries_.size(); cursor < (ids.empty() ? end : added()); ++cursor) {
+    const Entry& entry = entries_[place];
+    if (++place == entries_.size()) place = 0;
+    const uint64_t tag = entry.tag.load(std::memory_order_relaxed);
+    const bool is_its = tag != 0 && partition_in(tag) == partition;
+    if (!ids.empty() && (!is_its || entry.version != version)) break;
+    if (!is_its) continue;
+    version = entry.version;
+    ids.push_back(tag / kPartitions);
+  }
+  return version;
+}
+
+void WriteLog::drop_older(PartitionId partition, Version version, uint64_t count) {
+  uint64_t number = added() - used().size();
+  for (size_t place = number % entries_.size(); number < count; ++number) {
+    Entry& entry = entries_[place];
+    if (++place == entries_.size()) place = 0;
+    const uint64_t tag = entry.tag.load(std::memory_order_relaxed);
+    if (tag != 0 && partition_in(tag) == partition && entry.version < version &&
+        tag != tag_of(partition, entry.version))
+      erase(entry);
+  }
 }
 
 void WriteLog::link_entries(uint64_t after, uint64_t last) const {

@@ -4,12 +4,16 @@
 // Invariant: every write to a partition with a version above its horizon is in the ring.
 #pragma once
 
-#include <map>
+#include <vector>
 
 #include "segment/memory.h"
 #include "store/table.h"
 
 namespace leasehold::store {
+
+// It is logged just before the ids of that value's reads, and under the same version. So while the
+// log has it, it has them.
+uint64_t id_of_consumption(Version value);
 
 class WriteLog {
  public:
@@ -22,6 +26,8 @@ class WriteLog {
   // Logs a write. If it changes the state of `object`, call end() once it has: a restart in between
   // keeps the entry only if the state had changed. An `id` of 0 is not logged.
   void add(PartitionId partition, uint64_t id, Version version, Object object = {});
+  // The same for one that another copy has taken. It is no sign of this copy's progress.
+  void add_foreign(PartitionId partition, uint64_t id, Version version, Object object = {});
   // Starts fetching what add() will write.
   void prefetch(PartitionId partition) const {
     prefetch_to_write(&state_);
@@ -34,6 +40,8 @@ class WriteLog {
 
   // Forgets every write, and leaves the horizons to the caller.
   void clear();
+  // Forgets those of the first `count` entries that are below `version`, but for own_ids().
+  void drop_older(PartitionId partition, Version version, uint64_t count);
 
   uint64_t added() const { return state_.log_next.load(std::memory_order_relaxed); }
   uint64_t capacity() const { return entries_.size(); }
@@ -41,8 +49,12 @@ class WriteLog {
   Version find(PartitionId partition, uint64_t id) const;
   // The versions that were logged with themselves as the id, in rising order.
   std::vector<Version> own_ids(PartitionId partition) const;
-  // All of the partition's writes, each as the part of its id that is kept.
-  std::map<Version, std::vector<uint64_t>> by_version(PartitionId partition) const;
+  // The writes with that version, each as the part of its id that is kept.
+  std::vector<uint64_t> ids_with(PartitionId partition, Version version) const;
+  // Finds the next run of the partition's entries that share a version. It looks at those after the
+  // first `cursor`, which it advances, and gives 0 if none begins among the first `end`.
+  Version next_run(PartitionId partition, uint64_t& cursor, uint64_t end,
+                   std::vector<uint64_t>& ids) const;
   static uint64_t kept_of(uint64_t id) { return id * kPartitions / kPartitions; }
 
  private:

@@ -142,13 +142,17 @@ struct Consumption {
   LH_FIELDS(m.version, m.ids)
 };
 
-// From a layer's holder to the head of its merge. See replication/rival_reads.h.
+// A page from the source of a fill or a restore. See replication/consumptions.h.
 struct Consumptions {
   static constexpr Type kType = Type::kConsumptions;
   PartitionId partition = 0;
   Term term = 0;
+  Origin origin = Origin::kFill;
+  Version horizon = 0;  // The source may have forgotten those up to this version,
+  Duration reach{0};    // unless they were made within so long.
+  bool is_last = false;
   std::vector<Consumption> each;
-  LH_FIELDS(m.partition, m.term, m.each)
+  LH_FIELDS(m.partition, m.term, m.origin, m.horizon, m.reach, m.is_last, m.each)
 };
 
 struct Chunk {

@@ -25,6 +25,8 @@ Faults::Faults(Fleet& fleet) : fleet_(fleet), world_(fleet.world), menu_{&Faults
   }
   if (fleet.setting.nodes_per_host > 1)
     menu_.insert(menu_.end(), {&Faults::stop_in_turn, &Faults::drain, &Faults::lose_survivors});
+  if (fleet.setting.stops_in_turn)
+    menu_.insert(menu_.end(), {&Faults::stop_in_turn, &Faults::move_behind_backlogs});
   if (fleet.setting.loses_survivors) menu_.resize(2 * menu_.size(), &Faults::lose_survivors);
   if (fleet.setting.moves) menu_.resize(4 * menu_.size(), &Faults::move_behind_backlogs);
   if (!fleet.setting.loses_etcd && !fleet.setting.damages_slots) return;

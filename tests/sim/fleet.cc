@@ -108,7 +108,19 @@ void Fleet::wipe(Machine& machine) {
   if (within_budget_ && std::ssize(lost_since_whole_) >= setting.copies)
     LH_PROBE("sim.host_lost_within_budget");
   if (setting.lone) note_loss([](PartitionId) { return true; });
+  for (uint32_t shard = 0; shard < store::kShards; ++shard) {
+    if (has_turned_a_log_over(shard)) turned_over_before_a_wipe_.insert(shard);
+  }
   new_segment(machine);
+}
+
+bool Fleet::has_turned_a_log_over(PartitionId id) const {
+  const uint32_t shard = store::shard_of(id);
+  return turned_over_before_a_wipe_.contains(shard) ||
+         std::ranges::any_of(machines, [&](const Machine& each) {
+           const auto& state = *each.segment->at<store::NodeState>(segment::kStateOffset);
+           return state.shards[shard].log_next > setting.log_entries;
+         });
 }
 
 // The budget is copies - 1 machines since the cluster was last whole, and any number of other

@@ -63,6 +63,8 @@ class Fleet {
     return chains_.at({id, term});
   }
   bool whole() const;
+  // Whether any segment, lost ones too, has forgotten a write of that partition's shard.
+  bool has_turned_a_log_over(PartitionId id) const;
   // Ends the drains, since an order to do so may have been lost, and opens what has lost a layer.
   void operate();
   // Half of the clusters go back to their older copies, and half erase them.
@@ -105,6 +107,7 @@ class Fleet {
   std::map<NodeId, size_t> wiped_;  // On which host.
   std::map<NodeId, Time> down_since_;
   std::set<NodeId> lost_since_whole_;
+  std::set<uint32_t> turned_over_before_a_wipe_;  // Shards.
   bool enough_hosts_ = false;  // The cluster has had `copies` of them since it was whole.
   bool recover_was_ordered_ = false;
   bool lost_during_repair_ = false;

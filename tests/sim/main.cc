@@ -90,8 +90,9 @@ constexpr std::array kMoveProbes{"chain.fill_outlasted_its_repair", "control.don
 constexpr std::array kHostProbes{"control.stand_ins_merged", "sim.host_lost_within_budget"};
 constexpr std::array kRackProbes{"control.regrouped", "sim.host_lost_within_budget"};
 constexpr std::array kEtcdProbes{"control.map_put_back"};
-constexpr std::array kReaderProbes{"counts.beyond_the_log", "counts.found_in_the_log",
-                                   "counts.read_of_a_replaced_value", "counts.too_late"};
+constexpr std::array kReaderProbes{"counts.beyond_the_log", "counts.consumption_travelled",
+                                   "counts.found_in_the_log", "counts.read_of_a_replaced_value",
+                                   "counts.too_late"};
 constexpr std::array kDamageProbes{"control.damaged_copy_returned"};
 constexpr std::array kLargePutProbes{"session.pieces_missing", "session.put_of_pieces"};
 constexpr std::array kQueueProbes{

@@ -347,6 +347,7 @@ Verdict run_readers_seed(uint64_t seed, bool tracing) {
   setting.kept_percent = 100;
   setting.keep_percent = 0;
   setting.whole_gets_percent = 70;
+  setting.stops_in_turn = !setting.lone && seed % 2 == 1;
   setting.if_absent_percent = world.one_of({12, 95});
   setting.remove_percent = 2;
   setting.prefix_percent = 0;

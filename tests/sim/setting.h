@@ -78,7 +78,8 @@ struct Setting {
   size_t nodes_per_host = 1;       // Those of one host are mostly lost together.
   bool hosts_are_racks = false;    // Each node is then a machine of its own.
   bool moves = false;
-  bool one_copy = false;  // Of a queue's items.
+  bool one_copy = false;       // Of a queue's items.
+  bool stops_in_turn = false;  // It also has that fault, and moves.
   bool damages_slots = false;
   bool loses_etcd = false;       // It is emptied often, and machines are lost one at a time.
   bool loses_survivors = false;  // Half of the faults are of that kind.

@@ -140,6 +140,8 @@ void Witness::counted(const Request& request, Status status) {
                      count.version, static_cast<int>(status));
   const bool is_taken = status == Status::kOk || status == Status::kAbsent;
   if (!is_taken && status != Status::kTooLate && status != Status::kTooOld) return;
+  if (status == Status::kTooOld && !fleet_.has_turned_a_log_over(Key(count.key).partition()))
+    fleet_.world.violate("reads: a head could not tell of a count, though no log is full");
   // An earlier answer may have been for a call that had ended, and been dropped.
   // A read that any answer has taken is one of the k, whatever its reader heard.
   if (!read.answer || (status == Status::kTooOld && read.answer == Status::kTooLate))

@@ -17,6 +17,7 @@ void Departure::advance(bool can_be_heard) {
   const Member* self = context_.listed();
   const Duration age = context_.now() - began_;
   if (self == nullptr || !self->up || !can_be_heard || age >= kLongestDeparture) return finish();
+  if (step_ == Step::kCounting) return announce_once_counted();
   if (step_ != Step::kWaiting) return;
   const auto index = static_cast<MemberIndex>(self - context_.map->members.data());
   if (!can_be_spared(*context_.map, index)) return finish();
@@ -39,10 +40,17 @@ void Departure::ask_partners(MemberIndex self) {
     };
     if (step_ == Step::kDone) return;
     if (!std::ranges::all_of(pongs, stays)) return finish();
-    LH_PROBE("control.departure_announced");
-    step_ = Step::kAnnounced;
-    announce_();
+    data_.depart();
+    step_ = Step::kCounting;
+    announce_once_counted();
   });
+}
+
+void Departure::announce_once_counted() {
+  if (data_.is_counting()) return;
+  LH_PROBE("control.departure_announced");
+  step_ = Step::kAnnounced;
+  announce_();
 }
 
 void Departure::finish() {
