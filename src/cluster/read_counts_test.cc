@@ -325,6 +325,13 @@ TEST_F(ReadCounts, NoLookupPassesALastReadThatIsOnItsWayDownTheChain) {
   EXPECT_EQ(look_up(has_waited), Status::kAbsent);
 }
 
+// Were the head then lost, that remove would find nothing, and no call would have taken the value.
+TEST_F(ReadCounts, NorARemoveThatHasFoundTheValue) {
+  store_as_head({.reads = 2});
+  write({.kind = Kind::kRemove, .id = 8});
+  EXPECT_EQ(look_up({.waited_for = first_version(term_)}), Status::kBusy);
+}
+
 TEST_F(ReadCounts, ANewHeadGrantsAtOnceAndTheOldHeadsReaderIsThenTooLate) {
   store_as_last_copy({.reads = 1});
   take_over();
