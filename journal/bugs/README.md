@@ -35,6 +35,7 @@ This design has been [replaced](../replication/the-count-decides.md), so the fix
 - [A merge brought back an old copy's count of reads](bug-checkpoint-revives-an-old-tally.md)
 - [Consumed objects came back when old copies were merged](bug-consumed-objects-return-in-a-merge.md)
 - [A consumed value stayed on another copy, and was served again](bug-consumed-value-served-again.md)
+- [A miss passed a remove, and the remove then found nothing](bug-miss-passes-a-remove-of-a-counted-value.md)
 - [A copy served consumed values as it woke from a pause](bug-copy-serves-consumed-values-as-it-wakes.md)
 - [A counted get waited 11 s for a last copy that it could not hear](bug-count-waits-for-an-unheard-tail.md)
 - [Objects with `reads` were mirrored, and a view of one crashed its reader](bug-counted-objects-were-mirrored.md)
