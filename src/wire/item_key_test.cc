@@ -69,6 +69,33 @@ TEST(PartKey, OfAnEarlierReleaseKeepsItsSeal) {
   EXPECT_EQ(PartKey::parse(now).value().parts, kMaxParts);
 }
 
+TEST(PartKey, OfAnAdditionKeepsItsFields) {
+  const Addition addition{Addition::Kind::kGoesOn, 1, 2, 3, 4};
+  const std::string text =
+      PartKey{"q", "item", "turn", 2, kNoStep, 1, false, "a,b", addition}.text();
+  const PartKey parsed = PartKey::parse(text).value();
+  EXPECT_EQ(std::tuple(parsed.readers, parsed.item, parsed.name, parsed.addition.claim),
+            std::tuple("a,b", "item", "turn", 3));
+  EXPECT_EQ(parsed.text(), text);
+  EXPECT_FALSE(PartKey::parse(PartKey{"q", "item", "turn", 2, 0, 1, false, "a", addition}.text()));
+}
+
+TEST(PartKey, OfAnEndMarkIsNoLongerThanItsTicket) {
+  const AssemblyId id = AssemblyId::of("q", std::string(kMaxPartName, 'i'));
+  const std::string mark = PartKey::end_mark("q", id, Addition::Kind::kDone, 3).text();
+  EXPECT_TRUE(is_end_mark(mark));
+  EXPECT_EQ(PartKey::parse(mark).value().assembly(), id);
+  EXPECT_LE(mark.size(), ticket_key("q", "r", id, 0).size());
+}
+
+TEST(ReaderName, KeepsAnyNamesOfParts) {
+  const std::string text = ReaderName{"q", "b", "a,b", {{"x/~queue/{", true}, {"y", false}}}.text();
+  EXPECT_EQ(ReaderName::parse(text).value().text(), text);
+  EXPECT_EQ(root_of(text), "q");
+  EXPECT_FALSE(ReaderName::parse(text.substr(0, text.size() - 1)));
+  EXPECT_FALSE(ReaderName::parse(ReaderName{"q", "c", "a,b"}.text()));
+}
+
 TEST(ItemKey, NoQueuesPrefixCoversAnother) {
   EXPECT_TRUE(check_queue_name("job7/rollouts").ok());
   for (const std::string& name : std::vector<std::string>{"", "a/~queue", "a/~queue/b", "{a}",

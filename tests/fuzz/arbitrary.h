@@ -33,20 +33,33 @@ class Arbitrary {
  private:
   static const std::vector<std::string>& texts() {
     constexpr std::string_view kQueue = "j/q";
+    const auto with_readers = [&](std::string_view part, Addition addition) {
+      return PartKey{kQueue, "i", part, 1, 1, 0, false, "a,b", addition}.text();
+    };
     static const std::string item = ItemKey{kQueue, 1, 1}.in(1, Hashing::kByGroup);
-    static const std::vector<std::string> all{std::string(kQueue),
-                                              std::string(kFuzzedJob),
-                                              "",
-                                              "j/a",
-                                              std::string(kFuzzedJob).append(kLoadMark),
-                                              queue_prefix(kQueue),
-                                              item,
-                                              ItemKey{kQueue, 2, 2}.in(1, Hashing::kByGroup),
-                                              standby_key(item, 2, Hashing::kByGroup),
-                                              PartKey{kQueue, "i", "x", 2, 1}.text(),
-                                              PartKey{kQueue, "i", "y", 2, 2}.text(),
-                                              PartKey{kQueue, "i", "z", 1, 1}.text(),
-                                              seal_key(kQueue, AssemblyId::of(kQueue, "i"))};
+    static const std::vector<std::string> all{
+        std::string(kQueue),
+        std::string(kFuzzedJob),
+        "",
+        "j/a",
+        std::string(kFuzzedJob).append(kLoadMark),
+        queue_prefix(kQueue),
+        item,
+        ItemKey{kQueue, 2, 2}.in(1, Hashing::kByGroup),
+        standby_key(item, 2, Hashing::kByGroup),
+        PartKey{kQueue, "i", "x", 2, 1}.text(),
+        PartKey{kQueue, "i", "y", 2, 2}.text(),
+        PartKey{kQueue, "i", "z", 1, 1}.text(),
+        with_readers("x", {}),
+        with_readers("y", {Addition::Kind::kStaged, 0, 1, 1, 1}),
+        with_readers("z", {Addition::Kind::kGoesOn, 0, 1, 1, 1}),
+        with_readers("", {Addition::Kind::kDone, 1, 2}),
+        PartKey::end_mark(kQueue, AssemblyId::of(kQueue, "i"), Addition::Kind::kDropped, 0).text(),
+        ticket_key(kQueue, "a", AssemblyId::of(kQueue, "i"), 0),
+        lane_name(kQueue, "a"),
+        ReaderName{kQueue, "a", "a,b"}.text(),
+        ReaderName{kQueue, "b", "a,b", {{"z", true}}}.text(),
+        seal_key(kQueue, AssemblyId::of(kQueue, "i"))};
     return all;
   }
 

@@ -4,11 +4,14 @@
 for those. An owner also saves such a queue half way, and rolls it back.
 """
 
+import tempfile
 from time import monotonic as now
+
+import leasehold as lh
 
 from .owners import PATIENCE, owner
 from .recording import KiB, describe, value
-from .rig import SHM
+from .rig import LEASE_TTL, SHM
 
 ROLES = ["pipe_writer", "pipe_worker", "own_readers"]
 READERS = ["score", "train"]
@@ -86,7 +89,17 @@ def finish(r):
 
 @owner
 def own_readers(t, c, rng):
-    q, folder = c.queue(t.prefix + "q", readers=READERS), f"{SHM}/readers-{t.r.name}"
+    with tempfile.TemporaryDirectory(dir=SHM) as folder:
+        try:
+            roll_back_readers(t, c, rng, f"{folder}/save")
+        except lh.LeaseInvalid as error:
+            t.claim(
+                "Q18", now() - t.t0 > LEASE_TTL, "an addition was refused under a live lease", error
+            )
+
+
+def roll_back_readers(t, c, rng, folder):
+    q = c.queue(t.prefix + "q", readers=READERS)
     tokens = {str(i): data for i, data in t.values(rng, 6).items()}
     t.do("put", q.put_many, [*tokens.values()], item=[*tokens], part="tokens", wait=1.0)
 
