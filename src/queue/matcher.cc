@@ -16,6 +16,7 @@ constexpr Duration kPrompt = 20ms;
 // A taker that asked this lately is as likely to be alive as one that is asking now.
 constexpr Duration kSurelyAlive = 100ms;
 constexpr Duration kRefreshEvery = 1s;
+constexpr size_t kRepeatsInARefresh = 16;  // Of an idle queue, however many peers there are.
 // Each thread has its own links, so a notice can be overtaken by one that was sent this much later.
 constexpr Duration kOvertakenBy = 100ms;
 // A trainer may come for a batch only once in a long step, and should then know where to go.
@@ -194,12 +195,14 @@ void Matcher::end_waits_that_drop() {
 void Matcher::tell_want(Peer& to, Time now, uint64_t min_step) {
   to.told = !parked_.empty();
   if (to.told) min_step = std::max(min_step, parked_.begin()->second.request.min_step);
-  notices_.push_back({to.id,
-                      {.kind = Kind::kWant,
-                       .count = capped(wanted_),
-                       .time = to.told ? now - parked_.begin()->first : 0s,
-                       .min_step = min_step}});
+  const Duration waited = to.told ? now - parked_.begin()->first : 0s;
+  to.said = {waited > kStarving, min_step};
+  notices_.push_back(
+      {to.id,
+       {.kind = Kind::kWant, .count = capped(wanted_), .time = waited, .min_step = min_step}});
 }
+
+uint32_t Matcher::longest_rest() const { return peers_.size() / kRepeatsInARefresh + 1; }
 
 void Matcher::tell_wants(Time now) {
   if (parked_.empty()) return;
@@ -215,7 +218,22 @@ void Matcher::refresh_wants(Time now) {
     if (!gone) min_step = std::max(min_step, taker->second.request.min_step);
     taker = gone ? answer(taker, {}) : std::next(taker);
   }
-  for (Peer& each : peers_) tell_want(each, now, min_step);
+  const bool waits = !parked_.empty();
+  // A taker whose wait has just ended usually asks again at once.
+  const bool have_left = !std::exchange(waited_at_refresh_, waits) && !waits;
+  const bool starving = waits && now - parked_.begin()->first > kStarving;
+  for (Peer& each : peers_) {
+    const Said said = each.said;
+    const bool is_news = (each.told ? have_left : waits) || min_step > said.min_step;
+    if (!is_news && said.left > 0 && (said.starving || !starving)) {
+      --each.said.left;
+      continue;
+    }
+    tell_want(each, now, min_step);
+    if (is_news) continue;
+    each.said.rest = std::min(2 * said.rest, longest_rest());
+    each.said.left = each.said.rest - 1;
+  }
 }
 
 uint32_t Matcher::spare(Supply supply, Time now) const {
@@ -240,8 +258,9 @@ void Matcher::hear(const wire::QueueNotice& notice, Time now) {
   Peer* from = peer(notice.node);
   if (from == nullptr) return;
   const Duration time = std::clamp<Duration>(notice.time, 0s, wire::kMaxDuration);
+  if (notice.kind != Kind::kWant) from->said.left = 0;  // It has items, and may have lost an offer.
   if (notice.kind == Kind::kWant) {
-    from->has_takers_until = now + 3 * kRefreshEvery;
+    from->has_takers_until = now + 3 * longest_rest() * kRefreshEvery;
     if (notice.count == 0 && now < from->wanted_at + kOvertakenBy) return;
     note_want(*from, notice.count, time, now);
   } else if (notice.kind == Kind::kHeld) {

@@ -10,7 +10,8 @@
 // own node's items, which then have to cross too. So an offer gives way to any taker that comes
 // here first, unless the other is starving.
 //
-// Any notice may be lost. Wants are repeated every second, and nothing here affects who holds what.
+// Any notice may be lost, so wants are repeated: after a second, and in a large cluster ever more
+// rarely while there is no news either way. Nothing here affects who holds what.
 #pragma once
 
 #include <deque>
@@ -79,10 +80,18 @@ class Matcher {
     Time deadline;
     cluster::Waiter waiter;
   };
+  // What a peer was last told of the takers here.
+  struct Said {
+    bool starving = false;
+    uint64_t min_step = 0;
+    uint32_t rest = 1;  // How many refreshes pass between repeats,
+    uint32_t left = 0;  // and before the next.
+  };
   struct Peer {
     NodeId id = 0;
     uint64_t incarnation = 0;
     bool told = false;  // It knows that takers wait here.
+    Said said;
     // Its takers.
     Time has_takers_until{0};
     uint32_t wants = 0;
@@ -123,6 +132,7 @@ class Matcher {
   bool anyone_waits();
   void on_offer(Peer& from, uint32_t count);
   void tell_want(Peer& to, Time now, uint64_t min_step = 0);
+  uint32_t longest_rest() const;
   void refresh_wants(Time now);
   void tell_wants(Time now);
   void tell_supply(Peer& to, wire::QueueNotice::Kind kind, uint32_t count, Supply supply, Time now);
@@ -140,8 +150,9 @@ class Matcher {
   Time cold_until_{0};  // Adverts may not have come before then.
   Time attended_until_{0};
   Time next_refresh_{0};
-  Duration slow_put_{0};           // How long the last put took, or 0 if it was prompt.
-  Time unclaimed_since_ = kNever;  // Since when items have been ready with no taker here for them.
+  bool waited_at_refresh_ = false;  // Some taker did, at the last.
+  Duration slow_put_{0};            // How long the last put took, or 0 if it was prompt.
+  Time unclaimed_since_ = kNever;   // Since when items have been ready with no taker here for them.
   std::vector<Resumed> resumed_;
   std::vector<Addressed> notices_;
 };

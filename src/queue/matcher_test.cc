@@ -5,6 +5,8 @@
 
 #include <random>
 
+#include "cluster/test_outlet.h"
+
 namespace leasehold::queue {
 namespace {
 
@@ -107,6 +109,53 @@ TEST_P(SixtyNodes, NoTakePassesOverAMuchOlderItem) {
   }
   EXPECT_GT(takes_, 3000U);
   EXPECT_EQ(out_of_order_, 0U);
+}
+
+// One of a thousand nodes, where a taker waits and waits.
+class IdleTaker : public testing::Test {
+ protected:
+  static constexpr NodeId kPeers = 999;
+
+  IdleTaker() {
+    std::vector<Member> peers(kPeers);
+    for (NodeId id = 0; id < kPeers; ++id) peers[id].id = id;
+    matcher_.set_peers(peers);
+  }
+
+  // The wants that are sent meanwhile.
+  std::vector<Matcher::Addressed> wait(Duration time, uint64_t min_step = 0) {
+    for (const Time end = now_ + time; now_ < end; now_ += 100ms) {
+      if (matcher_.takers() == 0) {
+        const wire::Take take{.count = 1, .min_step = min_step, .wait = 5s};
+        matcher_.plan(take, {}, now_);
+        matcher_.park(take, {std::make_shared<cluster::Answer>()}, now_);
+      }
+      matcher_.tick({}, now_ + 50ms);
+    }
+    return matcher_.take_notices();
+  }
+
+  Matcher matcher_;
+  Time now_{1s};
+};
+
+TEST_F(IdleTaker, CostsAFewNoticesASecondAndYetEachPeerHearsAgain) {
+  wait(2min);
+  const std::vector<Matcher::Addressed> wants = wait(128s);
+  EXPECT_LE(wants.size(), 128U * 32);
+  EXPECT_GE(std::ranges::count(wants, NodeId{7}, &Matcher::Addressed::to), 2);
+}
+
+TEST_F(IdleTaker, TellsEveryPeerOfANewStepAtOnce) {
+  wait(2min);
+  const auto has_step = [](const Matcher::Addressed& each) { return each.notice.min_step == 9; };
+  EXPECT_GE(std::ranges::count_if(wait(7s, 9), has_step), kPeers);
+}
+
+TEST_F(IdleTaker, IsMadeKnownAgainToAPeerWhoseOfferMayHaveBeenLost) {
+  wait(2min);
+  matcher_.hear({.node = 7, .kind = wire::QueueNotice::Kind::kAdvert}, now_);
+  EXPECT_EQ(std::ranges::count(wait(1s), NodeId{7}, &Matcher::Addressed::to), 1);
 }
 
 }  // namespace
