@@ -53,6 +53,12 @@ void Connection::opened(const wire::Welcome& welcome, Time now) {
   }
 }
 
+void Connection::begin_dial(Time now) {
+  moved_at_ = now;
+  const Result<> begun = dial_->begin(stream_.endpoint->address(), dial_->wanted(), now);
+  if (!begun.ok()) close(begun.error(), true);
+}
+
 Result<> Connection::advance_dial(Time now) {
   Endpoint& endpoint = *stream_.endpoint;
   const Result<bool> finished = dial_->advance(now);

@@ -85,9 +85,12 @@ Result<bool> Dial::begin_local() {
   return false;
 }
 
-bool Dial::stale(Time now) const { return now - moved_at_ > kConnectTime && hopeless(now); }
+bool Dial::stale(Time now) const {
+  return !is_put_off() && now - moved_at_ > kConnectTime && hopeless(now);
+}
 
 bool Dial::hopeless(Time now) const {
+  if (is_put_off()) return true;
   if (resolving()) return resolution_->result() != nullptr && now - moved_at_ > kNameTime;
   pollfd state{.fd = fd(), .events = POLLOUT | POLLRDHUP};
   poll(&state, 1, 0);

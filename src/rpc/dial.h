@@ -20,12 +20,18 @@ class Dial {
   // `resolve` is called if the address has a name.
   Result<> begin(const std::string& address, wire::Identity wanted, Time now,
                  Resolve resolve = wire::Resolution::begin);
+  // In its place, for one that is to be begun later. See Reactor::has_room_to_dial().
+  void put_off(wire::Identity wanted) { wanted_ = wanted; }
+  bool is_put_off() const { return !resolution_ && !handshake_; }
+  wire::Identity wanted() const { return wanted_; }
   // Call when fd() is readable. True once `tcp` and `local` are final.
   Result<bool> advance(Time now);
 
   wire::Role role() const { return role_; }
   bool resolving() const { return resolution_.has_value(); }
-  int fd() const { return resolving() ? resolution_->fd() : handshake_->dialed.socket.get(); }
+  int fd() const {
+    return resolving() ? resolution_->fd() : handshake_ ? handshake_->dialed.socket.get() : -1;
+  }
   // Or 0, if none yet.
   NodeId answering_node() const { return handshake_ ? handshake_->answering_node() : 0; }
   Time moved_at() const { return moved_at_; }

@@ -19,7 +19,9 @@ void Endpoint::attach(Reactor& reactor, Flow& flow, Time now) {
     // A fetch must get through, to learn that its node has restarted.
     const uint64_t process = flow.role >= wire::Role::kPeer ? flow.incarnation : 0;
     auto dial = std::make_unique<Dial>(flow.role, transport_, credentials_);
-    if (const Result<> begun = dial->begin(address_, {id_, process}, now); !begun.ok()) {
+    if (!reactor.has_room_to_dial(now)) {
+      dial->put_off({id_, process});
+    } else if (const Result<> begun = dial->begin(address_, {id_, process}, now); !begun.ok()) {
       flow.failure =
           restate(begun.error(), "cannot connect to {}: {}", address_, begun.error().message);
       return note_failure(now);

@@ -27,6 +27,12 @@ class Reactor {
                    bool parked = false);
   Connection& adopt(std::unique_ptr<Connection> connection);
 
+  // A crowd of clients that each dialled hundreds of nodes at once would fill the network's queues
+  // for seconds. Their dials would time out, and so would the nodes' calls to each other. So a
+  // thread has few under way, and begins the rest as those end or stall.
+  static constexpr size_t kMostDials = 16;
+  bool has_room_to_dial(Time now) const { return dials_under_way(now) < kMostDials; }
+
   // How many nodes the cluster has, which decides how long it polls.
   void note_nodes(size_t nodes) { nodes_ = nodes; }
   // Looks at the connections that it has taken up after a rest, with one system call for all.
@@ -49,11 +55,14 @@ class Reactor {
     std::unique_ptr<Connection> connection;
   };
 
+  size_t dials_under_way(Time now) const;
+  void begin_dials(Time now);
   // Sleeps until one late reply has come, if many are due. Says whether it did.
   bool sleep_through_replies(Time until);
 
   absl::InlinedVector<Held, 8> connections_;
   bool must_probe_ = false;
+  bool has_dials_put_off_ = false;
   Time looked_at_{0};
   size_t nodes_ = 0;
 };

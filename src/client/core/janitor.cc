@@ -13,6 +13,8 @@ constexpr Duration kLookWhileInUse = 1s;
 constexpr Duration kLookAtSegmentsEvery = 2s;  // At those whose connection has closed.
 // A release has no reply, so nothing else shows that its way is blocked.
 constexpr Duration kConfirmAfter = 1s;
+// A client that misses more nodes than this is more likely starved itself, and would add to that.
+constexpr size_t kMostWatched = 8;
 
 // Any request takes a node's releases along, and its reply confirms them.
 struct Pings final : Conversation {
@@ -127,7 +129,9 @@ void Janitor::watch_for_cuts() {
   const std::shared_ptr<const Routes> routes = core_.router.current();
   if (!routes || routes->map.copies < 2) return;
   const Time now = boot_time();
-  for (size_t i = 0; i < routes->endpoints.size(); ++i) {
+  const size_t members = routes->endpoints.size();
+  for (size_t step = 0; step < members && watched_.size() < kMostWatched; ++step) {
+    const size_t i = (core_.salt % members + step) % members;
     Endpoint* const node = routes->endpoints[i];
     if (!(node->take_silence() || node->suspect(now)) || !routes->map.members[i].up ||
         !watched_.insert(node).second)
