@@ -118,6 +118,24 @@ class Fleet:
                         sums[name, figure] += amount / len(self.nodes)
         return sums
 
+    def times_of(self, thread: str, since: list[float] | None = None) -> list[float]:
+        """For each node, the seconds that its threads of that name have run."""
+        times = [
+            sum(
+                int((task / "schedstat").read_text().split()[0]) / 1e9
+                for task in Path(f"/proc/{node.process.pid}/task").iterdir()
+                if _name_of(task) == thread
+            )
+            for node in self.nodes
+        ]
+        return times if since is None else [b - a for a, b in zip(since, times, strict=False)]
+
+
+def _name_of(task: Path) -> str:
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return (task / "comm").read_text().strip()
+    return ""
+
 
 def _cpu_seconds(pid: int) -> float:
     fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()

@@ -83,6 +83,25 @@ def kill(fleet: Fleet, args: argparse.Namespace) -> str:
     return f"Puts to every node took {took:.2f} s; {_await_ready(fleet, args)}"
 
 
+def join(fleet: Fleet, args: argparse.Namespace) -> str:
+    """A tenth more nodes. The cost of an edit leaves out the editor, by taking the median."""
+    before = fleet.times_of("membership")
+    time.sleep(1)
+    idle_rate = statistics.median(fleet.times_of("membership", since=before))
+    first = fleet.view()["epoch"]
+    began, before = time.monotonic(), fleet.times_of("membership")
+    fleet.add_nodes(max(args.nodes // 10, 2), args.flags)
+    _await_ready(fleet, args)
+    epochs = [first, fleet.view()["epoch"]]
+    while epochs[-1] != epochs[-2]:
+        time.sleep(2)
+        epochs.append(fleet.view()["epoch"])
+    spent = statistics.median(fleet.times_of("membership", since=before))
+    spent -= idle_rate * (time.monotonic() - began)
+    edits = epochs[-1] - first
+    return f"{edits} edits cost a node {1000 * spent / edits:.2f} ms each"
+
+
 def _await_exits(fleet: Fleet, args: argparse.Namespace) -> str:
     return f"{sum(node.process.wait(args.limit) == 0 for node in fleet.nodes)} ended cleanly"
 
@@ -151,5 +170,5 @@ def crowd(fleet: Fleet, args: argparse.Namespace) -> str:
 
 STEPS: dict[str, Callable[[Fleet, argparse.Namespace], str]] = {
     step.__name__: step
-    for step in (form, fill, check, idle, stat, kill, stop, terminate, start, slow_start, crowd)
+    for step in (form, fill, check, idle, stat, kill, join, stop, terminate, start, slow_start, crowd)
 }

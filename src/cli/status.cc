@@ -357,7 +357,7 @@ json newest_cluster(const json& nodes) {
     return std::pair(number(cluster, "epoch"), cluster.value("editor", false));
   };
   for (const json& node : nodes) {
-    if (!node.contains("cluster")) continue;
+    if (!node.contains("cluster") || !node["cluster"].contains("members")) continue;
     if (newest.is_null() || rank(node["cluster"]) > rank(newest)) newest = node["cluster"];
   }
   if (!newest.is_null()) discount_silent(newest, nodes);

@@ -10,6 +10,8 @@ namespace {
 using client::Call;
 
 constexpr Duration kStatsTimeout = 2s;
+// Each node's view of each member would grow with the square of their number.
+constexpr size_t kMostViews = 64 * 64;
 
 Result<std::string> text_of(Result<wire::Json> json) {
   LH_TRY(json);
@@ -35,6 +37,21 @@ class StatsRound final : public client::Conversation {
   explicit StatsRound(bool patience_is_over) : patience_is_over_(patience_is_over) {}
 
   Result<std::vector<NodeStats>> run(Call& call, const client::Routes& routes) {
+    const size_t members = routes.map.members.size();
+    sample_gap_ = (members * members + kMostViews - 1) / kMostViews;
+    ask_members(call, routes);
+    if (answered_ && !sample_answered_) {
+      sample_gap_ = 1;
+      ask_members(call, routes);
+    }
+    if (answered_ && failure_.code == Errc::kUnavailable) return std::move(nodes_);
+    return failure_.code == Errc::kUnavailable ? ask_seeds(call, routes) : failure_;
+  }
+
+ private:
+  void ask_members(Call& call, const client::Routes& routes) {
+    nodes_.clear();
+    answered_ = false;
     client::Round round(call, *this);
     for (const Member& member : routes.map.members) {
       client::Endpoint& endpoint = *routes.endpoints[nodes_.size()];
@@ -45,14 +62,14 @@ class StatsRound final : public client::Conversation {
                                            member.id, endpoint.address())});
     }
     round.run();
-    if (answered_ && failure_.code == Errc::kUnavailable) return std::move(nodes_);
-    return failure_.code == Errc::kUnavailable ? ask_seeds(call, routes) : failure_;
   }
 
- private:
+  bool is_in_sample(size_t member) const { return sample_gap_ <= 1 || member % sample_gap_ == 0; }
+
   // With no member up, the nodes that run may be waiting to become members, and can say for what.
   Result<std::vector<NodeStats>> ask_seeds(Call& call, const client::Routes& routes) {
     if (!patience_is_over_ || std::ranges::any_of(routes.map.members, &Member::up)) return failure_;
+    sample_gap_ = 1;
     client::Round round(call, *this);
     for (client::Endpoint* seed : call.core().router.endpoints()) {
       if (seed->id() != 0) continue;
@@ -67,8 +84,8 @@ class StatsRound final : public client::Conversation {
     return failure_;
   }
 
-  bool emit(size_t /*member*/, uint32_t id, client::Stream& stream) override {
-    wire::append_request(stream.out.text(), id, wire::StatsRequest{});
+  bool emit(size_t member, uint32_t id, client::Stream& stream) override {
+    wire::append_request(stream.out.text(), id, wire::StatsRequest{is_in_sample(member)});
     return true;
   }
   void on_reply(size_t member, const client::Reply& reply) override {
@@ -76,6 +93,7 @@ class StatsRound final : public client::Conversation {
     if (!json.ok()) return on_failure(member, json.error(), true);
     nodes_[member].json = std::move(*json);
     answered_ = true;
+    sample_answered_ |= is_in_sample(member);
   }
   void on_failure(size_t /*member*/, const Error& error, bool /*sent*/) override {
     if (failure_.code == Errc::kUnavailable) failure_ = error;
@@ -83,7 +101,9 @@ class StatsRound final : public client::Conversation {
 
   bool patience_is_over_;  // For a member to come up.
   std::vector<NodeStats> nodes_;
+  size_t sample_gap_ = 1;  // Between the nodes that are asked to list the members.
   bool answered_ = false;
+  bool sample_answered_ = false;
   Error failure_{Errc::kUnavailable, "no member is up"};
 };
 

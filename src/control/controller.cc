@@ -335,7 +335,10 @@ void Controller::adopt(PartitionMap map) {
   }
   const auto index = static_cast<MemberIndex>(self - adopted.members.data());
   const uint32_t confirmed = presence_.adopted;
-  for (PartitionId id = 0; id < adopted.partition_count(); ++id) {
+  const auto matters = [index](const Partition& each) {
+    return each.fallback.announced_in != 0 || holds(each, index);
+  };
+  for (const PartitionId id : adopted.partitions.where(matters)) {
     const Partition& partition = adopted.partitions[id];
     presence_.adopted = std::max(presence_.adopted, partition.fallback.announced_in);
     if (!holds(partition, index)) continue;
@@ -384,12 +387,13 @@ void Controller::note_last_versions() {
   const auto serves = [&](const Copy& copy) {
     return !is_joining(copy) && map.members[copy.member].up;
   };
-  for (PartitionId id = 0; id < map.partition_count(); ++id) {
-    const Partition& partition = map.partitions[id];
-    if (holds(partition.chain, *index) ? !is_up || std::ranges::none_of(partition.chain, serves)
-                                       : !partition.dormant.empty() && has_data(partition, *index))
-      presence_.last_versions.push_back({id, data_.last_version(id)});
-  }
+  const auto has_stopped = [&](const Partition& partition) {
+    return holds(partition.chain, *index)
+               ? !is_up || std::ranges::none_of(partition.chain, serves)
+               : !partition.dormant.empty() && has_data(partition, *index);
+  };
+  for (const PartitionId id : map.partitions.where(has_stopped))
+    presence_.last_versions.push_back({id, data_.last_version(id)});
 }
 
 // A handover that etcd is not there to end would hold up its partition's writes for as long.

@@ -28,8 +28,12 @@ struct Totals {
 // For each member, how many partitions cannot reopen without it.
 std::vector<uint64_t> count_waiting(const PartitionMap& map) {
   std::vector<uint64_t> counts(map.members.size());
-  for (const Partition& partition : map.ordinary()) {
-    for (const MemberIndex member : absent_from_last_chains(map, partition)) ++counts[member];
+  const auto has_layers = [](const Partition& each) {
+    return !each.single && !each.dormant.empty();
+  };
+  for (const PartitionId id : map.partitions.where(has_layers)) {
+    for (const MemberIndex member : absent_from_last_chains(map, map.partitions[id]))
+      ++counts[member];
   }
   return counts;
 }
@@ -38,8 +42,8 @@ void log_closed_partitions(const PartitionMap& from, const PartitionMap& to) {
   const std::vector<uint64_t> before = count_waiting(from);
   const std::vector<uint64_t> now = count_waiting(to);
   for (size_t i = 0, named = 0; i < now.size(); ++i) {
-    const auto was = from.find(to.members[i].id);
-    if (now[i] == 0 || (was && before[*was] > 0)) continue;
+    if (now[i] == 0) continue;
+    if (const auto was = from.find(to.members[i].id); was && before[*was] > 0) continue;
     if (++named > kMostNamed) {
       spdlog::warn("epoch {}: older keys wait for more nodes; see `leasehold stat`", to.epoch);
       break;
@@ -59,8 +63,8 @@ void log_closed_partitions(const PartitionMap& from, const PartitionMap& to) {
         "member has. It keeps them, and waits to join; see `leasehold stat`",
         to.epoch, id_text(member.id));
   }
-  const auto lost = std::ranges::count_if(to.partitions, has_lost_layer);
-  if (lost == 0 || lost == std::ranges::count_if(from.partitions, has_lost_layer)) return;
+  const size_t lost = to.partitions.where(has_lost_layer).size();
+  if (lost == 0 || lost == from.partitions.where(has_lost_layer).size()) return;
   spdlog::error(
       "epoch {}: {} partitions have lost their newest copies, and stay closed; `leasehold recover` "
       "opens them on their older copies, and `leasehold recover --empty` without those",
@@ -235,16 +239,13 @@ nlohmann::json describe_placement(const PartitionMap& map) {
 }
 
 bool is_failing_over(const PartitionMap& map) {
-  return std::any_of(map.partitions.begin(), map.partitions.end(), [&](const Partition& partition) {
+  return map.partitions.any([&](const Partition& partition) {
     return std::any_of(partition.chain.begin(), partition.chain.end(),
                        [&](const Copy& copy) { return !map.members[copy.member].up; });
   });
 }
 
-bool is_handing_over(const PartitionMap& map) {
-  return std::any_of(map.partitions.begin(), map.partitions.end(),
-                     [](const Partition& partition) { return partition.handover; });
-}
+bool is_handing_over(const PartitionMap& map) { return map.partitions.any(&Partition::handover); }
 
 void log_changes(const PartitionMap& from, const PartitionMap& to) {
   const auto is_new = [&](const Member& member) { return member.up && member.changed == to.epoch; };
@@ -278,20 +279,19 @@ void log_changes(const PartitionMap& from, const PartitionMap& to) {
   if (is_failing_over(from) && !is_failing_over(to)) {
     spdlog::info("epoch {}: no chain waits for a node that is down any more", to.epoch);
   }
-  size_t exposed = 0;
-  for (PartitionId id = 0; id < kPartitions; ++id) {
-    const Fallback& before = from.partitions[id].fallback;
-    exposed += before.covers() && !before.old_copies.empty() && !to.partitions[id].fallback.covers()
-                   ? 1
-                   : 0;
-  }
+  const auto falls_back = [](const Partition& each) {
+    return each.fallback.covers() && !each.fallback.old_copies.empty();
+  };
+  const auto exposed = std::ranges::count_if(from.partitions.where(falls_back), [&](size_t id) {
+    return !to.partitions[id].fallback.covers();
+  });
   if (exposed > 0) {
     spdlog::warn(
         "epoch {}: {} partitions have no old copies to fall back on until they are repaired",
         to.epoch, exposed);
   }
-  const auto stuck = std::ranges::count_if(to.partitions, &Partition::no_room);
-  if (stuck > 0 && std::ranges::none_of(from.partitions, &Partition::no_room)) {
+  const size_t stuck = to.partitions.where(&Partition::no_room).size();
+  if (stuck > 0 && !from.partitions.any(&Partition::no_room)) {
     spdlog::warn(
         "epoch {}: repair has no room for {} partitions, and new nodes are not ready until it has; "
         "if this lasts, add a node or remove kept objects",

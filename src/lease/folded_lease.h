@@ -28,6 +28,7 @@ struct Timing {
   Duration skew = 1s;
 
   Duration window() const { return skew / 4; }
+  Duration of_item() const { return ttl + skew / 2; }
   Duration span() const { return ttl + skew / 2 + window(); }
 };
 

@@ -51,6 +51,12 @@ void Outbox::add(NodeId to, const wire::Briefed& word) {
   ++letter.entries;
 }
 
+void Outbox::ask(NodeId to, PartitionId partition) {
+  Letter& letter = letter_with_room(to);
+  letter.handover.asked.push_back(partition);
+  ++letter.entries;
+}
+
 void Outbox::keep_only(std::span<const Member> up) {
   for (auto entry = letters_.begin(); entry != letters_.end();) {
     if (std::ranges::count(up, entry->first, &Member::id) > 0) {
@@ -131,7 +137,6 @@ void Outbox::send_due(const wire::Handover& heading, Time now, std::vector<Messa
     handover.node = heading.node;
     handover.incarnation = heading.incarnation;
     handover.epoch = heading.epoch;
-    handover.lease_time = heading.lease_time;
     for (wire::PassedItems& queue : handover.queues) {
       for (wire::Passed& item : queue.items) item.lease.time -= std::min(item.lease.time, now);
     }

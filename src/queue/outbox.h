@@ -37,6 +37,7 @@ class Outbox {
            uint64_t limit = 0);
   void add(NodeId to, const wire::Resigned& word, Time now);
   void add(NodeId to, const wire::Briefed& word);
+  void ask(NodeId to, PartitionId partition);
   void keep_only(std::span<const Member> up);
 
   // Holds it until its copies have heard all that they have been told so far, or are late or down.

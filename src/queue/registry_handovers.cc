@@ -36,17 +36,13 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
     return std::ranges::count(map.members, each.first, &Member::incarnation) == 0;
   });
   has_map_ = true;
-  heading_ = {.node = self.id,
-              .incarnation = self.incarnation,
-              .epoch = map.epoch,
-              .lease_time = lease_time};
+  heading_ = {.node = self.id, .incarnation = self.incarnation, .epoch = map.epoch};
   std::vector<Member> peers;
   std::copy_if(map.members.begin(), map.members.end(), std::back_inserter(peers),
                [&](const Member& each) { return each.up && each.id != self.id; });
   lease_time_ = lease_time;
-  succession_.note_lease_time(self.id, lease_time);
-  const Time leases_end = std::max(now + succession_.longest_lease(), inherited_until_);
-  succession_.adopt(map);
+  succession_.adopt(map, lease_time, now);
+  const Time leases_end = std::max(succession_.leases_end(now), inherited_until_);
   const PartitionSet vouched = known_and_intact(*briefings_, map);
   briefings_->adopt(map, self.id);
   loose_counts_->adopt(map);
@@ -104,15 +100,17 @@ void Registry::follow(const Heads::Change& change, const PartitionMap& map, Time
       merges ? loose_counts_->forgotten(change.partition) : wire::CountBounds{};
   if (change.now.self) {
     raise_counts({change.partition, change.now.term, 0s, forgotten}, now);
-    succession_.gain(map, change, leases_end, briefings_->knows(change.partition));
+    for (const NodeId node :
+         succession_.gain(map, change, leases_end, briefings_->knows(change.partition)))
+      outbox_.ask(node, change.partition);
   } else if (change.now.up) {
     const Duration unsure_for =
         std::max<Duration>(succession_.unsure_until(change.partition) - now, 0s);
     const Version known_from = change.was.self && change.planned
                                    ? succession_.known_from(change.partition, change.was.since)
                                    : UINT64_MAX;
-    outbox_.add(change.now.node,
-                {change.partition, change.now.term, unsure_for, forgotten, known_from}, now);
+    const wire::Resigned word{change.partition, change.now.term, unsure_for, forgotten, known_from};
+    if (succession_.is_due(word, change.was)) outbox_.add(change.now.node, word, now);
   }
 }
 
@@ -233,11 +231,10 @@ wire::Heard Registry::inherit(const wire::Handover& handover) {
     if (is_overtaken(handover)) return heard;
   }
   for (const wire::PassedItems& each : handover.queues) heard.refused |= !inherit(handover, each);
-  if (!handover.resigned.empty() || !handover.briefed.empty()) hear_words(handover);
+  if (!handover.resigned.empty() || !handover.briefed.empty() || !handover.asked.empty())
+    hear_words(handover);
   {
     const Lock lock(mutex_);
-    if (handover.lease_time > 0s)
-      succession_.note_lease_time(handover.node, std::min(handover.lease_time, wire::kMaxDuration));
     if (succession_.is_member(handover.node)) succession_.witness(handover.epoch);
     if (tend_letters(clock_.now())) return heard;
   }
@@ -294,6 +291,14 @@ void Registry::hear_words(const wire::Handover& handover) {
     succession_.hear(handover.node, word, now);
   }
   for (const wire::Briefed& word : handover.briefed) briefings_->hear(word.partition, word.term);
+  for (const PartitionId partition : handover.asked) {
+    if (!succession_.note_asked(partition)) continue;
+    const Heads::Head& head = heads_.of(partition);
+    if (!head.up || head.self) continue;
+    LH_PROBE("queue.word_asked_for");
+    const Duration unsure_for = std::max<Duration>(succession_.unsure_until(partition) - now, 0s);
+    outbox_.add(head.node, {partition, head.term, unsure_for, {}}, now);
+  }
 }
 
 void Registry::raise_counts(const wire::Resigned& word, Time now) {

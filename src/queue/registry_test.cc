@@ -259,6 +259,35 @@ TEST_F(Handovers, AHeadThatHasSkippedAMapDoesNotWaitInVainForANewCopy) {
   EXPECT_TRUE(take(1));
 }
 
+TEST_F(Handovers, ANodeThatNeverHeldThePartitionWritesToNoHead) {
+  move_to(1, {0, 1, 2, 3});
+  for (const size_t bystander : {2, 3})
+    EXPECT_TRUE(nodes_[bystander].take_due().value_or(Registry::Due{}).messages.empty());
+  run(100ms, true);
+  EXPECT_TRUE(take(1));
+}
+
+TEST_F(Handovers, AHeadDoesNotWaitInVainForAJoinerThatNeverKnewItWasOne) {
+  set_chain({0, 1}, {0, 1, 2, 3});
+  run(100ms, true);
+  move_to(2, {});
+  join(1, 3, {1});
+  move_to(1, {0, 2, 3});
+  run(100ms, true);
+  EXPECT_TRUE(take(1));
+}
+
+TEST_F(Handovers, TheLongerLeasesOfANodeThatWasNeverHeardFromAreWaitedOut) {
+  map_.members[0].lease_time = 2 * kLeaseTime;
+  move_to(0, {0, 1, 2, 3});
+  map_.members[0].lease_time = kLeaseTime;  // It has restarted meanwhile.
+  fail_over(0, {3});
+  run(2 * kLeaseTime - 1s, true);
+  EXPECT_FALSE(take(3));
+  run(10s, true);
+  EXPECT_TRUE(take(3));
+}
+
 TEST_F(Handovers, AHeadThatHasSkippedAMapAwaitsTheHeadInBetween) {
   move_to(1, {0, 1});
   run(100ms, true);

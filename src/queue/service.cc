@@ -265,10 +265,7 @@ void Service::on_peer_reply(Context& context, const wire::Header& header, std::s
   follow_up(context);
 }
 
-Duration Service::lease_time() const {
-  const lease::Timing& timing = engine_->replica.store().options().timing;
-  return timing.ttl + timing.skew / 2;
-}
+Duration Service::lease_time() const { return engine_->replica.store().options().timing.of_item(); }
 
 bool Service::serve(Context& context, const wire::Frame& frame, wire::Role role, Waiter waiter) {
   const wire::Type type = frame.header.type;

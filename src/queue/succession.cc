@@ -24,7 +24,7 @@ std::vector<Heads::Head> holders_of(const PartitionMap& map, PartitionId partiti
 
 }  // namespace
 
-void Succession::adopt(const PartitionMap& map) {
+void Succession::adopt(const PartitionMap& map, Duration own_lease_time, Time now) {
   for (auto& [partition, closed] : closed_) {
     const Time unsure = unsure_until(partition);
     // A merge waits for its holders to return, and one may have counts of deliveries to tell.
@@ -37,22 +37,18 @@ void Succession::adopt(const PartitionMap& map) {
       note_unpassed(partition, unsure);
     if (!control::is_large_enough_to_leave_one_out(map)) closed.epoch = 0;
   }
-  std::erase_if(lease_times_, [&](const auto& each) { return !map.find(each.first); });
+  earlier_leases_end_ = leases_end(now);
+  longest_lease_ = own_lease_time;
   members_.clear();
   for (const Member& member : map.members) {
+    longest_lease_ = std::max(longest_lease_, member.lease_time);
     if (!control::is_candidate(member)) members_.push_back(member.id);
   }
   std::ranges::sort(members_);
 }
 
-Duration Succession::longest_lease() const {
-  Duration longest{0};
-  for (const auto& [node, time] : lease_times_) longest = std::max(longest, time);
-  return longest;
-}
-
-void Succession::gain(const PartitionMap& map, const Heads::Change& change, Time leases_end,
-                      bool briefed) {
+std::vector<NodeId> Succession::gain(const PartitionMap& map, const Heads::Change& change,
+                                     Time leases_end, bool briefed) {
   if (!briefed && !change.planned) note_unpassed(change.partition, leases_end);
   std::vector<Heads::Head> awaited;
   if (!change.was.up || change.now.term > change.was.term + 1)
@@ -61,6 +57,9 @@ void Succession::gain(const PartitionMap& map, const Heads::Change& change, Time
   std::erase_if(awaited, [&](const Heads::Head& each) {
     return each.node == change.now.node || !each.up_in(map);
   });
+  std::vector<NodeId> to_ask;
+  to_ask.reserve(awaited.size());
+  for (const Heads::Head& each : awaited) to_ask.push_back(each.node);
   // One that is up may go by an older map until its membership lapses.
   closed_[change.partition] = {std::move(awaited),
                                change.planned,
@@ -68,6 +67,21 @@ void Succession::gain(const PartitionMap& map, const Heads::Change& change, Time
                                leases_end + control::kFenceWait,
                                control::is_large_enough_to_leave_one_out(map) ? map.epoch : 0,
                                map.partitions[change.partition].fallback.merging != 0};
+  return to_ask;
+}
+
+// Otherwise every node would write to every new head, and keep a link to each.
+bool Succession::is_due(const wire::Resigned& word, const Heads::Head& was) {
+  const bool due =
+      asked_[word.partition] || was.self || word.unsure_for > 0s || !word.forgotten.empty();
+  withheld_[word.partition] = !due;
+  return due;
+}
+
+bool Succession::note_asked(PartitionId partition) {
+  if (partition >= asked_.size() || asked_[partition]) return false;
+  asked_[partition] = true;
+  return withheld_[partition];
 }
 
 void Succession::lose(PartitionId partition) {
@@ -123,7 +137,7 @@ bool Succession::needs_witness() const {
 std::vector<PartitionId> Succession::open(Time now) {
   std::vector<PartitionId> opened;
   for (auto& [partition, closed] : closed_) {
-    if (closed.merging) closed.until = std::max(closed.until, now + longest_lease());
+    if (closed.merging) closed.until = std::max(closed.until, leases_end(now));
     if (closed.epoch <= witnessed_ && now >= unsure_until(partition)) opened.push_back(partition);
   }
   for (const PartitionId partition : opened) closed_.erase(partition);

@@ -5,8 +5,8 @@
 //
 // An earlier head that is up says when it has passed on all of its leases. After a time with no
 // head, or a term that this node has not seen, any holder of the partition may be that one. So
-// every node says so, at each change of head. Without their word the leases are waited out, and
-// their takers renew them here meanwhile.
+// they are all asked, and a node that has been asked once says so at each change of head. Without
+// their word the leases are waited out, and their takers renew them here meanwhile.
 //
 // One that the map has as down has told its copies of its leases as it granted them. Where this
 // node may have missed that, they are waited out too. See Briefings. The old head may yet be
@@ -25,8 +25,10 @@ namespace leasehold::queue {
 class Succession {
  public:
   // Call for each map, and then for each of its changes.
-  void adopt(const PartitionMap& map);
-  void gain(const PartitionMap& map, const Heads::Change& change, Time leases_end, bool briefed);
+  void adopt(const PartitionMap& map, Duration own_lease_time, Time now);
+  // Gives the nodes to ask.
+  std::vector<NodeId> gain(const PartitionMap& map, const Heads::Change& change, Time leases_end,
+                           bool briefed);
   void lose(PartitionId partition);
   // This node could pass a lease on to no one, or only to a head that may lack its item.
   void note_unpassed(PartitionId partition, Time lease_end);
@@ -35,9 +37,13 @@ class Succession {
   // Until then, the partition may have leases that this node knows of only as such.
   Time unsure_until(PartitionId partition) const;
 
-  // That node's leases last so long. It may be this one.
-  void note_lease_time(NodeId node, Duration time) { lease_times_[node] = time; }
-  Duration longest_lease() const;
+  // Of any that a member may have given out by now.
+  Time leases_end(Time now) const { return std::max(now + longest_lease_, earlier_leases_end_); }
+
+  // Whether to send a new head this word now. One that says nothing waits until it is asked for.
+  bool is_due(const wire::Resigned& word, const Heads::Head& was);
+  // True if a word has been waiting for that.
+  bool note_asked(PartitionId partition);
 
   void hear(NodeId from, const wire::Resigned& word, Time now);
   // This node, which became the head in that term, knows every delivery of the items from this on.
@@ -69,7 +75,10 @@ class Succession {
   std::map<std::pair<PartitionId, NodeId>, Term> words_;  // One may come before its map.
   std::map<PartitionId, std::pair<Term, Version>> known_from_;
   std::vector<Time> unsure_until_ = std::vector<Time>(kAllPartitions);
-  std::map<NodeId, Duration> lease_times_;
+  std::vector<bool> asked_ = std::vector<bool>(kAllPartitions);
+  std::vector<bool> withheld_ = asked_;
+  Duration longest_lease_{0};
+  Time earlier_leases_end_{0};   // By the maps before this one.
   std::vector<NodeId> members_;  // Sorted.
   uint64_t witnessed_ = 0;
 };

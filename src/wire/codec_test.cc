@@ -78,9 +78,9 @@ TEST(Codec, AMapThatNamesAnUnknownMemberIsNotWellFormed) {
   PartitionMap map;
   ASSERT_TRUE(decode(encode(lone_map({.id = 7, .address = "127.0.0.1:1"})), map));
   EXPECT_TRUE(well_formed(map));
-  map.partitions.back().dormant = {{Copy{.member = 1}}};
+  map.partitions[kPartitions - 1].dormant = {{Copy{.member = 1}}};
   EXPECT_FALSE(well_formed(map));
-  map.partitions.pop_back();
+  map.partitions.resize(kPartitions - 1);
   EXPECT_FALSE(well_formed(map));
 }
 

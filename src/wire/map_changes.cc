@@ -1,6 +1,23 @@
 #include "wire/map_changes.h"
 
 namespace leasehold::wire {
+namespace {
+
+void code_reply(auto& coder, auto& map, auto& folded, auto& places) {
+  coder(map.cluster, map.epoch, map.author, map.copies, map.lost_partitions, map.members,
+        folded.kinds, map.hashing, folded.picks, places);
+}
+
+std::string encode_reply(const PartitionMap& map, const Partitions& partitions,
+                         const std::vector<uint16_t>& places) {
+  const Partitions::Folded folded = partitions.fold();
+  std::string body;
+  Encoder encoder(body);
+  code_reply(encoder, map, folded, places);
+  return body;
+}
+
+}  // namespace
 
 // A node may skip epochs, and so miss a change that was undone. But only the editor's notes are
 // ever undone within a term, and clients do not read those.
@@ -8,68 +25,52 @@ PublishedMap::PublishedMap(std::shared_ptr<const PartitionMap> map, const Publis
     : map_(std::move(map)), changed_(map_->partitions.size(), map_->epoch) {
   if (previous == nullptr || previous->map_->cluster != map_->cluster) return;
   for (size_t id = 0; id < std::min(changed_.size(), previous->changed_.size()); ++id) {
-    if (map_->partitions[id] == previous->map_->partitions[id])
+    if (map_->partitions.agrees_at(id, previous->map_->partitions))
       changed_[id] = previous->changed_[id];
   }
 }
 
 std::string PublishedMap::since(uint32_t epoch) const {
-  const PartitionMap& map = *map_;
-  MapReply reply{{map.cluster,
-                  map.epoch,
-                  map.author,
-                  map.copies,
-                  map.lost_partitions,
-                  map.members,
-                  {},
-                  map.hashing}};
+  std::vector<uint16_t> places;
   for (size_t id = 0; id < changed_.size(); ++id) {
-    if (changed_[id] > epoch) reply.places.push_back(id);
+    if (changed_[id] > epoch) places.push_back(id);
   }
   // That includes a client whose map has no single partitions yet.
-  if (reply.places.size() >= changed_.size() / 2) {
-    std::call_once(encoded_, [&] { whole_ = encode(MapReply{map}); });
+  if (places.size() >= changed_.size() / 2) {
+    std::call_once(encoded_, [&] { whole_ = encode_reply(*map_, map_->partitions, {}); });
     return whole_;
   }
-  for (const uint16_t id : reply.places) reply.map.partitions.push_back(map.partitions[id]);
-  return encode(reply);
+  Partitions changes;
+  for (const uint16_t id : places) changes.push_back(map_->partitions[id]);
+  return encode_reply(*map_, changes, places);
 }
 
-bool HeldPartitions::take(MapReply& reply) {
-  const size_t members = reply.map.members.size();
-  const auto fits = [members](const Partition& each) { return well_formed(each, members); };
-  std::vector<Partition> taken = std::exchange(reply.map.partitions, {});
-  if (!std::ranges::all_of(taken, fits)) return false;
-  const bool members_left = members < std::exchange(members_, members);
-  if (reply.places.empty() && (taken.size() == kPartitions || taken.size() == kAllPartitions)) {
-    replace_all(std::move(taken));
-    return true;
-  }
-  if (current_.empty() || reply.places.size() != taken.size()) return false;
-  for (size_t i = 0; i < taken.size(); ++i) {
-    if (reply.places[i] >= size()) return false;
-    taken[i].single = is_single(reply.places[i]);
-  }
-  const std::vector<Partition>& batch =
-      *batches_.emplace_back(std::make_shared<const std::vector<Partition>>(std::move(taken)));
-  for (size_t i = 0; i < batch.size(); ++i) {
-    current_[reply.places[i]] = &batch[i];
-  }
-  outdated_ += batch.size() + 1;
-  if (outdated_ < size() && !members_left) return true;
-  std::vector<Partition> all;
-  all.reserve(size());
-  for (const Partition* partition : current_) all.push_back(*partition);
-  replace_all(std::move(all));
-  return std::ranges::all_of(*batches_[0], fits);
+std::string MapReply::encode() const { return encode_reply(map, map.partitions, places); }
+
+bool MapReply::decode(std::string_view body) {
+  Partitions::Folded folded;
+  Decoder decoder(body);
+  code_reply(decoder, map, folded, places);
+  const auto fits = [this](const Partition& each) { return well_formed(each, map.members.size()); };
+  const auto is_a_kind = [&](uint16_t pick) { return pick < folded.kinds.size(); };
+  if (!decoder.finished() || map.epoch == 0 || !std::ranges::all_of(folded.kinds, fits) ||
+      std::max(folded.kinds.size(), folded.picks.size()) > kAllPartitions ||
+      !std::ranges::all_of(folded.picks, is_a_kind))
+    return false;
+  for (size_t i = 0; i < folded.picks.size(); ++i)
+    folded.kinds[folded.picks[i]].single = is_single(i < places.size() ? places[i] : i);
+  map.partitions = Partitions::unfold(std::move(folded));
+  return true;
 }
 
-void HeldPartitions::replace_all(std::vector<Partition> partitions) {
-  for (size_t id = kPartitions; id < partitions.size(); ++id) partitions[id].single = true;
-  batches_ = {std::make_shared<const std::vector<Partition>>(std::move(partitions))};
-  outdated_ = 0;
-  current_.clear();
-  for (const Partition& partition : *batches_[0]) current_.push_back(&partition);
+bool MapReply::complete(const PartitionMap& held) {
+  const size_t sent = map.partitions.size();
+  if (places.empty() && (sent == kPartitions || sent == kAllPartitions)) return true;
+  if (held.partitions.empty() || places.size() != sent ||
+      !std::ranges::all_of(places, [&](uint16_t id) { return id < held.partition_count(); }))
+    return false;
+  map.partitions = held.partitions.with(std::exchange(places, {}), map.partitions);
+  return map.members.size() >= held.members.size() || well_formed(map);
 }
 
 }  // namespace leasehold::wire

@@ -26,30 +26,16 @@ class PublishedMap {
   mutable std::string whole_;
 };
 
+// On the wire, partitions that are alike go once. Those of one replica set mostly are.
 struct MapReply {
   PartitionMap map;
   std::vector<uint16_t> places;  // Of its partitions. Empty if it has them all.
-  LH_FIELDS(m.map, m.places)
 
-  bool decode(std::string_view body) { return wire::decode(body, *this) && map.epoch != 0; }
-};
-
-// A client's partitions. A copy shares them, so that following the map costs what its changes do.
-class HeldPartitions {
- public:
-  // Moves the reply's partitions here. It must have been asked for with the epoch of those that are
-  // held. False if the result is malformed, and so must not be used.
-  bool take(MapReply& reply);
-  const Partition& operator[](PartitionId id) const { return *current_[id]; }
-  uint32_t size() const { return current_.size(); }
-
- private:
-  void replace_all(std::vector<Partition> partitions);
-
-  std::vector<const Partition*> current_;
-  std::vector<std::shared_ptr<const std::vector<Partition>>> batches_;
-  size_t outdated_ = 0;  // Partitions in those, counting each batch as one more.
-  size_t members_ = 0;
+  std::string encode() const;
+  bool decode(std::string_view body);
+  // Fills in the partitions that it lacks, from the map whose epoch it was asked for with. False if
+  // the result is malformed, and so must not be used.
+  bool complete(const PartitionMap& held);
 };
 
 }  // namespace leasehold::wire

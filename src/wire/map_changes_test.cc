@@ -17,25 +17,18 @@ PublishedMap publish(const PartitionMap& map, const PublishedMap* previous) {
   return {std::make_shared<PartitionMap>(map), previous};
 }
 
-std::optional<PartitionMap> follow(HeldPartitions& held, std::string_view body) {
+std::optional<PartitionMap> follow(const PartitionMap* held, std::string_view body) {
   MapReply reply;
-  if (!reply.decode(body) || !held.take(reply)) return std::nullopt;
-  for (PartitionId id = 0; id < kPartitions; ++id) reply.map.partitions.push_back(held[id]);
-  return reply.map;
-}
-
-std::optional<PartitionMap> follow(const PartitionMap* map, std::string_view body) {
-  HeldPartitions held;
-  if (map != nullptr) follow(held, encode(MapReply{*map}));
-  return follow(held, body);
+  const PartitionMap none;
+  if (!reply.decode(body) || !reply.complete(held != nullptr ? *held : none)) return std::nullopt;
+  return std::move(reply.map);
 }
 
 TEST(MapChanges, BringAnyEarlierMapUpToDateThoughTheNodeSkippedIt) {
   std::mt19937 random(1);
   std::vector<PartitionMap> history{first_map()};
   std::unique_ptr<PublishedMap> published;
-  HeldPartitions steady;  // Of a client that follows every map that the node has.
-  uint32_t steady_epoch = 0;
+  PartitionMap steady;  // Of a client that follows every map that the node has.
   for (int edit = 0; edit < 60; ++edit) {
     PartitionMap map = history.back();
     ++map.epoch;
@@ -49,7 +42,8 @@ TEST(MapChanges, BringAnyEarlierMapUpToDateThoughTheNodeSkippedIt) {
     if (random() % 2 == 0) continue;
     published =
         std::make_unique<PublishedMap>(std::make_shared<PartitionMap>(map), published.get());
-    ASSERT_TRUE(follow(steady, published->since(std::exchange(steady_epoch, map.epoch))) == map);
+    steady = follow(&steady, published->since(steady.epoch)).value();
+    ASSERT_TRUE(steady == map);
     for (const PartitionMap& held : history)
       ASSERT_TRUE(follow(&held, published->since(held.epoch)) == map) << held.epoch;
   }
@@ -61,9 +55,25 @@ TEST(MapChanges, AreSmallButAClientWithNoMapGetsItWhole) {
   map.epoch = ++map.partitions[5].term + 1;
   const PublishedMap after = publish(map, &before);
   EXPECT_LT(after.since(1).size(), 200U);
-  EXPECT_EQ(after.since(0), encode(MapReply{map}));
+  EXPECT_EQ(after.since(0), MapReply{map}.encode());
   map.cluster = 8;
-  EXPECT_EQ(publish(map, &after).since(1), encode(MapReply{map}));
+  EXPECT_EQ(publish(map, &after).since(1), MapReply{map}.encode());
+}
+
+TEST(MapChanges, SendPartitionsThatAreAlikeOnce) {
+  EXPECT_LT(publish(first_map(), nullptr).since(0).size(), 2 * kPartitions + 200);
+}
+
+TEST(MapChanges, KeepSinglePartitionsApartFromOthersThatLookTheSame) {
+  const PartitionMap held = first_map();
+  PartitionMap map = lone_map({.id = 1}, true);
+  map.cluster = held.cluster;
+  const PublishedMap first = publish(held, nullptr);
+  const PublishedMap grown = publish(map, &first);
+  const PartitionMap followed = follow(&held, grown.since(held.epoch)).value();
+  EXPECT_TRUE(followed == map);
+  map.epoch = map.partitions[5].term = map.partitions[kPartitions + 5].term = 9;
+  EXPECT_TRUE(follow(&followed, publish(map, &grown).since(followed.epoch)) == map);
 }
 
 TEST(MapChanges, ThatDoNotFitAreRefused) {
@@ -71,7 +81,7 @@ TEST(MapChanges, ThatDoNotFitAreRefused) {
   PartitionMap changes = held;
   changes.partitions.resize(1);
   const auto at = [&](const std::vector<uint16_t>& places) {
-    return encode(changes) + encode(places);
+    return MapReply{changes, places}.encode();
   };
   EXPECT_TRUE(follow(&held, at({kPartitions - 1})));
   EXPECT_FALSE(follow(nullptr, at({0})));
@@ -79,6 +89,11 @@ TEST(MapChanges, ThatDoNotFitAreRefused) {
   EXPECT_FALSE(follow(&held, at({0, 1})));
   EXPECT_FALSE(follow(&held, at({0}) + "x"));
   EXPECT_FALSE(follow(&held, encode(changes)));
+  const auto picking = [&](uint16_t kind) {
+    return encode(changes) + encode(std::vector{kind}) + encode(std::vector<uint16_t>{0});
+  };
+  EXPECT_TRUE(follow(&held, picking(0)));
+  EXPECT_FALSE(follow(&held, picking(1)));
   changes.partitions[0].chain[0].member = 1;
   EXPECT_FALSE(follow(&held, at({0})));
   changes.partitions[0].chain.clear();

@@ -200,7 +200,12 @@ struct Json {
   std::string text;
   LH_FIELDS(m.text)
 };
-using StatsRequest = Bare<Type::kStats, Json>;
+struct StatsRequest {
+  static constexpr Type kType = Type::kStats;
+  using Reply = Json;
+  bool members = true;  // Whether to list those of its cluster. The editor always does.
+  LH_FIELDS(m.members)
+};
 
 // The reply is a MapReply.
 struct MapRequest {

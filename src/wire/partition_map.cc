@@ -4,12 +4,25 @@
 
 namespace leasehold {
 
+size_t Partition::digest() const {
+  size_t sum = term;
+  const auto add = [&sum](const auto& copies) {
+    for (const auto& copy : copies) sum = (sum * 65'599 + copy.member) * 65'599 + copy.since;
+  };
+  add(chain);
+  std::ranges::for_each(dormant, add);
+  add(fallback.old_copies);
+  return sum;
+}
+
 PartitionMap lone_map(Member self, bool with_singles) {
   self.up = true;
   PartitionMap map{.epoch = with_singles ? 2U : 1U, .members = {std::move(self)}};
-  map.partitions.resize(kPartitions);
-  if (with_singles) add_singles(map, 0);
-  for (Partition& partition : map.partitions) partition.chain = {Copy{.since = 1}};
+  const std::vector chain{Copy{.since = 1}};
+  std::vector<uint16_t> picks(kPartitions);
+  if (with_singles) picks.resize(kAllPartitions, 1);
+  map.partitions =
+      Partitions::unfold({{{.chain = chain}, {.chain = chain, .single = true}}, std::move(picks)});
   return map;
 }
 
@@ -99,8 +112,8 @@ bool well_formed(const PartitionMap& map) {
   };
   return (map.partitions.size() == kPartitions || map.partitions.size() == kAllPartitions) &&
          std::ranges::all_of(map.displaced, is_sound) &&
-         std::ranges::all_of(map.partitions, [&](const Partition& partition) {
-           return well_formed(partition, map.members.size());
+         !map.partitions.any([&](const Partition& partition) {
+           return !well_formed(partition, map.members.size());
          });
 }
 

@@ -30,6 +30,7 @@
 #include <vector>
 
 #include "base/key.h"
+#include "base/shared_list.h"
 #include "wire/codec.h"
 #include "wire/jobs.h"
 
@@ -109,6 +110,7 @@ struct Member {
   // For how long a running cluster had awaited it when this map was made.
   Duration waited{0};
   Slowness slow;
+  Duration lease_time{0};  // Of the items that it gives out. 0 if an earlier release listed it.
 
   bool awaited() const { return !up && rejoin_wait > Duration{0}; }
 
@@ -269,9 +271,13 @@ struct Partition {
   Term lost_in = 0;
   Fallback fallback;  // Stored in etcd, and not sent to clients.
 
+  size_t digest() const;
   bool operator==(const Partition&) const = default;
   LH_FIELDS(m.term, m.chain, m.dormant, m.no_room, m.handover)
 };
+
+// A map that comes from etcd or from a node shares most of these with the map before it.
+using Partitions = SharedList<Partition>;
 
 // Edits that one process made in a row. See control/recovery/lineage.h.
 struct EditRun {
@@ -303,7 +309,7 @@ struct PartitionMap {
   uint8_t copies = 1;
   uint64_t lost_partitions = 0;  // How many times a partition's old keys were declared lost.
   std::vector<Member> members;
-  std::vector<Partition> partitions;  // kPartitions of them, or kAllPartitions.
+  Partitions partitions;  // kPartitions of them, or kAllPartitions.
   // It changes only from kWholeKey, and only while no node serves.
   Hashing hashing = Hashing::kByGroup;
   // How far into its kTermPeriod the cluster was made. Stored in etcd, and not sent to clients.
@@ -318,9 +324,7 @@ struct PartitionMap {
   uint32_t partition_count() const { return partitions.size(); }
   bool has_singles() const { return partitions.size() > kPartitions; }
   // All but the single ones.
-  std::span<const Partition> ordinary() const {
-    return std::span(partitions).first(std::min<size_t>(partitions.size(), kPartitions));
-  }
+  Partitions::Front ordinary() const { return {partitions, kPartitions}; }
   uint8_t copies_of(const Partition& partition) const { return partition.single ? 1 : copies; }
 
   PartitionId partition_of(uint64_t hash) const { return leasehold::partition_of(hash, hashing); }

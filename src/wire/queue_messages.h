@@ -222,13 +222,13 @@ struct Handover {
   uint64_t incarnation = 0;
   uint64_t number =
       0;  // It rises with each that this process sends. One that comes after a later one is void.
-  uint32_t epoch = 0;      // Of the sender's.
-  Duration lease_time{0};  // How long the sender's leases last.
+  uint32_t epoch = 0;  // Of the sender's.
   std::vector<PassedItems> queues;
   // These two speak of the items in earlier letters, which the receiver has marked by now.
   std::vector<Resigned> resigned;
   std::vector<Briefed> briefed;
-  LH_FIELDS(m.node, m.incarnation, m.number, m.epoch, m.lease_time, m.queues, m.resigned, m.briefed)
+  std::vector<PartitionId> asked;  // The sender heads these, and awaits a Resigned for each.
+  LH_FIELDS(m.node, m.incarnation, m.number, m.epoch, m.queues, m.resigned, m.briefed, m.asked)
 };
 
 // Removes an item, or a part of one that is done, and is retried as a write is. Only one is ever

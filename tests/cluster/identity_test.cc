@@ -48,9 +48,40 @@ TEST_F(Identity, ACallToAPeerOutlivesTheConnectionThatWasKeptForIt) {
   Proxy proxy;
   proxy.forward_to(std::exchange(peer.address, proxy.address()));
   node::PeerCaller caller({});
-  must(caller.call(peer, R"({"op": "ping"})", kPatience));
+  must(caller.call(wire::Role::kPeer, peer, R"({"op": "ping"})", kPatience));
   proxy.lose_request = true;
-  EXPECT_EQ(error_text(caller.call(peer, R"({"op": "ping"})", kPatience)), "no error");
+  EXPECT_EQ(error_text(caller.call(wire::Role::kPeer, peer, R"({"op": "ping"})", kPatience)),
+            "no error");
+}
+
+TEST_F(Identity, CallsToAPeerThatIsLateKeepTheirPlaceInItsQueue) {
+  start(2);
+  Member peer = member_at(0);
+  Proxy proxy;
+  proxy.forward_to(std::exchange(peer.address, proxy.address()));
+  node::PeerCaller caller({});
+  const auto ping = [&](Duration timeout) {
+    return caller.call(wire::Role::kHealth, peer, R"({"op": "ping"})", timeout).ok();
+  };
+  for (const char* state : {"in its handshake", "open"}) {
+    {
+      const Frozen frozen(*nodes_[0]);
+      for (int call = 0; call < 2; ++call) EXPECT_FALSE(ping(100ms)) << state;
+    }
+    EXPECT_TRUE(eventually([&] { return ping(kPatience); })) << state;
+    EXPECT_EQ(proxy.connections, 1U) << state;
+  }
+}
+
+TEST_F(Identity, AConnectionToAPeerThatIsNoLongerCalledIsClosed) {
+  start(2);
+  Member peer = member_at(0);
+  Proxy proxy;
+  proxy.forward_to(std::exchange(peer.address, proxy.address()));
+  node::PeerCaller caller({}, 0s);
+  for (int call = 0; call < 2; ++call)
+    must(caller.call(wire::Role::kPeer, peer, R"({"op": "ping"})", kPatience));
+  EXPECT_EQ(proxy.connections, 2U);
 }
 
 TEST_F(Identity, ASeedAddressThatAnotherClusterHasTakenMovesNoClientThere) {

@@ -123,18 +123,16 @@ void skip_members(Fields& map) {
   map.bytes(1 + 1 + 4 + 1 + 1 + 1 + 1);
 }
 
-// Reads the whole of such a map, and gives the last partition's term.
+// Reads the whole of such a map, and gives its partitions' term.
 uint32_t term_in(Fields map) {
   skip_members(map);
-  EXPECT_EQ(map.number(32), 4096U);
-  uint32_t term = 0;
-  for (int partition = 0; partition < 4096; ++partition) {
-    term = map.number(32);
-    map.list(2 + 1 + 4 + 1);
-    map.list(0);
-    map.bytes(1 + 1);
-  }
-  EXPECT_EQ(map.rest, pack(uint8_t{1}, 0));  // Keys are grouped, and there are no numbers.
+  EXPECT_EQ(map.number(32), 1U);  // All are of one kind.
+  const uint32_t term = map.number(32);
+  map.list(2 + 1 + 4 + 1);
+  map.list(0);
+  map.bytes(1 + 1);
+  // Keys are grouped, each partition picks that kind, and there are no numbers.
+  EXPECT_EQ(map.rest, pack(uint8_t{1}, 4096) + std::string(2 * 4096, '\0') + pack(0));
   return term;
 }
 
@@ -145,7 +143,7 @@ TEST_F(ProtocolPage, AMapLeavesOutWhatTheClientHas) {
   const PageConnection control(node_->address(), 0, "");
   Fields changes = control.map_since(1);
   skip_members(changes);
-  EXPECT_EQ(changes.rest, pack(0, uint8_t{1}, 0));  // No partitions, and no numbers for them.
+  EXPECT_EQ(changes.rest, pack(0, uint8_t{1}, 0, 0));  // No kinds, no picks, and no numbers.
 }
 
 TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {

@@ -238,6 +238,7 @@ Process::Process(Fleet& fleet, Machine& machine)
                                 .stall_timeout = kStallTimeout,
                                 .repair_rate = fleet.setting.repair_rate,
                                 .checkpoint_at = fleet.setting.checkpoint_at};
+  engine.self.lease_time = store_->options().timing.of_item();
   if (fleet.setting.hosts_are_racks) engine.self.rack = std::exchange(engine.self.host, address);
   if (fleet.setting.large_puts) engine.piece_size = kPieceSize;
   for (unsigned char& byte : engine.token_secret) byte = world.bits();

@@ -1,6 +1,7 @@
 #include "client/core/router.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <set>
 
@@ -78,7 +79,7 @@ bool has_begun_anew(const PartitionMap& found, const PartitionMap& known, const 
 void note_heads(const Routes& routes) {
   std::vector<bool> heads(routes.endpoints.size());
   for (PartitionId id = 0; id < kPartitions; ++id) {
-    const std::vector<Copy>& chain = routes.partitions[id].chain;
+    const std::vector<Copy>& chain = routes.map.partitions[id].chain;
     if (!chain.empty()) heads[chain[0].member] = true;
   }
   const Time now = boot_time();
@@ -92,8 +93,8 @@ std::vector<Routes::Way> ways_of(const Routes& routes) {
   };
   std::vector<Routes::Way> ways(routes.map.cluster == 0 ? 1 : routes.partition_count());
   for (size_t id = 0; id < ways.size(); ++id) {
-    const std::vector<Copy>& chain = routes.partitions[id].chain;
-    ways[id].term = routes.partitions[id].term;
+    const std::vector<Copy>& chain = routes.map.partitions[id].chain;
+    ways[id].term = routes.map.partitions[id].term;
     ways[id].copies = chain.size();
     if (!chain.empty() && is_up(chain[0])) ways[id].head = chain[0].member;
     if (chain.size() > 1 && std::ranges::all_of(chain, is_sound))
@@ -270,7 +271,7 @@ Result<> Router::fetch(Call& call, Endpoint& from, bool seed) {
     if (reply->map.cluster == old->map.cluster) return take(*reply, {}, from, old.get());
   }
   if (old && old->map.cluster == reply->map.cluster)
-    return reply->map.epoch <= old->map.epoch ? Result<>() : take(*reply, old->partitions, from);
+    return reply->map.epoch <= old->map.epoch ? Result<>() : take(*reply, old->map, from);
   // Only the addresses that the program gave can say that it now belongs to another cluster.
   if (!seed) return fetch_first(call);
   const Result<Endpoint*> source = confirm(call, reply->map, from);
@@ -290,12 +291,11 @@ Result<> Router::fetch(Call& call, Endpoint& from, bool seed) {
   return take(*reply, {}, **source);
 }
 
-Result<> Router::take(wire::MapReply& reply, wire::HeldPartitions partitions, Endpoint& from,
+Result<> Router::take(wire::MapReply& reply, const PartitionMap& held, Endpoint& from,
                       const Routes* replaced) {
-  if (!partitions.take(reply))
+  if (!reply.complete(held))
     return fail(Errc::kUnavailable, "{} sent a malformed map", from.address());
-  install(std::make_shared<Routes>(Routes{std::move(reply.map), std::move(partitions)}), from,
-          replaced);
+  install(std::make_shared<Routes>(Routes{std::move(reply.map)}), from, replaced);
   return {};
 }
 
@@ -317,9 +317,9 @@ void Router::install(std::shared_ptr<Routes> routes, Endpoint& from, const Route
     routes->on_this_host.push_back(transport_ != Transport::kTcp && member.host == host_);
   }
   note_heads(*routes);
+  const absl::flat_hash_set<Endpoint*> listed(routes->endpoints.begin(), routes->endpoints.end());
   for (auto& [name, endpoint] : endpoints_) {
-    if (std::count(routes->endpoints.begin(), routes->endpoints.end(), &endpoint) == 0)
-      endpoint.retire();
+    if (!listed.contains(&endpoint)) endpoint.retire();
   }
   cluster_ = routes->map.cluster;
   if (epoch_.exchange(routes->map.epoch) >= routes->map.epoch) newest_heard_ = 0;

@@ -33,8 +33,7 @@ struct Routes {
     int heads = 0;
   };
 
-  PartitionMap map;  // Without its partitions.
-  wire::HeldPartitions partitions;
+  PartitionMap map;
   std::vector<Endpoint*> endpoints;  // One for each member.
   std::vector<bool> on_this_host;
   std::vector<Way> ways;
@@ -42,9 +41,11 @@ struct Routes {
 
   // A lone node's partitions are all alike, so one of them stays in the cache for all.
   // Until the map has single partitions, a request for one goes to some node, which asks for them.
-  const Partition& partition(PartitionId id) const { return partitions[id & (ways.size() - 1)]; }
+  const Partition& partition(PartitionId id) const {
+    return map.partitions[id & (ways.size() - 1)];
+  }
   const Way& way(PartitionId id) const { return ways[id & (ways.size() - 1)]; }
-  uint32_t partition_count() const { return partitions.size(); }
+  uint32_t partition_count() const { return map.partition_count(); }
   bool has_singles() const { return partition_count() > kPartitions; }
   Endpoint* endpoint(uint16_t member) const {
     return member == Way::kNone ? nullptr : endpoints[member];
@@ -100,7 +101,7 @@ class Router {
   // Gives the node whose map to take.
   Result<Endpoint*> confirm(Call& call, const PartitionMap& map, Endpoint& found);
   // It takes the place of older routes, or else of `replaced`.
-  Result<> take(wire::MapReply& reply, wire::HeldPartitions partitions, Endpoint& from,
+  Result<> take(wire::MapReply& reply, const PartitionMap& held, Endpoint& from,
                 const Routes* replaced = nullptr);
   Result<> fetch(Call& call, Endpoint& from, bool seed);
   std::vector<Endpoint*> nodes_to_ask(Call& call, const Routes& routes, const Endpoint* avoid);

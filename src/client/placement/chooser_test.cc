@@ -32,9 +32,7 @@ class Choosing : public testing::Test {
     auto routes = std::make_shared<Routes>();
     routes->duties.resize(map_.members.size());
     for (const Partition& each : map_.partitions) ++routes->duties[each.chain[0].member].heads;
-    wire::MapReply reply{map_};
-    EXPECT_TRUE(routes->partitions.take(reply));
-    routes->map = std::move(reply.map);
+    routes->map = map_;
     return {routes, host};
   }
 

@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "control/etcd/compression.h"
 #include "control/timing.h"
+#include "wire/messages.h"
 
 namespace leasehold::control {
 namespace {
@@ -13,22 +14,44 @@ namespace {
 constexpr uint64_t kMaxLogBytes = 512 * kKiB;
 constexpr uint64_t kEntryOverhead = 128;
 
-template <typename T>
-std::vector<Changed<T>> changes(const std::vector<T>& from, const std::vector<T>& to) {
+template <typename List, typename T = typename List::value_type>
+std::vector<Changed<T>> changes(const List& from, const List& to) {
   std::vector<Changed<T>> changed;
   for (size_t i = 0; i < to.size(); ++i) {
-    if (i >= from.size() || from[i] != to[i]) changed.push_back({static_cast<uint16_t>(i), to[i]});
+    if (i >= from.size() || (&from[i] != &to[i] && from[i] != to[i]))
+      changed.push_back({static_cast<uint16_t>(i), to[i]});
   }
   return changed;
 }
 
-template <typename T>
-bool patch(std::vector<T>& list, size_t size, std::vector<Changed<T>>& changed) {
-  list.resize(size);
-  for (Changed<T>& change : changed) {
-    if (change.index >= size) return false;
-    list[change.index] = std::move(change.value);
+bool patch_members(std::vector<Member>& members, Edit& edit) {
+  members.resize(edit.member_count);
+  for (Changed<Member>& change : edit.members) {
+    if (change.index >= members.size()) return false;
+    members[change.index] = std::move(change.value);
   }
+  return true;
+}
+
+bool patch_partitions(const Partitions& before, Edit& edit) {
+  const size_t size =
+      edit.changes_singles() || before.size() > kPartitions ? kAllPartitions : kPartitions;
+  if (edit.partitions.size() > size) return false;
+  std::vector<uint16_t> places;
+  Partitions values;
+  for (Changed<Partition>& change : edit.partitions) {
+    if (change.index >= size) return false;
+    places.push_back(change.index);
+    values.push_back(std::move(change.value));
+  }
+  if (before.size() == size) {
+    edit.scalars.partitions = before.with(places, values);
+    return true;
+  }
+  Partitions::Folded grown = before.fold();
+  grown.picks.resize(size, grown.kinds.size());
+  grown.kinds.emplace_back();
+  edit.scalars.partitions = Partitions::unfold(std::move(grown)).with(places, values);
   return true;
 }
 
@@ -158,6 +181,19 @@ struct MemberSlowness {
   LH_FIELDS(m.slow)
 };
 
+// What may follow that, for each member.
+struct MemberLeases {
+  static MemberLeases of(const Member& member) { return {member.lease_time}; }
+  bool give_to(Member& member) const {
+    member.lease_time = time;
+    return time >= 0s && time <= wire::kMaxDuration;
+  }
+
+  Duration time{0};
+  bool operator==(const MemberLeases&) const = default;
+  LH_FIELDS(m.time)
+};
+
 template <typename Notes, typename T>
 std::vector<Notes> notes_of(const std::vector<Changed<T>>& changed) {
   std::vector<Notes> notes;
@@ -214,21 +250,19 @@ bool decode_edit(std::string_view entry, Edit& edit) {
   edit.has_displaced = !decoder.finished();
   if (edit.has_displaced) decoder(edit.scalars.displaced);
   if (!decoder.finished() && !decode_notes<MemberSlowness>(decoder, edit.members)) return false;
+  if (!decoder.finished() && !decode_notes<MemberLeases>(decoder, edit.members)) return false;
   return decoder.finished();
 }
 
-bool apply(Edit& edit, PartitionMap& map) {
-  if (edit.base == 0) map = {};
-  if (edit.base != map.epoch) return false;
-  if (!edit.has_jobs) edit.scalars.jobs = std::move(map.jobs);
-  if (!edit.has_displaced) edit.scalars.displaced = std::move(map.displaced);
-  if (!edit.changes_singles()) edit.scalars.lost_singles = map.lost_singles;
-  const bool has_singles = map.has_singles() || edit.changes_singles();
-  edit.scalars.members = std::move(map.members);
-  edit.scalars.partitions = std::move(map.partitions);
-  map = std::move(edit.scalars);
-  return patch(map.members, edit.member_count, edit.members) &&
-         patch(map.partitions, has_singles ? kAllPartitions : kPartitions, edit.partitions);
+// Leaves the map that follows in `edit.scalars`.
+bool apply(Edit& edit, const PartitionMap& before) {
+  if (edit.base != before.epoch) return false;
+  PartitionMap& map = edit.scalars;
+  if (!edit.has_jobs) map.jobs = before.jobs;
+  if (!edit.has_displaced) map.displaced = before.displaced;
+  if (!edit.changes_singles()) map.lost_singles = before.lost_singles;
+  map.members = before.members;
+  return patch_members(map.members, edit) && patch_partitions(before.partitions, edit);
 }
 
 }  // namespace
@@ -290,13 +324,16 @@ std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
   if (edit.changes_singles()) encoder(to.lost_singles);
   const std::vector<MemberAbsence> absences = notes_of<MemberAbsence>(edit.members);
   const std::vector<MemberSlowness> slowness = notes_of<MemberSlowness>(edit.members);
-  const bool has_slowness = slowness != decltype(slowness)(slowness.size());
+  const std::vector<MemberLeases> leases = notes_of<MemberLeases>(edit.members);
+  const bool has_leases = leases != decltype(leases)(leases.size());
+  const bool has_slowness = has_leases || slowness != decltype(slowness)(slowness.size());
   const bool has_displaced = has_slowness || from.displaced != to.displaced;
   const bool has_absences = has_displaced || absences != decltype(absences)(absences.size());
   if (has_absences || from.jobs != to.jobs) encoder(to.jobs);
   if (has_absences) encoder(absences);
   if (has_displaced) encoder(to.displaced);
   if (has_slowness) encoder(slowness);
+  if (has_leases) encoder(leases);
   return entry;
 }
 
@@ -347,15 +384,20 @@ Result<PartitionMap> unpack_map(std::string_view packed) {
   return map;
 }
 
-Result<PartitionMap> replay(PartitionMap map, const std::vector<Entry>& log) {
+Result<PartitionMap> replay(const PartitionMap& base, const std::vector<Entry>& log) {
+  const PartitionMap none;
+  std::optional<PartitionMap> map;
   for (const Entry& entry : log) {
     Edit edit;
-    if (!decode_edit(expand_entry(entry.value), edit) || !apply(edit, map)) {
+    const bool decoded = decode_edit(expand_entry(entry.value), edit);
+    const PartitionMap& before = map ? *map : base;
+    if (!decoded || !apply(edit, edit.base == 0 ? none : before))
       return fail(Errc::kInvalidArgument, "etcd's key {} is damaged", printable(entry.key));
-    }
+    map = std::move(edit.scalars);
   }
-  if (!well_formed(map)) return fail(Errc::kInvalidArgument, "the map in etcd is damaged");
-  return map;
+  if (!map) map = base;
+  if (!well_formed(*map)) return fail(Errc::kInvalidArgument, "the map in etcd is damaged");
+  return *std::move(map);
 }
 
 }  // namespace leasehold::control

@@ -193,7 +193,8 @@ struct Presence {
     if (is_at_end(coder)) return;  // And those of format 5 here.
     coder(m.outstays, m.room, m.survey, m.vote.admitting, m.vote.custody, m.swept,
           m.report.overtaken, m.vote.is_overruled, m.vote.jobs);
-    if (!is_at_end(coder)) coder(m.laggard, m.report.wants_singles);  // Those of 3f245ef8 lack it.
+    if (is_at_end(coder)) return;  // And those of 3f245ef8 here.
+    coder(m.laggard, m.report.wants_singles, m.member.lease_time);
   }
 };
 
@@ -333,6 +334,6 @@ class MapPacker {
 };
 
 // Applies log entries to a map. Its lineage is in the head, and is left empty.
-Result<PartitionMap> replay(PartitionMap map, const std::vector<Entry>& log);
+Result<PartitionMap> replay(const PartitionMap& base, const std::vector<Entry>& log);
 
 }  // namespace leasehold::control

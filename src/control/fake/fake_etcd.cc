@@ -15,6 +15,12 @@ std::string end_of(const KeyRange& range) {
   return range.end.empty() ? range.first + '\0' : range.end;
 }
 
+size_t size_of(const std::vector<Entry>& entries) {
+  size_t size = 0;
+  for (const Entry& entry : entries) size += entry.key.size() + entry.value.size();
+  return size;
+}
+
 }  // namespace
 
 LeaseId FakeEtcd::grant(Duration ttl) {
@@ -180,7 +186,8 @@ void FakeLink::grant(Duration ttl, Callback<LeaseId> done) {
 }
 
 void FakeLink::keep_alive(LeaseId lease, Callback<bool> done) {
-  const auto renew = [lease](FakeEtcd& server) -> Result<bool> {
+  const auto renew = [lease, count = wiring_.count](FakeEtcd& server) -> Result<bool> {
+    count(sizeof lease);
     if (server.fails_renewals) return fail(Errc::kUnavailable, "context canceled");
     return server.keep_alive(lease);
   };
@@ -188,9 +195,15 @@ void FakeLink::keep_alive(LeaseId lease, Callback<bool> done) {
 }
 
 void FakeLink::transact(Transaction transaction, Callback<Outcome> done) {
-  exchange<Outcome>([transaction = std::move(transaction)](
-                        FakeEtcd& server) { return server.transact(transaction); },
-                    std::move(done), wiring_.timeout);
+  auto serve = [transaction = std::move(transaction), count = wiring_.count](FakeEtcd& server) {
+    Result<Outcome> outcome = server.transact(transaction);
+    size_t size = size_of(transaction.writes);
+    for (size_t i = 0; outcome.ok() && i < outcome->reads.size(); ++i)
+      size += size_of(outcome->reads[i]);
+    count(size);
+    return outcome;
+  };
+  exchange<Outcome>(std::move(serve), std::move(done), wiring_.timeout);
 }
 
 void FakeLink::search(std::string key, Suits suits, Callback<Search> done) {

@@ -93,6 +93,8 @@ class FakeLink final : public Etcd {
     // `timeout` still arrives. It may be called after the link is gone.
     std::function<std::optional<Duration>()> travel_time;
     Duration timeout = 500ms;  // A keep-alive has as long as its lease.
+    // Is told of each request as etcd serves it, with the size of its keys and values, both ways.
+    std::function<void(size_t bytes)> count = [](size_t /*bytes*/) {};
   };
 
   FakeLink(FakeEtcd& server, Wiring wiring) : server_(server), wiring_(std::move(wiring)) {}

@@ -18,10 +18,12 @@ constexpr int kStillSteps = 15;
 Report finished_work(const PartitionMap& map, NodeId id) {
   Report report;
   const auto self = map.find(id);
-  for (PartitionId p = 0; self && p < map.partition_count(); ++p) {
+  const auto has_part = [&](const Partition& each) {
+    return self && !each.chain.empty() && holds(each, *self);
+  };
+  for (const PartitionId p : map.partitions.where(has_part)) {
     const Partition& partition = map.partitions[p];
     const std::vector<Copy>& chain = partition.chain;
-    if (chain.empty()) continue;
     const auto joiner = std::find_if(chain.begin(), chain.end(), is_joining);
     if (partition.fallback.unchecked(*self) && holds(chain, *self) && partition.dormant.empty()) {
       report.checked.push_back({p, partition.term});

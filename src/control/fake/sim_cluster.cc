@@ -18,7 +18,11 @@ namespace {
 constexpr Duration kRound = 25ms;
 constexpr Duration kPatience = 1s;  // Before a node complains of a peer.
 
-size_t place_of(const Member& member) { return std::stoul(member.address); }
+size_t place_of(const Member& member) {
+  size_t place = 0;
+  for (const char digit : member.address) place = 10 * place + (digit - '0');
+  return place;
+}
 
 std::vector<Copy> all_copies(const Partition& partition) {
   std::vector<Copy> copies = partition.chain;
@@ -52,14 +56,16 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
 
   void adopt(std::shared_ptr<const PartitionMap> map) override {
     map_ = std::move(map);
+    note_peers();
     work_ = finished_work(*map_, self_.id);
     last_copies_.clear();
     const auto index = map_->find(self_.id);
     if (!index || map_->members[*index].incarnation != self_.incarnation) return;
-    for (const Partition& each : map_->partitions) {
-      if (each.chain.size() > 1 && each.chain.end()[-2].member == *index)
-        last_copies_.insert(each.chain.back().member);
-    }
+    const auto is_before_last = [&](const Partition& each) {
+      return each.chain.size() > 1 && each.chain.end()[-2].member == *index;
+    };
+    for (const PartitionId id : map_->partitions.where(is_before_last))
+      last_copies_.insert(map_->partitions[id].chain.back().member);
     for (PartitionId id = 0; id < kSample; ++id) {
       Term since = 0;
       for (const Copy& copy : all_copies(map_->partitions[id])) {
@@ -81,6 +87,12 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
     return last;
   }
 
+  uint64_t sum_of_versions() override {
+    uint64_t sum = 0;
+    for (PartitionId id = 0; id < kSample; ++id) sum += last_version(id);
+    return sum;
+  }
+
   Report report() override {
     Report report{.objects_of = sim_.machines_[place_].objects_of, .work = work_done_};
     if (!serving()) return report;
@@ -98,9 +110,10 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
         report.restored.push_back(restore);
       }
     }
-    for (const Member& peer : map_->members) {
-      if (now() - answered_.try_emplace(peer.id, now()).first->second > kPatience)
-        report.unreachable.push_back(peer.id);
+    const Time time = now();
+    for (Peer& peer : peers_) {
+      if (peer.answered == kNever) peer.answered = time;
+      if (time - peer.answered > kPatience) report.unreachable.push_back(peer.id);
     }
     return report;
   }
@@ -126,8 +139,9 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
   }
 
   void tick(Duration overslept) {
-    for (const Member& peer : map_->members) {
-      if (!peer.up || sim_.connected(place_, place_of(peer))) answered_[peer.id] = now();
+    const Time time = now();
+    for (Peer& peer : peers_) {
+      if (!peer.up || sim_.connected(place_, peer.place)) peer.answered = time;
     }
     work_done_ += kMiB * sim_.machines_[place_].times_the_work;
     controller_.tick(overslept);
@@ -144,6 +158,25 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
   bool holding_writes() const { return !work_.quiet.empty(); }
 
  private:
+  struct Peer {
+    NodeId id = 0;
+    size_t place = 0;
+    bool up = false;
+    Time answered = kNever;
+  };
+
+  void note_peers() {
+    const std::vector<Peer> before = std::exchange(peers_, {});
+    for (const Member& member : map_->members) {
+      const size_t index = peers_.size();
+      const auto known = index < before.size() && before[index].id == member.id
+                             ? before.begin() + static_cast<ptrdiff_t>(index)
+                             : std::ranges::find(before, member.id, &Peer::id);
+      peers_.push_back({member.id, place_of(member), member.up,
+                        known == before.end() ? kNever : known->answered});
+    }
+  }
+
   FakeLink::Wiring wiring() {
     return {
         .at_etcd =
@@ -154,7 +187,12 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
               });
             },
         .at_node = std::bind_front(&SimCluster::schedule_at_node, &sim_, place_, self_.incarnation),
-        .travel_time = std::bind_front(&SimCluster::travel_to_etcd, &sim_, place_)};
+        .travel_time = std::bind_front(&SimCluster::travel_to_etcd, &sim_, place_),
+        .count =
+            [traffic = &sim_.machines_[place_].traffic](size_t bytes) {
+              ++traffic->etcd_requests;
+              traffic->etcd_bytes += bytes;
+            }};
   }
 
   std::vector<Lag> lags() const {
@@ -190,7 +228,7 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
   Report work_;
   uint64_t work_done_ = 0;
   std::set<uint16_t> last_copies_;  // Of the chains in which it is the one before.
-  std::map<NodeId, Time> answered_;
+  std::vector<Peer> peers_;         // One for each member.
   FakeLink link_;
   Controller controller_;
 };
@@ -241,6 +279,7 @@ void SimCluster::call_peer(size_t from, const Member& member, std::string json,
                                                           const Result<std::string>& result) {
     schedule_at_node(from, incarnation, delay, [done, result] { done(result); });
   };
+  count_call(from, to, 1, json.size());
   reply(kPeerTimeout, fail(Errc::kUnavailable, "timed out"));
   if (cuts_.contains({from, to})) return;
   if (!running(to) && !cuts_.contains({to, from}))
@@ -254,10 +293,20 @@ void SimCluster::call_peer(size_t from, const Member& member, std::string json,
                      if (machines_[to].member.incarnation != wanted && !cuts_.contains({to, from}))
                        return reply(1us * draw(2000), wire::another_is_there());
                      machines_[to].process->controller().handle(json, [&](const auto& result) {
+                       if (result.ok()) count_call(from, to, 0, result->size());
                        if (!cuts_.contains({to, from}))
                          reply(1us * draw(2000) + delay_between(from, to), result);
                      });
                    });
+}
+
+void SimCluster::count_call(size_t from, size_t to, size_t calls, size_t bytes) {
+  for (const auto& [end, other] : {std::pair(from, to), {to, from}}) {
+    Traffic& traffic = machines_[end].traffic;
+    traffic.calls += calls;
+    traffic.call_bytes += bytes;
+    traffic.peers.insert(other);
+  }
 }
 
 bool SimCluster::connected(size_t from, size_t to) const {
@@ -335,7 +384,8 @@ void SimCluster::check_reads() {
       const Partition& partition = map.partitions[id];
       const bool answers =
           std::any_of(partition.chain.begin(), partition.chain.end(), [&](const Copy& copy) {
-            return copy.member == map.find(machine.member.id) && copy.state == CopyState::kInSync;
+            return map.members[copy.member].id == machine.member.id &&
+                   copy.state == CopyState::kInSync;
           });
       if (answers && partition.dormant.empty() &&
           (acknowledged_[id] & ~machine.segment[id].writes).any()) {

@@ -14,6 +14,15 @@ namespace leasehold::control {
 
 class SimCluster {
  public:
+  // What one node's control plane has cost. A call counts at both of its ends, with its answer.
+  struct Traffic {
+    uint64_t calls = 0;
+    uint64_t call_bytes = 0;
+    std::set<size_t> peers;  // Each would take a socket.
+    uint64_t etcd_requests = 0;
+    uint64_t etcd_bytes = 0;
+  };
+
   // With `racks`, the nodes are dealt to that many in turn.
   SimCluster(size_t nodes, uint8_t copies, uint64_t seed, Duration rejoin_wait = 0s,
              size_t racks = 0);
@@ -45,8 +54,8 @@ class SimCluster {
   void delay_etcd(size_t node, Duration each_way) { machines_[node].etcd_delay = each_way; }
   void cut(size_t from, size_t to) { cuts_.emplace(from, to); }
   void uncut(size_t a, size_t b) {
-    std::erase_if(cuts_,
-                  [&](auto cut) { return cut == std::pair(a, b) || cut == std::pair(b, a); });
+    cuts_.erase(a, b);
+    cuts_.erase(b, a);
   }
   void set_etcd_down(bool down);
   // Each message to or from etcd is lost, or held for seconds, with about this probability.
@@ -89,6 +98,7 @@ class SimCluster {
   bool partly_writable() const { return written_.any(); }
   // Whether all running nodes serve, all others are down, and no repair is left.
   bool healthy() const;
+  Traffic take_traffic(size_t node) { return std::exchange(machines_[node].traffic, {}); }
   size_t draw(size_t bound) { return random_() % bound; }
 
   static constexpr uint64_t kMemory = 1000;  // Of each node.
@@ -99,6 +109,18 @@ class SimCluster {
   static constexpr PartitionId kSample = 24;
   using Writes = std::bitset<16384>;
   class Process;
+  // The links that lose every packet, each from one node to another.
+  class Cuts {
+   public:
+    explicit Cuts(size_t nodes) : cut_(nodes, std::vector<bool>(nodes)) {}
+    void emplace(size_t from, size_t to) { cut_.at(from).at(to) = true; }
+    void erase(size_t from, size_t to) { cut_.at(from).at(to) = false; }
+    void clear() { *this = Cuts(cut_.size()); }
+    bool contains(std::pair<size_t, size_t> link) const { return cut_[link.first][link.second]; }
+
+   private:
+    std::vector<std::vector<bool>> cut_;
+  };
   struct Held {
     Term since = 0;
     Writes writes;
@@ -114,6 +136,7 @@ class SimCluster {
     Duration etcd_delay{0};
     Duration delay{0};
     uint64_t times_the_work = 1;
+    Traffic traffic;
   };
 
   void schedule(Duration delay, std::function<void()> task);
@@ -121,6 +144,7 @@ class SimCluster {
                         std::function<void()> task);
   std::optional<Duration> travel_to_etcd(size_t node);
   void call_peer(size_t from, const Member& member, std::string json, Callback<std::string> done);
+  void count_call(size_t from, size_t to, size_t calls, size_t bytes);
   Duration delay_between(size_t one, size_t other) const {
     return machines_[one].delay + machines_[other].delay;
   }
@@ -138,7 +162,7 @@ class SimCluster {
   ClusterOptions options_;
   std::vector<Machine> machines_;
   size_t racks_;
-  std::set<std::pair<size_t, size_t>> cuts_;
+  Cuts cuts_{machines_.size()};
   bool etcd_down_ = false;
   double flakiness_ = 0;
   uint64_t rounds_ = 0;

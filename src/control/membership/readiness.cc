@@ -10,6 +10,7 @@ namespace leasehold::control {
 namespace {
 
 constexpr Duration kNotePeriod = 10s;
+constexpr size_t kPingsAtOnce = 32;
 
 // Whether the cluster is doing something about a partition that is short of copies, or with
 // `counts_put_off`, is going to once a member is no longer awaited.
@@ -87,7 +88,28 @@ bool Readiness::awaits_a_source(MemberIndex self) const {
   });
 }
 
-// The node that this one stands for may have had another address, and may still be listed as up.
+// The node that this one stands for may have had another address, and may still be listed as up. It
+// ended before this one began, so one answer clears a member. A few are asked at a time, or a large
+// cluster's handshakes would outlast the calls, and hold up this node's others.
+void Readiness::ping_unheard() {
+  std::vector<Member> unheard;
+  for (const Member& member : context_.map->members) {
+    if (member.up && member.id != context_.self.id && !heard_.contains(member.incarnation) &&
+        unheard.size() < kPingsAtOnce)
+      unheard.push_back(member);
+  }
+  ping_each(context_, unheard, [this, unheard](const std::vector<Pong>& pongs) {
+    size_t running = 0;
+    for (const Pong& pong : pongs) {
+      if (pong.kind != Pong::Kind::kRunning) continue;
+      heard_.insert(std::ranges::find(unheard, pong.from, &Member::id)->incarnation);
+      ++running;
+    }
+    all_running_ = running == unheard.size() && running < kPingsAtOnce;
+    pinging_.finish(context_.now() + (running == unheard.size() ? 0s : kPingPeriod));
+  });
+}
+
 void Readiness::update(bool want_heads) {
   const Member* self = context_.listed();
   if (self == nullptr) note_predecessor();
@@ -109,14 +131,7 @@ void Readiness::update(bool want_heads) {
         "ready, but the loss of a rack would lose data; safety takes --rack on every node, two "
         "racks and two copies");
   }
-  if (!all_running_ && pinging_.start(now)) {
-    ping_all(context_, [this](const std::vector<Pong>& pongs) {
-      pinging_.finish(context_.now() + kPingPeriod);
-      all_running_ = std::all_of(pongs.begin(), pongs.end(), [](const Pong& pong) {
-        return pong.kind == Pong::Kind::kRunning;
-      });
-    });
-  }
+  if (!all_running_ && pinging_.start(now)) ping_unheard();
   if (next_note_ == Time{0}) next_note_ = now + kNotePeriod;
   if (caught_up_ || now < next_note_) return;
   next_note_ = now + kNotePeriod;

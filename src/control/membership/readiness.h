@@ -31,11 +31,13 @@ class Readiness {
 
  private:
   void note_predecessor();
+  void ping_unheard();
   bool awaits_a_source(uint16_t self) const;
 
   Context& context_;
   Pacer pinging_;
-  uint32_t judged_ = 0;  // The epoch that `waiting_for_` is of.
+  std::set<uint64_t> heard_;  // Incarnations.
+  uint32_t judged_ = 0;       // The epoch that `waiting_for_` is of.
   size_t waiting_for_ = 0;
   bool untried_ = false;  // When it came up.
   bool heir_ = false;     // Its address was that of another member, which had copies.

@@ -19,12 +19,11 @@ uint64_t RoomWatch::step() const { return std::max<uint64_t>(context_.self.memor
 void RoomWatch::note_map() {
   const PartitionMap& map = *context_.map;
   const auto self = map.find(context_.self.id);
-  some_are_stuck_ = std::ranges::any_of(map.partitions, &Partition::no_room);
+  some_are_stuck_ = map.partitions.any(&Partition::no_room);
   stuck_merges_.clear();
-  for (size_t id = 0; id < map.partitions.size(); ++id) {
+  for (const PartitionId id : map.partitions.where(&Partition::no_room)) {
     const Partition& each = map.partitions[id];
-    if (each.no_room && each.fallback.merging != 0 && !each.chain.empty() &&
-        each.chain[0].member == self)
+    if (each.fallback.merging != 0 && !each.chain.empty() && each.chain[0].member == self)
       stuck_merges_.push_back(id);
   }
   if (!self || !map.members[*self].full) {

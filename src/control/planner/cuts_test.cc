@@ -59,7 +59,7 @@ TEST_F(ControllerTest, APairThatIsCutFromTheRestServesItsOwnPartitions) {
       sim.run_for(gap);
     }
     sim.run_for(15s);
-    const std::vector<Partition> settled = sim.stored_map().partitions;
+    const Partitions settled = sim.stored_map().partitions;
     EXPECT_TRUE(writes_go_on_for(20s));
     EXPECT_EQ(members_down(), 0);
     EXPECT_TRUE(sim.stored_map().partitions == settled);

@@ -137,6 +137,7 @@ Member newcomer(const Member& self) {
   Member member{self.id, self.incarnation, self.boots, self.address, self.host, self.memory};
   member.kernel = self.kernel;
   member.rack = self.rack;
+  member.lease_time = self.lease_time;
   return member;
 }
 

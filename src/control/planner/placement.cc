@@ -20,7 +20,7 @@ bool holders_have_answered(const Draft& draft) {
     const Member& member = draft.map.members[copy.member];
     return !member.up || draft.has_adopted(member, member.changed);
   };
-  const std::vector<Partition>& partitions = draft.map.partitions;
+  const Partitions& partitions = draft.map.partitions;
   return std::all_of(partitions.begin(), partitions.end(), [&](const Partition& each) {
     return !each.chain.empty() || std::ranges::all_of(each.dormant, [&](const Layer& layer) {
       return std::ranges::all_of(layer, answered);

@@ -18,7 +18,7 @@ int highest(const std::vector<int>& counts) {
 
 template <typename Condition>
 size_t count_partitions(const IdealCluster& cluster, Condition condition) {
-  const std::vector<Partition>& partitions = cluster.map().partitions;
+  const Partitions& partitions = cluster.map().partitions;
   return std::count_if(partitions.begin(), partitions.end(), condition);
 }
 

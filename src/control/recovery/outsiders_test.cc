@@ -91,7 +91,7 @@ TEST_F(ControllerTest, TheLastTwoToStopTakeOnlyWhatTheyHeldWithThem) {
   EXPECT_EQ(lost(), only_there);
   // The simulation writes to the first partitions only.
   constexpr PartitionId kWritten = 24;
-  const std::vector<Partition>& partitions = sim.stored_map().partitions;
+  const Partitions& partitions = sim.stored_map().partitions;
   EXPECT_TRUE(std::none_of(partitions.begin() + kWritten, partitions.end(), has_lost_layer));
   const size_t closed = to_recover();
   EXPECT_GT(closed, 0);
