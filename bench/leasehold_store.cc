@@ -26,8 +26,8 @@ void place_values(std::span<const ReadOp> ops, std::vector<std::byte>& buffer,
 
 class LeaseholdStore final : public Store {
  public:
-  LeaseholdStore(Client client, bool leases)
-      : client_(std::move(client)), leases_for_all_(leases) {}
+  LeaseholdStore(Client client, bool leases, bool one_copy)
+      : client_(std::move(client)), leases_for_all_(leases), copies_(one_copy ? 1 : 0) {}
 
   void put(std::span<PutOp> ops) override {
     puts_.clear();
@@ -42,7 +42,8 @@ class LeaseholdStore final : public Store {
     values_.clear();
     for (const PutOp& op : ops)
       values_.push_back({.data = op.body, .header = op.header, .retention = op.options.retention});
-    auto keys = client_.put_many_under(prefix, values_, {.wait = ops.front().options.wait});
+    auto keys = client_.put_many_under(prefix, values_,
+                                       {.wait = ops.front().options.wait, .copies = copies_});
     for (size_t i = 0; i < ops.size(); ++i) {
       ops[i].outcome = keys[i].ok() ? Outcome::kDone : outcome_of(keys[i].error());
       if (keys[i].ok()) ops[i].key = *std::move(keys[i]);
@@ -130,6 +131,7 @@ class LeaseholdStore final : public Store {
 
   Client client_;
   bool leases_for_all_;
+  uint32_t copies_;
   bool warned_ = false;
   std::vector<PutItem> puts_;
   std::vector<PutValue> values_;
@@ -166,7 +168,8 @@ std::unique_ptr<Store> open_leasehold(const Settings& settings) {
   const auto shared = std::ranges::count(nodes, Transport::kShm, &NodeTransport::transport);
   if (pretends && shared != 1)
     give_up("hosts: a client on {} shares memory with {} nodes, and not one", host, shared);
-  return std::make_unique<LeaseholdStore>(std::move(client), settings.flag("leases"));
+  return std::make_unique<LeaseholdStore>(std::move(client), settings.flag("leases"),
+                                          keeps_one_copy(settings));
 }
 
 }  // namespace leasehold::bench

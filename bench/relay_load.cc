@@ -230,6 +230,8 @@ RelayLoad::RelayLoad(Settings settings, const Objects& objects)
       first_(Stage::take_own_lanes(settings_, writers_)),
       inboxes_(readers_) {
   if (!settings_.text("couriers").empty()) outbox_.emplace();
+  if (keeps_one_copy(settings_) && !settings_.flag("by_reference"))
+    give_up("one_copy needs by_reference");
   if (!settings_.flag("by_reference")) return;
   if (settings_.count("group") > 1) give_up("by_reference leaves no key to give a group's tag");
   if (settings_.count("machines") > 1 && !outbox_)

@@ -9,6 +9,7 @@
 # any of these, separated by commas:
 #
 #   reference       put by reference; memcached is placed alike. Otherwise keys are named and hashed
+#   single          the same with one copy: copies=1, or only the memcached of the writer's host
 #   reads           with reads=
 #   large           rollouts of about 4 MiB, in batches of 4
 #   slot=SECONDS    for a run that is longer than the others, such as one with faults
@@ -37,6 +38,7 @@ options_of() {
   for word in "${words[@]:1}"; do
     case $word in
       reference) echo --by-reference=true ;;
+      single) printf '%s\n' --by-reference=true --one-copy=true ;;
       reads) echo --reads=true ;;
       large) printf '%s\n' '--sizes=100% lognormal 4MiB 0.8' --max-size=64MiB --batch=4 --writers=2 --readers=3 ;;
       slot=*) ;;

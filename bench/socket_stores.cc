@@ -97,7 +97,8 @@ class SocketStore final : public Store {
  public:
   explicit SocketStore(const Settings& settings) : host_(host_of(settings)) {
     std::map<std::string, size_t> known;
-    for (const auto shard : absl::StrSplit(settings.text("address"), ',')) {
+    for (const auto shard : absl::StrSplit(
+             settings.text("address"), absl::ByAnyChar(keeps_one_copy(settings) ? ",+" : ","))) {
       shards_.emplace_back();
       for (const auto address : absl::StrSplit(shard, '+')) {
         const auto [server, is_new] = known.try_emplace(std::string(address), links_.size());

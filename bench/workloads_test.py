@@ -275,6 +275,14 @@ class Workloads(unittest.TestCase):
         self.assertGreater(row["reads"], 0)
         self.assertEqual([len(s.values) for s in servers], [row["objects_put"]] * 2 + [0, 0])
 
+    def test_memcached_with_one_copy_keeps_a_writers_puts_on_its_hosts_server(self):
+        servers = [self.memcached() for _ in range(2)]
+        peer = "--store memcached --address {}+{}".format(*(s.address for s in servers))
+        options = "--fill none --sizes 100B --by-reference true --hosts 2 --writers 1"
+        (row,) = self.bench("relay", f"{ROLLOUTS} {peer} {options} --one-copy true")
+        self.assertGreater(row["reads"], 0)
+        self.assertEqual([len(s.values) for s in servers], [row["objects_put"], 0])
+
     def test_a_store_that_returns_wrong_bytes_fails_the_run(self):
         peer = f"--store memcached --address {self.memcached(lies=True).address} --fill none"
         process = start("relay", f"{ROLLOUTS} {peer} --sizes 100B")

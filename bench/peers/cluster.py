@@ -66,6 +66,8 @@ def by_reference(context: Context, setup: Setup, run: Options) -> Lines:
     writers = max(setup.processes, int(str((setup.relay | run)["writers"])))
     run = run | {"by_reference": True, "writers": writers}
     runs = {f"by reference, {label}": each for label, each in variants(context, setup, run).items()}
+    if "single" in context.variants:
+        runs["by reference, one copy"] = run | {"one_copy": True}
     return relay(context, replace(setup, hosts=True), {"by reference": run} | runs)
 
 

@@ -40,8 +40,8 @@ def arguments() -> argparse.Namespace:
         "--variants",
         nargs="+",
         default=[],
-        choices=["thin", "reads"],
-        help="more lines: about one key in a read call, and Leasehold with reads=",
+        choices=["thin", "reads", "single"],
+        help="more lines: about one key in a read call, Leasehold with reads=, and one copy",
     )
     shape.add_argument("--turns", type=int, default=1, help="times that each store runs, in turn")
     shape.add_argument(

@@ -35,13 +35,13 @@ bool Heads::Head::up_in(const PartitionMap& map) const {
 
 std::vector<Heads::Change> Heads::adopt(const PartitionMap& map, const Member& self) {
   std::vector<Change> changes;
-  headed_whole_ = 0;
+  headed_whole_ = {};
   for (PartitionId id = 0; id < map.partition_count(); ++id) {
     Head& now = heads_[id];
     const Head was = std::exchange(now, head_in(map, map.partitions[id], self));
     // A term that this node has not seen may have had another head.
     if (was.self && now.self && now.term <= was.term + 1) now.since = was.since;
-    if (now.self && now.whole && !is_single(id)) headed_whole_ += wire::mark_of(id);
+    if (now.self && now.whole) headed_whole_[id / kPartitions] += wire::mark_of(id);
     // One that has been down meanwhile may have had a successor.
     if (was.up == now.up &&
         (!now.up || (was.incarnation == now.incarnation && was.up_since == now.up_since)))

@@ -32,10 +32,11 @@ class Heads {
   const Head& of(PartitionId partition) const { return heads_[partition]; }
   std::vector<NodeId> nodes() const;  // That serve as heads.
   // The sum of the marks of this node's partitions that have no dormant layer.
-  uint64_t headed_whole() const { return headed_whole_; }
+  uint64_t headed_whole() const { return headed_whole_[0] + headed_whole_[1]; }
+  uint64_t ordinary_headed_whole() const { return headed_whole_[0]; }
 
  private:
-  uint64_t headed_whole_ = 0;
+  std::array<uint64_t, 2> headed_whole_{};  // Ordinary, and single.
   std::vector<Head> heads_ = std::vector<Head>(kAllPartitions);
 };
 

@@ -100,7 +100,7 @@ uint64_t Standbys::add_those_in_store(std::vector<wire::ItemGroup>& undecided) {
   for (const auto& [id, standby] : standbys_) {
     if (heads_.of(id.partition).self) undecided.push_back(group_of(standby.key));
   }
-  return heads_.headed_whole();
+  return heads_.ordinary_headed_whole();
 }
 
 // One that is still being stored, or that only the head has removed, counts too.

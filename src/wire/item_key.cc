@@ -35,12 +35,18 @@ uint64_t read_checked_hex(std::string_view digits) {
   return value;
 }
 
-PartitionId partition_of_item(std::string_view queue, std::string_view item) {
-  return hash_bytes(item, hash_bytes(queue)) % kPartitions;
+PartitionId partition_of_item(std::string_view queue, std::string_view item, bool single) {
+  return hash_bytes(item, hash_bytes(queue)) % kPartitions + (single ? kPartitions : 0);
+}
+
+// The key must be long enough to have a tag.
+bool has_single_tag(std::string_view key, std::string_view queue) {
+  return key[queue.size() + kItemInfix.size() + 1] == '~';
 }
 
 PartitionId partition_of(const PartKey& part) {
-  return part.marked ? part.marked->partition : partition_of_item(part.queue, part.item);
+  return part.marked ? part.marked->partition
+                     : partition_of_item(part.queue, part.item, part.single);
 }
 
 // Takes the digits off the text.
@@ -59,7 +65,7 @@ bool take_readers(std::string_view& text, PartKey& part) {
     const auto reader = static_cast<uint8_t>(take_hex(text, 2));
     const AssemblyId item{static_cast<PartitionId>(take_hex(text, 4)), part.step};
     part = PartKey::end_mark(part.queue, item, addition.kind, reader);
-    return text.empty() && item.partition < kPartitions && reader < kMaxReaders &&
+    return text.empty() && item.partition < kAllPartitions && reader < kMaxReaders &&
            (addition.kind == Addition::Kind::kDone || addition.kind == Addition::Kind::kDropped);
   }
   if (addition) {
@@ -132,8 +138,8 @@ std::string ItemKey::in(PartitionId partition, Hashing hashing) const {
   return key;
 }
 
-AssemblyId AssemblyId::of(std::string_view queue, std::string_view item) {
-  return {partition_of_item(queue, item), strong_hash(item, hash_bytes(queue))};
+AssemblyId AssemblyId::of(std::string_view queue, std::string_view item, bool single) {
+  return {partition_of_item(queue, item, single), strong_hash(item, hash_bytes(queue))};
 }
 
 std::optional<PartKey> PartKey::parse(std::string_view key) {
@@ -150,7 +156,8 @@ std::optional<PartKey> PartKey::parse(std::string_view key) {
                .parts = parts & ~(kStrongHashFlag | kReadersFlag),
                .step = read_hex(fields.substr(0, 16)),
                .format = static_cast<uint8_t>(read_hex(fields.substr(20, 2))),
-               .weak_hash = (parts & kStrongHashFlag) == 0};
+               .weak_hash = (parts & kStrongHashFlag) == 0,
+               .single = has_single_tag(key, queue)};
   const bool has_readers = (parts & kReadersFlag) != 0;
   if (has_readers && (part.weak_hash || !take_readers(names, part))) return std::nullopt;
   part.item = names.substr(0, read_hex(fields.substr(22)));
@@ -184,8 +191,8 @@ std::string PartKey::text() const {
 
 AssemblyId PartKey::assembly() const {
   if (marked) return *marked;
-  return weak_hash ? AssemblyId{partition_of_item(queue, item), hash_bytes(item)}
-                   : AssemblyId::of(queue, item);
+  return weak_hash ? AssemblyId{partition_of_item(queue, item, single), hash_bytes(item)}
+                   : AssemblyId::of(queue, item, single);
 }
 
 std::optional<ReservationKey> ReservationKey::parse(std::string_view key) {
@@ -194,22 +201,27 @@ std::optional<ReservationKey> ReservationKey::parse(std::string_view key) {
   const size_t name_at = queue.size() + kItemInfix.size() + kItemTagSize + kReservationDigits;
   if (key.size() <= name_at + 1 || !check_queue_name(queue).ok()) return std::nullopt;
   const std::string_view fields = key.substr(name_at - kReservationDigits, kReservationDigits);
-  const ReservationKey parsed{queue, key.substr(name_at, key.size() - name_at - 1),
-                              read_hex(fields.substr(0, 16)), read_hex(fields.substr(16, 16)),
-                              read_hex(fields.substr(32))};
+  const ReservationKey parsed{queue,
+                              key.substr(name_at, key.size() - name_at - 1),
+                              read_hex(fields.substr(0, 16)),
+                              read_hex(fields.substr(16, 16)),
+                              read_hex(fields.substr(32)),
+                              has_single_tag(key, queue)};
   if (parsed.id == 0 || parsed.size > kMaxReservedSize || parsed.text() != key) return std::nullopt;
   return parsed;
 }
 
 std::string ReservationKey::text() const {
-  const PartitionTag& tag = group_tag_of(partition_of_item(queue, item));
+  const PartitionTag& tag = group_tag_of(partition_of_item(queue, item, single));
   std::string key = queue_prefix(queue).append(tag.begin(), tag.end());
   for (const uint64_t number : {step, size, id}) append_hex(key, number, 16);
   key.append(item).push_back('^');
   return key;
 }
 
-PartitionId partition_of_line(std::string_view queue) { return partition_of_item(queue, ""); }
+PartitionId partition_of_line(std::string_view queue) {
+  return partition_of_item(queue, "", false);
+}
 
 std::string seal_key(std::string_view queue, AssemblyId id) {
   return as_seal({.queue = queue, .id = id.hash}, id.partition);

@@ -63,7 +63,7 @@ struct AssemblyId {
   PartitionId partition = 0;
   uint64_t hash = 0;  // Of the item's name. It is the ID of its seal.
 
-  static AssemblyId of(std::string_view queue, std::string_view item);
+  static AssemblyId of(std::string_view queue, std::string_view item, bool single = false);
   auto operator<=>(const AssemblyId&) const = default;
   LH_FIELDS(m.partition, m.hash)
 };
@@ -96,6 +96,7 @@ struct PartKey {
   std::string_view readers;
   Addition addition;
   std::optional<AssemblyId> marked;  // Only in the short form of an end mark.
+  bool single = false;               // Its item has one copy, and lies in that kind of partition.
 
   static PartKey end_mark(std::string_view queue, AssemblyId item, Addition::Kind kind,
                           uint8_t reader);
@@ -111,10 +112,11 @@ struct ReservationKey {
   uint64_t step = kNoStep;
   uint64_t size = 0;
   uint64_t id = 0;  // Each writer's is its own. It is never 0.
+  bool single = false;
 
   static std::optional<ReservationKey> parse(std::string_view key);
   std::string text() const;
-  AssemblyId assembly() const { return AssemblyId::of(queue, item); }
+  AssemblyId assembly() const { return AssemblyId::of(queue, item, single); }
 };
 
 // Its head keeps the line of the writers that want a place in the queue.

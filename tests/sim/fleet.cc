@@ -298,9 +298,17 @@ void Fleet::note_single_losses(const PartitionMap& next) {
   if (next.epoch == map_.epoch + 1 && next.lost_singles != map_.lost_singles + given_up)
     world.violate("single: {} losses were miscounted", given_up);
   if (given_up > 0) note_loss(is_given_up);
+  singles_away_[world.now()] = std::ranges::any_of(next.partitions, [&](const Partition& each) {
+    return each.single && lacks_its_holder(next, each);
+  });
   for (const Member& member : next.members)
     member.up ? void(down_since_.erase(member.id))
               : void(down_since_.try_emplace(member.id, world.now()));
+}
+
+bool Fleet::had_singles_away(Time from, Time to) const {
+  return std::any_of(std::prev(singles_away_.upper_bound(from)), singles_away_.upper_bound(to),
+                     [](const auto& each) { return each.second; });
 }
 
 // Only an operator takes keys back in time, and only with a counted loss.

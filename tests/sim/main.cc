@@ -10,6 +10,7 @@
 #include "base/mutex.h"
 #include "base/probe.h"
 #include "run.h"
+#include "setting.h"
 
 namespace leasehold::sim {
 namespace {
@@ -154,7 +155,7 @@ struct Options {
 
 Verdict run(const Options& options, uint64_t seed) {
   if (options.queues && options.time_limits) return run_timed_queue_seed(seed, options.trace);
-  if (options.queues) return run_queue_seed(seed, options.moves, options.one_copy, options.trace);
+  if (options.queues) return run_queue_seed(seed, options.moves, options.trace);
   if (options.parts) return run_parts_seed(seed, options.trace);
   if (options.reserving) return run_reserving_seed(seed, options.moves, options.trace);
   if (options.pipeline) return run_pipeline_seed(seed, options.moves, options.trace);
@@ -253,13 +254,15 @@ int main(int argc, char** argv) {
   app.add_flag("--reserving", options.reserving, "Run a work queue whose samplers reserve places");
   app.add_flag("--pipeline", options.pipeline, "Run a work queue with several readers");
   app.add_flag("--placed", options.placed, "Run puts whose keys the system names");
-  app.add_flag("--one-copy", options.one_copy, "Run puts with one copy or, with --queues, items");
+  app.add_flag("--one-copy", options.one_copy,
+               "Run puts with one copy or, with the load of a queue, its items");
   app.add_flag("--time-limits", options.time_limits,
                "Time the calls through one fault or, with --queues, the deliveries");
   app.add_flag("--trace", options.trace, "Print every fault, map, message between nodes and call");
   app.add_flag("--require-probes", options.require_probes,
                "Fail unless the rare branches were reached");
   CLI11_PARSE(app, argc, argv);
+  leasehold::sim::copies_of_items = options.one_copy ? 1 : 0;
   spdlog::set_level(spdlog::level::off);
   std::signal(SIGABRT, leasehold::sim::name_the_seed);
   std::signal(SIGSEGV, leasehold::sim::name_the_seed);

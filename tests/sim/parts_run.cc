@@ -76,7 +76,8 @@ class PartsRun final : private Wiretap {
     }
   }
   static std::string seal_of(size_t item) {
-    return wire::seal_key("q", wire::AssemblyId::of("q", std::to_string(item)));
+    return wire::seal_key("q",
+                          wire::AssemblyId::of("q", std::to_string(item), copies_of_items == 1));
   }
   static const char* broken_by(const Item& item) {
     if (!item.history->losses.empty()) return nullptr;
@@ -103,8 +104,7 @@ class PartsRun final : private Wiretap {
   void heard(const Request& /*request*/, const wire::Frame& /*reply*/) override {}
 
   Queue queue_of(const Program& user) const {
-    return *user.client().queue(
-        "q", {.limit = &user == &users_[0] ? 0 : limit_, .max_deliveries = 1000});
+    return user.queue({.limit = &user == &users_[0] ? 0 : limit_, .max_deliveries = 1000});
   }
 
   void put(Program& user, size_t number, size_t index) {

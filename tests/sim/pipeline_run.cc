@@ -30,7 +30,7 @@ class PipelineRun final : private Wiretap {
     for (int i = 0; users_.size() <= setting_.clients; ++i)
       programs_.push_back(&users_.emplace_back(fleet_, kFirstClientHost - 1 + i, tap, 2s, i == 0));
     for (size_t number = 0; number < kEpisodes; ++number) {
-      const auto id = wire::AssemblyId::of("q", std::to_string(number));
+      const auto id = wire::AssemblyId::of("q", std::to_string(number), copies_of_items == 1);
       items_[number].history = &fleet_.history.keys[wire::seal_key("q", id)];
       items_[number].step = world.below(8);
     }
@@ -98,9 +98,9 @@ class PipelineRun final : private Wiretap {
   void heard(const Request& /*request*/, const wire::Frame& /*reply*/) override {}
 
   Queue queue_of(const Program& user) const {
-    return *user.client().queue("q", {.limit = &user == &users_[0] ? 0 : limit_,
-                                      .max_deliveries = 1000,
-                                      .readers = {kRoles.begin(), kRoles.end()}});
+    return user.queue({.limit = &user == &users_[0] ? 0 : limit_,
+                       .max_deliveries = 1000,
+                       .readers = {kRoles.begin(), kRoles.end()}});
   }
 
   std::string new_value() {

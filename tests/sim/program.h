@@ -31,7 +31,11 @@ class Program {
   Call::Answer answer_for(const Error& error) const;
 
   // Gives its host the name of that machine. Call this before the client is used.
-  const Setting& setting() const { return host_.fleet.setting; }
+  // The queue that a load works on.
+  Queue queue(QueueOptions options) const {
+    options.copies = copies_of_items;
+    return *client().queue("q", options);
+  }
   void place_beside(const Machine& machine) { host_.name = host_.fleet.host_name(machine); }
 
   const Client& client() const { return inside_->client; }

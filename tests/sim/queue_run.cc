@@ -14,9 +14,9 @@ constexpr size_t kMostItems = 400;       // The tables have room for their recei
 
 class QueueRun {
  public:
-  QueueRun(World& world, bool moves, bool one_copy)
+  QueueRun(World& world, bool moves)
       : world_(world),
-        setting_(without_long_keys(world, moves, one_copy)),
+        setting_(without_long_keys(world, moves)),
         fleet_(world, setting_),
         faults_(fleet_),
         auditor_(fleet_, history_, kFirstClientHost - 1, true) {
@@ -38,11 +38,10 @@ class QueueRun {
   }
 
  private:
-  static Setting without_long_keys(World& world, bool moves, bool one_copy) {
+  static Setting without_long_keys(World& world, bool moves) {
     Setting setting(world, false);
     setting.long_keys = false;
     if (moves) setting.favour_moves(world);
-    setting.one_copy = one_copy;
     return setting;
   }
 
@@ -130,9 +129,9 @@ class QueueRun {
 
 }  // namespace
 
-Verdict run_queue_seed(uint64_t seed, bool moves, bool one_copy, bool tracing) {
+Verdict run_queue_seed(uint64_t seed, bool moves, bool tracing) {
   World world(seed, tracing);
-  return QueueRun(world, moves, one_copy).judge();
+  return QueueRun(world, moves).judge();
 }
 
 }  // namespace leasehold::sim

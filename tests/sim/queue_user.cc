@@ -11,10 +11,7 @@ using wire::Type;
 
 constexpr uint64_t kFreshStep = 1;
 
-Queue queue_of(const Program& program) {
-  return *program.client().queue(
-      "q", {.max_deliveries = 1000, .copies = program.setting().one_copy ? 1U : 0U});
-}
+Queue queue_of(const Program& program) { return program.queue({.max_deliveries = 1000}); }
 
 }  // namespace
 

@@ -77,7 +77,7 @@ class ReservingRun final : private Wiretap {
   }
   void heard(const Request& /*request*/, const wire::Frame& /*reply*/) override {}
 
-  Queue queue_of(const Program& user) const { return *user.client().queue("q", bounds_); }
+  Queue queue_of(const Program& user) const { return user.queue(bounds_); }
   uint64_t step_now() const { return 1 + world_.now() / 1s; }
 
   void sample(Program& user) {
@@ -191,6 +191,11 @@ class ReservingRun final : private Wiretap {
     if (sample.step == kDroppedStep || sample.reserved == kNever) return nullptr;
     if (sample.put != kNever && sample.dones == 0 && !sample.done_in_doubt) return "was lost";
     if (sample.refused) return "did not fit in the place that it had reserved";
+    // A queue goes on without the items whose only copy is down, and nodes hear late of a return.
+    const auto lacked_items = [&](Time from, Time to) {
+      return fleet_.had_singles_away(from - control::kFenceWait, to);
+    };
+    if (lacked_items(sample.sent, sample.reserved)) return nullptr;
     uint64_t items = 0;
     uint64_t bytes = 0;
     for (const Sample& other : samples_) {
@@ -201,7 +206,7 @@ class ReservingRun final : private Wiretap {
     if (bounds_.limit != 0 && bytes > bounds_.limit) return "had a place beyond the limit";
     const auto passed_over = [&](const Taken& take) {
       return sample.step <= take.min_step && sample.step < take.highest &&
-             has_a_place(sample, take.began) &&
+             has_a_place(sample, take.began) && !lacked_items(take.began, take.ended) &&
              take.ended < std::min({sample.put_began, sample.let_go, sure_until(sample)});
     };
     return std::ranges::any_of(taken_, passed_over) ? "was not waited for" : nullptr;

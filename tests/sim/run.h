@@ -29,7 +29,7 @@ Verdict run_readers_seed(uint64_t seed, bool tracing);
 // Nodes restart on segments that have damaged slots.
 Verdict run_damage_seed(uint64_t seed, bool tracing);
 // The same cluster and faults, under a work queue.
-Verdict run_queue_seed(uint64_t seed, bool moves, bool one_copy, bool tracing);
+Verdict run_queue_seed(uint64_t seed, bool moves, bool tracing);
 // The same, with items that are made of parts.
 Verdict run_parts_seed(uint64_t seed, bool tracing);
 // The same, with samplers that reserve their places.

@@ -11,6 +11,8 @@ namespace leasehold::sim {
 inline constexpr lease::Timing kTiming{.ttl = 1s, .skew = 400ms};
 inline constexpr int kDriftPermille = 20;  // The most that a node's clock gains or loses.
 
+inline uint32_t copies_of_items = 0;  // As in QueueOptions. It is set before any seed runs.
+
 struct Setting {
   Setting(World& world, bool large)
       : lone(world.percent(5)),
@@ -78,7 +80,6 @@ struct Setting {
   size_t nodes_per_host = 1;       // Those of one host are mostly lost together.
   bool hosts_are_racks = false;    // Each node is then a machine of its own.
   bool moves = false;
-  bool one_copy = false;       // Of a queue's items.
   bool stops_in_turn = false;  // It also has that fault, and moves.
   bool damages_slots = false;
   bool loses_etcd = false;       // It is emptied often, and machines are lost one at a time.

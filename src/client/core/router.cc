@@ -105,9 +105,10 @@ std::vector<Routes::Way> ways_of(const Routes& routes) {
 
 std::vector<Routes::Duties> duties_in(const Routes& routes) {
   std::vector<Routes::Duties> duties(routes.map.members.size());
-  for (const Routes::Way& way :
-       std::span(routes.ways).first(std::min<size_t>(routes.ways.size(), kPartitions))) {
-    if (way.head != Routes::Way::kNone) ++duties[way.head].heads;
+  for (size_t id = 0; id < routes.ways.size(); ++id) {
+    const uint16_t head = routes.ways[id].head;
+    if (head != Routes::Way::kNone)
+      ++(is_single(id) ? duties[head].single_heads : duties[head].heads);
   }
   return duties;
 }

@@ -28,9 +28,10 @@ struct Routes {
     uint16_t copies = 0;
   };
 
-  // How many ways a member is the head of, but for those of single partitions.
+  // How many ways a member is the head of.
   struct Duties {
     int heads = 0;
+    int single_heads = 0;
   };
 
   PartitionMap map;
@@ -47,6 +48,11 @@ struct Routes {
   const Way& way(PartitionId id) const { return ways[id & (ways.size() - 1)]; }
   uint32_t partition_count() const { return map.partition_count(); }
   bool has_singles() const { return partition_count() > kPartitions; }
+  // Of the partitions of one kind: how many there are, and how many the member heads.
+  size_t duties_in_all() const { return std::min<size_t>(ways.size(), kPartitions); }
+  int duties_like(PartitionId id, uint16_t member) const {
+    return is_single(id & (ways.size() - 1)) ? duties[member].single_heads : duties[member].heads;
+  }
   Endpoint* endpoint(uint16_t member) const {
     return member == Way::kNone ? nullptr : endpoints[member];
   }
@@ -79,6 +85,7 @@ class Router {
   bool refresh(Call& call, const Endpoint* avoid = nullptr);
   // Waits until some node has confirmed the map, or sent a newer one, since the call began.
   Result<> bring_up_to_date(Call& call);
+  bool has_heard_of_newer(const Routes& routes) const { return newest_heard_ > routes.map.epoch; }
   bool was_confirmed_since(Time time) const { return answered_at_.load() >= time; }
   // For a call that is to see every key, once it has asked about the ordinary partitions: whether
   // any answer may have come under a map that has single ones too.

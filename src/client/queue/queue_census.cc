@@ -7,6 +7,24 @@
 #include "client/placement/placement.h"
 
 namespace leasehold::client {
+namespace {
+
+uint64_t mark_of_all(const Routes& routes) {
+  static const uint64_t ordinary = wire::mark_of_all_partitions();
+  static const uint64_t all = wire::mark_of_all_partitions(kAllPartitions);
+  return routes.has_singles() ? all : ordinary;
+}
+
+// A queue goes on without the items whose only copy is down.
+uint64_t mark_of_singles_away(const Routes& routes) {
+  uint64_t sum = 0;
+  if (!routes.has_singles() || std::ranges::all_of(routes.map.members, &Member::up)) return sum;
+  for (PartitionId id = kPartitions; id < kAllPartitions; ++id)
+    sum += lacks_its_holder(routes.map, routes.partition(id)) ? wire::mark_of(id) : 0;
+  return sum;
+}
+
+}  // namespace
 
 Census take_census(Call& call, const Routes& routes, const wire::Inspect& question,
                    Duration silence_timeout) {
@@ -32,8 +50,10 @@ Census take_census(Call& call, const Routes& routes, const wire::Inspect& questi
       headed += answers[i]->headed;
     }
   }
-  static const uint64_t all = wire::mark_of_all_partitions();
-  census.whole = headed == all;
+  const uint64_t away = mark_of_singles_away(routes);
+  // A newer map may have those back.
+  census.whole = headed + away == mark_of_all(routes) &&
+                 (away == 0 || !call.core().router.has_heard_of_newer(routes));
   return census;
 }
 

@@ -15,6 +15,7 @@
 #include "client/queue/queue_reserver.h"
 #include "client/queue/queue_writes.h"
 #include "client/reads/lookup.h"
+#include "client/writes/copies.h"
 #include "client/writes/write.h"
 
 namespace leasehold::client {
@@ -29,6 +30,7 @@ struct PartsTask {
   uint64_t limit;
   const QueuePutOptions& options;
   std::string_view readers;
+  bool single;
 };
 
 Error item_given_twice() { return {Errc::kInvalidArgument, "an item's name was given twice"}; }
@@ -73,14 +75,14 @@ class PartsPut {
       : task_(task),
         call_(task.call),
         parts_(items[0]),
-        id_(wire::AssemblyId::of(task.queue, parts_.item)) {
+        id_(wire::AssemblyId::of(task.queue, parts_.item, task.single)) {
     for (const QueueParts& parts : items) {
       const auto own = call_.core().part<Reserver>().find(task.queue, parts.item);
       for (size_t i = 0; i < parts.values.size(); ++i) {
         const QueueItem& value = parts.values[i];
         const uint64_t step = value.step.value_or(own ? own->step : wire::kNoStep);
-        const wire::PartKey key{task.queue, parts.item,   parts.names[i], parts.parts,
-                                step,       value.format, false,          task.readers};
+        const wire::PartKey key{task.queue,   parts.item, parts.names[i], parts.parts, step,
+                                value.format, false,      task.readers,   {},          task.single};
         left_.push_back({left_.size(), &value, key.text()});
       }
     }
@@ -145,14 +147,14 @@ class PartsPut {
     uint64_t own = 0;
     uint64_t used_elsewhere = 0;
     uint64_t finished_elsewhere = 0;
-    uint64_t unheard = routes.ways.size();
+    uint64_t unheard = routes.duties_in_all();
     request.others = Others::kWithinTheirShares;
     for (const Census::Node& node : census.nodes) {
       if (!node.stats.ok() &&
           (node.member == head || node.stats.error().code != Errc::kUnavailable))
         return node.stats.error();
       if (!node.stats.ok()) continue;
-      const uint64_t headed = routes.duties[node.member].heads;
+      const uint64_t headed = routes.duties_like(id_.partition, node.member);
       unheard -= headed;
       (node.member == head ? own : used_elsewhere) += node.bytes_for_limit;
       if (node.member == head) continue;
@@ -164,13 +166,13 @@ class PartsPut {
     const uint64_t limit = task_.limit - share_of(task_.limit, unheard, routes);
     const uint64_t most = limit - std::min(limit, used_elsewhere);
     request.borrowed = {
-        own + share_of(most - std::min(most, own), routes.duties[head].heads, routes), most,
-        limit - std::min(limit, finished_elsewhere)};
+        own + share_of(most - std::min(most, own), routes.duties_like(id_.partition, head), routes),
+        most, limit - std::min(limit, finished_elsewhere)};
     return {};
   }
 
   static uint64_t share_of(uint64_t bytes, uint64_t partitions, const Routes& routes) {
-    const uint64_t all = routes.ways.size();  // A node in no cluster has few.
+    const uint64_t all = routes.duties_in_all();
     return bytes / all * partitions + bytes % all * partitions / all;
   }
 
@@ -182,7 +184,7 @@ class PartsPut {
       return Error{Errc::kUnavailable, "the node that heads the item's partition is down"};
     const Stopwatch::During phase(call_, Stopwatch::Phase::kLimit);
     const wire::PartKey earlier{.queue = task_.queue, .item = parts_.item, .weak_hash = true};
-    const uint64_t headed = routes.duties[routes.way(id_.partition).head].heads;
+    const uint64_t headed = routes.duties_like(id_.partition, routes.way(id_.partition).head);
     wire::Admit request{.queue = task_.queue,
                         .id = confirm.admission = call_.core().next_write_id(),
                         .share = share_of(task_.limit, headed, routes),
@@ -318,7 +320,10 @@ std::vector<Result<bool>> put_parts(Core& core, std::string_view queue, const Qu
   Stopwatch watch(call, "queue put", queue, values);
   if (const Result<> agreed = core.part<Agreements>().check(call, queue, readers); !agreed.ok())
     return std::vector<Result<bool>>(values, agreed.error());
-  const PartsTask task{call, queue, bounds.limit, options, readers};
+  if (const Result<> ready = prepare_copies(call, wire::queue_prefix(queue), bounds.copies);
+      !ready.ok())
+    return std::vector<Result<bool>>(values, ready.error());
+  const PartsTask task{call, queue, bounds.limit, options, readers, bounds.copies == 1};
   std::vector<Result<bool>> results;
   while (!items.empty()) {
     const size_t count = items_in_a_run(items, bounds);

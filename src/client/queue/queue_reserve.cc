@@ -9,6 +9,7 @@
 #include "client/queue/queue_turn.h"
 #include "client/queue/queue_writes.h"
 #include "client/reads/lookup.h"
+#include "client/writes/copies.h"
 #include "client/writes/write.h"
 
 namespace leasehold::client {
@@ -39,10 +40,12 @@ class Reservation {
   enum class For : uint8_t { kItsCaller, kAPut };
 
   Reservation(Call& call, const Reserving& task, For use)
-      : call_(call),
-        task_(task),
-        use_(use),
-        key_{task.queue, task.item, task.options.step.value_or(wire::kNoStep), task.options.size} {}
+      : call_(call), task_(task), use_(use), key_{task.queue,
+                                                  task.item,
+                                                  task.options.step.value_or(wire::kNoStep),
+                                                  task.options.size,
+                                                  0,
+                                                  task.bounds.copies == 1} {}
 
   Result<bool> run() {
     Result<bool> is_needed = place();
@@ -174,6 +177,7 @@ Result<bool> reserve(Core& core, const Reserving& task) {
   LH_TRY(core.part<Reserver>().start());
   Call call(core, task.options.wait);
   Stopwatch watch(call, "reserve", task.queue, 1);
+  LH_TRY(prepare_copies(call, wire::queue_prefix(task.queue), task.bounds.copies));
   return Reservation(call, task, Reservation::For::kItsCaller).run();
 }
 

@@ -22,23 +22,28 @@ Result<> await_singles(Call& call, std::string_view key) {
   }
 }
 
-Result<std::shared_ptr<const Chains>> chains_for(Call& call, std::string_view prefix,
-                                                 uint32_t copies) {
-  Placement& placement = call.core().part<Placement>();
-  Result<std::shared_ptr<const Routes>> routes = call.core().router.routes(call);
+Result<> prepare_copies(Call& call, std::string_view prefix, uint32_t copies) {
+  if (copies == 0) return {};
+  const Result<std::shared_ptr<const Routes>> routes = call.core().router.routes(call);
   LH_TRY(routes);
   if (const uint32_t most = (*routes)->map.copies; copies > most) {
     return fail(Errc::kInvalidArgument, "copies is {}, but the cluster keeps at most {}", copies,
                 most);
   }
-  if (copies == 1 && !(*routes)->has_singles()) {
-    std::string key;
-    placement.fresh_keys.make(key, prefix, placement.fresh_keys.take_numbers(1),
-                              kPartitions + call.random() % kPartitions, Hashing::kByGroup);
-    LH_TRY(await_singles(call, key));
-    routes = call.core().router.current();
-  }
-  return placement.chains(*routes, copies == 1);
+  if (copies > 1 || (*routes)->has_singles()) return {};
+  FreshKeys& keys = call.core().part<Placement>().fresh_keys;
+  std::string key;
+  keys.make(key, prefix, keys.take_numbers(1), kPartitions + call.random() % kPartitions,
+            Hashing::kByGroup);
+  return await_singles(call, key);
+}
+
+Result<std::shared_ptr<const Chains>> chains_for(Call& call, std::string_view prefix,
+                                                 uint32_t copies) {
+  LH_TRY(prepare_copies(call, prefix, copies));
+  const Result<std::shared_ptr<const Routes>> routes = call.core().router.routes(call);
+  LH_TRY(routes);
+  return call.core().part<Placement>().chains(*routes, copies == 1);
 }
 
 }  // namespace leasehold::client

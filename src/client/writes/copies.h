@@ -10,7 +10,10 @@ namespace leasehold::client {
 // is one of theirs that the caller may read.
 Result<> await_singles(Call& call, std::string_view key);
 
-// The chains of the current map for values under that prefix. `copies` is as in PlaceOptions.
+// Checks `copies`, which is as in PlaceOptions, and waits for the partitions that it needs.
+Result<> prepare_copies(Call& call, std::string_view prefix, uint32_t copies);
+
+// The same, and gives the current map's chains for such values.
 Result<std::shared_ptr<const Chains>> chains_for(Call& call, std::string_view prefix,
                                                  uint32_t copies);
 

@@ -156,8 +156,9 @@ bool erases_an_intact_copy(const PartitionMap& from, const PartitionMap& to, Par
   const auto is_erased = [&](const auto& copy) {
     const Member& member = from.members[copy.member];
     const auto index = to.find(member.id);
+    // A single partition gives up a member that stays down.
     return index && to.members[*index].incarnation == member.incarnation &&
-           !after.contains(member.id);
+           (to.members[*index].up || member.up || !is_single(id)) && !after.contains(member.id);
   };
   const Partition& old = from.partitions[id];
   for (const Layer& layer : old.dormant) {
