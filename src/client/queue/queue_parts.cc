@@ -81,8 +81,14 @@ class PartsPut {
       for (size_t i = 0; i < parts.values.size(); ++i) {
         const QueueItem& value = parts.values[i];
         const uint64_t step = value.step.value_or(own ? own->step : wire::kNoStep);
-        const wire::PartKey key{task.queue,   parts.item, parts.names[i], parts.parts, step,
-                                value.format, false,      task.readers,   {},          task.single};
+        const wire::PartKey key{.queue = task.queue,
+                                .item = parts.item,
+                                .name = parts.names[i],
+                                .parts = parts.parts,
+                                .step = step,
+                                .format = value.format,
+                                .readers = task.readers,
+                                .single = task.single};
         left_.push_back({left_.size(), &value, key.text()});
       }
     }
