@@ -18,7 +18,7 @@ constexpr Duration kWarningPeriod = 10s;
 constexpr Duration kEtcdSilence = 1s;  // After which it counts as out of reach.
 
 // The ranges of a poll.
-enum Read : uint8_t { kHead, kLog, kSeat, kSelf, kCharter, kNodes, kOrders };
+enum Read : uint8_t { kHead, kLog, kSeat, kSelf, kNotice, kCharter, kNodes, kOrders, kNotices };
 
 Entry only(std::vector<Entry>& entries) {
   return entries.empty() ? Entry{} : std::move(entries[0]);
@@ -48,10 +48,12 @@ Controller::Controller(const ClusterOptions& options, const Member& self, const 
           [this](const std::vector<Member>& admitted) {
             return survives(saved_.note_admissions(admitted));
           }),
-      freshness_(context_,
-                 [this](PartitionMap map) {
-                   if (active()) adopt(std::move(map));
-                 }),
+      freshness_(context_, {.adopt =
+                                [this](PartitionMap map) {
+                                  if (active()) adopt(std::move(map));
+                                },
+                            .time_changed = [this] { extend_service(); },
+                            .look_again = [this] { poll_for_edit(); }}),
       presence_{.member = self,
                 .copies = context_.copies,
                 .rejoin_wait = options.rejoin_wait.value_or(0s)} {
@@ -73,12 +75,15 @@ void Controller::tick(Duration overslept) {
   advance_departure();
   if (!active()) return;
   const Time now = context_.now();
-  if (now - last_read_ > kEtcdSilence) etcd_reachable_ = false;
-  if (now >= editor_.wake_time() && etcd_reachable_) polling_.hurry();
+  if (now - kEtcdSilence + kPollPeriod > unanswered_since_) etcd_reachable_ = false;
+  if (overslept > kPingPeriod) alert_until_ = now + kCalmPollPeriod;  // It may be challenged.
+  if ((now >= editor_.wake_time() && etcd_reachable_) || (now >= next_poll_ && !is_calm()))
+    polling_.hurry();
   poll();
   contact_.tick();
   consider_stop();
   freshness_.tick();
+  wards_.tick();
   detector_.tick(!presence_.report.unreachable.empty());
   survey_.tick(has_trouble());
   lags_.tick(presence_.report);
@@ -120,6 +125,16 @@ bool Controller::has_trouble() const {
          !presence_.survey.denied.empty() || (self != nullptr && self->shunned);
 }
 
+// Whether etcd is unlikely to have news that its watch would not bring. The map's author keeps in
+// close touch, since those that cannot reach etcd ask it.
+bool Controller::is_calm() {
+  return freshness_.is_sponsored() && !freshness_.is_behind() && context_.now() >= alert_until_ &&
+         !editor_.seated() && !editor_.seat_is_empty() &&
+         context_.map->author != context_.self.id && registration_.is_in_order() && !departure_ &&
+         !recovery_.under_way() && peers_ == PeerCheck::kPassed && detector_.trusts_all() &&
+         presence_.unheard.empty() && !has_trouble();
+}
+
 void Controller::note_pace(Duration overslept) {
   stalls_.note(overslept);
   const bool was_stalling = std::exchange(presence_.pace, stalls_.pace()) == Pace::kStalling;
@@ -148,13 +163,19 @@ void Controller::poll() {
   const Time sent = context_.now();
   if (!active() || !polling_.start(sent)) return;
   edit_is_unread_ = false;
+  next_poll_ = kNever;
+  unanswered_since_ = std::min(unanswered_since_, sent);
+  freshness_.note_poll(sent);
   const Keys& keys = context_.keys;
   const std::shared_ptr<const PartitionMap> base = newest_known();
-  std::vector<KeyRange> reads{
-      {keys.head()}, keys.log_after(base->epoch), {keys.seat()}, {keys.node(context_.self)}};
+  std::vector<KeyRange> reads{{keys.head()},
+                              keys.log_after(base->epoch),
+                              {keys.seat()},
+                              {keys.node(context_.self)},
+                              {keys.notice(context_.self.incarnation)}};
   if (editor_.seated() || recovery_.under_way()) reads.push_back({keys.charter()});
   if (editor_.seated() || recovery_.needs_everyone())
-    reads.insert(reads.end(), {keys.nodes(), keys.orders()});
+    reads.insert(reads.end(), {keys.nodes(), keys.orders(), keys.notices()});
   context_.etcd.transact({.reads = std::move(reads)},
                          [this, sent, base, held = context_.map](Result<Outcome> outcome) {
                            if (held == context_.map)
@@ -175,7 +196,8 @@ void Controller::take_reading(Time sent, const PartitionMap& base, Result<Outcom
   }
   const bool was_urgent = editor_.is_urgent();
   if (active()) survives(digest(sent, base, *std::move(outcome)));
-  polling_.finish(sent + kPollPeriod);
+  polling_.finish(sent + kCalmPollPeriod);
+  next_poll_ = sent + kPollPeriod;
   // Reports that came meanwhile wait for the next tick, which bounds the rate of polls, unless
   // calls are waiting for them. They do wait while the copies of a chain have different maps.
   if (was_urgent || edit_is_unread_) poll();
@@ -189,6 +211,7 @@ Result<> Controller::digest(Time sent, const PartitionMap& base, Outcome outcome
     peers_ = PeerCheck::kDue;
   contacted_ = etcd_reachable_ = true;
   last_read_ = now;
+  unanswered_since_ = kNever;
   registration_.observe(only(outcome.reads[kSelf]), sent);
 
   Reading reading{.sent = sent,
@@ -200,6 +223,7 @@ Result<> Controller::digest(Time sent, const PartitionMap& base, Outcome outcome
   if (reading.complete) {
     reading.nodes = std::move(outcome.reads[kNodes]);
     reading.orders = std::move(outcome.reads[kOrders]);
+    reading.notices = std::move(outcome.reads[kNotices]);
   }
   if (outcome.reads.size() > kCharter) reading.charter = only(outcome.reads[kCharter]);
   const std::optional<Head> head = decode_head(reading.head.value);
@@ -230,7 +254,8 @@ Result<> Controller::digest(Time sent, const PartitionMap& base, Outcome outcome
     }
   }
   editor_.observe(reading);
-  if (head->epoch != 0) freshness_.read_from_etcd(sent, editor_.outsider_seated());
+  if (head->epoch != 0)
+    freshness_.read_from_etcd(sent, editor_.outsider_seated(), only(outcome.reads[kNotice]));
   extend_service();
   watch();
   publish();
@@ -316,6 +341,7 @@ void Controller::adopt(PartitionMap map) {
   data_.adopt(context_.map);
   note_last_versions();
   room_.note_map();
+  wards_.note_map();
   consider_stop();
 
   const PartitionMap& adopted = *context_.map;
@@ -331,7 +357,8 @@ void Controller::adopt(PartitionMap map) {
   if (!presence_.last_versions.empty())
     presence_.adopted = std::max(presence_.adopted, self->changed);
   for (const Member& member : adopted.members) {
-    if (is_candidate(member)) presence_.adopted = std::max(presence_.adopted, member.changed);
+    if (is_candidate(member) || (!member.up && member.sponsors.include(self->incarnation)))
+      presence_.adopted = std::max(presence_.adopted, member.changed);
   }
   const auto index = static_cast<MemberIndex>(self - adopted.members.data());
   const uint32_t confirmed = presence_.adopted;
@@ -433,7 +460,8 @@ void Controller::publish() {
   presence_.evidence.silent = detector_.silent();
   presence_.unreached = reach_.unreached();
   presence_.laggard = lags_.laggard();
-  registration_.maintain(presence_);
+  presence_.unheard = wards_.unheard();
+  registration_.maintain(presence_, is_calm());
   joined_ |= registration_.age().has_value();
 }
 
@@ -451,6 +479,7 @@ void Controller::extend_service() {
 
 // Wrong settings are fatal at the start. Later they are more likely etcd's, and may be put right.
 void Controller::note_failure(const Error& error) {
+  alert_until_ = context_.now() + kCalmPollPeriod;
   if (error.code != Errc::kUnavailable && !joined_) health_ = error;
   if (context_.now() < next_warning_) return;
   next_warning_ = context_.now() + kWarningPeriod;
@@ -466,6 +495,7 @@ void Controller::handle(std::string_view json, Callback<std::string> done) {
   if (op == "ping" && request.contains("survey")) survey_.take_request();
   if (op == "call_back") return done(contact_.call_back(request));
   if (op == "vouch") return done(freshness_.answer(request));
+  if (op == "sponsor") return done(wards_.answer(request, presence_.evidence.departing));
   if (op == "ping") {
     const std::optional<Comparison> asked = comparison_in(request);
     return done(pong_text(data_.report().kept_bytes, context_.map->lineage, departure_.has_value(),

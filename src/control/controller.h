@@ -16,6 +16,7 @@
 #include "control/membership/registration.h"
 #include "control/membership/room_watch.h"
 #include "control/membership/survey.h"
+#include "control/membership/wards.h"
 #include "control/options.h"
 #include "control/order_desk.h"
 #include "control/planner/succession.h"
@@ -51,6 +52,7 @@ class Controller {
 
   bool active() const { return !stopped_ && health_.ok(); }
   bool has_trouble() const;
+  bool is_calm();
   void consider_stop();
   void note_pace(Duration overslept);
   std::shared_ptr<const PartitionMap> newest_known() const;
@@ -83,6 +85,7 @@ class Controller {
   Registration registration_;
   Editor editor_;
   Freshness freshness_;
+  Wards wards_{context_};
   FailureDetector detector_{context_,
                             [this](const Pong& pong) { recovery_.note_peers_map(pong.map); }};
   Readiness readiness_{context_};
@@ -105,6 +108,9 @@ class Controller {
   bool trusts_saved_map_ = true;  // To be one that etcd's log goes on from.
   Time next_warning_{0};
   Time last_read_{0};
+  Time unanswered_since_ = kNever;  // Of its polls.
+  Time next_poll_ = kNever;         // Unless all is calm.
+  Time alert_until_{0};
   Time resume_at_ = kNever;  // When the handovers of this map are given up.
   bool repairing_ = false;   // Whether the map gives this node something to report on.
   bool edit_is_unread_ = false;

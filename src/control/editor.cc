@@ -114,7 +114,8 @@ void Editor::act(const Reading& reading, LeaseId lease, Duration registered_for)
                             !wrote_it || map_age >= kLatestReorder,
                             context_.wall_clock(),
                             standing_of(context_.self) != Standing::kMember,
-                            map_age};
+                            map_age,
+                            decode_all<uint64_t>(reading.notices)};
   if (may_edit(situation)) edit(reading, situation);
 }
 
@@ -192,6 +193,11 @@ void Editor::edit(const Reading& reading, const Situation& situation) {
   for (const Entry& node : reading.nodes) {
     if (transaction.erases.size() < kMaxErasesPerEdit && is_spent(node, next))
       transaction.erases.push_back({node.key});
+  }
+  for (const uint64_t process : situation.notices) {
+    if (transaction.erases.size() < kMaxErasesPerEdit &&
+        std::ranges::count(next.members, process, &Member::incarnation) == 0)
+      transaction.erases.push_back({context_.keys.notice(process)});
   }
   note_attempt(map, next);
   last_edit_ = now;

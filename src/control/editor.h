@@ -26,6 +26,7 @@ struct Reading {
   bool complete = false;  // Whether the following were read too.
   std::vector<Entry> nodes;
   std::vector<Entry> orders;
+  std::vector<Entry> notices;
   Entry charter;
 };
 
@@ -52,6 +53,7 @@ class Editor {
   }
 
   bool seated() const { return seat_.has_value(); }
+  bool seat_is_empty() const { return !holder_; }
   bool outsider_seated() const { return holder_ && standing_of(*holder_) == Standing::kOutsider; }
   // Adds what it takes to give up the seat.
   void resign(Transaction& transaction) const;

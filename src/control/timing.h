@@ -1,5 +1,6 @@
-// The periods of the control plane. Safety rests on two pairs only: kFenceWait must outlast
-// kFreshness, and kOutsiderWait must outlast kVouchGrace, on any two nodes' clocks.
+// The periods of the control plane. Safety rests on three pairs only. On any two nodes' clocks,
+// kFenceWait must outlast kFreshness, kSponsoredFenceWait must outlast kSponsoredTime, and
+// kOutsiderWait must outlast kVouchGrace.
 #pragma once
 
 #include <algorithm>
@@ -8,10 +9,18 @@
 
 namespace leasehold::control {
 
-// A node serves for this long after an instant at which its map is known to have been the newest.
+// A node serves for this long after its sponsors' word, or an instant at which its map is known to
+// have been the newest.
 inline constexpr Duration kFreshness = 600ms;
 // A member that has not answered leaves its chains this long after the map marked it down.
 inline constexpr Duration kFenceWait = kFreshness + kFreshness / 10;
+// For these, see planner/sponsors.h.
+inline constexpr size_t kSponsors = 3;
+inline constexpr size_t kSponsorQuorum = 2;
+// Outlasts kCalmPollPeriod, an election in etcd, and a call to each member that it has lost.
+inline constexpr Duration kSponsoredTime = 4500ms;
+// No node serves under a map for this long after the next was stored.
+inline constexpr Duration kSponsoredFenceWait = kSponsoredTime + kSponsoredTime / 10;
 // Without etcd, nodes serve on each other's word for this long.
 inline constexpr Duration kVouchGrace = 5min;
 // Among this many members, they may do so though one is silent.
@@ -24,6 +33,7 @@ inline constexpr Duration kTick = 25ms;
 // that end a handover. So a node looks often just after a new map, and then less and less.
 constexpr Duration next_look(Duration map_age) { return std::max<Duration>(map_age / 2, 1ms); }
 inline constexpr Duration kPollPeriod = 175ms;
+inline constexpr Duration kCalmPollPeriod = 1s;  // While its sponsors answer, and nothing is amiss.
 inline constexpr Duration kRetryPeriod = 100ms;
 inline constexpr Duration kVouchAfter = 275ms;  // The age of a confirmation at which to ask peers.
 inline constexpr Duration kPeerTimeout = 500ms;
@@ -31,7 +41,10 @@ inline constexpr Duration kOrderTimeout = 4s;
 
 inline constexpr Duration kPingPeriod = 100ms;
 inline constexpr Duration kPingTimeout = 200ms;  // The least silence that makes a member a suspect.
-// A member whose registration has gone has this long to write it again.
+inline constexpr Duration kWordPeriod = 100ms;   // A member asks one of its sponsors.
+// So that a stall of up to kFreshness costs a member nothing.
+inline constexpr Duration kUnheardWait = kFreshness + kSponsorQuorum * kWordPeriod + kTick;
+// A member whose registration has gone has this long to write it again, if it has no sponsors.
 inline constexpr Duration kAbsenceWait = 700ms;
 // Or this long, if its machine answers no packet. Its time to serve is then about to end.
 inline constexpr Duration kSilenceWait = kFreshness - kPingPeriod;
@@ -40,6 +53,7 @@ inline constexpr Duration kLongestRound = 100ms;
 
 inline constexpr Duration kLeaseTtl = 2s;  // The least that etcd grants by default.
 inline constexpr Duration kKeepAlivePeriod = 400ms;
+inline constexpr Duration kCalmKeepAlivePeriod = 2 * kKeepAlivePeriod;
 inline constexpr int kMaxKeepAlives = kLeaseTtl / kKeepAlivePeriod;  // In flight.
 // A node that has had no way to confirm its map for this long lets its lease end.
 inline constexpr Duration kLongestLapse = 4s;

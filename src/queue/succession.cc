@@ -64,7 +64,7 @@ std::vector<NodeId> Succession::gain(const PartitionMap& map, const Heads::Chang
   closed_[change.partition] = {std::move(awaited),
                                change.planned,
                                change.was.term,
-                               leases_end + control::kFenceWait,
+                               leases_end + control::kSponsoredFenceWait,
                                control::is_large_enough_to_leave_one_out(map) ? map.epoch : 0,
                                map.partitions[change.partition].fallback.merging != 0};
   return to_ask;

@@ -49,9 +49,9 @@ double heap_in_use(const Locked& at) { return heap_share(at, at.shard.table().re
 // membership lapses.
 Time followed_from(const Role& was, const Role& role, Time before, Time now) {
   if (role.holding < Holding::kWholeCopy) return kNever;
-  if (was.since != role.since) return now + control::kFenceWait;
-  return std::min(before,
-                  was.joining() && was.filled_others == 1 ? now : now + control::kFenceWait);
+  if (was.since != role.since) return now + control::kSponsoredFenceWait;
+  return std::min(
+      before, was.joining() && was.filled_others == 1 ? now : now + control::kSponsoredFenceWait);
 }
 
 bool is_overtaken(const Partition& partition, const Role& role) {

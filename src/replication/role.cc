@@ -123,6 +123,7 @@ bool give_same_roles(Member was, const Member& now) {
   was.progress = now.progress;
   was.waited = now.waited;
   was.full = now.full;
+  was.sponsors = now.sponsors;
   was.refusals = now.refusals;
   return was == now;
 }

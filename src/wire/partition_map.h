@@ -77,6 +77,20 @@ struct Slowness {
   LH_FIELDS(m.stage, m.since, m.times, m.lag)
 };
 
+// The incarnations on whose word a member serves. See control/planner/sponsors.h.
+struct Sponsors {
+  bool include(uint64_t process) const {
+    return std::ranges::count(current, process) + std::ranges::count(former, process) > 0;
+  }
+
+  std::vector<uint64_t> current;
+  std::vector<uint64_t> former;  // It may still be asking these, under an older map.
+  uint32_t since = 0;            // The epoch of the last change, but for the end of that time.
+
+  bool operator==(const Sponsors&) const = default;
+  LH_FIELDS(m.current, m.former, m.since)
+};
+
 struct Member {
   NodeId id = 0;
   uint64_t incarnation = 0;  // Chosen at random by each process.
@@ -111,6 +125,7 @@ struct Member {
   Duration waited{0};
   Slowness slow;
   Duration lease_time{0};  // Of the items that it gives out. 0 if an earlier release listed it.
+  Sponsors sponsors;
 
   bool awaited() const { return !up && rejoin_wait > Duration{0}; }
 

@@ -28,6 +28,7 @@ SUITES = {
     "planner tests": (["control_test"], "^control_planner_"),
     "promises": (["promises_test"], "^promises_[0-9]$"),
 }
+CONTROL_TESTS = "control tests"  # Only for a bug that names one, since ctest sets their filters.
 
 
 class Tree:
@@ -54,9 +55,12 @@ class Tree:
             sys.exit(f"{' '.join(command)} failed:\n{done.stdout[-4000:]}{done.stderr}")
 
     def failure(self, suite: str, tests: str) -> str | None:
-        targets, pattern = SUITES[suite]
+        targets, pattern = SUITES.get(suite, (["control_test"], ""))
         self.must("ninja", "-Cbuild", "-j", self.jobs, *targets)
-        if pattern:
+        if suite == CONTROL_TESTS:
+            done = self.run("build/src/control/control_test", tests=tests)
+            found = re.search(r"FAILED  \] (\S+\.[^\s,]+)", done.stdout)
+        elif pattern:
             options = ["--output-on-failure", "--no-tests=error", "--stop-on-failure"]
             command = ["ctest", "--test-dir", "build", "-j4", "-R", pattern, *options]
             done = self.run(*command, tests=tests)
@@ -100,7 +104,8 @@ def main() -> int:
         for name in arguments.names:
             bug = mutants[name]
             tests = bug.get("test", "*")
-            suites = ["unit tests"] if "test" in bug else list(SUITES)
+            unit = CONTROL_TESTS if bug["file"].startswith("src/control/") else "unit tests"
+            suites = [unit] if "test" in bug else list(SUITES)
             with tree.planted(bug["file"], bug["old"], bug["new"]):
                 caught = next(((s, how) for s in suites if (how := tree.failure(s, tests))), None)
             if caught and (broken := failure_without_bugs(caught[0], tests)):

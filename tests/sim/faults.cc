@@ -27,6 +27,7 @@ Faults::Faults(Fleet& fleet) : fleet_(fleet), world_(fleet.world), menu_{&Faults
     menu_.insert(menu_.end(), {&Faults::stop_in_turn, &Faults::drain, &Faults::lose_survivors});
   if (fleet.setting.stops_in_turn)
     menu_.insert(menu_.end(), {&Faults::stop_in_turn, &Faults::move_behind_backlogs});
+  if (fleet.setting.hosts_are_racks) menu_.resize(menu_.size() * 5 / 4 + 1, &Faults::part_sponsors);
   if (fleet.setting.loses_survivors) menu_.resize(2 * menu_.size(), &Faults::lose_survivors);
   if (fleet.setting.moves) menu_.resize(4 * menu_.size(), &Faults::move_behind_backlogs);
   if (!fleet.setting.loses_etcd && !fleet.setting.damages_slots) return;
@@ -255,6 +256,29 @@ Task<> Faults::split() {
     for (const int right : sides[1]) cuts.insert(cuts.end(), {{left, right}, {right, left}});
   }
   return cut(std::move(cuts));
+}
+
+// A node is cut off with some of its sponsors, or from them.
+Task<> Faults::part_sponsors() {
+  const Machine& ward = any();
+  std::set<int> side{ward.host};
+  for (const Member& member : fleet_.map().members) {
+    if (member.address != ward.address()) continue;
+    for (const Member& other : fleet_.map().members) {
+      if (member.sponsors.include(other.incarnation) && world_.percent(75))
+        side.insert(std::stoi(other.address));
+    }
+  }
+  const bool together = world_.percent(50);
+  Cuts cuts;
+  for (const int inside : side) {
+    if (!together && inside != ward.host) cuts.emplace_back(ward.host, inside);
+    for (const int other : all_hosts()) {
+      if (together && !side.contains(other) && (other < kFirstClientHost || world_.percent(30)))
+        cuts.insert(cuts.end(), {{inside, other}, {other, inside}});
+    }
+  }
+  return cut(std::move(cuts), world_.up_to(2 * control::kSponsoredFenceWait));
 }
 
 Task<> Faults::cut_one_way() {

@@ -46,6 +46,7 @@ class Faults {
   Task<> slow_down();
   Task<> isolate();
   Task<> split();
+  Task<> part_sponsors();
   Task<> cut_one_way();
   Task<> cut_from_etcd();
   Task<> stop_etcd();

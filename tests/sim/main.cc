@@ -89,7 +89,9 @@ constexpr std::array kMergeProbes{"chain.range_came_after_its_value",
 constexpr std::array kMoveProbes{"chain.fill_outlasted_its_repair", "control.donor_put_last",
                                  "control.handover_called_off"};
 constexpr std::array kHostProbes{"control.stand_ins_merged", "sim.host_lost_within_budget"};
-constexpr std::array kRackProbes{"control.regrouped", "sim.host_lost_within_budget"};
+constexpr std::array kRackProbes{"control.fenced_by_sponsors", "control.notice_given_up",
+                                 "control.regrouped", "control.served_on_notice",
+                                 "sim.host_lost_within_budget"};
 constexpr std::array kEtcdProbes{"control.map_put_back"};
 constexpr std::array kReaderProbes{"counts.beyond_the_log", "counts.consumption_travelled",
                                    "counts.found_in_the_log", "counts.read_of_a_replaced_value",

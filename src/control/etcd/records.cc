@@ -194,6 +194,19 @@ struct MemberLeases {
   LH_FIELDS(m.time)
 };
 
+// What may follow those, for each member.
+struct MemberSponsors {
+  static MemberSponsors of(const Member& member) { return {member.sponsors}; }
+  bool give_to(Member& member) const {
+    member.sponsors = sponsors;
+    return sponsors.current.size() <= kSponsors;
+  }
+
+  Sponsors sponsors;
+  bool operator==(const MemberSponsors&) const = default;
+  LH_FIELDS(m.sponsors)
+};
+
 template <typename Notes, typename T>
 std::vector<Notes> notes_of(const std::vector<Changed<T>>& changed) {
   std::vector<Notes> notes;
@@ -251,6 +264,7 @@ bool decode_edit(std::string_view entry, Edit& edit) {
   if (edit.has_displaced) decoder(edit.scalars.displaced);
   if (!decoder.finished() && !decode_notes<MemberSlowness>(decoder, edit.members)) return false;
   if (!decoder.finished() && !decode_notes<MemberLeases>(decoder, edit.members)) return false;
+  if (!decoder.finished() && !decode_notes<MemberSponsors>(decoder, edit.members)) return false;
   return decoder.finished();
 }
 
@@ -324,8 +338,10 @@ std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
   if (edit.changes_singles()) encoder(to.lost_singles);
   const std::vector<MemberAbsence> absences = notes_of<MemberAbsence>(edit.members);
   const std::vector<MemberSlowness> slowness = notes_of<MemberSlowness>(edit.members);
+  const std::vector<MemberSponsors> sponsors = notes_of<MemberSponsors>(edit.members);
+  const bool has_sponsors = sponsors != decltype(sponsors)(sponsors.size());
   const std::vector<MemberLeases> leases = notes_of<MemberLeases>(edit.members);
-  const bool has_leases = leases != decltype(leases)(leases.size());
+  const bool has_leases = has_sponsors || leases != decltype(leases)(leases.size());
   const bool has_slowness = has_leases || slowness != decltype(slowness)(slowness.size());
   const bool has_displaced = has_slowness || from.displaced != to.displaced;
   const bool has_absences = has_displaced || absences != decltype(absences)(absences.size());
@@ -334,6 +350,7 @@ std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
   if (has_displaced) encoder(to.displaced);
   if (has_slowness) encoder(slowness);
   if (has_leases) encoder(leases);
+  if (has_sponsors) encoder(sponsors);
   return entry;
 }
 

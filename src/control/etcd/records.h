@@ -6,6 +6,7 @@
 //   map/seat              Member    the editor, under its lease
 //   nodes/ID-INCARNATION  Presence  a running node, under its lease
 //     ...-stopped         Presence  its farewell, until it is down and in no chain
+//   notices/INCARNATION   uint64    that node reads etcd for its time, and not only its sponsors
 //   orders/ID             Order     an operator's request, until it is carried out
 //   orders/recover        Order     likewise, for the partitions that have lost a layer
 //   orders/HASH           Order     likewise, for a job
@@ -42,6 +43,8 @@ class Keys {
   KeyRange incarnations(NodeId id) const { return with_prefix(root_ + "nodes/" + id_text(id)); }
   std::string node(const Member& member) const;
   std::string farewell(const Member& member) const { return node(member) + "-stopped"; }
+  KeyRange notices() const { return with_prefix(root_ + "notices/"); }
+  std::string notice(uint64_t incarnation) const { return notices().first + id_text(incarnation); }
   KeyRange orders() const { return with_prefix(root_ + "orders/"); }
   std::string order(NodeId id) const { return root_ + "orders/" + id_text(id); }
   std::string recover_order() const { return root_ + "orders/recover"; }
@@ -179,7 +182,8 @@ struct Presence {
   SurveyReport survey;
   // Of the partitions that displaced members have lost, those in which it has no tombstone.
   std::vector<PartitionTerm> swept;
-  Lag laggard;  // See membership/lag_watch.h.
+  Lag laggard;                    // See membership/lag_watch.h.
+  std::vector<uint64_t> unheard;  // See membership/wards.h.
 
   bool goes_on() const { return !stopped && !evidence.departing; }
 
@@ -194,7 +198,7 @@ struct Presence {
     coder(m.outstays, m.room, m.survey, m.vote.admitting, m.vote.custody, m.swept,
           m.report.overtaken, m.vote.is_overruled, m.vote.jobs);
     if (is_at_end(coder)) return;  // And those of 3f245ef8 here.
-    coder(m.laggard, m.report.wants_singles, m.member.lease_time);
+    coder(m.laggard, m.report.wants_singles, m.member.lease_time, m.unheard);
   }
 };
 

@@ -6,6 +6,7 @@
 #include "control/planner/draft.h"
 #include "control/planner/losses.h"
 #include "control/planner/replica_sets.h"
+#include "control/status.h"
 
 namespace leasehold::control {
 namespace {
@@ -69,7 +70,11 @@ Presence IdealCluster::obey(Presence node) const {
   if (deaf.contains(node.member.id)) return node;
   node.adopted = map_.epoch;
   for (const Member& member : map_.members) {
-    if (member.up && !running_.contains(member.id)) node.refusing.push_back(member.incarnation);
+    const bool runs = running_.contains(member.id);
+    if (member.up && !runs) node.refusing.push_back(member.incarnation);
+    if (member.sponsors.include(node.member.incarnation) &&
+        (!runs || nodes_[member.id - 1].member.incarnation != member.incarnation))
+      node.unheard.push_back(member.incarnation);
   }
   if (!self) return node;
   const Report work = finished_work(map_, node.member.id);
@@ -150,7 +155,11 @@ void IdealCluster::count_costs(const PartitionMap& next) {
 
 IdealCluster::Costs IdealCluster::settle() {
   costs_ = {};
-  for (int steps = 0, still = 0; still < kStillSteps; ++steps) {
+  // A member that has gone with its sponsors is waited out.
+  const auto patience = [this] {
+    return kStillSteps + (is_failing_over(map_) ? kSponsoredFenceWait / 100ms : 0);
+  };
+  for (int steps = 0, still = 0; still < patience(); ++steps) {
     LH_CHECK(steps < kMaxSteps);
     still = step() ? 0 : still + 1;
   }

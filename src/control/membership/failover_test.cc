@@ -30,8 +30,8 @@ TEST_F(ControllerTest, ASilentMachineIsFencedWhileItIsWaitedFor) {
   }
 }
 
-TEST_F(ControllerTest, APausedNodeIsFencedBeforeItsWaitIsOver) {
-  SimCluster& sim = form(6, 2, 1, 1min);
+TEST_F(ControllerTest, APausedNodeWithoutSponsorsIsFencedBeforeItsWaitIsOver) {
+  SimCluster& sim = form(3, 2, 1, 1min);
   for (size_t round = 0; round < 6; ++round) {
     sim.run_for(1ms * sim.draw(1000));
     sim.pause(follower(round % 2), 2s);
@@ -43,7 +43,7 @@ TEST_F(ControllerTest, APausedNodeIsFencedBeforeItsWaitIsOver) {
 
 // A full etcd still answers its reads, and takes no registration.
 TEST_F(ControllerTest, ASuspectStopsServingThoughItGoesOnReadingTheMap) {
-  SimCluster& sim = form(6);
+  SimCluster& sim = form(3);  // So that it has no sponsors.
   const size_t suspect = follower();
   isolate(suspect);
   sim.on_next_edit([&] {

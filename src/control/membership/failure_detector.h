@@ -28,6 +28,7 @@ class FailureDetector {
   std::vector<NodeId> suspects() const;  // Those that have been challenged, and are still silent.
   // Those that would have lost their leases by now, were etcd there to end them.
   std::vector<NodeId> unanswering() const;
+  bool trusts_all() const { return watches_.size() <= 1; }
   // For these two, see Evidence.
   const std::vector<uint64_t>& ended() const { return ended_; }
   std::vector<uint64_t> silent() const;

@@ -15,6 +15,7 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kReconnectPeriod = 500ms;
+constexpr Duration kSponsoredVouchAfter = 2 * kCalmPollPeriod;
 
 std::string view_text(const PartitionMap& map, const Member& member) {
   const uint64_t run = map.lineage.empty() ? 0 : map.lineage.back().id;
@@ -35,6 +36,22 @@ bool may_leave_one_out(const PartitionMap& map) {
 
 }  // namespace
 
+Freshness::Freshness(Context& context, Events events)
+    : context_(context),
+      events_(std::move(events)),
+      sponsorship_(context, {.answered =
+                                 [this](const Member& sponsor, uint32_t epoch) {
+                                   note_epoch(sponsor, epoch);
+                                   take_word();
+                                 },
+                             .notice_written = events_.look_again,
+                             .notice_given_up =
+                                 [this] {
+                                   confirmed_until_ = {};
+                                   events_.time_changed();
+                                 }}),
+      started_(context.now()) {}
+
 // An earlier process here may have made a promise just before this one started.
 void Freshness::offer(PartitionMap map) {
   const Member& self = context_.self;
@@ -52,31 +69,65 @@ void Freshness::offer(PartitionMap map) {
     return;
   }
   left_out_.reset();
-  adopt_(std::move(map));
+  events_.adopt(std::move(map));
+  sponsorship_.tick();
 }
 
-void Freshness::read_from_etcd(Time sent, bool outsider_seated) {
+void Freshness::read_from_etcd(Time sent, bool outsider_seated, const Entry& notice) {
   read_ = sent;
+  polled_since_.reset();
   left_out_.reset();
   if (!outsider_seated) grace_end_ = sent + kVouchGrace;
+  if (sponsorship_.observe(notice)) {
+    if (sponsorship_.has_all_sponsors()) LH_PROBE("control.served_on_notice");
+    confirmed_until_ = std::max(confirmed_until_, sent + kFreshness);
+  }
+  take_word();
+}
+
+// etcd may have lost a notice unseen, so vouching is no substitute for the sponsors.
+void Freshness::note_vouching(Time instant, bool by_all) {
+  std::optional<Time>& latest = by_all ? vouched_ : promised_;
+  latest = std::max(latest, std::optional(instant));
+  if (by_all && !sponsorship_.has_all_sponsors())
+    confirmed_until_ = std::max(confirmed_until_, std::min(instant + kFreshness, grace_end_));
+  take_word();
+}
+
+void Freshness::take_word() {
+  if (const std::optional<Time> word = sponsorship_.word(); word && read_) {
+    const Time limit = std::max(*read_ + kSponsoredTime,
+                                std::min(vouched_.value_or(*read_) + kSponsoredTime, grace_end_));
+    sponsored_until_ = std::max(sponsored_until_, std::min(*word + kFreshness, limit));
+  }
+  events_.time_changed();
 }
 
 Time Freshness::serve_until() const {
-  return std::max(read_ ? *read_ + kFreshness : Time{0},
-                  vouched_ ? std::min(*vouched_ + kFreshness, grace_end_) : Time{0});
+  return std::max({confirmed_until_, sponsored_until_,
+                   promised_ ? std::min(*promised_ + kFreshness, grace_end_) : Time{0}});
+}
+
+// The gatherer answers for nodes that have no sponsors too.
+bool Freshness::needs_vouching() const {
+  const Time now = context_.now();
+  const bool can_wait = is_sponsored() && gatherer() != context_.listed() &&
+                        now - *confirmed() < kSponsoredVouchAfter;
+  return !can_wait && now - *std::max(confirmed(), promised_) >= kVouchAfter;
 }
 
 void Freshness::tick() {
   const Time now = context_.now();
   if (held_back_ && now >= promised_until_) offer(*std::exchange(held_back_, nullptr));
+  sponsorship_.tick();
   if (held_back_) return;
-  const bool late = read_ && now - *confirmed() >= kVouchAfter;
+  const bool late = read_ && polled_since_ && now - *polled_since_ >= kVouchAfter - kPollPeriod;
   if (late) catch_up();
   const Member* self = context_.listed();
   if (self == nullptr) return;
   if (self->shunned && reconnected_ != self->changed && asking_.start(now))
     return try_reconnecting(self->changed);
-  if (!late || !self->up) return;
+  if (!late || !self->up || !needs_vouching()) return;
   const Member* speaker = gatherer();
   if (speaker == nullptr || !asking_.start(now)) return;
   speaker == self ? gather_word() : ask_gatherer(*speaker);
@@ -127,17 +178,17 @@ void Freshness::gather_word() {
     }
     LH_PROBE("control.vouched_by_all");
     if (!all) LH_PROBE("control.vouched_by_all_but_one");
-    vouched_ = std::max(vouched_, std::optional(sent));
+    note_vouching(sent, all);
   });
 }
 
 void Freshness::note_epoch(const Member& peer, const json& epoch) {
-  if (epoch.is_number_unsigned() && epoch > context_.map->epoch) ahead_ = peer;
+  if (epoch.is_number_unsigned() && epoch > context_.map->epoch) ahead_ = {peer, epoch};
 }
 
 // A node adopts only maps that etcd has stored, so a peer's is as good as etcd's own.
 void Freshness::catch_up() {
-  if (!ahead_ || !fetching_.start(context_.now())) return;
+  if (!is_behind() || !fetching_.start(context_.now())) return;
   auto done = [this](const Result<std::string>& reply) {
     fetching_.finish(context_.now());
     Result<PartitionMap> map = unpack_map(bytes_in(reply_field(reply, "map")));
@@ -146,7 +197,8 @@ void Freshness::catch_up() {
     LH_PROBE("control.map_from_a_peer");
     offer(*std::move(map));
   };
-  context_.peers.call(*std::exchange(ahead_, std::nullopt), R"({"op": "map"})", std::move(done));
+  context_.peers.call(std::exchange(ahead_, std::nullopt)->first, R"({"op": "map"})",
+                      std::move(done));
 }
 
 std::string Freshness::share_map() const {
@@ -203,10 +255,12 @@ void Freshness::ask_gatherer(const Member& peer) {
       const bool turns_to_stand_in = peer.id == map.author && may_leave_one_out(map);
       left_out_ = turns_to_stand_in ? std::optional(peer.id) : std::nullopt;
     }
-    const json age = reply_field(reply, "age_ns");
-    if (!age.is_number_unsigned() || age > kFreshness.count()) return;
-    LH_PROBE("control.vouched_by_spokesman");
-    vouched_ = std::max(vouched_, std::optional(sent - Duration(age.get<int64_t>())));
+    for (const bool by_all : {true, false}) {
+      const json age = reply_field(reply, by_all ? "age_ns" : "promise_age_ns");
+      if (!age.is_number_unsigned() || age > kFreshness.count()) continue;
+      LH_PROBE("control.vouched_by_spokesman");
+      note_vouching(sent - Duration(age.get<int64_t>()), by_all);
+    }
   };
   context_.peers.call(peer, request_for(peer).dump(), std::move(done));
 }
@@ -231,6 +285,7 @@ Result<std::string> Freshness::answer(const json& request) {
     promised_until_ = context_.now() + kFenceWait;
   json reply{{"vouched", vouched}, {"epoch", context_.map->epoch}};
   if (same_view && confirmed()) reply["age_ns"] = (context_.now() - *confirmed()).count();
+  if (same_view && promised_) reply["promise_age_ns"] = (context_.now() - *promised_).count();
   return reply.dump();
 }
 

@@ -4,10 +4,12 @@
 
 namespace leasehold::control {
 
-void Registration::maintain(Presence presence) {
+void Registration::maintain(Presence presence, bool calm) {
   if (lease_ == 0 && granting_.start(context_.now())) grant();
   if (lease_ == 0) return;
-  if (context_.now() >= next_keep_alive_ && keep_alives_ < kMaxKeepAlives) keep_alive();
+  if (context_.now() >= (calm ? kept_alive_at_ + kCalmKeepAlivePeriod : next_keep_alive_) &&
+      keep_alives_ < kMaxKeepAlives)
+    keep_alive();
   const uint64_t progress = std::exchange(presence.progress, progress_);
   if (wire::encode(presence) == stored_ || !writing_.start(context_.now())) return;
   presence.progress = progress_ = progress;
@@ -36,6 +38,12 @@ std::optional<Duration> Registration::age() const {
   return context_.now() - *since_;
 }
 
+bool Registration::is_in_order() const {
+  return age() && !failing_since_ &&
+         (keep_alives_ == 0 ||
+          (keep_alives_ == 1 && context_.now() - kept_alive_at_ < kRetryPeriod));
+}
+
 bool Registration::cannot_renew() const {
   return failing_since_ && context_.now() - *failing_since_ >= kLeaseTtl;
 }
@@ -51,7 +59,7 @@ void Registration::grant() {
 
 // None waits for the one before, so that the lease lasts however long the network's queues are.
 void Registration::keep_alive() {
-  const Time sent = context_.now();
+  const Time sent = kept_alive_at_ = context_.now();
   next_keep_alive_ = sent + kKeepAlivePeriod;
   ++keep_alives_;
   context_.etcd.keep_alive(lease_, [this, sent, lease = lease_](const Result<bool>& alive) {

@@ -14,7 +14,7 @@ class Registration {
   Registration(Context& context, Failed failed) : context_(context), failed_(std::move(failed)) {}
 
   // Keeps the lease alive, and writes `presence` if etcd does not have it yet.
-  void maintain(Presence presence);
+  void maintain(Presence presence, bool calm);
   // Takes note of what a read that was sent at `sent` found under the node's key.
   void observe(const Entry& stored, Time sent);
   // Tells the editor that the node has stopped for good. A member's lasts until an editor has read
@@ -24,6 +24,8 @@ class Registration {
   LeaseId lease() const { return lease_; }
   // How long the node has been registered under its present lease, if it is.
   std::optional<Duration> age() const;
+  // Whether etcd has the node's Presence, and has left no renewal unanswered.
+  bool is_in_order() const;
   // Whether its lease is not being kept alive: for kLeaseTtl, every renewal has failed.
   bool cannot_renew() const;
 
@@ -36,6 +38,7 @@ class Registration {
   Failed failed_;
   Pacer granting_;
   Time next_keep_alive_{0};
+  Time kept_alive_at_{0};  // When the last renewal was sent.
   std::optional<Time> failing_since_;
   int keep_alives_ = 0;  // In flight.
   Pacer writing_;

@@ -42,6 +42,18 @@ TEST_F(ControllerTest, ASlowNodeLosesItsHeadsAndThenItsPlaceAndGetsBothBack) {
   }
 }
 
+TEST_F(ControllerTest, ALastCopyIsNotTakenOutForACutWhileItsPartnerIsOutAsSlow) {
+  SimCluster& sim = form(8, 2, 1, 1h);
+  const size_t slow = follower();
+  const size_t last = partner_of(sim, slow);
+  sim.slow_down(slow, 100ms);
+  ASSERT_TRUE(sim.run_until([&] { return !sim.listed_up(slow) && sim.writable(); }));
+  for (size_t other = 0; other < nodes_; ++other) {
+    if (other != last) sim.cut(other, last);
+  }
+  EXPECT_FALSE(sim.run_until([&] { return !sim.listed_up(last); }, 15s));
+}
+
 TEST_F(ControllerTest, ANodeThatCopesAsATailKeepsItsCopies) {
   SimCluster& sim = form(8);
   sim.slow_down(3, 100ms);

@@ -2,6 +2,7 @@
 // in-sync copy of the chain, or on each holder of one dormant layer.
 #include "base/probe.h"
 #include "control/planner/rounds.h"
+#include "control/planner/sponsors.h"
 
 namespace leasehold::control {
 namespace {
@@ -73,14 +74,13 @@ void apply_report(Draft& draft, MemberIndex from, const Report& report, Held hel
 
 // Whether a member is down, and can no longer be answering under an older map.
 bool is_fenced(const Draft& draft, const Member& member) {
-  const Duration suspected = draft.time_suspected(member);  // Its timer must be read in each round.
+  const bool out_of_time = has_run_out_of_time(draft, member);
   if (member.up || member.changed == draft.map.epoch) return false;
   const Presence* node = draft.presence(member);
   // One that is back as it was keeps its copies.
   if (node != nullptr && node == draft.running(member.id) && !member.shunned) return false;
-  return draft.time_in_state(member) >= kFenceWait || suspected >= kFenceWait ||
-         draft.ended.contains(member.incarnation) || draft.has_adopted(member, member.changed) ||
-         (node != nullptr && node->stopped);
+  return out_of_time || draft.ended.contains(member.incarnation) ||
+         draft.has_adopted(member, member.changed) || (node != nullptr && node->stopped);
 }
 
 // A node that departs answers no reads, and has just heard from the copies that stay. Any one of

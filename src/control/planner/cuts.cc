@@ -137,8 +137,12 @@ class Cuts {
                return (copy.member == member) == (draft_.is_up(copy) && !is_joining(copy));
              });
     };
+    // One that is out as slow misses pings too, and would not return in its place.
     const auto is_out_for_it = [&](const auto& copy) {
-      return map_.members[copy.member].shunned && all_[member].cut.contains(copy.member);
+      const Member& partner = map_.members[copy.member];
+      return partner.shunned && all_[member].cut.contains(copy.member) &&
+             !partner.slow.is_held_back() && takes_part(copy.member) &&
+             draft_.presence(partner)->pace != Pace::kStalling;
     };
     LastCopy kind = LastCopy::kNone;
     for (const Partition& each : map_.ordinary()) {

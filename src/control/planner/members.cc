@@ -3,7 +3,7 @@
 #include <set>
 
 #include "base/probe.h"
-#include "control/planner/draft.h"
+#include "control/planner/sponsors.h"
 #include "control/planner/witnesses.h"
 
 namespace leasehold::control {
@@ -37,12 +37,14 @@ bool is_refusing(const Draft& draft, const Member& member) {
   });
 }
 
-// The wait runs side by side with the member's fence: all of it if its machine is silent, and
+// One that its sponsors hear is running, and only slow to reach etcd. For one that does not lean on
+// them, the wait runs side by side with its fence: all of it if its machine is silent, and
 // otherwise the part that an ordinary stall does not reach, since a suspect costs two edits.
 bool may_yet_register(Draft& draft, Member& member, bool etcd_is_suspect) {
   if (draft.ended.contains(member.incarnation) || is_refusing(draft, member)) return false;
   const bool silent = draft.silent.contains(member.incarnation);
   const Duration absence = draft.timers.age(Timers::Kind::kAbsence, member.id);
+  if (leans_on_sponsors(draft, member)) return !is_unheard(draft, member) && absence < kLeaseTtl;
   // The last of many to register again has not stalled.
   const bool lost_by_etcd =
       draft.timers.latch(Timers::Kind::kLostByEtcd, member.id, etcd_is_suspect);

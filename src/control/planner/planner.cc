@@ -1,6 +1,6 @@
 #include "control/planner/planner.h"
 
-#include "control/planner/draft.h"
+#include "control/planner/sponsors.h"
 
 namespace leasehold::control {
 namespace {
@@ -133,6 +133,7 @@ PartitionMap plan(const PartitionMap& map, const Situation& situation, Timers& t
     if (!ready_for_first_map(draft)) return map;
     admit_members(draft);
     if (draft.map.members.size() < map.copies) return map;
+    assign_sponsors(draft);
     place_first_copies(draft);
     release_old_copies(draft);
     return std::move(draft.map);
@@ -147,6 +148,7 @@ PartitionMap plan(const PartitionMap& map, const Situation& situation, Timers& t
   remove_members(draft);
   turn_on_groups(draft);
   admit_members(draft);
+  assign_sponsors(draft);
   count_quorums(draft);
   give_up_singles(draft);
   compare_last_chains(draft);

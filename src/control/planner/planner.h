@@ -1,7 +1,7 @@
 // Decides the next partition map. It does no I/O, and the same inputs give the same map.
 //
 // A copy that may be answering reads stays in its chain, and so sees every write, until its node
-// has said that it stopped or the map has shown that node as down for kFenceWait. Nothing else
+// has said that it stopped, or is down and has run out of time (see sponsors.h). Nothing else
 // here bears on P6: a wrong guess about who is alive costs only time.
 #pragma once
 
@@ -35,6 +35,7 @@ struct Situation {
   Duration unix_time{0};          // No promise rests on it.
   bool editor_is_new = false;     // The map does not list its process as up.
   Duration map_age{0};            // How long the editor has held the map.
+  std::vector<uint64_t> notices;  // Incarnations. See membership/sponsorship.h.
 };
 
 // A new node is first listed as down, with no incarnation, as witnesses.h explains.

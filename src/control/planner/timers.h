@@ -22,6 +22,8 @@ class Timers {
     kAbsence,
     kLostByEtcd,
     kSuspicion,
+    kSponsorGone,
+    kFormerSponsor,
     kComplaint,
     kSlowness,
     kInTheWay,
