@@ -109,7 +109,8 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [Failing over on evidence](cluster/failing-over-on-evidence.md) | Better evidence of a death, and no shorter timeouts |
 | [A slow node](cluster/slow-nodes.md) | A node judges itself by how late its timer wakes |
 | [A node that is far slower than the rest](cluster/far-slower-than-the-rest.md) | A wait shows the harm, and large pings to third parties the blame |
-| [A paused node](cluster/a-paused-node.md) | Pings have their own threads. A put still waits over 1 s |
+| [A paused node](cluster/a-paused-node.md) | Pings have their own threads. A put still waited over 1 s |
+| [Sponsors](cluster/sponsors.md) | A node serves on the word of two of three others, and seldom reads etcd |
 | [Every node heads](cluster/every-node-heads.md) | A pair has two chains, so a placed put enters at its own host |
 | [Overload that passes for a fault](cluster/overload.md) | Overload must not pass for a fault |
 | [Replica sets](cluster/replica-sets.md) | Fixed pairs, where balance allows |

@@ -1,0 +1,50 @@
+# Serving on the word of sponsors
+
+## The problem
+
+A node served for 0.6 s after a linearizable read of etcd, so it read 5.7 times a second, and renewed its lease 2.5 times. Three things followed.
+
+- On 250 machines etcd took a whole core, loaded or idle.
+- A rack that took etcd's leader along stopped every partition for the election. Vouching could leave out one silent member, and a rack has many.
+- Only the map could fence a node, so the fence followed the detection. [A paused node](a-paused-node.md) held puts for 1.44 s.
+
+## Options
+
+Only the last row was built. The others were rejected by reasoning.
+
+| A node takes its time from | Why not |
+|---|---|
+| Its chains' other copies | A node whose partner is paused, or in the lost rack, loses its time just when its reads are needed. A pair that is cut off together vouches for itself. A partition with one copy has nobody, and a node in no replica set has dozens |
+| Its watcher in the ring | A lost rack stops as many nodes outside it |
+| The map's author, who passes its reads on | One node answers all, and it may be in the rack |
+| Three members that are worked out from the member list | A new editor cannot know which three a stale node is asking |
+| **Any two of three members that the map names** | With the three in different racks, no one rack stops a node or delays its fence. The data plane does not change, and chains do not matter |
+
+## The argument
+
+A sponsor's word says that its map has the ward as up, since the epoch that the ward names. The ward serves for 0.6 s from when it asked the second of two. The editor drops it once two of three have adopted the map that marks it down,
+and have given it no word for 0.66 s. A paused node has asked for none, so that time has already passed when it is noticed.
+
+| Hole | What closes it |
+|---|---|
+| The ward is cut off with two sponsors | A word holds only for 4.5 s after a read of etcd. The editor waits 4.95 s |
+| It is stale, and asks sponsors that the map has replaced | They stay listed as former ones for that long, and are counted |
+| It has no answer from its sponsors, and reads etcd instead | It first leaves a notice in etcd, and a read counts only if it shows that. The editor then waits 0.66 s, as before |
+| It had time from a sponsor that has just ended, or from etcd while it had too few | Each change of the list starts every sponsor's 0.66 s anew |
+| All but one vouch for a map that the one has replaced | Such a promise gave 0.6 s, and still gives only that. It does not renew the 4.5 s |
+
+Two places outside the control plane assumed that a node which is up is at most 0.66 s behind the map: a new head of a queue that hears nothing from the old one, and a copy's claim about which terms recent writes have. Both now allow 4.95 s.
+
+I first meant a node's registration to be its notice. But a registration may come and go between two of the editor's readings, and a key that only its node erases cannot.
+
+I also meant to ask two sponsors, and the third only when one was late. The third would then report its ward as unheard all the time, and each late answer would cost writes to etcd. Asking all three in turn takes as many calls.
+
+## What it costs
+
+- A node that goes silent together with two of its sponsors is replaced after 5 s, where it took 1 to 2 s. Spread over racks and machines, that takes two faults at once.
+- A stall of 0.85 to 1.3 s now costs a node its place until it has caught up. Before, it was marked down and up again, and kept its copies.
+- Each node makes ten more small calls a second.
+
+## Checks
+
+`src/control/membership/sponsors_test.cc` has a history for each hole, and random ones. The simulator's `--racks` cuts nodes off with their sponsors, and from them. Thirteen planted bugs, one for each guard, are all caught: seven by a stale read, and six by a test of the guard itself.
