@@ -3,6 +3,9 @@
 //
 // Each side keeps its own positions privately and checks the other's, so a client that scribbles
 // on the memory harms only its own connection.
+//
+// A writer that finds its ring empty goes back to the start, so a ring takes only as much memory as
+// its longest backlog.
 #pragma once
 
 #include <sys/uio.h>
@@ -49,10 +52,12 @@ class Rings {
     std::byte* data = nullptr;
     uint64_t capacity = 0;
     std::atomic<uint64_t>* written = nullptr;
+    std::atomic<uint64_t>* origin = nullptr;  // The position of the byte at the ring's start.
     std::atomic<uint64_t>* consumed = nullptr;
   };
 
   void notice_sleeper();
+  void rewind_if_empty();
 
   Side side_ = Side::kClient;
   Mapping mapping_;
@@ -62,7 +67,9 @@ class Rings {
   std::atomic<uint32_t>* other_sleep_ = nullptr;
   uint64_t written_ = 0;
   uint64_t published_ = 0;
+  uint64_t origin_ = 0;
   uint64_t consumed_ = 0;
+  uint64_t next_at_ = 0;         // Where in the incoming ring that lay at the last look.
   uint64_t known_consumed_ = 0;  // By the other side.
   uint64_t trimmed_at_ = 0;
   bool must_wake_ = false;
