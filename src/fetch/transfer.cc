@@ -193,6 +193,9 @@ std::optional<size_t> Transfer::receive(wire::Channel& channel) {
     accept(piece);
   }
   if (received_ == end) header_missing_ = sizeof header_;
+  uint64_t to_come = 0;
+  for (size_t i = received_; i < end && to_come < kReceiveBytes; ++i) to_come += pieces_[i].length;
+  channel.expect(header_missing_ > 0 ? 0 : to_come - partly_received_);
   return size;
 }
 

@@ -23,6 +23,8 @@ constexpr Duration kResetSlowAfter = 8s;
 constexpr Duration kSurelyOpenFor = 10ms;
 constexpr Duration kDoubtFarEndAfter = 1s;
 constexpr Duration kWatchPathAfter = 100ms;
+// Well within the least patience of any call, and past the kernel's next tick.
+constexpr Duration kGatherFor = 5ms;
 constexpr Duration kTrimAfter = 1s;
 constexpr Duration kReadLateGrantsEvery = 100ms;
 constexpr Duration kLookAtLateOnesEvery = 2s;  // At dials, and other replies.
@@ -202,6 +204,7 @@ bool Connection::receive(Time now) {
   if (outcome == ReplyReader::Outcome::kEnded) lose();
   if (outcome != ReplyReader::Outcome::kMoved) return any_came;
   if (replies_.within_frame()) long_reply_at_ = now;
+  channel_.expect(replies_.bytes_to_come());
   moved_at_ = now;
   return true;
 }
@@ -256,6 +259,15 @@ pollfd Connection::interest() {
       !has_rings() &&
       (!out_.empty() || (role_ == wire::Role::kFetch && turn_ != nullptr && turn_->sending()));
   return {channel_.fd(), static_cast<int16_t>(sending ? POLLIN | POLLOUT : POLLIN)};
+}
+
+Time Connection::gather_until(Time now) {
+  if (!channel_.is_gathering()) return kNever;
+  const bool fetches = role_ == wire::Role::kFetch && turn_ != nullptr;
+  const Time since = fetches ? turn_->moved_at : long_reply_at_;
+  if (now >= since && now < since + kGatherFor) return since + kGatherFor;
+  channel_.expect(0);
+  return kNever;
 }
 
 bool Connection::prepare_to_sleep() {

@@ -18,6 +18,7 @@ class ReplyReader {
   Outcome receive(wire::Channel& channel, ReplyBuffer* buffer,
                   absl::FunctionRef<bool(const wire::Frame&)> take);
   bool within_frame() const { return !missing_.empty() || frames_.within_frame(); }
+  size_t bytes_to_come() const { return missing_.size(); }
   // During `take`, the frame's own block, if it has one.
   const ReplyBuffer::Owner& block() const { return block_; }
 
