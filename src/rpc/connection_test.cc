@@ -58,6 +58,23 @@ class Connections : public testing::Test {
   Waiting flow_{endpoint_, signal_};
 };
 
+TEST_F(Connections, GatherALongReplyOnlyBrieflySinceItLastMoved) {
+  Paired connection(endpoint_, wire::Role::kControl);
+  std::string front;
+  wire::Encoder{front}(wire::Header{.size = 100'000, .id = 1});
+  connection.hear(front);
+  connection.receive(kNow);
+  EXPECT_LT(connection.gather_until(kNow), kNow + 10ms);
+  EXPECT_EQ(connection.gather_until(kNow + 10ms), kNever);
+  EXPECT_FALSE(connection.channel().is_gathering());
+  connection.hear("more");
+  connection.receive(kNow + 20ms);
+  EXPECT_TRUE(connection.channel().is_gathering());
+  connection.hear(std::string(50'000, 'x'));
+  connection.receive(kNow + 21ms);
+  EXPECT_FALSE(connection.channel().is_gathering());
+}
+
 TEST_F(Connections, RepliesThatHaveComeAreHeardThoughAHandlersSendFails) {
   struct Releasing : Waiting {
     using Waiting::Waiting;

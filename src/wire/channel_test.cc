@@ -186,6 +186,22 @@ TEST_F(TcpChannel, BytesThatStayedInTheSocketDoNotMakeItsCloseAReset) {
   EXPECT_EQ(end.revents, POLLIN);
 }
 
+TEST_F(TcpChannel, IsNotReadableUntilWhatIsExpectedHasComeOrIsGivenUp) {
+  const std::string part(40 * kKiB, 'x');
+  pollfd arrival{receiver_.fd(), POLLIN};
+  receiver_.expect(2 * part.size());
+  out_.borrow(as_bytes(part));
+  while (!out_.empty() || !all_acknowledged(sender_.fd())) ASSERT_TRUE(out_.flush(sender_));
+  EXPECT_EQ(poll(&arrival, 1, 0), 0);
+  receiver_.expect(0);
+  EXPECT_EQ(poll(&arrival, 1, 0), 1);
+  receiver_.expect(2 * part.size());
+  out_.borrow(as_bytes(part));
+  while (!out_.empty()) ASSERT_TRUE(out_.flush(sender_));
+  EXPECT_EQ(poll(&arrival, 1, 60'000), 1);
+  EXPECT_TRUE(deliver(2 * part.size()));
+}
+
 TEST_F(TcpChannel, ThePipeIsKeptButIsNarrowBetweenSends) {
   const std::vector<int> before = open_files();
   std::jthread([&] {

@@ -1,10 +1,13 @@
 #include "wire/loop.h"
 
 #include <gtest/gtest.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <array>
 #include <latch>
+
+#include "wire/socket.h"
 
 namespace leasehold::wire {
 namespace {
@@ -29,6 +32,36 @@ class ClosesWhenSilent final : public Connection {
   size_t on_bytes(Bytes bytes) override { return bytes.size(); }
   void on_silence(Duration /*silence*/) override { close(); }
 };
+
+class EchoOfALargeValue final : public Connection {
+ public:
+  using Connection::Connection;
+
+ private:
+  size_t on_bytes(Bytes bytes) override {
+    out_.text().append(as_text(bytes));
+    return bytes.size();
+  }
+  uint64_t bytes_to_come() const override { return 1'000'000; }
+};
+
+TEST(LoopTest, HearsASenderWhoseLargeValueOnlyTrickles) {
+  const Result<Listener> listener = bind_tcp("127.0.0.1:0");
+  ASSERT_EQ(listen(listener->socket.get(), 1), 0);
+  const Fd own = *connect_tcp(listener->address.text(), boot_time() + 60s);
+  ASSERT_TRUE(await(listener->socket, POLLIN, boot_time() + 60s).ok());
+  Loop loop("test", {});
+  loop.start();
+  loop.add(std::make_shared<EchoOfALargeValue>(
+      Channel(Fd(accept(listener->socket.get(), nullptr, nullptr)))));
+  for (const char sent : {'a', 'b', 'c'}) {
+    char heard = 0;
+    ASSERT_EQ(send(own.get(), &sent, 1, 0), 1);
+    ASSERT_TRUE(await(own, POLLIN, boot_time() + 60s).ok());
+    ASSERT_EQ(recv(own.get(), &heard, 1, 0), 1);
+    EXPECT_EQ(heard, sent);
+  }
+}
 
 // The loop has no timer while it is empty.
 TEST(LoopTest, NoticesSilenceAgainOnceItHasAConnection) {

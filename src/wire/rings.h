@@ -23,6 +23,7 @@ enum class Side : uint8_t { kClient, kNode };
 
 class Rings {
  public:
+  static constexpr uint64_t kRequestBytes = 4 * 1024 * 1024;  // Most batches fit whole.
   static constexpr uint64_t kReplyBytes = 64 * 1024;
 
   // The file is sealed, so that neither side can shrink it under the other.

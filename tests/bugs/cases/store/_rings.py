@@ -8,7 +8,7 @@ import struct
 
 from tests.bugs.rig import raw
 
-REQUESTS, REQUEST_BYTES, REPLY_BYTES = 4096, 1 << 20, 1 << 16
+REQUESTS, REQUEST_BYTES, REPLY_BYTES = 4096, 1 << 22, 1 << 16
 WRITTEN, CONSUMED, NODE_WRITTEN, NODE_CONSUMED = 0, 16, 48, 64  # In words.
 
 
