@@ -30,6 +30,8 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [Counts on a loaded link](speed/counts-on-a-loaded-link.md) | Why a counted read takes three round trips, and what could remove one |
 | [TCP's acknowledgements ride on replies](speed/acknowledgements-ride-on-replies.md) | Why a node peeks at the request that follows a release |
 | [Small values are still copied for readers](speed/sends-by-reference.md) | What sends by reference gain, and why the stamp cannot guard them |
+| [A request ring of 4 MiB](speed/a-larger-ring.md) | A batch fits whole, and a ring takes only the memory of its backlog |
+| [A large value wakes its receiver once for 256 KiB](speed/gathering-large-values.md) | Why large rollouts were dear on real links |
 | [The store on cold caches](speed/store-cache-misses.md) | Among 60 nodes, the store's cost is cold lines, not instructions |
 | [What reads can still save](speed/what-reads-can-still-save.md) | A whole get sends no release. That does not close the gap to memcached |
 | [Where a batch of puts waits](speed/where-a-batch-waits.md) | The slowest batches wait for cores, not for large values |

@@ -5,7 +5,7 @@
 ## The problem
 
 On [60 machines](whole-placed-puts-on-sixty-machines.md), a rollout of about 6 MB took 33.5 ms of CPU time, and memcached's 21. On loopback ours were the cheaper.
-Hosts in namespaces with limited links showed the same gap, and its cause: 400 context switches for a rollout, or one for each 35 KB that crossed a link. Every burst of packets woke a thread, and our turn costs more than memcached's blocking `recv`.
+Hosts in namespaces with limited links showed the same gap, and its cause: 400 context switches for a rollout, or one for each 35 KB that crossed a link. Every burst of packets woke a thread.
 
 ## The design
 
