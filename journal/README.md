@@ -116,6 +116,7 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [Every node heads](cluster/every-node-heads.md) | A pair has two chains, so a placed put enters at its own host |
 | [Overload that passes for a fault](cluster/overload.md) | Overload must not pass for a fault |
 | [Replica sets](cluster/replica-sets.md) | Fixed pairs, where balance allows |
+| [One copy for what can be made again](cluster/one-copy.md) | Partitions of their own, added on first use and given up with no operator |
 | [Racks](cluster/racks.md) | Each partition has one limit for machines and one for racks |
 | [Placement](cluster/placement.md) | Shares follow memory. Its runs and partners have been replaced |
 | [Founding by command, and admitting by witnesses](cluster/founding-by-command.md) | Only `init` founds a cluster, and a newcomer needs witnesses |

@@ -3,6 +3,7 @@
 import asyncio
 import multiprocessing
 import os
+import pickle
 import signal
 from collections import UserDict
 
@@ -178,3 +179,27 @@ def test_a_job_fills_its_share_of_every_node_and_its_save_loads_elsewhere(client
     keys.append(client.put_under("job/", value))
     assert listed(client) == sorted(keys)
     assert client.get_many(keys) == [value] * len(keys)
+
+
+def test_one_copy_reaches_every_kind_of_call(node, client):
+    async def put():
+        async with aio.AsyncClient(node.addresses) as writer:
+            return await writer.put_many_under("job/", [b"a"], copies=1)
+
+    keys = [client.put_under("job/", b"a", copies=1), *asyncio.run(put())]
+    array = tensors.put_under(client, "job/", np.arange(3), copies=1)
+    assert client.get_many(keys) == [b"a", b"a"]
+    assert tensors.get(client, array).tolist() == [0, 1, 2]
+    queue = pickle.loads(pickle.dumps(client.queue("job/q", copies=1)))
+    queue.put(b"whole")
+    queue.put(b"named", item="name")
+    assert ["{~" in key for key in listed(client)] == [True] * 6
+    assert sorted(queue.take(2).values) == [b"named", b"whole"]
+
+
+@pytest.mark.parametrize("copies", [0, -1, 2, 256])
+def test_copies_that_the_cluster_cannot_keep_are_refused(client, copies):
+    with pytest.raises(leasehold.InvalidArgument, match="copies"):
+        client.put_under("job/", b"a", copies=copies)
+    with pytest.raises(leasehold.InvalidArgument, match="copies"):
+        client.queue("q", copies=copies).put(b"a")

@@ -4,12 +4,14 @@
 #include "client/core/helpers.h"
 #include "client/core/round.h"
 #include "client/internals.h"
+#include "client/listing/list.h"
 #include "client/writes/write.h"
 
 namespace leasehold::weights {
 namespace {
 
 constexpr size_t kMostBatches = 16;
+constexpr size_t kKeysInAPage = 1000;
 
 std::vector<Result<bool>> remove_each(const Client& client, std::span<const std::string> keys,
                                       std::span<const Version> versions) {
@@ -78,7 +80,8 @@ Result<bool> Records::remove_up_to(std::span<const std::string> keys,
 Result<KeyList> Records::list(const std::string& prefix) {
   KeyList listed;
   for (std::optional<uint64_t> cursor = 0; cursor;) {
-    Result<ListPage> page = client_.list(prefix, *cursor);
+    Result<ListPage> page = client::list_page(*client::Internals::core(client_), prefix, *cursor,
+                                              kKeysInAPage, client::Among::kOrdinary);
     LH_TRY(page);
     for (ObjectInfo& object : page->objects) {
       listed.keys.push_back(std::move(object.key));

@@ -62,6 +62,7 @@ class Script:
             "scan", prefix="ledger/", partial=False, found=[["ledger/0", 64, version, True, 0]]
         )
         self.call("remove", key="ledger/0")
+        self.call("claim", promise="N6 one copy", holds=True, what="a value missed")
         self.call("claim", promise="K12 rows", holds=True, what="a listing is wrong")
 
     def leases(self):

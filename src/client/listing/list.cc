@@ -3,6 +3,8 @@
 //
 //  62      45 44       32 31         0
 //  | rank    | partition | position   |
+#include "client/listing/list.h"
+
 #include <map>
 
 #include "base/error.h"
@@ -186,7 +188,12 @@ Result<ListPage> Client::list(std::string_view prefix, uint64_t cursor, size_t l
                  "a listing needs a prefix of at most 1024 bytes, a limit above 0, and a cursor "
                  "from an earlier page"};
   }
-  client::Call call(*cores_->core());
+  return client::list_page(*cores_->core(), prefix, cursor, limit, client::Among::kAll);
+}
+
+Result<ListPage> client::list_page(Core& core, std::string_view prefix, uint64_t cursor,
+                                   size_t limit, Among among) {
+  client::Call call(core);
   client::Surveyor surveyor(call, prefix, client::Surveyor::Aim::kList);
   ListPage listed;
   std::optional<client::Partitions> vacant;
@@ -195,9 +202,9 @@ Result<ListPage> Client::list(std::string_view prefix, uint64_t cursor, size_t l
     std::vector<client::Page> pages =
         pages_from(cursor, partitions, end, vacant.value_or(client::Partitions()));
     if (pages.empty()) {
-      if (std::exchange(end, kAllPartitions) == kAllPartitions) return listed;
-      LH_TRY(call.core().router.routes(call));
-      const Result<bool> has_more = call.core().router.finds_singles(call);
+      if (among == Among::kOrdinary || std::exchange(end, kAllPartitions) == kAllPartitions)
+        return listed;
+      const Result<bool> has_more = core.router.finds_singles(call);
       LH_TRY(has_more);
       if (!*has_more) return listed;
       continue;

@@ -1,6 +1,6 @@
 """The lies that the doctor plants. Each module adds its own to `LIES`."""
 
-from . import cluster, features, keys, pipeline, placing, queues
+from . import cluster, features, keys, one_copy, pipeline, placing, queues
 from .tools import LIES
 
-__all__ = ["LIES", "cluster", "features", "keys", "pipeline", "placing", "queues"]
+__all__ = ["LIES", "cluster", "features", "keys", "one_copy", "pipeline", "placing", "queues"]

@@ -1,0 +1,49 @@
+"""A role whose values have one copy. It keeps them through faults, and goes on after errors."""
+
+import time
+
+import leasehold as lh
+
+from .owners import PATIENCE, owner
+
+ROLES = ["own_singles"]
+
+
+def losses(c):
+    views = [node["cluster"] for node in c.stats() if "cluster" in node]
+    return max((view["lost_single_partitions"] for view in views), default=0)
+
+
+def await_loss(c, before):
+    """The node that knows of it may be slow to answer."""
+    end = time.monotonic() + PATIENCE
+    while losses(c) <= before and time.monotonic() < end:
+        time.sleep(0.5)
+    return losses(c) > before
+
+
+def read_all(t, c, kept):
+    """Gives the keys that are lost."""
+    got = dict(zip(kept, c.get_many(list(kept), return_exceptions=True), strict=True))
+    wrong = [k for k, v in got.items() if not isinstance(v, lh.Unavailable) and v != kept[k]]
+    t.claim("N6 one copy", not wrong, "a value with one copy missed, or was another", wrong)
+    return [k for k, v in got.items() if isinstance(v, lh.Unavailable) and v.reason == "lost"]
+
+
+@owner
+def own_singles(t, c, rng):
+    kept, removed, before = {}, [], losses(c)
+    for _ in range(40):
+        values = list(t.values(rng, rng.choice([1, 4])).values())
+        options = {"keep": True, "copies": 1, "near": rng.choice([None, "n0", "n2", "n4"])}
+        keys = t.do("put", c.put_many_under, t.prefix, values, **options, return_exceptions=True)
+        kept |= {k: v for k, v in zip(keys, values, strict=True) if isinstance(k, str)}
+        if lost := read_all(t, c, kept):
+            t.claim("N7 loss", await_loss(c, before), "a loss of one copy was not counted", lost)
+        for key in lost + rng.sample(sorted(kept.keys() - lost), len(kept.keys() - lost) // 16):
+            del kept[key]
+            if not isinstance(c.remove_many([key], return_exceptions=True)[0], lh.Error):
+                removed.append(key)
+        back = [v for v in c.get_many(removed, return_exceptions=True) if isinstance(v, bytes)]
+        t.claim("N6 one copy", not back, "a removed value with one copy came back", len(back))
+        time.sleep(0.2)
