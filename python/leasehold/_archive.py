@@ -16,39 +16,46 @@ from typing import Any, TypeVar
 from urllib.parse import quote, unquote
 
 from leasehold._errors import InvalidArgument
-from leasehold._samples import Cell, Namespace, Rows, cells
+from leasehold._samples import Cell, Namespace, Rows, cells, in_a_copy, parse_cell, put_of
 
 _T = TypeVar("_T")
 
 _BATCH_BYTES = 64 << 20
+_BATCH_ROWS = 1 << 14
 _CONTENTS = "rows.json"
 
 
 def name_of(cell: Cell) -> str:
     """That of its member in an earlier release's copy."""
-    return f"{cell.sample}{cell.put}/{quote(cell.field, safe='')}.bin"
+    index, put, field = cell
+    return f"{index}{put}/{quote(field, safe='')}.bin"
 
 
 def write(namespace: Namespace, rows: Rows, path: Path, check: Callable[[set[Cell]], None]) -> None:
-    """Copies those that are stored. If `check` raises for them, the last copy stays."""
-    stored = namespace.scan()
+    """Copies those that are stored. If `check` raises for the others, the last copy stays."""
+    listed, keys = [*cells(rows)], namespace.keys(rows)
     contents: list[list[tuple[int, str, str, int]]] = []
-    copied: set[Cell] = set()
+    lacked: set[Cell] = set()
     draft = path.with_name(f"{path.name}.{uuid.uuid4().hex}")
     try:
         with draft.open("xb") as file:
             with zipfile.ZipFile(file, "w") as archive:
-                for batch in _batches((c, stored[c].size) for c in cells(rows) if c in stored):
-                    found = namespace.client.get_many([stored[cell].key for cell in batch])
-                    own = {c: row for c, row in zip(batch, found, strict=True) if row is not None}
-                    with archive.open(f"{len(contents)}.rows", "w", force_zip64=True) as member:
-                        member.writelines(own.values())
-                    contents.append([(*cell, len(data)) for cell, data in own.items()])
-                    copied.update(own)
+                for batch in _batches(enumerate(size or 0 for size in namespace.sizes(keys))):
+                    found = namespace.client.get_many([keys[at] for at in batch])
+                    contents.append([])
+                    for at, data in zip(batch, found, strict=True):
+                        index, place, field = listed[at]
+                        if data is None:
+                            lacked.add(listed[at])
+                        else:
+                            contents[-1].append((index, put_of(place), field, len(data)))
+                    name = f"{len(contents) - 1}.rows"
+                    with archive.open(name, "w", force_zip64=True) as member:
+                        member.writelines(filter(None, found))
                 archive.writestr(_CONTENTS, json.dumps(contents))
             file.flush()
             os.fsync(file.fileno())
-        check(copied)
+        check(lacked)
         draft.replace(path)
     finally:
         draft.unlink(missing_ok=True)
@@ -59,7 +66,7 @@ def members_of(file: zipfile.ZipFile) -> dict[str, dict[Cell, int]]:
     if names := {name for name in file.namelist() if name == _CONTENTS or name.endswith(".rows")}:
         try:
             members = {
-                f"{number}.rows": {Cell(index, put, field): size for index, put, field, size in own}
+                f"{number}.rows": {(index, put, field): size for index, put, field, size in own}
                 for number, own in enumerate(json.loads(file.read(_CONTENTS)))
             }
         except (zipfile.BadZipFile, KeyError, TypeError, ValueError):
@@ -68,7 +75,7 @@ def members_of(file: zipfile.ZipFile) -> dict[str, dict[Cell, int]]:
             raise InvalidArgument(f"{file.filename} is damaged at {min(odd)}")
         return members
     return {
-        each.filename: {Cell.parse(unquote(each.filename.removesuffix(".bin"))): each.file_size}
+        each.filename: {parse_cell(unquote(each.filename.removesuffix(".bin"))): each.file_size}
         for each in file.infolist()
         if each.filename.endswith(".bin")
     }
@@ -94,11 +101,12 @@ class Archive:
         return json.loads(self._file.read(name)) if name in self._file.namelist() else []
 
     def unpack(self, wanted: Iterable[Cell], namespace: Namespace) -> None:
-        chosen = {*wanted}
-        needed = (name for name, own in self._members.items() if not chosen.isdisjoint(own))
-        for batch in _batches((name, self._file.getinfo(name).file_size) for name in needed):
+        chosen = {in_a_copy(cell): namespace.key(*cell) for cell in wanted}
+        needed = (name for name, own in self._members.items() if not chosen.keys().isdisjoint(own))
+        sizes = ((name, self._file.getinfo(name).file_size) for name in needed)
+        for batch in _batches(sizes, _BATCH_ROWS if _CONTENTS not in self._file.namelist() else 1):
             rows = (row for name in batch for row in self._rows_in(name))
-            namespace.put([(namespace.key(*cell), data) for cell, data in rows if cell in chosen])
+            namespace.put([(chosen[cell], data) for cell, data in rows if cell in chosen])
 
     def _rows_in(self, member: str) -> Iterator[tuple[Cell, memoryview]]:
         data, sizes = memoryview(self._file.read(member)), self._members[member]
@@ -108,13 +116,13 @@ class Archive:
         return zip(sizes, (data[start:end] for start, end in bounds), strict=True)
 
 
-def _batches(sized: Iterable[tuple[_T, int]]) -> Iterator[list[_T]]:
+def _batches(sized: Iterable[tuple[_T, int]], most: int = _BATCH_ROWS) -> Iterator[list[_T]]:
     batch: list[_T] = []
     total = 0
     for each, size in sized:
         batch.append(each)
         total += size
-        if total >= _BATCH_BYTES:
+        if total >= _BATCH_BYTES or len(batch) == most:
             yield batch
             batch, total = [], 0
     yield batch

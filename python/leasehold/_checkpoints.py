@@ -13,10 +13,11 @@ from pathlib import Path
 
 from leasehold import _archive, _old_checkpoints, aio
 from leasehold._errors import Error, Unavailable
-from leasehold._ledger_link import LedgerLink, Refused
+from leasehold._ledger import Refused
+from leasehold._ledger_link import LedgerLink
 from leasehold._own_steps import own_steps
 from leasehold._pause import Pause
-from leasehold._samples import Cell, Job, Namespace, Rows, cells
+from leasehold._samples import Cell, Job, Namespace, Rows, cells, in_a_copy, put_of
 
 COPY_FILE = "leasehold_samples.zip"
 _NOTE_SUFFIX = ".leasehold.json"  # Beside the controller's file.
@@ -45,7 +46,7 @@ class _Save:
             raise
 
     def write_note(self, path: Path) -> None:
-        self._check_whole({*self._namespace.scan()})
+        self._check_whole(self._namespace.missing(self.rows))
         with path.open("w") as file:
             json.dump({"namespace": self._namespace.prefix}, file)
             file.flush()
@@ -59,19 +60,19 @@ class _Save:
         self.pause.stay()
         _archive.write(self._namespace, self.rows, self.folder / COPY_FILE, self._check_whole)
 
-    def _check_whole(self, found: set[Cell]) -> None:
+    def _check_whole(self, lacked: set[Cell]) -> None:
         """A `ttl` or a load accounts for some missing rows, but one without any is of no use."""
-        if not (lacked := {*cells(self.rows)} - found):
+        if not lacked:
             return
         gone = json.loads(self._namespace.client.get(self._namespace.prefix + _GONE_KEY) or "[]")
-        wanted = {*cells(self.rows)} - {Cell(*each) for each in gone}
+        wanted = {*cells(self.rows)} - {*map(tuple, gone)}
         self._check_nothing_is_given_up(lacked)
-        if not (missing := wanted - found):
+        if not (missing := wanted & lacked):
             return
         if not self.pause.has_held():
             raise Unavailable("the save was held up, and the job's writes went on; save again")
         if missing == wanted or not self._expires:
-            samples = sorted({cell.sample for cell in missing})
+            samples = sorted({index for index, _, _ in missing})
             raise Unavailable(
                 f"the cluster no longer has {len(samples)} samples, such as those of the indexes "
                 f"{samples[:8]}, so nothing was saved; clear them, or load a checkpoint"
@@ -80,7 +81,7 @@ class _Save:
     def _check_nothing_is_given_up(self, lacked: set[Cell]) -> None:
         """`tq.save_checkpoint` renames its draft over the checkpoint that is there."""
         replaced = self.folder.with_name(self.folder.name.removesuffix(".tmp"))
-        if samples := sorted({cell.sample for cell in _those_in(replaced / COPY_FILE, lacked)}):
+        if samples := sorted({cell[0] for cell in _those_in(replaced / COPY_FILE, lacked)}):
             raise Unavailable(
                 f"the cluster no longer has {len(samples)} samples that {replaced} has, such as "
                 f"those of the indexes {samples[:8]}; load it, clear them, or save elsewhere"
@@ -187,7 +188,9 @@ class Loader:
         else:
             new, rows = await aio.call(_find_in_place, job, note, recorded, is_old, offered)
         try:
-            generation = await ledger.call("load", path, new.prefix, rows if is_old else None)
+            generation = await ledger.call(
+                "load", path, new.prefix, has_copy, rows if is_old else None
+            )
         except Refused:  # With no answer it may have loaded, so the copy stays until the job ends.
             if has_copy:
                 await aio.call(_discard, job, new)
@@ -197,10 +200,11 @@ class Loader:
         if job.at(old).prefix != new.prefix:
             await aio.call(job.leave, job.at(old))
         if not has_copy:
-            later = (await aio.call(new.scan)).keys() - set(cells(rows))
+            puts = await aio.call(new.scan_puts)
+            later = puts.keys() - new.keys(rows)
             # After another load, the listing may have rows of that one's generation.
             if (await ledger.call("place"))[1] == generation and await aio.call(job.owns, new):
-                await aio.call(new.remove, [c for c in later if not c.put.startswith(generation)])
+                await aio.call(new.remove, [k for k in later if not puts[k].startswith(generation)])
 
 
 def _those_in(copy: Path, wanted: set[Cell]) -> set[Cell]:
@@ -209,7 +213,8 @@ def _those_in(copy: Path, wanted: set[Cell]) -> set[Cell]:
         return set()
     with zipfile.ZipFile(copy) as file:
         members = _archive.members_of(file).values()
-    return {cell for own in members for cell in own if cell.put and cell in wanted}
+    copied = {cell for own in members for cell in own}
+    return {cell for cell in wanted if cell[1] and in_a_copy(cell) in copied}
 
 
 def _has_all(copy: Path, rows: Rows) -> bool:
@@ -219,11 +224,11 @@ def _has_all(copy: Path, rows: Rows) -> bool:
 
 def _fill(namespace: Namespace, rows: Rows, copy: Path | None) -> None:
     """Restores the missing rows that the copy has, and notes the others for later saves."""
-    missing = {*cells(rows)} - namespace.scan().keys()
+    missing = namespace.missing(rows)
     if missing and copy and copy.exists():
         with zipfile.ZipFile(copy) as file:
             archive = _archive.Archive(file)
-            restored = {cell for cell in missing if cell.put and cell in archive.sizes}
+            restored = {cell for cell in missing if cell[1] and in_a_copy(cell) in archive.sizes}
             archive.unpack(restored, namespace)
         missing -= restored
     _note_gone(namespace, missing)
@@ -238,11 +243,13 @@ def _unpack(job: Job, path: Path, recorded: Rows, is_old: bool) -> tuple[Namespa
     """Stores the samples in a new namespace, so many jobs can load one copy."""
     with zipfile.ZipFile(path) as file:
         archive = _archive.Archive(file)
-        rows = _old_checkpoints.in_copy(archive, recorded) if is_old else recorded
+        # Where they were, there may be no room for them twice. Their new keys spread them evenly.
+        rows = {i: {f: put_of(at) for f, at in own.items()} for i, own in recorded.items()}
+        rows = _old_checkpoints.in_copy(archive, recorded) if is_old else rows
         namespace = job.enter()
         try:
-            archive.unpack(cells(rows), namespace)
-            _note_gone(namespace, {*cells(rows)} - archive.sizes.keys())
+            archive.unpack(wanted := {*cells(rows)}, namespace)
+            _note_gone(namespace, wanted - archive.sizes.keys())
         except BaseException:
             _discard(job, namespace)
             raise

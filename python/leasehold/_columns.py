@@ -9,7 +9,7 @@ import itertools
 import math
 import pickle
 import struct
-from collections.abc import Iterable, Mapping, Sequence, Sized
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Sized
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -28,13 +28,29 @@ _CHUNK = 64 << 10  # The bytes under one checksum. Only speed depends on it.
 _MAX_DIMENSIONS = 12
 _MAX_NAME = 16
 _HEADER = struct.Struct(f"<{_MAX_NAME}s15xB{_MAX_DIMENSIONS}q")
+_HEADER_BY_LENGTH = struct.Struct(f"<32sq{_HEADER.size - 40}s")  # A column's rows vary in no more.
 _PACKED = 0x80  # Added to the count of dimensions. Old rows have a stamp in the 15 spare bytes.
+_MOST_ASIDE = 1 << 10  # Rows of several columns, whose first chunks are read in one step.
+_SMALL = 16 << 10  # To copy so many bytes costs less than to pin them.
 _ASIDE = _CHUNK - _HEADER.size  # Of a row's bytes, in its first chunk.
 
 
-class _Row(NamedTuple):
-    dtype: str
-    shape: tuple[int, ...]
+class _Kind(NamedTuple):
+    """What a row's header says, but for the length of its first dimension."""
+
+    dtype: str  # Empty unless it is a tensor.
+    dimensions: int
+    rest: tuple[int, ...]  # Of its shape.
+    unit: int | None  # If it is packed, the bytes that it unpacks to for each of that length.
+
+
+class _Column(NamedTuple):
+    """Rows end to end."""
+
+    raw: _arrays.Raw
+    kinds: list[_Kind]
+    lengths: list[int]
+    sizes: list[int]
 
 
 def _name_of(dtype: torch.dtype) -> str:
@@ -48,16 +64,15 @@ def _header(dtype: torch.dtype | None, shape: tuple[int, ...], is_packed: bool) 
 
 
 @functools.lru_cache(maxsize=1 << 12)
-def _parse(header: bytes) -> tuple[_Row | None, int | None]:
-    """What the row is, and if it is packed, the size that it unpacks to."""
-    name, form, *sizes = _HEADER.unpack(header)
+def _parse(front: bytes, back: bytes) -> _Kind:
+    name, form, _, *sizes = _HEADER.unpack(front + bytes(8) + back)
     is_packed, dimensions = divmod(form, _PACKED)
-    dtype, shape = name.rstrip(b"\0").decode(errors="replace"), tuple(sizes[:dimensions])
+    dtype, rest = name.rstrip(b"\0").decode(errors="replace"), (*sizes[: max(dimensions - 1, 0)],)
     if not is_packed:
-        return _Row(dtype, shape) if dtype else None, None
-    if not isinstance(found := vars(torch).get(dtype), torch.dtype) or min(shape, default=0) < 0:
-        raise InvalidArgument(f"a row's header is damaged: it has {dtype!r} and {shape}")
-    return _Row(dtype, shape), math.prod(shape) * found.itemsize
+        return _Kind(dtype, dimensions, rest, None)
+    if not isinstance(found := vars(torch).get(dtype), torch.dtype) or min(rest, default=0) < 0:
+        raise InvalidArgument(f"a row's header is damaged: it has {dtype!r} and {rest}")
+    return _Kind(dtype, dimensions, rest, math.prod(rest) * found.itemsize)
 
 
 def row_shapes(column: torch.Tensor) -> list[tuple[int, ...]]:
@@ -108,7 +123,7 @@ def split(column: Any, pack: _packing.Pack) -> list[tuple[bytes, Any]]:
         tensors = [row if dtype else b"" for dtype, row in zip(dtypes, rows, strict=True)]
         forms, sizes = _pack_arrays(tensors, widths, pack == "lz4", _arrays.allocate)
         if forms is not None:
-            rows = [form or row for form, row in zip(_cut(forms, sizes), rows, strict=True)]
+            rows = [form or row for form, row in zip(_cut_or_copy(forms, sizes), rows, strict=True)]
     return [*zip(map(_header, dtypes, shapes, map(bool, sizes)), rows, strict=True)]
 
 
@@ -124,7 +139,7 @@ def _split(column: Any) -> Iterable[Sequence[Any]]:
         return _encode_each(column.unbind())
     shapes, dtype = row_shapes(column), column.dtype
     sizes = [math.prod(shape) * dtype.itemsize for shape in shapes]
-    return [dtype] * len(shapes), shapes, _cut(_arrays.to_raw(elements), sizes)
+    return [dtype] * len(shapes), shapes, _cut_or_copy(_arrays.to_raw(elements), sizes)
 
 
 def _encode_each(values: Iterable[Any]) -> Iterable[Sequence[Any]]:
@@ -186,121 +201,113 @@ def _fits_header(tensor: torch.Tensor) -> bool:
 
 
 def _cut(raw: _arrays.Raw, sizes: Sequence[int]) -> list[memoryview]:
-    memory = raw.data
+    return _slices(raw.data, sizes)
+
+
+def _cut_or_copy(raw: _arrays.Raw, sizes: Sequence[int]) -> list[Any]:
+    """Nor does the garbage collector follow bytes, as it would each of a burst's views."""
+    return _slices(raw.tobytes() if len(raw) <= _SMALL else raw.data, sizes)
+
+
+def _slices(whole: Any, sizes: Sequence[int]) -> list[Any]:
+    if len(sizes) == 1:
+        return [whole[: sizes[0]]]
     bounds = itertools.accumulate(sizes, initial=0)
-    return [memory[start:end] for start, end in itertools.pairwise(bounds)]
+    return [whole[start:end] for start, end in itertools.pairwise(bounds)]
 
 
 def read(leased: Leased, keys: Mapping[str, Sequence[str]]) -> dict[str, Any]:
     """Each field's column, as the built-in backend would give it."""
-    return {field: _assemble(*stored) for field, stored in _read_stored(leased, keys).items()}
+    return dict(zip(keys, map(_assemble, _read_columns(leased, [*keys.values()])), strict=True))
 
 
 def read_rows(leased: Leased, keys: Mapping[str, Sequence[str]]) -> dict[str, Any]:
     """A list of each field's values."""
-    stored = _read_stored(leased, keys).items()
-    return {field: [*map(_decode, rows, places)] for field, (_, rows, places) in stored}
+    return dict(zip(keys, map(_values, _read_columns(leased, [*keys.values()])), strict=True))
 
 
-def _read_stored(
-    leased: Leased, keys: Mapping[str, Sequence[str]]
-) -> dict[str, tuple[_arrays.Raw, list[_Row | None], list[memoryview]]]:
-    """For each field, its rows' bytes end to end, what each row is, and its part of those bytes.
-
-    Any read fetches whole checksum chunks. So each row's first chunk, which has the header, is read
-    aside and copied, and the rest goes straight to its place unless it is packed.
-    """
-    every = dict.fromkeys(itertools.chain.from_iterable(keys.values()))
-    first_sizes = [min(leased.leases[key].size, _CHUNK) for key in every]
-    firsts = dict(zip(every, _cut(_arrays.allocate(sum(first_sizes)), first_sizes), strict=True))
-    leased.read(firsts, [*firsts.values()])
-    filling = _Filling(leased, firsts)
-    stored = {field: filling.add_column(column) for field, column in keys.items()}
-    filling.finish()
-    return stored
-
-
-class _Filling:
-    """What is left to do for rows whose first chunks have been read."""
-
-    def __init__(self, leased: Leased, firsts: dict[str, memoryview]) -> None:
-        self._leased = leased
-        self._firsts = firsts
-        self._long: list[str] = []
-        self._rests: list[memoryview] = []
-        self._forms: list[memoryview] = []
-        self._unpacked: list[memoryview] = []
-
-    def add_column(
-        self, keys: Sequence[str]
-    ) -> tuple[_arrays.Raw, list[_Row | None], list[memoryview]]:
-        stored = [self._leased.leases[key].size - _HEADER.size for key in keys]
-        if min(stored, default=0) < 0:
+def _read_columns(leased: Leased, columns: list[Sequence[str]]) -> Iterator[_Column]:
+    """Any read fetches whole checksum chunks. So each row's first chunk, which has the header, is
+    read aside and copied, and the rest goes straight to its place unless it is packed."""
+    count = len(columns[0]) if columns else 1
+    step = max(_MOST_ASIDE // count, 1)
+    for start in range(0, len(columns), step):
+        keys = [*itertools.chain.from_iterable(columns[start : start + step])]
+        stored = [leased.leases[key].size - _HEADER.size for key in keys]
+        if min(stored) < 0:
             raise InvalidArgument("a row is too short for its header")
-        headers = [_parse(self._firsts[key][: _HEADER.size].tobytes()) for key in keys]
-        sizes = [
-            own if size is None else _packing.checked_size(own, size)
-            for own, (_, size) in zip(stored, headers, strict=True)
-        ]
-        places = _cut(raw := _arrays.allocate(sum(sizes)), sizes)
-        for key, own, (_, size), place in zip(keys, stored, headers, places, strict=True):
-            if size is None:
-                self._fill(key, place)
-                continue
-            form = self._firsts[key][_HEADER.size :]
-            if len(form) < own:
-                self._fill(key, form := _arrays.allocate(own).data)
-            self._forms.append(form)
-            self._unpacked.append(place)
-        return raw, [row for row, _ in headers], places
-
-    def _fill(self, key: str, place: memoryview) -> None:
-        place[:_ASIDE] = self._firsts[key][_HEADER.size :]
-        if len(place) > _ASIDE:
-            self._long.append(key)
-            self._rests.append(place[_ASIDE:])
-
-    def finish(self) -> None:
-        self._leased.read(self._long, self._rests, _CHUNK)
-        _unpack_arrays(self._forms, self._unpacked)
+        aside = [_CHUNK if size > _ASIDE else size + _HEADER.size for size in stored]
+        firsts = _cut(_arrays.allocate(sum(aside)), aside)
+        leased.read(keys, firsts)
+        for own in (slice(at, at + count) for at in range(0, len(keys), count)):
+            yield _finish_column(leased, keys[own], stored[own], firsts[own])
 
 
-def _assemble(raw: _arrays.Raw, rows: list[_Row | None], places: list[memoryview]) -> Any:
-    if shapes := _joinable_shapes(rows):
-        return _join(raw, shapes)
-    return pack([*map(_decode, rows, places)])
+def _finish_column(
+    leased: Leased, keys: list[str], stored: list[int], firsts: list[memoryview]
+) -> _Column:
+    kinds, lengths, sizes = [], [], []
+    for first, size in zip(firsts, stored, strict=True):
+        front, length, back = _HEADER_BY_LENGTH.unpack_from(first)
+        kinds.append(kind := _parse(front, back))
+        lengths.append(length := length if kind.dimensions else 1)
+        sizes.append(size if kind.unit is None else _packing.checked_size(size, kind.unit * length))
+    column = _Column(_arrays.allocate(sum(sizes)), kinds, lengths, sizes)
+    long, rests, forms, unpacked = [], [], [], []
+    places = _cut(column.raw, sizes)
+    for key, first, size, kind, place in zip(keys, firsts, stored, kinds, places, strict=True):
+        body, target = first[_HEADER.size :], place
+        if kind.unit is not None:
+            target = body if size <= _ASIDE else _arrays.allocate(size).data
+            forms.append(target)
+            unpacked.append(place)
+        if size > _ASIDE:
+            target[:_ASIDE] = body
+            long.append(key)
+            rests.append(target[_ASIDE:])
+        elif target is place:
+            place[:] = body
+    if long:
+        leased.read(long, rests, _CHUNK)
+    _unpack_arrays(forms, unpacked)
+    return column
+
+
+def _assemble(column: _Column) -> Any:
+    kinds = {kind[:3] for kind in {*column.kinds}}
+    return _join(column) if len(kinds) == 1 and column.kinds[0].dtype else pack(_values(column))
 
 
 def pack(values: list[Any]) -> Any:
     # The built-in backend takes a column of TensorDicts, but cannot give it back.
-    if all(isinstance(value, TensorDict) for value in values):
+    are_dicts = [issubclass(each, TensorDict) for each in {*map(type, values)}]
+    if all(are_dicts):
         return maybe_dense_stack(values)
-    if any(isinstance(value, TensorDict) for value in values):
+    if any(are_dicts):
         return NonTensorStack(*map(NonTensorData, values))
     return AsyncSimpleStorageManager._pack_field_values(values)
 
 
-def _joinable_shapes(rows: list[_Row | None]) -> list[_Row]:
-    """The rows, if all are tensors that differ only in length. Otherwise nothing."""
-    tensors = [row for row in rows if row is not None]
-    kinds = {(dtype, len(shape), shape[1:]) for dtype, shape in set(tensors)}
-    return tensors if len(tensors) == len(rows) and len(kinds) == 1 else []
-
-
-def _join(raw: _arrays.Raw, rows: list[_Row]) -> torch.Tensor:
-    dtype, first = rows[0]
-    if not first:
-        return _tensor(dtype, (len(rows),), raw)
-    lengths = [shape[0] for _, shape in rows]
-    values = _tensor(dtype, (sum(lengths), *first[1:]), raw)
-    offsets = torch.tensor([*itertools.accumulate(lengths, initial=0)])
+def _join(column: _Column) -> torch.Tensor:
+    """Its rows are tensors that differ only in length."""
+    raw, (kind, *_), lengths, _ = column
+    values = _tensor(kind.dtype, (sum(lengths), *kind.rest), raw)
+    if not kind.dimensions:
+        return values
+    offsets = torch.from_numpy(np.cumsum([0, *lengths]))
     return torch.nested.nested_tensor_from_jagged(
         values, offsets, min_seqlen=min(lengths), max_seqlen=max(lengths)
     )
 
 
-def _decode(row: _Row | None, place: memoryview) -> Any:
-    return _deserialize(place) if row is None else _tensor(row.dtype, row.shape, np.array(place))
+def _values(column: _Column) -> list[Any]:
+    return [*map(_decode, column.kinds, column.lengths, _cut(column.raw, column.sizes))]
+
+
+def _decode(kind: _Kind, length: int, place: memoryview) -> Any:
+    if not kind.dtype:
+        return _deserialize(place)
+    return _tensor(kind.dtype, (length, *kind.rest) if kind.dimensions else (), np.array(place))
 
 
 def _tensor(dtype: str, shape: tuple[int, ...], raw: _arrays.Raw) -> torch.Tensor:

@@ -24,12 +24,13 @@ class Leased:
         self.leases |= {key: lease for key, lease in found if lease is not None}
         self._renew_at = self._half_time()
 
-    def change_to(self, keys: Iterable[str]) -> None:
-        """`add`, once all others have been released."""
+    def change_to(self, keys: Iterable[str]) -> set[str]:
+        """`add`, once all others have been released. Gives those that are not stored."""
         wanted = dict.fromkeys(keys)
         if others := [self.leases.pop(key) for key in self.leases.keys() - wanted]:
             self._client.release_many(others)
         self.add(wanted)
+        return set() if len(self.leases) == len(wanted) else wanted.keys() - self.leases.keys()
 
     def read(self, keys: Iterable[str], buffers: Sequence[Any], offset: int = 0) -> None:
         """Fills each buffer from `offset` in its object, or raises `LeaseInvalid`."""

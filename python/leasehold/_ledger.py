@@ -1,6 +1,6 @@
 """Says which rows are each sample's. It runs in TransferQueue's controller, and calls no node.
 
-A row never changes, and its key names the put that wrote it. It counts from the moment that it is
+A row never changes, and its key begins with the put that wrote it. It counts from the moment that it is
 recorded here. It serves one call at a time, so a put, a clear, a save and a load
 each take effect whole, and a row that lands late replaces nothing.
 
@@ -10,28 +10,35 @@ stamp, which names the sample itself and the generation. Each load of a checkpoi
 
 import copy
 import itertools
+import logging
 import pickle
 import secrets
 import time
 from collections.abc import Collection, Iterable
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from transfer_queue.storage.simple_storage import StorageKeyNotFoundError
 from transfer_queue.utils import serial_utils
 from transfer_queue.utils.zmq_utils import ZMQRequestType
 
 from leasehold._errors import InvalidArgument
-from leasehold._samples import Rows
+from leasehold._samples import Removal, Rows, put_of
 
 
 class UnfitColumn(InvalidArgument, RuntimeError):
     """The controller cannot describe a column together with its partition's other samples."""
 
 
+class Refused(RuntimeError):
+    """The controller has answered with an error, as TransferQueue's own client reports it."""
+
+
 # The controller has no use of its own for these.
 REQUEST, ANSWER = ZMQRequestType.PUT_DATA, ZMQRequestType.PUT_DATA_RESPONSE
-REFUSALS = {each.__name__: each for each in (InvalidArgument, StorageKeyNotFoundError, UnfitColumn)}
+REFUSALS = {
+    each.__name__: each for each in (InvalidArgument, StorageKeyNotFoundError, UnfitColumn, Refused)
+}
 
 STAMP = "_leasehold"  # Each way of cutting and joining a BatchMeta keeps such a name.
 _SAMPLE = (
@@ -40,10 +47,20 @@ _SAMPLE = (
 _UNWRITTEN = "\0unwritten"  # It is there too, until a put or a tag takes effect.
 _REMOVAL_SECONDS = 30.0  # After this, a caller that was to remove rows may have died.
 
+_log = logging.getLogger("leasehold.transfer_queue")
+
 TagChange = tuple[dict[str, Any], bool]  # Tags, and whether the sample keeps its others.
 # A sample's index, partition and stamp. One with no stamp is whichever has that index now.
 Named = tuple[int, str, str | None]
 Record = dict[str, str]
+Removals = dict[str, Removal]  # By id.
+
+
+class _Put(NamedTuple):
+    """One that has begun, and may have stored rows."""
+
+    indexes: set[int]  # Of its samples that have not been cleared.
+    fields: frozenset[str]
 
 
 class Ledger:
@@ -57,8 +74,8 @@ class Ledger:
         self._generation = f"@{secrets.token_hex(6)}"
         self._ids = (f"{self._generation}{number:x}" for number in itertools.count())
         # Rows that may be stored, and are no sample's: by the id of their put or their removal.
-        self._writing: dict[str, Rows] = {}  # In the order that they were last answered.
-        self._removing: dict[str, tuple[float, Rows]] = {}
+        self._writing: dict[str, _Put] = {}  # In the order that they were last answered.
+        self._removing: dict[str, tuple[float, Removal]] = {}
         self._overtaken: set[str] = set()  # Puts, by a later change of some of their fields.
         self._turn = "", 0.0  # The put that may wait for room while it holds rows, and until when.
 
@@ -66,18 +83,23 @@ class Ledger:
         for settled in request.body["settled"]:
             self._writing.pop(settled, None)
             self._removing.pop(settled, None)
-        try:
-            self._check_awaited(*request.body["order"])
-            body = {"result": getattr(self, request.body["call"])(*request.body["arguments"])}
-        except (InvalidArgument, StorageKeyNotFoundError) as error:
-            body = {"refusal": [type(error).__name__, error.args[0]]}
-        return self._controller._make_response(request, ANSWER, body)
-
-    def _check_awaited(self, link: str, number: int, awaited: list[int]) -> None:
-        """A call that was given up stays queued on its socket, which a later call may overtake."""
+        link, number, awaited = request.body["order"]
         latest = self._latest[link] = max(self._latest.get(link, (0, [])), (number, awaited))
-        if number not in latest[1]:
-            raise InvalidArgument("the caller has given this call up")
+        wanted = {*latest[1]}
+        answers = [self._answer(own in wanted, *call) for own, *call in request.body["calls"]]
+        return self._controller._make_response(request, ANSWER, {"answers": answers})
+
+    def _answer(self, is_awaited: bool, method: str, arguments: list[Any]) -> tuple[Any, Any]:
+        """The name of a refusal and its text, or None and the result."""
+        try:
+            if not is_awaited:  # It stayed queued on its socket, and a later call has overtaken it.
+                raise InvalidArgument("the caller has given this call up")
+            return None, getattr(self, method)(*arguments)
+        except (InvalidArgument, StorageKeyNotFoundError) as error:
+            return type(error).__name__, error.args[0]
+        except Exception as error:
+            _log.exception("Leasehold's %s failed", method)
+            return Refused.__name__, f"the controller refused Leasehold's {method}: {error!r}"
 
     def stamp(self, meta: Any) -> Any:
         for index, partition, own in zip(
@@ -115,10 +137,10 @@ class Ledger:
         return self._namespace, self._generation
 
     def look_up(self, samples: list[Named], fields: list[str]) -> tuple[str | None, list[Any]]:
-        """The namespace, and for each sample the put of each field."""
+        """The namespace, and for each field the place of each sample's row."""
         records = [self._need(sample) for sample in samples]
         try:
-            return self._namespace, [[record[field] for field in fields] for record in records]
+            return self._namespace, [[record[field] for record in records] for field in fields]
         except KeyError as field:
             raise StorageKeyNotFoundError(f"some sample has no field {field}") from None
 
@@ -127,9 +149,8 @@ class Ledger:
         self._check_generation(stamp for _, _, stamp in samples)
         records = [self._need(sample) for sample in samples]
         put = next(self._ids)
-        rows = dict.fromkeys(fields, put)
-        self._writing[put] = {index: rows for index, _, _ in samples}
-        return self._namespace, put, any(not rows.keys().isdisjoint(each) for each in records)
+        begun = self._writing[put] = _Put({sample[0] for sample in samples}, frozenset(fields))
+        return self._namespace, put, not all(map(begun.fields.isdisjoint, records))
 
     def replaced(self, samples: list[Named], fields: list[str]) -> Rows:
         """The rows that a put of these would replace."""
@@ -145,8 +166,13 @@ class Ledger:
         return True
 
     def commit(
-        self, put: str, samples: list[Named], schema: dict[str, Any], tags: list[TagChange]
-    ) -> dict[str, Rows] | None:
+        self,
+        put: str,
+        samples: list[Named],
+        places: dict[str, list[str]],
+        schema: dict[str, Any],
+        tags: list[TagChange],
+    ) -> Removals | None:
         """Gives rows to remove. The put counts as earlier than any clear that it overlapped.
 
         None asks for the call again. Its caller may have given it up, and made the later change.
@@ -156,14 +182,16 @@ class Ledger:
             self._overtaken.remove(put)
             self._writing[put] = self._writing.pop(put)
             return None
-        awaited, rows = self._writing.get(put, {}), dict.fromkeys(schema, put)
+        awaited = self._writing[put].indexes if put in self._writing else set()
+        rows = [dict(zip(places, own, strict=True)) for own in zip(*places.values(), strict=True)]
+        rows = rows or [{}] * len(samples)
         unused: Rows = {}
         positions: dict[str, dict[int, int]] = {}
-        for index, at in {sample[0]: at for at, sample in enumerate(samples)}.items():
-            if index in awaited and self._find(*samples[at]):
-                positions.setdefault(samples[at][1], {})[index] = at
+        for at, (index, partition, stamp) in enumerate(samples):
+            if index in awaited and self._find(index, partition, stamp):
+                positions.setdefault(partition, {})[index] = at
             else:
-                unused[index] = rows
+                unused[index] = rows[at]
         for partition, own in positions.items():
             _check_fit(self._controller.partitions[partition], _of_samples(schema, own))
         for partition, own in positions.items():
@@ -172,22 +200,22 @@ class Ledger:
                 raise RuntimeError("the put could not be recorded; see the controller's log")
             if tags:
                 self._change_tags(partition, {index: tags[at] for index, at in own.items()})
-            for index in own:
+            for index, at in own.items():
                 record = self._record(index, partition)
                 if replaced := {field: record[field] for field in schema if field in record}:
                     unused[index] = replaced
-                record.update(rows)
+                record.update(rows[at])
                 record.pop(_UNWRITTEN, None)
         self._overtake(awaited, schema, put)
         self._writing.pop(put, None)
         self._count("NOTIFY_DATA_UPDATE", len(samples))
         return self._hand_over(unused)
 
-    def _overtake(self, changed: Rows, fields: Collection[str], by: str | None = None) -> None:
-        self._overtaken &= self._writing.keys()
+    def _overtake(self, indexes: set[int], fields: Collection[str], by: str | None = None) -> None:
+        self._overtaken = {put for put in self._overtaken if put in self._writing}
         for put in itertools.takewhile(lambda each: each != by, self._writing):
-            rows = self._writing[put]
-            if any(field in rows[i] for i in rows.keys() & changed.keys() for field in fields):
+            begun = self._writing[put]
+            if not (begun.indexes.isdisjoint(indexes) or begun.fields.isdisjoint(fields)):
                 self._overtaken.add(put)
 
     def identify(self, indexes: list[int]) -> list[Named]:
@@ -227,7 +255,7 @@ class Ledger:
         new = {i: old.get(i, {}) | tag if adds else tag for i, (tag, adds) in changes.items()}
         self._controller.set_custom_meta({partition: new})
 
-    def clear(self, samples: list[Named]) -> tuple[str | None, dict[str, Rows]]:
+    def clear(self, samples: list[Named]) -> tuple[str | None, Removals]:
         """The namespace, and rows to remove."""
         self._check_generation(stamp for _, _, stamp in samples)
         found = {sample[0]: sample[1] for sample in samples if self._find(*sample)}
@@ -238,13 +266,11 @@ class Ledger:
 
     def clear_keys(
         self, keys: list[str], partition: str, fields: list[str] | None
-    ) -> tuple[str | None, dict[str, Rows]]:
+    ) -> tuple[str | None, Removals]:
         samples = self._find_keys(keys, partition)
         return self.clear(samples) if fields is None else self.clear_fields(samples, fields)
 
-    def clear_fields(
-        self, samples: list[Named], fields: list[str]
-    ) -> tuple[str | None, dict[str, Rows]]:
+    def clear_fields(self, samples: list[Named], fields: list[str]) -> tuple[str | None, Removals]:
         self._check_generation(stamp for _, _, stamp in samples)
         unused: Rows = {}
         found: dict[str, list[int]] = {}
@@ -254,42 +280,42 @@ class Ledger:
                 found.setdefault(partition, []).append(index)
         for partition, indexes in found.items():
             self._controller.partitions[partition].clear_fields(indexes, fields)
-        self._overtake(unused, fields)
+        self._overtake({*unused}, fields)
         return self._namespace, self._hand_over(unused)
 
-    def clear_unlinked(
-        self, keys: list[str] | None
-    ) -> tuple[str | None, dict[str, Rows], list[str]]:
+    def clear_unlinked(self, keys: list[str] | None) -> tuple[str | None, Removals, list[str]]:
         meta, cleared = self._controller.mark_unlinked_public_clearing(keys)
         return *self.clear(self.identify(meta.global_indexes)), cleared
 
-    def clear_partition(self, name: str) -> tuple[str | None, dict[str, Rows]]:
+    def clear_partition(self, name: str) -> tuple[str | None, Removals]:
         partition = self._controller.partitions.get(name)
         removals = self._release(partition.field_custom_backend_meta if partition else {})
         self._controller.clear_partition(name)
         return self._namespace, removals
 
-    def _release(self, records: dict[int, Record]) -> dict[str, Rows]:
-        """Their rows, those of their unfinished puts, and any that others have failed to remove."""
-        removals = self._hand_over({index: _rows_in(record) for index, record in records.items()})
-        for rows in self._writing.values():
-            removals |= self._hand_over({i: rows.pop(i) for i in rows.keys() & records.keys()})
-        self._writing = {put: rows for put, rows in self._writing.items() if rows}
+    def _release(self, records: dict[int, Record]) -> Removals:
+        """Their rows, puts that were only for them, and what others have failed to remove."""
+        for begun in self._writing.values():
+            begun.indexes.difference_update(records.keys() & begun.indexes)
+        idle = [put for put, begun in self._writing.items() if not begun.indexes]
+        for put in idle:
+            del self._writing[put]
+        removals = self._hand_over({i: _rows_in(record) for i, record in records.items()}, idle)
         now = time.monotonic()
         for overdue in [each for each, (due, _) in self._removing.items() if due <= now]:
-            removals |= self._hand_over(self._removing.pop(overdue)[1])
+            removals |= self._hand_over(*self._removing.pop(overdue)[1])
         return removals
 
-    def leftovers(self) -> dict[str, Rows]:
+    def leftovers(self) -> Removals:
         """Rows that their callers have yet to remove, and may have failed to."""
-        return {removal: rows for removal, (_, rows) in self._removing.items()}
+        return {name: removal for name, (_, removal) in self._removing.items()}
 
-    def _hand_over(self, rows: Rows) -> dict[str, Rows]:
-        if not rows:
+    def _hand_over(self, rows: Rows, puts: Collection[str] = ()) -> Removals:
+        if not rows and not puts:
             return {}
-        removal = next(self._ids)
-        self._removing[removal] = time.monotonic() + _REMOVAL_SECONDS, rows
-        return {removal: rows}
+        name, removal = next(self._ids), (rows, [*puts])
+        self._removing[name] = time.monotonic() + _REMOVAL_SECONDS, removal
+        return {name: removal}
 
     def _count(self, operation: str, samples: int) -> None:
         if self._controller._metrics is not None:
@@ -311,7 +337,7 @@ class Ledger:
         )
         return _all_rows(partitions), not any(_SAMPLE in record for record in records)
 
-    def load(self, path: str, namespace: str, converted: Rows | None) -> str:
+    def load(self, path: str, namespace: str, is_copy: bool, converted: Rows | None) -> str:
         """Gives the new generation. `converted` takes the place of an earlier release's records."""
         before = self._controller.partitions, copy.copy(self._controller.index_manager)
         try:
@@ -326,11 +352,18 @@ class Ledger:
                 for index in partition.global_indexes:
                     record = {_SAMPLE: next(self._ids), **converted.get(index, {})}
                     partition.field_custom_backend_meta[index] = record
+        elif is_copy:
+            for partition in self._controller.partitions.values():
+                for record in partition.field_custom_backend_meta.values():
+                    record.update({field: put_of(at) for field, at in _rows_in(record).items()})
         return self._generation
 
 
 def _rows_in(record: Record) -> dict[str, str]:
-    return {field: put for field, put in record.items() if field not in (_SAMPLE, _UNWRITTEN)}
+    rows = record.copy()
+    rows.pop(_SAMPLE, None)
+    rows.pop(_UNWRITTEN, None)
+    return rows
 
 
 def _all_rows(partitions: dict[str, Any]) -> Rows:

@@ -1,28 +1,28 @@
-"""Calls the ledger of a TransferQueue job, which is in its controller."""
+"""Calls the ledger of a TransferQueue job, which is in its controller.
+
+Calls that one event loop makes together, or while its sockets are busy, share a message.
+"""
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import os
 import secrets
 import threading
-from collections.abc import Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 import zmq
 from transfer_queue.metadata import BatchMeta
 from transfer_queue.utils.zmq_utils import ZMQMessage, ZMQSocketPool
 
 from leasehold._errors import Unavailable
-from leasehold._ledger import ANSWER, REFUSALS, REQUEST, STAMP, Named
+from leasehold._ledger import ANSWER, REFUSALS, REQUEST, STAMP, Named, Refused
 from leasehold._ledger_service import SIDE_CALLS, SIDE_SOCKET
 
 # In seconds, as TransferQueue 0.2 has it for its own calls. Earlier versions have none.
 _TIMEOUT = int(os.environ.get("TQ_CONTROLLER_SEND_RECV_TIMEOUT", "200"))
-
-
-class Refused(RuntimeError):
-    """The controller has answered with an error, as TransferQueue's own client reports it."""
+_MOST_IN_A_MESSAGE = 64  # The controller then works on one while the caller makes the next.
 
 
 def samples_of(meta: BatchMeta) -> list[Named]:
@@ -30,25 +30,37 @@ def samples_of(meta: BatchMeta) -> list[Named]:
     return [*zip(meta.global_indexes, meta.partition_ids, stamps, strict=True)]
 
 
-class _Calls:
+class _Call(NamedTuple):
+    method: str
+    arguments: tuple[Any, ...]
+    answer: asyncio.Future[Any]
+
+
+class _Message(NamedTuple):
+    calls: list[_Call]
+    sender: asyncio.Task[None]
+
+
+_Lane = tuple[asyncio.AbstractEventLoop, Any]  # With a pool of sockets.
+
+
+class _Order:
     """Numbers a link's calls, so that one that was given up takes no effect after a later one."""
 
     def __init__(self) -> None:
         self._link = secrets.token_hex(8)
         self._numbers = itertools.count(1)
-        self._awaited: set[int] = set()
+        self._sent: dict[int, asyncio.Future[Any]] = {}
         self._lock = threading.Lock()
 
-    @contextlib.contextmanager
-    def begin(self) -> Iterator[tuple[str, int, list[int]]]:
-        """Gives the link's id, the call's number, and those of all calls that are under way."""
+    def number(self, calls: list[_Call]) -> dict[str, Any]:
+        """With the link's id, its last number, and those of all calls that are still awaited."""
         with self._lock:
-            self._awaited.add(number := next(self._numbers))
-            awaited = [*self._awaited]
-        try:
-            yield self._link, number, awaited
-        finally:
-            self._awaited.remove(number)
+            new = {next(self._numbers): call for call in calls}
+            self._sent = {n: answer for n, answer in self._sent.items() if not answer.done()}
+            self._sent |= {number: call.answer for number, call in new.items()}
+            order = self._link, max(new), [*self._sent]
+        return {"order": order, "calls": [(n, c.method, c.arguments) for n, c in new.items()]}
 
 
 class LedgerLink:
@@ -61,7 +73,8 @@ class LedgerLink:
         self._controller = controller
         self._sender = sender
         self._settled: list[str] = []
-        self._calls = _Calls()
+        self._order = _Order()
+        self._unsent: dict[_Lane, _Message] = {}
 
     def close(self) -> None:
         self._main.close()
@@ -83,19 +96,70 @@ class LedgerLink:
             raise
 
     async def call(self, method: str, *arguments: Any) -> Any:
-        settled, self._settled = self._settled, []
-        body = {"call": method, "arguments": arguments, "settled": settled}
-        sockets = self._side if method in SIDE_CALLS else self._main
+        loop = asyncio.get_running_loop()
+        lane = loop, self._side if method in SIDE_CALLS else self._main
+        message = self._unsent.get(lane)
+        if message is None or len(message.calls) == _MOST_IN_A_MESSAGE:
+            calls: list[_Call] = []
+            message = _Message(calls, loop.create_task(self._send(lane, calls)))
+            message.sender.add_done_callback(functools.partial(self._end, lane, calls))
+            self._unsent[lane] = message
+        message.calls.append(call := _Call(method, arguments, loop.create_future()))
         try:
-            async with sockets.alease(self._controller) as socket:
-                with self._calls.begin() as order:
-                    request = ZMQMessage.create(REQUEST, self._sender, body | {"order": order})
-                    await socket.send_multipart(request.serialize())
-                    answer = ZMQMessage.deserialize(await socket.recv_multipart(copy=False))
+            refusal, result = await call.answer
+        except asyncio.CancelledError:
+            if all(each.answer.cancelled() for each in message.calls):
+                self._seal(lane, message.calls)
+                message.sender.cancel()
+            raise
+        if refusal:
+            raise REFUSALS[refusal](result)
+        return result
+
+    def _seal(self, lane: _Lane, calls: list[_Call]) -> None:
+        """No more calls join these."""
+        if (message := self._unsent.get(lane)) and message.calls is calls:
+            del self._unsent[lane]
+
+    async def _send(self, lane: _Lane, calls: list[_Call]) -> None:
+        try:
+            async with lane[1].alease(self._controller) as socket:
+                self._seal(lane, calls)
+                await self._exchange(socket, calls)
         except zmq.Again:
             raise Unavailable(f"the controller has not answered in {_TIMEOUT} s") from None
-        if answer.request_type != ANSWER:
-            raise Refused(f"the controller refused Leasehold's {method}: {answer.body['message']}")
-        if refusal := answer.body.get("refusal"):
-            raise REFUSALS[refusal[0]](refusal[1])
-        return answer.body["result"]
+
+    async def _exchange(self, socket: Any, calls: list[_Call]) -> None:
+        if not (calls := [call for call in calls if not call.answer.done()]):
+            return
+        settled, self._settled = self._settled, []
+        body = self._order.number(calls) | {"settled": settled}
+        try:
+            frames = ZMQMessage.create(REQUEST, self._sender, body).serialize()
+        except Exception as error:
+            return await self._blame(socket, calls, error)
+        await socket.send_multipart(frames)
+        reply = ZMQMessage.deserialize(await socket.recv_multipart(copy=False))
+        if reply.request_type != ANSWER:
+            why = f"the controller refused Leasehold's {calls[0].method}: {reply.body['message']}"
+            return await self._blame(socket, calls, Refused(why))
+        for call, answer in zip(calls, reply.body["answers"], strict=True):
+            if not call.answer.done():
+                call.answer.set_result(answer)
+
+    async def _blame(self, socket: Any, calls: list[_Call], error: Exception) -> None:
+        """A tag that cannot be encoded or decoded has stopped them all. It fails only its own."""
+        if len(calls) > 1:
+            for call in calls:
+                await self._exchange(socket, [call])
+        elif not calls[0].answer.done():
+            calls[0].answer.set_exception(error)
+
+    def _end(self, lane: _Lane, calls: list[_Call], sender: asyncio.Task[None]) -> None:
+        self._seal(lane, calls)
+        error = None if sender.cancelled() else sender.exception()
+        for answer in (call.answer for call in calls if not call.answer.done()):
+            if error is None:
+                answer.cancel()
+            else:
+                answer.set_exception(error)

@@ -14,14 +14,16 @@ from typing import Any, NamedTuple
 from leasehold._archive import Archive, name_of
 from leasehold._errors import InvalidArgument, Unavailable
 from leasehold._leased import Leased
-from leasehold._samples import Cell, Namespace, Rows
+from leasehold._samples import Namespace, Rows
 
 _STAMP = struct.Struct("<16xQ7s")
 _BATCH = 4096
 
 
 class _Row(NamedTuple):
-    cell: Cell
+    sample: int
+    place: str
+    field: str
     put: int
     wrote: list[str]  # The fields of that put.
     order: int | None  # In which a sample's rows landed, if that is known.
@@ -31,7 +33,7 @@ class _Row(NamedTuple):
 def in_copy(archive: Archive, recorded: Rows) -> Rows:
     trusted, sets = set(archive.listed("trusted.json")), archive.listed("field-sets.json")
     rows = (
-        _Row(cell, *_stamp(archive.head(cell, _STAMP.size), sets), order, name_of(cell) in trusted)
+        _Row(*cell, *_stamp(archive.head(cell, _STAMP.size), sets), order, name_of(cell) in trusted)
         for order, cell in enumerate(archive.sizes)
     )
     return _sound(rows, recorded)
@@ -54,7 +56,7 @@ def in_place(namespace: Namespace, saved: dict[str, Any], recorded: Rows) -> Row
 
 
 def _is_recorded(row: _Row, recorded: Rows) -> bool:
-    put = recorded.get(row.cell.sample, {}).get(row.cell.field)
+    put = recorded.get(row.sample, {}).get(row.field)
     return put is not None and int(put, 16) == row.put
 
 
@@ -79,7 +81,7 @@ def _stored_rows(namespace: Namespace, saved: dict[str, Any]) -> Iterator[tuple[
             leased.release()
         for key, head in zip(found, heads, strict=True):
             order = versions[key] if is_ordered else None
-            row = _Row(cells[key], *_stamp(head, sets), order, key in trusted)
+            row = _Row(*cells[key], *_stamp(head, sets), order, key in trusted)
             yield row, found[key] == versions[key]
 
 
@@ -93,20 +95,20 @@ def _stamp(head: bytes | bytearray, sets: list[Any]) -> tuple[int, list[str]]:
 def _sound(rows: Iterable[_Row], recorded: Rows) -> Rows:
     samples: dict[int, list[_Row]] = {index: [] for index in recorded}
     for row in rows:
-        if (record := recorded.get(row.cell.sample)) is None:
+        if (record := recorded.get(row.sample)) is None:
             continue
-        if row.is_trusted or row.cell.field not in record or _is_recorded(row, recorded):
-            samples[row.cell.sample].append(row)
+        if row.is_trusted or row.field not in record or _is_recorded(row, recorded):
+            samples[row.sample].append(row)
     return {
-        index: {r.cell.field: r.cell.put for r in own if not any(_is_behind(r, o) for o in own)}
+        index: {r.field: r.place for r in own if not any(_is_behind(r, o) for o in own)}
         for index, own in samples.items()
     }
 
 
 def _is_behind(row: _Row, other: _Row) -> bool:
     """Whether the put that wrote `other` failed to replace `row`."""
-    if row.put == other.put or row.cell.field not in other.wrote:
+    if row.put == other.put or row.field not in other.wrote:
         return False
     if row.order is None or other.order is None:
-        return other.cell.field in row.wrote
+        return other.field in row.wrote
     return row.order < other.order

@@ -4,17 +4,21 @@ The nodes promise that room, or refuse at once. So while it is lacking, the over
 nodes' lines with copies of its rows, which are never recorded and go before the first part.
 """
 
-from typing import Any
+from typing import Any, NamedTuple
 
 from leasehold._errors import Full
 from leasehold._native import _OverwriteRoom
-from leasehold._samples import Cell, Namespace, Rows, cells, group_of
+from leasehold._samples import Namespace, Rows
 
-Sample = dict[Cell, tuple[bytes, Any]]  # Its new rows.
 Sized = list[tuple[str, int]]  # Keys.
 
 _LONGEST_WAIT = 1.0  # For a copy of a row. Less room than that may do.
 _LONGEST_ID = "0" * 8  # The parts' own puts may have longer ids.
+
+
+class Sample(NamedTuple):
+    number: int  # Its index.
+    rows: dict[str, tuple[bytes, Any]]  # The new ones, by key.
 
 
 class OverwritePlan:
@@ -23,6 +27,7 @@ class OverwritePlan:
         self._room = room
         self._samples = samples
         self._copied: set[int] = set()  # Places in `samples`.
+        self.stored: list[str] = []  # The keys that its copies may have.
 
     def claim(self, old: Rows, wait: float) -> bool:
         """False if it has gained room and should be repeated. Otherwise it may raise `Full`."""
@@ -30,8 +35,7 @@ class OverwritePlan:
         copies = [row for at in self._copied for row in self._sized(self._samples[at])]
         steps: list[tuple[Sized, Sized]] = [([], copies)]
         for sample in self._samples:
-            index = next(iter(sample)).sample
-            steps.append((self._sized(sample, _LONGEST_ID), sizes.pop(index, [])))
+            steps.append((self._sized(sample, _LONGEST_ID), sizes.pop(sample.number, [])))
         lacking = self._room.claim(steps) - 1
         if lacking == len(self._samples):
             return True
@@ -40,31 +44,28 @@ class OverwritePlan:
 
     def _copy_near(self, lacking: int, wait: float) -> None:
         """Takes room where that sample lacks it."""
-        groups = [group_of(next(iter(each)).sample) for each in self._samples[: lacking + 1]]
+        keys = (next(iter(each.rows)) for each in self._samples[: lacking + 1])
+        groups = [key.rpartition("{")[2] for key in keys]
         near = (at for at, group in enumerate(groups) if group == groups[lacking])
         if wait <= 0 or (at := max({*near} - self._copied, default=None)) is None:
             raise Full("no room to overwrite the samples, even one at a time")
-        rows = [(self._namespace.key(*cell), row) for cell, row in self._samples[at].items()]
+        rows = self._samples[at].rows
+        self.stored += rows
         try:
-            self._namespace.put(rows, wait=wait)
+            self._namespace.put(rows.items(), wait=wait)
         except Full:
-            self._namespace.remove(self._samples[at])
+            self._namespace.remove([*rows])
             raise
         self._copied.add(at)
 
     def _sized(self, sample: Sample, padding: str = "") -> Sized:
-        return [
-            (self._namespace.key(index, put + padding, field), sum(map(len, row)))
-            for (index, put, field), row in sample.items()
-        ]
+        return [(key + padding, sum(map(len, row))) for key, row in sample.rows.items()]
 
     def _sizes_of(self, old: Rows) -> dict[int, Sized]:
         """By sample."""
-        client, sizes = self._namespace.client, dict[int, Sized]()
-        keys = {self._namespace.key(*cell): cell.sample for cell in cells(old)}
-        leases = client.lease_many([*keys])
-        for (key, index), lease in zip(keys.items(), leases, strict=True):
-            if lease is not None:
-                sizes.setdefault(index, []).append((key, lease.size))
-        client.release_many(leases)
+        keys, sizes = self._namespace.keys(old), dict[int, Sized]()
+        indexes = (index for index, own in old.items() for _ in own)
+        for index, key, size in zip(indexes, keys, self._namespace.sizes(keys), strict=True):
+            if size is not None:
+                sizes.setdefault(index, []).append((key, size))
         return sizes

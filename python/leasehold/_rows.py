@@ -1,11 +1,12 @@
 """Puts, reads and clears the samples of a TransferQueue job.
 
-A put stores its rows, and then has the ledger record them. A row is removed only once the ledger
+A put stores its rows where the system likes, and then has the ledger record their places. A row is removed only once the ledger
 has let go of it, and no save is under way, which may have recorded it earlier.
 """
 
 import asyncio
 import contextlib
+import itertools
 import random
 import time
 from collections.abc import Callable, Sequence
@@ -16,12 +17,12 @@ from transfer_queue.storage.simple_storage import StorageKeyNotFoundError
 from leasehold import _columns, aio
 from leasehold._errors import Error, Full, InvalidArgument, LeaseInvalid, Unavailable
 from leasehold._leased import Leased
-from leasehold._ledger import Named, TagChange
+from leasehold._ledger import Named, Removals, TagChange
 from leasehold._ledger_link import LedgerLink
 from leasehold._native import _OverwriteRoom
 from leasehold._overwrite_plan import OverwritePlan, Sample
 from leasehold._own_steps import own_steps
-from leasehold._samples import Cell, Job, Namespace, Rows, cells
+from leasehold._samples import Job, Namespace, Rows
 
 _READ_ATTEMPTS = 8
 _READ_TIME = 10.0  # For finding rows that puts keep replacing, beyond their wait for room.
@@ -30,6 +31,8 @@ _LONGEST_PAUSE = 1.0  # Between the attempts of a put that lacks room.
 _PATIENCE = (
     60.0  # Of an overwrite that has begun. A dead reader's lease may hold an old row's room.
 )
+_MAX_KEY = 1024
+_ROWS_AT_ONCE = 1 << 14
 _SHAPES = "per_sample_shapes"
 
 Reader = Callable[[Leased, dict[str, Any]], dict[str, Any]]
@@ -41,27 +44,93 @@ class _Batch(NamedTuple):
     schema: dict[str, Any]
     rows: dict[str, list[Any]]  # By field.
     tags: Tags
+    names: dict[str, list[str]] | None = None  # Of the rows, unless the system is to choose them.
 
-    def part(self, cut: slice) -> "_Batch":
+    def part(self, chosen: Sequence[int]) -> "_Batch":
+        def cut(items: Sequence[Any]) -> list[Any]:
+            return [items[at] for at in chosen] if items else []
+
         schema = {
-            field: own | {_SHAPES: own[_SHAPES][cut]} if own.get(_SHAPES) else own
+            field: own | {_SHAPES: cut(own[_SHAPES])} if own.get(_SHAPES) else own
             for field, own in self.schema.items()
         }
-        rows = {field: own[cut] for field, own in self.rows.items()}
-        return _Batch(self.samples[cut], schema, rows, self.tags[cut])
+        rows = {field: cut(own) for field, own in self.rows.items()}
+        names = self.names and {field: cut(own) for field, own in self.names.items()}
+        return _Batch(cut(self.samples), schema, rows, cut(self.tags), names)
 
-    def by_sample(self, put: str) -> list[Sample]:
-        return [
-            {Cell(index, put, field): rows[at] for field, rows in self.rows.items()}
-            for at, (index, _, _) in enumerate(self.samples)
-        ]
+    def named(self, namespace: Namespace, old: Rows) -> "_Batch":
+        """Each row will lie on the nodes of the one that it replaces, whose room it needs."""
 
-    def keyed(self, namespace: Namespace, put: str) -> dict[str, Any]:
-        return {
-            namespace.key(index, put, field): rows[at]
-            for at, (index, _, _) in enumerate(self.samples)
-            for field, rows in self.rows.items()
+        def name(index: int, number: int, field: str) -> str:
+            own = old.get(index, {})
+            beside = own.get(field) or next(iter(own.values()), "")
+            return f"{index}.{number}{namespace.tag_of(index, beside)}"
+
+        names = {
+            field: [name(index, number, field) for index, _, _ in self.samples]
+            for number, field in enumerate(self.rows)
         }
+        return self._replace(names=names)
+
+    def in_order(self, by_field: dict[str, list[Any]]) -> list[Any]:
+        """Sample after sample, so that a sample's rows mostly share their nodes."""
+        return [each for own in zip(*by_field.values(), strict=True) for each in own]
+
+    def keys(self, namespace: Namespace, put: str) -> list[str]:
+        return [f"{namespace.prefix}{put}/{name}" for name in self.in_order(self.names or {})]
+
+    def by_sample(self, namespace: Namespace, put: str) -> list[Sample]:
+        rows = zip(self.keys(namespace, put), self.in_order(self.rows), strict=True)
+        return [Sample(i, dict(itertools.islice(rows, len(self.rows)))) for i, _, _ in self.samples]
+
+
+class _Attempt:
+    """The rows that one put has stored, or may have."""
+
+    def __init__(self, namespace: Namespace, put: str, batch: _Batch) -> None:
+        if batch.names is None and not namespace.may_place:
+            batch = batch.named(namespace, {})
+        self.namespace = namespace
+        self.put = put
+        self.batch = batch
+        self.rows = batch.in_order(batch.rows)
+        self.keys = batch.keys(namespace, put) or [""] * len(self.rows)
+
+    async def store(self, chosen: Sequence[int], shortage: "_Shortage", wait: float) -> None:
+        for first in range(0, len(chosen), _ROWS_AT_ONCE):
+            some = chosen[first : first + _ROWS_AT_ONCE]
+            store = self._place if self.batch.names is None else self._put_by_name
+            errors = await store(some, shortage.room, wait and min(wait, shortage.seconds_left()))
+            for at, error in errors.items():
+                if isinstance(error, Full):
+                    shortage.row = at
+                raise error
+
+    async def _place(self, chosen: Sequence[int], _: object, wait: float) -> dict[int, Error]:
+        errors = {}
+        outcomes = await self.namespace.place(self.put, [self.rows[at] for at in chosen], wait)
+        for at, outcome in zip(chosen, outcomes, strict=True):
+            if type(outcome) is str:
+                self.keys[at] = outcome
+            else:
+                errors[at] = outcome
+        return errors
+
+    async def _put_by_name(
+        self, chosen: Sequence[int], room: _OverwriteRoom | None, wait: float
+    ) -> dict[int, Error]:
+        rows = [(self.keys[at], self.rows[at]) for at in chosen]
+        try:
+            await aio.call(self.namespace.put, rows, room=room, wait=wait)
+        except Full as error:
+            outcomes = zip(chosen, error.results or [], strict=False)
+            return {next((at for at, each in outcomes if isinstance(each, Full)), chosen[0]): error}
+        return {}
+
+    def places(self) -> dict[str, list[str]]:
+        start, fields = len(self.namespace.prefix), self.batch.rows
+        places = [key[start:] for key in self.keys]
+        return {field: places[number :: len(fields)] for number, field in enumerate(fields)}
 
 
 class _Shortage:
@@ -75,14 +144,6 @@ class _Shortage:
 
     def seconds_left(self) -> float:
         return max(self.deadline - time.monotonic(), 0.0)
-
-    def store(self, namespace: Namespace, rows: dict[int, tuple[str, Any]], wait: float) -> None:
-        try:
-            namespace.put(rows.values(), room=self.room, wait=wait)
-        except Full as error:
-            outcomes = zip(rows, error.results or [], strict=False)
-            self.row = next((row for row, outcome in outcomes if isinstance(outcome, Full)), None)
-            raise
 
     async def back_off(self) -> None:
         await asyncio.sleep(min(random.uniform(0, self._pause), self.seconds_left()))
@@ -103,12 +164,13 @@ class Samples:
             if len(own) != len(samples):
                 raise InvalidArgument(f"{field!r} has {len(own)} rows for {len(samples)} samples")
         whole = _Batch(samples, schema, rows, tags)
+        if len(last := {sample[0]: at for at, sample in enumerate(samples)}) < len(samples):
+            whole = whole.part([*last.values()])
         shortage = _Shortage(time.monotonic() + self._wait)
         if await self._put_whole(whole, shortage):
             return
         try:
-            await self._claim_room(whole, shortage)
-            await self._put_in_parts(whole, shortage)
+            await self._put_in_parts(await self._claim_room(whole, shortage), shortage)
         finally:
             if shortage.room is not None:
                 await aio.call(own_steps()(shortage.room.close))
@@ -119,7 +181,7 @@ class Samples:
             prefix, put, replaces = await self._ledger.call("begin", batch.samples, [*batch.rows])
             namespace = self._job.at(prefix)
             try:
-                await self._put(namespace, put, batch, shortage)
+                await self._put(_Attempt(namespace, put, batch), shortage)
                 return True
             except Full:
                 may_split = (replaces or shortage.room is not None) and len(batch.samples) > 1
@@ -133,11 +195,14 @@ class Samples:
                     return False
                 raise
 
-    async def _claim_room(self, batch: _Batch, shortage: _Shortage) -> None:
+    async def _claim_room(self, batch: _Batch, shortage: _Shortage) -> _Batch:
+        """The nodes promise room to keys, so this gives the batch with names."""
+        old = await self._ledger.call("replaced", batch.samples, [*batch.rows])
         prefix, put, _ = await self._ledger.call("begin", batch.samples, [*batch.rows])
         namespace, is_over = self._job.at(prefix), False
         shortage.room = namespace.room_for(put)
-        plan = OverwritePlan(namespace, shortage.room, batch.by_sample(put))
+        batch = batch.named(namespace, old)
+        plan = OverwritePlan(namespace, shortage.room, batch.by_sample(namespace, put))
         try:
             while not await self._try_to_claim(namespace, put, batch, plan, shortage):
                 pass
@@ -146,7 +211,8 @@ class Samples:
             is_over = True
             raise
         finally:
-            await self._discard(namespace, put, batch, is_over=is_over)
+            await self._discard(namespace, put, plan.stored, is_over=is_over)
+        return batch
 
     async def _try_to_claim(
         self,
@@ -175,7 +241,7 @@ class Samples:
         """Its room is promised, so only a fault or a lease that does not end can stop it."""
         done, size, total = 0, len(whole.samples) // 2, len(whole.samples)
         while done < total:
-            part = whole.part(slice(done, done + size))
+            part = whole.part(range(done, min(done + size, total)))
             try:
                 is_put = await self._put_whole(part, shortage)
             except Full as error:
@@ -200,31 +266,30 @@ class Samples:
             shortage.deadline = max(shortage.deadline, time.monotonic() + self._wait)
         return has_waited
 
-    async def _put(
-        self, namespace: Namespace, put: str, batch: _Batch, shortage: _Shortage
-    ) -> None:
+    async def _put(self, attempt: _Attempt, shortage: _Shortage) -> None:
+        namespace, put, batch = attempt.namespace, attempt.put, attempt.batch
         is_written, removals = False, None
         try:
-            await self._write(namespace, put, batch, shortage)
+            await self._write(attempt, shortage)
             is_written = True
             while removals is None:
                 removals = await self._ledger.call(
-                    "commit", put, batch.samples, batch.schema, batch.tags
+                    "commit", put, batch.samples, attempt.places(), batch.schema, batch.tags
                 )
         except (Exception, asyncio.CancelledError) as error:
             # Unless it was refused, a commit or a row may yet arrive. The ledger sees to those.
             was_refused = isinstance(error, Full | InvalidArgument)
             if was_refused or not is_written:
-                await self._discard(namespace, put, batch, is_over=was_refused)
+                await self._discard(namespace, put, attempt.keys, is_over=was_refused)
             raise
         await self._remove(namespace, removals)
 
     async def _discard(
-        self, namespace: Namespace, put: str, batch: _Batch, *, is_over: bool
+        self, namespace: Namespace, put: str, keys: list[str], *, is_over: bool
     ) -> None:
-        unused = [Cell(i, put, field) for i, _, _ in batch.samples for field in batch.rows]
         with contextlib.suppress(Error):
-            await aio.call(own_steps()(namespace.remove), unused)
+            if stored := [*filter(None, keys)]:
+                await aio.call(own_steps()(namespace.remove), stored)
             self._ledger.settle([put] if is_over else [])
 
     async def _prepare_to_wait(self, namespace: Namespace, put: str, shortage: _Shortage) -> bool:
@@ -233,25 +298,21 @@ class Samples:
             await self._try_to_remove(namespace, leftovers)
         return bool(await self._ledger.call("take_turn", put, shortage.seconds_left()))
 
-    async def _write(
-        self, namespace: Namespace, put: str, batch: _Batch, shortage: _Shortage
-    ) -> None:
+    async def _write(self, attempt: _Attempt, shortage: _Shortage) -> None:
         """Only the put whose turn it is waits for room while it holds any."""
-        has_turn = shortage.row is not None and await self._prepare_to_wait(
-            namespace, put, shortage
-        )
-
-        def attempt(wait: float) -> None:
-            rows = dict(enumerate(batch.keyed(namespace, put).items()))
-            left = shortage.seconds_left()
-            if shortage.row is not None and not has_turn:
-                first = {shortage.row: rows.pop(shortage.row)}
-                shortage.store(namespace, first, left)
-            shortage.store(namespace, rows, left if has_turn else 0.0)
-            self._job.check_owns(namespace)
-
-        # A call with a `wait` takes none of the threads that clears need to make room.
-        await aio.call(attempt, wait=self._wait)
+        namespace, put, batch = attempt.namespace, attempt.put, attempt.batch
+        longest = max(batch.rows, key=len, default="")
+        if len(namespace.key(batch.samples[-1][0], put, longest).encode()) > _MAX_KEY:
+            raise InvalidArgument(f"the name of the field {longest!r} is too long for a key")
+        rows: Sequence[int] = range(len(attempt.rows))
+        if (refused := shortage.row) is None:
+            await attempt.store(rows, shortage, 0.0)
+        elif await self._prepare_to_wait(namespace, put, shortage):
+            await attempt.store(rows, shortage, shortage.seconds_left())
+        else:
+            await attempt.store([refused], shortage, shortage.seconds_left())
+            await attempt.store([at for at in rows if at != refused], shortage, 0.0)
+        await self._job.await_check_owns(namespace)
 
     async def clear(self, how: str, *what: Any) -> list[Any]:
         """Gives what else the ledger has answered."""
@@ -259,13 +320,13 @@ class Samples:
         await self._remove(self._job.at(prefix), removals)
         return [*more]
 
-    async def _remove(self, namespace: Namespace, removals: dict[str, Rows]) -> None:
+    async def _remove(self, namespace: Namespace, removals: Removals) -> None:
         """What is out of reach is left to a later clear, or to a put that lacks room."""
         with contextlib.suppress(Unavailable):
             while removals and not await self._try_to_remove(namespace, removals):
                 await asyncio.sleep(_POLL_SECONDS)
 
-    async def _try_to_remove(self, namespace: Namespace, removals: dict[str, Rows]) -> bool:
+    async def _try_to_remove(self, namespace: Namespace, removals: Removals) -> bool:
         """False if a save holds that off."""
 
         @own_steps()
@@ -273,7 +334,8 @@ class Samples:
             if namespace.client.contains(self._job.saving_key):
                 return False
             self._job.check_owns(namespace)
-            namespace.remove(cell for rows in removals.values() for cell in cells(rows))
+            keys = [key for rows, _ in removals.values() for key in namespace.keys(rows)]
+            namespace.remove(keys, [put for _, puts in removals.values() for put in puts])
             return True
 
         if is_done := await aio.call(attempt):
@@ -295,8 +357,8 @@ class Samples:
     async def _finish(self, read: "_Read") -> dict[str, Any]:
         deadline = time.monotonic() + self._wait + _READ_TIME
         while time.monotonic() < deadline:
-            prefix, puts = await self._ledger.call("look_up", read.samples, read.fields)
-            if (columns := await aio.call(read.advance, self._job.at(prefix), puts)) is not None:
+            prefix, places = await self._ledger.call("look_up", read.samples, read.fields)
+            if (columns := await aio.call(read.advance, self._job.at(prefix), places)) is not None:
                 return columns
         raise Unavailable("puts keep replacing some of the samples")
 
@@ -310,28 +372,26 @@ class _Read:
         self.fields = fields
         self._job = job
         self._indexes = [index for index, _, _ in samples]
-        self._keys: dict[int, list[str]] = {}
+        self._missed: set[str] = set()
         self._leased = Leased(job.at(None).client)
 
-    def advance(self, namespace: Namespace, puts: list[list[str]]) -> dict[str, Any] | None:
+    def advance(self, namespace: Namespace, places: list[list[str]]) -> dict[str, Any] | None:
         """Takes the ledger's answer. Gives the columns once it has all."""
         keys = {
-            index: [namespace.key(index, *each) for each in zip(own, self.fields, strict=True)]
-            for index, own in zip(self._indexes, puts, strict=True)
+            field: [*map(namespace.key, self._indexes, own, itertools.repeat(field))]
+            for field, own in zip(self.fields, places, strict=True)
         }
-        self._leased.change_to(key for own in keys.values() for key in own)
+        missing = self._leased.change_to(itertools.chain.from_iterable(keys.values()))
         self._job.check_owns(namespace)
-        held = self._leased.leases
-        missing = {index: key for index, own in keys.items() for key in own if key not in held}
-        for index, key in missing.items():
-            if self._keys.get(index) == keys[index]:
-                raise StorageKeyNotFoundError(f"{key} is not stored")
-        self._keys = keys
+        for field, own in keys.items() if (gone := missing & self._missed) else ():
+            for index, key in zip(self._indexes, own, strict=True):
+                if key in gone:
+                    raise StorageKeyNotFoundError(f"{field!r} of sample {index} is not at {key}")
+        self._missed = missing
         if missing:
             return None
-        columns = zip(*(self._keys[index] for index in self._indexes), strict=True)
         try:
-            return self._reader(self._leased, dict(zip(self.fields, columns, strict=True)))
+            return self._reader(self._leased, keys)
         finally:
             self.release()
 

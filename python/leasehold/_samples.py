@@ -5,7 +5,8 @@ the checkpoint's copy, or else to that of the job that saved it.
 
     PREFIX/JOB.saving/.record/             a checkpoint is being saved, so no row may be removed
     PREFIX/JOB.entered/.record/NAMESPACE   the job has had this namespace too
-    NAMESPACE/{GROUP}/INDEX@PUT/FIELD      a row: one field of one sample, as one put wrote it
+    NAMESPACE/@PUT/NAME{TAG}               a row: one field of one sample, as one put wrote it
+    NAMESPACE/{GROUP}/INDEX@PUT/FIELD      a row from a checkpoint's copy, or an earlier release
     NAMESPACE/.record/taken                some job has taken these samples over
     NAMESPACE/.record/owner/PREFIX/JOB     that job
     NAMESPACE/checkpointed/.record/ID      a checkpoint needs these samples to outlive the job
@@ -18,9 +19,10 @@ import contextlib
 import logging
 import uuid
 import zlib
-from collections.abc import Callable, Iterable, Iterator
-from typing import Any, NamedTuple
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any
 
+from leasehold import aio
 from leasehold._errors import InvalidArgument, Unauthorized
 from leasehold._listing import ObjectInfo, scan
 from leasehold._native import Client, _OverwriteRoom
@@ -29,23 +31,37 @@ from leasehold._own_steps import own_steps
 # Neighbouring samples are mostly put and read together. Larger groups would save more messages,
 # but leave a small batch of large samples to few nodes. See journal/python/transfer-queue.md.
 _GROUP = 8
+_KEYS_AT_ONCE = 1 << 14
 _BRACES = str.maketrans({"{": "%7B", "}": "%7D"})
 
 _log = logging.getLogger("leasehold.transfer_queue")
 
-Rows = dict[int, dict[str, str]]  # For each sample's index, the put of each field.
+# For each sample's index, the place of each field: @PUT/NAME{TAG}, or @PUT for a key of the second
+# form.
+Rows = dict[int, dict[str, str]]
 
 
-class Cell(NamedTuple):
-    sample: int
-    put: str
-    field: str
+# Rows that are no sample's, and puts whose writers may have died: all of their rows.
+Removal = tuple[Rows, list[str]]
 
-    @classmethod
-    def parse(cls, name: str) -> "Cell":
-        sample, field = name.split("/", 1)
-        index, at, put = sample.partition("@")
-        return cls(int(index), at + put, field)
+
+# A sample's index, a place and a field. The garbage collector would follow a NamedTuple.
+Cell = tuple[int, str, str]
+
+
+def parse_cell(name: str) -> Cell:
+    sample, field = name.split("/", 1)
+    index, at, put = sample.partition("@")
+    return int(index), at + put, field
+
+
+def in_a_copy(cell: Cell) -> Cell:
+    """A copy knows a row by its put, wherever it was."""
+    return cell[0], put_of(cell[1]), cell[2]
+
+
+def put_of(place: str) -> str:
+    return place.partition("/")[0]
 
 
 def group_of(index: int) -> int:
@@ -53,7 +69,7 @@ def group_of(index: int) -> int:
 
 
 def cells(rows: Rows) -> Iterator[Cell]:
-    return (Cell(index, put, field) for index, own in rows.items() for field, put in own.items())
+    return ((index, at, field) for index, own in rows.items() for field, at in own.items())
 
 
 class Namespace:
@@ -66,16 +82,56 @@ class Namespace:
         self.owners = f"{prefix}.record/owner/"
         self._checkpointed = f"{prefix}checkpointed"
         self._options = options
-        self._cells = f"{prefix}{{{zlib.crc32(prefix.encode()):x}-"  # Jobs spread differently.
+        self._spread = f"{zlib.crc32(prefix.encode()):x}-"  # Jobs spread differently.
+        self._cells = f"{prefix}{{{self._spread}"
+        self.may_place = "{" not in prefix and "}" not in prefix
 
-    def key(self, index: int, put: str, field: str) -> str:
-        return f"{self._cells}{group_of(index)}}}/{index}{put}/{field}"
+    def key(self, index: int, place: str, field: str) -> str:
+        if "/" in place:
+            return self.prefix + place
+        return f"{self._cells}{group_of(index)}}}/{index}{place}/{field}"
+
+    def keys(self, rows: Rows) -> list[str]:
+        """In the order of `cells`."""
+        return [self.key(i, at, field) for i, own in rows.items() for field, at in own.items()]
+
+    def tag_of(self, index: int, place: str = "") -> str:
+        """A key with this tag lies on the same nodes as that row."""
+        _, brace, tag = place.partition("{")
+        return brace + tag if brace else f"{{{self._spread}{group_of(index)}}}"
 
     def scan(self) -> dict[Cell, ObjectInfo]:
+        """The rows whose keys name their samples."""
         return {
-            Cell.parse(info.key.removeprefix(self._cells).split("/", 1)[1]): info
+            parse_cell(info.key.removeprefix(self._cells).split("/", 1)[1]): info
             for info in scan(self.client, self._cells, whole=True)
         }
+
+    def scan_puts(self) -> dict[str, str]:
+        """The put of every row, by its key."""
+        placed = (info.key for info in scan(self.client, f"{self.prefix}@", whole=True))
+        puts = {key: put_of(key.removeprefix(self.prefix)) for key in placed}
+        return puts | {info.key: put for (_, put, _), info in self.scan().items()}
+
+    def missing(self, rows: Rows) -> set[Cell]:
+        found = [each for own in _few(self.keys(rows)) for each in self.client.contains_many(own)]
+        if all(found):
+            return set()
+        return {cell for cell, is_there in zip(cells(rows), found, strict=True) if not is_there}
+
+    def sizes(self, keys: Sequence[str]) -> list[int | None]:
+        sizes: list[int | None] = []
+        for own in _few(keys):
+            leases = self.client.lease_many(own)
+            sizes += [None if lease is None else lease.size for lease in leases]
+            self.client.release_many(leases)
+        return sizes
+
+    async def place(self, put: str, rows: Sequence[Any], wait: float) -> list[Any]:
+        """Stores them where the system likes. Gives each one's key, or its error."""
+        options = self._options | {"wait": wait, "return_exceptions": True}
+        client = aio.AsyncClient._over(self.client)
+        return await client.put_many_under(f"{self.prefix}{put}/", rows, **options)
 
     def put(
         self, rows: Iterable[tuple[str, Any]], room: _OverwriteRoom | None = None, **options: Any
@@ -88,8 +144,11 @@ class Namespace:
     def room_for(self, put: str) -> _OverwriteRoom:
         return _OverwriteRoom(self.client, f"{self.prefix}.room/{put}/", self._options["ttl"])
 
-    def remove(self, unused: Iterable[Cell]) -> None:
-        self.client.remove_many([self.key(*cell) for cell in unused])
+    def remove(self, keys: Sequence[str], puts: Iterable[str] = ()) -> None:
+        for own in _few(keys):
+            self.client.remove_many(own)
+        for put in puts:
+            self.client.remove_prefix(f"{self.prefix}{put}/")
 
     def note(self, key: str, text: str) -> None:
         """Stores a record that outlasts the samples' `ttl`."""
@@ -104,6 +163,10 @@ class Namespace:
 
     def is_checkpointed(self) -> bool:
         return any(scan(self.client, self._checkpointed, whole=True))
+
+
+def _few(keys: Sequence[str]) -> Iterator[Sequence[str]]:
+    return (keys[at : at + _KEYS_AT_ONCE] for at in range(0, len(keys), _KEYS_AT_ONCE))
 
 
 def job_with_braces(connect: Callable[[], Client], prefix: str) -> str:
@@ -121,6 +184,10 @@ def _with_fewest_braces(client: Client, prefix: str, job: str) -> str:
             except Unauthorized:
                 job = job_with_braces(lambda: client, prefix)
     return job + prefix.removeprefix(job).translate(_BRACES)
+
+
+def _taken(namespace: Namespace) -> InvalidArgument:
+    return InvalidArgument(f"a job restarted from a checkpoint has taken {namespace.prefix}")
 
 
 class Job:
@@ -146,9 +213,11 @@ class Job:
         namespace.note(self._entered + namespace.prefix, "")
         return namespace
 
+    def _has_made(self, namespace: Namespace) -> bool:
+        return namespace.prefix.startswith(self._prefix)
+
     def _has_always_had(self, namespace: Namespace) -> bool:
-        has_made = namespace.prefix.startswith(self._prefix)
-        return has_made and not self._client.contains(namespace.taken_key)
+        return self._has_made(namespace) and not self._client.contains(namespace.taken_key)
 
     def owns(self, namespace: Namespace) -> bool:
         own_key = namespace.owners + self._prefix
@@ -156,7 +225,15 @@ class Job:
 
     def check_owns(self, namespace: Namespace) -> None:
         if not self.owns(namespace):
-            raise InvalidArgument(f"a job restarted from a checkpoint has taken {namespace.prefix}")
+            raise _taken(namespace)
+
+    async def await_check_owns(self, namespace: Namespace) -> None:
+        """`check_owns`, with no thread."""
+        contains = aio.AsyncClient._over(self._client).contains
+        if self._has_made(namespace) and not await contains(namespace.taken_key):
+            return
+        if not await contains(namespace.owners + self._prefix):
+            raise _taken(namespace)
 
     def take(self, namespace: Namespace) -> None:
         """From now on, the calls of any other job that had it fail."""

@@ -161,6 +161,12 @@ class AsyncClient:
     def __init__(self, addresses: str, **options: Any) -> None:
         self.client = Client(addresses, **options)
 
+    @classmethod
+    def _over(cls, client: Client) -> "AsyncClient":
+        made = cls.__new__(cls)
+        made.client = client
+        return made
+
     put = _awaitable(Client.put)
     put_many = _awaitable(Client.put_many)
     put_under = _awaitable(Client.put_under)

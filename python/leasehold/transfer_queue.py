@@ -13,15 +13,24 @@ from typing import Any
 
 import ray
 import torch
-from tensordict import TensorDict
+from tensordict import NonTensorStack, TensorDict
 from transfer_queue import interface
 from transfer_queue.client import AsyncTransferQueueClient
-from transfer_queue.metadata import BatchMeta, extract_field_schema
+from transfer_queue.metadata import BatchMeta
 from transfer_queue.storage.bootstrap import StorageBootstrapProvider
 from transfer_queue.storage.managers.base import StorageManager, StorageManagerFactory
 from transfer_queue.utils import serial_utils
 
-from leasehold import _checkpoints, _columns, _dumps, _ledger_service, _settings, _tags, aio
+from leasehold import (
+    _checkpoints,
+    _columns,
+    _dumps,
+    _ledger_service,
+    _settings,
+    _shortcuts,
+    _tags,
+    aio,
+)
 from leasehold._errors import Error, InvalidArgument
 from leasehold._ledger_link import LedgerLink, samples_of
 from leasehold._native import Client
@@ -125,6 +134,8 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
             schema, rows = await aio.call(_rows_of, data, data_parser, self._pack)
         tags = _tags.changes_in(metadata) if _is_in_put.get() else ()
         await self._samples.put(samples_of(metadata), schema, rows, tags)
+        if _is_in_put.get():
+            _shortcuts.described.set((data, schema))
         return schema
 
     async def get_data(
@@ -229,6 +240,7 @@ async def _put(*arguments: Any, **options: Any) -> Any:
         return await _their_put(*arguments, **options)
     finally:
         _is_in_put.reset(outside)
+        _shortcuts.described.set(None)
 
 
 def _is_quick_to_split(data: TensorDict) -> bool:
@@ -272,19 +284,24 @@ def _is_nested(column: Any) -> bool:
 
 
 def _schema(data: TensorDict) -> dict[str, Any]:
-    """What `extract_field_schema` gives, without making a tensor of each nested row, twice."""
-    nested = {field: column for field, column in data.items() if _is_nested(column)}
-    schema: dict[str, Any] = extract_field_schema(data.exclude(*nested))
-    for field, column in nested.items():
-        shapes = _columns.row_shapes(column)
-        schema[field] = {
-            "dtype": column.dtype,
-            "shape": torch.Size(shapes[0]),
-            "is_nested": True,
-            "is_non_tensor": False,
-            "per_sample_shapes": shapes,
-        }
-    return {field: schema[field] for field in data.keys()}  # noqa: SIM118
+    """What `extract_field_schema` gives, without making a tensor or a wrapper of any row."""
+    schema, count = {}, data.batch_size[0]
+    for field, column in data.items():
+        if _is_nested(column):
+            shapes = _columns.row_shapes(column)
+            own = _field(column.dtype, torch.Size(shapes[0]), is_nested=True)
+            schema[field] = own | {"per_sample_shapes": shapes}
+        elif type(column) is torch.Tensor and column.dim() > 1 and len(column) == count:
+            schema[field] = _field(column.dtype, column.shape[1:])
+        elif type(column) is NonTensorStack and len(column) == count:
+            schema[field] = _field(None, None)
+        else:
+            schema |= _shortcuts.their_schema(data.select(field))
+    return schema
+
+
+def _field(dtype: Any, shape: Any, *, is_nested: bool = False) -> dict[str, Any]:
+    return {"dtype": dtype, "shape": shape, "is_nested": is_nested, "is_non_tensor": dtype is None}
 
 
 StorageBootstrapProvider.register_provider(_BACKEND)(_start_job)

@@ -28,6 +28,7 @@ import leasehold.transfer_queue
 import offline
 import values
 from leasehold import _ledger_link, _old_checkpoints, _samples, local
+from transfer_queue_hooks import writing_by
 from values import form_of
 
 KEYS = ["a", "b", "c"]
@@ -66,6 +67,13 @@ def built_in(cache):
 
 def samples_in(cache):
     return [info.key for info in cache.scan() if "{" in info.key]
+
+
+def keys_of(meta, field):
+    manager = tq.get_client().storage_manager
+    look_up = manager._ledger.call("look_up", _ledger_link.samples_of(meta), [field])
+    prefix, [places] = asyncio.run(look_up)
+    return [manager._job.at(prefix).prefix + place for place in places]
 
 
 def jagged(rows):
@@ -236,7 +244,7 @@ def test_packed_and_plain_rows_of_a_column_come_back_as_from_the_built_in_backen
     writer = TransferQueueClient(pack, tq.get_client().storage_manager.controller_info)
     writer.initialize_storage_manager("Leasehold", {"addresses": node.addresses, "pack": pack})
     meta = writer.put(data, partition_id="packed")
-    sizes = {f: sum(o.size for o in cache.scan() if o.key.endswith(f"/{f}")) for f in columns}
+    sizes = {f: sum(map(len, cache.get_many(keys_of(meta, f)))) for f in columns}
     assert (sizes["ids"] < sum(row.nbytes for row in ids) / 3) == (pack != "none")
     assert (sizes["zeros"] < 20_000) == (pack == "lz4")
     found = tq.get_client().get_data(meta.select_samples([3, 2, 0, 1, 2]))
@@ -378,17 +386,12 @@ def queue(cache):
     [(leasehold.Full, 0, False), (leasehold.Full, 0.5, True), (leasehold.Unavailable, None, False)],
 )
 def test_an_overwrite_that_fails_half_way_changes_nothing(cache, queue, error, wait, persists):
-    put = _samples.Namespace.put
-
-    def half(namespace, cells, **options):
-        if not persists:
-            patch.setattr(_samples.Namespace, "put", put)
-        put(namespace, [*cells][:1], **options)
-        raise error("not the second")
+    def half(store, rows):
+        store(rows[:-1])
+        raise error("not the last")
 
     meta = queue.put(row(x=1, y=1), partition_id="p")
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(_samples.Namespace, "put", half)
+    with pytest.MonkeyPatch.context() as patch, writing_by(half, once=not persists):
         if wait is not None:  # A put that lacks room tries again for so long.
             patch.setattr(queue.storage_manager._samples, "_wait", wait)
         with pytest.raises(error):
@@ -406,7 +409,7 @@ def test_two_puts_that_cross_leave_one_of_them_whole(queue):
         tq.kv_batch_put(["k"], "p", row(x=2, y=2))
         put([second])
 
-    with next_call(_samples.Namespace, "put", crossed):
+    with writing_by(crossed):
         tq.kv_batch_put(["k"], "p", row(x=1, y=1))
     assert numbers(tq.kv_batch_get("k", "p")) == {"x": 1, "y": 1}
 
@@ -419,7 +422,7 @@ def test_a_put_is_unseen_until_it_takes_effect_once(queue):
         assert numbers(tq.kv_batch_get("k", "p")) == {"x": 0, "y": 2}
 
     tq.kv_batch_put(["k"], "p", row(x=0, y=0))
-    with next_call(_samples.Namespace, "put", overtaken):
+    with writing_by(overtaken):
         tq.kv_batch_put(["k"], "p", row(x=1, y=1))
     assert numbers(tq.kv_batch_get("k", "p")) == {"x": 1, "y": 1}
 
@@ -442,7 +445,7 @@ def test_a_row_that_lands_after_its_put_has_failed_replaces_nothing(queue):
         raise leasehold.Unavailable("a proxy holds it")
 
     meta = queue.put(row(x=1), partition_id="p")
-    with next_call(_samples.Namespace, "put", hold), pytest.raises(leasehold.Unavailable):
+    with writing_by(hold), pytest.raises(leasehold.Unavailable):
         queue.put(row(x=2), meta)
     queue.put(row(x=3), meta)
     held[0]()
@@ -560,7 +563,7 @@ def test_an_old_checkpoint_with_no_order_of_rows_still_loses_a_torn_sample():
     def kept(wrote):
         puts = [("x", 1, ["x", "y"]), ("y", 2, wrote)]
         rows = [
-            _old_checkpoints._Row(_samples.Cell(0, "", field), put, fields, None, True)
+            _old_checkpoints._Row(0, "", field, put, fields, None, True)
             for field, put, fields in puts
         ]
         return [*_old_checkpoints._sound(rows, {0: {}})[0]]
@@ -592,9 +595,69 @@ def test_a_put_whose_sample_is_cleared_meanwhile_goes_with_it(queue):
         return put(cells)
 
     metas = [queue.put(row(x=1), partition_id="p")]
-    with next_call(_samples.Namespace, "put", late):
+    with writing_by(late):
         queue.put(row(x=3), metas[0])
     assert numbers(queue.get_data(metas[1])) == {"x": 2}
+
+
+def test_a_dead_writers_rows_go_with_the_last_of_their_samples_and_take_no_others(cache, queue):
+    meta = queue.put(torch.cat([row(x=1), row(x=2)]), partition_id="p")
+    stays = queue.put(row(x=3), partition_id="p")
+    manager = queue.storage_manager
+    for _ in range(20):  # The id of one put begins with that of another.
+        begin = manager._ledger.call("begin", _ledger_link.samples_of(meta), ["y"])
+        prefix, put, _ = asyncio.run(begin)
+        asyncio.run(manager._job.at(prefix).place(put, [b"a", b"b"], 0))
+    queue.clear_samples(meta.select_samples([0]))
+    assert numbers(queue.get_data(meta.select_samples([1]))) == {"x": 2}
+    queue.clear_samples(meta.select_samples([1]))
+    assert samples_in(cache) == keys_of(stays, "x")
+
+
+def test_a_sample_that_is_twice_in_a_put_keeps_only_its_last_row(cache, queue):
+    twice = queue.put(row(x=1), partition_id="p").select_samples([0, 0])
+    queue.put(torch.cat([row(x=2), row(x=3)]), twice)
+    assert (queue.get_data(twice)["x"].tolist(), len(samples_in(cache))) == ([3, 3], 1)
+
+
+def test_a_field_whose_name_no_checkpoint_could_restore_is_refused(queue):
+    with pytest.raises(leasehold.InvalidArgument, match="too long"):
+        queue.put(row(**{"x" * 1000: 1}), partition_id="p")
+
+
+class Unreadable:
+    def __reduce__(self):
+        return int, ("no number",)
+
+
+@pytest.mark.parametrize("bad", [threading.Lock(), Unreadable(), "gone"])
+def test_calls_that_share_a_message_fail_and_are_cancelled_alone(queue, bad):
+    tq.kv_batch_put(KEYS, "p", torch.cat([row(x=1)] * 3))
+    a, b, c = _ledger_link.samples_of(queue.kv_retrieve_meta(KEYS, "p"))
+    link = queue.storage_manager._ledger
+
+    async def together():
+        changes = [(a, 1), ((*b[:2], "@old") if bad == "gone" else b, bad), (c, 3), (a, 4)]
+        tags = (link.call("tag", [sample], [({"n": n}, False)]) for sample, n in changes)
+        calls = [*map(asyncio.create_task, tags)]
+        await asyncio.sleep(0)
+        assert [len(message.calls) for message in link._unsent.values()] == [4]
+        calls[3].cancel()
+        return await asyncio.gather(*calls, return_exceptions=True)
+
+    first, failed, third, cancelled = asyncio.run(together())
+    assert (first, third, type(cancelled)) == (None, None, asyncio.CancelledError)
+    assert isinstance(failed, Exception) and not link._unsent
+    assert tq.kv_list("p")["p"] == {"a": {"n": 1}, "b": {}, "c": {"n": 3}}
+
+
+def test_a_call_that_is_stored_and_read_in_several_steps_is_whole(cache, queue, monkeypatch):
+    monkeypatch.setattr(leasehold._rows, "_ROWS_AT_ONCE", 7)
+    monkeypatch.setattr(_samples, "_KEYS_AT_ONCE", 7)
+    monkeypatch.setattr(leasehold._columns, "_MOST_ASIDE", 25)
+    data = TensorDict({f"f{i}": torch.arange(10) + 10 * i for i in range(5)}, [10])
+    assert (queue.get_data(queue.put(data, partition_id="p")) == data).all()
+    assert len(samples_in(cache)) == 50
 
 
 def test_rows_that_could_not_be_removed_go_with_a_later_clear(cache, queue):
@@ -647,8 +710,9 @@ def test_a_read_may_be_parsed_and_a_field_cleared(cache):
             f: [row[:n] for row, n in zip(own, lengths, strict=True)] for f, own in fields.items()
         }
 
+    goes = keys_of(tq.get_client().kv_retrieve_meta(KEYS, "fields"), "goes")
     tq.kv_clear(KEYS, "fields", fields="goes")
-    assert not [info for info in cache.scan() if info.key.endswith("/goes")]
+    assert not any(cache.contains_many(goes))
     got = tq.kv_batch_get(KEYS, "fields", data_parser=cut, parser_args=[1, 2, 0])
     assert [*got.keys()] == ["stays"]
     assert [row.tolist() for row in got["stays"].unbind()] == [[0], [4, 5], []]

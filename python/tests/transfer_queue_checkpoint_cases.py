@@ -22,6 +22,7 @@ import leasehold
 import leasehold.transfer_queue
 import offline
 from leasehold import _archive, _checkpoints, _pause, _samples, local
+from transfer_queue_hooks import writing_by
 from waiting import until
 
 KEYS = ["a", "b"]
@@ -82,6 +83,7 @@ def test_a_copy_in_many_members_loads_and_so_does_one_with_a_member_for_each_row
     shutil.copytree(tmp_path / "new", tmp_path / "old")
     with zipfile.ZipFile(tmp_path / "new" / _checkpoints.COPY_FILE) as new:
         assert {"0.rows", "1.rows"} < {*new.namelist()}
+    tq.load_checkpoint(tmp_path / "new")  # The keys now name their samples.
     with zipfile.ZipFile(tmp_path / "old" / _checkpoints.COPY_FILE, "w") as old:
         for key in (info.key for info in client.scan() if "{" in info.key):
             sample, field = key.split("}/", 1)[1].split("/", 1)
@@ -197,17 +199,16 @@ def test_a_save_that_stalls_for_longer_than_writes_wait_fails(node, tmp_path):
 @contextlib.contextmanager
 def put_in_halves(key, fields):
     """Its first row lands before the body, and the others after. Gives its future."""
-    half_has_landed, may_go_on, put = threading.Event(), threading.Event(), _samples.Namespace.put
+    half_has_landed, may_go_on = threading.Event(), threading.Event()
 
-    def in_halves(namespace, cells, **options):
-        first, *others = cells
-        put(namespace, [first], **options)
+    def in_halves(store, rows):
+        store(rows[:1])
         half_has_landed.set()
         may_go_on.wait()
-        put(namespace, others, **options)
+        store(rows[1:])
 
     with ThreadPoolExecutor() as pool:
-        with mock.patch.object(_samples.Namespace, "put", in_halves):
+        with writing_by(in_halves):
             writer = pool.submit(tq.kv_put, key, "train", fields)
             assert half_has_landed.wait(60)
         try:

@@ -38,7 +38,7 @@ def main():
             )
         finally:
             tq.close()
-    left = sum(each.key.endswith("/x") for each in leasehold.Client(addresses).scan())
+    left = sum("{" in each.key for each in leasehold.Client(addresses).scan())
     return left == 16, f"{left} of the checkpoint's 16 samples are left after tq.close()"
 
 

@@ -22,8 +22,8 @@ def put(turn):
     tq.kv_batch_put(KEYS, "train", TensorDict({"x": rows}, [len(KEYS)]))
 
 
-def fill_once_replaced(client, old_row):
-    while client.contains(old_row):
+def fill_once_replaced(client, old_rows):
+    while all(client.contains_many(old_rows)):
         pass
     with contextlib.suppress(leasehold.Full):
         for number in range(len(KEYS)):
@@ -35,8 +35,8 @@ def main():
     with _tq.job(node.address, wait=1):
         put(1)
         other = node.client()
-        first = next(info.key for info in other.scan("") if "}/0@" in info.key)
-        filler = threading.Thread(target=fill_once_replaced, args=(other, first), daemon=True)
+        old = [info.key for info in other.scan("")]
+        filler = threading.Thread(target=fill_once_replaced, args=(other, old), daemon=True)
         if not rig.CONTROL:
             filler.start()
         with contextlib.suppress(leasehold.Full):
