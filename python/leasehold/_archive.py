@@ -100,13 +100,14 @@ class Archive:
     def listed(self, name: str) -> Any:
         return json.loads(self._file.read(name)) if name in self._file.namelist() else []
 
-    def unpack(self, wanted: Iterable[Cell], namespace: Namespace) -> None:
-        chosen = {in_a_copy(cell): namespace.key(*cell) for cell in wanted}
+    def rows(self, wanted: Iterable[Cell]) -> Iterator[dict[Cell, memoryview]]:
+        """Those that it has, a batch at a time."""
+        chosen = {in_a_copy(cell): cell for cell in wanted}
         needed = (name for name, own in self._members.items() if not chosen.keys().isdisjoint(own))
         sizes = ((name, self._file.getinfo(name).file_size) for name in needed)
-        for batch in _batches(sizes, _BATCH_ROWS if _CONTENTS not in self._file.namelist() else 1):
+        for batch in _batches(sizes, 1 if _CONTENTS in self._file.namelist() else _BATCH_ROWS):
             rows = (row for name in batch for row in self._rows_in(name))
-            namespace.put([(chosen[cell], data) for cell, data in rows if cell in chosen])
+            yield {chosen[cell]: data for cell, data in rows if cell in chosen}
 
     def _rows_in(self, member: str) -> Iterator[tuple[Cell, memoryview]]:
         data, sizes = memoryview(self._file.read(member)), self._members[member]

@@ -188,9 +188,7 @@ class Loader:
         else:
             new, rows = await aio.call(_find_in_place, job, note, recorded, is_old, offered)
         try:
-            generation = await ledger.call(
-                "load", path, new.prefix, has_copy, rows if is_old else None
-            )
+            generation = await ledger.call("load", path, new.prefix, rows, is_old)
         except Refused:  # With no answer it may have loaded, so the copy stays until the job ends.
             if has_copy:
                 await aio.call(_discard, job, new)
@@ -229,7 +227,8 @@ def _fill(namespace: Namespace, rows: Rows, copy: Path | None) -> None:
         with zipfile.ZipFile(copy) as file:
             archive = _archive.Archive(file)
             restored = {cell for cell in missing if cell[1] and in_a_copy(cell) in archive.sizes}
-            archive.unpack(restored, namespace)
+            for batch in archive.rows(restored):
+                namespace.put([(namespace.key(*cell), data) for cell, data in batch.items()])
         missing -= restored
     _note_gone(namespace, missing)
 
@@ -243,12 +242,14 @@ def _unpack(job: Job, path: Path, recorded: Rows, is_old: bool) -> tuple[Namespa
     """Stores the samples in a new namespace, so many jobs can load one copy."""
     with zipfile.ZipFile(path) as file:
         archive = _archive.Archive(file)
-        # Where they were, there may be no room for them twice. Their new keys spread them evenly.
         rows = {i: {f: put_of(at) for f, at in own.items()} for i, own in recorded.items()}
         rows = _old_checkpoints.in_copy(archive, recorded) if is_old else rows
         namespace = job.enter()
         try:
-            archive.unpack(wanted := {*cells(rows)}, namespace)
+            wanted = {*cells(rows)}
+            for batch in archive.rows(wanted):
+                for (index, _, field), place in namespace.restore(batch):
+                    rows[index][field] = place
             _note_gone(namespace, wanted - archive.sizes.keys())
         except BaseException:
             _discard(job, namespace)

@@ -1,8 +1,8 @@
 """Says which rows are each sample's. It runs in TransferQueue's controller, and calls no node.
 
-A row never changes, and its key begins with the put that wrote it. It counts from the moment that it is
-recorded here. It serves one call at a time, so a put, a clear, a save and a load
-each take effect whole, and a row that lands late replaces nothing.
+A row never changes, and its key begins with the put that wrote it. It counts from the moment that
+it is recorded here. The ledger serves one call at a time, so a put, a clear, a save and a load each
+take effect whole, and a row that lands late replaces nothing.
 
 The controller gives an index to one sample after another. So each sample in a `BatchMeta` carries a
 stamp, which names the sample itself and the generation. Each load of a checkpoint begins a new one.
@@ -337,8 +337,8 @@ class Ledger:
         )
         return _all_rows(partitions), not any(_SAMPLE in record for record in records)
 
-    def load(self, path: str, namespace: str, is_copy: bool, converted: Rows | None) -> str:
-        """Gives the new generation. `converted` takes the place of an earlier release's records."""
+    def load(self, path: str, namespace: str, rows: Rows, is_old: bool) -> str:
+        """Gives the new generation. `rows` has their places now."""
         before = self._controller.partitions, copy.copy(self._controller.index_manager)
         try:
             self._controller.load_checkpoint(path)
@@ -346,16 +346,16 @@ class Ledger:
             self._controller.partitions, self._controller.index_manager = before
             raise
         self._begin_generation(namespace)
-        if converted is not None:
-            for partition in self._controller.partitions.values():
-                partition.field_custom_backend_meta.clear()
-                for index in partition.global_indexes:
-                    record = {_SAMPLE: next(self._ids), **converted.get(index, {})}
-                    partition.field_custom_backend_meta[index] = record
-        elif is_copy:
-            for partition in self._controller.partitions.values():
-                for record in partition.field_custom_backend_meta.values():
-                    record.update({field: put_of(at) for field, at in _rows_in(record).items()})
+        for partition in self._controller.partitions.values():
+            records = partition.field_custom_backend_meta
+            if is_old:
+                records.clear()
+                records.update({i: {_SAMPLE: next(self._ids)} for i in partition.global_indexes})
+            for index in records.keys() & rows.keys():
+                record = records[index]
+                for field, place in rows[index].items():  # The file may have been replaced since.
+                    if is_old or (field in record and put_of(record[field]) == put_of(place)):
+                        record[field] = place
         return self._generation
 
 

@@ -1,7 +1,8 @@
 """Puts, reads and clears the samples of a TransferQueue job.
 
-A put stores its rows where the system likes, and then has the ledger record their places. A row is removed only once the ledger
-has let go of it, and no save is under way, which may have recorded it earlier.
+A put stores its rows where the system likes, and then has the ledger record their places. A row is
+removed only once the ledger has let go of it, and no save is under way, which may have recorded it
+earlier.
 """
 
 import asyncio
@@ -31,7 +32,6 @@ _LONGEST_PAUSE = 1.0  # Between the attempts of a put that lacks room.
 _PATIENCE = (
     60.0  # Of an overwrite that has begun. A dead reader's lease may hold an old row's room.
 )
-_MAX_KEY = 1024
 _ROWS_AT_ONCE = 1 << 14
 _SHAPES = "per_sample_shapes"
 
@@ -88,8 +88,6 @@ class _Attempt:
     """The rows that one put has stored, or may have."""
 
     def __init__(self, namespace: Namespace, put: str, batch: _Batch) -> None:
-        if batch.names is None and not namespace.may_place:
-            batch = batch.named(namespace, {})
         self.namespace = namespace
         self.put = put
         self.batch = batch
@@ -300,10 +298,7 @@ class Samples:
 
     async def _write(self, attempt: _Attempt, shortage: _Shortage) -> None:
         """Only the put whose turn it is waits for room while it holds any."""
-        namespace, put, batch = attempt.namespace, attempt.put, attempt.batch
-        longest = max(batch.rows, key=len, default="")
-        if len(namespace.key(batch.samples[-1][0], put, longest).encode()) > _MAX_KEY:
-            raise InvalidArgument(f"the name of the field {longest!r} is too long for a key")
+        namespace, put = attempt.namespace, attempt.put
         rows: Sequence[int] = range(len(attempt.rows))
         if (refused := shortage.row) is None:
             await attempt.store(rows, shortage, 0.0)

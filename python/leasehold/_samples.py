@@ -6,7 +6,8 @@ the checkpoint's copy, or else to that of the job that saved it.
     PREFIX/JOB.saving/.record/             a checkpoint is being saved, so no row may be removed
     PREFIX/JOB.entered/.record/NAMESPACE   the job has had this namespace too
     NAMESPACE/@PUT/NAME{TAG}               a row: one field of one sample, as one put wrote it
-    NAMESPACE/{GROUP}/INDEX@PUT/FIELD      a row from a checkpoint's copy, or an earlier release
+    NAMESPACE/@/NAME{TAG}                  a row from a checkpoint's copy
+    NAMESPACE/{GROUP}/INDEX@PUT/FIELD      a row that an earlier release stored
     NAMESPACE/.record/taken                some job has taken these samples over
     NAMESPACE/.record/owner/PREFIX/JOB     that job
     NAMESPACE/checkpointed/.record/ID      a checkpoint needs these samples to outlive the job
@@ -23,21 +24,19 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 from leasehold import aio
-from leasehold._errors import InvalidArgument, Unauthorized
+from leasehold._errors import Error, InvalidArgument, Unauthorized
 from leasehold._listing import ObjectInfo, scan
 from leasehold._native import Client, _OverwriteRoom
 from leasehold._own_steps import own_steps
 
-# Neighbouring samples are mostly put and read together. Larger groups would save more messages,
-# but leave a small batch of large samples to few nodes. See journal/python/transfer-queue.md.
-_GROUP = 8
+_GROUP = 8  # Of neighbouring samples, in an earlier release's keys.
 _KEYS_AT_ONCE = 1 << 14
 _BRACES = str.maketrans({"{": "%7B", "}": "%7D"})
 
 _log = logging.getLogger("leasehold.transfer_queue")
 
-# For each sample's index, the place of each field: @PUT/NAME{TAG}, or @PUT for a key of the second
-# form.
+# For each sample's index, the place of each field: @PUT/NAME{TAG}, @PUT@/NAME{TAG} or @PUT, for the
+# three forms of key. A copy has only the put.
 Rows = dict[int, dict[str, str]]
 
 
@@ -61,7 +60,7 @@ def in_a_copy(cell: Cell) -> Cell:
 
 
 def put_of(place: str) -> str:
-    return place.partition("/")[0]
+    return place.partition("/")[0].removesuffix("@")
 
 
 def group_of(index: int) -> int:
@@ -84,11 +83,11 @@ class Namespace:
         self._options = options
         self._spread = f"{zlib.crc32(prefix.encode()):x}-"  # Jobs spread differently.
         self._cells = f"{prefix}{{{self._spread}"
-        self.may_place = "{" not in prefix and "}" not in prefix
+        self._may_place = "{" not in prefix and "}" not in prefix
 
     def key(self, index: int, place: str, field: str) -> str:
         if "/" in place:
-            return self.prefix + place
+            return self.prefix + place[place.rfind("@", 0, place.index("/")) :]
         return f"{self._cells}{group_of(index)}}}/{index}{place}/{field}"
 
     def keys(self, rows: Rows) -> list[str]:
@@ -129,9 +128,26 @@ class Namespace:
 
     async def place(self, put: str, rows: Sequence[Any], wait: float) -> list[Any]:
         """Stores them where the system likes. Gives each one's key, or its error."""
-        options = self._options | {"wait": wait, "return_exceptions": True}
-        client = aio.AsyncClient._over(self.client)
-        return await client.put_many_under(f"{self.prefix}{put}/", rows, **options)
+        options: dict[str, Any] = self._options | {"wait": wait, "return_exceptions": True}
+        client, under = aio.AsyncClient._over(self.client), f"{self.prefix}{put}/"
+        if self._may_place:
+            return await client.put_many_under(under, rows, **options)
+        keys = _new_keys(under, len(rows))
+        outcomes = await client.put_many(zip(keys, rows, strict=True), **options)
+        return [
+            each if isinstance(each, Error) else key
+            for key, each in zip(keys, outcomes, strict=True)
+        ]
+
+    def restore(self, rows: dict[Cell, Any]) -> Iterator[tuple[Cell, str]]:
+        """Stores rows of a copy where the system likes, and gives each one's place."""
+        under = f"{self.prefix}@/"
+        if self._may_place:
+            keys = self.client.put_many_under(under, rows.values(), **self._options)
+        else:
+            self.put(zip(keys := _new_keys(under, len(rows)), rows.values(), strict=True))
+        start = len(self.prefix)
+        return ((cell, cell[1] + key[start:]) for cell, key in zip(rows, keys, strict=True))
 
     def put(
         self, rows: Iterable[tuple[str, Any]], room: _OverwriteRoom | None = None, **options: Any
@@ -163,6 +179,12 @@ class Namespace:
 
     def is_checkpointed(self) -> bool:
         return any(scan(self.client, self._checkpointed, whole=True))
+
+
+def _new_keys(under: str, count: int) -> list[str]:
+    """For a prefix with braces, which choose the nodes by themselves."""
+    name = uuid.uuid4().hex
+    return [f"{under}{name}.{number}" for number in range(count)]
 
 
 def _few(keys: Sequence[str]) -> Iterator[Sequence[str]]:

@@ -73,7 +73,7 @@ def keys_of(meta, field):
     manager = tq.get_client().storage_manager
     look_up = manager._ledger.call("look_up", _ledger_link.samples_of(meta), [field])
     prefix, [places] = asyncio.run(look_up)
-    return [manager._job.at(prefix).prefix + place for place in places]
+    return [manager._job.at(prefix).key(0, place, field) for place in places]
 
 
 def jagged(rows):
@@ -275,7 +275,7 @@ def test_a_put_leaves_every_tensor_resizable(cache):
     assert all(tensor.untyped_storage().resizable() for tensor in (dense, inside))
 
 
-def test_neighbouring_samples_share_a_group_whatever_the_prefix(node):
+def test_neighbouring_samples_of_an_earlier_release_share_a_group_whatever_the_prefix(node):
     client = leasehold.Client(node.addresses)
     job = leasehold._samples.Job(client, "team/{a}", "job", {})
     cells = itertools.product(range(64), ["@1", "@2"], ["x", "{y}"])
@@ -618,11 +618,6 @@ def test_a_sample_that_is_twice_in_a_put_keeps_only_its_last_row(cache, queue):
     twice = queue.put(row(x=1), partition_id="p").select_samples([0, 0])
     queue.put(torch.cat([row(x=2), row(x=3)]), twice)
     assert (queue.get_data(twice)["x"].tolist(), len(samples_in(cache))) == ([3, 3], 1)
-
-
-def test_a_field_whose_name_no_checkpoint_could_restore_is_refused(queue):
-    with pytest.raises(leasehold.InvalidArgument, match="too long"):
-        queue.put(row(**{"x" * 1000: 1}), partition_id="p")
 
 
 class Unreadable:

@@ -73,9 +73,7 @@ def test_a_checkpoint_with_storage_restores_a_job_on_an_empty_cluster(node, clie
     assert [*client.scan()] == []
 
 
-def test_a_copy_in_many_members_loads_and_so_does_one_with_a_member_for_each_row(
-    node, client, tmp_path
-):
+def test_a_copy_in_many_members_loads_and_so_does_one_with_a_member_for_each_row(node, tmp_path):
     restart(node)
     tq.kv_batch_put(KEYS, "train", DATA)
     with mock.patch.object(_archive, "_BATCH_BYTES", 300):
@@ -83,11 +81,11 @@ def test_a_copy_in_many_members_loads_and_so_does_one_with_a_member_for_each_row
     shutil.copytree(tmp_path / "new", tmp_path / "old")
     with zipfile.ZipFile(tmp_path / "new" / _checkpoints.COPY_FILE) as new:
         assert {"0.rows", "1.rows"} < {*new.namelist()}
-    tq.load_checkpoint(tmp_path / "new")  # The keys now name their samples.
+        copy = _archive.Archive(new)
+        rows = {cell: row for batch in copy.rows(copy.sizes) for cell, row in batch.items()}
     with zipfile.ZipFile(tmp_path / "old" / _checkpoints.COPY_FILE, "w") as old:
-        for key in (info.key for info in client.scan() if "{" in info.key):
-            sample, field = key.split("}/", 1)[1].split("/", 1)
-            old.writestr(f"{sample}/{urllib.parse.quote(field, safe='')}.bin", client.get(key))
+        for (index, put, field), row in rows.items():
+            old.writestr(f"{index}{put}/{urllib.parse.quote(field, safe='')}.bin", bytes(row))
     for name in ("new", "old"):
         restart(node)
         tq.load_checkpoint(tmp_path / name)
