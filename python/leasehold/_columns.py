@@ -200,16 +200,12 @@ def _fits_header(tensor: torch.Tensor) -> bool:
     return bool(tensor.dim() <= _MAX_DIMENSIONS and len(_name_of(tensor.dtype)) <= _MAX_NAME)
 
 
-def _cut(raw: _arrays.Raw, sizes: Sequence[int]) -> list[memoryview]:
-    return _slices(raw.data, sizes)
-
-
 def _cut_or_copy(raw: _arrays.Raw, sizes: Sequence[int]) -> list[Any]:
-    """Nor does the garbage collector follow bytes, as it would each of a burst's views."""
     return _slices(raw.tobytes() if len(raw) <= _SMALL else raw.data, sizes)
 
 
 def _slices(whole: Any, sizes: Sequence[int]) -> list[Any]:
+    """Thousands of memoryviews would set off a full garbage collection. Bytes and arrays do not."""
     if len(sizes) == 1:
         return [whole[: sizes[0]]]
     bounds = itertools.accumulate(sizes, initial=0)
@@ -237,40 +233,42 @@ def _read_columns(leased: Leased, columns: list[Sequence[str]]) -> Iterator[_Col
         if min(stored) < 0:
             raise InvalidArgument("a row is too short for its header")
         aside = [_CHUNK if size > _ASIDE else size + _HEADER.size for size in stored]
-        firsts = _cut(_arrays.allocate(sum(aside)), aside)
-        leased.read(keys, firsts)
+        leased.read(keys, _slices(firsts := _arrays.allocate(sum(aside)), aside))
+        starts = [*itertools.accumulate(aside, initial=0)]
         for own in (slice(at, at + count) for at in range(0, len(keys), count)):
-            yield _finish_column(leased, keys[own], stored[own], firsts[own])
+            yield _finish_column(leased, keys[own], stored[own], firsts, starts[own])
 
 
 def _finish_column(
-    leased: Leased, keys: list[str], stored: list[int], firsts: list[memoryview]
+    leased: Leased, keys: list[str], stored: list[int], firsts: _arrays.Raw, starts: list[int]
 ) -> _Column:
-    kinds, lengths, sizes = [], [], []
-    for first, size in zip(firsts, stored, strict=True):
-        front, length, back = _HEADER_BY_LENGTH.unpack_from(first)
+    """`starts` has where each row's first chunk is in `firsts`."""
+    kinds, lengths, sizes, aside = [], [], [], firsts.data
+    for start, size in zip(starts, stored, strict=True):
+        front, length, back = _HEADER_BY_LENGTH.unpack_from(aside, start)
         kinds.append(kind := _parse(front, back))
         lengths.append(length := length if kind.dimensions else 1)
         sizes.append(size if kind.unit is None else _packing.checked_size(size, kind.unit * length))
-    column = _Column(_arrays.allocate(sum(sizes)), kinds, lengths, sizes)
-    long, rests, forms, unpacked = [], [], [], []
-    places = _cut(column.raw, sizes)
-    for key, first, size, kind, place in zip(keys, firsts, stored, kinds, places, strict=True):
-        body, target = first[_HEADER.size :], place
-        if kind.unit is not None:
-            target = body if size <= _ASIDE else _arrays.allocate(size).data
-            forms.append(target)
-            unpacked.append(place)
-        if size > _ASIDE:
-            target[:_ASIDE] = body
+    raw = _arrays.allocate(sum(sizes))
+    long, rests, forms, unpacked, whole, end = [], [], [], [], raw.data, 0
+    for key, start, own, kind, size in zip(keys, starts, stored, kinds, sizes, strict=True):
+        body, at, end = start + _HEADER.size, end, end + size
+        if own > _ASIDE:
+            form = raw[at:end] if kind.unit is None else _arrays.allocate(own)
+            form[:_ASIDE] = firsts[body : body + _ASIDE]
             long.append(key)
-            rests.append(target[_ASIDE:])
-        elif target is place:
-            place[:] = body
+            rests.append(form[_ASIDE:])
+        elif kind.unit is None:
+            whole[at:end] = aside[body : body + own]
+        else:
+            form = firsts[body : body + own]
+        if kind.unit is not None:
+            forms.append(form)
+            unpacked.append(raw[at:end])
     if long:
         leased.read(long, rests, _CHUNK)
     _unpack_arrays(forms, unpacked)
-    return column
+    return _Column(raw, kinds, lengths, sizes)
 
 
 def _assemble(column: _Column) -> Any:
@@ -301,7 +299,8 @@ def _join(column: _Column) -> torch.Tensor:
 
 
 def _values(column: _Column) -> list[Any]:
-    return [*map(_decode, column.kinds, column.lengths, _cut(column.raw, column.sizes))]
+    whole, bounds = column.raw.data, itertools.pairwise(itertools.accumulate([0, *column.sizes]))
+    return [*map(_decode, column.kinds, column.lengths, (whole[a:b] for a, b in bounds))]
 
 
 def _decode(kind: _Kind, length: int, place: memoryview) -> Any:

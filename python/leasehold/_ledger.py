@@ -111,9 +111,8 @@ class Ledger:
 
     def _record(self, index: int, partition: str) -> Record:
         """The controller saves it in each checkpoint, and drops it when the sample is cleared."""
-        records: dict[int, Record] = self._controller.partitions[
-            partition
-        ].field_custom_backend_meta
+        owner = self._controller.partitions[partition]
+        records: dict[int, Record] = owner.field_custom_backend_meta
         if index not in records:
             records[index] = {_SAMPLE: next(self._ids), _UNWRITTEN: ""}
         return records[index]
