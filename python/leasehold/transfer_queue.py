@@ -1,7 +1,7 @@
 """A storage backend for TransferQueue. Importing this module registers it as "Leasehold".
 
-Each field of each sample is one kept object, under a prefix that names the job, so jobs can share a
-cluster. Nothing is evicted: a sample stays until TransferQueue clears it.
+Each field of each sample is one kept, placed object, under a prefix that names the job, so jobs can
+share a cluster. Nothing is evicted: a sample stays until TransferQueue clears it.
 """
 
 import contextvars
