@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 
 import zmq
 from transfer_queue.metadata import BatchMeta
+from transfer_queue.utils import serial_utils
 from transfer_queue.utils.zmq_utils import ZMQMessage, ZMQSocketPool
 
 from leasehold._errors import Unavailable
@@ -138,10 +139,14 @@ class LedgerLink:
             frames = ZMQMessage.create(REQUEST, self._sender, body).serialize()
         except Exception as error:
             return await self._blame(socket, calls, error)
+        if len(calls) > 1 and frames[0] is serial_utils._PICKLE_FALLBACK_SENTINEL:
+            return await self._one_by_one(socket, calls)  # A pickle would keep others' tuples.
         await socket.send_multipart(frames)
         reply = ZMQMessage.deserialize(await socket.recv_multipart(copy=False))
         if reply.request_type != ANSWER:
             why = f"the controller refused Leasehold's {calls[0].method}: {reply.body['message']}"
+            if reply.receiver_id is not None:  # It was decoded, so some calls may have been made.
+                raise Refused(why)
             return await self._blame(socket, calls, Refused(why))
         for call, answer in zip(calls, reply.body["answers"], strict=True):
             if not call.answer.done():
@@ -150,10 +155,13 @@ class LedgerLink:
     async def _blame(self, socket: Any, calls: list[_Call], error: Exception) -> None:
         """A tag that cannot be encoded or decoded has stopped them all. It fails only its own."""
         if len(calls) > 1:
-            for call in calls:
-                await self._exchange(socket, [call])
+            await self._one_by_one(socket, calls)
         elif not calls[0].answer.done():
             calls[0].answer.set_exception(error)
+
+    async def _one_by_one(self, socket: Any, calls: list[_Call]) -> None:
+        for call in calls:
+            await self._exchange(socket, [call])
 
     def _end(self, lane: _Lane, calls: list[_Call], sender: asyncio.Task[None]) -> None:
         self._seal(lane, calls)
