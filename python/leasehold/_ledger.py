@@ -159,7 +159,7 @@ class Ledger:
     def take_turn(self, put: str, seconds: float) -> bool:
         """Two puts that each held some rows could wait for each other's room."""
         holder, until = self._turn
-        if holder in self._writing and time.monotonic() < until:
+        if holder != put and holder in self._writing and time.monotonic() < until:
             return False
         self._turn = put, time.monotonic() + seconds
         return True

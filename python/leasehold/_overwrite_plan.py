@@ -1,12 +1,14 @@
 """Gets an overwrite the room to go through in parts, before it changes any sample.
 
-The nodes promise that room, or refuse at once. So while it is lacking, the overwrite waits in the
-nodes' lines with copies of its rows, which are never recorded and go before the first part.
+The nodes promise room to keys, or refuse at once. So the plan names each new row, on the nodes of
+the row that it replaces. Where those lack room, it places a copy of the sample's rows, waiting if
+it must, and names them on the nodes that took it. Copies are never recorded, and go before the
+first part.
 """
 
-from typing import Any, NamedTuple
+from typing import Any
 
-from leasehold._errors import Full
+from leasehold._errors import Error, Full
 from leasehold._native import _OverwriteRoom
 from leasehold._samples import Namespace, Rows
 
@@ -16,50 +18,70 @@ _LONGEST_WAIT = 1.0  # For a copy of a row. Less room than that may do.
 _LONGEST_ID = "0" * 8  # The parts' own puts may have longer ids.
 
 
-class Sample(NamedTuple):
-    number: int  # Its index.
-    rows: dict[str, tuple[bytes, Any]]  # The new ones, by key.
-
-
 class OverwritePlan:
-    def __init__(self, namespace: Namespace, room: _OverwriteRoom, samples: list[Sample]) -> None:
+    def __init__(
+        self,
+        namespace: Namespace,
+        put: str,
+        room: _OverwriteRoom,
+        indexes: list[int],
+        rows: dict[str, list[Any]],
+    ) -> None:
         self._namespace = namespace
+        self._put = put
         self._room = room
-        self._samples = samples
-        self._copied: set[int] = set()  # Places in `samples`.
-        self.stored: list[str] = []  # The keys that its copies may have.
+        self._indexes = indexes
+        self._rows = rows
+        self._copies: dict[int, dict[str, str]] = {}  # Their keys, by position and field.
+        self.stored: list[str] = []  # The keys of all copies, whole or not.
+        self.names: dict[str, list[str]] = {}  # By field, as of the last claim.
 
-    def claim(self, old: Rows, wait: float) -> bool:
-        """False if it has gained room and should be repeated. Otherwise it may raise `Full`."""
-        sizes = self._sizes_of(old)
-        copies = [row for at in self._copied for row in self._sized(self._samples[at])]
+    def claim(self, old: Rows, wait: float | None) -> bool:
+        """False if it has gained room and should be repeated. Otherwise it may raise `Full`.
+
+        `wait` is None unless it is this put's turn, and so it may hold more room.
+        """
+        self.names = {field: self._names_of(field, old) for field in self._rows}
+        sizes, under = self._sizes_of(old), f"{self._namespace.prefix}{self._put}{_LONGEST_ID}/"
+        copies = [row for at, keys in self._copies.items() for row in self._sized(at, keys)]
         steps: list[tuple[Sized, Sized]] = [([], copies)]
-        for sample in self._samples:
-            steps.append((self._sized(sample, _LONGEST_ID), sizes.pop(sample.number, [])))
+        for at, index in enumerate(self._indexes):
+            keys = {field: under + names[at] for field, names in self.names.items()}
+            steps.append((self._sized(at, keys), sizes.get(index, [])))
         lacking = self._room.claim(steps) - 1
-        if lacking == len(self._samples):
+        if lacking == len(self._indexes):
             return True
-        self._copy_near(lacking, min(wait, _LONGEST_WAIT))
+        spare = next((at for at in range(lacking, -1, -1) if at not in self._copies), None)
+        if wait is None or spare is None:
+            raise Full("no room to overwrite the samples, even one at a time")
+        self._copy(spare, min(wait, _LONGEST_WAIT))
         return False
 
-    def _copy_near(self, lacking: int, wait: float) -> None:
-        """Takes room where that sample lacks it."""
-        keys = (next(iter(each.rows)) for each in self._samples[: lacking + 1])
-        groups = [key.rpartition("{")[2] for key in keys]
-        near = (at for at, group in enumerate(groups) if group == groups[lacking])
-        if wait <= 0 or (at := max({*near} - self._copied, default=None)) is None:
-            raise Full("no room to overwrite the samples, even one at a time")
-        rows = self._samples[at].rows
-        self.stored += rows
-        try:
-            self._namespace.put(rows.items(), wait=wait)
-        except Full:
-            self._namespace.remove([*rows])
-            raise
-        self._copied.add(at)
+    def _names_of(self, field: str, old: Rows) -> list[str]:
+        number, names = [*self._rows].index(field), []
+        for at, index in enumerate(self._indexes):
+            copy = {
+                f: k.removeprefix(self._namespace.prefix)
+                for f, k in self._copies.get(at, {}).items()
+            }
+            places = copy or old.get(index, {})
+            beside = places.get(field) or next(iter(places.values()), "")
+            names.append(f"{index}.{number}{self._namespace.tag_of(index, beside)}")
+        return names
 
-    def _sized(self, sample: Sample, padding: str = "") -> Sized:
-        return [(key + padding, sum(map(len, row))) for key, row in sample.rows.items()]
+    def _copy(self, at: int, wait: float) -> None:
+        outcomes = self._namespace.place_now(
+            self._put, [own[at] for own in self._rows.values()], wait
+        )
+        keys = [each for each in outcomes if not isinstance(each, Error)]
+        self.stored += keys
+        if error := next((each for each in outcomes if isinstance(each, Error)), None):
+            self._namespace.remove(keys)
+            raise error
+        self._copies[at] = dict(zip(self._rows, keys, strict=True))
+
+    def _sized(self, at: int, keys: dict[str, str]) -> Sized:
+        return [(key, sum(map(len, self._rows[field][at]))) for field, key in keys.items()]
 
     def _sizes_of(self, old: Rows) -> dict[int, Sized]:
         """By sample."""

@@ -21,9 +21,9 @@ from leasehold._leased import Leased
 from leasehold._ledger import Named, Removals, TagChange
 from leasehold._ledger_link import LedgerLink
 from leasehold._native import _OverwriteRoom
-from leasehold._overwrite_plan import OverwritePlan, Sample
+from leasehold._overwrite_plan import OverwritePlan
 from leasehold._own_steps import own_steps
-from leasehold._samples import Job, Namespace, Rows
+from leasehold._samples import Job, Namespace
 
 _READ_ATTEMPTS = 8
 _READ_TIME = 10.0  # For finding rows that puts keep replacing, beyond their wait for room.
@@ -58,30 +58,9 @@ class _Batch(NamedTuple):
         names = self.names and {field: cut(own) for field, own in self.names.items()}
         return _Batch(cut(self.samples), schema, rows, cut(self.tags), names)
 
-    def named(self, namespace: Namespace, old: Rows) -> "_Batch":
-        """Each row will lie on the nodes of the one that it replaces, whose room it needs."""
-
-        def name(index: int, number: int, field: str) -> str:
-            own = old.get(index, {})
-            beside = own.get(field) or next(iter(own.values()), "")
-            return f"{index}.{number}{namespace.tag_of(index, beside)}"
-
-        names = {
-            field: [name(index, number, field) for index, _, _ in self.samples]
-            for number, field in enumerate(self.rows)
-        }
-        return self._replace(names=names)
-
     def in_order(self, by_field: dict[str, list[Any]]) -> list[Any]:
         """Sample after sample, so that a sample's rows mostly share their nodes."""
         return [each for own in zip(*by_field.values(), strict=True) for each in own]
-
-    def keys(self, namespace: Namespace, put: str) -> list[str]:
-        return [f"{namespace.prefix}{put}/{name}" for name in self.in_order(self.names or {})]
-
-    def by_sample(self, namespace: Namespace, put: str) -> list[Sample]:
-        rows = zip(self.keys(namespace, put), self.in_order(self.rows), strict=True)
-        return [Sample(i, dict(itertools.islice(rows, len(self.rows)))) for i, _, _ in self.samples]
 
 
 class _Attempt:
@@ -92,7 +71,8 @@ class _Attempt:
         self.put = put
         self.batch = batch
         self.rows = batch.in_order(batch.rows)
-        self.keys = batch.keys(namespace, put) or [""] * len(self.rows)
+        named = [f"{namespace.prefix}{put}/{name}" for name in batch.in_order(batch.names or {})]
+        self.keys = named or [""] * len(self.rows)
 
     async def store(self, chosen: Sequence[int], shortage: "_Shortage", wait: float) -> None:
         for first in range(0, len(chosen), _ROWS_AT_ONCE):
@@ -195,12 +175,11 @@ class Samples:
 
     async def _claim_room(self, batch: _Batch, shortage: _Shortage) -> _Batch:
         """The nodes promise room to keys, so this gives the batch with names."""
-        old = await self._ledger.call("replaced", batch.samples, [*batch.rows])
         prefix, put, _ = await self._ledger.call("begin", batch.samples, [*batch.rows])
         namespace, is_over = self._job.at(prefix), False
         shortage.room = namespace.room_for(put)
-        batch = batch.named(namespace, old)
-        plan = OverwritePlan(namespace, shortage.room, batch.by_sample(namespace, put))
+        indexes = [index for index, _, _ in batch.samples]
+        plan = OverwritePlan(namespace, put, shortage.room, indexes, batch.rows)
         try:
             while not await self._try_to_claim(namespace, put, batch, plan, shortage):
                 pass
@@ -210,7 +189,7 @@ class Samples:
             raise
         finally:
             await self._discard(namespace, put, plan.stored, is_over=is_over)
-        return batch
+        return batch._replace(names=plan.names)
 
     async def _try_to_claim(
         self,
@@ -224,7 +203,7 @@ class Samples:
         old = await self._ledger.call("replaced", batch.samples, [*batch.rows])
 
         def attempt(wait: float) -> bool:
-            return plan.claim(old, shortage.seconds_left() if has_turn else 0.0)
+            return plan.claim(old, shortage.seconds_left() if has_turn else None)
 
         try:
             return await aio.call(attempt, wait=self._wait)

@@ -83,7 +83,6 @@ class Namespace:
         self._options = options
         self._spread = f"{zlib.crc32(prefix.encode()):x}-"  # Jobs spread differently.
         self._cells = f"{prefix}{{{self._spread}"
-        self._may_place = "{" not in prefix and "}" not in prefix
 
     def key(self, index: int, place: str, field: str) -> str:
         if "/" in place:
@@ -128,26 +127,33 @@ class Namespace:
 
     async def place(self, put: str, rows: Sequence[Any], wait: float) -> list[Any]:
         """Stores them where the system likes. Gives each one's key, or its error."""
-        options: dict[str, Any] = self._options | {"wait": wait, "return_exceptions": True}
-        client, under = aio.AsyncClient._over(self.client), f"{self.prefix}{put}/"
-        if self._may_place:
-            return await client.put_many_under(under, rows, **options)
-        keys = _new_keys(under, len(rows))
-        outcomes = await client.put_many(zip(keys, rows, strict=True), **options)
-        return [
-            each if isinstance(each, Error) else key
-            for key, each in zip(keys, outcomes, strict=True)
-        ]
+        call, keys = self._place(aio.AsyncClient._over(self.client), put, rows, wait)
+        return _outcomes(await call, keys)
+
+    def place_now(self, put: str, rows: Sequence[Any], wait: float) -> list[Any]:
+        """`place`, which blocks."""
+        return _outcomes(*self._place(self.client, put, rows, wait))
+
+    def _place(
+        self, client: Any, put: str, rows: Sequence[Any], wait: float
+    ) -> tuple[Any, list[str]]:
+        """What the client gives, and the keys if they were not its to choose."""
+        options, under = self._options | {"wait": wait}, f"{self.prefix}{put}/"
+        if "{" not in under and "}" not in under:
+            return client.put_many_under(under, rows, return_exceptions=True, **options), []
+        name = uuid.uuid4().hex
+        keys = [f"{under}{name}.{number}" for number in range(len(rows))]
+        return client.put_many(
+            zip(keys, rows, strict=True), return_exceptions=True, **options
+        ), keys
 
     def restore(self, rows: dict[Cell, Any]) -> Iterator[tuple[Cell, str]]:
-        """Stores rows of a copy where the system likes, and gives each one's place."""
-        under = f"{self.prefix}@/"
-        if self._may_place:
-            keys = self.client.put_many_under(under, rows.values(), **self._options)
-        else:
-            self.put(zip(keys := _new_keys(under, len(rows)), rows.values(), strict=True))
-        start = len(self.prefix)
-        return ((cell, cell[1] + key[start:]) for cell, key in zip(rows, keys, strict=True))
+        """Stores rows of a copy, and gives each one's place."""
+        outcomes = self.place_now("@", [*rows.values()], self._options["wait"])
+        for cell, outcome in zip(rows, outcomes, strict=True):
+            if isinstance(outcome, Error):
+                raise outcome
+            yield cell, cell[1] + outcome.removeprefix(self.prefix)
 
     def put(
         self, rows: Iterable[tuple[str, Any]], room: _OverwriteRoom | None = None, **options: Any
@@ -181,10 +187,10 @@ class Namespace:
         return any(scan(self.client, self._checkpointed, whole=True))
 
 
-def _new_keys(under: str, count: int) -> list[str]:
-    """For a prefix with braces, which choose the nodes by themselves."""
-    name = uuid.uuid4().hex
-    return [f"{under}{name}.{number}" for number in range(count)]
+def _outcomes(results: list[Any], keys: list[str]) -> list[Any]:
+    if not keys:
+        return results
+    return [each if isinstance(each, Error) else k for each, k in zip(results, keys, strict=True)]
 
 
 def _few(keys: Sequence[str]) -> Iterator[Sequence[str]]:

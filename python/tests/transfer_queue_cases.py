@@ -620,6 +620,14 @@ def test_a_sample_that_is_twice_in_a_put_keeps_only_its_last_row(cache, queue):
     assert (queue.get_data(twice)["x"].tolist(), len(samples_in(cache))) == ([3, 3], 1)
 
 
+def test_a_put_keeps_its_turn_to_wait_for_room_however_often_it_asks(queue):
+    samples = _ledger_link.samples_of(queue.put(row(x=1), partition_id="p"))
+    call = queue.storage_manager._ledger.call
+    first, second = (asyncio.run(call("begin", samples, ["x"]))[1] for _ in range(2))
+    turns = [asyncio.run(call("take_turn", put, 600)) for put in (first, second, first, second)]
+    assert turns == [True, False, True, False]
+
+
 class Unreadable:
     def __reduce__(self):
         return int, ("no number",)
