@@ -647,6 +647,7 @@ This design has been [replaced](../replication/the-count-decides.md), so the fix
 - [With over 56 field names, a whole sample was taken for torn](bug-tq-many-fields-look-torn.md)
 - [TransferQueue's notes of failed puts leaked, or were never written](bug-tq-notes-of-failed-puts.md)
 - [A TransferQueue overwrite was `Full` half way](bug-tq-overwrite-is-full-half-way.md)
+- [A TransferQueue overwrite lost its turn to itself](bug-tq-overwrite-loses-its-turn.md)
 - [A TransferQueue put that spans a load replaces another sample](bug-tq-put-across-a-load.md)
 - [A TransferQueue put wrote again over a later one](bug-tq-put-undoes-a-later-put.md)
 - [TransferQueue puts that waited for room deadlocked each other](bug-tq-puts-deadlock.md)
