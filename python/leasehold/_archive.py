@@ -35,12 +35,13 @@ def write(namespace: Namespace, rows: Rows, path: Path, check: Callable[[set[Cel
     """Copies those that are stored. If `check` raises for the others, the last copy stays."""
     listed, keys = [*cells(rows)], namespace.keys(rows)
     contents: list[list[tuple[int, str, str, int]]] = []
-    lacked: set[Cell] = set()
+    sizes = namespace.sizes(keys)
+    lacked = {cell for cell, size in zip(listed, sizes, strict=True) if size is None}
     draft = path.with_name(f"{path.name}.{uuid.uuid4().hex}")
     try:
         with draft.open("xb") as file:
             with zipfile.ZipFile(file, "w") as archive:
-                for batch in _batches(enumerate(size or 0 for size in namespace.sizes(keys))):
+                for batch in _batches((at, n) for at, n in enumerate(sizes) if n is not None):
                     found = namespace.client.get_many([keys[at] for at in batch])
                     contents.append([])
                     for at, data in zip(batch, found, strict=True):

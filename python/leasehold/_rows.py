@@ -129,7 +129,9 @@ class _Shortage:
 
 
 class Samples:
-    def __init__(self, job: Job, ledger: LedgerLink, wait: float) -> None:
+    def __init__(self, job: Job, ledger: LedgerLink, wait: float, *, in_parts: bool) -> None:
+        """Parts go to keys of our choice, which cannot have one copy."""
+        self._in_parts = in_parts
         self._job = job
         self._ledger = ledger
         self._wait = wait
@@ -162,7 +164,8 @@ class Samples:
                 await self._put(_Attempt(namespace, put, batch), shortage)
                 return True
             except Full:
-                may_split = (replaces or shortage.room is not None) and len(batch.samples) > 1
+                is_overwrite = replaces or shortage.room is not None
+                may_split = self._in_parts and is_overwrite and len(batch.samples) > 1
                 if not may_split and shortage.seconds_left() > 0:
                     await shortage.back_off()
                     continue

@@ -74,7 +74,10 @@ def cells(rows: Rows) -> Iterator[Cell]:
 class Namespace:
     """The samples in one place."""
 
-    def __init__(self, client: Client, prefix: str, options: dict[str, Any]) -> None:
+    def __init__(
+        self, client: Client, prefix: str, options: dict[str, Any], copies: int | None = None
+    ) -> None:
+        self._copies = copies  # Of rows. Records have the cluster's number.
         self.client = client
         self.prefix = prefix
         self.taken_key = f"{prefix}.record/taken"
@@ -112,7 +115,11 @@ class Namespace:
         return puts | {info.key: put for (_, put, _), info in self.scan().items()}
 
     def missing(self, rows: Rows) -> set[Cell]:
-        found = [each for own in _few(self.keys(rows)) for each in self.client.contains_many(own)]
+        found = [
+            each
+            for own in _few(self.keys(rows))
+            for each in _unless_lost(self.client.contains_many(own, return_exceptions=True))
+        ]
         if all(found):
             return set()
         return {cell for cell, is_there in zip(cells(rows), found, strict=True) if not is_there}
@@ -120,9 +127,11 @@ class Namespace:
     def sizes(self, keys: Sequence[str]) -> list[int | None]:
         sizes: list[int | None] = []
         for own in _few(keys):
-            leases = self.client.lease_many(own)
-            sizes += [None if lease is None else lease.size for lease in leases]
-            self.client.release_many(leases)
+            leases = self.client.lease_many(own, return_exceptions=True)
+            try:
+                sizes += [None if each is None else each.size for each in _unless_lost(leases)]
+            finally:
+                self.client.release_many(leases)
         return sizes
 
     async def place(self, put: str, rows: Sequence[Any], wait: float) -> list[Any]:
@@ -140,6 +149,7 @@ class Namespace:
         """What the client gives, and the keys if they were not its to choose."""
         options, under = self._options | {"wait": wait}, f"{self.prefix}{put}/"
         if "{" not in under and "}" not in under:
+            options["copies"] = self._copies
             return client.put_many_under(under, rows, return_exceptions=True, **options), []
         name = uuid.uuid4().hex
         keys = [f"{under}{name}.{number}" for number in range(len(rows))]
@@ -187,6 +197,14 @@ class Namespace:
         return any(scan(self.client, self._checkpointed, whole=True))
 
 
+def _unless_lost(results: list[Any]) -> list[Any]:
+    """A row whose only copy is lost is as good as missing. Any other error is raised."""
+    for each in results:
+        if isinstance(each, Error) and each.reason != "lost":
+            raise each
+    return [None if isinstance(each, Error) else each for each in results]
+
+
 def _outcomes(results: list[Any], keys: list[str]) -> list[Any]:
     if not keys:
         return results
@@ -222,16 +240,27 @@ class Job:
     """The namespaces of one job. Its ledger says which of them it is in."""
 
     def __init__(
-        self, client: Client, prefix: str, name: str, options: dict[str, Any], within: str = ""
+        self,
+        client: Client,
+        prefix: str,
+        name: str,
+        options: dict[str, Any],
+        within: str = "",
+        copies: int | None = None,
     ) -> None:
         self._prefix = _with_fewest_braces(client, f"{prefix}/{name}", within)
+        if copies is not None and self._prefix.translate(_BRACES) != self._prefix:
+            raise InvalidArgument("copies cannot be set in a job whose prefix has braces")
+        self._copies = copies
         self._client = client
         self._options = options
         self._entered = f"{self._prefix}.entered/.record/"
         self.saving_key = f"{self._prefix}.saving/.record/"
 
     def at(self, prefix: str | None, **options: Any) -> Namespace:
-        return Namespace(self._client, prefix or f"{self._prefix}/", self._options | options)
+        return Namespace(
+            self._client, prefix or f"{self._prefix}/", self._options | options, self._copies
+        )
 
     def enter(self, prefix: str | None = None) -> Namespace:
         """That namespace or a new one, which the job's end will then see to."""

@@ -40,14 +40,22 @@ from leasehold._samples import Job, job_with_braces
 
 __all__ = ["LeaseholdStorageManager", "attach"]
 
+
+def _copies(value: Any) -> int:
+    if isinstance(value, bool) or str(value) not in map(str, range(1, 256)):
+        raise ValueError("a whole number from 1 to 255")
+    return int(value)
+
+
 _BACKEND = "Leasehold"
 _SETTINGS = _settings.OF_A_CLIENT | {
+    "copies": _copies,
     "pack": _settings.pack,
     "prefix": _settings.text,
     "wait": _settings.seconds,
     "ttl": _settings.positive_seconds,
 }
-_DEFAULTS = {"pack": "ints", "prefix": "transfer-queue", "wait": 60.0, "ttl": None}
+_DEFAULTS = {"copies": None, "pack": "ints", "prefix": "transfer-queue", "wait": 60.0, "ttl": None}
 _QUICK_SAMPLES, _QUICK_ELEMENTS = 16, 1 << 20  # A few milliseconds of the loop.
 
 
@@ -107,10 +115,12 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
         client, wait = _client_for(settings), settings["wait"]
         options = {"keep": True, "wait": wait, "ttl": settings["ttl"]}
         within = getattr(config.get("importer"), "job", "")
-        self._job = Job(client, settings["prefix"], controller_info.id, options, within)
+        self._job = Job(
+            client, settings["prefix"], controller_info.id, options, within, settings["copies"]
+        )
         super().__init__(controller_info, config)
         self._ledger = LedgerLink(self.zmq_context, controller_info, self.storage_manager_id)
-        self._samples = Samples(self._job, self._ledger, wait)
+        self._samples = Samples(self._job, self._ledger, wait, in_parts=settings["copies"] != 1)
         self._pack = settings["pack"]
         self._saver = _checkpoints.Saver(
             self._job, self._ledger, wait, expires=bool(options["ttl"])
