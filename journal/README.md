@@ -185,7 +185,7 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [A worker takes its caller's PyTorch state](python/worker-threads-take-the-callers-state.md) | A worker enters its caller's PyTorch contexts |
 | [A backend for TransferQueue](python/transfer-queue.md) | The backend, and its speed |
 | [TransferQueue's controller commits each put](python/transfer-queue-ledger.md) | A ledger in the controller commits each put |
-| [TransferQueue under verl's calls](python/transfer-queue-under-verl.md) | Puts wait for the caller's Python. A plan for one object for each sample |
+| [TransferQueue under verl's calls](python/transfer-queue-under-verl.md) | Puts wait for the caller's Python. Placed rows, and why not the Rust controller |
 | [Packing rollouts](python/packing.md) | Blocks of 256 integers take the bits that they need, and a rollout a fifth of its bytes |
 | [verl's checkpoint engine, and TransferQueue 0.2](python/verl-and-transfer-queue-0.2.md) | Entry points register the checkpoint engine and the backend |
 
