@@ -84,11 +84,11 @@ The clear of 314 ms used 259 of the caller's CPU. I take it for a full garbage c
 
 - **The largest gain is a patch of TransferQueue's client,** in `_shortcuts.py`, and the built-in backend can have it too. With it that took 1,540 and 2,039 ms in two runs, in which ours was 1.7 and 2.1 times as fast.
 - Shared messages save an eighth of the caller's CPU, and showed no gain in wall time. They leave the controller about one request for a put in a burst, where the built-in backend makes three.
-- Not timed alone: awaiting the write with no thread, copying small rows rather than pinning them, and plain tuples and arrays in place of named tuples and memoryviews. The last two set off full garbage collections of about 100 ms.
-  A save also no longer lists the namespace twice, at 75 ms each.
+- Not timed alone: awaiting the write with no thread, copying small rows rather than pinning them, and plain tuples and arrays in place of named tuples and memoryviews. Those had set off full garbage collections of about 100 ms.
+  A save also no longer lists the namespace twice, which took 75 ms each at -O1.
 
 **What is not ours.** In a burst the controller is busy for 50% to 85% of the time, and its one thread is the next limit. In a profile about 40% of that was the ledger and its messages, and a quarter of those is TransferQueue's own recording of a put.
-Of a get of one field, 10.6 ms of 17.1 pass before the backend is called. Of "Get all", 7 of 114 do, and 26 more are decoding values and making `NonTensorStack`s. The rows' Python is about 10 ms of it, so it was not moved to C++.
+Of a get of one field, 10.6 ms of 17.1 are outside the backend. Of "Get all", 7 of 114 do, and 26 more are decoding values and making `NonTensorStack`s. Joining and unpacking the rows takes 19, partly in C++ already, so I wrote no more C++.
 
 **Clears** take 9 ms for TransferQueue's look-up, 8 for the ledger, and 14 to remove 8,192 objects from two copies. One object for each sample and put would end the last, and most of a get's 24 ms of leases and reads.
 I did not build it: an overwrite of one field would then free nothing, so a job that can overwrite its samples on full nodes today would be `Full`. Moving the other fields out would need a conditional commit, and would take them from a checkpoint without storage.
