@@ -1,15 +1,20 @@
-"""Times one pipeline in two ways: on a queue with readers, and with a queue for each stage.
+"""Times one pipeline on a queue with readers, with a queue for each stage, and on other stores.
 
 A writer puts samples of tokens and an image. Two workers each add a small column from the tokens,
 and a trainer takes everything. It prints milliseconds for a cycle, and the most bytes stored.
 """
 
 import argparse
+import contextlib
 import itertools
 import statistics
 import time
+import uuid
+
+import numpy as np
 
 import leasehold
+import offline
 from leasehold import local
 
 WORKERS = ["reward", "ref"]
@@ -48,37 +53,92 @@ def with_a_queue_for_each(client, names, sample, look):
     return batch.values
 
 
+def with_ray(client, names, sample, look):
+    """The references stay in this process, so Ray pays for no queue."""
+    import ray
+
+    items = [{part: ray.put(value) for part, value in sample.items()} for _ in names]
+    for worker in WORKERS:
+        for item, tokens in zip(items, ray.get([item["tokens"] for item in items]), strict=True):
+            item[worker] = ray.put(tokens[:64])
+    found = iter(ray.get([reference for item in items for reference in item.values()]))
+    return [{part: next(found) for part in item} for item in items]
+
+
+def with_transfer_queue(client, names, sample, look):
+    import torch
+    import transfer_queue as tq
+    from tensordict import TensorDict
+
+    rows = {part: torch.tensor(value).expand(len(names), -1) for part, value in sample.items()}
+    tq.kv_batch_put(names, "train", TensorDict(rows, len(names)))
+    for worker in WORKERS:
+        tokens = tq.kv_batch_get(names, "train", ["tokens"])["tokens"]
+        column = torch.stack([each[:64] for each in tokens.unbind()])
+        tq.kv_batch_put(names, "train", TensorDict({worker: column}, len(names)))
+    found = {part: column.unbind() for part, column in tq.kv_batch_get(names, "train").items()}
+    tq.kv_clear(names, "train")
+    return [{part: found[part][i] for part in found} for i in range(len(names))]
+
+
+@contextlib.contextmanager
+def peers():
+    import transfer_queue as tq
+    from omegaconf import OmegaConf
+
+    with offline.ray_instance():
+        backend = {
+            "storage_backend": "SimpleStorage",
+            "SimpleStorage": {"num_data_storage_units": 2},
+        }
+        tq.init(OmegaConf.create({"backend": backend}))
+        yield
+        tq.close()
+
+
+def compare(client, ways, image, args):
+    noise = np.random.default_rng(image)
+    sizes = {"tokens": 16 << 10, "image": image}
+    sample = {part: noise.integers(256, size=size, dtype=np.uint8) for part, size in sizes.items()}
+    wanted = {**sample, **dict.fromkeys(WORKERS, sample["tokens"][:64])}
+    times, stored = {way: [] for way in ways}, {}
+    for cycle, way in itertools.product(range(args.cycles + 1), ways):
+
+        def look(*queues, cycle=cycle, way=way):
+            if cycle == 0:  # That one is not timed.
+                stored[way] = f", {sum(queue.stats()['bytes'] for queue in queues) >> 20} MiB"
+
+        names = [uuid.uuid4().hex for _ in range(args.items)]
+        began = time.perf_counter()
+        values = way(client, names, sample, look)
+        times[way].append(1000 * (time.perf_counter() - began))
+        assert len(values) == args.items
+        assert all(np.array_equal(each[part], wanted[part]) for each in values for part in wanted)
+        del values
+    for way, (_, *taken) in times.items():
+        figures = f"median {statistics.median(taken):6.1f}, worst {max(taken):6.1f}"
+        print(f"image of {image >> 10:3} KiB, {way.__name__:21}: {figures}{stored.get(way, '')}")
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--items", type=int, default=128)
-    parser.add_argument("--cycles", type=int, default=15)
-    args, numbers = parser.parse_args(), itertools.count()
+    parser.add_argument("--cycles", type=int, default=9)
+    parser.add_argument(
+        "--peers", action="store_true", help="also Ray's and TransferQueue's stores"
+    )
+    args, ways = parser.parse_args(), [with_readers, with_a_queue_for_each]
+    if args.peers:
+        offline.restart_isolated()
+        ways += [with_ray, with_transfer_queue]
     with (
-        local.cluster(args.nodes, "1GiB") as cluster,
+        local.cluster(args.nodes, "512MiB") as cluster,
         leasehold.Client(cluster.addresses) as client,
+        peers() if args.peers else contextlib.nullcontext(),
     ):
-        for image in 0, 64 << 10, 1 << 20:
-            sample = {"tokens": bytes(range(256)) * 64, "image": bytes(image)}
-            wanted = {**sample, **dict.fromkeys(WORKERS, sample["tokens"][:64])}
-            times, stored = {with_readers: [], with_a_queue_for_each: []}, {}
-            for cycle, way in itertools.product(range(args.cycles + 1), times):
-
-                def look(*queues, cycle=cycle, way=way, stored=stored):
-                    if cycle == 0:  # That one is not timed.
-                        stored[way] = sum(queue.stats()["bytes"] for queue in queues)
-
-                names = [str(next(numbers)) for _ in range(args.items)]
-                began = time.perf_counter()
-                values = way(client, names, sample, look)
-                times[way].append(1000 * (time.perf_counter() - began))
-                assert all(value == wanted for value in values)
-            for way, (_, *taken) in times.items():
-                print(
-                    f"image of {image >> 10:4} KiB, {way.__name__:21}:"
-                    f" median {statistics.median(taken):6.1f}, worst {max(taken):6.1f},"
-                    f" {stored[way] / 2**20:6.1f} MiB"
-                )
+        for image in 1 << 10, 64 << 10, 512 << 10:
+            compare(client, ways, image, args)
 
 
 if __name__ == "__main__":

@@ -164,8 +164,8 @@ class PipelineRun final : private Wiretap {
     Attempt& attempt = item.attempts[name][attempts_];
     world_.trace("client {}: adds {} as {}", user.host(), name, attempts_);
     const std::array<AddedPart, 2> parts{{{name, {&value, 1}}, {"reason", {&value, 1}}}};
-    const Result<bool> added = turns < kTurns ? turn.hand_back({&index, 1}, {{parts.data(), 1}})[0]
-                                              : turn.done({&index, 1}, {parts})[0];
+    Result<bool> added = turns < kTurns ? turn.hand_back({&index, 1}, {{parts.data(), 1}})[0]
+                                        : turn.done({&index, 1}, {parts})[0];
     note(user, attempt, added);
     if (turns >= kTurns) note_done(item.readers[kPlay], added);
     return added;
