@@ -10,6 +10,8 @@ import itertools
 import statistics
 import time
 import uuid
+from collections.abc import Callable, Iterator
+from typing import Any
 
 import numpy as np
 
@@ -18,15 +20,20 @@ import offline
 from leasehold import local
 
 WORKERS = ["reward", "ref"]
+Sample = dict[str, Any]
+Look = Callable[..., None]  # It is given the queues when they hold most.
+Way = Callable[[leasehold.Client, list[str], Sample, Look], list[Sample]]
 
 
-def take(queue, count, **options):
+def take(queue: leasehold.Queue, count: int, **options: Any) -> leasehold.Batch:
     batch = queue.take(count, at_least=count, wait=60, **options)
     assert len(batch) == count
     return batch
 
 
-def with_readers(client, names, sample, look):
+def with_readers(
+    client: leasehold.Client, names: list[str], sample: Sample, look: Look
+) -> list[Sample]:
     queue = client.queue("shared", readers=[*WORKERS, "train"])
     parts = [*sample] * len(names)
     items = [name for name in names for _ in sample]
@@ -40,7 +47,9 @@ def with_readers(client, names, sample, look):
     return batch.values
 
 
-def with_a_queue_for_each(client, names, sample, look):
+def with_a_queue_for_each(
+    client: leasehold.Client, names: list[str], sample: Sample, look: Look
+) -> list[Sample]:
     queues = [client.queue(name) for name in [*WORKERS, "train"]]
     queues[0].put_many([sample] * len(names))
     for worker, (source, target) in zip(WORKERS, itertools.pairwise(queues), strict=True):
@@ -53,7 +62,9 @@ def with_a_queue_for_each(client, names, sample, look):
     return batch.values
 
 
-def with_ray(client, names, sample, look):
+def with_ray(
+    client: leasehold.Client, names: list[str], sample: Sample, look: Look
+) -> list[Sample]:
     """The references stay in this process, so Ray pays for no queue."""
     import ray
 
@@ -65,7 +76,9 @@ def with_ray(client, names, sample, look):
     return [{part: next(found) for part in item} for item in items]
 
 
-def with_transfer_queue(client, names, sample, look):
+def with_transfer_queue(
+    client: leasehold.Client, names: list[str], sample: Sample, look: Look
+) -> list[Sample]:
     import torch
     import transfer_queue as tq
     from tensordict import TensorDict
@@ -82,7 +95,7 @@ def with_transfer_queue(client, names, sample, look):
 
 
 @contextlib.contextmanager
-def peers():
+def peers() -> Iterator[None]:
     import transfer_queue as tq
     from omegaconf import OmegaConf
 
@@ -96,15 +109,18 @@ def peers():
         tq.close()
 
 
-def compare(client, ways, image, args):
+def compare(
+    client: leasehold.Client, ways: list[Way], image: int, args: argparse.Namespace
+) -> None:
     noise = np.random.default_rng(image)
     sizes = {"tokens": 16 << 10, "image": image}
     sample = {part: noise.integers(256, size=size, dtype=np.uint8) for part, size in sizes.items()}
     wanted = {**sample, **dict.fromkeys(WORKERS, sample["tokens"][:64])}
-    times, stored = {way: [] for way in ways}, {}
+    times: dict[Way, list[float]] = {way: [] for way in ways}
+    stored: dict[Way, str] = {}
     for cycle, way in itertools.product(range(args.cycles + 1), ways):
 
-        def look(*queues, cycle=cycle, way=way):
+        def look(*queues: leasehold.Queue, cycle: int = cycle, way: Way = way) -> None:
             if cycle == 0:  # That one is not timed.
                 stored[way] = f", {sum(queue.stats()['bytes'] for queue in queues) >> 20} MiB"
 
@@ -120,7 +136,7 @@ def compare(client, ways, image, args):
         print(f"image of {image >> 10:3} KiB, {way.__name__:21}: {figures}{stored.get(way, '')}")
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--items", type=int, default=128)
@@ -128,7 +144,8 @@ def main():
     parser.add_argument(
         "--peers", action="store_true", help="also Ray's and TransferQueue's stores"
     )
-    args, ways = parser.parse_args(), [with_readers, with_a_queue_for_each]
+    args = parser.parse_args()
+    ways: list[Way] = [with_readers, with_a_queue_for_each]
     if args.peers:
         offline.restart_isolated()
         ways += [with_ray, with_transfer_queue]

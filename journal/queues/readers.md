@@ -48,4 +48,39 @@ The matcher knows only how many items are ready, and that now depends on the tak
 - `hand_back(add=)` makes a new ticket, so an episode of 50 turns is not set aside at its tenth.
 - Added parts never wait for the `limit`, since only the readers can make room. Later puts with no `parts=` do not either. I first meant to use the overdraft for them, but it never sees such an item finish, so its patience would double for every item of a batch.
 - The readers are in each part's key, not in a record of the queue, which would outlive the items. So only a node that has items can refuse a handle, and a client asks every node once.
-- A head tends items every 100 ms. A client asks it to do so at once, which costs a round trip for each call. Without that, a take could miss a put that had returned.
+- A head tends items every 100 ms. After `done` or `hand_back(add=)`, a client asks it to do so at once, which costs a round trip. Without that, a take could miss the episode's next turn.
+
+## A full object table
+
+The first version stopped for good there. A trial put 6,416 items for four readers into a small table, and only 774 could be finished.
+
+| Cause | Fix |
+|---|---|
+| Tickets were issued after a whole batch of parts, so they took every slot that is kept for urgent writes. No `done` could then store its mark | They follow their own part at once, as a seal does, and the next part is refused. A queue has at most 16 readers, which is half of a shard's reserve. A put also needs one round trip less |
+| A batch's marks all came before any of its tickets went | The client sends a refused mark again |
+| A mark's key was longer than its ticket's, so one reader that ran ahead could use up the room for keys. I found this by reading | The head stores a mark under a short key |
+
+I also found by reading that a load without `replace` could take a ticket that was being written for a name to free, and so remove its item.
+
+## Checks
+
+`simulate --pipeline` passed 900 seeds, and 400 with `--moves`. With the check of the lease taken out, 7 of 40 failed.
+The simulator has no saves or full tables for this load. The recorder has saves, and Python's tests have both.
+
+A node that stops hearing from a loader for longer than its lock lasts takes up the items that it has so far. A reader may then get an item again, or with only some of its writer's parts. No test has that.
+
+## Speed
+
+`bench/python/queue_readers.py --peers` puts 128 samples of 16 KiB of tokens and an image. Two workers each add a small column, and a trainer gets all.
+These are the median and the worst of nine cycles in turn, in ms, on four cores of a machine with a load of 50. Leasehold has three nodes and two copies. The others keep one copy, and Ray's references stay in one process.
+
+| Image | Readers | A queue for each stage | TransferQueue's store | Ray's store |
+|---|--:|--:|--:|--:|
+| 1 KiB | 36, 54 | 23, 34 | 73, 105 | 234, 302 |
+| 64 KiB | 34, 41 | 31, 36 | 94, 98 | 223, 233 |
+| 512 KiB | 57, 73 | 100, 129 | 235, 288 | 256, 282 |
+
+So small samples are slower with readers, which make 17 writes for each where three queues make 6. They store half the bytes at the peak.
+
+A plain queue's client at first ran 8% more instructions for a put, a take and a `done` of one item: 120,000 against 111,100, by callgrind at `-O1`. About half of that was Python's passing of the new arguments. Without a closure in `take` and an index check in `done`, it is 109,900, and a batch of 64 is level.
+Callgrind cannot run a node. Its processor time was within 4% of the old one's, either way, in four pairs of runs that shared a core.

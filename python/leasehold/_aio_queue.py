@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import sys
 from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any
@@ -237,7 +238,7 @@ class AsyncQueue:
     ) -> AsyncBatch:
         if group is not None:  # The ranks wait for each other, which would hold up all other calls.
             arguments = count, wait, at_least, min_step, set_aside, fetch, view
-            take = self._queue._taking(*arguments, stale=stale, needs=(reader, parts, after))
+            take = functools.partial(self._queue._take, arguments, stale, reader, parts, after)
             rank = Rank(group)
             taking = asyncio.ensure_future(self.client._in_thread(rank.take, take))
             return AsyncBatch(self.client, self._queue, *await _as_the_others(rank, taking), view)

@@ -152,7 +152,7 @@ class Items:
 
     def _to_finish(self, indices: Iterable[int] | None) -> list[int]:
         """It raises if what was read through a mapping of theirs cannot be trusted."""
-        chosen = self._chosen(slice(None) if indices is None else indices, "done")
+        chosen = [*range(len(self._leases))] if indices is None else self._chosen(indices, "done")
         if self._view and self._buffers:
             for item in (self._buffers[i] for i in chosen):
                 for buffer, _ in item.values() if isinstance(item, dict) else [item]:

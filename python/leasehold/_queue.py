@@ -2,6 +2,7 @@
 
 import array
 import contextlib
+import functools
 import operator
 import sys
 from collections.abc import Callable, Iterable
@@ -216,9 +217,16 @@ class Queue:
         that are reserved at `min_step` or below.
         A `reader` is given an item once it has `parts` and `after`, and fetches only `parts`.
         """
-        arguments = count, wait, at_least, min_step, set_aside, fetch, view
-        take = self._taking(*arguments, stale=stale, needs=(reader, parts, after))
-        return Batch(self, *(take(None) if group is None else Rank(group).take(take)), view)
+        taking = (
+            (count, wait, at_least, min_step, set_aside, fetch, view),
+            stale,
+            reader,
+            parts,
+            after,
+        )
+        if group is None:
+            return Batch(self, *self._take(*taking), view)
+        return Batch(self, *Rank(group).take(functools.partial(self._take, *taking)), view)
 
     def _encode_column(self, values: Iterable[Any]) -> list[tuple[Any, int]]:
         if (
@@ -231,18 +239,18 @@ class Queue:
             )
         return encode_all(values, self._pack)
 
-    def _taking(
-        self, *arguments: Any, stale: str, needs: tuple[Any, Any, Any]
-    ) -> Callable[[Any], Taken]:
-        """It checks them only when it is called, since a rank that fails must still vote."""
+    def _take(
+        self, plain: Any, stale: str, reader: str | None, parts: Any, after: Any, vote: Any = None
+    ) -> Taken:
+        """The arguments are checked only here, since a rank that fails must still vote."""
         take: Callable[..., Taken] = self.client._queue_take
-        reader, parts, after = needs
-        return lambda vote: take(
+        wanted = parts if parts is None else wanted_parts(parts)
+        return take(
             self._described,
-            *arguments,
+            *plain,
             waits_for_stragglers(stale),
             reader,
-            wanted_parts(parts),
+            wanted,
             after,
             allocate,
             vote,
