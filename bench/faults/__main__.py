@@ -27,7 +27,9 @@ def _set_up(
         f"--memory {memory} --max-objects {2 * shape.small_objects + (1 << 20)} "
         f"--lease-ttl 3s --threads {args.threads} --fetch-threads 1 {shape.flags}"
     )
-    cluster = stack.enter_context(formed(args.leasehold, network, args.logs, shape.nodes, flags))
+    cluster = stack.enter_context(
+        formed(args.leasehold, network, args.logs, shape.nodes, flags, shape.racks)
+    )
     cluster.keep(range(int(shape.kept * memory) * shape.nodes // 2 // KEPT_SIZE), KEPT_SIZE)
     cluster.keep(range(shape.small_objects * shape.nodes // 2), _SMALL_SIZE)
     probe = Probe(cluster)

@@ -1,5 +1,6 @@
 """The events. Each acts on a cluster that is under load, and says what it saw."""
 
+import copy
 import itertools
 import signal
 import statistics
@@ -25,6 +26,7 @@ class Shape:
     kept: float = 0  # The share of memory that kept objects take.
     small_objects: int = 0  # Kept ones, on each node.
     flags: str = ""
+    racks: int = 0
 
 
 @dataclass(frozen=True)
@@ -265,6 +267,29 @@ def _lose_without_etcd(scene: Scene) -> str:
     )
 
 
+def _cut_rack_with_etcd_leader(editor: bool, scene: Scene) -> str:
+    """Only the partitions that have a copy in the rack may wait."""
+    cluster, hit, rest = scene.cluster, copy.copy(scene.probe), copy.copy(scene.probe)
+    rack = cluster.rack_mates(cluster.node(editor))
+    for node in rack:
+        rest.narrow_to(cluster.split_by_holder(rest.keys, node)[1])
+    hit.narrow_to(sorted(set(hit.keys) - set(rest.keys)))
+    with (
+        repeating(hit.rewrite) as waiting,
+        repeating(rest.rewrite) as puts,
+        repeating(rest.get) as gets,
+    ):
+        time.sleep(0.3)
+        with cluster.cut_off([*rack, cluster.etcd_leader()]):
+            time.sleep(8)
+    cluster.wait_until_whole()
+    return (
+        f"the rack's partitions: slowest put {_ms(waiting.slowest)}; "
+        f"the rest: put {_ms(puts.slowest)}, get {_ms(gets.slowest)}; "
+        f"{waiting.failed + puts.failed + gets.failed} failed"
+    )
+
+
 def _if_absent_in_failover(scene: Scene) -> str:
     with repeating(scene.probe.put_if_absent) as calls:
         time.sleep(0.3)
@@ -354,6 +379,7 @@ def _beside(others: int) -> Event:
 
 
 _SIX = Shape(nodes=6)
+_RACKS = Shape(nodes=8, racks=4)
 _PAIRS = Shape(6, kept=0.6, flags="--rejoin-wait 5s")
 _PAIRS_OF_SMALL = Shape(6, small_objects=2_000_000, flags="--rejoin-wait 5s")
 _IDLE = 0.002
@@ -370,6 +396,8 @@ EVENTS = {
     "batch-beside-silence": Event(_batch_beside_silence, 5),
     "if-absent": Event(_if_absent_in_failover, 6),
     "pause-etcd-leader": Event(_slowest_calls(lambda c: _pause(c.etcd_leader(), 4))),
+    "cut-rack": Event(partial(_cut_rack_with_etcd_leader, False), 10, _RACKS, _IDLE),
+    "cut-editors-rack": Event(partial(_cut_rack_with_etcd_leader, True), 10, _RACKS, _IDLE),
     "kill-etcd": Event(_slowest_calls(lambda c: _crash(c.etcd, 4))),
     "fill-etcd": Event(_slowest_calls(_fill_etcd_in_handovers), 15),
     "kill-stop-and-start": Event(_slowest_calls(_kill_stop_and_start), 15, load=0.3),
