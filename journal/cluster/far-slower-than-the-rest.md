@@ -61,4 +61,10 @@ In the first, the slow node's partner timed it at 146 to 500 ms, and the witness
 - The partner of a node that is out sends five shares of bytes where it sent three. Where links are over 60% full, it is the next limit.
 - A node that mends just as it is taken out stays out for 20 s. The chaos test's `slow-link` met that in its last fault: it saw a whole cluster, the node left 5 ms later, and its old copy's memory was not free within 4 s. A shorter first wait would make every lasting fault strike twice, so that stands.
 - Two slow nodes of one pair blame nobody, and neither could be spared.
-- It has not run on separate machines.
+
+## On 250 machines
+
+It took out nodes that were only busy. In three minutes at 40% load, with one slow link injected, 29 were demoted and 11 left out. Ten more went as stalling while 13,000 clients started. Six partitions then waited out a rack's cut, since their other copy was out.
+
+Five witnesses cannot tell a fault from the tail of 250 machines: some node is always eight times slower than five others. And a bound of one in 20 is twelve nodes there. The editor sees all that are named, so it now counts them.
+A node goes out only while fewer than two others, or one in 100, are over a quarter as slow. Stalls have the same bound. A real fault's queue grows, and so passes the rest. This is tested on the planner, and has not been run on those machines.

@@ -207,6 +207,17 @@ TEST_F(ControllerTest, NodesThatAllPauseTogetherBlameNobody) {
   EXPECT_EQ(sim.stored_map().epoch, 1);
 }
 
+TEST_F(ControllerTest, AStallIsWaitedForLongerWhileManyNodesAreShortOfCores) {
+  SimCluster& sim = form(8);
+  const std::vector<size_t> starved{follower(1), follower(2), follower(3), follower(4)};
+  const size_t node = follower(6);
+  const auto never = [] { return false; };
+  stall_until(starved, never, 3s);
+  sim.pause(node, 1500ms);
+  stall_until(starved, never, 3s);
+  EXPECT_EQ(sim.stored_map().epoch, 1);
+}
+
 // --gtest_random_seed with --gtest_shuffle and --gtest_repeat runs further histories.
 TEST_F(ControllerTest, RandomFaultsOfSponsorsGiveNoStaleRead) {
   constexpr uint64_t kHistories = 3;

@@ -199,7 +199,9 @@ bool awaits_first_heads(const PartitionMap& map, MemberIndex member);  // heads.
 // How many members may be left out at one time, and how many may be kept from heading.
 size_t most_outcasts(const PartitionMap& map);  // outcasts.cc
 void shun_worst(Draft& draft);                  // outcasts.cc
-// Whether fewer than that are out now, for any cause.
+// So many may be slow at once by faults of their own. More show that the cluster is overloaded.
+size_t most_at_fault(const PartitionMap& map);  // outcasts.cc
+// Whether fewer than most_outcasts() are out now, for any cause.
 bool may_shun_another(const Draft& draft);   // outcasts.cc
 void shun(Draft& draft, MemberIndex index);  // outcasts.cc
 void judge_slow_members(Draft& draft);       // slow_members.cc

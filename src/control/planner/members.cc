@@ -37,6 +37,13 @@ bool is_refusing(const Draft& draft, const Member& member) {
   });
 }
 
+// A member that is not heard is then more likely to be waiting for a core than to have stopped.
+bool is_starved(const Draft& draft) {
+  const size_t unsteady = std::ranges::count_if(
+      draft.newest, [](const auto& node) { return node.second->pace != Pace::kSteady; });
+  return unsteady > std::max(most_at_fault(draft.map), most_outcasts(draft.map));
+}
+
 // One that its sponsors hear is running, and only slow to reach etcd. For one that does not lean on
 // them, the wait runs side by side with its fence: all of it if its machine is silent, and
 // otherwise the part that an ordinary stall does not reach, since a suspect costs two edits.
@@ -44,6 +51,7 @@ bool may_yet_register(Draft& draft, Member& member, bool etcd_is_suspect) {
   if (draft.ended.contains(member.incarnation) || is_refusing(draft, member)) return false;
   const bool silent = draft.silent.contains(member.incarnation);
   const Duration absence = draft.timers.age(Timers::Kind::kAbsence, member.id);
+  if (!silent && is_starved(draft)) return absence < kLeaseTtl;
   if (leans_on_sponsors(draft, member)) return !is_unheard(draft, member) && absence < kLeaseTtl;
   // The last of many to register again has not stalled.
   const bool lost_by_etcd =

@@ -9,6 +9,7 @@ namespace leasehold::control {
 namespace {
 
 constexpr size_t kMembersForEachOutcast = 20;
+constexpr size_t kMembersForEachFault = 100;
 
 Pace pace_of(const Draft& draft, const Member& member) {
   const Presence* node = draft.presence(member);
@@ -18,13 +19,17 @@ Pace pace_of(const Draft& draft, const Member& member) {
 bool stands_out_as_slow(const Draft& draft, const Member& member) {
   if (pace_of(draft, member) != Pace::kStalling) return false;
   size_t others = 0;
-  size_t steady = 0;
+  size_t unsteady = 0;
+  size_t stalling = 0;
   for (const Member& other : draft.map.members) {
     if (!other.up || other.id == member.id) continue;
     ++others;
-    steady += pace_of(draft, other) == Pace::kSteady ? 1 : 0;
+    unsteady += pace_of(draft, other) != Pace::kSteady ? 1 : 0;
+    stalling += pace_of(draft, other) == Pace::kStalling ? 1 : 0;
   }
-  return 3 * steady >= 2 * others;
+  const size_t few = most_at_fault(draft.map);
+  return 3 * unsteady <= others && stalling < few &&
+         unsteady <= std::max(few, most_outcasts(draft.map));
 }
 
 bool is_better_left_out(const Draft& draft, MemberIndex member) {
@@ -35,7 +40,10 @@ bool is_better_left_out(const Draft& draft, MemberIndex member) {
 
 std::optional<MemberIndex> find_staller(const Draft& draft) {
   const std::vector<Member>& members = draft.map.members;
-  if (!may_shun_another(draft)) return std::nullopt;
+  const size_t out = std::ranges::count_if(members, [&](const Member& member) {
+    return member.shunned && pace_of(draft, member) == Pace::kStalling;
+  });
+  if (!may_shun_another(draft) || out >= most_at_fault(draft.map)) return std::nullopt;
   for (size_t i = 0; i < members.size(); ++i) {
     if (!members[i].up || !stands_out_as_slow(draft, members[i]) || !can_be_spared(draft.map, i))
       continue;
@@ -98,6 +106,10 @@ bool can_be_spared(const PartitionMap& map, MemberIndex member) {
 
 size_t most_outcasts(const PartitionMap& map) {
   return std::max<size_t>(map.members.size() / kMembersForEachOutcast, 1);
+}
+
+size_t most_at_fault(const PartitionMap& map) {
+  return std::max<size_t>(map.members.size() / kMembersForEachFault, 2);
 }
 
 bool may_shun_another(const Draft& draft) {

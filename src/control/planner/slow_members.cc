@@ -12,6 +12,9 @@
 // Members that are not in kNone count towards one bound. So in a cluster where the queue would only
 // pass from one slow member to the next, few are touched, and none stays out long enough to have
 // its copies made elsewhere. A member leaves any stage to make room for one that is far worse.
+//
+// A member that is out costs its partitions a copy. So none goes while several others are about as
+// slow, as in a large cluster that is overloaded.
 #include "base/probe.h"
 #include "control/planner/draft.h"
 
@@ -25,6 +28,7 @@ constexpr Duration kFirstExcuse = 1min;   // Likewise.
 // A shorter one is meant for a node that will come back empty. This one keeps its data.
 constexpr Duration kLeastRejoinWait = 1min;
 constexpr int kMarkedlyWorse = 2;
+constexpr int kFarWorse = 4;
 
 // For how long a member that is still named stays demoted, by what its queue has done since.
 Duration trial_of_demotion(Duration lag_before, Duration lag) {
@@ -70,6 +74,15 @@ class Judge {
         most_outcasts(draft_.map));
   }
 
+  bool has_few_equals(MemberIndex index) {
+    size_t equals = 0;
+    for (size_t i = 0; i < named_.size(); ++i) {
+      const Duration known = counts(draft_.map.members[i]) ? slowness(i).lag : 0s;
+      equals += i != index && kFarWorse * std::max(known, named_[i]) >= named_[index] ? 1 : 0;
+    }
+    return equals < most_at_fault(draft_.map);
+  }
+
   void enter(MemberIndex index, Stage stage) {
     slowness(index).stage = stage;
     slowness(index).since = draft_.map.epoch;
@@ -98,7 +111,8 @@ class Judge {
         return;
       case Stage::kDemoted:
         if (lag == 0s && age >= wait) return enter(index, Stage::kNone);
-        if (lag > 0s && age >= trial_of_demotion(slow.lag, lag) && may_shun_another(draft_))
+        if (lag > 0s && age >= trial_of_demotion(slow.lag, lag) && may_shun_another(draft_) &&
+            has_few_equals(index))
           hold_back(index, Stage::kOut);
         return;
       case Stage::kOut:
