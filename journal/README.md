@@ -124,6 +124,7 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [Stopping a whole cluster, and segments by default](cluster/stop.md) | One edit stops every member, and members have segments by default |
 | [Restarts](cluster/restarts.md) | A node that restarts is awaited, and is ready only once it has caught up |
 | [256 nodes on one machine](cluster/256-nodes.md) | They form, stop and start within 6 s each |
+| [What grew with the square of the nodes](cluster/nothing-quadratic.md) | New heads ask for letters, maps share their partitions, dials are paced, and 1,000 nodes are simulated |
 | [250 machines](cluster/250-machines.md) | `put_under`, 13,000 clients, a slow link, a kill and a rack on separate machines |
 | [What a restart costs a busy cluster](cluster/rolling-restarts.md) | Where a restart's time goes on a busy cluster |
 | [A restart of all, behind a short link to etcd](cluster/restart-behind-a-short-link-to-etcd.md) | The map's log is compressed |

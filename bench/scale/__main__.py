@@ -27,6 +27,7 @@ def main() -> None:
     parser.add_argument("--clients", type=int, default=12_800, help="each has a thread")
     parser.add_argument("--at-once", type=int, default=1024, help="clients in their first calls")
     parser.add_argument("--etcd-mbit", type=int, default=100, help="its link in slow_start")
+    parser.add_argument("--storm-mbit", type=int, default=40, help="the link in storm")
     parser.add_argument("--limit", type=float, default=60, help="seconds for a start or a stop")
     parser.add_argument("--logs", type=Path, default=Path("build/scale"))
     args = parser.parse_args()

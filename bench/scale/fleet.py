@@ -142,6 +142,21 @@ def _cpu_seconds(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
+def connections_made() -> int:
+    lines = Path("/proc/net/snmp").read_text().splitlines()
+    names, figures = (line.split() for line in lines if line.startswith("Tcp:"))
+    return int(figures[names.index("ActiveOpens")])
+
+
+@contextlib.contextmanager
+def short_link(mbit: int) -> Iterator[None]:
+    """Puts all packets through one queue, which is deep enough to lose none."""
+    add = f"tc qdisc add dev lo root tbf rate {mbit}mbit burst 128kb limit 30mb"
+    subprocess.run(add.split(), check=True)
+    yield
+    subprocess.run(["tc", "qdisc", "del", "dev", "lo", "root"], check=True)
+
+
 @contextlib.contextmanager
 def short_etcd_link(mbit: int) -> Iterator[None]:
     """Caps what etcd sends."""

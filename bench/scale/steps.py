@@ -5,6 +5,7 @@ import multiprocessing
 import os
 import random
 import statistics
+import subprocess
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -14,7 +15,7 @@ from pathlib import Path
 
 import leasehold
 
-from .fleet import Fleet, short_etcd_link, until
+from .fleet import Fleet, connections_made, short_etcd_link, short_link, until
 
 _KEYS = [f"kept/{number}" for number in range(20_000)]
 _IDLE_SECONDS = 5
@@ -168,7 +169,20 @@ def crowd(fleet: Fleet, args: argparse.Namespace) -> str:
     return f"{clients:,} clients were served in {max(took):.1f} s, and {sum(failed)} failed"
 
 
+def storm(fleet: Fleet, args: argparse.Namespace) -> str:
+    """160 processes each dial every node at once, over a short link."""
+    relay = "bench relay --writers=80 --readers=80 --duration=500ms --warmup=100ms --fill=none"
+    before = connections_made()
+    with short_link(args.storm_mbit):
+        try:
+            fleet.run(*relay.split(), "--rate=100", "--sizes=100B", "--by-reference=true")
+            outcome = "All were served"
+        except subprocess.CalledProcessError:
+            outcome = "Some FAILED"
+    return f"{outcome}, with {connections_made() - before:,} connections"
+
+
+_OF_NODES = form, fill, check, idle, stat, kill, join, stop, terminate, start, slow_start
 STEPS: dict[str, Callable[[Fleet, argparse.Namespace], str]] = {
-    step.__name__: step
-    for step in (form, fill, check, idle, stat, kill, join, stop, terminate, start, slow_start, crowd)
+    step.__name__: step for step in (*_OF_NODES, crowd, storm)
 }

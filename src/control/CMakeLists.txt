@@ -7,7 +7,7 @@ if(LEASEHOLD_TESTS)
   add_subdirectory(fake)
   # The simulations have one thread and take long under a sanitizer.
   set_tests_properties(control PROPERTIES
-                       ENVIRONMENT "GTEST_FILTER=-ControllerTest.*:*Random*:Planner.*:Merge.*:Reopening.*:Safety.*:Racks.*:ReplicaSets.*")
+                       ENVIRONMENT "GTEST_FILTER=-ControllerTest.*:AThousand*:*Random*:Planner.*:Merge.*:Reopening.*:Safety.*:Racks.*:ReplicaSets.*")
   foreach(part RANGE 3)
     add_test(NAME control_planner_${part} COMMAND control_test --gtest_filter=Planner.*:Merge.*:Reopening.*:Safety.*-*Random*)
     set_tests_properties(control_planner_${part} PROPERTIES LABELS no-threads
@@ -17,6 +17,10 @@ if(LEASEHOLD_TESTS)
   set_tests_properties(control_placement PROPERTIES LABELS no-threads)
   add_test(NAME control_simulation COMMAND control_test --gtest_filter=ControllerTest.*:*Random*:*Hundreds*)
   set_tests_properties(control_simulation PROPERTIES LABELS release-only)
+  # A thousand maps make the heap too large for the cache, unless freed blocks are used again at once.
+  add_test(NAME control_simulation_thousand COMMAND control_test --gtest_filter=AThousand*)
+  set_tests_properties(control_simulation_thousand PROPERTIES LABELS release-only
+                       ENVIRONMENT GLIBC_TUNABLES=glibc.malloc.tcache_count=60000)
 
   add_executable(placement_figures figures/main.cc)
   target_link_libraries(placement_figures leasehold_control_fake)

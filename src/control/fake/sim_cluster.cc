@@ -451,7 +451,7 @@ void SimCluster::wipe(size_t node) {
   machines_[node].member = {
       .id = random_(), .address = address, .host = address, .memory = kMemory};
   if (racks_ != 0) machines_[node].member.rack = std::to_string(node % racks_);
-  machines_[node].segment = {};
+  machines_[node].segment.assign(kSample, {});
   machines_[node].notes.clear();
   machines_[node].objects_of = 0;
 }

@@ -127,7 +127,7 @@ class SimCluster {
   };
   struct Machine {
     Member member;
-    std::array<Held, kSample> segment;
+    std::vector<Held> segment;
     std::string notes;
     uint64_t objects_of = 0;
     std::unique_ptr<Process> process;

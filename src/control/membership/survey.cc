@@ -27,7 +27,7 @@ void Survey::tick(bool has_trouble) {
     return !map.find(id) || !is_of_interest(map.members[*map.find(id)]);
   };
   std::erase_if(missed_, [&](const auto& each) { return has_gone(each.first); });
-  std::erase_if(due_, has_gone);
+  while (!due_.empty() && has_gone(due_.back())) due_.pop_back();
   if (!pinging_.start(context_.now())) return;
   if (due_.empty()) {
     for (const Member& member : map.members) due_.push_back(member.id);
