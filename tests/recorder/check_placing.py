@@ -2,6 +2,7 @@
 
 from .check_jobs import LARGEST_PUTS
 from .layout import PARTITIONS
+from .spilling import check_spilling
 
 GOES_ROUND = 1.5  # "after 1 s with no progress", on a busy machine
 
@@ -15,6 +16,7 @@ def find_versions(c):
 
 
 def check_placing(c):
+    check_spilling(c)
     given = [op for ops in c.keys.values() for op in ops if "under" in op]
     for op in given:
         is_new = sum(o["op"] == "put" for o in c.keys[op["key"]]) == 1

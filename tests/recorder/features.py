@@ -13,13 +13,14 @@ import numpy as np
 import leasehold as lh
 from leasehold import weights
 
+from . import spilling
 from .recording import KiB, MiB, describe, value
 from .rig import SHM, SPARE
 
 PARTS = ("a", "b", "c")
 MODELS = ("deltas", "streamed")
 ELEMENTS = {"a": 600_001, "b": 150_000, "c": 32}
-JOBS = {"flood/": 4 * MiB, "calm/": 16 * MiB}
+JOBS = {"flood/": 4 * MiB, "calm/": 16 * MiB, spilling.PREFIX: spilling.LIMIT}
 
 # Items of parts
 

@@ -75,13 +75,16 @@ def impatient(r, rng):
 
 
 def hog(r, rng):
-    """When a fault asks for it, writes far more than the rest, and only then reads it."""
+    """When a fault asks for it, writes far more than the rest, and only then reads it. It does so
+    again with plain values."""
     while True:
         if os.path.exists(HOG):
             sizes, prefix = [128 * KiB] * 16, f"placed/{r.name}/"
-            batches = [r.put_under(prefix, sizes, reads=1) for _ in range(HOG_BYTES // sum(sizes))]
-            time.sleep(1)
-            for keys in filter(None, batches):
-                r.get(keys)
+            for retention in {"reads": 1}, {}:
+                turns = range(HOG_BYTES // sum(sizes))
+                batches = [r.put_under(prefix, sizes, **retention) for _ in turns]
+                time.sleep(1)
+                for keys in filter(None, batches):
+                    r.get(keys)
             os.unlink(HOG)
         yield 0.1

@@ -46,6 +46,7 @@ class Script:
             self.call("get", key=key, **self.put(key, keep=True))
         self.put("fill/0")
         self.put("placed/one/0", under="placed/one/")
+        self.call("get", key="spill/0", **self.put("spill/0", under="spill/"))
         self.put("soft/0")
         self.put("ttl/0", keep=True, ttl=6.0)
         for key in ("reads/0", "relay/0"):

@@ -1,7 +1,7 @@
 """Lies about placed puts."""
 
 from .features import full_node
-from .tools import after, chain, fault, find, lie, only_put
+from .tools import after, chain, eviction, fault, find, lie, miss_of, only_put, without_evictions
 
 
 @lie("placed/", "N1 names")
@@ -30,3 +30,10 @@ def placed_put_waits_for_a_failover(ops, events):
     find(events, event="run")[0]["nodes"] = 9
     events.append(fault(put, "pause"))
     put["t1"] += put.get("wait", 0) + 1.6
+
+
+@lie("spill/", "N8 spill")
+def jobs_share_evicts_what_should_have_spilt(ops, events):
+    put = only_put(ops)
+    events[:] = [*without_evictions(events), eviction(put)]
+    after(ops, miss_of(put))
