@@ -98,6 +98,7 @@ class RelayLoad::Reader {
  public:
   Reader(const RelayLoad& load, const Settings& settings, Tally& tally)
       : load_(load),
+        tally_(tally),
         objects_(load.objects_),
         session_(settings, objects_, tally),
         batch_(load.settings_.positive("batch")),
@@ -158,7 +159,7 @@ class RelayLoad::Reader {
       if (!read.is_last()) push({read.again, read.first, read.count, kNever, std::move(read.key)});
       if (window.holds(read.due)) waits_.add(window, read.due, call, read.count);
       for (const ReadOp& op : ops.first(read.count)) {
-        if (op.outcome == Outcome::kMiss) ++lost_;
+        if (op.outcome == Outcome::kMiss) note_lost(call.done - read.due);
         if (op.outcome != Outcome::kDone || !window.holds(call.done)) continue;
         ++reads_;
         bytes_ += op.size;
@@ -179,6 +180,12 @@ class RelayLoad::Reader {
     uint64_t is_last() const { return again == kNever ? 1 : 0; }
   };
 
+  // Only a read that is about a turnover of the memory late should miss.
+  void note_lost(Duration lateness) {
+    ++lost_;
+    tally_.times["lost_read_wait"].add(lateness);
+  }
+
   void push(Read read) {
     if (idle()) first_due_ = read.due;
     for (; read.due < first_due_; first_due_ -= tick_) ticks_.emplace_front();
@@ -197,6 +204,7 @@ class RelayLoad::Reader {
   }
 
   const RelayLoad& load_;
+  Tally& tally_;
   const Objects& objects_;
   Session session_;
   uint64_t batch_;
