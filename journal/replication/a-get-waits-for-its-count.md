@@ -94,3 +94,18 @@ A fault may cost time but not a value. `cancel_during_a_count_drops_the_value` c
 No design frees the loop and keeps both promises. While a count is unanswered, it may have been taken. If other tasks run then, one can cancel the reader or end the loop, and the value is dropped.
 If the get returns first, its process can end before the count has arrived. A count that could be withdrawn needs the same silent node to hear the withdrawal.
 The same holds for Ctrl-C, which therefore waits too.
+
+## A count that no node has need not hold it
+
+That argument is about a count that may have been taken. But a node often dies while its reader is still decoding, and the count then reaches nobody. The loop was held for those too, for the whole `timeout`.
+
+Now an awaited get whose counts have all been refused or unsent for 20 ms gives its leases back, as if it had come too late, and awaits another get. Nothing has counted, so a cancellation loses nothing.
+It costs a second copy of the bytes, in a fault. In `python/count_that_reaches_no_node_blocks_the_event_loop` the loop was held for 20 s and the get failed. It now returns once the node is back.
+
+The loop is still held if a count is unanswered, if part of a batch has counted, for a lease, and for a function that builds its result from its values. None of those can be made again.
+
+| For an unanswered count | Why it was not built |
+|---|---|
+| The client keeps a cancelled get's value for its next get | Other readers lose it, and so does this one if it never asks again |
+| The client puts it back | A key would return after a miss, or after a remove |
+| A count that can be withdrawn until its reader commits it, and that stands if it lapses | It would work for gets. But it is a second write down the chain for each awaited read, and a reader that exits holds up its key until the lapse. Every tally would need a ledger, and a merge, which takes the longer list, would undo a withdrawal. `with lease:` cannot await, and would block as before |

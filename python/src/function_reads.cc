@@ -91,7 +91,7 @@ nb::object late_gets_of(nb::handle result, std::span<const Uncounted> reads) {
 
 nb::object count_for(nb::object result, HeldReads reads) {
   const bool has_used_reads = !reads.all_have_places() && count_the_likely_late(result, reads);
-  const Counted counted = reads.count();
+  const Counted counted = reads.count(reads.all_can_be_got_again());
   counted.take_values_out(result);
   for (const Uncounted& read : counted.uncounted) {
     if (read.is_late() && read.place != kNowhere && read.origin.get) continue;

@@ -63,13 +63,13 @@ HeldReads Outcomes::held_reads() {
   return held;
 }
 
-void Outcomes::count(std::optional<HeldSignals>& signals) {
+void Outcomes::count(std::optional<HeldSignals>& signals, bool is_awaited) {
   HeldReads reads = held_reads();
   late_.clear();
   late_keys_.clear();
   if (reads.empty() || leave_to_function(result_, reads)) return;
   if (!signals) signals.emplace();
-  const Counted counted = reads.count();
+  const Counted counted = reads.count(is_awaited);
   has_used_reads_ = has_used_reads_ || counted.has_used_reads;
   counted.take_values_out(result_);
   for (const Uncounted& read : counted.uncounted) {

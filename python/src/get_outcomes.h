@@ -29,7 +29,7 @@ class Outcomes {
   // The steps of a run. Only get() is called without the GIL.
   void get(const Client& client, absl::FunctionRef<void(std::span<BufferRequest>)> place);
   void take(Convert convert);
-  void count(std::optional<HeldSignals>& signals);
+  void count(std::optional<HeldSignals>& signals, bool is_awaited);
 
   void note_origin(nb::object get) { origin_ = std::move(get); }
   bool has_late_keys() const { return !late_.empty(); }

@@ -30,13 +30,16 @@ class Counting {
     get_->outcomes.note_origin(call_back(origin, nb::find(client), Get::kName, arguments...));
   }
 
-  void run(const Client& client, WithGil with_gil) { get_->run(client, with_gil); }
+  void run(const Client& client, WithGil with_gil) {
+    is_awaited_ = rpc::Task::current() != nullptr;
+    get_->run(client, with_gil);
+  }
 
   nb::object finish() {
     Outcomes& outcomes = get_->outcomes;
     std::optional<HeldSignals> signals;
     get_->take();
-    outcomes.count(signals);
+    outcomes.count(signals, is_awaited_);
     while (outcomes.has_late_keys()) {
       if (!outcomes.has_used_reads()) return {};
       get_late_keys(signals);
@@ -55,12 +58,13 @@ class Counting {
       return true;
     });
     get_->take();
-    get_->outcomes.count(signals);
+    get_->outcomes.count(signals, /*is_awaited=*/false);
   } catch (const nb::python_error& error) {
     get_->outcomes.give_up_late_keys(error.value());
   }
 
   std::optional<Get> get_;
+  bool is_awaited_ = false;
 };
 
 // A small value is read into the operation, since a second copy of it costs less than taking the

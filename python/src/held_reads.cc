@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "client/internals.h"
+#include "client/reads/own_reads.h"
 #include "lease.h"
 
 namespace leasehold::python {
@@ -86,6 +87,11 @@ bool HeldReads::all_have_places() const {
          std::ranges::none_of(got_, [](const Got& each) { return each.place == kNowhere; });
 }
 
+bool HeldReads::all_can_be_got_again() const {
+  return all_have_places() &&
+         std::ranges::all_of(got_, [](const Got& each) { return each.origin.get.is_valid(); });
+}
+
 std::vector<const client::Holding*> HeldReads::leases_due() const {
   std::vector<const client::Holding*> due;
   due.reserve(got_.size());
@@ -121,9 +127,12 @@ std::vector<HeldReads::Got> HeldReads::without_late_repeats(std::vector<Got> rel
   return released;
 }
 
-Counted HeldReads::count() {
+Counted HeldReads::count(bool on_a_loop) {
   Counted counted;
-  release_gets();
+  {
+    const client::WillGetAgain may_give_back(on_a_loop);
+    release_gets();
+  }
   for (Got& each : without_late_repeats(std::exchange(got_, {})))
     counted.note(each.key, each.lease.outcome(), each.place, std::move(each.origin));
   std::vector<Under> under = std::exchange(read_under_, {});

@@ -38,9 +38,11 @@ class HeldReads {
   bool empty() const;
   bool are_all_under(absl::FunctionRef<bool(const std::string&, const Lease&)> is_known) const;
   bool all_have_places() const;
+  bool all_can_be_got_again() const;
   // The leases that count() would have counted: those of gets, and those that have been released.
   std::vector<const client::Holding*> leases_due() const;
-  Counted count();
+  // With `on_a_loop`, its caller awaits another get for each one that comes too late.
+  Counted count(bool on_a_loop = false);
 
  private:
   struct Got {

@@ -16,6 +16,7 @@ constexpr Duration kTimeToAsk = 1s;           // For a new map, and an attempt.
 // Otherwise each of a thousand leases that are dropped in turn would wait for the same dead node.
 // Only a lease that has expired is given up so soon.
 constexpr Duration kTryInOutage = 100ms;
+constexpr Duration kTryOnALoop = 20ms;  // Before a get is made again.
 
 // One attempt at each count, but for those of a partition that has just refused one.
 class Attempts final : public Conversation {
@@ -68,9 +69,15 @@ class Attempts final : public Conversation {
   absl::flat_hash_set<const Endpoint*> failed_;
 };
 
-Result<> deliver(Call& call, Counts::Tickets tickets, Time give_up_at) {
+// All are given back from `give_back_at` on, or none: a read that has counted must reach its
+// caller.
+Result<> deliver(Call& call, Counts::Tickets tickets, Time give_up_at, Time give_back_at = kNever) {
   Core& core = call.core();
+  const size_t all = tickets.size();
   for (bool is_first = true;; is_first = false) {
+    if (!is_first && tickets.size() == all && boot_time() >= give_back_at &&
+        core.part<Counts>().give_back_all(tickets))
+      return {};
     if (!is_first && boot_time() >= give_up_at) core.part<Counts>().give_up_refused(tickets);
     std::erase_if(tickets, [&](Counts::Ticket each) { return !core.part<Counts>().hash_of(each); });
     if (tickets.empty()) return {};
@@ -94,7 +101,8 @@ void deliver_new_counts(Core& core, const Counts::Tickets& tickets) {
     Call brief = call.briefly(kTryInOutage);
     return Attempts(brief, *core.router.current(), tickets).run();
   }
-  if (deliver(call, tickets, call.started() + timeout).ok()) return;
+  const Time give_back_at = WillGetAgain::holds ? call.started() + kTryOnALoop : kNever;
+  if (deliver(call, tickets, call.started() + timeout, give_back_at).ok()) return;
   if (is_get) {
     Call last = Call::uninterrupted(core, kTimeToAsk);
     if (deliver(last, tickets, Time(0)).ok()) return;
@@ -104,6 +112,8 @@ void deliver_new_counts(Core& core, const Counts::Tickets& tickets) {
 }
 
 }  // namespace
+
+constinit thread_local bool WillGetAgain::holds = false;
 
 void await_counts(Core& core, const Counts::Tickets& tickets) {
   if (tickets.empty()) return;

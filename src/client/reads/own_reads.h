@@ -10,6 +10,21 @@
 
 namespace leasehold::client {
 
+// While one exists, this thread's gets do not wait out an outage with counts that no node can have
+// taken. Those come too late, so that an event loop can await another get and run meanwhile.
+class WillGetAgain {
+ public:
+  explicit WillGetAgain(bool will) : outer_(std::exchange(holds, will)) {}
+  WillGetAgain(const WillGetAgain&) = delete;
+  WillGetAgain& operator=(const WillGetAgain&) = delete;
+  ~WillGetAgain() { holds = outer_; }
+
+  static constinit thread_local bool holds;
+
+ private:
+  bool outer_;
+};
+
 // For counts that have just been added.
 void await_counts(Core& core, const Counts::Tickets& tickets);
 // The same, for those that nobody waits for.
