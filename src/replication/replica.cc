@@ -477,7 +477,7 @@ bool Replica::has_client_writes(bool only_counts) {
 
 void Replica::give_up_client_writes() {
   store::Guard guard(store_);
-  for (PartitionId id = 0; id < partitions_.size(); ++id) {
+  for (uint32_t id = 0; id < partitions_.size(); ++id) {
     guard.lock(store::shard_of(id));
     for (Pending& each : partitions_[id].pending) {
       if (each.origin == Origin::kClient)
