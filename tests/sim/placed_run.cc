@@ -14,8 +14,9 @@ namespace {
 constexpr std::string_view kPlacedPrefix = "job/";
 constexpr Duration kTimeOfFaults = 15s;
 constexpr Duration kEmptyingLimit = 10min;  // A node that had no room is left alone for minutes.
-constexpr Duration kLatestLanding = 10s;    // A write that was given up may land this much later.
-constexpr size_t kMostValues = 300;         // The tables have room for them and their tombstones.
+constexpr Duration kTimeToBecomeWhole = 1min;
+constexpr Duration kLatestLanding = 10s;  // A write that was given up may land this much later.
+constexpr size_t kMostValues = 300;       // The tables have room for them and their tombstones.
 constexpr int kWarmUpPuts = 100;
 constexpr Duration kNodesPause = 1s;
 constexpr Duration kQuickLink = 100us;
@@ -51,6 +52,7 @@ class PlacedRun final : private Wiretap {
   struct Sent {
     std::string key;
     uint64_t write;
+    size_t reversions = 0;  // When it was last removed for one.
   };
 
   static Setting setting_of(World& world) {
@@ -135,6 +137,7 @@ class PlacedRun final : private Wiretap {
     world_.trace("the faults and the load have stopped");
     for (Program* user : others) user->stop_refusing_maps();
     become_empty();
+    expect_no_room_held();
     if (setting_.roomy && setting_.latency == kQuickLink) go_round_a_paused_node();
     if (!setting_.roomy) write_from_one_host();
     close_all(world_, programs_);
@@ -148,6 +151,7 @@ class PlacedRun final : private Wiretap {
       fleet_.operate();
       fleet_.forget_lost_partner();
       for (size_t left = unread_.size(); left > 0; --left) consume(auditor());
+      if (unread_.empty() && world_.now() - began > kTimeToBecomeWhole) remove_what_came_back();
       for (const std::string& key : std::exchange(unremoved_, {})) {
         if (!auditor().client().remove(key).ok()) unremoved_.push_back(key);
       }
@@ -158,6 +162,21 @@ class PlacedRun final : private Wiretap {
       if (world_.now() - began < kEmptyingLimit) continue;
       if (left) return world_.violate("placed: {} was left behind", *left);
       if (!is_whole) return world_.violate("service: the cluster did not become whole");
+    }
+  }
+
+  // Removed values that an operator has brought back may leave no room for their second copies.
+  void remove_what_came_back() {
+    for (auto& [name, sent] : sent_) {
+      const size_t reversions = fleet_.history.keys[sent.key].reversions.size();
+      if (std::exchange(sent.reversions, reversions) < reversions) unremoved_.push_back(sent.key);
+    }
+  }
+
+  void expect_no_room_held() {
+    for (const Machine& machine : fleet_.machines) {
+      if (machine.process && machine.process->engine().replica.store().usage().writing > 0)
+        world_.violate("placed: node {} still holds room for a put", machine.host);
     }
   }
 
