@@ -211,6 +211,7 @@ This design has been [replaced](../replication/the-count-decides.md), so the fix
 - [A put that waited at both copies kept losing the first's room](bug-waiting-put-lost-its-room.md)
 - [A waiting put starved, or held up others](bug-waiting-puts-starved-or-harmed.md)
 - [A rollout that was a millisecond old was evicted ahead of 20,000 older objects](bug-young-rollout-evicted-first.md)
+- [A writer that had returned to its host compared too few chains](bug-returned-writer-compares-too-few.md)
 
 ## A job's limit or life was misjudged
 

@@ -35,6 +35,7 @@ struct Comparison {
   size_t scope = std::string_view::npos;
   // Of the map whose chains it stands for. It has none if it left out some that were avoided.
   std::optional<uint32_t> epoch = 0;
+  bool found_alike = false;  // A chain had turned a put away, and no other was better.
 };
 
 class Spilling {

@@ -61,8 +61,7 @@ std::vector<const Chain*> Lookout::choose(const Chains& chains, const Chains::Vi
   add(chains.numbers(), kMostOfAKind, [&](const Chain& chain) {
     return std::ranges::count(last.better, chain.nodes) > 0 && is_usable(chain);
   });
-  const bool were_alike = last.better.empty() && last.made_at != Time::min();
-  const size_t most = were_alike ? kChainsInAnEvenCluster : kChainsInAComparison;
+  const size_t most = last.found_alike ? kChainsInAnEvenCluster : kChainsInAComparison;
   add(chains.numbers(), std::max(most - std::min(most, chosen.size()), kChainsInAnEvenCluster - 1),
       is_usable);
   return chosen;
@@ -105,6 +104,7 @@ Comparison Lookout::compare(const Chains& chains, const Chains::View& view, cons
   }
   Comparison comparison = Comparison::of(standings, boot_time(), last.slow_until);
   comparison.epoch = passes_over ? std::nullopt : std::optional(chains.routes().map.epoch);
+  comparison.found_alike = refusal_ && comparison.better.empty();
   return comparison;
 }
 
