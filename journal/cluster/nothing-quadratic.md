@@ -1,6 +1,6 @@
 # What grew with the square of the nodes
 
-On [250 machines](250-machines.md), 13,000 clients that started together had about 15 nodes taken out, and each node held 2,100 sockets before most clients came. A model looked for what a node or a client pays for each member, and for each edit of the map.
+On [250 machines](250-machines.md), 13,000 clients that started together had about 15 nodes taken out, and each node held about 620 sockets before any client came. A model looked for what a node or a client pays for each member, and for each edit of the map.
 **The changes below were measured on one loaded machine, at `-O1`, with up to 52 real nodes and 1,010 simulated ones.** So trust the counts more than the times.
 
 ## Sockets between nodes
