@@ -200,8 +200,6 @@ class EtcdClient final : public Etcd {
     Result<Outcome> outcome = commit(transaction, has_read_ ? none : failed_reads_);
     if (!outcome.ok() && outcome.error().code == Errc::kFull)
       outcome = read_each(transaction.reads);
-    // Writes then fail with etcd's leader or a member, and one that waits longer is only lost.
-    if (!outcome.ok() && has_read_) failed_writes_ = 0;
     LH_TRY(outcome);
     has_read_ = true;
     if (excess_ttl_ > 0) reap_leases_in(*outcome);
