@@ -39,6 +39,25 @@ I first meant a node's registration to be its notice. But a registration may com
 
 I also meant to ask two sponsors, and the third only when one was late. The third would then report its ward as unheard all the time, and each late answer would cost writes to etcd. Asking all three in turn takes as many calls.
 
+## Measured
+
+These are real processes at `-O1`, on two to four cores of a machine with a load of 50. The faults are `python -m bench.faults`'s. No answer was wrong.
+
+| | Before | Now |
+|---|--:|--:|
+| A node of four is paused, at 80% of the peak: slowest put, s | 1.44, from [an earlier run](a-paused-node.md) | 0.82, 0.83. For the editor, 0.85, 0.83 |
+| The same: the worst p99 of a second of `relay`'s puts, with the backlog and the return, s | | 0.98 to 2.06 |
+| A rack of two nodes in eight is cut off with etcd's leader, at a low load: slowest call on other partitions, ms | About 2,000, on VMs | 8, 9, 13 |
+| The same: slowest put on the rack's partitions, s | 6.3, on VMs | 2.7, 3.3. With the editor in it, 3.2 |
+| 24 idle nodes, in turn: etcd's CPU, ms a second | 174, 145, 143 | 73, 69, 69 |
+| The same: each node's | 17.6, 16.0, 16.4, at `-O3` | 18.2, 18.4, 18.0 |
+
+**A rack's failover misses its 2 s.** The election takes 1 to 2 s of it. The first dead node is then marked down within 0.6 s as a rule, but the last waits up to 1.9 s for some one node's write, which may have gone to the member that was lost.
+I guessed that the 1.5 s timeout after two failed writes was the cause. "Keep the short timeout for writes to etcd while reads fail too" gave 1.8, 2.8 and 3.7 s, which settles nothing, and was reverted.
+The next things to try are to cancel the calls at a member that a node has left, and to let sponsors erase a registration, as only the watcher does now.
+
+**An idle node costs no less.** A call to a peer wakes three threads, and ten of them take about what six requests to etcd did. Asking a sponsor and pinging the next member could be one call.
+
 ## What it costs
 
 - A node that goes silent together with two of its sponsors is replaced after 5 s, where it took 1 to 2 s. Spread over racks and machines, that takes two faults at once.
