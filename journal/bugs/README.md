@@ -301,6 +301,7 @@ This design has been [replaced](../replication/the-count-decides.md), so the fix
 - [`drain` left every copy on one machine](bug-drain-leaves-one-machine.md)
 - [`drain` exited 0 with the data still on the node](bug-drain-returns-early.md)
 - [`drain` waited for ever if etcd lost its order](bug-drain-waits-for-a-lost-order.md)
+- [A member's farewell kept the map from being put back](bug-farewell-passes-for-another-cluster.md)
 - [A drain that could not fit was accepted while another member was down](bug-drain-while-a-member-is-down.md)
 - [A drain that could not fit was accepted after a restart](bug-drain-without-room.md)
 - [The first node of a rebooted machine ended the wait for the others](bug-first-node-back-ended-every-wait.md)

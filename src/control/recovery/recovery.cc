@@ -125,7 +125,10 @@ Result<> Recovery::act(const Head& head, const Reading& reading) {
     complain("etcd has lost the cluster's map, and this node's segment has no copy of it");
     return {};
   }
-  const auto has_objects = [](const Presence& node) { return node.report.objects_of != 0; };
+  // A member's farewell outlasts its objects, and only an editor would erase it.
+  const auto has_objects = [&](const Presence& node) {
+    return node.report.objects_of != 0 && !(node.stopped && node.report.objects_of == map.cluster);
+  };
   if (!votes.any_has_objects() && std::ranges::any_of(situation.nodes, has_objects)) {
     complain("etcd has no map, and the nodes of another cluster have objects, so they go first");
     return {};
