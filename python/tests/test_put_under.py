@@ -197,6 +197,11 @@ def test_one_copy_reaches_every_kind_of_call(node, client):
     assert sorted(queue.take(2).values) == [b"named", b"whole"]
 
 
+def test_a_listing_ends_after_the_last_single_partition(client):
+    client.put(last := "q/~queue/{~__~}key", b"a")
+    assert [each.key for each in client.list().objects] == [last]
+
+
 @pytest.mark.parametrize("copies", [0, -1, 2, 256])
 def test_copies_that_the_cluster_cannot_keep_are_refused(client, copies):
     with pytest.raises(leasehold.InvalidArgument, match="copies"):

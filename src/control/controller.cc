@@ -353,6 +353,10 @@ void Controller::adopt(PartitionMap map) {
                         ? std::min(latest_service_, freshness_.serve_until())
                         : kNever;
   if (self == nullptr) return;
+  for (const Member& member : adopted.members) {  // See planner/singles.cc.
+    if (!member.up && adopted.has_singles())
+      presence_.adopted = std::max(presence_.adopted, member.changed);
+  }
   presence_.adopted = std::max(presence_.adopted, adopted.cold_since);
   if (!presence_.last_versions.empty())
     presence_.adopted = std::max(presence_.adopted, self->changed);

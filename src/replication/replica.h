@@ -185,7 +185,7 @@ class Replica {
   static uint64_t ticks_in(Duration time);
   uint32_t epoch() const { return epoch_.load(std::memory_order_relaxed); }
   std::shared_ptr<const wire::PublishedMap> published_map() const;
-  uint32_t partition_count() const { return partition_count_.load(std::memory_order_relaxed); }
+  PartitionId partition_count() const { return partition_count_.load(std::memory_order_relaxed); }
   bool has_singles() const { return partition_count() > kPartitions; }
   // Whether a request has named a single partition, and the map has none.
   bool wants_singles() const { return wants_singles_ && !has_singles(); }
@@ -228,7 +228,7 @@ class Replica {
   Member self_;
   bool alone_;
   std::vector<Partition> partitions_;
-  std::atomic<uint32_t> partition_count_;  // It never falls. See Engine::adopt().
+  std::atomic<PartitionId> partition_count_;  // It never falls. See Engine::adopt().
   std::atomic<bool> wants_singles_{false};
   std::array<ShardExtras, store::kShards> extras_;
   RepairRoom repair_room_{store_};

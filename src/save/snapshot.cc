@@ -166,7 +166,7 @@ Result<> Snapshot::gather_cuts(Call& call, std::span<const uint16_t> members) {
   client::Questions<wire::Snapshot> questions(call);
   for (const uint16_t member : members) {
     wire::Snapshot request{prefix_, id_, Step::kCut, {}, vacant_layers_};
-    for (PartitionId id = 0; id < heads_.size(); ++id) {
+    for (size_t id = 0; id < heads_.size(); ++id) {
       if (heads_[id] != kNoHead && heads_[id] != member) request.cut_elsewhere.push_back(id);
     }
     questions.add(*routes_->endpoints[member], request, kSilence);

@@ -336,7 +336,7 @@ struct PartitionMap {
   std::vector<Displaced> displaced;  // Likewise. The oldest is first.
   uint64_t lost_singles = 0;         // Likewise. How many times a single partition was given up.
 
-  uint32_t partition_count() const { return partitions.size(); }
+  PartitionId partition_count() const { return partitions.size(); }
   bool has_singles() const { return partitions.size() > kPartitions; }
   // All but the single ones.
   Partitions::Front ordinary() const { return {partitions, kPartitions}; }

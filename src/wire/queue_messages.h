@@ -308,7 +308,7 @@ inline uint64_t mark_of(PartitionId partition) {
   return hash_bytes(as_text(std::as_bytes(std::span(&partition, 1))));
 }
 
-inline uint64_t mark_of_all_partitions(uint32_t count = kPartitions) {
+inline uint64_t mark_of_all_partitions(PartitionId count = kPartitions) {
   uint64_t sum = 0;
   for (PartitionId id = 0; id < count; ++id) sum += mark_of(id);
   return sum;

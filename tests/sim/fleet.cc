@@ -286,7 +286,7 @@ void Fleet::note_single_losses(const PartitionMap& next) {
   };
   const auto is_gone = [&](NodeId id) {
     const Duration down = down_since_.contains(id) ? world.now() - down_since_[id] : 0s;
-    return wiped_.contains(id) || down >= setting.rejoin_wait * 9 / 10;
+    return wiped_.contains(id) || down + history.clock_jumps >= setting.rejoin_wait * 9 / 10;
   };
   uint64_t given_up = 0;
   for (PartitionId id = kPartitions; id < kAllPartitions; ++id) {

@@ -128,6 +128,8 @@ class OneCopyRun final : private Wiretap {
     const Time began = world_.now();
     const Result<ListPage> page = user.client().list("job/", 0, 2 * kMostSingleValues);
     if (!page.ok()) return void(user.answer_for(page.error()));
+    world_.trace("client {}: has listed {} keys since {:.3f}", user.host(), page->objects.size(),
+                 World::seconds(began));
     for (const Value& value : values_) {
       const bool listed = std::ranges::count(page->objects, value.key, &ObjectInfo::key) > 0;
       if (listed ? value.removed_at < began && fleet_.history.keys[value.key].reversions.empty()

@@ -46,7 +46,7 @@ struct Routes {
     return map.partitions[id & (ways.size() - 1)];
   }
   const Way& way(PartitionId id) const { return ways[id & (ways.size() - 1)]; }
-  uint32_t partition_count() const { return map.partition_count(); }
+  PartitionId partition_count() const { return map.partition_count(); }
   bool has_singles() const { return partition_count() > kPartitions; }
   // Of the partitions of one kind: how many there are, and how many the member heads.
   size_t duties_in_all() const { return std::min<size_t>(ways.size(), kPartitions); }

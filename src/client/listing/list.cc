@@ -221,7 +221,8 @@ Result<ListPage> client::list_page(Core& core, std::string_view prefix, uint64_t
       } else {
         call.progressed(boot_time());
         take(page, limit, cursor, listed);
-        if (listed.next) return listed;
+        if (listed.next || (cursor == kEndCursor && page.partition + 1 == kAllPartitions))
+          return listed;
         if (page.survey.listing.next == kEndPosition) continue;
       }
       partitions = 1;

@@ -18,7 +18,7 @@ bool takes_writes(const PartitionMap& map, const Partition& partition) {
 std::vector<Chain> chains_in(const Routes& routes, bool single) {
   std::vector<Chain> chains;
   absl::flat_hash_map<decltype(Chain::members), size_t> numbers;
-  const uint32_t end = single ? routes.partition_count() : kPartitions;
+  const PartitionId end = single ? routes.partition_count() : kPartitions;
   for (PartitionId id = single ? kPartitions : 0; id < end; ++id) {
     const Partition& partition = routes.partition(id);
     if (!takes_writes(routes.map, partition)) continue;

@@ -184,6 +184,7 @@ const char* fault_in_reopening(const PartitionMap& from, const PartitionMap& to,
   // A joiner of a chain that stopped later had no part in this layer.
   const auto is_absent = [&](const auto& copy) {
     const auto index = to.find(from.members[copy.member].id);
+    if (index && is_single(id) && !has_data(partition, *index)) return false;  // It was given up.
     return index && !to.members[*index].up && copy.stopped_in != 0 &&
            std::ranges::any_of(old.dormant[0], [&](const Copy& holder) {
              return copy.stopped_in <= holder.stopped_in;

@@ -26,8 +26,8 @@ class Ledger {
   // It counts kPartitions from `first`: the ordinary ones, or the single ones.
   explicit Ledger(Draft& draft, PartitionId first = 0);
 
-  uint32_t first() const { return first_; }
-  uint32_t end() const { return first_ + kPartitions; }
+  PartitionId first() const { return first_; }
+  PartitionId end() const { return first_ + kPartitions; }
 
   // How particular to be about a receiver. Each level gives up one wish of the level before. None
   // puts more copies in one place than the partition's `spread` allows.

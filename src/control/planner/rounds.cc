@@ -62,7 +62,7 @@ std::bitset<kAllPartitions> fills_held_back(Draft& draft) {
 
 bool is_between_rounds(Draft& draft, PartitionId first) {
   bool is_under_way = false;
-  for (PartitionId id = first; id < first + kPartitions; ++id) {
+  for (uint32_t id = first; id < first + kPartitions; ++id) {
     const Partition& partition = draft.map.partitions[id];
     const bool moves = std::ranges::any_of(partition.chain, &Copy::replaced) && !partition.no_room;
     is_under_way |= (moves || partition.handover) &&

@@ -21,6 +21,17 @@ bool is_overdue(const Draft& draft, const Member& member, Duration wait) {
   return !member.up && !member.awaited() && !is_returning && draft.time_in_state(member) >= wait;
 }
 
+// Members may vouch for each other's old map without the editor, which then fences nobody. No chain
+// would refuse this one's writes. But only one member is ever left out of that.
+bool has_stopped_serving(const Draft& draft, const Member& member) {
+  const auto knows = [&](const Member& other) {
+    return other.up && draft.has_adopted(other, member.changed);
+  };
+  return std::ranges::count_if(draft.map.members, knows) >=
+         std::min<int64_t>(
+             2, static_cast<int64_t>(count_up(draft.map) + count_away_with_data(draft.map)) - 1);
+}
+
 std::optional<MemberIndex> emptiest_receiver(const Draft& draft, const Ledger& ledger,
                                              PartitionId id, MemberIndex donor, Ledger::Fit fit) {
   std::optional<MemberIndex> emptiest;
@@ -61,7 +72,9 @@ void give_up_singles(Draft& draft) {
   Duration wait{0};
   for (const auto& [id, node] : draft.newest) wait = std::max(wait, node->rejoin_wait);
   for (size_t member = 0; member < map.members.size(); ++member) {
-    if (!is_overdue(draft, map.members[member], wait)) continue;
+    if (!is_overdue(draft, map.members[member], wait) ||
+        !has_stopped_serving(draft, map.members[member]))
+      continue;
     for (PartitionId id = kPartitions; id < kAllPartitions; ++id) {
       const Partition& partition = map.partitions[id];
       if (!has_data(partition, member) || holds(partition.chain, member)) continue;
