@@ -37,6 +37,7 @@ A single partition follows the rules of a cluster with `--copies 1`, fresh copie
 - The key's term seemed enough. But a key that is loaded from another cluster may have a higher term, and its loss would have missed. It now has 24 bits of the cluster's id too.
 - Leaving single partitions out of a queue's census seemed harmless. The simulator exceeded `max_items` in 2 seeds of 80. They now count, unless their node is down.
 - The editor's word that a node is down seemed to fence it. But the other nodes may vouch for their old map without the editor, and two copies had made that safe. In one seed of 200, a node took a put after its partition had been given up. Two members must now have adopted the map first.
+- A client whose map had no single partitions took them for vacant once no reply had named a newer map. But no node may have replied. It now asks only after it has surveyed the others.
 - A listing's cursor has 13 bits for the partition, so it ran from the last single partition back to the first. That was found by reading.
 - Weights list their own records, and refuse a partial listing. They now list the ordinary partitions only.
 - The share of a `limit` for items of parts was divided by all 8,192 partitions, and so halved. That was found by reading.

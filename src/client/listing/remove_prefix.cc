@@ -131,11 +131,11 @@ class Removal {
   }
 
   Result<> walk_all() {
-    const Result<client::Partitions> vacant = client::vacant_partitions(call_, prefix_);
-    LH_TRY(vacant);
-    for (PartitionId id = 0; id < kAllPartitions; ++id) {
-      if (!(*vacant)[id]) due_.push_back({id});
-    }
+    return client::survey_occupied(call_, prefix_, std::bind_front(&Removal::walk, this));
+  }
+
+  Result<> walk(std::span<const PartitionId> partitions) {
+    for (const PartitionId id : partitions) due_.push_back({id});
     while (!due_.empty()) {
       while (!due_.empty()) LH_TRY(take_pages());
       if (!to_mark_.empty()) LH_TRY(write_marks());

@@ -64,16 +64,29 @@ Duration first_silence_timeout(const Call& call) {
 }
 
 Result<Partitions> vacant_partitions(Call& call, std::string_view prefix, bool lasting) {
-  for (;;) {
-    const auto routes = call.core().router.routes(call);
-    LH_TRY(routes);
-    Partitions vacant = ~Partitions();
-    for (size_t place = 0; Questions(**routes, {prefix, {}, lasting}, vacant).ask(call, place);)
-      ++place;
-    if ((*routes)->has_singles()) return vacant;
+  const auto routes = call.core().router.routes(call);
+  LH_TRY(routes);
+  Partitions vacant = ~Partitions() >> (kAllPartitions - (*routes)->partition_count());
+  for (size_t place = 0; Questions(**routes, {prefix, {}, lasting}, vacant).ask(call, place);)
+    ++place;
+  return vacant;
+}
+
+Result<> survey_occupied(Call& call, std::string_view prefix,
+                         absl::FunctionRef<Result<>(std::span<const PartitionId>)> survey) {
+  for (PartitionId next = 0;;) {
+    const Result<Partitions> vacant = vacant_partitions(call, prefix);
+    LH_TRY(vacant);
+    std::vector<PartitionId> occupied;
+    for (const PartitionId end = call.core().router.current()->partition_count(); next < end;
+         ++next) {
+      if (!(*vacant)[next]) occupied.push_back(next);
+    }
+    LH_TRY(survey(occupied));
+    if (next == kAllPartitions) return {};
     const Result<bool> has_more = call.core().router.finds_singles(call);
     LH_TRY(has_more);
-    if (!*has_more) return vacant;
+    if (!*has_more) return {};
   }
 }
 

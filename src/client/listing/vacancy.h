@@ -19,4 +19,9 @@ Duration first_silence_timeout(const Call& call);
 // to be surveyed.
 Result<Partitions> vacant_partitions(Call& call, std::string_view prefix, bool lasting = false);
 
+// Has `survey` see to those that are not vacant. Only its answers can show that the map was too old
+// to have the single partitions, so it may be called again for those.
+Result<> survey_occupied(Call& call, std::string_view prefix,
+                         absl::FunctionRef<Result<>(std::span<const PartitionId>)> survey);
+
 }  // namespace leasehold::client
