@@ -36,7 +36,7 @@ A single partition follows the rules of a cluster with `--copies 1`, fresh copie
 
 - The key's term seemed enough. But a key that is loaded from another cluster may have a higher term, and its loss would have missed. It now has 24 bits of the cluster's id too.
 - Leaving single partitions out of a queue's census seemed harmless. The simulator exceeded `max_items` in 2 seeds of 80. They now count, unless their node is down.
-- The editor's word that a node is down seemed to fence it. But the other nodes may vouch for their old map without the editor, and two copies had made that safe. In one seed of 200, a node took a put after its partition had been given up. Two members must now have adopted the map first.
+- The editor's word that a node is down seemed to fence it. But the other nodes may vouch for their old map without the editor, and two copies had made that safe. In one seed of 200, a node took a put after its partition had been given up. Two members must now have adopted the map first. With three copies, two members could be missing from the vouching, and a read missed. Now only one may be, once there are single partitions.
 - A client whose map had no single partitions took them for vacant once no reply had named a newer map. But no node may have replied. It now asks only after it has surveyed the others.
 - A listing's cursor has 13 bits for the partition, so it ran from the last single partition back to the first. That was found by reading.
 - Weights list their own records, and refuse a partial listing. They now list the ordinary partitions only.
@@ -50,6 +50,15 @@ One host filled four nodes of 16 MiB with kept values of 128 KiB (`tests/bugs/ca
 |---|--:|--:|
 | The cluster | 253 | 512 |
 | A job of 8 MiB | 63 | 128 |
+
+`relay` by reference on 60 nodes of one machine, in the closed loop, three runs each on a noisy host (4% to 17% of the processor was stolen):
+
+| With one copy | Thousands a second | CPU for each object, µs |
+|---|--:|--:|
+| Leasehold | 135, 127, 129 | 205 to 211 |
+| memcached, placed alike | 160, 167, 175 | 134 to 137 |
+
+Reads are the limit. A batch of 64 keys now meets about 39 nodes, where it met 26 pairs.
 
 ## What is left
 

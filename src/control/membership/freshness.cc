@@ -29,9 +29,11 @@ std::string bytes_in(const json& field) {
   return bytes;
 }
 
+// Two members are enough to give up a single partition. See planner/singles.cc.
 bool may_leave_one_out(const PartitionMap& map) {
   return is_large_enough_to_leave_one_out(map) &&
-         std::ranges::count(map.members, false, &Member::up) + 1 < map.copies;
+         std::ranges::count(map.members, false, &Member::up) + 1 <
+             (map.has_singles() ? std::min<uint8_t>(map.copies, 2) : map.copies);
 }
 
 }  // namespace
