@@ -226,5 +226,6 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [The time that `make test` takes](testing/ci-time.md) | CTest schedules every job on pools of four cores |
 | [Tests that failed on a busy machine](testing/flaky-tests.md) | Why tests failed on a busy machine |
 | [Cases that failed by chance](testing/flaky-cases.md) | Why bugs' cases failed by chance |
+| [Recorded runs, once a count's fate travels](testing/recorded-runs-with-exact-counts.md) | No reader too many. A job's evictions and a held loop remain |
 | [Review of the client and the node](testing/review.md) | A second model's reading of the client and the node |
 | [Bugs found on a single node](testing/single-node-bugs.md) | Reading found what random tests did not |
