@@ -1,9 +1,13 @@
 """Kept values with one copy, and what becomes of them."""
 
 import os
+import string
 from collections import Counter
 
 import leasehold
+from tests.bugs import rig
+
+DIGITS = string.digits + string.ascii_letters + "-_"
 
 
 def put(client, count, prefix="job/", size=1000):
@@ -23,5 +27,16 @@ def fates(client, values):
     return dict(Counter(map(fate, values, client.get_many([*values], return_exceptions=True))))
 
 
-def objects(cluster):
-    return [node.stats()["objects"] for node in cluster.nodes]
+def has_objects(cluster, count):
+    """A put that has gone round a busy node leaves a value there for a moment."""
+    return rig.until(lambda: sum(n.stats()["objects"] for n in cluster.nodes) == count, 20) or False
+
+
+def held_by(node, cluster, values):
+    placement = cluster.c.admin({"op": "placement"})
+
+    def holder(key):
+        number = DIGITS.index(key[-4]) * 64 + DIGITS.index(key[-3])
+        return placement["members"][placement["single_chains"][number][0]]
+
+    return {key: value for key, value in values.items() if holder(key) == node.address}

@@ -11,7 +11,9 @@ from . import _values
 
 cluster = rig.Cluster(3, 32, rejoin_wait="15s", **rig.LEAN)
 c, writer = cluster.c, cluster.client_on(0)
-lost, others = _values.put(writer, 100), _values.put(cluster.client_on(1), 100)
+values = _values.put(writer, 100) | _values.put(cluster.client_on(1), 100)
+lost = _values.held_by(cluster.nodes[0], cluster, values)
+others = {key: value for key, value in values.items() if key not in lost}
 _values.put(writer, 10, "old/")
 others[writer.put_under("job/", b"both", keep=True)] = b"both"
 cluster.nodes[0].lose()
@@ -28,7 +30,7 @@ page = c.list("job/")
 seen = {
     "early": set(early) <= {"only_copy_down", "lost"},
     "weights": is_awaited,
-    "late": late == {"lost": 100},
+    "late": late == {"lost": len(lost)},
     "others": _values.fates(c, others) == {"whole": len(others)},
     "listed": not page.partial and {each.key for each in page.objects} == set(others),
     "counted": view["lost_single_partitions"] > 0 and view["lost_partitions"] == 0,
