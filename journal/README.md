@@ -27,6 +27,7 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [The last copy answers, and acknowledges in bulk](speed/the-last-copy-answers.md) | A put takes three hops, not four |
 | [The cost of a node's turn](speed/the-nodes-turn.md) | What each change to the event loop and the heap gains alone |
 | [The node's put path](speed/the-put-path.md) | Where a put's instructions and time go, and what counted reads and an idle node cost |
+| [Both copies from the writer](speed/both-copies-from-the-writer.md) | What a writer gains by sending the second copy itself, and why the head still orders it |
 | [Counts on a loaded link](speed/counts-on-a-loaded-link.md) | Why a counted read takes three round trips, and what could remove one |
 | [TCP's acknowledgements ride on replies](speed/acknowledgements-ride-on-replies.md) | Why a node peeks at the request that follows a release |
 | [Small values are still copied for readers](speed/sends-by-reference.md) | What sends by reference gain, and why the stamp cannot guard them |

@@ -2,6 +2,7 @@
 // it, each with its own Context; only one calls tick().
 #pragma once
 
+#include "cluster/deposits.h"
 #include "cluster/feeders.h"
 #include "cluster/job_limits.h"
 #include "cluster/load_rooms.h"
@@ -69,6 +70,7 @@ class Engine final : public control::DataPlane {
   JobLimits job_limits{replica, rooms};
   Mirrors mirrors{replica, rooms};
   Feeders feeders;
+  Deposits deposits{replica.clock()};
   PrefixLocks prefix_locks;
   LoadRooms load_rooms{replica, jobs};
   QueueService* queues = nullptr;  // Set before any thread uses the engine.

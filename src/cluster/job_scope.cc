@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "cluster/reads.h"
+#include "wire/deposit.h"
 #include "wire/job_messages.h"
 #include "wire/marker.h"
 #include "wire/mirror_messages.h"
@@ -58,7 +59,8 @@ std::optional<Subject> Subject::of(const wire::Frame& request) {
                                           type == wire::Snapshot::kType};
   };
   read_as<wire::Lookup, wire::Count, wire::Contains, wire::Watch, wire::Concede, wire::Finish,
-          wire::AskOutlook>(request, subject, [&](const auto& each) { return about(each.key); });
+          wire::AskOutlook, wire::Deposit>(request, subject,
+                                           [&](const auto& each) { return about(each.key); });
   read_as<wire::Put, wire::Reserve, wire::PromiseSlot>(request, subject, [&](const auto& each) {
     return about(each.size == 0 ? wire::subject_of(each.key) : each.key);
   });

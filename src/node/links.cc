@@ -17,6 +17,7 @@ constexpr Duration kStuckLink = 10s;   // For one that the peer's kernel still h
 constexpr uint64_t kMaxHintBacklog = 4 * kMiB;
 constexpr uint64_t kBacklogToPass = kMiB;    // About a millisecond of a link.
 constexpr uint64_t kFullPacket = 16 * kKiB;  // Hints wait for no more company than this.
+constexpr Duration kLongestBatch = 3ms;
 constexpr Duration kLongestIdleWait = 100ms;
 constexpr uint64_t kIdleBytesPerMs = 16 * kMiB;
 
@@ -55,6 +56,7 @@ class Links::Link final : public wire::Connection {
   void flush_for(cluster::Traffic traffic) {
     using enum cluster::Traffic;
     in_use_ = true;
+    if (traffic == kBatched) return flush_within(kLongestBatch);
     if (traffic != kIdleHint || out_.size() >= kFullPacket) return flush_soon();
     flush_within(idle_wait(peer_->member.memory));
   }

@@ -35,8 +35,9 @@ struct Peer {
 
 enum class Traffic : uint8_t {
   kLive,
-  kBulk,    // Must not hold up live traffic.
-  kUrgent,  // Need not keep its order with live traffic, and must not wait behind it.
+  kBatched,  // As kLive, but it may wait a moment for the rest of its batch.
+  kBulk,     // Must not hold up live traffic.
+  kUrgent,   // Need not keep its order with live traffic, and must not wait behind it.
   // The rest have no reply, and may be dropped.
   kHint,      // A reader may be waiting for it.
   kIdleHint,  // It only orders eviction, and may wait a while.

@@ -88,7 +88,8 @@ Operation operation_of(const wire::Put& message) {
           .retention = message.retention,
           .if_absent = message.if_absent,
           .deadline = message.deadline,
-          .deliveries = message.deliveries};
+          .deliveries = message.deliveries,
+          .deposited = message.deposited};
 }
 
 Operation operation_of(const wire::Remove& message) {
@@ -158,11 +159,13 @@ void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, At
   if (op.term != at.role().term) attempt.since = Time(0);
   op.term = at.role().term;
   attempt.id = 0;
+  const bool more_follow = op.deposited == wire::Deposited::kWithMoreToCome;
+  const bool deposited = std::exchange(op.deposited, {}) != wire::Deposited::kNo && !op.resent();
   if (peer->retired) return;
   const bool bulk = op.kind == Kind::kPut && (op.size >= kBulkSize || op.origin != Origin::kChain);
   attempt.id = next_request_id(at, bulk || op.kind == Kind::kOffer ? Speed::kSlow : Speed::kQuick);
   attempt.link = op.link = peer->link;
-  attempt.of_pieces = in_pieces;
+  attempt.of_pieces = in_pieces || deposited;
   if (attempt.since == Time(0)) attempt.since = at.shard.now();
 
   Links& links = at.context.links;
@@ -207,6 +210,9 @@ void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, At
                              op.idle,      op.damaged,   op.deliveries};
   const uint32_t digest = op.damaged ? present_digest(at, value) : digest_of(value.checksums());
   if (in_pieces) return links.send(peer, Traffic::kBulk, frame(wire::CopyPieces{copy, digest}));
+  if (deposited)
+    return links.send(peer, more_follow ? Traffic::kBatched : Traffic::kLive,
+                      frame(wire::CopyPieces{copy, digest, true}));
   links.send(peer, bulk ? Traffic::kBulk : Traffic::kLive, frame(copy), bytes_of(at, value),
              as_text(std::as_bytes(std::span(&digest, 1))));
 }

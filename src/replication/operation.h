@@ -81,6 +81,7 @@ struct Operation {
   bool room_was_set_aside = false;  // For repair, on this node. It is not sent.
   bool may_be_declined = false;
   wire::Deliveries deliveries;
+  wire::Deposited deposited = wire::Deposited::kNo;  // Until it is first sent on.
 
   bool resent() const { return sending >= Sending::kResent; }
   bool exposed() const { return sending == Sending::kExposed; }

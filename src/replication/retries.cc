@@ -122,6 +122,7 @@ void carry_forward(const Locked& at, Upload& write) {
   LH_PROBE("chain.write_carried_forward");
   op.term = at.role().term;
   write.in_pieces = false;
+  op.deposited = wire::Deposited::kNo;
 }
 
 // In a whole partition, what is settled here is on every copy, and nothing is staged elsewhere.

@@ -398,6 +398,9 @@ struct Survey {
   LH_FIELDS(m.listing, m.unsettled, m.term, m.holders_outside, m.partial, m.holders)
 };
 
+// Whether a put's last copy is being sent its bytes too. See deposit.h.
+enum class Deposited : uint8_t { kNo, kYes, kWithMoreToCome };
+
 // To the head. The frame is followed by `size` bytes and their 4-byte digest.
 struct Put {
   static constexpr Type kType = Type::kPut;
@@ -415,9 +418,10 @@ struct Put {
   KeyKind kind = KeyKind::kValue;  // Nodes still go by the form of the key.
   Deliveries deliveries;           // Of an item or a part that is being loaded.
   Spill spill;                     // A head that is past these bounds refuses it.
+  Deposited deposited = Deposited::kNo;
   LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key, m.size, m.retention.keep,
             m.retention.reads, m.retention.ttl, m.if_absent, m.deadline, m.first_term, m.tentative,
-            m.kind, m.deliveries, m.spill)
+            m.kind, m.deliveries, m.spill, m.deposited)
 };
 
 struct Remove {  // Its fields are a Put's.

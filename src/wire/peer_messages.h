@@ -67,7 +67,8 @@ struct CopyPieces {
   static constexpr Type kType = Type::kCopyPieces;
   CopyValue value;
   uint32_t digest = 0;
-  LH_FIELDS(m.value, m.digest)
+  bool deposited = false;  // It comes from its writer instead, and is waited for.
+  LH_FIELDS(m.value, m.digest, m.deposited)
 };
 
 struct CopyRemove {

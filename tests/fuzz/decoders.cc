@@ -1,6 +1,7 @@
 // Any bytes either decode to a message that survives a round trip, or are refused. And a stream
 // gives the same frames wherever it is cut.
 #include "base/check.h"
+#include "wire/deposit.h"
 #include "wire/frame_reader.h"
 #include "wire/job_messages.h"
 #include "wire/mirror_messages.h"
@@ -56,7 +57,7 @@ void fuzz(std::string_view input) {
                  Finish, Confirm, Admit, Inspection, QueueNotice, Snapshot, Cut, SnapshotPage,
                  LockPrefix, Footprint, PromiseRoom, EvictCopies, JobReport, Pong, Json, Feeder,
                  Heard, Admitted, StandbyCensus, Matches, Chunk, Standings, KeepPlaces, Places,
-                 Turn, Tend, Tended>(choice, input);
+                 Turn, Tend, Tended, Deposit>(choice, input);
   LH_CHECK(frames_of(as_bytes(input), 1 + choice) == frames_of(as_bytes(input), input.size()));
 }
 

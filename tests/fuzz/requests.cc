@@ -184,8 +184,16 @@ class Run {
       case 1:
         return frame(wire::Piece{envelope.term, copy.id, name, below(2) * size(), copy.size}) +
                value(copy.size);
-      case 2:
-        return frame(wire::CopyPieces{copy});
+      case 2: {
+        const std::string bytes(1 + copy.size % kChunkSize, 'd');
+        wire::CopyPieces order{copy, digest_of_text(bytes), below(2) == 1};
+        if (below(2) == 1) order.value.size = bytes.size();
+        const std::string deposit =
+            frame(wire::Deposit{below(4), name, static_cast<uint32_t>(bytes.size()),
+                                copy.retention.keep, copy.retention.reads}) +
+            bytes + std::string(4, 0);
+        return below(2) == 1 ? deposit + frame(order) : frame(order) + deposit;
+      }
       case 3:
         return frame(wire::CopyRemove{envelope, copy.id});
       case 4:

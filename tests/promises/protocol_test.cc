@@ -159,7 +159,7 @@ TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {
   const std::string write =
       pack(term, uint64_t{99}, floor, uint64_t{0}) + str("key") +
       pack(uint64_t{value.size()}, false, 2, int64_t{0}, false, uint64_t{0}, 0, false, uint8_t{0}) +
-      pack(uint16_t{0}, uint16_t{0}, false, 0) + pack(0, 0, uint8_t{0}, 0);
+      pack(uint16_t{0}, uint16_t{0}, false, 0) + pack(0, 0, uint8_t{0}, 0) + pack(uint8_t{0});
   const uint32_t digest = crc32c(as_bytes(chunk_checksums(value)));
   const uint64_t version = control.call(11, write, value + pack(digest)).number(64);
   EXPECT_TRUE(get("key") == value);

@@ -105,8 +105,11 @@ constexpr std::array kQueueProbes{
     "sim.done_lost_the_race",   "sim.lead_followed",     "sim.share_fetched",
     "sim.share_ended"};
 constexpr std::array kPlacedProbes{
-    "placed.abandoned", "placed.leftover_removed", "placed.refused",     "placed.spilt",
-    "placed.compared",  "placed.only_loaded",      "sim.put_went_round", "sim.one_host_wrote"};
+    "placed.abandoned",    "placed.leftover_removed", "placed.refused",
+    "placed.spilt",        "placed.compared",         "placed.only_loaded",
+    "sim.put_went_round",  "sim.one_host_wrote",      "deposit.came_first",
+    "deposit.was_awaited", "deposit.missing",         "deposit.never_ordered",
+    "deposit.taken_back",  "deposit.unfit",           "deposit.left_to_the_chain"};
 constexpr std::array kOneCopyProbes{"single.partitions_added",      "single.moved",
                                     "single.member_overdue",        "single.given_up",
                                     "single.only_copy_down",        "single.read_of_a_lost_value",

@@ -24,6 +24,10 @@ class QueueRun {
     for (int i = 0; users_.size() < setting_.clients; ++i)
       programs_.push_back(
           &users_.emplace_back(fleet_, history_, kFirstClientHost + i, false).program());
+    for (Program* each : programs_) {
+      if (world.percent(50))
+        each->place_beside(fleet_.machines[world.below(fleet_.machines.size())]);
+    }
   }
 
   Verdict judge() {

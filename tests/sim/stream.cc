@@ -1,5 +1,7 @@
 #include "stream.h"
 
+#include "wire/deposit.h"
+
 namespace leasehold::sim {
 namespace {
 
@@ -126,6 +128,8 @@ void Stream::pass_on() {
     } else {
       run.append(frame);
       if (header.type == Type::kPut) value_left_ = request_.as<wire::Put>().size + sizeof(uint32_t);
+      if (header.type == wire::Deposit::kType)
+        value_left_ = request_.as<wire::Deposit>().size + sizeof(uint32_t);
       if (value_left_ == 0) note_sent();
     }
   }

@@ -60,10 +60,39 @@ void PutWindow::send(const Routes& routes) {
   }
   send_reserved(unsent);
   unsent.unreserved.run();
+  if (unsent.depositor) end_deposits(*unsent.depositor);
+}
+
+void PutWindow::end_deposits(Depositor& depositor) {
+  if (call_.core().inherited()) return;  // The connections are the parent's.
+  for (size_t i = 0; i < items_.size(); ++i) {
+    Depositor::Lane* const lane = std::exchange(needs_[i].lane, nullptr);
+    if (lane != nullptr && !(writes_[i].done && results_[i].ok() && *results_[i]))
+      lane->take_back(writes_[i].id, keys_[i]);
+  }
+  if (!attempt_.stuck) depositor.see_off();
+}
+
+// With a named key, or in a retry, the head may well have no use for the bytes.
+void PutWindow::plan_deposit(size_t i, Unsent& unsent) {
+  const Routes::Way& way = unsent.routes.way(unsent.routes.map.partition_of(writes_[i].hash));
+  Endpoint* const tail = unsent.routes.endpoint(way.tail);
+  if (!terms_.keys_are_new || !is_due(i) || writes_[i].floors.floor() != 0 || way.copies != 2 ||
+      needs_[i].size == 0 || needs_[i].size > kLargestShared || tail == nullptr ||
+      tail->suspect(call_.started()))
+    return;
+  // From any other host, both copies would cross the writer's link.
+  const auto is_here = [&](uint16_t member) {
+    return unsent.routes.map.members[member].host == call_.core().router.host();
+  };
+  if (!is_here(way.head) && !is_here(way.tail)) return;
+  if (!unsent.depositor) unsent.depositor.emplace(call_);
+  needs_[i].lane = &unsent.depositor->lane_to(*tail);
 }
 
 void PutWindow::add_to_burst(size_t i, Unsent& unsent) {
   route(unsent.routes, i, unsent.unreserved);
+  plan_deposit(i, unsent);
   if (++burst_ >= most_in_burst_) send_unreserved(unsent);
 }
 
@@ -83,6 +112,7 @@ bool PutWindow::emit(size_t i, uint32_t id, Stream& stream) {
 void PutWindow::emit_request(size_t i, uint32_t id, Stream& stream) {
   const PutItem& item = items_[i];
   Floors& floors = writes_[i].floors;
+  const bool is_first = floors.floor() == 0;
   floors.begin_attempt(stream.incarnation, ticks_for_floor(stream));
   // A late one's is before the last ticks that the node has told of. Zero would mean no deadline.
   const uint64_t deadline = stream.queued_at > terms_.send_by
@@ -90,13 +120,20 @@ void PutWindow::emit_request(size_t i, uint32_t id, Stream& stream) {
                                 : deadline_on(stream);
   const bool tentative = terms_.tentative || may_be_crowded_out(i) ||
                          (item.options.wait > 0s && stream.queued_at < wait_ends(i));
+  Depositor::Lane* const lane = is_first ? needs_[i].lane : nullptr;
+  const Retention& retention = item.options.retention;
+  const wire::Deposit deposit{
+      writes_[i].id,  item.key,        static_cast<uint32_t>(needs_[i].size),
+      retention.keep, retention.reads, terms_.spill};
+  const wire::Deposited deposited =
+      lane != nullptr ? lane->send(deposit, item, stream.queued_at) : wire::Deposited::kNo;
   wire::append_request(
       stream.out.text(), id,
       wire::Put{floors.term(), writes_[i].id, floors.floor(), floors.first_floor(), item.key,
                 needs_[i].size, item.options.retention, item.options.if_absent, deadline,
                 floors.first_term(), tentative, leasehold::kind_of(item.key),
                 terms_.deliveries.empty() ? wire::Deliveries{} : terms_.deliveries[i],
-                floors.in_doubt() ? Spill{} : terms_.spill});
+                floors.in_doubt() ? Spill{} : terms_.spill, deposited});
 }
 
 uint64_t PutWindow::ticks_for_floor(const Stream& stream) {

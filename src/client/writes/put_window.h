@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "client/writes/depositor.h"
 #include "client/writes/reservations.h"
 #include "client/writes/window.h"
 
@@ -28,6 +29,7 @@ class PutWindow final : public WriteWindow {
     uint64_t size = 0;
     bool reserves = false;
     Time own_room_by{0};
+    Depositor::Lane* lane = nullptr;  // In its first attempt.
   };
 
   // What one attempt has yet to send.
@@ -36,11 +38,14 @@ class PutWindow final : public WriteWindow {
     Round unreserved;
     Round reserved;  // The group: puts that have room, and will travel together.
     Reservations rooms;
+    std::optional<Depositor> depositor;
   };
 
   Result<> check(size_t i) const override;
   void send(const Routes& routes) override;
   void add_to_burst(size_t i, Unsent& unsent);
+  void plan_deposit(size_t i, Unsent& unsent);
+  void end_deposits(Depositor& depositor);
   uint64_t value_size(size_t i) const override { return needs_[i].size; }
   bool is_upload(size_t i) const override;
   bool emit(size_t i, uint32_t id, Stream& stream) override;
