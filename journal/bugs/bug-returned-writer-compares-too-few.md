@@ -6,3 +6,5 @@ A writer asks only four chains if its last comparison found them all alike. It t
 When that host filled again, it asked four chains, missed the one with room, and relaxed its bounds.
 
 Only a comparison that follows a refusal now counts as having found them alike. No test but the simulator's check covers this, and that meets it about once in 4,000 seeds.
+
+Another seed broke the same check in a second way. The chain with room answered `Busy` once, and the put ranked it last from then on. Its own head turned it away six times, and it then evicted there. A put that is turned away now tries such a chain again.

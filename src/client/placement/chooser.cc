@@ -14,6 +14,10 @@ void Setbacks::note_failure(const NodeSet& nodes) {
   entry.had_room = false;
 }
 
+void Setbacks::forget_failures_of_preferred() {
+  for (Entry& entry : entries_) entry.failed &= std::ranges::count(preferred_, entry.nodes) == 0;
+}
+
 void Setbacks::forget_refusals() {
   std::erase_if(entries_, [](const Entry& entry) { return !entry.failed; });
   for (Entry& entry : entries_) entry.least_refused = UINT64_MAX;

@@ -13,6 +13,7 @@ class Setbacks {
  public:
   void note_refusal(const NodeSet& nodes, uint64_t size);
   void note_failure(const NodeSet& nodes);
+  void forget_failures_of_preferred();
   void forget_refusals();
   // That chain comes first, until it next refuses or fails.
   void note_room(const NodeSet& nodes) { entry_for(nodes) = {.nodes = nodes, .had_room = true}; }

@@ -140,6 +140,9 @@ class PlacedPut {
     const Chains::View& view = near ? *near : chains.from_own_host();
     Comparison advice = lookout_.advise(chains, view, least_size());
     setbacks_.prefer(std::move(advice.better));
+    // A chain that was busy for a moment is better than one that would evict. Silent ones are
+    // avoided.
+    if (std::exchange(was_spilt_, false)) setbacks_.forget_failures_of_preferred();
     const Chooser chooser(chains, view, placement_.avoided, setbacks_, boot_time());
     if (search_.refusals < kRefusalsBeforeWaiting || wait_left() <= 0s) {
       const auto choose = [&](uint64_t size) {
@@ -259,6 +262,7 @@ class PlacedPut {
       trouble.leftovers.push_back({**entry.key, attempted.sent, is_silent ? blamed : NodeSet()});
     }
     if (error.reason == Reason::kSpilt) {
+      was_spilt_ = true;
       lookout_.on_spilt(*entry.chain, **entry.key);
       return false;
     }
@@ -323,8 +327,9 @@ class PlacedPut {
   Search search_;
   Time search_began_ = call_.started();
   Duration turn_ = kFirstTurnOfAWait;
-  int silences_ = 0;  // Attempts of this window that met any.
-  int failures_ = 0;  // Attempts that had any, since the last that settled a value.
+  bool was_spilt_ = false;  // In the last attempt.
+  int silences_ = 0;        // Attempts of this window that met any.
+  int failures_ = 0;        // Attempts that had any, since the last that settled a value.
 };
 
 }  // namespace
