@@ -24,6 +24,34 @@ protection for all, so it is refused.
 - A machine was first to have one rack, whatever its nodes said. Nodes started on one machine to try `--rack` would then be one rack. Different racks now mean different machines.
 - Single moves were expected to balance racks. When one rack must hold every partition, the fullest node may have none that this rack lacks: a random history ended 3.5% uneven. A node that is at its share may now pass a copy on.
 
+## What a lost rack costs
+
+A stress study found that the loss of a rack copied 2.6 times what it held, and blamed the scattering of repair before the survivors are paired. That was only part of it.
+Replica sets were matched between the two racks that had most members waiting, so with an even number of like racks, **all of a rack's partners were in one other rack**.
+They could not pair with each other, and every two of them broke up a sound set. That rack's uplink also carried the whole repair.
+
+Matching now prefers, among equals, the rack or machine that shares fewest sets with the first member's. `placement_figures` runs the real planner against ideal nodes, and counts the fills that end.
+These are copies for each one that the rack held, on full nodes and then on half-empty ones. The planner is deterministic, and only one seed was run.
+
+| Members | Rack | Before | After |
+|--:|--:|--:|--:|
+| 40 | 8 | 2.02, 2.00 | 2.03, 2.03 |
+| 60 | 10 | 3.09, 2.87 | 2.04, 1.99 |
+| 64 | 16 | 3.02, 3.06 | 1.99, 1.97 |
+| 256 | 16 | 2.95, 2.67 | 2.15, 2.03 |
+| 600 | 40 | 2.10, 2.01 | 2.08, 2.00 |
+
+The first and last rows have an odd number of racks, which had spread the partners by chance. Sets that exist are not matched anew, so a cluster that was founded earlier keeps its old cost.
+The price is paid when two racks are lost at once, which no promise covers. Among 16 racks that used to lose two racks' data one time in 15, and otherwise nothing. It now loses about one pair's every time, which is the same on average.
+
+**The goal of 1.2 is missed, and whole pairs cannot reach it.** Repair itself copies 1.0, and the rest is regrouping. Of 256 members, the 16 survivors hold 512 partitions, and as eight pairs they have room for 273.
+Each of the other 239 needs two new copies, so the least is 751, or 1.47.
+
+| Not built | Copies, on paper | Against |
+|---|--:|---|
+| Pair the survivors first, and repair each onto the other | 1.47 | Each takes 17 partitions before it can shed 15, so it holds 1.4 shares meanwhile. A nearly full node would evict a third of its objects, or leave the repair waiting for moves |
+| Put off regrouping, since a new rack is likely to come | 1.0 | An eighth of the partitions stay strays at 256 members, and a third at 60. What that costs a job was not measured |
+
 ## What was checked
 
 `src/control/racks_test.cc` loses a rack of 16 among 256 simulated members, and of 40 among 600, and ends 24 random histories with such a loss. Those run the real planner against ideal nodes.

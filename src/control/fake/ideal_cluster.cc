@@ -146,7 +146,12 @@ void IdealCluster::count_costs(const PartitionMap& next) {
   std::vector<uint64_t> joiners(next.members.size());
   for (PartitionId p = 0; p < map_.partition_count(); ++p) {
     for (const Copy& copy : next.partitions[p].chain) {
-      if (!is_joining(copy)) continue;
+      if (!is_joining(copy)) {
+        costs_.fills += std::ranges::count_if(map_.partitions[p].chain, [&](const Copy& was) {
+          return is_joining(was) && map_.members[was.member].id == next.members[copy.member].id;
+        });
+        continue;
+      }
       costs_.most_joiners = std::max(costs_.most_joiners, ++joiners[copy.member]);
       costs_.recruits += copy.since > map_.partitions[p].term ? 1 : 0;
     }

@@ -17,6 +17,7 @@ class IdealCluster {
   struct Costs {
     uint64_t edits = 0;
     uint64_t recruits = 0;      // Copies that had to be filled.
+    uint64_t fills = 0;         // Those that became complete, as a stand-in may not.
     uint64_t bytes = 0;         // Of the map, written to etcd.
     uint64_t most_joiners = 0;  // On one member at one time.
     Duration longest_plan{0};   // In real time.

@@ -26,7 +26,7 @@ void settle_and_print(IdealCluster& cluster, const char* event, double least_mov
   fmt::print("| {} | {} | {:.1f}% | {} | {:.1f}, {} | {} | {:.1f} | {} | {} | {:.1f} ms |\n",
              cluster.map().members.size(), event, overshoot(cluster), cluster.strays(),
              std::accumulate(next.begin(), next.end(), 0.0) / static_cast<double>(next.size()),
-             *std::max_element(next.begin(), next.end()), costs.recruits, least_moves, costs.edits,
+             *std::max_element(next.begin(), next.end()), costs.fills, least_moves, costs.edits,
              format_size(costs.bytes),
              std::chrono::duration<double, std::milli>(costs.longest_plan).count());
 }
@@ -53,6 +53,27 @@ void print_figures(int nodes) {
   settle_and_print(cluster, "two joins", 4.0 * kPartitions / (nodes + 2));
   fmt::print(stderr, "clients get a map of {} at {} nodes\n",
              format_size(wire::encode(cluster.map()).size()), nodes);
+}
+
+// The least possible is what the rack held, which would leave its partners' partitions as strays.
+void print_lost_rack(int nodes, int each, bool roomy) {
+  IdealCluster cluster(2);
+  cluster.rejoin_wait = 1min;
+  for (int i = 0; i < nodes; ++i) {
+    Presence& node = cluster.node(cluster.add());
+    node.member.rack = std::to_string(i / each);
+    node.report.roomy = roomy;
+  }
+  cluster.settle();
+  int held = 0;
+  for (int id = each + 1; id <= 2 * each; ++id) {
+    held += cluster.load(id);
+    cluster.kill(id);
+  }
+  cluster.settle();
+  cluster.step(2min);
+  const std::string event = fmt::format("a rack of {} lost, {}", each, roomy ? "roomy" : "full");
+  settle_and_print(cluster, event.c_str(), held);
 }
 
 // What the first map's partners mean for a loss.
@@ -89,6 +110,9 @@ int main() {
       "| Copies moved | Least possible | Edits | Map bytes written | Longest plan |\n"
       "|---|---|---|---|---|---|---|---|---|---|\n");
   for (const int nodes : {6, 60, 256, 600}) leasehold::control::print_figures(nodes);
+  for (const auto& [nodes, each] : {std::pair(40, 8), {60, 10}, {64, 16}, {256, 16}, {600, 40}}) {
+    for (const bool roomy : {false, true}) leasehold::control::print_lost_rack(nodes, each, roomy);
+  }
   leasehold::control::print_exposure(60);
   for (const int nodes : {6, 60, 600}) leasehold::control::print_growth(nodes, nodes - 2);
   leasehold::control::print_growth(60, 1);

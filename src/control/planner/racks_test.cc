@@ -9,6 +9,7 @@
 #include "control/membership/readiness.h"
 #include "control/planner/draft.h"
 #include "control/planner/machines.h"
+#include "control/planner/replica_sets.h"
 #include "control/planner/shares.h"
 #include "control/status.h"
 
@@ -86,6 +87,23 @@ TEST_F(Racks, HundredsOfNodesLoseARackAndGetANewOne) {
     EXPECT_LE(cluster_.strays(), kPartitions / 200);
     EXPECT_EQ(figure("partitions_in_one_rack"), 0);
   }
+}
+
+// Each copy is repaired once, and its partition then joins a set by one more move.
+TEST_F(Racks, TheLostRacksPartnersMatchEachOtherAndBreakNoOtherSet) {
+  form("ABCD", 6);
+  const PartitionMap before = cluster_.map();
+  const std::vector<std::vector<MemberIndex>> mates = mates_of(before);
+  std::map<std::string, int> partners;
+  int held = 0;
+  for (const NodeId id : in_rack('B')) {
+    ++partners[before.members[mates[*before.find(id)].at(0)].rack];
+    held += cluster_.load(id);
+    cluster_.kill(id);
+  }
+  EXPECT_EQ(partners, (std::map<std::string, int>{{"A", 2}, {"C", 2}, {"D", 2}}));
+  EXPECT_LE(cluster_.settle().fills, 2.1 * held);
+  EXPECT_EQ(cluster_.strays(), 0);
 }
 
 TEST_F(Racks, ARackThatRestartsAtOnceTakesItsOwnCopiesBack) {

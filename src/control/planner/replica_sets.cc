@@ -10,6 +10,8 @@ namespace {
 constexpr double kMarked = 1.1;  // Shares and totals that differ by less count as alike.
 
 using Set = std::vector<MemberIndex>;
+// For two places, how many sets have a member in each.
+using Ties = absl::flat_hash_map<std::pair<size_t, size_t>, int>;
 
 std::map<uint16_t, Set> sets_of(const PartitionMap& map) {
   std::map<uint16_t, Set> sets;
@@ -101,25 +103,50 @@ class Matcher {
     note_left_over();
   }
 
-  // Large members go first, but a place with many must not have them left over together.
+  // Large members go first, but a place with many must not have them left over together. A
+  // place's partners are spread over the others, so that they can match each other if it is lost.
   std::vector<Set> match(Set pool) {
     std::vector<size_t> waiting(map_.members.size());
     for (const MemberIndex member : pool) ++waiting[place_of(member)];
+    Ties ties;
+    for (const auto& [number, set] : sets_of(map_)) {
+      if (std::ranges::count(pool, set[0]) == 0) add_ties(set, ties);
+    }
     std::vector<Set> sets;
     for (Set set; pool.size() + set.size() >= map_.copies;) {
       const auto best = std::ranges::max_element(pool, {}, [&](MemberIndex member) {
         const size_t beside = waiting[place_of(member)];
         const bool is_in_every_set = beside * map_.copies >= pool.size() + set.size();
         return std::tuple(is_apart(member, set), is_in_every_set, fit(member, set, kMarked),
-                          shared(member, set), fit(member, set, 1), beside);
+                          shared(member, set), fit(member, set, 1), -ties_of(member, set, ties),
+                          beside);
       });
       if (!is_apart(*best, set)) break;
       set.push_back(*best);
       --waiting[place_of(*best)];
       pool.erase(best);
-      if (set.size() == map_.copies) sets.push_back(std::exchange(set, {}));
+      if (set.size() < map_.copies) continue;
+      add_ties(set, ties);
+      sets.push_back(std::exchange(set, {}));
     }
     return sets;
+  }
+
+  void add_ties(const Set& set, Ties& ties) const {
+    for (const MemberIndex one : set) {
+      for (const MemberIndex other : set) {
+        if (one != other) ++ties[{place_of(one), place_of(other)}];
+      }
+    }
+  }
+
+  int ties_of(MemberIndex member, const Set& set, const Ties& ties) const {
+    int sum = 0;
+    for (const MemberIndex other : set) {
+      const auto found = ties.find({place_of(member), place_of(other)});
+      sum += found == ties.end() ? 0 : found->second;
+    }
+    return sum;
   }
 
   // Its share, up to within `ratio` of the set's. A float, so that equal shares tie.
