@@ -1,4 +1,4 @@
-"""Values with one copy must be on one node, as a rule their writer's, and outlive its crash, its pause, a
+"""Values with one copy must be on one node, mostly the writer's, and outlive its crash, a pause, a
 join, its drain and a stop of the whole cluster. A key that is derived from theirs has both copies.
 """
 
