@@ -124,6 +124,17 @@ def _restart(how: int, away: float) -> Callable[[Scene], str]:
     return act
 
 
+def _restart_each_rack(cluster: Cluster) -> None:
+    """As the runbook upgrades a cluster."""
+    waiting = list(cluster.nodes)
+    while waiting:
+        rack = cluster.rack_mates(waiting[0])
+        _crash(rack, 0, signal.SIGTERM)
+        cluster.wait_until_whole()
+        waiting = [node for node in waiting if node not in rack]
+    assert cluster.count_missing_kept() == 0
+
+
 def _kill_stop_and_start(cluster: Cluster) -> None:
     """The cluster is stopped while others stand in for the node that was killed."""
     killed = cluster.node()
@@ -398,6 +409,9 @@ EVENTS = {
     "pause-etcd-leader": Event(_slowest_calls(lambda c: _pause(c.etcd_leader(), 4))),
     "cut-rack": Event(partial(_cut_rack_with_etcd_leader, False), 10, _RACKS, _IDLE),
     "cut-editors-rack": Event(partial(_cut_rack_with_etcd_leader, True), 10, _RACKS, _IDLE),
+    "restart-racks": Event(
+        _slowest_calls(_restart_each_rack), 30, Shape(9, kept=0.6, racks=3), 0.5
+    ),
     "kill-etcd": Event(_slowest_calls(lambda c: _crash(c.etcd, 4))),
     "fill-etcd": Event(_slowest_calls(_fill_etcd_in_handovers), 15),
     "kill-stop-and-start": Event(_slowest_calls(_kill_stop_and_start), 15, load=0.3),
