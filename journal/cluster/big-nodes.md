@@ -48,3 +48,28 @@ Before scans fetched ahead, other runs on four cores took 27 s to rejoin, and 40
 - Retries build an index of the write log as they search it, so that puts keep none up. It was not timed.
 
 Not built: a digest for each partition or a log of missed keys, pages of a checkpoint for one prefix, and a `remove_prefix` that nodes carry out. So all three still take time in proportion to the objects.
+
+## Where the time goes, after pacing
+
+One run, at `-O3`, of eight nodes and their clients on four cores of a VM with a load average of 60. One pair held 4 million objects of 16 bytes, beside 1,000 puts a second.
+The cores were full, so go by the threads' CPU time, which the crowded caches raise too. Every value was read back.
+
+| Event | Took, s | CPU, s | For each object, µs | For 15 million, extrapolated | Goal |
+|---|--:|--:|--:|--:|--:|
+| A return that was sent 112 objects | 13.9 | 0.8 to recover, 6.6 more on the node, 5.4 on its partner | 3.2 | 48 s of CPU, on the two nodes | 3 s |
+| A repair of 4.25 million copies | 33.7 | 15 on the sender's timer thread | 3.6 | 54 s, on that one thread | 30 s |
+
+**A return** compares both ways, and each comparison scans both copies. So an object is visited four times, and each visit misses the cache for its slot, its seal's copy and its record.
+Scans, seals and liveness are over a third of the partner's profile, and nothing else has 5%. At a guessed 30 ns a visit, with every miss overlapped, 15 million objects would still take 1.8 s of CPU.
+Recovery alone extrapolates to 3 s of CPU. So tuning the comparison will not reach the goal, and only a design that skips unchanged objects can.
+
+| Not built | What it needs |
+|---|---|
+| The partner logs the keys that were written meanwhile | A write that was in flight as the node left, or that it alone took, is in no such log. Nor are the two copies' different evictions and counts of reads. Each needs a proof in the simulator |
+| A digest for each range of positions, kept up by every write | Work in each put, eviction and counted read. Full nodes evict differently, so most ranges may differ anyway |
+| Skip the second comparison where the first found a page equal both ways | It halves the scans at best, and must outlast the term between the two |
+
+**A repair** sends each object as an operation of the chain, with a pin, a pending entry, a frame and a reply. The profile is flat but for the check of seals, at 14%, where four fifths of the time is two cache misses.
+The bytes are no limit: 15 million such objects are about 1 GB on the wire. Two sending threads would meet the goal on paper, as would pages that halve the cost. Neither was built. Threads need a budget that they can share, and pages need a new order with live writes.
+
+A wrong lead: at `-O1` the check of seals was a third of a return's profile, and looked like a missing prefetch. GCC drops `prefetch_record` at that level, and keeps it at `-O3`.

@@ -41,7 +41,7 @@ These are copies for each one that the rack held, on full nodes and then on half
 | 256 | 16 | 2.95, 2.67 | 2.15, 2.03 |
 | 600 | 40 | 2.10, 2.01 | 2.08, 2.00 |
 
-The first and last rows have an odd number of racks, which had spread the partners by chance. Sets that exist are not matched anew, so a cluster that was founded earlier keeps its old cost.
+The first and last rows have an odd number of racks, which had spread the partners by chance. Half-empty clusters of 60, 64 and 256 that had grown a rack at a time gave 1.97 to 2.07, for each of three racks. Sets that exist are not matched anew, so a cluster that was founded earlier keeps its old cost.
 The price is paid when two racks are lost at once, which no promise covers. Among 16 racks that used to lose two racks' data one time in 15, and otherwise nothing. It now loses about one pair's every time, which is the same on average.
 
 **The goal of 1.2 is missed, and whole pairs cannot reach it.** Repair itself copies 1.0, and the rest is regrouping. Of 256 members, the 16 survivors hold 512 partitions, and as eight pairs they have room for 273.

@@ -113,3 +113,10 @@ With 40 nodes on those cores each restart took 12 to 61 s, and the run was cut o
 - **A fetch from a silent node** waits until the map has it as down, about 1.1 s. A `get` could give up after a lookup's hedging time and ask the other copy. A lease that the program holds cannot. It is not built.
 - **`get(wait=)`** wakes 45 to 63 ms late at p99 while partitions move, and 34 to 39 ms late at rest on the same busy cores. So most of that is not the moves.
 - **Not traced:** 0 to 2 refused puts in a restart at 85% kept, one `weights.publish` in three refused for room after two nodes were replaced, and the 22 ms of a `remove_prefix` in a repair. Outside one it takes 17 to 39 ms.
+
+## A rack at a time
+
+Restarting 256 big nodes singly would take hours, so the runbook allows a rack at once. That needed no new code, but had not been timed under load.
+`python -m bench.faults restart-racks --mib 256 --threads 1` restarts nine full nodes in three racks, with 60% kept, at half of the peak.
+In one run on four busy cores, it held 6,044 of 6,087 puts a second. The slowest single put and get took 0.20 and 0.23 s, and the worst second's p99 was 0.48 s for the job's puts and 0.92 s for its reads.
+Nothing was refused, lost, failed or wrong. It has not been run on separate machines.
