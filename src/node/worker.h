@@ -19,7 +19,6 @@ class Worker {
   Worker(cluster::Engine& engine, Options options);
   ~Worker() { stop(); }
   void stop();
-  void listen_udp(const std::string& address);
 
   // Any thread may call these.
   void serve(wire::Channel channel, const wire::Hello& hello,

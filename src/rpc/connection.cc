@@ -7,7 +7,6 @@
 #include "base/per_thread.h"
 #include "rpc/endpoint.h"
 #include "wire/socket.h"
-#include "base/x.h"
 
 namespace leasehold::rpc {
 namespace {
@@ -146,7 +145,7 @@ void Connection::end_turn() {
   }
 }
 
-bool Connection::has_room() { return out_.size() < (has_rings() ? uint64_t(XL(3, 32)) * 1024 : kWindow); }
+bool Connection::has_room() { return out_.size() < (has_rings() ? kRingWindow : kWindow); }
 
 uint32_t Connection::submit(Flow& flow, uint32_t number) {
   const bool prompt = !flow.parked && !flow.queues;

@@ -31,9 +31,7 @@ Stream::Stream(Connection& connection, Endpoint& endpoint)
 void Stream::add_value(Bytes bytes) {
   if (segment && bytes.size() >= kDirectBytes) {
     wire::Rings& rings = *connection.channel().rings();
-    rings.more_follows = true;
     out.flush(connection.channel());
-    rings.more_follows = false;
     const MutableBytes room = out.empty() ? rings.room(bytes.size() - 1) : MutableBytes();
     sending.chunker.add(bytes.first(room.size()), room.data());
     rings.add(room.size());

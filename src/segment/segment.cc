@@ -21,7 +21,6 @@
 #include "base/limits.h"
 #include "base/random.h"
 #include "segment/reader.h"
-#include "base/x.h"
 
 namespace leasehold::segment {
 namespace {
@@ -305,7 +304,7 @@ void Segment::reserve_typical_tables() {
   const uint64_t typical =
       std::min(geometry_.memory / kTypicalObject / kShards * kSlotSize, slot_bytes);
   for (uint32_t shard = 0; shard < kShards; ++shard) {
-    for (uint64_t at = 0; (at + kHugePage / 4 <= typical || (at == 0 && X(HUGE, 0))) && at + kHugePage <= slot_bytes;
+    for (uint64_t at = 0; at + kHugePage / 4 <= typical && at + kHugePage <= slot_bytes;
          at += kHugePage) {
       reserve_huge(geometry_.slots_offset(shard) + at, kHugePage);
       reserve_huge(geometry_.heap_offset(shard) + at, kHugePage);

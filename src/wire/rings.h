@@ -42,8 +42,7 @@ class Rings {
   bool prepare_to_sleep(bool for_input, bool for_room);
   void cancel_sleep();
   // Whether the last write or consume calls for waking the other side. True once for each sleep.
-  bool take_wake_up();
-  bool more_follows = false;
+  bool take_wake_up() { return std::exchange(must_wake_, false); }
 
   // Gives back the pages of the outgoing ring, if it is empty.
   void trim();

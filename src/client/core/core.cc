@@ -9,10 +9,6 @@
 #include "client/core/janitor.h"
 #include "wire/load_messages.h"
 #include "wire/secret.h"
-#include "base/x.h"
-#include <arpa/inet.h>
-#include <sys/socket.h>
-#include "wire/socket.h"
 
 namespace leasehold::client {
 namespace {
@@ -57,42 +53,9 @@ void Core::send_releases(std::span<Endpoint* const> endpoints, bool counts_follo
   const Time now = boot_time();
   {
     const rpc::Reactor::Scope reactor;
-    std::array<mmsghdr, 64> messages;
-    std::array<iovec, 64> parts;
-    std::array<sockaddr_in, 64> names;
-    static thread_local std::array<std::string, 64> texts;
-    size_t count = 0;
     for (Endpoint* endpoint : endpoints) {
-      if (X(REL, 0) && !counts_follow && count < 64) {
-        Stream* stream = endpoint->open_stream(*reactor, now);
-        if (stream && !stream->segment && X(REL, 0) == 1) {
-          stream->add_releases();
-          stream->connection.channel().set_corked(true);
-          stream->connection.flush(now);
-          stream->connection.channel().set_corked(false);
-          continue;
-        }
-        if (stream && !stream->segment) {
-          rpc::Releases::List due;
-          endpoint->releases.send_on(stream->id, due);
-          texts[count].clear();
-          for (const wire::Release& release : due) wire::append_request(texts[count], 0, release);
-          const std::string& address = endpoint->address();
-          const size_t colon = address.rfind(':');
-          names[count] = {.sin_family = AF_INET, .sin_port = htons(atoi(&address[colon + 1]))};
-          inet_pton(AF_INET, address.substr(0, colon).c_str(), &names[count].sin_addr);
-          parts[count] = {texts[count].data(), texts[count].size()};
-          messages[count] = {{.msg_name = &names[count], .msg_namelen = sizeof names[0], .msg_iov = &parts[count], .msg_iovlen = 1}};
-          ++count;
-          continue;
-        }
-      }
       if (Stream* stream = endpoint->open_stream(*reactor, now))
         counts_follow ? stream->add_claims_before_counts(now) : void(stream->add_releases());
-    }
-    if (count > 0) {
-      static const int udp = socket(AF_INET, SOCK_DGRAM, 0);
-      sendmmsg(udp, messages.data(), count, 0);
     }
     reactor->flush(now);
   }

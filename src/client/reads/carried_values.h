@@ -11,7 +11,6 @@
 #include "base/per_thread.h"
 #include "rpc/connection.h"
 #include "rpc/executor.h"
-#include "base/x.h"
 
 namespace leasehold::client {
 
@@ -41,7 +40,6 @@ class CarriedValues {
     // Its node may serve it in one run with other tasks' lookups, which could share no fetch.
     const bool is_among_others = is_a_tasks_ && keys_ == 1 && stream.grants_due > 1;
     if (is_among_others && !recent_.are_large()) return wire::kMaxInline;
-    if (X(INLINE, 0)) return X(INLINE, 0) * 1024;
     const size_t for_one = recent_.are_large() ? wire::kUsualInline : kForAnOutlier;
     const size_t worth_it = wire::kUsualInline + stream.round_trip / 1us * kCopiedInAMicrosecond;
     return std::min<size_t>({for_one + (lookups - 1) * kForEachOther, worth_it, wire::kMaxInline});
