@@ -89,7 +89,8 @@ Operation operation_of(const wire::Put& message) {
           .if_absent = message.if_absent,
           .deadline = message.deadline,
           .deliveries = message.deliveries,
-          .deposited = message.deposited};
+          .deposited = message.deposited,
+          .unordered = message.deposited == wire::Deposited::kUnordered};
 }
 
 Operation operation_of(const wire::Remove& message) {
