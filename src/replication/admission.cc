@@ -59,13 +59,11 @@ Verdict admit(const Locked& at, const Upload& upload) {
     LH_PROBE("chain.ttl_came_late");
     return Status::kStale;
   }
-  if (op.unordered && op.kind == Kind::kCount) return std::nullopt;
   const bool for_head = op.origin != Origin::kChain && op.origin != Origin::kFill;
   if (!role.in_chain() || role.is_head() != for_head) return Status::kWrongNode;
   // Its farewell is going to say that this stand-in has taken nothing.
   if (at.replica.stopping && at.state().last_version == 0 && (role.incomplete() || role.joining()))
     return Status::kBusy;
-  if (op.unordered && !for_head) return std::nullopt;
   // These come from one node in each term: the copy before, or the restorer.
   if (!for_head || (op.origin == Origin::kRestore && op.kind != Kind::kCheck)) {
     if (op.link < at.partition.newest_link) {

@@ -144,14 +144,12 @@ bool take_count(const Locked& at, const Key& key, Object object, const lease::To
   } else if (object) {
     at.shard.release(object, token.sequence);  // Its last window may just have ended.
   }
-  counting.is_first |= count.unordered;
   submit(at, {.op = {.kind = Kind::kCount,
                      .id = count.id,
                      .floor = count.floor,
                      .first_floor = count.first_floor,
                      .key = key.text,
-                     .counting = counting,
-                     .unordered = count.unordered},
+                     .counting = counting},
               .hash = key.hash,
               .waiter = std::move(waiter)});
   return releases;

@@ -89,8 +89,7 @@ Operation operation_of(const wire::Put& message) {
           .if_absent = message.if_absent,
           .deadline = message.deadline,
           .deliveries = message.deliveries,
-          .deposited = message.deposited,
-          .unordered = message.deposited == wire::Deposited::kUnordered};
+          .deposited = message.deposited};
 }
 
 Operation operation_of(const wire::Remove& message) {

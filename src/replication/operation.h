@@ -82,7 +82,6 @@ struct Operation {
   bool may_be_declined = false;
   wire::Deliveries deliveries;
   wire::Deposited deposited = wire::Deposited::kNo;  // Until it is first sent on.
-  bool unordered = false;
 
   bool resent() const { return sending >= Sending::kResent; }
   bool exposed() const { return sending == Sending::kExposed; }

@@ -107,7 +107,7 @@ Verdict give_version(const Locked& at, Pending& pending) {
     if (!entry && at.role().incomplete()) return Status::kUnknown;
     if (at.shard.readable(entry) && entry.version() > op.up_to) return Status::kExists;
   }
-  op.version = op.unordered ? op.floor : replica.next_version(at);
+  op.version = replica.next_version(at);
   if (op.version > version_by_clock(at) + kLeadOfABusyPartition)
     op.highest_floor = at.partition.highest_floor;
   return std::nullopt;

@@ -16,9 +16,8 @@ struct Deposit {
   uint32_t size = 0;
   bool keep = false;
   uint32_t reads = 0;
-  Spill spill;            // A node that is past these bounds evicts nothing for it.
-  Version unordered = 0;  // A trial: each copy stores it at once, under this version.
-  LH_FIELDS(m.unordered, m.id, m.key, m.size, m.keep, m.reads, m.spill)
+  Spill spill;  // A node that is past these bounds evicts nothing for it.
+  LH_FIELDS(m.id, m.key, m.size, m.keep, m.reads, m.spill)
 };
 
 }  // namespace leasehold::wire

@@ -309,9 +309,8 @@ struct Count {
   Claim claim = Claim::kNone;  // The highest that was made of the lease before.
   bool heard = false;  // It only says that this read was acknowledged, so its id may be dropped.
   bool has_waited = false;  // For room in the tally, until the readers there must have died.
-  bool unordered = false;   // A trial: each copy takes it by itself.
-  LH_FIELDS(m.unordered, m.token, m.key, m.version, m.reads_left, m.floor, m.first_floor, m.id,
-            m.verified, m.keeps_lease, m.claim, m.heard, m.has_waited)
+  LH_FIELDS(m.token, m.key, m.version, m.reads_left, m.floor, m.first_floor, m.id, m.verified,
+            m.keeps_lease, m.claim, m.heard, m.has_waited)
 };
 
 struct Renew {
@@ -400,7 +399,7 @@ struct Survey {
 };
 
 // Whether a put's last copy is being sent its bytes too. See deposit.h.
-enum class Deposited : uint8_t { kNo, kYes, kWithMoreToCome, kUnordered };
+enum class Deposited : uint8_t { kNo, kYes, kWithMoreToCome };
 
 // To the head. The frame is followed by `size` bytes and their 4-byte digest.
 struct Put {

@@ -18,12 +18,6 @@ constexpr Duration kTimeToAsk = 1s;           // For a new map, and an attempt.
 constexpr Duration kTryInOutage = 100ms;
 constexpr Duration kTryOnALoop = 20ms;  // Before a get is made again.
 
-// A trial, and only a bound: a count goes to both copies, and nothing settles a dispute.
-bool to_both() {
-  static const bool on = getenv("LEASEHOLD_COUNT_BOTH") != nullptr;
-  return on;
-}
-
 // One attempt at each count, but for those of a partition that has just refused one.
 class Attempts final : public Conversation {
  public:
@@ -38,8 +32,6 @@ class Attempts final : public Conversation {
         Endpoint* const head = id && !refusing_[*id] ? routes_.head_of(*id) : nullptr;
         if (head == nullptr || failed_.contains(head)) continue;
         round.add(*head, next);
-        if (Endpoint* tail = to_both() ? routes_.endpoint(routes_.way(*id).tail) : nullptr)
-          round.add(*tail, tickets_.size() + next);
         ++added;
       }
       round.run();
@@ -53,14 +45,10 @@ class Attempts final : public Conversation {
   }
 
   bool emit(size_t i, uint32_t id, Stream& stream) override {
-    counts_.emit(tickets_[i % tickets_.size()], *stream.endpoint, id, stream.out.text(),
-                 !to_both()            ? 0
-                 : i < tickets_.size() ? 1
-                                       : 2);
+    counts_.emit(tickets_[i], *stream.endpoint, id, stream.out.text());
     return true;
   }
   void on_reply(size_t i, const Reply& reply) override {
-    if (i >= tickets_.size()) return;
     if (counts_.on_reply(tickets_[i], reply.status, reply.body)) return call_.progressed(reply.now);
     const std::optional<PartitionId> id = partition_of(i);
     if (!id && tickets_.size() > kWindow) call_.progressed(reply.now);
@@ -69,7 +57,6 @@ class Attempts final : public Conversation {
     call_.note(reply.error());
   }
   void on_failure(size_t i, const Error& /*error*/, bool /*sent*/) override {
-    if (i >= tickets_.size()) return;
     if (const std::optional<PartitionId> id = partition_of(i)) failed_.insert(routes_.head_of(*id));
   }
   rpc::Effect effect() const override { return rpc::Effect::kNone; }

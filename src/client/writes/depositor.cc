@@ -65,10 +65,7 @@ wire::Deposited Depositor::Lane::send(const wire::Deposit& deposit, const PutIte
   }
   if (--expected_ == 0) conclude(now);
   using enum wire::Deposited;
-  return !leaves                  ? kNo
-         : deposit.unordered != 0 ? kUnordered
-         : expected_ > 0          ? kWithMoreToCome
-                                  : kYes;
+  return !leaves ? kNo : expected_ > 0 ? kWithMoreToCome : kYes;
 }
 
 void Depositor::Lane::take_back(uint64_t id, std::string_view key) {

@@ -46,11 +46,6 @@ class Depositor {
   // For when the heads have answered, perhaps with refusals. It gives what is still queued a moment
   // to leave, since taking that back would close a connection that other calls may share.
   void see_off();
-  void await() {
-    driver_.run([&] {
-      return std::ranges::all_of(lanes_, [](const Lane& l) { return l.unanswered == 0; });
-    });
-  }
 
  private:
   Call& call_;

@@ -21,12 +21,6 @@ constexpr uint64_t kSlice = 256 * kKiB;
 // A task queues up to this much whole, and so can share its connection.
 constexpr uint64_t kLargestShared = std::min<uint64_t>(kMiB, kReserveFirst);
 
-// A trial, and only a bound: copies that nothing orders or settles.
-bool is_unordered() {
-  static const bool on = getenv("LEASEHOLD_UNORDERED") != nullptr;
-  return on;
-}
-
 Bytes part_of(const PutItem& item, size_t number) {
   return number == 0 ? item.header : number == 1 ? item.data : item.rest[number - 2];
 }
@@ -76,7 +70,6 @@ void PutWindow::end_deposits(Depositor& depositor) {
     if (lane != nullptr && !(writes_[i].done && results_[i].ok() && *results_[i]))
       lane->take_back(writes_[i].id, keys_[i]);
   }
-  if (is_unordered()) depositor.await();
   if (!attempt_.stuck) depositor.see_off();
 }
 
@@ -130,8 +123,8 @@ void PutWindow::emit_request(size_t i, uint32_t id, Stream& stream) {
   Depositor::Lane* const lane = is_first ? needs_[i].lane : nullptr;
   const Retention& retention = item.options.retention;
   const wire::Deposit deposit{
-      writes_[i].id,   item.key,     static_cast<uint32_t>(needs_[i].size), retention.keep,
-      retention.reads, terms_.spill, is_unordered() ? floors.floor() : 0};
+      writes_[i].id,  item.key,        static_cast<uint32_t>(needs_[i].size),
+      retention.keep, retention.reads, terms_.spill};
   const wire::Deposited deposited =
       lane != nullptr ? lane->send(deposit, item, stream.queued_at) : wire::Deposited::kNo;
   wire::append_request(
