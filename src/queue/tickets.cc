@@ -265,6 +265,7 @@ Tickets::Plan Tickets::plan(const cluster::Locked& at, Registry::Queue& queue, A
     if (Item* known = queue.find_ticket(id, ticket)) known->fate = fate_of(progress, ticket);
   }
   for (const Assembly::Part* part : progress.staged) {
+    if (item.names == 0) break;  // A load stores all additions before the writers' parts.
     const Assembly::Ticket* const ticket = due_ticket_with(item, part->addition.ticket);
     const Item* const known = ticket == nullptr ? nullptr : queue.find_ticket(id, *ticket);
     if (is_ending_its_turn(item, part->addition.reader) ||

@@ -21,7 +21,8 @@ std::vector<Batch> batches_of(std::span<const Entry* const> entries) {
   std::vector<Batch> batches;
   for (const Entry* const& entry : entries) {
     if (batches.empty() || batches.back().entries.size() == client::kWindow ||
-        batches.back().bytes + entry->size > kBufferSize)
+        batches.back().bytes + entry->size > kBufferSize ||
+        (is_addition(*batches.back().entries.back()) && !is_addition(*entry)))
       batches.push_back({{&entry, size_t{0}}});
     Batch& last = batches.back();
     last = {{last.entries.data(), last.entries.size() + 1}, last.bytes + entry->size};

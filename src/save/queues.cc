@@ -47,6 +47,11 @@ bool is_seal(const Entry& entry) { return item_of(entry).value_or(wire::ItemKey{
 
 bool is_made_anew(const Entry& entry) { return is_seal(entry) && !wire::is_ticket(entry.key); }
 
+bool is_addition(const Entry& entry) {
+  const std::optional<wire::PartKey> part = wire::PartKey::parse(entry.key);
+  return part && part->addition;
+}
+
 bool may_overdraw(const Entry& entry) { return is_seal(entry) || wire::is_end_mark(entry.key); }
 
 bool is_receipt(const Entry& entry) { return receipt_of(entry).has_value(); }
@@ -86,6 +91,8 @@ void settle_queues(Entries& entries) {
   entries.resize(others);
   std::ranges::sort(entries, {}, &Entry::offset);
   std::ranges::sort(queued, std::greater(), &Entry::age);
+  // A head leaves an item alone until it has a writer's part, even if the load's lock has lapsed.
+  std::stable_partition(queued.begin(), queued.end(), is_addition);
   for (Entry& entry : queued) {
     if (!item_of(entry)) continue;
     entry.deliveries.waited_ms =

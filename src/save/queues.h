@@ -13,6 +13,7 @@ std::optional<wire::ItemKey> whole_item(const Entry& entry);
 bool is_receipt(const Entry& entry);
 bool is_seal(const Entry& entry);       // Or a ticket.
 bool is_made_anew(const Entry& entry);  // A load does not put it.
+bool is_addition(const Entry& entry);   // By a reader. It is stored before any writer's part.
 bool may_overdraw(const Entry& entry);  // It takes room, but is never refused for lack of it.
 bool has_nothing(const Index& index);   // But receipts.
 bool is_queued(const Entry& entry);
