@@ -13,7 +13,8 @@ std::optional<Allowances::Need> Allowances::need_of(const Parts& parts) const {
   static const Assembly kNotBegun;
   const Assembly* const known = assemblies_.find(parts.item);
   const Assembly& stored = known != nullptr ? *known : kNotBegun;
-  if (stored.names > 0 && (!stored.grows() || stored.wanted != parts.wanted)) return std::nullopt;
+  if (stored.names > 0 && !stored.is_open() && (!stored.grows() || stored.wanted != parts.wanted))
+    return std::nullopt;
 
   std::map<std::string_view, uint64_t> unstored;
   const auto add = [&](std::span<const wire::PartSize> sizes) {
@@ -50,7 +51,8 @@ Allowances::Allowance& Allowances::open(AssemblyId item) {
 
 std::optional<uint64_t> Allowances::rank_of(AssemblyId item) {
   const Assembly* stored = assemblies_.find(item);
-  if (!has(item) && (stored == nullptr || !stored->grows())) return std::nullopt;
+  if (!has(item) && (stored == nullptr || (!stored->grows() && !stored->is_open())))
+    return std::nullopt;
   return open(item).rank;
 }
 
@@ -75,17 +77,19 @@ void Allowances::follow(AssemblyId item) {
   if (reserved == 0 && !has(item)) return;
   Allowance& allowance = open(item);
   const Assembly* stored = assemblies_.find(item);
+  const bool is_open = stored != nullptr && stored->is_open();
   unused_ -= allowance.unused;
   if (allowance.coming.empty() && stored != nullptr && stored->grows()) {
     const uint64_t missing = stored->wanted - stored->names;
     allowance.bytes = std::min(
         allowance.bytes, stored->bytes + missing * kSlackOverMean * stored->bytes / stored->names);
   } else if (allowance.coming.empty()) {
-    if (reserved == 0) return void(all_.erase(item));
+    if (reserved == 0 && !is_open) return void(all_.erase(item));
     allowance.bytes = 0;
   }
   allowance.bytes = std::max(allowance.bytes, reserved);
-  if (stored != nullptr && stored->is_written()) allowance.bytes = 0;
+  if (stored != nullptr && stored->is_written() && (!is_open || allowance.coming.empty()))
+    allowance.bytes = 0;
   allowance.unused =
       allowance.bytes - std::min(allowance.bytes, stored != nullptr ? stored->bytes : 0);
   unused_ += allowance.unused;

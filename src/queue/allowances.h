@@ -2,7 +2,7 @@
 //
 // Invariant: an item's allowance covers its stored parts and those that are admitted and on their
 // way, and is at least its reserved size. The rest is in memory only, so under a new head the next
-// part of each item asks again.
+// part of each item asks again. An item with readers keeps its rank until it goes.
 #pragma once
 
 #include "queue/assemblies.h"

@@ -67,6 +67,8 @@ struct Assembly {
   }
   // No writer has more to put. With readers, that is known only if they have said how many.
   bool is_written() const { return complete() && wanted > 0; }
+  // Writers may put more, whatever they have said.
+  bool is_open() const { return has_readers() && names > 0 && ending == Ending::kNone; }
   bool was_sealed() const { return last_seal != 0; }
   bool complete() const { return names > 0 && names >= wanted && ending == Ending::kNone; }
   bool grows() const {

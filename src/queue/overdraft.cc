@@ -12,7 +12,14 @@ Overdraft::State Overdraft::state() const {
                                                                     : State::kFree;
 }
 
+std::optional<AssemblyId> Overdraft::holder_with_readers() const {
+  const Assembly* assembly = holder_ ? assemblies_.find(*holder_) : nullptr;
+  return assembly != nullptr && assembly->is_open() && assembly->complete() ? holder_
+                                                                            : std::nullopt;
+}
+
 bool Overdraft::is_free(bool takers_starve, Time now) const {
+  if (takers_starve && holder_with_readers()) return true;
   switch (state()) {
     case State::kGrowing:
       return now - patience_ >= allowances_.quiet_since(*holder_);
@@ -24,9 +31,9 @@ bool Overdraft::is_free(bool takers_starve, Time now) const {
   return true;
 }
 
-void Overdraft::pass_to(AssemblyId item) {
+void Overdraft::pass_to(AssemblyId item, bool takers_starve) {
   LH_PROBE("queue.overdraft");
-  if (state() == State::kGrowing) {
+  if (state() == State::kGrowing && !(takers_starve && holder_with_readers())) {
     LH_PROBE("queue.overdraft_of_a_quiet_item");
     patience_ *= 2;
   } else {
@@ -36,7 +43,7 @@ void Overdraft::pass_to(AssemblyId item) {
 }
 
 void Overdraft::note_repaid() {
-  if (state() != State::kGrowing) holder_.reset();
+  if (state() != State::kGrowing || holder_with_readers()) holder_.reset();
 }
 
 }  // namespace leasehold::queue

@@ -18,9 +18,12 @@ class Overdraft {
       : assemblies_(assemblies), allowances_(allowances) {}
 
   bool is_held_by(AssemblyId item) const { return holder_ == item && state() == State::kGrowing; }
+  // No head can tell when such an item is finished, so it counts as growing until it goes.
+  std::optional<AssemblyId> holder_with_readers() const;
   // `takers_starve` says that they have every finished item, and that the limit has room for more.
+  // Beside a holder with readers, it says that one has that and wants more.
   bool is_free(bool takers_starve, Time now) const;
-  void pass_to(AssemblyId item);
+  void pass_to(AssemblyId item, bool takers_starve);
   // The queue is within its limit, with the holder's bytes.
   void note_repaid();
 

@@ -17,7 +17,8 @@ struct QueueState {
   Matcher matcher;
   Reservations reservations;
   Turns turns;
-  Quota quota{backlog, assemblies, reservations};
+  Quota quota{backlog, assemblies, reservations,
+              [this](AssemblyId id) { return readers_starve_beside(id); }};
   std::vector<std::string> dropped;  // The names of some that no take has been told of.
   Time used_at{0};
   uint64_t job = 0;
@@ -60,6 +61,7 @@ struct QueueState {
 
  private:
   bool is_with_readers(AssemblyId id) const;
+  bool readers_starve_beside(AssemblyId id);
   void note_dropped(std::string_view item);
   void count_tickets(QueueStats& stats);
   QueueState* lane_of(std::string_view reader);

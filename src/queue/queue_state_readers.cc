@@ -37,6 +37,25 @@ bool QueueState::is_with_readers(AssemblyId id) const {
   return item != nullptr && item->has_readers() && item->complete();
 }
 
+// Whether a reader has the item and nothing more to take, and those yet to take it have nothing.
+bool QueueState::readers_starve_beside(AssemblyId id) {
+  const auto has_some = [&](QueueState* each) { return each->supply(used_at).ready > 0; };
+  bool starves = false;
+  for (const Assembly::Ticket& ticket : assemblies.find(id)->tickets) {
+    const Item* const known = find_ticket(id, ticket);
+    if (known == nullptr) continue;
+    QueueState* const lane = lane_of(ticket.reader);
+    const bool has_work =
+        lane->children.empty() ? has_some(lane) : std::ranges::any_of(lane->children, has_some);
+    if (known->state == Item::State::kHeld || known->state == Item::State::kAside) {
+      starves |= !has_work;
+    } else if (has_work) {
+      return false;
+    }
+  }
+  return starves;
+}
+
 // An item is set aside if any reader has set it aside, and otherwise taken if any has it.
 void QueueState::count_tickets(QueueStats& stats) {
   std::set<AssemblyId> counted;
@@ -83,11 +102,12 @@ Selection& QueueState::selected() {
 }
 
 // It may if it has a reservation or another reader can work on it, unless one has given it up.
+// One that waits for the limit may need the room that only a take can make.
 bool QueueState::may_get_its_parts(ItemId ticket) {
   QueueState& queue = root();
   const AssemblyId id = item_of(ticket);
   const Assembly* const item = queue.assemblies.find(id);
-  if (item == nullptr || item->dropping.any() ||
+  if (item == nullptr || item->dropping.any() || queue.quota.holds_back(id) ||
       std::ranges::any_of(Progress::of(*item).readers, &Progress::Reader::has_dropped))
     return false;
   bool may = queue.reservations.has_live(id, 0) || !item->coming.empty();

@@ -119,11 +119,13 @@ bool Quota::admit_in_turn(Request& request, Time now) {
     admit(request, need.for_all, now);
     return true;
   }
+  const std::optional<AssemblyId> holder = overdraft_.holder_with_readers();
   const bool takers_starve =
-      backlog_.ready() == 0 && finished() < std::max<uint64_t>(share.finished, 1);
+      holder ? readers_starve_(*holder)
+             : backlog_.ready() == 0 && finished() < std::max<uint64_t>(share.finished, 1);
   if (request.rank == kNotBegun || !request.knows_others || !overdraft_.is_free(takers_starve, now))
     return false;
-  overdraft_.pass_to(request.parts.item);
+  overdraft_.pass_to(request.parts.item, takers_starve);
   admit(request, need.for_these, now);
   return true;
 }

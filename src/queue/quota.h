@@ -1,12 +1,13 @@
 // Keeps one queue within its share of a node, by making writers ask first.
 //
 // Invariant: what is stored, admitted and set aside for unfinished items fits in the share, but for
-// an item that finds the node empty, the Overdraft, and reservations, which fit the whole limit.
-// The parts of begun items are first in line, oldest item first. The rest are first come, first
-// served.
+// an item that finds the node empty, the Overdraft, what readers add, and reservations, which fit
+// the whole limit. The parts of begun items are first in line, oldest item first. The rest are
+// first come, first served.
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "cluster/queue_service.h"
 #include "queue/backlog.h"
@@ -16,8 +17,14 @@ namespace leasehold::queue {
 
 class Quota {
  public:
-  Quota(const Backlog& backlog, const Assemblies& assemblies, const Reservations& reservations)
-      : backlog_(backlog), assemblies_(assemblies), allowances_(assemblies, reservations) {}
+  using ReadersStarve = std::function<bool(AssemblyId holder)>;
+
+  Quota(const Backlog& backlog, const Assemblies& assemblies, const Reservations& reservations,
+        ReadersStarve readers_starve = {})
+      : backlog_(backlog),
+        assemblies_(assemblies),
+        readers_starve_(std::move(readers_starve)),
+        allowances_(assemblies, reservations) {}
   Quota(const Quota&) = delete;
   Quota& operator=(const Quota&) = delete;
 
@@ -73,6 +80,7 @@ class Quota {
 
   const Backlog& backlog_;
   const Assemblies& assemblies_;
+  const ReadersStarve readers_starve_;
   Allowances allowances_;
   Overdraft overdraft_{assemblies_, allowances_};
   std::deque<Request> waiting_;  // By rank.
