@@ -41,6 +41,7 @@ enum class Reason : uint8_t {
   kLost,            // It had, and its node has been given up. It will not come back.
   // With kInvalidArgument:
   kDrainUndone = 64,
+  kOtherReaders,  // Other nodes may have items with other readers. No program is given this.
 };
 
 struct Error {

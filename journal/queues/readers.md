@@ -46,7 +46,7 @@ The matcher knows only how many items are ready, and that now depends on the tak
 - `min_step` drops for one reader only. Otherwise an evaluator that wants fresh items would cost the trainer its samples.
 - `after=` was not in the first design. But a trainer must wait for the reward and fetch every turn, whose names it cannot list.
 - `hand_back(add=)` makes a new ticket, so an episode of 50 turns is not set aside at its tenth.
-- Added parts never wait for the `limit`, since only the readers can make room. Later puts with no `parts=` do not either. I first meant to use the overdraft for them, but it never sees such an item finish, so its patience would double for every item of a batch.
+- Added parts never wait for the `limit`, since only the readers can make room. Later puts with no `parts=` did not either at first, since the overdraft never saw such an item finish. [A tester changed that](../testing/readers-as-a-user.md).
 - The readers are in each part's key, not in a record of the queue, which would outlive the items. So only a node that has items can refuse a handle, and a client asks every node once.
 - A head tends items every 100 ms. After `done` or `hand_back(add=)`, a client asks it to do so at once, which costs a round trip. Without that, a take could miss the episode's next turn.
 
@@ -67,7 +67,7 @@ I also found by reading that a load without `replace` could take a ticket that w
 `simulate --pipeline` passed 900 seeds, and 400 with `--moves`. With the check of the lease taken out, 7 of 40 failed.
 The simulator has no saves or full tables for this load. The recorder has saves, and Python's tests have both.
 
-A node that stops hearing from a loader for longer than its lock lasts takes up the items that it has so far. A reader may then get an item again, or with only some of its writer's parts. No test has that.
+A node that stops hearing from a loader for longer than its lock lasts takes up the items that it has so far. That [lost readers' work](../testing/readers-as-a-user.md), until loads stored additions first.
 
 ## Speed
 

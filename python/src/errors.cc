@@ -55,6 +55,7 @@ const char* reason_name(Reason reason) {
     case Reason::kDrainUndone:
       return "drain_undone";
     case Reason::kSpilt:
+    case Reason::kOtherReaders:
     case Reason::kOther:
       break;
   }

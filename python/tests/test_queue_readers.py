@@ -2,6 +2,10 @@
 
 import asyncio
 import pickle
+import signal
+import subprocess
+import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -165,6 +169,28 @@ def test_an_item_keeps_its_place_until_every_reader_is_done(spread):
     assert queue.reserve("c", size=1 << 20, wait=60)
 
 
+@pytest.mark.parametrize("parts", [None, 2])
+def test_the_limit_holds_when_small_parts_come_first(spread, parts):
+    queue, size = spread.queue("q", readers=READERS, limit=1 << 20), 100_000
+    names = fill(queue, 200, parts=parts)
+    large = {"part": "image", "parts": parts}
+    puts = queue.put_many([bytes(size)] * 200, item=names, return_exceptions=True, **large)
+    left = [name for name, put in zip(names, puts, strict=True) if put is not True]
+    assert all(put is True or isinstance(put, leasehold.Full) for put in puts)
+    assert queue.stats()["bytes"] < 4 << 20  # A slow run passes the overdrafts on a few times.
+
+    def score():
+        for _ in range(200):
+            take(queue, 1, "reward", parts=["image"]).done(add={"reward": [b"r"]})
+
+    with ThreadPoolExecutor(len(left) + 1) as pool:
+        puts = [pool.submit(queue.put, bytes(size), item=n, wait=120, **large) for n in left]
+        pool.submit(score)
+        for _ in range(8):  # Each batch is larger than the limit.
+            assert take(queue, 25, "train", after=["reward"]).done() == [True] * 25
+        assert all(put.result() for put in puts)
+
+
 def test_a_trainer_waits_for_a_straggler_that_is_with_another_reader(spread):
     queue = spread.queue("q", readers=READERS)
     queue.put(b"", item="old", part="tokens", step=1)
@@ -217,6 +243,28 @@ def test_a_save_has_how_far_each_reader_is(spread, client, tmp_path):
         assert loaded.stats()["set_aside"] == 1
 
 
+def test_a_loader_that_stalls_past_its_lock_loses_no_readers_work(node, client, tmp_path):
+    queue, count = client.queue("q", readers=[*"abc"]), 4000
+    fill(queue, count)
+    take(queue, count, "a").done()
+    take(queue, count, "b").done(add={"x": [b"x"] * count, "y": [b"y"] * count})
+    client.save("q/", tmp_path / "save")
+    queue.clear()
+    code = "import sys, leasehold; leasehold.Client(sys.argv[1]).load(sys.argv[2])"
+    with subprocess.Popen([sys.executable, "-c", code, node.addresses, tmp_path / "save"]) as load:
+        while queue.stats()["bytes"] == 0 and load.poll() is None:
+            pass
+        load.send_signal(signal.SIGSTOP)
+        try:
+            time.sleep(5.5)  # The lock lasts for 5 s.
+            again = [len(queue.take(count, reader=reader)) for reader in "ab"]
+        finally:
+            load.send_signal(signal.SIGCONT)
+    assert (load.returncode, again) == (0, [0, 0])
+    assert not any(queue.take(reader=reader) for reader in "ab")
+    assert [sorted(item) for item in take(queue, count, "c")] == [["tokens", "x", "y"]] * count
+
+
 def test_readers_finish_in_a_job_that_is_full(tmp_path):
     (secret := tmp_path / "secret").write_text("s" * 32)
     secret.chmod(0o600)
@@ -265,6 +313,21 @@ def test_handles_that_disagree_are_refused(spread):
     spread.queue("q2").put(b"")
     with pytest.raises(InvalidArgument, match="readers"):
         spread.queue("q2", readers=READERS).put(b"")
+
+
+def test_a_node_with_no_items_refuses_other_handles_until_the_queue_is_drained(spread):
+    queue, other = spread.queue("q", readers=READERS), spread.queue("q", readers=["audit"])
+    assert not other.take(reader="audit")  # It is not refused while the queue is empty.
+    fill(queue, 1)
+    for handle in spread.queue("q"), other:
+        for name in [None, *"abcdefghijkl"] * 2:
+            with pytest.raises(InvalidArgument, match="reward,train"):
+                handle.put(b"", item=name)
+    for reader in READERS:
+        assert take(queue, 1, reader).done() == [True]
+    until(lambda: queue.stats()["done"] == 1)
+    spread.queue("q").put(b"plain")
+    assert spread.queue("q").take(wait=60).values == [b"plain"]
 
 
 def test_bad_arguments(client):

@@ -202,12 +202,16 @@ bool Service::screen_readers(std::string_view queue, const cluster::Upload& put)
   const cluster::Operation& op = put.op;
   const std::optional<wire::PartKey> part = wire::PartKey::parse(op.key);
   const std::string_view readers = part ? part->readers : "";
-  if ((readers.empty() && !registry_.has_seen_readers()) || (op.id & wire::kLoadsBit) != 0 ||
-      op.first_floor != 0 || (part && part->addition))
+  if ((op.id & wire::kLoadsBit) != 0 || op.first_floor != 0 || (part && part->addition))
     return true;
   Result<> agreed;
-  registry_.with(queue, [&](Queue& its, Time /*now*/) { agreed = its.check_readers(readers); });
-  if (!agreed.ok()) put.waiter.reply(Status::kInvalid, 0, agreed.error().message);
+  if (!readers.empty() || registry_.has_seen_readers())
+    registry_.with(queue, [&](Queue& its, Time /*now*/) { agreed = its.check_readers(readers); });
+  if (agreed.ok() && announced_readers_.differ(queue, readers))
+    agreed = Error{Errc::kInvalidArgument, "another handle of the queue has other readers",
+                   Reason::kOtherReaders};
+  if (!agreed.ok())
+    put.waiter.reply(Status::kInvalid, 0, {agreed.error().message, agreed.error().reason});
   return agreed.ok();
 }
 
@@ -581,6 +585,7 @@ void Service::on(Context& /*context*/, const wire::Inspect& request, Waiter& wai
     return waiter.reply(Status::kInvalid, 0, name.error().message);
   if (!engine_->replica.serving()) return waiter.reply(Status::kBusy, 0, kLapsed);
   const Result<wire::Inspection> seen = registry_.inspect(request);
+  if (seen.ok() && request.checks_readers) announced_readers_.hear(request);
   seen.ok() ? waiter.reply_to<wire::Inspect>(*seen)
             : waiter.reply(Status::kInvalid, 0, seen.error().message);
 }

@@ -5,6 +5,7 @@
 // items are ready, who holds the others, and who waits.
 #pragma once
 
+#include "queue/announced_readers.h"
 #include "queue/assembler.h"
 #include "queue/prefix_fence.h"
 #include "queue/receipts.h"
@@ -101,6 +102,7 @@ class Service final : public cluster::QueueService {
   Registry registry_;
   Standbys standbys_{registry_};
   Receipts receipts_;
+  AnnouncedReaders announced_readers_;
   PrefixFence fence_;
   ForwardTime clock_;  // Only tick() reads it.
   cluster::Engine* engine_ = nullptr;

@@ -337,10 +337,11 @@ struct Inspect {
   uint32_t ready_steps = 0;  // How many of those it wants, up to kMostReadySteps.
   // `bytes_for_limit` leaves out what a reservation for this item would take over.
   AssemblyId reserving;
-  bool checks_readers = false;  // It is refused, as a take is, if the items have other readers.
-  std::string_view readers;     // The asker's, unless `queue` says them.
+  bool checks_readers = false;     // It is refused, as a take is, if the items have other readers.
+  std::string_view readers;        // The asker's, unless `queue` says them.
+  bool announces_readers = false;  // Every node has passed them, so they replace those announced.
   LH_FIELDS(m.queue, m.min_step, m.borrows, m.partitions, m.ready_steps, m.reserving,
-            m.checks_readers, m.readers)
+            m.checks_readers, m.readers, m.announces_readers)
 };
 
 struct Tended {

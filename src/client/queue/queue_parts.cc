@@ -130,6 +130,8 @@ class PartsPut {
       }
       store();
       for (Endpoint* head : heads) send_confirm(call_, *head, confirm);
+      if (std::exchange(must_announce_, false))
+        LH_TRY(announce_readers(call_, task_.queue, task_.readers));
     } else if (admitted.error().code == Errc::kUnavailable) {
       call_.note(admitted.error());
     } else {
@@ -230,7 +232,10 @@ class PartsPut {
     Result<bool>& result = results_[part.index];
     part.in_doubt |= attempt.in_doubt;
     may_have_stored_ |= attempt.in_doubt || attempt.result.ok();
-    if (!attempt.result.ok() && attempt.result.error().code == Errc::kUnavailable) {
+    if (!attempt.result.ok() && attempt.result.error().reason == Reason::kOtherReaders) {
+      must_announce_ = true;
+      left_.push_back(std::move(part));
+    } else if (!attempt.result.ok() && attempt.result.error().code == Errc::kUnavailable) {
       left_.push_back(std::move(part));
     } else if (!attempt.result.ok()) {
       result = error_of_put(attempt.result.error(), part.in_doubt);
@@ -250,6 +255,7 @@ class PartsPut {
   std::vector<Part> left_;
   int refusals_ = 0;  // For the limit.
   bool may_have_stored_ = false;
+  bool must_announce_ = false;
   std::vector<Result<bool>> results_;
 };
 

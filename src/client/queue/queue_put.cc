@@ -9,6 +9,7 @@
 #include "client/placement/placement.h"
 #include "client/queue/queue_census.h"
 #include "client/queue/queue_limit.h"
+#include "client/queue/queue_readers.h"
 #include "client/queue/queue_turn.h"
 #include "client/queue/queue_writes.h"
 #include "client/reads/lookup.h"
@@ -198,6 +199,10 @@ class Run {
       if (last_place) longest_wait_ = std::min(2 * longest_wait_, wire::kMaxDuration);
       return last_chance_ && wait_left() <= 0s ? stored : Result<>();
     }
+    if (stored.error().reason == Reason::kOtherReaders) {
+      LH_TRY(announce_readers(call_, task_.queue, ""));
+      return call_.pause();
+    }
     if (stored.error().code != Errc::kUnavailable || doubt_left() <= 0s) return stored;
     call_.note(stored.error());
     // A save holds writes for a moment. That is no reason to fill a share on another node.
@@ -296,7 +301,8 @@ class Run {
       if (result.ok() && *result && !entry.in_doubt)
         confirm.items.push_back({target.partition, **result});
       if (result.ok() && (*result || entry.in_doubt)) continue;
-      if (!result.ok() && result.error().code == Errc::kInvalidArgument && !entry.in_doubt) {
+      if (!result.ok() && result.error().code == Errc::kInvalidArgument && !entry.in_doubt &&
+          result.error().reason != Reason::kOtherReaders) {
         *entry.result = error_of_put(result.error(), attempts[i].in_doubt);
         continue;
       }

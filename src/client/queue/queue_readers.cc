@@ -146,21 +146,32 @@ class TurnEnds {
   std::vector<Result<bool>> results_;
 };
 
+Result<> ask_all(Call& call, const wire::Inspect& check) {
+  const Result<std::shared_ptr<const Routes>> routes = call.core().router.routes(call);
+  LH_TRY(routes);
+  const Census census =
+      take_census(call, **routes, check, call.core().part<Placement>().silence_timeout(0));
+  for (const Census::Node& node : census.nodes) {
+    if (!node.stats.ok() && node.stats.error().code != Errc::kUnavailable)
+      return node.stats.error();
+  }
+  return {};
+}
+
 }  // namespace
+
+Result<> announce_readers(Call& call, std::string_view queue, std::string_view readers) {
+  wire::Inspect check{.queue = queue, .checks_readers = true, .readers = readers};
+  LH_TRY(ask_all(call, check));
+  check.announces_readers = true;
+  return ask_all(call, check);
+}
 
 Result<> Agreements::check(Call& call, std::string_view queue, std::string_view readers) {
   if (readers.empty()) return {};
   std::pair<std::string, std::string> both(queue, readers);
   if (const Lock lock(mutex_); checked_.contains(both)) return {};
-  const Result<std::shared_ptr<const Routes>> routes = call.core().router.routes(call);
-  LH_TRY(routes);
-  const Census census =
-      take_census(call, **routes, {.queue = queue, .checks_readers = true, .readers = readers},
-                  call.core().part<Placement>().silence_timeout(0));
-  for (const Census::Node& node : census.nodes) {
-    if (!node.stats.ok() && node.stats.error().code != Errc::kUnavailable)
-      return node.stats.error();
-  }
+  LH_TRY(ask_all(call, {.queue = queue, .checks_readers = true, .readers = readers}));
   const Lock lock(mutex_);
   if (checked_.size() == kMostAgreements) checked_.clear();
   checked_.insert(std::move(both));

@@ -20,6 +20,9 @@ class Agreements {
   absl::flat_hash_set<std::pair<std::string, std::string>> checked_ ABSL_GUARDED_BY(mutex_);
 };
 
+// For a put that a node has refused with Reason::kOtherReaders. If this succeeds, it may go again.
+Result<> announce_readers(Call& call, std::string_view queue, std::string_view readers);
+
 // As keys have them. The options have been checked.
 inline std::string readers_of(const QueueOptions& options) {
   return options.readers.empty() ? "" : *wire::join_readers(options.readers);
