@@ -140,8 +140,10 @@ class EtcdClient final : public Etcd {
     });
     failures = called.ok() ? 0 : std::min(failures + 1, kFailuresWhenSlow);
     LH_TRY(called);
-    if constexpr (requires { reply.header(); })
+    if constexpr (requires { reply.header(); }) {
+      endpoints_.note_term(reply.header().raft_term());
       LH_TRY(sizes_.learn(reply.header(), *called, timeout));
+    }
     return reply;
   }
 

@@ -183,6 +183,28 @@ void Endpoints::turn_to(size_t url) {
   if (stream_ != nullptr) stream_->TryCancel();
 }
 
+void Endpoints::note_term(uint64_t term) {
+  const Lock lock(mutex_);
+  if (const uint64_t last = std::exchange(term_, term); last != 0 && term > last)
+    give_up([](const Call& /*call*/) { return true; });
+}
+
+void Endpoints::give_up_on_silent_members(Time answered_call) {
+  std::vector<bool> silent(urls());
+  for (size_t url = 0; url < urls(); ++url)
+    silent[url] =
+        url != turn_ % urls() && boot_time() - members_[url].answered_at > kLongestSilence;
+  give_up([&](const Call& call) { return call.began < answered_call && silent[*call.url_in_use]; });
+}
+
+void Endpoints::give_up(const std::function<bool(const Call&)>& is_hopeless) {
+  for (auto& [context, call] : calls_) {
+    if (context == stream_ || !call.url_in_use || !is_hopeless(call)) continue;
+    call.is_given_up = true;
+    context->TryCancel();
+  }
+}
+
 void Endpoints::stream(const Rpc& rpc) {
   if (const Result<std::string> current = token(); current.ok()) attempt(kNever, *current, rpc);
 }
@@ -205,16 +227,22 @@ Endpoints::Attempt Endpoints::attempt(Duration timeout, const std::string& token
     if (closed_) return {grpc::Status::CANCELLED};
     made.turn = !url || *url == turn_ % urls() ? turn_ : *url;
     Member& member = members_[made.turn % members_.size()];
-    if (!member.channel) member = {connect(url_of(made.turn), options_), boot_time()};
+    if (!member.channel)
+      member = {connect(url_of(made.turn), options_), boot_time(), member.answered_at};
     channel = member.channel;
-    calls_.emplace(&context, deadline);
+    calls_[&context] = {steady_time(), deadline,
+                        url ? std::nullopt : std::optional(turn_ % urls())};
     if (timeout == kNever) stream_ = &context;
   }
   made.status = rpc(channel, context);
   if (made.status.error_code() == StatusCode::CANCELLED && steady_time() >= deadline)
     made.status = {StatusCode::DEADLINE_EXCEEDED, "Deadline Exceeded"};
   const Lock lock(mutex_);
-  calls_.erase(&context);
+  const Call call = calls_.extract(&context).mapped();
+  if (call.is_given_up && made.status.error_code() == StatusCode::CANCELLED)
+    made.status = {StatusCode::CANCELLED, "no answer, though a later call had one"};
+  made.is_excused = call.is_given_up || made.status.error_message() == "etcdserver: leader changed";
+  if (made.status.ok() && call.url_in_use == turn_ % urls()) give_up_on_silent_members(call.began);
   if (stream_ == &context) stream_ = nullptr;
   return made;
 }
@@ -224,8 +252,8 @@ void Endpoints::cancel_overdue(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     std::this_thread::sleep_for(2 * kTick);
     const Lock lock(mutex_);
-    for (const auto& [context, deadline] : calls_) {
-      if (steady_time() >= deadline) context->TryCancel();
+    for (const auto& [context, call] : calls_) {
+      if (steady_time() >= call.deadline) context->TryCancel();
     }
   }
 }
@@ -235,10 +263,10 @@ void Endpoints::note(const Attempt& attempt) {
   Member& member = members_[attempt.turn % members_.size()];
   if (is_answer(attempt.status.error_code())) {
     answered_ = true;
-    token_trusted_at_ = member.heard_at = boot_time();
+    token_trusted_at_ = member.heard_at = member.answered_at = boot_time();
     return;
   }
-  if (attempt.turn != turn_) return;
+  if (attempt.turn != turn_ || attempt.is_excused) return;
   ++turn_;
   if (boot_time() - member.heard_at > kLongestSilence) member.channel.reset();
   if (stream_ != nullptr) stream_->TryCancel();
@@ -312,7 +340,7 @@ void Endpoints::end_stream() {
 void Endpoints::close() {
   const Lock lock(mutex_);
   closed_ = true;
-  for (const auto& [context, deadline] : calls_) context->TryCancel();
+  for (const auto& [context, call] : calls_) context->TryCancel();
 }
 
 }  // namespace leasehold::control
