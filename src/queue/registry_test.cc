@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "control/timing.h"
+
 namespace leasehold::queue {
 namespace {
 
@@ -226,9 +228,10 @@ TEST_F(Handovers, ALeaseHoldsThroughAHeadThatNeverHeardOfIt) {
   move_to(1, {0, 1, 2});
   run(100ms, false);
   move_to(2, {0, 1, 2});
-  run(20s, true);
+  // For all that node 1 knew, node 0 was still renewing it under the old map.
+  run(kLeaseTime + control::kSponsoredTime, true);
   EXPECT_FALSE(take(2));
-  run(11s, true);
+  run(600ms, true);
   EXPECT_TRUE(take(2));
 }
 
