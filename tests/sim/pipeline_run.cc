@@ -139,6 +139,14 @@ class PipelineRun final : private Wiretap {
     item.stored |= stored.ok();
   }
 
+  // A counted loss can take an earlier turn and leave a later one.
+  static size_t next_turn(const TakenItem& taken) {
+    size_t turn = 0;
+    while (std::ranges::count(taken.parts, fmt::format("turn{}", turn), &TakenItem::name) > 0)
+      ++turn;
+    return turn;
+  }
+
   void check(const TakenItem& taken, Item& item, Role role) {
     std::map<std::string, size_t> seen;
     for (const TakenItem& part : taken.parts) {
@@ -149,6 +157,8 @@ class PipelineRun final : private Wiretap {
       attempt->second.delivered = true;
     }
     if (seen["reason"] != seen["reward"]) item.complaint = "had a part of an addition";
+    if (role == kPlay && next_turn(taken) + 1 != taken.parts.size())
+      item.complaint = "had a gap in its turns";
     if (taken.step != item.step) item.complaint = "had the wrong step";
     const size_t wanted = role == kTrain ? kTurns + 3 : 1;
     if (role == kPlay ? seen["reward"] != 0 : taken.parts.size() != wanted)
@@ -205,8 +215,8 @@ class PipelineRun final : private Wiretap {
       reader.last_given = std::max(reader.last_given, asked);
       if (world_.percent(20)) continue;
       if (role == kPlay && i == 0 && working_ && world_.percent(10))
-        return stall(user, *batch, item, taken.parts.size() - 1);
-      role == kPlay ? void(play(user, *batch, i, item, taken.parts.size() - 1))
+        return stall(user, *batch, item, next_turn(taken));
+      role == kPlay ? void(play(user, *batch, i, item, next_turn(taken)))
                     : note_done(reader, batch->done({&i, 1})[0]);
     }
   }
