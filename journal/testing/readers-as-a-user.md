@@ -1,0 +1,42 @@
+# Several readers, tried by another model
+
+A model that wrote none of [several readers](../queues/readers.md) tried them on real processes, on four cores of a machine with a load of 60 to 90.
+
+## What was wrong
+
+Each of the first three has a test in `python/tests/test_queue_readers.py` that fails without its fix.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A loader stalled for 5.5 s, and its load then succeeded. Readers were given items that they had finished | Parts were loaded in any order. Once the lock had lapsed, heads issued tickets for what they had, and removed end marks and unfinished additions as stray | A load stores all additions before any writer's part, and a head leaves an item alone until it has one of those |
+| A queue held 19 times its `limit`, when each item's small part came first | Puts without `parts=` never asked for room once their item existed | They ask as other parts do. An item with readers holds the overdraft until it goes or is quiet, or a reader has it and wants more |
+| A put with no `readers` was accepted by a node that had no item. That node then refuses every reader | Only items said who the readers were | Nodes remember the readers that handles have announced. A put that differs must first ask every node, so a drained queue can still change its readers |
+| `simulate --pipeline` failed on 2 of 300 seeds | The test was wrong. A counted loss took an episode's first turn and left its second, and the load named its next turn by their count | It names the first that is missing, and a gap without a loss is a violation |
+
+## Options that were not built
+
+These were judged by reading.
+
+| For | Option | Why not |
+|---|---|---|
+| The load | Heads wait until a lock has ended, not only lapsed | A node that misses the end would withhold the queue for good |
+| The load | Tickets before writers' parts, which would keep their counts of deliveries too | Tickets may overdraw a job, and its parts would then be refused |
+| The limit | Parts in `add` wait too | Two readers with different batches each wait for items that need the other, and no node sees both. It needs a bound on what a reader may take, so it is a [known issue](../../docs/known-issues.md) |
+| The handles | Every plain handle asks every node once | Each writer would connect to all nodes, and its first put would wait for a silent one |
+
+## What held
+
+The example's trainer checked each group's prompt, answers and rewards. After each save, the groups that were trained and those left in the queue had to be exactly those asked for.
+
+| Trial | Result |
+|---|---|
+| `examples/grpo` with SmolLM2, 6 steps. Plain values filled the nodes, and it moved from 4 nodes to 3 by a save of 1.9 GB. 6 kills, 4 lost segments and 5 pauses, some during the load | 12 groups, with none lost, doubled or mismatched |
+| The same with a tiny model, 240 steps, on nodes that were 80 to 88% kept objects. 4 kills, 4 lost segments, 3 pauses, and 8 extra workers killed | 480 groups, likewise |
+| The same for 600 steps on three clusters, with 11 kills, 8 lost segments, 8 pauses, and 28 extra workers killed | 1,200 groups, likewise |
+| Eight writers of two parts and three readers under a `limit`, on full nodes, with kills, pauses and saves | 3,380 items, each done once by each reader. The peak was 1.18 times the limit, and 2.9 in two shorter runs before the fix |
+| That load on nodes with ASan, and with TSan, before the fixes | 1,540 and 580 items, and no report |
+| The fuzzers, before the fixes | 3.3 million inputs to the decoders, and only 3,065 to the requests. No finding |
+| `copies=1` with additions, a save, two loads and a kill | Exact. Each reader missed the same items |
+| Saves of a full job and of a full table, with all readers but one done | They load, and no reader gets an item again |
+| 170 loads without `replace`, beside writers of items with eight readers | No item was removed |
+| The recorder with every role, at half pace, through two kills and a pause | No wrong answer in 90,753 operations. 17 calls were late or failed, with all cores busy, so the run did not pass |
