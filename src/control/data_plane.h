@@ -41,7 +41,9 @@ struct Report {
   bool evicts_for_copies = false;  // See replication/fill_debt.h. Stored by RoomReport.
   // A handover has left this node's copy out of order, so it takes no part. Stored by Presence.
   std::vector<PartitionTerm> overtaken;
-  bool wants_singles = false;  // A request has named one, and the map has none. Stored by Presence.
+  // Presence stores these two. The node has had single partitions, and the map has none.
+  bool wants_singles = false;
+  std::vector<PrefixHash> single_prefixes;  // Requests have named these, and the map lacks them.
   // These two are not stored. Each lag is the age of the oldest write that the last copy of a chain
   // has yet to answer, if that node is heard from.
   std::vector<Lag> lags;

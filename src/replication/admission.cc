@@ -74,6 +74,9 @@ Verdict admit(const Locked& at, const Upload& upload) {
     return std::nullopt;
   }
   if (role.handing_over() || is_held_for_snapshot(at, op)) return Status::kBusy;
+  if (is_single(at.id) && op.origin == Origin::kClient && op.kind == Kind::kPut &&
+      !at.replica.single_gate().admits(op.key))
+    return Status::kBusy;
   // A short chain may be waiting for a layer's holders, and they for room that only a remove can
   // make. So that goes ahead, though it is not acknowledged.
   const bool makes_room = op.kind == Kind::kRemove && role.incomplete();

@@ -222,6 +222,7 @@ void Replica::adopt(const std::shared_ptr<const PartitionMap>& map) {
     published_map_.swap(published);
     epoch_ = map->epoch;
   }
+  single_gate_.adopt(*map);  // So a reply that follows such a put has this epoch.
   wake_watchers_of_lost_partitions();
 }
 

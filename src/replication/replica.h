@@ -12,6 +12,7 @@
 #include "replication/partition.h"
 #include "replication/pending_index.h"
 #include "replication/repair_room.h"
+#include "replication/single_gate.h"
 #include "replication/watchers.h"
 #include "wire/map_changes.h"
 
@@ -107,14 +108,17 @@ class Replica {
 
   Locked lock(Context& context, PartitionId id) {
     const uint32_t shard = store::shard_of(id);
-    if (is_single(id) && !has_singles()) wants_singles_ = true;
     partitions_[id].prefetch();
     prefetch_to_read(&extras_[shard]);
     store_.prefetch(id);
     return {*this, context, context.guard.lock(shard), extras_[shard], id, partitions_[id]};
   }
 
-  Locked lock(Context& context, const Key& key) { return lock(context, partition_of(key.hash)); }
+  Locked lock(Context& context, const Key& key) {
+    const PartitionId id = partition_of(key.hash);
+    if (is_single(id)) single_gate_.note_request(key.text);
+    return lock(context, id);
+  }
 
   PartitionId partition_of(uint64_t hash) const { return store_.partition_of(hash); }
   void prefetch_role(PartitionId id) const { partitions_[id].prefetch(); }
@@ -187,8 +191,7 @@ class Replica {
   std::shared_ptr<const wire::PublishedMap> published_map() const;
   PartitionId partition_count() const { return partition_count_.load(std::memory_order_relaxed); }
   bool has_singles() const { return partition_count() > kPartitions; }
-  // Whether a request has named a single partition, and the map has none.
-  bool wants_singles() const { return wants_singles_ && !has_singles(); }
+  const SingleGate& single_gate() const { return single_gate_; }
   size_t partitions_held() const { return partitions_held_; }
   bool serving() const { return listed_up_ && !departing_ && clock_.now().count() < deadline_; }
   // Set if the segment's objects belong to another cluster. The node then takes no part.
@@ -229,7 +232,7 @@ class Replica {
   bool alone_;
   std::vector<Partition> partitions_;
   std::atomic<PartitionId> partition_count_;  // It never falls. See Engine::adopt().
-  std::atomic<bool> wants_singles_{false};
+  SingleGate single_gate_;
   std::array<ShardExtras, store::kShards> extras_;
   RepairRoom repair_room_{store_};
   NoteLog note_log_{store_};

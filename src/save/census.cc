@@ -36,7 +36,7 @@ struct Walk {
 
 Result<> walk_nodes(client::Call& call, std::string_view prefix, Census& census) {
   const client::Routes& routes = *census.routes;
-  LH_TRY(check_complete(routes));
+  LH_TRY(check_complete(routes, prefix));
   census.rooms.resize(routes.endpoints.size());
   std::vector<Walk> walks;
   for (size_t member = 0; member < routes.endpoints.size(); ++member) {

@@ -15,6 +15,7 @@ constexpr Duration kRenewEvery = wire::kSnapshotTtl / 10;
 constexpr int kMostRestarts = 5;
 constexpr size_t kMostCursors = 32;  // For each worker.
 constexpr uint16_t kNoHead = UINT16_MAX;
+constexpr uint16_t kNotNeeded = kNoHead - 1;
 
 bool is_no_partition(PartitionId id) { return id >= kAllPartitions; }
 
@@ -22,9 +23,18 @@ bool may_pass(const Error& error) {
   return error.code == Errc::kUnavailable || error.code == Errc::kLeaseInvalid;
 }
 
+// It has no complete copy up, but it has never taken a key with the prefix.
+bool is_not_needed(const client::Routes& routes, PartitionId id, std::string_view prefix) {
+  return is_single(id) &&
+         (routes.head_of(id) == nullptr || !routes.partition(id).dormant.empty()) &&
+         !routes.map.may_have_singles_with(prefix);
+}
+
 // A merge that has room is waited for. One that has none may last, so its holders are asked.
-Result<> check_heads(const client::Routes& routes, bool passes_stuck_merges) {
+Result<> check_heads(const client::Routes& routes, std::string_view prefix,
+                     bool passes_stuck_merges) {
   for (PartitionId id = 0; id < routes.partition_count(); ++id) {
+    if (is_not_needed(routes, id, prefix)) continue;
     const Partition& partition = routes.partition(id);
     const bool passes = passes_stuck_merges && partition.no_room && partition.dormant.size() == 1;
     if (routes.head_of(id) == nullptr || !(partition.dormant.empty() || passes))
@@ -98,7 +108,7 @@ std::vector<Result<wire::Cut>> Snapshot::tell(Call& call, Step step,
 
 // So that no write is held while a connection is made, or for a node that is down.
 Result<> Snapshot::ping(Call& call) const {
-  LH_TRY(check_heads(*routes_, /*passes_stuck_merges=*/true));
+  LH_TRY(check_heads(*routes_, prefix_, /*passes_stuck_merges=*/true));
   client::Questions<wire::Ping> pings(call);
   for (const uint16_t member : members_)
     pings.add(*routes_->endpoints[member], wire::Ping{}, members_.size() > 1 ? kSilence : kNever);
@@ -125,6 +135,9 @@ Result<> Snapshot::hold_and_cut(Call& call) {
   });
   cuts_.assign(routes_->endpoints.size(), {});
   heads_.assign(routes_->partition_count(), kNoHead);
+  for (PartitionId id = kPartitions; id < routes_->partition_count(); ++id) {
+    if (is_not_needed(*routes_, id, prefix_)) heads_[id] = kNotNeeded;
+  }
   for (std::vector<uint16_t> asked = members_;;) {
     const bool had_all = has_all_heads();
     LH_TRY(gather_cuts(call, asked));
@@ -135,13 +148,21 @@ Result<> Snapshot::hold_and_cut(Call& call) {
       if (!had_all && members_.size() > 1) tell(call, Step::kLetGo, members_);
       std::erase_if(asked, [&](uint16_t member) { return !cuts_[member].awaits_writes; });
     }
-    if (asked.empty()) return {};
+    if (asked.empty()) return check_none_is_missed(call);
     if (call.remaining() <= 0s || call.interrupted(boot_time()))
       return Error{Errc::kUnavailable,
                    "writes of the prefix are still in flight, or it has no head"};
     rpc::sleep(
         std::clamp<Duration>((boot_time() - began) / 4, 1ms, has_all_heads() ? 100ms : 10ms));
   }
+}
+
+Result<> Snapshot::check_none_is_missed(Call& call) const {
+  if (std::ranges::count(heads_, kNotNeeded) == 0) return {};
+  const Result<bool> needs_them = core_.router.finds_singles(call, prefix_);
+  LH_TRY(needs_them);
+  if (!*needs_them) return {};
+  return Error{Errc::kUnavailable, "the prefix got values with one copy as the save began"};
 }
 
 bool Snapshot::has_all_heads() const { return std::ranges::count(heads_, kNoHead) == 0; }
@@ -286,8 +307,8 @@ double Snapshot::fraction_walked() const {
          static_cast<double>(std::max<size_t>(occupied_.size(), 1) * kEndPosition);
 }
 
-Result<> check_complete(const client::Routes& routes) {
-  return check_heads(routes, /*passes_stuck_merges=*/false);
+Result<> check_complete(const client::Routes& routes, std::string_view prefix) {
+  return check_heads(routes, prefix, /*passes_stuck_merges=*/false);
 }
 
 Result<> restart_if_lost(absl::FunctionRef<Result<>()> use_a_snapshot) {

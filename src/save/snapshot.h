@@ -45,6 +45,7 @@ class Snapshot {
   Result<> hold_and_cut(client::Call& call);
   Result<> gather_cuts(client::Call& call, std::span<const uint16_t> members);
   Result<wire::Cut> cut_in(const Result<wire::Cut>& answer) const;
+  Result<> check_none_is_missed(client::Call& call) const;
   bool has_all_heads() const;
   client::Endpoint& head_of(PartitionId id) const { return *routes_->endpoints[heads_[id]]; }
   void end();
@@ -66,8 +67,9 @@ class Snapshot {
 
 // Whether the latest map lacks the node, or has it down.
 bool is_gone(client::Core& core, const client::Endpoint& node);
-// Gives kUnavailable unless every partition has a complete copy up.
-Result<> check_complete(const client::Routes& routes);
+// Gives kUnavailable unless every partition that may have keys with the prefix has a complete copy
+// up.
+Result<> check_complete(const client::Routes& routes, std::string_view prefix);
 
 // Runs it again, a few times, while it gives kLeaseInvalid.
 Result<> restart_if_lost(absl::FunctionRef<Result<>()> use_a_snapshot);

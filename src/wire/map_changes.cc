@@ -5,7 +5,7 @@ namespace {
 
 void code_reply(auto& coder, auto& map, auto& folded, auto& places) {
   coder(map.cluster, map.epoch, map.author, map.copies, map.lost_partitions, map.members,
-        folded.kinds, map.hashing, folded.picks, places);
+        folded.kinds, map.hashing, map.single_prefixes.hashes, folded.picks, places);
 }
 
 std::string encode_reply(const PartitionMap& map, const Partitions& partitions,
@@ -55,7 +55,8 @@ bool MapReply::decode(std::string_view body) {
   const auto is_a_kind = [&](uint16_t pick) { return pick < folded.kinds.size(); };
   if (!decoder.finished() || map.epoch == 0 || !std::ranges::all_of(folded.kinds, fits) ||
       std::max(folded.kinds.size(), folded.picks.size()) > kAllPartitions ||
-      !std::ranges::all_of(folded.picks, is_a_kind))
+      !std::ranges::all_of(folded.picks, is_a_kind) ||
+      !std::ranges::is_sorted(map.single_prefixes.hashes))
     return false;
   for (size_t i = 0; i < folded.picks.size(); ++i)
     folded.kinds[folded.picks[i]].single = is_single(i < places.size() ? places[i] : i);

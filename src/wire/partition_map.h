@@ -33,6 +33,7 @@
 #include "base/shared_list.h"
 #include "wire/codec.h"
 #include "wire/jobs.h"
+#include "wire/single_prefixes.h"
 
 namespace leasehold {
 
@@ -335,9 +336,16 @@ struct PartitionMap {
   std::vector<JobRecord> jobs;       // Likewise.
   std::vector<Displaced> displaced;  // Likewise. The oldest is first.
   uint64_t lost_singles = 0;         // Likewise. How many times a single partition was given up.
+  SinglePrefixes single_prefixes;    // This one is sent.
 
   PartitionId partition_count() const { return partitions.size(); }
   bool has_singles() const { return partitions.size() > kPartitions; }
+  bool admits_single(std::string_view key) const {
+    return has_singles() && single_prefixes.admit(key);
+  }
+  bool may_have_singles_with(std::string_view prefix) const {
+    return has_singles() && single_prefixes.admit_some_key_with(prefix);
+  }
   // All but the single ones.
   Partitions::Front ordinary() const { return {partitions, kPartitions}; }
   uint8_t copies_of(const Partition& partition) const { return partition.single ? 1 : copies; }
@@ -353,7 +361,7 @@ struct PartitionMap {
 
   bool operator==(const PartitionMap&) const = default;
   LH_FIELDS(m.cluster, m.epoch, m.author, m.copies, m.lost_partitions, m.members, m.partitions,
-            m.hashing)
+            m.hashing, m.single_prefixes.hashes)
 };
 
 // How many of the chain's copies that pass the test count towards `copies`: no more than

@@ -54,7 +54,9 @@ class OneCopyRun final : private Wiretap {
     setting.long_keys = false;
     return setting;
   }
-  static std::string prefix_of(size_t step) { return fmt::format("job/{}/", step); }
+  // Each job is new to the map.
+  static std::string job_in(size_t step) { return fmt::format("job{}/", step / 2); }
+  static std::string prefix_of(size_t step) { return fmt::format("{}{}/", job_in(step), step); }
 
   void sent(const Request& request) override {
     if (request.header.type == wire::Type::kPut)
@@ -126,11 +128,13 @@ class OneCopyRun final : private Wiretap {
 
   void list(Program& user) {
     const Time began = world_.now();
-    const Result<ListPage> page = user.client().list("job/", 0, 2 * kMostSingleValues);
+    const std::string prefix = world_.percent(50) ? "job" : job_in(step_);
+    const Result<ListPage> page = user.client().list(prefix, 0, 2 * kMostSingleValues);
     if (!page.ok()) return void(user.answer_for(page.error()));
     world_.trace("client {}: has listed {} keys since {:.3f}", user.host(), page->objects.size(),
                  World::seconds(began));
     for (const Value& value : values_) {
+      if (!value.key.starts_with(prefix)) continue;
       const bool listed = std::ranges::count(page->objects, value.key, &ObjectInfo::key) > 0;
       if (listed ? value.removed_at < began && fleet_.history.keys[value.key].reversions.empty()
                  : !page->partial && value.stored_at < began && value.removal_began == kNever &&

@@ -160,12 +160,12 @@ void Router::note_epoch(Endpoint& from, uint32_t epoch) {
   }
 }
 
-Result<bool> Router::finds_singles(Call& call) {
+Result<bool> Router::finds_singles(Call& call, std::string_view prefix) {
   if (epoch_ == 0) LH_TRY(routes(call));
   const Time asked_at = boot_time();
   for (const uint32_t heard = newest_heard_;;) {
     const std::shared_ptr<const Routes> routes = current();
-    if (routes->has_singles()) return true;
+    if (routes->map.may_have_singles_with(prefix)) return true;
     // That epoch may have been another cluster's.
     if (routes->map.epoch >= heard || was_confirmed_since(asked_at)) return false;
     if (!refresh(call)) LH_TRY(call.pause());

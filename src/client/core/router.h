@@ -88,8 +88,8 @@ class Router {
   bool has_heard_of_newer(const Routes& routes) const { return newest_heard_ > routes.map.epoch; }
   bool was_confirmed_since(Time time) const { return answered_at_.load() >= time; }
   // For a call that is to see every key, once it has asked about the ordinary partitions: whether
-  // any answer may have come under a map that has single ones too.
-  Result<bool> finds_singles(Call& call);
+  // any answer may have come under a map that has single ones too, for keys with that prefix.
+  Result<bool> finds_singles(Call& call, std::string_view prefix = {});
   void note_epoch(Endpoint& from, uint32_t epoch);
 
   // The one that the program believes it is using. It takes no lock, so a forked child may ask.

@@ -77,9 +77,10 @@ Result<> Surveyor::fetch(std::span<Page> pages) {
   routes_ = *routes;
   // No node is asked about such a partition, so none would tell of a newer map.
   const auto has_no_copy = [&](const Page& page) {
-    return routes_->partition(page.partition).chain.empty();
+    return (is_lasting() || is_single(page.partition)) &&
+           routes_->partition(page.partition).chain.empty();
   };
-  if (is_lasting() && std::ranges::any_of(pages, has_no_copy)) {
+  if (std::ranges::any_of(pages, has_no_copy)) {
     LH_TRY(call_.core().router.bring_up_to_date(call_));
     routes_ = call_.core().router.current();
   }
@@ -91,8 +92,6 @@ Result<> Surveyor::fetch(std::span<Page> pages) {
     page.survey = {.listing = {.next = kEndPosition}, .term = partition.term};
     page.error.reset();
     page.survey.partial = partition.chain.empty();
-    if (page.survey.partial && !is_lasting())
-      page.error = {Errc::kUnavailable, "some keys have no copy up"};
     holders_.emplace_back();
     const std::optional<uint16_t> restorer = last_restorer(routes_->map, partition);
     page.merging = aim_ != Aim::kInspect && restorer.has_value();
@@ -109,6 +108,23 @@ Result<> Surveyor::fetch(std::span<Page> pages) {
     round.run();
   }
   for (Page& page : pages) merge(page.survey.listing);
+  return judge_gaps(pages);
+}
+
+// A single partition whose holder is down hides no key of a prefix that has never had one copy.
+Result<> Surveyor::judge_gaps(std::span<Page> pages) {
+  const auto is_single_gap = [](const Page& page) {
+    return page.survey.partial && is_single(page.partition);
+  };
+  Result<bool> singles_count = true;
+  if (std::ranges::any_of(pages, is_single_gap))
+    singles_count = call_.core().router.finds_singles(call_, prefix_);
+  LH_TRY(singles_count);
+  for (Page& page : pages) {
+    if (is_single_gap(page)) page.survey.partial = *singles_count;
+    if (page.survey.partial && !is_lasting() && routes_->partition(page.partition).chain.empty())
+      page.error = {Errc::kUnavailable, "some keys have no copy up"};
+  }
   return {};
 }
 

@@ -44,6 +44,7 @@ class Surveyor final : private Conversation {
 
  private:
   bool is_lasting() const { return aim_ == Aim::kList; }
+  Result<> judge_gaps(std::span<Page> pages);
   Endpoint& next_copy(size_t i) const;
   void add_holders(size_t i, std::span<const NodeId> nodes);  // After the restorer.
   bool ask(Round& round, size_t i);

@@ -5,19 +5,27 @@
 #include "client/reads/lookup.h"
 
 namespace leasehold::client {
+namespace {
 
-Result<> await_singles(Call& call, std::string_view key) {
+constexpr const char* kNotAdmitted =
+    "the cluster has yet to record that the prefix has values with one copy, which needs etcd";
+
+}  // namespace
+
+Result<> await_singles(Call& call, absl::FunctionRef<std::string()> next_key) {
   for (;;) {
+    const std::string text = next_key();
+    const std::string_view key = text;
     Found found;
     const Result<std::shared_ptr<const Routes>> routes = call.core().router.routes(call);
     LH_TRY(routes);
-    if ((*routes)->has_singles()) return {};
+    if ((*routes)->map.admits_single(key)) return {};
     look_up(call, std::span(&key, 1), std::span(&found, 1), Want::kPresence);
-    if (call.core().router.current()->has_singles()) return {};
-    if (found.error) {
-      return fail(found.error->code, "the cluster has yet to add its partitions for one copy: {}",
-                  found.error->message);
-    }
+    if (call.core().router.current()->map.admits_single(key)) return {};
+    if (found.error && found.error->reason != Reason::kLost &&
+        found.error->reason != Reason::kOnlyCopyDown)
+      return fail(found.error->code, "{}: {}", kNotAdmitted, found.error->message);
+    call.note({Errc::kUnavailable, kNotAdmitted});
     LH_TRY(call.pause());
   }
 }
@@ -30,12 +38,14 @@ Result<> prepare_copies(Call& call, std::string_view prefix, uint32_t copies) {
     return fail(Errc::kInvalidArgument, "copies is {}, but the cluster keeps at most {}", copies,
                 most);
   }
-  if (copies > 1 || (*routes)->has_singles()) return {};
+  if (copies > 1 || (*routes)->map.admits_single(prefix)) return {};
   FreshKeys& keys = call.core().part<Placement>().fresh_keys;
-  std::string key;
-  keys.make(key, prefix, keys.take_numbers(1), kPartitions + call.random() % kPartitions,
-            Hashing::kByGroup);
-  return await_singles(call, key);
+  return await_singles(call, [&] {
+    std::string key;
+    keys.make(key, prefix, keys.take_numbers(1), kPartitions + call.random() % kPartitions,
+              Hashing::kByGroup);
+    return key;
+  });
 }
 
 Result<std::shared_ptr<const Chains>> chains_for(Call& call, std::string_view prefix,

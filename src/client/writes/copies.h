@@ -6,9 +6,9 @@
 
 namespace leasehold::client {
 
-// The cluster adds its single partitions when a request first names one. This waits for that. `key`
-// is one of theirs that the caller may read.
-Result<> await_singles(Call& call, std::string_view key);
+// The map comes to admit a key of a single partition once a request has named it. This waits for
+// that. `next_key` gives such keys, all of one prefix, that the caller may read.
+Result<> await_singles(Call& call, absl::FunctionRef<std::string()> next_key);
 
 // Checks `copies`, which is as in PlaceOptions, and waits for the partitions that it needs.
 Result<> prepare_copies(Call& call, std::string_view prefix, uint32_t copies);

@@ -265,6 +265,8 @@ bool decode_edit(std::string_view entry, Edit& edit) {
   if (!decoder.finished() && !decode_notes<MemberSlowness>(decoder, edit.members)) return false;
   if (!decoder.finished() && !decode_notes<MemberLeases>(decoder, edit.members)) return false;
   if (!decoder.finished() && !decode_notes<MemberSponsors>(decoder, edit.members)) return false;
+  edit.has_single_prefixes = !decoder.finished();
+  if (edit.has_single_prefixes) decoder(edit.scalars.single_prefixes.hashes);
   return decoder.finished();
 }
 
@@ -274,6 +276,7 @@ bool apply(Edit& edit, const PartitionMap& before) {
   PartitionMap& map = edit.scalars;
   if (!edit.has_jobs) map.jobs = before.jobs;
   if (!edit.has_displaced) map.displaced = before.displaced;
+  if (!edit.has_single_prefixes) map.single_prefixes = before.single_prefixes;
   if (!edit.changes_singles()) map.lost_singles = before.lost_singles;
   map.members = before.members;
   return patch_members(map.members, edit) && patch_partitions(before.partitions, edit);
@@ -310,7 +313,8 @@ std::optional<Head> decode_head(std::string_view value) {
 
 bool differ(const PartitionMap& a, const PartitionMap& b) {
   return a.members != b.members || a.partitions != b.partitions || a.hashing != b.hashing ||
-         a.cold_since != b.cold_since || a.jobs != b.jobs || a.displaced != b.displaced;
+         a.cold_since != b.cold_since || a.jobs != b.jobs || a.displaced != b.displaced ||
+         a.single_prefixes != b.single_prefixes;
 }
 
 std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
@@ -339,7 +343,8 @@ std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
   const std::vector<MemberAbsence> absences = notes_of<MemberAbsence>(edit.members);
   const std::vector<MemberSlowness> slowness = notes_of<MemberSlowness>(edit.members);
   const std::vector<MemberSponsors> sponsors = notes_of<MemberSponsors>(edit.members);
-  const bool has_sponsors = sponsors != decltype(sponsors)(sponsors.size());
+  const bool has_prefixes = from.single_prefixes != to.single_prefixes;
+  const bool has_sponsors = has_prefixes || sponsors != decltype(sponsors)(sponsors.size());
   const std::vector<MemberLeases> leases = notes_of<MemberLeases>(edit.members);
   const bool has_leases = has_sponsors || leases != decltype(leases)(leases.size());
   const bool has_slowness = has_leases || slowness != decltype(slowness)(slowness.size());
@@ -351,6 +356,7 @@ std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
   if (has_slowness) encoder(slowness);
   if (has_leases) encoder(leases);
   if (has_sponsors) encoder(sponsors);
+  if (has_prefixes) encoder(to.single_prefixes.hashes);
   return entry;
 }
 

@@ -198,7 +198,8 @@ struct Presence {
     coder(m.outstays, m.room, m.survey, m.vote.admitting, m.vote.custody, m.swept,
           m.report.overtaken, m.vote.is_overruled, m.vote.jobs);
     if (is_at_end(coder)) return;  // And those of 3f245ef8 here.
-    coder(m.laggard, m.report.wants_singles, m.member.lease_time, m.unheard);
+    coder(m.laggard, m.report.wants_singles, m.member.lease_time, m.unheard,
+          m.report.single_prefixes);
   }
 };
 
@@ -294,10 +295,11 @@ struct Changed {
 };
 
 struct Edit {
-  uint32_t base = 0;           // The epoch that it applies to. 0 for a whole map.
-  PartitionMap scalars;        // Without members or partitions.
-  bool has_jobs = false;       // Otherwise they stay as they are.
-  bool has_displaced = false;  // Likewise.
+  uint32_t base = 0;                 // The epoch that it applies to. 0 for a whole map.
+  PartitionMap scalars;              // Without members or partitions.
+  bool has_jobs = false;             // Otherwise they stay as they are.
+  bool has_displaced = false;        // Likewise.
+  bool has_single_prefixes = false;  // Likewise.
   uint16_t member_count = 0;
   std::vector<Changed<Member>> members;
   std::vector<Changed<Partition>> partitions;

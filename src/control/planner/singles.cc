@@ -5,6 +5,7 @@
 // Invariant: a single partition is given up only once its member has been written off, or has been
 // down for the whole of --rejoin-wait while the cluster ran. `lost_in` then says so to its readers.
 #include <cmath>
+#include <set>
 
 #include "base/probe.h"
 #include "control/planner/ledger.h"
@@ -56,13 +57,22 @@ double least_excess(const Draft& draft, const Ledger& ledger) {
 
 // They get their copies in the next edit.
 void add_singles_if_wanted(Draft& draft) {
-  const auto wants = [](const auto& node) { return node.second->report.wants_singles; };
-  if (draft.map.has_singles() || lacks_quorum(draft.map) ||
-      std::ranges::none_of(draft.newest, wants))
-    return;
+  PartitionMap& map = draft.map;
+  std::vector<PrefixHash>& listed = map.single_prefixes.hashes;
+  if (map.has_singles() && listed.empty()) return;
+  std::set<PrefixHash> wanted(listed.begin(), listed.end());
+  bool wants_all = false;  // A node cannot tell where the values that it once had were.
+  for (const auto& [id, node] : draft.newest) {
+    wanted.insert(node->report.single_prefixes.begin(), node->report.single_prefixes.end());
+    wants_all |= node->report.wants_singles && !map.has_singles();
+  }
+  if ((wanted.size() == listed.size() && !wants_all) || lacks_quorum(map)) return;
+  if (wants_all || wanted.size() > kMostSinglePrefixes) wanted.clear();
+  listed.assign(wanted.begin(), wanted.end());
+  if (map.has_singles()) return;
   LH_PROBE("single.partitions_added");
   // A map that was put back may have had them before.
-  add_singles(draft.map, std::ranges::max(draft.map.partitions, {}, &Partition::term).term);
+  add_singles(map, std::ranges::max(map.partitions, {}, &Partition::term).term);
 }
 
 void give_up_singles(Draft& draft) {

@@ -28,6 +28,23 @@ class Singles : public testing::Test {
   IdealCluster cluster_{2};
 };
 
+TEST_F(Singles, AdmitThePrefixesAskedForUntilThereAreTooMany) {
+  for (int i = 0; i < 3; ++i) cluster_.add(1);
+  cluster_.settle();
+  for (const NodeId id : {1, 2}) {
+    cluster_.node(id).report.single_prefixes = {prefix_hash_of(id == 1 ? "a/" : "b/")};
+    cluster_.settle();
+  }
+  EXPECT_TRUE(cluster_.map().admits_single("a/x") && cluster_.map().admits_single("b/x/y"));
+  EXPECT_FALSE(cluster_.map().admits_single("c") || cluster_.map().may_have_singles_with("c/"));
+  EXPECT_TRUE(cluster_.map().may_have_singles_with("a"));
+  for (PrefixHash hash = 0; hash < kMostSinglePrefixes; ++hash)
+    cluster_.node(3).report.single_prefixes.push_back(hash);
+  cluster_.settle();
+  EXPECT_TRUE(cluster_.map().single_prefixes.hashes.empty());
+  EXPECT_TRUE(cluster_.map().admits_single("c/"));
+}
+
 TEST_F(Singles, FollowMemoryThroughAJoinAndADrain) {
   start({1, 1, 2});
   EXPECT_NEAR(held_by(3), kPartitions / 2.0, 1);
