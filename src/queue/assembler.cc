@@ -135,6 +135,9 @@ bool Assembler::screen(const Locked& at, cluster::Upload& put) {
     put.waiter.reply(
         Status::kInvalid, 0,
         fmt::format("the item has all of its {} parts, under other names", admission.wanted));
+  } else if (is_single(at.id) && at.role().incomplete()) {
+    put.waiter.reply(Status::kBusy, 0,
+                     "the item's name belongs to a node that is or was just down");
   } else {
     put.waiter.reply(Status::kBusy, 0, "the item's other parts are not settled yet");
   }

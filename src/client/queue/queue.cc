@@ -45,14 +45,35 @@ Result<std::string> prepare_take(client::Core& core, std::string_view queue,
 }
 
 // In a queue with readers, every item has a name.
-std::vector<Result<>> put_with_new_names(const Queue& queue, client::Core& core,
+// A name decides an item's node, so one with a single copy is drawn until that node is up.
+// `singles` is null for other items.
+std::string new_item_name(client::Core& core, uint64_t call, std::string_view queue,
+                          const client::Routes* singles) {
+  constexpr int kMostDraws = 64;
+  for (int draws = 1;; ++draws) {
+    std::string name = fmt::format("{:016x}{:016x}", call, core.next_write_id());
+    if (singles == nullptr || draws == kMostDraws ||
+        !lacks_its_holder(singles->map,
+                          singles->partition(wire::AssemblyId::of(queue, name, true).partition)))
+      return name;
+  }
+}
+
+std::vector<Result<>> put_with_new_names(const Queue& queue, client::Core& core, bool single,
                                          std::span<const QueueItem> items,
                                          const QueuePutOptions& options) {
   std::vector<std::string> names(items.size());
   std::vector<QueueParts> named(items.size());
-  const uint64_t call = client::Call(core).random();
+  client::Call call(core);
+  const uint64_t id = call.random();
+  std::shared_ptr<const client::Routes> routes;
+  if (single && !items.empty()) {
+    const auto current = core.router.routes(call);
+    if (!current.ok()) return std::vector<Result<>>(items.size(), current.error());
+    if ((*current)->has_singles()) routes = *current;
+  }
   for (size_t i = 0; i < items.size(); ++i) {
-    names[i] = fmt::format("{:016x}{:016x}", call, core.next_write_id());
+    names[i] = new_item_name(core, id, queue.name(), routes.get());
     named[i] = {names[i], 1, {&kOnlyPart, 1}, {&items[i], 1}};
   }
   std::vector<Result<>> results;
@@ -74,7 +95,8 @@ Result<Queue> Client::queue(std::string_view name, const QueueOptions& options) 
 
 std::vector<Result<>> Queue::put_many(std::span<const QueueItem> items,
                                       const QueuePutOptions& options) const {
-  if (!options_.readers.empty()) return put_with_new_names(*this, *cores_->core(), items, options);
+  if (!options_.readers.empty())
+    return put_with_new_names(*this, *cores_->core(), options_.copies == 1, items, options);
   return client::put_items(*cores_->core(), name_, options_, items, options);
 }
 
