@@ -9,6 +9,7 @@ stamp, which names the sample itself and the generation. Each load of a checkpoi
 """
 
 import copy
+import dataclasses
 import itertools
 import logging
 import pickle
@@ -16,14 +17,14 @@ import secrets
 import time
 from collections.abc import Collection, Iterable
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 from transfer_queue.storage.simple_storage import StorageKeyNotFoundError
 from transfer_queue.utils import serial_utils
 from transfer_queue.utils.zmq_utils import ZMQRequestType
 
 from leasehold._errors import InvalidArgument
-from leasehold._samples import Removal, Rows, put_of
+from leasehold._samples import Removal, Rows, Sweeps, put_of
 
 
 class UnfitColumn(InvalidArgument, RuntimeError):
@@ -34,10 +35,15 @@ class Refused(RuntimeError):
     """The controller has answered with an error, as TransferQueue's own client reports it."""
 
 
+class Swept(InvalidArgument):
+    """A clear has removed all the rows of a put. It must store them again, by sample."""
+
+
 # The controller has no use of its own for these.
 REQUEST, ANSWER = ZMQRequestType.PUT_DATA, ZMQRequestType.PUT_DATA_RESPONSE
 REFUSALS = {
-    each.__name__: each for each in (InvalidArgument, StorageKeyNotFoundError, UnfitColumn, Refused)
+    each.__name__: each
+    for each in (InvalidArgument, StorageKeyNotFoundError, UnfitColumn, Refused, Swept)
 }
 
 STAMP = "_leasehold"  # Each way of cutting and joining a BatchMeta keeps such a name.
@@ -56,11 +62,18 @@ Record = dict[str, str]
 Removals = dict[str, Removal]  # By id.
 
 
-class _Put(NamedTuple):
-    """One that has begun, and may have stored rows."""
+@dataclasses.dataclass(slots=True)
+class _Put:
+    """One that has begun, and may have stored rows.
+
+    Its writer may have died, so the clear of a sample must remove that sample's rows. Unless their
+    keys say which those are, it removes all.
+    """
 
     indexes: set[int]  # Of its samples that have not been cleared.
     fields: frozenset[str]
+    by_sample: bool
+    is_swept: bool = False
 
 
 class Ledger:
@@ -143,12 +156,15 @@ class Ledger:
         except KeyError as field:
             raise StorageKeyNotFoundError(f"some sample has no field {field}") from None
 
-    def begin(self, samples: list[Named], fields: list[str]) -> tuple[str | None, str, bool]:
+    def begin(
+        self, samples: list[Named], fields: list[str], by_sample: bool = False
+    ) -> tuple[str | None, str, bool]:
         """The namespace, the id of a new put, and whether it would replace any row."""
         self._check_generation(stamp for _, _, stamp in samples)
         records = [self._need(sample) for sample in samples]
         put = next(self._ids)
-        begun = self._writing[put] = _Put({sample[0] for sample in samples}, frozenset(fields))
+        begun = _Put({sample[0] for sample in samples}, frozenset(fields), by_sample)
+        self._writing[put] = begun
         return self._namespace, put, not all(map(begun.fields.isdisjoint, records))
 
     def replaced(self, samples: list[Named], fields: list[str]) -> Rows:
@@ -177,11 +193,15 @@ class Ledger:
         None asks for the call again. Its caller may have given it up, and made the later change.
         """
         self._check_generation([put])
-        if put in self._overtaken and put in self._writing:
+        begun = self._writing.get(put)
+        if begun and begun.is_swept and not begun.by_sample:
+            begun.by_sample = True
+            raise Swept("some of the put's samples were cleared")
+        if begun and put in self._overtaken:
             self._overtaken.remove(put)
             self._writing[put] = self._writing.pop(put)
             return None
-        awaited = self._writing[put].indexes if put in self._writing else set()
+        awaited = begun.indexes if begun else set()
         rows = [dict(zip(places, own, strict=True)) for own in zip(*places.values(), strict=True)]
         rows = rows or [{}] * len(samples)
         unused: Rows = {}
@@ -293,26 +313,34 @@ class Ledger:
         return self._namespace, removals
 
     def _release(self, records: dict[int, Record]) -> Removals:
-        """Their rows, puts that were only for them, and what others have failed to remove."""
-        for begun in self._writing.values():
-            begun.indexes.difference_update(records.keys() & begun.indexes)
-        idle = [put for put, begun in self._writing.items() if not begun.indexes]
-        for put in idle:
-            del self._writing[put]
-        removals = self._hand_over({i: _rows_in(record) for i, record in records.items()}, idle)
+        """Their rows, those of their unfinished puts, and any that others have failed to remove."""
+        rows = {index: _rows_in(record) for index, record in records.items()}
+        removals = self._hand_over(rows, self._sweep({*records}))
         now = time.monotonic()
         for overdue in [each for each, (due, _) in self._removing.items() if due <= now]:
             removals |= self._hand_over(*self._removing.pop(overdue)[1])
         return removals
 
+    def _sweep(self, cleared: set[int]) -> Sweeps:
+        sweeps: Sweeps = {}
+        for put, begun in [*self._writing.items()]:
+            if begun.indexes.isdisjoint(cleared):
+                continue
+            begun.indexes -= cleared
+            if begun.by_sample or not begun.is_swept or not begun.indexes:
+                sweeps[put], begun.is_swept = [*begun.indexes], True
+            if not begun.indexes:
+                del self._writing[put]
+        return sweeps
+
     def leftovers(self) -> Removals:
         """Rows that their callers have yet to remove, and may have failed to."""
         return {name: removal for name, (_, removal) in self._removing.items()}
 
-    def _hand_over(self, rows: Rows, puts: Collection[str] = ()) -> Removals:
-        if not rows and not puts:
+    def _hand_over(self, rows: Rows, sweeps: Sweeps | None = None) -> Removals:
+        if not rows and not sweeps:
             return {}
-        name, removal = next(self._ids), (rows, [*puts])
+        name, removal = next(self._ids), (rows, sweeps or {})
         self._removing[name] = time.monotonic() + _REMOVAL_SECONDS, removal
         return {name: removal}
 

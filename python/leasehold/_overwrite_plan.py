@@ -66,12 +66,12 @@ class OverwritePlan:
             }
             places = copy or old.get(index, {})
             beside = places.get(field) or next(iter(places.values()), "")
-            names.append(f"{index}.{number}{self._namespace.tag_of(index, beside)}")
+            names.append(f"{index}/{number}{self._namespace.tag_of(index, beside)}")
         return names
 
     def _copy(self, at: int, wait: float) -> None:
         outcomes = self._namespace.place_now(
-            self._put, [own[at] for own in self._rows.values()], wait
+            f"{self._put}/{self._indexes[at]}", [own[at] for own in self._rows.values()], wait
         )
         keys = [each for each in outcomes if not isinstance(each, Error)]
         self.stored += keys

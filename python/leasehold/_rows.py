@@ -18,7 +18,7 @@ from transfer_queue.storage.simple_storage import StorageKeyNotFoundError
 from leasehold import _columns, aio
 from leasehold._errors import Error, Full, InvalidArgument, LeaseInvalid, Unavailable
 from leasehold._leased import Leased
-from leasehold._ledger import Named, Removals, TagChange
+from leasehold._ledger import Named, Removals, Swept, TagChange
 from leasehold._ledger_link import LedgerLink
 from leasehold._native import _OverwriteRoom
 from leasehold._overwrite_plan import OverwritePlan
@@ -37,6 +37,10 @@ _SHAPES = "per_sample_shapes"
 
 Reader = Callable[[Leased, dict[str, Any]], dict[str, Any]]
 Tags = Sequence[TagChange]  # By sample. With none, the samples keep theirs.
+
+
+def _left_until(deadline: float) -> float:
+    return max(deadline - time.monotonic(), 0.0)
 
 
 class _Batch(NamedTuple):
@@ -73,6 +77,7 @@ class _Attempt:
         self.rows = batch.in_order(batch.rows)
         named = [f"{namespace.prefix}{put}/{name}" for name in batch.in_order(batch.names or {})]
         self.keys = named or [""] * len(self.rows)
+        self.by_sample = False
 
     async def store(self, chosen: Sequence[int], shortage: "_Shortage", wait: float) -> None:
         for first in range(0, len(chosen), _ROWS_AT_ONCE):
@@ -85,8 +90,20 @@ class _Attempt:
                 raise error
 
     async def _place(self, chosen: Sequence[int], _: object, wait: float) -> dict[int, Error]:
+        if not self.by_sample:
+            return await self._place_under(self.put, chosen, wait)
+        deadline = time.monotonic() + wait
+        for number, own in itertools.groupby(chosen, lambda at: at // len(self.batch.rows)):
+            under = f"{self.put}/{self.batch.samples[number][0]}"
+            if errors := await self._place_under(under, [*own], _left_until(deadline)):
+                return errors
+        return {}
+
+    async def _place_under(
+        self, under: str, chosen: Sequence[int], wait: float
+    ) -> dict[int, Error]:
         errors = {}
-        outcomes = await self.namespace.place(self.put, [self.rows[at] for at in chosen], wait)
+        outcomes = await self.namespace.place(under, [self.rows[at] for at in chosen], wait)
         for at, outcome in zip(chosen, outcomes, strict=True):
             if type(outcome) is str:
                 self.keys[at] = outcome
@@ -121,7 +138,7 @@ class _Shortage:
         self._pause = 0.001
 
     def seconds_left(self) -> float:
-        return max(self.deadline - time.monotonic(), 0.0)
+        return _left_until(self.deadline)
 
     async def back_off(self) -> None:
         await asyncio.sleep(min(random.uniform(0, self._pause), self.seconds_left()))
@@ -158,7 +175,9 @@ class Samples:
     async def _put_whole(self, batch: _Batch, shortage: _Shortage) -> bool:
         """False if it has no room, but might have in parts."""
         while True:
-            prefix, put, replaces = await self._ledger.call("begin", batch.samples, [*batch.rows])
+            prefix, put, replaces = await self._ledger.call(
+                "begin", batch.samples, [*batch.rows], batch.names is not None
+            )
             namespace = self._job.at(prefix)
             try:
                 await self._put(_Attempt(namespace, put, batch), shortage)
@@ -178,7 +197,7 @@ class Samples:
 
     async def _claim_room(self, batch: _Batch, shortage: _Shortage) -> _Batch:
         """The nodes promise room to keys, so this gives the batch with names."""
-        prefix, put, _ = await self._ledger.call("begin", batch.samples, [*batch.rows])
+        prefix, put, _ = await self._ledger.call("begin", batch.samples, [*batch.rows], True)
         namespace, is_over = self._job.at(prefix), False
         shortage.room = namespace.room_for(put)
         indexes = [index for index, _, _ in batch.samples]
@@ -256,6 +275,10 @@ class Samples:
                 removals = await self._ledger.call(
                     "commit", put, batch.samples, attempt.places(), batch.schema, batch.tags
                 )
+        except Swept:
+            await self._discard(namespace, put, attempt.keys, is_over=False)
+            attempt.by_sample, shortage.row = True, 0  # Others may have taken its room.
+            return await self._put(attempt, shortage)
         except (Exception, asyncio.CancelledError) as error:
             # Unless it was refused, a commit or a row may yet arrive. The ledger sees to those.
             was_refused = isinstance(error, Full | InvalidArgument)
@@ -312,7 +335,10 @@ class Samples:
                 return False
             self._job.check_owns(namespace)
             keys = [key for rows, _ in removals.values() for key in namespace.keys(rows)]
-            namespace.remove(keys, [put for _, puts in removals.values() for put in puts])
+            namespace.remove(keys)
+            for _, sweeps in removals.values():
+                for put, spared in sweeps.items():
+                    namespace.sweep(put, spared)
             return True
 
         if is_done := await aio.call(attempt):

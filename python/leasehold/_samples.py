@@ -6,6 +6,7 @@ the checkpoint's copy, or else to that of the job that saved it.
     PREFIX/JOB.saving/.record/             a checkpoint is being saved, so no row may be removed
     PREFIX/JOB.entered/.record/NAMESPACE   the job has had this namespace too
     NAMESPACE/@PUT/NAME{TAG}               a row: one field of one sample, as one put wrote it
+    NAMESPACE/@PUT/INDEX/NAME{TAG}         a row of a put that stores them by sample
     NAMESPACE/@/NAME{TAG}                  a row from a checkpoint's copy
     NAMESPACE/{GROUP}/INDEX@PUT/FIELD      a row that an earlier release stored
     NAMESPACE/.record/taken                some job has taken these samples over
@@ -40,8 +41,9 @@ _log = logging.getLogger("leasehold.transfer_queue")
 Rows = dict[int, dict[str, str]]
 
 
-# Rows that are no sample's, and puts whose writers may have died: all of their rows.
-Removal = tuple[Rows, list[str]]
+# Puts whose writers may have died. Their rows go, but for those stored by sample for these indexes.
+Sweeps = dict[str, list[int]]
+Removal = tuple[Rows, Sweeps]  # With rows that are no sample's.
 
 
 # A sample's index, a place and a field. The garbage collector would follow a NamedTuple.
@@ -135,7 +137,7 @@ class Namespace:
         return sizes
 
     async def place(self, put: str, rows: Sequence[Any], wait: float) -> list[Any]:
-        """Stores them where the system likes. Gives each one's key, or its error."""
+        """Stores them under @PUT or @PUT/INDEX. Gives each one's key, or its error."""
         call, keys = self._place(aio.AsyncClient._over(self.client), put, rows, wait)
         return _outcomes(await call, keys)
 
@@ -176,11 +178,18 @@ class Namespace:
     def room_for(self, put: str) -> _OverwriteRoom:
         return _OverwriteRoom(self.client, f"{self.prefix}.room/{put}/", self._options["ttl"])
 
-    def remove(self, keys: Sequence[str], puts: Iterable[str] = ()) -> None:
+    def remove(self, keys: Sequence[str]) -> None:
         for own in _few(keys):
             self.client.remove_many(own)
-        for put in puts:
-            self.client.remove_prefix(f"{self.prefix}{put}/")
+
+    def sweep(self, put: str, spared: list[int]) -> None:
+        under = f"{self.prefix}{put}/"
+        if not spared:
+            self.client.remove_prefix(under)
+            return
+        folders = {f"{under}{index}" for index in spared}
+        keys = (info.key for info in scan(self.client, under, whole=True))
+        self.remove([key for key in keys if key.rpartition("/")[0] not in folders])
 
     def note(self, key: str, text: str) -> None:
         """Stores a record that outlasts the samples' `ttl`."""

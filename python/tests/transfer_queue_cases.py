@@ -600,7 +600,7 @@ def test_a_put_whose_sample_is_cleared_meanwhile_goes_with_it(queue):
     assert numbers(queue.get_data(metas[1])) == {"x": 2}
 
 
-def test_a_dead_writers_rows_go_with_the_last_of_their_samples_and_take_no_others(cache, queue):
+def test_a_dead_writers_rows_go_with_their_samples_and_take_no_others(cache, queue):
     meta = queue.put(torch.cat([row(x=1), row(x=2)]), partition_id="p")
     stays = queue.put(row(x=3), partition_id="p")
     manager = queue.storage_manager
@@ -609,9 +609,41 @@ def test_a_dead_writers_rows_go_with_the_last_of_their_samples_and_take_no_other
         prefix, put, _ = asyncio.run(begin)
         asyncio.run(manager._job.at(prefix).place(put, [b"a", b"b"], 0))
     queue.clear_samples(meta.select_samples([0]))
+    assert {*samples_in(cache)} == {*keys_of(stays, "x"), *keys_of(meta.select_samples([1]), "x")}
     assert numbers(queue.get_data(meta.select_samples([1]))) == {"x": 2}
     queue.clear_samples(meta.select_samples([1]))
     assert samples_in(cache) == keys_of(stays, "x")
+
+
+@pytest.mark.parametrize("clears_first", [False, True])
+def test_a_put_outlives_clears_of_some_of_its_samples(cache, queue, clears_first):
+    def beside_a_clear(store, rows):
+        if not clears_first:
+            store(rows)
+        if len(writes) < 3:
+            queue.clear_samples(meta.select_samples([len(writes)]))
+        if clears_first:
+            store(rows)
+        writes.append(len(rows))
+
+    meta, writes = queue.put(torch.cat([row(x=n) for n in range(12)]), partition_id="p"), []
+    with writing_by(beside_a_clear, once=False):
+        queue.put(torch.cat([row(x=n + 100) for n in range(12)]), meta)
+    left = meta.select_samples([*range(3, 12)])
+    assert queue.get_data(left)["x"].tolist() == [*range(103, 112)]
+    assert ({*samples_in(cache)}, writes) == ({*keys_of(left, "x")}, [12] + [1] * 12)
+
+
+def test_each_clear_removes_what_a_dead_writer_had_stored_by_sample(cache, queue):
+    meta = queue.put(torch.cat([row(x=n) for n in range(3)]), partition_id="p")
+    manager = queue.storage_manager
+    begin = manager._ledger.call("begin", _ledger_link.samples_of(meta), ["y"], True)
+    prefix, put, _ = asyncio.run(begin)
+    for index in meta.global_indexes:
+        manager._job.at(prefix).place_now(f"{put}/{index}", [b"a"], 0)
+    for at in range(3):
+        queue.clear_samples(meta.select_samples([at]))
+        assert len(samples_in(cache)) == 2 * (2 - at)
 
 
 def test_a_sample_that_is_twice_in_a_put_keeps_only_its_last_row(cache, queue):
