@@ -249,7 +249,7 @@ class Ledger:
         """Those samples that exist."""
         partition = self._controller.partitions.get(name)
         indexes = partition.kv_retrieve_indexes(keys) if partition else []
-        return [self._name(index, name) for index in indexes if index is not None]
+        return [(index, name, None) for index in indexes if index is not None]
 
     def _name(self, index: int, partition: str) -> Named:
         return index, partition, self._generation + self._record(index, partition)[_SAMPLE]

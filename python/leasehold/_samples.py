@@ -95,8 +95,12 @@ class Namespace:
         return f"{self._cells}{group_of(index)}}}/{index}{place}/{field}"
 
     def keys(self, rows: Rows) -> list[str]:
-        """In the order of `cells`."""
-        return [self.key(i, at, field) for i, own in rows.items() for field, at in own.items()]
+        """In the order of `cells`. A call of `key` for each row would take twice as long."""
+        return [
+            self.prefix + at if "/" in at and "@/" not in at else self.key(index, at, field)
+            for index, own in rows.items()
+            for field, at in own.items()
+        ]
 
     def tag_of(self, index: int, place: str = "") -> str:
         """A key with this tag lies on the same nodes as that row."""

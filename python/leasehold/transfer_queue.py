@@ -13,6 +13,7 @@ from typing import Any
 
 import ray
 import torch
+import transfer_queue
 from tensordict import NonTensorStack, TensorDict
 from transfer_queue import interface
 from transfer_queue.client import AsyncTransferQueueClient
@@ -73,6 +74,7 @@ _started: set[tuple[str, int]] = set()
 # The client's put sends its tags after its fields. The ledger has recorded both by then.
 _is_in_put = contextvars.ContextVar("leasehold_is_in_put", default=False)
 _their_put = AsyncTransferQueueClient.async_put
+_their_kv_clear = interface.async_kv_clear
 
 
 def _read(given: Any) -> dict[str, Any]:
@@ -253,6 +255,16 @@ async def _put(*arguments: Any, **options: Any) -> Any:
         _shortcuts.described.set(None)
 
 
+@functools.wraps(_their_kv_clear)
+async def _kv_clear(keys: list[str] | str, partition_id: str) -> None:
+    """Theirs first has the controller describe every field of the samples, only to name them."""
+    manager = getattr(interface._maybe_create_tq_client(), "storage_manager", None)
+    if keys and isinstance(partition_id, str) and isinstance(manager, LeaseholdStorageManager):
+        await manager._clear_keys(keys, partition_id)
+    else:
+        await _their_kv_clear(keys, partition_id)
+
+
 def _is_quick_to_split(data: TensorDict) -> bool:
     """verl puts one sample in a call. A thread for each would mostly fight for the GIL."""
     if data.batch_size[0] > _QUICK_SAMPLES:
@@ -317,6 +329,8 @@ def _field(dtype: Any, shape: Any, *, is_nested: bool = False) -> dict[str, Any]
 StorageBootstrapProvider.register_provider(_BACKEND)(_start_job)
 StorageManagerFactory.register(_BACKEND)(LeaseholdStorageManager)
 AsyncTransferQueueClient.async_put = _put
+if not hasattr(AsyncTransferQueueClient, "async_kv_clear_keys"):  # Later versions clear by key.
+    interface.async_kv_clear = transfer_queue.async_kv_clear = _kv_clear
 _redirect("async_clear_samples", LeaseholdStorageManager.clear_data)
 _redirect("async_clear_partition", LeaseholdStorageManager._clear_partition)
 _redirect("async_kv_clear_keys", LeaseholdStorageManager._clear_keys)

@@ -646,6 +646,17 @@ def test_each_clear_removes_what_a_dead_writer_had_stored_by_sample(cache, queue
         assert len(samples_in(cache)) == 2 * (2 - at)
 
 
+def test_a_clear_by_key_asks_the_controller_once_and_skips_unknown_keys(cache, queue):
+    tq.kv_batch_put(KEYS, "p", torch.cat([row(x=n) for n in range(3)]))
+    with mock.patch.object(type(queue), "async_kv_retrieve_meta", side_effect=AssertionError):
+        tq.kv_clear(["a", "unknown", "a"], "p")
+        tq.kv_clear("b", "unknown")
+        asyncio.run(tq.async_kv_clear(keys="c", partition_id="p"))
+        with pytest.raises(TypeError):
+            tq.kv_clear(["b", 1], "p")
+    assert ([*tq.kv_list("p")["p"]], len(samples_in(cache))) == (["b"], 1)
+
+
 def test_a_sample_that_is_twice_in_a_put_keeps_only_its_last_row(cache, queue):
     twice = queue.put(row(x=1), partition_id="p").select_samples([0, 0])
     queue.put(torch.cat([row(x=2), row(x=3)]), twice)
