@@ -243,6 +243,9 @@ class Samples:
             part = whole.part(range(done, min(done + size, total)))
             try:
                 is_put = await self._put_whole(part, shortage)
+            except StorageKeyNotFoundError:  # The put counts as earlier than a clear in its time.
+                done, size = (done + 1, 1) if size == 1 else (done, size // 2)
+                continue
             except Full as error:
                 if done == 0:
                     raise

@@ -559,6 +559,23 @@ def test_a_batch_that_fills_most_of_the_cluster_can_be_overwritten(cache, queue,
         assert (got["y"].tolist(), len(samples_in(cache))) == ([*range(50)], 100)
 
 
+def test_an_overwrite_in_parts_goes_on_past_samples_that_are_cleared_meanwhile(cache, queue):
+    def put(value):
+        rows = torch.full([50, 1 << 17], value, dtype=torch.float64)
+        tq.kv_batch_put(keys, "p", TensorDict({"x": rows}, [50]))
+
+    def clear_after_a_part(*arguments, **options):
+        store(*arguments, **options)
+        tq.kv_clear([keys[30], keys[49]], "p")
+
+    keys, store = [str(i) for i in range(50)], _samples.Namespace.put
+    put(1)
+    with mock.patch.object(_samples.Namespace, "put", clear_after_a_part):
+        put(2)
+    got = tq.kv_batch_get(keys[:30] + keys[31:49], "p")["x"]
+    assert ({*got.values().unique().tolist()}, len(samples_in(cache))) == ({2}, 48)
+
+
 def test_an_old_checkpoint_with_no_order_of_rows_still_loses_a_torn_sample():
     def kept(wrote):
         puts = [("x", 1, ["x", "y"]), ("y", 2, wrote)]
