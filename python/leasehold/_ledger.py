@@ -196,6 +196,7 @@ class Ledger:
         begun = self._writing.get(put)
         if begun and begun.is_swept and not begun.by_sample:
             begun.by_sample = True
+            self._hand_over({}, {put: [*begun.indexes]})  # Some may have landed after the clear.
             raise Swept("some of the put's samples were cleared")
         if begun and put in self._overtaken:
             self._overtaken.remove(put)

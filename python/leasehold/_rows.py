@@ -301,7 +301,8 @@ class Samples:
     async def _prepare_to_wait(self, namespace: Namespace, put: str, shortage: _Shortage) -> bool:
         """Frees what others have left, and says whether it is this put's turn."""
         if leftovers := await self._ledger.call("leftovers"):
-            await self._try_to_remove(namespace, leftovers)
+            with contextlib.suppress(Unavailable):  # Other nodes may have room for this put.
+                await self._try_to_remove(namespace, leftovers)
         return bool(await self._ledger.call("take_turn", put, shortage.seconds_left()))
 
     async def _write(self, attempt: _Attempt, shortage: _Shortage) -> None:

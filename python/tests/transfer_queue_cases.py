@@ -651,6 +651,25 @@ def test_a_put_outlives_clears_of_some_of_its_samples(cache, queue, clears_first
     assert ({*samples_in(cache)}, writes) == ({*keys_of(left, "x")}, [12] + [1] * 12)
 
 
+def test_a_put_that_meets_a_clear_needs_no_removal_to_succeed_and_leaves_nothing(cache, queue):
+    def after_a_clear(store, rows):
+        queue.clear_samples(meta.select_samples([0]))
+        store(rows)
+        outage.start()
+
+    meta = queue.put(torch.cat([row(x=1), row(x=2)]), partition_id="p")
+    outage = mock.patch.object(_samples.Namespace, "remove", side_effect=leasehold.Unavailable)
+    try:
+        with writing_by(after_a_clear):
+            queue.put(torch.cat([row(y=3), row(y=4)]), meta)
+    finally:
+        outage.stop()
+    samples, left = queue.storage_manager._samples, meta.select_samples([1])
+    leftovers = asyncio.run(samples._ledger.call("leftovers"))
+    asyncio.run(samples._remove(samples._job.at(None), leftovers))
+    assert {*samples_in(cache)} == {*keys_of(left, "x"), *keys_of(left, "y")}
+
+
 def test_each_clear_removes_what_a_dead_writer_had_stored_by_sample(cache, queue):
     meta = queue.put(torch.cat([row(x=n) for n in range(3)]), partition_id="p")
     manager = queue.storage_manager
