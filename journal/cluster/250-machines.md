@@ -47,3 +47,8 @@ The rate of puts never fell by more than 3% over 4 s.
 - That is also why reads took 32 s. Six partitions had one copy in the rack, and their other was probably out as slow just then.
 - etcd used a whole core throughout.
 - At this low rate an object cost 791 µs of CPU and 81 packets, against 240 and 62 in the closed loop.
+
+## The second question
+
+Nodes now serve on the word of [sponsors](sponsors.md), [little grows with their square](nothing-quadratic.md), and busy ones are seldom left out. None of that has met more than 48 real nodes.
+So: does the same start of 13,000 clients now take no node out, what do the same faults cost, and what is the ratio to memcached among 250?
