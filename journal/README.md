@@ -221,6 +221,7 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [Spilling and even heads, tried by another model](testing/spilling-and-heads-as-a-user.md) | A writer applied one comparison of chains to other jobs, sizes, hosts and maps |
 | [Moves and slow nodes, tried by another model](testing/moves-and-slow-nodes-as-a-user.md) | No loss. A slightly slow node shielded a far slower one, and a crawling link goes unseen |
 | [Shares and reservations, tried by another model](testing/shares-and-reservations-as-a-user.md) | No loss. Writers in line could wait for each other, and some puts passed `max_items` |
+| [One copy, tried by another model](testing/one-copy-as-a-user.md) | No loss. One job's use of it let a down node stop every job's saves |
 | [Several readers, tried by another model](testing/readers-as-a-user.md) | A stalled load lost readers' work, later parts passed the limit, and a plain put could stop a queue |
 | [Other inputs for markers, parts and orders](testing/other-inputs-for-markers-parts-and-orders.md) | Four bugs, all in markers, and none a loss |
 | [Recorded runs with narrow excuses](testing/recorded-runs-with-narrow-excuses.md) | A stricter checker showed six bugs, of which the worst left keys out of a save |

@@ -62,5 +62,5 @@ Reads are the limit. A batch of 64 keys now meets about 39 nodes, where it met 2
 
 ## What is left
 
-- Once a cluster has single partitions, a node that is down makes every listing partial and refuses every save, for up to `--rejoin-wait`. The map could list the prefixes that have such values, at the price of an edit for each new one.
+- A node that was down made every listing partial and refused every save. The map [now lists the prefixes](../testing/one-copy-as-a-user.md) that have such values, so only those wait.
 - A named item's node follows from its name, so it crosses the network, and cannot go round a node that is down.

@@ -40,3 +40,18 @@ def held_by(node, cluster, values):
         return placement["members"][placement["single_chains"][number][0]]
 
     return {key: value for key, value in values.items() if holder(key) == node.address}
+
+
+def put_on(cluster, number, count):
+    """From that node's host. One stall sends a whole call round the node, so a few are repeated."""
+    values = {}
+    for _ in range(count // 10 + 10):
+        with cluster.client_on(number) as writer:
+            batch = put(writer, 10)
+            if held_by(cluster.nodes[number], cluster, batch) == batch:
+                values |= batch
+            else:
+                writer.remove_many([*batch])
+        if len(values) == count:
+            return values
+    return rig.verdict(True, f"only {len(values)} values stayed on their writer's node")

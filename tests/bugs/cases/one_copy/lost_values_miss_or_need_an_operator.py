@@ -11,9 +11,7 @@ from . import _values
 
 cluster = rig.Cluster(3, 32, rejoin_wait="15s", **rig.LEAN)
 c, writer = cluster.c, cluster.client_on(0)
-values = _values.put(writer, 100) | _values.put(cluster.client_on(1), 100)
-lost = _values.held_by(cluster.nodes[0], cluster, values)
-others = {key: value for key, value in values.items() if key not in lost}
+lost, others = _values.put_on(cluster, 0, 100), _values.put_on(cluster, 1, 100)
 _values.put(writer, 10, "old/")
 others[writer.put_under("job/", b"both", keep=True)] = b"both"
 cluster.nodes[0].lose()
@@ -30,7 +28,7 @@ page = c.list("job/")
 seen = {
     "early": set(early) <= {"only_copy_down", "lost"},
     "weights": is_awaited,
-    "late": late == {"lost": len(lost)},
+    "late": late == {"lost": 100},
     "others": _values.fates(c, others) == {"whole": len(others)},
     "listed": not page.partial and {each.key for each in page.objects} == set(others),
     "counted": view["lost_single_partitions"] > 0 and view["lost_partitions"] == 0,

@@ -8,11 +8,11 @@ from . import _values
 
 cluster = rig.Cluster(3, 32, **rig.LEAN)
 node, writer = cluster.nodes[0], cluster.client_on(0)
-values = _values.put(writer, 200)
+values = _values.put_on(cluster, 0, 200)
 key = next(iter(values))
 derived = [key + "/reward", key.replace("job/", "other/")]
 seen = {"objects": _values.has_objects(cluster, 200)}
-seen["near"] = len(_values.held_by(node, cluster, values)) > 100
+seen["near"] = bool(rig.until(lambda: node.stats()["objects"] == 200, 20))
 writer.put_many(dict.fromkeys(derived, b"x"))
 seen["derived"] = _values.has_objects(cluster, 204)
 
