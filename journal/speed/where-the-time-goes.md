@@ -168,3 +168,20 @@ The sustained search was not repeated. A build with `LEASEHOLD_UNITS=OFF` was me
 ### Large rollouts by reference
 
 On six nodes they first ran at 4.5, 5.9 and 3.9 GB/s, beside 7.2, 5.6 and 7.8 with named keys. A reader with a node of its own mirrored every large value into it. Since a placed value is mirrored only once it has had several readers, they run at 7.9, 8.2 and 7.5, beside 7.7, 7.8 and 7.6.
+
+## Later, with deposits and the larger ring
+
+[The manual's table](../../docs/performance.md#sustained-rates) is of `bbb14cb7`, in turn with `3f245ef8` and memcached on one VM, with trials of 2 s. A model made the runs. The host kept back CPU time during our first turn by reference.
+
+| Thousands a second | Leasehold | Beside | Ratio of medians | Goal |
+|---|---|---|--:|--:|
+| By reference, and hashed memcached | 77, 115, 119 | 94, 100, 96 | 1.19 | 1.5 |
+| The same with 192 readers | 16, 77, 74 | 70, 75, 71 | 1.03 | 1.2 |
+| `reads=`, and plain puts | 44, 79, 78 | 77, 115, 119 | 0.68 | 0.9 |
+| One copy, and memcached with one | 65, 131, 123 | 190, 179, 190 | 0.64 | |
+| Named keys, and hashed memcached | 64, 61, 60 | 94, 100, 96 | 0.64 | 0.9 |
+| Named keys, and `3f245ef8` | 64, 61, 60 | 72, 78, 67 | 0.85 | 1 |
+| Their closed loops | 100, 96, 102 | 108, 107, 104 | 0.93 | 1 |
+| One pair and memcached, at `cc06cdaf` on another VM | 23, 23, 23 | 32, 32, 32 | 0.70 | 1 |
+
+**Every goal was missed, and named keys are still slower than in the release.** On that other VM their closed loop gave 81, 97 and 105, beside 97, 110 and 113, with 6.4 messages for an object against 5.5. [The profile](releases-by-udp.md#what-is-left-between-us-and-memcached) shows what is left.
