@@ -43,22 +43,24 @@ PrefixLocks::Answer PrefixLocks::apply(const wire::LockPrefix& request, Time now
   const Lock lock(mutex_);
   const auto own = find(request.prefix, request.id);
   const bool is_new = own == all_.end();
-  if (is_new && request.has_lapsed) return {{kNotRecalled}};
-  if (is_new && request.renews && !request.ends) {
-    const uint64_t last = last_work_over(request.prefix);
-    if (last != request.outlasts) return {{.standing = kMayBeLate, .last_work = last}};
-  }
-  if (!is_new && own->ended) return {{}, wire::Status::kLeaseInvalid};
   const auto is_rival = [&](const Held& each) {
     if (request.ends || each.ended || each.id == request.id) return false;
     if (request.use == kRemove) return each.use == kLoad && each.prefix.starts_with(request.prefix);
     return each.tears(request.prefix);
   };
-  // A removal waits for nothing.
+  Duration rival_lasts{0};
   for (const Held& each : all_) {
-    if (request.use == kLoad && is_rival(each) && now < each.expiry)
-      return {{kBlocked, each.expiry - now}};
+    // A removal waits for nothing.
+    if (request.use == kLoad && is_rival(each))
+      rival_lasts = std::max(rival_lasts, each.expiry - now);
   }
+  if (is_new && request.has_lapsed) return {{kNotRecalled, rival_lasts}};
+  if (is_new && request.renews && !request.ends) {
+    const uint64_t last = last_work_over(request.prefix);
+    if (last != request.outlasts) return {{.standing = kMayBeLate, .last_work = last}};
+  }
+  if (!is_new && own->ended) return {{}, wire::Status::kLeaseInvalid};
+  if (rival_lasts > 0s) return {{kBlocked, rival_lasts}};
   if (is_new && !make_room(asker, now)) return {{}, wire::Status::kBusy};
   bool is_news = is_new || request.ends;
   // A load does not wait for the removal of a part of its prefix, but must not meet its writes.

@@ -10,6 +10,19 @@ using enum wire::LockAnswer::Standing;
 
 constexpr Duration kTimeToTellOfALock = 250ms;
 
+// What is left of a lock that is in the way on most nodes. Asking takes the lock on none.
+Duration rival_on_most(Call& call, std::span<Endpoint* const> nodes, wire::LockPrefix request) {
+  request.has_lapsed = true;
+  Questions<wire::LockPrefix> questions(call);
+  for (Endpoint* node : nodes) questions.add(*node, request, 2 * PrefixLock::kRenewEvery);
+  std::vector<Duration> lasts;
+  lasts.reserve(nodes.size());
+  for (const Result<wire::LockAnswer>& answer : questions.ask())
+    lasts.push_back(answer.ok() ? answer->rival_lasts : 0s);
+  std::ranges::sort(lasts, std::greater());
+  return lasts[lasts.size() / 2];
+}
+
 }  // namespace
 
 // A node that does not hear of it lets the lock run out.
@@ -73,7 +86,7 @@ Result<Duration> PrefixLock::tell(Call& call, std::span<Endpoint* const> nodes, 
   for (const Result<wire::LockAnswer>& answer : questions.ask()) {
     const Endpoint* from = *node++;
     if (answer.ok()) {
-      longest = std::max(longest, answer->rival_lasts);
+      if (answer->standing == kBlocked) longest = std::max(longest, answer->rival_lasts);
       forgotten += answer->standing == kNotRecalled ? 1 : 0;
       strangers += answer->standing == kMayBeLate ? 1 : 0;
       const Lock lock(mutex_);
@@ -97,8 +110,10 @@ Result<Duration> PrefixLock::tell(Call& call, std::span<Endpoint* const> nodes, 
 }
 
 // Loads that begin together meet at the first node, so that one of them gets all the others.
+// A lock that only a few nodes hold proves no rival, since they may be late to hear of its end.
 Result<bool> PrefixLock::take() {
-  std::optional<Time> rival_ends;
+  std::optional<Time> blocked_since;
+  std::optional<std::pair<Time, Time>> rival_ends;  // At the earliest and the latest.
   for (Call call(core_);;) {
     LH_TRY(core_.router.routes(call));
     const std::vector<Endpoint*> all = nodes();
@@ -111,10 +126,15 @@ Result<bool> PrefixLock::take() {
       call.note(rival.error());
     } else if (*rival == 0s) {
       renewed_at_ = confirmed_at_ = asked;
-      return !rival_ends || boot_time() + 2 * kRenewEvery >= *rival_ends;  // Or it has finished.
+      // Otherwise the rival has finished.
+      return !rival_ends || boot_time() + 2 * kRenewEvery >= rival_ends->first;
     } else {
-      if (!rival_ends) rival_ends = boot_time() + *rival;
-      if (asked + *rival > *rival_ends + kRenewEvery / 2) return false;
+      if (!blocked_since) blocked_since = boot_time();
+      if (asked + *rival > *blocked_since + 2 * wire::kPrefixLockTtl) return false;
+      if (const Duration lasts = rival_on_most(call, all, request_); lasts > 0s) {
+        if (!rival_ends) rival_ends = {asked + lasts, boot_time() + lasts};
+        if (asked + lasts > rival_ends->second + kRenewEvery / 2) return false;
+      }
       call.progressed(boot_time());
     }
     LH_TRY(call.pause());
