@@ -12,6 +12,8 @@ constexpr size_t kMaxWaiting = 65536;
 constexpr int kRenewalsInAHold = 4;
 // Those that a promise holds up are told to try again, so it must end well within their timeout.
 constexpr Duration kLongestPromise = 2s;
+// For those that are being sent, in place of a job's. It ends well within a request's reprieve.
+constexpr Duration kLongestWaitForVictims = kEarmarkTime / 2;
 constexpr uint64_t kPlenty = 16;
 constexpr uint64_t kMostEvicted = 4;  // Outside the lock, in times the size asked for.
 
@@ -59,11 +61,13 @@ std::optional<store::Room> RoomQueue::take(store::Evictor& evictor, uint64_t id,
   }
   store::Effort effort{.victims = unreserved.may_evict ? UINT64_MAX : 0,
                        .spares_jobs = unreserved.spares_jobs,
-                       .tidies = !is_a_loads(id)};
+                       .tidies = !is_a_loads(id),
+                       .can_wait = unreserved.must_reserve != nullptr || unreserved.comes_again};
   const bool unpromised = leaves_promised(size);
   std::optional<store::Room> room =
       unpromised ? store_.reserve(size, evictor, effort) : std::nullopt;
-  if (!room && unreserved.must_reserve != nullptr && !(unpromised && unreserved.may_evict))
+  const bool has_tried_all = unpromised && unreserved.may_evict && !effort.awaits_victims;
+  if (!room && unreserved.must_reserve != nullptr && !has_tried_all)
     *unreserved.must_reserve = size <= open_to_others().back();
   if (room) repay(evictor, store::footprint(size));
   if (!room || !shared) return room;
@@ -123,7 +127,8 @@ void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, W
   store::Effort effort{.victims = kOwnVictims,
                        .bytes = kMostEvicted * request.size,
                        .few_enough_pieces = surveyed,
-                       .tidies = !is_a_loads(request.id)};
+                       .tidies = !is_a_loads(request.id),
+                       .can_wait = true};
   std::optional<store::Room> room =
       plenty ? store_.reserve(request.size, evictor, effort) : std::nullopt;
   const Lock lock(mutex_);
@@ -380,7 +385,8 @@ bool RoomQueue::try_to_serve(store::Evictor& evictor, std::list<Request>::iterat
   request->began = clock_.now();
   store::Effort effort{.victims = kLockedVictims,
                        .few_enough_pieces = request->effort.few_enough_pieces,
-                       .tidies = !is_a_loads(request->id)};
+                       .tidies = !is_a_loads(request->id),
+                       .can_wait = request->began < request->asked_at + kLongestWaitForVictims};
   std::optional<store::Room> room = store_.reserve(request->size, evictor, effort);
   return conclude(*request, std::move(room), std::move(effort));
 }

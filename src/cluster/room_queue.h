@@ -40,6 +40,7 @@ struct Unreserved {
   bool may_evict = true;
   bool* must_reserve = nullptr;  // Set if it gets no room, though a reservation might.
   bool spares_jobs = false;      // See store::Effort.
+  bool comes_again = false;      // It is sent once more if it gets no room, or can be done without.
 };
 
 class RoomQueue {

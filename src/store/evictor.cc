@@ -112,6 +112,7 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, Effort& effo
         effort.owed, free < length ? length - free : std::min(unused_slack, slack() / kExtraShare));
     const bool fits = effort.owed == 0 && std::max(free, arena_.free_bytes()) >= length;
     if (fits && wish == Wish::kNone && ++races < kMostLostRaces) continue;
+    if (only_jobs_are_left && awaits_victims(length, effort)) return std::nullopt;
     const bool tidies = fits && wish != Wish::kNone;
     const bool is_due = !tidies || arena_.free_bytes() < length + out_of_turn_;
     if (is_due) passed_over.reset();
@@ -181,6 +182,14 @@ bool Store::could_fit(uint64_t length, uint32_t first_shard) const {
     if (evictable >= length) return true;
   }
   return evictable + arena_.free_bytes() >= length;
+}
+
+bool Store::awaits_victims(uint64_t length, Effort& effort) const {
+  if (!effort.can_wait) return false;
+  uint64_t in_transit = 0;
+  for (const auto& shard : shards_) in_transit += shard->places_.victim_bytes_in_transit();
+  effort.awaits_victims = in_transit > 0 && arena_.free_bytes() + in_transit >= length;
+  return effort.awaits_victims;
 }
 
 uint64_t Store::queued_pieces() const {

@@ -119,6 +119,34 @@ TEST_F(JobsInAStore, APutTakesNoneOfAJobsObjectsIfAnotherThreadHasJustMadeRoom) 
   EXPECT_EQ(owners_[0].account->sum(&Part::objects), 50);
 }
 
+TEST_F(JobsInAStore, APutThatCanWaitTakesNoneOfAJobsObjectsWhileAnotherVictimIsBeingSent) {
+  set({{"a/", 100 * kKiB}});
+  for (int n = 0; n < 50; ++n) ASSERT_TRUE(store_.put_size(fmt::format("a/{}", n), kKiB));
+  ASSERT_TRUE(store_.put_size("plain", 400 * kKiB));
+  ASSERT_TRUE(store_.put_size("kept", store_->usage().free, {.keep = true}));
+  const auto pin = [&](const Key& key, bool pinned) {
+    Guard guard(*store_);
+    Shard& shard = guard.lock(shard_of(store_->partition_of(key.hash)));
+    shard.pin(shard.find(key), pinned);
+  };
+  const auto reserve = [&] {
+    Evictor evictor;
+    Effort effort{.can_wait = true};
+    const bool has_room = store_->reserve(10 * kKiB, evictor, effort).has_value();
+    EXPECT_NE(has_room, effort.awaits_victims);
+    return has_room;
+  };
+  pin(Key("plain"), true);
+  EXPECT_FALSE(reserve());
+  pin(Key("plain"), false);
+  EXPECT_TRUE(reserve());
+  EXPECT_EQ(owners_[0].account->sum(&Part::objects), 50);
+
+  ASSERT_TRUE(store_.put_size("more", store_->usage().free, {.keep = true}));
+  pin(Key("more"), true);
+  EXPECT_TRUE(reserve());
+}
+
 TEST_F(JobsInAStore, APutTakesAJobsObjectsIfThereAreNoOthers) {
   set({{"a/", 100 * kKiB}});
   for (int n = 0; n < 50; ++n) ASSERT_TRUE(store_.put_size(fmt::format("a/{}", n), kKiB));

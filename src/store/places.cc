@@ -56,8 +56,15 @@ void Places::check(Object object) const {
 
 void Places::pin(Object object, bool pinned) {
   check(object);
+  note_transit(object, -1);
   object.slot().pinned = pinned ? 1 : 0;
+  note_transit(object, 1);
   note_of(object).sum = sum_of(object);
+}
+
+void Places::note_transit(Object object, int64_t sign) {
+  if (object.slot().pinned != 0 && object.is_plain() && !is_owned(object))
+    add(in_transit_, sign * static_cast<int64_t>(footprint(object.size())));
 }
 
 uint32_t Places::new_head() {
@@ -184,8 +191,10 @@ void Places::set_owner(Object object, Account* owner, Charge charge) {
   const bool queued = is_queue(object.place());
   account(object, -1);
   if (queued) unlink(object, 0);
+  note_transit(object, -1);
   if (is_owned(object)) disown(object);
   if (owner != nullptr) own(object, *owner, std::move(charge));
+  note_transit(object, 1);
   if (queued) {
     append(object, queue_list(object, object.place()));
     backdate(object, 0);

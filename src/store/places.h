@@ -58,6 +58,8 @@ class Places {
 
   void note_unsaved(Object owned);  // See Account.
   void pin(Object object, bool pinned);
+  // The plain objects of no job that are pinned. It needs no lock.
+  uint64_t victim_bytes_in_transit() const { return in_transit_.load(std::memory_order_relaxed); }
   // For a change to the size of its record.
   auto resize(Object object, const auto& change) {
     check(object);
@@ -184,6 +186,7 @@ class Places {
   void drop_timer_if_empty(uint32_t list);
   void set_queued_at(Object object, QueueTime time);
   void account(Object object, int64_t sign);
+  void note_transit(Object object, int64_t sign);
   void unlink(Object object, uint32_t next_list);
   void note_front_of_queue(Object queued);
 
@@ -192,6 +195,7 @@ class Places {
   std::array<Head, kQueues + 1> queues_;  // The last is that of the timer that most leases join.
   TableRoom evictable_;
   TableRoom held_;
+  std::atomic<uint64_t> in_transit_{0};
   alignas(kCacheLine) const Table& table_;  // From here on, it seldom changes.
   Duration tick_;
   Newcomers* newcomers_;

@@ -46,6 +46,9 @@ struct Effort {
   bool few_enough_pieces = false;     // Evicting is known to lead there.
   bool spares_jobs = false;           // The room is for something that can be done without.
   bool tidies = true;                 // It may evict more than it needs, to keep holes large.
+  // It takes no sheltered job's objects if others that are being sent to another node would do.
+  bool can_wait = false;
+  bool awaits_victims = false;  // It has found no room for that reason.
 };
 
 class Store {
@@ -143,6 +146,7 @@ class Store {
   void check_blank_partitions();
   const Occupancy& occupancy(uint32_t shard) const { return shards_[shard]->places_.occupancy(); }
   uint64_t queued_pieces() const;
+  bool awaits_victims(uint64_t length, Effort& effort) const;
   bool could_fit(uint64_t length, uint32_t first_shard) const;
   bool survey(Evictor& evictor, std::bitset<kShards> passed_over) const;
   struct Demand {
