@@ -163,7 +163,8 @@ record: all ## Record clients under every fault and check the record, with a new
 	@scripts/install-packages tests/chaos/packages.txt
 	$(record)
 	$(record) --nodes 6 --racks 3
-	$(record) --one-copy --light
+	$(record) --one-copy
+	$(record) --one-copy --rejoin-wait 75s
 
 sim: test-packages cli ## Run SEEDS seeded simulations, about 5 core-hours by default
 	cmake --build build --target simulate

@@ -8,6 +8,8 @@ import contextlib
 import ctypes
 import itertools
 import queue
+import re
+import string
 import threading
 from time import monotonic as now
 from typing import NamedTuple
@@ -15,11 +17,15 @@ from typing import NamedTuple
 import leasehold as lh
 
 PARTITIONS = 4096
+_DIGITS, _SINGLE_TAG = string.digits + string.ascii_letters + "-_", re.compile(r"{~(.)(.)~}$")
 _xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
 _xxh3.restype, _xxh3.argtypes = ctypes.c_uint64, [ctypes.c_char_p, ctypes.c_size_t]
 
 
 def partition(key):
+    """The single partitions come after the others."""
+    if tag := _SINGLE_TAG.search(key):
+        return PARTITIONS + 64 * _DIGITS.index(tag[1]) + _DIGITS.index(tag[2])
     raw = key.encode()
     start = raw.find(b"{")
     if start >= 0 and (end := raw.find(b"}", start)) > start + 1:

@@ -1,12 +1,17 @@
-"""A role whose values have one copy. It keeps them through faults, and goes on after errors."""
+"""Roles whose values have one copy. They keep them through faults, and go on after errors."""
 
 import time
 
 import leasehold as lh
 
-from .owners import PATIENCE, owner
+from .owners import PATIENCE, ident, owner
+from .relays import placer
 
-ROLES = ["own_singles"]
+ROLES = ["own_singles", "single_placer", "own_single_queue"]
+
+
+def single_placer(r, rng):
+    return placer(r, rng, copies=1)
 
 
 def losses(c):
@@ -47,3 +52,31 @@ def own_singles(t, c, rng):
         back = [v for v in c.get_many(removed, return_exceptions=True) if isinstance(v, bytes)]
         t.claim("N6 one copy", not back, "a removed value with one copy came back", len(back))
         time.sleep(0.2)
+
+
+@owner
+def own_single_queue(t, c, rng):
+    """Each reader is done once with each item, unless a loss was counted."""
+    readers = rng.choice([None, ["score", "train"]])
+    q = c.queue(t.prefix + "q", copies=1, max_deliveries=1000, readers=readers)
+    put, before = t.values(rng, 12), losses(c)
+    for i, data in put.items():
+        t.do(
+            f"put {i}", q.put, data, wait=1.0, **({"item": str(i), "part": "a"} if readers else {})
+        )
+    time.sleep(rng.choice([0, 2]))
+    for reader in readers or [None]:
+        got, end = [], time.monotonic() + PATIENCE
+        while put.keys() - got and time.monotonic() < end:
+            with q.take(64, wait=0.3, reader=reader) as batch:
+                ids = [ident(v) for v in batch.values]
+                done = t.do(f"done {ids}", batch.done, return_exceptions=True)
+            for error in (each for each in done if isinstance(each, lh.Unavailable)):
+                raise error
+            got += [i for i, each in zip(ids, done, strict=True) if each is True]
+            if not ids and losses(c) > before:
+                break
+        is_once = len(got) == len(put.keys() & got)
+        t.claim("N9 single items", is_once, "an item with one copy was done twice", got)
+        is_all = not put.keys() - got or await_loss(c, before)
+        t.claim("N9 single items", is_all, "an item with one copy went uncounted", put.keys() - got)

@@ -16,7 +16,7 @@ HANDED, HOG = f"{SHM}/handed", f"{SHM}/hog"
 HOG_BYTES = 56 * MiB  # more than its own node has room for
 
 
-def placer(r, rng):
+def placer(r, rng, **options):
     """Hands its keys to the readers. It later reads what they have left, and removes that."""
     handed, backlog = os.open(HANDED, os.O_WRONLY | os.O_CREAT | os.O_APPEND), []
     while True:
@@ -27,6 +27,7 @@ def placer(r, rng):
             wait=rng.choice([0, 1.0]),
             near=rng.choice([None, None, None, "n0", "nowhere"]),
             **rng.choice([{}, {"keep": True}, {"reads": 1}, {"reads": 1}, {"reads": 2}]),
+            **options,
         )
         if keys:
             os.write(handed, " ".join(keys).encode() + b"\n")

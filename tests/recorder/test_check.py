@@ -64,6 +64,7 @@ class Script:
         )
         self.call("remove", key="ledger/0")
         self.call("claim", promise="N6 one copy", holds=True, what="a value missed")
+        self.call("claim", promise="N9 single items", holds=True, what="an item came twice")
         self.call("claim", promise="K12 rows", holds=True, what="a listing is wrong")
 
     def leases(self):

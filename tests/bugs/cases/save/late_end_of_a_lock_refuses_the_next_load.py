@@ -1,5 +1,5 @@
-"""One node of three is late to hear that a load has ended, as after a pause. Looks for the next load
-to be refused, as if another had begun. --control delays nothing.
+"""One node of three is late to hear that a load has ended, as after a pause. Looks for the next
+load to be refused, as if another had begun. --control delays nothing.
 """
 
 import re
