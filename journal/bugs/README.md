@@ -219,6 +219,7 @@ This design has been [replaced](../replication/the-count-decides.md), so the fix
 - [`idle_ttl` missed clients that were there, and counted one that was closed](bug-idle-ttl-miscounted-clients.md)
 - [`idle_ttl` removed a job that was in use](bug-idle-ttl-removed-a-job-in-use.md)
 - [A job's objects were evicted for room that another thread had just made](bug-job-evicted-for-room-already-made.md)
+- [A job's objects were evicted while repair was sending another victim](bug-job-evicted-while-a-victim-is-sent.md)
 - [A job evicted its keys for old values that only a save needed](bug-job-evicts-during-a-save.md)
 - [A job passes its limit after a node fails](bug-job-passes-its-limit-after-a-failure.md)
 - [A job within its limit lost objects to other keys](bug-job-within-its-limit-lost-objects.md)
@@ -541,6 +542,7 @@ This design has been [replaced](../replication/the-count-decides.md), so the fix
 - [A job could not load its own save](bug-job-cannot-load-its-own-save.md)
 - [A killed rollback of a job over its limit left no mark](bug-killed-rollback-leaves-no-mark.md)
 - [A dead loader's or remover's late writes took a later load's keys](bug-late-writes-of-dead-loads-and-removals.md)
+- [The late end of a lock refused the next load](bug-late-end-of-a-lock-refuses-a-load.md)
 - [A load delivered items that were set aside](bug-load-counts-deliveries-late.md)
 - [A load dropped items' ages and `redelivered`](bug-load-drops-ages-and-flags.md)
 - [A load evicted its own keys](bug-load-evicts-its-own-keys.md)
