@@ -101,7 +101,7 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, Effort& effo
         effort.owed = length / kDustShare;
       }
     }
-    if (!may_evict) return std::nullopt;
+    if (!may_evict || (only_jobs_are_left && awaits_victims(length, effort))) return std::nullopt;
     if (!std::exchange(checked, true) && !could_fit(length, evictor.shard)) return std::nullopt;
     if (!check_pieces(length, effort) || effort.victims == 0) return std::nullopt;
     // Victims go together, so that their cache misses overlap: those that it surely needs, or else
@@ -112,7 +112,6 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, Effort& effo
         effort.owed, free < length ? length - free : std::min(unused_slack, slack() / kExtraShare));
     const bool fits = effort.owed == 0 && std::max(free, arena_.free_bytes()) >= length;
     if (fits && wish == Wish::kNone && ++races < kMostLostRaces) continue;
-    if (only_jobs_are_left && awaits_victims(length, effort)) return std::nullopt;
     const bool tidies = fits && wish != Wish::kNone;
     const bool is_due = !tidies || arena_.free_bytes() < length + out_of_turn_;
     if (is_due) passed_over.reset();
