@@ -41,12 +41,8 @@ def judges_failure(c, op):
         what = "a value with one copy was lost, though its node kept its data and came back in time"
         c.expect("N7 loss", may_have_lost(c, key, c.keys[key][0]["t0"], op["t1"]), what, op)
         return True
-    # "Saves and loads are Unavailable until it is back or given up", as are a named item's calls.
-    return bool(faults) and (op["op"] in ("save", "load") or _is_an_owners_such_call(op))
-
-
-def _is_an_owners_such_call(op):
-    if op["op"] != "gave_up":
+    if not faults or op["op"] != "gave_up":
         return False
+    # The owners' keys all start alike, so their saves and loads wait for values with one copy.
     saves = any(call in step for step in op["steps"] for call in ("c.save", "c.load"))
     return saves or op["role"] == "own_single_queue"
