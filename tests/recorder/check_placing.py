@@ -52,6 +52,7 @@ def _chain_with_room(c, op):
         rooms = [room for room, _ in c.nodes.around(node, op["t0"], op["t1"])]
         return min(rooms, default=0) >= LARGEST_PUTS
 
-    lives = (c.chains.of_partition(number, op["t0"], op["t1"]) for number in range(PARTITIONS))
+    first = PARTITIONS * (op.get("copies") == 1)
+    lives = (c.chains.of_partition(first + n, op["t0"], op["t1"]) for n in range(PARTITIONS))
     steady = {tuple(chains[0]) for chains in lives if len(chains) == 1}
     return next((chain for chain in steady if all(map(has_room, chain))), None)
