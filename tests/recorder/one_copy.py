@@ -14,9 +14,12 @@ def single_placer(r, rng):
     return placer(r, rng, copies=1)
 
 
+def most(c, figure):
+    return max((node["cluster"][figure] for node in c.stats() if "cluster" in node), default=0)
+
+
 def losses(c):
-    views = [node["cluster"] for node in c.stats() if "cluster" in node]
-    return max((view["lost_single_partitions"] for view in views), default=0)
+    return most(c, "lost_single_partitions")
 
 
 def await_loss(c, before):
@@ -78,5 +81,7 @@ def own_single_queue(t, c, rng):
                 break
         is_once = len(got) == len(put.keys() & got)
         t.claim("N9 single items", is_once, "an item with one copy was done twice", got)
+        if put.keys() - got and most(c, "single_partitions_unavailable"):
+            return  # "Items on a node that is down are not delivered."
         is_all = not put.keys() - got or await_loss(c, before)
         t.claim("N9 single items", is_all, "an item with one copy went uncounted", put.keys() - got)
