@@ -26,7 +26,8 @@ So a program with a new start for each put pays 28 s in all, and takes this gain
 ## A queue with readers chose nodes that were down
 
 It names its items itself, and 5 of 12 puts failed with one node of three down. It now draws a name until its node is up.
-A put that begins before the client knows of the failure still waits for that node. A name that the caller gives cannot move, since its repeats must meet.
+A put that begins before the client knows of the failure still waits for that node. The new case failed so once in 11 runs, probably on a map from a node that lagged, and now waits for the writer's own map.
+A name that the caller gives cannot move, since its repeats must meet.
 
 ## Why two cases had failed on loaded cores
 
@@ -45,6 +46,8 @@ Sixteen busy loops on the same four cores moved nothing in 12 calls, so the orig
 | A first use on six fixtures of earlier releases, three of them of `3f245ef8`, then a crash and a stop | Every old key kept its version and size |
 | A first use with a job's secret, and from asyncio | Worked |
 | Four threads that list, save and load new prefixes while nodes are killed in turn, for 50 s | With two copies, none of 255 listings was partial, and all 85 saves and loads worked. No listing or save that passed for whole lacked a key |
+| Those threads, full nodes and three cases, on nodes with ASan and UBSan | No report. TSan was not run |
+| The fuzzer of requests for 45 s, which made only 425 runs | No failure. It has no generator of keys with one copy, so this says little |
 | The recorder with `--one-copy --light`, through five faults | No violation in 25,726 operations |
 
 ## What is left
