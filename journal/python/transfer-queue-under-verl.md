@@ -50,7 +50,7 @@ Each field of each sample is still one object, but `put_many_under` names it, un
 
 | | Now |
 |---|---|
-| A dead writer's rows | The put's prefix is removed once all of its samples are cleared. The ledger keeps no list of them |
+| A dead writer's rows | The ledger keeps no list of them. The put's prefix was removed once all of its samples were cleared, and [now at the first clear](../testing/transfer-queue-on-placed-rows.md) |
 | The room that an overwrite in parts claims by key | It names each new row with the tag of the row that it replaces, so both are on one chain. If that chain is full to the brim, it places a copy of the sample and takes the copy's tags |
 | A load into a new namespace | It places the rows anew. A copy knows a row by its index, put and field, so the file's format is unchanged. A record that names only a put is an earlier release's row |
 
