@@ -138,5 +138,19 @@ TEST_F(LastCopy, EvictsNoMoreThanItsSlackForDepositsThatAreNeverOrdered) {
   EXPECT_GE(store_->usage().evictable + 2 * store_->slack(), before);
 }
 
+TEST_F(LastCopy, EvictsNothingOfAFullJobToTakeADepositBack) {
+  const auto map = map_with({1, {in_sync(1), in_sync(0)}});
+  map->jobs = {{.prefix = std::string(key_.text), .nonce = 1, .limit = kGiB}};
+  adopt_map(map);
+  const auto jobs = engine_.jobs.current();
+  store::Account& account = jobs->account_of(jobs->records[0]);
+  writer_->feed(deposit(value_));
+  order();
+  expect_stored();
+  account.share = account.used.load();
+  writer_->feed(deposit("", 2));
+  EXPECT_EQ(contains(), Status::kOk);
+}
+
 }  // namespace
 }  // namespace leasehold::cluster

@@ -3,6 +3,7 @@
 
 #include "support/fixture.h"
 #include "support/raw.h"
+#include "wire/deposit.h"
 #include "wire/job_messages.h"
 #include "wire/mirror_messages.h"
 #include "wire/outlook.h"
@@ -106,6 +107,15 @@ TEST_F(JobSecret, IsGoodForEachRequestOnlyInsideThePrefix) {
     }
   }
   EXPECT_EQ(get("other/key"), value_of("other/key"));
+}
+
+TEST_F(JobSecret, DepositsNothingOutsideThePrefix) {
+  const Raw raw = dial();
+  for (const char* key : {"other/new", "own", "new"}) {
+    const std::string request = Raw::frame(wire::Deposit{1, key, 5}) + Raw::payload("value");
+    EXPECT_EQ(answer(raw, request), Status::kUnauthorized) << key;
+  }
+  EXPECT_EQ(raw.call(wire::Ping{}).header.status, Status::kOk);
 }
 
 TEST_F(JobSecret, IsGoodForNoOtherKindOfRequest) {
