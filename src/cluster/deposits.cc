@@ -7,6 +7,8 @@ namespace {
 
 // A head takes its next copy for silent after 1.2 s.
 constexpr Duration kLongestWait = 500ms;
+// A value is remembered for that many, without its room, so that a late order does not wait for it.
+constexpr int kWaitsOfAValue = 4;
 constexpr size_t kMostHalves = 16384;
 
 // A deposit has no waiter.
@@ -80,12 +82,20 @@ void Deposits::drop(uint64_t id) {
 void Deposits::expire() {
   const Lock lock(mutex_);
   now_ = clock_.now();
-  for (; !halves_.empty() && halves_.front().until <= now_; halves_.pop_front()) {
-    const Half& half = halves_.front();
+  while (!halves_.empty() && halves_.front().until <= now_) {
+    Half& half = halves_.front();
     if (half.digest) LH_PROBE("deposit.missing");
     if (!half.digest) LH_PROBE("deposit.never_ordered");
+    if (!half.digest && half.upload.op.size > 0 && ++half.waits < kWaitsOfAValue) {
+      half.upload.room.reset();
+      half.upload.unconfirmed = {};
+      half.until = now_ + kLongestWait;
+      halves_.splice(halves_.end(), halves_, halves_.begin());
+      continue;
+    }
     ask_for_value(half.upload);
     by_id_.erase(half.upload.op.id);
+    halves_.pop_front();
   }
   any_.store(!halves_.empty(), std::memory_order_relaxed);
 }

@@ -33,6 +33,7 @@ class Deposits {
     Upload upload;
     std::optional<uint32_t> digest;  // If it is the order.
     Time until;
+    int waits = 0;  // That have run out.
   };
 
   std::optional<Upload> add(Upload&& upload, std::optional<uint32_t> digest);

@@ -120,6 +120,14 @@ TEST_F(LastCopy, FreesADepositThatIsTakenBackOrNeverOrdered) {
   EXPECT_EQ(store_->usage().writing, 0);
 }
 
+TEST_F(LastCopy, DoesNotWaitForADepositThatItHasFreed) {
+  writer_->feed(deposit(value_));
+  pass(600ms);
+  pass(600ms);
+  order();
+  expect_refused();
+}
+
 TEST_F(LastCopy, EvictsNoMoreThanItsSlackForDepositsThatAreNeverOrdered) {
   const uint64_t count = 2 * store_->capacity() / kSize;
   const Key usual = key_;
