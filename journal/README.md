@@ -223,6 +223,7 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [Shares and reservations, tried by another model](testing/shares-and-reservations-as-a-user.md) | No loss. Writers in line could wait for each other, and some puts passed `max_items` |
 | [One copy, tried by another model](testing/one-copy-as-a-user.md) | No loss. One job's use of it let a down node stop every job's saves |
 | [Several readers, tried by another model](testing/readers-as-a-user.md) | A stalled load lost readers' work, later parts passed the limit, and a plain put could stop a queue |
+| [Deposits, tried by another model](testing/deposits-as-a-user.md) | No loss. Taking a deposit back could evict, and a late order waited for one that was freed |
 | [Other inputs for markers, parts and orders](testing/other-inputs-for-markers-parts-and-orders.md) | Four bugs, all in markers, and none a loss |
 | [Recorded runs with narrow excuses](testing/recorded-runs-with-narrow-excuses.md) | A stricter checker showed six bugs, of which the worst left keys out of a save |
 | [Two leads of the simulator](testing/two-leads-of-the-simulator.md) | Both were faults of the simulator |
