@@ -91,9 +91,7 @@ void FailureDetector::knock(Watch& watch) {
     watch.knocks.erase(watch.knocks.begin() + 1);  // The first has had longest.
   if (watch.knocks.empty()) watch.first_knock = now;
   watch.knocks.push_back(watch.lifeline->knock());
-  // On a full link, a knock at each tick would lengthen the queue that the first one waits in.
-  const Duration silence = now - watch.first_knock;
-  watch.next_knock = now + (silence < kPingTimeout ? kTick / 2 : kPingTimeout);
+  watch.next_knock = now + kTick / 2;
 }
 
 bool FailureDetector::has_ended(const Watch& watch) const {
