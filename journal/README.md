@@ -233,6 +233,7 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [Cases that failed by chance](testing/flaky-cases.md) | Why bugs' cases failed by chance |
 | [Recorded runs, once a count's fate travels](testing/recorded-runs-with-exact-counts.md) | No reader too many. A job's evictions and a held loop remain |
 | [Recorded runs with one copy and two](testing/recorded-runs-with-one-copy.md) | No wrong answer. A node that fails twice holds up removals |
+| [Sponsors and large clusters, as a user](testing/sponsors-as-a-user.md) | No stale read. A rack's failover waited for writes that etcd had dropped |
 | [Review of the client and the node](testing/review.md) | A second model's reading of the client and the node |
 | [TransferQueue on placed rows](testing/transfer-queue-on-placed-rows.md) | Dead writers' rows, overwrites beside clears, and what a clear costs |
 | [Bugs found on a single node](testing/single-node-bugs.md) | Reading found what random tests did not |

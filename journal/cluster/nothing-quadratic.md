@@ -38,7 +38,7 @@ A client has one connection to each node that it has called, and 20,000 sockets 
 An earlier run of the old code, with 52 nodes, failed after 172,500 connections. I credited the pacing, until the middle row was run. The gain is probably the first map, which was 123 KB of partitions and is now 10 KB, since those that are alike go once.
 Pacing is kept for the bound that it gives: a machine's 52 clients can have 832 handshakes under way among 250 nodes, and not 13,000. It costs a lone client three round trips for each 16 nodes, once.
 
-**At 15 Mbit/s the storm still collapses,** with pacing or without, after 190,000 connections. The suspect is the knock that a node sends at each tick while its ping is late. Here 48 nodes' knocks share one link, which real machines' do not. That was not traced.
+**At 15 Mbit/s the storm still collapses,** with pacing or without, after 190,000 connections. The suspect is the knock that a node sends at each tick while its ping is late. Here 48 nodes' knocks share one link, which real machines' do not. It was [later traced](../testing/sponsors-as-a-user.md#the-storm-on-a-thin-link) to the clients' own dials.
 
 A node's call to a peer used to drop its connection when it timed out. The next call then queued behind the clients' handshakes, and was given up in its turn, as [clients' once were](connecting.md). Now the connection or its dial is kept if the peer's kernel has acknowledged it all.
 

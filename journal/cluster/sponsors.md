@@ -54,7 +54,7 @@ These are real processes at `-O1`, on two to four cores of a machine with a load
 
 **A rack's failover misses its 2 s.** The election takes 1 to 2 s of it. The first dead node is then marked down within 0.6 s as a rule, but the last waits up to 1.9 s for some one node's write, which may have gone to the member that was lost.
 I guessed that the 1.5 s timeout after two failed writes was the cause. "Keep the short timeout for writes to etcd while reads fail too" gave 1.8, 2.8 and 3.7 s, which settles nothing, and was reverted.
-The next things to try are to cancel the calls at a member that a node has left, and to let sponsors erase a registration, as only the watcher does now.
+[Giving up the calls that the election has swallowed](../testing/sponsors-as-a-user.md#a-racks-failover) later took the median from 3.2 s to 1.8 s. Sponsors could also erase a registration, as only the watcher does now.
 
 **An idle node costs no less.** A call to a peer wakes three threads, and ten of them take about what six requests to etcd did. Asking a sponsor and pinging the next member could be one call.
 
