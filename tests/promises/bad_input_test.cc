@@ -100,7 +100,7 @@ TEST_F(BadFrames, TheNodeChecksWhatTheClientLibraryWouldHave) {
   const std::string too_long(kMaxKeySize + 1, 'k');
   expect_refusal(open(), Raw::frame(wire::Lookup{.key = too_long}));
   expect_refusal(open(), Raw::frame(wire::Watch{.key = too_long}));
-  EXPECT_EQ(open().call(wire::List{.partition = kPartitions}).header.status, Status::kInvalid);
+  EXPECT_EQ(open().call(wire::List{.partition = kAllPartitions}).header.status, Status::kInvalid);
   expect_refusal(open(), Raw::frame(wire::Reserve{.id = 1, .size = UINT64_MAX}));
   expect_refusal(open(), Raw::frame(wire::CopyValue{{.key = "bystander"}}) + Raw::payload(""));
   expect_refusal(open(), Raw::frame(wire::Notice{wire::Notice::What::kReadsLeft, "bystander"}));
