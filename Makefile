@@ -178,6 +178,7 @@ sim: test-packages cli ## Run SEEDS seeded simulations, about 5 core-hours by de
 	build/tests/sim/simulate --seeds $(SEEDS) --jobs $(JOBS) --require-probes --one-copy
 	build/tests/sim/simulate --seeds $(SEEDS) --jobs $(JOBS) --queues --one-copy
 	build/tests/sim/simulate --seeds $(SEEDS) --jobs $(JOBS) --pipeline --one-copy
+	build/tests/sim/simulate --seeds $(SEEDS) --jobs $(JOBS) --reserving --one-copy
 	build/tests/sim/simulate --seeds $(SEEDS) --jobs $(JOBS) --require-probes --saves
 	build/tests/sim/simulate --seeds $(SEEDS) --jobs $(JOBS) --queues --time-limits
 	build/tests/sim/simulate --seeds $(SEEDS) --jobs $(JOBS) --require-probes --merges

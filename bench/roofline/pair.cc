@@ -82,12 +82,7 @@ using Connection = TestConnection<Node>;
 class Pair {
  public:
   Pair(size_t largest, uint32_t reads) : bytes_(largest, 'v'), reads_(reads) {
-    auto map = std::make_shared<PartitionMap>(PartitionMap{.cluster = 1, .copies = 2});
-    map->epoch = 1;
-    for (uint16_t i = 0; i < 2; ++i)
-      map->members.push_back({.id = i, .incarnation = i, .up = true});
-    map->partitions.assign(kPartitions,
-                           {1, {{0, CopyState::kInSync, 1}, {1, CopyState::kInSync, 1}}});
+    const auto map = map_of_a_pair(1, 2);
     for (Node* node : {&head_, &tail_}) {
       node->engine.adopt(map);
       node->engine.serve_until(kNever);

@@ -53,12 +53,7 @@ using Connection = TestConnection<Node>;
 class Pair : public testing::Test {
  protected:
   Pair() {
-    auto map = std::make_shared<PartitionMap>(PartitionMap{.cluster = 1, .copies = 2});
-    map->epoch = head_.engine.replica.epoch() + 1;
-    for (uint16_t i = 0; i < 3; ++i)
-      map->members.push_back({.id = i, .incarnation = i, .up = true});
-    map->partitions.assign(kPartitions,
-                           {1, {{0, CopyState::kInSync, 1}, {1, CopyState::kInSync, 1}}});
+    const auto map = map_of_a_pair(head_.engine.replica.epoch() + 1, 3);
     for (Node* node : {&head_, &tail_}) {
       node->engine.adopt(map);
       node->engine.serve_until(kNever);

@@ -5,6 +5,17 @@
 
 namespace leasehold::cluster {
 
+// The first member heads every partition, and the second has the last copy.
+inline std::shared_ptr<PartitionMap> map_of_a_pair(uint32_t epoch, uint16_t members) {
+  auto map =
+      std::make_shared<PartitionMap>(PartitionMap{.cluster = 1, .epoch = epoch, .copies = 2});
+  for (uint16_t i = 0; i < members; ++i)
+    map->members.push_back({.id = i, .incarnation = i, .up = true});
+  map->partitions.assign(kPartitions,
+                         {1, {{0, CopyState::kInSync, 1}, {1, CopyState::kInSync, 1}}});
+  return map;
+}
+
 template <typename Node>
 struct TestConnection final : Outlet {
   explicit TestConnection(Node& owner) : node(owner) {}

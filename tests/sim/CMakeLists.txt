@@ -52,7 +52,10 @@ if(NOT LEASEHOLD_SANITIZE)
   add_test(NAME simulation_of_placed_puts COMMAND simulate --seeds 500 --placed --require-probes)
   add_test(NAME simulation_of_one_copy COMMAND simulate --seeds 400 --one-copy --require-probes)
   add_test(NAME simulation_of_queues_with_one_copy COMMAND simulate --seeds 200 --queues --one-copy)
-  add_test(NAME simulation_of_pipelines_with_one_copy COMMAND simulate --seeds 100 --pipeline --one-copy)
+  add_test(NAME simulation_of_pipelines_with_one_copy
+           COMMAND simulate --seeds 100 --pipeline --one-copy)
+  add_test(NAME simulation_of_reservations_with_one_copy
+           COMMAND simulate --seeds 100 --reserving --one-copy)
   add_test(NAME simulation_of_saves COMMAND simulate --seeds 300 --saves --require-probes)
   add_test(NAME simulation_of_time_limits COMMAND simulate --seeds 1400 --time-limits)
   add_test(NAME simulation_of_queue_times COMMAND simulate --seeds 200 --queues --time-limits)

@@ -284,9 +284,10 @@ void Fleet::note_single_losses(const PartitionMap& next) {
     return is_single(id) && id < std::min(map_.partition_count(), next.partition_count()) &&
            next.partitions[id].lost_in > map_.partitions[id].lost_in;
   };
+  const Time stepped_now = world.now() + history.clock_jumps;  // A step shortens a wait under way.
   const auto is_gone = [&](NodeId id) {
-    const Duration down = down_since_.contains(id) ? world.now() - down_since_[id] : 0s;
-    return wiped_.contains(id) || down + history.clock_jumps >= setting.rejoin_wait * 9 / 10;
+    const Duration down = down_since_.contains(id) ? stepped_now - down_since_[id] : 0s;
+    return wiped_.contains(id) || down >= setting.rejoin_wait * 9 / 10;
   };
   uint64_t given_up = 0;
   for (PartitionId id = kPartitions; id < kAllPartitions; ++id) {
@@ -298,17 +299,18 @@ void Fleet::note_single_losses(const PartitionMap& next) {
   if (next.epoch == map_.epoch + 1 && next.lost_singles != map_.lost_singles + given_up)
     world.violate("single: {} losses were miscounted", given_up);
   if (given_up > 0) note_loss(is_given_up);
-  singles_away_[world.now()] = std::ranges::any_of(next.partitions, [&](const Partition& each) {
-    return each.single && lacks_its_holder(next, each);
-  });
+  std::set<PartitionId>& away = singles_away_[world.now()] = {};
+  for (PartitionId id = kPartitions; id < next.partition_count(); ++id) {
+    if (lacks_its_holder(next, next.partitions[id])) away.insert(id);
+  }
   for (const Member& member : next.members)
     member.up ? void(down_since_.erase(member.id))
-              : void(down_since_.try_emplace(member.id, world.now()));
+              : void(down_since_.try_emplace(member.id, stepped_now));
 }
 
-bool Fleet::had_singles_away(Time from, Time to) const {
+bool Fleet::lacked_its_only_copy(PartitionId id, Time from, Time to) const {
   return std::any_of(std::prev(singles_away_.upper_bound(from)), singles_away_.upper_bound(to),
-                     [](const auto& each) { return each.second; });
+                     [id](const auto& each) { return each.second.contains(id); });
 }
 
 // Only an operator takes keys back in time, and only with a counted loss.

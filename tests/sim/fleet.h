@@ -65,8 +65,8 @@ class Fleet {
   bool whole() const;
   // Whether any segment, lost ones too, has forgotten a write of that partition's shard.
   bool has_turned_a_log_over(PartitionId id) const;
-  // Whether the only copy of some single partition has been down at any time between those.
-  bool had_singles_away(Time from, Time to) const;
+  // Whether that is a single partition whose node was down at any time between those.
+  bool lacked_its_only_copy(PartitionId id, Time from, Time to) const;
   // Ends the drains, since an order to do so may have been lost, and opens what has lost a layer.
   void operate();
   // Half of the clusters go back to their older copies, and half erase them.
@@ -106,9 +106,9 @@ class Fleet {
   PartitionMap map_;
   MemberCounts member_counts_;
   std::map<std::pair<PartitionId, Term>, std::vector<uint64_t>> chains_;
-  std::map<NodeId, size_t> wiped_;  // On which host.
-  std::map<NodeId, Time> down_since_;
-  std::map<Time, bool> singles_away_{{Time::min(), false}};  // From each edit on.
+  std::map<NodeId, size_t> wiped_;     // On which host.
+  std::map<NodeId, Time> down_since_;  // With all forward steps of clocks until then.
+  std::map<Time, std::set<PartitionId>> singles_away_{{Time::min(), {}}};  // From each edit on.
   std::set<NodeId> lost_since_whole_;
   std::set<uint32_t> turned_over_before_a_wipe_;  // Shards.
   bool enough_hosts_ = false;  // The cluster has had `copies` of them since it was whole.

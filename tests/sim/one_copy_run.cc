@@ -1,7 +1,7 @@
 // One seed of kept values with one copy, beside some with all. Under faults, a value that has not
 // been removed is read whole, or its read fails: it never misses, and is called lost only if its
 // partition was given up. Whole listings have it, and a removed prefix stays removed. The cluster
-// must then become whole with no operator's word on those partitions.
+// must then become whole with no operator's word on those partitions, and keep each put near.
 #include "base/probe.h"
 #include "faults.h"
 #include "program.h"
@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kTimeOfSingleFaults = 20s;
 constexpr Duration kHealingLimit = 10min;
 constexpr size_t kMostSingleValues = 250;  // The tables have room for them and their tombstones.
+constexpr int kCalmPuts = 20;
 
 class OneCopyRun final : private Wiretap {
  public:
@@ -171,6 +172,7 @@ class OneCopyRun final : private Wiretap {
     world_.trace("the faults and the load have stopped");
     for (Program* user : others) user->stop_refusing_maps();
     audit();
+    if (setting_.roomy && !setting_.lone) write_beside_a_holder();
     close_all(world_, programs_);
     ended_ = true;
   }
@@ -191,6 +193,30 @@ class OneCopyRun final : private Wiretap {
       return left.empty() ? world_.violate("service: the cluster did not become whole")
                           : world_.violate("single: {} has no answer", left[0]->key);
     }
+  }
+
+  void write_beside_a_holder() {
+    if (fleet_.map().partition_count() == kPartitions || !fleet_.whole()) return;
+    const PartitionMap map = fleet_.map();
+    const auto holder_of = [&](PartitionId id) {
+      return std::stoul(map.members[map.partitions[id].chain[0].member].address);
+    };
+    const size_t host = holder_of(kPartitions + world_.below(kPartitions));
+    Wiretap& tap = *this;
+    Program& writer = users_.emplace_back(fleet_, users_.back().host() + 1, tap, 10s, true);
+    programs_.push_back(&writer);
+    writer.place_beside(fleet_.machines[host]);
+    writer.spawn([&] {
+      for (int i = 0; i < kCalmPuts; ++i) {
+        const Result<std::string> key =
+            writer.client().put_under("calm/", as_bytes(bytes_of(++sent_, 8)), {.copies = 1});
+        if (fleet_.map().epoch != map.epoch) return;
+        if (!key.ok() || holder_of(Key(*key).partition()) != host)
+          return world_.violate("single: a put left its writer's node, which was calm");
+      }
+      LH_PROBE("sim.singles_stayed_near");
+    });
+    await_idle(world_, programs_);
   }
 
   World& world_;

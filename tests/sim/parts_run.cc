@@ -20,7 +20,7 @@ class PartsRun final : private Wiretap {
  public:
   explicit PartsRun(World& world)
       : world_(world),
-        setting_(roomy(world)),
+        setting_(Setting::with_room(world, false)),
         fleet_(world, setting_),
         faults_(fleet_),
         limit_(world.one_of<uint64_t>({0, 0, 2 * kKiB})) {
@@ -70,11 +70,6 @@ class PartsRun final : private Wiretap {
     const char* complaint = nullptr;
   };
 
-  static Setting roomy(World& world) {
-    for (;;) {
-      if (const Setting setting(world, false); setting.roomy) return setting;
-    }
-  }
   static std::string seal_of(size_t item) {
     return wire::seal_key("q",
                           wire::AssemblyId::of("q", std::to_string(item), copies_of_items == 1));

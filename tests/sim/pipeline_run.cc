@@ -21,7 +21,7 @@ class PipelineRun final : private Wiretap {
  public:
   PipelineRun(World& world, bool moves)
       : world_(world),
-        setting_(with_room(world, moves)),
+        setting_(Setting::with_room(world, moves)),
         fleet_(world, setting_),
         faults_(fleet_),
         limit_(world.one_of<uint64_t>({0, 0, 1 * kKiB})) {
@@ -69,13 +69,6 @@ class PipelineRun final : private Wiretap {
     const char* complaint = nullptr;
   };
 
-  static Setting with_room(World& world, bool moves) {
-    for (;;) {
-      Setting setting(world, false);
-      if (moves) setting.favour_moves(world);
-      if (setting.roomy) return setting;
-    }
-  }
   static const char* broken_by(const Item& item) {
     if (!item.history->losses.empty()) return nullptr;
     for (const Role role : {kPlay, kTrain, kAudit}) {

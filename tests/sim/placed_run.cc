@@ -151,7 +151,8 @@ class PlacedRun final : private Wiretap {
       fleet_.operate();
       fleet_.forget_lost_partner();
       for (size_t left = unread_.size(); left > 0; --left) consume(auditor());
-      if (unread_.empty() && world_.now() - began > kTimeToBecomeWhole) remove_what_came_back();
+      if (!setting_.roomy && unread_.empty() && world_.now() - began > kTimeToBecomeWhole)
+        remove_what_came_back();
       for (const std::string& key : std::exchange(unremoved_, {})) {
         if (!auditor().client().remove(key).ok()) unremoved_.push_back(key);
       }

@@ -30,12 +30,12 @@ class Program {
   // What a call that failed has said. A sound one may fail in only a few ways.
   Call::Answer answer_for(const Error& error) const;
 
-  // Gives its host the name of that machine. Call this before the client is used.
   // The queue that a load works on.
   Queue queue(QueueOptions options) const {
     options.copies = copies_of_items;
     return *client().queue("q", options);
   }
+  // Gives its host the name of that machine. Call this before the client is used.
   void place_beside(const Machine& machine) { host_.name = host_.fleet.host_name(machine); }
 
   const Client& client() const { return inside_->client; }

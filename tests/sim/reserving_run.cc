@@ -20,7 +20,7 @@ class ReservingRun final : private Wiretap {
  public:
   ReservingRun(World& world, bool moves)
       : world_(world),
-        setting_(with_room(world, moves)),
+        setting_(Setting::with_room(world, moves)),
         fleet_(world, setting_),
         faults_(fleet_),
         bounds_{.limit = world.one_of<uint64_t>({0, 2 * kLargestSample, 4 * kLargestSample}),
@@ -44,6 +44,7 @@ class ReservingRun final : private Wiretap {
   struct Sample {
     uint64_t step;
     uint64_t size;
+    PartitionId partition = 0;
     Time sent{0};  // Its last reservation.
     Time reserved = kNever;
     Time put_began = kNever;
@@ -60,19 +61,13 @@ class ReservingRun final : private Wiretap {
     uint64_t highest;
   };
 
-  static Setting with_room(World& world, bool moves) {
-    for (;;) {
-      Setting setting(world, false);
-      if (moves) setting.favour_moves(world);
-      if (setting.roomy) return setting;
-    }
-  }
   void sent(const Request& request) override {
     if (request.header.type != wire::Type::kPut) return;
     const std::string text(request.as<wire::Put>().key);
     const auto key = wire::ReservationKey::parse(text);
     if (!key || !fleet_.history.keys.try_emplace(text).second) return;
     Sample& sample = samples_[std::stoul(std::string(key->item))];
+    sample.partition = Key(text).partition();
     if (sample.reserved == kNever) sample.sent = request.sent;
   }
   void heard(const Request& /*request*/, const wire::Frame& /*reply*/) override {}
@@ -185,28 +180,29 @@ class ReservingRun final : private Wiretap {
     return sample.step != kDroppedStep && sample.reserved <= at && at < sample.let_go &&
            (was_put_in_time || at < sure_until(sample));
   }
+  // A queue goes on without the items whose only copy is down, and nodes hear late of a return.
+  bool was_away(const Sample& sample, Time from, Time to) const {
+    return fleet_.lacked_its_only_copy(sample.partition, from - control::kFenceWait, to);
+  }
 
   const char* broken_by(const Sample& sample) const {
     if (sample.dones > 1) return "was done twice";
     if (sample.step == kDroppedStep || sample.reserved == kNever) return nullptr;
     if (sample.put != kNever && sample.dones == 0 && !sample.done_in_doubt) return "was lost";
     if (sample.refused) return "did not fit in the place that it had reserved";
-    // A queue goes on without the items whose only copy is down, and nodes hear late of a return.
-    const auto lacked_items = [&](Time from, Time to) {
-      return fleet_.had_singles_away(from - control::kFenceWait, to);
-    };
-    if (lacked_items(sample.sent, sample.reserved)) return nullptr;
     uint64_t items = 0;
     uint64_t bytes = 0;
     for (const Sample& other : samples_) {
-      items += has_a_place(other, sample.reserved) ? 1 : 0;
-      bytes += has_a_place(other, sample.reserved) ? other.size : 0;
+      if (!has_a_place(other, sample.reserved) || was_away(other, sample.sent, sample.reserved))
+        continue;
+      ++items;
+      bytes += other.size;
     }
     if (items > bounds_.max_items) return "had a place beyond max_items";
     if (bounds_.limit != 0 && bytes > bounds_.limit) return "had a place beyond the limit";
     const auto passed_over = [&](const Taken& take) {
       return sample.step <= take.min_step && sample.step < take.highest &&
-             has_a_place(sample, take.began) && !lacked_items(take.began, take.ended) &&
+             has_a_place(sample, take.began) && !was_away(sample, take.began, take.ended) &&
              take.ended < std::min({sample.put_began, sample.let_go, sure_until(sample)});
     };
     return std::ranges::any_of(taken_, passed_over) ? "was not waited for" : nullptr;

@@ -32,11 +32,13 @@ Verdict run_damage_seed(uint64_t seed, bool tracing);
 Verdict run_queue_seed(uint64_t seed, bool moves, bool tracing);
 // The same, with items that are made of parts.
 Verdict run_parts_seed(uint64_t seed, bool tracing);
-// The same, with samplers that reserve their places.
+// The same, with several readers.
 Verdict run_pipeline_seed(uint64_t seed, bool moves, bool tracing);
+// The same, with samplers that reserve their places.
 Verdict run_reserving_seed(uint64_t seed, bool moves, bool tracing);
 // The same cluster and faults, under puts whose keys the system names.
 Verdict run_placed_seed(uint64_t seed, bool tracing);
+// The same, and most of the values have one copy.
 Verdict run_one_copy_seed(uint64_t seed, bool moves, bool tracing);
 // The same cluster and faults, while a prefix is loaded, removed and saved.
 Verdict run_saves_seed(uint64_t seed, bool tracing);

@@ -47,7 +47,10 @@ Result<SaveSummary> on_a_task(absl::FunctionRef<Result<SaveSummary>()> call) {
 class SavesRun final : private Wiretap {
  public:
   explicit SavesRun(World& world)
-      : world_(world), setting_(roomy(world)), fleet_(world, setting_), faults_(fleet_) {
+      : world_(world),
+        setting_(Setting::with_room(world, false)),
+        fleet_(world, setting_),
+        faults_(fleet_) {
     world.trace("{}", setting_.text());
     Wiretap& tap = *this;
     for (int i = 0; users_.size() <= setting_.clients; ++i) {
@@ -68,11 +71,6 @@ class SavesRun final : private Wiretap {
   }
 
  private:
-  static Setting roomy(World& world) {
-    for (;;) {
-      if (const Setting setting(world, false); setting.roomy) return setting;
-    }
-  }
   void sent(const Request& /*request*/) override {}
   void heard(const Request& /*request*/, const wire::Frame& /*reply*/) override {}
 

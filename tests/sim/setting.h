@@ -35,6 +35,14 @@ struct Setting {
         checkpoint_at(world.one_of({0.0, 0.01, 0.25})),
         large_puts(large) {}
 
+  static Setting with_room(World& world, bool with_moves) {
+    for (;;) {
+      Setting setting(world, false);
+      if (with_moves) setting.favour_moves(world);
+      if (setting.roomy) return setting;
+    }
+  }
+
   // Most faults are then joins and drains, while the links between nodes lag.
   void favour_moves(World& world) {
     moves = true;

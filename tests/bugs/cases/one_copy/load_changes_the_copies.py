@@ -12,7 +12,7 @@ values = _values.put(writer, 50)
 counted = writer.put_under("job/", b"once", reads=1, copies=1)
 items = [b"item %d" % number for number in range(20)]
 writer.queue("job/q", copies=1).put_many(items)
-seen = {"before": bool(rig.until(lambda: len(first.c.list("job/").objects) == 71, 20))}
+seen = {"before": _values.has_objects(first, 71)}
 first.client().save("job/", folder)
 
 second, lone = rig.Cluster(3, 32, copies=3, **rig.LEAN), rig.Node(32)
