@@ -385,6 +385,7 @@ This design has been [replaced](../replication/the-count-decides.md), so the fix
 - [`stat` said safe with no evidence](bug-stat-says-safe.md)
 - [`partitions_unavailable` was in the thousands while every key could be read](bug-unavailable-with-every-node-up.md)
 - [`/readyz` failed whenever a node's membership lapsed](bug-unready-in-a-lapse.md)
+- [A lone node returned without its single partitions](bug-lone-node-returns-without-single-partitions.md)
 
 ## A segment was damaged, old or half upgraded
 

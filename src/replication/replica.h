@@ -192,6 +192,7 @@ class Replica {
   PartitionId partition_count() const { return partition_count_.load(std::memory_order_relaxed); }
   bool has_singles() const { return partition_count() > kPartitions; }
   const SingleGate& single_gate() const { return single_gate_; }
+  void ask_for_singles() { single_gate_.want(0); }  // Any prefix gives a lone node all.
   size_t partitions_held() const { return partitions_held_; }
   bool serving() const { return listed_up_ && !departing_ && clock_.now().count() < deadline_; }
   // Set if the segment's objects belong to another cluster. The node then takes no part.

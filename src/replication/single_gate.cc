@@ -21,9 +21,12 @@ bool SingleGate::admits(std::string_view key) const {
 
 // The nodes' own records in a single partition, such as marks, are under no prefix.
 void SingleGate::note_request(std::string_view key) {
-  if (admits(key) || !single_partition_of(key, group_of(key))) return;
+  if (!admits(key) && single_partition_of(key, group_of(key))) want(prefix_hash_of(key));
+}
+
+void SingleGate::want(PrefixHash hash) {
   const Lock lock(mutex_);
-  if (known_.size() <= kMostSinglePrefixes) known_.insert(prefix_hash_of(key));
+  if (known_.size() <= kMostSinglePrefixes) known_.insert(hash);
 }
 
 std::vector<PrefixHash> SingleGate::wanted() const {

@@ -16,6 +16,7 @@ class SingleGate {
   void adopt(const PartitionMap& map);
   bool admits(std::string_view key) const;
   void note_request(std::string_view key);
+  void want(PrefixHash hash);
   // Those that requests have named, or that an earlier map had, and that the present map lacks.
   std::vector<PrefixHash> wanted() const;
 

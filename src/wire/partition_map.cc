@@ -17,7 +17,8 @@ size_t Partition::digest() const {
 
 PartitionMap lone_map(Member self, bool with_singles) {
   self.up = true;
-  PartitionMap map{.epoch = with_singles ? 2U : 1U, .members = {std::move(self)}};
+  PartitionMap map{.epoch = with_singles ? kLoneEpochWithSingles : kLoneEpoch,
+                   .members = {std::move(self)}};
   const std::vector chain{Copy{.since = 1}};
   std::vector<uint16_t> picks(kPartitions);
   if (with_singles) picks.resize(kAllPartitions, 1);

@@ -399,6 +399,9 @@ bool lacks_its_holder(const PartitionMap& map, const Partition& partition);
 // Whether a chain is about to become a layer. It then takes no writes, and nothing is restored.
 bool is_giving_way(const Partition& partition);
 
+inline constexpr uint32_t kLoneEpoch = 1;
+inline constexpr uint32_t kLoneEpochWithSingles = 2;
+
 // The map of a node on its own: it heads every partition, in term 0.
 PartitionMap lone_map(Member self, bool with_singles = false);
 

@@ -153,7 +153,10 @@ std::vector<Endpoint*> Router::endpoints() const {
 // The first to tell of a newer map is asked for it. The last of a batch is its slowest node.
 void Router::note_epoch(Endpoint& from, uint32_t epoch) {
   Endpoint* none = nullptr;
-  if (epoch <= epoch_.load(std::memory_order_relaxed)) return;
+  const uint32_t held = epoch_.load(std::memory_order_relaxed);
+  // A lone node that has returned empty adds its single partitions when it is asked for its map.
+  if (epoch < held && epoch == kLoneEpoch && cluster_ == 0) has_newer_ = &from;
+  if (epoch <= held) return;
   has_newer_.compare_exchange_strong(none, &from);
   for (uint32_t heard = newest_heard_;
        heard < epoch && !newest_heard_.compare_exchange_weak(heard, epoch);) {
