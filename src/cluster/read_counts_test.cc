@@ -470,6 +470,15 @@ TEST_F(ReadCounts, AStoppingHeadSaysWhichCountItHasBegun) {
   EXPECT_EQ(waiting->status, Status::kBusy);
 }
 
+TEST_F(ReadCounts, AHeadThatHasTheConsumptionCanTellThoughItsSourceHadForgottenOthers) {
+  adopt({2, {in_sync(1), joining(0, 2)}});
+  take_page({.horizon = kVersion + 5,
+             .is_last = true,
+             .each = {{kVersion + 6, {consumption_of(kVersion), 8}}}});
+  adopt({3, {in_sync(0, 2), in_sync(1)}});
+  EXPECT_EQ(complete(again(earlier_count(9, 1))), Status::kTooLate);
+}
+
 TEST_F(ReadCounts, AHeadWhoseSourceHadForgottenSaysHowFarBackItCanTell) {
   adopt({2, {in_sync(1), joining(0, 2)}});
   run_for(1min);
