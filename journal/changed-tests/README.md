@@ -12,6 +12,7 @@ Where a test was changed or replaced, a model that had not made the change judge
 - [Tests that changed with shared heads, spilling, packing and shares](test-changes-heads-spilling-and-packing.md)
 - [Tests that changed with jobs, saves, items of parts and the last work on speed](test-changes-last-features.md)
 - [Tests that changed with the fixes of the last known losses](test-changes-last-losses.md)
+- [Tests that changed with one copy, sponsors and several readers](test-changes-one-copy-and-sponsors.md)
 - [Tests that changed with the fixes that brought protocol 5](test-changes-protocol-5.md)
 - [Tests that racks and replica sets changed](test-changes-racks.md)
 - [Tests that changed with the read path](test-changes-reads.md)
