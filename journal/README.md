@@ -9,6 +9,7 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 |---|---|
 | [Where the time of the main job goes](speed/where-the-time-goes.md) | The table, the profile, and what to attack next |
 | [`put_under` on 60 machines, once every node heads](speed/whole-placed-puts-on-sixty-machines.md) | One set of machines kept its puts at home, and another did not, for no known cause |
+| [One copy, and both copies from the writer, on 60 machines](speed/one-copy-and-both-copies-on-sixty-machines.md) | By reference is about twice hashed memcached, by either path. The tunnel's bytes are the limit |
 | [The first `put_under` on 60 machines](speed/placed-puts-on-sixty-machines.md) | The main job at its full size, and where the time goes there |
 | [Polling on separate machines](speed/polling-on-separate-machines.md) | Polling costs nothing there. Bytes on links and round trips do |
 | [One round trip for a batch](speed/one-round-trip-for-a-batch.md) | More comes with the grants where round trips are long. On loopback that only costs copies |

@@ -34,7 +34,7 @@ These are 60 nodes by reference on 32 quiet Zen 3 cores, at fixed rates, in rota
 The host kept back 4% to 7% of the time in the first two turns of that table. CPU time was 216 to 221 µs in all its rows. By interpolation, the sustained rate gains about a tenth, and would gain 17% with the bound. So the goal of 1.5 times hashed memcached is out of reach by this alone.
 
 Where links are the limit, nothing gains, since the bytes cross them equally often. Six hosts in namespaces, with links of 300 Mbit/s, each relayed 458, 490 and 487 a second by the chain, 462, 485 and 439 with deposits on the heap, and 509, 492 and 473 with the bound.
-The writer has since learnt to leave values to the chain when its own connection has a backlog. The kept design has not run on slow links or on separate machines.
+The writer has since learnt to leave values to the chain when its own connection has a backlog. [On 60 machines](one-copy-and-both-copies-on-sixty-machines.md) the kept design and the chain were level.
 
 ## Why the head still orders
 
