@@ -18,6 +18,7 @@ A model tried [both copies from the writer](../speed/both-copies-from-the-writer
 | Readers lease all of a head's values, so it refuses puts, and the tail evicts for their deposits | 30 refused batches of 32 cost 32 second copies, and 34 in a job. Named puts cost none. The head kept its copies. Evicting only at the order would send every put on a full node down the chain |
 | A writer's packets to the tail are dropped, while others write to the pair | The head hears its tail, so the put stays, for 0.5 s. That happened once for each cut, also where only large packets were dropped. With no other writer it went round in 47 ms |
 | A batch is larger than the tail's slack, on a full node or in a job | Some values travel twice: 1.26 to 1.47 times the bytes, for 12 MiB beside a slack of 4 MiB. Batches of 1.6 MB sent at most 1.05 |
+| An asyncio writer sends both copies by TCP | Its process took 1.37, 1.57 and 1.63 s of processor time for about 6,000 batches of 240 KB. By the chain it took 1.16, 1.26 and 1.29 s, and its puts were no slower |
 | With three copies, a rack joins by itself | It forms no sets, since breaking one set makes only one. Strays were 75% of 24 members' partitions, and 42% of 56. The second figure was the same before partners were spread |
 
 ## What held
@@ -34,4 +35,4 @@ A model tried [both copies from the writer](../speed/both-copies-from-the-writer
 | Nodes under ASan and TSan, and `bench relay` and `bench queue` under ASan, by rings and TLS, with a pause and a kill | No report. Python's module was not sanitized |
 | The fuzzers | No failure, in 1.8 million inputs to the decoders and only 1,656 runs of requests |
 | Four racks of three processes. A fifth joins, one is lost, one is drained, and another is lost | No failed call or lost key, and no pair in one rack once settled |
-| Eight random histories of six joins, drains and losses of racks, against ideal nodes | Each ended whole and balanced. With two copies, a lost rack cost 1.0 to 2.3 copies for each that it held |
+| Fourteen random histories of six joins, drains and losses of racks, against ideal nodes | Each ended whole and balanced. With two copies, a lost rack cost 1.0 to 2.8 copies for each that it held |
