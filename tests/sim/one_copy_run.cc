@@ -196,7 +196,11 @@ class OneCopyRun final : private Wiretap {
   }
 
   void write_beside_a_holder() {
-    if (fleet_.map().partition_count() == kPartitions || !fleet_.whole()) return;
+    // The first use of a prefix edits the map.
+    if (!users_[0].client().put_under("calm/", as_bytes(bytes_of(++sent_, 8)), {.copies = 1}).ok())
+      return world_.violate("single: a put failed in a calm cluster");
+    sleep(2s);
+    if (!fleet_.whole()) return;
     const PartitionMap map = fleet_.map();
     const auto holder_of = [&](PartitionId id) {
       return std::stoul(map.members[map.partitions[id].chain[0].member].address);
