@@ -1,6 +1,7 @@
 """Queues with several readers."""
 
 import asyncio
+import contextlib
 import pickle
 import signal
 import subprocess
@@ -243,6 +244,49 @@ def test_a_save_has_how_far_each_reader_is(spread, client, tmp_path):
         assert loaded.stats()["set_aside"] == 1
 
 
+@contextlib.contextmanager
+def load_with_a_lapsed_lock(node, queue, folder):
+    """Its loader is stopped once it has stored some bytes, and finishes after the block."""
+    code = "import sys, leasehold; leasehold.Client(sys.argv[1]).load(sys.argv[2])"
+    with subprocess.Popen([sys.executable, "-c", code, node.addresses, folder]) as load:
+        while queue.stats()["bytes"] == 0 and load.poll() is None:
+            pass
+        load.send_signal(signal.SIGSTOP)
+        try:
+            time.sleep(5.5)  # The lock lasts for 5 s.
+            yield
+        finally:
+            load.send_signal(signal.SIGCONT)
+    assert load.returncode == 0
+
+
+def test_a_loader_that_stalls_past_its_lock_shows_only_whole_items(node, client, tmp_path):
+    queue, names = client.queue("q", readers=READERS), [f"{n}" for n in range(200)]
+    for part in range(100):
+        assert all(queue.put_many([b"x"] * len(names), item=names, part=f"{part}"))
+    client.save("q/", tmp_path / "save")
+    queue.clear()
+    with (
+        load_with_a_lapsed_lock(node, queue, tmp_path / "save"),
+        queue.take(len(names), reader="train", wait=0.5) as early,
+    ):
+        sizes = early.sizes
+    assert sizes == [100] * len(sizes)
+    assert take(queue, len(names), "train").sizes == [100] * len(names)
+
+
+@pytest.mark.parametrize("parts", [None, 2])
+def test_a_loaded_item_is_as_open_to_its_writers_as_it_was(client, tmp_path, parts):
+    queue = client.queue("q", readers=READERS)
+    queue.put_many([b"", b""], item="i", part=["a", "b"], parts=parts)
+    for more in "cd":
+        client.save("q/", tmp_path / more)
+        client.load(tmp_path / more, replace=True)
+        assert bool(queue.reserve("i")) == (parts is None)
+        assert queue.put(b"", item="i", part=more)
+    assert sorted(take(queue, 1, "train").values[0]) == [*"abcd"]
+
+
 def test_a_loader_that_stalls_past_its_lock_loses_no_readers_work(node, client, tmp_path):
     queue, count = client.queue("q", readers=[*"abc"]), 4000
     fill(queue, count)
@@ -250,17 +294,9 @@ def test_a_loader_that_stalls_past_its_lock_loses_no_readers_work(node, client, 
     take(queue, count, "b").done(add={"x": [b"x"] * count, "y": [b"y"] * count})
     client.save("q/", tmp_path / "save")
     queue.clear()
-    code = "import sys, leasehold; leasehold.Client(sys.argv[1]).load(sys.argv[2])"
-    with subprocess.Popen([sys.executable, "-c", code, node.addresses, tmp_path / "save"]) as load:
-        while queue.stats()["bytes"] == 0 and load.poll() is None:
-            pass
-        load.send_signal(signal.SIGSTOP)
-        try:
-            time.sleep(5.5)  # The lock lasts for 5 s.
-            again = [len(queue.take(count, reader=reader)) for reader in "ab"]
-        finally:
-            load.send_signal(signal.SIGCONT)
-    assert (load.returncode, again) == (0, [0, 0])
+    with load_with_a_lapsed_lock(node, queue, tmp_path / "save"):
+        again = [len(queue.take(count, reader=reader)) for reader in "ab"]
+    assert again == [0, 0]
     assert not any(queue.take(reader=reader) for reader in "ab")
     assert [sorted(item) for item in take(queue, count, "c")] == [["tokens", "x", "y"]] * count
 

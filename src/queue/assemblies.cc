@@ -71,6 +71,13 @@ void note_seal(Assembly& assembly) {
 
 }  // namespace
 
+bool Assembly::is_written() const {
+  const auto says_how_many = [](const auto& each) {
+    return each.second.wanted > 0 && !each.second.counted && !each.second.addition;
+  };
+  return complete() && wanted > 0 && std::ranges::any_of(parts, says_how_many);
+}
+
 std::vector<std::string> Assembly::newest_keys() const {
   std::vector<std::string> keys;
   keys.reserve(names);
@@ -179,6 +186,7 @@ void Assemblies::add(AssemblyId id, bool led, const wire::PartKey& key, Assembly
       assembly.names += has_writers_part(assembly, key.name) ? 0 : 1;
     }
     assembly.bytes += size;
+    part.counted = key.counted;
     assembly.parts.emplace(key.name, std::move(part));
   });
 }

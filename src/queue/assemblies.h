@@ -29,6 +29,7 @@ struct Assembly {
     uint64_t step;
     bool expired = false;
     wire::Addition addition;  // With one, `wanted` is the count of that's parts.
+    bool counted = false;     // `wanted` is a load's count, and not its writer's.
   };
   struct Ticket {
     std::string key;
@@ -66,7 +67,7 @@ struct Assembly {
            (!parts.empty() && parts.begin()->second.addition);
   }
   // No writer has more to put. With readers, that is known only if they have said how many.
-  bool is_written() const { return complete() && wanted > 0; }
+  bool is_written() const;
   // Writers may put more, whatever they have said.
   bool is_open() const { return has_readers() && names > 0 && ending == Ending::kNone; }
   bool was_sealed() const { return last_seal != 0; }

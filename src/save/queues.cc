@@ -36,6 +36,33 @@ bool keep_receipt(Entry& receipt) {
   return wire::is_seal(receipt.key) && retention.reads != wire::kReadsOfRemoval && left > 0s;
 }
 
+// The parts of one item with readers.
+void count_parts_of_item(std::span<Entry* const> entries) {
+  std::vector<wire::PartKey> parts;
+  parts.reserve(entries.size());
+  absl::flat_hash_set<std::string_view> names;
+  absl::flat_hash_set<uint64_t> additions;
+  uint32_t said = 0;
+  for (const Entry* entry : entries) {
+    const wire::PartKey& part = parts.emplace_back(*wire::PartKey::parse(entry->key));
+    if (part.addition.is_last()) additions.insert(part.addition.id);
+    if (part.addition) continue;
+    names.insert(part.name);
+    if (!part.counted) said = std::max(said, part.parts);
+  }
+  // After a merge, a writer's part may have an added one's name. It is then loaded as a repeat.
+  for (const wire::PartKey& part : parts) {
+    if (part.addition && additions.contains(part.addition.id)) names.erase(part.name);
+  }
+  const auto count = static_cast<uint32_t>(std::min<size_t>(names.size(), wire::kMaxParts));
+  for (size_t i = 0; i < parts.size(); ++i) {
+    if (parts[i].addition) continue;
+    parts[i].parts = std::max(said, count);
+    parts[i].counted = said == 0;
+    entries[i]->key = parts[i].text();
+  }
+}
+
 }  // namespace
 
 std::optional<wire::ItemKey> whole_item(const Entry& entry) {
@@ -152,6 +179,15 @@ void pass_seals_to_parts(Entries& entries) {
     }
     entries.push_back(std::move(entry));
   }
+}
+
+void count_writers_parts(Entries& entries) {
+  absl::flat_hash_map<std::string, std::vector<Entry*>> items;
+  for (Entry& entry : entries) {
+    const std::optional<wire::PartKey> part = wire::PartKey::parse(entry.key);
+    if (part && !part->readers.empty()) items[decider_of(entry)].push_back(&entry);
+  }
+  for (const auto& [seal, parts] : items) count_parts_of_item(parts);
 }
 
 // If it fails, the items only leave receipts.

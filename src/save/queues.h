@@ -26,6 +26,9 @@ std::vector<NarrowQueue> narrow_queues(const Entries& entries, std::span<const w
 // Its head makes a seal anew, so a load takes only its state, which goes with the item's parts.
 // They then come just before it.
 void pass_seals_to_parts(Entries& entries);
+// Has each writer's part of an item with readers say how many the item has. Its head then gives it
+// to no reader before they are all there, whatever becomes of the load's lock.
+void count_writers_parts(Entries& entries);
 // For entries that a load has just put, with those versions. `narrow` is in order of names.
 void confirm_items(client::Core& core, std::span<const Entry* const> entries,
                    std::span<const Version> versions, std::span<const NarrowQueue> narrow);

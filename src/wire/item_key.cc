@@ -17,6 +17,7 @@ constexpr size_t kReservationDigits = 16 + 16 + 16;
 constexpr std::string_view kSealFormat = "FF";
 constexpr uint32_t kStrongHashFlag = 0x8000;
 constexpr uint32_t kReadersFlag = 0x4000;
+constexpr uint32_t kCountedFlag = 0x2000;
 
 void append_hex(std::string& out, uint64_t value, int digits) {
   while (digits-- > 0) out += "0123456789abcdef"[value >> (4 * digits) & 15];
@@ -153,12 +154,14 @@ std::optional<PartKey> PartKey::parse(std::string_view key) {
   std::string_view names = key.substr(names_at, key.size() - names_at - 1);
   const auto parts = static_cast<uint32_t>(read_hex(fields.substr(16, 4)));
   PartKey part{.queue = queue,
-               .parts = parts & ~(kStrongHashFlag | kReadersFlag),
+               .parts = parts & ~(kStrongHashFlag | kReadersFlag | kCountedFlag),
                .step = read_hex(fields.substr(0, 16)),
                .format = static_cast<uint8_t>(read_hex(fields.substr(20, 2))),
                .weak_hash = (parts & kStrongHashFlag) == 0,
-               .single = has_single_tag(key, queue)};
+               .single = has_single_tag(key, queue),
+               .counted = (parts & kCountedFlag) != 0};
   const bool has_readers = (parts & kReadersFlag) != 0;
+  if (part.counted && !has_readers) return std::nullopt;
   if (has_readers && (part.weak_hash || !take_readers(names, part))) return std::nullopt;
   part.item = names.substr(0, read_hex(fields.substr(22)));
   part.name = names.substr(part.item.size());
@@ -180,8 +183,9 @@ std::string PartKey::text() const {
   const PartitionTag& tag = group_tag_of(partition_of(*this));
   std::string key = queue_prefix(queue).append(tag.begin(), tag.end());
   append_hex(key, marked ? marked->hash : step, 16);
-  append_hex(key, parts | (weak_hash ? 0 : kStrongHashFlag) | (has_readers() ? kReadersFlag : 0),
-             4);
+  const uint32_t flags = (weak_hash ? 0 : kStrongHashFlag) | (has_readers() ? kReadersFlag : 0) |
+                         (counted ? kCountedFlag : 0);
+  append_hex(key, parts | flags, 4);
   append_hex(key, format, 2);
   append_hex(key, item.size(), 2);
   if (has_readers()) append_readers(key, *this);

@@ -15,6 +15,7 @@
 // The next bit of PARTS says that the item has readers. It then has no seal, and PARTS may be 0.
 // SIZE is followed by that of READERS, in 2 digits, and by an Addition's kind, in 1. Unless that is
 // 0, the Addition's other fields come next, in 2, 16, 16 and 16. READERS stands before ITEM.
+// The third bit of PARTS says that a load has counted them, and that no writer has said how many.
 //
 // A reader's ticket has the form of a seal in its lane, with its round as STEP. See reader_names.h.
 // An end mark is stored in a short form, which takes no more of the table than its ticket. That has
@@ -97,6 +98,7 @@ struct PartKey {
   Addition addition;
   std::optional<AssemblyId> marked;  // Only in the short form of an end mark.
   bool single = false;               // Its item has one copy, and lies in that kind of partition.
+  bool counted = false;              // `parts` is what a save had. Its writers may put more.
 
   static PartKey end_mark(std::string_view queue, AssemblyId item, Addition::Kind kind,
                           uint8_t reader);

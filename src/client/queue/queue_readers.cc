@@ -61,6 +61,7 @@ class TurnEnds {
       const std::string_view reader = wire::ReaderName::parse(queue_of(each.item->key))->reader;
       key.step = wire::kNoStep;
       key.parts = std::max<size_t>(add.parts.size(), 1);
+      key.counted = false;
       key.addition = {.reader = wire::number_of_reader(key.readers, reader).value_or(0),
                       .ticket = each.seal,
                       .claim = each.claim,
