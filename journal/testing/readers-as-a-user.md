@@ -4,11 +4,12 @@ A model that wrote none of [several readers](../queues/readers.md) tried them on
 
 ## What was wrong
 
-Each of the first three has a test in `python/tests/test_queue_readers.py` that fails without its fix.
+Each of the first four has a test in `python/tests/test_queue_readers.py` that fails without its fix.
 
 | Fault | Cause | Fix |
 |---|---|---|
 | A loader stalled for 5.5 s, and its load then succeeded. Readers were given items that they had finished | Parts were loaded in any order. Once the lock had lapsed, heads issued tickets for what they had, and removed end marks and unfinished additions as stray | A load stores all additions before any writer's part, and a head leaves an item alone until it has one of those |
+| While such a lock had lapsed, a reader got items with 4, 30, 73 and 85 of their 100 parts | An item with no `parts=` is ready with its first part, and only the lock held it back | A load writes into each part's key how many the save has of that item, as `parts=N` would. A bit says that no writer gave that count, so the item's reservation goes on. A writer's new part counts too, which is a [known issue](../../docs/known-issues.md) |
 | A queue held 19 times its `limit`, when each item's small part came first | Puts without `parts=` never asked for room once their item existed | They ask as other parts do. An item with readers holds the overdraft until it goes or is quiet, or a reader has it and wants more |
 | A put with no `readers` was accepted by a node that had no item. That node then refuses every reader | Only items said who the readers were | Nodes remember the readers that handles have announced. A put that differs must first ask every node, so a drained queue can still change its readers |
 | `simulate --pipeline` failed on 2 of 300 seeds | The test was wrong. A counted loss took an episode's first turn and left its second, and the load named its next turn by their count | It names the first that is missing, and a gap without a loss is a violation |
@@ -23,6 +24,25 @@ These were judged by reading.
 | The load | Tickets before writers' parts, which would keep their counts of deliveries too | Tickets may overdraw a job, and its parts would then be refused |
 | The limit | Parts in `add` wait too | Two readers with different batches each wait for items that need the other, and no node sees both. It needs a bound on what a reader may take, so it is a [known issue](../../docs/known-issues.md) |
 | The handles | Every plain handle asks every node once | Each writer would connect to all nodes, and its first put would wait for a silent one |
+
+## Added parts and the limit
+
+A second model looked for a fix, and found none that is safe. An item's writer waits with nothing in its hands, so one overdraft on each node is enough. A reader waits while it holds a batch, which the other readers' items need.
+
+To try waiting, readers stored their parts with `put` and then called `done`. Those puts ask for room, and have the overdraft. There were three nodes and a limit of 1 MiB.
+
+| Trial | With `add=` | With waiting |
+|---|---|---|
+| Writers fill the queue with 104 items of 10 KB. A reader adds 1 KB to each, with the default `wait=0` | It never asks | 93 are `Full` |
+| Two readers take batches of 64 from 200 tiny items, and add 100 KB to each in opposite orders. A trainer needs both parts | All are trained in 0.2 to 0.4 s, in three runs | 64, 0 and 64 are trained in 20 s |
+
+In the second, the overdraft's item needs the other reader, which is waiting with another item. So the overdraft passes on only for being quiet, and that time doubles.
+
+| Option, judged by reading | Why not |
+|---|---|
+| Pass the overdraft on whenever another reader waits | That reader may wait on another node. On one node, two readers would pass it back and forth with no bound |
+| Let additions through, and withhold new items from a reader that is ahead while the node is over its share | It is the most promising. But one take of all 200 items still passes the limit, and a head learns the limit only from writers. A queue that writers keep full would idle its reward workers, and `stale="wait"` could wait for a withheld item |
+| Set room aside at the first put, by what earlier items grew to | All prompts can be put before any has grown. `reserve(size=)` does this with the size that only the user knows |
 
 ## What held
 

@@ -44,5 +44,28 @@ TEST_F(StandbysTest, NoneBringsBackAnItemThatIsDone) {
   EXPECT_EQ(settled({item(first_), receipt(own_, second_), receipt(second_, "a done")}), Names{});
 }
 
+// A part that is loaded as a repeat must not count, or its item would never be complete.
+TEST(CountOfWritersParts, LeavesOutOnlyANameThatAFinishedAdditionHas) {
+  using Kind = wire::Addition::Kind;
+  const auto part = [](std::string_view name, wire::Addition addition) {
+    const wire::PartKey key{.queue = "q",
+                            .item = "i",
+                            .name = name,
+                            .parts = addition ? 1U : 0U,
+                            .readers = "r",
+                            .addition = addition};
+    return Entry{.key = key.text()};
+  };
+  Entries entries{part("a", {}), part("b", {}), part("c", {}),
+                  part("b", {.kind = Kind::kStaged, .id = 1}),
+                  part("c", {.kind = Kind::kDone, .id = 2})};
+  count_writers_parts(entries);
+  for (const Entry& entry : entries) {
+    const wire::PartKey key = wire::PartKey::parse(entry.key).value_or(wire::PartKey{});
+    EXPECT_EQ(key.parts, key.addition ? 1U : 2U);
+    EXPECT_EQ(key.counted, !key.addition);
+  }
+}
+
 }  // namespace
 }  // namespace leasehold::save
