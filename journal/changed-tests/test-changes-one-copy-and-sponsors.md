@@ -28,6 +28,10 @@ Nobody else has judged the repairs below. It did not run the recorder.
 | `Overload` allows three new connections | Each has a named cause. Replaced ones now count too, and four links must stay |
 | A fault of sponsors takes a fifth of `--racks`, and half of `--readers` also stops and moves nodes | The older faults have fewer turns in CI, whose seeds did not grow |
 | `tq_overwrite_is_full_on_nodes_that_partly_coincide` is unchanged, but placed rows no longer follow its groups | `tq_placed_samples_fill_four_nodes` covers that overwrite |
+| In `Streams.AGetTurnsToTheOtherCopyWhenItsNodeIsKilled`, the survivor must serve over a third of the value, where it had to serve all | A get now [fetches only the rest](../../docs/slow-copies.md#when-that-copy-is-silent) there, and a half may have come. The bytes must still be right |
+| `queue_with_readers_names_items_for_a_down_node` waits until its writer knows of the failure | The manual promises no more. A writer that does not know yet is a known issue, which is not fixed. That this caused the one failed run is inferred |
+| The recorder dates no change of a chain by a sample taken during a cut | That map may be a cut-off node's. Such a change is now known only to lie within the cut |
+| With `--one-copy`, an owner's save, load or queue of one copy may fail in any harmful fault, and a wipe or a long fault that strikes a value's holder excuses its loss | These excuses are new, and wider than the manual's. Those roles did not run with one copy before, and other runs have no such excuse |
 
 ## As strict, stricter or rightly replaced
 
@@ -42,4 +46,6 @@ Nobody else has judged the repairs below. It did not run the recorder.
 | The last judge's ten repairs, and its longer tries in the set-up of failed removals | None loosens a verdict |
 | TransferQueue's cases patch `place`, and find rows through the ledger. The GRPO example's tests use readers | As strict: the orders of events and the counts are the same |
 | Half of the clients of `--queues` are on nodes' hosts. `hog` writes plain values too | A wider load |
+| A share's `done` may raise `LeaseInvalid` in the recorder | As strict: the turn still fails unless a TTL has passed since its take |
+| A listing of partition 8,192 is refused, where it was 4,096 | As strict: it is the first that does not exist |
 | The map's new form, the larger ring, renamed accessors, and three mutants that followed their lines | As strict. The text of each mutant is in its file once, but those three were not planted |
