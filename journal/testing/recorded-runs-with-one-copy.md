@@ -25,6 +25,7 @@ All had `--one-copy`, builds at -O1, and four cores of a machine with a load of 
 | 9103 | 5 | 2 s | 35, from `cut-peers` on | 997,287 | 280 late or failed. Those that were looked at had mostly had no answer in 1.5 s |
 | 9104 | 6 in 3 racks | 75 s | 17 | 615,873 | It did not become whole after `wipe-rack`, and its last reads were not made. 39 late or failed |
 | 9105, on later code | 5 | 75 s | 14 | 428,963 | 5 late. Four ended together on one event loop, which fits [a count that holds it](../replication/a-get-waits-for-its-count.md) |
+| 9106, on the same | 6 in 3 racks | 2 s | 8, with all of the racks' | 252,715 | 289 late or failed, most while a node was out as slow. All 115 planted lies were caught |
 
 ## What was found
 
@@ -36,6 +37,8 @@ All had `--one-copy`, builds at -O1, and four cores of a machine with a load of 
 | In 9104, one node was left out as slow three times, for longer each time | Starved cores, after `slow-link`. The planner gives up such a node's single partitions as a dead one's, though the run ended just before that | A known issue |
 | A `remove` of a lost value gave false | The manual did not say | It does now, and the checker allows it |
 | In 9101, nine misses with one logged eviction and a false release. In 9104, a false `redelivered` | Nodes that no fault was aimed at were left out, or did not answer, for lack of cores. Three of the misses were traced | Nothing |
+| In 9106, seven such misses and four false releases | The three misses that were traced had a copy on a node that was left out. Of three releases, two met their timeout, and one outlasted its lease in `isolate-rack` | Nothing |
+| In 9106, a `reads=2` value missed after one counted read | Its second lease had expired, which makes it evictable. But only its head logged an eviction, and the map showed no change of its chain | Not traced |
 | In 9103, six puts past a job's share | The recorder had a cut-off node's old map | It dates no change by that |
 | A share's `done` raised in `restart-all`, and items did not come from a node that was down | The manual allows both | The roles do too |
 | In 9103, one planted lie was missed | N4 looked at the wrong chains for a put of one copy | Fixed |
