@@ -9,7 +9,7 @@ Each of the first four has a test in `python/tests/test_queue_readers.py` that f
 | Fault | Cause | Fix |
 |---|---|---|
 | A loader stalled for 5.5 s, and its load then succeeded. Readers were given items that they had finished | Parts were loaded in any order. Once the lock had lapsed, heads issued tickets for what they had, and removed end marks and unfinished additions as stray | A load stores all additions before any writer's part, and a head leaves an item alone until it has one of those |
-| While such a lock had lapsed, a reader got items with 4, 30, 73 and 85 of their 100 parts | An item with no `parts=` is ready with its first part, and only the lock held it back | A load writes into each part's key how many the save has of that item, as `parts=N` would. A bit says that no writer gave that count, so the item's reservation goes on. A writer's new part counts too, which is a [known issue](../../docs/known-issues.md) |
+| While such a lock had lapsed, a reader got items with 4, 30, 73 and 85 of their 100 parts | An item with no `parts=` is ready with its first part, and only the lock held it back | A load writes into each part's key how many the save has of that item, as `parts=N` would. A bit says that no writer gave that count, so the item's reservation goes on. A writer's new part can still make the item ready, which is a [known issue](#a-writer-during-a-stalled-load) |
 | A queue held 19 times its `limit`, when each item's small part came first | Puts without `parts=` never asked for room once their item existed | They ask as other parts do. An item with readers holds the overdraft until it goes or is quiet, or a reader has it and wants more |
 | A put with no `readers` was accepted by a node that had no item. That node then refuses every reader | Only items said who the readers were | Nodes remember the readers that handles have announced. A put that differs must first ask every node, so a drained queue can still change its readers |
 | `simulate --pipeline` failed on 2 of 300 seeds | The test was wrong. A counted loss took an episode's first turn and left its second, and the load named its next turn by their count | It names the first that is missing, and a gap without a loss is a violation |
@@ -43,6 +43,29 @@ In the second, the overdraft's item needs the other reader, which is waiting wit
 | Pass the overdraft on whenever another reader waits | That reader may wait on another node. On one node, two readers would pass it back and forth with no bound |
 | Let additions through, and withhold new items from a reader that is ahead while the node is over its share | It is the most promising. But one take of all 200 items still passes the limit, and a head learns the limit only from writers. A queue that writers keep full would idle its reward workers, and `stale="wait"` could wait for a withheld item |
 | Set room aside at the first put, by what earlier items grew to | All prompts can be put before any has grown. `reserve(size=)` does this with the size that only the user knows |
+
+## A writer during a stalled load
+
+Another model looked for a fix to the [known issue](../../docs/known-issues.md) that a reader can get an item before all of its saved parts. It changed no code, because in most cases the head cannot tell that the item is being loaded.
+
+One node loaded a save of 2,000 items with 10 parts each and no `parts=`. The loader was stopped once it had stored some bytes, a writer put parts to every item, and a reader took what was ready 5.5 s later. Each row is one run, and every load then succeeded.
+
+| The writer puts | The reader gets |
+|---|---|
+| Nothing | 101 items, all whole |
+| One new part | 102 whole items, and 1,895 with none of their saved parts |
+| Nine new parts | 118 whole items, 7 with some of their saved parts, and 1,875 with none |
+| The ten names that the save has | 2,000 items with all ten names. In the end 5 items had values from both, since the later put of a name is a repeat |
+
+The first guess was that the cause is the count, to which a writer's new part adds. That explains only the 7. For the 1,875, the head has the writer's parts, no loaded part, and a lock that has lapsed. It has just the same for a new item after a loader has died, and must deliver that one.
+
+| Option, judged by reading | Why not |
+|---|---|
+| Count only loaded parts towards the saved number | It helps only an item that has a loaded part. And a saved part whose name a writer put first is not stored, so the 5 items of the last row would be withheld for good |
+| Withhold an item while a loaded part says that more are to come | It too needs a loaded part, and the part that ends the wait may be such a repeat |
+| Have a writer wait while an item's loaded parts are too few | It too needs a loaded part. A writer may also have put its part before the first of them |
+| Store a placeholder for every item first | The loader can stall among the placeholders |
+| After a lapse, withhold the queue until the load's `~loading` mark has gone | It is the most promising, since the mark outlasts the lock. But the mark lies in one partition, so every head would have to ask for it, also after a restart or a failover. A dead loader would stop the queue until the load is repeated, and a load with no room for a mark does without one |
 
 ## What held
 
