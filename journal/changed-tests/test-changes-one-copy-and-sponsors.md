@@ -1,7 +1,7 @@
 # Tests that changed with one copy, sponsors and several readers
 
 A model that wrote none of these changes judged them, by reading the differences since a4ffbe33, and the history of each new check. It also read the last changes before that commit, and the [last judge's repairs](test-changes-heads-spilling-and-packing.md).
-Nobody else has judged the repairs below. It did not run the recorder.
+It did not run the recorder. [A second judge](#a-second-judge) read the repairs below.
 
 ## Weaker without reason, and repaired
 
@@ -49,3 +49,20 @@ Nobody else has judged the repairs below. It did not run the recorder.
 | A share's `done` may raise `LeaseInvalid` in the recorder | As strict: the turn still fails unless a TTL has passed since its take |
 | A listing of partition 8,192 is refused, where it was 4,096 | As strict: it is the first that does not exist |
 | The map's new form, the larger ring, renamed accessors, and three mutants that followed their lines | As strict. The text of each mutant is in its file once, but those three were not planted |
+
+## A second judge
+
+Another model, which wrote none of them, read the repairs above and the recorder's changes. It ran no simulation and planted no mutant.
+
+| Change | Verdict |
+|---|---|
+| The repairs of clocks' steps, reservations, `--placed` and an owner's errors | Stricter: each excuse is a part of the old one |
+| The calm puts, and the load that counts objects | Stricter. The first gives up if the map changes, and a required probe shows that it does not always |
+| The three mutants, and the test of a horizon | As strict: the count's floor is below that horizon, so only the logged consumption gives `TooLate` |
+| A share's `done` may raise `LeaseInvalid` | Weaker only after a TTL, where the manual allows it. Each item must still come once |
+| No change of a chain is dated during a cut | Weaker, with reason. The excuses that follow a change now span the cut |
+| `make record` runs `--one-copy` with all roles, and so without `--light` | Wider. It now has no trial of the 5 ms, as before a4ffbe33 |
+| A lost value's `remove` gives false | The manual says so, but the excuse was too wide: a key that was read after that `remove`, and lost later, had it too. **Repaired**, with a lie |
+| Items with one copy need not come while a node is down | Weaker, with reason, but wider than the manual: any single partition that is down excuses any item. That takes 40 s without the item, or a counted loss. Not narrowed |
+
+This judge made that repair, and [let a head's eviction explain the miss of a `reads` object](../testing/recorded-runs-with-one-copy.md#the-miss-with-one-logged-eviction). Nobody else has judged those two.

@@ -38,9 +38,27 @@ All had `--one-copy`, builds at -O1, and four cores of a machine with a load of 
 | A `remove` of a lost value gave false | The manual did not say | It does now, and the checker allows it |
 | In 9101, nine misses with one logged eviction and a false release. In 9104, a false `redelivered` | Nodes that no fault was aimed at were left out, or did not answer, for lack of cores. Three of the misses were traced | Nothing |
 | In 9106, seven such misses and four false releases | The three misses that were traced had a copy on a node that was left out. Of three releases, two met their timeout, and one outlasted its lease in `isolate-rack` | Nothing |
-| In 9106, a `reads=2` value missed after one counted read | Its second lease had expired, which makes it evictable. But only its head logged an eviction, and the map showed no change of its chain | Not traced |
+| In 9106, a `reads=2` value missed after one counted read | [No loss](#the-miss-with-one-logged-eviction): the checker asked too much | The checker is fixed |
 | In 9103, six puts past a job's share | The recorder had a cut-off node's old map | It dates no change by that |
 | A share's `done` raised in `restart-all`, and items did not come from a node that was down | The manual allows both | The roles do too |
 | In 9103, one planted lie was missed | N4 looked at the wrong chains for a put of one copy | Fixed |
 
 Not judged: which nodes sponsor which, the 0.83 s in which a paused node is replaced, whether a put really sent both copies, and saves that hold values with one copy.
+
+## The miss with one logged eviction
+
+Another model traced this one, in 9106. The value had `reads=2`, the lease TTL was 3 s, and times count from the start of its put.
+
+| Time | Event |
+|--:|---|
+| 8.2 s | A get returns it. That is its first caller |
+| 8.4 s | A lease is read whole and given back, and counts nothing |
+| 8.5 s | Another lease is asked for, and comes at 9.9 s. Its reader is held up, and the lease expires. That is its second caller, so the value is evictable |
+| 12.6 s | The head logs its eviction |
+| 12.7 s | The read fails as expired. A `contains` begins, and misses |
+
+Neither node of its chain was left out or changed its place. The second copy logged no eviction, and needs none: a copy drops a `reads` object once a client says that the head lacks it
+(`gone_up_to` in the [protocol](../../docs/protocol.md)), since only the head could grant it. That drop is logged nowhere, so it is inferred from the code, and from the miss.
+
+The checker wanted an eviction from each copy, as for a plain value. It now takes the head's for a `reads` object, and still demands k callers first. Two new lies show that a head's early eviction,
+and a miss after only the second copy's, are caught. Checked again, the record loses this one violation, and those of 9103 and 9105 lose none.

@@ -11,7 +11,7 @@ def struck(c, fault, key):
 
 
 def may_have_lost(c, key, since, until):
-    """The node that records its removals may be any, and so any wipe counts."""
+    """Its node was struck by a fault that wiped a node, or that lasted long enough."""
     return any(
         struck(c, f, key)
         and (f.get("wiped") or (f["whole"] or INF) - f["t"] >= c.run_info["rejoin_wait"])
@@ -22,8 +22,10 @@ def may_have_lost(c, key, since, until):
 def removes_what_is_lost(c, op):
     """Its reads fail, and its removal gives false."""
     ops = c.keys[op["key"]]
+    later = (o for o in ops if o["t0"] > op["t1"] and o["op"] in ("get", "lease", "contains"))
     return (
         op["op"] == "remove"
+        and not any(o["res"] == "ok" for o in later)
         and any(o.get("reason") == "lost" for o in ops)
         and may_have_lost(c, op["key"], ops[0]["t0"], op["t1"])
     )

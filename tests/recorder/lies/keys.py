@@ -365,3 +365,20 @@ def failover_refuses_puts_that_have_room(ops, events):
     events.append(fault(put, "kill"))
     after(ops, put, id=1, res="Full")
     after(ops, put, delay=1.2, id=2, version=put["version"] + 1)
+
+
+@lie("relay/", "K2 K6")
+def head_evicts_with_reads_left(ops, events):
+    put = only_put(ops)
+    events[:] = [*without_evictions(events), chain(put["key"], 0, "x", "y"), eviction(put, "x")]
+    after(ops, miss_of(put))
+
+
+@lie("relay/", "K1")
+def counted_value_misses_though_its_head_has_it(ops, events):
+    assert find(events, event="run")[0]["copies"] > 1
+    put = only_put(ops)
+    for _ in range(put["reads"]):
+        after(ops, {**read_of(put), "op": "lease", "via": "lease"}, version=put["version"])
+    events[:] = [*without_evictions(events), chain(put["key"], 0, "x", "y"), eviction(put, "y")]
+    after(ops, miss_of(put))

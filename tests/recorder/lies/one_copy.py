@@ -1,6 +1,17 @@
 """Lies about values with one copy."""
 
-from .tools import after, chain, fault, find, lie, miss_of, only_put, without_evictions
+from .tools import (
+    LINEAR,
+    after,
+    chain,
+    fault,
+    find,
+    lie,
+    miss_of,
+    only_put,
+    read_of,
+    without_evictions,
+)
 
 
 @lie("calls claim", "N6 one copy")
@@ -41,3 +52,12 @@ def value_with_one_copy_fails_with_another_node(ops, events):
     put = put_of_one_copy(ops, events)
     events.append(fault(put, "kill", victims=["y"]))
     after(ops, miss_of(put), res="Unavailable", reason="only_copy_down")
+
+
+@lie("placed/", LINEAR)
+def removal_gives_false_before_the_loss(ops, events):
+    put = put_of_one_copy(ops, events)
+    events.append(fault(put, "wipe", wiped=True))
+    after(ops, {**miss_of(put), "op": "remove", "via": "remove"})
+    after(ops, read_of(put))
+    after(ops, miss_of(put), res="Unavailable", reason="lost")
