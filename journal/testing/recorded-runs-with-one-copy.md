@@ -34,7 +34,7 @@ All had `--one-copy`, builds at -O1, and four cores of a machine with a load of 
 | A refused load, in an earlier run | [A late end of a lock](../bugs/bug-late-end-of-a-lock-refuses-a-load.md) | Fixed |
 | A job's evictions, in earlier runs | [A victim that was being sent](../bugs/bug-job-evicted-while-a-victim-is-sent.md) | Fixed |
 | In 9104, `remove_prefix` failed for over 70 s | A node with single partitions came back, and went out again during their merge. A partition in that state answers no survey | Open: `removal_waits_for_a_node_that_fails_twice` |
-| In 9104, one node was left out as slow three times, for longer each time | Starved cores, after `slow-link`. The planner gives up such a node's single partitions as a dead one's, though the run ended just before that | A known issue |
+| In 9104, one node was left out as slow three times, for longer each time | Starved cores, after `slow-link`. The planner gave up such a node's single partitions as a dead one's, though the run ended just before that | [Fixed](#a-node-that-is-left-out-keeps-its-values) |
 | A `remove` of a lost value gave false | The manual did not say | It does now, and the checker allows it |
 | In 9101, nine misses with one logged eviction and a false release. In 9104, a false `redelivered` | Nodes that no fault was aimed at were left out, or did not answer, for lack of cores. Three of the misses were traced | Nothing |
 | In 9106, seven such misses and four false releases | The three misses that were traced had a copy on a node that was left out. Of three releases, two met their timeout, and one outlasted its lease in `isolate-rack` | Nothing |
@@ -62,3 +62,17 @@ Neither node of its chain was left out or changed its place. The second copy log
 
 The checker wanted an eviction from each copy, as for a plain value. It now takes the head's for a `reads` object, and still demands k callers first. Two new lies show that a head's early eviction,
 and a miss after only the second copy's, are caught. Checked again, the record loses this one violation, and those of 9103 and 9105 lose none.
+
+## A node that is left out keeps its values
+
+A planner test confirmed the loss: a slow member of four, still registered, had all of its 1,024 single partitions given up. The wait counted from the edit that marked it down, whatever the cause.
+For a shunned member it now counts only while its process is gone, or it is cut from every member that is up.
+
+| Option | Why not |
+|---|---|
+| Never shun a member that has single partitions | Every member has some, and a slow one holds up the writes of all its chains |
+| Spare it only while it is registered, with the old timer | A restart, which is the advice for a node that is out, would lose the values at once |
+| Spare any member that is registered | One that reaches only etcd would hold up saves until an operator came |
+| Spare only the stage `kOut` | A member that stalls, or has one bad link, is just as alive |
+
+The price is that a node which stalls for ever keeps those values unavailable for ever. Three tests in `singles_test.cc` failed before the change. No run on real processes has tried it.

@@ -4,6 +4,7 @@
 //
 // Invariant: a single partition is given up only once its member has been written off, or has been
 // down for the whole of --rejoin-wait while the cluster ran. `lost_in` then says so to its readers.
+// Time for which it is shunned, but runs and is in touch with some member, does not count.
 #include <cmath>
 #include <set>
 
@@ -16,10 +17,28 @@ namespace {
 
 constexpr double kLeastLead = 1 + 1e-6;  // Each move then lowers the sum of the squared excesses.
 
+bool is_within_reach(const Draft& draft, const Member& member) {
+  const Presence* node = draft.running(member.id);
+  return node != nullptr && std::ranges::any_of(draft.map.members, [&](const Member& other) {
+           const Presence* peer = other.up ? draft.presence(other) : nullptr;
+           return peer != nullptr && std::ranges::count(peer->survey.missed, member.id) == 0 &&
+                  std::ranges::count(node->survey.missed, other.id) == 0;
+         });
+}
+
+// For a member that is down. One that is shunned has a whole wait to restart in, like any other.
+Duration time_gone(const Draft& draft, const Member& member) {
+  if (!member.shunned) return draft.time_in_state(member);
+  return draft.timers.age(Timers::Kind::kOutOfReach, member.id, member.changed);
+}
+
 // A newcomer or a drain may end a member's own wait early, but only so that repair may begin.
 bool is_overdue(const Draft& draft, const Member& member, Duration wait) {
-  const bool is_returning = draft.running(member.id) != nullptr && !member.shunned;
-  return !member.up && !member.awaited() && !is_returning && draft.time_in_state(member) >= wait;
+  if (member.up) return false;
+  const bool will_return =
+      member.shunned ? is_within_reach(draft, member) : draft.running(member.id) != nullptr;
+  // In this order, so that the timer runs while the member is awaited.
+  return !will_return && time_gone(draft, member) >= wait && !member.awaited();
 }
 
 // Members may vouch for each other's old map without the editor, which then fences nobody. No chain

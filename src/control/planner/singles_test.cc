@@ -8,8 +8,8 @@ namespace {
 
 class Singles : public testing::Test {
  protected:
-  void start(const std::vector<uint64_t>& memories) {
-    cluster_.rejoin_wait = 10min;
+  void start(const std::vector<uint64_t>& memories, Duration rejoin_wait = 10min) {
+    cluster_.rejoin_wait = rejoin_wait;
     for (const uint64_t memory : memories) cluster_.add(memory);
     cluster_.settle();
     EXPECT_FALSE(cluster_.map().has_singles());
@@ -25,6 +25,26 @@ class Singles : public testing::Test {
     }));
   }
 
+  // Leaves the first of four members out as slow. Returns how many it held.
+  int leave_one_out() {
+    start({1, 1, 1, 1}, kWait);
+    const int held = held_by(1);
+    cluster_.node(2).laggard = {1, 1s};
+    cluster_.settle();
+    cluster_.node(2).laggard = {};
+    EXPECT_EQ(cluster_.member(1).slow.stage, Slowness::Stage::kOut);
+    // As if that had often happened before.
+    cluster_.stored_map().members[*cluster_.map().find(1)].slow.times = kMaxDoublings;
+    cluster_.node(1).reconnected = cluster_.member(1).changed;
+    return held;
+  }
+
+  void pass(Duration time) {
+    cluster_.step(time);
+    cluster_.settle();
+  }
+
+  static constexpr Duration kWait = 75s;
   IdealCluster cluster_{2};
 };
 
@@ -74,6 +94,36 @@ TEST_F(Singles, ANewcomerDoesNotShortenTheWaitForTheirMember) {
   EXPECT_EQ(held_by(2) + held_by(3) + held_by(4), kPartitions);
   EXPECT_EQ(unpack_map(pack_map(cluster_.map()))->partitions, cluster_.map().partitions);
   EXPECT_EQ(unpack_map(pack_map(cluster_.map()))->lost_singles, held);
+}
+
+TEST_F(Singles, OutlastTheWaitOnAMemberThatIsLeftOutAsSlow) {
+  const int held = leave_one_out();
+  pass(2 * kWait);
+  EXPECT_FALSE(cluster_.member(1).up || cluster_.member(1).awaited());
+  EXPECT_EQ(cluster_.map().lost_singles, 0);
+  pass(11min);
+  EXPECT_EQ(held_by(1), held);
+  EXPECT_EQ(cluster_.map().lost_singles, 0);
+}
+
+TEST_F(Singles, AreGivenUpAWholeWaitAfterAMemberThatIsLeftOutDies) {
+  const int held = leave_one_out();
+  pass(2 * kWait);
+  cluster_.kill(1);
+  pass(kWait - 15s);
+  EXPECT_EQ(cluster_.map().lost_singles, 0);
+  pass(15s);
+  EXPECT_EQ(cluster_.map().lost_singles, held);
+}
+
+TEST_F(Singles, AreGivenUpOnceAMemberThatIsLeftOutIsCutFromAllOthers) {
+  const int held = leave_one_out();
+  cluster_.node(1).survey.missed = {2, 3};
+  pass(2 * kWait);
+  EXPECT_EQ(cluster_.map().lost_singles, 0);
+  cluster_.node(4).survey.missed = {1};
+  pass(kWait);
+  EXPECT_EQ(cluster_.map().lost_singles, held);
 }
 
 }  // namespace

@@ -19,6 +19,7 @@ class Timers {
     kMembership,
     kMemberState,
     kAwaited,
+    kOutOfReach,
     kAbsence,
     kLostByEtcd,
     kSuspicion,
