@@ -65,4 +65,4 @@ Another model, which wrote none of them, read the repairs above and the recorder
 | A lost value's `remove` gives false | The manual says so, but the excuse was too wide: a key that was read after that `remove`, and lost later, had it too. **Repaired**, with a lie |
 | Items with one copy need not come while a node is down | Weaker, with reason, but wider than the manual: any single partition that is down excuses any item. That takes 40 s without the item, or a counted loss. Not narrowed |
 
-This judge made that repair, and [let a head's eviction explain the miss of a `reads` object](../testing/recorded-runs-with-one-copy.md#the-miss-with-one-logged-eviction). Nobody else has judged those two.
+This judge made that repair, and [let a head's eviction explain the miss of a `reads` object](../testing/recorded-runs-with-one-copy.md#the-miss-with-one-logged-eviction). A third model read both: the first is stricter, and the second follows the protocol and has a planted lie on each side.

@@ -44,7 +44,7 @@ The rate of puts never fell by more than 3% over 4 s.
 
 - Every client was served within 30 s. Each began by dialling every node, which left 20,000 sockets on a machine.
 - In those three minutes 29 nodes were told to head nothing and 11 were left out as slow, though one link was slowed. The fill with named keys had as many. The map had 828 edits in 7 minutes.
-- That is also why reads took 32 s. Six partitions had one copy in the rack, and their other was probably out as slow just then.
+- Six partitions waited for the rack, probably since their other copy was out as slow just then. We took that for the cause of the reads of 32 s. But a call gives up after 10 s, none failed, and the second series had the same reads with no such partition. They are probably keys that the rack's couriers could hand over only after the cut.
 - etcd used a whole core throughout.
 - At this low rate an object cost 791 µs of CPU and 81 packets, against 240 and 62 in the closed loop.
 
@@ -52,3 +52,30 @@ The rate of puts never fell by more than 3% over 4 s.
 
 Nodes now serve on the word of [sponsors](sponsors.md), [little grows with their square](nothing-quadratic.md), and busy ones are seldom left out. None of that has met more than 48 real nodes.
 So: does the same start of 13,000 clients now take no node out, what do the same faults cost, and what is the ratio to memcached among 250?
+
+## The second series
+
+**Again nothing was wrong, failed or lost outside the rack, on the 231 machines that reported. But the clients' start was worse: 40 nodes were down at once.** These were other VMs, at `4ba6d1fc`, with the same faults and load.
+
+| | First series | Second |
+|---|--:|--:|
+| Nodes taken out while 13,000 clients start | About 15 | Over 40, of which 16 left partitions waiting for a few seconds |
+| Left out as slow, during the faults | 11 | 3 |
+| Told to head nothing, during the faults | 29 | 49 |
+| etcd's CPU with no clients starting, in cores | 0.85 to 1.3 | 0.42 to 0.67 |
+| Worst second's put p99, ms: no fault | 375 | 1,040 |
+| With the slow link | 705 | 1,627 |
+| With the kill | 287 | 537 |
+| With the rack's cut | 940 | 1,434 |
+| With its return | 1,720 | 885 |
+
+The calm waits differ as much as those of the faults, so these say little about the change. The rate of puts never fell by more than 5% over 4 s.
+The rack's 16 nodes were marked down over 2.5 s, in a cut that itself took about 4 s to come into force.
+
+The start is the finding. Each machine's two cores are then starved for seconds. Our guess is that sponsors made it worse: a stall of 0.85 s now costs a node its place, where it was marked down and up again.
+The next try should be to take no node out for silence while many are late at once, and to test it with every host starved together.
+
+The later runs of that series gave no report, for two reasons.
+
+- Our script passed `--rack` to memcached too.
+- Every run of Leasehold's overran its slot. One machine was sick from then on. Couriers wait 10 s for a silent machine, and the slot had 8 to spare, which probably explains it.
