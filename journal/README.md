@@ -35,6 +35,7 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [A request ring of 4 MiB](speed/a-larger-ring.md) | A batch fits whole, and a ring takes only the memory of its backlog |
 | [A large value wakes its receiver once for 256 KiB](speed/gathering-large-values.md) | Why large rollouts were dear on real links |
 | [Releases still go by TCP](speed/releases-by-udp.md) | What releases by UDP gain, and what is left between us and memcached |
+| [Why named keys fell](speed/why-named-keys-fell.md) | What each change since the release costs them, and what one head for each pair gives back |
 | [The store on cold caches](speed/store-cache-misses.md) | Among 60 nodes, the store's cost is cold lines, not instructions |
 | [What reads can still save](speed/what-reads-can-still-save.md) | A whole get sends no release. That does not close the gap to memcached |
 | [Where a batch of puts waits](speed/where-a-batch-waits.md) | The slowest batches wait for cores, not for large values |
