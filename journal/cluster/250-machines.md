@@ -79,3 +79,20 @@ The later runs of that series gave no report, for two reasons.
 
 - Our script passed `--rack` to memcached too.
 - Every run of Leasehold's overran its slot. One machine was sick from then on. Couriers wait 10 s for a silent machine, and the slot had 8 to spare, which probably explains it.
+
+## Beside memcached
+
+**By reference, a machine relayed 2.2, 2.0 and 2.7 times what hashed memcached did, and 0.85 of memcached placed alike. That is 87% of its rate among 60, on other VMs.**
+A third series ran on the same machines and build, with a new cluster, no faults, slots of 54 s and closed loops of 8 s. Every machine reported.
+
+| | Relayed a second for each machine | Put p99, ms | CPU µs | Wrong; failed; lost |
+|---|--:|--:|--:|--:|
+| By reference | 1,678, 1,696, 1,660 | 839, 839, 835 | 246, 238, 239 | 0; 0; 0 |
+| memcached, hashed | 772, 835, 621 | 2,231, 1,602, 3,540 | 235, 224, 246 | 0; 0; 0 |
+| memcached, placed alike | 1,968 | 835 | 133 | 0; 0; 0 |
+| `copies=1` | 2,630 | 277 | 162 | 0; 683; 5 |
+| memcached with one copy | 3,181 | 221 | 98 | 0; 0; 14 |
+
+The goal of three times hashed memcached would take 2,300 a second, which is more than memcached relays when it is placed alike. [The tunnel's bytes](../speed/one-copy-and-both-copies-on-sixty-machines.md#the-roofline-here) are the limit for both.
+
+The failures of `copies=1` were on 18 machines, and each one's first said that the only copy's node was down. No fault was injected, so a busy node was probably marked down for a moment. Its readers heard so at once, where a short wait would have served them.
