@@ -1,8 +1,8 @@
 # Why named keys fell
 
-**Named keys are slower than in `3f245ef8` because [every node heads](../cluster/every-node-heads.md). No later change has a cost that these runs can show. With one head for each pair, today's code has the release's CPU time and median wait again.** That change is not in the product.
+**Named keys cost more than in `3f245ef8` because [every node heads](../cluster/every-node-heads.md). No later change has a cost that these runs can show. One head for each pair gives back the release's CPU time and median wait, but not all of its sustained rate, and placed puts pay for it.** So nothing was changed, and named keys are still slower than in the release.
 
-A model made the runs: `relay` with named keys by TCP, on 60 nodes and 32 AMD EPYC cores, with 30 GiB. Nothing was wrong, failed or lost.
+A model made the runs: `relay` on 60 nodes and 32 AMD EPYC cores, with 30 GiB. Named keys go by TCP. Nothing was wrong, failed or lost in any run that is given.
 
 ## The problem
 
@@ -28,3 +28,70 @@ The VM grew about a tenth faster from the first turn to the last. Its host kept 
 A batch of 64 meets about 39 heads in place of 27, and each sends to its partner. That costs the writers 4 µs of kernel time for an object and the nodes 10, and puts a millisecond on a batch.
 The rows from `52432dbb` to the low-water mark overlap in every column, though a cost of a few percent could hide among them.
 With one head, the closed loop was still 7% under the release's in the two turns that the host left alone. Its cause was not found.
+
+## One head for each pair, timed as a fix
+
+A writer on the other node's host then puts to the head by TCP, and [deposits](both-copies-from-the-writer.md) the second copy by shared memory. So its small values should still cross once. Both nodes answer reads, or on separate machines half of the links would carry them all.
+
+These are three turns on a second VM, with trials of 2 s and a rate held for 4 s. **The host kept back up to 12% of the CPU time in the first turn,** so only the other two compare well. Rates are in thousands a second.
+
+| | `3f245ef8` | Every node heads | One head |
+|---|---|---|---|
+| Named keys, sustained | 33, 82, 84 | 37, 57, 49 | 33, 58, 73 |
+| Their closed loop | 86, 112, 111 | 92, 100, 106 | 90, 101, 112 |
+| Its CPU µs | 291, 257, 262 | 303, 289, 279 | 290, 279, 264 |
+| By reference, sustained | | 87, 118, 124 | 100, 110, 109 |
+| Its closed loop | | 132, 158, 155 | 130, 157, 148 |
+| The same with `reads=` | | 99, 123, 122 | 111, 128, 121 |
+| Put p99 at 90,000 a second, ms | | 8.7, 5.5, 5.9 | 9.2, 6.0, 6.7 |
+| GB over loopback in that run, reads included | | 24.6, 24.7, 24.3 | 25.2, 25.3, 25.0 |
+| The same for 300 values of 4 MiB a second | | 11.8, 11.9, 13.2 | 14.5, 14.4, 15.8 |
+
+So small placed values do cross about as often. Values over 1 MiB are not deposited, and send a fifth more bytes. By reference the sustained rate fell by a tenth in the quiet turns, and that is the main job.
+
+The trial was two edits, which were never committed to the history. They are no product: no test was run, and three copies still share their heads.
+
+```cpp
+// control/planner/heads.cc, in ChainOrder's constructor, for the loop over `chain`:
+const double minor = 1e-6;  // Or 1.0 / 16.
+for (const Copy& copy : chain) {
+  const bool is_minor = copy.member == std::ranges::max(chain, {}, &Copy::member).member;
+  const double share = able != 2 ? 1.0 / able : is_minor ? minor : 1 - minor;
+  members_[copy.member].fair_heads += is_joining(copy) ? 0 : share;
+}
+// client/reads/lookup.cc, for the last line of merit_of(), so that both nodes answer reads:
+return Merit::kSound;
+```
+
+## The search is coarse here
+
+A third VM printed each trial of three searches with named keys. With every node a head, the put p99 was 7.6 ms at 47,000 a second and 10.0 at 78,000, and between those it was anything from 8.8 to 18. That search ended at 53,000, and the one with one head at 65,000.
+Every miss was of the put p99 alone. So a millisecond more, or one slow moment, moves the result by a fifth or more. The third search ended at 23,000, since the host kept back 3% to 9% during its first trials. Judge a change by the median wait and CPU time at a fixed rate first.
+
+Three things have no known cause:
+
+- The release held 82,000 and 84,000 in the turns where one head held 58,000 and 73,000. Its trials were not printed, so newer code may have more slow moments.
+- One cluster had edited its map 69 times by the time it was ready, where two others had one map. It made two more edits during its search, with no fault.
+- One run at 23,000 a second had a put p99.9 of 730 ms, with no edit and no time kept back.
+
+## The designs
+
+| Design | Verdict |
+|---|---|
+| One head for each pair, with deposits | Timed above. It moves the loss to placed puts. Depositing large values too would mend only the bytes |
+| The other node heads a sixteenth, for its host's placed puts | Timed for named keys only, and nearly as good as one head. But 8 partitions cover a quarter of the 32 shards, and [such a backlog could not be repaired](../bugs/bug-backlog-on-a-tail.md) |
+| **Placed values get partitions of their own** | The one to build. Not built or timed: named keys should get the column of one head, and placed puts keep today's |
+
+How to build the last:
+
+1. Add a range of `kPartitions` after the single partitions, made as those are (`base/single_keys.h`, `add_singles`): no key hashes there, a reserved tag names each, and a map gets them at first use. They keep `copies` copies, so every use of `PartitionMap::ordinary()` and `is_single` needs a look.
+2. Give each the holders of the ordinary partition with the same number, so that sets and balance stay as they are.
+3. `ChainOrder` shares heads evenly in that range, as now. In the ordinary range a set keeps the order that most of its chains have, as it did before `855371d6`. A restart then hands over no ordinary partition.
+4. `Chains`, and with it `put_under`, queues and weights, draws from the new range. `tails_in` and `Merit::kSpared` must count its heads, or a sound node would look like a tail.
+5. Stored placed keys stay in their ordinary partitions, so no data moves. The records' format and the protocol's number rise.
+
+It makes the map larger, and a pair then has two units of repair where it had one.
+
+## Wrong guess
+
+"The ratio to memcached fell from 0.78 to 0.64, so a change after `52432dbb` cost something." Side by side, that commit and `39fc4405` cost the same. The two ratios came from searches on different VMs.
