@@ -166,7 +166,7 @@ record: all ## Record clients under every fault and check the record, with a new
 	$(record) --one-copy
 	$(record) --one-copy --rejoin-wait 75s
 
-sim: test-packages cli ## Run SEEDS seeded simulations, about 5 core-hours by default
+sim: test-packages cli ## Run SEEDS seeded simulations of each load, about 150 core-hours by default
 	cmake --build build --target simulate
 	build/tests/sim/simulate --seeds $(SEEDS) --jobs $(JOBS) --require-probes
 	build/tests/sim/simulate --seeds $(SEEDS) --jobs $(JOBS) --require-probes --large-puts
@@ -202,6 +202,7 @@ lint: lint-format lint-python lint-shell lint-cpp ## Run the linters
 lint-format: test-tools
 	@clang-format --dry-run --Werror $(sources)
 	.venv/bin/ruff format --check .
+	.venv/bin/python scripts/check_links.py
 
 lint-python: test-tools
 	.venv/bin/ruff check .

@@ -2,7 +2,7 @@
 # Runs a command, and samples it with perf once the relay's writers have started. It prints shares of
 # the command's CPU time: by thread, by what the kernel was doing, and by function.
 #
-#   bench/profile.sh bench/peers/compare.sh cluster --only leasehold --keys reference --print-only
+#   bench/profile.sh bench/peers/compare.sh cluster --only leasehold --keys reference
 #
 # The kernel's share needs root. WARMUP (1) and SAMPLED (3) are in seconds.
 set -euo pipefail

@@ -11,7 +11,8 @@
 #   reference       put by reference; memcached is placed alike. Otherwise keys are named and hashed
 #   single          the same with one copy: copies=1, or only the memcached of the writer's host
 #   reads           with reads=
-#   large           rollouts of about 4 MiB, in batches of 4
+#   large           rollouts of about 4 MiB, in batches of 4. These need a series of their own, since
+#                   memcached keeps its memory for the sizes that filled it
 #   slot=SECONDS    for a run that is longer than the others, such as one with faults
 #   --NAME=VALUE    an option of `leasehold bench relay`, such as --rate=300
 #
@@ -68,14 +69,21 @@ in_slot() {
 
 stop() { for store in "${stores[@]}"; do machine 30 stop "$store"; done; }
 
-for shape in "${shapes[@]}"; do options_of "$shape" >/dev/null; done
+[[ ${shapes[0]} == *,large* ]] && large=,large || large=
+mapfile -t sizes < <(options_of "fill$large")
+for shape in "${shapes[@]}"; do
+  options_of "$shape" >/dev/null
+  [[ $shape == *,large* ]] && kind=,large || kind=
+  [[ $kind == "$large" ]] || { echo "$0: all shapes or none must be large" >&2 && exit 2; }
+done
 mkdir -p "$out"
 trap stop EXIT
 await_slot
 for store in "${stores[@]}"; do machine 30 start "$store"; done
 ((next += ${FORM:-30}))
 for store in "${stores[@]}"; do
-  in_slot "${FILL:-40}" relay "$store" 0 --couriers "" --rate 1 --warmup 0s --duration 1ms >/dev/null
+  in_slot "${FILL:-40}" relay "$store" 0 --couriers "" --rate 1 --warmup 0s --duration 1ms \
+    "${sizes[@]}" >/dev/null
 done
 for turn in $(seq "$turns"); do
   for shape in "${shapes[@]}"; do

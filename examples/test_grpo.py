@@ -99,9 +99,9 @@ def take_groups_after_every_crash(count, workers, take):
 
 
 def test_the_manuals_example_of_parts_is_right_after_any_crash(node):
-    page = (Path(__file__).parents[1] / "docs/queue.md").read_text()
+    page = (Path(__file__).parents[1] / "docs/guides/queue.md").read_text()
     example, client = {}, leasehold.Client(node.addresses)
-    exec(re.search(r"## Items made of parts\s+```python\n(.*?)```", page, re.DOTALL)[1], example)
+    exec(re.search(r"## Items made of parts\n.*?```python\n(.*?)```", page, re.DOTALL)[1], example)
     client.queue("job7/prompts").put_many([(f"g{n // 8}", n % 8, "2+2?") for n in range(16)])
     workers = [
         (example["sample"], lambda: (client, lambda prompt: os.urandom(8).hex())),

@@ -21,6 +21,7 @@ from tests.chaos.network import Network
 from tests.chaos.partitions import partition_of
 from tests.chaos.testbed import Program, found, wait_until
 from tests.rig.etcd import etcd_command
+from tests.rig.nodes import serve_command
 
 KEPT_SIZE = 256 << 10
 
@@ -47,10 +48,10 @@ class Cluster:
         self.etcd: list[Program] = []
         for host in hosts:
             command = etcd_command(f"http://{host.ip}:2379", f"{scratch}/{host.ip}", peers, host.ip)
-            self.etcd.append(self._make(" ".join(command), host))
+            self.etcd.append(self._make(command, host))
 
-    def _make(self, command: str, host: Any) -> Program:
-        program = Program(host.ip, host, self._logs, command.split)
+    def _make(self, command: list[str], host: Any) -> Program:
+        program = Program(host.ip, host, self._logs, lambda: command)
         program.start()
         self._started.append(program)
         return program
@@ -60,13 +61,18 @@ class Cluster:
         if not self.nodes:
             found(self.program, urls, self.etcd[0].host)
         for host in [self._network.add_host() for _ in range(count)]:
-            command = (
-                f"{self.program} serve --listen {host.ip}:7400 --etcd {urls} --socket-dir none "
-                f"--segment {self._scratch}/{host.ip}.segment --secret-file {self.secret} {flags}"
-            )
             rack = len(self._rack_of) % max(self._racks, 1)
-            place = f" --host {host.name} --rack rack{rack}" if self._racks else ""
-            self.nodes.append(self._make(command + place, host))
+            place = {"host": host.name, "rack": f"rack{rack}"} if self._racks else {}
+            command = serve_command(
+                self.program,
+                listen=f"{host.ip}:7400",
+                etcd=urls,
+                socket_dir="none",
+                segment=f"{self._scratch}/{host.ip}.segment",
+                secret_file=self.secret,
+                **place,
+            )
+            self.nodes.append(self._make(command + flags.split(), host))
             self._rack_of[self.nodes[-1]] = rack
 
     def rack_mates(self, node: Program) -> list[Program]:

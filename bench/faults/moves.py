@@ -2,8 +2,9 @@
 
 The moves follow one another on one cluster of full nodes in racks, under `relay` at a fixed rate,
 plain, with `reads=`, and with placed puts that have `reads=`. Removes, counted reads and a queue
-run beside it. A row's rate and waits are of the calls that were due from the move's start until the
-map stood still, and waits include queueing. It exits with 1 if anything was wrong, lost or failed.
+run beside it, and so do single named puts and gets of kept keys. A row's rate and waits are of the
+calls that were due from the move's start until the map stood still, and `relay`'s waits include
+queueing. It exits with 1 if anything was wrong, lost or failed.
 
 It needs root or user namespaces. Over 30 nodes need net.ipv4.neigh.default.gc_thresh3 to be the
 square of their number.
@@ -24,7 +25,7 @@ from tests.chaos.testbed import Program, end_all
 
 from .audits import FINDINGS, Audit
 from .cluster import KEPT_SIZE, Cluster, address_of, formed, own_network
-from .load import LEAD_IN_WINDOW, RELAYS, Figures, fill, peak_of, relaying
+from .load import LEAD_IN_WINDOW, RELAYS, Figures, Probe, fill, peak_of, relaying, repeating
 
 _FAULT_SECONDS = 4
 _STILL_SECONDS = 3  # Longer than the editor's pauses between the rounds of a move.
@@ -37,6 +38,7 @@ class Rig:
     args: argparse.Namespace
     node_flags: str
     rate: float
+    probe: Probe
 
     @property
     def quarter(self) -> int:
@@ -68,6 +70,14 @@ def _kill(rig: Rig) -> None:
     rig.cluster.order("forget", node)
 
 
+def _crash(rig: Rig) -> None:
+    """It is killed, and comes back with its segment."""
+    node = rig.cluster.node()
+    end_all([node])
+    time.sleep(_FAULT_SECONDS)
+    node.start()
+
+
 def _pause(rig: Rig) -> None:
     node = rig.cluster.node()
     node.signal(signal.SIGSTOP)
@@ -76,7 +86,9 @@ def _pause(rig: Rig) -> None:
 
 
 def _cut_a_rack(rig: Rig) -> None:
-    with rig.cluster.cut_off(rig.cluster.rack_mates(rig.cluster.node())):
+    """etcd's leader is cut off with it."""
+    cluster = rig.cluster
+    with cluster.cut_off([*cluster.rack_mates(cluster.node()), cluster.etcd_leader()]):
         time.sleep(2 * _FAULT_SECONDS)
 
 
@@ -85,6 +97,7 @@ MOVES: dict[str, Callable[[Rig], None]] = {
     "join": _join,
     "drain": _drain,
     "kill": _kill,
+    "crash": _crash,
     "pause": _pause,
     "cut-rack": _cut_a_rack,
 }
@@ -119,11 +132,16 @@ def _retire_the_drained(cluster: Cluster) -> None:
         _await_stillness(cluster)
 
 
+def _in_ms(*seconds: float) -> str:
+    return ", ".join(f"{1e3 * each:.0f}" for each in seconds)
+
+
 @dataclass(frozen=True)
 class Cost:
     rate: float
     put_p99: float
     read_p99: float
+    slowest: tuple[float, float]  # Put, read.
 
     @staticmethod
     def during(relay: Figures, seconds: int) -> "Cost":
@@ -138,13 +156,15 @@ class Cost:
             return next(wait for wait, n, _ in reversed(waits(call)) if (slower := slower - n) < 0)
 
         ended = sum(n * min(max(seconds - at - wait, 0), 1) for wait, n, at in waits("put"))
-        return Cost(ended / seconds, p99("put"), p99("read"))
+        slowest = (waits("put")[-1][0], waits("read")[-1][0])
+        return Cost(ended / seconds, p99("put"), p99("read"), slowest)
 
     def cells(self, calm: "Cost") -> list[str]:
         return [
             f"{self.rate:,.0f} ({self.rate / calm.rate:.0%})",
             f"{1e3 * self.put_p99:,.0f} ({self.put_p99 / calm.put_p99:.1f}x)",
             f"{1e3 * self.read_p99:,.0f} ({self.read_p99 / calm.read_p99:.1f}x)",
+            _in_ms(*self.slowest),
         ]
 
 
@@ -155,6 +175,8 @@ def _measure(rig: Rig, name: str, kind: str, calm: Cost | None) -> tuple[Cost, b
     with (
         audit.running(rig.args.audits),
         relaying(cluster, rig.rate, LEAD_IN_WINDOW + window, kind) as relay,
+        repeating(rig.probe.rewrite, threads=2) as puts,
+        repeating(rig.probe.get, threads=2) as gets,
     ):
         began = time.monotonic()
         MOVES[name](rig)
@@ -163,12 +185,14 @@ def _measure(rig: Rig, name: str, kind: str, calm: Cost | None) -> tuple[Cost, b
     audit.conclude()
     findings = audit.findings + Counter({each: int(relay.get(each, 0)) for each in FINDINGS})
     findings["lost"] += cluster.count_missing_kept()
+    findings["failed"] += puts.failed + gets.failed
     cost = Cost.during(relay, min(math.ceil(took), window))
     cells = [
         f"{name}, {kind}",
         f"{took:.0f}" + (f" ({window} under `relay`)" if took > window + 1 else ""),
         f"{edits}",
         *cost.cells(calm or cost),
+        _in_ms(puts.slowest, gets.slowest),
         f"{relay['puts_never_accepted']:,}",
         audit.checked,
         ", ".join(f"{count} {finding}" for finding, count in findings.items() if count) or "None",
@@ -214,15 +238,17 @@ def main() -> None:
     with formed(args.leasehold, network, args.logs, args.nodes, flags, args.racks) as cluster:
         kept = int(args.kept * (args.mib << 20)) * args.nodes // 2 // KEPT_SIZE
         cluster.keep(range(kept), KEPT_SIZE)
+        probe = Probe(cluster)
         fill(cluster)
         _cap_links(cluster.nodes, args.mbit)
         with Audit(cluster).running(args.audits):
             peak = peak_of(cluster)
-        rig = Rig(cluster, args, flags, args.rate or args.load * peak)
+        rig = Rig(cluster, args, flags, args.rate or args.load * peak, probe)
         print(f"{args.nodes} nodes, {rig.rate:,.0f} puts a second of a peak of {peak:,.0f}\n")
         print("| Move | Seconds | Edits | Puts a second | Put p99, ms | Read p99, ms | ", end="")
+        print("Slowest put, read, ms | Slowest named put, kept get, ms | ", end="")
         print("Puts left at the end | Removed, consumed, done | Findings |")
-        print("|---|--:|--:|--:|--:|--:|--:|--:|---|")
+        print("|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|")
         verdicts = []
         for kind in args.relay or RELAYS:
             calm, is_right = _measure(rig, "calm", kind, None)

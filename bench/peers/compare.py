@@ -1,7 +1,6 @@
-"""Runs Leasehold and its peers side by side, and updates the figures in docs/performance.md."""
+"""Runs Leasehold and its peers side by side, and prints a table for each part."""
 
 import argparse
-import json
 import os
 from pathlib import Path
 
@@ -11,15 +10,13 @@ from context import Context
 from parts import PARTS
 from servers import ROOT
 
-RESULTS = ROOT / "bench/results"
-
 
 def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="compare.sh", description=__doc__)
     parser.add_argument(
         "parts",
         nargs="*",
-        help=f"any of: {' '.join(PARTS)}; or `pages` to run nothing. Default: all but tune",
+        help=f"any of: {' '.join(PARTS)}. Default: all but tune",
     )
     parser.add_argument("--only", default="", help="setups whose label has one of these: a,b")
     parser.add_argument("--program", type=Path, default=ROOT / "build/leasehold")
@@ -28,7 +25,6 @@ def arguments() -> argparse.Namespace:
     parser.add_argument(
         "--duration", default="60s", help="of the run that confirms a relay rate; 0 for no search"
     )
-    parser.add_argument("--print-only", action="store_true", help="leave the docs as they are")
     parser.add_argument("--breakdown", action="store_true", help="also show where the time went")
     shape = parser.add_argument_group(
         "for the parts `cluster`, `sustained`, `rates` and `rollouts`"
@@ -55,7 +51,7 @@ def arguments() -> argparse.Namespace:
         help="another build that takes turns too, with independent keys",
     )
     args = parser.parse_args()
-    if unknown := set(args.parts) - {*PARTS, "pages"}:
+    if unknown := set(args.parts) - PARTS.keys():
         parser.error(f"no such part: {', '.join(unknown)}")
     return args
 
@@ -91,30 +87,17 @@ def main() -> None:
         options,
         older,
     )
-    saved = RESULTS / "results.json"
-    results: pages.Results = json.loads(saved.read_text())
-    summary = []
     wanted = args.parts or PARTS.keys() - {"tune"}
     for name in [name for name in PARTS if name in wanted]:
-        summary.append("|".join([f"[{name}]", *PARTS[name].columns.values()]))
-        # Lines of an earlier run are dropped, so that a table is always one side-by-side run.
-        results[name] = {"conditions": conditions(name, args), "lines": {}}
-        whole = {}
+        beforehand = conditions(name, args)
+        lines = {}
         for label, figures in PARTS[name].run(context):
-            whole[label] = figures
-            kept = {column: figures.get(column) for column in PARTS[name].columns}
-            kept = {column: v if v is None else float(f"{v:.4g}") for column, v in kept.items()}
-            results[name]["lines"][label] = kept
-            if not args.print_only:
-                saved.write_text(json.dumps(results, indent=1) + "\n")
-            cells = (pages.readable(value).replace(",", "") for value in kept.values())
-            summary.append("|".join([label, *cells]))
-            print(name, summary[-1], flush=True)
+            lines[label] = figures
+            cells = (pages.readable(figures.get(column)) for column in PARTS[name].columns)
+            print(name, label, *cells, sep=" | ", flush=True)
+        print("", pages.table(name, lines), beforehand, "", sep="\n", flush=True)
         if args.breakdown:
-            print(breakdown.table(whole), flush=True)
-    if not args.print_only:
-        pages.write(results, ROOT / "docs/performance.md")
-    print("", *summary, sep="\n")
+            print(breakdown.table(lines), flush=True)
 
 
 if __name__ == "__main__":

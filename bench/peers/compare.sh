@@ -8,6 +8,6 @@ setup='ip link set lo up && echo reno >/proc/sys/net/ipv4/tcp_congestion_control
 # Addresses for nodes that stand for hosts. This range is reserved for tests of networks.
 setup+=' && ip address add 198.18.0.254/24 dev lo'
 python=$here/../../build/peers/venv/bin/python
-[[ -x $python ]] || python=python3 # Enough for --print-only, without Mooncake.
+[[ -x $python ]] || python=python3 # Enough without Mooncake.
 exec unshare --net --map-root-user bash -c "$setup"' && exec "$@"' compare \
   "$python" "$here/compare.py" "$@"

@@ -1,20 +1,10 @@
-"""Puts each part's table between its marker and the next `<!-- end -->`."""
+"""Makes Markdown tables of a part's figures."""
 
 import re
 import statistics
-from pathlib import Path
-from typing import TypedDict
 
 from context import Figures
 from parts import FAULT_COLUMNS, PARTS
-
-
-class Result(TypedDict):
-    conditions: str
-    lines: dict[str, Figures]
-
-
-Results = dict[str, Result]
 
 
 def readable(value: float | None) -> str:
@@ -56,12 +46,3 @@ def table(part: str, lines: dict[str, Figures]) -> str:
     for label, each in turns_of(lines).items():
         rows.append([label, *(cell(column, each, n == 0) for n, column in enumerate(columns))])
     return markdown(rows)
-
-
-def write(results: Results, page: Path) -> None:
-    text = page.read_text()
-    for part, result in results.items():
-        between = rf"(?<=<!-- {part} -->\n).*?(?=<!-- end -->)"
-        section = f"{table(part, result['lines'])}\n{result['conditions']}\n"
-        text = re.sub(between, section, text, count=1, flags=re.DOTALL)
-    page.write_text(text)

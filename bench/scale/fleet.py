@@ -15,6 +15,7 @@ from typing import Any
 
 import leasehold
 from tests.rig.etcd import etcd_command
+from tests.rig.nodes import init_command, serve_command
 
 _ETCD = "http://127.0.0.1:2379"
 _RACK_SIZE = 16
@@ -63,12 +64,14 @@ class Fleet:
         command = etcd_command(_ETCD, scratch / "etcd", {"default": "http://127.0.0.1:2380"})
         with (logs / "etcd.log").open("w") as log:
             self.etcd = subprocess.Popen(command, stdout=log, stderr=log)
-        init = [program, "init", f"--etcd={_ETCD}"]
+        init = init_command(program, etcd=_ETCD)
         assert until(lambda: subprocess.call(init, stdout=subprocess.DEVNULL) == 0, 30)
 
     def add_nodes(self, count: int, flags: str) -> None:
-        command = [self._program, "serve", f"--etcd={_ETCD}", f"--secret-file={self.secret}"]
-        command += ["--socket-dir=none", *flags.split()]
+        command = serve_command(
+            self._program, etcd=_ETCD, secret_file=self.secret, socket_dir="none"
+        )
+        command += flags.split()
         for _ in range(count):
             self.nodes.append(Node(len(self.nodes), command, self._scratch, self._logs))
 

@@ -4,6 +4,7 @@ import argparse
 import multiprocessing
 import os
 import random
+import re
 import statistics
 import subprocess
 import time
@@ -169,17 +170,25 @@ def crowd(fleet: Fleet, args: argparse.Namespace) -> str:
     return f"{clients:,} clients were served in {max(took):.1f} s, and {sum(failed)} failed"
 
 
+def _times_marked_down(fleet: Fleet) -> int:
+    """At least so often, since a node logs only the first few changes of each map."""
+    return max(len(re.findall(r":\d+ is down", node.log.read_text())) for node in fleet.nodes)
+
+
 def storm(fleet: Fleet, args: argparse.Namespace) -> str:
     """160 processes each dial every node at once, over a short link."""
     relay = "bench relay --writers=80 --readers=80 --duration=500ms --warmup=100ms --fill=none"
-    before = connections_made()
+    before, marked_down = connections_made(), _times_marked_down(fleet)
     with short_link(args.storm_mbit):
         try:
             fleet.run(*relay.split(), "--rate=100", "--sizes=100B", "--by-reference=true")
             outcome = "All were served"
         except subprocess.CalledProcessError:
             outcome = "Some FAILED"
-    return f"{outcome}, with {connections_made() - before:,} connections"
+    return (
+        f"{outcome}, with {connections_made() - before:,} connections. "
+        f"Nodes were marked down {_times_marked_down(fleet) - marked_down} times"
+    )
 
 
 _OF_NODES = form, fill, check, idle, stat, kill, join, stop, terminate, start, slow_start

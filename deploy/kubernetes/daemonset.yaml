@@ -1,4 +1,4 @@
-# A node on each machine that is labelled leasehold/cache=true. See docs/deploying.md.
+# A node on each machine that is labelled leasehold/cache=true. See docs/operate/deploying.md.
 apiVersion: v1
 kind: ConfigMap
 metadata:

@@ -74,8 +74,8 @@ struct PlaceOptions {
   // The --host whose node is to hold the values. The caller's own host is used if this is empty, or
   // if no node there can take them.
   std::string_view near;
-  // 1 keeps one copy, for values that can be made again: see docs/one-copy.md. Otherwise they get
-  // the cluster's number, which must be at least this.
+  // 1 keeps one copy, for values that can be made again (docs/guides/one-copy.md). Otherwise they
+  // get the cluster's number, which must be at least this.
   uint32_t copies = 0;
 };
 
@@ -129,7 +129,7 @@ struct ListPage {
 
 struct NodeStats {
   std::string address;
-  std::string json;  // One JSON object. docs/operations.md lists its fields.
+  std::string json;  // One JSON object. docs/reference/metrics.md lists its fields.
 };
 
 struct NodeTransport {

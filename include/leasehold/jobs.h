@@ -1,4 +1,4 @@
-// A job is a prefix of keys with a limit and a secret. docs/jobs.md explains the fields.
+// A job is a prefix of keys with a limit and a secret. docs/guides/jobs.md explains the fields.
 #pragma once
 
 #include <string>

@@ -13,10 +13,10 @@ This design has been [replaced](../replication/the-count-decides.md), so the fix
 - [While a node was cut from its peers, both copies served the one read](bug-cut-copies-both-serve-a-read.md)
 - [A deposed head gave out a lease that its successor ignored](bug-deposed-head-gives-out-a-lease.md)
 - [A grant that was lost as its call ended shut out other readers](bug-grant-lost-as-its-call-ends.md)
-- [A holder's batch spends one timeout on each held key (open)](bug-holders-batch-takes-a-timeout-for-each-key.md)
+- [A holder's batch spends one timeout on each held key](bug-holders-batch-takes-a-timeout-for-each-key.md)
 - [Live holders were unknown to the next head](bug-live-holders-unknown-to-the-next-head.md)
 - [A lost lookup let its call pass another reader](bug-lost-lookup-passes-a-reader.md)
-- [A renewal whose answer is lost shuts out other readers (open)](bug-lost-renewal-shuts-out-readers.md)
+- [A renewal whose answer is lost shuts out other readers](bug-lost-renewal-shuts-out-readers.md)
 - [A client read a value again after over 64 overlapping reads of its own](bug-own-read-again-past-64.md)
 - [A paused node keeps a holder from another new head](bug-paused-node-delays-a-holders-place.md)
 - [A program with nothing concurrent waited for its own lease](bug-program-waits-for-its-own-lease.md)
@@ -161,6 +161,7 @@ This design has been [replaced](../replication/the-count-decides.md), so the fix
 ## A client waited on the wrong node or connection
 
 - [A stuck put, or a cancelled take, had healthy nodes blamed](bug-batch-blamed-a-healthy-node.md)
+- [A placed put waited for a paused node, since no other node headed anything](bug-placed-put-finds-no-witness.md)
 - [A batch waited for a dead node once for each window](bug-batch-outlasts-its-timeout.md)
 - [A busy `AsyncClient` never gave up a dial that got no greeting](bug-busy-client-never-dials-again.md)
 - [A call spent its whole timeout on one dead connection](bug-call-waits-on-a-forgotten-connection.md)
@@ -221,6 +222,7 @@ This design has been [replaced](../replication/the-count-decides.md), so the fix
 - [A job's objects were evicted for room that another thread had just made](bug-job-evicted-for-room-already-made.md)
 - [A job's objects were evicted while repair was sending another victim](bug-job-evicted-while-a-victim-is-sent.md)
 - [A job evicted its keys for old values that only a save needed](bug-job-evicts-during-a-save.md)
+- [A job at half of its limit lost unread values beside full nodes](bug-job-loses-values-beside-full-nodes.md)
 - [A job passes its limit after a node fails](bug-job-passes-its-limit-after-a-failure.md)
 - [A job within its limit lost objects to other keys](bug-job-within-its-limit-lost-objects.md)
 - [`jobs()` was empty during a restart, and `create_job` waited for other jobs](bug-jobs-answered-before-the-map.md)
@@ -323,6 +325,7 @@ This design has been [replaced](../replication/the-count-decides.md), so the fix
 - [A restart during a refill left copies missing](bug-restart-during-a-refill.md)
 - [A second crash left partitions with no chain](bug-second-crash-leaves-no-chain.md)
 - [A cluster took 20 to 27 s to be whole after a cut](bug-slow-healing-after-a-cut.md)
+- [A node that had only restarted was taken out as slow](bug-restarted-node-is-taken-out-as-slow.md)
 - [A cut had the sound nodes taken out](bug-sound-nodes-taken-out.md)
 - [Stand-ins ended uneven, so one partition moved twice](bug-stand-ins-end-uneven.md)
 - [A stop in turn, and a reboot of the last two machines, erased every key](bug-stop-in-turn-and-two-reboots-erase-every-key.md)

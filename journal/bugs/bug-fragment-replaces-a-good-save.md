@@ -24,7 +24,7 @@ Model testers found four more ways to lose a good save, and one wrong refusal.
 | A job resumes on a new cluster, which loses partitions | The folder did not know of that cluster |
 | The nodes restart after a load, and every save is refused | Only their memory had the load |
 
-**Fix.** The folder records who made its save and who has loaded it, with their addresses. [One rule](../../docs/save.md#after-a-loss) reads that.
+**Fix.** The folder records who made its save and who has loaded it, with their addresses. [One rule](../../docs/guides/save.md#after-a-loss) reads that.
 
 **Rejected.** Refusing every save from nodes that have not loaded the folder. No program that starts its own nodes could then run twice with one folder.
 

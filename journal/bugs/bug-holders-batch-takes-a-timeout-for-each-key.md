@@ -1,4 +1,4 @@
-# A holder's batch spends one timeout on each held key (open)
+# A holder's batch spends one timeout on each held key
 
 **Found by** a model tester, with no fault.
 

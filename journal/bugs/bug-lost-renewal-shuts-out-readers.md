@@ -1,4 +1,4 @@
-# A renewal whose answer is lost shuts out other readers (open)
+# A renewal whose answer is lost shuts out other readers
 
 **Found by** a model tester.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Saves, locks, connections and mirrors each had one bound for the whole node.
 
-**Fix.** Each is [bounded for each job](../../docs/jobs.md#the-secret).
+**Fix.** Each is [bounded for each job](../../docs/guides/jobs.md#the-secret).
 
 **Tests.** The cases `jobs/one_jobs_*`, and `OneJobsLocksNeitherShutOutNorDisplaceOthers`.
 

@@ -24,3 +24,4 @@ Where a test was changed or replaced, a model that had not made the change judge
 - [Tests that their own authors changed](test-changes.md)
 - [Tests that changed as readers began to wait for each other, and older loosened ones](test-changes-waiting-readers.md)
 - [Tests and promises that changed as the count began to decide](test-changes-the-count-decides.md)
+- [Tests and promises that changed with the last recorded runs, and the release's bug cases](test-changes-last-recorder-and-bug-cases.md)

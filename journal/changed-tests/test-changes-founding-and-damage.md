@@ -27,4 +27,4 @@ members that all changed address; a cluster grown from one machine; or 16 kinds 
 
 Ten kinds of damage were done to the slots, records and state of running and stopped nodes, in 30 rounds. One gave misses: slots copied over others, since each still matched its seal.
 Lookups and scans now check an entry against the index. That adds a hash and a probe for each entry of a scan, which was not timed. A seal that covers the slot's number
-would also end what [is left](../../docs/segment.md#the-seal), and needs a new format.
+would also end what [is left](../../docs/reference/segment.md#the-seal), and needs a new format.

@@ -28,7 +28,7 @@ It did not run the recorder. [A second judge](#a-second-judge) read the repairs 
 | `Overload` allows three new connections | Each has a named cause. Replaced ones now count too, and four links must stay |
 | A fault of sponsors takes a fifth of `--racks`, and half of `--readers` also stops and moves nodes | The older faults have fewer turns in CI, whose seeds did not grow |
 | `tq_overwrite_is_full_on_nodes_that_partly_coincide` is unchanged, but placed rows no longer follow its groups | `tq_placed_samples_fill_four_nodes` covers that overwrite |
-| In `Streams.AGetTurnsToTheOtherCopyWhenItsNodeIsKilled`, the survivor must serve over a third of the value, where it had to serve all | A get now [fetches only the rest](../../docs/slow-copies.md#when-that-copy-is-silent) there, and a half may have come. The bytes must still be right |
+| In `Streams.AGetTurnsToTheOtherCopyWhenItsNodeIsKilled`, the survivor must serve over a third of the value, where it had to serve all | A get now [fetches only the rest](../../docs/architecture.md#slow-copies) there, and a half may have come. The bytes must still be right |
 | `queue_with_readers_names_items_for_a_down_node` waits until its writer knows of the failure | The manual promises no more. A writer that does not know yet is a known issue, which is not fixed. That this caused the one failed run is inferred |
 | The recorder dates no change of a chain by a sample taken during a cut | That map may be a cut-off node's. Such a change is now known only to lie within the cut |
 | With `--one-copy`, an owner's save, load or queue of one copy may fail in any harmful fault, and a wipe or a long fault that strikes a value's holder excuses its loss | These excuses are new, and wider than the manual's. Those roles did not run with one copy before, and other runs have no such excuse |

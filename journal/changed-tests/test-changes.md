@@ -190,7 +190,7 @@ and no other has checked them.
 | Simulator: the items of a batch ended with the batch (22dab4e) | A stale answer could hide behind a slow neighbour. | A put or a get ends at the last reply that its client heard about its key. |
 | Simulator: a handout counted only if `take` returned it (22dab4e) | A second taker, or a delivery after `done`, that the client then dropped. | Every delivery that a client hears is judged. One that was never returned holds no lease against a later one. |
 | Simulator: a queue may stall on full nodes | Any cluster of small nodes that never became whole, for any reason. | Its items are then removed, and it must become whole and empty, as with keys. 3 of 4,000 seeds stall, and each recovers. |
-| Simulator: a merge after unrecorded misses may keep only `keep` values | It follows [the docs](../../docs/cluster.md#old-copies), but needed no lost machine, and any change of the term counted. | It needs a lost machine, and a term that rises. No seed below reached this rule. `Restart` has a case of that merge. |
+| Simulator: a merge after unrecorded misses may keep only `keep` values | It follows [the docs](../../docs/failures.md#old-copies), but needed no lost machine, and any change of the term counted. | It needs a lost machine, and a term that rises. No seed below reached this rule. `Restart` has a case of that merge. |
 | `VastStore` went with the lists of holes | Its two rules outlive them: a put evicts only the object whose room it takes, and finds a removed object's room anywhere. | Both are back. |
 | A large value's pieces were tested only among free holes | Eviction for a large value among leased objects was untested. | The case is back, with its limits on eviction and alignment. |
 | `AFetchThatIsCutOffLeavesNoClaim` asked about the last piece | That piece may never have been claimed. | It asks about every piece. |
@@ -218,13 +218,13 @@ With these, 15,000 seeds of keys, 1,500 of large puts and 4,000 of queues passed
 | A put may pass a waiter that nothing can make room for (two tests) | [By design](../../docs/architecture.md#waiting-for-room). Starvation is still tested. |
 | Tests of sweeps, pockets, turns, guesses, stations, counts as writes, the tree of feeders and older nodes are gone | So is their code. `ReadCounts` and `FedMirror` cover what took its place. |
 | `Restart` waits for a node to serve, with `--rejoin-wait=0s` | As strict: it keeps the faults inside the repair. |
-| `remove_prefix` succeeds with no room for marks, or no holder up; a table of tombstones refuses a quarter of its puts | [By design](../../docs/cluster.md#old-copies). The new tests require that nothing comes back. |
+| `remove_prefix` succeeds with no room for marks, or no holder up; a table of tombstones refuses a quarter of its puts | [By design](../../docs/failures.md#old-copies). The new tests require that nothing comes back. |
 | Simulator: a mark above a layer counts as an unanswered remove of each key | It does remove keys that it cannot list. Each must still be missing when the call succeeds. |
 | Simulator: the real client, its new faults, copies compared in their stores, and `--large-puts` | As strict or stricter. One required probe went with its code, and more came. Old seeds draw other schedules. |
 | Simulator: a killed process refuses connections, and resets a ping on its way | As a kernel does. Two kills in five stay silent. |
 | Simulator: a search that gives up tries again with fewer guesses | As strict. It still has to find a lawful order. |
 | The control simulation leaves out old copies with no margin | As strict. It applies only to a counted loss, and such copies used to be erased. |
-| Writes resume in 0.9 s and 1.9 s, not 4 s; a repair has few sources and many receivers | Stricter, and [by design](../../docs/cluster.md#placement). |
+| Writes resume in 0.9 s and 1.9 s, not 4 s; a repair has few sources and many receivers | Stricter, and [by design](../../docs/architecture.md#placement). |
 | Chaos: a failure needs an outage of its own partition or host; a failed `get` uses up no read | Stricter. Only the new faults of agents suspend the rules on counts. |
 | Chaos: a mirror is at most 1 MiB, a refused drain is tried again, and a partial listing is a failed call | By design. |
 | `SlowCopy` leaves out a peer's connection; a small batch has 4 values | As strict. Some of the client's must remain. |

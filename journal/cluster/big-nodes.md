@@ -73,3 +73,29 @@ Recovery alone extrapolates to 3 s of CPU. So tuning the comparison will not rea
 The bytes are no limit: 15 million such objects are about 1 GB on the wire. Two sending threads would meet the goal on paper, as would pages that halve the cost. Neither was built. Threads need a budget that they can share, and pages need a new order with live writes.
 
 A wrong lead: at `-O1` the check of seals was a third of a return's profile, and looked like a missing prefetch. GCC drops `prefetch_record` at that level, and keeps it at `-O3`.
+
+## Fetching ahead in runs
+
+A model profiled both again, with 3 million objects of 16 bytes in 128 partitions of one pair, among six nodes. The machine had a load average near 100.
+
+| Profile | Cause | Change |
+|---|---|---|
+| The check of seals was 21% of a repair's sender, and 84% of that was two loads. `Places::pin` was 6% | A fill is unpinned when its answer comes, thousands of fills later. Its slot, record and note have left the cache by then | Every 32nd answer fetches the next 32 fills' values, and a scanned page fetches its notes |
+| 88% of a scan was at two prefetch instructions | They seem to wait for their page walks. A check of a seal lay between each two, so few could overlap | A scan fetches 64 slots, then their records, and then checks them |
+| `readable`, which reads one word, was 11% of a return's partner | A comparison scanned 4,096 entries before it visited the first | It visits them 128 at a time |
+
+The three builds ran at once on the same six cores, three times, so that they shared the noise. Each run had two returns and a repair. The figures are CPU for each object, in µs.
+
+| Build | Repair: the sender's timer thread | Repair: seconds | Return: both nodes' comparing threads, median and range |
+|---|--:|--:|--:|
+| Before | 3.7, 3.8, 4.0 | 23, 20, 28 | 1.67 (1.59 to 1.83) |
+| The first two changes, which were not timed apart | 2.6, 2.9, 2.9 | 18, 16, 23 | 1.51 (1.10 to 1.85) |
+| All three | 2.6, 2.7, 3.5 | 18, 15, 29 | 1.37 (1.10 to 1.56) |
+
+So a repair costs its sender about a quarter less, and a return's comparisons about a sixth less. The third change does not touch a repair, so the last two rows show the noise. No run had 15 million objects.
+
+**Both goals are still missed.** At 2.8 µs, 15 million objects take the one sending thread 42 s, against 30. Its profile is now flat: seals 8%, settling 8%, the allocator 8%, lookups 6%, and framing 6%.
+Three walks of the pending list in each tick take 9%. Receivers spend 4 µs on each object, but they are many.
+A return takes 0.6 µs for each object to recover, on several threads, and then the two comparisons in turn. That extrapolates to 9 s and 21 s of CPU, against 3 s in all. Only the designs above can close that gap.
+
+Comparing without the check of seals was rejected. A partition's versions are dense, so one flipped bit could make a stale value match a current one.

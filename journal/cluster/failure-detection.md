@@ -180,3 +180,42 @@ which partitions came last. No timer in `src/control` or `repair.cc` is near 6 s
 answered is made anew after 10 s, with no log line, so that is not ruled out.
 
 Nothing was changed. With two copies a partition has one possible source, so placement cannot avoid a slow machine.
+
+## The exact rules in 0.4.0
+
+While etcd is away:
+
+| Event | Outcome |
+|---|---|
+| etcd is unreachable | Nodes vouch for each other's map, and serve for up to 5 minutes, unless more members are down and hold data than are up. A failover waits for etcd, and so do the puts and misses of its partitions |
+| A node also dies or falls silent | The rest go on. With three members, they first pause for up to 1 s if it is silent. That needs three members or more, and fewer than `--copies` that are silent or down, or only one once the cluster has [single partitions](../../docs/guides/one-copy.md#keys-and-prefixes). Otherwise all stop within 4.5 s, until the node or etcd is back |
+| etcd is lost during an edit | Nodes go on with the new map if any has it, and otherwise with the old one. Puts that wait for a handover go on after 1.5 s. But an edit that leaves most holders down stalls all calls until etcd is back |
+| etcd comes back empty, and every segment is gone | The nodes wait for `leasehold init`. The new cluster's versions start from the date: they are higher than the old ones, unless a partition of the old cluster had more terms than that cluster had half hours |
+| One URL leads to another etcd | A node that finds no map there, or an old one, reads every URL and turns to the one that has its own |
+| Every node is replaced, with new segments at new addresses | The [new nodes](../../docs/failures.md#new-nodes) wait for `leasehold forget` of each old one |
+| Only members that were down are started, and the rest were killed | They wait 5.5 minutes, since the rest may be vouching for each other, or until one of the rest starts. There is no wait if more members with data were down than were killed |
+
+To put the map back:
+
+```
+ etcd has no map, or an older one, which the node erases
+   -> each node votes, with what it holds
+   -> the one with the newest map proposes it
+   -> each promises to follow no other etcd
+   -> the proposer writes the map back
+```
+
+| If | Then |
+|---|---|
+| Only members that are down are missing, those with data are no more than the rest, and some node has not restarted | The rest go on after 5 s |
+| Some node has not restarted, and the members that are missing or empty are too few to take writes. Those of one machine count once | The rest go on after 5 s. For a member that is listed as up, every URL must answer, and no node may run at its address |
+| None is missing, and a minority have come back empty | The rest go on, if one of them has not restarted or the empty ones were too few to take writes |
+| Otherwise | Those members may have taken writes under a later map, so the rest wait. Start the missing nodes, or `leasehold forget` each. A forgotten node never overrules the rest. If those that did not vote were enough to take writes, a loss is counted |
+| A node with an old map or none starts on a backup before all the others | It opens no partition until that one's whole chain, and more than half of the members, have come. A map under which copies have changed then wins over one under which none has. So start etcd empty rather than from a backup |
+| Parts of the cluster ran under different maps | One map wins, and takes up the other's changes to jobs, and its writes to copies that both maps have. Where both changed a job, it gets the longer `idle_ttl` and the higher limit. A loss is counted if anything may be undone |
+| One URL leads to an etcd that was restored from a snapshot with another cluster id, or to one member that was made an etcd by itself | Its map is known for a copy, and is not followed. Nodes with no map of their own wait for one that has. If none is left, empty etcd |
+| Nodes with no map start first | They wait for those that have one |
+| `leasehold init` has founded another cluster there | Running members with objects wait, and other members exit, with their segments untouched: stop the new cluster's nodes, wipe those nodes' segments, and empty etcd again |
+
+Running clients follow a cluster that is founded anew at their addresses, unless [the old one may yet return](../../docs/operate/deploying.md#founding-a-cluster). The calls that are then under way, or else the next one, are `Unavailable`, and say that it is new.
+A `weights.fetch` that waits carries on in the new cluster, and leaves that error to the next call. So does a call that is cancelled.

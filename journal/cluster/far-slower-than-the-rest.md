@@ -68,3 +68,22 @@ It took out nodes that were only busy. In three minutes at 40% load, with one sl
 
 Five witnesses cannot tell a fault from the tail of 250 machines: some node is always eight times slower than five others. And a bound of one in 20 is twelve nodes there. The editor sees all that are named, so it now counts them.
 A node goes out only while fewer than two others, or one in 100, are over a quarter as slow. Stalls have the same bound. A real fault's queue grows, and so passes the rest. This is tested on the planner, and has not been run on those machines.
+
+## The exact rules in 0.4.0
+
+A node whose writes wait over 25 ms for the next copy times a ping of 20 KB to five other nodes, and then to that copy. It names the copy to the editor once all of these have held for 0.7 s:
+
+| Condition | It rules out |
+|---|---|
+| The writes of three quarters of those others wait an eighth as long, or less | A cluster that is busy all over |
+| They answer four times as fast as the copy does | That the node which asks is the slow one |
+| The copy handles at most 1.3 times their bytes and requests | A node that only has hotter keys, or a busier host's placed puts |
+
+| Stage | What it means | It ends |
+|---|---|---|
+| `demoted` | The node heads no partition, and clients read there last. It keeps its copies | After its wait, or in `out` if writes still wait for it 0.5 to 3 s later |
+| `out` | It is left out, as for a restart. Past its `--rejoin-wait`, and a minute at least, its copies are made elsewhere | In `demoted`, after its wait or as soon as its copies are needed |
+| `excused` | It was out, and writes then waited as long for another node. It has its full part again | After 2 minutes or more, or if it gets twice as bad |
+
+Nothing shows that an idle node has mended, so it is tried again. The wait is 10 s, and doubles with each `demoted` or `out`, up to about 11 minutes. A restart of the node ends it.
+One node in 20 may be in these stages, and one always may. At that bound, a node that is twice as slow as one of them takes its place. None goes `out` while two others, or one in 100, are over a quarter as slow, since the cluster is then overloaded. A node with a last copy is left alone. Its partner does the work of both meanwhile, as after any failure.

@@ -93,3 +93,14 @@ The job's certificate was valid from the second in which it was made, so a clock
 
 A machine that had not begun after 20 s counted as dead. It now has 5 minutes. A task that is killed before its first heartbeat looks just like a late one, so
 the script also reads `srun`'s report of it. The guess that the test's stand-in for `srun` gave such a report was wrong: bash prints it only once all its jobs have ended.
+
+## The exact rules in 0.4.0
+
+The first map is made once `init` has run, `--copies` nodes have registered, and no other has for 0.5 s. The order lives in `init`'s process, so no backup of etcd can repeat it.
+
+A node at a new address joins once members on `--copies` machines have saved a map that lists it. So if etcd is lost along with fewer
+machines than that, the rest know of every node that may have taken a write. If all the members are on fewer machines, each machine must have saved it, on
+`--copies` nodes where there are that many. While too few members are up for this, the node waits and logs why: start the others, or `leasehold forget` them.
+
+A node at a member's address stands for that member, and does not wait, unless it is on another machine and that member shared its own.
+But an address is no identity. A node on another machine waits while that member may have a write that no running node has, unless every member has been replaced so. Start that member, at any address, or `leasehold forget` it.

@@ -47,3 +47,14 @@ A model that wrote none of this had 400 removals fail on a full table. Their mar
 A removal of a part then wrote an excuse for each of the 256, into the few slots that it had just freed, and ran out of time. It now writes none if there are over 16.
 
 A removal whose prefix has nothing to do with any of the failed ones still waits until one of those is repeated.
+
+## The rules in full
+
+These are the details as of 0.4.0. [The manual](../../docs/guides/save.md#unfinished-removals) has what a user needs of them.
+
+Before `remove_prefix` removes anything, it stores a marker, and it removes that when it has finished. A marker is an empty, kept key that no listing shows, and that counts in `objects`.
+It is copied and repaired like any kept key. It counts against no job's limit, and each node reserves 256 slots for markers, so a full node can still be cleared.
+
+A removal or a load that finishes also removes the markers inside its prefix. If an unfinished removal lies around that prefix, it leaves a marker which says that this part is whole.
+A node holds at most 1,024 markers for each job, and as many for the keys of no job. Once it holds half of that, or over 16 wider removals have failed, a part that is made whole stays refused until the wider removal is repeated.
+A removal that finds no room for its marker uses that of a failed one which covers its prefix, or first finishes a failed one inside it.

@@ -96,3 +96,7 @@ stages of `make test` took these processor seconds:
 The linters' figure includes a partial rebuild. The sum suggests
 40 to 45 minutes on two cores; no whole run was made on two. Most of it is compiling, so precompiled
 headers are the next thing to try, then leaving `bench` out of the sanitized `leasehold`.
+
+## The exact rules in 0.4.0
+
+`copies_missing` counts copies on a peer that leaves a node's writes unanswered, until 1 s after that ends, or its pings for 2 s. `leasehold stat` counts those of each member that does not answer. `puts_refused` counts a put that waits only if its wait ends in a refusal.

@@ -37,3 +37,13 @@ The old pace was not run beside these, and nothing was run on a real link. [Why 
 - A value is sent whole, so one that is larger than the window still fills the link while it lasts.
 - Copies that a node is sent count as its clients' traffic, so a node that both sends and receives yields as if it were busy.
 - A sender that starts behind a standing queue takes that queue for the link's own delay, until it has once seen it shorter.
+
+## The exact rules in 0.4.0
+
+Senders to one receiver all see its queue, so they share one budget.
+
+| What is sent | The wait that it may add to a client's | However late clients are, a node sends |
+|---|--:|---|
+| A move | 4 ms | A quarter of what clients put and get in those partitions, or 3 to 12 MiB a second |
+| The repair of a missing copy | 10 ms | The same, or 12 to 50 MiB a second |
+| A merge, or anything from a node with no clients | 19 ms | As for a move or a repair |

@@ -52,9 +52,30 @@ Each of the other 239 needs two new copies, so the least is 751, or 1.47.
 | Pair the survivors first, and repair each onto the other | 1.47 | Each takes 17 partitions before it can shed 15, so it holds 1.4 shares meanwhile. A nearly full node would evict a third of its objects, or leave the repair waiting for moves |
 | Put off regrouping, since a new rack is likely to come | 1.0 | An eighth of the partitions stay strays at 256 members, and a third at 60. What that costs a job was not measured |
 
+### Pairing the survivors, as far as their shares allow
+
+A model built the part of the first idea that evicts nothing more: "Repair a lost rack's survivors onto their next partners, up to their shares", which the next commit took back.
+The planner foresaw the new pairs, and gave a survivor's partitions to its next partner until that one had its new share. These are copies for each one that the rack held, and edits, on full nodes.
+
+| Members, rack | As it is | Paired, if one edit marks the rack down | If three edits do | If each node takes an edit |
+|---|--:|--:|--:|--:|
+| 40, 8 | 2.03, 97 | 1.80, 66 | 2.00, 100 | 1.98, 97 |
+| 60, 10 | 2.04, 157 | 1.85, 118 | 1.98, 154 | 2.01, 154 |
+| 64, 16 | 1.99, 165 | 1.69, 100 | 1.94, 159 | 1.97, 163 |
+| 256, 16 | 2.15, 98 | 2.09, 88 | 2.16, 95 | 2.18, 94 |
+
+The wrong guess was that a rack goes down in one edit, as it did in the planner's tests. Among 30 real nodes, four cuts of a rack of ten took 8 to 10 edits each.
+Stand-ins are chosen in those edits, before the survivors are known, and they become the lasting copies. So the gain would be about 1%. `placement_figures` now also loses a rack in several edits.
+
+Choosing again when `--rejoin-wait` ends should recover the second column of figures. It would discard what the stand-ins have taken meanwhile, for a tenth of the bytes at 60 members and a thirtieth at 256. It was not built.
+
 ## What was checked
 
 `src/control/racks_test.cc` loses a rack of 16 among 256 simulated members, and of 40 among 600, and ends 24 random histories with such a loss. Those run the real planner against ideal nodes.
 `simulate --racks` runs real clients and stores on six to eight nodes. `cluster/loss_of_a_rack_loses_keys` has ten processes. No run has had 256 processes.
 
 One seed of 500 failed in an early run of `simulate --racks`: a client with a timeout of 8 ms never delivered a count to a head that had been replaced. The cause was [in the simulator](../testing/two-leads-of-the-simulator.md).
+
+## The exact rules in 0.4.0
+
+`leasehold stat` says `Any one of them may be lost`, or `NOT SAFE` and why. `partitions_in_one_rack` has the count. The copies of a node that is down or silent are not counted on. A node that becomes ready with too few racks or copies logs a warning.

@@ -101,3 +101,24 @@ and its layer was declared lost within the fault budget. One seed of the simulat
 
 The loss of a stand-in that took nothing costs no margin, so its layer simply went. If it was the last layer, and there was no margin for a merge, the old copies were left with no chain, and one was made its head as a joiner.
 One seed of `simulate --hosts` showed it. That layer now counts as lost, so the operator chooses.
+
+## The exact rules in 0.4.0
+
+A chain stops when its last complete copy goes down. Its keys are served again once each of its nodes, joiners included, is back, has returned empty or has been
+forgotten. Their last versions are compared, and the copy with the highest serves. One node's word is not enough, since it may be on a snapshot of its segment,
+or on a backup of etcd. `leasehold stat` and the log name the nodes that are awaited: start each, or `leasehold forget` one that is gone for good.
+
+Meanwhile new puts go to fresh copies on other nodes, which serve only the keys written since.
+
+| Rule | Why |
+|---|---|
+| Fresh copies are made only while at least half of the members are up, and not around a `leasehold stop`. Members that are down and hold nothing do not count | The last nodes of a cluster that is going down would otherwise hold the newest writes of every partition |
+| A partition gets one such chain for each outage, which ends once all its copies are back. It is repaired as any other, but if it stops too, puts are `Unavailable` until it is back | Each one is a further set of machines whose loss would put the older keys in doubt |
+| It takes writes once half of the members have saved that map. After a stop of every node, no partition opens until more than half are back, or those missing are fewer than `--copies`. After `leasehold stop` and 5 s with no arrival, half open their own partitions | A stopped chain knows nothing of the fresh copies above it, so on a backup of etcd some other member must |
+| Until more than half are back, no node at a new address is admitted, no copy moves to another node, and no job changes. If machines have been replaced, `leasehold forget` those that are gone | The other half may have run alone too, around a restore of etcd, and then either half's map may win |
+
+When the old copies are back, they keep their data and are sent the new keys, those that readers ask for first. The old keys are served once that is done.
+A partition whose new keys have had no room for 3 s moves to a node with no part in it, or else back to the fresh copies. In that case all its keys are `Unavailable` until it has arrived.
+One of over 1/32 of a node moves only to a node that has room for what is merged so far, and returns to a node that has refused it only once that has room again.
+If no other node can join the chain of a merge that has no room, an old copy does, so that misses and removes go on.
+While the last part of a merge has no room, gets of its stored keys are served from whichever node has the newest value. Queue items, and `reads` objects that are not on the head, wait for room. A listing asks for each key that any holder has, and waits if one of those does.

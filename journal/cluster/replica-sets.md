@@ -99,3 +99,19 @@ This was later [undone](../bugs/bug-backlog-on-a-tail.md), since those four part
 | A taker on a tail's host waited at the tail | Of eight takers, those four got 5 to 7 items and the others 54 to 171. Before sets, each got 61 to 63 | It waits at its set's head |
 | A writer there put to whichever head came next | Two pairs held three times as much as the other two | It puts to its set's head |
 | With two racks, a second machine in one counted as spare, so the tail answered puts. Had its rack then gone down, the head could have served none that it had yet to hear of | Found by reading. Six kills of a rack did not show it | The spare must be a rack |
+
+## The exact rules in 0.4.0
+
+From six nodes on, the nodes form fixed sets of `--copies`: pairs, by default. Each node heads an even share of its set's partitions, so that [placed puts](../../docs/guides/placing.md) and queue items enter at their own host, and
+it sends its writes over one link. Nodes of like size are matched, in different racks or machines, and a rack's partners are spread over the other racks. `stat --json` gives each member's `replica_set`.
+
+Balance comes first, so no memory is left unused. A node that is left over, or is larger than its partner, takes the rest of its share in stray partitions, which it shares with many others.
+
+Regrouping runs after repair and balancing, at the same `--repair-rate`. A node then holds up to 1/64 more partitions than its share, or one. A full one evicts for those, and takes the next round only once clients have put as many bytes on it. One that is under half full may hold half a share more. Where kept objects leave no room, it waits.
+
+Up to five nodes form no sets. Each shares partitions with every other, and heads a part of them.
+
+A chain changes its order by a handover, 256 partitions at a time. No data moves, but puts to those partitions wait for two edits of the map.
+Handovers begin when two nodes of a chain differ by 15% of their fair number of heads, and the map has stood for 0.2 s, or for 3 s while a repair is unfinished.
+
+An upgrade from 0.3.0 or before matches each node with one of its former partners, and copies up to half of all the data.

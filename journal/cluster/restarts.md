@@ -65,3 +65,26 @@ term for each half hour, and a sequence that starts from the time within it, kee
 more terms than half hours. A term for each second would need 30 bits, and so sequences that wrap every three days. Ordering by
 the clock alone would make P6 rest on clocks. Neither was built, so a cluster that is rebuilt within hours of its first start,
 after failovers, can still begin lower.
+
+## The exact rules in 0.4.0
+
+The replacements take only new writes until the node's `--rejoin-wait` is over, or a new node joins in its place: each ends the wait for one.
+Nodes that went down together are awaited from the last return among them. A new editor goes on with the wait, and time in which no member ran does not count.
+Each is then filled from the copy before it, and answers reads.
+
+"Empty" means a new segment on the same machine, at the old address, or a copy of a segment from before the node's last
+start, clean stop or failover. A later copy is exposed by the rest of its chain. If those are lost too, or there is
+only one copy, nothing can tell it from the real one, so never restore segments from backups. A node on a copy exits if the original is running at another address.
+
+A node serves as soon as it is a member. It prints `ready`, and `/readyz` answers 200, once the next node can be
+restarted. It never waits for a node that has been down since the whole cluster was, so a stopped cluster can be started one node at a time, each within `--rejoin-wait` of the last. Once it has been
+ready, `/readyz` stays 200; the `ready` statistic says whether it serves just now.
+
+| The node has | It waits until |
+|---|---|
+| Copies on its segment | They are in sync again, and so are those that it sends to a node that came back empty. It does not wait for one that has no room while another of its holders is down, or any member is awaited |
+| No copies, or had none when it joined and has restarted since | Every member that is listed as up has answered a ping, and no repair is under way or stuck anywhere. At a new address it may stand for any member that is down, so it also waits for repairs that are put off: start such a node last. A repair has not ended if its source is down: start that node, or `forget` it |
+
+Either kind also waits for copies that share a machine or a rack to move apart, if the nodes that are up allow that. And if it is to head chains, it waits
+until it heads some, unless a repair elsewhere holds that up.
+With `--copies 1`, a node with no segment must be drained before it is stopped, and the drain undone once it is back.

@@ -43,3 +43,11 @@ A model tester once had a node that was not ready in 60 s, on four full nodes of
 About 20 runs of that queue load, with guessed settings, did not repeat it. Fewer than half met a full node. In one, a node waited over 24 s for room for two partitions, with the map standing still, and then became ready.
 An epoch that rises that fast is no sign of a loop: a paced repair that gets on made 80 edits a second. In about 370 random histories of the planner alone, with full nodes, the edits always came to an end.
 Those did not include nodes that keep freeing room. By reading, each 1/32 that one frees lets a refused fill be moved to it again.
+
+## The exact rules in 0.4.0
+
+| Event | Outcome |
+|---|---|
+| Writers with `wait=` keep the others full of objects with `reads` or a `ttl` of up to a minute, or of queue items | Once such new objects take a tenth of the node, repair gets a byte for each that goes to a put that has waited, and to other puts for as long again as that one waited |
+| The others have no room for a lost node's copies | Otherwise repair stops when kept objects take 90% of a node, so puts go on. One that is new may fill up, as may one that takes its own partitions back. Nodes log it, `partitions_no_room` counts what is left, and a new node is not ready |
+| A node refuses a copy | It gets no more until it has freed 1/32 of its memory for repair, or has been down, or for 30 s, which doubles each time. A partition of over 1/32 of a node is then tried only where there is room for all of it |

@@ -42,3 +42,14 @@ It took 4.4 s, of which 2.5 s were a wait to see whether the nodes in the compla
 ## What the load found
 
 With one node paused under `relay`, the worst read p99 was 3.15 s, where single gets of small values had shown 65 ms. A fetch waited out its 3 s, whatever the map said. With `fd7f170` it was 1.1 s.
+
+## The exact rules in 0.4.0
+
+A node also times its own sleeps, which a queue of work does not lengthen. One that gets to run less than half of the time, as under a
+CPU quota or on a starved VM, logs a warning and sets `stalling`. At a tenth of the time that takes 1.5 s. The editor then takes it out, as for a restart, if all of these hold:
+
+- Few others are short of time. At most two, or one in 20, and no more than a third, lose over a quarter of it. With this one, at most two, or one in 100, stall.
+- Each of its partitions has another copy in sync, and enough nodes remain to take puts.
+- Fewer than one node in 20 is out for this or for a cut. One always may be.
+
+It returns 2 s after its stalls end, or when the cluster needs it, and each time waits as a node that was cut off does. Past its `--rejoin-wait`, its copies are made elsewhere.

@@ -67,3 +67,27 @@ I guessed that the 1.5 s timeout after two failed writes was the cause. "Keep th
 ## Checks
 
 `src/control/membership/sponsors_test.cc` has a history for each hole, and random ones. The simulator's `--racks` cuts nodes off with their sponsors, and from them. Thirteen planted bugs, one for each guard, are all caught: seven by a stale read, and six by a test of the guard itself.
+
+## The exact rules in 0.4.0
+
+Each member has three **sponsors**: other members, on different machines and racks where there are enough. It asks one every 0.1 s whether its map has the member as up, and answers clients only for 0.6 s after two have said so.
+That holds for 4.5 s after a linearizable read of etcd, which it makes once a second. So no one node, machine or rack stops it, and nor does an election in etcd.
+
+A node is replaced in its chains only once it cannot still be answering. That rests on clock rates that differ by under 10%, not on pings or on etcd's leases.
+
+Each member also pings the next, and holds a lifeline to it: an idle connection that the other never closes in order while it may serve.
+A thread of its own answers pings and wards, so they do not wait behind clients' requests.
+
+| The node | Evidence | It is replaced |
+|---|---|---|
+| Is told to stop | It stops answering reads, says so, and goes on with writes | At once, and then it exits |
+| Is killed, or crashes | Its kernel closes the lifeline | At once |
+| Refuses connections | A firewall may do that too | 0.66 s after its sponsors last heard it |
+| Is paused, or on a machine that has gone silent | It leaves a ping unanswered for 0.2 s (longer if it has been slow of late), and two sponsors have not heard it for 0.83 s. While many nodes are short of cores, a paused one has 2 s | At once |
+| Runs, and cannot reach etcd | Its 2 s lease has ended, and 2 s more have passed | Within 0.66 s |
+| Falls silent together with two of its sponsors | The same | 5 s later |
+
+With fewer than four members up, or while its sponsors do not answer, a node reads etcd every 0.175 s, and answers for 0.6 s after each read. A silent machine is then replaced in about 1 s, and a paused node in 1.5 s.
+
+Only a close that the node's own kernel has signed counts. None arrives through a proxy or a translation of addresses, or from a kernel without TCP MD5 signatures, so a crash then counts as a refusal or a silence.
+A node cannot leave first if it has an only copy, or a partner is stopping too. It then finishes the writes that it heads, for up to 2 s, and is replaced once it has stopped.

@@ -57,3 +57,7 @@ counted reads; with a paused, cut-off or draining node; with etcd emptied or res
 
 Two things stay. A process that has spoken to no member cannot be told from the first of the next start. And nodes that start over 5 s
 ahead of the rest make fresh chains to take writes: the first two of five had a part in all 4,096 partitions.
+
+## The exact rules in 0.4.0
+
+A node that has yet to speak to any member when the cluster stops counts as the first of the next start.

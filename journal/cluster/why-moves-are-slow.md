@@ -1,7 +1,7 @@
 # Why a move makes calls slow
 
 At `3f245ef8`, a join or a drain under load made put p99 12 to 40 times worse, and took 100 to 400 edits of the map. A model looked for the cause with [the rig for moves](../testing/moves-under-load.md).
-Another then [changed four things](#what-was-changed). **The goal of 3 times calm was met in one run on slow links at half of the peak, and is missed on loopback.**
+Another then [changed four things](#what-was-changed). **The goal of 3 times calm was met in one run on slow links at half of the peak, and is missed on loopback.** [The latest figures](#sixty-nodes-on-a-quiet-machine) are of 60 nodes.
 
 The first runs are single ones: three nodes join twelve of 256 MiB, under 3,000 puts a second with `reads=`. Nodes, etcd and clients shared 4 cores of a busy machine, in a build at `-O1`.
 So take the ratios, and not the times. The counts come from a line that the editor logged for each edit, which was not kept.
@@ -112,3 +112,95 @@ A round's handovers hold up named puts and counted reads for two edits, which to
 | Let a head that is the donor fill its joiner directly, with no handover | It must still stop answering reads before it leaves, and only a head grants a counted read. Those would wait just as long |
 | Let a copy take a write of another term | Joiners judge versions by the term in which they joined. Sending again within a millisecond or two gains nearly as much, and needs no new proof |
 | Rest between rounds | Keeping the waits to 1% of the time needs 10 s for each round, which would only hide them from p99 |
+
+## Short rounds and long ones
+
+The guess above, that long rounds hide the handovers from p99, has now been tried. Four nodes joined sixteen of 256 MiB, under 5,000 placed puts a second with `reads=`, which is about 30% of the peak.
+`--repair-rate 1MiB` stretched the join, as large nodes would. The two kinds of run took turns on six cores, at `-O3` and a load average near 100.
+
+| Join | Seconds | Edits | Rate, of calm | Put p99, times calm | Read p99, times calm | Slowest read, ms |
+|---|--:|--:|--:|--:|--:|--:|
+| As it is | 6, 5, 6 | 29, 33, 32 | 96, 102, 89% | 3.7, 4.6, 3.1 | 11.3, 7.3, 4.7 | 367, 331, 292 |
+| Stretched | 64, 95, 66 | 58, 102, 73 | 108, 99, 102% | 1.6, 1.9, 1.8 | 2.3, 2.4, 4.1 | 277, 317, 549 |
+
+Nothing was wrong, lost or failed. The slowest calls are as slow, but fewer calls meet an edit. The stretched join also sends its bytes more slowly than a large node would, so it flatters that part.
+
+No small change was found that mends the short join:
+
+- **Handovers.** A partition that moves to a new pair must change its head once. By its code, the planner already moves the tail first, which saves a second handover.
+- **Taking up maps.** In a join of five to twenty, the nodes' `membership` threads used 3.7 s of CPU, etcd 3.7 s, and the threads that serve calls 18 s. In the first, the allocator and `Replica::assume` lead, each with 1 to 2% of all samples.
+- **Clients' pauses.** A retry sleeps for up to 80 ms, which adds to a handover's wait. Shorter pauses would have thousands of clients ask a head that is waiting to be quiet. They were not tried.
+
+## Sixty nodes on a quiet machine
+
+```sh
+python -m bench.faults.moves --nodes 60 --racks 6 --mib 256 --relay placed --audits 1 --seconds 20 crash pause kill join drain cut-rack
+```
+
+One run at `fe00eb21`, with everything on 32 Zen 3 cores. It put 36,034 a second, which is 70% of the peak. Nothing was wrong, lost or failed.
+`relay`'s puts are placed and its reads are counted, and their waits include queueing. The named puts and kept gets are single calls from Python. Times are in ms.
+
+| Event | Seconds | Edits | Rate, of calm | Put p99 (times calm) | Read p99 (times calm) | Slowest placed put, counted read | Slowest named put, kept get |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Calm | 8 | 0 | | 28 | 41 | 59, 95 | 26, 14 |
+| A node is killed, and returns | 7 | 7 | 97% | 28 (1.0) | 116 (2.8) | 47, 191 | 37, 42 |
+| A node is paused for 4 s | 5 | 7 | 98% | 41 (1.5) | 851 (21) | **173, 1,166** | **1,002, 421** |
+| A node is killed, and repaired | 7 | 19 | 100% | 28 (1.0) | 72 (1.7) | 49, 143 | 87, 28 |
+| 15 nodes join, the first 20 s | 33 | 227 | 99% | **315 (11)** | **1,544 (37)** | 566, 1,904 | 270, 69 |
+| They are drained | 13 | 76 | 102% | 72 (2.5) | **474 (11)** | 135, 667 | 203, 73 |
+| A rack is cut off with etcd's leader, and returns | 15 | 29 | 100% | 229 (8.1) | 1,938 (47) | 952, **2,231** | 1,790, 52 |
+
+Bold figures miss a goal: 100 ms for a placed put or a kept get, 1 s for a named put or a counted read, 3 times calm for a move's p99, and 2 s for a rack's failover.
+A kill and a repair meet theirs, and every event keeps 90% of the rate. The rack's row does not tell its cut from its return, or its partitions from the others. The pause was not profiled.
+
+**The join misses by more than the 7 times above.** That figure had a calm p99 of 161 ms, on starved cores. Two smaller trials of the same join show its shape:
+
+| Trial | Edits | What they did |
+|---|--:|---|
+| The planner against ideal nodes | 38 to 50 | Empty newcomers take 585 copies in a round. Their second round hands over 561 partitions at once, which is 14% of all |
+| Nodes of 64 MiB, under 1,500 puts a second, on six cores | 94 | Nearly all copies had moved in 6 s. In the other 6 s, each round regrouped at most 12 |
+
+A batch of 64 keys almost surely meets one of 561 partitions, and would meet one of 100 four times in five. So smaller rounds would not spare batches, and only a handover that holds up no call would.
+Why the loaded join took 227 edits was not found. Full nodes regroup a few copies in each round, which may be most of them.
+
+## A slow join that filled a node
+
+The same 60 nodes had one more run, at `c42fa9c6`, with `--seconds 70 '--node-flags=--repair-rate 1MiB' join`. Its virtual machine lost about 10% of its CPU to the host.
+The join took 142 s and 157 edits, and kept its rate of 38,000 puts a second. But **put p99 was 5.0 s and read p99 6.8 s, against 18 and 20 ms in calm. 187 calls failed**, the first a named put that was `Full` on a node whose memory was all kept.
+
+**The likely cause is that the one machine ran out of CPU.** That run was not repeated or traced. Five smaller ones were made, with each node's statistics sampled about once a second.
+They are single runs at `-O3`, on nine cores shared with other tests, at a load average of 70 to 110. A quarter more nodes join, under placed puts and counted reads, with `--repair-rate 1MiB`.
+
+| Nodes | Load, of peak | Event | Edits | Put p99, ms: calm, event | Read p99, ms: calm, event | Failed |
+|---|--:|---|--:|--:|--:|--:|
+| 16 of 128 MiB | 70% | A join | 39 | 83, 124 | 106, 321 | 0 |
+| The same | 90% | A join | 37 | 91, 170 | 156, 549 | 0 |
+| | | **No join, but 12 processes spin for 20 s** | 0 | 91, **6,644** | 156, **2,198** | **51** |
+| 60 of 64 MiB | 39% | A join, at `--repair-rate 256KiB` | 107 | 38, 209 | 28, 371 | 0 |
+| The same | 70% | A join | 44 | 71, 663 | 75, 1,242 | 0 |
+| The same | 70% | A join's first 12 s | 53 in all | 44, 839 | 57, 1,124 | 0 |
+| | | **No join, but 15 nodes start, each on its own** | 0 | 44, **232** | 57, **440** | 0 |
+
+**No join gave waits of several seconds, but a shortage of CPU did, with the same `Full` message.** Readers fell 2 s behind, and unread `reads=` values cannot be evicted. Within 4 s, kept objects took 93% of the cluster's memory, and then stayed near 96%.
+The slowest puts spent 51 ms in their calls, and 6.7 s waiting for their writers' earlier calls. On the 60 nodes of 256 MiB, readers need to be only about 4 s behind for that: half of the memory is kept already, and 1 GB a second is put on two copies.
+
+**A join takes CPU from the rig's clients, and a low `--repair-rate` makes it do so for longer.** The nodes together used about 15 to 25% more at 70% of the peak or above, and 35% more at 39%. The editor used three times as much as the median node.
+The rig's limit is the machine's cores, so new nodes add cost and no capacity. A load of 70%, with a quarter more cost and a tenth less CPU, is 97% of what the machine can do. Machines of their own would not share that cost, which was not measured.
+
+**On 60 nodes, the worst seconds were the first,** as the newcomers started and entered the map. In the first join at 70%, a read then took 2.3 s. From 6 s after the join's start, the slowest read took 654 ms and the slowest put 362.
+Starting 15 nodes that join nothing already gave 5 to 8 times calm. The rest of that peak was not divided between the edits that add members, new connections and the first round.
+
+| Guess | Finding |
+|---|---|
+| Puts or reads heap up on one node | No. Over 30 s of the join at 39%, each old node took 201 to 298 puts a second, and each newcomer 125 to 143. They granted 121 to 163 reads, and 33 to 54. The rig's clients are on no node's host, so placement by host was not tested |
+| Writes to a joining copy are paced by `--repair-rate` | No, by the code. Only repair's own messages draw on its budget |
+| Abandoned leases leave `reads=` values kept when their partition moves | Not seen, though 1% of reads are abandoned. Kept bytes were no higher after any join than before it |
+| Small rounds of regrouping make many of the edits | In part. The last 26 of the 107 edits came while at most 45 partitions were moving, and took a third of the time |
+
+No code was changed. Handovers still hold up calls as described above, and the goal of 3 times calm is still missed, even at 39% of the peak.
+
+## The exact rules in 0.4.0
+
+Each node's share of copies follows its `--memory`. A move adds the new copy, waits until it is in sync, and only then retires
+the old one. It is the old one that fills it, so the move keeps the plain objects that the other copies have evicted. A handover first puts the old one last in its chain. A node gets no move for balance while a repair needs it.
+Moves go in rounds of three edits of the map. A copy that is filled waits up to 5 s for the rest of its round, or 0.5 s in a repair.

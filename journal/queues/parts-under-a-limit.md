@@ -59,3 +59,23 @@ the simulated network holds a value of under 8 bytes for a second.
 ## For reservations
 
 A reservation is an allowance that is asked for before any part, with a stated size, a deadline and no shrinking. Unlike these, it must outlast a failover. A bound on items would be one more sum in `Quota::used`.
+
+## The rules in full
+
+These are the details as of 0.4.0. [The manual](../../docs/reference/queue.md#parts-under-a-limit) has what a user needs of them.
+
+An item's first put sets room aside for all of its parts, as if each were as large. A part that fits in that room never waits. One that does not fit asks for room for the rest of the item at its own size,
+and waits ahead of new items, oldest item first. So **give every part a `wait`**, and have a writer put what it owes to earlier items first.
+The room shrinks to twice the mean part for each that is missing. A new head has none set aside, so each item asks again after a failover.
+
+Unfinished items may fill the limit. So that one of them can always be finished, each node lets one item go over the limit, with an *overdraft*.
+
+| The overdraft passes to the oldest waiting item when | The queue then holds at most |
+|---|---|
+| Its item is done, or the queue is back within its limit | The limit, and about one item for each node |
+| Takers hold every finished item of the node, and finished items alone are under the limit | That, and the items that takers hold. So a take's `at_least` can be met |
+| Its item has had no put for 1 s, as when its sampler has died. A put that it had begun holds the turn for 10 s more. That time doubles when it runs out, and halves when an item is finished in time | That, and what the quiet item has stored |
+
+The limit is split by the partitions that each node heads, and a node may also use what the others do not. One that does not answer counts as using its share. A node that has none of the queue admits one item of any size.
+
+In a queue with readers, every put waits for room, later parts first. The overdraft passes on once a reader holds its item and has no other to take.

@@ -113,3 +113,86 @@ the simulator's fingerprints were the same before and after, over 300 seeds of `
 - `QueueState` is one queue, and `Directory` the table of them. `Registry` still has the handovers.
 
 One lock still covers every queue. A lock for each would need a shared one for the map, and a third for the letters to copies, which every take writes. The simulator has no threads to check that with, and no measurement has yet shown a wait for the lock.
+
+## The mechanism in full
+
+These are the details as of 0.4.0. [The manual](../../docs/guides/queue.md#when-a-node-fails) has what a user needs of them.
+
+An item is an ordinary kept object, with a key under `NAME/~queue/`. So `ls` lists items, `get` reads one, and
+`remove_prefix("job7/")` takes a job's queues with the rest of it. The writer picks a key in a partition that its own
+node heads. Each copy keeps an index of its items in memory, and the head leases them. `done` is a removal, and of
+two removals only one finds the item.
+
+The parts of an item are kept objects in one partition. With the last, their head adds an empty item, the *seal*, which is leased as any other.
+`done` turns the seal into a receipt, which shuts out repeats, and then the parts are removed.
+A `remove` of any of the keys writes a receipt of another kind, which goes with the last part. So a new head finishes a removal that the old one began.
+A part whose `ttl` has ended cannot be read, and keeps its memory until its item has a receipt. That takes a moment, or up to 10 minutes while its partition cannot be written.
+
+An item with readers has no seal. Its head keeps a *ticket* for each reader that is not done: an empty item in that reader's own queue, `NAME/~queue/READER`, which is also its name in `stat` and `/metrics`.
+A reader ends its turn with one write, the last of the parts that it adds, or an empty one. The head admits that only for the reader's present ticket, and takers see the other added parts only once it is stored.
+The head then removes or replaces the ticket, and after the last reader it writes the receipt. All of this follows from the stored parts, so a new head or a load goes on from them.
+
+A reservation is an empty kept object in its item's partition, which the head removes when the item is finished or renewals stop. Writers that want a place line up at the head of one partition, which the queue's name fixes.
+The writer whose turn it is counts the queue on every node and stores its reservation. If it finds no room, it yields to any writer that is ahead of it in line. If it has lost its turn by then, it removes that and lines up again.
+
+A taker waits on one node, its own host's if there is one. Among nodes that are equally near, it moves to the one that last
+offered it items. That node tells each of the others once that it wants items, and again only after it has had an offer.
+For writers and takers alike, a node that heads next to nothing is stood for by its partner.
+
+| An item becomes ready, and | It goes to |
+|---|---|
+| A taker waits on its node | That taker, unless one elsewhere has waited 1 s longer |
+| Takers wait only elsewhere | The node whose taker has waited longest, unless a taker of its own node comes first |
+| The same, and the node's last put took over 20 ms | The same, but the offer waits for as long as that put took, up to 1 s. It does not wait if the node has had no taker for 1 s, or the other has waited for 1 s |
+| No taker waits | The next to come. A node with old items tells the nodes that have takers, which send them there first. One that finds only much younger items there goes back |
+
+The messages are in [`queue_messages.h`](../../src/wire/queue_messages.h).
+
+### When a partition changes heads
+
+A head tells the other copies of each lease as it grants, renews or ends it, and each copy marks the item in its segment. A take is answered only once every
+copy in sync has done so, and the joiners too if those are fewer than `--copies`. While one is yet to join or is down, or has not answered for 0.9 s, its partitions' items are withheld, and the head complains of it
+as for a stuck write. A taker that hands items back tells every copy itself, so they are
+free after a failover though it has left by then.
+
+After a failover or a restart, the head cannot tell when a lease was last renewed. It counts each from that moment, so a crashed taker's items return one TTL after it.
+
+The new head withholds the items that it has taken over, which count as `taken` meanwhile.
+
+| The old head is | They are withheld until |
+|---|---|
+| Up | It has passed on its leases and its counts of deliveries. If it cannot, they wait for one lease TTL and 5 s, and takers renew at the new head |
+| Unknown, since the partition had none or the new head has skipped a map | Every holder that is up has said that its leases have ended |
+| Down | One other node has the new map, in a cluster of four or more. Until then the old head may be serving on the word of the others |
+| Down, and it had not yet told the new head of its leases | One lease TTL has passed. Takers renew at the new head meanwhile, and the renewal of an item that a merge has yet to bring starts that time again. That is so for a copy that has only just been filled, an old copy that replaces a lost one, and a partition that other nodes have stood in for |
+
+### A put that meets a fault
+
+After 200 ms with no answer, or longer if puts have been slow or are large, the writer stores a *standby* on other nodes
+and returns. Once the first partition answers again, the standby's head asks it to put an empty *receipt* under the item's key.
+If that succeeds, the first attempt can no longer land, and the standby is delivered. If the key exists, the standby is removed.
+A node that is in no cluster has no standbys, and is waited for until the client's timeout.
+
+A writer that has had its answer confirms so to the head, which tells the other copies. An item with no confirmation leaves a
+receipt when it is done, so that a late standby finds its key. A writer that has placed no standby within 5 minutes raises `Unavailable`,
+and a node refuses an attempt that comes much later, as from a writer that was frozen.
+
+A receipt counts as an object, but no listing or lookup finds it, and no remove or `clear()` takes it. Its head removes it after 10 minutes, once every
+partition has a complete copy up and no undecided standby of that item.
+
+`clear()` and `remove_prefix` shut out the attempts that are still on their way. A writer that still waits sends its own again.
+So does a take with a `min_step`, which therefore drops nothing later if its taker has died.
+
+### Counts, limits and turns
+
+Every copy keeps the count in its segment, and a repair copies it with the item. A merge takes the highest count.
+A new copy that has no room for an item yet keeps its count in memory, and the 1,024 highest such counts in its segment. If it has more, restarts, and
+the head is lost too, a partition's items get at least the highest count that was left out there.
+While fewer than `--copies` machines are up, no item is given out: its delivery could not be counted, and `done` could not free it.
+
+While the chains of a limit are silent, writers ask their other copies,
+and put on the next node only what is left of it.
+
+The first writer in line asks every node for its count, and so does a take that waits for stragglers. Each asks again at most every 8 ms, or less often in a cluster of over 32 nodes.
+
+A client with readers tells every node once, before its first put or take. A node that has started since then knows only its own items.

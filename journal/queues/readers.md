@@ -65,7 +65,7 @@ I also found by reading that a load without `replace` could take a ticket that w
 ## Checks
 
 `simulate --pipeline` passed 900 seeds, and 400 with `--moves`. With the check of the lease taken out, 7 of 40 failed.
-The simulator has no saves or full tables for this load. The recorder has saves, and Python's tests have both.
+The simulator has no full tables for this load, and [got saves later](writers-during-a-load.md). The recorder has saves, and Python's tests have both.
 
 A node that stops hearing from a loader for longer than its lock lasts takes up the items that it has so far. That [lost readers' work](../testing/readers-as-a-user.md), until loads stored additions first.
 

@@ -124,3 +124,27 @@ A listing [is still not a miss](old-copies.md#a-listing-is-not-a-miss). It could
 keys in each term, and fail on a short chain.
 
 With no room for a page, or for a kept value in doubt, misses wait once their room is gone, and other tombstones still cost the old copies.
+
+## The exact rules in 0.4.0
+
+Once a shard's tombstones reach a quarter of its objects, or of their room, the head takes a checkpoint. It tells the other copies
+which values it still has, in 16 bytes each, and they drop the tombstones. A merge then drops any older value that is not listed.
+Most misses need no tombstone after that. So a repair may last for any number of misses, removes and removed prefixes.
+
+A head that failed may have evicted a key and staged an `if_absent` put of it. So before the new head tells the retry that the key
+exists, it takes a checkpoint of that one key.
+
+A node has room for one tombstone for each KiB of `--memory` (131,072 at least) or for each object, and fewer if its object table is
+nearly full. Each shard is judged on its own, and keeps 1/60 of its slots and up to 128 more, with their records, for checkpoints. No tombstone is ever dropped
+to make room for a write. There can be no checkpoint while every complete copy is down, or while a joiner has no room for a kept value
+that was in flight at the failure.
+
+| If | What happens |
+|---|---|
+| Tombstones take half of the room | A first miss waits for a checkpoint |
+| The object table is full, and a checkpoint would free slots | A put of a new key waits for it |
+| They take one and a half times the room, and no checkpoint is coming | New keys of that partition are refused as `Full` |
+| Every complete copy stays down, and they take three quarters of a shard's slots | The same, so that other partitions keep their room |
+
+A listing waits for one checkpoint of each partition that has an old copy, so no merge brings back a key that it left out. It does not time out while they get on. Where fewer
+than `copies` nodes are up to hold one, the listing is partial.

@@ -84,3 +84,13 @@ Waiting is the one choice that loses nothing, and `--rejoin-wait` bounds it.
 ## A second failure
 
 The notes [outlast the head's process and its machine](../bugs/bug-notes-ended-with-their-process.md).
+
+## The exact rules in 0.4.0
+
+Copies evict apart, so on full nodes the oldest plain objects are on one copy only. A copy that returns keeps those, and is not sent the ones that it had evicted.
+It drops one that a client was meanwhile told is absent: by a miss, or by a listing or `remove_prefix` that would have had it. Every copy in the chain hears of those, so the loss of the head changes nothing.
+It drops all of a partition's if no copy can tell any longer, as after a third failure.
+
+Each copy [notes](notes-of-absence.md) those keys in its own memory, about 14 bytes each, and logs up to 1.5 million in its segment for a restart. The notes may take 1/32 as much as `--memory`, or 256 MiB if that is more.
+If a head's fill that, listings of new prefixes wait, and [checkpoints](../../docs/failures.md#checkpoints) stop, until the copy returns or its repair begins.
+A repair copies only what the chain still has, so from its start what that has evicted counts as evicted. A copy that returns before the end still keeps those objects, unless the notes have filled meanwhile.

@@ -319,3 +319,27 @@ keys refused misses in every later repair, and gave up its old copies for a sing
 Live records alone failed the simulator, whose 1,500 seeds no longer reached a shed. Shedding early costs no data,
 and free records may be too scattered to use, so it keeps the mark. The simulator's heaps grow in one step, which
 exaggerates the first row.
+
+## The exact rules in 0.4.0
+
+A machine counts as lost once, however many of its nodes held the partition, and however often it comes back empty.
+
+| When | What happens |
+|---|---|
+| The last complete copy is down | Its keys are `Unavailable` until [its chain is back](../../docs/failures.md#when-a-chain-stops) |
+| The last complete copy is lost | All the other holders are merged, and the newest version of each key wins. Old keys are `Unavailable` until then. A further loss that takes the count to `copies` is [a loss of data](../../docs/failures.md#when-the-newest-copies-are-lost) |
+| Nodes that only stood in for others are lost | That counts as no loss for a partition if they had stopped cleanly, and had taken no write, listing or counted read there. So the last nodes to stop in an idle cluster take only their own partitions with them |
+| Fresh copies had taken over before that | Once every holder is back, they are merged into one that has the old keys, so that full nodes need not evict. Their keys are `Unavailable` meanwhile |
+| A write was in flight when its chain lost a copy | Its key is not served until `copies` nodes have the write, since a merge could otherwise take the key back in time |
+
+An old copy may have a value that the chain has since evicted or removed. So while one exists, the chain keeps a
+tombstone for each key that loses its value or misses, and no merge can bring that key back. The head leaves none when it evicts a value that every old copy has had. A first miss is then a write,
+and waits as a put does.
+
+A copy is told the end of a `ttl` by its own clock, which the sender reads with a few pings. So a repair adds only the quickest ping's time on its way.
+
+`remove_prefix` cannot ask an old copy for its keys. So it leaves a range tombstone in each partition that has one, and a merge
+drops the values that this covers. It does not wait for a repair, only for a merge that is under way. Where the last part of a merge has no room, it removes each key that any holder has. If every copy of the older
+keys is down and there is no room for the tombstone, it removes all that it finds and is `Unavailable` at its `timeout`.
+
+These tombstones have room of their own, half as much as the others. A checkpoint replaces them too.

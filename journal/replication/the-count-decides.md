@@ -105,3 +105,26 @@ A log cannot show by itself that its unacknowledged write was overruled. But the
 With `reads` over 1, the later chain may have counted a reader and kept the value. The head's tombstone still wins the merge, so it gives the reads that the layer's tally has left to its own waiting readers.
 A retried remove had the same fault by reading: two removes could both say that they had found one value. It now ends in doubt, unless its own tombstone has outlasted the merge.
 The tests are `RivalReads` and `ARetriedRemoveIsNotToldThatItFoundWhatAnotherChainMayHaveRemoved`.
+
+## The exact rules in 0.4.0
+
+1. The head grants the object while its chain can take writes. Another copy does so only if the head's bytes are damaged.
+2. The reader copies and checks the bytes. It then sends a [count](../../docs/reference/protocol.md#counting-a-read) in place of its release, and waits for the answer.
+3. The head adds the count to the object's tally, and writes the tally down the chain. The k-th count is a remove. Later counts are too late.
+4. A get returns the value only if its count was in time. Otherwise it looks the key up again, and finds a miss or a newer version. A late lease's release gives false.
+
+A reader sends its count again until it is answered, to whichever node is then the head. A count that a node refuses changes nothing.
+
+| When | What happens |
+|---|---|
+| Batches want the same objects | Each key goes to the batch that counts it first. The losers have copied those bytes in vain |
+| The counts that wait at the head will use the object up | A lookup waits for them, as for any write |
+| A count is sent again after the object has gone | The last remove, or an eviction, writes the ids of the object's counts to each copy's log of writes. Repair takes them along, so any later head can tell whether this one was among them |
+| A node stops | It answers the counts that it has begun, and refuses the rest |
+| The key was removed or replaced under a lease | The head still holds the leased version, and gives out the reads that it had left. After a change of head or the lease's end, the count is too late |
+| No node takes a get's count within its `timeout` | The get is `Unavailable`, and the object stays |
+| A count has no answer, and no head can tell whether it was taken | A release gives false after the `timeout`. A get waits for a second longer, and at least 10 s, and then returns its value, since an error could lose it. The client goes on sending the count. Its later calls on that key wait for this, and so does closing it |
+| A count comes twice | The tally lists the id of each count that it has, in the object's record, and is stored and sent whole. So a count is added once, through any restarts and moves |
+| The list is full | An object with up to 4,096 `reads` has room for them all from its put. The readers of any other say when they have heard their answer, in one more round trip. Only their ids are dropped, so a read that is not listed is new. While no id can go, the count waits for 2 s, and the readers that were silent throughout are then taken for dead |
+
+A grant counts nothing by itself. An object becomes evictable once its reads, and the [claimed](../../docs/reference/protocol.md#claiming-a-lease) leases that were never released, come to k. A claim is two bits for its token and one count for its object.

@@ -9,7 +9,7 @@ Each comparison had its own 32-core AMD EPYC VM. The commits took turns, the old
 scripts/install-packages bench/peers/packages.txt tests/chaos/packages.txt && make
 build/leasehold bench relay --nodes 60 --memory 512MiB --transport tcp --writers 16 --readers 32 --duration 5s \
   --node-threads 1 --node-options "--fetch-threads 1" --json    # and each row's options
-bench/peers/compare.sh cluster --gib 30 --only memcached --groups 1 64 --print-only
+bench/peers/compare.sh cluster --gib 30 --only memcached --groups 1 64
 ```
 
 ## On a quiet host

@@ -36,7 +36,7 @@ and two calls ran out of their 10 s. Leave more of the peak free, or pause betwe
 
 ## Work queues
 
-These are closed-loop rates through a [queue](../../docs/queue.md), with `relay`'s sizes and leaks and two copies. Every keyed line reads each object once.
+These are closed-loop rates through a [queue](../../docs/guides/queue.md), with `relay`'s sizes and leaks and two copies. Every keyed line reads each object once.
 No item was wrong, failed or lost. **Where the network is the limit, the queue relays 2.6 times as much as keyed `relay`. On one machine it is level with memcached's best case.**
 
 Links are the limit in `SECONDS_MEASURED=8 bench/hosts.sh 60 256MiB 200mbit bench/queue_hosts.sh`, which makes hosts out of network namespaces:
@@ -55,7 +55,7 @@ On [60 machines](#on-60-machines), with `bench/machine.sh queue` and the same cl
 | Keyed `relay`; one run | 875 | |
 | memcached, told its keys, each batch on one server and read at once | 2,160 (2,119 to 2,172) | |
 
-Processors are the limit in `bench/peers/compare.sh queue --print-only --gib 30`, on 60 servers of one machine. Its host kept back 3% to 5% of its CPU time.
+Processors are the limit in `bench/peers/compare.sh queue --gib 30`, on 60 servers of one machine. Its host kept back 3% to 5% of its CPU time.
 Twice memcached's rate is [above the ceiling](../queues/queue-speed.md#the-roofline) there.
 
 | | Thousands a second | CPU for each item, µs |
@@ -81,7 +81,7 @@ In one run of `bench/queue_waits.sh` on 60 nodes, an item reached a taker 2.3 ms
 
 ## Weights
 
-These time a [model](../../docs/weights.md) from the start of publishing to the slowest reader, through Python unless stated. A pass is the model's bytes over a link's rate,
+These time a [model](../../docs/guides/weights.md) from the start of publishing to the slowest reader, through Python unless stated. A pass is the model's bytes over a link's rate,
 and headers make 1.05 the least possible. No read was wrong.
 
 | Hosts | Model | Each round, s | Passes |
@@ -233,3 +233,59 @@ In `census`, 10,000 idle clients cost the node 2.9 KB each (2.8 to 3.2) and 3% o
 
 A node must hold about half a second of puts, plus one TTL of leaked leases. That is 2.6 GB at 100,000 puts a second, so a smaller node limits the rate.
 With expiry alone, the limit is the node's size over the TTL. Nothing here measures nodes of hundreds of GiB, or a real network card.
+
+## Tables that the manual no longer has
+
+These are from the making of 0.4.0.
+
+### Failover on four nodes
+
+```sh
+make && taskset -c 0-7 .venv/bin/python -m bench.faults --mib 1024 none kill silence cut-from-peers kill-etcd
+```
+
+Each event strikes a cluster that runs `relay --reads true` by TCP at 80% of its peak, which is about 21,000 puts a second. Four nodes of 1 GiB, three etcd members and 40 clients share 8 cores.
+Python threads time single calls beside it. The last columns are of `relay`'s worst second, queueing included. Cells give two runs, in which nothing was wrong, failed or lost. A third gave no report.
+
+| Event | Slowest put, ms | Slowest get, ms | Put p99, s | Read p99, s |
+|---|--:|--:|--:|--:|
+| None | 30, 23 | 30, 18 | 0.11, 0.11 | 0.08, 0.07 |
+| A node is killed | 83, 72 | 29, 19 | 0.22, 0.16 | 1.6, 1.5 |
+| Its process is paused for 3 s | 1,716, 1,716 | 50, 50 | 2.0, 1.7 | 3.4, 3.6 |
+| It is cut from its peers | 1,279, 1,287 | 22, 18 | 1.3, 1.3 | 1.9, 1.9 |
+| All of etcd is down for 4 s | 23, 27 | 16, 20 | 0.04, 0.05 | 0.05, 0.06 |
+
+### Weights through one node
+
+`bench/python/many_tensors.py` goes through one local node. Each row is the median step of one run, on three cores of a busy machine.
+
+| Model | Publish, s | Fetch, s | A plain copy, s | The first publish and fetch, s |
+|---|--:|--:|--:|--:|
+| 16.2 GB (`--tensors 300 --elements 27000000 --memory 32GiB`) | 1.39 | 0.78 | 0.51 | 1.6, 1.1 |
+| The same with 2% changed (`--every 50 --deltas 8`) | 0.92 | 0.59 | 0.61 | 9.8, 1.0 |
+| 18,432 tensors of 8 KiB | 0.26 | 0.17 | 0.06 | 1.0, 2.3 |
+
+### 256 nodes
+
+`.venv/bin/python -m bench.scale` runs 256 small nodes on one machine, with no load.
+
+| Step | Seconds |
+|---|--:|
+| Form | 2.6 (2.3 to 3.5) |
+| `leasehold stop` | 1.1 (1.0 to 1.3) |
+| Start again | 5.3 (4.0 to 5.6) |
+| Serve 12,800 clients, of which 1,024 start at a time. None fails | 15.9 (13.5 to 24.7) |
+
+### Slow hosts in namespaces
+
+The same series runs on one machine, with hosts made of network namespaces, of which a few may have half the CPU or half the link:
+
+```sh
+bench/bundle.sh
+CORE_SHARE=2 SLOW_CORES='8 23 38 53' bench/hosts.sh 60 none 10gbit bench/series_hosts.sh
+CORE_SHARE=2 SLOW_LINKS='8 23 38 53' MIB=192 FILL=60 bench/hosts.sh 60 none 200mbit bench/series_hosts.sh
+```
+
+[In two runs of each](reading-on-other-hosts.md), four such hosts cost the others about a fifth of their rate with named keys, and nothing by reference.
+
+`FAULT=pause bench/hosts.sh 6 256MiB 10gbit bench/placed_hosts.sh` gives each host's slowest placed put while a node fails.

@@ -6,7 +6,7 @@ that is a ring and one table. They have no membership, retries, waiting for room
 
 ```sh
 cmake --build build --target roofline_node
-bench/peers/compare.sh sustained --gib 30 --only model,indexed-model,memcached,leasehold --groups 1 --duration 5s --print-only
+bench/peers/compare.sh sustained --gib 30 --only model,indexed-model,memcached,leasehold --groups 1 --duration 5s
 ```
 
 | 32 Zen 3 cores, in turn | Thousands of puts a second | CPU µs | Messages | Machine busy |

@@ -82,3 +82,34 @@ It is read into fresh memory and copied again, since its tasks may not take the 
 
 - A miss needs every copy, also for a key that was written once: each copy evicts by itself. So misses still fail while only clients cannot reach a node.
 - A get of 4 MiB or more through a mirror still waited for the map, or 3 s. It [now moves](../testing/reads-and-packing-as-a-user.md#a-mirrored-get).
+
+## The exact rules in 0.4.0
+
+A client takes the first of these that applies.
+
+| Copy | When |
+|---|---|
+| The head | The last key with the same first word had `reads`. Only the head grants such a key |
+| The one on its own host | That node has neither failed in the last 3 s, nor been overtaken in the last second |
+| The quickest | Its recent waits are under half those of the client's favourite, less 4 ms |
+| Its favourite | Otherwise |
+
+Each client has a favourite node in each pair, chosen at random, so a batch wakes one node of a pair and the clients together use both. Values over 512 KiB are spread over the copies by partition instead.
+A node that heads no partition, has failed or has been overtaken is asked last. A node's waits count half as much after each second, so a slow one is tried again every few seconds.
+
+### When that copy is silent
+
+| Step | After | Then |
+|---|---|---|
+| A lookup or `contains` | The hedging time | Another copy gets a *second try*, and the first answer wins. Only a grant counts from the second |
+| A get's fetch | The hedging time | The get leases the same version at another copy, and fetches the rest there. If the value has been replaced, it begins again |
+| The same, through a [mirror](../../docs/architecture.md#mirrors) | The hedging time, at least 20 ms, with no piece finished | The get pings its node. If that has no answer in the hedging time, the other pieces come from another copy |
+| A handshake | The same, and at least 50 ms | As for the step that needed it |
+| Asking for the map, or the first seed | The hedging time | Another node is asked too, up to four in all |
+
+The *hedging time* is from 10 ms to 1 s, and starts at 60 ms. It is at least four of the client's usual lookups, and grows until at most about one call in 60 has a second try.
+
+A second try asks for no value over 4 KiB. A node that is overtaken is told so, and leaves the values out if it has yet to answer.
+Bytes still cross twice if they had left the first node: up to 512 KiB for a lookup, and for each of a fetch's two connections 4 MiB or an eighth of its bytes, plus what the sockets hold.
+
+A read under a lease that the program holds cannot move, since a silent node may have crashed, and its tokens must then fail.

@@ -95,3 +95,36 @@ A value of `put_many_under` may now have its own retention, so the benchmark mak
 
 The whole costs a fifth more, and nearly all of that is in the nodes. Writers are 5% of it, and their profile is flat, so nothing more was cut there.
 Only a head grants such an object, and that is on the writer's host. So a reader never uses its own host's copy, which matters among six hosts and hardly among 60.
+
+## The rules in full
+
+These are the details as of 0.4.0. [The manual](../../docs/guides/placing.md#spilling) has what a user needs of them.
+
+One host may write far more than the rest, or have a slow partner. Its node then turns its puts away before it evicts anything for them. The writer asks up to 12 chains how they stand, and uses those that are clearly better.
+
+| The caller's chain | Gives way to a chain that |
+|---|---|
+| Is about to evict a value that nobody has read | Has free room, or keeps its values twice as long |
+| The same, and most of what it could evict is unread | Also one whose next victims have been read, and are no younger |
+| Has under an eighth of its room free or evictable. Named keys need that, since they have no other place | Has a quarter of its own room more than that |
+| Is copying 90% of the time, and takes over 20 ms for a write | Keeps up, if most chains are idle a fifth of the time and take a third as long. Where most are busier, the factor is 32 |
+
+In a job, room means the job's share of each node as well, and an unread value that the share would evict counts as [an eighth as old](../bugs/bug-job-loses-values-beside-full-nodes.md). The items of a queue with no `limit` spill by the first three rows.
+
+A writer that has left its host asks again up to five times a second, and returns as soon as it can. It leaves a slow chain for 1 to 4 s. Where all chains are alike, puts stay on their host.
+They send no extra message while values are read in time. If every chain is past one of those rows, each process asks four of them once for each turnover of the memory, and at least every 10 s.
+It asks again after a change of the map, or if a chain was silent. What it learns holds for one job and one `near`, and not for far smaller values.
+
+Only a chain's head turns away a value of under 4 MiB. Outside replica sets, a later copy may be fuller than its head, and evict.
+
+### When a chain is full or silent
+
+The values that a chain has not taken go to another, under new names.
+
+| The chain | Then |
+|---|---|
+| Has no room | Others are tried. A put is `Full` only once every chain has refused a value that was no larger. With `wait`, it waits in one place after six refusals. Meanwhile it asks eight other chains about every 0.2 s, and moves once one has room |
+| Is down, or refuses the connection | The put goes elsewhere at once |
+| Is silent | After 10 ms, plus three times what the slowest recent puts took for each MiB, plus 0.5 ms for each MiB of its largest value, the put asks the chain's nodes and two others. It goes elsewhere if one of its own does not answer in that time again, while another answers at once. That makes 20 ms on a calm cluster, and 80 ms for a new client. The process avoids that node until it answers, for at most 4 s at a time |
+| Is only loaded | The put stays while its bytes move, while the head hears its next copy or sees it take bytes, or while other nodes are as slow to answer. Even so it goes elsewhere after 1 s with no progress, or more where puts have been slow. A head has 4 ms more for each MiB of a large value |
+| Is the only one, as on a lone node | The put retries under its name until its `timeout`, as `put` does |

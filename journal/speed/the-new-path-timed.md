@@ -15,11 +15,11 @@ It has fixed pairs and bulk acknowledgements, and sends every release at once. L
 ```sh
 scripts/install-packages bench/peers/packages.txt && make cli
 # In 0.3.0:
-bench/peers/compare.sh sustained --gib 30 --only leasehold --groups 1 --duration 5s --print-only
-bench/peers/compare.sh cluster --gib 30 --only leasehold --groups 1 64 --print-only
+bench/peers/compare.sh sustained --gib 30 --only leasehold --groups 1 --duration 5s
+bench/peers/compare.sh cluster --gib 30 --only leasehold --groups 1 64
 # In the new path:
-bench/peers/compare.sh sustained --gib 30 --only leasehold,memcached --groups 1 --duration 5s --print-only
-bench/peers/compare.sh cluster rollouts --gib 30 --only leasehold,memcached --groups 1 64 --variants thin reads --print-only
+bench/peers/compare.sh sustained --gib 30 --only leasehold,memcached --groups 1 --duration 5s
+bench/peers/compare.sh cluster rollouts --gib 30 --only leasehold,memcached --groups 1 64 --variants thin reads
 ```
 
 "Sustained" is the highest rate that a search held for 5 s with a put p99 of 10 ms. A longer run may hold less. The other rows are closed loops.
@@ -54,7 +54,7 @@ Most of the gap in CPU is on the servers' side: about 190 µs against 100.
 `a63d8f8` took turns with "Format hand_over.cc", which acknowledges each put at once. These are closed loops. The new path had nothing wrong, failed or lost. That was not recorded for `a63d8f8`.
 
 ```sh
-bench/peers/compare.sh cluster --gib 30 --only leasehold,memcached --groups 1 --variants reads --older "BASELINE=--fetch-threads 1" --print-only
+bench/peers/compare.sh cluster --gib 30 --only leasehold,memcached --groups 1 --variants reads --older "BASELINE=--fetch-threads 1"
 ```
 
 | Rate (CPU µs) | `a63d8f8` | New path | memcached |
@@ -69,7 +69,7 @@ They weaken a promise of availability, and [had shown no gain in CPU without pai
 `src/replication/chain.cc` leaves `op.unhurried` false. In both, the last copy answers the client.
 
 ```sh
-bench/peers/compare.sh rates cluster --gib 30 --only leasehold --groups 1 --print-only
+bench/peers/compare.sh rates cluster --gib 30 --only leasehold --groups 1
 ```
 
 | Load | Figure | Prompt | Bulk |

@@ -57,3 +57,7 @@ It is in the commit "Send values with their grants from the arena, let releases 
 | Pinning the writer's pages | 6% |
 
 Senders copy nothing already, and in one run `bench large` read 4 MiB values at 1.24 times the rate of plain TCP streams. Only the last two rows could shrink without dropping a check or TCP. That was not tried.
+
+## The exact rules in 0.4.0
+
+Over TCP, up to 512 KiB of a node's values come with their grants, straight from the arena, or up to 4 MiB if the network's round trip is long. A value of 2 MiB or more uses two connections. Every get, read and view goes through one function, with the check inside it.

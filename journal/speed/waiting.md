@@ -96,3 +96,9 @@ is an exit to the host. That was about 18% of all CPU in `relay` over loopback. 
 against 256,000, and memcached 301,000 against 261,000. Loopback connections now use Reno, and the comparison
 gives it to the peers too. Other connections keep the machine's choice. Cubic could not be tried: the kernel
 does not allow it in a network namespace here.
+
+## The exact rules in 0.4.0
+
+Each control thread serves its own connections and its own links to other nodes, and locks one shard at a time. Fetch threads share no lock with them, except to ask whether an object is a [job's](../../docs/guides/jobs.md#the-secret), and cannot link to the index or the lease code. Other threads do handshakes, timers and repair, membership, and requests that may block. A waiting thread polls before it sleeps: for up to 1 ms if it has at most eight peers, and otherwise for 50 µs. If other programs keep its core, then for a while it polls for only 25 µs, or with more than eight peers not at all.
+
+A client works on its caller's thread, with connections from a pool, so no reply passes between threads. It dials a node when it first needs it, 16 at a time. A batch sends its largest part first, and sleeps until its last part is answered, not for each reply. asyncio and the client's background work, such as renewals, run as fibers that share one thread's connections.

@@ -87,8 +87,8 @@ The node's release shows no gain here, where one value in 17 has such a size. A 
 At the commit that reverts the eight switches, with each rate held for 5 s. The host kept back CPU time in most runs, and every row scatters by a third or more, so these rank nothing finely.
 
 ```sh
-bench/peers/compare.sh sustained --gib 30 --only leasehold --set leases=false --groups 1 --duration 5s --print-only
-bench/peers/compare.sh sustained --gib 30 --only leasehold,memcached --groups 1 --duration 5s --print-only
+bench/peers/compare.sh sustained --gib 30 --only leasehold --set leases=false --groups 1 --duration 5s
+bench/peers/compare.sh sustained --gib 30 --only leasehold,memcached --groups 1 --duration 5s
 ```
 
 | | Rate | CPU µs |

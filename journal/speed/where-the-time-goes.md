@@ -2,7 +2,7 @@
 
 **By reference, 60 nodes sustain 101,000 objects a second, and the hardware's limit is about 376,000. That is 1.08 times hashed memcached, so the goal of 1.5 was missed. Small messages for reads take about half of the CPU, and the slowest puts wait behind their own writer.**
 
-This is 60 nodes with two copies on quiet VMs of 32 Zen 3 cores. A model made the runs, at `964733d3` and the hour before it. [The first table](#before-every-node-headed) has the commands and the limit.
+[The final figures](final-figures.md) are later. This is 60 nodes with two copies on quiet VMs of 32 Zen 3 cores. A model made the runs, at `964733d3` and the hour before it. [The first table](#before-every-node-headed) has the commands and the limit.
 
 ## With every node a head
 
@@ -91,7 +91,7 @@ This is 60 nodes with two copies on one quiet VM of 32 Zen 3 cores, which is not
 ```sh
 bench/peers/compare.sh sustained --gib 30 --only leasehold,memcached --groups 1 --variants reads --duration 5s --turns 3 --breakdown
 build/leasehold bench sockets --group 64 --refer-from 16KiB     # the limit; --group 1 for named keys
-bench/profile.sh bench/peers/compare.sh cluster --gib 30 --only leasehold --keys reference --set rate=90000 --set readers=12 --print-only
+bench/profile.sh bench/peers/compare.sh cluster --gib 30 --only leasehold --keys reference --set rate=90000 --set readers=12
 ```
 
 ### The table
@@ -171,7 +171,7 @@ On six nodes they first ran at 4.5, 5.9 and 3.9 GB/s, beside 7.2, 5.6 and 7.8 wi
 
 ## Later, with deposits and the larger ring
 
-[The manual's table](../../docs/performance.md#sustained-rates) is of `bbb14cb7`, in turn with `3f245ef8` and memcached on one VM, with trials of 2 s. A model made the runs. The host kept back CPU time during our first turn by reference.
+This table is of `bbb14cb7`, in turn with `3f245ef8` and memcached on one VM, with trials of 2 s. A model made the runs. The host kept back CPU time during our first turn by reference.
 
 | Thousands a second | Leasehold | Beside | Ratio of medians | Goal |
 |---|---|---|--:|--:|

@@ -1,6 +1,6 @@
 # Why named keys fell
 
-**Named keys cost more than in `3f245ef8` because [every node heads](../cluster/every-node-heads.md). No later change has a cost that these runs can show. One head for each pair gives back the release's CPU time and median wait, but not all of its sustained rate, and placed puts pay for it.** So nothing was changed, and named keys are still slower than in the release.
+**Named keys cost more than in `3f245ef8` because [every node heads](../cluster/every-node-heads.md). No later change has a cost that these runs can show. One head for each pair gives back the release's CPU time and median wait, but not all of its sustained rate, and placed puts pay for it.** One head [until the first placed value](#one-head-until-the-first-placed-value) spares them, but gained too little, and was reverted. So nothing was changed, and named keys are still slower than in the release.
 
 A model made the runs: `relay` on 60 nodes and 32 AMD EPYC cores, with 30 GiB. Named keys go by TCP. Nothing was wrong, failed or lost in any run that is given.
 
@@ -80,7 +80,10 @@ Three things have no known cause:
 |---|---|
 | One head for each pair, with deposits | Timed above. It moves the loss to placed puts. Depositing large values too would mend only the bytes |
 | The other node heads a sixteenth, for its host's placed puts | Timed for named keys only, and nearly as good as one head. But 8 partitions cover a quarter of the 32 shards, and [such a backlog could not be repaired](../bugs/bug-backlog-on-a-tail.md) |
-| **Placed values get partitions of their own** | The one to build. Not built or timed: named keys should get the column of one head, and placed puts keep today's |
+| **Placed values get partitions of their own** | The only one for a cluster that has both kinds of key. Not built or timed: named keys should get the column of one head, and placed puts keep today's |
+| One head until the first placed value | [Built and reverted](#one-head-until-the-first-placed-value) |
+| The other node heads just enough to cover the shards | That is 32 of a pair's 136 partitions, so by arithmetic a batch still meets 36 heads |
+| A writer sends a pair's share to one node, which passes on what the other heads | Not built. It is a second write path, with a third hop for half of the keys |
 
 How to build the last:
 
@@ -92,6 +95,38 @@ How to build the last:
 
 It makes the map larger, and a pair then has two units of repair where it had one.
 
-## Wrong guess
+## One head until the first placed value
+
+The commits are "Give a replica set one head until the cluster takes a placed value or an item" and "Hold a queue's first items under a limit until the heading is shared", both reverted. They add about 140 lines besides tests.
+
+The first member of a set heads all of its partitions but one or two for each other member. Clients read last from a node that heads nothing, so with that token both nodes answer reads, and a slow node is still spared, with no new field on the wire.
+A node reports its first placed value or item. The editor then sets a flag in the map for good, and shares the heading in one round of handovers. The lead is fixed by the order of members, since a lead that followed the present heads could oscillate among strays.
+
+These are named keys on a quiet VM, in three rotating turns. Each turn had a closed loop and two runs at 70,000 a second. The host kept back 5% to 7% in the two runs that are starred.
+
+| | `3f245ef8` | Every node heads | One head at first |
+|---|---|---|---|
+| Closed loop, thousands a second | 109, 106, 114 | 97, 95, 104 | 99, 98, 101 |
+| Its messages; switches for an object | 5.5; 1.6 | 6.4; 2.1 | 5.8; 2.0 |
+| CPU µs at 70,000 | 334, 332, 334, 331, 318, 322 | 349, 345, 348, 344, 337, 340 | 330, 336, 335, 338, 335, 337 |
+| Put p50, ms | 3.6, 3.5, 3.6, 3.5, 3.2, 3.3 | 4.8, 4.5, 4.3, 4.2, 3.9, 3.9 | 3.5, 3.5, 4.8\*, 3.7, 3.9, 4.6\* |
+| Put p99, ms | 8.7, 10.6, 8.5, 8.6, 11.1, 11.4 | 13.9, 12.3, 11.5, 13.1, 10.2, 11.6 | 12.7, 10.7, 11.7\*, 9.2, 11.1, 12.5\* |
+
+So it gives back over half of the CPU time and about 0.6 ms of the median wait. **The closed loop stays 9% under the release's,** as it did in the earlier trial, so heads are not the whole cause. The rest is in the clients and in switches. That both nodes of a pair answer reads is a guess at why, which the last row of the first table does not bear out.
+By reference, a noisy VM gave 216 to 220 µs at 100,000 a second, against 211 to 223 without the change. The searches for a sustained rate there were useless, and none was made on the quiet one.
+
+**The change of heads is not harmless to a queue.** The heads decide which nodes hold a `limit`, and items on other nodes are not counted.
+
+| Draft | What a new cluster did |
+|---|---|
+| Handovers 256 at a time, for about 3 s | A queue took 1.07 of a large limit, and the case `limit_piles_a_backlog_on_tails_that_is_not_repaired` failed. The first placed run had a put p99 of 12 to 17 ms, against 7 to 11 |
+| All in one round | That case passed, and the p99 was 7.1 ms. But a queue that filled 40 MiB in 0.3 s later held 1.5 to 1.7 times that limit |
+| A head also holds back admissions until then, for at most 1 s | Limits were exact, and the first put took 150 to 250 ms. But a load asks for no admission, so loaded queues then held 1.98 times their limit |
+
+A load would need the same wait. That made three mechanisms for a gain which ends with a cluster's first `put_under` or queue, so it was not kept. The simulator could hardly judge it either: with 8 partitions, a token is about an even share.
+
+## Wrong guesses
+
+"A change of heads is safe at any time, since every restart has one." It loses nothing, but at a cluster's first use a queue's users see it.
 
 "The ratio to memcached fell from 0.78 to 0.64, so a change after `52432dbb` cost something." Side by side, that commit and `39fc4405` cost the same. The two ratios came from searches on different VMs.

@@ -140,3 +140,11 @@ In the zone with two ends (`eccf16e`), large values fill from the top, and small
 
 **This is still far from the 6 to 39 of sweeps.** The number of large values in a store wanders by more than the slack, so some must take their room from small ones, at one piece for each victim.
 Only evicting out of order, or moving small objects, would change that.
+
+## The exact rules in 0.4.0
+
+An object's address is a list of extents, so freed bytes serve any put wherever they lie, and nothing is ever moved. A put evicts only the room that it needs, and one that cannot fit evicts nothing. To keep holes large, it may evict a little more while under 1/64 of memory is free. For that it takes nothing of a [job's](../../docs/guides/jobs.md#the-limit), and passes over an object that is larger than this slack until puts would have needed it. What goes ahead of that object has waited at least nine tenths as long.
+
+A value has at most 2^20 pieces. Where one might need more, the node first measures the gaps between the objects that must stay, and refuses it without evicting if they are too small. Every copy does so before any evicts.
+
+Once a value of 16 MiB or more has been cut into many pieces, smaller values leave up to another 1/64 of memory free, in one zone, unless they can evict nothing. Large values that fit there are whole once the memory has turned over. Others get about one piece for each victim, so a view of one is a copy.

@@ -86,3 +86,9 @@ object then left the copy that was not being read.
 An evictable object with a `ttl` was first left without a timer, since it could be evicted anyway and
 each slot has only one pair of links. The chaos run showed dead objects outliving live ones. Deadlines
 now have an ordered set of their own.
+
+## The exact rules in 0.4.0
+
+Objects are evicted in the order in which they were last put or read, across all shards, to within 1/64 of the oldest one's wait. A value that repair copies keeps its place in that order, on both nodes. The default policy makes one exception. Unread objects go last while they are under 30% of memory, until twice the memory has been evicted since their put. They then count as abandoned. At worst, the other objects stay 82% as long as under `--eviction lru`.
+
+Leases and eviction are local to each node, so a key is a miss only when every copy lacks it. Leases are told in one-way hints, within 100 ms, which only order eviction. An object that awaits its `reads` needs none.

@@ -81,3 +81,30 @@ Puts of 7 MiB with no `wait`, in a job of 8 MiB on two nodes, against two reader
 | A question is charged | 68 | 68 |
 | A question gets a promise, which the reservation redeems | 30 | 13 |
 | Its victims are also earmarked against readers, as a node's are | 11 | 0 |
+
+## The rules in full
+
+These are the details as of 0.4.0. [The manual](../../docs/guides/jobs.md#the-limit) has what a user needs of them.
+
+A value that has been replaced or removed counts until its last lease ends, which takes up to the lease TTL if its reader has died. One that only a save still needs counts only once the memory outside all limits is used up. The job then evicts nothing, and puts that need a victim wait for the save, within their `timeout`. A tiny object counts as its part of the object table, which by default is 64 bytes on a node of up to 16 GiB.
+
+**Each node enforces its own share**: the limit, times the part of all partitions that the node holds. With 60 nodes and two copies that is a thirtieth of the limit. So a job cannot fill one node.
+While partitions move, and for a minute after, a node allows at least what an even spread by `--memory` would give it. Its share falls only once what has left is erased.
+But a put is refused once the share of one of its key's nodes is used up, which is sooner than the limit if values are large or many keys are in one group.
+Choose a limit whose share holds at least ten of your largest values.
+
+| At the limit, a put | When |
+|---|---|
+| Evicts the job's own plain objects, least recently used first | That makes enough room |
+| Borrows the room for a moment | It has up to 4 KiB and replaces an unleased kept value that is no smaller, or frees a dead publisher's weights, or has `/.record/` in its key, as the records of TransferQueue's checkpoints do. A node lends a job the cost of 16 such values at most |
+| Waits until the job frees room | It has `wait` |
+| Raises `Full`, which names the job and says what holds its share | Otherwise. A value that is larger than the share never fits |
+
+A large put evicts only once every copy has promised it room. Reads of the objects that it needs as victims wait for it, or for 1 s if its client stalls.
+
+Repair is never refused for a limit. While a node is down, the nodes that stand in for it get its share, so a job can end up over its limit: by half on three nodes, and by less on more. Lowering a limit evicts plain objects, and removes no others.
+
+**Other keys do not evict a job's objects.** A full node evicts those that belong to no job first. It takes a job's only if what is kept, leased or being written outside the job leaves it no choice, and then from the job that holds the most. A new put first waits for up to 0.5 s for a victim that repair is sending. A mirror never does.
+The same holds in each of the object table's 32 shards, where a group lies. A job may have more than its part of a shard, but it is then the first to lose plain objects there, and its new keys are `Full` before its kept ones take another job's part.
+
+Before an idle job is removed, every member holds back new requests under its prefix. If any has had one, the job opens again and they go ahead. That needs etcd.

@@ -104,3 +104,7 @@ which a token is forgotten and left to expire.
   the clock read every skew/20, stay inside P3.
 - A forward step is elapsed time as far as a node can tell. Steps that add up to more than skew/2
   within one lease can end it before its reader thinks so. The stamp check then fails the read.
+
+## The exact rules in 0.4.0
+
+A token is a sequence number, with the node's incarnation, the object's slot and stamp, and a keyed check. A sealed window that still has holders is one small record.

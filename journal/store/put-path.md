@@ -50,3 +50,11 @@ page tables for a 400 GB arena from 800 MB to under 2 MB.
   stores, and need a second code path.
 
 [relay-speed.md](../speed/relay-speed.md) has what was tried on the whole job.
+
+## The exact rules in 0.4.0
+
+Until the acknowledgement comes, the head holds up a read, write or wait of that key, or turns it to the other copy. Where 64 writes wait so, it sends only the last of a run of unconditional puts, and the others succeed with it, as overwritten.
+
+A writer on one of a pair's hosts sends a placed value or a queue's item of up to 1 MiB to both nodes at once. The last copy takes room for it, but stores it only at the head's order, which comes once for a batch. If those bytes are late or find no room, the head sends them.
+
+A put of 4 MiB or more, or one that waits, reserves room on every copy first. If it is over 1 MiB, each node then passes it on while it arrives. Up to eight large puts of a batch travel at once.

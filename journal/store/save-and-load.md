@@ -68,3 +68,46 @@ The disk then wrote 1.4 to 2.0 GB/s, and the slowest put took 53 ms. So the aim 
   Merging was not chosen, since it would repeat queues' items. Likewise, a save of a mistyped prefix replaced the folder's good save with an empty one.
 - Three loads at once, as from three ranks, all found the prefix empty, and 1,500 items became 4,500. One key, put with `if_absent`, now decides between them.
 - A node on its own was guessed to number higher than a new cluster. It is the other way round, and the first test of the verdicts would have passed without the fix. It now asserts the order.
+
+## The rules in full
+
+These are the details as of 0.4.0. [The manual](../../docs/guides/save.md) has what a user needs of them.
+
+### During a save
+
+| When | What happens |
+|---|---|
+| The save begins | The prefix's writes and takes wait for two round trips, and for each node to pass once over its keys in memory. A queue's put may go to another node instead, but under a `limit` only after 200 ms. A slow put that is under way holds up only the save and its own key. If the saver or a node fails just then, they wait for up to 2 s |
+| The job removes or overwrites something that is not yet saved | Its memory counts as leased until it is saved, or for 10 s after the saver has died. Puts on full nodes wait for that |
+| Partitions are changing heads | The save goes on. Writes to those partitions wait for a few more round trips |
+| A node that heads some of the prefix fails | The save begins again at a new instant, up to five times |
+| Some partition has no complete copy up | `Unavailable`, unless it is in a merge that has no room and has no key of the prefix |
+| The nodes lose every copy of some keys, and the save would have to begin again | `Unavailable` |
+| 64 saves are under way, and 4 of them are this job's. Prefixes of no job have 64 of their own | Another save waits for its `timeout`, and then raises `Unavailable` |
+
+A load leaves out the records by which a publisher's ranks meet.
+
+### The steps of a load
+
+1. If any copy of the prefix holds anything, it raises `InvalidArgument`, unless it is to `replace` that. Each node says what room it would have once the prefix is empty, in its memory, its table and the job's share.
+   If the save does not fit there, it raises `Full`.
+2. It reads the whole file and checks it. A save that is damaged, unfinished or of a later format raises `InvalidArgument`.
+3. It locks the prefix, and repeats the first step. If another load of an overlapping prefix is under way, or a removal of this one, it raises `InvalidArgument`. The lock of one that has died is waited for, which takes up to 5 s.
+   If the load needs room that readers or a save still hold, it waits for as long as a dead reader's lease lasts, and then raises `Full`.
+   Every node then promises the load its room. Another put that would keep some of it waits or is `Full`, until the load ends or its loader has been silent for 5 s.
+4. With `replace`, it removes all that is under the prefix. Then it stores the save. Each `ttl` runs again from the start of this step. Weights appear last, with a new version.
+
+Only the last step changes anything. It goes on through failovers and restarts, and waits 90 s longer than its `timeout` for a node or for room. It fails if the nodes lose every copy of some keys, if those that are left have no room, or if someone removes the prefix.
+If it fails or is interrupted, the prefix is partly loaded, and what `replace` removed is gone: load again, with `replace`.
+Until then the prefix has the key `~loading`, so no save takes it for whole. A prefix of over 1,016 bytes has no such key, nor has one whose table has no slot for it, and in one that the save fills exactly, the key gives its room to the last objects.
+Wherever a load is without that key, it stores a marker instead.
+
+If a loader or a `remove_prefix` is held up for over 5 s and a load takes its lock, it fails. The nodes refuse its writes, also those that were on their way. A removal of a load's prefix ends that load in the same way, and a load ends the removals of parts of its prefix that are under way when it begins.
+
+Without `replace`, a key or an item that someone puts during the last step stays as they put it. Let no one publish weights until the load has ended.
+
+An evictable key needs room on its head, without evicting another job's objects. It gets its other copies where they fit.
+So a job that has filled its limit with such keys can load its own save, though its copies had each evicted different ones.
+
+A node on its own gets a queue back in the save's order, unless it must evict for it. A cluster's queue is roughly oldest first, as ever.
+Ages rest on disk. A queue goes to the nodes that share its `limit`. Nodes learn that from its writers or from a load, and keep it with its items. One with no known limit that only some of the nodes headed then goes to as many again.

@@ -53,7 +53,7 @@ shard. Each takes under 2 s.
 
 ## Left unchecked
 
-The write logs, the three numbers of each partition, and the lease expiry. `docs/segment.md` says what
+The write logs, the three numbers of each partition, and the lease expiry. `docs/reference/segment.md` says what
 damage to each can do.
 
 ## Filing once

@@ -62,3 +62,24 @@ one lock that all shards share. That cost has not been measured.
 
 Claims come from sampling the store's totals. We sampled once after each batch of requests, so a put and a release in one batch cancelled
 out, and a steady flow showed nothing freed. Each write now takes a sample, while anyone waits.
+
+## The exact rules in 0.4.0
+
+A node that does not serve the partition, or has too few copies up, promises nothing. A put that would be refused for its slot or record is refused before it evicts. An `if_absent` put looks for its key again after each wait.
+
+A promise evicts nothing. Until the put has its room, a read waits if its lease would leave too little to evict. Small puts skip this while they fit in a copy's slack, which is 1/64 of its memory or of a shard's slots.
+A put that needs many thousands of victims gets them in steps, on the timer thread, so no other request waits for it.
+
+The first 64 that wait have a claim, and so does any later one that is smaller than all before it. Each claims only what stands in its way:
+
+| It would not fit beside | It claims room from |
+|---|---|
+| The `keep` objects alone | `keep` puts and reservations |
+| Those and the `reads` objects | `reads` puts too |
+| Those and what is leased or being written | All puts |
+
+While kept objects that are older than it shut it out, it claims only the room that those free, so puts that come and go beside a standing backlog are not refused. Once they leave enough, it claims all that is freed.
+If it has then held puts back for 100 ms and come no nearer, they get back the room that they had freed themselves. The next trial is twice as long, after a rest of twenty times the last.
+An overwrite frees nothing, and a lease that comes and goes frees nothing unless it is on a later put.
+
+A put that has waited at one copy keeps that promise for 10 s while it waits at the next, and for twice as long each further time. A put that waits for a slot has its turn in a line of that shard.

@@ -67,6 +67,64 @@ release has as well. The case has its four cores to itself again, and the race i
 
 The 2 s lease and the 600 ms for which a map is fresh are unchanged, so a longer stall is still a fault. How much rarer this makes failures was not measured.
 
+## At 0.4.0: the aim of 25 minutes was missed
+
+A run of 1,357 jobs on 32 idle cores took 29.6 minutes, and 445 of CPU. Most of its builds were cached, though AddressSanitizer's was not.
+
+A script replayed CTest's rules on that run's times, and gave 29.5 minutes. For a fresh machine it takes the builds' CPU time from an earlier run on a busy machine, and spreads the four large builds over their pools.
+It assumes that no job slows down when its pool is fuller. Every figure for a change below is from this replay.
+
+The jobs reserved 919 of the run's 947 core-minutes. So their order can gain a minute at most, and the time follows from what they reserve.
+
+| Jobs | Reserved, in core-minutes | Used |
+|---|--:|--:|
+| 1,085 bug cases and controls | 395 | 145 |
+| ThreadSanitizer's tests | 176 | 79 |
+| The optimised C++ tests, of which the simulator is 52 | 114 | 75 |
+| AddressSanitizer's tests | 76 | 45 |
+| pytest | 70 | 26 |
+| Builds. With nothing cached they use 145, the fuzzers' included | 36 | 34 |
+| Linters | 33 | 31 |
+| Chaos, packaging and fuzzing | 19 | 9 |
+
+| Change | Minutes, as cached | On a fresh machine |
+|---|--:|--:|
+| None | 29.5 | 33.8 |
+| **A new table of times.** 214 jobs were missing from it. Others had outgrown their shares, and now get more | 29.0 | 33.3 |
+| **One core for a test that computes on one thread.** The quarter to spare had rounded each up to two | 28.4 | 32.7 |
+| **Both** | 27.9 | 32.2 |
+| Jobs of three cores go before narrower ones. Rejected: they now run last and have a pool each, and would have to share it | 29.3 | 33.5 |
+| Both, with that order | 27.6 | 31.9 |
+
+On 24 cores the two changes take 39.9 minutes to 37.7, and 45.5 to 43.3 on a fresh machine.
+
+Under ThreadSanitizer the tests of `src/cluster` took 511 s and those of `src/store` 433 s, against a limit of 600 s. Each is now three jobs, and the control plane's simulation, at 360 s, is two.
+That saves no time, but a slower machine no longer fails them.
+
+A fresh run needs 554 minutes of CPU, which is 17 minutes on 32 cores with none idle. To end in 25 it would have to reserve about 220 core-minutes less than the 1,003 that it does.
+
+| Option | Saves, in core-minutes | Why not |
+|---|--:|---|
+| Compile, lint and simulate at idle priority, on the cores that tests reserve and do not use | Up to 260 | Tests whose time is real would share caches and memory bandwidth with compilers. It would take many whole runs to show that none fails more often |
+| Half a core for a case that uses under 0.4 on average | 51 | Eight clusters could start at once on four cores. For those under 0.1 it saves only 8 |
+| Fewer than 16 cores for the three runs of large clusters, which end the run | 26, with 8 each | They use under four on average, but their nodes start together |
+| Leave the tests that have one thread out of ThreadSanitizer's run | About 25 | It also checks the order of locks, which needs only one thread |
+
+These guesses were wrong.
+
+- The three minutes in which the last jobs run alone are not the cause. Those jobs reserve half or all of the machine.
+- AddressSanitizer's build takes 15 minutes on its one pool, but is not the critical path. With two pools the run is as long.
+- No compiler pass stands out in that build. In one unit, the dearest optimisation took 6% of the time, and parsing 15%.
+- Python's start is not the cases' cost. The shortest take 0.4 s in all, and the mean is 13 s.
+
+### The rigs that start clusters
+
+There are still six in Python: the bug cases', the chaos test's (which `bench/faults` builds on), the command's tests', `bench/scale`'s, `bench/peers`' and the recorder's.
+The first two, `bench/faults`, `bench/scale` and the upgrade tests now take their command lines for etcd, `serve` and `init` from `tests/rig`.
+
+Each still runs its own processes, since they differ on purpose. A bug case leaves them to end with its namespace, the chaos test gives each a host and a session, and the command's tests spell out the flags that they check.
+One class for all would change the timing of a thousand cases, and the scheduling behind the benchmarks' figures. The recorder stays apart so that it is independent.
+
 ## Earlier: three stages
 
 A run on a fresh machine of 32 cores took 28 minutes beside other work, and used 169 minutes of CPU: a fifth of the cores. Its goals ran one after

@@ -31,6 +31,7 @@ That rig had its own cluster code and its own load in C++. This one uses `bench/
 `reads=1` keys and finish a queue's items, and ask for all of them again once the map stands still. It uses only what `3f245ef8` has, so it can drive that release from its own Python environment.
 
 `relay` runs for a fixed time, and keeps a histogram for each second. A row is of the seconds that the move took, so the calm after it does not thin its p99.
+It also has the slowest of those calls, and of single named puts and gets of kept keys that run beside them.
 
 ## Does it catch the bug?
 

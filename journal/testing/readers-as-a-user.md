@@ -9,7 +9,7 @@ Each of the first four has a test in `python/tests/test_queue_readers.py` that f
 | Fault | Cause | Fix |
 |---|---|---|
 | A loader stalled for 5.5 s, and its load then succeeded. Readers were given items that they had finished | Parts were loaded in any order. Once the lock had lapsed, heads issued tickets for what they had, and removed end marks and unfinished additions as stray | A load stores all additions before any writer's part, and a head leaves an item alone until it has one of those |
-| While such a lock had lapsed, a reader got items with 4, 30, 73 and 85 of their 100 parts | An item with no `parts=` is ready with its first part, and only the lock held it back | A load writes into each part's key how many the save has of that item, as `parts=N` would. A bit says that no writer gave that count, so the item's reservation goes on. A writer's new part can still make the item ready, which is a [known issue](#a-writer-during-a-stalled-load) |
+| While such a lock had lapsed, a reader got items with 4, 30, 73 and 85 of their 100 parts | An item with no `parts=` is ready with its first part, and only the lock held it back | A load writes into each part's key how many the save has of that item, as `parts=N` would. A bit says that no writer gave that count, so the item's reservation goes on. A writer's new part can still make the item ready, which was [fixed later](../queues/writers-during-a-load.md) |
 | A queue held 19 times its `limit`, when each item's small part came first | Puts without `parts=` never asked for room once their item existed | They ask as other parts do. An item with readers holds the overdraft until it goes or is quiet, or a reader has it and wants more |
 | A put with no `readers` was accepted by a node that had no item. That node then refuses every reader | Only items said who the readers were | Nodes remember the readers that handles have announced. A put that differs must first ask every node, so a drained queue can still change its readers |
 | `simulate --pipeline` failed on 2 of 300 seeds | The test was wrong. A counted loss took an episode's first turn and left its second, and the load named its next turn by their count | It names the first that is missing, and a gap without a loss is a violation |
@@ -22,12 +22,12 @@ These were judged by reading.
 |---|---|---|
 | The load | Heads wait until a lock has ended, not only lapsed | A node that misses the end would withhold the queue for good |
 | The load | Tickets before writers' parts, which would keep their counts of deliveries too | Tickets may overdraw a job, and its parts would then be refused |
-| The limit | Parts in `add` wait too | Two readers with different batches each wait for items that need the other, and no node sees both. It needs a bound on what a reader may take, so it is a [known issue](../../docs/known-issues.md) |
+| The limit | Parts in `add` wait too | Two readers with different batches each wait for items that need the other, and no node sees both. It needs a bound on what a reader may take, which [came later](../queues/added-parts-under-a-limit.md) |
 | The handles | Every plain handle asks every node once | Each writer would connect to all nodes, and its first put would wait for a silent one |
 
 ## Added parts and the limit
 
-A second model looked for a fix, and found none that is safe. An item's writer waits with nothing in its hands, so one overdraft on each node is enough. A reader waits while it holds a batch, which the other readers' items need.
+A second model looked for a fix, and found none that is safe. A third [built one](../queues/added-parts-under-a-limit.md). An item's writer waits with nothing in its hands, so one overdraft on each node is enough. A reader waits while it holds a batch, which the other readers' items need.
 
 To try waiting, readers stored their parts with `put` and then called `done`. Those puts ask for room, and have the overdraft. There were three nodes and a limit of 1 MiB.
 
@@ -46,7 +46,7 @@ In the second, the overdraft's item needs the other reader, which is waiting wit
 
 ## A writer during a stalled load
 
-Another model looked for a fix to the [known issue](../../docs/known-issues.md) that a reader can get an item before all of its saved parts. It changed no code, because in most cases the head cannot tell that the item is being loaded.
+Another model looked for a fix to the bug, [since fixed](../queues/writers-during-a-load.md), that a reader can get an item before all of its saved parts. It changed no code, because in most cases the head cannot tell that the item is being loaded.
 
 One node loaded a save of 2,000 items with 10 parts each and no `parts=`. The loader was stopped once it had stored some bytes, a writer put parts to every item, and a reader took what was ready 5.5 s later. Each row is one run, and every load then succeeded.
 

@@ -58,7 +58,7 @@ The last ran beside a full CI, so three kinds of lateness in it were not judged:
 | Second reader of a `reads` object | A batch held it while its head changed | Fixed before the third run |
 | Order: takes passed over much older items | Ages start again at a move or a restart. By reading, a client also avoids a node for 4 s after it was silent, which fits the one item that had neither | Open |
 | Figure: `unfinished` was 2 of 6 after a merge. No part was lost | By reading, a returning copy's old seal marks a name that has been used again. A script showed it in one run of four | Open |
-| Late put: one to a queue took 1.6 s in a pause | Its event loop ran nothing for that long, with gets of `reads` objects open: [a count holds the loop](../../docs/python.md#when-a-read-counts) | Known |
+| Late put: one to a queue took 1.6 s in a pause | Its event loop ran nothing for that long, with gets of `reads` objects open: [a count holds the loop](../../docs/concepts.md#counted-reads) | Known |
 | Handover: 14 calls of 1.5 s failed while etcd was down | It died as their partitions were changing heads. `etcd/etcd_lost_in_a_handover_stalls_puts` | Known |
 | Release: one gave false within 0.3 s, as its tail was replaced. Its read had counted | Another call of that client had just used its `timeout` on a count at that node. Leases granted before then wait only 0.1 s for theirs (`predate_outage`) | Open |
 

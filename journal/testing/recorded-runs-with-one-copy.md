@@ -58,7 +58,7 @@ Another model traced this one, in 9106. The value had `reads=2`, the lease TTL w
 | 12.7 s | The read fails as expired. A `contains` begins, and misses |
 
 Neither node of its chain was left out or changed its place. The second copy logged no eviction, and needs none: a copy drops a `reads` object once a client says that the head lacks it
-(`gone_up_to` in the [protocol](../../docs/protocol.md)), since only the head could grant it. That drop is logged nowhere, so it is inferred from the code, and from the miss.
+(`gone_up_to` in the [protocol](../../docs/reference/protocol.md)), since only the head could grant it. That drop is logged nowhere, so it is inferred from the code, and from the miss.
 
 The checker wanted an eviction from each copy, as for a plain value. It now takes the head's for a `reads` object, and still demands k callers first. Two new lies show that a head's early eviction,
 and a miss after only the second copy's, are caught. Checked again, the record loses this one violation, and those of 9103 and 9105 lose none.

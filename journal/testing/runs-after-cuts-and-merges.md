@@ -47,7 +47,7 @@ After the first was fixed, 20,000 seeds of `--queues` passed. CI's 500 to 1,500 
 ## A loss with `--copies 1` and no key lost
 
 A drained node that is killed while etcd is away, and forgotten while it is refilled, counts one. It repeats, and does not if the map has marked that node down first.
-With one copy, that node alone is enough to take writes. It could have had etcd to itself, and been told to forget the others. The voters would have seen just the same, so the count cannot go, and [the manual](../../docs/cluster.md#putting-the-map-back) gives the rule.
+With one copy, that node alone is enough to take writes. It could have had etcd to itself, and been told to forget the others. The voters would have seen just the same, so the count cannot go, and [the manual](../../docs/failures.md#putting-the-map-back) gives the rule.
 
 ## Leads that nobody has traced
 

@@ -48,7 +48,7 @@ One rack was cut off 1.5 s after four nodes had returned, and was not replaced i
 `python -m bench.scale --nodes 48 --storm-mbit 15 storm` failed in two runs of five, with 24,000 to 87,000 connections. At 10 Mbit/s it failed with 196,000.
 
 The failure detector's knocks were the suspect. With fewer of them, the run at 10 Mbit/s still failed, with 123,000. A count of `connect` by caller gave 11,000 to knocks, and nearly all the rest to clients.
-**A client gives up a dial that has no answer in 1.5 s, and dials again.** This link's queue can hold 16 s at 15 Mbit/s, and once it holds 1.5 s no dial ends. A longer wait would delay every return from a cut, and was not tried.
+**A client gives up a dial that has no answer in 1.5 s, and dials again.** This link's queue can hold 16 s at 15 Mbit/s, and once it holds 1.5 s no dial ends. A longer wait would delay every return from a cut. [A later count](../cluster/late-all-over.md#the-nodes-kept-the-link-full) gave most of the connections to nodes.
 
 "Knock less often once a machine has been silent for a ping's timeout" was reverted. In turns with the old code at 15 Mbit/s, it made 77,000, 67,000 and 53,000 connections against 67,000, 87,000 and 68,000, and each failed twice.
 

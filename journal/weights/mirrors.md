@@ -74,3 +74,9 @@ Slowest of 1,475 readers on 60 machines, in seconds:
 - With 64 MiB buffers, both designs took 15 s, and the machines started 4.8 s late. The likely cause is
   first touches of 1.6 GB of buffers on each. Those runs say nothing about the tree.
 - A fan-out other than two was not tried.
+
+## The exact rules in 0.4.0
+
+A mirror holds what the reader wants of one MiB of the object. It is evictable, and is found by the key, version and checksums of the reader's own lease. That lease still comes from an in-sync copy, so a mirror cannot make a read stale.
+
+For each piece, the object's node names a host that already has it and is feeding at most one other, so the holders multiply with every transfer and a busy host is asked less. If that source fails or is slow, the reader asks for another, and in the end reads the object. A reader that waits for [weights](../../docs/guides/weights.md#how-the-bytes-travel) mirrors their shards as they appear.

@@ -21,7 +21,7 @@ import contextlib
 import logging
 import uuid
 import zlib
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 from leasehold import aio
@@ -228,9 +228,9 @@ def _few(keys: Sequence[str]) -> Iterator[Sequence[str]]:
     return (keys[at : at + _KEYS_AT_ONCE] for at in range(0, len(keys), _KEYS_AT_ONCE))
 
 
-def job_with_braces(connect: Callable[[], Client], prefix: str) -> str:
+def job_with_braces(client: Client, prefix: str) -> str:
     """If the prefix has braces, the cluster's job that it lies in. Otherwise it is empty."""
-    jobs = connect().jobs() if prefix.translate(_BRACES) != prefix else {}
+    jobs = client.jobs() if prefix.translate(_BRACES) != prefix else {}
     return next((job for job in jobs if prefix.startswith(job)), "")
 
 
@@ -241,7 +241,7 @@ def _with_fewest_braces(client: Client, prefix: str, job: str) -> str:
             try:
                 client.contains(escaped)
             except Unauthorized:
-                job = job_with_braces(lambda: client, prefix)
+                job = job_with_braces(client, prefix)
     return job + prefix.removeprefix(job).translate(_BRACES)
 
 

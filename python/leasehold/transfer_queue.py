@@ -96,12 +96,21 @@ def attach(controller: Any) -> Any:
 
 
 def _start_job(conf: Any) -> _Importer:
+    try:
+        return _prepare_job(conf)
+    except BaseException:
+        interface.close()  # Every later `tq.init()` would wait for this controller's configuration.
+        raise
+
+
+def _prepare_job(conf: Any) -> _Importer:
     settings = _read(conf.backend.get(_BACKEND) or {})
+    client = _client_for(settings)
     if conf.controller.get("backend", "python") != "python":
         raise InvalidArgument(f"the {_BACKEND} backend needs controller.backend to be python")
     conf.controller.zmq_info = attach(interface._TQ_CONTROLLER)
     importer = _Importer()
-    importer.job = job_with_braces(lambda: _client_for(settings), f"{settings['prefix']}/")
+    importer.job = job_with_braces(client, f"{settings['prefix']}/")
     conf.backend[_BACKEND]["importer"] = importer
     _started.add((conf.controller.zmq_info.id, os.getpid()))
     return importer

@@ -66,6 +66,17 @@ def test_a_part_that_does_not_fit_is_refused(client, wrong):
         queue.put(b"", **right | wrong)
 
 
+def test_a_take_that_waits_for_stragglers_gets_a_whole_batch_at_the_limit(client):
+    queue, names = client.queue("q", limit=1 << 20), [f"{n}" for n in range(100)]
+    assert all(queue.put_many([bytes(5000)] * 100, item=names, part="prompt", parts=2))
+    answer = {"part": "answer", "parts": 2, "wait": 120}
+    with ThreadPoolExecutor(1) as pool:
+        puts = pool.submit(queue.put_many, [bytes(100_000)] * 8, item=names[:8], **answer)
+        taken = queue.take(8, at_least=8, stale="wait", wait=60).done()
+        queue.clear()
+    assert taken == puts.result() == [True] * 8
+
+
 def test_a_limit_holds_back_only_new_items(client):
     queue = client.queue("q", limit=250)
     queue.put(bytes(100), item="p", part="a", parts=2)

@@ -170,8 +170,8 @@ def test_an_item_keeps_its_place_until_every_reader_is_done(spread):
     assert queue.reserve("c", size=1 << 20, wait=60)
 
 
-@pytest.mark.parametrize("parts", [None, 2])
-def test_the_limit_holds_when_small_parts_come_first(spread, parts):
+@pytest.mark.parametrize(("parts", "stale"), [(None, "drop"), (2, "drop"), (None, "wait")])
+def test_the_limit_holds_when_small_parts_come_first(spread, parts, stale):
     queue, size = spread.queue("q", readers=READERS, limit=1 << 20), 100_000
     names = fill(queue, 200, parts=parts)
     large = {"part": "image", "parts": parts}
@@ -188,8 +188,92 @@ def test_the_limit_holds_when_small_parts_come_first(spread, parts):
         puts = [pool.submit(queue.put, bytes(size), item=n, wait=120, **large) for n in left]
         pool.submit(score)
         for _ in range(8):  # Each batch is larger than the limit.
-            assert take(queue, 25, "train", after=["reward"]).done() == [True] * 25
+            assert take(queue, 25, "train", after=["reward"], stale=stale).done() == [True] * 25
         assert all(put.result() for put in puts)
+
+
+@pytest.mark.parametrize("stale", ["drop", "wait"])
+@pytest.mark.parametrize("sizes", [(100_000, 100_000), (1, 100_000), (100_000, 1)])
+def test_the_limit_holds_back_readers_that_add_much(spread, sizes, stale):
+    queue, count = spread.queue("q", readers=["a", "b", "train"], limit=1 << 20), 200
+    fill(queue, count, step=1)
+    needs = {"a": [], "b": ["a"] if sizes[0] == 1 else []}
+    left = dict.fromkeys("ab", count)
+
+    def add(reader, wait):
+        with queue.take(2, reader=reader, after=needs[reader], wait=wait) as batch:
+            batch.done(add={reader: [bytes(sizes[reader == "b"])] * len(batch)})
+            left[reader] -= len(batch)
+            return len(batch)
+
+    def finish(reader):
+        while left[reader]:
+            assert add(reader, 60)
+
+    assert not queue.take(reader="train", after=["a", "b"])
+    for reader in "abab":
+        while add(reader, 0.2):
+            pass
+    assert queue.stats()["bytes"] < 3 << 20  # A batch for each reader comes on top.
+    with ThreadPoolExecutor() as pool:
+        workers = [pool.submit(finish, reader) for reader in "ab"]
+        for _ in range(8):  # Each batch is larger than the limit.
+            batch = take(queue, 25, "train", after=["a", "b"], min_step=1, stale=stale)
+            assert batch.done() == [True] * 25
+        assert [worker.result() for worker in workers] == [None, None]
+
+
+def test_readers_that_wait_for_whole_batches_do_not_hold_each_other_back(client):
+    queue = client.queue("q", readers=["a", "b"], limit=1 << 20)
+    fill(queue, 96, step=1)
+    first, second = take(queue, 16, "a"), take(queue, 8, "a")
+    second.done(add={"a": [bytes(100_000)] * 8})
+    take(queue, 8, "b").done(add={"b": [bytes(100_000)] * 8})
+    first.hand_back()  # Each reader may now take only the eight items that the other has grown.
+
+    def finish(reader):
+        return sum(sum(take(queue, 11, reader, stale="wait").done()) for _ in range(8))
+
+    with ThreadPoolExecutor() as pool:
+        assert list(pool.map(finish, "ab", timeout=40)) == [88, 88]
+
+
+@pytest.mark.parametrize("stale", ["drop", "wait"])
+def test_no_trainer_waits_for_a_straggler_whose_batch_the_limit_holds_back(client, stale):
+    queue = client.queue("q", readers=["sample", "score", "train"], limit=1 << 20)
+    fill(queue, 20, step=2)
+    queue.put(b"", item="old", part="tokens", step=1)
+    take(queue, 12, "sample", stale="wait").done(add={"answer": [bytes(100_000)] * 12})
+    with take(queue, 12, "score", after=["answer"]) as batch:
+        newer = [n for n, name in enumerate(batch.names) if name != "old"]
+        batch.done(newer, add={"reward": [b"r"] * 11})
+    options = {"reader": "train", "after": ["reward"], "min_step": 1, "stale": "wait"}
+    assert not queue.take(**options)  # The straggler can still be scored.
+    assert not queue.take(reader="sample")
+    with ThreadPoolExecutor() as pool:
+        scoring = pool.submit(take, queue, 2, "score", after=["answer"], stale=stale)
+        assert queue.take(11, at_least=11, wait=40, **options).done() == [True] * 11
+        take(queue, 1, "sample").done(add={"answer": [b""]})
+        assert "old" in scoring.result().names
+
+
+def test_episodes_over_the_limit_are_finished_before_more_are_begun(client):
+    queue, peak = client.queue("q", readers=["play"], limit=1 << 20), 0
+    fill(queue, 100)
+    while batch := queue.take(reader="play"):
+        turn = len(batch.values[0])
+        (batch.hand_back if turn < 4 else batch.done)(add={f"{turn}": [bytes(50_000)]})
+        peak = max(peak, queue.stats()["bytes"])
+    until(lambda: queue.stats()["done"] == 100)
+    assert peak < 3 << 19
+
+
+def test_a_full_queue_holds_back_no_reader_that_adds_little(client):
+    queue = client.queue("q", readers=READERS, limit=1 << 20)
+    stored = queue.put_many([bytes(10_000)] * 200, return_exceptions=True).count(None)
+    for _ in range(stored):
+        queue.take(reader="reward").done(add={"reward": [bytes(1000)]})
+    assert queue.stats()["bytes"] == stored * 11_000 > 1 << 20
 
 
 def test_a_trainer_waits_for_a_straggler_that_is_with_another_reader(spread):
@@ -273,6 +357,20 @@ def test_a_loader_that_stalls_past_its_lock_shows_only_whole_items(node, client,
         sizes = early.sizes
     assert sizes == [100] * len(sizes)
     assert take(queue, len(names), "train").sizes == [100] * len(names)
+
+
+def test_a_writer_beside_a_stalled_loader_makes_no_item_ready_early(node, client, tmp_path):
+    queue, names = client.queue("q", readers=READERS), [f"{n}" for n in range(2000)]
+    for part in range(10):
+        assert all(queue.put_many([b"x"] * len(names), item=names, part=f"{part}"))
+    client.save("q/", tmp_path / "save")
+    queue.clear()
+    with load_with_a_lapsed_lock(node, queue, tmp_path / "save"):
+        assert all(queue.put_many([b"x"] * len(names), item=names, part="new"))
+        with queue.take(len(names), reader="train", wait=0.5) as early:
+            sizes = early.sizes
+    assert sizes == [11] * len(sizes)
+    assert take(queue, len(names), "train").sizes == [11] * len(names)
 
 
 @pytest.mark.parametrize("parts", [None, 2])

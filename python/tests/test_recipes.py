@@ -1,4 +1,4 @@
-"""Runs the functions in docs/recipes.md, as a reader who pastes them would."""
+"""Runs the functions in docs/guides/recipes.md, as a reader who pastes them would."""
 
 import contextlib
 import importlib
@@ -15,7 +15,7 @@ from pathlib import Path
 import pytest
 import torch.distributed as dist
 
-PAGE = Path(__file__).parents[2] / "docs/recipes.md"
+PAGE = Path(__file__).parents[2] / "docs/guides/recipes.md"
 RANKS = 4
 
 

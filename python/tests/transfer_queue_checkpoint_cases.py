@@ -412,3 +412,15 @@ def test_storage_in_a_folder_of_its_own_is_loaded(node, client, tmp_path, order)
         load(str(path))
     assert read(KEYS)["x"] == [1, 2]
     tq.close()
+
+
+@pytest.mark.parametrize("setting", [{"pack": "zip"}, {"transport": "pigeon"}])
+def test_a_bad_setting_leaves_no_controller_for_the_next_init_to_wait_for(node, setting):
+    with pytest.raises(leasehold.InvalidArgument):
+        restart(node, **setting)
+    until(lambda: not ray.util.list_named_actors(all_namespaces=True))
+    backend = {"storage_backend": "Leasehold", "Leasehold": {"addresses": node.addresses}}
+    tq.init(OmegaConf.create({"backend": backend}))
+    tq.kv_batch_put(KEYS, "train", DATA)
+    assert read(KEYS)["x"] == [1, 2]
+    tq.close()

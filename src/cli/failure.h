@@ -7,7 +7,7 @@
 
 namespace leasehold::cli {
 
-// docs/cli.md lists these, and scripts depend on them.
+// docs/reference/cli.md lists these, and scripts depend on them.
 enum class Exit : int {
   kOk = 0,
   kMiss = 1,

@@ -60,7 +60,7 @@ std::string jobs_part(const Client& client, const json& nodes) {
   std::vector<JobInfo> jobs = must(client.jobs());
   std::ranges::stable_sort(jobs, std::greater(), &JobInfo::used_bytes);
   jobs.resize(std::min(jobs.size(), kJobsShown));
-  return "\n" + describe_jobs(jobs);
+  return fmt::format("\n{}", describe_jobs(jobs));
 }
 
 }  // namespace

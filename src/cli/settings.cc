@@ -276,7 +276,7 @@ std::vector<Setting> describe(Settings& settings) {
       {"rack", kPerNode, text("NAME", cluster.rack),
        "Copies go to different racks, once every node names its own"},
       {"repair-rate", kShared, size(node.repair_rate),
-       "Bytes a second that repair may send. Default: 512MiB to 8GiB, as the load allows"},
+       "Bytes a second that repair may send. Default: up to 8GiB, as the load allows"},
       {"rejoin-wait", kShared, time(cluster.rejoin_wait),
        "How long repair waits for this node to return. Default: 75s, or 5s with no segment"},
       {"suspect-after", kShared, time(cluster.suspect_after),

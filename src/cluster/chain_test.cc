@@ -23,6 +23,17 @@ TEST_F(OneNode, AChainWithAMemberDownTakesNoWrite) {
   EXPECT_EQ(contains(), Status::kAbsent);
 }
 
+TEST_F(OneNode, AHeadInAHandoverFinishesItsWritesAndTakesNoMore) {
+  leasehold::Partition partition{1, {in_sync(0), in_sync(1)}};
+  adopt(partition);
+  const auto answer = write({});
+  partition.handover = true;
+  adopt(partition);
+  next_copy_answers(Status::kOk);
+  EXPECT_EQ(answer->status, Status::kOk);
+  EXPECT_EQ(write({.id = 2})->status, Status::kBusy);
+}
+
 TEST_F(OneNode, AHeadThatAHandoverOvertakesServesNothingUntilItHeadsAgain) {
   adopt({1, {in_sync(0), in_sync(1)}});
   const auto answer = write({});
@@ -168,6 +179,8 @@ TEST_F(OneNode, ACopyThatWasErasedDoesNotVouchForARetry) {
   write({});
   adopt({5, {in_sync(0, 3), in_sync(1)}});
   EXPECT_EQ(write({.first_floor = first_version(1)})->status, Status::kTooOld);
+  Context here = context();
+  EXPECT_EQ(engine_.replica.logged(engine_.replica.lock(here, key_), 1), 0);
 }
 
 TEST_F(OneNode, ASecondCopyRecallsAWriteOnlyInAWholePartitionAndAsFarAsItsLogGoes) {
@@ -278,7 +291,7 @@ TEST_F(OneNode, AFillWaitsForARemoveThatKeptAKeyFromItButNotForLaterOnes) {
   write({});
   engine_.adopt(map_with({term_ = 2, {in_sync(0), joining(1, 2)}}));
   for (const uint64_t id : {2, 3}) write({.kind = Kind::kRemove, .id = id});
-  pass(20ms);
+  for (int tick = 0; tick < 5; ++tick) pass(20ms);  // A fill with no remove takes a few too.
   EXPECT_TRUE(engine_.report().filled.empty());
   next_copy_answers(Status::kAbsent);
   pass(20ms);

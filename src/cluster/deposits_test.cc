@@ -104,6 +104,20 @@ TEST_F(LastCopy, RefusesADepositThatWasChargedAsAnotherKind) {
   expect_refused();
 }
 
+TEST_F(LastCopy, RefusesToKeepADepositThatWasChargedAsEvictable) {
+  writer_->feed(deposit(value_));
+  order({.keep = true});
+  expect_refused();
+}
+
+TEST_F(LastCopy, RefusesADepositThatWasChargedToAnotherKey) {
+  std::string bytes;
+  wire::append_request(bytes, 0, wire::Deposit{1, "another job's", kSize});
+  writer_->feed(bytes.append(value_).append(4, 0));
+  order();
+  expect_refused();
+}
+
 TEST_F(LastCopy, RefusesAnOrderWhoseTermEndsWhileItWaits) {
   order();
   adopt({2, {in_sync(0), joining(2, 2)}});

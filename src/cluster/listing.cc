@@ -173,11 +173,15 @@ wire::Vacant find_vacant(Replica& replica, Context& context, const wire::FindVac
     if (by_shard[shard].empty()) continue;
     // The lock is held from here until the next shard's is taken.
     const auto matching = context.guard.lock(shard).partitions_with(request.prefix);
+    // Asking about each partition would take every lock of the queues thousands of times.
+    const bool asks_queues =
+        queues != nullptr && !request.lasting && queues->may_add_keys_under(request.prefix);
+    for (const auto& asked : by_shard[shard]) replica.prefetch_role(asked.partition);
     for (const auto& [id, term] : by_shard[shard]) {
       wire::Survey survey;
       // A listing has this asked of every partition, so that their checkpoints run side by side.
       if (take_survey(replica.lock(context, id), {id, 0, request.prefix, request.lasting}, false,
-                      survey, queues) == Status::kOk &&
+                      survey, asks_queues ? queues : nullptr) == Status::kOk &&
           !matching[id / store::kShards] && survey.term == term && survey.unsettled.empty() &&
           !survey.holders_outside)
         vacant.partitions.push_back(id);

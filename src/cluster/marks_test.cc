@@ -39,6 +39,17 @@ TEST_F(Marks, AMergeDropsOnlyTheValuesThatAMarkFromAnEarlierTermCovers) {
   EXPECT_EQ(entry().state(), store::State::kLive);
 }
 
+TEST_F(Marks, AChainAboveALayerRestoresNoValueThatItsMarkCovers) {
+  adopt({2, {in_sync(0, 2), in_sync(1, 2)}, {{in_sync(2)}}});
+  const auto marked = write_mark("ke", 2, Origin::kClient);
+  next_copy_answers(Status::kAbsent);
+  ASSERT_EQ(marked->status, Status::kAbsent);
+  const auto restored = write({.origin = Origin::kRestore, .version = first_version(1) + 1});
+  if (!restored->status) next_copy_answers(Status::kOk);
+  EXPECT_EQ(restored->status, Status::kOk);
+  EXPECT_FALSE(entry() && entry().state() == store::State::kLive);
+}
+
 TEST_F(Marks, AMergeTakesAMarkOnlyOnceTheWholeChainHasDroppedWhatItCovers) {
   adopt(merging(4, {in_sync(0), in_sync(1)}));
   write({.origin = Origin::kRestore, .version = first_version(1) + 1});

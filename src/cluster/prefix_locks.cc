@@ -10,15 +10,20 @@ using enum wire::LockPrefix::Use;
 
 constexpr size_t kMostPrefixLocks = 1024;
 constexpr size_t kMostLocksOfAJob = 128;
+// A node that has missed the end of a load waits as long.
+constexpr Duration kPatienceWithALoader = 30s;
 
 }  // namespace
 
-void PrefixLocks::keep_in(segment::Memory& memory) {
+void PrefixLocks::keep_in(segment::Memory& memory, Time now) {
   const Lock lock(mutex_);
   std::vector<wire::LockRecord> found;
   if (!wire::decode(memo_.emplace(memory, segment::Memo::Topic::kPrefixLocks).text(), found))
     return;
-  for (wire::LockRecord& each : found) all_.push_back({std::move(each)});
+  for (wire::LockRecord& each : found) {
+    Held& held = all_.emplace_back(Held{std::move(each)});
+    if (held.use == kLoad && !held.ended) held.given_up_at = now + wire::kPrefixLockTtl;
+  }
 }
 
 std::list<PrefixLocks::Held>::iterator PrefixLocks::find(std::string_view prefix, uint64_t id) {
@@ -78,6 +83,7 @@ PrefixLocks::Answer PrefixLocks::apply(const wire::LockPrefix& request, Time now
           ? all_.emplace_back(Held{{std::string(request.prefix), request.id, request.use, asker}})
           : *own;
   held.expiry = now + wire::kPrefixLockTtl;
+  held.given_up_at = request.use == kLoad ? now + kPatienceWithALoader : held.expiry;
   held.era = request.era;
   held.unfinished = request.use == kRemove && !(request.ends && request.is_whole);
   if (request.ends) held.end();
@@ -111,7 +117,7 @@ void PrefixLocks::note_whole(const Held& done, Time now) {
   for (Held& each : all_) {
     if (!each.prefix.starts_with(done.prefix) || (each.use == kLoad && now < each.expiry)) continue;
     if (each.stands_for_a_marker()) each.unfinished = false;
-    each.expiry = Time(0);
+    each.expiry = each.given_up_at = Time(0);
   }
 }
 
@@ -183,9 +189,15 @@ bool PrefixLocks::is_changing(std::string_view prefix, Time now) const {
       all_, [&](const Held& each) { return now < each.expiry && each.tears(prefix); });
 }
 
+bool PrefixLocks::may_be_changing(std::string_view prefix, Time now) const {
+  const Lock lock(mutex_);
+  return std::ranges::any_of(
+      all_, [&](const Held& each) { return now < each.given_up_at && each.tears(prefix); });
+}
+
 void PrefixLocks::Held::end() {
   ended = true;
-  expiry = Time(0);
+  expiry = given_up_at = Time(0);
 }
 
 bool PrefixLocks::Held::was_whole() const { return use == kLoad ? era != 0 : ended && !unfinished; }

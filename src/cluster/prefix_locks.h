@@ -27,7 +27,7 @@ class PrefixLocks {
   };
 
   // Takes over what the last process knew, as locks that have lapsed. Call it first.
-  void keep_in(segment::Memory& memory);
+  void keep_in(segment::Memory& memory, Time now);
   // `asker` is the nonce of the prefix's job, or 0. Each has locks of its own.
   Answer apply(const wire::LockPrefix& request, Time now, uint64_t asker = 0);
   // It looks only if `edition` is another than last time.
@@ -39,6 +39,8 @@ class PrefixLocks {
   bool doubts(uint64_t write) const;
   // Whether a save of the prefix would have only a part of it.
   bool is_changing(std::string_view prefix, Time now) const;
+  // The same, or a load of it has been silent for so short a time that it may only have stalled.
+  bool may_be_changing(std::string_view prefix, Time now) const;
   // Earlier releases recorded unfinished work here, and stored no marker. These keys stand for it.
   std::vector<std::string> inherited_markers(std::string_view prefix) const;
   uint64_t era_of_last_load(std::string_view prefix) const;  // Of all of it, or else 0.
@@ -51,6 +53,7 @@ class PrefixLocks {
     bool stands_for_a_marker() const { return unfinished && members > 0; }
 
     Time expiry{0};
+    Time given_up_at{0};  // See may_be_changing().
   };
 
   std::list<Held>::iterator find(std::string_view prefix, uint64_t id)

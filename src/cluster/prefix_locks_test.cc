@@ -41,6 +41,17 @@ TEST_F(PrefixLocksTest, ALapsedLockIsRenewedOnlyIfNoOtherLoadHasCome) {
   EXPECT_FALSE(takes({"a/", 1}));
 }
 
+TEST_F(PrefixLocksTest, ASilentLoadIsGivenUpLongAfterItsLockHasLapsed) {
+  EXPECT_TRUE(takes({"a/", 1}));
+  now_ += 2 * wire::kPrefixLockTtl;
+  EXPECT_FALSE(locks_.is_changing("a/q", now_));
+  EXPECT_TRUE(locks_.may_be_changing("a/q", now_));
+  EXPECT_FALSE(locks_.may_be_changing("b/q", now_));
+  EXPECT_FALSE(locks_.may_be_changing("a/q", now_ + 20s));
+  EXPECT_TRUE(takes({"a/", 1, kLoad, true}));
+  EXPECT_FALSE(locks_.may_be_changing("a/q", now_));
+}
+
 TEST_F(PrefixLocksTest, ARequestThatItsEndHasOvertakenLocksNothing) {
   EXPECT_TRUE(takes({"a/", 1, kLoad, true}));
   EXPECT_FALSE(takes({"a/", 1}));
@@ -138,11 +149,11 @@ TEST_F(PrefixLocksTest, AnEarlierReleasesUnfinishedRemovalStandsUntilItsPrefixIs
       .replace(wire::encode(std::vector{killed}));
   const auto stops_after_a_restart = [&](std::string_view saved) {
     PrefixLocks restarted;
-    restarted.keep_in(memory);
+    restarted.keep_in(memory, now_);
     const std::vector<std::string> keys = restarted.inherited_markers(saved);
     return !wire::unfinished_work(wire::markers_in(keys), saved).empty();
   };
-  locks_.keep_in(memory);
+  locks_.keep_in(memory, now_);
   EXPECT_TRUE(takes({"b/", 2, kRemove}));
   EXPECT_FALSE(stops_after_a_restart("b/"));
   EXPECT_TRUE(takes({"a/b/", 3, kRemove, true, true}));

@@ -36,6 +36,8 @@ class QueueService {
   // The keys with that prefix that it may put in the partition, which is locked, unless they are
   // removed first.
   virtual std::vector<std::string> keys_to_come(PartitionId partition, std::string_view prefix) = 0;
+  // False if no partition has any.
+  virtual bool may_add_keys_under(std::string_view prefix) = 0;
   // Of the items and the receipts in the partition, which is locked. It has all under the prefix.
   virtual std::vector<store::ItemState> item_states(PartitionId partition,
                                                     std::string_view prefix) = 0;

@@ -21,6 +21,7 @@ void scan_page(const Locked& at) {
   RepairJob& job = at.partition.repair;
   std::vector<store::Object> entries;
   job.cursor = at.shard.scan(at.id, job.cursor, kPage, entries);
+  at.shard.prefetch_for_pins(entries);
   for (const store::Object entry : entries) {
     if (at.shard.readable(entry) || at.role().incomplete()) job.keys.emplace_back(entry.key());
   }

@@ -1,5 +1,8 @@
 // What repair does to the order of eviction and to the object table, on one scripted node.
+#include <set>
+
 #include "cluster/test_node.h"
+#include "replication/comparisons.h"
 #include "wire/item_key.h"
 
 namespace leasehold::cluster {
@@ -68,6 +71,31 @@ TEST_F(Repairs, AFullJoinerIsSentOneValueAtATimeUntilItTakesOne) {
   }
   pass(20ms);
   EXPECT_EQ(in_flight(), 7);
+}
+
+TEST_F(Repairs, PagesOfAComparisonHaveEachValueOnceAndMatchOnlyWhatIsHeld) {
+  constexpr size_t kValues = 5000;
+  adopt({1, {in_sync(0), in_sync(1)}});
+  for (uint64_t id = 1; id <= kValues; ++id) {
+    key_ = Key(keys_in_order_.emplace_back("{key}" + std::to_string(id)));
+    write({.id = id});
+    next_copy_answers(Status::kOk);
+  }
+  Context here = context();
+  const Locked at = engine_.replica.lock(here, key_);
+  std::vector<uint64_t> listed;
+  for (replication::RepairJob& job = at.partition.repair; job.cursor < kEndPosition;) {
+    replication::compare_page(at, at.role().next);
+    wire::Compare page = std::exchange(job.comparison, std::nullopt).value().request;
+    ASSERT_LT(page.fingerprints.size(), kValues);
+    std::ranges::copy(page.fingerprints, std::back_inserter(listed));
+    page.fingerprints.push_back(first_version(2));
+    const wire::Matches matches = replication::answer_comparison(at, page).value();
+    EXPECT_EQ(std::ranges::count(matches.held, 0), 1);
+    EXPECT_EQ(matches.held.back(), 0);
+  }
+  EXPECT_EQ(listed.size(), kValues);
+  EXPECT_EQ(std::set(listed.begin(), listed.end()).size(), kValues);
 }
 
 TEST_F(Repairs, ARecordBeyondMendingEndsTheNodeBeforeTheFill) {

@@ -16,10 +16,10 @@ if(LEASEHOLD_TESTS)
   add_test(NAME control_placement COMMAND control_test --gtest_filter=Racks.*:ReplicaSets.*-*Random*:*Hundreds*)
   set_tests_properties(control_placement PROPERTIES LABELS no-threads)
   add_test(NAME control_simulation COMMAND control_test --gtest_filter=ControllerTest.*:*Random*:*Hundreds*)
-  set_tests_properties(control_simulation PROPERTIES LABELS release-only)
+  set_tests_properties(control_simulation PROPERTIES LABELS "no-threads;release-only")
   # A thousand maps make the heap too large for the cache, unless freed blocks are used again at once.
   add_test(NAME control_simulation_thousand COMMAND control_test --gtest_filter=AThousand*)
-  set_tests_properties(control_simulation_thousand PROPERTIES LABELS release-only
+  set_tests_properties(control_simulation_thousand PROPERTIES LABELS "no-threads;release-only"
                        ENVIRONMENT GLIBC_TUNABLES=glibc.malloc.tcache_count=60000)
 
   add_executable(placement_figures figures/main.cc)

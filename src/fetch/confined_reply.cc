@@ -14,12 +14,13 @@ void ConfinedReply::find_object() {
   size_t stamp = next_;
   while (stamp < ranges_.size() && !geometry.is_stamp(ranges_[stamp].offset)) ++stamp;
   object_ends_ = stamp + 1;
-  object_ = {};
+  object_.extents.clear();
   if (stamp == ranges_.size()) return;
   const uint64_t slot = (ranges_[stamp].offset - geometry.slots_offset(0)) / segment::kSlotSize;
   auto found = confinement_.object_at(slot / geometry.slots, slot % geometry.slots);
   if (!found) return;
-  object_ = {.stamp_offset = found->stamp_offset, .stamp = found->stamp};
+  object_.stamp_offset = found->stamp_offset;
+  object_.stamp = found->stamp;
   std::ranges::sort(found->extents, {}, &Extent::offset);
   auto& joined = object_.extents;
   for (const Extent& extent : found->extents) {

@@ -1,4 +1,4 @@
-// A node's statistics as JSON. docs/operations.md lists the fields.
+// A node's statistics as JSON. docs/reference/metrics.md lists the fields.
 #pragma once
 
 #include <nlohmann/json.hpp>

@@ -4,7 +4,7 @@
 // since all arithmetic wraps at the elements' width. Neither leaves its spans, even if its input is
 // hostile or changes meanwhile.
 //
-// Each 256 elements are one block, and the last may be shorter. docs/packing.md draws a block.
+// Each 256 elements are one block, and the last may be shorter. See docs/reference/formats.md.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

@@ -1,4 +1,4 @@
-// Packs an array's bytes into fewer, and back. docs/packing.md has the format.
+// Packs an array's bytes into fewer, and back. docs/reference/formats.md has the format.
 //
 // Invariant: what is unpacked is exactly what was packed. Any other bytes give an error or some
 // array, and touch nothing outside the two spans. No array is over kMostGrowth times as long as its

@@ -45,6 +45,12 @@ const std::string& part_to_spare(const Assembly& assembly) {
   return std::ranges::max_element(assembly.parts, {}, rank)->second.key;
 }
 
+// A save can have an item that all readers have ended. Its load may then have stored only that.
+bool was_read(const Assembly& assembly) {
+  return assembly.has_readers() && assembly.ending != Ending::kExpired && assembly.names > 0 &&
+         assembly.names >= assembly.wanted;
+}
+
 }  // namespace
 
 // An item keeps the kind of hash that it was begun with, whichever release puts the rest.
@@ -197,7 +203,7 @@ Assembler::Step Assembler::next_step(const Locked& at, Queue& queue, AssemblyId 
   }
   if (assembly->ending != Ending::kNone) {
     if (sealed || assembly->parts.empty() || !queue.assemblies.take_no_slot(id))
-      return {Kind::kLeaveReceipt};
+      return {.kind = Kind::kLeaveReceipt, .owner = was_read(*assembly) ? kOwnerOfAReadItem : 0};
     // Some copy has no slot for it. Keys order the parts by step, so the item keeps its own.
     LH_PROBE("queue.part_made_way_for_a_receipt");
     return {Kind::kRemove, {part_to_spare(*assembly)}};
@@ -251,7 +257,7 @@ auto Assembler::tend(cluster::Context& context, std::string_view queue, Assembly
                               : wire::Deliveries{},
              std::move(room), waiter());
   } else if (step.kind == Kind::kLeaveReceipt) {
-    submit(at, own_request(at, seal.text), Receipt{.room = std::move(room)},
+    submit(at, own_request(at, seal.text), Receipt{.owner = step.owner, .room = std::move(room)},
            {std::make_shared<ReceiptAnswer>(registry_, queue, id, waiter())});
   } else if (step.kind == Kind::kTickets ||
              (step.kind == Kind::kRemove &&

@@ -32,6 +32,7 @@ class Assembler {
     Kind kind = Kind::kNone;
     std::vector<std::string> keys;  // To remove.
     std::vector<std::string> to_put;
+    uint64_t owner = 0;  // Of the receipt.
   };
 
   Step next_step(const cluster::Locked& at, Registry::Queue& queue, AssemblyId id, const Key& seal);

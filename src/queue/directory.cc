@@ -5,11 +5,13 @@ namespace {
 
 constexpr size_t kMostQueues = 4096;  // Of one job, with no items. Those with items have no bound.
 constexpr Duration kForgetAfter = 10min;
+constexpr Duration kReviewEvery = 1s;
+constexpr uint8_t kReviewsAwake = 4;
 
 }  // namespace
 
 Directory::One::One(Directory& all, std::string_view name, Add add) ABSL_NO_THREAD_SAFETY_ANALYSIS
-    : mutex_(all.stripes_[hash_bytes(wire::root_of(name)) % all.stripes_.size()].mutex) {
+    : mutex_(all.stripe_of(name).mutex) {
   mutex_.lock();
   queue_ = all.find(name);
   if (queue_ != nullptr || add == Add::kNever) return;
@@ -20,6 +22,17 @@ Directory::One::One(Directory& all, std::string_view name, Add add) ABSL_NO_THRE
 }
 
 Directory::One::~One() ABSL_NO_THREAD_SAFETY_ANALYSIS { mutex_.unlock(); }
+
+auto Directory::stripe_of(std::string_view name) -> Stripe& {
+  return stripes_[hash_bytes(wire::root_of(name)) % stripes_.size()];
+}
+
+QueueState& Directory::wake(QueueState& queue) {
+  if (std::exchange(queue.awake_for, kReviewsAwake) > 0) return queue;
+  std::vector<QueueState*>& others = stripe_of(queue.name).awake;
+  others.insert(std::ranges::lower_bound(others, queue.name, {}, &QueueState::name), &queue);
+  return queue;
+}
 
 void Directory::lock() ABSL_NO_THREAD_SAFETY_ANALYSIS {
   for (Stripe& stripe : stripes_) stripe.mutex.lock();
@@ -50,7 +63,7 @@ bool Directory::make_room(uint64_t job) {
 
 QueueState* Directory::find(std::string_view name) {
   const auto known = queues_.find(name);
-  return known == queues_.end() ? nullptr : &known->second;
+  return known == queues_.end() ? nullptr : &wake(known->second);
 }
 
 QueueState* Directory::open(std::string_view name, bool always) {
@@ -65,11 +78,12 @@ QueueState* Directory::open(std::string_view name, bool always) {
     open(reader->is_lane() ? reader->queue : wire::lane_name(reader->queue, reader->reader), true)
         ->adopt(queue, *reader);
   }
-  return &queue;
+  return &wake(queue);
 }
 
 auto Directory::forget(Queues::iterator entry) -> Queues::iterator {
   if (QueueState* parent = entry->second.parent) parent->disown(entry->second);
+  if (entry->second.awake_for > 0) std::erase(stripe_of(entry->first).awake, &entry->second);
   return queues_.erase(entry);
 }
 
@@ -101,16 +115,50 @@ void Directory::note_limit(std::string_view name, uint64_t limit) {
 }
 
 void Directory::set_peers(std::vector<Member> peers) {
+  const bool are_same = std::ranges::equal(peers, peers_, [](const Member& a, const Member& b) {
+    return a.id == b.id && a.incarnation == b.incarnation;
+  });
   peers_ = std::move(peers);
+  if (are_same) return;
   for (auto& [name, queue] : queues_) queue.matcher.set_peers(peers_);
 }
 
-void Directory::forget_unused(Time now) {
+std::vector<QueueState*> Directory::awake() {
+  std::vector<QueueState*> queues;
+  for (const Stripe& stripe : stripes_)
+    queues.insert(queues.end(), stripe.awake.begin(), stripe.awake.end());
+  return queues;
+}
+
+std::vector<QueueState*> Directory::to_tend(Time now) {
+  if (std::chrono::abs(now - reviewed_at_) >= kReviewEvery) return review(now);
+  std::vector<QueueState*> queues = awake();
+  for (QueueState* queue : queues) {
+    if (!queue->idle()) queue->used_at = now;
+  }
+  return queues;
+}
+
+// A reader's queue never sleeps, since its parent fills it without looking it up.
+std::vector<QueueState*> Directory::review(Time now) {
+  reviewed_at_ = now;
+  std::vector<QueueState*> all;
   for (auto entry = queues_.begin(); entry != queues_.end();) {
     QueueState& queue = entry->second;
     if (!queue.idle()) queue.used_at = now;
-    entry = now - queue.used_at > kForgetAfter ? forget(entry) : std::next(entry);
+    if (now - queue.used_at > kForgetAfter) {
+      entry = forget(entry);
+      continue;
+    }
+    if (!queue.idle() || queue.parent != nullptr) {
+      wake(queue);
+    } else if (queue.awake_for > 0 && --queue.awake_for == 0) {
+      std::erase(stripe_of(queue.name).awake, &queue);
+    }
+    all.push_back(&queue);
+    ++entry;
   }
+  return all;
 }
 
 }  // namespace leasehold::queue

@@ -3,7 +3,8 @@
 //
 // Invariant: a queue is added or forgotten only under all the locks, so any one is enough to find
 // it. A queue is forgotten only while it is idle. Clients can make it hold only so many
-// empty ones for each job.
+// empty ones for each job. One that has been idle and untouched for a few seconds is asleep, and
+// is looked at only once a second.
 #pragma once
 
 #include "base/mutex.h"
@@ -52,7 +53,10 @@ class ABSL_LOCKABLE Directory {
   // Visits each queue whose keys all have the prefix.
   void each_under(std::string_view prefix,
                   absl::FunctionRef<void(std::string_view, QueueState&)> visit);
-  void forget_unused(Time now);
+  // They include all that are not idle, and each comes before the queues of its readers.
+  std::vector<QueueState*> awake();
+  // For each tick. It forgets those that have long been unused.
+  std::vector<QueueState*> to_tend(Time now);
 
   void keep_limits_in(segment::Memory& memory);
   void note_limit(std::string_view name, uint64_t limit);
@@ -64,10 +68,14 @@ class ABSL_LOCKABLE Directory {
  private:
   struct alignas(64) Stripe {
     Mutex mutex;
+    std::vector<QueueState*> awake;  // By name.
   };
 
   using Queues = std::map<std::string, QueueState, std::less<>>;
 
+  Stripe& stripe_of(std::string_view name);
+  QueueState& wake(QueueState& queue);
+  std::vector<QueueState*> review(Time now);
   void lock();
   void unlock_all_but(const Mutex* kept);
   // Unless `always`, it gives nothing if the queue is new and there are too many.
@@ -77,6 +85,7 @@ class ABSL_LOCKABLE Directory {
 
   std::array<Stripe, 16> stripes_;
   Queues queues_;
+  Time reviewed_at_{0};
   JobOf job_of_;
   std::vector<Member> peers_;
   std::optional<SavedLimits> saved_limits_;

@@ -21,6 +21,24 @@ TEST(Directory, AQueueThatIsInUseHoldsUpNoOther) {
   }).join();
 }
 
+TEST(Directory, AnIdleQueueSleepsUntilItIsLookedUp) {
+  Directory queues;
+  const auto use = [&] { const Directory::One own(queues, "answers", Add::kIfFew); };
+  const auto tended_at = [&](Time now) {
+    const Directory::All all(queues);
+    return queues.to_tend(now).size();
+  };
+  use();
+  for (Time now = 1s; now <= 5s; now += 1s) {
+    EXPECT_EQ(tended_at(now), 1);
+    EXPECT_EQ(tended_at(now + 20ms), now < 4s ? 1 : 0);
+  }
+  use();
+  EXPECT_EQ(tended_at(5s + 40ms), 1);
+  EXPECT_EQ(tended_at(11min), 0);
+  EXPECT_EQ(tended_at(11min + 20ms), 0);
+}
+
 TEST(Directory, ThreadsThatAddAndUseTheSameQueuesLoseNoChange) {
   constexpr uint64_t kNames = 300;
   constexpr uint64_t kThreads = 4;

@@ -10,7 +10,8 @@ constexpr size_t kMostDroppedNames = 65536;
 }  // namespace
 
 Supply QueueState::supply(Time now) {
-  return selection ? selected().supply(now) : Supply{backlog.ready(), backlog.oldest(now)};
+  return selection ? selected().supply(now, bar(now))
+                   : Supply{backlog.ready(), backlog.oldest(now)};
 }
 
 QueueStats QueueState::stats(Time now) {
@@ -34,17 +35,19 @@ Backlog::Picks QueueState::pick(const wire::Take& request, uint32_t count, Time 
                                 Duration lease) {
   if (!selection) return backlog.pick(request, count, now, lease);
   Backlog& tickets = parent->backlog;
+  const Selection::Bar least_added = bar(now);
   return tickets.pick(request, count, now, lease, [&] {
-    const std::optional<ItemId> next =
-        request.set_aside ? tickets.order().first(Item::State::kAside) : selected().first(request);
+    const std::optional<ItemId> next = request.set_aside
+                                           ? tickets.order().first(Item::State::kAside)
+                                           : selected().first(request, least_added);
     const Assembly* item = next ? root().assemblies.find(item_of(*next)) : nullptr;
     if (item != nullptr) tickets.find(*next)->parts = selection->parts_of(*item).size();
     return next;
   });
 }
 
-std::vector<uint64_t> QueueState::lowest_ready_steps(size_t most) {
-  return selection ? selected().lowest_steps(most) : backlog.lowest_steps(most);
+std::vector<uint64_t> QueueState::lowest_ready_steps(size_t most, Time now) {
+  return selection ? selected().lowest_steps(most, bar(now)) : backlog.lowest_steps(most);
 }
 
 // One that has outgrown its size may be waiting for the room that only a take can make.
@@ -55,7 +58,7 @@ uint64_t QueueState::lowest_awaited_step(Time now) {
   if (!selection) return reserved;
   for (const auto& [step, ticket] : Selection::Steps(selected().lacking())) {
     if (step >= reserved) break;
-    if (may_get_its_parts(ticket)) return step;
+    if (may_get_its_parts(ticket, now)) return step;
   }
   return reserved;
 }

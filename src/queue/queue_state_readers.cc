@@ -38,8 +38,8 @@ bool QueueState::is_with_readers(AssemblyId id) const {
 }
 
 // Whether a reader has the item and nothing more to take, and those yet to take it have nothing.
-bool QueueState::readers_starve_beside(AssemblyId id) {
-  const auto has_some = [&](QueueState* each) { return each->supply(used_at).ready > 0; };
+bool QueueState::readers_starve_beside(AssemblyId id, Time now) {
+  const auto has_some = [&](QueueState* each) { return each->supply(now).ready > 0; };
   bool starves = false;
   for (const Assembly::Ticket& ticket : assemblies.find(id)->tickets) {
     const Item* const known = find_ticket(id, ticket);
@@ -47,7 +47,9 @@ bool QueueState::readers_starve_beside(AssemblyId id) {
     QueueState* const lane = lane_of(ticket.reader);
     const bool has_work =
         lane->children.empty() ? has_some(lane) : std::ranges::any_of(lane->children, has_some);
-    if (known->state == Item::State::kHeld || known->state == Item::State::kAside) {
+    if (lane->has_counted({id.partition, ticket.version}, now)) {
+      starves = true;
+    } else if (known->state == Item::State::kHeld || known->state == Item::State::kAside) {
       starves |= !has_work;
     } else if (has_work) {
       return false;
@@ -101,9 +103,64 @@ Selection& QueueState::selected() {
   return *selection;
 }
 
+bool QueueState::lacks_items(Time now) {
+  return quota.gathering().lacks_more_than(selected().supply(now, std::nullopt).ready, now);
+}
+
+// Items that are held back cannot fill its batch, or two readers could each wait for the other.
+bool QueueState::is_gathering(Time now) {
+  if (now >= quota.gathering().until) return false;
+  const Selection::Bar highest = bar_of_all_but(&QueueState::lacks_items, now);
+  return quota.gathering().lacks_more_than(selected().supply(now, highest).ready, now);
+}
+
+// Additions cannot wait for room, since a reader holds items that the others need. So takes do.
+// Over the limit, a reader that has added much gets no item that has grown less than one which
+// another reader could take. The item that has grown most is never held back, unless some reader
+// has yet to come. Items that are in takers' hands hold nothing back, so a batch can be filled.
+Selection::Bar QueueState::bar_of_all_but(bool (QueueState::*is_left_out)(Time), Time now) {
+  if (!may_hold_back_readers()) return std::nullopt;
+  QueueState& queue = root();
+  const wire::ReaderName& own = selection->name();
+  const std::optional<uint8_t> number = wire::number_of_reader(own.readers, own.reader);
+  const uint64_t free = share / 2 / wire::split_readers(own.readers).size();
+  if (!number || queue.assemblies.added_by(*number) <= free + queue.reservations.bytes())
+    return std::nullopt;
+  LH_PROBE("queue.reader_paced");
+  uint64_t bar = 0;
+  for (QueueState* lane : queue.children) {
+    if (lane == parent || lane->backlog.ready() == 0) continue;
+    if (lane->children.empty()) return UINT64_MAX;
+    QueueState* const latest =
+        *std::ranges::max_element(lane->children, {}, &QueueState::wanted_at);
+    if (!(latest->*is_left_out)(now)) bar = std::max(bar, latest->selected().most_added());
+  }
+  return bar;
+}
+
+bool QueueState::holds_back_some_reader(Time now) {
+  return std::ranges::any_of(children, [&](QueueState* lane) {
+    return std::ranges::any_of(lane->children, [&](QueueState* each) {
+      return each->selected().holds_back_any(each->bar(now));
+    });
+  });
+}
+
+bool QueueState::has_counted(ItemId ticket, Time now) {
+  return std::ranges::any_of(children, [&](QueueState* each) {
+    return each->is_gathering(now) && each->selected().is_fit(ticket);
+  });
+}
+
+bool QueueState::is_in_a_short_batch(ItemId ticket, Time now) {
+  const Item& known = *backlog.find(ticket);
+  return known.state == Item::State::kHeld ? known.claim.take == Claim::Take::kWaits
+                                           : has_counted(ticket, now);
+}
+
 // It may if it has a reservation or another reader can work on it, unless one has given it up.
-// One that waits for the limit may need the room that only a take can make.
-bool QueueState::may_get_its_parts(ItemId ticket) {
+// One that waits for the limit, or whose batch does, may need the room that only a take can make.
+bool QueueState::may_get_its_parts(ItemId ticket, Time now) {
   QueueState& queue = root();
   const AssemblyId id = item_of(ticket);
   const Assembly* const item = queue.assemblies.find(id);
@@ -117,11 +174,19 @@ bool QueueState::may_get_its_parts(ItemId ticket) {
     const Item* const known =
         others == item->tickets.end() ? nullptr : queue.find_ticket(id, *others);
     if (known != nullptr && known->state == Item::State::kAside) return false;
+    if (known != nullptr &&
+        queue.lane_of(reader.name)->is_in_a_short_batch({id.partition, others->version}, now) &&
+        queue.holds_back_some_reader(now))
+      return false;
     if (known == nullptr || known->state != Item::State::kReady || others->round != reader.round) {
       may = true;
       continue;
     }
     const std::vector<QueueState*>& takes = queue.lane_of(reader.name)->children;
+    const auto holds_it_back = [&](QueueState* each) {
+      return each->selected().holds_back({id.partition, others->version}, each->bar(now));
+    };
+    if (std::ranges::any_of(takes, holds_it_back)) return false;
     may |= takes.empty() || std::ranges::any_of(takes, [&](QueueState* each) {
              return each->selected().is_fit({id.partition, others->version});
            });

@@ -120,9 +120,10 @@ bool Quota::admit_in_turn(Request& request, Time now) {
     return true;
   }
   const std::optional<AssemblyId> holder = overdraft_.holder_with_readers();
-  const bool takers_starve =
-      holder ? readers_starve_(*holder)
-             : backlog_.ready() == 0 && finished() < std::max<uint64_t>(share.finished, 1);
+  const bool want_more = backlog_.ready() == 0 || gathering_.lacks_more_than(backlog_.ready(), now);
+  const bool takers_starve = holder
+                                 ? readers_starve_(*holder, now)
+                                 : want_more && finished() < std::max<uint64_t>(share.finished, 1);
   if (request.rank == kNotBegun || !request.knows_others || !overdraft_.is_free(takers_starve, now))
     return false;
   overdraft_.pass_to(request.parts.item, takers_starve);

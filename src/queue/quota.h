@@ -15,9 +15,20 @@
 
 namespace leasehold::queue {
 
+// A take that waits for stragglers leases nothing until it can have its batch. For the limit, what
+// it has counted so far is as good as in its hands.
+struct Gathering {
+  static constexpr Duration kLasts = 100ms;  // After each of its censuses.
+
+  bool lacks_more_than(size_t ready, Time now) const { return now < until && ready < wanted; }
+
+  size_t wanted = 0;
+  Time until{0};
+};
+
 class Quota {
  public:
-  using ReadersStarve = std::function<bool(AssemblyId holder)>;
+  using ReadersStarve = std::function<bool(AssemblyId holder, Time now)>;
 
   Quota(const Backlog& backlog, const Assemblies& assemblies, const Reservations& reservations,
         ReadersStarve readers_starve = {})
@@ -33,6 +44,7 @@ class Quota {
   void end(uint64_t id, Time now);
   // Writers of parts must then ask the other nodes first, until all are within their shares.
   void lend() { lent_ = true; }
+  Gathering& gathering() { return gathering_; }
   void follow(AssemblyId item) { allowances_.follow(item); }
   void adopt(const Heads& heads) { allowances_.keep_only(heads); }
   void serve(Time now);
@@ -87,6 +99,7 @@ class Quota {
   std::vector<Admission> admitted_;
   uint64_t admitted_bytes_ = 0;  // Of whole items.
   wire::Share latest_share_;     // By the last writer that has asked the other nodes.
+  Gathering gathering_;
   bool lent_ = false;
 };
 

@@ -140,9 +140,9 @@ std::vector<std::pair<PartitionId, std::string>> Registry::take_ended_reservatio
   const Directory::All all(queues_);
   const Time now = read_clock();
   std::vector<std::pair<PartitionId, std::string>> keys;
-  for (auto& [name, queue] : queues_) {
-    if (!queue.reservations.empty())
-      std::ranges::move(queue.reservations.take_ended(now), std::back_inserter(keys));
+  for (Queue* queue : queues_.awake()) {
+    if (!queue->reservations.empty())
+      std::ranges::move(queue->reservations.take_ended(now), std::back_inserter(keys));
   }
   return keys;
 }
@@ -170,6 +170,14 @@ std::vector<std::string> Registry::seals_to_come(PartitionId partition, std::str
       keys.push_back(wire::seal_key(name, id));
   });
   return keys;
+}
+
+bool Registry::has_assemblies_under(std::string_view prefix) {
+  const Directory::All all(queues_);
+  bool found = false;
+  queues_.each_under(
+      prefix, [&](std::string_view /*name*/, Queue& queue) { found |= !queue.assemblies.empty(); });
+  return found;
 }
 
 void Registry::add_states(PartitionId partition, std::string_view prefix,
@@ -214,9 +222,9 @@ std::vector<wire::QueueLimit> Registry::limits_under(std::string_view prefix) {
 std::vector<std::pair<std::string, std::vector<AssemblyId>>> Registry::take_changed_assemblies() {
   const Directory::All all(queues_);
   std::vector<std::pair<std::string, std::vector<AssemblyId>>> changed;
-  for (auto& [name, queue] : queues_) {
-    std::vector<AssemblyId> ids = queue.assemblies.take_changed(kAssembliesInATick);
-    if (!ids.empty()) changed.emplace_back(name, std::move(ids));
+  for (Queue* queue : queues_.awake()) {
+    std::vector<AssemblyId> ids = queue->assemblies.take_changed(kAssembliesInATick);
+    if (!ids.empty()) changed.emplace_back(queue->name, std::move(ids));
   }
   return changed;
 }
@@ -330,14 +338,13 @@ void Registry::tick() {
   if (!queues_.empty() && !peers.empty() && succession_.needs_witness())
     due_.messages.push_back(outbox_.probe(peers[probes_++ % peers.size()].id));
   tend_handovers(now);
-  for (auto& [name, queue] : queues_) {
-    queue.backlog.expire(now);
-    queue.matcher.tick(queue.supply(now), now);
-    queue.quota.expire(now);
-    queue.turns.expire(now);
-    collect_due(name, queue, now);
+  for (Queue* queue : queues_.to_tend(now)) {
+    queue->backlog.expire(now);
+    queue->matcher.tick(queue->supply(now), now);
+    queue->quota.expire(now);
+    queue->turns.expire(now);
+    collect_due(queue->name, *queue, now);
   }
-  queues_.forget_unused(now);
   tend_handovers(now);
 }
 
@@ -362,7 +369,7 @@ Result<wire::Inspection> Registry::inspect(const wire::Inspect& request) {
   Queue& queue = *known;
   const Time now = read_clock();
   if (request.checks_readers) LH_TRY(queue.check_asker(request.readers));
-  if (is_of_a_reader) queue.used_at = now;
+  if (is_of_a_reader) queue.used_at = queue.wanted_at = now;
   if (request.borrows) {
     queue.quota.lend();
     queue.used_at = now;
@@ -378,7 +385,10 @@ Result<wire::Inspection> Registry::inspect(const wire::Inspect& request) {
     seen.lowest_reserved = queue.lowest_awaited_step(now);
     queue.backlog.admit_arrivals(now);
     seen.ready_steps =
-        queue.lowest_ready_steps(std::min(request.ready_steps, wire::kMostReadySteps));
+        queue.lowest_ready_steps(std::min(request.ready_steps, wire::kMostReadySteps), now);
+    queue.quota.gathering() = {request.ready_steps, now + Gathering::kLasts};
+    if (queue.may_hold_back_readers()) dispatch(queue.root(), now);
+    queue.root().quota.serve(now);
   }
   return seen;
 }

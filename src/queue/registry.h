@@ -48,6 +48,7 @@ class Registry {
                     bool live);
   // The keys with that prefix where a seal or a receipt may yet be put.
   std::vector<std::string> seals_to_come(PartitionId partition, std::string_view prefix);
+  bool has_assemblies_under(std::string_view prefix);
   void add_states(PartitionId partition, std::string_view prefix,
                   std::vector<store::ItemState>& states);
   void end_waits(std::string_view prefix);

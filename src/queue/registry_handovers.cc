@@ -62,7 +62,9 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
   const PartitionSet new_copies = copies_.adopt(map, heads_);
   queues_.set_peers(std::move(peers));
   // There may be many queues and many changes, but each queue is in few partitions.
-  for (auto& [name, queue] : queues_) {
+  for (Queue* each : queues_.awake()) {
+    Queue& queue = *each;
+    const std::string_view name = queue.name;
     queue.set_led(heads_, now, leases_end);
     if (!queue.turns.idle() && lost[wire::partition_of_line(name)]) queue.turns.resign();
     for (const PartitionId partition : queue.backlog.partitions()) {
@@ -193,9 +195,9 @@ Version Registry::stalled_below(PartitionId partition) const {
 
 void Registry::set_stalled(const PartitionSet& changed) {
   if (changed.none()) return;
-  for (auto& [name, queue] : queues_) {
-    for (const PartitionId partition : queue.backlog.partitions()) {
-      if (changed[partition]) queue.backlog.set_stalled(partition, stalled_below(partition));
+  for (Queue* queue : queues_.awake()) {
+    for (const PartitionId partition : queue->backlog.partitions()) {
+      if (changed[partition]) queue->backlog.set_stalled(partition, stalled_below(partition));
     }
   }
 }
@@ -204,14 +206,15 @@ void Registry::tend_handovers(Time now) {
   set_stalled(copies_.note_late(outbox_.late(now)));
   settle_handouts(now);
   if (const std::vector<PartitionId> opened = succession_.open(now); !opened.empty()) {
-    for (auto& [name, queue] : queues_) {
+    for (Queue* each : queues_.awake()) {
+      Queue& queue = *each;
       for (const PartitionId partition : queue.backlog.partitions()) {
         if (!std::ranges::binary_search(opened, partition)) continue;
         const Heads::Head& head = heads_.of(partition);
         const bool briefed = briefings_->knows(partition) && head.whole;
         queue.backlog.open(partition, briefed ? 0 : succession_.known_from(partition, head.since));
       }
-      tell_copies(name, queue, now);
+      tell_copies(queue.name, queue, now);
     }
     for (const PartitionId partition : opened) brief_copies(partition);
   }

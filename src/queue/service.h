@@ -35,6 +35,9 @@ class Service final : public cluster::QueueService {
   std::vector<std::string> keys_to_come(PartitionId partition, std::string_view prefix) override {
     return registry_.seals_to_come(partition, prefix);
   }
+  bool may_add_keys_under(std::string_view prefix) override {
+    return registry_.has_assemblies_under(prefix);
+  }
   std::vector<store::ItemState> item_states(PartitionId partition,
                                             std::string_view prefix) override;
   std::vector<wire::QueueLimit> limits_under(std::string_view prefix) override {

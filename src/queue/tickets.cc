@@ -21,6 +21,14 @@ struct Ruling {
 
 Ruling not_settled() { return {Status::kBusy, "the item's other parts are not settled yet"}; }
 
+Ruling too_late_to_load(const PartKey& part) {
+  LH_PROBE("queue.load_met_a_given_item");
+  return {Status::kInvalid,
+          fmt::format("a writer has put parts of an item of '{}' during the load, and readers may "
+                      "have had it without its saved ones",
+                      part.queue)};
+}
+
 bool any_coming(const Assembly& item, absl::FunctionRef<bool(const PartKey&)> test) {
   return std::ranges::any_of(item.coming,
                              [&](const auto& each) { return test(*PartKey::parse(each.second)); });
@@ -94,28 +102,6 @@ Ruling rule_on_lease(Registry::Queue& queue, const Assembly& item, const PartKey
   return {Status::kLeaseInvalid, wire::kClaimEnded};
 }
 
-Ruling rule_on(Registry::Queue& queue, const Assembly* item, const PartKey& part, bool is_loaded) {
-  if (item == nullptr) return {part.addition && !is_loaded ? Status::kExists : Status::kOk};
-  if (item->ending != Assembly::Ending::kNone) return not_settled();
-  if (!part.addition && !item->name().empty() && item->readers != part.readers)
-    return {Status::kInvalid, "the item was begun with other readers"};
-  if (const Assembly::Part* stored = stored_as(*item, part)) return {.stored_as = stored->key};
-  if (is_loaded) return {};
-  if (part.addition) {
-    Ruling ruling = rule_on_lease(queue, *item, part);
-    if (ruling.refusal != Status::kOk || !ruling.stored_as.empty()) return ruling;
-  }
-  if (part.addition.is_last()) {
-    // The rest went when its lease lapsed, though the taker has taken that up again.
-    const auto is_its_own = [&](const Assembly::Part* each) {
-      return each->addition.id == part.addition.id;
-    };
-    if (std::ranges::count_if(Progress::of(*item).staged, is_its_own) + 1 != part.parts)
-      return {Status::kLeaseInvalid, wire::kClaimEnded};
-  }
-  return rule_on_names(*item, part);
-}
-
 // The item's tickets, if it lacks them and that writer's part makes it ready.
 std::vector<std::string> first_tickets(const Assembly& item, const PartKey& part) {
   size_t names = item.names;
@@ -149,6 +135,43 @@ std::vector<std::string> keys_to_put(std::string_view queue, AssemblyId id, cons
   return keys;
 }
 
+// A load stores tickets after all parts, so until then any ticket is a head's.
+bool is_given_out(const cluster::Locked& at, const PartKey& part, const Assembly& item) {
+  return !item.tickets.empty() ||
+         std::ranges::any_of(keys_to_put(part.queue, part.assembly(), item), pending_in(at));
+}
+
+Ruling rule_on(const cluster::Locked& at, Registry::Queue& queue, const PartKey& part,
+               bool is_loaded) {
+  const Assembly* const item = queue.assemblies.settle(part.assembly(), pending_in(at));
+  if (item == nullptr) return {part.addition && !is_loaded ? Status::kExists : Status::kOk};
+  if (item->ending != Assembly::Ending::kNone) return not_settled();
+  if (!part.addition && !item->name().empty() && item->readers != part.readers)
+    return {Status::kInvalid, "the item was begun with other readers"};
+  if (const Assembly::Part* stored = stored_as(*item, part)) return {.stored_as = stored->key};
+  if (is_loaded) return is_given_out(at, part, *item) ? too_late_to_load(part) : Ruling{};
+  if (part.addition) {
+    Ruling ruling = rule_on_lease(queue, *item, part);
+    if (ruling.refusal != Status::kOk || !ruling.stored_as.empty()) return ruling;
+  }
+  if (part.addition.is_last()) {
+    // The rest went when its lease lapsed, though the taker has taken that up again.
+    const auto is_its_own = [&](const Assembly::Part* each) {
+      return each->addition.id == part.addition.id;
+    };
+    if (std::ranges::count_if(Progress::of(*item).staged, is_its_own) + 1 != part.parts)
+      return {Status::kLeaseInvalid, wire::kClaimEnded};
+  }
+  return rule_on_names(*item, part);
+}
+
+Ruling rule_on_ended(const cluster::Locked& at, const Key& seal, const PartKey& part,
+                     bool is_loaded) {
+  if (is_loaded && Receipt{.owner = kOwnerOfAReadItem}.is(at.find(seal)))
+    return too_late_to_load(part);
+  return {.stored_as = std::string(seal.text)};
+}
+
 Item::Fate fate_of(const Progress& progress, const Assembly::Ticket& ticket) {
   const auto reader = std::ranges::find(progress.readers, ticket.reader, &Progress::Reader::name);
   if (reader == progress.readers.end() || reader->end == nullptr) return Item::Fate::kUncounted;
@@ -174,7 +197,8 @@ bool has_part(const Assembly& item, const PartKey& part) {
 
 // A load stores an item's parts one by one, and they say nothing until all are there.
 bool Tickets::is_being_loaded(std::string_view queue) const {
-  return engine_.prefix_locks.is_changing(wire::queue_prefix(queue), engine_.replica.clock().now());
+  return engine_.prefix_locks.may_be_changing(wire::queue_prefix(queue),
+                                              engine_.replica.clock().now());
 }
 
 bool Tickets::screen(const cluster::Locked& at, cluster::Upload& put, const PartKey& part) {
@@ -189,15 +213,15 @@ bool Tickets::screen(const cluster::Locked& at, cluster::Upload& put, const Part
   std::vector<std::string> tickets;
   Ruling ruling = not_settled();
   if (can_rule(at, seal) && !has_removal_receipt(at, seal)) {
+    const bool issues_tickets = !part.addition && !is_loaded && !is_being_loaded(part.queue);
     registry_.with(part.queue, [&](Registry::Queue& queue, Time /*now*/) {
-      ruling = has_receipt(at, seal)
-                   ? Ruling{.stored_as = seal_text}
-                   : rule_on(queue, queue.assemblies.settle(id, pending_in(at)), part, is_loaded);
+      ruling = has_receipt(at, seal) ? rule_on_ended(at, seal, part, is_loaded)
+                                     : rule_on(at, queue, part, is_loaded);
       if (ruling.refusal != Status::kOk) return;
       if (!ruling.stored_as.empty())
         return part.addition ? void() : queue.assemblies.count_repeat();
       queue.assemblies.expect(id, key);
-      if (!part.addition && !is_loaded) tickets = first_tickets(*queue.assemblies.find(id), part);
+      if (issues_tickets) tickets = first_tickets(*queue.assemblies.find(id), part);
     });
   }
   put.op.if_absent = true;

@@ -6,12 +6,17 @@
 // Invariant: that part is admitted only for the reader's present ticket, and only once the rest of
 // the addition is stored. A ticket is delivered only while no such part is stored or on its way.
 // Which tickets should exist follows from the parts, so a new head takes up where the last stopped.
+// A head issues no ticket while it knows of a load. If it was mistaken, and readers may have had an
+// item that lacks a saved part, it refuses that part, and so the load fails.
 #pragma once
 
 #include "cluster/engine.h"
 #include "queue/registry.h"
 
 namespace leasehold::queue {
+
+// The owner of the receipt of an item that all of its readers have had.
+inline constexpr uint64_t kOwnerOfAReadItem = 0x5265616465727321;
 
 // Whether a put of that part would be a repeat.
 bool has_part(const Assembly& item, const wire::PartKey& part);

@@ -1,6 +1,7 @@
 #include "replication/comparisons.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
 #include "base/probe.h"
 #include "replication/messages.h"
@@ -13,6 +14,7 @@ using store::Object;
 constexpr size_t kPage = 4096;
 // Where the receiver has far more than the sender, it leaves the rest to be asked key by key.
 constexpr size_t kMaxScanned = 4 * kPage;
+constexpr size_t kScanStep = 128;
 
 // A value that is not known to be on enough nodes has to be settled by its key.
 bool is_comparable(const Locked& at, Object entry) {
@@ -25,24 +27,38 @@ uint64_t fingerprint(Object value) {
   return hash_bytes(wire::encode(value.version()) + wire::encode(value.tally()));
 }
 
+// Visits about `most` entries, or a few beyond `to`, and gives the next position. A whole page of
+// them would have left the cache before its first was visited.
+uint64_t visit_entries(const Locked& at, uint64_t from, uint64_t to, size_t most,
+                       absl::FunctionRef<void(Object)> visit) {
+  std::vector<Object> entries;
+  for (size_t seen = 0; from < std::min(to, kEndPosition) && seen < most; seen += entries.size()) {
+    entries.clear();
+    from = at.shard.scan(at.id, from, kScanStep, entries);
+    for (const Object entry : entries) visit(entry);
+  }
+  return from;
+}
+
 }  // namespace
 
 size_t compare_page(const Locked& at, const std::shared_ptr<Peer>& peer) {
   RepairJob& job = at.partition.repair;
   Comparison page{.request = {.partition = at.id, .term = at.role().term, .from = job.cursor}};
-  std::vector<Object> entries;
-  page.request.to = job.cursor = at.shard.scan(at.id, job.cursor, kPage, entries);
-  for (const Object entry : entries) {
+  size_t seen = 0;
+  job.cursor = visit_entries(at, job.cursor, kEndPosition, kPage, [&](Object entry) {
+    ++seen;
     if (is_comparable(at, entry)) {
       page.request.fingerprints.push_back(fingerprint(entry));
       page.values.emplace_back(entry, entry.version());
     } else if (at.shard.readable(entry) || at.role().incomplete()) {
       job.keys.emplace_back(entry.key());
     }
-  }
+  });
+  page.request.to = job.cursor;
   if (!page.values.empty()) job.comparison = std::move(page);
   pump_comparison(at, peer);
-  return entries.size();
+  return seen;
 }
 
 void pump_comparison(const Locked& at, const std::shared_ptr<Peer>& peer) {
@@ -75,14 +91,10 @@ bool on_comparison_reply(const Locked& at, uint32_t id, Status status, std::stri
 std::optional<wire::Matches> answer_comparison(const Locked& at, const wire::Compare& request) {
   if (!at.partition.ready || !at.role().in_chain() || request.term != at.role().term)
     return std::nullopt;
-  std::vector<Object> entries;
-  for (uint64_t from = request.from;
-       from < std::min(request.to, kEndPosition) && entries.size() < kMaxScanned;)
-    from = at.shard.scan(at.id, from, kPage / 16, entries);
-  absl::flat_hash_set<uint64_t> held(entries.size());
-  for (const Object entry : entries) {
+  absl::flat_hash_set<uint64_t> held(std::min(request.fingerprints.size(), kMaxScanned));
+  visit_entries(at, request.from, request.to, kMaxScanned, [&](Object entry) {
     if (is_comparable(at, entry)) held.insert(fingerprint(entry));
-  }
+  });
   wire::Matches matches;
   for (const uint64_t each : request.fingerprints)
     matches.held.push_back(held.contains(each) ? 1 : 0);

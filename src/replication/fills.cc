@@ -1,5 +1,7 @@
 #include "replication/fills.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "base/probe.h"
 #include "replication/continuity.h"
 #include "replication/messages.h"
@@ -12,6 +14,8 @@ namespace leasehold::replication {
 namespace {
 
 using store::Object;
+
+constexpr size_t kFetchedTogether = 32;
 
 // Repair never overrides what the chain has written since. In a merge, a value loses to its own
 // tombstone, on which a miss may rest.
@@ -28,6 +32,18 @@ bool removes_nothing(const Locked& at, const Pending& remove) {
   return remove.op.kind == Kind::kRemove && at.role().layers.count == 1 &&
          remove.op.term == at.role().term && !at.shard.find(remove.key()) &&
          !is_page_key(remove.op.key) && !wire::PrefixMark::in(remove.op.key);
+}
+
+// Answers come in the order of the fills, by when their values have left the cache.
+void prefetch_next_fills(const Locked& at) {
+  absl::InlinedVector<Object, kFetchedTogether> values;
+  size_t left = kFetchedTogether;
+  for (const Pending& each : at.partition.pending) {
+    if (left-- == 0) break;
+    prefetch_to_write(&each, sizeof each);
+    if (each.hold == Hold::kPinned) values.push_back(each.object);
+  }
+  at.shard.prefetch_for_pins(values);
 }
 
 bool holds_already(const Locked& at, const Operation& op, const Key& key) {
@@ -65,6 +81,7 @@ void finish_fill(const Locked& at, Pending& pending, Status status) {
   const Operation& op = pending.op;
   RepairJob& job = at.partition.repair;
   LH_CHECK(job.outstanding-- > 0);
+  if (job.outstanding % kFetchedTogether == 0) prefetch_next_fills(at);
   if (pending.object) {
     at.unpin(pending);
     if (op.damaged && is_evictable(op.retention)) {

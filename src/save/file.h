@@ -1,4 +1,4 @@
-// A save on disk. docs/save.md has the format.
+// A save on disk. docs/reference/formats.md has the format.
 //
 // Invariant: a folder's save is whole and synced before it gets its name. No value is read without
 // being checked.

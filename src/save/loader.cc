@@ -22,7 +22,7 @@ std::vector<Batch> batches_of(std::span<const Entry* const> entries) {
   for (const Entry* const& entry : entries) {
     if (batches.empty() || batches.back().entries.size() == client::kWindow ||
         batches.back().bytes + entry->size > kBufferSize ||
-        (is_addition(*batches.back().entries.back()) && !is_addition(*entry)))
+        must_follow(*batches.back().entries.back(), *entry))
       batches.push_back({{&entry, size_t{0}}});
     Batch& last = batches.back();
     last = {{last.entries.data(), last.entries.size() + 1}, last.bytes + entry->size};

@@ -21,6 +21,12 @@ std::optional<wire::ItemKey> receipt_of(const Entry& entry) {
   return wire::ItemKey::parse(entry.key);
 }
 
+// See must_follow().
+int rank_in_a_load(const Entry& entry) {
+  const std::optional<wire::PartKey> part = wire::PartKey::parse(entry.key);
+  return !part || !part->has_readers() ? 2 : part->addition ? 0 : 1;
+}
+
 // The key that says whether a standby or a part counts. It is empty for any other entry.
 std::string decider_of(const Entry& entry) {
   if (const auto item = item_of(entry)) return item->standby ? wire::item_key_of(entry.key) : "";
@@ -74,9 +80,8 @@ bool is_seal(const Entry& entry) { return item_of(entry).value_or(wire::ItemKey{
 
 bool is_made_anew(const Entry& entry) { return is_seal(entry) && !wire::is_ticket(entry.key); }
 
-bool is_addition(const Entry& entry) {
-  const std::optional<wire::PartKey> part = wire::PartKey::parse(entry.key);
-  return part && part->addition;
+bool must_follow(const Entry& last, const Entry& next) {
+  return rank_in_a_load(last) < rank_in_a_load(next);
 }
 
 bool may_overdraw(const Entry& entry) { return is_seal(entry) || wire::is_end_mark(entry.key); }
@@ -119,7 +124,7 @@ void settle_queues(Entries& entries) {
   std::ranges::sort(entries, {}, &Entry::offset);
   std::ranges::sort(queued, std::greater(), &Entry::age);
   // A head leaves an item alone until it has a writer's part, even if the load's lock has lapsed.
-  std::stable_partition(queued.begin(), queued.end(), is_addition);
+  std::ranges::stable_sort(queued, {}, rank_in_a_load);
   for (Entry& entry : queued) {
     if (!item_of(entry)) continue;
     entry.deliveries.waited_ms =

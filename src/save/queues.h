@@ -13,10 +13,13 @@ std::optional<wire::ItemKey> whole_item(const Entry& entry);
 bool is_receipt(const Entry& entry);
 bool is_seal(const Entry& entry);       // Or a ticket.
 bool is_made_anew(const Entry& entry);  // A load does not put it.
-bool is_addition(const Entry& entry);   // By a reader. It is stored before any writer's part.
 bool may_overdraw(const Entry& entry);  // It takes room, but is never refused for lack of it.
 bool has_nothing(const Index& index);   // But receipts.
 bool is_queued(const Entry& entry);
+
+// A load stores what readers have added, then writers' parts, and then other items and tickets.
+// Gives whether `next` is of a later kind than `last`, and so must wait until that is stored.
+bool must_follow(const Entry& last, const Entry& next);
 
 // Leaves one entry for each item that has not ended, and moves items to the back, oldest first.
 void settle_queues(Entries& entries);

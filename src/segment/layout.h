@@ -1,4 +1,4 @@
-// Where everything lies in a segment. docs/segment.md describes the format.
+// Where everything lies in a segment. docs/reference/segment.md describes the format.
 //
 //   | header | node state | write logs | arena | slot tables | record heaps | notes | seals |
 //

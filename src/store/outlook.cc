@@ -11,6 +11,9 @@ namespace {
 
 constexpr QueueTime kAnyLeeway = 12;  // A victim is younger than the oldest by less than this part.
 constexpr uint64_t kJobSlackShare = 256;  // A job evicts a little ahead, and its puts race.
+// Where a job's share has room, a full node evicts a value of no job, which has no such shelter. So
+// an unread value that the share would evict counts as so many times younger.
+constexpr uint32_t kWeightOfAJob = 8;
 
 uint8_t share_open(uint64_t open, uint64_t whole) {
   if (open >= whole) return Outlook::kAllOpen;
@@ -120,7 +123,10 @@ Outlook Store::outlook(uint64_t size, const Account* job, Time time) const {
   const uint64_t held = job->used + job->promised + cost + share / kJobSlackShare;
   const bool loses_to_the_node = job->overcommitted || all.objects == 0;
   const uint64_t own = std::max(held - std::min(held, share), loses_to_the_node ? wanted : 0);
-  return own == 0 ? outlook : outlook.worst_with(outlook_of(*job, cost, own, now));
+  if (own == 0) return outlook;
+  Outlook of_job = outlook_of(*job, cost, own, now);
+  if (held > share && of_job.unread != Outlook::kSafe) of_job.age /= kWeightOfAJob;
+  return outlook.worst_with(of_job);
 }
 
 Outlook Shard::outlook_for_slot(uint64_t record) {

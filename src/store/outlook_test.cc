@@ -80,6 +80,13 @@ TEST_P(Outlooks, KeptValuesCloseItsRoom) {
   EXPECT_EQ(outlook(room() / 4).open, 0);
 }
 
+TEST_P(Outlooks, AJobsShareGivesWayToAFullNodeWhoseUnreadValuesAreAsOld) {
+  while (outlook().unread == Outlook::kSafe) put();
+  // The bound that a writer takes from a node which evicts values of that age.
+  const Spill bounds{.younger_than = to_age(puts_ * 1ms) / 2};
+  EXPECT_EQ(bounds.applies_to(outlook()), GetParam());
+}
+
 INSTANTIATE_TEST_SUITE_P(OutsideAndInAJob, Outlooks, testing::Bool());
 
 }  // namespace

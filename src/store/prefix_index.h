@@ -92,7 +92,8 @@ class PrefixIndex {
   std::string_view key_of(uint32_t id) const { return mender_.check(table_.at(id)); }
   void add(uint32_t bucket, uint32_t id, uint8_t partition);
   void move(uint32_t from, int entry, uint32_t to);
-  void prefetch_keys(const Bucket& full) const;
+  void prefetch_keys(const Bucket& bucket) const;
+  void prefetch_for_moves(const Bucket& full) const;
   void sort_new();
   void split(uint32_t bucket);
   bool merge_with_previous(Ranges::const_iterator range);

@@ -134,6 +134,8 @@ class alignas(kCacheLine) Shard {
   // Drops an entry without a trace.
   void erase(Object entry);
   void pin(Object object, bool pinned);
+  // Starts fetching what pin() will need. They need not have been checked.
+  void prefetch_for_pins(std::span<const Object> objects) const;
   // How long it has been in an eviction queue. It is 0 for one that is in none.
   Duration idle_time(Object object) const;
   // If it has just joined a queue, it goes where it would be had it joined so long ago.

@@ -1,4 +1,4 @@
-// How the writer of a fresh name sends the second copy itself. docs/protocol.md explains it.
+// How the writer of a fresh name sends the second copy itself. See README.md.
 #pragma once
 
 #include "wire/messages.h"

@@ -1,4 +1,4 @@
-// What a load asks of the nodes. docs/protocol.md explains them.
+// What a load asks of the nodes. README.md explains them.
 #pragma once
 
 #include "wire/peer_messages.h"

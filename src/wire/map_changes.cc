@@ -3,17 +3,21 @@
 namespace leasehold::wire {
 namespace {
 
-void code_reply(auto& coder, auto& map, auto& folded, auto& places) {
+void code_reply(auto& coder, auto& map, auto& expected, auto& folded, auto& places) {
   coder(map.cluster, map.epoch, map.author, map.copies, map.lost_partitions, map.members,
-        folded.kinds, map.hashing, map.single_prefixes.hashes, folded.picks, places);
+        folded.kinds, map.hashing, map.single_prefixes.hashes, expected, folded.picks, places);
 }
 
 std::string encode_reply(const PartitionMap& map, const Partitions& partitions,
                          const std::vector<uint16_t>& places) {
   const Partitions::Folded folded = partitions.fold();
+  std::vector<uint16_t> expected;
+  for (size_t i = 0; i < map.members.size(); ++i) {
+    if (map.members[i].expected) expected.push_back(i);
+  }
   std::string body;
   Encoder encoder(body);
-  code_reply(encoder, map, folded, places);
+  code_reply(encoder, map, expected, folded, places);
   return body;
 }
 
@@ -50,7 +54,12 @@ std::string MapReply::encode() const { return encode_reply(map, map.partitions, 
 bool MapReply::decode(std::string_view body) {
   Partitions::Folded folded;
   Decoder decoder(body);
-  code_reply(decoder, map, folded, places);
+  std::vector<uint16_t> expected;
+  code_reply(decoder, map, expected, folded, places);
+  for (const uint16_t index : expected) {
+    if (index >= map.members.size()) return false;
+    map.members[index].expected = true;
+  }
   const auto fits = [this](const Partition& each) { return well_formed(each, map.members.size()); };
   const auto is_a_kind = [&](uint16_t pick) { return pick < folded.kinds.size(); };
   if (!decoder.finished() || map.epoch == 0 || !std::ranges::all_of(folded.kinds, fits) ||

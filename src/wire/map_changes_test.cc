@@ -89,11 +89,13 @@ TEST(MapChanges, ThatDoNotFitAreRefused) {
   EXPECT_FALSE(follow(&held, at({0, 1})));
   EXPECT_FALSE(follow(&held, at({0}) + "x"));
   EXPECT_FALSE(follow(&held, encode(changes)));
-  const auto picking = [&](uint16_t kind) {
-    return encode(changes) + encode(std::vector{kind}) + encode(std::vector<uint16_t>{0});
+  const auto picking = [&](uint16_t kind, uint16_t expected = 0) {
+    return encode(changes) + encode(std::vector{expected}) + encode(std::vector{kind}) +
+           encode(std::vector<uint16_t>{0});
   };
   EXPECT_TRUE(follow(&held, picking(0)));
   EXPECT_FALSE(follow(&held, picking(1)));
+  EXPECT_FALSE(follow(&held, picking(0, 1)));
   changes.partitions[0].chain[0].member = 1;
   EXPECT_FALSE(follow(&held, at({0})));
   changes.partitions[0].chain.clear();

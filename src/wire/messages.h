@@ -1,4 +1,4 @@
-// Every message of the protocol. docs/protocol.md explains them.
+// Every message of the protocol. docs/reference/protocol.md explains them.
 //
 // A frame is a Header and a body. One frame is one operation, and a batch is many frames sent
 // together. A reply carries its request's id, and replies may come in any order.

@@ -1,4 +1,4 @@
-// The messages by which hosts share the pieces of large objects. docs/protocol.md explains them.
+// The messages by which hosts share the pieces of large objects. See README.md.
 #pragma once
 
 #include "leasehold/slices.h"

@@ -91,14 +91,23 @@ bool fill_is_put_off(const PartitionMap& map, const Partition& partition) {
   return in_sync + expected_back(map, partition).size() >= map.copies_of(partition);
 }
 
-bool lacks_its_holder(const PartitionMap& map, const Partition& partition) {
+static bool lacks_a_holder(const PartitionMap& map, const Partition& partition, auto counts) {
   const auto is_away = [&](const std::vector<Copy>& copies) {
     return !copies.empty() && std::ranges::none_of(copies, [&](const Copy& copy) {
-      return map.members[copy.member].up && copy.state != CopyState::kJoining;
+      return counts(map.members[copy.member]) && copy.state != CopyState::kJoining;
     });
   };
   return partition.dormant.empty() ? is_away(partition.chain)
                                    : std::ranges::any_of(partition.dormant, is_away);
+}
+
+bool lacks_its_holder(const PartitionMap& map, const Partition& partition) {
+  return lacks_a_holder(map, partition, [](const Member& each) { return each.up; });
+}
+
+bool expects_its_holder(const PartitionMap& map, const Partition& partition) {
+  return !lacks_a_holder(map, partition,
+                         [](const Member& each) { return each.up || each.expected; });
 }
 
 bool is_giving_way(const Partition& partition) {

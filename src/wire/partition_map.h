@@ -127,6 +127,9 @@ struct Member {
   Slowness slow;
   Duration lease_time{0};  // Of the items that it gives out. 0 if an earlier release listed it.
   Sponsors sponsors;
+  // It has just been marked down for silence alone, and may only be busy. So the readers of its
+  // single partitions wait for it. Sent to clients, and set only in a map that has those.
+  bool expected = false;
 
   bool awaited() const { return !up && rejoin_wait > Duration{0}; }
 
@@ -395,6 +398,8 @@ bool fill_is_put_off(const PartitionMap& map, const Partition& partition);
 
 // Whether some of a single partition's values are only on members that are down.
 bool lacks_its_holder(const PartitionMap& map, const Partition& partition);
+// Whether it would not, were the members that are `expected` back.
+bool expects_its_holder(const PartitionMap& map, const Partition& partition);
 
 // Whether a chain is about to become a layer. It then takes no writes, and nothing is restored.
 bool is_giving_way(const Partition& partition);

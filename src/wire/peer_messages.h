@@ -1,4 +1,4 @@
-// The messages that only nodes send, to each other. docs/protocol.md explains them.
+// The messages that only nodes send, to each other. docs/reference/protocol.md explains them.
 #pragma once
 
 #include "base/clock.h"

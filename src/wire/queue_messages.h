@@ -1,4 +1,4 @@
-// The messages of work queues. docs/queue.md explains them.
+// The messages of work queues. journal/queues/queue.md explains them.
 #pragma once
 
 #include "leasehold/queue_stats.h"
@@ -56,9 +56,10 @@ struct Take {
   bool has_swept = false;     // This call has asked every node what it has.
   bool by_step = false;       // It wants the lowest steps first, and none above `max_step`.
   uint64_t max_step = kNoStep;
+  uint64_t share = 0;  // For a reader: this node's part of the limit, or 0 if there is none.
   LH_FIELDS(m.queue, m.via, m.home, m.taker, m.claim, m.count, m.min_step, m.max_deliveries,
             m.set_aside, m.wait, m.waited, m.least_age, m.keeps_limits, m.has_swept, m.by_step,
-            m.max_step)
+            m.max_step, m.share)
 };
 
 struct DeliveredPart {

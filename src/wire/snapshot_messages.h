@@ -1,4 +1,4 @@
-// Lets a client read a prefix as it was at one instant. docs/protocol.md explains the steps.
+// Lets a client read a prefix as it was at one instant. See README.md.
 #pragma once
 
 #include "wire/load_messages.h"

@@ -1,4 +1,4 @@
-"""A key's partition, by docs/protocol.md."""
+"""A key's partition, by docs/reference/protocol.md."""
 
 import ctypes
 import re

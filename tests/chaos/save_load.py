@@ -1,6 +1,6 @@
 """Saves a few keys while they are put in turn. A save is recorded as a get of each of them.
 
-It reads the file as docs/save.md describes it.
+It reads the file as docs/reference/formats.md describes it.
 """
 
 import itertools

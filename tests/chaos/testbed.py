@@ -17,11 +17,12 @@ import leasehold
 
 from ..processes import pause
 from ..rig.etcd import etcd_command
+from ..rig.nodes import init_command, serve_command
 from .clocks import BootClock, WallClock, wrapper_of
 from .network import Host, Network
 
 _PORT = 7400
-_LONGEST_TRIAL_SECONDS = 3  # Of a demotion. See docs/cluster.md.
+_LONGEST_TRIAL_SECONDS = 3  # Of a demotion. See docs/failures.md.
 _PATIENCE_SECONDS = 60
 # The share of each copy's room that clients may fill with kept rollouts.
 _KEPT_SHARE = 0.12
@@ -103,7 +104,7 @@ def end_all(programs: Sequence[Program], number: int = signal.SIGKILL) -> None:
 
 
 def found(program: str, etcd_urls: str, host: Host) -> None:
-    command = [*host.enter, program, "init", "--etcd", etcd_urls]
+    command = [*host.enter, *init_command(program, etcd=etcd_urls)]
     # A release that is run for comparison may have no such command, and need none.
     subprocess.run(command, stdout=subprocess.DEVNULL, timeout=_PATIENCE_SECONDS, check=False)
 
@@ -121,21 +122,25 @@ class Node(Program):
         self.wrapper: list[str] = []
         self.has_segment = True
 
-    def _serve(self) -> list[object]:
+    def _serve(self) -> list[str]:
         bed, args = self._bed, self._bed.args
-        urls = bed.etcd_urls
-        return [
-            *self.wrapper,
-            *(args.leasehold, "serve", "--listen", self.address, "--memory", f"{args.mib}MiB"),
-            *("--lease-ttl", f"{args.lease_ttl}s", "--max-clock-skew", f"{args.skew}s"),
-            *("--segment", self.segment if self.has_segment else "none"),
-            *("--secret-file", bed.secret),
-            *("--socket-dir", "none"),  # Or other hosts would reach it by shared memory.
-            *("--eviction-log", self.evictions, "--threads", 2, "--fetch-threads", 2),
-            *(("--repair-rate", args.repair_rate) if args.repair_rate else ()),
-            *(("--rejoin-wait", args.rejoin_wait) if args.rejoin_wait else ()),
-            *(("--etcd", urls, "--copies", args.copies, "--host", self.machine) if urls else ()),
-        ]
+        membership = {"etcd": bed.etcd_urls, "copies": args.copies, "host": self.machine}
+        return self.wrapper + serve_command(
+            args.leasehold,
+            listen=self.address,
+            memory=f"{args.mib}MiB",
+            lease_ttl=f"{args.lease_ttl}s",
+            max_clock_skew=f"{args.skew}s",
+            segment=self.segment if self.has_segment else "none",
+            secret_file=bed.secret,
+            socket_dir="none",  # Or other hosts would reach it by shared memory.
+            eviction_log=self.evictions,
+            threads=2,
+            fetch_threads=2,
+            repair_rate=args.repair_rate or None,
+            rejoin_wait=args.rejoin_wait or None,
+            **(membership if bed.etcd_urls else {}),
+        )
 
     def wipe(self) -> None:
         command = [self._bed.args.leasehold, "wipe", "--segment", self.segment]

@@ -1,7 +1,7 @@
 """The list of jobs. Tests are found in CMake's lists and by their file names.
 
-Whatever compiles, lints or simulates declares whole pools, so it shares no core with a test whose
-time is real.
+Whatever compiles, lints or simulates on several threads declares whole pools, so it shares no core
+with a test whose time is real.
 """
 
 import json
@@ -26,6 +26,10 @@ _CPP_BUILDS = {
     "asan": ("build/asan", ("release-only",), 1),
     "tsan": ("build/tsan", ("release-only", "no-threads"), 2),
 }
+# Tests that would come near the limit of 600 s, and into how many jobs each is split.
+_CPP_PARTS = {"cpp/control_simulation": 2, "tsan/cluster": 3, "tsan/store": 3}
+# A test with one of these labels computes on one thread, and reads no real clock.
+_ONE_CORE_LABELS = {"no-threads", "one-core"}
 _CHAOS = {
     "one-node": "--nodes 1",
     "cluster": "--nodes 4",
@@ -43,6 +47,7 @@ class Job:
     cores: int = 1
     limit: int = 1800  # In seconds.
     urgency: int = 0  # The more that waits for a job, the sooner it starts.
+    bursts: bool = True  # It may keep more cores busy for a while than it does on average.
 
 
 def _make(name: str, goals: str, *needs: str, pools: int = 1, urgency: int = 0) -> Job:
@@ -79,6 +84,14 @@ def _linters() -> Iterator[Job]:
     yield replace(tidy, name="quick/tidy", command=f'{command} --changed-since "${{BASE:-HEAD}}"')
 
 
+def _cpp_parts(job: Job) -> Iterator[Job]:
+    if not (parts := _CPP_PARTS.get(job.name, 0)):
+        yield job
+    for part in range(parts):
+        shard = f"GTEST_TOTAL_SHARDS={parts} GTEST_SHARD_INDEX={part}"
+        yield replace(job, name=f"{job.name}_{part}", command=f"{shard} {job.command}")
+
+
 def _cpp_tests() -> Iterator[Job]:
     for build, (folder, skipped, factor) in _CPP_BUILDS.items():
         ctest = f"ctest --test-dir {folder}"
@@ -87,10 +100,13 @@ def _cpp_tests() -> Iterator[Job]:
             raise RuntimeError(f"{folder} has no tests. Run `make configure-tests`.")
         for test in tests:
             marks = {each["name"]: each["value"] for each in test["properties"]}
-            if not set(skipped) & set(marks.get("LABELS", ())):
+            labels = set(marks.get("LABELS", ()))
+            if labels.isdisjoint(skipped):
                 command = f"{ctest} --verbose --no-tests=error --timeout 600 -R '^{test['name']}$'"
-                cores = marks.get("PROCESSORS", 1) * factor
-                yield Job(f"{build}/{test['name']}", command, (f"build/{build}",), cores)
+                bursts = labels.isdisjoint(_ONE_CORE_LABELS)
+                cores = marks.get("PROCESSORS", 1) * factor if bursts else 1
+                name, needs = f"{build}/{test['name']}", (f"build/{build}",)
+                yield from _cpp_parts(Job(name, command, needs, cores, bursts=bursts))
 
 
 def _files(*patterns: str) -> list[str]:

@@ -15,6 +15,8 @@ _HEADROOM = 1.25
 
 def _cores(job: Job, past: Result | None) -> int:
     """What it declares, or more if it was seen to use more, or has never been timed."""
+    if not job.bursts:
+        return job.cores
     seen = past.cpu_seconds / max(past.seconds, 1) * _HEADROOM if past else _UNKNOWN_CORES
     return max(job.cores, min(math.ceil(seen), POOL_CORES))
 

@@ -18,6 +18,7 @@ from pathlib import Path
 
 from ..ports import unassigned_port
 from ..rig.etcd import etcd_command
+from ..rig.nodes import init_command, serve_command
 from .conftest import PROGRAM, Service, environment, wait_for
 
 NODES = ("node0", "node1", "node2")
@@ -68,7 +69,7 @@ def etcd() -> Iterator[str]:
 def new_cluster() -> Iterator[str]:
     """An etcd in which nodes may start a cluster. Releases up to 0.3.0 have no `init`."""
     with etcd() as url:
-        command = [PROGRAM, "init", f"--etcd={url}"]
+        command = init_command(PROGRAM, etcd=url)
         subprocess.run(command, env=environment(), capture_output=True, check=False)
         yield url
 
@@ -79,7 +80,7 @@ def nodes_on(folder: Path, names: tuple[str, ...], *options: str) -> Iterator[li
     with ExitStack() as stack:
         nodes = []
         for name in names:
-            command = [PROGRAM, "serve", "--listen=127.0.0.1:0", "--memory=1MiB", "--max-objects=1"]
+            command = serve_command(PROGRAM, listen="127.0.0.1:0", memory="1MiB", max_objects=1)
             command += [f"--segment={folder / name}", *options]
             log_path = folder / f"{name}.log"
             with log_path.open("wb") as log:

@@ -1,4 +1,4 @@
-"""Builds the program in docs/cpp.md against an installed copy, outside the checkout."""
+"""Builds the program in docs/guides/cpp.md against an installed copy, outside the checkout."""
 
 import re
 import subprocess
@@ -14,14 +14,15 @@ def test_the_manuals_program_builds_and_runs(node, tmp_path):
     output("cmake", "--build", ROOT / "build", "--target", "leasehold_shared")
     output("cmake", "--install", ROOT / "build", "--prefix", tmp_path / "staged")
     prefix = (tmp_path / "staged").rename(tmp_path / "moved")
-    manual = (ROOT / "docs/cpp.md").read_text()
+    manual = (ROOT / "docs/guides/cpp.md").read_text()
     for name, language in {"CMakeLists.txt": "cmake", "main.cc": "cpp"}.items():
         (tmp_path / name).write_text(re.search(rf"```{language}\n(.*?)```", manual, re.S)[1])
     output("cmake", "-S", tmp_path, "-B", tmp_path / "build", f"-DCMAKE_PREFIX_PATH={prefix}")
     output("cmake", "--build", tmp_path / "build")
 
     assert output(tmp_path / "build/hello", node.address) == "read 'some bytes' in place\n"
-    assert output(prefix / "bin/leasehold", "ls", "-a", node.address) == "rollout/1\n"
+    listed = output(prefix / "bin/leasehold", "ls", "-a", node.address)
+    assert re.fullmatch(r"rollouts/\S{28}\n", listed)
     library = next(prefix.rglob("libleasehold.so"))
     symbols = output("nm", "-DC", "--defined-only", "--format=just-symbols", library).splitlines()
     classes = {symbol.split("::")[1] for symbol in symbols}

@@ -244,7 +244,7 @@ def test_every_statistic_is_exported_and_documented(member):
     exported = set(re.findall(r"# TYPE leasehold_(\w+?)(?:_total)? ", member.http("/metrics")[1]))
     numbers = {name for name, value in stats.items() if isinstance(value, int | float)} - {"up"}
     assert numbers | {f"cluster_{name}" for name in stats["cluster"]} <= exported
-    documented = set(re.findall(r"`(\w+)`", (ROOT / "docs/operations.md").read_text()))
+    documented = set(re.findall(r"`(\w+)`", (ROOT / "docs/reference/metrics.md").read_text()))
     assert set(stats) | set(stats["cluster"]) <= documented
 
 

@@ -183,7 +183,7 @@ def test_every_option_of_a_node_has_a_flag():
 
 
 def test_the_manual_and_the_sample_file_name_real_settings():
-    manual = (ROOT / "docs/cli.md").read_text().split("## serve")[1].split("\n## ")[0]
+    manual = (ROOT / "docs/reference/cli.md").read_text().split("## serve")[1].split("\n## ")[0]
     assert set(re.findall(r"`--([a-z-]+)", manual)) == serve_flags() - {"help"}
     sample = (ROOT / "deploy/leasehold.toml").read_text()
     assert set(re.findall(r"^(\S+) =", sample, re.M)) <= serve_flags()

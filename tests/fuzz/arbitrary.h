@@ -4,8 +4,10 @@
 
 #include <fuzzer/FuzzedDataProvider.h>
 
+#include "base/single_keys.h"
 #include "wire/item_key.h"
 #include "wire/load_messages.h"
+#include "wire/marker.h"
 
 namespace leasehold::wire {
 
@@ -36,6 +38,11 @@ class Arbitrary {
     const auto with_readers = [&](std::string_view part, Addition addition) {
       return PartKey{kQueue, "i", part, 1, 1, 0, false, "a,b", addition}.text();
     };
+    const auto with_one_copy = [] {
+      std::string key = std::string(kFuzzedJob).append(kSingleEndingSize, 'p');
+      end_in_single_partition(key, kPartitions, {});
+      return key;
+    };
     static const std::string item = ItemKey{kQueue, 1, 1}.in(1, Hashing::kByGroup);
     static const std::vector<std::string> all{
         std::string(kQueue),
@@ -59,7 +66,14 @@ class Arbitrary {
         lane_name(kQueue, "a"),
         ReaderName{kQueue, "a", "a,b"}.text(),
         ReaderName{kQueue, "b", "a,b", {{"z", true}}}.text(),
-        seal_key(kQueue, AssemblyId::of(kQueue, "i"))};
+        seal_key(kQueue, AssemblyId::of(kQueue, "i")),
+        ReservationKey{kQueue, "i", 1, kKiB, 1}.text(),
+        ReservationKey{kQueue, "k", 2, kKiB, 2, true}.text(),
+        PartKey{.queue = kQueue, .item = "k", .name = "x", .parts = 1, .single = true}.text(),
+        ItemKey{kQueue, 3, 3}.in(kPartitions + 1, Hashing::kByGroup),
+        with_one_copy(),
+        Marker::of(Marker::Kind::kLoad, kFuzzedJob, 2).key(),
+        Marker::of(Marker::Kind::kRemoval, kQueue, 3).key()};
     return all;
   }
 

@@ -1,13 +1,20 @@
 // Any bytes either decode to a message that survives a round trip, or are refused. And a stream
-// gives the same frames wherever it is cut.
+// gives the same frames wherever it is cut, and a name that is parsed can be written again.
 #include "base/check.h"
+#include "base/single_keys.h"
 #include "wire/deposit.h"
 #include "wire/frame_reader.h"
+#include "wire/item_key.h"
 #include "wire/job_messages.h"
+#include "wire/map_changes.h"
+#include "wire/marker.h"
 #include "wire/mirror_messages.h"
+#include "wire/outlook.h"
 #include "wire/peer_messages.h"
 #include "wire/queue_messages.h"
+#include "wire/slot_promise.h"
 #include "wire/snapshot_messages.h"
+#include "wire/vacancy.h"
 
 namespace leasehold::wire {
 namespace {
@@ -45,6 +52,32 @@ std::string frames_of(Bytes stream, size_t piece) {
   return frames + (reader.oversized() ? "oversized" : "");
 }
 
+template <typename Name>
+void write_again(std::string_view text) {
+  const std::optional<Name> name = Name::parse(text);
+  if (!name) return;
+  const std::string once = name->text();
+  const std::optional<Name> again = Name::parse(once);
+  LH_CHECK(again && again->text() == once);
+}
+
+void read_as_names(std::string_view text) {
+  write_again<PartKey>(text);
+  write_again<ReservationKey>(text);
+  write_again<ReaderName>(text);
+  if (const auto item = ItemKey::parse(text)) LH_CHECK(text.starts_with(queue_prefix(item->queue)));
+  if (const auto marker = Marker::in(text)) LH_CHECK(subject_of(text) == marker->start);
+  if (const auto single = single_partition_of(text, group_of(text)))
+    LH_CHECK(is_single(*single) && *single < kAllPartitions);
+}
+
+void read_as_a_map(std::string_view body, bool with_singles) {
+  static const std::array kHeld{lone_map({}), lone_map({}, true)};
+  MapReply reply;
+  if (reply.decode(body) && reply.complete(kHeld.at(with_singles ? 1 : 0)))
+    LH_CHECK(well_formed(reply.map));
+}
+
 void fuzz(std::string_view input) {
   if (input.empty()) return;
   const size_t choice = static_cast<uint8_t>(input.front());
@@ -57,7 +90,11 @@ void fuzz(std::string_view input) {
                  Finish, Confirm, Admit, Inspection, QueueNotice, Snapshot, Cut, SnapshotPage,
                  LockPrefix, Footprint, PromiseRoom, EvictCopies, JobReport, Pong, Json, Feeder,
                  Heard, Admitted, StandbyCensus, Matches, Chunk, Standings, KeepPlaces, Places,
-                 Turn, Tend, Tended, Deposit>(choice, input);
+                 Turn, Tend, Tended, Deposit, AskOutlook, NodeOutlook, PromiseSlot, FindVacant,
+                 Vacant, Compare, ReadChunk, LockAnswer, LockRecord, FindMarkers, MeasurePrefix,
+                 Survey, Inspect, Supersede, ReadSnapshot, StreamClosed>(choice, input);
+  read_as_names(input);
+  read_as_a_map(input, choice % 2 == 1);
   LH_CHECK(frames_of(as_bytes(input), 1 + choice) == frames_of(as_bytes(input), input.size()));
 }
 

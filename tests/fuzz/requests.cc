@@ -8,7 +8,9 @@
 #include "cluster/session.h"
 #include "queue/service.h"
 #include "wire/outlook.h"
+#include "wire/slot_promise.h"
 #include "wire/snapshot_messages.h"
+#include "wire/vacancy.h"
 
 namespace leasehold::cluster {
 namespace {
@@ -133,7 +135,8 @@ class Run {
       return any_of<Take, wire::Hold, Finish, Confirm, Admit, Inspect, KeepPlaces, Turn, Tend,
                     Handover, Supersede, QueueNotice, Snapshot, ReadSnapshot, LockPrefix,
                     MeasurePrefix, PromiseRoom, EvictCopies, FindMarkers, ListJobs, List, Remove,
-                    Reserve>();
+                    Reserve, AskOutlook, PromiseSlot, FindVacant, MapRequest, Contains, Count,
+                    Compare, Consumptions, ReadChunk>();
     }
     const std::string name(arbitrary_.text());
     arbitrary_.remember(Key(name).partition());
@@ -162,15 +165,17 @@ class Run {
   Retention retention() { return {below(4) == 1, static_cast<uint32_t>(below(3)), time()}; }
 
   std::string write(const std::string& name) {
-    const wire::Put put{
+    wire::Put put{
         0,           below(4),     engine_->replica.ticks(), below(2) * version_, name, size(),
         retention(), below(4) == 1};
-    if (below(2) == 1) return frame(wire::Remove{0, put.id, put.floor, put.first_floor, name});
+    wire::Remove remove{0, put.id, put.floor, put.first_floor, name};
+    if (below(4) == 1) arbitrary_(put.kind, put.deliveries, put.spill, put.deposited, remove.up_to);
+    if (below(2) == 1) return frame(remove);
     return frame(put) + value(put.size);
   }
 
   std::string write_of_a_peer() {
-    const std::string name = key();
+    const std::string name = below(4) == 1 ? std::string(arbitrary_.text()) : key();
     const wire::Envelope envelope{static_cast<wire::Origin>(below(5)),
                                   static_cast<Term>(below(2)),
                                   below(3),
@@ -190,7 +195,8 @@ class Run {
         if (below(2) == 1) order.value.size = bytes.size();
         const std::string deposit =
             frame(wire::Deposit{below(4), name, static_cast<uint32_t>(bytes.size()),
-                                copy.retention.keep, copy.retention.reads}) +
+                                copy.retention.keep, copy.retention.reads,
+                                arbitrary_.make<Spill>()}) +
             bytes + std::string(4, 0);
         return below(2) == 1 ? deposit + frame(order) : frame(order) + deposit;
       }

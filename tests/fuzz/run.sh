@@ -8,8 +8,10 @@ shift
 targets=${*:-decoders packing recovery requests}
 build=build/fuzz
 
+# With all 4,096 partitions, most of an input's time would go into starting its node.
 cmake -S . -B $build -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER=clang++ \
-  -DCMAKE_CXX_FLAGS_RELEASE=-O1 -DLEASEHOLD_SANITIZE=fuzzer-no-link,address,undefined
+  -DCMAKE_CXX_FLAGS_RELEASE="-O1 -DLEASEHOLD_PARTITIONS=16 -DLEASEHOLD_SHARDS=4" \
+  -DLEASEHOLD_SANITIZE=fuzzer-no-link,address,undefined
 for target in $targets; do cmake --build $build --target "fuzz_$target"; done
 
 pids=

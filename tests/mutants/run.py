@@ -1,8 +1,8 @@
 """Plants each bug of mutants.toml in a scratch copy of the tree, and says which test catches it.
 
-The suites are tried in order, up to the first that fails. For a bug that names a unit test, only
-that test is. A failure counts only if the same tests pass without the bug. The exit code is 1
-unless every bug is caught.
+The suites are tried in order, up to the first that fails. For a bug that names a unit test or a
+load of the simulator, only that is. A failure counts only if the same tests pass without the bug.
+The exit code is 1 unless every bug is caught.
 """
 
 import argparse
@@ -28,7 +28,23 @@ SUITES = {
     "planner tests": (["control_test"], "^control_planner_"),
     "promises": (["promises_test"], "^promises_[0-9]$"),
 }
-CONTROL_TESTS = "control tests"  # Only for a bug that names one, since ctest sets their filters.
+
+
+def unit_with(test: str) -> str:
+    words = re.findall(r"\w+", test)
+    for path in sorted((ROOT / "src").rglob("*_test.cc")):
+        if all(word in path.read_text() for word in words):
+            return path.relative_to(ROOT).parts[1]
+    sys.exit(f"there is no unit test {test}")
+
+
+def trials_for(bug: dict[str, str]) -> list[tuple[str, str]]:
+    """Each is a suite, and the tests or the load to choose from it."""
+    if "test" in bug:
+        return [(unit_with(bug["test"]), bug["test"])]
+    if "load" in bug:
+        return [("simulator", bug["load"])]
+    return [(suite, "") for suite in SUITES]
 
 
 class Tree:
@@ -39,8 +55,8 @@ class Tree:
         shutil.copy(ROOT / "CMakeLists.txt", root)
         self.must("cmake", "-Bbuild", "-GNinja", "-DCMAKE_CXX_COMPILER_LAUNCHER=ccache")
 
-    def run(self, *command: str, tests: str = "*") -> subprocess.CompletedProcess[str]:
-        environment = os.environ | {"CCACHE_BASEDIR": str(self.root), "GTEST_FILTER": tests}
+    def run(self, *command: str) -> subprocess.CompletedProcess[str]:
+        environment = os.environ | {"CCACHE_BASEDIR": str(self.root)}
         return subprocess.run(
             command,
             cwd=self.root,
@@ -54,20 +70,19 @@ class Tree:
         if (done := self.run(*command)).returncode != 0:
             sys.exit(f"{' '.join(command)} failed:\n{done.stdout[-4000:]}{done.stderr}")
 
-    def failure(self, suite: str, tests: str) -> str | None:
-        targets, pattern = SUITES.get(suite, (["control_test"], ""))
+    def failure(self, suite: str, choice: str) -> str | None:
+        targets, pattern = SUITES.get(suite, ([f"{suite}_test"], ""))
         self.must("ninja", "-Cbuild", "-j", self.jobs, *targets)
-        if suite == CONTROL_TESTS:
-            done = self.run("build/src/control/control_test", tests=tests)
+        if suite not in SUITES:
+            done = self.run(f"build/src/{suite}/{suite}_test", f"--gtest_filter={choice}")
             found = re.search(r"FAILED  \] (\S+\.[^\s,]+)", done.stdout)
         elif pattern:
             options = ["--output-on-failure", "--no-tests=error", "--stop-on-failure"]
-            command = ["ctest", "--test-dir", "build", "-j4", "-R", pattern, *options]
-            done = self.run(*command, tests=tests)
+            done = self.run("ctest", "--test-dir", "build", "-j4", "-R", pattern, *options)
             found = re.search(r"FAILED  \] (\S+\.[^\s,]+)", done.stdout)
         else:
             options = ["--seeds", self.seeds, "--jobs", self.jobs, "--max-failures", "1"]
-            done = self.run("build/tests/sim/simulate", *options)
+            done = self.run("build/tests/sim/simulate", *options, *choice.split())
             found = re.search(r"^(seed \d+: [^:\n]+(?::[^:\n]+)?)", done.stdout, re.M)
         if done.returncode == 0:
             return None
@@ -103,15 +118,14 @@ def main() -> int:
         failure_without_bugs = functools.cache(tree.failure)
         for name in arguments.names:
             bug = mutants[name]
-            tests = bug.get("test", "*")
-            unit = CONTROL_TESTS if bug["file"].startswith("src/control/") else "unit tests"
-            suites = [unit] if "test" in bug else list(SUITES)
             with tree.planted(bug["file"], bug["old"], bug["new"]):
-                caught = next(((s, how) for s in suites if (how := tree.failure(s, tests))), None)
-            if caught and (broken := failure_without_bugs(caught[0], tests)):
-                sys.exit(f"with no bug planted, the {caught[0]} failed: {broken}")
+                trials = trials_for(bug)
+                caught = next(((*t, how) for t in trials if (how := tree.failure(*t))), None)
+            if caught and (broken := failure_without_bugs(*caught[:2])):
+                sys.exit(f"with no bug planted, {caught[0]} failed: {broken}")
             survivors += caught is None
-            print(f"{name:34} {': '.join(caught or ['SURVIVED'])}", flush=True)
+            verdict = f"{caught[0]}: {caught[2]}" if caught else "SURVIVED"
+            print(f"{name:34} {verdict}", flush=True)
     print(f"{len(arguments.names) - survivors} of {len(arguments.names)} caught")
     return 1 if survivors else 0
 

@@ -1,6 +1,6 @@
-// The smallest client that docs/protocol.md describes, with every field spelled out as that page
-// has it and none of the project's codec. If this fails, the page or the protocol number must
-// change.
+// The smallest client that docs/reference/protocol.md describes, with every field spelled out as
+// that page has it and none of the project's codec. If this fails, the page or the protocol number
+// must change.
 #include <arpa/inet.h>
 #include <fmt/core.h>
 #include <sodium.h>
@@ -131,8 +131,9 @@ uint32_t term_in(Fields map) {
   map.list(2 + 1 + 4 + 1);
   map.list(0);
   map.bytes(1 + 1);
-  // Keys are grouped, no prefix is listed, each partition picks that kind, and none is numbered.
-  EXPECT_EQ(map.rest, pack(uint8_t{1}, 0, 4096) + std::string(2 * 4096, '\0') + pack(0));
+  // Keys are grouped, and no prefix or expected member is listed. Each partition picks that kind,
+  // and none is numbered.
+  EXPECT_EQ(map.rest, pack(uint8_t{1}, 0, 0, 4096) + std::string(2 * 4096, '\0') + pack(0));
   return term;
 }
 
@@ -143,7 +144,7 @@ TEST_F(ProtocolPage, AMapLeavesOutWhatTheClientHas) {
   const PageConnection control(node_->address(), 0, "");
   Fields changes = control.map_since(1);
   skip_members(changes);
-  EXPECT_EQ(changes.rest, pack(0, uint8_t{1}, 0, 0, 0));  // No kinds, prefixes, picks or numbers.
+  EXPECT_EQ(changes.rest, pack(0, uint8_t{1}, 0, 0, 0, 0));  // Each of its other lists is empty.
 }
 
 TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {

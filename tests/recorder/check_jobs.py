@@ -4,8 +4,10 @@ import bisect
 from collections import defaultdict
 
 from .linear import INF
+from .recording import MiB
 
-LARGEST_PUTS = 9 << 20  # a batch of two
+LARGEST_PUTS = 9 * MiB  # a batch of two
+SET_OF_WEIGHTS = 4 * MiB
 
 
 def check_jobs(c):
@@ -47,6 +49,8 @@ class Nodes:
 
     def __init__(self, c):
         self.c, self.samples, self.fillers = c, defaultdict(list), defaultdict(list)
+        puts = (op for key, ops in c.keys.items() if key.startswith("big") for op in ops)
+        self.large = [op for op in puts if op["op"] == "put"] + c.unkeyed["publish"]
         for e in c.h.of["memory"]:
             for node, (free, evictable, _, _, jobs) in e["nodes"].items():
                 shares = {job["name"]: job["share_bytes"] for job in jobs or ()}
@@ -66,11 +70,21 @@ class Nodes:
         last = bisect.bisect(samples, t1, key=lambda s: s[0])
         return [s[2:] for s in samples[max(first, 0) : last + 1]]
 
+    def large_puts(self, node, t0, t1):
+        """The room that those may have held there at once, between two samples."""
+        return sum(
+            op.get("size", SET_OF_WEIGHTS)
+            for op in self.large
+            if op["t0"] < t1
+            and t0 < op["t1"]
+            and ("key" not in op or node in self.c.chains.ever(op["key"], op["t0"], op["t1"]))
+        )
+
     def choice(self, e):
         """What shows that the node could have spared this object, or None."""
         node = e["node"]
         room = min((room for room, _ in self.around(node, e["t"], e["by"])), default=INF)
-        if room >= LARGEST_PUTS:
+        if room >= max(LARGEST_PUTS, self.large_puts(node, e["t"], e["by"]) + MiB):
             return f"{room} bytes were free or evictable"
         # Nobody leases a filler, and one that it evicted later was still there.
         return next(

@@ -1,11 +1,14 @@
 // One seed of a queue with three readers, under faults. Writers put and repeat each item's
 // "tokens". "play" adds a part in each of two turns, and then a reward and its reason in one step.
 // "train" waits for the reward, and "audit" drops what is old. Some takers stall until their leases
-// end.
+// end. Every third seed begins with a load of more items, to which writers add a "note" meanwhile.
+#include "base/probe.h"
 #include "faults.h"
 #include "program.h"
 #include "run.h"
+#include "saving.h"
 #include "wire/item_key.h"
+#include "wire/load_messages.h"
 
 namespace leasehold::sim {
 namespace {
@@ -13,23 +16,28 @@ namespace {
 enum Role : uint8_t { kPlay, kTrain, kAudit };
 constexpr std::array<const char*, 3> kRoles{"play", "train", "audit"};
 constexpr size_t kEpisodes = 30;
+constexpr size_t kSavedEpisodes = 8;  // Their numbers come after the others'.
 constexpr size_t kTurns = 2;
 constexpr Duration kFaultsLast = 15s;
+constexpr Duration kFaultsInALoadLast = 3s;
+constexpr Duration kStallThatALoadSurvives = 8s;
 constexpr Duration kDrainLasts = 8min;  // Within the life of a receipt.
 
 class PipelineRun final : private Wiretap {
  public:
-  PipelineRun(World& world, bool moves)
+  PipelineRun(World& world, bool moves, bool loads)
       : world_(world),
         setting_(Setting::with_room(world, moves)),
         fleet_(world, setting_),
         faults_(fleet_),
-        limit_(world.one_of<uint64_t>({0, 0, 1 * kKiB})) {
+        limit_(world.one_of<uint64_t>({0, 0, 1 * kKiB})),
+        items_(kEpisodes + (loads ? kSavedEpisodes : 0)) {
     world.trace("{}, and a limit of {}", setting_.text(), limit_);
     Wiretap& tap = *this;
     for (int i = 0; users_.size() <= setting_.clients; ++i)
       programs_.push_back(&users_.emplace_back(fleet_, kFirstClientHost - 1 + i, tap, 2s, i == 0));
-    for (size_t number = 0; number < kEpisodes; ++number) {
+    if (loads) loader_.emplace(fleet_, kFirstClientHost + setting_.clients, tap, 2s, true);
+    for (size_t number = 0; number < items_.size(); ++number) {
       const auto id = wire::AssemblyId::of("q", std::to_string(number), copies_of_items == 1);
       items_[number].history = &fleet_.history.keys[wire::seal_key("q", id)];
       items_[number].step = world.below(8);
@@ -40,12 +48,12 @@ class PipelineRun final : private Wiretap {
     users_[0].start_plot([this] { unfold(); });
     world_.run(ended_);
     uint64_t done = 0;
-    for (size_t number = 0; number < kEpisodes; ++number) {
+    for (size_t number = 0; number < items_.size(); ++number) {
       if (const char* what = broken_by(items_[number]))
         world_.violate("queue: item {} {}", number, what);
       done += items_[number].readers[kTrain].dones;
     }
-    return {world_.violation(), world_.fingerprint(), kEpisodes, done};
+    return {world_.violation(), world_.fingerprint(), items_.size(), done};
   }
 
  private:
@@ -87,7 +95,12 @@ class PipelineRun final : private Wiretap {
     }
     return item.complaint;
   }
-  void sent(const Request& /*request*/) override {}
+  // A load puts its mark once it has its lock, and has found the prefix empty.
+  void sent(const Request& request) override {
+    if (on_mark_ && request.header.type == wire::Put::kType &&
+        request.as<wire::Put>().key.ends_with(wire::kLoadMark))
+      std::exchange(on_mark_, {})();
+  }
   void heard(const Request& /*request*/, const wire::Frame& /*reply*/) override {}
 
   Queue queue_of(const Program& user) const {
@@ -142,7 +155,10 @@ class PipelineRun final : private Wiretap {
 
   void check(const TakenItem& taken, Item& item, Role role) {
     std::map<std::string, size_t> seen;
+    const size_t parts =
+        taken.parts.size() - std::ranges::count(taken.parts, "note", &TakenItem::name);
     for (const TakenItem& part : taken.parts) {
+      if (part.name == "note") continue;
       const std::string name = part.name == "reason" ? "reward" : part.name;
       const auto attempt = item.attempts[name].find(seen[part.name] = attempt_in(part));
       if (attempt == item.attempts[name].end())
@@ -150,12 +166,12 @@ class PipelineRun final : private Wiretap {
       attempt->second.delivered = true;
     }
     if (seen["reason"] != seen["reward"]) item.complaint = "had a part of an addition";
-    if (role == kPlay && next_turn(taken) + 1 != taken.parts.size())
-      item.complaint = "had a gap in its turns";
+    if (role == kPlay && next_turn(taken) + 1 != parts) item.complaint = "had a gap in its turns";
     if (taken.step != item.step) item.complaint = "had the wrong step";
     const size_t wanted = role == kTrain ? kTurns + 3 : 1;
-    if (role == kPlay ? seen["reward"] != 0 : taken.parts.size() != wanted)
+    if (role == kPlay ? seen["reward"] != 0 : parts != wanted)
       item.complaint = "was given to a reader with the wrong parts";
+    if (!seen.contains("tokens")) item.complaint = "was given to a reader without its tokens";
   }
 
   // `turn` is the batch, or a share of it.
@@ -214,8 +230,84 @@ class PipelineRun final : private Wiretap {
     }
   }
 
+  void persist(const char* goal, absl::FunctionRef<bool()> attempt) {
+    for (const Time began = world_.now(); !attempt(); sleep(100ms)) {
+      fleet_.operate();
+      if (world_.now() - began > kDrainLasts) world_.violate("service: {}", goal);
+    }
+  }
+
+  // "train" has had none of them, so none has ended.
+  void save_some_items(const std::string& folder) {
+    Program& user = users_[0];
+    for (size_t number = kEpisodes; number < items_.size(); ++number) {
+      persist("an item was not put", [&] {
+        put(user, number);
+        return items_[number].stored;
+      });
+    }
+    for (size_t left = world_.below(12); left > 0; --left)
+      take(user, world_.percent(75) ? kPlay : kAudit, 0);
+    persist("the queue was not saved",
+            [&] { return on_a_task([&] { return user.client().save("q/", folder); }).ok(); });
+  }
+
+  void put_note(Program& user) {
+    const size_t number = kEpisodes + world_.below(kSavedEpisodes);
+    const std::string_view name = "note";
+    const QueueItem value{as_bytes(name), items_[number].step};
+    const Result<bool> stored =
+        queue_of(user).put_parts({std::to_string(number), 0, {&name, 1}, {&value, 1}})[0];
+    if (!stored.ok()) user.answer_for(stored.error());
+  }
+
+  bool load(const std::string& folder, std::span<Program* const> others, Duration stall,
+            bool faults) {
+    bool& going = going_in_loads_.emplace_back(true);
+    on_mark_ = [&] {
+      world_.after(world_.up_to(world_.one_of({4, 30}) * setting_.latency),
+                   [this, stall] { loader_->pause_for(stall); });
+      for (Program* user : others) {
+        user->repeat(going, 1s, [this, user] { put_note(*user); });
+        user->repeat(going, 1s,
+                     [this, user] { take(*user, Role(world_.below(kRoles.size())), 0); });
+      }
+    };
+    std::optional<Result<SaveSummary>> loaded;
+    loader_->spawn([&] { loaded = on_a_task([&] { return loader_->client().load(folder); }); });
+    if (faults) faults_.run(kFaultsInALoadLast);
+    persist("a load did not end", [&] { return loaded.has_value(); });
+    world_.trace("load with a stall of {:.0f}: {}", World::seconds(stall),
+                 loaded->ok() ? "ok" : loaded->error().message);
+    on_mark_ = {};
+    going = false;
+    await_idle(world_, others);
+    if (loaded->ok() && stall > 0s) LH_PROBE("sim.stalled_load_finished");
+    if (!loaded->ok() && !faults && stall <= kStallThatALoadSurvives && going_in_loads_.size() == 1)
+      world_.violate("service: a load failed with no fault: {}", loaded->error().message);
+    return loaded->ok();
+  }
+
+  // What readers were given counts only if the load succeeds.
+  void save_and_load(std::span<Program* const> others) {
+    Scratch scratch;
+    const std::string folder = scratch.new_folder();
+    save_some_items(folder);
+    const std::vector<Item> saved = items_;
+    auto stall =
+        world_.one_of<Duration>({0s, kStallThatALoadSurvives, kStallThatALoadSurvives, 35s});
+    bool faults = world_.percent(60);
+    persist("the queue was not loaded", [&] {
+      if (!users_[0].client().remove_prefix("q/").ok()) return false;
+      std::ranges::copy(saved, items_.begin());
+      return load(folder, others, std::exchange(stall, 0s), std::exchange(faults, false));
+    });
+    programs_.push_back(&*loader_);
+  }
+
   void unfold() {
     const std::vector<Program*> others(programs_.begin() + 1, programs_.end());
+    if (loader_) save_and_load(others);
     for (Program* user : others) {
       user->repeat(working_, 400ms, [this, user, began = world_.now()] {
         put(*user, ((world_.now() - began) / 600ms + world_.below(4)) % kEpisodes);
@@ -261,9 +353,12 @@ class PipelineRun final : private Wiretap {
   Fleet fleet_;
   Faults faults_;
   uint64_t limit_;
-  std::array<Item, kEpisodes> items_;
+  std::vector<Item> items_;
   std::deque<Program> users_;  // The first only drains.
   std::vector<Program*> programs_;
+  std::optional<Program> loader_;
+  Action on_mark_;
+  std::deque<bool> going_in_loads_;  // One for each attempt.
   size_t attempts_ = 0;
   bool working_ = true;
   bool ended_ = false;
@@ -273,7 +368,7 @@ class PipelineRun final : private Wiretap {
 
 Verdict run_pipeline_seed(uint64_t seed, bool moves, bool tracing) {
   World world(seed, tracing);
-  return PipelineRun(world, moves).judge();
+  return PipelineRun(world, moves, seed % 3 == 0).judge();
 }
 
 }  // namespace leasehold::sim

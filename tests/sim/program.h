@@ -21,6 +21,7 @@ class Program {
   void repeat(const bool& going, Duration longest_pause, const Action& step);
   bool idle() const { return running_ == 0; }
   void stop_refusing_maps() { host_.stale_percent = 0; }
+  void pause_for(Duration time) { host_.life->paused_until = world_.now() + time; }
   // Spawns the end of the client. Call when it is idle.
   void close();
 

@@ -1,13 +1,12 @@
 // One seed of a prefix that clients load, remove and save at once, under faults. Only loads store
 // its keys, so a save must have none of them, or all of one load's. Once the faults have stopped, a
 // finished load or removal must leave the prefix fit to be saved, and leave no marker behind.
-#include <filesystem>
-
 #include "base/probe.h"
 #include "faults.h"
 #include "program.h"
 #include "run.h"
 #include "save/file.h"
+#include "saving.h"
 
 namespace leasehold::sim {
 namespace {
@@ -18,31 +17,6 @@ constexpr size_t kSavedKeys = 24;
 constexpr size_t kGenerations = 2;
 constexpr Duration kTimeOfFaults = 15s;
 constexpr Duration kTimeToFinish = 10min;
-
-// A folder in memory, of one seed alone.
-class Scratch {
- public:
-  Scratch() { LH_CHECK(mkdtemp(path_.data()) != nullptr); }
-  Scratch(const Scratch&) = delete;
-  Scratch& operator=(const Scratch&) = delete;
-  ~Scratch() { std::filesystem::remove_all(path_); }
-
-  std::string new_folder() { return fmt::format("{}/{}", path_, ++folders_); }
-
- private:
-  std::string path_ = "/dev/shm/leasehold-sim-XXXXXX";
-  int folders_ = 0;
-};
-
-// A plain thread would wait for the call's helpers in a way that the simulator cannot see.
-Result<SaveSummary> on_a_task(absl::FunctionRef<Result<SaveSummary>()> call) {
-  if (rpc::Task::current() != nullptr) return call();
-  std::optional<Result<SaveSummary>> result;
-  rpc::Executor executor;
-  executor.start([&] { result = call(); });
-  while (!result) sleep(5ms);
-  return *result;
-}
 
 class SavesRun final : private Wiretap {
  public:

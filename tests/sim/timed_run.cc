@@ -97,14 +97,14 @@ class TimedRun {
   // All that it sends and gets takes longer. Keys enough to spread the work evenly are written.
   void slow_down(Machine& victim) {
     const auto write_for = [&](Duration time, Duration limit) {
-      bool working = true;
+      working_ = true;
       for (size_t i = 0; i < keys_.size(); ++i) {
-        user_.program().repeat(working, 100ms, [this, i, limit] {
+        user_.program().repeat(working_, 100ms, [this, i, limit] {
           timed("put", limit, [&] { return put(keys_[i]); });
         });
       }
       sleep(time);
-      working = false;
+      working_ = false;
       await_idle(world_, {{&user_.program()}});
     };
     fleet_.network.slow_hosts[victim.host] = 60ms + world_.up_to(40ms);
@@ -147,11 +147,11 @@ class TimedRun {
   }
 
   void read_for(Duration time) {
-    bool working = true;
+    working_ = true;
     for (int worker = 0; worker < 4; ++worker)
-      user_.program().repeat(working, 40ms, [this] { read(); });
+      user_.program().repeat(working_, 40ms, [this] { read(); });
     sleep(time);
-    working = false;
+    working_ = false;
     await_idle(world_, {{&user_.program()}});
   }
 
@@ -162,20 +162,20 @@ class TimedRun {
   }
 
   void work_for(Duration time, Duration put_limit) {
-    bool working = true;
+    working_ = true;
     for (int worker = 0; worker < 4; ++worker) {
-      user_.program().repeat(working, 40ms, [this, put_limit] {
+      user_.program().repeat(working_, 40ms, [this, put_limit] {
         timed("put", put_limit, [&] { return put(keys_[kStillKeys + world_.below(kBusyKeys)]); });
       });
-      user_.program().repeat(working, 40ms, [this, put_limit] {
+      user_.program().repeat(working_, 40ms, [this, put_limit] {
         timed(
             "put if absent", put_limit,
             [&] { return put(keys_[world_.below(kStillKeys)], {.if_absent = true}); }, Answer::kNo);
       });
-      user_.program().repeat(working, 40ms, [this] { read(); });
+      user_.program().repeat(working_, 40ms, [this] { read(); });
     }
     sleep(time);
-    working = false;
+    working_ = false;
     await_idle(world_, {{&user_.program()}});
   }
 
@@ -208,6 +208,7 @@ class TimedRun {
   User user_;
   std::vector<std::string> keys_;
   std::vector<Duration> read_waits_;
+  bool working_ = false;  // A worker that is in its pause reads it after the work has ended.
   size_t changed_ = kBusyKeys;
   uint64_t calls_ = 0;
   bool done_ = false;

@@ -221,6 +221,7 @@ void User::check_reader(const Lease& lease) {
   const Grants::Entry& granted = fleet_.grants.under(token_of(lease));
   const wire::Grant& grant = granted.grant;
   const Server& server = granted.server;
+  if (lease.remaining() > grant.ttl) world_.violate("P1: a client's lease outlasts its ttl");
   std::string bytes(grant.size, '\0');
   fetch::Transfer transfer;
   transfer.add(grant, 0, std::as_writable_bytes(std::span(bytes)));

@@ -12,6 +12,7 @@
 #include "client/queue/queue_reserve.h"
 #include "client/queue/queue_reserver.h"
 #include "client/queue/queue_take.h"
+#include "client/queue/queue_writes.h"
 #include "client/reads/lookup.h"
 
 namespace leasehold {
@@ -53,34 +54,42 @@ std::string new_item_name(client::Core& core, uint64_t call, std::string_view qu
   for (int draws = 1;; ++draws) {
     std::string name = fmt::format("{:016x}{:016x}", call, core.next_write_id());
     if (singles == nullptr || draws == kMostDraws ||
-        !lacks_its_holder(singles->map,
-                          singles->partition(wire::AssemblyId::of(queue, name, true).partition)))
+        client::check_holder_is_up(*singles, wire::AssemblyId::of(queue, name, true).partition)
+            .ok())
       return name;
   }
 }
 
-std::vector<Result<>> put_with_new_names(const Queue& queue, client::Core& core, bool single,
-                                         std::span<const QueueItem> items,
-                                         const QueuePutOptions& options) {
-  std::vector<std::string> names(items.size());
-  std::vector<QueueParts> named(items.size());
+// Gives the indices of those whose names turned out to be of a node that is down.
+std::vector<size_t> put_with_new_names(client::Core& core, std::string_view queue,
+                                       const QueueOptions& own, std::span<const QueueItem> items,
+                                       std::span<const size_t> due, const QueuePutOptions& options,
+                                       std::span<Result<>> results) {
+  std::vector<std::string> names(due.size());
+  std::vector<QueueParts> named(due.size());
   client::Call call(core);
   const uint64_t id = call.random();
   std::shared_ptr<const client::Routes> routes;
-  if (single && !items.empty()) {
+  if (own.copies == 1) {
     const auto current = core.router.routes(call);
-    if (!current.ok()) return std::vector<Result<>>(items.size(), current.error());
-    if ((*current)->has_singles()) routes = *current;
+    if (!current.ok()) {
+      for (const size_t i : due) results[i] = current.error();
+      return {};
+    }
+    routes = *current;
   }
-  for (size_t i = 0; i < items.size(); ++i) {
-    names[i] = new_item_name(core, id, queue.name(), routes.get());
-    named[i] = {names[i], 1, {&kOnlyPart, 1}, {&items[i], 1}};
+  for (size_t n = 0; n < due.size(); ++n) {
+    names[n] = new_item_name(core, id, queue, routes.get());
+    named[n] = {names[n], 1, {&kOnlyPart, 1}, {&items[due[n]], 1}};
   }
-  std::vector<Result<>> results;
-  results.reserve(items.size());
-  for (const Result<bool>& stored : queue.put_parts_of_many(named, options))
-    results.push_back(stored.ok() ? Result<>() : stored.error());
-  return results;
+  const auto stored = client::put_parts(core, queue, own, named, options, client::Names::kDrawn);
+  std::vector<size_t> misnamed;
+  for (size_t n = 0; n < due.size(); ++n) {
+    results[due[n]] = stored[n].ok() ? Result<>() : stored[n].error();
+    if (!stored[n].ok() && stored[n].error().reason == Reason::kOnlyCopyDown)
+      misnamed.push_back(due[n]);
+  }
+  return misnamed;
 }
 
 }  // namespace
@@ -95,9 +104,14 @@ Result<Queue> Client::queue(std::string_view name, const QueueOptions& options) 
 
 std::vector<Result<>> Queue::put_many(std::span<const QueueItem> items,
                                       const QueuePutOptions& options) const {
-  if (!options_.readers.empty())
-    return put_with_new_names(*this, *cores_->core(), options_.copies == 1, items, options);
-  return client::put_items(*cores_->core(), name_, options_, items, options);
+  constexpr int kMostNamings = 4;
+  client::Core& core = *cores_->core();
+  if (options_.readers.empty()) return client::put_items(core, name_, options_, items, options);
+  std::vector<Result<>> results(items.size());
+  std::vector<size_t> due = client::all_indices(items.size());
+  for (int namings = 0; namings < kMostNamings && !due.empty(); ++namings)
+    due = put_with_new_names(core, name_, options_, items, due, options, results);
+  return results;
 }
 
 std::vector<Result<bool>> Queue::put_parts(const QueueParts& parts,
@@ -133,8 +147,7 @@ Result<Batch> Queue::take(size_t count, const TakeOptions& options) const {
     if (options.group) options.group(false);
     return name.error();
   }
-  Result<Batch> batch =
-      client::Taking(client(), *name, options_.max_deliveries, count, options).run();
+  Result<Batch> batch = client::Taking(client(), *name, options_, count, options).run();
   if (batch.ok()) batch->cores_ = cores_;
   return batch;
 }

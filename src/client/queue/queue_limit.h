@@ -10,6 +10,12 @@ namespace leasehold::client {
 // A limit is split evenly over as many nodes as can each have this much.
 inline constexpr uint64_t kLeastShare = 16 * kMiB;
 
+// Items of parts are spread as partitions are, and so is their limit.
+inline uint64_t share_of(uint64_t bytes, uint64_t partitions, const Routes& routes) {
+  const uint64_t all = routes.duties_in_all();
+  return bytes / all * partitions + bytes % all * partitions / all;
+}
+
 struct Limit {
   // `job_limit` is 0 if it is not known. `bytes` are to be put in one place.
   Limit(uint64_t limit, uint64_t job_limit, uint64_t bytes, const Routes& routes);

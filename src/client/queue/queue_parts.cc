@@ -10,6 +10,7 @@
 #include "client/core/stopwatch.h"
 #include "client/placement/placement.h"
 #include "client/queue/queue_census.h"
+#include "client/queue/queue_limit.h"
 #include "client/queue/queue_readers.h"
 #include "client/queue/queue_reserve.h"
 #include "client/queue/queue_reserver.h"
@@ -31,6 +32,7 @@ struct PartsTask {
   const QueuePutOptions& options;
   std::string_view readers;
   bool single;
+  bool may_rename;  // See Names.
 };
 
 Error item_given_twice() { return {Errc::kInvalidArgument, "an item's name was given twice"}; }
@@ -89,7 +91,7 @@ class PartsPut {
                                 .format = value.format,
                                 .readers = task.readers,
                                 .single = task.single};
-        left_.push_back({left_.size(), &value, key.text()});
+        left_.push_back({left_.size(), &value, key.text(), key.assembly().partition});
       }
     }
     results_.resize(left_.size());
@@ -114,11 +116,14 @@ class PartsPut {
     size_t index;
     const QueueItem* value;
     std::string key;
+    PartitionId partition;
     bool in_doubt = false;  // An earlier write of it may have happened, and no node could tell.
   };
 
   Result<> step(const Routes& routes) {
     LH_TRY(check_has_groups(routes));
+    if (task_.may_rename) give_up_on_down_nodes(routes);
+    if (left_.empty()) return {};
     wire::Confirm confirm{task_.queue};
     const Result<bool> admitted = admit(routes, confirm);
     if (admitted.ok() && !*admitted) return {};
@@ -128,7 +133,7 @@ class PartsPut {
         Endpoint* head = routes.head_of(routes.map.partition_of(hash_key(part.key)));
         if (head != nullptr && std::ranges::count(heads, head) == 0) heads.push_back(head);
       }
-      store();
+      store(routes);
       for (Endpoint* head : heads) send_confirm(call_, *head, confirm);
       if (std::exchange(must_announce_, false))
         LH_TRY(announce_readers(call_, task_.queue, task_.readers));
@@ -140,6 +145,15 @@ class PartsPut {
       return asks_again ? Result<>() : admitted.error();
     }
     return left_.empty() ? Result<>() : call_.pause();
+  }
+
+  void give_up_on_down_nodes(const Routes& routes) {
+    std::erase_if(left_, [&](const Part& part) {
+      const Result<> is_up =
+          part.in_doubt ? Result<>() : check_holder_is_up(routes, part.partition);
+      if (!is_up.ok()) results_[part.index] = is_up.error();
+      return !is_up.ok();
+    });
   }
 
   Duration wait_left() const { return call_.started() + task_.options.wait - boot_time(); }
@@ -179,11 +193,6 @@ class PartsPut {
     return {};
   }
 
-  static uint64_t share_of(uint64_t bytes, uint64_t partitions, const Routes& routes) {
-    const uint64_t all = routes.duties_in_all();
-    return bytes / all * partitions + bytes % all * partitions / all;
-  }
-
   // False if other writers have used the room that it had found, and it should ask again.
   Result<bool> admit(const Routes& routes, wire::Confirm& confirm) {
     if (task_.limit == 0 || std::ranges::any_of(left_, &Part::in_doubt)) return true;
@@ -217,14 +226,28 @@ class PartsPut {
     return !admitted->outdated;
   }
 
-  void store() {
+  // A part that may be renamed must not wait for its node, nor hold up the others if it has to.
+  void store(const Routes& routes) {
     const PutOptions options{{.keep = true, .ttl = task_.options.ttl}, true, task_.options.wait};
+    std::vector<Part> tried;
+    tried.reserve(left_.size());
+    for (Part& part : std::exchange(left_, {})) {
+      const bool waits = task_.may_rename && !check_holder_is_up(routes, part.partition).ok();
+      if (waits) call_.note({Errc::kUnavailable, "the item's node has failed during its put"});
+      (waits ? left_ : tried).push_back(std::move(part));
+    }
     std::vector<PutItem> puts;
-    puts.reserve(left_.size());
-    for (const Part& part : left_) puts.push_back(put_of(*part.value, part.key, options));
-    const std::vector<Attempted> attempts = put_once(call_, puts, false);
-    std::vector<Part> tried = std::exchange(left_, {});
+    puts.reserve(tried.size());
+    for (const Part& part : tried) puts.push_back(put_of(*part.value, part.key, options));
+    const std::vector<Attempted> attempts = attempt(puts);
     for (size_t n = 0; n < tried.size(); ++n) settle(std::move(tried[n]), attempts[n]);
+  }
+
+  std::vector<Attempted> attempt(std::span<const PutItem> puts) {
+    if (puts.empty()) return {};
+    if (!task_.may_rename) return put_once(call_, puts, false);
+    Call once = call_.one_attempt(std::max<Duration>(wait_left(), 0s), kNever);
+    return put_once(once, puts, false);
   }
 
   // A write keeps its id through a failover, so the head tells its retry from another's repeat.
@@ -236,9 +259,13 @@ class PartsPut {
       must_announce_ = true;
       left_.push_back(std::move(part));
     } else if (!attempt.result.ok() && attempt.result.error().code == Errc::kUnavailable) {
+      if (task_.may_rename) call_.note(attempt.result.error());
       left_.push_back(std::move(part));
     } else if (!attempt.result.ok()) {
       result = error_of_put(attempt.result.error(), part.in_doubt);
+    } else if (task_.may_rename) {  // No other writer has its name.
+      call_.progressed(boot_time());
+      result = true;
     } else if (!*attempt.result && part.in_doubt) {
       LH_PROBE("queue.writer_of_a_part_forgotten");
       result = Error{Errc::kUnavailable,
@@ -289,8 +316,11 @@ size_t items_in_a_run(std::span<const QueueParts> items, const QueueOptions& bou
 // The writers of an item's other parts may count on its place, so only a whole one gives that back.
 std::vector<Result<bool>> put_under_max_items(const PartsTask& task, const QueueOptions& bounds,
                                               const QueueParts& parts) {
-  const Reserving place{
-      task.queue, bounds, parts.item, {parts.values[0].step, 0, task.options.wait}};
+  const Reserving place{task.queue,
+                        bounds,
+                        parts.item,
+                        {parts.values[0].step, 0, task.options.wait},
+                        task.may_rename};
   std::vector<Result<bool>> stored;
   const Result<> placed = put_in_a_place(task.call, place, [&] {
     PartsPut put(task, {&parts, 1});
@@ -321,7 +351,7 @@ std::vector<Result<bool>> put_run(const PartsTask& task, const QueueOptions& bou
 
 std::vector<Result<bool>> put_parts(Core& core, std::string_view queue, const QueueOptions& bounds,
                                     std::span<const QueueParts> items,
-                                    const QueuePutOptions& options) {
+                                    const QueuePutOptions& options, Names names) {
   static_assert(wire::kMaxParts <= kWindow);
   const size_t values = values_in(items);
   const std::string readers = readers_of(bounds);
@@ -335,7 +365,13 @@ std::vector<Result<bool>> put_parts(Core& core, std::string_view queue, const Qu
   if (const Result<> ready = prepare_copies(call, wire::queue_prefix(queue), bounds.copies);
       !ready.ok())
     return std::vector<Result<bool>>(values, ready.error());
-  const PartsTask task{call, queue, bounds.limit, options, readers, bounds.copies == 1};
+  const PartsTask task{call,
+                       queue,
+                       bounds.limit,
+                       options,
+                       readers,
+                       bounds.copies == 1,
+                       bounds.copies == 1 && names == Names::kDrawn};
   std::vector<Result<bool>> results;
   while (!items.empty()) {
     const size_t count = items_in_a_run(items, bounds);

@@ -92,6 +92,7 @@ class Reservation {
       const Result<std::shared_ptr<const Routes>> routes = call_.core().router.routes(call_);
       LH_TRY(routes);
       LH_TRY(check_has_groups(**routes));
+      if (task_.may_rename) LH_TRY(check_holder_is_up(**routes, request.items[0].item.partition));
       if (Endpoint* head = (*routes)->head_of(request.items[0].item.partition)) {
         Call attempt = call_.one_attempt(0s, call_.core().part<Placement>().silence_timeout(0));
         const Result<wire::Places> answer = ask(attempt, *head, request);

@@ -16,6 +16,7 @@ struct Reserving {
   const QueueOptions& bounds;
   std::string_view item;
   ReserveOptions options;
+  bool may_rename = false;  // See Names, in queue_parts.h.
 };
 
 // It gives false if the item is finished or has ended.

@@ -5,6 +5,7 @@
 #include "client/internals.h"
 #include "client/placement/placement.h"
 #include "client/queue/queue_items.h"
+#include "client/queue/queue_limit.h"
 #include "client/queue/queue_renewer.h"
 #include "client/queue/queue_stragglers.h"
 #include "client/reads/read.h"
@@ -22,18 +23,19 @@ constexpr Duration kLongWait = 100ms;
 
 }  // namespace
 
-Taking::Taking(const Client& client, std::string_view queue, uint16_t max_deliveries, size_t count,
-               const TakeOptions& options)
+Taking::Taking(const Client& client, std::string_view queue, const QueueOptions& bounds,
+               size_t count, const TakeOptions& options)
     : client_(client),
       core_(*Internals::core(client)),
       count_(count),
+      bounds_(bounds),
       options_(options),
       call_(core_, options.wait),
       taker_(core_.part<Placement>().begin_take(queue, call_.started())),
       take_{.queue = queue,
             .taker = core_.next_write_id(),
             .min_step = options.stale == Stale::kDrop ? options.min_step : 0,
-            .max_deliveries = max_deliveries,
+            .max_deliveries = static_cast<uint16_t>(bounds.max_deliveries),
             .set_aside = options.set_aside,
             .keeps_limits = options.keeps_max_deliveries,
             .by_step = options.stale == Stale::kWait},
@@ -212,6 +214,11 @@ void Taking::add_request(const Routes& routes, uint16_t member, Via via, size_t 
   take.via = via;
   take.has_swept = swept_;
   take.least_age = least_age;
+  if (bounds_.limit != 0 && !options_.reader.empty()) {
+    const auto& duties = routes.duties[member];
+    const int headed = bounds_.copies == 1 ? duties.single_heads : duties.heads;
+    take.share = std::max<uint64_t>(share_of(bounds_.limit, headed, routes), 1);
+  }
   take.waited = now() - taker_.waiting_since;
   take.claim = core_.next_write_id();
   take.count = std::min({count, room, size_t{wire::kMaxTake}});

@@ -19,7 +19,7 @@ namespace leasehold::client {
 
 class Taking final : private Conversation {
  public:
-  Taking(const Client& client, std::string_view queue, uint16_t max_deliveries, size_t count,
+  Taking(const Client& client, std::string_view queue, const QueueOptions& bounds, size_t count,
          const TakeOptions& options);
   ~Taking() override { batch_.hand_back_unread(); }  // If run() has not given it to the caller.
 
@@ -86,6 +86,7 @@ class Taking final : private Conversation {
   const Client& client_;
   Core& core_;
   size_t count_;
+  const QueueOptions& bounds_;
   const TakeOptions& options_;
   Call call_;
   Placement::Taker taker_;

@@ -47,6 +47,13 @@ Result<> check_has_groups(const Routes& routes) {
                "items of parts need a cluster that has groups of keys turned on"};
 }
 
+Result<> check_holder_is_up(const Routes& routes, PartitionId partition) {
+  if (!routes.has_singles() || !lacks_its_holder(routes.map, routes.partition(partition)))
+    return {};
+  return Error{Errc::kUnavailable, "the item's name belongs to a node that is down",
+               Reason::kOnlyCopyDown};
+}
+
 Error error_of_put(const Error& last, bool in_doubt) {
   if (!in_doubt || last.code == Errc::kUnavailable || last.code == Errc::kInterrupted) return last;
   return {Errc::kUnavailable, "the put may have happened, and its retry failed: " + last.message};

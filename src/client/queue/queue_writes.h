@@ -20,6 +20,8 @@ Result<> check_has_groups(const Routes& routes);
 
 // Any error but kUnavailable and kInterrupted says that nothing was stored, which is not known once
 // an attempt is in doubt.
+// For an item with one copy. Fails with Reason::kOnlyCopyDown.
+Result<> check_holder_is_up(const Routes& routes, PartitionId partition);
 Error error_of_put(const Error& last, bool in_doubt);
 
 // If it is lost, the items only leave receipts. An admission must end before the next is asked for.

@@ -23,6 +23,7 @@ using wire::Status;
 constexpr Duration kTimeout = 1s;
 constexpr Duration kLastTimeout = 4s;  // Every copy has failed of late, so all may just be busy.
 constexpr Duration kSlowAnswer = 20ms;
+constexpr Duration kLastLook = 200ms;  // Outlasts a pause between two attempts.
 
 uint32_t bit(size_t place) { return 1U << place; }
 
@@ -107,12 +108,14 @@ class Lookups final : public Contest {
     return true;
   }
 
-  // Such a value can be made again, so its reader does not wait. The map must be from this call.
+  // Such a value can be made again, so its reader waits only for a node that may be busy, and stops
+  // in time to say why. The map must be from this call.
   bool is_only_copy_down(const Routes& routes, const leasehold::Partition& partition, Found& item) {
     if (!partition.single || !lacks_its_holder(routes.map, partition) ||
         !call_.core().router.was_confirmed_since(call_.started()) ||
         call_.core().router.current().get() != &routes)
       return false;
+    if (expects_its_holder(routes.map, partition) && call_.remaining() > kLastLook) return false;
     LH_PROBE("single.only_copy_down");
     item.error = {Errc::kUnavailable, "the node with the value's only copy is down",
                   Reason::kOnlyCopyDown};

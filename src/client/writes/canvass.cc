@@ -4,15 +4,14 @@
 
 namespace leasehold::client {
 
-size_t Canvass::add(const Chain& chain, size_t nodes, std::string key) {
+size_t Canvass::add(const Chain& chain, std::span<const uint16_t> members, std::string key) {
   if (key.empty()) {
     FreshKeys& keys = call_.core().part<Placement>().fresh_keys;
     keys.make(key, prefix_, keys.take_numbers(1), chain.partition(call_.random()),
               routes_.map.hashing);
   }
-  for (const uint16_t member : std::span(chain.members).first(nodes))
-    asked_.push_back({member, key});
-  return asked_.size() - nodes;
+  for (const uint16_t member : members) asked_.push_back({member, key});
+  return asked_.size() - members.size();
 }
 
 void Canvass::run(Duration time, absl::FunctionRef<bool()> enough) {

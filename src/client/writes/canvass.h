@@ -19,8 +19,8 @@ class Canvass final : private Conversation {
   Canvass(Call& call, const Routes& routes, std::string_view prefix, uint64_t size)
       : call_(call), routes_(routes), prefix_(prefix), size_(size) {}
 
-  // Adds the first `nodes` of the chain, and gives the number of its head. The others follow.
-  size_t add(const Chain& chain, size_t nodes, std::string key = {});
+  // Adds those members of the chain, and gives the number of the first. The others follow.
+  size_t add(const Chain& chain, std::span<const uint16_t> members, std::string key = {});
   // Ends once each node has answered or failed, the time is up, or it is `enough`.
   void run(Duration time, absl::FunctionRef<bool()> enough);
   const std::optional<Answer>& operator[](size_t number) const { return asked_[number].answer; }

@@ -1,5 +1,5 @@
 // What one write tells its head so that it takes effect once, however often it is sent. It has no
-// I/O. docs/protocol.md explains the fields.
+// I/O. docs/reference/protocol.md explains the fields.
 //
 // Invariant: an attempt that may have happened has a floor of at least first_floor(), and a later
 // attempt at the same process and term has no lower floor than it.

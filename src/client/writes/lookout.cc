@@ -85,7 +85,7 @@ Comparison Lookout::compare(const Chains& chains, const Chains::View& view, cons
   if (chosen.empty()) return {.made_at = boot_time()};
   Canvass canvass(call_, chains.routes(), prefix_, size);
   for (const Chain* chain : chosen)
-    canvass.add(*chain, chain->members.size(), has_refused(*chain) ? refusal_->key : "");
+    canvass.add(*chain, chain->members, has_refused(*chain) ? refusal_->key : "");
   canvass.run(placement_.patience.until_doubt({}, spills_), [] { return false; });
 
   std::vector<Standing> standings;

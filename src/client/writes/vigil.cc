@@ -26,6 +26,22 @@ uint64_t bytes_on_their_way(const rpc::Flow& flow) {
 
 }  // namespace
 
+std::vector<Witness> choose_witnesses(std::span<const Chain> all, const Chain& doubted,
+                                      size_t random, absl::FunctionRef<bool(uint16_t)> is_avoided) {
+  MemberList passed(doubted.members.begin(), doubted.members.end());
+  std::vector<Witness> witnesses;
+  for (size_t place = 0; place < doubted.members.size() && witnesses.empty(); ++place) {
+    for (size_t i = 0; i < all.size() && witnesses.size() < kWitnesses; ++i) {
+      const Chain& other = all[(random + i) % all.size()];
+      const uint16_t member = other.members[std::min(place, other.members.size() - 1)];
+      if (std::ranges::count(passed, member) > 0 || is_avoided(member)) continue;
+      passed.push_back(member);
+      witnesses.push_back({&other, member});
+    }
+  }
+  return witnesses;
+}
+
 bool Vigil::is_silent(const rpc::Flow& flow, Duration silence) {
   const Chain* const chain = chain_awaited_at(flow.endpoint);
   if (chain == nullptr || boot_time() < cleared_until_[flow.endpoint]) return false;
@@ -55,24 +71,19 @@ const Chain* Vigil::chain_awaited_at(const Endpoint* node) const {
 
 std::vector<size_t> Vigil::add_witnesses(Canvass& canvass, const Chain& chain) {
   const Avoided& avoided = call_.core().part<Placement>().avoided;
-  const std::span<const Chain> all = chains_.all();
-  MemberList passed(chain.members.begin(), chain.members.end());
-  std::vector<size_t> witnesses;
-  for (size_t left = all.size(), next = call_.random(); left > 0 && witnesses.size() < kWitnesses;
-       --left) {
-    const Chain& other = all[next++ % all.size()];
-    const NodeId head = chains_.routes().map.members[other.head()].id;
-    if (std::ranges::count(passed, other.head()) > 0 || avoided.has({head}, boot_time())) continue;
-    passed.push_back(other.head());
-    witnesses.push_back(canvass.add(other, 1));
-  }
-  return witnesses;
+  const auto is_avoided = [&](uint16_t member) {
+    return avoided.has({chains_.routes().map.members[member].id}, boot_time());
+  };
+  std::vector<size_t> numbers;
+  for (const Witness& each : choose_witnesses(chains_.all(), chain, call_.random(), is_avoided))
+    numbers.push_back(canvass.add(*each.chain, {&each.member, 1}));
+  return numbers;
 }
 
 bool Vigil::test(const Chain& chain, const rpc::Flow& flow, Duration silence) {
   Canvass canvass(call_, chains_.routes(), prefix_, 0);
   const size_t nodes = chain.members.size();
-  canvass.add(chain, nodes);
+  canvass.add(chain, chain.members);
   const std::vector<size_t> witnesses = add_witnesses(canvass, chain);
   // A head knows better than a new client how long its next copy takes.
   const auto hears_next = [&](size_t i) {

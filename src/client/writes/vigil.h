@@ -9,6 +9,14 @@
 
 namespace leasehold::client {
 
+struct Witness {
+  const Chain* chain = nullptr;
+  uint16_t member = 0;
+};
+// A few nodes outside the doubted chain. They are heads, unless no such node heads anything.
+std::vector<Witness> choose_witnesses(std::span<const Chain> all, const Chain& doubted,
+                                      size_t random, absl::FunctionRef<bool(uint16_t)> is_avoided);
+
 class Vigil {
  public:
   // The attempt sends its `load` to the `used` ones of the chains.

@@ -170,15 +170,17 @@ struct MemberAbsence {
 
 // What may follow the displaced members, for each member.
 struct MemberSlowness {
-  static MemberSlowness of(const Member& member) { return {member.slow}; }
+  static MemberSlowness of(const Member& member) { return {member.slow, member.expected}; }
   bool give_to(Member& member) const {
     member.slow = slow;
+    member.expected = expected;
     return slow.stage <= Slowness::Stage::kExcused && slow.times <= kMaxDoublings;
   }
 
   Slowness slow;
+  bool expected = false;
   bool operator==(const MemberSlowness&) const = default;
-  LH_FIELDS(m.slow)
+  LH_FIELDS(m.slow, m.expected)
 };
 
 // What may follow that, for each member.

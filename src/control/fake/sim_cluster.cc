@@ -97,6 +97,7 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
     Report report{.objects_of = sim_.machines_[place_].objects_of, .work = work_done_};
     if (!serving()) return report;
     report.kept_bytes = sim_.kept_bytes;
+    report.wants_singles = sim_.wants_singles;
     report.lags = lags();
     report.quiet = work_.quiet;
     report.checked = work_.checked;
@@ -106,7 +107,8 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
       if (send(fill.partition, {&joiner, 1})) report.filled.push_back(fill);
     }
     for (const PartitionTerm& restore : work_.restored) {
-      if (send(restore.partition, map_->partitions[restore.partition].chain)) {
+      if (!sim_.holds_restores &&
+          send(restore.partition, map_->partitions[restore.partition].chain)) {
         report.restored.push_back(restore);
       }
     }

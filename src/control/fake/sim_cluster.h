@@ -103,7 +103,9 @@ class SimCluster {
 
   static constexpr uint64_t kMemory = 1000;  // Of each node.
   uint64_t kept_bytes = 0;                   // That each node reports.
-  bool relayed = false;                      // No lifeline can be tied from now on.
+  bool wants_singles = false;
+  bool holds_restores = false;  // No restore ends meanwhile.
+  bool relayed = false;         // No lifeline can be tied from now on.
 
  private:
   static constexpr PartitionId kSample = 24;

@@ -56,7 +56,8 @@ void print_figures(int nodes) {
 }
 
 // The least possible is what the rack held, which would leave its partners' partitions as strays.
-void print_lost_rack(int nodes, int each, bool roomy) {
+// Its members are found to be down in so many `waves`.
+void print_lost_rack(int nodes, int each, bool roomy, int waves) {
   IdealCluster cluster(2);
   cluster.rejoin_wait = 1min;
   for (int i = 0; i < nodes; ++i) {
@@ -66,13 +67,14 @@ void print_lost_rack(int nodes, int each, bool roomy) {
   }
   cluster.settle();
   int held = 0;
-  for (int id = each + 1; id <= 2 * each; ++id) {
-    held += cluster.load(id);
-    cluster.kill(id);
+  for (int id = each + 1; id <= 2 * each; ++id) held += cluster.load(id);
+  for (int wave = 0; wave < waves; ++wave) {
+    for (int id = each + 1 + wave; id <= 2 * each; id += waves) cluster.kill(id);
+    cluster.settle();
   }
-  cluster.settle();
   cluster.step(2min);
-  const std::string event = fmt::format("a rack of {} lost, {}", each, roomy ? "roomy" : "full");
+  const std::string event =
+      fmt::format("a rack of {} lost in {}, {}", each, waves, roomy ? "roomy" : "full");
   settle_and_print(cluster, event.c_str(), held);
 }
 
@@ -111,7 +113,8 @@ int main() {
       "|---|---|---|---|---|---|---|---|---|---|\n");
   for (const int nodes : {6, 60, 256, 600}) leasehold::control::print_figures(nodes);
   for (const auto& [nodes, each] : {std::pair(40, 8), {60, 10}, {64, 16}, {256, 16}, {600, 40}}) {
-    for (const bool roomy : {false, true}) leasehold::control::print_lost_rack(nodes, each, roomy);
+    for (const auto& [roomy, waves] : {std::pair(false, 1), {true, 1}, {false, 3}, {false, each}})
+      leasehold::control::print_lost_rack(nodes, each, roomy, waves);
   }
   leasehold::control::print_exposure(60);
   for (const int nodes : {6, 60, 600}) leasehold::control::print_growth(nodes, nodes - 2);

@@ -9,6 +9,10 @@ namespace {
 // overloaded cluster is left to its leases. The memory of that answer halves in about 14 s.
 constexpr int kSlowAnswers = 4;
 constexpr int kFadingPings = 200;
+// A node behind a full link suspects every member that it watches. Its redials and knocks must not
+// keep that link full. The members past these have their leases, and their turn as these go down.
+constexpr size_t kMostWatched = 5;
+constexpr Duration kEagerKnocking = 1s;
 
 }  // namespace
 
@@ -22,7 +26,7 @@ void FailureDetector::tick(bool writes_are_stuck) {
   const Member* self = context_.listed();
   if (self == nullptr || !self->up) return;
   const std::vector<Member>& members = context_.map->members;
-  for (size_t step = 1; step < members.size(); ++step) {
+  for (size_t step = 1; step < members.size() && watches_.size() < kMostWatched; ++step) {
     const Member& next = members[(self - members.data() + step) % members.size()];
     if (!next.up) continue;
     std::shared_ptr<Watch>& watch = watches_[next.incarnation];
@@ -91,7 +95,7 @@ void FailureDetector::knock(Watch& watch) {
     watch.knocks.erase(watch.knocks.begin() + 1);  // The first has had longest.
   if (watch.knocks.empty()) watch.first_knock = now;
   watch.knocks.push_back(watch.lifeline->knock());
-  watch.next_knock = now + kTick / 2;
+  watch.next_knock = now + (now - watch.first_knock < kEagerKnocking ? kTick / 2 : kPingTimeout);
 }
 
 bool FailureDetector::has_ended(const Watch& watch) const {

@@ -30,6 +30,16 @@ auto median(const Range& range, Figure figure) {
   return figures[figures.size() / 2];
 }
 
+// A member that returns with single partitions applies every removal that they have missed. That
+// can fill its threads for seconds, and is in no count of its work.
+bool heads_a_merge(const PartitionMap& map, NodeId id) {
+  const std::optional<uint16_t> member = map.find(id);
+  return std::ranges::any_of(map.partitions, [&](const Partition& each) {
+    return each.fallback.merging != 0 && !each.no_room && !each.chain.empty() &&
+           each.chain[0].member == member && restorer_of(map, each);
+  });
+}
+
 }  // namespace
 
 void LagWatch::tick(const Report& report) {
@@ -51,6 +61,7 @@ void LagWatch::tick(const Report& report) {
 }
 
 void LagWatch::take(const Report& report, Duration elapsed) {
+  unreachable_ = report.unreachable;
   if (elapsed <= 0s) return;
   const double done = report.work - std::min(report.work, std::exchange(work_, report.work));
   work_rate_ += weight(elapsed, kWorkMemory) * (done / (elapsed / 1.0s) - work_rate_);
@@ -120,7 +131,8 @@ void LagWatch::ask_next() {
   });
 }
 
-// A link may be too slow for a large ping. One that passes no small one either is cut, not slow.
+// A link may be too slow for a large ping. If it passes no small one either, it is cut, unless the
+// data plane still hears the peer.
 void LagWatch::time_ping(const Member& member, Timed done) {
   const auto own = lags_.find(round_.peer.id);
   const Comparison small{round_.peer.id, {context_.self.id, own != lags_.end() ? own->second : 0s}};
@@ -128,12 +140,15 @@ void LagWatch::time_ping(const Member& member, Timed done) {
   large.is_large = true;
   auto answered = [this, member, small, done = std::move(done),
                    sent = context_.now()](const Pong& pong) {
-    const auto finish = [done, took = context_.now() - sent](const Pong& last) {
-      done(last.kind == Pong::Kind::kRunning ? std::optional(Timing{took, last.load})
-                                             : std::nullopt);
-    };
     const bool tries_again = pong.kind == Pong::Kind::kSilent && member.id == small.about;
-    tries_again ? ping(context_, member, finish, {.comparison = small}) : finish(pong);
+    const auto finish = [=, this, took = context_.now() - sent](const Pong& last) {
+      const bool crawls = tries_again && last.kind == Pong::Kind::kSilent &&
+                          std::ranges::count(unreachable_, member.id) == 0;
+      done(last.kind == Pong::Kind::kRunning || crawls ? std::optional(Timing{took, last.load})
+                                                       : std::nullopt);
+    };
+    tries_again ? ping(context_, member, finish, {.for_health = true, .comparison = small})
+                : finish(pong);
   };
   ping(context_, member, std::move(answered), {.comparison = large});
 }
@@ -149,7 +164,8 @@ bool LagWatch::stands_out(const Timing& peer) const {
   const Duration took = median(round_.witnesses, [](const Timing& each) { return each.took; });
   const double rate =
       median(round_.witnesses, [](const Timing& each) { return 1.0 * each.load.work_rate; });
-  return peer.took >= kQuickerBy * took && 1.0 * peer.load.work_rate <= kBusierBy * rate;
+  return peer.took >= kQuickerBy * took && 1.0 * peer.load.work_rate <= kBusierBy * rate &&
+         !heads_a_merge(*context_.map, round_.peer.id);
 }
 
 void LagWatch::end_round(bool stands_out, Duration pause) {

@@ -5,6 +5,7 @@
 //   The witnesses' own writes wait far less     Otherwise the whole cluster is busy.
 //   They answer far sooner than the peer        Otherwise this node is the slow one.
 //   The peer does little more than they do      Otherwise it only has hotter keys.
+//   It heads no merge                           Otherwise it is only catching up.
 //
 // Nothing is sent while no write waits, and one ping is under way at a time. No promise rests on
 // this. See planner/slow_members.cc and journal/cluster/far-slower-than-the-rest.md.
@@ -54,6 +55,7 @@ class LagWatch {
   std::map<NodeId, Duration> lags_;  // Means that fade, as is the next.
   double work_rate_ = 0;
   uint64_t work_ = 0;
+  std::vector<NodeId> unreachable_;
   Lag told_;  // By a peer whose writes wait for this node, and which may itself be at fault.
   Time told_until_{0};
   Pacer asking_;

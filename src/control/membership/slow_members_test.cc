@@ -96,6 +96,22 @@ TEST_F(ControllerTest, ANodeThatLagsSinceItHasMoreToDoIsNotTouched) {
   EXPECT_FALSE(sim.run_until([&] { return is_touched(sim); }, 15s));
 }
 
+TEST_F(ControllerTest, ANodeThatLagsWhileItsSinglePartitionsAreMergedIsJudgedOnlyAfterwards) {
+  SimCluster& sim = form(5, 2, 1, 75s);
+  sim.wants_singles = true;
+  sim.run_for(2s);
+  const size_t node = follower();
+  sim.kill(node);
+  sim.run_for(4s);
+  sim.holds_restores = true;
+  sim.start(node);
+  ASSERT_TRUE(sim.run_until([&] { return sim.listed_up(node); }, 4s));
+  sim.slow_down(node, 100ms);
+  EXPECT_FALSE(sim.run_until([&] { return is_touched(sim); }, 8s));
+  sim.holds_restores = false;
+  EXPECT_TRUE(sim.run_until([&] { return !sim.listed_up(node); }, 8s));
+}
+
 TEST_F(ControllerTest, ShortSpellsOfSlownessChangeNothing) {
   SimCluster& sim = form(8);
   for (int spells = 0; spells < 10; ++spells) {

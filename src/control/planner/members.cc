@@ -10,6 +10,7 @@ namespace leasehold::control {
 namespace {
 
 constexpr int kManyAbsent = 3;
+constexpr Duration kExpectedWait = 2s;  // See Member::expected.
 // Of a member that stalls for as long as its map stays fresh, and then registers again.
 constexpr Duration kOrdinaryAbsence = kFreshness - kPingTimeout + kTick;
 
@@ -30,11 +31,18 @@ std::vector<Holdings> holdings_of(const PartitionMap& map) {
   return holdings;
 }
 
-bool is_refusing(const Draft& draft, const Member& member) {
-  return std::any_of(draft.newest.begin(), draft.newest.end(), [&](const auto& node) {
-    const std::vector<uint64_t>& refusing = node.second->refusing;
-    return std::count(refusing.begin(), refusing.end(), member.incarnation) > 0;
-  });
+// Whether its process is known to be over, or its address refuses pings.
+bool seems_to_have_ended(const Draft& draft, const Member& member) {
+  return draft.ended.contains(member.incarnation) ||
+         std::any_of(draft.newest.begin(), draft.newest.end(), [&](const auto& node) {
+           const std::vector<uint64_t>& refusing = node.second->refusing;
+           return std::count(refusing.begin(), refusing.end(), member.incarnation) > 0;
+         });
+}
+
+bool is_only_silent(const Draft& draft, const Member& member) {
+  return draft.presence(member) == nullptr && draft.running(member.id) == nullptr &&
+         !seems_to_have_ended(draft, member);
 }
 
 // A member that is not heard is then more likely to be waiting for a core than to have stopped.
@@ -48,7 +56,7 @@ bool is_starved(const Draft& draft) {
 // them, the wait runs side by side with its fence: all of it if its machine is silent, and
 // otherwise the part that an ordinary stall does not reach, since a suspect costs two edits.
 bool may_yet_register(Draft& draft, Member& member, bool etcd_is_suspect) {
-  if (draft.ended.contains(member.incarnation) || is_refusing(draft, member)) return false;
+  if (seems_to_have_ended(draft, member)) return false;
   const bool silent = draft.silent.contains(member.incarnation);
   const Duration absence = draft.timers.age(Timers::Kind::kAbsence, member.id);
   if (!silent && is_starved(draft)) return absence < kLeaseTtl;
@@ -66,6 +74,8 @@ bool may_yet_register(Draft& draft, Member& member, bool etcd_is_suspect) {
 void update_notes(Draft& draft, Member& member) {
   obey(member, draft.situation.orders);
   if (draft.time_in_state(member) >= kShunMemory && member.up) member.shuns = 0;
+  member.expected = member.expected && draft.time_in_state(member) < kExpectedWait &&
+                    is_only_silent(draft, member);
   const bool overdue = member.awaited() && time_awaited(draft, member) >= member.rejoin_wait;
   if (member.awaited() && (member.draining || (overdue && !is_stopped(draft.old))))
     member.rejoin_wait = 0s;
@@ -262,6 +272,7 @@ void mark_departures(Draft& draft) {
     if (is_absent(member) && may_yet_register(draft, member, suspicious)) continue;
     if (running == nullptr && has_been_replaced(draft)) member.rejoin_wait = 0s;
     draft.set_up(member, false);
+    member.expected = draft.map.has_singles() && is_only_silent(draft, member);
   }
   shun_worst(draft);
   judge_slow_members(draft);

@@ -48,6 +48,28 @@ class Singles : public testing::Test {
   IdealCluster cluster_{2};
 };
 
+TEST_F(Singles, ExpectASilentMemberBackForAMomentAndOneThatHasEndedNotAtAll) {
+  start({1, 1, 1, 1, 1});
+  cluster_.deaf = {2, 3, 4, 5};  // So that none finds an address refusing.
+  const auto lose = [this](NodeId id) {
+    cluster_.kill(id);
+    for (int step = 0; step < 50 && cluster_.member(id).up; ++step) cluster_.step(100ms);
+    ASSERT_FALSE(cluster_.member(id).up);
+  };
+  lose(1);
+  for (int step = 0; step < 15; ++step) cluster_.step(100ms);
+  EXPECT_TRUE(cluster_.member(1).expected);
+  for (int step = 0; step < 10; ++step) cluster_.step(100ms);
+  EXPECT_FALSE(cluster_.member(1).expected);
+
+  lose(2);
+  EXPECT_TRUE(cluster_.member(2).expected);
+  cluster_.node(5).evidence.ended = {cluster_.member(2).incarnation,
+                                     cluster_.member(3).incarnation};
+  lose(3);
+  EXPECT_FALSE(cluster_.member(2).expected || cluster_.member(3).expected);
+}
+
 TEST_F(Singles, AdmitThePrefixesAskedForUntilThereAreTooMany) {
   for (int i = 0; i < 3; ++i) cluster_.add(1);
   cluster_.settle();
@@ -94,6 +116,19 @@ TEST_F(Singles, ANewcomerDoesNotShortenTheWaitForTheirMember) {
   EXPECT_EQ(held_by(2) + held_by(3) + held_by(4), kPartitions);
   EXPECT_EQ(unpack_map(pack_map(cluster_.map()))->partitions, cluster_.map().partitions);
   EXPECT_EQ(unpack_map(pack_map(cluster_.map()))->lost_singles, held);
+}
+
+TEST_F(Singles, AreGivenUpOnlyOnceTwoMembersKnowThatTheirsIsDown) {
+  start({1, 1, 1, 1}, kWait);
+  const int held = held_by(1);
+  cluster_.deaf = {3, 4};
+  cluster_.kill(1);
+  for (int step = 0; step < 40; ++step) cluster_.step(kWait / 10);
+  EXPECT_FALSE(cluster_.member(1).up || cluster_.member(1).awaited());
+  EXPECT_EQ(cluster_.map().lost_singles, 0);
+  cluster_.deaf.clear();
+  pass(1s);
+  EXPECT_EQ(cluster_.map().lost_singles, held);
 }
 
 TEST_F(Singles, OutlastTheWaitOnAMemberThatIsLeftOutAsSlow) {

@@ -9,20 +9,14 @@ from pathlib import Path
 import leasehold
 
 from ...processes import pause
+from ...rig.nodes import init_command, serve_command
 from .network import free_address
 from .outcome import setup_failed
 from .programs import BINARY, folder, hear, ready, spawn
 
 
-def _flags(settings):
-    given = {name: each for name, each in settings.items() if each is not None}
-    return [f"--{name.replace('_', '-')}={each}" for name, each in given.items()]
-
-
 def init(**settings):
-    """Starts `leasehold init` for the cluster that a node with these settings would join."""
-    own = {name: each for name, each in settings.items() if name.startswith(("etcd", "name"))}
-    return spawn(BINARY, "init", *_flags(own), stdout=subprocess.DEVNULL)
+    return spawn(*init_command(BINARY, **settings), stdout=subprocess.DEVNULL)
 
 
 class _Signalled:
@@ -77,9 +71,9 @@ class Node(_Signalled):
         return self.settings["segment"]
 
     def start(self, wait=True, **once):
-        command = [*(self.clock.wrapper if self.clock else []), BINARY, "serve"]
         settings = self.settings | once
-        command += _flags(settings | {"segment": settings["segment"] or "none"})
+        serve = serve_command(BINARY, **settings | {"segment": settings["segment"] or "none"})
+        command = [*(self.clock.wrapper if self.clock else []), *serve]
         with self._log.open("a") as log:
             self.process = spawn(*command, stdout=subprocess.PIPE, stderr=log, group=self.group)
         self._said_ready = False

@@ -1,4 +1,4 @@
-"""The smallest client of docs/protocol.md, for a node with no secret."""
+"""The smallest client of docs/reference/protocol.md, for a node with no secret."""
 
 import hmac
 import os

@@ -259,6 +259,31 @@ def overruns_timeout(ops, events):
     find(ops, via="get", res="ok")[0]["t1"] += 12  # a cancelled call has no bound
 
 
+@lie("cold/", "A1")
+def get_that_counts_nothing_holds_the_event_loop(ops, events):
+    get = after(ops, read_of(only_put(ops)))
+    get["t1"] += 12
+    events.append(fault(get, "pause", touched=[partition(get["key"])]))
+    ops.append({k: get[k] for k in ("c", "t0", "t1", "res")} | {"op": "loop_held"})
+
+
+@lie("relay/", "A1")
+def count_waits_for_another_partitions_fault(ops, events):
+    get = after(ops, read_of(only_put(ops)))
+    get["t1"] += 12
+    events.append(fault(get, "pause", touched=[partition(get["key"]) ^ 1]))
+    ops.append({k: get[k] for k in ("c", "t0", "t1", "res")} | {"op": "loop_held"})
+
+
+@lie("relay/", "A1")
+def event_loop_stays_held_after_the_count(ops, events):
+    get = after(ops, read_of(only_put(ops)))
+    get["t1"] += 1
+    events.append(fault(get, "pause", touched=[partition(get["key"])]))
+    hold = {"c": get["c"], "t0": get["t0"], "t1": get["t1"] + 13, "res": "ok", "op": "loop_held"}
+    ops += [hold, miss_of(get) | hold | {"op": "contains", "via": "contains", "res": "miss"}]
+
+
 @lie("cold/", "C14 A2")
 def healthy_partition_fails(ops, events):
     op = find(ops, res="ok", op="get")[0]
@@ -356,6 +381,17 @@ def every_reader_is_told_that_it_was_late(ops, events):
     facts.update(version=put["version"], node="x", asked=asked, granted=asked, first_granted=asked)
     release = after(ops, miss_of(put) | facts)
     ops += [{**release, "c": "conductor"} for _ in range(put["reads"])]
+
+
+@lie("relay/", "K15 release")
+def release_is_late_for_an_eviction_under_its_lease(ops, events):
+    put = only_put(ops)
+    asked = put["t1"] + 0.001
+    facts = {"op": "release", "via": "release", "res": "ok", "counts": True, "confirmed": False}
+    facts.update(version=put["version"], node="x", asked=asked, granted=asked, first_granted=asked)
+    release = after(ops, miss_of(put) | facts)
+    events[:] = [*without_evictions(events), eviction(put)]
+    events.append(fault(release, "pause", touched=[partition(put["key"])]))
 
 
 @lie("probe/writer/", "C4")

@@ -37,3 +37,12 @@ def jobs_share_evicts_what_should_have_spilt(ops, events):
     put = only_put(ops)
     events[:] = [*without_evictions(events), eviction(put)]
     after(ops, miss_of(put))
+
+
+@lie("spill/", "N8 spill")
+def head_evicts_beside_its_second_copy(ops, events):
+    put = only_put(ops)
+    during = {"t": put["t0"], "by": put["t1"]}
+    events[:] = [*without_evictions(events), chain(put["key"], 0, "x", "y")]
+    events += [eviction(put, node, **during) for node in "xy"]
+    after(ops, miss_of(put))

@@ -1,9 +1,6 @@
 """A node receives 1 Mbit/s, and four threads put 64 KiB each. Its link is too slow for the pings
-that would time it, and not dead, so it is never demoted, and puts wait for seconds again and again.
---control: the link is not capped.
+that would time it, and not dead. Looks for it to keep its place while puts wait for seconds.
 """
-
-# marks: open, racing
 
 import itertools
 import subprocess
@@ -14,15 +11,14 @@ from tests.bugs import rig
 
 cluster = rig.Cluster(6, 32, **rig.LEAN)
 client, end = cluster.client(transport="tcp"), time.monotonic() + 15
-if not rig.CONTROL:
-    port = cluster.nodes[3].port
-    for command in (
-        "ip link set lo mtu 1500",
-        "tc qdisc add dev lo root handle 1: htb",
-        "tc class add dev lo parent 1: classid 1:1 htb rate 1mbit quantum 1500",
-        f"tc filter add dev lo parent 1: protocol ip u32 match ip dport {port} 0xffff flowid 1:1",
-    ):
-        subprocess.run(command.split(), check=True)
+port = cluster.nodes[3].port
+for command in (
+    "ip link set lo mtu 1500",
+    "tc qdisc add dev lo root handle 1: htb",
+    "tc class add dev lo parent 1: classid 1:1 htb rate 1mbit quantum 1500",
+    f"tc filter add dev lo parent 1: protocol ip u32 match ip dport {port} 0xffff flowid 1:1",
+):
+    subprocess.run(command.split(), check=True)
 
 
 def write(thread):

@@ -24,6 +24,8 @@ def drain_and_undo(*flags):
     route.on_request = hold_the_command
     commands.append(rig.spawn(rig.BINARY, "drain", target, "-a", k.addresses, *flags))
     rig.until(is_draining, 10, "the drain")
+    if not held:
+        rig.setup_failed("the command was not paused")
     k.cli("drain", target, "--undo").check_returncode()
     rig.until(lambda: not is_draining(), 10, "the undo")
 

@@ -1,5 +1,5 @@
-"""After the steps of docs/groups.md#if-groups-are-off, a tagged key's next version is lower than
-its last. Same etcd, same segments.
+"""After the steps of docs/guides/groups.md#if-groups-are-off, a tagged key's next version is lower
+than its last. Same etcd, same segments.
 
 One node has been restarted a few times, so partitions differ in their terms. --control uses keys
 with no tag for the comparison.

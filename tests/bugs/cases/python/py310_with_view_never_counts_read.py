@@ -1,5 +1,5 @@
-"""On Python 3.10, `with c.lease(k) as lease, lease.view() as view:` (the form in docs/python.md)
-never counts its read. The reads=1 object stays, and is delivered again.
+"""On Python 3.10, `with c.lease(k) as lease, lease.view() as view:` (the form in
+docs/guides/python.md) never counts its read. The reads=1 object stays, and is delivered again.
 --control binds the view to a name before the `with`.
 """
 

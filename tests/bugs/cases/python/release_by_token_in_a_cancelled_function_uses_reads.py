@@ -1,4 +1,4 @@
-"""docs/python.md says that a release does not make aio.call count f's reads early.
+"""The manual says that a release does not make aio.call count f's reads early.
 Client.release(token) does.
 --control: lease.release().
 """

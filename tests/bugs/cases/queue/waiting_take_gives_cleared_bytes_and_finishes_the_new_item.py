@@ -2,9 +2,8 @@
 items of the same names, which nobody has read.
 
 One node, no fault. A trainer waits for eight items and has been given four. The samplers start
-again as docs/queue.md says: `clear()`, then the same names. Every item that was put after the
-clear must be read by some taker.
---control: the second run uses other names.
+again as docs/guides/queue.md says: `clear()`, then the same names. Every item that was put after
+the clear must be read by some taker. --control: the second run uses other names.
 """
 
 import time

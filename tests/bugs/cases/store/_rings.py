@@ -1,4 +1,4 @@
-"""A client of the shared-memory rings, as docs/protocol.md describes them. No secret."""
+"""A client of the shared-memory rings, as docs/reference/protocol.md describes them. No secret."""
 
 import hmac
 import mmap

@@ -1,4 +1,4 @@
-"""docs/python.md: "A load that fails leaves the job's samples as they were."
+"""The manual: "A load that fails leaves the job's samples as they were."
 
 Workers overwrite their own samples, while the first process tries to load a
 checkpoint whose controller file is cut short. Each sample must then read as its last confirmed put,

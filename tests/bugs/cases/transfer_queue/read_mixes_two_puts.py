@@ -1,4 +1,4 @@
-"""docs/python.md: "A read never mixes the fields of two puts of one sample".
+"""The manual: "A read never mixes the fields of two puts of one sample".
 
 No fault. A sample's fields x and y were first written one at a time, as by two stages. A worker
 then overwrites both in one put. A reader that uses the BatchMeta which its put returned must see

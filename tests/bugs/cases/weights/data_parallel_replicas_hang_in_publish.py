@@ -1,5 +1,5 @@
 """No fault. Four ranks train two data-parallel replicas of a model with tensor parallelism, and
-every rank calls `weights.publish(c, "policy", model.state_dict(), ...)` as docs/weights.md
+every rank calls `weights.publish(c, "policy", model.state_dict(), ...)` as docs/guides/weights.md
 says. By default the ranks are those of the DTensors' mesh, so there are two ranks 0, which
 overwrite each other's call and take each other's ranks. Ranks then hang for `timeout` (2 s here,
 120 s by default) and raise. --control: each passes its global rank and world_size.

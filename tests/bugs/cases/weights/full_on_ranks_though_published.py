@@ -1,4 +1,5 @@
-"""docs/weights.md: "After `Full` it never does [become current]", and all ranks get one outcome.
+"""The manual: "After `Full` it never does [become current]", and all ranks get one
+outcome.
 
 No fault. Four ranks publish into a node whose object table is nearly full of kept objects, with 120
 numbers of free slots. No step at which a rank raised Full may then be fetched.

@@ -1,9 +1,9 @@
 """In verl, an outage of 15 s while the trainer sends fails the sync.
 
-docs/weights.md has `sync_timeout`, 1800: "Seconds that a sync may take, through any outage of the
-cluster". The trainer gathers each tensor at one address, as a caching allocator has it do. The node
-is killed between two tensors, and is back with its objects 15 s later. Only the sampler's side was
-taught to outlast that. Stand-ins replace the two modules of verl that the engine imports.
+The manual has `sync_timeout`, 1800: "Seconds that a sync may take, through any outage
+of the cluster". The trainer gathers each tensor at one address, as a caching allocator has it do.
+The node is killed between two tensors, and is back with its objects 15 s later. Only the sampler's
+side was taught to outlast that. Stand-ins replace the two modules of verl that the engine imports.
 --control has the node away for 2 s.
 """
 
