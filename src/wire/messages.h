@@ -21,7 +21,7 @@
 
 namespace leasehold::wire {
 
-inline constexpr uint32_t kProtocol = 6;
+inline constexpr uint32_t kProtocol = 7;
 inline constexpr uint32_t kMaxRequest = 128 * kKiB;
 inline constexpr uint32_t kMaxReply = 512 * kMiB;
 inline constexpr uint32_t kMaxInline = 4 * kMiB;

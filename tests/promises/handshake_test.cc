@@ -69,7 +69,7 @@ TEST_F(Proofs, AreNotGivenToAClientOfAnotherProtocol) {
   raw.reply();
   const Reply reply = raw.call(wire::Hello{.protocol = 1});
   EXPECT_EQ(reply.header.status, Status::kInvalid);
-  EXPECT_CONTAINS(reply.message(), "the node speaks protocol 6, and its caller protocol 1");
+  EXPECT_CONTAINS(reply.message(), "the node speaks protocol 7, and its caller protocol 1");
 }
 
 // Holds the secret, and has a local socket that nobody should dial unless a test says so.
@@ -178,7 +178,7 @@ TEST_F(MockNode, OfAnotherProtocolIsRefusedAtOnce) {
   client.send(wire::encode(wire::Header{.size = 36, .type = wire::Type::kChallenge}) + body);
   const Error refusal = error.get();
   EXPECT_EQ(refusal.code, Errc::kInvalidArgument);
-  EXPECT_CONTAINS(refusal.message, "the node speaks protocol 1, and its caller protocol 6");
+  EXPECT_CONTAINS(refusal.message, "the node speaks protocol 1, and its caller protocol 7");
 }
 
 using Limits = TcpNodeTest;

@@ -5,7 +5,7 @@ import os
 import socket
 import struct
 
-PROTOCOL = 6
+PROTOCOL = 7
 CONTROL_ROLE, FETCH_ROLE = 0, 1
 PING, LOOKUP, ADMIN, FETCH, LATE_FETCH = 3, 5, 15, 16, 19
 NO_TLS_AND_NO_JOB = bytes(struct.calcsize("<?QQI"))
