@@ -14,9 +14,9 @@ other.put("key", b"rollout", reads=1)
 readers = [node.client() for _ in range(3)]
 leases = [reader.lease("key") for reader in readers]
 said = []
-for reader, lease in zip(readers, leases, strict=False):
+for lease in leases:
     lease.read()
-for reader, lease in zip(readers, leases, strict=False):
+for reader, lease in zip(readers, leases, strict=True):
     try:
         said.append((reader if rig.CONTROL else other).release(lease.token))
     except leasehold.Error as error:
