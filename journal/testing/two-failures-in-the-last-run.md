@@ -8,7 +8,7 @@ In `store/crashed_readers_many_rollouts_stay_past_the_ttl`, about a fifth of 400
 Twelve more runs on shared cores passed. Of four in which the node was paused for 1.2 s near the leases' expiry, one failed with the same message. So did one of eight with no pause beside those, on crowded cores and with the wait cut to 16 s.
 
 A node that stalls for a second around a claim's lapse does not count it (`is_in_doubt`), since a release may be waiting in its sockets. That is the safe side, and the likely cause here.
-The node does not log it, so [the earlier cause](../bugs/bug-claims-of-a-huge-batch-died-with-their-reader.md) of that message is not ruled out. A fix would read the waiting releases first, and then count the rest.
+The node does not log it, so [the earlier cause](../bugs/bug-claims-of-a-huge-batch-died-with-their-reader.md) of that message is not ruled out. It now [reads the waiting releases first](../bugs/bug-claims-that-lapse-in-a-stall.md), and then counts the rest.
 
 ## A job was full at 55 of 64 values
 

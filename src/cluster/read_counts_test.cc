@@ -243,11 +243,26 @@ TEST_F(ReadCounts, AClaimCountsNothingIfTheNodeStallsOrIsCutOffUnderIt) {
   engine_.serve_until(clock_.now());
   pass(100ms);
   run_for(1min);
+  EXPECT_EQ(tally(), Tally{});
+}
+
+TEST_F(ReadCounts, AClaimThatLapsesInAStallCountsUnlessItsReleaseWasWaiting) {
+  store_as_head({.reads = 9});
+  const lease::Token before_the_timer = claim(lease());
+  const lease::Token released = claim(lease());
+  const lease::Token renewed = claim(lease());
+  const lease::Token withdrawn = claim(lease());
   claim(lease());
   run_for(29s);
-  pass(2s);
-  run_for(1min);
-  EXPECT_EQ(tally(), Tally{});
+  clock_.advance(2s);
+  release(before_the_timer);
+  run_for(200ms);
+  release(released);
+  run_for(200ms);
+  EXPECT_EQ(renew(renewed), std::nullopt);
+  claim(withdrawn, Claim::kWithdrawn);
+  run_for(1s);
+  EXPECT_EQ(tally(), (Tally{1, 0}));
 }
 
 TEST_F(ReadCounts, AClaimCountsThoughTheNodePausesForAMomentUnderIt) {
@@ -720,6 +735,18 @@ TEST_F(ReadCounts, ARefusedCountUsesNoRead) {
   EXPECT_EQ(begin(earlier_count(8, 1))->status, Status::kWrongNode);
   take_over();
   run_for(1min);
+  EXPECT_EQ(tally(), Tally{});
+}
+
+TEST_F(ReadCounts, ALeaseThatIsGivenBackAfterItsCountWasRefusedCountsNothing) {
+  store_as_head({.reads = 1});
+  const lease::Token token = claim(lease());
+  wire::Count count = count_of(token);
+  count.claim = Claim::kOpen;
+  engine_.serve_until(clock_.now());
+  EXPECT_EQ(complete(count), Status::kBusy);
+  release(token);
+  run_for(2min);
   EXPECT_EQ(tally(), Tally{});
 }
 

@@ -14,6 +14,7 @@ using store::Object;
 constexpr Duration kShortStall = 300ms;  // It may cost the node its membership,
 constexpr Duration kTimeToRejoin = 3s;   // for so long.
 constexpr Duration kStall = 1s;
+constexpr Duration kTimeToCatchUp = 300ms;   // From a stall, and from each late release.
 constexpr Duration kLongStall = 4s;          // Clients give their connections up after twice this.
 constexpr size_t kMostUntoldLapses = 16384;  // They are told after each tick.
 
@@ -61,19 +62,34 @@ void owe_spent_lease(const Locked& at, std::string_view key, Version version) {
   owe_ended_leases(at, key, version, 1, kNever);
 }
 
+// The reader of a refused count may yet give the lease back, so its claim stays open. False if that
+// has lapsed already.
+bool note_refused_count(const Locked& at, Version version, uint64_t token) {
+  const auto entry = at.extras.counts.claims.find({at.id, version});
+  if (entry == at.extras.counts.claims.end() || token < entry->second.first_token) return false;
+  return entry->second.count_was_refused = true;
+}
+
 // What is sent to a node that stalls waits for it in its sockets. What is sent to one that is cut
 // off may be lost with its sender.
 void note_attendance(Attendance& node, Time now, bool is_member) {
   const Duration gap = now - std::exchange(node.looked_at, now);
   if (gap > kShortStall) node.woke_at = now;
-  if (gap > kStall) node.stalled_until = now;
+  if (gap > kStall) node.caught_up_at = now + kTimeToCatchUp;
   if (gap > kLongStall || (!is_member && now - node.woke_at > kTimeToRejoin)) node.absent_at = now;
 }
 
-// Whether the node may have missed that one of them was given back.
-bool is_in_doubt(const OpenClaims& claims, const Attendance& node) {
-  return claims.since < node.absent_at ||
-         (claims.since < node.stalled_until && claims.lapse_at < node.stalled_until + kStall);
+// The timer may not have noticed the stall yet.
+bool is_catching_up(const Attendance& node, Time now) {
+  return now < node.caught_up_at || now - node.looked_at > kStall;
+}
+
+// For a lease that has expired, perhaps while its release or renewal waited for a stalled node. Its
+// claim is no longer known, so it is taken to have been open.
+void take_late_release(const Locked& at, Version version, uint64_t token) {
+  Attendance& node = at.extras.counts.attendance;
+  if (is_catching_up(node, at.shard.now()) && close_claim(at, version, token, kNever))
+    node.caught_up_at = at.shard.now() + kTimeToCatchUp;
 }
 
 // As any node takes it. A lease that it did not grant may have a whole TTL to run.
@@ -96,6 +112,7 @@ Counting counting_of(const Locked& at, const wire::Count& count) {
 
 void take_claim(const Locked& at, Object object, uint64_t token, Claim claim) {
   const std::optional<Claim> was = at.shard.claim_of(object, token);
+  if (!was && claim == Claim::kWithdrawn) take_late_release(at, object.version(), token);
   if (!was || *was >= claim) return;
   const Time expiry = object.slot().lease.expiry();
   if (end_claim(at, object.version(), token, *was, expiry))
@@ -108,6 +125,7 @@ void take_claim(const Locked& at, Object object, uint64_t token, Claim claim) {
 bool release_counted(const Locked& at, Object object, uint64_t token) {
   const Version version = object.version();
   const std::optional<Claim> was = at.shard.claim_of(object, token);
+  if (!was) take_late_release(at, version, token);
   if (at.shard.release(object, token) != lease::Released::kCounted) return false;
   const Time expiry = object.slot().lease.expiry();
   end_claim(at, version, token, was.value_or(Claim::kNone), expiry);
@@ -121,8 +139,10 @@ bool take_count(const Locked& at, const Key& key, Object object, const lease::To
   Counting counting = counting_of(at, count);
   const std::optional<Claim> was =
       object ? at.shard.claim_of(object, token.sequence) : std::nullopt;
-  const bool releases = was && count.verified && !count.keeps_lease;
-  if (was) {
+  const bool keeps_claim = was == Claim::kOpen && count.verified && !takes_counts(at) &&
+                           note_refused_count(at, count.version, token.sequence);
+  const bool releases = was && count.verified && !count.keeps_lease && !keeps_claim;
+  if (was && !keeps_claim) {
     counting.is_first =
         *was != Claim::kSpent && count.floor >= first_version(at.partition.head_since);
     if (counting.is_first && (!at.shard.readable(object) || at.pending_for(key) != nullptr)) {
@@ -141,7 +161,7 @@ bool take_count(const Locked& at, const Key& key, Object object, const lease::To
     } else if (ends) {
       owe_spent_lease(at, key.text, count.version);
     }
-  } else if (object) {
+  } else if (object && !was) {
     at.shard.release(object, token.sequence);  // Its last window may just have ended.
   }
   submit(at, {.op = {.kind = Kind::kCount,
@@ -162,7 +182,10 @@ void release_after_count(const Locked& at, const Counting& count) {
 
 std::optional<uint64_t> renew_counted(const Locked& at, Object object, uint64_t token) {
   const std::optional<Claim> was = at.shard.claim_of(object, token);
-  if (!was) return std::nullopt;
+  if (!was) {
+    take_late_release(at, object.version(), token);
+    return std::nullopt;
+  }
   const bool in_tally = end_claim(at, object.version(), token, *was, object.slot().lease.expiry());
   at.shard.set_claim(token, in_tally ? Claim::kSpent : Claim::kWithdrawn);
   const std::optional<uint64_t> fresh = at.shard.renew(object, token);
@@ -174,17 +197,18 @@ void lapse_claims(const Locked& any) {
   CountBooks& books = any.extras.counts;
   const Time now = any.shard.now();
   note_attendance(books.attendance, now, any.fresh());
+  if (is_catching_up(books.attendance, now)) return;
   for (size_t i = books.owed.size(); i < kMostUntoldLapses && !books.lapses.empty(); ++i) {
     if (books.lapses.begin()->first > now) return;
     const CountedId id = books.lapses.extract(books.lapses.begin()).value().second;
     const OpenClaims claims = std::move(books.claims.extract(id).mapped());
-    if (is_in_doubt(claims, books.attendance)) {
+    if (claims.since < books.attendance.absent_at) {
       LH_PROBE("counts.claim_in_doubt");
       continue;
     }
     LH_PROBE("counts.claim_lapsed");
     owe_ended_leases(any, claims.key, id.second, claims.count,
-                     claims.lapse_at + lead_of_a_lapse(any));
+                     claims.count_was_refused ? kNever : claims.lapse_at + lead_of_a_lapse(any));
   }
 }
 

@@ -3,8 +3,8 @@
 // claim (see base/claim.h).
 //
 // Invariant: a lease counts at most once, through all its renewals. An open claim counts only if it
-// lapses while the node could have heard it given back. Only the granter can tell whether it has,
-// so no other node counts a claimed lease as ended.
+// lapses once the node has heard every release that was sent in time. Only the granter can tell
+// whether it has, so no other node counts a claimed lease as ended.
 #pragma once
 
 #include "base/claim.h"

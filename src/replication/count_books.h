@@ -19,14 +19,15 @@ struct OpenClaims {
   uint64_t first_token = 0;
   Time since{0};
   Time lapse_at{0};
+  bool count_was_refused = false;  // Its reader may still be sending it.
 };
 
 // When the timer last ran, and last found that the node had been away.
 struct Attendance {
   Time looked_at{0};
-  Time woke_at{0};        // From a stall, however short.
-  Time stalled_until{0};  // For a second or more.
-  Time absent_at{0};      // Cut off, or stalled for long.
+  Time woke_at{0};       // From a stall, however short.
+  Time caught_up_at{0};  // With the releases that waited in its sockets during a longer one.
+  Time absent_at{0};     // Cut off, or stalled for long.
 };
 
 // A wire::Notice for the head. See owed_counts.h.
