@@ -18,7 +18,7 @@ OTHER_PYTHONS = ("3.10", "3.14", "3.15")
 _TIDY_PARTS = 4
 _PYTEST = "pytest --quiet -p no:cacheprovider --durations=0"
 # Files of tests that take minutes, and into how many jobs each is split.
-_PYTEST_PARTS = {"python/tests/test_transfer_queue.py": 7}
+_PYTEST_PARTS = {"python/tests/test_transfer_queue.py": 7, "tests/cli/test_upgrade.py": 3}
 # For each build of the C++ tests: its folder, the labels that it skips, and how many times more
 # cores its tests need.
 _CPP_BUILDS = {

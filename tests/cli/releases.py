@@ -2,7 +2,8 @@
 
 Each release has its archives in tests/fixtures. Never write one anew. To add a release, run
 `CLI_UNDER_TEST=ITS_PROGRAM python -m tests.cli.releases ARCHIVE`, and likewise
-`loaded_release`, `job_release`, `calm_release`, `outage_release` and `saved_release`.
+`loaded_release`, `job_release`, `calm_release`, `outage_release`, `saved_release` and
+`one_copy_release`.
 """
 
 import base64
@@ -76,12 +77,12 @@ def new_cluster() -> Iterator[str]:
 
 @contextmanager
 def nodes_on(folder: Path, names: tuple[str, ...], *options: str) -> Iterator[list[Service]]:
-    """Starts a node on each segment, and at the end stops them all together."""
+    """Starts a node on each segment, and at the end stops them all. Options may have `{name}`."""
     with ExitStack() as stack:
         nodes = []
         for name in names:
             command = serve_command(PROGRAM, listen="127.0.0.1:0", memory="1MiB", max_objects=1)
-            command += [f"--segment={folder / name}", *options]
+            command += [f"--segment={folder / name}", *(each.format(name=name) for each in options)]
             log_path = folder / f"{name}.log"
             with log_path.open("wb") as log:
                 process = subprocess.Popen(

@@ -9,10 +9,11 @@ import numpy as np
 import pytest
 
 import leasehold
-from leasehold import weights
+from leasehold import tensors, weights
 
 from . import calm_release as calm
 from . import job_release as job
+from . import one_copy_release as one_copy
 from . import outage_release as outage
 from . import saved_release as saved
 from .conftest import MISS, PATIENCE, ROOT, wait_for
@@ -30,10 +31,11 @@ from .releases import (
 )
 
 BEFORE_GROUPS = ["9552bd5", "dfb6289"]
-WITH_GROUPS = ["295c2d8", "c24f6d1", "22cea20", "3f245ef"]
-WITH_SAVES = ["22cea20-with-a-save", "3f245ef-with-a-save"]
-UNDER_LOAD = ["dfb6289-under-load", "295c2d8-under-load", "3f245ef-under-load"]
-IN_AN_OUTAGE = ["c24f6d1-in-an-outage", "3f245ef-in-an-outage"]
+WITH_GROUPS = ["295c2d8", "c24f6d1", "22cea20", "3f245ef", "5f1b319"]
+WITH_SAVES = ["22cea20-with-a-save", "3f245ef-with-a-save", "5f1b319-with-a-save"]
+UNDER_LOAD = ["dfb6289-under-load", "295c2d8-under-load", "3f245ef-under-load", "5f1b319-under-load"]
+IN_AN_OUTAGE = ["c24f6d1-in-an-outage", "3f245ef-in-an-outage", "5f1b319-in-an-outage"]
+WITH_ONE_COPY = ["5f1b319-with-one-copy"]
 GROUP = [f"new/{{tag}}/{number}" for number in range(24)]
 
 
@@ -56,7 +58,7 @@ def cluster(folder, facts):
     with etcd() as url:
         for record in facts["records"]:
             assert call_etcd(url, "put", record)
-        yield lambda names=NODES: nodes_on(folder, names, f"--etcd={url}")
+        yield lambda names=NODES, *more: nodes_on(folder, names, f"--etcd={url}", *more)
 
 
 def assert_holds(node, entries):
@@ -115,6 +117,28 @@ def assert_has_the_saved_job(client):
         weights.publish(client, job.WEIGHTS, saved.state_at(step), step=step, deltas=8)
     weights.fetch(client, job.WEIGHTS, into=old.state, newer_than=old.version)
     np.testing.assert_equal(old.state, saved.state_at(step))
+
+
+def assert_has_placed_values_and_readers_items(client, facts):
+    for values, gets in (facts["kept"], 1), (facts["counted"], 2):
+        for _ in range(gets):
+            assert client.get_many(values) == [value.encode() for value in values.values()]
+    assert not any(client.get_many(facts["counted"]))
+    for key in facts["packed"]:
+        np.testing.assert_equal(tensors.get(client, key), one_copy.ROLLOUT)
+
+    for kind in one_copy.COPIES:
+        plain, shared = one_copy.plain_queue(client, kind), one_copy.shared_queue(client, kind)
+        with plain.take(9, at_least=len(one_copy.ITEMS), wait=PATIENCE) as batch:
+            assert sorted(batch.values) == one_copy.ITEMS and all(batch.done())
+        assert not shared.put(b"again", item="done", part="tokens", step=3)
+        with shared.take(9, reader="reward", wait=PATIENCE) as batch:
+            assert batch.names == ["new"] and all(batch.done(add={"reward": [b"1"]}))
+        with shared.take(9, at_least=2, reader="train", after=["reward"], wait=PATIENCE) as batch:
+            assert dict(zip(batch.names, batch.values, strict=True)) == {
+                "scored": {"tokens": b"scored", "reward": b"0.5"},
+                "new": {"tokens": b"new", "reward": b"1"},
+            }
 
 
 def assert_reads_left(client, counts):
@@ -304,3 +328,26 @@ def test_a_save_loads_whole_and_can_be_replaced(folder):
     ):
         client.load(folder / "save")
         assert_has_the_saved_job(client)
+
+
+@pytest.mark.parametrize("folder", WITH_ONE_COPY, indirect=True)
+def test_a_cluster_keeps_values_with_one_copy_and_the_removal_that_a_node_missed(cluster, facts):
+    with (
+        cluster(NODES, "--host={name}") as nodes,
+        leasehold.Client(nodes[0].address, timeout=PATIENCE) as client,
+    ):
+        wait_for(lambda: not nodes[0].figure("cluster")["single_partitions_unavailable"])
+        assert not any(client.get_many(facts["removed"]))
+        assert_has_placed_values_and_readers_items(client, facts["cluster"])
+
+
+@pytest.mark.parametrize("folder", WITH_ONE_COPY, indirect=True)
+@pytest.mark.parametrize("source", ["lone", "cluster"])
+def test_a_lone_node_and_a_save_keep_values_with_one_copy(folder, facts, source):
+    with (
+        nodes_on(folder, ("lone" if source == "lone" else "new",)) as (node,),
+        leasehold.Client(node.address, timeout=PATIENCE) as client,
+    ):
+        if source == "cluster":
+            client.load(folder / "save")
+        assert_has_placed_values_and_readers_items(client, facts[source])

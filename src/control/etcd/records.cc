@@ -170,17 +170,15 @@ struct MemberAbsence {
 
 // What may follow the displaced members, for each member.
 struct MemberSlowness {
-  static MemberSlowness of(const Member& member) { return {member.slow, member.expected}; }
+  static MemberSlowness of(const Member& member) { return {member.slow}; }
   bool give_to(Member& member) const {
     member.slow = slow;
-    member.expected = expected;
     return slow.stage <= Slowness::Stage::kExcused && slow.times <= kMaxDoublings;
   }
 
   Slowness slow;
-  bool expected = false;
   bool operator==(const MemberSlowness&) const = default;
-  LH_FIELDS(m.slow, m.expected)
+  LH_FIELDS(m.slow)
 };
 
 // What may follow that, for each member.
@@ -207,6 +205,19 @@ struct MemberSponsors {
   Sponsors sponsors;
   bool operator==(const MemberSponsors&) const = default;
   LH_FIELDS(m.sponsors)
+};
+
+// What format 8 may add after the single prefixes, for each member.
+struct MemberExpectation {
+  static MemberExpectation of(const Member& member) { return {member.expected}; }
+  bool give_to(Member& member) const {
+    member.expected = expected;
+    return true;
+  }
+
+  bool expected = false;
+  bool operator==(const MemberExpectation&) const = default;
+  LH_FIELDS(m.expected)
 };
 
 template <typename Notes, typename T>
@@ -269,6 +280,7 @@ bool decode_edit(std::string_view entry, Edit& edit) {
   if (!decoder.finished() && !decode_notes<MemberSponsors>(decoder, edit.members)) return false;
   edit.has_single_prefixes = !decoder.finished();
   if (edit.has_single_prefixes) decoder(edit.scalars.single_prefixes.hashes);
+  if (!decoder.finished() && !decode_notes<MemberExpectation>(decoder, edit.members)) return false;
   return decoder.finished();
 }
 
@@ -345,7 +357,9 @@ std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
   const std::vector<MemberAbsence> absences = notes_of<MemberAbsence>(edit.members);
   const std::vector<MemberSlowness> slowness = notes_of<MemberSlowness>(edit.members);
   const std::vector<MemberSponsors> sponsors = notes_of<MemberSponsors>(edit.members);
-  const bool has_prefixes = from.single_prefixes != to.single_prefixes;
+  const std::vector<MemberExpectation> expected = notes_of<MemberExpectation>(edit.members);
+  const bool has_expected = expected != decltype(expected)(expected.size());
+  const bool has_prefixes = has_expected || from.single_prefixes != to.single_prefixes;
   const bool has_sponsors = has_prefixes || sponsors != decltype(sponsors)(sponsors.size());
   const std::vector<MemberLeases> leases = notes_of<MemberLeases>(edit.members);
   const bool has_leases = has_sponsors || leases != decltype(leases)(leases.size());
@@ -359,6 +373,7 @@ std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
   if (has_leases) encoder(leases);
   if (has_sponsors) encoder(sponsors);
   if (has_prefixes) encoder(to.single_prefixes.hashes);
+  if (has_expected) encoder(expected);
   return entry;
 }
 

@@ -270,8 +270,8 @@ std::vector<T> decode_all(const std::vector<Entry>& entries) {
 }
 
 // In format 2, each Edit is followed by a list with the Fallback of each of its partitions. In
-// formats 3 to 7, the fields that each has added follow that.
-inline constexpr uint32_t kRecordFormat = 7;
+// formats 3 to 8, the fields that each has added follow that.
+inline constexpr uint32_t kRecordFormat = 8;
 
 struct Head {
   uint32_t format = kRecordFormat;
