@@ -44,11 +44,12 @@ struct NarrowQueue {
 
 // All 0 or empty in a save of format 1.
 struct Source {
-  uint64_t cluster = 0;
   uint64_t era = 0;  // See Losses.
-  uint64_t client = 0;
   std::vector<NarrowQueue> narrow_queues;
-  std::vector<std::string> addresses;  // The nodes', as they and the client name them.
+  // The format has these three, and nothing reads them.
+  uint64_t cluster = 0;
+  uint64_t client = 0;
+  std::vector<std::string> addresses;
   LH_FIELDS(m.cluster, m.era, m.client, m.narrow_queues, m.addresses)
 };
 
@@ -66,6 +67,7 @@ class FileWriter {
   explicit FileWriter(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
   Result<> open();
+  const std::string& folder_name() const { return folder_.path().native(); }
   Maybe<Index> last_save() const;             // Of the folder.
   Result<std::vector<Source>> loads() const;  // Where that has been loaded.
   Result<> clear();

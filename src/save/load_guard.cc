@@ -16,7 +16,7 @@ LoadGuard::LoadGuard(const Client& client, client::Core& core, std::string_view 
 }
 
 Result<> LoadGuard::lock() {
-  const Result<Losses> losses = Losses::so_far(core_);
+  const Result<Losses> losses = Losses::so_far(core_, prefix_);
   LH_TRY(losses);
   losses_ = *losses;
   const Result<bool> taken = lock_.take();

@@ -76,11 +76,11 @@ Result<SaveSummary> Client::save(std::string_view prefix, const std::string& fol
     return Error{Errc::kInvalidArgument, "a save's prefix has 1 to 1024 bytes"};
   save::FileWriter file(folder);
   LH_TRY(file.open());
-  LH_TRY(check_replaceable(file, folder, {prefix}));
+  LH_TRY(save::check_folder_is_for(file, prefix));
   client::Core& core = *cores_->core();
-  const Result<save::Losses> losses = save::Losses::so_far(core);
+  const Result<save::Losses> losses = save::Losses::so_far(core, prefix);
   LH_TRY(losses);
-  save::Index index{.prefix = std::string(prefix), .source = save::source_of(core, *losses)};
+  save::Index index{.prefix = std::string(prefix), .source = {.era = losses->era()}};
   std::vector<wire::Cut> cuts;
   LH_TRY(save::restart_if_lost([&]() -> Result<> {
     Result<std::vector<wire::Cut>> copied = copy_snapshot(core, *losses, file, index, progress);
@@ -94,14 +94,9 @@ Result<SaveSummary> Client::save(std::string_view prefix, const std::string& fol
   LH_TRY(check_whole(index));
   LH_TRY(file.finish(index));
   SaveSummary summary = index.summary();
-  const save::Candidate next{prefix,
-                             index.source,
-                             save::has_nothing(index),
-                             std::ranges::count(cuts, losses->era(), &wire::Cut::loaded_in) > 0,
-                             losses->lost_partitions > 0,
-                             std::ranges::any_of(cuts, &wire::Cut::was_upgraded)};
+  const save::Successor next{prefix, save::has_nothing(index), *losses, cuts};
   index = {};  // The last save's takes its place in memory.
-  LH_TRY(check_replaceable(file, folder, next));
+  LH_TRY(save::check_replaceable(file, next));
   LH_TRY(file.commit());
   if (progress) progress(1, summary.bytes);
   return summary;

@@ -1,26 +1,25 @@
 // Decides whether a new save may replace the last one in its folder.
 //
-// Invariant: nodes that have lost data, or have taken the place of those that made or loaded the
-// last save, replace it only once the whole prefix has been loaded there.
+// Invariant: a save is replaced only from nodes that made it, or that have loaded its whole prefix,
+// and that have lost nothing of the prefix since.
 #pragma once
 
 #include "save/file.h"
 #include "save/losses.h"
+#include "wire/snapshot_messages.h"
 
 namespace leasehold::save {
 
-Source source_of(client::Core& core, const Losses& losses);
+// What can be checked before any value is copied.
+Result<> check_folder_is_for(const FileWriter& file, std::string_view prefix);
 
-struct Candidate {
+struct Successor {
   std::string_view prefix;
-  Source source;
   bool is_empty = false;
-  bool was_loaded = true;  // Since the last loss, as the nodes recall.
-  bool has_lost_partitions = false;
-  bool was_upgraded = false;
+  Losses losses;
+  std::span<const wire::Cut> cuts;
 };
 
-Result<> check_replaceable(const FileWriter& file, const std::string& folder,
-                           const Candidate& next);
+Result<> check_replaceable(const FileWriter& file, const Successor& next);
 
 }  // namespace leasehold::save

@@ -5,7 +5,8 @@ namespace {
 
 void code_reply(auto& coder, auto& map, auto& expected, auto& folded, auto& places) {
   coder(map.cluster, map.epoch, map.author, map.copies, map.lost_partitions, map.members,
-        folded.kinds, map.hashing, map.single_prefixes.hashes, expected, folded.picks, places);
+        folded.kinds, map.hashing, map.single_prefixes.hashes, map.lost_singles, expected,
+        folded.picks, places);
 }
 
 std::string encode_reply(const PartitionMap& map, const Partitions& partitions,
