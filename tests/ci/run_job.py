@@ -14,6 +14,11 @@ import time
 from .results import ROOT, Result, log_of, save
 
 _LINES_SHOWN = 80
+# How GoogleTest, the sanitizers, pytest, compilers, ninja and the bug cases begin a failure.
+_FAILURE = re.compile(
+    r": Failure$|\b(WARNING|ERROR): \w+Sanitizer|runtime error:|^=+ (FAILURES|ERRORS) =+$"
+    r"|: error: |^FAILED: |^== (FAILED|ERROR|STALE MARK): "
+)
 # The kernel credits no parent with the processes that end with their namespace.
 _REPORTED_CPU = re.compile(r"^The cases used ([\d.]+) s of CPU$", re.MULTILINE)
 _ALL_SKIPPED = "0 passed, 0 failed, 1 skipped"
@@ -58,6 +63,18 @@ def _run(job: str, command: str, cores: list[int], limit: float) -> str:
             os.killpg(process.pid, signal.SIGKILL)
 
 
+def excerpt(lines: list[str]) -> list[str]:
+    """The lines around the first failure, and the last ones."""
+    last = max(len(lines) - _LINES_SHOWN // 4, 0)
+    first = next((n for n, line in enumerate(lines) if _FAILURE.search(line)), None)
+    if first is None:
+        return lines[-_LINES_SHOWN:]
+    start = max(first - _LINES_SHOWN // 8, 0)
+    if start + _LINES_SHOWN >= last:
+        return lines[min(start, last) :]
+    return [*lines[start : start + _LINES_SHOWN], "[...]", *lines[last:]]
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("job")
@@ -80,7 +97,7 @@ def main() -> int:
     result = Result(time.monotonic() - began, cpu, outcome)
     save(options.job, result)
     if result.failed:
-        print(*output.splitlines()[-_LINES_SHOWN:], sep="\n")
+        print(*excerpt(output.splitlines()), sep="\n")
         print(f"== {options.job} {outcome}: {log_of(options.job).relative_to(ROOT)}")
     return int(result.failed)
 
