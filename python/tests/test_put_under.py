@@ -161,10 +161,11 @@ def test_a_child_of_multiprocessing_removes_what_it_abandons_before_it_ends(clie
     assert listed(client) == []
 
 
-def test_a_job_fills_its_share_of_every_node_and_its_save_loads_elsewhere(client, tmp_path):
+@pytest.mark.parametrize("nodes", [4, 6])
+def test_a_job_fills_its_share_of_every_node_and_its_save_loads_elsewhere(client, tmp_path, nodes):
     value = bytes(MIB // 4)
     with (
-        local.cluster(nodes=4, memory="32MiB") as cluster,
+        local.cluster(nodes=nodes, memory="32MiB") as cluster,
         leasehold.Client(cluster.addresses) as admin,
     ):
         secret = admin.create_job("job/", limit=16 * MIB)
@@ -173,7 +174,10 @@ def test_a_job_fills_its_share_of_every_node_and_its_save_loads_elsewhere(client
                 writer.put_under("other/", value)
             results = writer.put_many_under("job/", [value] * 99, keep=True, return_exceptions=True)
             keys = [each for each in results if not isinstance(each, leasehold.Full)]
-            assert 56 <= len(keys) <= 64
+            # Four nodes form no pairs, so room on the last one has no partner for a second copy.
+            filled = sorted(each["objects"] for each in admin.stats())[nodes == 4 :]
+            assert min(filled) >= 0.9 * 128 / nodes
+            assert (56 if nodes == 6 else 48) <= len(keys) <= 64
             writer.save("job/", tmp_path / "save")
     client.load(tmp_path / "save")
     keys.append(client.put_under("job/", value))

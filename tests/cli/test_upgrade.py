@@ -33,7 +33,12 @@ from .releases import (
 BEFORE_GROUPS = ["9552bd5", "dfb6289"]
 WITH_GROUPS = ["295c2d8", "c24f6d1", "22cea20", "3f245ef", "5f1b319"]
 WITH_SAVES = ["22cea20-with-a-save", "3f245ef-with-a-save", "5f1b319-with-a-save"]
-UNDER_LOAD = ["dfb6289-under-load", "295c2d8-under-load", "3f245ef-under-load", "5f1b319-under-load"]
+UNDER_LOAD = [
+    "dfb6289-under-load",
+    "295c2d8-under-load",
+    "3f245ef-under-load",
+    "5f1b319-under-load",
+]
 IN_AN_OUTAGE = ["c24f6d1-in-an-outage", "3f245ef-in-an-outage", "5f1b319-in-an-outage"]
 WITH_ONE_COPY = ["5f1b319-with-one-copy"]
 GROUP = [f"new/{{tag}}/{number}" for number in range(24)]

@@ -8,8 +8,6 @@ The nodes have a `--repair-rate`. Without one, the merge is paced and the node s
 --control removes the prefixes before the kill.
 """
 
-# marks: open
-
 import itertools
 import threading
 import time
