@@ -17,7 +17,16 @@ from leasehold._ledger import Refused
 from leasehold._ledger_link import LedgerLink
 from leasehold._own_steps import own_steps
 from leasehold._pause import Pause
-from leasehold._samples import Cell, Job, Namespace, Rows, cells, in_a_copy, put_of
+from leasehold._samples import (
+    Cell,
+    Job,
+    Namespace,
+    Rows,
+    cells,
+    in_a_copy,
+    may_have_expired,
+    put_of,
+)
 
 COPY_FILE = "leasehold_samples.zip"
 _NOTE_SUFFIX = ".leasehold.json"  # Beside the controller's file.
@@ -30,9 +39,9 @@ class _Save:
     """One checkpoint. Its note comes after the controller's file, and then its copy."""
 
     def __init__(
-        self, job: Job, namespace: Namespace, folder: Path, *, wait: float, expires: bool
+        self, job: Job, namespace: Namespace, folder: Path, *, wait: float, ttl: float | None
     ) -> None:
-        self._expires = expires
+        self._ttl = ttl
         self.folder = folder
         self.rows: Rows = {}
         self._note: int | None = None  # A descriptor, which follows it if its folder is renamed.
@@ -71,7 +80,9 @@ class _Save:
             return
         if not self.pause.has_held():
             raise Unavailable("the save was held up, and the job's writes went on; save again")
-        if missing == wanted or not self._expires:
+        if missing != wanted:
+            missing = {cell for cell in missing if not may_have_expired(cell[1], self._ttl)}
+        if missing:
             samples = sorted({index for index, _, _ in missing})
             raise Unavailable(
                 f"the cluster no longer has {len(samples)} samples, such as those of the indexes "
@@ -106,10 +117,10 @@ class _Save:
 class Saver:
     """TransferQueue saves a checkpoint in two calls, and may leave out either."""
 
-    def __init__(self, job: Job, ledger: LedgerLink, wait: float, *, expires: bool) -> None:
+    def __init__(self, job: Job, ledger: LedgerLink, wait: float, *, ttl: float | None) -> None:
         self._job = job
         self._ledger = ledger
-        self._new_save = functools.partial(_Save, job, wait=wait, expires=expires)
+        self._new_save = functools.partial(_Save, job, wait=wait, ttl=ttl)
         self._without_copy: dict[Path, tuple[_Save, list[str]]] = {}  # By folder.
 
     async def save_controller(self, path: str) -> None:

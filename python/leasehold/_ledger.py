@@ -24,7 +24,7 @@ from transfer_queue.utils import serial_utils
 from transfer_queue.utils.zmq_utils import ZMQRequestType
 
 from leasehold._errors import InvalidArgument
-from leasehold._samples import Removal, Rows, Sweeps, put_of
+from leasehold._samples import Removal, Rows, Sweeps, dated, put_of
 
 
 class UnfitColumn(InvalidArgument, RuntimeError):
@@ -50,7 +50,8 @@ STAMP = "_leasehold"  # Each way of cutting and joining a BatchMeta keeps such a
 _SAMPLE = (
     "\0id"  # The key of a sample's id, beside its fields. A checkpoint may hold only str keys.
 )
-_UNWRITTEN = "\0unwritten"  # It is there too, until a put or a tag takes effect.
+# It is there too, until a put or a tag takes effect. It counts the BatchMetas that may yet be put.
+_UNWRITTEN = "\0unwritten"
 _REMOVAL_SECONDS = 30.0  # After this, a caller that was to remove rows may have died.
 
 _log = logging.getLogger("leasehold.transfer_queue")
@@ -120,6 +121,8 @@ class Ledger:
         ):
             own.clear()
             own[STAMP] = self._name(index, partition)[2]
+            if _UNWRITTEN in (record := self._record(index, partition)):
+                _count_writers(record, 1)
         return meta
 
     def _record(self, index: int, partition: str) -> Record:
@@ -162,7 +165,7 @@ class Ledger:
         """The namespace, the id of a new put, and whether it would replace any row."""
         self._check_generation(stamp for _, _, stamp in samples)
         records = [self._need(sample) for sample in samples]
-        put = next(self._ids)
+        put = dated(next(self._ids))
         begun = _Put({sample[0] for sample in samples}, frozenset(fields), by_sample)
         self._writing[put] = begun
         return self._namespace, put, not all(map(begun.fields.isdisjoint, records))
@@ -263,7 +266,7 @@ class Ledger:
                 record.pop(_UNWRITTEN, None)
 
     def hide_unwritten(self, listing: dict[str, dict[str, Any]]) -> None:
-        """TransferQueue makes a key before its first put, which may fail."""
+        """TransferQueue makes a key before its first put, whose writer may have died."""
         for name, tags in listing.items():
             partition = self._controller.partitions[name]
             for key, index in partition.keys_mapping.items():
@@ -280,9 +283,23 @@ class Ledger:
         self._check_generation(stamp for _, _, stamp in samples)
         found = {sample[0]: sample[1] for sample in samples if self._find(*sample)}
         removals = self._release({index: self._record(index, found[index]) for index in found})
+        # The controller's tables end at the last written sample, and past them it clears nothing.
+        for partition, last in {name: index for index, name in sorted(found.items())}.items():
+            self._controller.partitions[partition].ensure_samples_capacity(last + 1)
         self._controller.clear_meta([*found], [*found.values()])
         self._count("CLEAR_META", len(samples))
         return self._namespace, removals
+
+    def withdraw(self, samples: list[Named], were_inserted: bool) -> tuple[str | None, Removals]:
+        """Clears the samples that were made only for a put which has failed."""
+        unwanted = []
+        for index, partition, stamp in samples:
+            if _UNWRITTEN not in (record := self._find(index, partition, stamp) or {}):
+                continue
+            has_key = index in self._controller.partitions[partition].revert_keys_mapping
+            if were_inserted or (has_key and _count_writers(record, -1) <= 0):
+                unwanted.append((index, partition, stamp))
+        return self.clear(unwanted) if unwanted else (self._namespace, {})
 
     def clear_keys(
         self, keys: list[str], partition: str, fields: list[str] | None
@@ -385,6 +402,12 @@ class Ledger:
                     if is_old or (field in record and put_of(record[field]) == put_of(place)):
                         record[field] = place
         return self._generation
+
+
+def _count_writers(record: Record, change: int) -> int:
+    count = int(record[_UNWRITTEN] or 0) + change
+    record[_UNWRITTEN] = str(count)
+    return count
 
 
 def _rows_in(record: Record) -> dict[str, str]:

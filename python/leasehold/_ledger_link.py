@@ -123,6 +123,7 @@ class LedgerLink:
             del self._unsent[lane]
 
     async def _send(self, lane: _Lane, calls: list[_Call]) -> None:
+        await asyncio.sleep(0)  # An eager task begins before its message has a call.
         try:
             async with lane[1].alease(self._controller) as socket:
                 self._seal(lane, calls)

@@ -19,6 +19,7 @@ a full node.
 
 import contextlib
 import logging
+import time
 import uuid
 import zlib
 from collections.abc import Iterable, Iterator, Sequence
@@ -32,6 +33,7 @@ from leasehold._own_steps import own_steps
 
 _GROUP = 8  # Of neighbouring samples, in an earlier release's keys.
 _KEYS_AT_ONCE = 1 << 14
+_CLOCKS_DIFFER_BY = 10.0  # In seconds, at most, between the controller and a worker.
 _BRACES = str.maketrans({"{": "%7B", "}": "%7D"})
 
 _log = logging.getLogger("leasehold.transfer_queue")
@@ -63,6 +65,16 @@ def in_a_copy(cell: Cell) -> Cell:
 
 def put_of(place: str) -> str:
     return place.partition("/")[0].removesuffix("@")
+
+
+def dated(put: str) -> str:
+    return f"{put}-{int(time.time()):x}"
+
+
+def may_have_expired(place: str, ttl: float | None) -> bool:
+    """An earlier release's puts have no date."""
+    began = int(put_of(place).partition("-")[2] or "0", 16)
+    return ttl is not None and time.time() + _CLOCKS_DIFFER_BY >= began + ttl
 
 
 def group_of(index: int) -> int:

@@ -4,6 +4,7 @@ Each field of each sample is one kept, placed object, under a prefix that names 
 share a cluster. Nothing is evicted: a sample stays until TransferQueue clears it.
 """
 
+import contextlib
 import contextvars
 import functools
 import os
@@ -73,6 +74,7 @@ class _Importer:
 _started: set[tuple[str, int]] = set()
 # The client's put sends its tags after its fields. The ledger has recorded both by then.
 _is_in_put = contextvars.ContextVar("leasehold_is_in_put", default=False)
+_inserts = contextvars.ContextVar("leasehold_inserts", default=False)  # It makes its own samples.
 _their_put = AsyncTransferQueueClient.async_put
 _their_kv_clear = interface.async_kv_clear
 
@@ -133,9 +135,7 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
         self._ledger = LedgerLink(self.zmq_context, controller_info, self.storage_manager_id)
         self._samples = Samples(self._job, self._ledger, wait, in_parts=settings["copies"] != 1)
         self._pack = settings["pack"]
-        self._saver = _checkpoints.Saver(
-            self._job, self._ledger, wait, expires=bool(options["ttl"])
-        )
+        self._saver = _checkpoints.Saver(self._job, self._ledger, wait, ttl=settings["ttl"])
         self._loader = _checkpoints.Loader(self._job, self._ledger)
         if (started := (controller_info.id, os.getpid())) in _started:
             _started.remove(started)
@@ -145,6 +145,16 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
         self, data: TensorDict, metadata: BatchMeta, data_parser: Callable[[Any], Any] | None = None
     ) -> dict[str, Any]:
         """Gives the fields' schema."""
+        try:
+            return await self._put_data(data, metadata, data_parser)
+        except Exception:
+            with contextlib.suppress(Exception):  # The put's own error says more.
+                await self._samples.clear("withdraw", samples_of(metadata), _inserts.get())
+            raise
+
+    async def _put_data(
+        self, data: TensorDict, metadata: BatchMeta, data_parser: Callable[[Any], Any] | None
+    ) -> dict[str, Any]:
         if (given := data.batch_size[0]) != metadata.size:
             raise InvalidArgument(f"{given} samples were given for {metadata.size}")
         if given == 0:
@@ -255,23 +265,25 @@ def _redirect(name: str, ours: Callable[..., Awaitable[Any]]) -> None:
 
 
 @functools.wraps(_their_put)
-async def _put(*arguments: Any, **options: Any) -> Any:
-    outside = _is_in_put.set(True)
+async def _put(self: Any, data: Any, metadata: Any = None, *more: Any, **options: Any) -> Any:
+    outside, inserted = _is_in_put.set(True), _inserts.set(metadata is None)
     try:
-        return await _their_put(*arguments, **options)
+        return await _their_put(self, data, metadata, *more, **options)
     finally:
+        _inserts.reset(inserted)
         _is_in_put.reset(outside)
         _shortcuts.described.set(None)
 
 
 @functools.wraps(_their_kv_clear)
-async def _kv_clear(keys: list[str] | str, partition_id: str) -> None:
+async def _kv_clear(keys: list[str] | str, partition_id: str, *more: Any, **options: Any) -> None:
     """Theirs first has the controller describe every field of the samples, only to name them."""
     manager = getattr(interface._maybe_create_tq_client(), "storage_manager", None)
-    if keys and isinstance(partition_id, str) and isinstance(manager, LeaseholdStorageManager):
+    is_plain = isinstance(partition_id, str) and all(e is None for e in (*more, *options.values()))
+    if keys and is_plain and isinstance(manager, LeaseholdStorageManager):
         await manager._clear_keys(keys, partition_id)
     else:
-        await _their_kv_clear(keys, partition_id)
+        await _their_kv_clear(keys, partition_id, *more, **options)
 
 
 def _is_quick_to_split(data: TensorDict) -> bool:

@@ -4,8 +4,6 @@ nothing to send, and cancels the call. Every put raises CancelledError, though n
 On 3.11 a small factory here starts tasks in the same way. --control has ordinary tasks.
 """
 
-# marks: open
-
 import asyncio
 import collections.abc
 import contextvars

@@ -7,8 +7,6 @@ clear reads them in place of raising. A clear that raises is repeated for the co
 --control leaves the refused put out.
 """
 
-# marks: open
-
 from . import _tq  # isort: skip
 
 import torch

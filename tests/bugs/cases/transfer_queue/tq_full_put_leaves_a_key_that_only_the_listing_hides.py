@@ -4,8 +4,6 @@ that worked before now raises. From 0.1.12 on, `kv_exists` names the key too. --
 such put.
 """
 
-# marks: open
-
 from . import _tq
 
 # isort: split
