@@ -4,6 +4,7 @@ Memory is shared wherever the layout allows. PyTorch is imported only to make a 
 """
 
 import ast
+import copy
 import functools
 import sys
 from typing import Any, NamedTuple
@@ -220,7 +221,9 @@ def from_raw(spec: Spec, raw: Raw) -> Any:
         flat: Any = raw if is_tensor(raw) else torch.from_numpy(raw)
         flat = flat.view(dtype)
         return flat if [*flat.shape] == spec.shape else flat.reshape(spec.shape)
-    array = np.frombuffer(raw, _parse_dtype(spec.dtype))
+    # Fields can be renamed in place, so no two arrays may share a dtype that has any.
+    cached = _parse_dtype(spec.dtype)
+    array = np.frombuffer(raw, cached if cached.names is None else copy.deepcopy(cached))
     if [len(array)] != spec.shape:
         array = array.reshape(spec.shape)
     return array[()] if spec.kind == "scalar" else array

@@ -289,13 +289,12 @@ def _restore_named_tuple(cls: Any, items: tuple[Any, ...], fields: tuple[str, ..
 def _restore_member(cls: Any, _: Any, extra: list[Any]) -> Any:
     """The class's own error would print the value, which may have any length as text."""
     (value,) = extra
-    if not (
-        is_json(value)
-        or _is_plain(value)
-        or any(each.value == value for each in cls.__members__.values())
-    ):
-        raise TypeError(f"{cls.__name__} has no member with that {type(value).__name__}")
-    return cls(value)
+    if is_json(value) or _is_plain(value):
+        return cls(value)
+    for member in cls.__members__.values():
+        if type(member.value) is type(value) and member.value == value:
+            return member
+    raise TypeError(f"{cls.__name__} has no member with that {type(value).__name__}")
 
 
 # These are for the user's own classes, whose names are stored beside the extra.

@@ -51,7 +51,17 @@ def _finish_work_with_the_child() -> None:
         threading._register_atexit(_finish_owed_work)  # type: ignore[attr-defined]
 
 
+def _is_a_child() -> bool:
+    """A child imports the main module before it learns of its parent."""
+    process = sys.modules.get("multiprocessing.process")
+    return process is not None and (
+        process.parent_process() is not None or hasattr(process.current_process(), "_inheriting")
+    )
+
+
 def prepare() -> None:
+    if _is_a_child():
+        _finish_work_with_the_child()
     os.register_at_fork(after_in_child=_finish_work_with_the_child)
     if sys.version_info < (3, 12):
         atexit.register(_end_automatic_collections)

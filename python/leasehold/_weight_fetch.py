@@ -5,8 +5,8 @@ import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from leasehold import _errors
-from leasehold._errors import Error, InvalidArgument, LeaseInvalid, Unavailable
+from leasehold import _shared_errors
+from leasehold._errors import InvalidArgument, LeaseInvalid, Unavailable
 from leasehold._native import Client, Snapshot
 from leasehold._targets import Into, Targets
 from leasehold._tree import Layout
@@ -25,8 +25,8 @@ def errors_shared(all_gather: AllGather) -> Iterator[None]:
     try:
         yield
     except Exception as error:
-        kind = type(error).__name__ if isinstance(error, Error) else "InvalidArgument"
-        all_gather([kind, str(error)])
+        context = "another rank's fetch failed"
+        all_gather(_shared_errors.describe(error, context, otherwise=InvalidArgument))
         raise
 
 
@@ -106,8 +106,8 @@ class Fetch:
 
     def _agree(self, vote: object) -> set[object]:
         votes = self._all_gather(vote)
-        for kind, text in (each for each in votes if isinstance(each, list | tuple)):
-            raise getattr(_errors, kind)(f"another rank's fetch failed: {text}")
+        for failure in (each for each in votes if isinstance(each, list | tuple)):
+            raise _shared_errors.rebuild(failure)
         return set(votes)
 
     def _choose(self, sizes: list[int], index: bytes) -> list[Runs] | str:

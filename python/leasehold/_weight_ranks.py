@@ -23,8 +23,8 @@ import time
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
-from leasehold import _errors
-from leasehold._errors import Error, InvalidArgument, Unavailable
+from leasehold import _shared_errors
+from leasehold._errors import Error, Full, InvalidArgument, Unavailable
 from leasehold._native import Baseline, Client, Heartbeat, Writer
 from leasehold._own_steps import own_steps
 from leasehold._weight_index import Offer, Orders, Written
@@ -88,10 +88,9 @@ class _Rank:
         self._sent, self._sent_at = values, time.monotonic()
 
     def _put_error(self, keys: Sequence[str], error: BaseException) -> None:
-        kind = type(error).__name__ if isinstance(error, Error) else "Unavailable"
-        text = f"rank {self._seat.rank}: {str(error) or type(error).__name__}"
+        failure = _shared_errors.describe(error, f"rank {self._seat.rank}", otherwise=Unavailable)
         with own_steps(Error):
-            self._put(dict.fromkeys(keys, {"error": [kind, text]}))  # noqa: RUF024
+            self._put(dict.fromkeys(keys, {"error": failure}))  # noqa: RUF024
 
     def _take(self, key: str, wait: float) -> dict[str, Any] | None:
         if (stored := self._client.get(key, wait=wait)) is None:
@@ -99,7 +98,7 @@ class _Rank:
         self._client.remove(key)
         message: dict[str, Any] = json.loads(stored)
         if "error" in message:
-            raise getattr(_errors, message["error"][0])(message["error"][1])
+            raise _shared_errors.rebuild(message["error"])
         return message
 
     def _await(self, due: dict[int, tuple[str, str]], leader: str) -> dict[int, dict[str, Any]]:
@@ -128,7 +127,7 @@ class _Rank:
     def _put_again(self) -> None:
         try:
             self._put(self._sent)
-        except _errors.Full as error:  # The first may have been read, and the set be published.
+        except Full as error:  # The first may have been read, and the set be published.
             raise Unavailable(
                 f"the outcome of step {self._seat.step} is unknown: {error}"
             ) from error

@@ -11,6 +11,7 @@
 #include "client/writes/placed_put.h"
 #include "errors.h"
 #include "held_signals.h"
+#include "numbers.h"
 #include "operation.h"
 
 namespace leasehold::python {
@@ -90,6 +91,8 @@ std::vector<Value> to_values(nb::handle values) {
 // An option for all of a batch, or one for each of its values.
 template <typename T>
 using OneOrEach = std::variant<T, std::vector<T>>;
+using ReadsOfEach = OneOrEach<std::optional<Strict<int64_t>>>;
+using TtlOfEach = OneOrEach<std::optional<Strict<double>>>;
 
 template <typename T>
 T option_for(const OneOrEach<T>& option, size_t value) {
@@ -108,8 +111,7 @@ bool is_for_each(const OneOrEach<T>& option, std::string_view name, size_t value
 
 // Gives one for each value, or else one for all.
 std::vector<Retention> to_retentions(size_t values, const OneOrEach<bool>& keep,
-                                     const OneOrEach<std::optional<int64_t>>& reads,
-                                     const OneOrEach<std::optional<double>>& ttl) {
+                                     const ReadsOfEach& reads, const TtlOfEach& ttl) {
   const bool differ =
       std::max({is_for_each(keep, "keep", values), is_for_each(reads, "reads", values),
                 is_for_each(ttl, "ttl", values)});
@@ -254,8 +256,7 @@ class PutUnder : public PlacedValues {
 class PutManyUnder : public PlacedValues {
  public:
   PutManyUnder(nb::handle prefix, nb::handle values, double wait, const OneOrEach<bool>& keep,
-               const OneOrEach<std::optional<int64_t>>& reads,
-               const OneOrEach<std::optional<double>>& ttl, nb::handle near,
+               const ReadsOfEach& reads, const TtlOfEach& ttl, nb::handle near,
                std::optional<int64_t> copies, bool return_exceptions)
       : PlacedValues(prefix, to_values(values), {.wait = to_duration(wait, "wait")}, near, copies),
         return_exceptions_(return_exceptions) {
@@ -343,8 +344,8 @@ void bind_writes(ClientClass& client) {
       "copies"_a = nb::none(),
       "Stores any buffer under a new key that begins with `prefix`, and gives that key. The value "
       "goes to this host's node, or to that of the host `near`. `copies=1` keeps one copy.");
-  define<PutManyUnder, handle, handle, double, OneOrEach<bool>, OneOrEach<optional<int64_t>>,
-         OneOrEach<optional<double>>, handle, optional<int64_t>, bool>(
+  define<PutManyUnder, handle, handle, double, OneOrEach<bool>, ReadsOfEach, TtlOfEach, handle,
+         optional<int64_t>, bool>(
       client, "put_many_under", "prefix"_a.none(), "values"_a, nb::kw_only(), "wait"_a = 0.0,
       "keep"_a = false, "reads"_a = nb::none(), "ttl"_a = nb::none(), "near"_a = nb::none(),
       "copies"_a = nb::none(), "return_exceptions"_a = false,

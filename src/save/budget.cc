@@ -197,11 +197,15 @@ Result<> Budget::verdict() const {
                   format_size(-rooms_[member].bytes));
     }
     if (std::ranges::any_of(rooms_[member].shards, is_overfull))
-      return fail(Errc::kFull, "the save does not fit: {} would pass its --max-objects", node);
+      return Error{Errc::kFull,
+                   fmt::format("the save does not fit: {} would pass its --max-objects", node),
+                   Reason::kNoPlace};
     for (const wire::JobRoom& job : rooms_[member].jobs) {
       if (job.bytes >= 0) continue;
-      return fail(Errc::kFull, "the save does not fit: the job '{}' would need {} more of {}",
-                  printable(job.prefix), format_size(-job.bytes), node);
+      return Error{Errc::kFull,
+                   fmt::format("the save does not fit: the job '{}' would need {} more of {}",
+                               printable(job.prefix), format_size(-job.bytes), node),
+                   Reason::kJobLimit};
     }
   }
   return {};

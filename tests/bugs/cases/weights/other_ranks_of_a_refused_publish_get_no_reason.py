@@ -3,8 +3,6 @@ write. Looks for a rank whose `Full` lacks the `reason` that the manual tells pr
 --control publishes from one rank.
 """
 
-# marks: open
-
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np

@@ -1,0 +1,21 @@
+"""An error of one rank, as the others raise it: of the same class, and with the same `reason`."""
+
+from collections.abc import Sequence
+
+from leasehold import _errors
+from leasehold._errors import Error
+
+
+def describe(error: BaseException, context: str, *, otherwise: type[Error]) -> list[str]:
+    """An error that is not the package's own is raised as `otherwise`."""
+    text = f"{context}: {str(error) or type(error).__name__}"
+    if isinstance(error, Error):
+        return [type(error).__name__, text, error.reason or ""]
+    return [otherwise.__name__, text, ""]
+
+
+def rebuild(description: Sequence[str]) -> Error:
+    kind, text, reason = description
+    error: Error = getattr(_errors, kind)(text)
+    error.reason = reason or None
+    return error
