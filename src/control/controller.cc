@@ -41,6 +41,7 @@ Controller::Controller(const ClusterOptions& options, const Member& self, const 
       data_(data),
       room_(context_, storage),
       is_swept_(storage.is_swept),
+      is_hung_(storage.is_hung),
       saved_(options.name, self, std::move(storage), data),
       registration_(context_, [this](const Error& error) { note_failure(error); }),
       editor_(
@@ -110,6 +111,7 @@ void Controller::gather_report() {
   const bool may_be_roomy = presence_.report.roomy || repairing_;
   presence_.report = data_.report();
   presence_.report.roomy &= may_be_roomy;
+  presence_.report.unreachable = complaints_.screen(presence_.report.unreachable);
   presence_.swept = awaiting_displaced(*context_.map, context_.self.id);
   std::erase_if(presence_.swept, [this](PartitionTerm each) { return !is_swept_(each.partition); });
   presence_.room = room_.assess(presence_.report);
@@ -465,6 +467,7 @@ void Controller::publish() {
   presence_.unreached = reach_.unreached();
   presence_.laggard = lags_.laggard();
   presence_.unheard = wards_.unheard();
+  presence_.late = wards_.late();
   registration_.maintain(presence_, is_calm());
   joined_ |= registration_.age().has_value();
 }
@@ -503,7 +506,7 @@ void Controller::handle(std::string_view json, Callback<std::string> done) {
   if (op == "ping") {
     const std::optional<Comparison> asked = comparison_in(request);
     return done(pong_text(data_.report().kept_bytes, context_.map->lineage, departure_.has_value(),
-                          asked ? std::optional(lags_.answer(*asked)) : std::nullopt,
+                          is_hung_(), asked ? std::optional(lags_.answer(*asked)) : std::nullopt,
                           asked && asked->is_large));
   }
   if (op == "unreached") return done(reach_.take_complaint(request));

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "control/editor.h"
+#include "control/membership/complaints.h"
 #include "control/membership/contact.h"
 #include "control/membership/departure.h"
 #include "control/membership/failure_detector.h"
@@ -80,6 +81,7 @@ class Controller {
   DataPlane& data_;
   RoomWatch room_;
   const std::function<bool(PartitionId)> is_swept_;
+  const std::function<bool()> is_hung_;
   SavedState saved_;
   Recovery recovery_{context_, saved_, [this] { poll_soon(); }};
   Registration registration_;
@@ -92,6 +94,7 @@ class Controller {
   Succession succession_{context_};
   Survey survey_{context_};
   LagWatch lags_{context_};
+  Complaints complaints_{context_};
   Reach reach_{context_};
   Contact contact_{context_};
   std::optional<Departure> departure_;

@@ -44,6 +44,11 @@ inline constexpr Duration kPingTimeout = 200ms;  // The least silence that makes
 inline constexpr Duration kWordPeriod = 100ms;   // A member asks one of its sponsors.
 // So that a stall of up to kFreshness costs a member nothing.
 inline constexpr Duration kUnheardWait = kFreshness + kSponsorQuorum * kWordPeriod + kTick;
+// A member that a sponsor has not heard for this long is late, and is said to be for kLateMemory
+// afterwards. For these three, see planner/judge.h.
+inline constexpr Duration kLateSilence = kFreshness + kTick;
+inline constexpr Duration kLateMemory = 5s;
+inline constexpr Duration kLongestPatience = 8 * kLateSilence;  // Half of a call's usual timeout.
 // A member whose registration has gone has this long to write it again, if it has no sponsors.
 inline constexpr Duration kAbsenceWait = 700ms;
 // Or this long, if its machine answers no packet. Its time to serve is then about to end.

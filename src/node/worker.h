@@ -28,17 +28,21 @@ class Worker {
   bool clients_have_heard();
   wire::Loop& loop() { return loop_; }
   size_t peers() const { return peers_; }  // Connections that other nodes have made to it.
+  // How long ago its loop last came round to its timer.
+  Duration since_last_turn() const { return boot_time() - turned_at_.load(); }
 
  private:
   class Client;
 
   cluster::Context context() { return {store::Guard(engine_.replica.store()), evictor_, links_}; }
   void tick();
+  void tick_for_clients();
   void visit_clients(const std::function<void(Client&)>& visitor);
 
   cluster::Engine& engine_;
   Options options_;
   std::atomic<size_t> peers_ = 0;
+  std::atomic<Time> turned_at_{boot_time()};
   store::Evictor evictor_;
   wire::Loop loop_;
   Links links_;

@@ -15,7 +15,6 @@ constexpr Duration kReads = 100ms;  // Of a key that no write is waiting on.
 constexpr Duration kPutsAfterACut = 2s;
 constexpr Duration kToLeaveOutAStaller = 3500ms;
 constexpr Duration kCallsBesideAStaller = 100ms;  // Once it is out.
-constexpr Duration kToLeaveOutASlowNode = 3s;
 constexpr Duration kCatchUp = 10s;
 
 Setting calm_setting(World& world) {
@@ -94,24 +93,20 @@ class TimedRun {
     sleep(end - world_.now());
   }
 
-  // All that it sends and gets takes longer. Keys enough to spread the work evenly are written.
+  // All that it sends and gets takes longer, but less than a failover would. So it keeps its
+  // copies, and nothing is repaired. Keys enough to spread the work evenly are written.
   void slow_down(Machine& victim) {
-    const auto write_for = [&](Duration time, Duration limit) {
-      working_ = true;
-      for (size_t i = 0; i < keys_.size(); ++i) {
-        user_.program().repeat(working_, 100ms, [this, i, limit] {
-          timed("put", limit, [&] { return put(keys_[i]); });
-        });
-      }
-      sleep(time);
-      working_ = false;
-      await_idle(world_, {{&user_.program()}});
-    };
     fleet_.network.slow_hosts[victim.host] = 60ms + world_.up_to(40ms);
-    write_for(kToLeaveOutASlowNode, kPutsAfterSilence);
-    write_for(3s, kCallsBesideAStaller);
+    working_ = true;
+    for (size_t i = 0; i < keys_.size(); ++i) {
+      user_.program().repeat(working_, 100ms, [this, i] {
+        timed("put", kPutsAfterSilence, [&] { return put(keys_[i]); });
+      });
+    }
+    sleep(6s);
+    working_ = false;
+    await_idle(world_, {{&user_.program()}});
     fleet_.network.slow_hosts.clear();
-    changed_ = keys_.size();
     sleep(15s);
   }
 

@@ -184,6 +184,7 @@ struct Presence {
   std::vector<PartitionTerm> swept;
   Lag laggard;                    // See membership/lag_watch.h.
   std::vector<uint64_t> unheard;  // See membership/wards.h.
+  std::vector<Lag> late;          // Likewise.
 
   bool goes_on() const { return !stopped && !evidence.departing; }
 
@@ -200,6 +201,8 @@ struct Presence {
     if (is_at_end(coder)) return;  // And those of 3f245ef8 here.
     coder(m.laggard, m.report.wants_singles, m.member.lease_time, m.unheard,
           m.report.single_prefixes);
+    if (is_at_end(coder)) return;  // And those of 0.4.0 here.
+    coder(m.late);
   }
 };
 

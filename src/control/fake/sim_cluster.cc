@@ -47,8 +47,7 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
         origin_(1s * sim.draw(1000)),
         permille_(980 + static_cast<int64_t>(sim.draw(41))),
         link_(sim.etcd_, wiring()),
-        controller_(sim.options_, self_, *this, link_, *this, *this,
-                    storage_in(sim.machines_[place].notes)) {}
+        controller_(sim.options_, self_, *this, link_, *this, *this, storage()) {}
 
   Time now() const override { return origin_ + sim_.clock_.now() / 1000 * permille_; }
   void serve_until(Time deadline) override { deadline_ = deadline; }
@@ -143,7 +142,8 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
   void tick(Duration overslept) {
     const Time time = now();
     for (Peer& peer : peers_) {
-      if (!peer.up || sim_.connected(place_, peer.place)) peer.answered = time;
+      const bool keeps_up = sim_.machines_[peer.place].threads == Threads::kKeepUp;
+      if (!peer.up || (keeps_up && sim_.connected(place_, peer.place))) peer.answered = time;
     }
     work_done_ += kMiB * sim_.machines_[place_].times_the_work;
     controller_.tick(overslept);
@@ -166,6 +166,13 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
     bool up = false;
     Time answered = kNever;
   };
+
+  Storage storage() {
+    Machine& machine = sim_.machines_[place_];
+    Storage storage = storage_in(machine.notes);
+    storage.is_hung = [&machine] { return machine.threads == Threads::kHung; };
+    return storage;
+  }
 
   void note_peers() {
     const std::vector<Peer> before = std::exchange(peers_, {});
@@ -201,7 +208,7 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
     std::vector<Lag> lags;
     for (const uint16_t index : last_copies_) {
       const size_t last = place_of(map_->members[index]);
-      const Duration wait = 2 * sim_.delay_between(place_, last);
+      const Duration wait = 2 * sim_.writes_queue * sim_.delay_between(place_, last);
       if (wait > 0s && sim_.connected(place_, last))
         lags.push_back({map_->members[index].id, wait});
     }

@@ -43,11 +43,15 @@ class SimCluster {
   // Starts another node, on a copy of that one's segment.
   void clone(size_t node, size_t to);
   void pause(size_t node, Duration duration);
-  // Its calls and writes take so much longer, each way.
+  // Its calls take so much longer, each way. Writes queue, and so wait `writes_queue` times as
+  // long.
   void slow_down(size_t node, Duration delay, uint64_t times_the_work = 1) {
     machines_[node].delay = delay;
     machines_[node].times_the_work = times_the_work;
   }
+  // Its peers' writes go unanswered, though it answers their calls.
+  enum class Threads : uint8_t { kKeepUp, kSwamped, kHung };
+  void set_threads(size_t node, Threads threads) { machines_[node].threads = threads; }
   void step_clock_back(size_t node, Duration step);
   void set_rejoin_wait(Duration wait) { options_.rejoin_wait = wait; }  // For later starts.
   void cut_from_etcd(size_t node, bool cut);
@@ -103,6 +107,7 @@ class SimCluster {
 
   static constexpr uint64_t kMemory = 1000;  // Of each node.
   uint64_t kept_bytes = 0;                   // That each node reports.
+  int writes_queue = 1;
   bool wants_singles = false;
   bool holds_restores = false;  // No restore ends meanwhile.
   bool relayed = false;         // No lifeline can be tied from now on.
@@ -138,6 +143,7 @@ class SimCluster {
     Duration etcd_delay{0};
     Duration delay{0};
     uint64_t times_the_work = 1;
+    Threads threads = Threads::kKeepUp;
     Traffic traffic;
   };
 

@@ -7,7 +7,7 @@
 namespace leasehold::control {
 namespace {
 
-constexpr Duration kLeastLag = 25ms;
+constexpr Duration kLeastLag = 100ms;  // Sound members of a busy cluster reach tens of these.
 constexpr Duration kLagMemory = 300ms;
 constexpr Duration kWorkMemory = 1s;
 constexpr size_t kWitnesses = 5;

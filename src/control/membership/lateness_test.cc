@@ -73,6 +73,59 @@ TEST_F(ControllerTest, MembersThatWereAllLateAreSoonBackWithEveryWrite) {
   EXPECT_EQ(lost(), 0);
 }
 
+TEST_F(ControllerTest, NoMemberGoesWhileAThirdOfThemPauseInSeveralRacks) {
+  for (const uint64_t seed : {1, 2, 3}) {
+    SimCluster& sim = form(12, 2, seed, 1min, 4);
+    for (const size_t node : {1, 4, 7, 10}) sim.pause(follower(node), 1500ms);
+    EXPECT_FALSE(sim.run_until([&] { return members_down() > 0; }, 5s)) << seed;
+  }
+}
+
+// One that is held five times as long as the rest stands out. With no patience, about 15 go.
+TEST_F(ControllerTest, HardlyAnyMemberGoesInAStormOfHolds) {
+  size_t gone = 0;
+  for (const uint64_t seed : {1, 2, 3}) {
+    SimCluster& sim = form(kStormNodes, 2, seed, 1min, kStormRacks);
+    size_t down = 0;
+    sim.on_edit([&] {
+      gone += members_down() - std::min(members_down(), std::exchange(down, members_down()));
+    });
+    Storm(sim, 400ms).run_for(12s);
+    sim.on_edit(nullptr);
+  }
+  EXPECT_LE(gone, 2);
+}
+
+TEST_F(ControllerTest, MachinesThatAreLostInSeveralRacksAreReplacedBeforeCallsTimeOut) {
+  SimCluster& sim = form(12, 2, 1, 1min, 4);
+  for (const size_t node : {1, 4, 7, 10}) isolate(follower(node));
+  EXPECT_TRUE(sim.run_until([&] { return members_down() == 4; }, 6s));
+}
+
+TEST_F(ControllerTest, ASwampedNodeStaysThoughWritesGoUnansweredButNotForEver) {
+  SimCluster& sim = form(6, 2, 1, 1min);
+  const size_t node = follower();
+  sim.set_threads(node, SimCluster::Threads::kSwamped);
+  EXPECT_FALSE(sim.run_until([&] { return members_down() > 0; }, 20s));
+  EXPECT_TRUE(sim.run_until([&] { return !sim.listed_up(node); }, 10s));
+}
+
+TEST_F(ControllerTest, AHungNodeGoesThoughItAnswersItsHealthChecks) {
+  SimCluster& sim = form(6, 2, 1, 1min);
+  const size_t node = follower();
+  sim.set_threads(node, SimCluster::Threads::kHung);
+  EXPECT_TRUE(sim.run_until([&] { return !sim.listed_up(node); }, 4s));
+  EXPECT_EQ(members_down(), 1);
+}
+
+TEST_F(ControllerTest, OfManyNodesThatSeemHungAtOnceOnlyAFewGo) {
+  SimCluster& sim = form(kStormNodes, 2, 1, 1min, kStormRacks);
+  for (size_t node = 0; node < kStormNodes; node += 3)
+    sim.set_threads(node, SimCluster::Threads::kHung);
+  EXPECT_FALSE(sim.run_until([&] { return members_down() > 0; }, 5s));
+  EXPECT_FALSE(sim.run_until([&] { return members_down() > 1; }, 10s));
+}
+
 TEST_F(ControllerTest, ASilentMachineIsReplacedInTimeThoughManyHaveJustBeenLate) {
   SimCluster& sim = form(kStormNodes, 2, 1, 1min, kStormRacks);
   for (size_t node = 0; node < kStormNodes; node += 2) sim.pause(node, 400ms);

@@ -39,11 +39,12 @@ std::optional<Comparison> comparison_in(const json& request) {
                     request.contains("padding")};
 }
 
-std::string pong_text(uint64_t kept_bytes, const Lineage& lineage, bool stopping,
+std::string pong_text(uint64_t kept_bytes, const Lineage& lineage, bool stopping, bool hung,
                       const std::optional<Load>& load, bool large) {
   const EditRun tip = lineage.empty() ? EditRun{} : lineage.back();
   json pong{
       {"kept_bytes", kept_bytes}, {"epoch", tip.last}, {"run", tip.id}, {"stopping", stopping}};
+  if (hung) pong["hung"] = true;
   if (load) pong.update({{"lag_ns", load->lag.count()}, {"work_rate", load->work_rate}});
   if (large) pad(pong);
   return pong.dump();
@@ -65,11 +66,14 @@ void ping(Context& context, const Member& member, std::function<void(const Pong&
     pong.from = id;
     done(pong);
   };
-  auto answered = [&context, done = std::move(named),
-                   sent = context.now()](const Result<std::string>& reply) {
+  auto answered = [done = std::move(named)](const Result<std::string>& reply) {
     using enum Pong::Kind;
-    if (!reply.ok())
-      return done({context.now() - sent < kPeerTimeout / 2 ? kRefused : kSilent, 0, reply.error()});
+    if (!reply.ok()) {
+      // Any other failure may be this node's own, as when it has no file to spare.
+      const bool refused =
+          nothing_listens(reply.error()) || reply.error().reason == Reason::kAnotherNode;
+      return done({refused ? kRefused : kSilent, 0, reply.error()});
+    }
     json fields = json::parse(*reply, nullptr, false);
     if (!fields.is_object()) return done({kSilent});
     const json kept = fields["kept_bytes"];
@@ -83,7 +87,8 @@ void ping(Context& context, const Member& member, std::function<void(const Pong&
           .kept_bytes = kept,
           .map = {run, epoch},
           .stopping = fields["stopping"] == true,
-          .load = {lag_in(fields), number_in(fields, "work_rate")}});
+          .load = {lag_in(fields), number_in(fields, "work_rate")},
+          .hung = fields["hung"] == true});
   };
   json request{{"op", "ping"}};
   // That a node reaches itself does not show that others can.

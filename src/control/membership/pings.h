@@ -21,7 +21,7 @@ struct Load {
 struct Pong {
   enum class Kind : uint8_t {
     kRunning,
-    kRefused,  // The call failed without waiting, or another process is there.
+    kRefused,  // Nothing listens at its address, or another process does.
     kSilent,
   };
   Kind kind = Kind::kSilent;
@@ -30,7 +30,8 @@ struct Pong {
   EditRun map;  // The last edit of its map.
   bool stopping = false;
   NodeId from = 0;
-  Load load;  // Only for a comparison.
+  Load load;          // Only for a comparison.
+  bool hung = false;  // See Storage::is_hung.
 
   bool denies_secret() const { return error && error->code == Errc::kUnauthorized; }
 };
@@ -52,7 +53,7 @@ void pad(nlohmann::json& request);
 
 std::optional<Comparison> comparison_in(const nlohmann::json& request);
 std::string pong_text(uint64_t kept_bytes, const Lineage& lineage, bool stopping = false,
-                      const std::optional<Load>& load = {}, bool large = false);
+                      bool hung = false, const std::optional<Load>& load = {}, bool large = false);
 
 // Up to `count` other members that are up, spread over the list. They change only as the map does.
 std::vector<Member> some_others(const Context& context, size_t count, NodeId except = 0);

@@ -6,6 +6,16 @@ namespace {
 
 using Stage = Slowness::Stage;
 
+// A delay of 100 ms then holds up writes for seconds.
+class SlowMembersTest : public ControllerTest {
+ protected:
+  SimCluster& form(size_t nodes, uint8_t copies = 2, uint64_t seed = 1, Duration rejoin_wait = 0s) {
+    SimCluster& sim = ControllerTest::form(nodes, copies, seed, rejoin_wait);
+    sim.writes_queue = 40;
+    return sim;
+  }
+};
+
 Stage stage_of(const SimCluster& sim, size_t node) { return sim.listing(node).slow.stage; }
 
 bool is_touched(const SimCluster& sim) {
@@ -22,7 +32,7 @@ size_t partner_of(const SimCluster& sim, size_t node) {
   return std::stoul(map.members[shared->chain[1].member].address);
 }
 
-TEST_F(ControllerTest, ASlowNodeLosesItsHeadsAndThenItsPlaceAndGetsBothBack) {
+TEST_F(SlowMembersTest, ASlowNodeLosesItsHeadsAndThenItsPlaceAndGetsBothBack) {
   for (const auto& [nodes, copies] : {std::pair(3, 2), {8, 2}, {5, 3}, {9, 3}}) {
     SCOPED_TRACE(nodes);
     SimCluster& sim = form(nodes, copies, 1, 75s);
@@ -42,7 +52,7 @@ TEST_F(ControllerTest, ASlowNodeLosesItsHeadsAndThenItsPlaceAndGetsBothBack) {
   }
 }
 
-TEST_F(ControllerTest, ALastCopyIsNotTakenOutForACutWhileItsPartnerIsOutAsSlow) {
+TEST_F(SlowMembersTest, ALastCopyIsNotTakenOutForACutWhileItsPartnerIsOutAsSlow) {
   SimCluster& sim = form(8, 2, 1, 1h);
   const size_t slow = follower();
   const size_t last = partner_of(sim, slow);
@@ -54,7 +64,22 @@ TEST_F(ControllerTest, ALastCopyIsNotTakenOutForACutWhileItsPartnerIsOutAsSlow) 
   EXPECT_FALSE(sim.run_until([&] { return !sim.listed_up(last); }, 15s));
 }
 
-TEST_F(ControllerTest, ANodeThatCopesAsATailKeepsItsCopies) {
+TEST_F(SlowMembersTest, WaitsOfTensOfMillisecondsChangeNothing) {
+  SimCluster& sim = form(8);
+  sim.writes_queue = 1;
+  sim.slow_down(3, 40ms);
+  EXPECT_FALSE(sim.run_until([&] { return is_touched(sim); }, 15s));
+}
+
+TEST_F(SlowMembersTest, ANodeThatHoldsUpWritesForLessThanAFailoverKeepsItsCopies) {
+  SimCluster& sim = form(8);
+  sim.writes_queue = 8;
+  sim.slow_down(3, 100ms);
+  EXPECT_FALSE(sim.run_until([&] { return members_down() > 0; }, 30s));
+  EXPECT_EQ(sim.heads(3), 0);
+}
+
+TEST_F(SlowMembersTest, ANodeThatCopesAsATailKeepsItsCopies) {
   SimCluster& sim = form(8);
   sim.slow_down(3, 100ms);
   ASSERT_TRUE(sim.run_until([&] { return sim.heads(3) == 0; }, 2s));
@@ -64,7 +89,7 @@ TEST_F(ControllerTest, ANodeThatCopesAsATailKeepsItsCopies) {
   EXPECT_NEAR(sim.heads(3), kPartitions / 8.0, 40);
 }
 
-TEST_F(ControllerTest, ANodeThatStaysSlowIsTriedLessAndLessOften) {
+TEST_F(SlowMembersTest, ANodeThatStaysSlowIsTriedLessAndLessOften) {
   SimCluster& sim = form(4, 2, 1, 1h);
   const size_t slow = follower();
   sim.slow_down(slow, 100ms);
@@ -75,7 +100,7 @@ TEST_F(ControllerTest, ANodeThatStaysSlowIsTriedLessAndLessOften) {
   EXPECT_EQ(returns, 3);  // After 20, 40 and 80 s.
 }
 
-TEST_F(ControllerTest, ANodeThatIsOutForASpellHasNoCopyMadeElsewhereHoweverShortItsRejoinWait) {
+TEST_F(SlowMembersTest, ANodeThatIsOutForASpellHasNoCopyMadeElsewhereHoweverShortItsRejoinWait) {
   SimCluster& sim = form(8, 2, 1, 5s);
   sim.slow_down(3, 100ms);
   ASSERT_TRUE(sim.run_until([&] { return !sim.listed_up(3); }, 4s));
@@ -84,19 +109,19 @@ TEST_F(ControllerTest, ANodeThatIsOutForASpellHasNoCopyMadeElsewhereHoweverShort
   EXPECT_TRUE(sim.healthy());
 }
 
-TEST_F(ControllerTest, NoNodeIsTouchedInAClusterThatIsBusyAllOver) {
+TEST_F(SlowMembersTest, NoNodeIsTouchedInAClusterThatIsBusyAllOver) {
   SimCluster& sim = form(8);
   for (size_t node = 0; node < nodes_; ++node) sim.slow_down(node, node == 3 ? 100ms : 20ms);
   EXPECT_FALSE(sim.run_until([&] { return is_touched(sim); }, 15s));
 }
 
-TEST_F(ControllerTest, ANodeThatLagsSinceItHasMoreToDoIsNotTouched) {
+TEST_F(SlowMembersTest, ANodeThatLagsSinceItHasMoreToDoIsNotTouched) {
   SimCluster& sim = form(8);
   sim.slow_down(3, 100ms, /*times_the_work=*/2);
   EXPECT_FALSE(sim.run_until([&] { return is_touched(sim); }, 15s));
 }
 
-TEST_F(ControllerTest, ANodeThatLagsWhileItsSinglePartitionsAreMergedIsJudgedOnlyAfterwards) {
+TEST_F(SlowMembersTest, ANodeThatLagsWhileItsSinglePartitionsAreMergedIsJudgedOnlyAfterwards) {
   SimCluster& sim = form(5, 2, 1, 75s);
   sim.wants_singles = true;
   sim.run_for(2s);
@@ -112,7 +137,7 @@ TEST_F(ControllerTest, ANodeThatLagsWhileItsSinglePartitionsAreMergedIsJudgedOnl
   EXPECT_TRUE(sim.run_until([&] { return !sim.listed_up(node); }, 8s));
 }
 
-TEST_F(ControllerTest, ShortSpellsOfSlownessChangeNothing) {
+TEST_F(SlowMembersTest, ShortSpellsOfSlownessChangeNothing) {
   SimCluster& sim = form(8);
   for (int spells = 0; spells < 10; ++spells) {
     sim.slow_down(3, 100ms);
@@ -123,7 +148,7 @@ TEST_F(ControllerTest, ShortSpellsOfSlownessChangeNothing) {
   EXPECT_FALSE(is_touched(sim));
 }
 
-TEST_F(ControllerTest, ASlowNodeThatHasALastCopyStays) {
+TEST_F(SlowMembersTest, ASlowNodeThatHasALastCopyStays) {
   SimCluster& sim = form(8, 2, 1, 75s);
   sim.kill(partner_of(sim, 3));
   sim.run_for(4s);
@@ -131,7 +156,7 @@ TEST_F(ControllerTest, ASlowNodeThatHasALastCopyStays) {
   EXPECT_FALSE(sim.run_until([&] { return !sim.listed_up(3); }, 15s));
 }
 
-TEST_F(ControllerTest, ANodeThatIsOutReturnsAtOnceIfItsPartnerIsLost) {
+TEST_F(SlowMembersTest, ANodeThatIsOutReturnsAtOnceIfItsPartnerIsLost) {
   SimCluster& sim = form(8, 2, 1, 75s);
   const size_t partner = partner_of(sim, 3);
   sim.slow_down(3, 100ms);
@@ -143,7 +168,7 @@ TEST_F(ControllerTest, ANodeThatIsOutReturnsAtOnceIfItsPartnerIsLost) {
 }
 
 // As in a closed loop, where the whole queue is at the slowest of those that are in.
-TEST_F(ControllerTest, AQueueThatPassesFromNodeToNodeMovesNoData) {
+TEST_F(SlowMembersTest, AQueueThatPassesFromNodeToNodeMovesNoData) {
   SimCluster& sim = form(8, 2, 1, 75s);
   const size_t next = partner_of(sim, 3) == 4 ? 5 : 4;
   sim.slow_down(3, 100ms);
@@ -160,7 +185,7 @@ TEST_F(ControllerTest, AQueueThatPassesFromNodeToNodeMovesNoData) {
   EXPECT_TRUE(sim.healthy());
 }
 
-TEST_F(ControllerTest, AnExcusedNodeThatGetsFarWorseGoesAgain) {
+TEST_F(SlowMembersTest, AnExcusedNodeThatGetsFarWorseGoesAgain) {
   SimCluster& sim = form(8, 2, 1, 75s);
   const size_t next = partner_of(sim, 3) == 4 ? 5 : 4;
   sim.slow_down(3, 30ms);
@@ -174,7 +199,7 @@ TEST_F(ControllerTest, AnExcusedNodeThatGetsFarWorseGoesAgain) {
 }
 
 // In a small cluster, only one node at a time may be in any stage.
-TEST_F(ControllerTest, AFarSlowerNodeTakesThePlaceOfOneThatWasALittleSlow) {
+TEST_F(SlowMembersTest, AFarSlowerNodeTakesThePlaceOfOneThatWasALittleSlow) {
   for (const Stage stage : {Stage::kDemoted, Stage::kOut, Stage::kExcused}) {
     SCOPED_TRACE(static_cast<int>(stage));
     SimCluster& sim = form(8, 2, 1, 75s);

@@ -20,16 +20,27 @@ class Wards {
   // A node that has said that it departs is counted on to give no more.
   std::string answer(const nlohmann::json& request, bool departing);
   std::vector<uint64_t> unheard() const;  // Incarnations.
+  // The longest silence that each member has lately kept, if that made it late. It is rounded down,
+  // so that it seldom changes. The sponsors remember this, since the editor may change.
+  std::vector<Lag> late() const;
 
  private:
   struct Ward {
+    NodeId id = 0;
     uint32_t sponsors_since = 0;
     std::optional<uint32_t> up_since;  // Unless it is to have no word.
+    bool has_asked = false;  // One that never has may have stopped long ago, so it is not late.
     Time heard_at{0};
     Duration silence{0};  // The part of the time since then in which this node has run.
   };
 
+  struct Lateness {
+    Duration silence{0};
+    Time at{0};
+  };
+
   Context& context_;
+  std::map<NodeId, Lateness> late_;
   std::map<uint64_t, Ward> wards_;  // By incarnation.
   Time last_tick_{0};
 };

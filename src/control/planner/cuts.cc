@@ -11,9 +11,13 @@
 // Members of the set that are cut from most others, and have all the complete copies of a partition
 // between them, stay together. Any of them that is out returns, and so does a member that is cut
 // only from those that stay. Chains go round the cut links that are left: see detours.cc.
+//
+// While the cluster is overloaded, late answers look like cuts. A member then goes only once writes
+// have waited as long as the Judge asks, and only a few go that their sponsors still hear.
 #include <set>
 
-#include "control/planner/draft.h"
+#include "control/planner/judge.h"
+#include "control/planner/sponsors.h"
 
 namespace leasehold::control {
 namespace {
@@ -23,6 +27,7 @@ enum class LastCopy : uint8_t { kNone, kAsItsPartnerIsOut, kOnly };
 
 struct Links {
   std::map<MemberIndex, Urgency> cut;  // In either direction.
+  Duration waited{0};                  // The age of the oldest complaint about any of them.
   int accusations = 0;
   int suspects = 0;  // Running members that its failure detector has challenged.
 
@@ -35,7 +40,8 @@ struct Links {
 
 class Cuts {
  public:
-  explicit Cuts(const Draft& draft) : draft_(draft), map_(draft.map), all_(map_.members.size()) {
+  Cuts(const Draft& draft, Judge judge)
+      : draft_(draft), map_(draft.map), judge_(std::move(judge)), all_(map_.members.size()) {
     for (size_t i = 0; i < all_.size(); ++i) {
       if (takes_part(i)) hear(i, *draft.presence(map_.members[i]));
     }
@@ -53,7 +59,10 @@ class Cuts {
     }
     choose_the_rest();
     for (const auto& [member, urgency] : chosen_) {
-      if (!map_.members[member].up) continue;
+      if (urgency != Urgency::kPingsFail) judge_.note(member, all_[member].waited);
+    }
+    for (const auto& [member, urgency] : chosen_) {
+      if (!map_.members[member].up || is_excused(member)) continue;
       const bool is_due = urgency == Urgency::kOverdue || has_been_in_the_way(member) ||
                           (urgency == Urgency::kWritesWait && is_plainly_at_fault(member));
       const auto stays = [&, goes = member](MemberIndex other) {
@@ -106,6 +115,8 @@ class Cuts {
         continue;
       const Duration age = draft_.timers.age(Timers::Kind::kComplaint, node.member.id, id);
       accuse(from, *about, age >= kComplaintWait ? Urgency::kOverdue : Urgency::kWritesWait);
+      for (const MemberIndex end : {from, *about})
+        all_[end].waited = std::max(all_[end].waited, age);
     }
   }
 
@@ -267,6 +278,12 @@ class Cuts {
     });
   }
 
+  bool is_excused(MemberIndex member) const {
+    if (!judge_.is_overloaded()) return false;
+    return !judge_.counts_against(std::max(all_[member].waited, judge_.lateness_of(member))) ||
+           (!may_shun_another(draft_) && !is_unheard(draft_, map_.members[member]));
+  }
+
   bool has_been_in_the_way(MemberIndex member) const {
     const bool is_now = has_another_secret(draft_, map_.members[member]) ||
                         std::ranges::any_of(all_[member].cut, [&](const auto& link) {
@@ -289,6 +306,7 @@ class Cuts {
 
   const Draft& draft_;
   const PartitionMap& map_;
+  Judge judge_;
   std::vector<Links> all_;
   std::vector<Links> left_;  // Without the links of those that have been chosen.
   std::map<MemberIndex, LastCopy> last_copies_;
@@ -299,8 +317,8 @@ class Cuts {
 
 }  // namespace
 
-CutRemedy remedy_cuts(const Draft& draft) {
-  Cuts cuts(draft);
+CutRemedy remedy_cuts(const Draft& draft, const Judge& judge) {
+  Cuts cuts(draft, judge);
   return {cuts.next_to_go(), cuts.to_recall()};
 }
 

@@ -12,6 +12,7 @@
 namespace leasehold::control {
 
 using MemberIndex = uint16_t;
+class Judge;
 
 struct Draft {
   Draft(const PartitionMap& current, const Situation& seen, Timers& editor_timers);
@@ -197,14 +198,12 @@ bool donor_is_out_of_place(const PartitionMap& map, const Partition& partition);
 bool awaits_first_heads(const PartitionMap& map, MemberIndex member);  // heads.cc
 
 // How many members may be left out at one time, and how many may be kept from heading.
-size_t most_outcasts(const PartitionMap& map);  // outcasts.cc
-void shun_worst(Draft& draft);                  // outcasts.cc
-// So many may be slow at once by faults of their own. More show that the cluster is overloaded.
-size_t most_at_fault(const PartitionMap& map);  // outcasts.cc
+size_t most_outcasts(const PartitionMap& map);      // outcasts.cc
+void shun_worst(Draft& draft, const Judge& judge);  // outcasts.cc
 // Whether fewer than most_outcasts() are out now, for any cause.
-bool may_shun_another(const Draft& draft);   // outcasts.cc
-void shun(Draft& draft, MemberIndex index);  // outcasts.cc
-void judge_slow_members(Draft& draft);       // slow_members.cc
+bool may_shun_another(const Draft& draft);                      // outcasts.cc
+void shun(Draft& draft, MemberIndex index);                     // outcasts.cc
+void hold_back_slow_members(Draft& draft, const Judge& judge);  // slow_members.cc
 // Whether every key can be read and written without the member.
 bool can_be_spared(const PartitionMap& map, MemberIndex member);  // outcasts.cc
 // Whether the members that pass the test are enough to take writes.
@@ -215,7 +214,7 @@ struct CutRemedy {
   std::optional<MemberIndex> goes;
   std::vector<MemberIndex> returning;  // Though they are still cut from some that are up.
 };
-CutRemedy remedy_cuts(const Draft& draft);  // cuts.cc
+CutRemedy remedy_cuts(const Draft& draft, const Judge& judge);  // cuts.cc
 // As while the secret is changed node by node. Such cuts shift with each restart, so no copy moves
 // to go round them.
 bool secrets_differ(const Draft& draft);  // cuts.cc

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/probe.h"
+#include "control/planner/judge.h"
 #include "control/planner/sponsors.h"
 #include "control/planner/witnesses.h"
 
@@ -31,13 +32,8 @@ std::vector<Holdings> holdings_of(const PartitionMap& map) {
   return holdings;
 }
 
-// Whether its process is known to be over, or its address refuses pings.
-bool seems_to_have_ended(const Draft& draft, const Member& member) {
-  return draft.ended.contains(member.incarnation) ||
-         std::any_of(draft.newest.begin(), draft.newest.end(), [&](const auto& node) {
-           const std::vector<uint64_t>& refusing = node.second->refusing;
-           return std::count(refusing.begin(), refusing.end(), member.incarnation) > 0;
-         });
+bool is_cut_off_with_sponsors(const Draft& draft, const Member& member) {
+  return !is_unheard(draft, member) && !is_heard_by_some(draft, member);
 }
 
 bool is_only_silent(const Draft& draft, const Member& member) {
@@ -45,21 +41,21 @@ bool is_only_silent(const Draft& draft, const Member& member) {
          !seems_to_have_ended(draft, member);
 }
 
-// A member that is not heard is then more likely to be waiting for a core than to have stopped.
-bool is_starved(const Draft& draft) {
-  const size_t unsteady = std::ranges::count_if(
-      draft.newest, [](const auto& node) { return node.second->pace != Pace::kSteady; });
-  return unsteady > std::max(most_at_fault(draft.map), most_outcasts(draft.map));
-}
-
 // One that its sponsors hear is running, and only slow to reach etcd. For one that does not lean on
 // them, the wait runs side by side with its fence: all of it if its machine is silent, and
 // otherwise the part that an ordinary stall does not reach, since a suspect costs two edits.
-bool may_yet_register(Draft& draft, Member& member, bool etcd_is_suspect) {
+bool may_yet_register(Draft& draft, const Judge& judge, MemberIndex index, bool etcd_is_suspect) {
+  Member& member = draft.map.members[index];
   if (seems_to_have_ended(draft, member)) return false;
   const bool silent = draft.silent.contains(member.incarnation);
   const Duration absence = draft.timers.age(Timers::Kind::kAbsence, member.id);
-  if (!silent && is_starved(draft)) return absence < kLeaseTtl;
+  // One that has just been back for a moment does not begin its wait anew.
+  if (!judge.counts_against(std::max(absence, judge.lateness_of(index)))) {
+    LH_PROBE("control.silence_excused");
+    if (member.suspected == 0 && absence >= kLeaseTtl && is_cut_off_with_sponsors(draft, member))
+      member.suspected = draft.map.epoch;  // Its long fence runs side by side with this wait.
+    return true;
+  }
   if (leans_on_sponsors(draft, member)) return !is_unheard(draft, member) && absence < kLeaseTtl;
   // The last of many to register again has not stalled.
   const bool lost_by_etcd =
@@ -260,7 +256,9 @@ void mark_departures(Draft& draft) {
   const bool suspicious =
       draft.situation.registered_for < kReregisterTime ||
       std::count_if(draft.map.members.begin(), draft.map.members.end(), is_absent) >= kManyAbsent;
-  for (Member& member : draft.map.members) {
+  const Judge judge(draft);
+  for (size_t index = 0; index < draft.map.members.size(); ++index) {
+    Member& member = draft.map.members[index];
     update_notes(draft, member);
     const Presence* listed = draft.presence(member);
     const Presence* running = draft.running(member.id);
@@ -269,13 +267,13 @@ void mark_departures(Draft& draft) {
       member.suspected = 0;
       continue;
     }
-    if (is_absent(member) && may_yet_register(draft, member, suspicious)) continue;
+    if (is_absent(member) && may_yet_register(draft, judge, index, suspicious)) continue;
     if (running == nullptr && has_been_replaced(draft)) member.rejoin_wait = 0s;
     draft.set_up(member, false);
     member.expected = draft.map.has_singles() && is_only_silent(draft, member);
   }
-  shun_worst(draft);
-  judge_slow_members(draft);
+  shun_worst(draft, judge);
+  hold_back_slow_members(draft, judge);
 }
 
 // A successor is known for one only in the edit that removes its predecessor, so that edit must be

@@ -2,51 +2,33 @@
 // are far slower than the rest. Such a member is shunned. It is marked down, and leaves and returns
 // as after a restart.
 #include "base/probe.h"
-#include "control/planner/draft.h"
+#include "control/planner/judge.h"
 #include "control/planner/machines.h"
 
 namespace leasehold::control {
 namespace {
 
 constexpr size_t kMembersForEachOutcast = 20;
-constexpr size_t kMembersForEachFault = 100;
 
-Pace pace_of(const Draft& draft, const Member& member) {
+bool is_stalling(const Draft& draft, const Member& member) {
   const Presence* node = draft.presence(member);
-  return node != nullptr ? node->pace : Pace::kUneven;
+  return node != nullptr && node->pace == Pace::kStalling;
 }
 
-bool stands_out_as_slow(const Draft& draft, const Member& member) {
-  if (pace_of(draft, member) != Pace::kStalling) return false;
-  size_t others = 0;
-  size_t unsteady = 0;
-  size_t stalling = 0;
-  for (const Member& other : draft.map.members) {
-    if (!other.up || other.id == member.id) continue;
-    ++others;
-    unsteady += pace_of(draft, other) != Pace::kSteady ? 1 : 0;
-    stalling += pace_of(draft, other) == Pace::kStalling ? 1 : 0;
-  }
-  const size_t few = most_at_fault(draft.map);
-  return 3 * unsteady <= others && stalling < few &&
-         unsteady <= std::max(few, most_outcasts(draft.map));
-}
-
-bool is_better_left_out(const Draft& draft, MemberIndex member) {
+bool is_better_left_out(const Draft& draft, const Judge& judge, MemberIndex member) {
   const Member& listed = draft.map.members[member];
-  return (listed.slow.stage == Slowness::Stage::kOut || stands_out_as_slow(draft, listed)) &&
+  return (listed.slow.stage == Slowness::Stage::kOut ||
+          (is_stalling(draft, listed) && judge.counts_against(lateness_at(Pace::kStalling)))) &&
          can_be_spared(draft.map, member);
 }
 
-std::optional<MemberIndex> find_staller(const Draft& draft) {
+std::optional<MemberIndex> find_staller(const Draft& draft, const Judge& judge) {
   const std::vector<Member>& members = draft.map.members;
-  const size_t out = std::ranges::count_if(members, [&](const Member& member) {
-    return member.shunned && pace_of(draft, member) == Pace::kStalling;
-  });
+  const size_t out = std::ranges::count_if(
+      members, [&](const Member& member) { return member.shunned && is_stalling(draft, member); });
   if (!may_shun_another(draft) || out >= most_at_fault(draft.map)) return std::nullopt;
   for (size_t i = 0; i < members.size(); ++i) {
-    if (!members[i].up || !stands_out_as_slow(draft, members[i]) || !can_be_spared(draft.map, i))
-      continue;
+    if (!members[i].up || !is_better_left_out(draft, judge, i)) continue;
     LH_PROBE("control.staller_found");
     return i;
   }
@@ -108,10 +90,6 @@ size_t most_outcasts(const PartitionMap& map) {
   return std::max<size_t>(map.members.size() / kMembersForEachOutcast, 1);
 }
 
-size_t most_at_fault(const PartitionMap& map) {
-  return std::max<size_t>(map.members.size() / kMembersForEachFault, 2);
-}
-
 bool may_shun_another(const Draft& draft) {
   const size_t out = std::ranges::count_if(draft.map.members, [&](const Member& member) {
     return member.shunned && draft.presence(member) != nullptr;
@@ -128,15 +106,15 @@ void shun(Draft& draft, MemberIndex index) {
   recall_those_needed(draft);
 }
 
-void shun_worst(Draft& draft) {
-  auto [worst, returning] = remedy_cuts(draft);
+void shun_worst(Draft& draft, const Judge& judge) {
+  auto [worst, returning] = remedy_cuts(draft, judge);
   for (const MemberIndex index : returning) {
     Member& member = draft.map.members[index];
-    if (!has_served_its_wait(draft, member) || is_better_left_out(draft, index)) continue;
+    if (!has_served_its_wait(draft, member) || is_better_left_out(draft, judge, index)) continue;
     LH_PROBE("control.recalled_in_a_cut");
     member.shunned = false;
   }
-  if (!worst) worst = find_staller(draft);
+  if (!worst) worst = find_staller(draft, judge);
   if (worst) shun(draft, *worst);
 }
 
@@ -144,7 +122,7 @@ bool may_end_shunning(const Draft& draft, MemberIndex index) {
   const Member& member = draft.map.members[index];
   return draft.presence(member)->reconnected == member.changed &&
          has_served_its_wait(draft, member) && !is_missed(draft, member) &&
-         !is_better_left_out(draft, index);
+         !is_better_left_out(draft, Judge(draft), index);
 }
 
 }  // namespace leasehold::control

@@ -29,12 +29,27 @@ size_t down_after_a_while(IdealCluster& cluster) {
 TEST(Planner, OfManyMembersThatAreAboutAsSlowOnlyAFarWorseOneIsLeftOut) {
   IdealCluster cluster = cluster_of(kCrowd);
   const auto pairs = slow_and_accusers(cluster.map(), 4);
-  for (const auto& [slow, accuser] : pairs) cluster.node(accuser).laggard = {slow, 200ms};
+  for (const auto& [slow, accuser] : pairs) cluster.node(accuser).laggard = {slow, 2s};
   EXPECT_EQ(down_after_a_while(cluster), 0);
-  EXPECT_EQ(cluster.member(pairs[0].first).slow.stage, Slowness::Stage::kDemoted);
-  cluster.node(pairs[0].second).laggard.wait = 1s;
+  EXPECT_EQ(cluster.member(pairs[0].first).slow.stage, Slowness::Stage::kNone);
+  cluster.node(pairs[0].second).laggard.wait = 10s;
   EXPECT_EQ(down_after_a_while(cluster), 1);
   EXPECT_FALSE(cluster.member(pairs[0].first).up);
+}
+
+TEST(Planner, TwoSlowMembersThatShareAPartitionAreNotBothLeftOut) {
+  IdealCluster cluster = cluster_of(kCrowd);
+  const auto pairs = slow_and_accusers(cluster.map(), 2);
+  PartitionMap& map = cluster.stored_map();
+  for (size_t i = 0; i < 2; ++i) {
+    const MemberIndex member = *map.find(pairs[i].first);
+    map.members[member].slow = {.stage = Slowness::Stage::kDemoted, .since = map.epoch, .lag = 3s};
+    cluster.node(pairs[i].second).laggard = {pairs[i].first, 3s};
+  }
+  cluster.step(1s);
+  for (size_t i = 0; i < 2; ++i) map.partitions[0].chain[i].member = *map.find(pairs[i].first);
+  cluster.step(1s);
+  EXPECT_EQ(count_up(cluster.map()), kCrowd - 1);
 }
 
 TEST(Planner, MembersThatStallAreLeftOutOnlyIfTheyAreFew) {

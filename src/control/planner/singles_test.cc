@@ -29,7 +29,7 @@ class Singles : public testing::Test {
   int leave_one_out() {
     start({1, 1, 1, 1}, kWait);
     const int held = held_by(1);
-    cluster_.node(2).laggard = {1, 1s};
+    cluster_.node(2).laggard = {1, 3s};
     cluster_.settle();
     cluster_.node(2).laggard = {};
     EXPECT_EQ(cluster_.member(1).slow.stage, Slowness::Stage::kOut);

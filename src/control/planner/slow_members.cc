@@ -1,6 +1,6 @@
 // Members that a peer has named as far slower than the rest. See membership/lag_watch.h.
 //
-//                named                 still named
+//                named              named for seconds
 //     kNone  ----------->  kDemoted  --------------->  kOut
 //       ^   <-----------            <---------------    |
 //       |     its wait                  its wait,       | writes wait as long
@@ -13,10 +13,11 @@
 // pass from one slow member to the next, few are touched, and none stays out long enough to have
 // its copies made elsewhere. A member leaves any stage to make room for one that is far worse.
 //
-// A member that is out costs its partitions a copy. So none goes while several others are about as
-// slow, as in a large cluster that is overloaded.
+// A member that is out costs its partitions a copy, and its single partitions their only one. And
+// the slowest member of a busy cluster has a queue too. So one goes only if it holds up every write
+// for longer than a failover would, and no step is taken that the Judge does not allow.
 #include "base/probe.h"
-#include "control/planner/draft.h"
+#include "control/planner/judge.h"
 
 namespace leasehold::control {
 namespace {
@@ -28,23 +29,19 @@ constexpr Duration kFirstExcuse = 1min;   // Likewise.
 // A shorter one is meant for a node that will come back empty. This one keeps its data.
 constexpr Duration kLeastRejoinWait = 1min;
 constexpr int kMarkedlyWorse = 2;
-constexpr int kFarWorse = 4;
+constexpr Duration kLagToLeaveOut = 2s;
+constexpr Duration kTrialOfDemotion = 1s;  // For so long, though it heads nothing.
 
-// For how long a member that is still named stays demoted, by what its queue has done since.
-Duration trial_of_demotion(Duration lag_before, Duration lag) {
-  if (2 * lag >= 3 * lag_before) return kHandoverTimeout;
-  return kMarkedlyWorse * lag >= lag_before ? 1s : 3s;
-}
-
-class Judge {
+class SlowMembers {
  public:
-  explicit Judge(Draft& draft) : draft_(draft), named_(draft.map.members.size()) {
+  SlowMembers(Draft& draft, const Judge& judge) : draft_(draft), named_(draft.map.members.size()) {
     for (const Member& accuser : draft.map.members) {
       const Presence* node = draft.presence(accuser);
       if (node == nullptr || !accuser.up || accuser.slow.is_held_back()) continue;
       const auto index = draft.map.find(node->laggard.peer);
       if (!index || !draft.map.members[*index].up || node->laggard.wait <= named_[*index]) continue;
-      if (can_be_spared(draft.map, *index)) named_[*index] = node->laggard.wait;
+      if (judge.counts_against(node->laggard.wait) && can_be_spared(draft.map, *index))
+        named_[*index] = node->laggard.wait;
     }
   }
 
@@ -70,17 +67,16 @@ class Judge {
 
   bool has_room() const {
     return std::cmp_less(
-        std::ranges::count_if(draft_.map.members, std::bind_front(&Judge::counts, this)),
+        std::ranges::count_if(draft_.map.members, std::bind_front(&SlowMembers::counts, this)),
         most_outcasts(draft_.map));
   }
 
-  bool has_few_equals(MemberIndex index) {
-    size_t equals = 0;
-    for (size_t i = 0; i < named_.size(); ++i) {
-      const Duration known = counts(draft_.map.members[i]) ? slowness(i).lag : 0s;
-      equals += i != index && kFarWorse * std::max(known, named_[i]) >= named_[index] ? 1 : 0;
-    }
-    return equals < most_at_fault(draft_.map);
+  // Another may have gone in this edit, so it asks again whether the member can be spared.
+  bool must_go(MemberIndex index) {
+    const NodeId id = draft_.map.members[index].id;
+    return named_[index] >= kLagToLeaveOut &&
+           draft_.timers.age(Timers::Kind::kSlowness, id, 0) >= kTrialOfDemotion &&
+           may_shun_another(draft_) && can_be_spared(draft_.map, index);
   }
 
   void enter(MemberIndex index, Stage stage) {
@@ -111,9 +107,7 @@ class Judge {
         return;
       case Stage::kDemoted:
         if (lag == 0s && age >= wait) return enter(index, Stage::kNone);
-        if (lag > 0s && age >= trial_of_demotion(slow.lag, lag) && may_shun_another(draft_) &&
-            has_few_equals(index))
-          hold_back(index, Stage::kOut);
+        if (must_go(index)) hold_back(index, Stage::kOut);
         return;
       case Stage::kOut:
         if (age >= wait || !member.shunned || !can_be_spared(draft_.map, index))
@@ -158,6 +152,6 @@ class Judge {
 
 }  // namespace
 
-void judge_slow_members(Draft& draft) { Judge(draft).run(); }
+void hold_back_slow_members(Draft& draft, const Judge& judge) { SlowMembers(draft, judge).run(); }
 
 }  // namespace leasehold::control

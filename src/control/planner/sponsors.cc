@@ -167,6 +167,27 @@ bool is_unheard(const Draft& draft, const Member& member) {
   return member.sponsors.current.size() - deaf < kSponsorQuorum;
 }
 
+bool is_heard_by_some(const Draft& draft, const Member& member) {
+  return std::ranges::any_of(member.sponsors.current, [&](uint64_t sponsor) {
+    const Presence* node = presence_of(draft, sponsor);
+    return node != nullptr && !node->stopped && !names_as_unheard(node, member);
+  });
+}
+
+Duration recent_silence_of(const Draft& draft, const Member& member) {
+  std::vector<Duration> silences;
+  for (const uint64_t sponsor : member.sponsors.current) {
+    const Presence* node = presence_of(draft, sponsor);
+    if (node == nullptr || node->stopped) continue;
+    const auto late = std::ranges::find(node->late, member.id, &Lag::peer);
+    silences.push_back(late != node->late.end() ? late->wait : 0s);
+  }
+  if (silences.empty()) return 0s;
+  if (silences.size() < kSponsorQuorum) return draft.presence(member) == nullptr ? silences[0] : 0s;
+  std::ranges::sort(silences, std::greater());
+  return silences[kSponsorQuorum - 1];
+}
+
 bool has_run_out_of_time(const Draft& draft, const Member& member) {
   const Duration suspected = draft.time_suspected(member);
   if (member.up || member.changed == draft.map.epoch) return false;

@@ -22,6 +22,11 @@ void assign_sponsors(Draft& draft);
 bool leans_on_sponsors(const Draft& draft, const Member& member);
 // Whether so many of them say that they do not hear it that it can have no such time.
 bool is_unheard(const Draft& draft, const Member& member);
+// Whether any of them is registered, and does not say so.
+bool is_heard_by_some(const Draft& draft, const Member& member);
+// The longest silence of late on which kSponsorQuorum of them agree, or 0. One alone may be cut
+// off, so its word counts only for an absent member whose other sponsors are absent too.
+Duration recent_silence_of(const Draft& draft, const Member& member);
 // Whether a member is down, and its time to serve is over. Call in each round.
 bool has_run_out_of_time(const Draft& draft, const Member& member);
 

@@ -29,6 +29,8 @@ struct Storage {
   uint64_t shard_slots = 0;  // That one shard's table has for new keys.
   // Whether that partition has no tombstone or checkpoint here.
   std::function<bool(PartitionId)> is_swept = [](PartitionId) { return true; };
+  // Whether a thread that serves them has stood still for seconds. It takes no lock.
+  std::function<bool()> is_hung = [] { return false; };
 };
 
 }  // namespace leasehold::control
