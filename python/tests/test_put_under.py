@@ -202,8 +202,8 @@ def test_one_copy_reaches_every_kind_of_call(node, client):
 
 
 def test_a_listing_ends_after_the_last_single_partition(client):
-    client.put(last := "q/~queue/{~__~}key", b"a")
-    assert [each.key for each in client.list().objects] == [last]
+    client.queue("q", copies=1).put(b"a", item="645", part="a", parts=2)
+    assert [each.key[:15] for each in client.list().objects] == ["q/~queue/{~__~}"]
 
 
 @pytest.mark.parametrize("copies", [0, -1, 2, 256])

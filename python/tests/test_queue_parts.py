@@ -240,20 +240,6 @@ def test_the_key_of_a_done_item_is_a_miss_to_every_call(client):
     assert not client.contains(key) and not client.remove(key)
 
 
-def test_an_item_that_an_earlier_release_began_is_finished_at_the_limit_and_stays_done(client):
-    queue = client.queue("q", limit=250)
-    queue.put(bytes(100), item="p", part="a", parts=2)
-    (key,) = keys_of(client)
-    queue.clear()
-    client.put(key.replace("ffff8002", "ffff0002"), bytes(100), keep=True)
-    queue.put(b"b" * 100, item="p", part="b", parts=2)
-    assert sum("ffff0002" in key for key in keys_of(client)) == 2
-    with queue.take() as batch:
-        assert batch.values == [{"a": bytes(100), "b": b"b" * 100}] and batch.done() == [True]
-    queue.put_many([b"a", b"b"], item="p", part=["a", "b"], parts=2)
-    assert not queue.take() and queue.stats()["repeated"] == 2
-
-
 @pytest.mark.parametrize("when", ["at once", "waiting", "voting"])
 def test_a_cancelled_rank_has_the_outcome_of_the_others(node, client, when):
     queue, votes, got, others_vote = client.queue("q"), [], [], threading.Event()

@@ -8,6 +8,8 @@
 #include <thread>
 
 #include "base/mutex.h"
+#include "client/internals.h"
+#include "client/writes/write.h"
 #include "support/proxy.h"
 #include "support/queues.h"
 #include "support/raw.h"
@@ -46,6 +48,35 @@ TEST_P(WorkQueue, GivesItemsInOrderUntilTheyAreDone) {
   EXPECT_EQ(finish(first), Texts());
   EXPECT_EQ(stat("objects"), 0);
   EXPECT_EQ(stats().done, values.size());
+}
+
+TEST_P(WorkQueue, AnItemThatAnEarlierReleaseBeganIsFinishedAtTheLimitAndStaysDone) {
+  start();
+  const Queue limited = queue({.limit = 250});
+  const std::string value(100, 'x');
+  const auto key_of = [](std::string_view part) {
+    return wire::PartKey{
+        .queue = "job/rollouts", .item = "p", .name = part, .parts = 2, .weak_hash = true}
+        .text();
+  };
+  const auto put = [&](std::string_view part) {
+    const QueueItem item{as_bytes(value)};
+    return must(limited.put_parts({"p", 2, {&part, 1}, {&item, 1}})[0]);
+  };
+  const std::string first = key_of("a");
+  const PutItem begun{first, as_bytes(value), {{.keep = true}}};
+  must(client::write_puts(*client::Internals::core(*client_), {&begun, 1})[0]);
+  EXPECT_TRUE(put("b"));
+  EXPECT_TRUE(must(client_->contains(key_of("b"))));
+
+  Batch batch = take_exactly(limited, 1);
+  ASSERT_EQ(batch.items()[0].parts.size(), 2);
+  for (const TakenItem& part : batch.items()[0].parts) EXPECT_EQ(as_text(part.value()), value);
+  EXPECT_TRUE(must(batch.done()[0]));
+  EXPECT_FALSE(put("a"));
+  EXPECT_FALSE(put("b"));
+  EXPECT_EQ(peek(), Texts());
+  EXPECT_EQ(stats().repeated, 2);
 }
 
 TEST_P(WorkQueue, ANodeThatPausesIsSentAnItemOnceAndKeepsNothingOfIt) {

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "client/writes/write.h"
+#include "wire/reserved_keys.h"
 
 namespace leasehold::client {
 namespace {
@@ -49,18 +50,22 @@ Refusals groups_too_large(const Routes& routes, std::span<const PutItem> items) 
   return refusals;
 }
 
-std::vector<Maybe<Version>> put_all_but(Core& core, std::span<const PutItem> items,
-                                        const Refusals& refusals) {
+std::vector<Maybe<Version>> put_valid(Core& core, std::span<const PutItem> items,
+                                      const Refusals& refusals) {
+  const auto check = [&](const PutItem& item) -> Result<> {
+    const auto refusal = refusals.empty() ? refusals.end() : refusals.find(group_of(item.key));
+    return refusal == refusals.end() ? wire::check_not_reserved(item.key) : refusal->second;
+  };
+  const auto is_valid = [&](const PutItem& item) { return check(item).ok(); };
+  if (std::ranges::all_of(items, is_valid)) return write_puts(core, items);
   std::vector<PutItem> rest;
-  for (const PutItem& item : items) {
-    if (!refusals.contains(group_of(item.key))) rest.push_back(item);
-  }
+  std::ranges::copy_if(items, std::back_inserter(rest), is_valid);
   std::vector<Maybe<Version>> written = write_puts(core, rest);
   std::vector<Maybe<Version>> results;
   auto next = written.begin();
   for (const PutItem& item : items) {
-    const auto refusal = refusals.find(group_of(item.key));
-    results.push_back(refusal == refusals.end() ? std::move(*next++) : refusal->second);
+    const Result<> valid = check(item);
+    results.push_back(valid.ok() ? std::move(*next++) : valid.error());
   }
   return results;
 }
@@ -84,8 +89,7 @@ std::vector<Maybe<Version>> put_groups(Core& core, std::span<const PutItem> item
     if (!routes.ok()) return std::vector<Maybe<Version>>(items.size(), routes.error());
     refusals = groups_too_large(**routes, items);
   }
-  std::vector<Maybe<Version>> results =
-      refusals.empty() ? write_puts(core, items) : put_all_but(core, items, refusals);
+  std::vector<Maybe<Version>> results = put_valid(core, items, refusals);
   for (size_t i = 0; i < items.size(); ++i) name_group(core, items[i].key, results[i]);
   return results;
 }
