@@ -3,6 +3,7 @@
 #include "base/prefixed.h"
 #include "cluster/markers.h"
 #include "cluster/prefix_room.h"
+#include "wire/item_key.h"
 
 namespace leasehold::cluster {
 namespace {
@@ -238,9 +239,12 @@ void SnapshotHandler::on(Context& context, uint32_t id, const wire::ReadSnapshot
     page.next = shard.scan(partition, request.prefix, request.from, kSnapshotPage, entries);
   const Time then = snapshot->cut_at(partition);
   for (const store::Past& past : snapshot->between(partition, request.from, page.next, entries)) {
-    if (had_ended(past, then)) continue;
-    page.objects.push_back(
-        describe_past(shard, past, snapshot->item(partition, past.version), then));
+    if (!had_ended(past, then)) {
+      page.objects.push_back(
+          describe_past(shard, past, snapshot->item(partition, past.version), then));
+    } else if (past.object.has(store::kKeep) && wire::PartKey::parse(past.object.key())) {
+      page.objects.push_back({std::string(past.object.key()), {.keep = true, .ttl = -1ns}});
+    }
   }
   context.guard.unlock();
   replies_.reply_to<wire::ReadSnapshot>(id, page);

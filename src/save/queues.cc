@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "base/checksum.h"
 #include "client/core/questions.h"
 #include "wire/queue_messages.h"
 
@@ -40,6 +41,26 @@ bool keep_receipt(Entry& receipt) {
   const Duration left = wire::kReceiptLasts - receipt.age;
   retention.ttl = retention.ttl > 0s ? std::min(retention.ttl, left) : left;
   return wire::is_seal(receipt.key) && retention.reads != wire::kReadsOfRemoval && left > 0s;
+}
+
+// A snapshot lists a part that has expired, with no bytes and a negative ttl. Its item has ended,
+// though the head may have yet to leave the receipt.
+void leave_receipts_for_expired_parts(Entries& entries) {
+  absl::flat_hash_set<std::string> ended;
+  const auto has_expired = [](const Entry& entry) { return entry.retention.ttl < 0s; };
+  for (const Entry& entry : entries) {
+    if (has_expired(entry)) ended.insert(decider_of(entry));
+  }
+  if (ended.empty()) return;
+  std::erase_if(entries, [&](const Entry& entry) {
+    if (is_receipt(entry)) ended.erase(entry.key);
+    return has_expired(entry) || ended.contains(entry.key);
+  });
+  for (const std::string& seal : ended) {
+    entries.push_back({.key = seal,
+                       .digest = digest_of({}),
+                       .retention = {.keep = true, .reads = wire::reads_of_receipt(0)}});
+  }
 }
 
 // The parts of one item with readers.
@@ -95,6 +116,7 @@ bool is_queued(const Entry& entry) { return item_of(entry) || wire::PartKey::par
 // A standby counts if its item's key has a receipt that names it. If that key has nothing, one of
 // the item's standbys does.
 void settle_queues(Entries& entries) {
+  leave_receipts_for_expired_parts(entries);
   absl::flat_hash_map<std::string, std::optional<Entry>> deciders;
   for (const Entry& entry : entries) deciders[decider_of(entry)];
   for (const Entry& entry : entries) {
@@ -188,11 +210,16 @@ void pass_seals_to_parts(Entries& entries) {
 
 void count_writers_parts(Entries& entries) {
   absl::flat_hash_map<std::string, std::vector<Entry*>> items;
+  absl::flat_hash_set<std::string> written;
   for (Entry& entry : entries) {
     const std::optional<wire::PartKey> part = wire::PartKey::parse(entry.key);
     if (part && !part->readers.empty()) items[decider_of(entry)].push_back(&entry);
+    if (part && !part->addition) written.insert(decider_of(entry));
   }
   for (const auto& [seal, parts] : items) count_parts_of_item(parts);
+  std::erase_if(entries, [&](const Entry& entry) {
+    return wire::PartKey::parse(entry.key) && !written.contains(decider_of(entry));
+  });
 }
 
 // If it fails, the items only leave receipts.

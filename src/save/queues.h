@@ -30,7 +30,8 @@ std::vector<NarrowQueue> narrow_queues(const Entries& entries, std::span<const w
 // They then come just before it.
 void pass_seals_to_parts(Entries& entries);
 // Has each writer's part of an item with readers say how many the item has. Its head then gives it
-// to no reader before they are all there, whatever becomes of the load's lock.
+// to no reader before they are all there, whatever becomes of the load's lock. It leaves out the
+// additions to items that have no writer's part, which a save of 0.4.0 may have after a ttl.
 void count_writers_parts(Entries& entries);
 // For entries that a load has just put, with those versions. `narrow` is in order of names.
 void confirm_items(client::Core& core, std::span<const Entry* const> entries,

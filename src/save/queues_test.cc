@@ -44,6 +44,32 @@ TEST_F(StandbysTest, NoneBringsBackAnItemThatIsDone) {
   EXPECT_EQ(settled({item(first_), receipt(own_, second_), receipt(second_, "a done")}), Names{});
 }
 
+Entry part_of(std::string_view item, std::string_view name, wire::Addition addition = {}) {
+  const wire::PartKey key{
+      .queue = "q", .item = item, .name = name, .parts = 1, .readers = "r", .addition = addition};
+  return {.key = key.text(), .retention = {.keep = true}};
+}
+
+TEST(ExpiredParts, LeaveOfTheirItemOnlyAReceipt) {
+  const std::string seal = wire::seal_key("q", wire::AssemblyId::of("q", "ended"));
+  Entries entries{part_of("ended", "a"), part_of("ended", "b"), part_of("other", "a"),
+                  {.key = seal, .retention = {.keep = true}}};
+  entries[0].retention.ttl = -1ns;
+  settle_queues(entries);
+  ASSERT_EQ(entries.size(), 2);
+  EXPECT_TRUE(entries[0].key == seal && is_receipt(entries[0]));
+  EXPECT_EQ(entries[1].key, part_of("other", "a").key);
+}
+
+TEST(CountOfWritersParts, LeavesOutAdditionsToAnItemThatHasNone) {
+  const wire::Addition added{.kind = wire::Addition::Kind::kDone, .id = 1};
+  Entries entries{part_of("ended", "reward", added), part_of("other", "reward", added),
+                  part_of("other", "a")};
+  count_writers_parts(entries);
+  ASSERT_EQ(entries.size(), 2);
+  EXPECT_EQ(entries[0].key, part_of("other", "reward", added).key);
+}
+
 // A part that is loaded as a repeat must not count, or its item would never be complete.
 TEST(CountOfWritersParts, LeavesOutOnlyANameThatAFinishedAdditionHas) {
   using Kind = wire::Addition::Kind;
