@@ -55,7 +55,7 @@ Output::Output(const std::string& path) : path_(path) {
   if (inherited >= 0) {
     is_standard_ = inherited == STDOUT_FILENO;
     if (is_standard_) path_ = kStandardOutput;
-    file_ = Fd(dup(inherited));
+    file_ = Fd(dup(inherited_ = inherited));
   } else if (exists && !S_ISREG(old.st_mode)) {
     file_ = Fd(open(path.c_str(), O_WRONLY | O_CLOEXEC));
   } else {
@@ -103,6 +103,12 @@ void Output::commit(bool only_copy) {
   partial_->replace_target(only_copy);
   const std::filesystem::path folder = std::filesystem::absolute(path_).parent_path();
   if (const Fd readable{open(folder.c_str(), O_RDONLY | O_CLOEXEC)}) sync(readable, path_);
+}
+
+// An inherited descriptor stays taken, or the next socket would get its number.
+void Output::close() {
+  file_ = Fd(open("/dev/null", O_WRONLY | O_CLOEXEC));
+  if (inherited_ >= 0 && inherited_ != STDERR_FILENO) dup2(file_.get(), inherited_);
 }
 
 void print(std::string_view text) { write_all(STDOUT_FILENO, as_bytes(text), kStandardOutput); }

@@ -26,6 +26,7 @@ class Output {
   // as sure to succeed as it is to be read.
   bool takes_at_once(uint64_t size) const;
   bool take_back();  // All that has been written. False if that cannot be done.
+  void close();  // So that a pipe's reader sees its end.
   bool is_standard() const { return is_standard_; }
 
  private:
@@ -33,6 +34,7 @@ class Output {
   std::optional<PartialFile>
       partial_;  // Gets the bytes until commit(). None for a pipe or a device.
   Fd file_;
+  int inherited_ = -1;  // The descriptor that `file_` is a duplicate of.
   bool is_standard_ = false;
   off_t written_ = 0;
 };

@@ -1,11 +1,11 @@
 // The commands on a work queue.
 #include <deque>
-#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "base/units.h"
 #include "cli/commands.h"
 #include "cli/failure.h"
+#include "cli/input.h"
 #include "cli/output.h"
 
 namespace leasehold::cli {
@@ -34,18 +34,14 @@ std::pair<std::string_view, std::string> name_and_path(std::string_view added) {
 
 // The files are read only now, since they may be made from the item.
 bool end_turn(Batch& batch, const QueueArgs& args) {
-  std::deque<std::string> contents;
+  std::deque<Input> contents;
   std::deque<QueueItem> values;
   std::vector<AddedPart> parts;
   parts.reserve(args.add.size());
   for (const std::string& added : args.add) {
     const auto [name, path] = name_and_path(added);
-    std::ifstream file(path, std::ios::binary);
-    std::string& bytes = contents.emplace_back();
-    for (std::array<char, 65536> block{}; file.read(block.data(), block.size()).gcount() > 0;)
-      bytes.append(block.data(), file.gcount());
-    if (!file.eof()) quit(Exit::kInvalid, "cannot read '{}'", printable(path));
-    parts.push_back({name, {&values.emplace_back(QueueItem{as_bytes(bytes)}), 1}});
+    const Bytes bytes = contents.emplace_back(path, [](uint64_t /*size*/) {}).bytes();
+    parts.push_back({name, {&values.emplace_back(QueueItem{bytes}), 1}});
   }
   const std::array<size_t, 1> only{0};
   const Additions add{parts, args.take.wait};
@@ -57,6 +53,7 @@ bool end_turn(Batch& batch, const QueueArgs& args) {
 void queue_put(const Session& session, const QueueArgs& args) {
   if (!args.part.empty() && args.parts == 0 && args.options.readers.empty())
     quit(Exit::kInvalid, "--part requires --parts or --readers");
+  if (!args.part.empty() && args.item.empty()) quit(Exit::kInvalid, "--part requires --item");
   const Queue queue = open(session, args);
   store_value(session, args.source, args.put.wait, [&](Bytes value) {
     const QueueItem item{value, args.step};
@@ -82,6 +79,7 @@ void queue_take(const Session& session, const QueueArgs& args) {
   try {
     write(batch.items()[0], output);
     output.commit();
+    output.close();
   } catch (const Failure& failure) {
     // Only a reader that has left its pipe may have failed on the item.
     if (failure.exit != Exit::kBrokenPipe) batch.hand_back_unread();

@@ -3,8 +3,6 @@ way through its output. The item must go back to that reader, or have the whole 
 a part that is stored as the reader's result. --control lets the worker finish.
 """
 
-# marks: open
-
 import os
 import signal
 import subprocess

@@ -4,8 +4,6 @@ pipeline that never ends, while the item stays taken. --control has `head -c` te
 to stop.
 """
 
-# marks: open
-
 import os
 import subprocess
 
