@@ -48,6 +48,7 @@ class View {
 
  private:
   friend class Lease;
+  friend struct client::Internals;
   explicit View(std::shared_ptr<const client::ViewState> state) : state_(std::move(state)) {}
   std::shared_ptr<const client::ViewState> state_;
 };

@@ -159,7 +159,7 @@ class Batch {
 
   // Frees items. For each item, at most one call by any taker gives true. False means that it was
   // done already, or has been dropped or has expired. After an error, it may be done or not.
-  // An item whose view fails its check is not freed.
+  // None is freed if this process has had a view of one, from a take or a share, that has failed.
   std::vector<Result<bool>> done();
   // In a queue with readers it is so for each reader, which may `add` parts. Each item then gets
   // all of them in the same step, or none, and only while its lease is live.

@@ -52,8 +52,8 @@ class _AsyncItems(_batch.Items):
 
     async def fetch(self) -> list[Any]:
         """Gives `values`, which would block the loop if they had yet to be fetched."""
-        if self._buffers is None:
-            share = self._select(slice(None))[1]
+        if self._must_fetch():
+            share = self._as_share()
             self._buffers = await self._client._queue_fetch(share, self._view, _batch.allocate)
         return self.values
 
@@ -84,7 +84,7 @@ class _AsyncItems(_batch.Items):
         )
 
     def __getitem__(self, indices: _batch.Indices) -> "AsyncShare":
-        return AsyncShare(self._client, *self._select(indices), self._view, self)
+        return AsyncShare(self._client, *self._select(indices))
 
 
 class AsyncShare(_AsyncItems, _batch.ShareItems):
@@ -169,6 +169,11 @@ class AsyncQueue:
         self.name = queue.name
         self._queue = queue
         self._described = queue._described
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        client, described = state["client"], _queue.with_defaults(state["_described"])
+        queue = state.get("_queue") or _queue.Queue(client.client, described)
+        AsyncQueue.__init__(self, client, queue)
 
     async def put(
         self,
@@ -263,7 +268,7 @@ class AsyncQueue:
     def share(self, share: _batch.ShareItems) -> AsyncShare:
         """The same share of this queue, with coroutines, as after it has been unpickled."""
         leases = self.client.client._queue_share(self._described, share._leases.text())
-        return AsyncShare(self.client, self._queue, leases, share._buffers, share._view, share)
+        return AsyncShare(self.client, self._queue, leases, share._view, share, range(len(share)))
 
     async def stats(self, reader: str | None = None) -> dict[str, Any]:
         return await self.client._queue_stats(self._described, reader)

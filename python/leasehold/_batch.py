@@ -3,8 +3,9 @@
 import functools
 import mmap
 import operator
+import os
 import sys
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
 from leasehold._errors import InvalidArgument
@@ -22,6 +23,8 @@ Buffers = list[Buffer | dict[str, Buffer]]
 Taken = tuple[_Batch, Buffers | None]
 Indices = Iterable[int] | slice
 Add = Mapping[Any, Iterable[Any]]  # For each new part's name, one value for each item.
+# What a share is made of. The last two are what it was cut from, and its indices there.
+Cut = tuple["Queue", _Share, bool, "Items", Sequence[int]]
 Added = list[tuple[Any, list[Buffer]]]
 
 
@@ -50,6 +53,30 @@ def _decode(item: Buffer | dict[str, Buffer]) -> Any:
     return buffer if item_format == BYTES else bytes(buffer)
 
 
+def _is_writable(item: Buffer | dict[str, Buffer]) -> bool:
+    """Whether its decoded arrays may be writable views of it."""
+    if isinstance(item, dict):
+        return any(map(_is_writable, item.values()))
+    return item[1] == TENSORS and type(item[0]) is not View
+
+
+def _duplicate(item: Any) -> Any:
+    if not _is_writable(item):
+        return item
+    if isinstance(item, dict):
+        return {name: _duplicate(part) for name, part in item.items()}
+    source = memoryview(item[0]).cast("B")
+    copy = allocate(len(source))
+    memoryview(copy).cast("B")[:] = source
+    return copy, TENSORS
+
+
+def _handled_exception() -> object:
+    """What tells it from others. The exception itself would keep its frames and their batches."""
+    kind, error, trace = sys.exc_info()
+    return trace and (kind, id(error), trace.tb_lineno)
+
+
 class Items:
     """Some items of a queue, each leased to one taker. It is false if there are none."""
 
@@ -61,6 +88,7 @@ class Items:
         self._buffers = buffers
         self._view = view
         self._values: list[Any] | None = None
+        self._pid = os.getpid()  # Views can be checked only in the process that made them.
 
     @property  # Before 3.12, cached_property has a lock that a forked child may inherit held.
     def values(self) -> list[Any]:
@@ -68,12 +96,11 @@ class Items:
 
         It fetches them if the take did not. They are writable, unless they are mapped.
         """
+        if self._must_fetch():
+            self._buffers = self._queue.client._queue_fetch(self._as_share(), self._view, allocate)
         if self._values is None:
-            if self._buffers is None:
-                share = self._select(slice(None))[1]
-                self._buffers = self._queue.client._queue_fetch(share, self._view, allocate)
             self._note_read()
-            self._values = [_decode(item) for item in self._buffers]
+            self._values = [_decode(item) for item in self._buffers or ()]
         return self._values
 
     @property
@@ -128,13 +155,35 @@ class Items:
             raise InvalidArgument(f"{call} was given an index twice, as by a mask of 0 and 1")
         return chosen
 
-    def _select(self, indices: Indices) -> tuple["Queue", _Share, Buffers | None]:
+    def _select(self, indices: Indices) -> Cut:
         chosen = self._chosen(indices, "a share")
-        buffers = None if self._buffers is None else [self._buffers[i] for i in chosen]
-        return self._queue, self._leases.share(chosen), buffers
+        return self._queue, self._leases.share(chosen), self._view, self, chosen
+
+    def _as_share(self) -> _Share:
+        return self._leases.share([*range(len(self))])
+
+    def _forget_inherited_views(self) -> None:
+        if self._view and self._pid != os.getpid():
+            self._buffers, self._values, self._pid = None, None, os.getpid()
+
+    def _must_fetch(self) -> bool:
+        self._forget_inherited_views()
+        if self._buffers is None:
+            self._buffers = self._buffers_as_put(range(len(self)))
+        return self._buffers is None
+
+    def _buffers_as_put(self, chosen: Sequence[int]) -> Buffers | None:
+        """Those items' buffers, for a reader to keep, unless the caller may have changed them."""
+        self._forget_inherited_views()
+        if self._buffers is None:
+            return None
+        items = [self._buffers[i] for i in chosen]
+        if self._values is not None and any(map(_is_writable, items)):
+            return None
+        return [_duplicate(item) for item in items]
 
     def _to_end(self, indices: Iterable[int] | None, add: Add | None) -> tuple[list[int], Added]:
-        chosen = self._to_finish(indices)
+        chosen = [*range(len(self))] if indices is None else self._chosen(indices, "done")
         if add is None:
             return chosen, []
         if not isinstance(add, Mapping):
@@ -150,16 +199,6 @@ class Items:
             raise InvalidArgument("hand_back takes indices only with add")
         return add is not None
 
-    def _to_finish(self, indices: Iterable[int] | None) -> list[int]:
-        """It raises if what was read through a mapping of theirs cannot be trusted."""
-        chosen = [*range(len(self._leases))] if indices is None else self._chosen(indices, "done")
-        if self._view and self._buffers:
-            for item in (self._buffers[i] for i in chosen):
-                for buffer, _ in item.values() if isinstance(item, dict) else [item]:
-                    if type(buffer) is View:
-                        buffer.check()
-        return chosen
-
 
 class BatchItems(Items):
     _leases: _Batch
@@ -167,7 +206,7 @@ class BatchItems(Items):
     def __init__(self, queue: "Queue", leases: _Batch, buffers: Buffers | None, view: bool) -> None:
         super().__init__(queue, leases, buffers, view)
         leases.mark_seen()
-        self._handled_at_take = sys.exc_info()[1]
+        self._handled_at_take = _handled_exception()
 
     @property
     def dropped(self) -> list[str]:
@@ -180,14 +219,13 @@ class BatchItems(Items):
     def _note_read(self) -> None:
         self._leases.mark_read()
 
-    def _detach(self) -> tuple["Queue", _Share, Buffers | None, bool]:
-        return self._queue, self._leases.detach(), self._buffers, self._view
+    def _detach(self) -> Cut:
+        return self._queue, self._leases.detach(), self._view, self, range(len(self))
 
     def _has_failed(self, said: bool | None) -> bool:
         if said is not None:
             return said
-        handled = sys.exc_info()[1]
-        raising = handled is not None and handled is not self._handled_at_take
+        raising = _handled_exception() not in (None, self._handled_at_take)
         return raising or self._values is not None
 
 
@@ -198,12 +236,19 @@ class ShareItems(Items):
         self,
         queue: "Queue",
         leases: _Share,
-        buffers: Buffers | None,
         view: bool,
         whole: Items | None = None,
+        places: Sequence[int] = (),
     ) -> None:
-        super().__init__(queue, leases, buffers, view)
+        super().__init__(queue, leases, None, view)
         self._whole = whole  # A batch that is dropped hands its items back.
+        self._places = places
+
+    def _buffers_as_put(self, chosen: Sequence[int]) -> Buffers | None:
+        own = super()._buffers_as_put(chosen)
+        if own is not None or self._whole is None:
+            return own
+        return self._whole._buffers_as_put([self._places[i] for i in chosen])
 
     def __reduce__(self) -> Any:
         client = self._queue.client.__reduce__()[1]
@@ -234,7 +279,7 @@ class _Blocking(Items):
 
     def __getitem__(self, indices: Indices) -> "Share":
         """The share at a slice or a list of indices."""
-        return Share(*self._select(indices), self._view, self)
+        return Share(*self._select(indices))
 
 
 class Share(_Blocking, ShareItems):
@@ -302,4 +347,4 @@ def _load_share(
 ) -> Share:
     client = _client_of_shares(*arguments)
     handle = load("leasehold._queue").Queue(client, queue, pack)
-    return Share(handle, client._queue_share(queue, text), None, view)
+    return Share(handle, client._queue_share(queue, text), view)

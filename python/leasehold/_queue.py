@@ -24,6 +24,12 @@ Described = tuple[Name, int, int, int, tuple[str, ...] | None, int]
 _ONLY_PART = b"\0"  # As kOnlyPart in queue.h.
 
 
+def with_defaults(pickled: Any) -> Described:
+    """A handle that an earlier release has pickled lacks the last options."""
+    described: Described = pickled + ("", 0, 10, 0, None, 0)[len(pickled) :]
+    return described
+
+
 def encode(value: Any, pack: Pack) -> tuple[Any, int]:
     if type(value) in (bytes, bytearray, memoryview):
         return value, BYTES
@@ -121,6 +127,10 @@ class Queue:
         self.name = described[0]
         self._described = described
         self._pack = _packing.check(pack)
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        Queue.__init__(self, state["client"], with_defaults(state["_described"]))
+        self._pack = state.get("_pack", self._pack)
 
     def put(
         self,

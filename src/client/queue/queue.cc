@@ -12,6 +12,7 @@
 #include "client/queue/queue_reserve.h"
 #include "client/queue/queue_reserver.h"
 #include "client/queue/queue_take.h"
+#include "client/queue/queue_views.h"
 #include "client/queue/queue_writes.h"
 #include "client/reads/lookup.h"
 
@@ -148,7 +149,12 @@ Result<Batch> Queue::take(size_t count, const TakeOptions& options) const {
     return name.error();
   }
   Result<Batch> batch = client::Taking(client(), *name, options_, count, options).run();
-  if (batch.ok()) batch->cores_ = cores_;
+  LH_TRY(batch);
+  batch->cores_ = cores_;
+  if (options.view) {
+    for (TakenItem& item : batch->items_)
+      client::watch_views(item, batch->claims_->lease(item.number));
+  }
   return batch;
 }
 
@@ -241,11 +247,8 @@ std::vector<Result<bool>> Batch::end(std::span<const size_t> indices, const Addi
       results[i] = Error{Errc::kLeaseInvalid, "the item has been handed back"};
     } else if (state == Claims::State::kDone) {
       results[i] = false;
-    } else if (const Result<> sound = client::check_mapped(item); !sound.ok()) {
-      results[i] = sound.error();
     } else {
-      const wire::Held lease = item.parts.empty() ? wire::Held{} : claims_->lease(item.number);
-      items.push_back({&item, lease.item.version, add.parts.empty() ? 0 : lease.claim});
+      items.push_back({&item, claims_->lease(item.number), !add.parts.empty()});
       asked.push_back(i);
     }
   }

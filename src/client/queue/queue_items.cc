@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "client/internals.h"
 #include "client/queue/queue_readers.h"
+#include "client/queue/queue_views.h"
 #include "client/writes/write.h"
 
 namespace leasehold {
@@ -39,6 +40,20 @@ void allocate_for(std::span<TakenItem> pieces, ItemMemory& memory) {
   }
   for (TakenItem& piece : pieces)
     piece.data = std::exchange(next, next + round_up(piece.size, kAlignment));
+}
+
+std::vector<Result<bool>> remove_items(Core& core, std::span<const Finishing> items) {
+  std::vector<FinishItem> keys;
+  keys.reserve(items.size());
+  for (const Finishing& each : items) keys.push_back({each.item->key, each.seal(), each.claim()});
+  std::vector<Result<bool>> finished = write_finishes(core, keys);
+  std::vector<FinishItem> parts;
+  for (size_t i = 0; i < items.size(); ++i) {
+    if (!finished[i].ok() || !*finished[i]) continue;
+    for (const TakenItem& part : items[i].item->parts) parts.push_back({part.key, items[i].seal()});
+  }
+  if (!parts.empty()) write_finishes(core, parts);  // If this fails, their head removes them.
+  return finished;
 }
 
 }  // namespace
@@ -100,13 +115,6 @@ void map_pieces(const Client& client, std::span<TakenItem> pieces,
   client.release_many(unused);
 }
 
-Result<> check_mapped(const TakenItem& item) {
-  for (const TakenItem& piece : pieces_of(item)) {
-    if (piece.view) LH_TRY(piece.view->check());
-  }
-  return {};
-}
-
 Result<> give_buffers(std::span<TakenItem> pieces, const ItemBuffers& buffers, ItemMemory& memory) {
   const auto is_mapped = [](const TakenItem& piece) { return piece.view.has_value(); };
   for (auto next = pieces.begin();
@@ -138,19 +146,18 @@ Result<> check_end(std::span<const TakenItem> items, const Additions& add, size_
 std::vector<Result<bool>> finish_items(Core& core, std::span<const Finishing> items,
                                        const Additions& add, std::span<const size_t> places,
                                        bool goes_on) {
-  using enum wire::Addition::Kind;
-  if (wire::is_ticket(items[0].item->key))
-    return end_turns(core, items, goes_on ? kGoesOn : kDone, add, places);
-  std::vector<FinishItem> keys;
-  keys.reserve(items.size());
-  for (const Finishing& each : items) keys.push_back({each.item->key, each.seal, each.claim});
-  std::vector<Result<bool>> finished = write_finishes(core, keys);
-  std::vector<FinishItem> parts;
-  for (size_t i = 0; i < items.size(); ++i) {
-    if (!finished[i].ok() || !*finished[i]) continue;
-    for (const TakenItem& part : items[i].item->parts) parts.push_back({part.key, items[i].seal});
+  for (const Finishing& each : items) {
+    if (const Result<> sound = check_watched_views(each.lease); !sound.ok())
+      return std::vector<Result<bool>>(items.size(), sound.error());
   }
-  if (!parts.empty()) write_finishes(core, parts);  // If this fails, their head removes them.
+  using enum wire::Addition::Kind;
+  std::vector<Result<bool>> finished =
+      wire::is_ticket(items[0].item->key)
+          ? end_turns(core, items, goes_on ? kGoesOn : kDone, add, places)
+          : remove_items(core, items);
+  for (size_t i = 0; i < items.size(); ++i) {
+    if (finished[i].ok()) stop_watching_views(items[i].lease);
+  }
   return finished;
 }
 

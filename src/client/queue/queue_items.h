@@ -24,20 +24,22 @@ Error parents_batch();
 // Gives a view to each that has a sound copy on this host. If there are `versions`, it is of that.
 void map_pieces(const Client& client, std::span<TakenItem> pieces,
                 std::span<const Version> versions = {});
-Result<> check_mapped(const TakenItem& item);
 // To those that have no view: the caller's `buffers`, or else new `memory`.
 Result<> give_buffers(std::span<TakenItem> pieces, const ItemBuffers& buffers, ItemMemory& memory);
 
-// wire::Finish explains the last two.
 struct Finishing {
   const TakenItem* item;
-  Version seal = 0;
-  uint64_t claim = 0;
+  wire::Held lease;
+  bool needs_its_lease = true;
+
+  // wire::Finish explains these two.
+  Version seal() const { return item->parts.empty() ? 0 : lease.item.version; }
+  uint64_t claim() const { return needs_its_lease ? lease.claim : 0; }
 };
 // Fails unless those items, which are of one take, can be given `add` for `count` of them.
 Result<> check_end(std::span<const TakenItem> items, const Additions& add, size_t count,
                    bool goes_on);
-// Item i has the values at `places[i]` of `add`.
+// Item i has the values at `places[i]` of `add`. It finishes none if a view of one has failed.
 std::vector<Result<bool>> finish_items(Core& core, std::span<const Finishing> items,
                                        const Additions& add, std::span<const size_t> places,
                                        bool goes_on);

@@ -54,7 +54,7 @@ void have_tended(Call& call, std::string_view queue, std::span<const wire::Assem
 class TurnEnds {
  public:
   TurnEnds(Call& call, std::span<const Finishing> items, const Additions& add)
-      : call_(call), add_(add), results_(items.size(), true) {
+      : call_(call), add_(add), results_(items.size(), true), staged_(items.size()) {
     keys_.reserve(items.size());
     for (const Finishing& each : items) {
       wire::PartKey& key = keys_.emplace_back(*wire::PartKey::parse(each.item->parts[0].key));
@@ -63,8 +63,8 @@ class TurnEnds {
       key.parts = std::max<size_t>(add.parts.size(), 1);
       key.counted = false;
       key.addition = {.reader = wire::number_of_reader(key.readers, reader).value_or(0),
-                      .ticket = each.seal,
-                      .claim = each.claim,
+                      .ticket = each.seal(),
+                      .claim = each.claim(),
                       .id = call.core().next_write_id()};
     }
   }
@@ -93,10 +93,11 @@ class TurnEnds {
       std::erase_if(left, [&](size_t i) {
         return results_[i].ok() || results_[i].error().code != Errc::kFull;
       });
-      if (count > 0 || left.empty() || (ended.empty() && !call_.pause().ok()))
-        return std::move(results_);
+      if (count > 0 || left.empty() || (ended.empty() && !call_.pause().ok())) break;
       for (const size_t i : left) results_[i] = true;
     }
+    remove_refused_additions();
+    return std::move(results_);
   }
 
  private:
@@ -132,6 +133,9 @@ class TurnEnds {
     const std::vector<Attempted> attempts = put_once(call_, puts, true);
     for (size_t n = 0; n < attempts.size(); ++n) {
       const auto& [result, in_doubt, sent] = attempts[n];
+      if (writes_[n].is_last && in_doubt) staged_[writes_[n].item].clear();
+      if (!writes_[n].is_last && (result.ok() || in_doubt))
+        staged_[writes_[n].item].push_back(writes_[n].key);
       if (!is_going(writes_[n].item)) continue;
       results_[writes_[n].item] =
           result.ok() ? Result<bool>(result->has_value())
@@ -140,11 +144,22 @@ class TurnEnds {
     writes_.clear();
   }
 
+  // They would otherwise hold, until the lease ends, the room that another attempt needs.
+  void remove_refused_additions() {
+    std::vector<FinishItem> parts;
+    for (size_t i = 0; i < results_.size(); ++i) {
+      if (results_[i].ok() || results_[i].error().code == Errc::kUnavailable) continue;
+      for (const std::string& key : staged_[i]) parts.push_back({key});
+    }
+    if (!parts.empty()) write_finishes(call_.core(), parts);
+  }
+
   Call& call_;
   const Additions& add_;
   std::vector<wire::PartKey> keys_;  // What the parts of each addition share.
   std::vector<Write> writes_;
   std::vector<Result<bool>> results_;
+  std::vector<std::vector<std::string>> staged_;  // None where the last part is in doubt.
 };
 
 Result<> ask_all(Call& call, const wire::Inspect& check) {

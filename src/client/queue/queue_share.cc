@@ -10,6 +10,7 @@
 #include "client/process.h"
 #include "client/queue/queue_items.h"
 #include "client/queue/queue_renewer.h"
+#include "client/queue/queue_views.h"
 
 namespace leasehold {
 
@@ -195,6 +196,7 @@ Result<Fetched> Share::fetch(const FetchOptions& options) const {
   auto next = pieces.begin();
   for (TakenItem& item : fetched.items) {
     for (TakenItem& piece : client::pieces_of(item)) piece = std::move(*next++);
+    client::watch_views(item, state_->leases[item.number]);
   }
   return fetched;
 }
@@ -221,9 +223,7 @@ std::vector<Result<bool>> Share::end(std::span<const size_t> indices, const Addi
   for (const size_t index : indices) {
     if (const Result<> valid = client::check_index(index, state_->items.size()); !valid.ok())
       return std::vector<Result<bool>>(indices.size(), valid.error());
-    const TakenItem& item = state_->items[index];
-    const wire::Held& lease = state_->leases[index];
-    items.push_back({&item, item.parts.empty() ? 0 : lease.item.version, lease.claim});
+    items.push_back({&state_->items[index], state_->leases[index]});
   }
   if (items.empty()) return {};
   return client::finish_items(*queue_.cores_->core(), items, add, client::all_indices(items.size()),

@@ -4,8 +4,6 @@ that reads other bytes than were put, while `done` raises nothing and frees the 
 --control leaves the node alone.
 """
 
-# marks: open
-
 import re
 import subprocess
 from pathlib import Path

@@ -4,8 +4,6 @@ batch's own buffers, so later epochs get numbers that nobody put, in the large u
 --control takes with fetch=False.
 """
 
-# marks: open
-
 import numpy as np
 
 from tests.bugs import rig
