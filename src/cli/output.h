@@ -26,7 +26,7 @@ class Output {
   // as sure to succeed as it is to be read.
   bool takes_at_once(uint64_t size) const;
   bool take_back();  // All that has been written. False if that cannot be done.
-  void close();  // So that a pipe's reader sees its end.
+  void close();      // So that a pipe's reader sees its end.
   bool is_standard() const { return is_standard_; }
 
  private:

@@ -66,6 +66,10 @@ void count_addition(Assembly& assembly, const wire::Addition& addition, uint64_t
   assembly.added[addition.reader] += change;
 }
 
+bool has_ticket(const Assembly& assembly, std::string_view reader) {
+  return std::ranges::count(assembly.tickets, reader, &Assembly::Ticket::reader) > 0;
+}
+
 // Parts that are all newer than a seal that has gone are of another item with the same name.
 void note_seal(Assembly& assembly) {
   const auto is_newer = [&](const auto& each) { return each.second.version > assembly.last_seal; };
@@ -82,6 +86,14 @@ bool Assembly::is_written() const {
     return each.second.wanted > 0 && !each.second.counted && !each.second.addition;
   };
   return complete() && wanted > 0 && std::ranges::any_of(parts, says_how_many);
+}
+
+std::bitset<wire::kMaxReaders> Assembly::ended_readers() const {
+  std::bitset<wire::kMaxReaders> ended = dropping;
+  for (const auto& [name, part] : parts) {
+    if (part.addition.kind >= wire::Addition::Kind::kDone) ended.set(part.addition.reader);
+  }
+  return ended;
 }
 
 std::vector<std::string> Assembly::newest_keys() const {
@@ -121,10 +133,22 @@ void Assemblies::count(AssemblyId id, const Assembly& assembly, bool in) {
   if (unsealed) (is_with_readers ? counts_.ready : counts_.unfinished) += in ? 1 : -1;
   if (unsealed && assembly.names > 0 && (by_readers_[assembly.readers] += in ? 1 : -1) == 0)
     by_readers_.erase(assembly.readers);
-  if (!assembly.grows()) return;
-  growing_bytes_ += in ? assembly.bytes : -assembly.bytes;
-  if (assembly.has_readers()) return;  // Each reader drops for itself.
-  in ? void(unfinished_.emplace(assembly.step, id)) : void(unfinished_.erase({assembly.step, id}));
+  if (assembly.grows()) growing_bytes_ += in ? assembly.bytes : -assembly.bytes;
+  if (assembly.has_readers()) return list_for_readers(id, assembly, in);
+  const std::tuple entry(kNoReader, assembly.step, id);
+  if (assembly.grows()) in ? void(unfinished_.insert(entry)) : void(unfinished_.erase(entry));
+}
+
+void Assemblies::list_for_readers(AssemblyId id, const Assembly& assembly, bool in) {
+  const auto readers = static_cast<size_t>(std::ranges::count(assembly.readers, ',')) + 1;
+  if (!assembly.grows() && (!assembly.complete() || assembly.tickets.size() >= readers)) return;
+  ByReader& list = assembly.grows() ? unfinished_ : unticketed_;
+  const std::bitset<wire::kMaxReaders> ended = assembly.ended_readers();
+  for (uint8_t number = 0; const std::string_view name : wire::split_readers(assembly.readers)) {
+    const std::tuple entry(number, assembly.step, id);
+    if (ended[number++] || (assembly.complete() && has_ticket(assembly, name))) continue;
+    in ? void(list.insert(entry)) : void(list.erase(entry));
+  }
 }
 
 void Assemblies::change(AssemblyId id, absl::FunctionRef<void(Assembly&)> work) {
@@ -289,11 +313,21 @@ void Assemblies::note_receipt(AssemblyId id) {
   if (find(id) != nullptr) change(id, [](Assembly& assembly) { assembly.wants_receipt = false; });
 }
 
-std::vector<AssemblyId> Assemblies::drop_unfinished(uint64_t min_step) {
+std::vector<AssemblyId> Assemblies::drop_unfinished(uint64_t min_step,
+                                                    std::optional<uint8_t> reader) {
+  const uint8_t number = reader.value_or(kNoReader);
   std::vector<AssemblyId> dropped;
-  while (!unfinished_.empty() && unfinished_.begin()->first < min_step)
-    end(dropped.emplace_back(unfinished_.begin()->second), Ending::kDropped);
+  const auto last = unfinished_.lower_bound({number, min_step, {}});
+  for (auto next = unfinished_.lower_bound({number, 0, {}}); next != last; ++next)
+    dropped.push_back(std::get<AssemblyId>(*next));
+  for (const AssemblyId id : dropped) reader ? drop_for(id, *reader) : end(id, Ending::kDropped);
   return dropped;
+}
+
+uint64_t Assemblies::lowest_unticketed_step(uint8_t reader) const {
+  const auto first = unticketed_.lower_bound({reader, 0, {}});
+  return first != unticketed_.end() && std::get<0>(*first) == reader ? std::get<1>(*first)
+                                                                     : wire::kNoStep;
 }
 
 bool Assemblies::drop(AssemblyId id) {

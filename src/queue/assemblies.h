@@ -71,12 +71,15 @@ struct Assembly {
   bool is_written() const;
   // Writers may put more, whatever they have said.
   bool is_open() const { return has_readers() && names > 0 && ending == Ending::kNone; }
+  // A seal is stored beside the last part, and may outlast it if a copy refuses that.
+  bool is_finished() const { return has_readers() ? is_written() : seal != 0 && seal == last_seal; }
   bool was_sealed() const { return last_seal != 0; }
   bool complete() const { return names > 0 && names >= wanted && ending == Ending::kNone; }
   bool grows() const {
     return names > 0 && names < wanted && !was_sealed() && ending == Ending::kNone;
   }
-  std::vector<std::string> newest_keys() const;  // One for each name, in their order.
+  std::bitset<wire::kMaxReaders> ended_readers() const;  // With those that are `dropping`.
+  std::vector<std::string> newest_keys() const;          // One for each name, in their order.
   std::vector<std::string> all_keys() const;
   std::string_view name() const;  // Empty if it has no parts.
 };
@@ -116,7 +119,10 @@ class Assemblies {
   void note_no_slot(AssemblyId id);
   bool take_no_slot(AssemblyId id) { return std::exchange(all_.at(id).no_slot, false); }
   void note_receipt(AssemblyId id);
-  std::vector<AssemblyId> drop_unfinished(uint64_t min_step);  // Gives those that it has dropped.
+  // Gives those that it has dropped. Without a `reader`, they are those that have no readers.
+  std::vector<AssemblyId> drop_unfinished(uint64_t min_step, std::optional<uint8_t> reader = {});
+  // Of the complete items that it heads, and whose ticket for that reader is still to be stored.
+  uint64_t lowest_unticketed_step(uint8_t reader) const;
   // For one that this node heads, and that may have no part yet. False if it has ended already.
   bool drop(AssemblyId id);
   void set_led(const Heads& heads, Time now);
@@ -137,9 +143,14 @@ class Assemblies {
   // Every change goes through this, which keeps the sums, and forgets an assembly that has nothing.
   void change(AssemblyId id, absl::FunctionRef<void(Assembly&)> work);
   void count(AssemblyId id, const Assembly& assembly, bool in);
+  void list_for_readers(AssemblyId id, const Assembly& assembly, bool in);
 
   std::map<AssemblyId, Assembly> all_;
-  absl::btree_set<std::pair<uint64_t, AssemblyId>> unfinished_;  // That it heads, by step.
+  // These list items that it heads, by a reader's number and then by step.
+  using ByReader = absl::btree_set<std::tuple<uint8_t, uint64_t, AssemblyId>>;
+  static constexpr uint8_t kNoReader = wire::kMaxReaders;
+  ByReader unfinished_;
+  ByReader unticketed_;
   absl::btree_set<AssemblyId> changed_;
   AssemblyId cursor_;
   uint64_t growing_bytes_ = 0;

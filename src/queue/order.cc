@@ -9,14 +9,19 @@ Order::Place Order::place_of(ItemId id, const Item& item) {
           id.partition};
 }
 
+Order::Ranking* Order::ranking(Item::State state) {
+  if (!by_step_) return nullptr;
+  if (state == Item::State::kReady) return &*by_step_;
+  return state == Item::State::kHeld ? &held_by_step_ : nullptr;
+}
+
 void Order::move(ItemId id, Item& item, Item::State state, Time held_until) {
   if (item.state != Item::State::kIdle) LH_CHECK(line(item.state).erase(place_of(id, item)) == 1);
-  if (by_step_ && item.state == Item::State::kReady)
-    by_step_->erase({item.step, place_of(id, item)});
+  if (Ranking* old = ranking(item.state)) old->erase({item.step, place_of(id, item)});
   note_change(id);
   item.state = state;
   item.held_until = held_until;
-  if (by_step_ && state == Item::State::kReady) by_step_->emplace(item.step, place_of(id, item));
+  if (Ranking* next = ranking(state)) next->emplace(item.step, place_of(id, item));
   if (state != Item::State::kIdle) line(state).insert(line(state).end(), place_of(id, item));
 }
 
@@ -33,13 +38,15 @@ void Order::each(Item::State state, absl::FunctionRef<void(ItemId)> visit) const
 void Order::order_by_step(absl::FunctionRef<const Item&(ItemId)> item_of) {
   if (by_step_) return;
   by_step_.emplace();
-  for (const Place& place : line(Item::State::kReady))
-    by_step_->emplace(item_of({place.partition, place.version}).step, place);
+  for (const Item::State state : {Item::State::kReady, Item::State::kHeld}) {
+    for (const Place& place : line(state))
+      ranking(state)->emplace(item_of({place.partition, place.version}).step, place);
+  }
 }
 
 void Order::set_step(ItemId id, Item& item, uint64_t step) {
-  if (by_step_ && by_step_->erase({item.step, place_of(id, item)}) > 0)
-    by_step_->emplace(step, place_of(id, item));
+  if (Ranking* its = ranking(item.state); its && its->erase({item.step, place_of(id, item)}) > 0)
+    its->emplace(step, place_of(id, item));
   item.step = step;
   note_change(id);
 }
@@ -55,6 +62,14 @@ std::vector<uint64_t> Order::lowest_steps(size_t most) const {
   for (auto next = by_step_->begin(); next != by_step_->end() && steps.size() < most; ++next)
     steps.push_back(next->first);
   return steps;
+}
+
+uint64_t Order::lowest_held_step(uint64_t below, absl::FunctionRef<bool(ItemId)> test) const {
+  for (const auto& [step, place] : held_by_step_) {
+    if (step >= below) break;
+    if (test({place.partition, place.version})) return step;
+  }
+  return below;
 }
 
 Duration Order::longest_wait(Time now) const {

@@ -21,11 +21,13 @@ class Order {
   std::optional<ItemId> first(Item::State state, Time by = kNever) const;
   Duration longest_wait(Time now) const;  // Of the ready items.
 
-  // Ready items are in order of their steps too, but only once a taker has wanted that.
+  // Ready and held items are in order of their steps too, but only once a taker has wanted that.
   void order_by_step(absl::FunctionRef<const Item&(ItemId)> item_of);
   void set_step(ItemId id, Item& item, uint64_t step);
   std::optional<ItemId> lowest_step(uint64_t at_most) const;
   std::vector<uint64_t> lowest_steps(size_t most) const;
+  // The lowest step, under `below`, of a held item that passes the test. Otherwise `below`.
+  uint64_t lowest_held_step(uint64_t below, absl::FunctionRef<bool(ItemId)> test) const;
   void each(Item::State state, absl::FunctionRef<void(ItemId)> visit) const;
 
   // While it is watched, it lists the items that have moved or changed. See Selection.
@@ -45,13 +47,16 @@ class Order {
 
  private:
   using Line = absl::btree_set<Place>;
+  using Ranking = absl::btree_set<std::pair<uint64_t, Place>>;
 
   static Place place_of(ItemId id, const Item& item);
+  Ranking* ranking(Item::State state);  // Null if none is kept.
   Line& line(Item::State state) { return lines_[static_cast<size_t>(state)]; }
   const Line& line(Item::State state) const { return lines_[static_cast<size_t>(state)]; }
 
   std::array<Line, static_cast<size_t>(Item::State::kAside) + 1> lines_;
-  std::optional<absl::btree_set<std::pair<uint64_t, Place>>> by_step_;
+  std::optional<Ranking> by_step_;
+  Ranking held_by_step_;  // It is kept only beside `by_step_`.
   std::optional<std::vector<ItemId>> changed_;
 };
 

@@ -6,8 +6,9 @@ namespace leasehold::queue {
 
 Overdraft::State Overdraft::state() const {
   if (!holder_) return State::kFree;
-  if (allowances_.has(*holder_)) return State::kGrowing;
   const Assembly* assembly = assemblies_.find(*holder_);
+  if (allowances_.has(*holder_) && (assembly == nullptr || !assembly->is_written()))
+    return State::kGrowing;
   return assembly != nullptr && assembly->led && !assembly->grows() ? State::kFinished
                                                                     : State::kFree;
 }

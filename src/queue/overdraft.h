@@ -18,7 +18,7 @@ class Overdraft {
       : assemblies_(assemblies), allowances_(allowances) {}
 
   bool is_held_by(AssemblyId item) const { return holder_ == item && state() == State::kGrowing; }
-  // No head can tell when such an item is finished, so it counts as growing until it goes.
+  // Unless its writers have said how many parts it has, it counts as growing until it goes.
   std::optional<AssemblyId> holder_with_readers() const;
   // `takers_starve` says that they have every finished item, and that the limit has room for more.
   // Beside a holder with readers, it says that one has that and wants more.

@@ -36,7 +36,7 @@ Backlog::Picks QueueState::pick(const wire::Take& request, uint32_t count, Time 
   if (!selection) return backlog.pick(request, count, now, lease);
   Backlog& tickets = parent->backlog;
   const Selection::Bar least_added = bar(now);
-  return tickets.pick(request, count, now, lease, [&] {
+  Backlog::Picks picks = tickets.pick(request, count, now, lease, [&] {
     const std::optional<ItemId> next = request.set_aside
                                            ? tickets.order().first(Item::State::kAside)
                                            : selected().first(request, least_added);
@@ -44,23 +44,38 @@ Backlog::Picks QueueState::pick(const wire::Take& request, uint32_t count, Time 
     if (item != nullptr) tickets.find(*next)->parts = selection->parts_of(*item).size();
     return next;
   });
+  for (const Backlog::Picked& stale : std::exchange(picks.stale, {})) drop_ticket(stale.id);
+  return picks;
 }
 
 std::vector<uint64_t> QueueState::lowest_ready_steps(size_t most, Time now) {
   return selection ? selected().lowest_steps(most, bar(now)) : backlog.lowest_steps(most);
 }
 
+// Of the items that no take can have now, and that no taker is working on: those that are withheld,
+// and those whose taker has lost its connection or has missed a renewal.
+uint64_t QueueState::lowest_returning_step(uint64_t below, Time now, Duration lease) {
+  backlog.order().order_by_step([&](ItemId id) -> const Item& { return *backlog.find(id); });
+  return backlog.order().lowest_held_step(below, [&](ItemId id) {
+    const Item& item = *backlog.find(id);
+    return !item.claimed() || item.held_until < now + lease / 2 ||
+           taker_links.has_closed(item.claim.id);
+  });
+}
+
 // One that has outgrown its size may be waiting for the room that only a take can make.
-uint64_t QueueState::lowest_awaited_step(Time now) {
+uint64_t QueueState::lowest_awaited_step(Time now, Duration lease) {
   QueueState& queue = root();
-  const uint64_t reserved = queue.reservations.lowest_step(
+  uint64_t lowest = queue.reservations.lowest_step(
       now, [&](AssemblyId id) { return queue.quota.holds_back(id) || queue.is_with_readers(id); });
-  if (!selection) return reserved;
+  lowest = holder().lowest_returning_step(lowest, now, lease);
+  if (!selection) return lowest;
+  lowest = std::min(lowest, queue.assemblies.lowest_unticketed_step(reader_number()));
   for (const auto& [step, ticket] : Selection::Steps(selected().lacking())) {
-    if (step >= reserved) break;
+    if (step >= lowest) break;
     if (may_get_its_parts(ticket, now)) return step;
   }
-  return reserved;
+  return lowest;
 }
 
 Result<> QueueState::check_readers(std::string_view readers) {
@@ -96,7 +111,7 @@ void QueueState::describe_seal(AssemblyId id) {
     item->parts_size = assembly.bytes;
     lane_of(ticket.reader)->backlog.set_step({id.partition, ticket.version}, *item, assembly.step);
   }
-  if (assembly.has_readers() && assembly.is_written()) spend(id);
+  if (assembly.is_finished()) spend(id);
   Item* seal = assembly.seal == 0 ? nullptr : backlog.find({id.partition, assembly.seal});
   if (seal == nullptr) return;
   seal->parts = std::max(assembly.names, 1U);
@@ -107,7 +122,13 @@ void QueueState::describe_seal(AssemblyId id) {
 // Once an item is begun, its parts say its step.
 void QueueState::drop_unfinished(uint64_t min_step) {
   if (min_step == 0) return;
-  if (selection) return drop_tickets(min_step);
+  if (selection) {
+    for (const ItemId ticket : selected().below(min_step)) drop_ticket(ticket);
+    Assemblies& items = root().assemblies;
+    for (const AssemblyId id : items.drop_unfinished(min_step, reader_number()))
+      note_dropped(items.find(id)->name());
+    return;
+  }
   for (const AssemblyId id : assemblies.drop_unfinished(min_step))
     note_dropped(assemblies.find(id)->name());
   for (const AssemblyId id : reservations.wholly_below(min_step)) {
@@ -134,8 +155,7 @@ void QueueState::spend(AssemblyId id) {
 wire::ItemPlace QueueState::place_of(AssemblyId id, uint64_t reservation) const {
   const Assembly* assembly = assemblies.find(id);
   const bool is_placed = is_with_readers(id);
-  return {.finished =
-              assembly != nullptr && (assembly->seal != 0 || (is_placed && assembly->is_written())),
+  return {.finished = assembly != nullptr && assembly->is_finished(),
           .renewed = is_placed && reservation == 0,
           .shared = is_placed || reservations.has_live(id, reservation),
           .room = std::max(assembly != nullptr ? assembly->bytes : 0,

@@ -7,6 +7,7 @@
 #include "queue/matcher.h"
 #include "queue/quota.h"
 #include "queue/selection.h"
+#include "queue/taker_links.h"
 #include "queue/turns.h"
 
 namespace leasehold::queue {
@@ -17,6 +18,7 @@ struct QueueState {
   Matcher matcher;
   Reservations reservations;
   Turns turns;
+  TakerLinks taker_links;
   Quota quota{backlog, assemblies, reservations,
               [this](AssemblyId id, Time now) { return readers_starve_beside(id, now); }};
   std::vector<std::string> dropped;  // The names of some that no take has been told of.
@@ -42,7 +44,7 @@ struct QueueState {
   QueueStats stats(Time now);
   Backlog::Picks pick(const wire::Take& request, uint32_t count, Time now, Duration lease);
   std::vector<uint64_t> lowest_ready_steps(size_t most, Time now);
-  uint64_t lowest_awaited_step(Time now);  // See wire::Inspection::lowest_reserved.
+  uint64_t lowest_awaited_step(Time now, Duration lease);  // Of the stragglers.
   // Fails if this node heads items of the queue that have other readers.
   Result<> check_readers(std::string_view readers);
   Result<> check_asker(std::string_view readers = "") {
@@ -67,6 +69,7 @@ struct QueueState {
  private:
   bool is_with_readers(AssemblyId id) const;
   bool readers_starve_beside(AssemblyId id, Time now);
+  uint64_t lowest_returning_step(uint64_t below, Time now, Duration lease);
   void note_dropped(std::string_view item);
   void count_tickets(QueueStats& stats);
   QueueState* lane_of(std::string_view reader);
@@ -83,7 +86,8 @@ struct QueueState {
   void review(ItemId ticket);
   AssemblyId item_of(ItemId ticket);
   bool may_get_its_parts(ItemId ticket, Time now);
-  void drop_tickets(uint64_t min_step);
+  uint8_t reader_number() const;
+  void drop_ticket(ItemId ticket);
 };
 
 }  // namespace leasehold::queue

@@ -121,10 +121,8 @@ bool QueueState::is_gathering(Time now) {
 Selection::Bar QueueState::bar_of_all_but(bool (QueueState::*is_left_out)(Time), Time now) {
   if (!may_hold_back_readers()) return std::nullopt;
   QueueState& queue = root();
-  const wire::ReaderName& own = selection->name();
-  const std::optional<uint8_t> number = wire::number_of_reader(own.readers, own.reader);
-  const uint64_t free = share / 2 / wire::split_readers(own.readers).size();
-  if (!number || queue.assemblies.added_by(*number) <= free + queue.reservations.bytes())
+  const uint64_t free = share / 2 / wire::split_readers(selection->name().readers).size();
+  if (queue.assemblies.added_by(reader_number()) <= free + queue.reservations.bytes())
     return std::nullopt;
   LH_PROBE("queue.reader_paced");
   uint64_t bar = 0;
@@ -158,22 +156,24 @@ bool QueueState::is_in_a_short_batch(ItemId ticket, Time now) {
                                            : has_counted(ticket, now);
 }
 
-// It may if it has a reservation or another reader can work on it, unless one has given it up.
+// It may if another reader can work on it, or if it has a reservation. That counts only while no
+// reader has given the item up, since the missing part may be that reader's.
 // One that waits for the limit, or whose batch does, may need the room that only a take can make.
 bool QueueState::may_get_its_parts(ItemId ticket, Time now) {
   QueueState& queue = root();
   const AssemblyId id = item_of(ticket);
   const Assembly* const item = queue.assemblies.find(id);
-  if (item == nullptr || item->dropping.any() || queue.quota.holds_back(id) ||
-      std::ranges::any_of(Progress::of(*item).readers, &Progress::Reader::has_dropped))
-    return false;
-  bool may = queue.reservations.has_live(id, 0) || !item->coming.empty();
-  for (const Progress::Reader& reader : Progress::of(*item).readers) {
-    if (reader.end != nullptr || reader.name == selection->name().reader) continue;
+  if (item == nullptr || queue.quota.holds_back(id)) return false;
+  bool may = !item->coming.empty();
+  bool is_given_up = false;
+  for (size_t number = 0; const Progress::Reader& reader : Progress::of(*item).readers) {
     const auto others = std::ranges::find(item->tickets, reader.name, &Assembly::Ticket::reader);
     const Item* const known =
         others == item->tickets.end() ? nullptr : queue.find_ticket(id, *others);
-    if (known != nullptr && known->state == Item::State::kAside) return false;
+    const bool has_given_up = item->dropping[number++] || reader.has_dropped() ||
+                              (known != nullptr && known->state == Item::State::kAside);
+    is_given_up |= has_given_up;
+    if (has_given_up || reader.end != nullptr || reader.name == selection->name().reader) continue;
     if (known != nullptr &&
         queue.lane_of(reader.name)->is_in_a_short_batch({id.partition, others->version}, now) &&
         queue.holds_back_some_reader(now))
@@ -191,21 +191,23 @@ bool QueueState::may_get_its_parts(ItemId ticket, Time now) {
              return each->selected().is_fit({id.partition, others->version});
            });
   }
-  return may;
+  return may || (!is_given_up && queue.reservations.has_live(id, 0));
 }
 
-void QueueState::drop_tickets(uint64_t min_step) {
-  for (const ItemId ticket : selected().below(min_step)) {
-    const AssemblyId id = item_of(ticket);
-    const Assembly* const item = root().assemblies.find(id);
-    const Assembly::Ticket* const due =
-        item == nullptr ? nullptr : due_ticket_with(*item, ticket.version);
-    parent->backlog.order().note_change(ticket);
-    if (due == nullptr) continue;
-    LH_PROBE("queue.reader_dropped_an_item");
-    note_dropped(item->name());
-    root().assemblies.drop_for(id, *Progress::of(*item).turn_of(*due));
-  }
+uint8_t QueueState::reader_number() const {
+  return *wire::number_of_reader(selection->name().readers, selection->name().reader);
+}
+
+void QueueState::drop_ticket(ItemId ticket) {
+  const AssemblyId id = item_of(ticket);
+  const Assembly* const item = root().assemblies.find(id);
+  const Assembly::Ticket* const due =
+      item == nullptr ? nullptr : due_ticket_with(*item, ticket.version);
+  parent->backlog.order().note_change(ticket);
+  if (due == nullptr) return;
+  LH_PROBE("queue.reader_dropped_an_item");
+  note_dropped(item->name());
+  root().assemblies.drop_for(id, *Progress::of(*item).turn_of(*due));
 }
 
 }  // namespace leasehold::queue

@@ -86,7 +86,6 @@ void Registry::add(const wire::ItemKey& key, ItemId id, store::Object object, Ti
   } else if (key.seal) {
     queue.assemblies.add_seal({id.partition, key.id}, head.self, id.version);
     queue.describe_seal({id.partition, key.id});
-    queue.spend({id.partition, key.id});
   }
   if (!count) return;
   queue.backlog.inherit(*count, queue.used_at);
@@ -382,7 +381,7 @@ Result<wire::Inspection> Registry::inspect(const wire::Inspect& request) {
                         queue.quota.finished()};
   if (request.min_step > 0) seen.dropped_names = queue.take_dropped();
   if (request.ready_steps > 0) {
-    seen.lowest_reserved = queue.lowest_awaited_step(now);
+    seen.lowest_reserved = queue.lowest_awaited_step(now, lease_time_);
     queue.backlog.admit_arrivals(now);
     seen.ready_steps =
         queue.lowest_ready_steps(std::min(request.ready_steps, wire::kMostReadySteps), now);

@@ -15,6 +15,8 @@ using Queue = Registry::Queue;
 
 constexpr Duration kWithheldFor = 50ms;
 constexpr Duration kOutgrownFor = 2 * wire::kLongestWaitForATurn;  // Its writer says so after each.
+constexpr Duration kLongestTick = 500ms;
+constexpr Duration kTimeToCatchUp = 2s;
 constexpr const char* kLapsed = "the node's membership has lapsed";
 
 // It is all zeros if there is none.
@@ -29,6 +31,12 @@ std::optional<wire::PartKey> part_in(const store::Shard& shard, store::Object ob
   const bool is_part = key && is_item(object) &&
                        shard.partition_of(hash_key(object.key())) == key->assembly().partition;
   return is_part ? key : std::nullopt;
+}
+
+bool has_receipt(const store::Shard& shard, std::string_view queue, AssemblyId item) {
+  const std::string key = wire::seal_key(queue, item);
+  const store::Object seal = shard.find(Key(key));
+  return shard.readable(seal) && cluster::is_receipt(seal);
 }
 
 // How long ago its ttl has ended, if it has.
@@ -68,11 +76,15 @@ void Service::observe_part(const store::Shard& shard, store::Object object, bool
 void Service::observe_reservation(const store::Shard& shard, store::Object object, bool live) {
   const std::optional<wire::ReservationKey> key = wire::ReservationKey::parse(object.key());
   if (!key || shard.partition_of(hash_key(object.key())) != key->assembly().partition) return;
-  const std::string seal = wire::seal_key(key->queue, key->assembly());
-  registry_.note_reservation(*key, live, live && shard.readable(shard.find(Key(seal))));
+  registry_.note_reservation(*key, live, live && has_receipt(shard, key->queue, key->assembly()));
 }
 
+// A node that has stood still first reads the renewals that have come meanwhile.
 void Service::remove_ended_reservations(Context& context) {
+  const Time now = clock_.now();
+  if (const Duration away = now - std::exchange(last_tick_, now); away > kLongestTick)
+    caught_up_at_ = now + std::min(away, kTimeToCatchUp);
+  if (now < caught_up_at_) return;
   for (const auto& [partition, key] : registry_.take_ended_reservations()) {
     const Locked at = engine_->replica.lock(context, partition);
     if (at.partition.ready && at.role().is_head() && at.pending_for(Key(key)) == nullptr)
@@ -84,10 +96,7 @@ void Service::remove_ended_reservations(Context& context) {
 // Until its item has a receipt, an expired part is all that would tell a new process of the name.
 bool Service::needs_expired(const store::Shard& shard, store::Object object) {
   const std::optional<wire::PartKey> key = part_in(shard, object);
-  if (!key) return false;
-  const std::string seal_text = wire::seal_key(key->queue, key->assembly());
-  const store::Object seal = shard.find(Key(seal_text));
-  if (shard.readable(seal) && cluster::is_receipt(seal)) return false;
+  if (!key || has_receipt(shard, key->queue, key->assembly())) return false;
   const Duration overdue = *overdue_by(shard, object);
   return registry_.note_expired(*key, object, overdue) && overdue < wire::kReceiptLasts;
 }
@@ -331,7 +340,6 @@ void Service::on(Context& context, const wire::Take& request, Waiter& waiter) {
     queue.wanted_at = now;
     queue.share = queue.selection ? request.share : 0;
     queue.drop_unfinished(request.min_step);
-    if (request.min_step > 0) delivery.dropped_names = queue.take_dropped();
     // A take that does not wait must find a put that has returned, and may overtake its
     // confirmation.
     if (request.wait <= 0s && request.via != wire::Take::Via::kLead)
@@ -339,8 +347,13 @@ void Service::on(Context& context, const wire::Take& request, Waiter& waiter) {
     Matcher::Plan plan = request.set_aside ? Matcher::Plan{.here = request.count}
                                            : queue.matcher.plan(request, queue.supply(now), now);
     picks = queue.pick(request, plan.here, now, lease_time());
-    if (!picks.taken.empty()) holder = queue.holder().name;
-    if (!picks.taken.empty()) queue.quota.gathering() = {};
+    if (request.min_step > 0) delivery.dropped_names = queue.take_dropped();
+    if (!picks.taken.empty()) {
+      holder = queue.holder().name;
+      queue.quota.gathering() = {};
+      if (request.by_step)
+        queue.holder().taker_links.note_granted(request.claim, waiter, now, lease_time());
+    }
     frees_readers = !picks.taken.empty() && queue.may_hold_back_readers();
     if (!picks.stale.empty()) delivery.dropped = queue.backlog.stats(now).dropped;
     delivery.leads = std::move(plan.leads);
@@ -445,6 +458,10 @@ void Service::on(Context& context, const wire::Hold& request, Waiter& waiter) {
   if (!request.only_asks) {
     const bool heads_all = registry_.hold(request, lease_time());
     for (const wire::Held& held : request.items) save(context, request.queue, held.item);
+    registry_.with(request.queue, [&](Queue& queue, Time now) {
+      for (const wire::Held& held : request.items)
+        queue.taker_links.note_renewed(held.claim, waiter, now, lease_time());
+    });
     if (!heads_all) return waiter.reply(Status::kWrongNode);
   }
   const wire::Standings standings{engine_->replica.store().options().timing.ttl,

@@ -108,6 +108,8 @@ class Service final : public cluster::QueueService {
   AnnouncedReaders announced_readers_;
   PrefixFence fence_;
   ForwardTime clock_;  // Only tick() reads it.
+  Time last_tick_ = kNever;
+  Time caught_up_at_{0};
   cluster::Engine* engine_ = nullptr;
 };
 

@@ -80,6 +80,26 @@ Ruling rule_on_names(const Assembly& item, const PartKey& part) {
   return {};
 }
 
+// What a writer has given as the item's `parts`, or 0.
+uint32_t count_said(const Assembly& item) {
+  for (const auto& [name, part] : item.parts) {
+    if (!part.addition && !part.counted && part.wanted > 0) return part.wanted;
+  }
+  for (const auto& [name, key] : item.coming) {
+    const PartKey part = *PartKey::parse(key);
+    if (!part.addition && !part.counted && part.parts > 0) return part.parts;
+  }
+  return 0;
+}
+
+// A load raises the count to that of the saved parts, so a lower one may be the writers' own.
+Ruling rule_on_count(const Assembly& item, const PartKey& part) {
+  const uint32_t said = part.parts == 0 ? 0 : count_said(item);
+  if (said == 0 || said == part.parts || (part.parts < said && item.complete())) return {};
+  return {Status::kInvalid,
+          fmt::format("the item was begun with parts={}, not {}", said, part.parts)};
+}
+
 Ruling rule_on_lease(Registry::Queue& queue, const Assembly& item, const PartKey& part) {
   const Addition& addition = part.addition;
   const Progress& progress = Progress::of(item);
@@ -113,8 +133,10 @@ std::vector<std::string> first_tickets(const Assembly& item, const PartKey& part
   }
   std::vector<std::string> keys;
   if (item.complete() || !item.tickets.empty() || names != std::max(wanted, 1U)) return keys;
-  for (const std::string_view reader : wire::split_readers(part.readers))
-    keys.push_back(wire::ticket_key(part.queue, reader, part.assembly(), 0));
+  const std::bitset<wire::kMaxReaders> ended = item.ended_readers();
+  for (size_t number = 0; const std::string_view reader : wire::split_readers(part.readers)) {
+    if (!ended[number++]) keys.push_back(wire::ticket_key(part.queue, reader, part.assembly(), 0));
+  }
   return keys;
 }
 
@@ -122,13 +144,13 @@ std::vector<std::string> first_tickets(const Assembly& item, const PartKey& part
 std::vector<std::string> keys_to_put(std::string_view queue, AssemblyId id, const Assembly& item) {
   std::vector<std::string> keys;
   const Progress& progress = Progress::of(item);
-  for (uint8_t number = 0; item.complete() && number < progress.readers.size(); ++number) {
+  for (uint8_t number = 0; item.is_open() && number < progress.readers.size(); ++number) {
     const Progress::Reader& reader = progress.readers[number];
     if (reader.end != nullptr || is_ending_its_turn(item, number)) continue;
     const auto is_its_own = [&](const auto& ticket) { return progress.turn_of(ticket) == number; };
     if (item.dropping[number]) {
       keys.push_back(PartKey::end_mark(queue, id, Addition::Kind::kDropped, number).text());
-    } else if (std::ranges::none_of(item.tickets, is_its_own)) {
+    } else if (item.complete() && std::ranges::none_of(item.tickets, is_its_own)) {
       keys.push_back(wire::ticket_key(queue, reader.name, id, reader.round));
     }
   }
@@ -150,10 +172,8 @@ Ruling rule_on(const cluster::Locked& at, Registry::Queue& queue, const PartKey&
     return {Status::kInvalid, "the item was begun with other readers"};
   if (const Assembly::Part* stored = stored_as(*item, part)) return {.stored_as = stored->key};
   if (is_loaded) return is_given_out(at, part, *item) ? too_late_to_load(part) : Ruling{};
-  if (part.addition) {
-    Ruling ruling = rule_on_lease(queue, *item, part);
-    if (ruling.refusal != Status::kOk || !ruling.stored_as.empty()) return ruling;
-  }
+  Ruling ruling = part.addition ? rule_on_lease(queue, *item, part) : rule_on_count(*item, part);
+  if (ruling.refusal != Status::kOk || !ruling.stored_as.empty()) return ruling;
   if (part.addition.is_last()) {
     // The rest went when its lease lapsed, though the taker has taken that up again.
     const auto is_its_own = [&](const Assembly::Part* each) {

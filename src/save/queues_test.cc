@@ -52,7 +52,9 @@ Entry part_of(std::string_view item, std::string_view name, wire::Addition addit
 
 TEST(ExpiredParts, LeaveOfTheirItemOnlyAReceipt) {
   const std::string seal = wire::seal_key("q", wire::AssemblyId::of("q", "ended"));
-  Entries entries{part_of("ended", "a"), part_of("ended", "b"), part_of("other", "a"),
+  Entries entries{part_of("ended", "a"),
+                  part_of("ended", "b"),
+                  part_of("other", "a"),
                   {.key = seal, .retention = {.keep = true}}};
   entries[0].retention.ttl = -1ns;
   settle_queues(entries);

@@ -56,6 +56,8 @@ class Reservation {
     return true;
   }
 
+  Reserver::Renewing renew() const { return {call_.core().part<Reserver>(), key_, ttl_}; }
+
   void withdraw() {
     if (may_be_stored_) withdraw_briefly(call_.core(), key_.text());
   }
@@ -184,8 +186,10 @@ Result<bool> reserve(Core& core, const Reserving& task) {
 
 // It asks even if this client has a reservation, since a clear or a load may have removed that.
 Result<> put_in_a_place(Call& call, const Reserving& task, absl::FunctionRef<PlaceIs()> put) {
+  LH_TRY(call.core().part<Reserver>().start());
   Reservation reservation(call, task, Reservation::For::kAPut);
   LH_TRY(reservation.run());
+  const Reserver::Renewing renewing = reservation.renew();
   if (put() == PlaceIs::kUnused) reservation.withdraw();
   return {};
 }

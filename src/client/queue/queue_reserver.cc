@@ -13,6 +13,15 @@ constexpr Duration kLongestRound = 8s;
 
 }  // namespace
 
+Reserver::Renewing::Renewing(Reserver& reserver, const wire::ReservationKey& key, Duration ttl)
+    : reserver_(reserver), queue_(key.queue), name_(key.text()) {
+  const Time now = boot_time();
+  const Time due = now + ttl / 4;
+  const Lock lock(reserver.mutex_);
+  reserver.entries_[Name(queue_, name_)] = {{name_, key.step, now}, {key.assembly()}, ttl, due};
+  reserver.background_.wake_by(due);
+}
+
 std::optional<std::string> Reserver::keep(const wire::ReservationKey& key, Time since,
                                           Duration ttl) {
   const Time due = Claims::renewal_time(since, ttl);

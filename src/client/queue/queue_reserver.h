@@ -20,6 +20,20 @@ class Reserver {
     Time sure_until{0};  // It cannot have lapsed before.
   };
 
+  // While it exists, all of one item's reservations are renewed, whoever has made them.
+  class Renewing {
+   public:
+    Renewing(Reserver& reserver, const wire::ReservationKey& key, Duration ttl);
+    Renewing(const Renewing&) = delete;
+    Renewing& operator=(const Renewing&) = delete;
+    ~Renewing() { reserver_.forget(queue_, name_); }
+
+   private:
+    Reserver& reserver_;
+    const std::string_view queue_;
+    const std::string name_;  // Of its entry.
+  };
+
   explicit Reserver(Core& core) : core_(core) {}
 
   Result<> start() { return background_.start(); }

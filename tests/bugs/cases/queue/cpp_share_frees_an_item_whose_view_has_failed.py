@@ -47,4 +47,7 @@ rig.tell(worker)
 said = rig.hear(worker, 30)
 worker.wait(30)
 left = len(cluster.c.queue("q").take(1, wait=5))
-rig.verdict(left == 0 or "an error" not in said, f"done gave {said} for 7, and {left} of 1 items can be taken")
+rig.verdict(
+    left == 0 or "an error" not in said,
+    f"done gave {said} for 7, and {left} of 1 items can be taken",
+)

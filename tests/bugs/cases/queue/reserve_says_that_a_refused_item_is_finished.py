@@ -4,8 +4,6 @@ which it returns, since `reserve` says that they are finished, though nothing wa
 --control: the cluster keeps one copy, so no second copy refuses a put that its head has taken.
 """
 
-# marks: open
-
 import contextlib
 import re
 import time
