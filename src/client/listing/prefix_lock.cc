@@ -185,11 +185,13 @@ Result<> PrefixLock::confirm() {
   }
 }
 
-uint64_t PrefixLock::next_write_id() {
+uint64_t id_of_write(uint64_t lock, uint32_t number) {
   constexpr uint64_t kScatter = 0x9e3779b1;  // It is odd, so no two writes get one id.
-  const uint64_t first = wire::load_of(request_.id) * wire::kWritesOfALoad;
-  return first + ++writes_ * kScatter % wire::kWritesOfALoad;
+  const uint64_t first = wire::load_of(lock) * wire::kWritesOfALoad;
+  return first + (lock + number * kScatter) % wire::kWritesOfALoad;
 }
+
+uint64_t PrefixLock::next_write_id() { return id_of_write(request_.id, ++writes_); }
 
 Writer PrefixLock::writer() {
   return {[this] { return next_write_id(); }, [this] { return confirm(); }};

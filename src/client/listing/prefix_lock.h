@@ -10,6 +10,10 @@
 
 namespace leasehold::client {
 
+// A node's log of writes keeps only the low 52 bits of an id. So each lock's ids start from a point
+// of their own, or a retry could pass for another lock's write of the same number.
+uint64_t id_of_write(uint64_t lock, uint32_t number);
+
 class PrefixLock {
  public:
   using Use = wire::LockPrefix::Use;
