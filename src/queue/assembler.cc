@@ -98,7 +98,9 @@ bool Assembler::screen(const Locked& at, cluster::Upload& put) {
   using Kind = Assemblies::Admission::Kind;
   const wire::PartKey given = *wire::PartKey::parse(put.op.key);
   wire::PartKey begun = as_begun(at, given);
-  if (begun.step == wire::kNoStep && !begun.addition) begun.step = reserved_step(begun);
+  const bool is_loaded = (put.op.id & wire::kLoadsBit) != 0;  // It has the step that it had.
+  if (begun.step == wire::kNoStep && !begun.addition && !is_loaded)
+    begun.step = reserved_step(begun);
   if (begun.weak_hash != given.weak_hash || begun.step != given.step) {
     const std::string key = begun.text();
     put.op.key = std::string_view(key);
