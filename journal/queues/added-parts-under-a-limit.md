@@ -38,3 +38,19 @@ Two readers each add 100 KB to 320 tiny items, on three nodes. A trainer needs b
 | 1 | 64 | 64 | 49 | 40, 42 | 0.4, 0.5 |
 
 The last row shows what is left. Each node may give each taker a whole batch before it knows how much that will grow, and here a batch grows by 18 times a node's share. Only `reserve(size=)` tells it beforehand.
+
+## Why it was removed
+
+It was never released. A model tester found these in its first ten minutes, with no fault:
+
+| What happened | Cause |
+|---|---|
+| A reader was held back for good in a queue at 65% of its limit, on 8 nodes | Each node judged by its own share, and names fall unevenly. On 60 nodes some node is nearly always over its share |
+| A taker that started again with no limit was still held back | The node kept the last share that a take had told it, and no take came while it offered nothing |
+| `stale="wait"` passed over a straggler that was within its reserved size | It was held back from its scorer |
+| The queue still reached 6 times its limit while a trainer waited for a straggler, and 19 times beside an idle taker of other parts | Each node guessed what takers wanted from its own items |
+
+The first is the design and not a slip: no node can tell that the whole queue is over its limit. A stalled job is worse than the old bug, which only uses memory and has two exact remedies, `max_items` and `reserve(size=)`. So the pacing is gone, with its four tests, and the bug is open again as in 0.4.0.
+A fix needs a census of the whole queue that a node keeps for all of its takers.
+
+`queue/reader_is_held_back_in_a_queue_under_its_limit`, `queue/taker_with_no_limit_is_held_back` and `queue/straggler_within_its_size_is_passed_over` guard against a second try's stalls.

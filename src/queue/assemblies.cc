@@ -60,12 +60,6 @@ bool has_writers_part(const Assembly& assembly, std::string_view name) {
   return std::any_of(first, end, [](const auto& each) { return !each.second.addition; });
 }
 
-void count_addition(Assembly& assembly, const wire::Addition& addition, uint64_t change) {
-  if (!addition || change == 0 || addition.reader >= wire::kMaxReaders) return;
-  assembly.added.resize(std::max<size_t>(assembly.added.size(), addition.reader + 1));
-  assembly.added[addition.reader] += change;
-}
-
 bool has_ticket(const Assembly& assembly, std::string_view reader) {
   return std::ranges::count(assembly.tickets, reader, &Assembly::Ticket::reader) > 0;
 }
@@ -127,8 +121,6 @@ void Assemblies::count(AssemblyId id, const Assembly& assembly, bool in) {
   if (!assembly.led || assembly.parts.empty()) return;
   const bool unsealed = !assembly.was_sealed() && assembly.ending == Ending::kNone;
   counts_.bytes += in ? assembly.bytes : -assembly.bytes;
-  for (size_t reader = 0; reader < assembly.added.size(); ++reader)
-    added_[reader] += in ? assembly.added[reader] : -assembly.added[reader];
   const bool is_with_readers = assembly.has_readers() && assembly.complete();
   if (unsealed) (is_with_readers ? counts_.ready : counts_.unfinished) += in ? 1 : -1;
   if (unsealed && assembly.names > 0 && (by_readers_[assembly.readers] += in ? 1 : -1) == 0)
@@ -218,7 +210,6 @@ void Assemblies::add(AssemblyId id, bool led, const wire::PartKey& key, Assembly
       assembly.names += has_writers_part(assembly, key.name) ? 0 : 1;
     }
     assembly.bytes += size;
-    count_addition(assembly, key.addition, size);
     part.counted = key.counted;
     assembly.parts.emplace(key.name, std::move(part));
   });
@@ -229,7 +220,6 @@ void Assemblies::remove(AssemblyId id, std::string_view name, Version version, u
     const auto part = find_part(assembly, name, version);
     if (part == assembly.parts.end()) return;
     const bool was_added(part->second.addition);
-    count_addition(assembly, part->second.addition, -size);
     assembly.parts.erase(part);
     assembly.names -= was_added || has_writers_part(assembly, name) ? 0 : 1;
     if (assembly.parts.empty()) assembly.dropping.reset();

@@ -59,7 +59,6 @@ struct Assembly {
   // These are for an item with readers. See progress.h.
   std::string readers;
   std::vector<Ticket> tickets;
-  std::vector<uint64_t> added;  // Bytes, by each reader's number. It ends with the last to add any.
   std::bitset<wire::kMaxReaders> dropping;  // The readers whose takes have found it too old.
   mutable std::shared_ptr<const struct Progress> progress;  // Null after a change.
 
@@ -133,8 +132,7 @@ class Assemblies {
   void look_again(AssemblyId id) { changed_.insert(id); }
 
   bool empty() const { return all_.empty(); }
-  uint64_t growing_bytes() const { return growing_bytes_; }           // Of those that it heads.
-  uint64_t added_by(uint8_t reader) const { return added_[reader]; }  // Likewise.
+  uint64_t growing_bytes() const { return growing_bytes_; }  // Of those that it heads.
   // Of the items that it heads: how many have each list of readers, which may be empty.
   const std::map<std::string, uint64_t, std::less<>>& by_readers() const { return by_readers_; }
   const QueueStats& stats() const { return counts_; }
@@ -154,7 +152,6 @@ class Assemblies {
   absl::btree_set<AssemblyId> changed_;
   AssemblyId cursor_;
   uint64_t growing_bytes_ = 0;
-  std::array<uint64_t, wire::kMaxReaders> added_{};
   std::map<std::string, uint64_t, std::less<>> by_readers_;
   QueueStats counts_;
 };

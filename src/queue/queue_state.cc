@@ -10,8 +10,7 @@ constexpr size_t kMostDroppedNames = 65536;
 }  // namespace
 
 Supply QueueState::supply(Time now) {
-  return selection ? selected().supply(now, bar(now))
-                   : Supply{backlog.ready(), backlog.oldest(now)};
+  return selection ? selected().supply(now) : Supply{backlog.ready(), backlog.oldest(now)};
 }
 
 QueueStats QueueState::stats(Time now) {
@@ -35,11 +34,9 @@ Backlog::Picks QueueState::pick(const wire::Take& request, uint32_t count, Time 
                                 Duration lease) {
   if (!selection) return backlog.pick(request, count, now, lease);
   Backlog& tickets = parent->backlog;
-  const Selection::Bar least_added = bar(now);
   Backlog::Picks picks = tickets.pick(request, count, now, lease, [&] {
-    const std::optional<ItemId> next = request.set_aside
-                                           ? tickets.order().first(Item::State::kAside)
-                                           : selected().first(request, least_added);
+    const std::optional<ItemId> next =
+        request.set_aside ? tickets.order().first(Item::State::kAside) : selected().first(request);
     const Assembly* item = next ? root().assemblies.find(item_of(*next)) : nullptr;
     if (item != nullptr) tickets.find(*next)->parts = selection->parts_of(*item).size();
     return next;
@@ -48,8 +45,8 @@ Backlog::Picks QueueState::pick(const wire::Take& request, uint32_t count, Time 
   return picks;
 }
 
-std::vector<uint64_t> QueueState::lowest_ready_steps(size_t most, Time now) {
-  return selection ? selected().lowest_steps(most, bar(now)) : backlog.lowest_steps(most);
+std::vector<uint64_t> QueueState::lowest_ready_steps(size_t most) {
+  return selection ? selected().lowest_steps(most) : backlog.lowest_steps(most);
 }
 
 // Of the items that no take can have now, and that no taker is working on: those that are withheld,
@@ -73,7 +70,7 @@ uint64_t QueueState::lowest_awaited_step(Time now, Duration lease) {
   lowest = std::min(lowest, queue.assemblies.lowest_unticketed_step(reader_number()));
   for (const auto& [step, ticket] : Selection::Steps(selected().lacking())) {
     if (step >= lowest) break;
-    if (may_get_its_parts(ticket, now)) return step;
+    if (may_get_its_parts(ticket)) return step;
   }
   return lowest;
 }

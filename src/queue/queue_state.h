@@ -30,20 +30,16 @@ struct QueueState {
   QueueState* parent = nullptr;
   std::vector<QueueState*> children;
   std::optional<Selection> selection;
-  Time wanted_at{0};   // By a taker of the selection.
-  uint64_t share = 0;  // Of the limit, as the last of those has said.
 
   QueueState& root() { return parent == nullptr ? *this : parent->root(); }
   QueueState& holder() { return selection ? *parent : *this; }  // Of the items that takers get.
   void adopt(QueueState& child, const wire::ReaderName& its_name);
   void disown(QueueState& child);
 
-  // Whether a taker's leaving with items may let another reader's have some.
-  bool may_hold_back_readers() { return share != 0 && root().quota.used() > share; }
   Supply supply(Time now);
   QueueStats stats(Time now);
   Backlog::Picks pick(const wire::Take& request, uint32_t count, Time now, Duration lease);
-  std::vector<uint64_t> lowest_ready_steps(size_t most, Time now);
+  std::vector<uint64_t> lowest_ready_steps(size_t most);
   uint64_t lowest_awaited_step(Time now, Duration lease);  // Of the stragglers.
   // Fails if this node heads items of the queue that have other readers.
   Result<> check_readers(std::string_view readers);
@@ -73,19 +69,13 @@ struct QueueState {
   void note_dropped(std::string_view item);
   void count_tickets(QueueStats& stats);
   QueueState* lane_of(std::string_view reader);
-  bool holds_back_some_reader(Time now);
-  // These are for a lane.
+  // This is for a lane.
   bool has_counted(ItemId ticket, Time now);  // For a take that is gathering its batch.
-  bool is_in_a_short_batch(ItemId ticket, Time now);
   // These are for a selection.
-  Selection& selected();        // It is brought up to date.
-  bool lacks_items(Time now);   // For the batch of a take with a Gathering.
-  bool is_gathering(Time now);  // The same, or the limit may keep them from it.
-  Selection::Bar bar(Time now) { return bar_of_all_but(&QueueState::is_gathering, now); }
-  Selection::Bar bar_of_all_but(bool (QueueState::*is_left_out)(Time), Time now);
+  Selection& selected();  // It is brought up to date.
   void review(ItemId ticket);
   AssemblyId item_of(ItemId ticket);
-  bool may_get_its_parts(ItemId ticket, Time now);
+  bool may_get_its_parts(ItemId ticket);
   uint8_t reader_number() const;
   void drop_ticket(ItemId ticket);
 };

@@ -103,63 +103,17 @@ Selection& QueueState::selected() {
   return *selection;
 }
 
-bool QueueState::lacks_items(Time now) {
-  return quota.gathering().lacks_more_than(selected().supply(now, std::nullopt).ready, now);
-}
-
-// Items that are held back cannot fill its batch, or two readers could each wait for the other.
-bool QueueState::is_gathering(Time now) {
-  if (now >= quota.gathering().until) return false;
-  const Selection::Bar highest = bar_of_all_but(&QueueState::lacks_items, now);
-  return quota.gathering().lacks_more_than(selected().supply(now, highest).ready, now);
-}
-
-// Additions cannot wait for room, since a reader holds items that the others need. So takes do.
-// Over the limit, a reader that has added much gets no item that has grown less than one which
-// another reader could take. The item that has grown most is never held back, unless some reader
-// has yet to come. Items that are in takers' hands hold nothing back, so a batch can be filled.
-Selection::Bar QueueState::bar_of_all_but(bool (QueueState::*is_left_out)(Time), Time now) {
-  if (!may_hold_back_readers()) return std::nullopt;
-  QueueState& queue = root();
-  const uint64_t free = share / 2 / wire::split_readers(selection->name().readers).size();
-  if (queue.assemblies.added_by(reader_number()) <= free + queue.reservations.bytes())
-    return std::nullopt;
-  LH_PROBE("queue.reader_paced");
-  uint64_t bar = 0;
-  for (QueueState* lane : queue.children) {
-    if (lane == parent || lane->backlog.ready() == 0) continue;
-    if (lane->children.empty()) return UINT64_MAX;
-    QueueState* const latest =
-        *std::ranges::max_element(lane->children, {}, &QueueState::wanted_at);
-    if (!(latest->*is_left_out)(now)) bar = std::max(bar, latest->selected().most_added());
-  }
-  return bar;
-}
-
-bool QueueState::holds_back_some_reader(Time now) {
-  return std::ranges::any_of(children, [&](QueueState* lane) {
-    return std::ranges::any_of(lane->children, [&](QueueState* each) {
-      return each->selected().holds_back_any(each->bar(now));
-    });
-  });
-}
-
 bool QueueState::has_counted(ItemId ticket, Time now) {
   return std::ranges::any_of(children, [&](QueueState* each) {
-    return each->is_gathering(now) && each->selected().is_fit(ticket);
+    return each->quota.gathering().lacks_more_than(each->supply(now).ready, now) &&
+           each->selected().is_fit(ticket);
   });
-}
-
-bool QueueState::is_in_a_short_batch(ItemId ticket, Time now) {
-  const Item& known = *backlog.find(ticket);
-  return known.state == Item::State::kHeld ? known.claim.take == Claim::Take::kWaits
-                                           : has_counted(ticket, now);
 }
 
 // It may if another reader can work on it, or if it has a reservation. That counts only while no
 // reader has given the item up, since the missing part may be that reader's.
-// One that waits for the limit, or whose batch does, may need the room that only a take can make.
-bool QueueState::may_get_its_parts(ItemId ticket, Time now) {
+// One that waits for the limit may need the room that only a take can make.
+bool QueueState::may_get_its_parts(ItemId ticket) {
   QueueState& queue = root();
   const AssemblyId id = item_of(ticket);
   const Assembly* const item = queue.assemblies.find(id);
@@ -174,19 +128,11 @@ bool QueueState::may_get_its_parts(ItemId ticket, Time now) {
                               (known != nullptr && known->state == Item::State::kAside);
     is_given_up |= has_given_up;
     if (has_given_up || reader.end != nullptr || reader.name == selection->name().reader) continue;
-    if (known != nullptr &&
-        queue.lane_of(reader.name)->is_in_a_short_batch({id.partition, others->version}, now) &&
-        queue.holds_back_some_reader(now))
-      return false;
     if (known == nullptr || known->state != Item::State::kReady || others->round != reader.round) {
       may = true;
       continue;
     }
     const std::vector<QueueState*>& takes = queue.lane_of(reader.name)->children;
-    const auto holds_it_back = [&](QueueState* each) {
-      return each->selected().holds_back({id.partition, others->version}, each->bar(now));
-    };
-    if (std::ranges::any_of(takes, holds_it_back)) return false;
     may |= takes.empty() || std::ranges::any_of(takes, [&](QueueState* each) {
              return each->selected().is_fit({id.partition, others->version});
            });

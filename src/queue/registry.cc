@@ -368,7 +368,7 @@ Result<wire::Inspection> Registry::inspect(const wire::Inspect& request) {
   Queue& queue = *known;
   const Time now = read_clock();
   if (request.checks_readers) LH_TRY(queue.check_asker(request.readers));
-  if (is_of_a_reader) queue.used_at = queue.wanted_at = now;
+  if (is_of_a_reader) queue.used_at = now;
   if (request.borrows) {
     queue.quota.lend();
     queue.used_at = now;
@@ -384,9 +384,8 @@ Result<wire::Inspection> Registry::inspect(const wire::Inspect& request) {
     seen.lowest_reserved = queue.lowest_awaited_step(now, lease_time_);
     queue.backlog.admit_arrivals(now);
     seen.ready_steps =
-        queue.lowest_ready_steps(std::min(request.ready_steps, wire::kMostReadySteps), now);
+        queue.lowest_ready_steps(std::min(request.ready_steps, wire::kMostReadySteps));
     queue.quota.gathering() = {request.ready_steps, now + Gathering::kLasts};
-    if (queue.may_hold_back_readers()) dispatch(queue.root(), now);
     queue.root().quota.serve(now);
   }
   return seen;

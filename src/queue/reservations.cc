@@ -14,7 +14,6 @@ void Reservations::index(AssemblyId item, bool in) {
   if (const std::optional<Summary> summary = of(item)) {
     const std::pair place(summary->lowest_step, item);
     in ? void(by_step_.insert(place)) : void(by_step_.erase(place));
-    bytes_ += in ? summary->size : -summary->size;
   }
   for (const auto& [id, entry] : all_.at(item)) {
     if (entry.due == kNever) continue;

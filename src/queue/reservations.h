@@ -45,7 +45,6 @@ class Reservations {
   std::optional<Summary> of(AssemblyId item) const;
   bool has_live(AssemblyId item, uint64_t other_than) const;
   uint64_t items() const { return by_step_.size(); }
-  uint64_t bytes() const { return bytes_; }
   uint64_t items_but(absl::FunctionRef<bool(AssemblyId)> is_left_out) const;
   // It leaves out the outgrown too.
   uint64_t lowest_step(Time now, absl::FunctionRef<bool(AssemblyId)> is_left_out) const;
@@ -80,7 +79,6 @@ class Reservations {
   std::map<AssemblyId, std::map<uint64_t, Entry>> all_;
   absl::btree_set<std::pair<uint64_t, AssemblyId>> by_step_;  // Each item once, by its lowest.
   absl::btree_set<std::pair<Time, Name>> by_due_;
-  uint64_t bytes_ = 0;
 };
 
 }  // namespace leasehold::queue

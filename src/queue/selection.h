@@ -16,30 +16,19 @@ class Selection {
  public:
   using Steps = absl::btree_set<std::pair<uint64_t, ItemId>>;
 
-  // If it is set, takers get only the items to which readers have added at least so many bytes, and
-  // first those with the most. See QueueState::bar().
-  using Bar = std::optional<uint64_t>;
-
   explicit Selection(wire::ReaderName name) : name_(std::move(name)) {}
   const wire::ReaderName& name() const { return name_; }
 
   void add(ItemId id, const Item& ticket, const Assembly& item);
   void remove(ItemId id);
   bool is_fit(ItemId id) const;
-  bool holds_back(ItemId id, Bar bar) const {
-    return bar && is_fit(id) && entries_.at(id).added < *bar;
-  }
-  bool holds_back_any(Bar bar) const {
-    return bar && !by_growth_.empty() && ~by_growth_.rbegin()->first < *bar;
-  }
   // What a take fetches. For an item that lacks all of those, it is whatever the item has.
   std::vector<const Assembly::Part*> parts_of(const Assembly& item) const;
 
   // These are of the fit ones.
-  Supply supply(Time now, Bar bar) const;
-  std::optional<ItemId> first(const wire::Take& request, Bar bar) const;
-  std::vector<uint64_t> lowest_steps(size_t most, Bar bar) const;
-  uint64_t most_added() const { return by_growth_.empty() ? 0 : ~by_growth_.begin()->first; }
+  Supply supply(Time now) const;
+  std::optional<ItemId> first(const wire::Take& request) const;
+  std::vector<uint64_t> lowest_steps(size_t most) const;
 
   const Steps& lacking() const { return lacking_; }
   std::vector<ItemId> below(uint64_t step) const;  // Fit or not.
@@ -48,15 +37,12 @@ class Selection {
   struct Entry {
     Order::Place place;
     uint64_t step;
-    uint64_t added;
   };
-  using Ranking = absl::btree_set<std::pair<uint64_t, Order::Place>>;
 
   const wire::ReaderName name_;
   absl::btree_map<ItemId, Entry> entries_;
   absl::btree_set<Order::Place> by_age_;
-  Ranking by_step_;
-  Ranking by_growth_;  // By the complement of `added`.
+  absl::btree_set<std::pair<uint64_t, Order::Place>> by_step_;
   Steps lacking_;
 };
 

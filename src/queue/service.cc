@@ -331,14 +331,11 @@ void Service::on(Context& context, const wire::Take& request, Waiter& waiter) {
   wire::Delivery delivery{.ttl = engine_->replica.store().options().timing.ttl};
   Backlog::Picks picks;
   bool parked = false;
-  bool frees_readers = false;
   Result<> agreed;
   std::string holder;  // Of the items.
   const bool known = with_queue(request.queue, waiter, [&](Queue& queue, Time now) {
     if (queue.matcher.abandoned(request.claim)) return;
     if (agreed = queue.check_asker(); !agreed.ok()) return;
-    queue.wanted_at = now;
-    queue.share = queue.selection ? request.share : 0;
     queue.drop_unfinished(request.min_step);
     // A take that does not wait must find a put that has returned, and may overtake its
     // confirmation.
@@ -354,7 +351,6 @@ void Service::on(Context& context, const wire::Take& request, Waiter& waiter) {
       if (request.by_step)
         queue.holder().taker_links.note_granted(request.claim, waiter, now, lease_time());
     }
-    frees_readers = !picks.taken.empty() && queue.may_hold_back_readers();
     if (!picks.stale.empty()) delivery.dropped = queue.backlog.stats(now).dropped;
     delivery.leads = std::move(plan.leads);
     delivery.cold = plan.cold;
@@ -373,7 +369,6 @@ void Service::on(Context& context, const wire::Take& request, Waiter& waiter) {
   if (!known || parked) return;
   if (!agreed.ok()) return waiter.reply(Status::kInvalid, 0, agreed.error().message);
   deliver(context, request, picks, delivery);
-  if (frees_readers) registry_.dispatch(wire::root_of(request.queue));
   Handout handout{std::move(holder), request.claim, std::move(delivery), std::move(waiter)};
   handout.delivery.items.empty() ? answer(handout) : registry_.send(std::move(handout));
 }
@@ -664,7 +659,6 @@ void Service::on(Context& context, const wire::Decided& /*request*/, Waiter& wai
 
 void Service::on(Context& /*context*/, const wire::QueueNotice& notice, Waiter& waiter) {
   with_queue(notice.queue, waiter, [&](Queue& queue, Time now) {
-    if (notice.kind == wire::QueueNotice::Kind::kWant && notice.count > 0) queue.wanted_at = now;
     queue.drop_unfinished(notice.min_step);
     queue.matcher.hear(notice, now);
     queue.matcher.dispatch(queue.supply(now), now);

@@ -119,9 +119,9 @@ constexpr std::array kPartsProbes{"queue.item_withheld", "queue.part_repeated", 
 constexpr std::array kReservingProbes{"queue.reservation_lapsed", "queue.reservation_withdrawn",
                                       "queue.turn_lapsed", "sim.no_place",
                                       "sim.reservation_dropped"};
-constexpr std::array kPipelineProbes{
-    "queue.addition_after_its_lease", "queue.staged_part_removed", "queue.reader_dropped_an_item",
-    "queue.load_met_a_given_item",    "queue.reader_paced",        "sim.stalled_load_finished"};
+constexpr std::array kPipelineProbes{"queue.addition_after_its_lease", "queue.staged_part_removed",
+                                     "queue.reader_dropped_an_item", "queue.load_met_a_given_item",
+                                     "sim.stalled_load_finished"};
 constexpr std::array kSavesProbes{"sim.fragment_refused", "sim.prefix_saved_whole"};
 
 thread_local uint64_t running_seed = 0;

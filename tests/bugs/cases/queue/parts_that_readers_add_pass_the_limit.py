@@ -3,6 +3,8 @@ trainer takes none. Looks for a queue of over twice its limit. --control: each p
 with that size.
 """
 
+# marks: open
+
 import contextlib
 
 import leasehold
