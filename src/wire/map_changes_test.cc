@@ -90,8 +90,8 @@ TEST(MapChanges, ThatDoNotFitAreRefused) {
   EXPECT_FALSE(follow(&held, at({0}) + "x"));
   EXPECT_FALSE(follow(&held, encode(changes)));
   const auto picking = [&](uint16_t kind, uint16_t expected = 0) {
-    return encode(changes) + encode(std::vector{expected}) + encode(std::vector{kind}) +
-           encode(std::vector<uint16_t>{0});
+    return encode(changes) + encode(changes.lost_singles) + encode(std::vector{expected}) +
+           encode(std::vector{kind}) + encode(std::vector<uint16_t>{0});
   };
   EXPECT_TRUE(follow(&held, picking(0)));
   EXPECT_FALSE(follow(&held, picking(1)));
