@@ -3,6 +3,8 @@
 namespace leasehold::wire {
 namespace {
 
+constexpr size_t kMostReplies = 64;
+
 void code_reply(auto& coder, auto& map, auto& expected, auto& folded, auto& places) {
   coder(map.cluster, map.epoch, map.author, map.copies, map.lost_partitions, map.members,
         folded.kinds, map.hashing, map.single_prefixes.hashes, map.lost_singles, expected,
@@ -36,6 +38,14 @@ PublishedMap::PublishedMap(std::shared_ptr<const PartitionMap> map, const Publis
 }
 
 std::string PublishedMap::since(uint32_t epoch) const {
+  epoch = std::min(epoch, map_->epoch);
+  const Lock lock(mutex_);
+  if (const auto known = replies_.find(epoch); known != replies_.end()) return known->second;
+  if (replies_.size() == kMostReplies) replies_.erase(replies_.begin());
+  return replies_[epoch] = encode_since(epoch);
+}
+
+std::string PublishedMap::encode_since(uint32_t epoch) const {
   std::vector<uint16_t> places;
   for (size_t id = 0; id < changed_.size(); ++id) {
     if (changed_[id] > epoch) places.push_back(id);

@@ -2,9 +2,11 @@
 // of maps, and thousands of clients want each, just when the cluster has least to spare.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <mutex>
 
+#include "base/mutex.h"
 #include "wire/partition_map.h"
 
 namespace leasehold::wire {
@@ -20,10 +22,15 @@ class PublishedMap {
   size_t members() const { return map_->members.size(); }
 
  private:
+  std::string encode_since(uint32_t epoch) const;
+
   std::shared_ptr<const PartitionMap> map_;
   std::vector<uint32_t> changed_;
   mutable std::once_flag encoded_;
   mutable std::string whole_;
+  // A crowd of clients asks for the same few changes.
+  mutable Mutex mutex_;
+  mutable std::map<uint32_t, std::string> replies_ ABSL_GUARDED_BY(mutex_);  // By epoch.
 };
 
 // On the wire, partitions that are alike go once. Those of one replica set mostly are.
