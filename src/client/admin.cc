@@ -98,6 +98,7 @@ class StatsRound final : public client::Conversation {
   void on_failure(size_t /*member*/, const Error& error, bool /*sent*/) override {
     if (failure_.code == Errc::kUnavailable) failure_ = error;
   }
+  rpc::Effect effect() const override { return rpc::Effect::kNone; }
 
   bool patience_is_over_;  // For a member to come up.
   std::vector<NodeStats> nodes_;

@@ -16,10 +16,10 @@ constexpr uint64_t kWindow = 2 * kMiB;
 constexpr uint64_t kRingWindow = 32 * kKiB;
 // With a batch on top, this is within what a node lets one connection have waiting.
 constexpr size_t kMostRequests = 2048;
-// TCP tries ever more rarely after a cut, so a new connection is through sooner. A node that is
-// only slow keeps its connection for longer, or its late grants could not be released.
+// TCP tries ever more rarely after a cut, so a new connection is through sooner.
 constexpr Duration kResetCutAfter = 1s;
-constexpr Duration kResetSlowAfter = 8s;
+// A relay may acknowledge bytes for a node that it has lost. No node that runs is this late.
+constexpr Duration kResetDeafAfter = 30s;
 constexpr Duration kSurelyOpenFor = 10ms;
 constexpr Duration kDoubtFarEndAfter = 1s;
 constexpr Duration kWatchPathAfter = 100ms;
@@ -28,11 +28,6 @@ constexpr Duration kGatherFor = 5ms;
 constexpr Duration kTrimAfter = 1s;
 constexpr Duration kReadLateGrantsEvery = 100ms;
 constexpr Duration kLookAtLateOnesEvery = 2s;  // At dials, and other replies.
-
-bool worth_resetting(wire::Channel& channel, Duration silence) {
-  return silence >= kResetSlowAfter || (silence >= kResetCutAfter && channel.rings() == nullptr &&
-                                        !wire::all_acknowledged(channel.fd()));
-}
 
 template <typename Chosen>
 void erase_flows(absl::InlinedVector<Flow*, 2>& flows, Chosen chosen) {
@@ -71,7 +66,9 @@ void Connection::attach(Flow& flow, Time now) {
 void Connection::detach(Flow& flow, Time now) {
   const bool begun = turn_ == &flow && open() && !flow.finished();
   const bool interrupted = flow.failure && flow.failure->code == Errc::kInterrupted;
-  if (interrupted && open() && turn_ == nullptr) flow.withdraw();
+  const bool lasting = flow.effect == Effect::kLasting;
+  if ((interrupted || (lasting && flow.unanswered > 0)) && open() && turn_ == nullptr)
+    flow.withdraw();
   flow.stream = nullptr;
   const auto is_it = [&](const Flow* each) { return each == &flow; };
   erase_flows(flows_, is_it);
@@ -84,18 +81,27 @@ void Connection::detach(Flow& flow, Time now) {
     moved_at_ = std::max(moved_at_, flow.moved_at);
     held_up_.front()->wake();
   }
-  if (flow.unanswered > 0) {
-    requests_.for_each([&](uint32_t /*id*/, Request& request) {
-      if (request.flow == &flow) request.flow = nullptr;
-    });
-  }
+  if (flow.unanswered > 0) disown_requests(flow, now);
   // Only a request with a lasting effect has bytes that are not the connection's own.
-  const bool lasting = flow.effect == Effect::kLasting;
   if (begun || (lasting && flow.queued_to > out_.sent())) return close_under_waiters();
-  if (flow.unanswered == 0 || !open()) return;
-  const bool silent =
-      stream_.replies_due > 0 && worth_resetting(channel_, now - stream_.silent_since);
-  if ((lasting && !interrupted) || (silent && !flow.parked)) close(given_up(), false);
+  if (flow.unanswered == 0 || !open() || flow.parked) return;
+  const bool is_deaf = stream_.replies_due > 0 && now - stream_.silent_since >= kResetDeafAfter;
+  if (is_deaf || is_cut(now)) close(given_up(), false);
+}
+
+void Connection::disown_requests(const Flow& flow, Time now) {
+  const Duration wait =
+      flow.is_prompt() ? Lateness::counted(now - flow.moved_at, flow.allowance) : 0s;
+  requests_.for_each([&](uint32_t /*id*/, Request& request) {
+    if (request.flow != &flow) return;
+    request.flow = nullptr;
+    request.given_up_after_ms = static_cast<uint16_t>(std::max<int64_t>(wait / 1ms, 0));
+  });
+}
+
+bool Connection::is_cut(Time now) {
+  return stream_.replies_due > 0 && now - stream_.silent_since >= kResetCutAfter && !has_rings() &&
+         wire::is_resending(channel_.fd());
 }
 
 void Connection::close_under_waiters() {
@@ -163,7 +169,7 @@ void Connection::check_far_end(const Flow& flow, Time now) {
     if (path_->is_forgotten(now)) return close_as_forgotten(now);
   }
   if (role_ != wire::Role::kControl || flow.silence_timeout != kNever || turn_ != nullptr ||
-      has_output() || now - moved_at_ < kDoubtFarEndAfter)
+      has_output() || now - moved_at_ < kDoubtFarEndAfter + flow.allowance)
     return;
   wire::append_request(out_.text(), requests_.submit({}), wire::Ping{});
 }
@@ -230,13 +236,19 @@ void Connection::complete(uint32_t id, const wire::Frame& frame, Time now) {
   stream_.silent_since = now;
   if (Flow* const flow = request.flow) {
     --flow->unanswered;
+    flow->longest_wait = std::max(flow->longest_wait, now - flow->moved_at);
     flow->moved_at = now;
     // A Busy may stand for a node that has stopped.
     if (flow->releases != 0 && frame.header.status != wire::Status::kBusy)
       stream_.endpoint->releases.confirm(stream_.id, std::exchange(flow->releases, 0));
     flow->on_reply(request.number, frame, now);
     if (flow->finished()) flow->wake();
-  } else if (request.effect == Effect::kLease && frame.header.status == wire::Status::kOk) {
+    return;
+  }
+  stream_.endpoint->note_late_answer(now);
+  // The reply may have lain unread, so all that is known is how long its flow had waited.
+  stream_.endpoint->lateness.note_at_least(request.effect, request.given_up_after_ms * 1ms, now);
+  if (request.effect == Effect::kLease && frame.header.status == wire::Status::kOk) {
     wire::Release release;
     wire::Decoder{frame.body}(release.token);
     stream_.endpoint->releases.add({&release, 1}, now);
@@ -309,7 +321,7 @@ void Connection::rest() {
 bool Connection::take_up(Time now) {
   needs_probe_ =
       open() && std::chrono::abs(now - std::max(moved_at_, looked_at_)) >= kSurelyOpenFor;
-  return !hopeless(now);
+  return !hopeless(now) && !is_cut(now);
 }
 
 void Connection::on_probed(int16_t events, Time now) {
@@ -362,13 +374,18 @@ void Connection::close(const Error& why, bool nodes_fault) {
   node.releases.send_again(stream_.id);
   stream_.replies_due = stream_.grants_due = 0;
   requests_.for_each([&](uint32_t id, const Request& /*request*/) { requests_.complete(id); });
+  const Flow* failed = nullptr;
   for (Flow* flow : flows_) {
     if (flow->failure || (was_open && flow->finished())) continue;
     fail_flow(*flow, node, why, was_open);
+    failed = flow;
     flow->unanswered = 0;
     flow->displaced |= needs_probe_;
-    if (nodes_fault && !needs_probe_) node.note_failure(boot_time());
   }
+  if (failed == nullptr || !nodes_fault || needs_probe_) return;
+  node.note_failure(boot_time());
+  if (role_ == wire::Role::kControl && why.code == Errc::kUnavailable)
+    node.budget.note_waste(*failed->failure);
 }
 
 // The node has just answered by another way, and the idle connections to it are as old as this one.

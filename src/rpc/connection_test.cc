@@ -153,6 +153,37 @@ TEST_F(Connections, ALateGrantsReleaseDoesNotStayBehindAFullSocket) {
   EXPECT_TRUE(endpoint_.releases.has_unsent());
 }
 
+TEST_F(Connections, OutlastEveryRequestThatIsGivenUpAndWithdrawWhatLasts) {
+  struct Undoing final : Waiting {
+    using Waiting::Waiting;
+    void withdraw() override { ++withdrawals; }
+    int withdrawals = 0;
+  };
+  Paired connection(endpoint_, wire::Role::kControl);
+  Time now = kNow;
+  for (const Effect effect : {Effect::kLasting, Effect::kLease, Effect::kNone}) {
+    Undoing flow(endpoint_, signal_);
+    flow.effect = effect;
+    connection.attach(flow, now);
+    connection.submit(flow, 0);
+    flow.failure = Error{Errc::kUnavailable, "no answer"};
+    connection.detach(flow, now += 9s);
+    EXPECT_TRUE(connection.open());
+    EXPECT_EQ(flow.withdrawals, effect == Effect::kLasting ? 1 : 0);
+  }
+}
+
+TEST_F(Connections, ATimeoutCountsAgainstItsNodeOnlyOnceTheLateAnswerHasCome) {
+  Paired connection(endpoint_, wire::Role::kControl);
+  connection.attach(flow_, kNow - 200ms);
+  const uint32_t id = connection.submit(flow_, 0);
+  connection.detach(flow_, kNow);
+  EXPECT_EQ(endpoint_.lateness.allowance(Effect::kNone, kNow), 0s);
+  connection.deliver({.id = id}, wire::Empty{});
+  EXPECT_GT(endpoint_.lateness.allowance(Effect::kNone, kNow), 400ms);
+  EXPECT_TRUE(flow_.replies.empty());
+}
+
 TEST_F(Connections, OneThatDiedWhileIdleDisplacesItsFlowAndBlamesNoNode) {
   Paired connection(endpoint_, wire::Role::kControl);
   connection.node = Fd();

@@ -12,7 +12,9 @@ namespace {
 constexpr Duration kConnectTime = 1500ms;
 // The node's kernel has the connection, so it is probably in a queue, where a new one would be
 // last.
-constexpr Duration kGreetingTime = 8s;
+constexpr Duration kChallengeTime = 8s;
+// The node itself has spoken. It welcomes its clients in turn, as it has time for them.
+constexpr Duration kWelcomeTime = 30s;
 // An answer that has lain unused for so long may be out of date.
 constexpr Duration kNameTime = 1min;
 
@@ -95,7 +97,8 @@ bool Dial::hopeless(Time now) const {
   pollfd state{.fd = fd(), .events = POLLOUT | POLLRDHUP};
   poll(&state, 1, 0);
   if ((state.revents & ~POLLOUT) != 0) return true;
-  return now - moved_at_ > (state.revents == POLLOUT ? kGreetingTime : kConnectTime);
+  if (handshake_->challenged()) return now - moved_at_ > kWelcomeTime;
+  return now - moved_at_ > (state.revents == POLLOUT ? kChallengeTime : kConnectTime);
 }
 
 }  // namespace leasehold::rpc

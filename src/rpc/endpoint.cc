@@ -7,6 +7,11 @@ namespace leasehold::rpc {
 namespace {
 
 constexpr Duration kGiveUpReleases = 60s;  // After their leases have expired.
+// Each connection counts against its node's limit. One is kept, since to greet all its clients
+// again takes a node seconds.
+constexpr Duration kKeepSparesFor = 10s;
+constexpr int kKeptForLateness = 64;
+constexpr Duration kLongestSlowFor = 32s;
 
 }  // namespace
 
@@ -36,6 +41,14 @@ Stream* Endpoint::open_stream(Reactor& reactor, Time now) {
   return connection != nullptr ? &connection->stream() : nullptr;
 }
 
+void Endpoint::note_slow(Time now) {
+  if (!slow(now)) {
+    slow_for_ = next_slow_for_.load();
+    next_slow_for_ = std::min(2 * slow_for_.load(), kLongestSlowFor);
+  }
+  slow_at_ = now.count();
+}
+
 std::string Endpoint::why_tcp() const {
   const Lock lock(mutex_);
   return why_tcp_;
@@ -56,7 +69,12 @@ Duration Endpoint::tidy(Time now) {
     const Lock lock(mutex_);
     std::erase_if(segments_, [](const auto& each) { return !each.second->alive(each.first); });
   }
-  return std::min({control_.tidy(now), fetch_.tidy(now), uploads_.tidy(now), waits_.tidy(now)});
+  // Calls that wait longer overlap more, and a late node can least afford to greet their spares.
+  const Duration keep = kKeepSparesFor + kKeptForLateness * lateness.allowance(Effect::kLasting, now);
+  Duration later = kNever;
+  for (Pool* pool : {&control_, &fetch_, &uploads_, &waits_})
+    later = std::min(later, pool->tidy(keep, now));
+  return later;
 }
 
 bool Endpoint::has_segment() const {

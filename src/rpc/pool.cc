@@ -5,9 +5,6 @@
 namespace leasehold::rpc {
 namespace {
 
-// Each connection counts against its node's limit. One is kept, since to greet all its clients
-// again takes a node seconds.
-constexpr Duration kKeepSparesFor = 10s;
 constexpr Duration kDropTogether = 1s;
 
 }  // namespace
@@ -41,7 +38,7 @@ void Pool::keep(std::unique_ptr<Connection> connection) {
   idle_.insert(place, std::move(connection));
 }
 
-Duration Pool::tidy(Time now) {
+Duration Pool::tidy(Duration keep_spares_for, Time now) {
   const Lock lock(mutex_);
   if (Connection* const last = last_.exchange(nullptr)) idle_.emplace_back(last);
   Duration later = kNever;
@@ -51,7 +48,7 @@ Duration Pool::tidy(Time now) {
   const Connection* const last_used = idle_.empty() ? nullptr : idle_.back().get();
   std::erase_if(idle_, [&](const auto& connection) {
     if (connection.get() == last_used) return false;
-    const Duration left = kKeepSparesFor - connection->idle_for(now);
+    const Duration left = keep_spares_for - connection->idle_for(now);
     if (left > 0s) later = std::min(later, std::max(left, kDropTogether));
     return left <= 0s;
   });

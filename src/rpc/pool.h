@@ -24,7 +24,7 @@ class Pool {
   static void give_back(std::unique_ptr<Connection> connection);
   // Drops the dead and the spares that have long been idle, and has the rest do their chores. Gives
   // how long until there may be more.
-  Duration tidy(Time now);
+  Duration tidy(Duration keep_spares_for, Time now);
   // After tidy(), that of a connection by shared memory, or -1. It hangs up if its node ends.
   int socket_of_rings();
   void drop_spares();

@@ -253,6 +253,13 @@ bool all_acknowledged(int socket) {
   return ioctl(socket, SIOCOUTQ, &bytes) == 0 && bytes == 0;
 }
 
+bool is_resending(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_retransmits > 0 || info.tcpi_probes > 1;
+}
+
 uint64_t unacknowledged(int socket) {
   int bytes = 0;
   return ioctl(socket, SIOCOUTQ, &bytes) == 0 ? std::max(bytes, 0) : 0;

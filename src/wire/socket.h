@@ -88,7 +88,10 @@ std::optional<size_t> transferred(ssize_t result);
 void hang_up(int socket);
 // Whether the peer's kernel is known to have all that was sent.
 bool all_acknowledged(int socket);
-// How much of that it may still lack. It is 0 if the socket cannot tell.
+// Whether the peer's kernel has let an acknowledgement fall overdue. It never does so just because
+// its process is late, or has no room for more.
+bool is_resending(int socket);
+// How much of what was sent it may still lack. It is 0 if the socket cannot tell.
 uint64_t unacknowledged(int socket);
 
 // Gives how many bytes had arrived, which may be 0. Descriptors travel only over Unix sockets.

@@ -26,16 +26,19 @@ void Stream::after(Duration delay, void (Stream::*step)()) {
 
 void Stream::connect(Machine& machine) {
   machine_ = &machine;
+  host_.wiretap.dialled();
   after(host_.fleet.network.delay(), &Stream::try_to_connect);
 }
 
-void Stream::try_to_connect() {
+bool Stream::is_cut() const {
   const Network& network = host_.fleet.network;
-  if (!network.passes(host_.life->host, machine_->host) ||
-      !network.passes(machine_->host, host_.life->host) ||
-      (!machine_->process && !machine_->refuses)) {
-    return after(kConnectAgain, &Stream::try_to_connect);
-  }
+  return !network.passes(host_.life->host, machine_->host) ||
+         !network.passes(machine_->host, host_.life->host) ||
+         (!machine_->process && !machine_->refuses);
+}
+
+void Stream::try_to_connect() {
+  if (is_cut()) return after(kConnectAgain, &Stream::try_to_connect);
   if (!machine_->process) return hang_up();
   socket_.emplace(machine_->process->accept(host_.life, wire::Role::kControl));
   socket_->in->listen({[this](std::string_view bytes) {

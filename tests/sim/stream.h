@@ -16,6 +16,7 @@ class Stream final : public Descriptor, public std::enable_shared_from_this<Stre
   void connect(Machine& machine);
   void hang_up();
   void uncork();
+  bool is_cut() const;
   int events() const override;
   // These return as the system calls do.
   ssize_t send(std::span<const iovec> parts, bool corked);

@@ -1,6 +1,7 @@
 // The client's clock, chance and sockets. The linker sends each call of NAME to __wrap_NAME, for
 // every name that CMakeLists.txt finds here. No real socket is ever made.
 #include <netdb.h>
+#include <netinet/tcp.h>
 #include <sys/eventfd.h>
 
 #include "stream.h"
@@ -59,6 +60,7 @@ extern "C" {
 void __real_randombytes_buf(void* bytes, size_t size);
 int __real_getaddrinfo(const char* name, const char* port, const addrinfo* hints, addrinfo** found);
 int __real_gethostname(char* name, size_t size);
+int __real_getsockopt(int fd, int level, int name, void* value, socklen_t* size);
 int __real_close(int fd);
 
 int __wrap_nanosleep(const timespec* time, timespec* /*left*/) {
@@ -102,6 +104,13 @@ int __wrap_socket(int /*domain*/, int /*type*/, int /*protocol*/) {
 
 int __wrap_setsockopt(int /*fd*/, int /*level*/, int /*name*/, const void* /*value*/,
                       socklen_t /*size*/) {
+  return 0;
+}
+
+int __wrap_getsockopt(int fd, int level, int name, void* value, socklen_t* size) {
+  if (level != IPPROTO_TCP || name != TCP_INFO)
+    return __real_getsockopt(fd, level, name, value, size);
+  static_cast<tcp_info*>(value)->tcpi_retransmits = at<Stream>(fd).is_cut() ? 1 : 0;
   return 0;
 }
 

@@ -31,6 +31,7 @@ class Wiretap {
   virtual void heard(const Request& request, const wire::Frame& reply) = 0;
   // A connection has not taken all that it was given, so the rest may never be seen to leave.
   virtual void held_back() {}
+  virtual void dialled() {}
 };
 
 // Whether a write can have taken effect, going by what the nodes have said of its attempts.

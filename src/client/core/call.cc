@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kLongWait = 2s;  // A silent node has left the map by then.
 constexpr Duration kFirstPause = 50us;
 constexpr Duration kLongestPause = 80ms;
+// What outlasts a failover is retried more rarely.
+constexpr int kPausesInAnOutage = 16;
+constexpr Duration kMostAddedToAPause = 400ms;
 constexpr Duration kPollEvery = 20ms;
 constexpr Duration kLookAroundEvery = 150ms;
 constexpr Duration kLongestNap = 160ms;
@@ -43,6 +46,10 @@ Call Call::briefly(Duration limit) {
   return call;
 }
 
+Call Call::patiently(Duration limit) {
+  return briefly(limit + core_->timeouts.allowance(boot_time()));
+}
+
 Call Call::following_the_map(Core& core, Duration limit) {
   Call call = in_background(core, limit);
   call.brief_ = false;
@@ -61,6 +68,7 @@ Call Call::one_attempt(Duration wait, Duration silence_timeout, Duration for_eac
   call.silence_timeout_ = call.least_silence_ = silence_timeout;
   call.for_each_mib_ = for_each_mib;
   call.waits_ = wait + silence_timeout > kLongWait;
+  call.allows_for_a_wait_ = wait > 0s;
   call.stopwatch_ = stopwatch_;
   call.parent_ = this;
   return call;
@@ -74,6 +82,17 @@ void Call::sent_value(uint64_t size, Time now) {
       std::max(*silence_timeout_, std::min(least_silence_ + mib * for_each_mib_, longest));
   waits_ |= *silence_timeout_ > kLongWait;
   progressed(now);
+}
+
+void Call::allow_for_lateness(Duration allowance) {
+  if (!silence_timeout_) return;
+  const Duration more = std::min(allowance - for_lateness_, parent_->deadline_ - deadline_);
+  if (more <= 0s) return;
+  for_lateness_ += more;
+  least_silence_ += more;
+  *silence_timeout_ += more;
+  deadline_ += more;
+  waits_ |= *silence_timeout_ > kLongWait;
 }
 
 void Call::test_silences(Duration first, SilenceTest is_silent) {
@@ -164,7 +183,10 @@ Result<> Call::pause() {
                  fail(Errc::kUnavailable, "gave up after {}: {}",
                       format_duration(core_->options.timeout), why_.empty() ? "no answer" : why_));
   }
-  const Duration longest = std::min(kFirstPause * (1 << std::min(pauses_, 16)), kLongestPause);
+  if (pauses_ == 0) first_paused_at_ = boot_time();
+  const Duration overdue = std::max<Duration>(boot_time() - first_paused_at_ - kLongWait, 0s);
+  const Duration longest = std::min(kFirstPause * (1 << std::min(pauses_, 16)), kLongestPause) +
+                           std::min(overdue / kPausesInAnOutage, kMostAddedToAPause);
   if (pauses_++ > 0)
     rpc::sleep(std::min<Duration>(longest / 2 + Duration(random()) % (longest / 2), left));
   if (boot_time() - started_ > kCheckMapAfter) core_->router.refresh(*this);

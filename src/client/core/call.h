@@ -19,6 +19,7 @@ class Call {
   // These never fetch the map, and end on time.
   static Call in_background(Core& core, Duration limit);
   Call briefly(Duration limit);
+  Call patiently(Duration limit);  // The same, with an allowance for the cluster's lateness.
   // One in the background that does fetch the map.
   static Call following_the_map(Core& core, Duration limit);
   // The same, but not even its task's interruption ends it.
@@ -29,6 +30,8 @@ class Call {
   // it passes the value on.
   Call one_attempt(Duration wait, Duration silence_timeout, Duration for_each_mib = {});
   void sent_value(uint64_t size, Time now);
+  // For one attempt, which is to ask a node with that allowance for lateness.
+  void allow_for_lateness(Duration allowance);
   // For one attempt. It counts as interrupted once `has_better` says so, which is asked now and
   // then while it makes no progress.
   void leave_when(std::function<bool()> has_better) { has_better_ = std::move(has_better); }
@@ -48,6 +51,11 @@ class Call {
   Call* map_follower() { return !brief_ ? this : waits_ ? parent_ : nullptr; }
   bool brief() const { return brief_; }
   bool is_one_attempt() const { return silence_timeout_.has_value(); }
+  bool allows_for_a_wait() const { return allows_for_a_wait_; }  // Of one attempt.
+  // Whether what it sends is more than a caller's first attempt. See rpc::Budget.
+  bool is_extra() const {
+    return is_one_attempt() ? parent_->is_extra() : background_ || pauses_ > 0;
+  }
   bool background() const { return background_; }
   // Gives the first cluster that it was bound to.
   uint64_t bind_to_cluster(uint64_t id) { return cluster_ != 0 ? cluster_ : cluster_ = id; }
@@ -89,17 +97,20 @@ class Call {
   std::optional<Duration> silence_timeout_;  // Of one attempt.
   Duration least_silence_{0};
   Duration for_each_mib_{0};
+  Duration for_lateness_{0};  // It is part of `least_silence_`.
   std::function<bool()> has_better_;
   Duration test_after_ = kNever;
   SilenceTest is_silent_;
   Time moved_at_{0};
   Time polled_at_;
+  Time first_paused_at_{0};  // Since it last made progress.
   uint64_t random_;
   uint64_t cluster_ = 0;
   int pauses_ = 0;
   bool brief_ = false;
   bool background_ = false;
   bool waits_ = false;  // It is one attempt, which may last long.
+  bool allows_for_a_wait_ = false;
   bool interrupted_ = false;
   bool is_interruptible_ = true;
   Call* parent_ = nullptr;  // Of a brief call.

@@ -6,6 +6,7 @@
 #include "client/core/router.h"
 #include "client/core/sign_of_life.h"
 #include "client/core/sockets.h"
+#include "client/core/timeouts.h"
 #include "rpc/executor.h"
 
 namespace leasehold::client {
@@ -29,6 +30,7 @@ class Core {
   const uint64_t salt;  // Spreads clients over the copies of a hot object.
   Router router;
   Hedging hedging;
+  Timeouts timeouts{options.timeout};
   uint64_t closing_job = 0;  // Only a node's own client sets it. See wire::Remove.
 
   std::atomic<bool> closed{false};  // Its client has gone, and only leases keep it.

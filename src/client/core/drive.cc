@@ -18,6 +18,7 @@ constexpr Duration kStalledAfter = 200ms;
 constexpr Duration kFairTime = 200ms;
 constexpr Duration kAskOthersAfter = 200ms;
 constexpr Duration kAskOthersEvery = 160ms;  // On average.
+constexpr int kLooksInASilence = 12;         // So they grow rarer once a failover is overdue.
 constexpr Duration kAskOthersWhileParked = 2s;
 constexpr Duration kDoubtReachAfter = 1s;
 constexpr size_t kWitnesses = 3;
@@ -31,10 +32,15 @@ bool is_over(const Flow& flow) {
 bool is_fetch(const Flow& flow) { return flow.role == wire::Role::kFetch; }
 
 // A fetch has no other node to turn to, and its failure fails a read under a live lease.
-Duration timeout_of(const Flow& flow) {
+Duration timeout_when_calm(const Flow& flow) {
   if (is_open(flow)) return flow.silence_timeout;
   if (is_fetch(flow)) return flow.stream->connection.resolving() ? kNever : flow.silence_timeout;
   return std::clamp(flow.silence_timeout, kLeastDialTimeout, kDialTimeout);
+}
+
+Duration timeout_of(const Flow& flow) {
+  const Duration timeout = timeout_when_calm(flow);
+  return timeout == kNever ? kNever : timeout + flow.allowance;
 }
 
 bool is_due(const Flow& flow, Time now) {
@@ -46,10 +52,6 @@ bool is_due(const Flow& flow, Time now) {
 bool is_long_transfer(const Flow& flow) {
   const bool is_sending = flow.queued_to > (flow.sending() ? 0 : flow.stream->out.sent());
   return flow.moved_at - flow.began_at > kAdvanceAfter && (is_fetch(flow) || is_sending);
-}
-
-bool is_answered_read(const Flow& flow) {
-  return flow.effect != rpc::Effect::kLasting && !flow.failure && !flow.parked && !flow.queues;
 }
 
 // Thousands of fetches may be in line for a connection. Each is woken when its turn comes.
@@ -82,6 +84,30 @@ void attach_again(rpc::Reactor& reactor, Flow& flow, Time now) {
 void give_up(Flow& flow, Errc code, std::string_view why) {
   flow.failure = fail(code, "{}{}: {}", is_open(flow) ? "" : "cannot connect to ",
                       flow.endpoint->address(), why);
+  // A head that leaves a write unanswered may only be waiting for a later copy.
+  const bool is_write = flow.effect == rpc::Effect::kLasting && is_open(flow);
+  if (code == Errc::kUnavailable && !is_fetch(flow) && !is_write)
+    flow.endpoint->budget.note_waste(*flow.failure);
+}
+
+// A fetch follows a grant, which its node has just given.
+bool is_within_budget(Call& call, Flow& flow, Time now) {
+  if (is_fetch(flow) || !(flow.is_extra || call.is_extra())) return true;
+  Endpoint& node = *flow.endpoint;
+  const Result<> admitted = node.budget.admit(flow.allowance, call.random(), now);
+  if (admitted.ok()) return true;
+  flow.failure = admitted.error();
+  if (node.suspect(now)) node.note_failure(now);
+  return false;
+}
+
+void note_answer(Call& call, const Flow& flow, Time now) {
+  call.core().timeouts.note_answer(flow, now);
+  flow.endpoint->budget.note_answer(flow.longest_wait);
+  if (flow.effect == rpc::Effect::kLasting || !flow.is_prompt()) return;
+  flow.endpoint->waits.note(flow.moved_at - flow.began_at, now);
+  if (flow.endpoint->was_slow_last() && flow.longest_wait <= call.core().hedging.after(now))
+    flow.endpoint->note_timely_answer();
 }
 
 void note_failure(Flow& flow, std::string_view why, Time now) {
@@ -105,12 +131,15 @@ void advance(Flow& flow, Time now) {
 void ask_others(Call& call, Flow& flow, Time now) {
   call.held_up();
   Router& router = call.core().router;
-  if (!flow.parked && now - flow.moved_at >= kDoubtReachAfter) {
+  const Duration overdue = now - flow.moved_at - flow.allowance;
+  if (!flow.parked && overdue >= kDoubtReachAfter) {
     flow.endpoint->note_silence();
     call.core().part<Janitor>().wake();
   }
-  const Duration every = flow.parked ? kAskOthersWhileParked : kAskOthersEvery;
-  if (Duration(call.random()) % every < call.nap(now, flow.moved_at, kNever))
+  const Duration every = flow.parked ? kAskOthersWhileParked
+                                     : std::max(kAskOthersEvery, overdue / kLooksInASilence);
+  if (overdue >= kAskOthersAfter &&
+      Duration(call.random()) % every < call.nap(now, flow.moved_at, kNever))
     router.refresh(call, flow.endpoint);
   const std::shared_ptr<const Routes> routes = router.current();
   // A node that has left still serves fetches, and with one copy no other can.
@@ -144,9 +173,11 @@ void check_refusal(Call& call, Flow& flow) {
 }
 
 // A brief call's end says little of a node that it asked at the last moment, or of this host's own,
-// which is slow when the caller is. Taken for failed, either would be shunned for seconds.
-bool ended_too_soon(const Call& call, const Flow& flow) {
-  return call.brief() && (call.deadline() - flow.began_at < kFairTime || flow.stream->segment);
+// which is slow when the caller is. Nor does any call's end say much of a node that is usually as
+// late. Taken for failed, each would be shunned for seconds.
+bool ended_too_soon(const Call& call, const Flow& flow, Duration silence) {
+  return silence < flow.allowance ||
+         (call.brief() && (call.deadline() - flow.began_at < kFairTime || flow.stream->segment));
 }
 
 // True if a signal handler has forked, and this is the child, back in its parent's call.
@@ -172,7 +203,8 @@ void check_silence(Call& call, Flow& flow, Time now) {
   const bool late = is_open(flow) ? call.out_of_time(now, silence, flow.moved_at - flow.began_at)
                                   : now >= std::max(call.deadline(), flow.began_at + 20ms);
   const char* const why = connection.resolving() ? "cannot resolve its name in time" : "no answer";
-  if (late && silence < timeout_of(flow) && ended_too_soon(call, flow)) {
+  if (late || silence >= timeout_of(flow)) call.core().timeouts.note_timeout(flow, now);
+  if (late && silence < timeout_of(flow) && ended_too_soon(call, flow, silence)) {
     flow.endpoint->note_slow(now);
     return give_up(flow, Errc::kUnavailable, why);
   }
@@ -211,7 +243,10 @@ void Driver::add(std::span<Flow* const> flows) {
   flows_.reserve(flows_.size() + flows.size());
   for (Flow* flow : flows) {
     flow->signal = &signal_;
-    flow->endpoint->attach(*reactor_, *flow, now);
+    flow->waits = call_.allows_for_a_wait();
+    flow->allowance = call_.core().timeouts.allowance(*flow->endpoint, flow->effect, now);
+    call_.allow_for_lateness(flow->allowance);
+    if (is_within_budget(call_, *flow, now)) flow->endpoint->attach(*reactor_, *flow, now);
     if (flow->stream != nullptr) flows_.push_back(flow);
   }
   reactor_->probe(now);
@@ -270,7 +305,7 @@ Time Driver::move_flows(bool begun) {
     if (is_long_transfer(*flow)) call_.bytes_moved(flow->moved_at);
     if (is_over(*flow)) {
       abandoned_ |= flow->failure.has_value();
-      if (is_answered_read(*flow)) flow->endpoint->waits.note(flow->moved_at - flow->began_at, now);
+      if (!flow->failure) note_answer(call_, *flow, now);
       if (Stopwatch* watch = call_.stopwatch())
         watch->note_exchange(*flow->endpoint, now - flow->began_at);
       flow->stream->connection.detach(*flow, now);

@@ -6,23 +6,20 @@
 // time is also at least four usual rounds.
 #pragma once
 
-#include <algorithm>
-#include <atomic>
-
-#include "base/clock.h"
+#include "rpc/lateness.h"
 
 namespace leasehold::client {
 
 class Hedging {
  public:
   static constexpr Duration kLeast = 10ms;
-  static constexpr Duration kLongest = 1s;
+  static constexpr Duration kLongest = rpc::Lateness::kLongest;
 
   Duration after(Time now) const {
     return std::clamp(std::max(raised_.at(now), kMargin * usual_.at(now)), kLeast, kLongest);
   }
 
-  void note_prompt_round() { raised_.shrink(); }
+  void note_prompt_round() { raised_.shrink(256, kLeast); }
   // For a whole round, to which after() gave `used`. One long round counts only as somewhat late.
   void note_wait(Duration used, Duration wait, Time now) {
     const Duration usual = usual_.at(now);
@@ -35,38 +32,13 @@ class Hedging {
   }
 
  private:
-  // It halves every few seconds, for a client that reads too seldom to unlearn an overload.
-  class Fading {
-   public:
-    explicit Fading(Duration first) : time_(first) {}
-
-    Duration at(Time now) const {
-      const Time set_at = set_at_.load(kRelaxed);
-      const int64_t halvings = set_at == kNever ? 0 : std::chrono::abs(now - set_at) / 8s;
-      return Duration(time_.load(kRelaxed).count() >> std::min<int64_t>(halvings, 63));
-    }
-    void set(Duration time, Time now) {
-      time_.store(time, kRelaxed);
-      set_at_.store(now, kRelaxed);
-    }
-    void shrink() {
-      if (const Duration time = time_.load(kRelaxed); time > kLeast)
-        time_.store(time - time / 256, kRelaxed);
-    }
-
-   private:
-    static constexpr auto kRelaxed = std::memory_order_relaxed;
-
-    std::atomic<Duration> time_;
-    std::atomic<Time> set_at_{kNever};
-  };
-
+  static constexpr Duration kHalfLife = 8s;
   static constexpr int kMargin = 4;
   static constexpr int kRise = 4;
   static constexpr int kFall = 16;
 
-  Fading raised_{0s};
-  Fading usual_{15ms};  // A new client cannot tell a silent node from a busy cluster.
+  rpc::Fading raised_{kHalfLife};
+  rpc::Fading usual_{kHalfLife, 15ms};  // A new client cannot tell silence from a busy cluster.
 };
 
 }  // namespace leasehold::client

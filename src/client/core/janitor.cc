@@ -116,8 +116,8 @@ Duration Janitor::send_releases(Endpoint& node, Time now) {
   if (gone && node.suspect(now)) return kConfirmAfter;
   if (!releasing_.insert(&node).second) return kConfirmAfter;
   executor_.start([this, &node] {
-    confirm_releases(node, boot_time() - kConfirmAfter);
-    if (node.suspect(boot_time())) rpc::sleep(kLookEvery);
+    const bool is_confirmed = confirm_releases(node, boot_time() - kConfirmAfter);
+    if (!is_confirmed) rpc::sleep(kLookEvery);
     releasing_.erase(&node);
     if (node.releases.has_unsent()) wake();
   });
@@ -143,9 +143,11 @@ void Janitor::watch_for_cuts() {
   }
 }
 
-void Janitor::confirm_releases(Endpoint& node, Time cutoff) {
-  confirm({{&node}}, kLongestChore);
+bool Janitor::confirm_releases(Endpoint& node, Time cutoff) {
+  Call call = Call::in_background(core_, kLongestChore);
+  const bool is_answered = ask(call, node, wire::Ping{}).ok();
   node.releases.send_again_from_before(cutoff);
+  return is_answered;
 }
 
 void Janitor::confirm(std::span<Endpoint* const> nodes, Duration limit) {

@@ -20,8 +20,7 @@ class Core;
 
 inline constexpr Duration kLookEvery = 100ms;  // While something has to be tried again.
 inline constexpr Duration kShortestChore = 500ms;
-// Giving up on a node costs the connection, and a busy node can least afford to greet all its
-// clients again.
+// A chore that is given up is sent again, which a busy node can least afford.
 inline constexpr Duration kLongestChore = 8s;
 
 // What the folders that are built on this one need done. Each may start tasks on the executor.
@@ -71,8 +70,8 @@ class Janitor {
   Duration send_releases(rpc::Endpoint& node, Time now);
   void sleep_until(Time due);
   void watch_for_cuts();
-  // Also sends again those from before `cutoff` that its reply did not confirm.
-  void confirm_releases(rpc::Endpoint& node, Time cutoff);
+  // Also sends again those from before `cutoff` that its reply did not confirm. Says whether it came.
+  bool confirm_releases(rpc::Endpoint& node, Time cutoff);
 
   Core& core_;
   Chores& chores_;

@@ -37,6 +37,7 @@ class Questions final : private Conversation {
   void on_failure(size_t item, const Error& error, bool /*sent*/) override {
     answers_[item] = error;
   }
+  rpc::Effect effect() const override { return effect_of(Request::kType); }
 
   Round round_;
   std::vector<Question> requests_;

@@ -92,7 +92,7 @@ Time Race::try_others(Driver& driver, Duration patience) {
     later_tries_.push_back(&entry - entries_.data());
     next = std::min(next, now + patience);
   }
-  round.exchanges() > 0 ? round.begin(driver) : later_.pop_back();
+  round.exchanges() > 0 ? round.begin(driver, true) : later_.pop_back();
   return next;
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "rpc/executor.h"
+#include "wire/queue_messages.h"
 
 namespace leasehold::client {
 
@@ -45,7 +46,7 @@ void Round::run() {
   end();
 }
 
-void Round::begin(Driver& driver) {
+void Round::begin(Driver& driver, bool is_second_try) {
   absl::InlinedVector<Flow*, kUsualNodes> flows;
   const rpc::Effect effect = conversation_.effect();
   const bool parked = conversation_.parked();
@@ -55,6 +56,7 @@ void Round::begin(Driver& driver) {
     exchange.effect = effect;
     exchange.parked = parked;
     exchange.queues = queues;
+    exchange.is_extra = is_second_try;
     has_values |= exchange.bytes > 0;
     flows.push_back(&exchange);
   }
@@ -140,6 +142,14 @@ void Round::Exchange::on_reply(uint32_t number, const wire::Frame& frame, Time n
   if (parked) wake();
 }
 
+rpc::Effect effect_of(wire::Type request) {
+  using enum wire::Type;
+  if (request == kRenew) return rpc::Effect::kLease;
+  const bool only_asks = request == kMap || request == kPing || request == kStats ||
+                         request == wire::Inspect::kType;
+  return only_asks ? rpc::Effect::kNone : rpc::Effect::kLasting;
+}
+
 void Question::emit(uint32_t id, Stream& stream) const {
   wire::Encoder{stream.out.text()}(
       wire::Header{.size = static_cast<uint32_t>(body.size()), .type = type, .id = id});
@@ -158,15 +168,9 @@ Result<std::string> ask(Call& call, Endpoint& endpoint, const Question& question
                                                  : Result<std::string>(reply.error());
     }
     void on_failure(size_t /*item*/, const Error& error, bool /*sent*/) override { answer = error; }
-    // Giving up a mere question must not cost the connection, where grants may yet come.
     rpc::Effect effect() const override {
-      using enum wire::Type;
-      const wire::Type type = question->type;
-      if (type == kRenew) return rpc::Effect::kLease;
-      const bool harmless = type == kMap || type == kPing || type == kStats || undoing == question;
-      return harmless ? rpc::Effect::kNone : rpc::Effect::kLasting;
+      return undoing == question ? rpc::Effect::kNone : effect_of(question->type);
     }
-
     const Question* undo(size_t /*item*/) const override { return undoing; }
 
     const Question* question = nullptr;

@@ -39,13 +39,13 @@ class Conversation {
   // `sent` is false only if the node cannot have seen the request.
   virtual void on_failure(size_t item, const Error& error, bool sent) = 0;
 
-  virtual rpc::Effect effect() const { return rpc::Effect::kLasting; }
+  virtual rpc::Effect effect() const = 0;
   // Whether the node waits for something before it answers.
   virtual bool parked() const { return false; }
   // Whether it may wait, though it mostly does not.
   virtual bool queues() const { return false; }
   // What makes the node let go of whatever the item's request has won it, or may yet. It is sent
-  // behind that request if the call is interrupted.
+  // behind that request if that is given up.
   virtual const Question* undo(size_t /*item*/) const { return nullptr; }
   // Of what follows the item's request.
   virtual uint64_t value_size(size_t /*item*/) const { return 0; }
@@ -60,7 +60,7 @@ class Round {
   void add(Endpoint& endpoint, size_t item, Duration silence_timeout = kNever);
   void run();
   // The same in steps, for a caller that has other work meanwhile. end() reports the failures.
-  void begin(Driver& driver);
+  void begin(Driver& driver, bool is_second_try = false);
   bool over() const;
   void end();
   // For a caller that cannot wait for the other nodes before it hears that one has failed.
@@ -108,6 +108,8 @@ class Round {
   size_t company_ = 0;
   Time now_{0};
 };
+
+rpc::Effect effect_of(wire::Type request);  // Of one that carries no value.
 
 // A request that is encoded already, for callers that ask things of several types.
 struct Question {

@@ -208,7 +208,7 @@ Result<std::shared_ptr<const Routes>> Router::routes_of_any_cluster(Call& call) 
     LH_TRY(call.pause());
   }
   if (has_newer_.load(std::memory_order_relaxed) != nullptr &&
-      has_rested(std::min(kRestForEachNode * static_cast<int64_t>(nodes_), kLongestRest), 10))
+      has_rested(call, std::min(kRestForEachNode * static_cast<int64_t>(nodes_), kLongestRest), 10))
     refresh(call);
   return current();
 }
@@ -216,13 +216,13 @@ Result<std::shared_ptr<const Routes>> Router::routes_of_any_cluster(Call& call) 
 Result<> Router::fetch_first(Call& call) {
   std::vector<Endpoint*> seeds = seeds_;
   if (seeds.size() > 1) {
-    Call brief = call.briefly(kSeedTime);
+    Call brief = call.patiently(kSeedTime);
     const auto quickest = std::ranges::find(seeds, first_to_answer(brief, seeds));
     if (quickest != seeds.end()) std::rotate(seeds.begin(), quickest, quickest + 1);
   }
   Result<> result;
   for (Endpoint* seed : seeds) {
-    Call brief = call.briefly(seeds.size() == 1 ? call.remaining() : kSeedTime);
+    Call brief = call.patiently(seeds.size() == 1 ? call.remaining() : kSeedTime);
     result = fetch(brief, *seed, true);
     if (result.ok() || result.error().code != Errc::kUnavailable) break;
   }
@@ -286,7 +286,7 @@ Result<> Router::fetch(Call& call, Endpoint& from, bool seed) {
   }
   if (old || *source != &from) {
     const uint64_t cluster = *source == &from ? reply->map.cluster : cluster_.load();
-    Call brief = call.briefly(kSeedTime);
+    Call brief = call.patiently(kSeedTime);
     reply = ask_for_map(brief, **source, 0);
     LH_TRY(reply);
     if (reply->map.cluster != cluster)
@@ -336,8 +336,11 @@ std::vector<Endpoint*> Router::nodes_to_ask(Call& call, const Routes& routes,
                                             const Endpoint* avoid) {
   // Every member may have been replaced. In a large cluster, they are never all suspects at once.
   if (const int failures = failures_;
-      failures >= kFailuresForASeed && failures % 2 != 0 && routes.map.cluster != 0)
-    return {seeds_[(call.core().salt + next_seed_++) % seeds_.size()]};
+      failures >= kFailuresForASeed && failures % 2 != 0 && routes.map.cluster != 0) {
+    std::vector<Endpoint*> seeds = seeds_;
+    std::swap(seeds[0], seeds[(call.core().salt + next_seed_++) % seeds.size()]);
+    return seeds;
+  }
   const Time now = boot_time();
   std::vector<Endpoint*> candidates;
   for (size_t i = 0; i < routes.endpoints.size(); ++i) {
@@ -375,9 +378,11 @@ bool Router::follow(Call& call, const Routes& routes, const std::vector<Endpoint
   return fetch(call, *from, is_seed(from) || alone).ok();
 }
 
-bool Router::has_rested(Duration least, int times_the_last) const {
-  return std::chrono::abs(boot_time() - Time(refreshed_at_.load())) >=
-         std::clamp(times_the_last * refresh_took_.load(), least, kLongestRest);
+bool Router::has_rested(const Call& call, Duration least, int times_the_last) const {
+  const Time now = boot_time();
+  return std::chrono::abs(now - Time(refreshed_at_.load())) >=
+         std::clamp(times_the_last * refresh_took_.load(), least, kLongestRest) +
+             call.core().timeouts.allowance(now);
 }
 
 // The slower the nodes answer, the less often they are asked and the longer they are given. A fixed
@@ -385,7 +390,7 @@ bool Router::has_rested(Duration least, int times_the_last) const {
 bool Router::refresh(Call& call, const Endpoint* avoid) {
   const std::shared_ptr<const Routes> routes = current();
   if (!routes || call.brief() ||
-      (has_newer_ == nullptr && !has_rested(avoid != nullptr ? kSilenceGap : kRefreshGap, 4)))
+      (has_newer_ == nullptr && !has_rested(call, avoid != nullptr ? kSilenceGap : kRefreshGap, 4)))
     return false;
   if (fetching_.exchange(true)) return false;
   const absl::Cleanup done = [this] { fetching_ = false; };
@@ -401,7 +406,7 @@ bool Router::refresh(Call& call, const Endpoint* avoid) {
   const Duration limit =
       std::clamp(std::max(kRefreshTime * (1 << failed_refreshes_), 3 * refresh_took_.load()),
                  kRefreshTime, kLongestRefresh);
-  Call brief = call.briefly(limit);
+  Call brief = call.briefly(std::max(limit, kRefreshTime + call.core().timeouts.allowance(began)));
   if (follow(brief, *routes, nodes, newer != nullptr)) {
     refresh_took_ = boot_time() - began;
     answered_at_ = began;

@@ -114,7 +114,7 @@ class Router {
   std::vector<Endpoint*> nodes_to_ask(Call& call, const Routes& routes, const Endpoint* avoid);
   // Takes the map of the first of them to answer, if that may be newer. False if that fails.
   bool follow(Call& call, const Routes& routes, const std::vector<Endpoint*>& nodes, bool newer);
-  bool has_rested(Duration least, int times_the_last) const;
+  bool has_rested(const Call& call, Duration least, int times_the_last) const;
   void install(std::shared_ptr<Routes> routes, Endpoint& from, const Routes* replaced);
   Endpoint& endpoint(const std::string& address, NodeId id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 

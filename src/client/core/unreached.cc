@@ -42,13 +42,16 @@ void complain(Core& core, const Routes& routes, uint64_t incarnation) {
 // since another node answered.
 void watch_unreached(Core& core, Endpoint& node) {
   std::optional<uint64_t> missed;
+  const Time began = boot_time();
   for (bool over = false; !over && !rpc::Task::current()->interrupted(); rpc::sleep(kPingGap)) {
     const std::shared_ptr<const Routes> routes = core.router.current();
     const std::optional<uint64_t> listed = listed_at(*routes, node);
-    Call ping = Call::in_background(core, kAnswerTime);
-    over = !listed || ask(ping, node, wire::Ping{}).ok();
+    const Duration allowance = core.timeouts.allowance(node, rpc::Effect::kNone, boot_time());
+    Call ping = Call::in_background(core, kAnswerTime + allowance);
+    over = !listed || ask(ping, node, wire::Ping{}).ok() || node.has_answered_late_since(began);
     if (over) continue;
-    if (missed == listed) complain(core, *routes, *listed);
+    // The budget may have refused the ping at once, and a late node has yet to fall due.
+    if (missed == listed && boot_time() - began >= allowance) complain(core, *routes, *listed);
     Call call = Call::following_the_map(core, kAnswerTime);
     over = !core.router.bring_up_to_date(call).ok();
     missed = listed;

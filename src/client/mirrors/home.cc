@@ -64,6 +64,7 @@ struct Fills final : Conversation {
   }
   void on_reply(size_t /*item*/, const Reply& reply) override { ok &= reply.status == Status::kOk; }
   void on_failure(size_t /*item*/, const Error& /*error*/, bool /*sent*/) override { ok = false; }
+  rpc::Effect effect() const override { return rpc::Effect::kLasting; }
 
   const Piece& piece;
   Bytes bytes;

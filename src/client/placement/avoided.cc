@@ -25,8 +25,28 @@ void Avoided::add(const NodeSet& nodes, Time until, Time now, uint64_t size) {
   last_end_ = std::max(last_end_.load(), until);
 }
 
-void Avoided::remove(const NodeSet& nodes) {
+void Avoided::add_silent(const NodeSet& nodes, Time now) {
+  const bool is_avoided = has(nodes, now);
+  Time until{};
+  {
+    const Lock lock(mutex_);
+    std::erase_if(spells_, [&](const auto& each) {
+      return now >= each.second.began + each.second.length + kAvoidSilentAtMost;
+    });
+    const auto [last, is_first] = spells_.try_emplace(nodes, Spell{now, kAvoidSilent});
+    Spell& spell = last->second;
+    if (!is_first && !is_avoided) spell = {now, std::min(2 * spell.length, kAvoidSilentAtMost)};
+    until = std::max(spell.began + spell.length, now + kAvoidSilent);
+  }
+  add(nodes, until, now);
+}
+
+void Avoided::note_answer(const NodeSet& nodes, bool was_prompt) {
   const Lock lock(mutex_);
+  if (was_prompt) spells_.erase(nodes);
+  if (const auto last = spells_.find(nodes);
+      last != spells_.end() && last->second.length > kAvoidSilent)
+    return;
   std::erase_if(entries_, [&](const Entry& each) { return each.nodes == nodes; });
   last_end_ = entries_.empty() ? Time(0) : std::ranges::max(entries_, {}, &Entry::until).until;
 }

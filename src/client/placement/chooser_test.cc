@@ -125,7 +125,7 @@ TEST_F(Choosing, AnAvoidedChainIsUsedAgainInTimeOrIfAllAreAvoided) {
   EXPECT_EQ(heads_from("h0", kKiB, kNow + 1s), std::set{0});
   for (const NodeId node : {3, 5, 7}) avoided_.add({node, node + 1}, kNow + 1s, kNow);
   EXPECT_EQ(heads_from("h0"), std::set{0});
-  avoided_.remove({5, 6});
+  avoided_.note_answer({5, 6}, true);
   EXPECT_EQ(heads_from("h0"), std::set{4});
 }
 

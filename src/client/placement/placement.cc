@@ -97,17 +97,8 @@ void Placement::avoid_if_silent(NodeId node, const Error& failure) {
   if (failure.code == Errc::kUnavailable) avoid({node}, kAvoidSilent);
 }
 
-// A put that is made again costs twice, so under overload the timeout must grow with the
-// waits.
 Duration Placement::silence_timeout(uint64_t bytes) const {
-  return kLeastTimeout + 3 * slow_put_.load(std::memory_order_relaxed) +
-         bytes / kSlowestBytesPerMs * 1ms;
-}
-
-void Placement::note_put(uint64_t bytes, Duration took) {
-  bytes_put_.fetch_add(bytes, std::memory_order_relaxed);
-  const Duration slow = slow_put_.load(std::memory_order_relaxed);
-  slow_put_.store(std::max(took, slow - slow / 16), std::memory_order_relaxed);
+  return kLeastTimeout + bytes / kSlowestBytesPerMs * 1ms;
 }
 
 uint64_t Placement::turn(const Routes& routes) const {

@@ -36,9 +36,10 @@ class Placement {
   bool avoids(NodeId node) const { return avoided.has({node}, boot_time()); }
   bool avoids_any() const { return avoided.any(boot_time()); }
 
-  // How long a queue's put of that size may go unanswered before it is made elsewhere.
+  // How long a queue's put of that size may go unanswered before it is made elsewhere, while the
+  // cluster is calm. Each flow adds its allowance for lateness.
   Duration silence_timeout(uint64_t bytes) const;
-  void note_put(uint64_t bytes, Duration took);
+  void note_put(uint64_t bytes) { bytes_put_.fetch_add(bytes, std::memory_order_relaxed); }
 
   // What one take leaves to the next.
   struct Taker {
@@ -71,7 +72,6 @@ class Placement {
 
   const uint64_t salt_;
   const std::string host_;
-  std::atomic<Duration> slow_put_{0s};
   std::atomic<uint64_t> bytes_put_{0};
   mutable Mutex mutex_;
   mutable std::array<std::shared_ptr<const Chains>, 2> chains_ ABSL_GUARDED_BY(mutex_);

@@ -322,7 +322,7 @@ class Run {
     }
     if (left.empty() && wait == 0s) {
       confirm.took = now - attempt.started();
-      placement_.note_put(size, confirm.took);
+      placement_.note_put(size);
     }
     left_ = std::move(left);
     return trouble;

@@ -2,7 +2,6 @@
 
 #include "base/error.h"
 #include "client/core/questions.h"
-#include "client/placement/placement.h"
 
 namespace leasehold::client {
 namespace {
@@ -10,8 +9,24 @@ namespace {
 constexpr Duration kHandBackTime = 100ms;
 constexpr Duration kLongestRenewal = 8s;
 constexpr Duration kAbandonTimeout = 1s;
-constexpr Duration kAbandonAgainAfter = 100ms;
-constexpr int kAbandonAttempts = 8;
+constexpr Duration kLongestAbandoning = 8s;
+
+// The other nodes that are up, and held or now hold a partition that `head` headed `then`.
+std::vector<Endpoint*> copies_behind(const Endpoint& head, const Routes& then, const Routes& now) {
+  std::vector<Endpoint*> copies;
+  for (PartitionId id = 0; id < then.ways.size(); ++id) {
+    if (then.head_of(id) != &head) continue;
+    for (const Routes* routes : {&then, &now}) {
+      for (const Copy& copy : routes->partition(id).chain) {
+        Endpoint* const node = routes->endpoints[copy.member];
+        if (node != &head && routes->map.members[copy.member].up &&
+            std::ranges::count(copies, node) == 0)
+          copies.push_back(node);
+      }
+    }
+  }
+  return copies;
+}
 
 }  // namespace
 
@@ -22,7 +37,7 @@ Renewer::~Renewer() {
     const Lock lock(mutex_);
     abandoned.swap(abandoned_);
   }
-  send(for_the_rest(send(abandoned)));
+  send(for_their_copies(send(abandoned, kAbandonTimeout)), kAbandonTimeout);
   const std::shared_ptr<const Routes> tried = core_.router.current();
   if (hand_back_all()) return;
   // The items may have moved since their last renewal.
@@ -57,10 +72,12 @@ void Renewer::hand_back(const std::shared_ptr<Claims>& claims) {
   claims->holds_any() ? background_.wake_by(due) : void(kept_.erase(claims));
 }
 
-void Renewer::abandon(Endpoint& node, std::string_view queue, uint64_t claim) {
+void Renewer::abandon(const std::shared_ptr<const Routes>& routes, Endpoint& node, std::string_view queue, uint64_t claim) {
   const Lock lock(mutex_);
-  auto list = std::ranges::find(abandoned_, &node, &Abandoned::node);
-  if (list == abandoned_.end()) list = abandoned_.insert(list, {&node});
+  auto list = std::ranges::find_if(abandoned_, [&](const Abandoned& each) {
+    return each.node == &node && each.routes == routes;
+  });
+  if (list == abandoned_.end()) list = abandoned_.insert(list, {&node, routes});
   list->claims[std::string(queue)].push_back(claim);
   background_.wake_by(Time(0));
 }
@@ -113,18 +130,18 @@ void Renewer::renew(const Words& words) {
   if (!told.all_heard) core_.router.refresh(call);
 }
 
-std::vector<Renewer::Abandoned> Renewer::send(std::span<const Abandoned> abandoned) {
-  Call call = Call::in_background(core_, kAbandonTimeout);
+std::vector<Renewer::Abandoned> Renewer::send(std::span<const Abandoned> abandoned, Duration limit) {
+  Call call = Call::in_background(core_, limit);
   Questions<wire::Hold> questions(call);
   std::vector<Abandoned> parts;
-  for (const auto& [node, by_queue] : abandoned) {
+  for (const auto& [node, routes, by_queue] : abandoned) {
     for (const auto& [queue, claims] : by_queue) {
       for (std::span<const uint64_t> left = claims; !left.empty();) {
         const auto first = left.first(std::min<size_t>(left.size(), wire::kMaxTake));
         left = left.subspan(first.size());
         const std::vector<uint64_t> part(first.begin(), first.end());
         questions.add(*node, wire::Hold{queue, {}, part}, kNever);
-        parts.push_back({node, {{queue, part}}});
+        parts.push_back({node, routes, {{queue, part}}});
       }
     }
   }
@@ -137,30 +154,29 @@ std::vector<Renewer::Abandoned> Renewer::send(std::span<const Abandoned> abandon
 }
 
 // A node that has failed may have told its copies of leases that it did not get to send.
-std::vector<Renewer::Abandoned> Renewer::for_the_rest(std::span<const Abandoned> unheard) {
-  std::vector<Abandoned> rest;
+std::vector<Renewer::Abandoned> Renewer::for_their_copies(std::span<const Abandoned> unheard) {
+  std::vector<Abandoned> told;
+  const std::shared_ptr<const Routes> current = core_.router.current();
   for (const Abandoned& each : unheard) {
-    const std::shared_ptr<const Routes> routes = core_.router.current();
-    for (const uint16_t member : core_.part<Placement>().nearest_first(*routes)) {
-      if (routes->endpoints[member] != each.node)
-        rest.push_back({routes->endpoints[member], each.claims});
-    }
+    for (Endpoint* copy : copies_behind(*each.node, *each.routes, *current))
+      told.push_back({copy, current, each.claims});
   }
-  return rest;
+  return told;
 }
 
 void Renewer::send_until_heard(Abandoned abandoned) {
-  std::vector<Abandoned> rest;
-  for (int attempt = 0; attempt < kAbandonAttempts; ++attempt) {
-    const std::vector<Abandoned> unheard = send({&abandoned, 1});
-    if (unheard.empty()) return;
-    if (rpc::Task::current()->interrupted()) {
-      const Lock lock(mutex_);
-      return abandoned_.push_back(std::move(abandoned));
-    }
-    rest = send(attempt == 0 ? for_the_rest(unheard) : rest);
-    rpc::sleep(kAbandonAgainAfter);
+  const auto is_heard = [&](Duration limit) { return send({&abandoned, 1}, limit).empty(); };
+  Endpoint& node = *abandoned.node;
+  const Duration patience =
+      kAbandonTimeout + core_.timeouts.allowance(node, effect_of(wire::Hold::kType), boot_time());
+  if (is_heard(patience)) return;
+  if (!rpc::Task::current()->interrupted()) send(for_their_copies({&abandoned, 1}), patience);
+  for (Call call = Call::in_background(core_, kLongestAbandoning); call.pause().ok();) {
+    if (is_heard(call.remaining())) return;
   }
+  if (!rpc::Task::current()->interrupted()) return;
+  const Lock lock(mutex_);
+  abandoned_.push_back(std::move(abandoned));
 }
 
 }  // namespace leasehold::client

@@ -25,12 +25,14 @@ class Renewer {
   void keep(const std::shared_ptr<Claims>& claims, Time due);
   // Sends the hand-backs that are marked. What it cannot do at once is left to the background.
   void hand_back(const std::shared_ptr<Claims>& claims);
-  // Tells the node, or its copies, that the reply to that take will not be read.
-  void abandon(Endpoint& node, std::string_view queue, uint64_t claim);
+  // Tells the node, or else its copies, that the reply to that take will not be read. The take was
+  // sent by those routes.
+  void abandon(const std::shared_ptr<const Routes>& routes, Endpoint& node, std::string_view queue, uint64_t claim);
 
  private:
   struct Abandoned {
     Endpoint* node;
+    std::shared_ptr<const Routes> routes;
     std::map<std::string, std::vector<uint64_t>, std::less<>> claims;  // By queue.
   };
 
@@ -40,8 +42,8 @@ class Renewer {
   void renew_due();
   void renew(const Words& words);
   // Gives those that were not heard.
-  std::vector<Abandoned> send(std::span<const Abandoned> abandoned);
-  std::vector<Abandoned> for_the_rest(std::span<const Abandoned> unheard);
+  std::vector<Abandoned> send(std::span<const Abandoned> abandoned, Duration limit);
+  std::vector<Abandoned> for_their_copies(std::span<const Abandoned> unheard);
   void send_until_heard(Abandoned abandoned);
 
   Core& core_;

@@ -91,7 +91,7 @@ Result<> Taking::gather() {
     std::optional<rpc::OwnSteps> own_steps;  // With items in hand, the take does not fail.
     if (!batch_.items_.empty()) own_steps.emplace();
     const Result<std::shared_ptr<const Routes>> routes = core_.router.routes(call_);
-    going = routes.ok() ? step(**routes) : routes.error();
+    going = routes.ok() ? step(*routes) : routes.error();
     const bool may_give_items = !options_.group || missing() == 0;
     if ((next_ == Next::kEnd || !going.ok()) && may_give_items && !say_it_ends())
       next_ = take_.by_step ? Next::kSweep : Next::kHome;
@@ -124,11 +124,12 @@ bool Taking::say_it_ends() {
 
 void Taking::renew(const Words& words) {
   if (words.empty()) return;
-  Call brief = call_.briefly(kTimeout);
+  Call brief = call_.patiently(kTimeout);
   core_.part<Renewer>().keep(batch_.claims_, tell_heads(brief, words).next_due);
 }
 
-Result<> Taking::step(const Routes& routes) {
+Result<> Taking::step(std::shared_ptr<const Routes> newest) {
+  const Routes& routes = *(routes_ = std::move(newest));
   requests_.clear();
   const std::vector<wire::Lead> leads = std::exchange(heard_, {}).leads;
   if ((next_ == Next::kHome || take_.by_step) && !batch_.items_.empty() &&
@@ -240,7 +241,7 @@ void Taking::ask_home(const Routes& routes) {
 
 // It leaves out those that do not answer.
 Census Taking::ask_every_node(const Routes& routes) {
-  swept_ = true;
+  const bool is_first = !std::exchange(swept_, true);
   wire::Inspect question{.queue = take_.queue, .min_step = take_.min_step, .checks_readers = true};
   if (take_.by_step) question.ready_steps = std::min<size_t>(missing(), wire::kMostReadySteps);
   Census census = take_census(call_, routes, question, kSweepTimeout);
@@ -256,7 +257,8 @@ Census Taking::ask_every_node(const Routes& routes) {
     return true;
   });
   heard_.answered = !census.nodes.empty();
-  if (!census.whole) {
+  // Only one new map earns another sweep, or a cluster whose map keeps changing would get no rest.
+  if (!census.whole && is_first) {
     core_.router.refresh(call_);
     heard_.passed_over = core_.router.current().get() != &routes;
   }
@@ -320,7 +322,7 @@ void Taking::on_reply(size_t item, const Reply& reply) {
     const std::shared_ptr<const Routes> routes = core_.router.current();
     const std::optional<uint16_t> member = routes->map.find(copy);
     if (member && routes->map.members[*member].up)
-      core_.part<Renewer>().abandon(*routes->endpoints[*member], take_.queue,
+      core_.part<Renewer>().abandon(routes, *routes->endpoints[*member], take_.queue,
                                     requests_[item].take.claim);
   }
   if (delivery.items.empty()) return;
@@ -391,7 +393,7 @@ void Taking::leave_out(size_t number) {
 
 void Taking::on_failure(size_t item, const Error& error, bool sent) {
   const Request& request = requests_[item];
-  if (sent) core_.part<Renewer>().abandon(*request.node, take_.queue, request.take.claim);
+  if (sent) core_.part<Renewer>().abandon(routes_, *request.node, take_.queue, request.take.claim);
   core_.part<Placement>().avoid_if_silent(request.id, error);
   if (!heard_.failure || heard_.failure->code == Errc::kUnavailable) heard_.failure = error;
 }

@@ -60,7 +60,7 @@ class Taking final : private Conversation {
   void say_it_waits(const Routes& routes);
   bool say_it_ends();
   void renew(const Words& words);
-  Result<> step(const Routes& routes);
+  Result<> step(std::shared_ptr<const Routes> newest);
   Next first_step() const;
   Next decide(bool whole_round);
   Next decide_for_stragglers(const Routes& routes);
@@ -91,6 +91,7 @@ class Taking final : private Conversation {
   Call call_;
   Placement::Taker taker_;
   wire::Take take_;  // What all of its requests share.
+  std::shared_ptr<const Routes> routes_;  // Of this step.
   Next next_;
   int idle_sweeps_ = 0;  // While it waits for stragglers.
   bool swept_ = false;

@@ -1,5 +1,4 @@
-// The writes that were sent, and then interrupted or given up within a batch. Any thread may use
-// it.
+// The writes that were sent, and then interrupted or given up. Any thread may use it.
 //
 // Invariant: such a write never lands on top of a later write of its key by this client. The later
 // one first has the key's head fence it off. Time alone ends none, since its bytes may be on a slow

@@ -15,13 +15,13 @@ size_t Canvass::add(const Chain& chain, std::span<const uint16_t> members, std::
 }
 
 void Canvass::run(Duration time, absl::FunctionRef<bool()> enough) {
-  Call once = call_.one_attempt(0s, time);
-  began_ = once.started();
-  Round round(once, *this);
+  Call brief = call_.briefly(time);
+  began_ = brief.started();
+  Round round(brief, *this);
   for (size_t i = 0; i < asked_.size(); ++i) round.add(*routes_.endpoints[asked_[i].member], i);
-  Driver driver(once);
+  Driver driver(brief);
   round.begin(driver);
-  driver.run([&] { return enough() || boot_time() >= began_ + time; });
+  driver.run(enough, began_ + time);
 }
 
 bool Canvass::emit(size_t item, uint32_t id, Stream& stream) {

@@ -16,7 +16,7 @@ class Depositor {
   // One node's share of the attempt.
   class Lane final : public Flow {
    public:
-    using Flow::Flow;
+    explicit Lane(Endpoint& node) : Flow(node) { effect = rpc::Effect::kLasting; }
 
     // Call it once for each time that the lane was given out.
     wire::Deposited send(const wire::Deposit& deposit, const PutItem& item, Time now);

@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kLongestSweep = 3s;
 constexpr Duration kBetweenSweeps = 100ms;
+constexpr Duration kPromptSweep = 100ms;  // Of a fence and a remove.
 constexpr Duration kLookForTheEndEvery = 2ms;
 constexpr Duration kLongestLastSweep = 10s;
 
@@ -57,7 +58,7 @@ bool Leftovers::is_idle() {
 
 void Leftovers::run() {
   while (!rpc::is_cancelled()) {
-    Call call = Call::following_the_map(core_, kLongestSweep);
+    Call call = Call::following_the_map(core_, kLongestSweep + core_.timeouts.allowance(boot_time()));
     if (!remove_all(call)) rpc::sleep(kBetweenSweeps);
     const Lock lock(mutex_);
     running_ = !waiting_.empty();
@@ -75,12 +76,15 @@ bool Leftovers::remove_all(Call& call) {
   std::vector<RemoveItem> removes;
   removes.reserve(taken.size());
   for (const Leftover& each : taken) removes.push_back({each.key});
+  const Time began = boot_time();
   const std::vector<Result<bool>> results = write_removes(call, removes);
+  const bool was_prompt = boot_time() - began < kPromptSweep;
   std::vector<Leftover> left;
   for (size_t i = 0; i < taken.size(); ++i) {
     if (results[i].ok()) {
       if (*results[i]) LH_PROBE("placed.leftover_removed");
-      if (!taken[i].avoided.empty()) core_.part<Placement>().avoided.remove(taken[i].avoided);
+      if (!taken[i].avoided.empty())
+        core_.part<Placement>().avoided.note_answer(taken[i].avoided, was_prompt);
     } else if (may_yet_succeed(results[i].error())) {
       left.push_back(std::move(taken[i]));
     } else if (const std::optional<SentWrite>& put = taken[i].put) {

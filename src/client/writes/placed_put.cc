@@ -271,7 +271,9 @@ class PlacedPut {
       trouble.failed = true;
       if (error.reason == Reason::kNeverSent) return false;
       setbacks_.note_failure(nodes);
-      if (is_silent) placement_.avoid(blamed, attempted.in_doubt ? kAvoidSilent : kAvoidBusy);
+      if (!is_silent) return false;
+      attempted.in_doubt ? placement_.avoided.add_silent(blamed, boot_time())
+                         : placement_.avoid(blamed, kAvoidBusy);
       return false;
     }
     if (error.code == Errc::kFull && attempt.kind != Attempt::kLastChance) {

@@ -44,6 +44,7 @@ std::vector<Result<Room>> ask_for(Call& call, const Routes& routes,
     void on_failure(size_t item, const Error& error, bool /*sent*/) override {
       answers[item] = error;
     }
+    rpc::Effect effect() const override { return rpc::Effect::kLasting; }
     bool queues() const override {
       if (bytes == nullptr) return slot->wait > 0s;
       return bytes->wait > 0s && (!bytes->only_ask || bytes->held_up > 0s);

@@ -1,11 +1,8 @@
 #include "client/writes/window.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include "base/prefetch.h"
 #include "client/core/questions.h"
 #include "client/writes/recall.h"
-#include "wire/load_messages.h"
 #include "wire/queue_messages.h"
 
 namespace leasehold::client {
@@ -178,26 +175,10 @@ void WriteWindow::settle_if_given_up(const Routes& routes, size_t i) {
 
 void WriteWindow::note_abandoned() {
   for (size_t i = 0; i < keys_.size(); ++i) {
-    // A load goes on after a write has timed out, and that must not land on what it then stores.
-    const bool is_under_a_lock = (writes_[i].sent().id & wire::kLoadsBit) != 0;
-    if (in_doubt(i) && (is_under_a_lock || results_[i].error().code == Errc::kInterrupted))
-      abandon(i);
+    if (!in_doubt(i)) continue;
+    call_.core().part<AbandonedWrites>().add(keys_[i], writes_[i].sent(),
+                                             call_.deadline() + kTakenPastDeadline, boot_time());
   }
-}
-
-void WriteWindow::give_way_to(Keys later) {
-  absl::flat_hash_map<std::string_view, size_t> doubtful;
-  for (size_t i = 0; i < keys_.size() && !later.empty(); ++i) {
-    if (in_doubt(i) && results_[i].error().code != Errc::kInterrupted) doubtful[keys_[i]] = i;
-  }
-  for (size_t next = 0; next < later.size() && !doubtful.empty(); ++next) {
-    if (const auto same = doubtful.extract(later[next])) abandon(same.mapped());
-  }
-}
-
-void WriteWindow::abandon(size_t i) {
-  call_.core().part<AbandonedWrites>().add(keys_[i], writes_[i].sent(),
-                                           call_.deadline() + kTakenPastDeadline, boot_time());
 }
 
 void WriteWindow::fence_abandoned(const Routes& routes) {
@@ -221,6 +202,8 @@ void WriteWindow::fence_abandoned(const Routes& routes) {
     const auto [i, id] = asked[n];
     if (answers[n].ok()) {
       abandoned.note_fenced(keys_[i], id);
+      // Or a write that needs most of its time would fail for ever, once it had failed once.
+      call_.progressed(boot_time());
     } else if (unfenced.empty() || unfenced.back() != i) {
       unfenced.push_back(i);
       on_failure(i, answers[n].error(), false);

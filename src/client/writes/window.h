@@ -19,10 +19,8 @@ class WriteWindow : public Conversation {
   void run(const Writer& writer);
   // Afterwards.
   Attempted take_attempt(size_t i);
-  // Lists the writes that may still land, if interrupted or a lock's, among the AbandonedWrites.
+  // Lists the writes that may still land among the AbandonedWrites.
   void note_abandoned();
-  // A write that has timed out may still land too, and must not do so on one of the `later` keys.
-  void give_way_to(Keys later);
 
  protected:
   struct Write {
@@ -73,11 +71,11 @@ class WriteWindow : public Conversation {
  private:
   void attempt(const Routes& routes);
   void on_reply(size_t i, const Reply& reply) final;
+  rpc::Effect effect() const final { return rpc::Effect::kLasting; }
   bool in_doubt(size_t i) const { return !results_[i].ok() && writes_[i].floors.in_doubt(); }
   bool give_up_unanswered(const Routes* routes, const Error& why);
   Path path_of(const Routes& routes, size_t i) const;
   void settle_if_given_up(const Routes& routes, size_t i);
-  void abandon(size_t i);
   void fence_abandoned(const Routes& routes);
   void ask_second_copies(const Routes& routes);
   bool is_chasing_a_fence(Version before, const wire::Outcome& stale, Time now) const;

@@ -105,7 +105,6 @@ Versions write_puts(Core& core, std::span<const PutItem> items, const Writer& wr
         {.reading = reading, .deliveries = deliveries.subspan(deliveries.empty() ? 0 : first)});
     window.run(writer);
     window.note_abandoned();
-    window.give_way_to(keys.subspan(first + count));
   });
 }
 
