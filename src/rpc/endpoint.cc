@@ -70,7 +70,8 @@ Duration Endpoint::tidy(Time now) {
     std::erase_if(segments_, [](const auto& each) { return !each.second->alive(each.first); });
   }
   // Calls that wait longer overlap more, and a late node can least afford to greet their spares.
-  const Duration keep = kKeepSparesFor + kKeptForLateness * lateness.allowance(Effect::kLasting, now);
+  const Duration keep =
+      kKeepSparesFor + kKeptForLateness * lateness.allowance(Effect::kLasting, now);
   Duration later = kNever;
   for (Pool* pool : {&control_, &fetch_, &uploads_, &waits_})
     later = std::min(later, pool->tidy(keep, now));

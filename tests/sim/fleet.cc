@@ -347,6 +347,7 @@ std::set<Version> Fleet::survivors_of(std::string_view key, const PartitionMap& 
 }
 
 void Fleet::overhear(const Machine& machine, std::string_view requests, std::string_view replies) {
+  if (setting.has_long_leases) return;
   const Process& process = *machine.process;
   grants.overhear({process.life(), machine.segment, machine.leases, process.self().incarnation},
                   requests, replies);

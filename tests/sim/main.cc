@@ -155,11 +155,13 @@ struct Options {
   bool one_copy = false;
   bool saves = false;
   bool time_limits = false;
+  bool lateness = false;
   bool trace = false;
   bool require_probes = false;
 };
 
 Verdict run(const Options& options, uint64_t seed) {
+  if (options.lateness) return run_lateness_seed(seed, options.trace);
   if (options.queues && options.time_limits) return run_timed_queue_seed(seed, options.trace);
   if (options.queues) return run_queue_seed(seed, options.moves, options.trace);
   if (options.parts) return run_parts_seed(seed, options.trace);
@@ -264,6 +266,7 @@ int main(int argc, char** argv) {
                "Run puts with one copy or, with the load of a queue, its items");
   app.add_flag("--time-limits", options.time_limits,
                "Time the calls through one fault or, with --queues, the deliveries");
+  app.add_flag("--lateness", options.lateness, "Count what each call sends while nodes are late");
   app.add_flag("--trace", options.trace, "Print every fault, map, message between nodes and call");
   app.add_flag("--require-probes", options.require_probes,
                "Fail unless the rare branches were reached");

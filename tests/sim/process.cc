@@ -223,6 +223,7 @@ Process::Process(Fleet& fleet, Machine& machine)
   const segment::Header& header = machine.segment->header();
   machine.segment->come_alive(world.bits());
   store::Options options{.timing = kTiming};
+  if (fleet.setting.has_long_leases) options.timing.ttl = 30s;
   options.before_eviction = [&fleet, host = machine.host](std::string_view key, Version version) {
     fleet.world.trace("node {} evicts {} version {:x}", host, key, version);
     fleet.history.keys[std::string(key)].evictions.emplace(version, fleet.world.now());

@@ -46,5 +46,7 @@ Verdict run_saves_seed(uint64_t seed, bool tracing);
 Verdict run_timed_seed(uint64_t seed, bool tracing);
 // A work queue with no faults, whose items must be delivered promptly and in order.
 Verdict run_timed_queue_seed(uint64_t seed, bool tracing);
+// One kind of call, which must send no more while nodes answer late than it does in calm.
+Verdict run_lateness_seed(uint64_t seed, bool tracing);
 
 }  // namespace leasehold::sim

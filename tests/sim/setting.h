@@ -43,6 +43,21 @@ struct Setting {
     }
   }
 
+  // Two copies with room for everything, a quick network, and leases as long as they usually are.
+  static Setting as_deployed(World& world, size_t nodes) {
+    Setting setting(world, false);
+    setting.lone = setting.long_keys = false;
+    setting.roomy = true;
+    setting.copies = 2;
+    setting.nodes = nodes;
+    setting.log_entries = 1024;
+    setting.repair_rate = 512 * kMiB;
+    setting.latency = 200us;
+    setting.rejoin_wait = 75s;
+    setting.has_long_leases = true;
+    return setting;
+  }
+
   // Most faults are then joins and drains, while the links between nodes lag.
   void favour_moves(World& world) {
     moves = true;
@@ -87,6 +102,7 @@ struct Setting {
   size_t whole_gets_percent = 30;  // Of the reads. The others take a lease.
   size_t nodes_per_host = 1;       // Those of one host are mostly lost together.
   bool hosts_are_racks = false;    // Each node is then a machine of its own.
+  bool has_long_leases = false;    // The oracles of leases then look away.
   bool moves = false;
   bool stops_in_turn = false;  // It also has that fault, and moves.
   bool damages_slots = false;

@@ -136,8 +136,8 @@ void ask_others(Call& call, Flow& flow, Time now) {
     flow.endpoint->note_silence();
     call.core().part<Janitor>().wake();
   }
-  const Duration every = flow.parked ? kAskOthersWhileParked
-                                     : std::max(kAskOthersEvery, overdue / kLooksInASilence);
+  const Duration every =
+      flow.parked ? kAskOthersWhileParked : std::max(kAskOthersEvery, overdue / kLooksInASilence);
   if (overdue >= kAskOthersAfter &&
       Duration(call.random()) % every < call.nap(now, flow.moved_at, kNever))
     router.refresh(call, flow.endpoint);

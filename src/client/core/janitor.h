@@ -70,7 +70,8 @@ class Janitor {
   Duration send_releases(rpc::Endpoint& node, Time now);
   void sleep_until(Time due);
   void watch_for_cuts();
-  // Also sends again those from before `cutoff` that its reply did not confirm. Says whether it came.
+  // Also sends again those from before `cutoff` that its reply did not confirm. Says whether it
+  // came.
   bool confirm_releases(rpc::Endpoint& node, Time cutoff);
 
   Core& core_;

@@ -145,8 +145,8 @@ void Round::Exchange::on_reply(uint32_t number, const wire::Frame& frame, Time n
 rpc::Effect effect_of(wire::Type request) {
   using enum wire::Type;
   if (request == kRenew) return rpc::Effect::kLease;
-  const bool only_asks = request == kMap || request == kPing || request == kStats ||
-                         request == wire::Inspect::kType;
+  const bool only_asks =
+      request == kMap || request == kPing || request == kStats || request == wire::Inspect::kType;
   return only_asks ? rpc::Effect::kNone : rpc::Effect::kLasting;
 }
 

@@ -72,7 +72,8 @@ void Renewer::hand_back(const std::shared_ptr<Claims>& claims) {
   claims->holds_any() ? background_.wake_by(due) : void(kept_.erase(claims));
 }
 
-void Renewer::abandon(const std::shared_ptr<const Routes>& routes, Endpoint& node, std::string_view queue, uint64_t claim) {
+void Renewer::abandon(const std::shared_ptr<const Routes>& routes, Endpoint& node,
+                      std::string_view queue, uint64_t claim) {
   const Lock lock(mutex_);
   auto list = std::ranges::find_if(abandoned_, [&](const Abandoned& each) {
     return each.node == &node && each.routes == routes;
@@ -130,7 +131,8 @@ void Renewer::renew(const Words& words) {
   if (!told.all_heard) core_.router.refresh(call);
 }
 
-std::vector<Renewer::Abandoned> Renewer::send(std::span<const Abandoned> abandoned, Duration limit) {
+std::vector<Renewer::Abandoned> Renewer::send(std::span<const Abandoned> abandoned,
+                                              Duration limit) {
   Call call = Call::in_background(core_, limit);
   Questions<wire::Hold> questions(call);
   std::vector<Abandoned> parts;

@@ -27,7 +27,8 @@ class Renewer {
   void hand_back(const std::shared_ptr<Claims>& claims);
   // Tells the node, or else its copies, that the reply to that take will not be read. The take was
   // sent by those routes.
-  void abandon(const std::shared_ptr<const Routes>& routes, Endpoint& node, std::string_view queue, uint64_t claim);
+  void abandon(const std::shared_ptr<const Routes>& routes, Endpoint& node, std::string_view queue,
+               uint64_t claim);
 
  private:
   struct Abandoned {

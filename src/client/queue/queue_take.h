@@ -90,7 +90,7 @@ class Taking final : private Conversation {
   const TakeOptions& options_;
   Call call_;
   Placement::Taker taker_;
-  wire::Take take_;  // What all of its requests share.
+  wire::Take take_;                       // What all of its requests share.
   std::shared_ptr<const Routes> routes_;  // Of this step.
   Next next_;
   int idle_sweeps_ = 0;  // While it waits for stragglers.

@@ -58,7 +58,8 @@ bool Leftovers::is_idle() {
 
 void Leftovers::run() {
   while (!rpc::is_cancelled()) {
-    Call call = Call::following_the_map(core_, kLongestSweep + core_.timeouts.allowance(boot_time()));
+    Call call =
+        Call::following_the_map(core_, kLongestSweep + core_.timeouts.allowance(boot_time()));
     if (!remove_all(call)) rpc::sleep(kBetweenSweeps);
     const Lock lock(mutex_);
     running_ = !waiting_.empty();
