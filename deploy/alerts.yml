@@ -96,6 +96,24 @@ groups:
         annotations:
           summary: "Acknowledged objects were lost."
           description: "More nodes were lost at once than there are copies. Their keys are now misses."
+      - alert: LeaseholdOnlyCopiesDown
+        expr: >
+          max by (job) (leasehold_cluster_single_partitions_unavailable
+                        + leasehold_cluster_single_partitions_absent) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Values with one copy are on a node that is down or left out."
+          description: "`leasehold stat` names it. Start it on its segment, or `forget` it."
+      - alert: LeaseholdOnlyCopiesLost
+        expr: >
+          max by (job) (leasehold_cluster_lost_single_partitions_total) > (
+            last_over_time(max by (job) (leasehold_cluster_lost_single_partitions_total)[7d:5m] offset 15m)
+            or min_over_time(max by (job) (leasehold_cluster_lost_single_partitions_total)[15m:1m]))
+        labels: {severity: warning}
+        annotations:
+          summary: "Jobs have gone on without some of their values with one copy."
+          description: "Their node came back empty, or stayed away for its --rejoin-wait."
       - alert: LeaseholdSlowCopies
         expr: histogram_quantile(0.99, rate(leasehold_put_seconds_bucket{phase="copy"}[5m])) > 1
         for: 10m

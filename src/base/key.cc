@@ -41,6 +41,10 @@ uint64_t hash_key(std::string_view key) {
     std::memcpy(&own, key.data() + (is_page_key(key) ? 0 : kNoteTag.size()), sizeof own);
     return own;
   }
+  if (uint64_t own = 0; is_mark_list(key)) {
+    std::memcpy(&own, key.data() + kMarkListTag.size(), sizeof own);
+    return own;
+  }
   constexpr uint64_t kGroupBits = uint64_t{kPartitions - 1} * kPartitions;
   const uint64_t whole = hash_bytes(key);
   const std::string_view group = group_of(key);

@@ -27,9 +27,15 @@ inline constexpr std::string_view kMarkTag{"\xff\0leasehold-gone", 16};
 // Earlier releases have left such marks in their segments. Their hash is hash_bytes().
 inline constexpr std::string_view kUnkeyedMarkTag{"\xff\0leasehold-mark", 16};
 inline constexpr size_t kMarkKeySize = kMarkTag.size() + 20;
+// Several marks in one key. The tag is followed by the key's own hash, and then by the marks.
+inline constexpr std::string_view kMarkListTag{"\xff\0leasehold-list", 16};
+inline constexpr size_t kMarkListStart = kMarkListTag.size() + sizeof(uint64_t);
+constexpr bool is_mark_list(std::string_view key) {
+  return key.size() > kMarkListStart && key.starts_with(kMarkListTag);
+}
 constexpr bool is_mark_key(std::string_view key) {
-  return key.size() == kMarkKeySize &&
-         (key.starts_with(kMarkTag) || key.starts_with(kUnkeyedMarkTag));
+  return is_mark_list(key) || (key.size() == kMarkKeySize &&
+                               (key.starts_with(kMarkTag) || key.starts_with(kUnkeyedMarkTag)));
 }
 
 // See wire/marker.h. Its kind is kValue.

@@ -65,10 +65,13 @@ std::optional<PartitionId> read_single_tag(std::string_view key, std::string_vie
   return kPartitions + *own;
 }
 
+bool has_birth(std::string_view key) {
+  return key.size() >= kSingleEndingSize && key.find('{') == key.size() - kPartitionTagSize &&
+         !is_mark_key(key);
+}
+
 bool may_predate(std::string_view key, Birth moment) {
-  if (key.size() < kSingleEndingSize || key.find('{') != key.size() - kPartitionTagSize ||
-      is_mark_key(key))
-    return false;
+  if (!has_birth(key)) return false;
   const uint64_t birth =
       read_digits(key.substr(key.size() - kSingleEndingSize, kSingleBirthSize)).value_or(0);
   return birth < number_of(moment) || birth >= number_of({moment.cluster, kBirthField});

@@ -43,6 +43,8 @@ inline std::optional<PartitionId> single_partition_of(std::string_view key,
   return read_single_tag(key, group);
 }
 
+// Whether a key of a single partition is a placed one, and so has a BIRTH.
+bool has_birth(std::string_view key);
 // Whether a key of a single partition is a placed one, and may have been stored before that term.
 // One that another cluster made may have been loaded at any time.
 bool may_predate(std::string_view key, Birth moment);

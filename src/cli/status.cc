@@ -292,9 +292,14 @@ std::string state_of_etcd(const json& nodes, const json& cluster) {
 
 std::string describe_singles(const json& cluster) {
   if (number(cluster, "single_partitions") == 0) return "";
-  return fmt::format("Single partitions, for values with one copy: {} unavailable, {} lost.\n",
-                     number(cluster, "single_partitions_unavailable"),
-                     number(cluster, "lost_single_partitions"));
+  std::string text = fmt::format(
+      "Single partitions, for values with one copy: {} unavailable, {} lost.\n",
+      number(cluster, "single_partitions_unavailable"), number(cluster, "lost_single_partitions"));
+  for (const json& node : cluster.value("absent_nodes", json::array())) {
+    text += fmt::format("Node {} may still bring back the values of {}; start it, or forget it.\n",
+                        printable(node.value("id", "")), number(node, "single_partitions"));
+  }
+  return text;
 }
 
 std::string cluster_summary(const json& shown, const json& cluster, const json& before) {

@@ -35,8 +35,17 @@ bool has_gone(const std::string& address) {
 void refuse_to_lose_objects(const nlohmann::json& nodes, const nlohmann::json& cluster) {
   std::vector<std::string> would_lose;
   std::vector<std::string> silent;
+  // A node with no segment would lose the record of removals that an absent copy needs.
+  const bool ends_absent_copies = std::any_of(nodes.begin(), nodes.end(), [](const auto& node) {
+    return node.value("up", false) && node.at("has_segment") == false;
+  });
+  const nlohmann::json& absent = cluster.at("absent_nodes");
   for (const nlohmann::json& member : cluster.at("members")) {
-    if (member.at("partitions") > 0) silent.push_back(member.at("address"));
+    const auto is_own = [&](const nlohmann::json& node) { return node["id"] == member["id"]; };
+    if ((member.at("partitions") > 0 && cluster.at("fewest_copies") == 0) ||
+        member.at("single_partitions") > 0 ||
+        (ends_absent_copies && std::any_of(absent.begin(), absent.end(), is_own)))
+      silent.push_back(member.at("address"));
   }
   for (const nlohmann::json& node : nodes) {
     if (!node.value("up", false)) continue;
@@ -50,7 +59,6 @@ void refuse_to_lose_objects(const nlohmann::json& nodes, const nlohmann::json& c
          "with one, or give --force",
          absl::StrJoin(would_lose, ", "));
   }
-  if (cluster.at("fewest_copies") > 0) return;
   std::erase_if(silent, has_gone);
   if (!silent.empty()) {
     quit(

@@ -10,7 +10,6 @@ using Part = store::Account::Part;
 constexpr Duration kTimeToReconnect = 10s;
 constexpr Duration kLongestTickGap = 1s;
 constexpr size_t kConnectionsForEachLeft = 7;
-constexpr uint64_t kTrimmedInATick = 4096;
 
 uint32_t partitions_in_sync(const PartitionMap& map, std::optional<uint16_t> self) {
   const auto is_own = [&](const Copy& copy) {
@@ -118,11 +117,7 @@ void Jobs::tick() {
     note_activity();
   }
   shares_.tick();
-  if (!replica_.serving()) return;
-  store::Store& store = replica_.store();
-  const std::shared_ptr<const JobTable> table = current();
-  for (store::Account* account : table->accounts) store.trim(*account, UINT64_MAX, kTrimmedInATick);
-  store.accounts().review();
+  if (replica_.serving()) replica_.store().accounts().review();
 }
 
 std::shared_ptr<const JobTable> Jobs::current() const {

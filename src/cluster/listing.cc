@@ -24,6 +24,10 @@ void add_stored(const Locked& at, const wire::List& request, wire::Survey& surve
     if (entry.state() != store::State::kLive || !entry.key().starts_with(request.prefix) ||
         at.is_void(entry) || is_marker_key(entry.key()))
       continue;
+    if (role.stranded() && entry.version() < first_version(role.merging)) {
+      if (!request.lasting) survey.unsettled.emplace_back(entry.key());
+      continue;
+    }
     if (is_receipt(entry)) {
       if (!request.lasting && wire::is_seal(entry.key()))
         survey.unsettled.emplace_back(entry.key());
@@ -79,7 +83,7 @@ void add_unrecorded(const Locked& at, const wire::List& request, wire::Survey& s
   for (const Object entry : entries) {
     if (entry.state() == store::State::kLive || records_miss(at, entry)) continue;
     const std::string_view key = entry.key();
-    if (key.starts_with(request.prefix) && !is_page_key(key) && !wire::PrefixMark::in(key))
+    if (key.starts_with(request.prefix) && !is_page_key(key) && !is_mark_key(key))
       survey.unsettled.emplace_back(key);
   }
 }
@@ -129,10 +133,12 @@ Status take_survey(const Locked& at, const wire::List& request, bool reads_keys,
   const Role& role = at.role();
   if (request.merging && role.incomplete()) return survey_merge(at, request, survey, queues);
   if (!role.in_chain() || !at.fresh()) return Status::kWrongNode;
-  if (role.incomplete() && (!role.stranded() || role.merging != 0)) return Status::kUnknown;
+  // A merge of a single partition may wait for a node for long, and restores nothing meanwhile.
+  if (role.incomplete() && (!role.stranded() || (role.merging != 0 && !is_single(at.id))))
+    return Status::kUnknown;
   survey = {.listing = {.next = kEndPosition},
             .term = role.term,
-            .holders_outside = role.incomplete() ||
+            .holders_outside = (request.lasting ? role.incomplete() : role.keeps_a_record()) ||
                                (role.records_misses && role.is_head() && !all_absence_lasts(at)),
             .partial = role.incomplete()};
   // What a new joiner is still erasing will never be served.

@@ -16,14 +16,16 @@ constexpr size_t kMaxChecks = 256;  // In flight for one partition.
 constexpr double kCheckCost = 512;
 constexpr double kComparisonCost = 32;  // For each value.
 
-// A joiner needs tombstones only above a layer, where no entry does not mean no value.
+// A joiner needs tombstones only where no entry does not mean no value: above a layer, or after a
+// single partition has gone on without its values.
 void scan_page(const Locked& at) {
   RepairJob& job = at.partition.repair;
   std::vector<store::Object> entries;
   job.cursor = at.shard.scan(at.id, job.cursor, kPage, entries);
   at.shard.prefetch_for_pins(entries);
   for (const store::Object entry : entries) {
-    if (at.shard.readable(entry) || at.role().incomplete()) job.keys.emplace_back(entry.key());
+    if (at.shard.readable(entry) || at.role().incomplete() || at.role().given_up_in() != 0)
+      job.keys.emplace_back(entry.key());
   }
 }
 

@@ -221,6 +221,10 @@ Result<Order> parse_order(const nlohmann::json& request, const Context& context)
   for (const Member& member : map.members) {
     if (member.address == name || id_text(member.id) == name) matches.push_back(member.id);
   }
+  for (const Absentee& former : map.absentees) {
+    if (verb->second == Verb::kForget && id_text(former.id) == name && !map.find(former.id))
+      matches.push_back(former.id);
+  }
   if (matches.size() == 1) return Order{matches[0], verb->second};
   if (matches.empty()) {
     return fail(Errc::kInvalidArgument, "no member has the address or id {}", printable(name));

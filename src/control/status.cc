@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/units.h"
-#include "control/planner/draft.h"
+#include "control/planner/absent_copies.h"
 #include "control/planner/machines.h"
 
 namespace leasehold::control {
@@ -19,10 +19,12 @@ struct Totals {
   uint64_t no_room = 0;
   uint64_t unavailable = 0;
   uint64_t singles_unavailable = 0;
+  uint64_t singles_absent = 0;
   uint64_t in_one_rack = 0;
   size_t fewest_copies = SIZE_MAX;
   std::vector<uint64_t> held;
   std::vector<uint64_t> ordinary_held;
+  std::map<NodeId, uint64_t> absent;
 };
 
 // For each member, how many partitions cannot reopen without it.
@@ -108,7 +110,19 @@ void add(const Status& status, const Partition& partition, Spread limit, Totals&
   totals.repairing += changing ? 1 : 0;
   totals.no_room += partition.no_room ? 1 : 0;
   (partition.single ? totals.singles_unavailable : totals.unavailable) += all_there ? 0 : 1;
-  if (partition.single) return;
+  totals.singles_absent += partition.absent.empty() ? 0 : 1;
+  for (const AbsentCopy& copy : partition.absent) {
+    ++totals.absent[copy.node];
+    // Its drain is not over while it has these.
+    if (const auto index = map.find(copy.node); index && map.members[*index].up)
+      ++totals.held[*index];
+  }
+  if (partition.single) {  // While it is merged, the loss of either node would lose its values.
+    const bool merges = partition.dormant.empty() ? has_returned_copies(map, partition)
+                                                  : !lacks_its_holder(map, partition);
+    totals.missing += merges ? 1 : 0;
+    return;
+  }
   // Until a layer is restored, no copy holds the whole partition.
   const size_t answering = count_apart(map, partition.chain, limit, [&](const Copy& copy) {
     return partition.dormant.empty() && is_complete(copy) &&
@@ -183,6 +197,9 @@ nlohmann::json describe(const Status& status) {
                        {"single_partitions", totals.held[i] - totals.ordinary_held[i]},
                        {"partitions_waiting", waiting[i]}});
   }
+  nlohmann::json absent = nlohmann::json::array();
+  for (const auto& [node, partitions] : totals.absent)
+    absent.push_back({{"id", id_text(node)}, {"single_partitions", partitions}});
   const auto names_rack = [](const Member& member) { return !member.rack.empty(); };
   if (std::ranges::none_of(map.members, names_rack)) totals.in_one_rack = 0;
   const auto count_slow = [&](Slowness::Stage stage) {
@@ -213,6 +230,8 @@ nlohmann::json describe(const Status& status) {
           {"lost_partitions", map.lost_partitions},
           {"single_partitions", map.partition_count() - map.ordinary().size()},
           {"single_partitions_unavailable", totals.singles_unavailable},
+          {"single_partitions_absent", totals.singles_absent},
+          {"absent_nodes", std::move(absent)},
           {"lost_single_partitions", map.lost_singles}};
 }
 
@@ -298,8 +317,16 @@ void log_changes(const PartitionMap& from, const PartitionMap& to) {
         to.epoch, stuck);
   }
   if (to.lost_singles > from.lost_singles) {
-    spdlog::warn("epoch {}: {} single partitions are given up, with their values of copies=1",
-                 to.epoch, to.lost_singles - from.lost_singles);
+    spdlog::warn("epoch {}: {} single partitions go on without their values of copies=1", to.epoch,
+                 to.lost_singles - from.lost_singles);
+  }
+  const auto has_absent = [](const Partition& each) { return !each.absent.empty(); };
+  const auto ended = std::ranges::count_if(from.partitions.where(has_absent), [&](size_t id) {
+    return id < to.partition_count() && to.partitions[id].lost_in > from.partitions[id].lost_in;
+  });
+  if (ended > 0) {
+    spdlog::warn("epoch {}: the absent values of {} single partitions can no longer come back",
+                 to.epoch, ended);
   }
   if (to.lost_partitions > from.lost_partitions) {
     spdlog::error(

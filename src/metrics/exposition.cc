@@ -110,6 +110,7 @@ constexpr Figure kClusterGauges[] = {
     {"partitions_to_recover", "Partitions that have only older copies, and wait for recover."},
     {"single_partitions", "Partitions for values with one copy. 0 until the first is put."},
     {"single_partitions_unavailable", "Those of them whose values wait for a node."},
+    {"single_partitions_absent", "Those that go on without values which a node may bring back."},
 };
 
 constexpr Figure kClusterCounters[] = {
@@ -266,6 +267,9 @@ std::string exposition(const json& stats) {
     if (cluster.at("epoch") != 0)
       families.add_all("cluster_", kClusterCounters, MetricType::Counter, cluster);
     add_members(families, cluster.at("members"));
+    const size_t absent = cluster.value("absent_nodes", json::array()).size();
+    families.add("cluster_absent_nodes", "Nodes that may bring values back.", MetricType::Gauge)
+        .metric.push_back(sample(static_cast<double>(absent), {}));
   }
   return families.text();
 }

@@ -223,7 +223,8 @@ void tend_checkpoint(const Locked& at, double load) {
 
 bool has_many_tombstones(const Locked& at) {
   const uint64_t own = at.shard.tombstones(at.id);
-  return own > 0 && own * (kPartitions / store::kShards) >= at.shard.tombstones();
+  return own > 0 && own * (kPartitions / store::kShards) >=
+                        at.shard.tombstones() - at.shard.single_tombstones();
 }
 
 bool expects_checkpoint(const Locked& at) {

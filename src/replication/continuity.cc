@@ -223,7 +223,7 @@ bool note_absent_under(const Locked& at, std::string_view prefix) {
 // A page or a mark was accounted for when it came.
 void note_erasure(const Locked& at, Object tombstone) {
   const std::string_view key = tombstone.key();
-  if (!is_page_key(key) && !wire::PrefixMark::in(key)) note(at, Key(key));
+  if (!is_page_key(key) && !is_mark_key(key)) note(at, Key(key));
 }
 
 void note_page(const Locked& at, std::string_view text) {

@@ -30,8 +30,8 @@ bool is_superseded(const Locked& at, const Operation& op, Object entry) {
 // The last layer of a merge may have more tombstones than the head has slots.
 bool removes_nothing(const Locked& at, const Pending& remove) {
   return remove.op.kind == Kind::kRemove && at.role().layers.count == 1 &&
-         remove.op.term == at.role().term && !at.shard.find(remove.key()) &&
-         !is_page_key(remove.op.key) && !wire::PrefixMark::in(remove.op.key);
+         at.role().given_up_in() == 0 && remove.op.term == at.role().term &&
+         !at.shard.find(remove.key()) && !is_page_key(remove.op.key) && !is_mark_key(remove.op.key);
 }
 
 // Answers come in the order of the fills, by when their values have left the cache.
@@ -152,7 +152,8 @@ bool needs_no_tombstone(const Locked& at, const Pending& pending) {
   const Operation& op = pending.op;
   const Role& role = at.role();
   return pending.origin == Origin::kRestore && role.layers.count == 1 && role.merging == 0 &&
-         op.term == role.term && (op.kind == Kind::kRemove || is_evictable(op.retention));
+         role.absent_before == 0 && op.term == role.term &&
+         (op.kind == Kind::kRemove || is_evictable(op.retention));
 }
 
 }  // namespace leasehold::replication

@@ -13,10 +13,10 @@
 #include "replication/checkpoint_page.h"
 #include "replication/fence.h"
 #include "replication/floor_history.h"
+#include "replication/mark_set.h"
 #include "replication/operation.h"
 #include "replication/request_ids.h"
 #include "replication/role.h"
-#include "wire/prefix_mark.h"
 
 namespace leasehold::replication {
 
@@ -26,13 +26,22 @@ struct HeadRequest {
   Attempt attempt;
 };
 
-// A mark, or else a page of a checkpoint.
+// A page of a checkpoint.
 struct RangeTombstone {
   uint64_t from = 0;
   uint64_t to = kEndPosition;
   uint64_t cleared = 0;  // Below this position, the head has removed all that it covers.
-  std::optional<wire::PrefixMark> mark;
   std::string key;
+};
+
+// What the head of a restore has of both kinds. See range_tombstones.h.
+struct Ranges {
+  std::vector<RangeTombstone> pages;
+  MarkSet marks;
+  // One search of the partition serves all the marks. It goes round and round, and has come so far.
+  uint64_t searched = 0;
+  // For the key of each mark or list that the restorer has sent, how far the search must come.
+  absl::flat_hash_map<std::string, uint64_t> cleared_at;
 };
 
 // It lasts for one term. Only the last three fields are of use to other copies than the head.
@@ -100,8 +109,9 @@ struct RepairJob {
   Time paused_until{0};
   bool no_room = false;
   bool probing = false;  // Since a refusal, one value goes at a time until one is taken.
-  std::optional<Version> newest_when_done;            // Of the writes that were then in flight.
-  std::optional<std::vector<RangeTombstone>> ranges;  // On a restore's head, once it has looked.
+  std::optional<Version> newest_when_done;  // Of the writes that were then in flight.
+  std::optional<Ranges> ranges;             // On a restore's head, once it has looked.
+  std::string open_list;                    // See removal_record.h.
   // See stuck_merges.h. On the head, each has the version that is left on the layer, or 0.
   absl::flat_hash_map<std::string, Version> asked_for;
   // Plain values that a page leaves out: whether the restorer says that they were only evicted.

@@ -14,26 +14,28 @@ using What = wire::Notice::What;
 
 constexpr size_t kScanned = 1024;
 
-// A mark that names a later term than its own write's would cover puts that came after it. A page
-// has nothing to add to a plain restore, since its head is among the layers.
-std::optional<RangeTombstone> range_in(const Locked& at, std::string_view key, Version written) {
-  if (const auto mark = PrefixMark::in(key); mark && mark->version() <= written)
-    return RangeTombstone{.mark = mark, .key = std::string(key)};
-  if (const auto page = CheckpointPage::in(key); page && at.role().merging != 0)
-    return RangeTombstone{page->from, page->to(), page->from, {}, std::string(key)};
-  return std::nullopt;
+// A page has nothing to add to a plain restore, since its head is among the layers.
+std::optional<RangeTombstone> page_in(const Locked& at, std::string_view key) {
+  const std::optional<CheckpointPage> page = CheckpointPage::in(key);
+  if (!page || at.role().merging == 0) return std::nullopt;
+  return RangeTombstone{page->from, page->to(), page->from, std::string(key)};
 }
 
-// The version of a remove that stands for that entry, or 0 if the range does not cover it.
+// A mark that names a later term than its own write's would cover puts that came after it.
+void add_marks(MarkSet& marks, std::string_view key, Version written) {
+  for (const PrefixMark& mark : marks_in(key)) {
+    if (mark.version() <= written) marks.add(mark);
+  }
+}
+
+// The version of a remove that stands for that entry, or 0 if the page does not cover it.
 Version remove_for(const RangeTombstone& range, const Key& key, Version version, bool if_absent) {
   const uint32_t position = position_of(key.hash);
   if (position < range.from || position >= range.to || is_page_key(key.text) ||
-      is_note_key(key.text))
+      is_note_key(key.text) || is_mark_key(key.text))
     return 0;
-  if (const std::optional<PrefixMark>& mark = range.mark)
-    return version <= mark->version() && mark->matches(key.text) ? mark->version() : 0;
   const std::optional<CheckpointPage> page = CheckpointPage::in(range.key);
-  return page && !PrefixMark::in(key.text) ? page->remove_for(key.text, version, if_absent) : 0;
+  return page ? page->remove_for(key.text, version, if_absent) : 0;
 }
 
 // A page does not say whether such a key was removed, or only evicted. See continuity.h.
@@ -61,8 +63,8 @@ Version keep_hidden(const Locked& at, Version covered, Version remove) {
   return covered < shown ? std::min(remove, shown - 1) : remove;
 }
 
-std::vector<RangeTombstone>& ranges_of(const Locked& at) {
-  std::optional<std::vector<RangeTombstone>>& ranges = at.partition.repair.ranges;
+Ranges& ranges_of(const Locked& at) {
+  std::optional<Ranges>& ranges = at.partition.repair.ranges;
   if (ranges) return *ranges;
   ranges.emplace();
   for (uint64_t from = 0; from < kEndPosition;) {
@@ -70,10 +72,22 @@ std::vector<RangeTombstone>& ranges_of(const Locked& at) {
     from = at.shard.scan(at.id, from, kScanned, entries);
     for (const Object entry : entries) {
       if (entry.state() == store::State::kLive) continue;
-      if (auto range = range_in(at, entry.key(), entry.version())) ranges->push_back(*range);
+      add_marks(ranges->marks, entry.key(), entry.version());
+      if (auto page = page_in(at, entry.key())) ranges->pages.push_back(*page);
     }
   }
   return *ranges;
+}
+
+void remove_covered(const Locked& at, const Key& key, Object entry, Version version) {
+  if (at.shard.readable(entry)) LH_PROBE("chain.range_came_after_its_value");
+  at.follow_up({.op = {.kind = Kind::kRemove,
+                       .origin = Origin::kRestore,
+                       .term = at.role().term,
+                       .key = key.text,
+                       .version = keep_hidden(at, entry.version(), version),
+                       .link = at.partition.newest_link},
+                .hash = key.hash});
 }
 
 // Whether a value that it may cover, or a remove in its place, is on its way down the chain.
@@ -109,14 +123,7 @@ bool clear_some(const Locked& at, RangeTombstone& range) {
       next = range.cleared;
       continue;
     }
-    if (at.shard.readable(entry)) LH_PROBE("chain.range_came_after_its_value");
-    at.follow_up({.op = {.kind = Kind::kRemove,
-                         .origin = Origin::kRestore,
-                         .term = at.role().term,
-                         .key = key.text,
-                         .version = keep_hidden(at, entry.version(), version),
-                         .link = at.partition.newest_link},
-                  .hash = key.hash});
+    remove_covered(at, key, entry, version);
   }
   if (std::exchange(range.cleared, next) != next) {
     for (const Object entry : entries)
@@ -125,10 +132,51 @@ bool clear_some(const Locked& at, RangeTombstone& range) {
   return clear && next >= range.to;
 }
 
+// The same for a mark, or a list of them. The chain is clear once the search has gone round.
+bool clear_marked(const Locked& at, Ranges& ranges, uint64_t cleared_at) {
+  const auto is_covered = [&](const Pending& each) {
+    return ranges.marks.cover_of(each.op.key, each.op.version) != 0;
+  };
+  if (std::ranges::any_of(at.partition.pending, is_covered)) return false;
+  if (ranges.searched >= cleared_at) return true;
+  if (at.partition.pending.size() > kScanned) return false;
+  const uint64_t from = ranges.searched % kEndPosition;
+  std::vector<Object> entries;
+  uint64_t next = at.shard.scan(at.id, from, kScanned, entries);
+  bool clear = true;
+  for (const Object entry : entries) {
+    const Version version = ranges.marks.cover_of(entry.key(), entry.version());
+    if (version == 0 || (entry.state() != store::State::kLive && !at.role().next)) continue;
+    clear = false;
+    if (const Key key(entry.key()); at.pending_for(key) != nullptr) {
+      next = from;
+    } else {
+      remove_covered(at, key, entry, version);
+    }
+  }
+  ranges.searched += next - from;
+  return clear && ranges.searched >= cleared_at;
+}
+
+// Says whether the chain is clear of what that mark, list or page covers.
+bool take_range(const Locked& at, Ranges& ranges, const Operation& op) {
+  if (const std::optional<RangeTombstone> page = page_in(at, op.key)) {
+    auto known = std::ranges::find_if(ranges.pages, [&](const RangeTombstone& each) {
+      return each.to == page->to && each.key == op.key.view();
+    });
+    if (known == ranges.pages.end()) known = ranges.pages.insert(known, *page);
+    return clear_some(at, *known);
+  }
+  const auto [known, is_new] =
+      ranges.cleared_at.try_emplace(std::string(op.key.view()), ranges.searched + kEndPosition);
+  if (is_new) add_marks(ranges.marks, op.key, op.version);
+  return at.role().merging == 0 || clear_marked(at, ranges, known->second);
+}
+
 }  // namespace
 
 bool admit_mark(const Locked& at, const Pending& remove) {
-  if (!PrefixMark::in(remove.op.key) || !at.shard.keeps_tombstones(at.id) ||
+  if (is_single(at.id) || !PrefixMark::in(remove.op.key) || !at.shard.keeps_tombstones(at.id) ||
       remove.op.version < first_version(at.role().term) || at.shard.find(remove.key()))
     return true;
   if (!at.replica.has_room_for_mark(at)) {
@@ -141,23 +189,22 @@ bool admit_mark(const Locked& at, const Pending& remove) {
 
 Verdict apply_range_tombstones(const Locked& at, Pending& pending) {
   Operation& op = pending.op;
-  std::vector<RangeTombstone>& ranges = ranges_of(at);
-  if (const auto range = range_in(at, op.key, op.version); range && op.kind == Kind::kRemove) {
-    auto known = std::ranges::find_if(ranges, [&](const RangeTombstone& each) {
-      return each.to == range->to && each.key == op.key.view();
-    });
-    if (known == ranges.end()) known = ranges.insert(known, *range);
-    return at.role().merging == 0 || clear_some(at, *known) ? Verdict() : Status::kBusy;
-  }
-  for (const RangeTombstone& range : ranges) {
+  Ranges& ranges = ranges_of(at);
+  if (op.kind == Kind::kRemove && (is_mark_key(op.key) || page_in(at, op.key)))
+    return take_range(at, ranges, op) ? Verdict() : Status::kBusy;
+  const auto turn_into_remove = [&](Version version) {
+    if (op.kind == Kind::kPut) LH_PROBE("chain.value_came_after_its_range");
+    op.kind = Kind::kRemove;
+    op.version = keep_hidden(at, op.version, version);
+  };
+  if (const Version version = ranges.marks.cover_of(op.key, op.version)) turn_into_remove(version);
+  for (const RangeTombstone& range : ranges.pages) {
     const Version version = remove_for(range, pending.key(), op.version, op.was_if_absent);
     if (version == 0) continue;
     if (op.kind == Kind::kPut && !op.resent() && is_evictable(op.retention) &&
         leaves_out(range, pending.key()) && pages_only_show_eviction(at, pending.key()))
       continue;
-    if (op.kind == Kind::kPut) LH_PROBE("chain.value_came_after_its_range");
-    op.kind = Kind::kRemove;
-    op.version = keep_hidden(at, op.version, version);
+    turn_into_remove(version);
   }
   return std::nullopt;
 }
@@ -185,9 +232,11 @@ void take_explanation(const Locked& at, const wire::Notice& answer) {
 }
 
 bool is_under_a_range(const Locked& at, const Key& key, Version version) {
-  return std::ranges::any_of(ranges_of(at), [&](const RangeTombstone& range) {
-    return remove_for(range, key, version, /*if_absent=*/true) != 0;
-  });
+  const Ranges& ranges = ranges_of(at);
+  return ranges.marks.cover_of(key.text, version) != 0 ||
+         std::ranges::any_of(ranges.pages, [&](const RangeTombstone& range) {
+           return remove_for(range, key, version, /*if_absent=*/true) != 0;
+         });
 }
 
 }  // namespace leasehold::replication

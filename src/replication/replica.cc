@@ -4,6 +4,7 @@
 #include "control/timing.h"
 #include "replication/continuity.h"
 #include "replication/owed_counts.h"
+#include "replication/removal_record.h"
 
 namespace leasehold::replication {
 namespace {
@@ -18,6 +19,10 @@ constexpr uint64_t kTombstonesInAPage = 8;  // By the memory that they take.
 // Shares of the record heap.
 constexpr double kHeapForRecords = 0.7;  // No miss is recorded past this.
 constexpr double kCrowdedHeap = 0.75;
+// The tombstones in a single partition's record. Each may be a list of 1 KiB, and the head of a
+// merge indexes them all in one step.
+constexpr uint64_t kShortRecord = 8;
+constexpr uint64_t kLongestRecord = 16384;
 constexpr Duration kLongestMembership = 5s;
 
 uint64_t spare_slots(const Locked& at) {
@@ -37,6 +42,11 @@ uint64_t affordable_tombstones(const Locked& at) {
 
 uint64_t tombstone_limit(const Locked& at) {
   return std::min(std::max(affordable_tombstones(at), checkpoint_cost(at)), spare_slots(at) / 4);
+}
+
+// Those of single partitions have bounds of their own, and no checkpoint can drop them.
+uint64_t ordinary_tombstones(const Locked& at) {
+  return at.shard.tombstones() - at.shard.single_tombstones();
 }
 
 double heap_share(const Locked& at, uint64_t bytes) {
@@ -337,10 +347,13 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
       !alone_ && (!listed || !now.in_chain() || now.incomplete() || now.missed_writes());
   // No sweep runs while they are kept, and one begins when they no longer are.
   const bool tidies = (shard.keeps_tombstones(id) && !tombstones) ||
-                      (was.guarded() && !now.guarded()) || was.void_before != now.void_before;
+                      (was.guarded() && !now.guarded()) || was.void_before != now.void_before ||
+                      was.absent_before > now.absent_before;
   if (!partition.erasing && (tombstones || tidies))
     partition.sweep_cursor = tombstones ? kEndPosition : 0;
   shard.keep_tombstones(id, tombstones);
+  const uint64_t cluster = store_.state().cluster;
+  shard.keep_older_tombstones(id, {{cluster, now.absent_before}, {cluster, now.lost_in}});
   // The record of a node that has departed is for its next process, as if this one had stopped.
   const bool has_departed = departing_ && !now.in_chain() && now.since != 0;
   if (listed && !alone_ && !has_departed)
@@ -382,14 +395,15 @@ size_t Replica::sweep(const Locked& at) {
   std::vector<store::Object> entries;
   partition.sweep_cursor = at.shard.scan(at.id, partition.sweep_cursor, kSweepPage, entries);
   for (const store::Object entry : entries) {
-    if (partition.erasing || entry.state() != store::State::kLive || at.is_void(entry)) {
+    const bool is_spent = entry.state() != store::State::kLive && !is_on_record(at, entry);
+    if (partition.erasing || is_spent || at.is_void(entry)) {
       partition.erasing || at.is_void(entry) ? break_continuity(at) : note_erasure(at, entry);
       at.shard.erase(entry);
     } else if (!partition.role.guarded() && partition.role.enough_copies) {
       entry.confirm();
     }
   }
-  at.extras.marks = std::min(at.extras.marks, at.shard.tombstones());
+  at.extras.marks = std::min(at.extras.marks, ordinary_tombstones(at));
   if (partition.erasing && partition.sweep_cursor == kEndPosition) {
     LH_PROBE("replica.erased_old_data");
     finish_erasing(at.id);
@@ -400,26 +414,34 @@ size_t Replica::sweep(const Locked& at) {
 
 double Replica::tombstone_load(const Locked& at) const {
   if (heap_in_use(at) >= kHeapForRecords || at.shard.now() < at.extras.starved_until) return 1;
-  return static_cast<double>(at.shard.tombstones()) /
+  return static_cast<double>(ordinary_tombstones(at)) /
          static_cast<double>(std::min(tombstone_limit(at) + 1, checkpoint_cost(at)));
 }
 
 // Misses may have taken half of the limit, and the others are allowed all of it.
 bool Replica::crowded(const Locked& at) const {
-  const uint64_t tombstones = at.shard.tombstones();
+  const uint64_t tombstones = ordinary_tombstones(at);
   return tombstones > 0 && (at.shard.now() < at.extras.starved_until ||
                             tombstones > tombstone_limit(at) * 3 / 2 + at.extras.marks ||
                             heap_in_use(at) > kCrowdedHeap);
 }
 
 bool Replica::has_room_for_miss(const Locked& at) const {
-  return at.shard.tombstones() < tombstone_limit(at) / 2 + at.extras.marks &&
+  return ordinary_tombstones(at) < tombstone_limit(at) / 2 + at.extras.marks &&
          heap_in_use(at) < kHeapForRecords;
 }
 
 bool Replica::has_room_for_mark(const Locked& at) const {
   return at.extras.marks < tombstone_limit(at) / 2 &&
          at.shard.table().has_room(store::Need::kTombstone, kMarkKeySize);
+}
+
+// Above a layer, every remove leaves a tombstone, and a sweep drops most of those later.
+bool Replica::has_room_on_record(const Locked& at) const {
+  const uint64_t size = at.shard.tombstones(at.id);
+  if (size < kShortRecord || at.partition.sweep_cursor != kEndPosition) return true;
+  return heap_in_use(at) < kHeapForRecords &&
+         (at.role().incomplete() || size < std::min(affordable_tombstones(at) / 4, kLongestRecord));
 }
 
 bool Replica::has_room_for_lone_page(const Locked& at) const {

@@ -143,6 +143,7 @@ class Replica {
   // None of these makes the shard crowded, however many are asked for.
   bool has_room_for_miss(const Locked& at) const;
   bool has_room_for_mark(const Locked& at) const;
+  bool has_room_on_record(const Locked& at) const;  // See removal_record.h.
   bool has_room_for_lone_page(const Locked& at) const;
   uint64_t kept_bytes() const;
   // Whether a fill may bring a value that cannot be evicted, and still leave room for puts.

@@ -149,7 +149,12 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self, Peers peers
             .awaits_old_copy = awaits_old_copy(map, partition),
             .merging = fallback.merging,
             .void_before = fallback.void_before,
-            .lost_in = partition.lost_in};
+            .lost_in = partition.lost_in,
+            .absent_before = partition.absent_before()};
+  if (const AbsentCopy* own = partition.absent_on(map.members[self].id)) {
+    role.holding = Holding::kLayer;
+    role.base = role.since = own->since;
+  }
   if (!chain.empty() && chain[0].member != self) role.head = peers[chain[0].member];
   if (!partition.dormant.empty()) add_layers(role, map, partition, self, peers);
   for (size_t place = 0; place < chain.size(); ++place) {

@@ -13,7 +13,7 @@ namespace leasehold::replication {
 // What the node holds.
 enum class Holding : uint8_t {
   kNothing,
-  kLayer,          // A dormant layer.
+  kLayer,          // A dormant layer, or an absent copy.
   kUncheckedCopy,  // An old copy, with values that the head may not have. It may be joining.
   kPartialCopy,    // It is joining, and has nothing that is out of date.
   kWholeCopy,
@@ -64,7 +64,8 @@ struct Role {
   Layers layers;
   Term merging = 0;  // For these two, see Fallback.
   Term void_before = 0;
-  Term lost_in = 0;
+  Term lost_in = 0;  // For these two, see Partition.
+  Term absent_before = 0;
 
   std::shared_ptr<Peer> head;
   std::shared_ptr<Peer> next;
@@ -90,6 +91,9 @@ struct Role {
   bool incomplete() const { return layers.count > 0; }
   // Whether its oldest keys wait for a node or an operator, so that no restore can run.
   bool stranded() const { return incomplete() && (!layers.restorer || layers.restorer->retired); }
+  // Whether older data may yet be merged, so that its tombstones count.
+  bool keeps_a_record() const { return incomplete() || absent_before != 0; }
+  Term given_up_in() const { return std::max(lost_in, absent_before); }
   bool voids(Version version) const { return version < first_version(void_before); }
 };
 

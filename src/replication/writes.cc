@@ -11,6 +11,7 @@
 #include "replication/misses.h"
 #include "replication/range_tombstones.h"
 #include "replication/read_counts.h"
+#include "replication/removal_record.h"
 #include "replication/retries.h"
 #include "replication/rival_reads.h"
 #include "wire/item_key.h"
@@ -156,6 +157,7 @@ Verdict apply_put(const Locked& at, Upload& upload, Pending& pending) {
   const bool urgent =
       in_doubt || (!may_have_been_stored(op) && op.retention.reads == 0 && op.size == 0 &&
                    (wire::is_seal(op.key) || wire::is_end_mark(op.key)));
+  if (!record_name(at, pending)) return Status::kBusy;
   pending.object =
       at.shard.stage(pending.key(), describe(op, upload.chunker, at.shard.now(), timing),
                      *upload.room, op.id, urgent);
@@ -181,7 +183,7 @@ Verdict apply_remove(const Locked& at, Pending& pending) {
   pending.result = existed ? Status::kOk : Status::kAbsent;
   pending.miss_was_recorded = records_miss(at, entry);
   if (pending.origin == Origin::kClient && !existed) {
-    const bool blind = !entry && at.role().incomplete() && !wire::PrefixMark::in(op.key);
+    const bool blind = !entry && at.role().incomplete() && !is_mark_key(op.key);
     op.finding = blind || op.id == 0   ? Finding::kSettled
                  : op.first_floor == 0 ? Finding::kUnfound
                                        : Finding::kUnfoundAgain;
@@ -200,7 +202,9 @@ Verdict apply_remove(const Locked& at, Pending& pending) {
         at.shard.readable(value) && value.counted())
       overrule_consumption(at, value.version(), value.terms().reads, value.tally());
   }
-  if (!at.shard.remove(pending.key(), op.version, op.unfound() ? 0 : op.id)) {
+  const bool is_stored = at.shard.remove(pending.key(), op.version, op.unfound() ? 0 : op.id);
+  review_record(at, is_stored);
+  if (!is_stored) {
     if (!entry && may_pass_over(at, pending)) return Status::kNoCopy;
     // A merge moves to another node only if its restorer hears that this one is full.
     return ask_for_slots(at) || pending.origin != Origin::kRestore ? Status::kBusy : Status::kFull;
@@ -286,6 +290,10 @@ Verdict apply_write(const Locked& at, Upload& upload, Pending& pending) {
     at.partition.floors.note(pending.op.highest_floor, pending.op.version);
   if (pending.op.kind == Kind::kCount) return std::nullopt;
   if (pending.op.kind == Kind::kPut) return apply_put(at, upload, pending);
+  if (is_for_the_list(at, pending)) {
+    if (add_to_list(at, pending)) return std::nullopt;
+    return pending.origin == Origin::kClient ? Status::kFull : Status::kBusy;
+  }
   return admit_mark(at, pending) ? apply_remove(at, pending) : Status::kFull;
 }
 

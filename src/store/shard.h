@@ -11,6 +11,7 @@
 
 #include "base/outlook.h"
 #include "base/prefetch.h"
+#include "base/single_keys.h"
 #include "lease/token.h"
 #include "store/counters.h"
 #include "store/index.h"
@@ -102,6 +103,7 @@ class alignas(kCacheLine) Shard {
   bool empty(PartitionId partition) const { return indexes_[partition / kShards].size() == 0; }
   // The pages of checkpoints are stored as tombstones, but counted apart.
   uint64_t tombstones() const { return all_tombstones_; }
+  uint64_t single_tombstones() const { return single_tombstones_; }  // Of those partitions.
   uint64_t tombstones(PartitionId partition) const {
     return tombstone_counts_[partition / kShards];
   }
@@ -110,6 +112,16 @@ class alignas(kCacheLine) Shard {
   // While this is on, a key that loses its value keeps a tombstone.
   void keep_tombstones(PartitionId partition, bool on) { tombstones_[partition / kShards] = on; }
   bool keeps_tombstones(PartitionId partition) const { return tombstones_[partition / kShards]; }
+  // A key of a single partition also keeps one if it may have been stored before either moment,
+  // where that is not of term 0. Only a placed key tells its age.
+  struct Gaps {
+    Birth absence;  // So any other key keeps one if a remove does not find it.
+    Birth loss;     // These only tell a miss from a loss, so they get a small part of the table.
+  };
+  void keep_older_tombstones(PartitionId partition, Gaps gaps) {
+    older_tombstones_[partition / kShards] = gaps;
+  }
+  bool keeps_older_tombstone(const Key& key, bool was_stored) const;
   // Even so, a plain, confirmed value below that version leaves none when it is evicted.
   void evict_without_trace(PartitionId partition, Version below) {
     traceless_below_[partition / kShards] = below;
@@ -259,8 +271,10 @@ class alignas(kCacheLine) Shard {
   PrefixIndex by_prefix_{table_, mender_};
   absl::btree_set<std::pair<Time, uint32_t>> deadlines_;  // Of the live objects with a ttl.
   std::bitset<kOwnPartitions + 1> tombstones_;
+  std::array<Gaps, kOwnPartitions + 1> older_tombstones_{};
   std::bitset<kOwnPartitions + 1> spared_;
   uint64_t all_tombstones_ = 0;
+  uint64_t single_tombstones_ = 0;
   uint64_t pages_ = 0;
   std::shared_ptr<const Owners> owners_;  // Null if there is no job.
   // For a while after a search has found no run, these say whether another would.

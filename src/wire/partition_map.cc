@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <functional>
+
 namespace leasehold {
 
 size_t Partition::digest() const {
@@ -73,6 +75,10 @@ std::vector<uint16_t> expected_back(const PartitionMap& map, const Partition& pa
 
 std::optional<uint16_t> restorer_of(const PartitionMap& map, const Partition& partition) {
   if (partition.dormant.empty() || has_lost_layer(partition)) return std::nullopt;
+  const auto is_back = [&](const Layer& layer) {
+    return std::ranges::any_of(layer, std::bind_front(speaks_for_layer, std::cref(map)));
+  };
+  if (partition.single && !std::ranges::all_of(partition.dormant, is_back)) return std::nullopt;
   const Copy& first = partition.dormant[0][0];
   return speaks_for_layer(map, first) ? std::optional(first.member) : std::nullopt;
 }

@@ -14,8 +14,8 @@
 //
 // A layer with no holder is lost. Nothing older is used until an operator has chosen.
 //
-// A single partition follows the same rules with one copy, but is given up with no operator. See
-// control/planner/singles.cc.
+// A single partition follows the same rules with one copy. But it waits for a layer only for a
+// time, and then goes on without it. See control/planner/absent_copies.cc.
 //
 // Until a partition is whole again, nothing that leaves its chain or its layers is erased. So every
 // acknowledged write stays on `copies` of its holders, less those that have been written off.
@@ -130,6 +130,8 @@ struct Member {
   // It has just been marked down for silence alone, and may only be busy. So the readers of its
   // single partitions wait for it. Sent to clients, and set only in a map that has those.
   bool expected = false;
+  // Like `rejoin_wait`, for its single partitions. No newcomer or drain cuts this one short.
+  Duration singles_wait{0};
 
   bool awaited() const { return !up && rejoin_wait > Duration{0}; }
 
@@ -186,6 +188,28 @@ struct OldCopy {
 
   bool operator==(const OldCopy&) const = default;
   LH_FIELDS(m.member, m.since, m.checked)
+};
+
+// A layer of a single partition that is no longer waited for. Its node keeps it, and it is merged
+// if that returns. See control/planner/absent_copies.cc.
+struct AbsentCopy {
+  NodeId node = 0;  // It may have left the list of members.
+  Term since = 0;
+  Term left_in = 0;  // The term in which the partition went on without it.
+
+  bool operator==(const AbsentCopy&) const = default;
+  LH_FIELDS(m.node, m.since, m.left_in)
+};
+
+// A former member that has absent copies. These fields tell its segment from a snapshot of it.
+struct Absentee {
+  NodeId id = 0;
+  uint64_t incarnation = 0;
+  uint64_t boots = 0;
+  uint64_t progress = 0;
+
+  bool operator==(const Absentee&) const = default;
+  LH_FIELDS(m.id, m.incarnation, m.boots, m.progress)
 };
 
 // Where a member that has been written off was running.
@@ -286,10 +310,19 @@ struct Partition {
   // If that term is late, the head goes on. See replication::Role::overtaken.
   bool handover = false;
   bool single = false;  // It follows from the partition's number, and is not stored or sent.
-  // For a single one, the term in which its values were last given up, or 0. Stored in etcd.
-  Term lost_in = 0;
-  Fallback fallback;  // Stored in etcd, and not sent to clients.
+  // The rest is stored in etcd, and not sent to clients.
+  Term lost_in = 0;  // For a single one, the term in which it last lost values for good, or 0.
+  std::vector<AbsentCopy> absent;  // Likewise. Oldest first.
+  Fallback fallback;
 
+  // Values from before this term may be on an absent copy. 0 if there is none.
+  Term absent_before() const { return absent.empty() ? 0 : absent.back().left_in; }
+  // Values from before this term may be lost or absent.
+  Term given_up_in() const { return std::max(lost_in, absent_before()); }
+  const AbsentCopy* absent_on(NodeId node) const {
+    const auto copy = std::ranges::find(absent, node, &AbsentCopy::node);
+    return copy == absent.end() ? nullptr : &*copy;
+  }
   size_t digest() const;
   bool operator==(const Partition&) const = default;
   LH_FIELDS(m.term, m.chain, m.dormant, m.no_room, m.handover)
@@ -338,8 +371,11 @@ struct PartitionMap {
   uint32_t cold_since = 0;
   std::vector<JobRecord> jobs;       // Likewise.
   std::vector<Displaced> displaced;  // Likewise. The oldest is first.
-  uint64_t lost_singles = 0;         // Likewise. How many times a single partition was given up.
-  SinglePrefixes single_prefixes;    // This one is sent.
+  std::vector<Absentee> absentees;   // Likewise.
+  // These two are sent. The first counts the times that a single partition has gone on without its
+  // values, whether they were lost or are absent.
+  uint64_t lost_singles = 0;
+  SinglePrefixes single_prefixes;
 
   PartitionId partition_count() const { return partitions.size(); }
   bool has_singles() const { return partitions.size() > kPartitions; }
@@ -381,7 +417,8 @@ inline bool speaks_for_layer(const PartitionMap& map, const Copy& holder) {
   return map.members[holder.member].up && holder.stopped_in == 0;
 }
 
-// The member that restores the newest layer into the chain, if one can.
+// The member that restores the newest layer into the chain, if one can. In a single partition none
+// does until all the layers are back, so a stand-in has only its own writes.
 std::optional<uint16_t> restorer_of(const PartitionMap& map, const Partition& partition);
 
 inline bool has_lost_layer(const Partition& partition) {

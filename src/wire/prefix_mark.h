@@ -16,6 +16,8 @@
 namespace leasehold::wire {
 
 struct PrefixMark {
+  static constexpr size_t kSize = 16;  // When it is encoded.
+
   uint64_t hash = 0;  // Of the prefix, which may be as long as a key.
   uint32_t size = 0;
   Term term = 0;
@@ -26,7 +28,7 @@ struct PrefixMark {
   }
 
   static std::optional<PrefixMark> in(std::string_view key) {
-    if (!is_mark_key(key)) return std::nullopt;
+    if (!is_mark_key(key) || is_mark_list(key)) return std::nullopt;
     Decoder decoder(key.substr(kMarkTag.size()));
     PrefixMark mark{.keyed = key.starts_with(kMarkTag)};
     uint32_t salt = 0;
@@ -54,7 +56,7 @@ struct PrefixMark {
   // A marker goes with the keys that it speaks for.
   bool matches(std::string_view key) const {
     const std::string_view subject = subject_of(key);
-    return subject.size() >= size && hash_for(subject) == hash && !in(key);
+    return subject.size() >= size && hash_for(subject) == hash && !is_mark_key(key);
   }
   // No value has this version, and those that the mark covers have lower ones.
   Version version() const { return first_version(term); }

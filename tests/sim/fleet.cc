@@ -31,6 +31,10 @@ std::string describe(const PartitionMap& map) {
       text += " /";
       add(layer);
     }
+    for (const AbsentCopy& copy : map.partitions[id].absent) {
+      const auto index = map.find(copy.node);
+      text += fmt::format(" absent {}", index ? map.members[*index].address : "?");
+    }
     const Fallback& fallback = map.partitions[id].fallback;
     for (const OldCopy& old : fallback.old_copies)
       text +=
@@ -282,7 +286,7 @@ void Fleet::note_loss(const std::function<bool(PartitionId)>& lost) {
 void Fleet::note_single_losses(const PartitionMap& next) {
   const auto is_given_up = [&](PartitionId id) {
     return is_single(id) && id < std::min(map_.partition_count(), next.partition_count()) &&
-           next.partitions[id].lost_in > map_.partitions[id].lost_in;
+           next.partitions[id].given_up_in() > map_.partitions[id].given_up_in();
   };
   const Time stepped_now = world.now() + history.clock_jumps;  // A step shortens a wait under way.
   const auto is_gone = [&](NodeId id) {

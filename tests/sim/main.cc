@@ -110,10 +110,15 @@ constexpr std::array kPlacedProbes{
     "sim.put_went_round",  "sim.one_host_wrote",      "deposit.came_first",
     "deposit.was_awaited", "deposit.missing",         "deposit.never_ordered",
     "deposit.taken_back",  "deposit.unfit",           "deposit.left_to_the_chain"};
-constexpr std::array kOneCopyProbes{"single.partitions_added",       "single.moved",
-                                    "single.member_overdue",         "single.given_up",
-                                    "single.only_copy_down",         "single.read_of_a_lost_value",
-                                    "sim.single_outlived_a_restart", "sim.singles_stayed_near"};
+constexpr std::array kOneCopyProbes{"single.partitions_added",
+                                    "single.moved",
+                                    "single.absent_copy_returned",
+                                    "single.member_overdue",
+                                    "single.given_up",
+                                    "single.only_copy_down",
+                                    "single.read_of_a_lost_value",
+                                    "sim.single_outlived_a_restart",
+                                    "sim.singles_stayed_near"};
 constexpr std::array kPartsProbes{"queue.item_withheld", "queue.part_repeated", "queue.overdraft",
                                   "queue.overdraft_of_a_quiet_item", "queue.share_outdated"};
 constexpr std::array kReservingProbes{"queue.reservation_lapsed", "queue.reservation_withdrawn",

@@ -266,7 +266,13 @@ class Removal {
         continue;
       }
       if (existed.error().code != Errc::kUnavailable) return existed.error();
-      target.page->error = failure_ = existed.error();
+      target.page->error = existed.error();
+      // The next survey of a single partition finds its stand-in, and a mark covers the key.
+      if (is_single(target.page->partition) && !is_late) {
+        partial_ = true;
+        continue;
+      }
+      failure_ = existed.error();
       if (is_late) silent_.insert(chain_of(*target.page));
     }
     return {};

@@ -40,11 +40,13 @@ bool is_in_chain(const Partition& partition, uint16_t member) {
   return std::ranges::count(partition.chain, member, &Copy::member) > 0;
 }
 
-// The member that sends the partition's last layer to its chain, if it is up.
+// The member that sends the last layer of a merge that has no room, if it is up. Any other merge is
+// waited for. A client is not told which holders have been compared, so `no_room` is also its only
+// proof that the merge has begun.
 std::optional<uint16_t> last_restorer(const PartitionMap& map, const Partition& partition) {
-  if (partition.chain.empty() || partition.dormant.size() != 1) return std::nullopt;
-  const std::optional<uint16_t> restorer = restorer_of(map, partition);
-  return restorer && map.members[*restorer].up ? restorer : std::nullopt;
+  if (partition.chain.empty() || partition.dormant.size() != 1 || !partition.no_room)
+    return std::nullopt;
+  return restorer_of(map, partition);
 }
 
 // A page that may list what this client has consumed fails.
@@ -111,17 +113,19 @@ Result<> Surveyor::fetch(std::span<Page> pages) {
   return judge_gaps(pages);
 }
 
-// A single partition whose holder is down hides no key of a prefix that has never had one copy.
+// Whatever its state, a single partition has no key of a prefix that has never had one copy.
 Result<> Surveyor::judge_gaps(std::span<Page> pages) {
   const auto is_single_gap = [](const Page& page) {
-    return page.survey.partial && is_single(page.partition);
+    return is_single(page.partition) && (page.survey.partial || page.survey.holders_outside ||
+                                         (page.error && page.error->code == Errc::kUnavailable));
   };
   Result<bool> singles_count = true;
   if (std::ranges::any_of(pages, is_single_gap))
     singles_count = call_.core().router.finds_singles(call_, prefix_);
   LH_TRY(singles_count);
   for (Page& page : pages) {
-    if (is_single_gap(page)) page.survey.partial = *singles_count;
+    if (is_single_gap(page) && !*singles_count)
+      page = {page.partition, page.from, {.listing = {.next = kEndPosition}}};
     if (page.survey.partial && !is_lasting() && routes_->partition(page.partition).chain.empty())
       page.error = {Errc::kUnavailable, "some keys have no copy up"};
   }

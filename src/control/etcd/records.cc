@@ -220,6 +220,25 @@ struct MemberExpectation {
   LH_FIELDS(m.expected)
 };
 
+// What may follow the members' `expected`, with the absentees after it.
+struct MemberSinglesWait {
+  static MemberSinglesWait of(const Member& member) { return {member.singles_wait}; }
+  bool give_to(Member& member) const {
+    member.singles_wait = time;
+    return time >= 0s;
+  }
+
+  Duration time{0};
+  bool operator==(const MemberSinglesWait&) const = default;
+  LH_FIELDS(m.time)
+};
+
+void code_absent_copies(auto& coder, auto& partitions) {
+  for (auto& change : partitions) {
+    if (change.value.single) coder(change.value.absent);
+  }
+}
+
 template <typename Notes, typename T>
 std::vector<Notes> notes_of(const std::vector<Changed<T>>& changed) {
   std::vector<Notes> notes;
@@ -281,6 +300,11 @@ bool decode_edit(std::string_view entry, Edit& edit) {
   edit.has_single_prefixes = !decoder.finished();
   if (edit.has_single_prefixes) decoder(edit.scalars.single_prefixes.hashes);
   if (!decoder.finished() && !decode_notes<MemberExpectation>(decoder, edit.members)) return false;
+  edit.has_absentees = !decoder.finished();
+  if (!edit.has_absentees) return true;
+  if (!decode_notes<MemberSinglesWait>(decoder, edit.members)) return false;
+  code_absent_copies(decoder, edit.partitions);
+  decoder(edit.scalars.absentees);
   return decoder.finished();
 }
 
@@ -291,6 +315,7 @@ bool apply(Edit& edit, const PartitionMap& before) {
   if (!edit.has_jobs) map.jobs = before.jobs;
   if (!edit.has_displaced) map.displaced = before.displaced;
   if (!edit.has_single_prefixes) map.single_prefixes = before.single_prefixes;
+  if (!edit.has_absentees) map.absentees = before.absentees;
   if (!edit.changes_singles()) map.lost_singles = before.lost_singles;
   map.members = before.members;
   return patch_members(map.members, edit) && patch_partitions(before.partitions, edit);
@@ -328,7 +353,7 @@ std::optional<Head> decode_head(std::string_view value) {
 bool differ(const PartitionMap& a, const PartitionMap& b) {
   return a.members != b.members || a.partitions != b.partitions || a.hashing != b.hashing ||
          a.cold_since != b.cold_since || a.jobs != b.jobs || a.displaced != b.displaced ||
-         a.single_prefixes != b.single_prefixes;
+         a.single_prefixes != b.single_prefixes || a.absentees != b.absentees;
 }
 
 std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
@@ -358,7 +383,7 @@ std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
   const std::vector<MemberSlowness> slowness = notes_of<MemberSlowness>(edit.members);
   const std::vector<MemberSponsors> sponsors = notes_of<MemberSponsors>(edit.members);
   const std::vector<MemberExpectation> expected = notes_of<MemberExpectation>(edit.members);
-  const bool has_expected = expected != decltype(expected)(expected.size());
+  const bool has_expected = to.has_singles() || expected != decltype(expected)(expected.size());
   const bool has_prefixes = has_expected || from.single_prefixes != to.single_prefixes;
   const bool has_sponsors = has_prefixes || sponsors != decltype(sponsors)(sponsors.size());
   const std::vector<MemberLeases> leases = notes_of<MemberLeases>(edit.members);
@@ -374,6 +399,10 @@ std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
   if (has_sponsors) encoder(sponsors);
   if (has_prefixes) encoder(to.single_prefixes.hashes);
   if (has_expected) encoder(expected);
+  if (!to.has_singles()) return entry;
+  encoder(notes_of<MemberSinglesWait>(edit.members));
+  code_absent_copies(encoder, edit.partitions);
+  encoder(to.absentees);
   return entry;
 }
 

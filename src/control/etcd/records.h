@@ -303,6 +303,7 @@ struct Edit {
   bool has_jobs = false;             // Otherwise they stay as they are.
   bool has_displaced = false;        // Likewise.
   bool has_single_prefixes = false;  // Likewise.
+  bool has_absentees = false;        // Likewise.
   uint16_t member_count = 0;
   std::vector<Changed<Member>> members;
   std::vector<Changed<Partition>> partitions;

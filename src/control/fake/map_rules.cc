@@ -1,9 +1,10 @@
 #include "control/fake/map_rules.h"
 
+#include <ranges>
 #include <set>
 
 #include "base/error.h"
-#include "control/planner/draft.h"
+#include "control/planner/absent_copies.h"
 #include "control/planner/machines.h"
 #include "control/recovery/votes.h"
 
@@ -144,7 +145,7 @@ bool erases_too_soon(const PartitionMap& from, const PartitionMap& to, Partition
 
 // The map does not name its losses, but none is of a partition that has margin left.
 bool may_be_counted_lost(const PartitionMap& from, const PartitionMap& to, PartitionId id) {
-  if (is_single(id)) return to.partitions[id].lost_in > from.partitions[id].lost_in;
+  if (is_single(id)) return to.partitions[id].given_up_in() > from.partitions[id].given_up_in();
   return to.lost_partitions > from.lost_partitions && !to.partitions[id].fallback.covers();
 }
 
@@ -171,6 +172,46 @@ bool erases_an_intact_copy(const PartitionMap& from, const PartitionMap& to, Par
   });
 }
 
+// Whether an operator, an empty machine, a snapshot or damage may have ended the node's copies.
+bool may_have_lost_its_data(const PartitionMap& from, const PartitionMap& to, NodeId node) {
+  const auto was = from.find(node);
+  const auto is = to.find(node);
+  if (!is) return std::ranges::count(to.absentees, node, &Absentee::id) == 0;
+  return !was || from.members[*was].incarnation != to.members[*is].incarnation;
+}
+
+// A single partition loses values for good only with the data of a node that had some of it, or
+// when its record of removals is full. Any other copy that it goes on without stays as an absent
+// one.
+const char* fault_in_only_copies(const PartitionMap& from, const PartitionMap& to, PartitionId id) {
+  const Partition& old = from.partitions[id];
+  const Partition& partition = to.partitions[id];
+  std::map<NodeId, Term> before = holders_of(from, id);
+  std::map<NodeId, Term> after = holders_of(to, id);
+  for (const AbsentCopy& copy : old.absent) before[copy.node] = copy.since;
+  for (const AbsentCopy& copy : partition.absent) {
+    if (!after.emplace(copy.node, copy.since).second) return "an absent copy's node has another";
+  }
+  const auto is_lost = [&](NodeId node) { return may_have_lost_its_data(from, to, node); };
+  if (std::ranges::any_of(before | std::views::keys, is_lost) ||
+      (old.no_room && old.dormant.empty()))
+    return nullptr;
+  if (partition.lost_in != old.lost_in) return "values were lost, though every holder has its data";
+  const auto stays = [&](NodeId node) {
+    return after.contains(node) && after.at(node) == before.at(node);
+  };
+  if (!std::ranges::all_of(old.absent, stays, &AbsentCopy::node))
+    return "an absent copy was erased";
+  for (const Layer& layer : old.dormant) {
+    const auto node_of = [&](const Copy& holder) { return from.members[holder.member].id; };
+    const bool was_merged =
+        &layer == old.dormant.data() && !old.chain.empty() && old.fallback.merging != 0;
+    if (!layer.empty() && !was_merged && std::ranges::none_of(layer, stays, node_of))
+      return "a layer was erased, though its node has its data";
+  }
+  return nullptr;
+}
+
 // For a partition that had no chain, and now has one.
 const char* fault_in_reopening(const PartitionMap& from, const PartitionMap& to, PartitionId id) {
   const Partition& old = from.partitions[id];
@@ -178,7 +219,8 @@ const char* fault_in_reopening(const PartitionMap& from, const PartitionMap& to,
   if (!old.chain.empty() || partition.chain.empty()) return nullptr;
   const Copy& head = partition.chain[0];
   if (head.since == partition.term && !partition.dormant.empty()) {
-    if (old.fallback.had_fresh_copies) return "a second chain of fresh copies was started";
+    if (old.fallback.had_fresh_copies && !old.single)
+      return "a second chain of fresh copies was started";
     return is_outnumbered(to) ? "fresh copies were started with most members down" : nullptr;
   }
   // A joiner of a chain that stopped later had no part in this layer.
@@ -215,6 +257,8 @@ const char* fault_in_step(const PartitionMap& from, const PartitionMap& to, Part
   if (const char* fault = fault_in(partition, after)) return fault;
   if (id >= from.partition_count()) return nullptr;
   if (const char* fault = fault_in_reopening(from, to, id)) return fault;
+  if (const char* fault = is_single(id) ? fault_in_only_copies(from, to, id) : nullptr)
+    return fault;
   if (erases_too_soon(from, to, id, nodes) || erases_an_intact_copy(from, to, id))
     return "a copy was given up before the partition was whole";
   const std::vector<Place> before = places_of(from, id);
@@ -291,7 +335,8 @@ Result<> check_step(const PartitionMap& from, const PartitionMap& to,
 bool is_whole(const PartitionMap& map) {
   const Spread limit = Machines(map).limit();
   const auto whole = [&](const Partition& partition) {
-    return partition.dormant.empty() && partition.chain.size() == map.copies_of(partition) &&
+    return partition.dormant.empty() && !has_returned_copies(map, partition) &&
+           partition.chain.size() == map.copies_of(partition) &&
            count_apart(map, partition.chain, limit, std::not_fn(is_joining)) ==
                map.copies_of(partition) &&
            std::all_of(partition.chain.begin(), partition.chain.end(), [&](const Copy& copy) {

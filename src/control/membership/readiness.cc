@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "control/membership/pings.h"
-#include "control/planner/draft.h"
+#include "control/planner/absent_copies.h"
 #include "control/planner/machines.h"
 
 namespace leasehold::control {
@@ -53,10 +53,14 @@ size_t partitions_to_wait_for(const PartitionMap& map, uint16_t member, bool unt
   const Machines machines(map);
   const size_t places = machines.places(
       machines.limit(), [](const Member& each) { return each.up && !each.draining; });
-  return std::ranges::count_if(map.ordinary(), [&](const Partition& each) {
+  return std::ranges::count_if(map.partitions, [&](const Partition& each) {
     if (is_under_repair(map, each, untried && !heir) &&
         (untried || can_bring_copy_back(map, each, member) || fills_an_heir(each, member)))
       return true;
+    if (each.single) {  // Its values are safe only once the record of removals has been merged.
+      return each.dormant.empty() && each.absent_on(map.members[member].id) != nullptr &&
+             !each.no_room && has_returned_copies(map, each);
+    }
     // Its copies have come together on a machine or in a rack, and are being moved apart.
     return !each.fallback.spread.is_within(machines.limit()) && is_whole(map, each) &&
            count_apart(map, each.chain, machines.limit(), std::not_fn(is_joining)) < places;

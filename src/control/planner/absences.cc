@@ -12,6 +12,10 @@ bool has_kept_running(const Draft& draft) {
   });
 }
 
+bool is_waited_for(const Member& member) {
+  return member.awaited() || (!member.up && member.singles_wait > 0s);
+}
+
 }  // namespace
 
 Duration time_awaited(const Draft& draft, const Member& member) {
@@ -28,10 +32,12 @@ Duration time_awaited(const Draft& draft, const Member& member) {
 void await_companions(Draft& draft, const Member& returned, Duration wait) {
   const Duration absence = time_awaited(draft, returned);
   for (Member& member : draft.map.members) {
-    if (!member.awaited()) continue;
+    if (!is_waited_for(member)) continue;
     const Duration waited = time_awaited(draft, member);
     if (waited > 2 * absence) continue;
-    member.rejoin_wait = std::max(member.rejoin_wait, waited + std::min(wait, member.rejoin_wait));
+    for (Duration* own : {&member.rejoin_wait, &member.singles_wait}) {
+      if (*own > 0s) *own = std::max(*own, waited + std::min(wait, *own));
+    }
   }
 }
 
@@ -40,7 +46,7 @@ void time_absences(Draft& draft) {
   if (!differ(draft.old, draft.map)) return;
   const bool running = has_kept_running(draft) && !is_stopped(draft.old);
   for (Member& member : draft.map.members) {
-    member.waited = member.awaited() && running ? time_awaited(draft, member) : 0s;
+    member.waited = is_waited_for(member) && running ? time_awaited(draft, member) : 0s;
   }
 }
 

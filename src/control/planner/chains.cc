@@ -115,6 +115,7 @@ bool may_drop(const Draft& draft, const std::vector<Copy>& chain, const std::vec
 }
 
 // The in-sync copies become a layer. The joiners that are up may go on above it, as fresh copies.
+// That of a single partition may not: it has parts of items, and would be left with only those.
 void stop_chain(Draft& draft, PartitionId id, bool may_go_on) {
   LH_PROBE("control.layer_made");
   Partition& partition = draft.map.partitions[id];
@@ -131,7 +132,7 @@ void stop_chain(Draft& draft, PartitionId id, bool may_go_on) {
     if (version) note_joiners_version(stopped, copy.since, *version);
     // What one that has returned holds may be out of date, so it cannot be the head.
     const bool is_fresh = fallback.find(copy.member) == nullptr;
-    if (version && is_fresh && may_go_on && !fallback.had_fresh_copies) {
+    if (version && is_fresh && may_go_on && !fallback.had_fresh_copies && !partition.single) {
       partition.chain.push_back(copy);
     } else if (OldCopy& old = set_aside(partition, copy, put_off); !version && old.left_in == 0) {
       old.joined_in = copy.since;

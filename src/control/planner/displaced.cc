@@ -83,7 +83,7 @@ bool others_have_all_of(const Draft& draft, MemberIndex member) {
     return copy.member == member || draft.running(members[copy.member].id) != nullptr;
   };
   const auto all_run = [&](const auto& copies) { return std::ranges::all_of(copies, runs); };
-  return std::ranges::all_of(draft.map.ordinary(), [&](const Partition& each) {
+  return std::ranges::all_of(draft.map.partitions, [&](const Partition& each) {
     return !has_data(each, member) || is_at_hand(draft, each) ||
            (each.fallback.margin > 0 && all_run(each.chain) && all_run(each.fallback.old_copies) &&
             std::ranges::all_of(each.dormant, all_run));

@@ -174,17 +174,18 @@ void remove_members(Draft& draft);          // members.cc
 void admit_members(Draft& draft);           // members.cc
 void count_quorums(Draft& draft);           // quorums.cc
 void compare_last_chains(Draft& draft);     // last_chains.cc
-void give_up_singles(Draft& draft);         // singles.cc
 void settle_lost_layers(Draft& draft);      // lost_layers.cc
 void settle_displaced(Draft& draft);        // displaced.cc
 void note_arrivals(Draft& draft);           // arrivals.cc
 void retire_stand_in_chains(Draft& draft);  // stand_ins.cc
+void end_waits_of_singles(Draft& draft);    // singles.cc
 void release_old_copies(Draft& draft);      // old_copies.cc
 void drop_donors(Draft& draft);             // chains.cc
 void place_copies(Draft& draft);            // placement.cc
 void retire_replaced(Draft& draft);         // chains.cc
 void put_donors_last(Draft& draft);         // donors.cc
 void order_chains(Draft& draft);            // heads.cc
+void count_singles_given_up(Draft& draft);  // singles.cc
 void add_singles_if_wanted(Draft& draft);   // singles.cc
 void time_absences(Draft& draft);           // absences.cc
 
@@ -260,6 +261,9 @@ void inherit(Draft& draft, MemberIndex heir, MemberIndex predecessor);  // arriv
 bool allows_fresh_copies(const PartitionMap& map);  // quorums.cc
 // Whether enough members are back from a stop of every node for layers to be used.
 bool allows_reopening(const Draft& draft);  // quorums.cc
+// How many members must have adopted a map, for a member that it has as down to have stopped
+// serving.
+size_t fewest_to_fence_one_copy(const PartitionMap& map);  // quorums.cc
 // For a partition whose chain has just been started above its layers.
 void announce_fresh_copies(Draft& draft, PartitionId id);  // quorums.cc
 
@@ -271,6 +275,7 @@ bool can_revive_oldest_layer(const Draft& draft, const Partition& partition);  /
 void put_oldest_layer_first(Partition& partition);                             // stand_ins.cc
 // Whether the chain is to become a layer.
 bool must_give_way(const Draft& draft, const Partition& partition);  // stand_ins.cc
+void begin_giving_way(Draft& draft, PartitionId id);                 // stand_ins.cc
 // For a partition that may have fresh copies, where every member that is up has a part in it.
 void restart_on_old_copies(Draft& draft, PartitionId id);  // stand_ins.cc
 // For merges whose head has no room, and that can go to no other member.
@@ -286,9 +291,21 @@ bool set_aside_returned(Partition& partition);
 void retire_layer(Partition& partition);
 // Every old copy becomes a layer. Their order no longer matters, and all must be restored.
 void fall_back(Partition& partition);
+
+// The only grounds on which a copy is given up. No timer is among them.
+enum class Loss : uint8_t {
+  kHeldElsewhere,  // Running nodes have all that it has. This never ends an absent copy.
+  kForgotten,      // By an operator's order.
+  kReturnedEmpty,  // Its machine is back without the segment.
+  kOldSnapshot,    // The segment lacks writes that its node has confirmed.
+  kDamaged,        // What is left of the copy stays as an old one.
+  kRecordLost,     // These two are for absent copies. See replication/removal_record.h.
+  kRecordFull,
+};
+
 // Gives up all that a member holds. It must be in no chain.
-void write_off(Draft& draft, MemberIndex member);
-// The same for one partition. If it `keeps_data`, what is left of its copy stays as an old one.
-void write_off(Draft& draft, PartitionId id, MemberIndex member, bool keeps_data);
+void write_off(Draft& draft, MemberIndex member, Loss why);
+// The same for one partition.
+void write_off(Draft& draft, PartitionId id, MemberIndex member, Loss why);
 
 }  // namespace leasehold::control

@@ -129,6 +129,7 @@ bool Ledger::suits(PartitionId id, MemberIndex member, Fit fit,
   const bool donor_leaves_at_once = std::ranges::any_of(
       partition.chain, [&](const Copy& copy) { return copy.member == donor && is_joining(copy); });
   return draft_.map.members[member].up && !holds(partition, member) &&
+         partition.absent_on(draft_.map.members[member].id) == nullptr &&
          (fit >= Fit::kEvenIfCut ||
           reaches(id, member, donor_leaves_at_once ? donor : std::nullopt)) &&
          (fit >= Fit::kEvenIfDraining || takes_copies(member)) &&

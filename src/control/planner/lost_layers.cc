@@ -8,7 +8,7 @@
 #include <span>
 
 #include "base/probe.h"
-#include "control/planner/draft.h"
+#include "control/planner/absent_copies.h"
 #include "control/planner/losses.h"
 
 namespace leasehold::control {
@@ -76,9 +76,9 @@ void settle_lost_layers(Draft& draft) {
     if (!has_lost_layer(partition)) continue;
     if (partition.single) {
       LH_PROBE("single.given_up");
+      lose_absent_copies(draft, id, Loss::kRecordLost);
       partition.lost_in = draft.new_term(id);
       drop_older_data(partition);
-      ++draft.map.lost_singles;
       continue;
     }
     const std::optional<Verb> choice = choice_for_partition(draft.situation, draft.map, id);

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/probe.h"
+#include "control/planner/absent_copies.h"
 #include "control/planner/judge.h"
 #include "control/planner/sponsors.h"
 #include "control/planner/witnesses.h"
@@ -104,23 +105,25 @@ bool all_are_replaced(const Draft& draft) {
          std::ranges::all_of(draft.map.partitions, has_stopped);
 }
 
-// Whether the member's data is taken to be gone: an operator says so, or its machine came back
-// without it. Another machine may only have been handed its address, and a node that has objects
-// shows that its machine has lost nothing. So those must cost no data.
-bool is_written_off(const Draft& draft, MemberIndex index) {
+// Why the member's data is taken to be gone, if it is: an operator says so, or its machine came
+// back without it. Another machine may only have been handed its address, and a node that has
+// objects shows that its machine has lost nothing. So those must cost no data.
+std::optional<Loss> loss_of(const Draft& draft, MemberIndex index) {
   const Member& member = draft.map.members[index];
-  if (draft.situation.forgets(member.id)) return true;
+  if (draft.situation.forgets(member.id)) return Loss::kForgotten;
   const Presence* successor = successor_of(draft, member);
-  if (successor == nullptr) return false;
-  return (successor->report.objects_of == 0 &&
-          (same_machine(successor->member, member) || all_are_replaced(draft))) ||
-         others_have_all_of(draft, index);
+  if (successor == nullptr) return std::nullopt;
+  if (successor->report.objects_of == 0 &&
+      (same_machine(successor->member, member) || all_are_replaced(draft)))
+    return Loss::kReturnedEmpty;
+  return others_have_all_of(draft, index) ? std::optional(Loss::kHeldElsewhere) : std::nullopt;
 }
 
 // Moves the last member into the place of one that holds nothing.
 void erase_member(Draft& draft, MemberIndex index) {
   PartitionMap& map = draft.map;
   const auto last = static_cast<MemberIndex>(map.members.size() - 1);
+  note_absentee(map, map.members[index]);
   std::swap(map.members[index], map.members[last]);
   map.members.pop_back();
   for (PartitionId id = 0; id < draft.map.partition_count(); ++id) {
@@ -143,7 +146,7 @@ bool awaits_slower_nodes(const Draft& draft, const std::vector<Holdings>& holdin
   if (count_up(draft.map) > 0 || draft.situation.registered_for >= kColdStartWait) return false;
   for (size_t i = 0; i < holdings.size(); ++i) {
     const Member& member = draft.map.members[i];
-    const bool absent = draft.running(member.id) == nullptr && !is_written_off(draft, i);
+    const bool absent = draft.running(member.id) == nullptr && !loss_of(draft, i);
     if (holdings[i].in_chain || (holdings[i].at_rest && absent)) return true;
   }
   return false;
@@ -206,7 +209,7 @@ bool takes_over_a_drain(const Draft& draft, const Member& node, MemberIndex pred
 void write_off_damage(Draft& draft, MemberIndex member, const Damage& damage) {
   for (const PartitionId id : damage.partitions) {
     LH_PROBE("control.damaged_copy_returned");
-    if (id < draft.map.partition_count()) write_off(draft, id, member, /*keeps_data=*/true);
+    if (id < draft.map.partition_count()) write_off(draft, id, member, Loss::kDamaged);
   }
 }
 
@@ -218,7 +221,7 @@ void readmit(Draft& draft, MemberIndex index, const Presence& node, bool in_chai
     if (!node.ancestry.continues(member)) {
       if (!outlived(node, member)) return;
       LH_PROBE("control.old_snapshot_returned");
-      write_off(draft, index);
+      write_off(draft, index, Loss::kOldSnapshot);
       inherit(draft, index, draft.old.find(member.id).value());
     }
     write_off_damage(draft, index, node.damage);
@@ -284,12 +287,12 @@ void remove_members(Draft& draft) {
   for (auto index = static_cast<MemberIndex>(holdings.size()); index-- > 0;) {
     const Member& member = draft.map.members[index];
     if (member.up || holdings[index].in_chain || draft.running(member.id) != nullptr) continue;
-    const bool written_off = is_written_off(draft, index);
-    if (written_off && !draft.situation.forgets(member.id)) note_displaced(draft, index);
-    if (written_off || is_candidate(member) ||
+    const std::optional<Loss> loss = loss_of(draft, index);
+    if (loss && loss != Loss::kForgotten) note_displaced(draft, index);
+    if (loss || is_candidate(member) ||
         (!holdings[index].at_rest && !member.draining &&
          draft.time_in_state(member) >= kMemberRetention)) {
-      write_off(draft, index);
+      write_off(draft, index, loss.value_or(Loss::kHeldElsewhere));
       // Clients need a member in every map, and all the nodes may be waiting for `recover`.
       if (draft.map.members.size() > 1 || !draft.newest.empty()) erase_member(draft, index);
     }

@@ -6,7 +6,7 @@
 // that has cost the margin that much costs it no more, however often it comes back empty. A
 // stand-in that took nothing costs none.
 #include "base/probe.h"
-#include "control/planner/draft.h"
+#include "control/planner/absent_copies.h"
 #include "control/planner/machines.h"
 
 namespace leasehold::control {
@@ -123,10 +123,12 @@ void retire_layer(Partition& partition) {
   if (partition.dormant.empty()) partition.fallback.merging = 0;
 }
 
-void write_off(Draft& draft, PartitionId id, MemberIndex member, bool keeps_data) {
+void write_off(Draft& draft, PartitionId id, MemberIndex member, Loss why) {
   Partition& partition = draft.map.partitions[id];
-  if (!has_data(partition, member)) return;
   const Member& gone = draft.map.members[member];
+  if (why != Loss::kHeldElsewhere) lose_absent_copy(draft, id, gone.id, why);
+  if (!has_data(partition, member)) return;
+  const bool keeps_data = why == Loss::kDamaged;
   const Presence* farewell = draft.running(gone.id) == nullptr ? draft.presence(gone) : nullptr;
   const bool unused = farewell != nullptr && stood_in_unused(draft.map, id, member, *farewell);
   const bool covered = unused || spend_margin(partition.fallback, gone);
@@ -149,10 +151,10 @@ void write_off(Draft& draft, PartitionId id, MemberIndex member, bool keeps_data
   if (partition.dormant.empty()) partition.fallback.merging = 0;
 }
 
-void write_off(Draft& draft, MemberIndex member) {
+void write_off(Draft& draft, MemberIndex member, Loss why) {
   for (PartitionId id = 0; id < draft.map.partition_count(); ++id) {
     std::erase(draft.map.partitions[id].fallback.heirs, member);
-    write_off(draft, id, member, /*keeps_data=*/false);
+    write_off(draft, id, member, why);
   }
 }
 

@@ -48,6 +48,36 @@ void begin_merge_on_first_holder(Draft& draft, PartitionId id) {
   partition.fallback.merging = draft.new_term(id);
 }
 
+// A fresh chain is worth starting if it can take writes.
+bool has_members_for_fresh_chain(const Draft& draft, const Ledger& ledger, PartitionId id) {
+  const PartitionMap& map = draft.map;
+  const size_t copies = map.copies_of(map.partitions[id]);
+  size_t free = 0;
+  for (size_t i = 0; i < map.members.size() && free < copies; ++i) {
+    free += ledger.fits(id, i, Fit::kEvenIfCut, {}) ? 1 : 0;
+  }
+  const std::vector<OldCopy>& old = map.partitions[id].fallback.old_copies;
+  const size_t returning = std::count_if(
+      old.begin(), old.end(), [&](const OldCopy& copy) { return map.members[copy.member].up; });
+  return free > 0 && free + returning >= copies;
+}
+
+// While the merge of a single partition lacks a layer, a fresh chain stands in, which can go on
+// alone if that stays away. If no member is left for one, a holder heads the merge, and records
+// removals.
+bool may_begin_short_merge(Draft& draft, const Ledger& ledger, PartitionId id) {
+  Partition& partition = draft.map.partitions[id];
+  const auto back =
+      std::ranges::find_if(partition.dormant, std::bind_front(&Draft::is_back, &draft));
+  if (!partition.chain.empty() || back == partition.dormant.end() || has_lost_layer(partition) ||
+      !allows_fresh_copies(draft.map) || has_members_for_fresh_chain(draft, ledger, id))
+    return false;
+  for (Copy& holder : *back) holder.sparse = false;
+  std::rotate(partition.dormant.begin(), back, back + 1);
+  announce_fresh_copies(draft, id);
+  return true;
+}
+
 // Gives a layer to a holder that speaks for it: as the chain if there is none, else to restore.
 // Holders may differ in the writes that were in flight, so only one is revived: the last in their
 // chain, since it has no write that the others lack.
@@ -62,6 +92,9 @@ void wake_layer(Draft& draft, Ledger& ledger, PartitionId id) {
   if (partition.chain.empty() && partition.fallback.merging != 0 && !has_lost_layer(partition) &&
       (draft.old.partitions[id].chain.empty() || partition.dormant[0][0].sparse))
     begin_merge_on_first_holder(draft, id);
+  if (partition.single && partition.fallback.merging != 0 && !draft.layers_are_back(partition) &&
+      !may_begin_short_merge(draft, ledger, id))
+    return;
   while (!partition.dormant.empty()) {
     Layer& layer = partition.dormant.front();
     const auto speaks = std::bind_front(speaks_for_layer, std::cref(draft.map));
@@ -81,9 +114,9 @@ void wake_layer(Draft& draft, Ledger& ledger, PartitionId id) {
 }
 
 // Whether the newest layer waits for no member but those that are being readmitted, or are due
-// back from an ordered stop.
+// back from an ordered stop. The merge of a single partition needs all its layers.
 bool is_about_to_reopen(const Draft& draft, Partition partition) {
-  partition.dormant.resize(1);
+  if (!partition.single || partition.fallback.merging == 0) partition.dormant.resize(1);
   return !has_lost_layer(partition) &&
          std::ranges::all_of(absent_from_last_chains(draft.map, partition), [&](MemberIndex index) {
            const Member& member = draft.map.members[index];
@@ -92,24 +125,11 @@ bool is_about_to_reopen(const Draft& draft, Partition partition) {
          });
 }
 
-// Above layers, only one chain is started in an outage.
+// Above layers, only one chain is started in an outage. A single partition may have more, since one
+// fault stops each, and no prefix can be removed while it has none.
 bool may_start_chain(const Draft& draft, const Partition& partition) {
-  return partition.dormant.empty() ||
-         !(partition.fallback.had_fresh_copies || is_about_to_reopen(draft, partition));
-}
-
-// A fresh chain is worth starting if it can take writes.
-bool has_members_for_fresh_chain(const Draft& draft, const Ledger& ledger, PartitionId id) {
-  const PartitionMap& map = draft.map;
-  const size_t copies = map.copies_of(map.partitions[id]);
-  size_t free = 0;
-  for (size_t i = 0; i < map.members.size() && free < copies; ++i) {
-    free += ledger.fits(id, i, Fit::kEvenIfCut, {}) ? 1 : 0;
-  }
-  const std::vector<OldCopy>& old = map.partitions[id].fallback.old_copies;
-  const size_t returning = std::count_if(
-      old.begin(), old.end(), [&](const OldCopy& copy) { return map.members[copy.member].up; });
-  return free > 0 && free + returning >= copies;
+  return partition.dormant.empty() || ((partition.single || !partition.fallback.had_fresh_copies) &&
+                                       !is_about_to_reopen(draft, partition));
 }
 
 // An old copy needs little sent to it, and no more room. But above a layer it cannot be checked,

@@ -1,5 +1,6 @@
 #include "control/planner/planner.h"
 
+#include "control/planner/absent_copies.h"
 #include "control/planner/sponsors.h"
 
 namespace leasehold::control {
@@ -150,12 +151,13 @@ PartitionMap plan(const PartitionMap& map, const Situation& situation, Timers& t
   admit_members(draft);
   assign_sponsors(draft);
   count_quorums(draft);
-  give_up_singles(draft);
+  review_absent_copies(draft);
   compare_last_chains(draft);
   settle_lost_layers(draft);
   settle_displaced(draft);
   note_arrivals(draft);
   retire_stand_in_chains(draft);
+  end_waits_of_singles(draft);
   release_old_copies(draft);
   drop_donors(draft);
   place_copies(draft);
@@ -163,6 +165,7 @@ PartitionMap plan(const PartitionMap& map, const Situation& situation, Timers& t
   retire_replaced(draft);
   put_donors_last(draft);
   order_chains(draft);
+  count_singles_given_up(draft);
   add_singles_if_wanted(draft);
   time_absences(draft);
   return std::move(draft.map);

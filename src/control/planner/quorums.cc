@@ -56,6 +56,12 @@ bool allows_reopening(const Draft& draft) {
   return count.saved >= count.others;
 }
 
+// Members may vouch for each other's old map without the editor, which then fences nobody, and no
+// chain-mate refuses the writes of an only copy. But only one member is ever left out of that.
+size_t fewest_to_fence_one_copy(const PartitionMap& map) {
+  return is_large_enough_to_leave_one_out(map) ? 2 : 1;
+}
+
 void announce_fresh_copies(Draft& draft, PartitionId id) {
   Fallback& fallback = draft.map.partitions[id].fallback;
   fallback.had_fresh_copies = true;
@@ -76,7 +82,9 @@ void count_quorums(Draft& draft) {
     uint32_t& epoch = map.partitions[id].fallback.announced_in;
     if (epoch == 0) continue;
     if (!counts.contains(epoch)) counts[epoch] = count_who_saved(draft, epoch);
-    if (counts[epoch].saved < counts[epoch].others) continue;
+    if (counts[epoch].saved < counts[epoch].others ||
+        (is_single(id) && counts[epoch].saved < fewest_to_fence_one_copy(map)))
+      continue;
     epoch = 0;
     draft.new_term(id);
   }

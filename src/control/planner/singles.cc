@@ -2,13 +2,14 @@
 // any partition does, and are spread by memory alone. The rest of the planner counts on the
 // ordinary ones only, so a member is never kept in, or waited for, for the sake of these.
 //
-// Invariant: a single partition is given up only once its member has been written off, or has been
-// down for the whole of --rejoin-wait while the cluster ran. `lost_in` then says so to its readers.
-// Time for which it is shunned, but runs and is in touch with some member, does not count.
+// Invariant: a single partition waits for its member until that has been written off, or has been
+// down for the whole of its --rejoin-wait while the cluster ran. Time for which it is shunned, but
+// runs and is in touch with some member, does not count. See absent_copies.cc for what follows.
 #include <cmath>
 #include <set>
 
 #include "base/probe.h"
+#include "control/planner/absent_copies.h"
 #include "control/planner/ledger.h"
 #include "control/planner/rounds.h"
 
@@ -28,28 +29,32 @@ bool is_within_reach(const Draft& draft, const Member& member) {
 
 // For a member that is down. One that is shunned has a whole wait to restart in, like any other.
 Duration time_gone(const Draft& draft, const Member& member) {
-  if (!member.shunned) return draft.time_in_state(member);
+  if (!member.shunned) return time_awaited(draft, member);
   return draft.timers.age(Timers::Kind::kOutOfReach, member.id, member.changed);
 }
 
-// A newcomer or a drain may end a member's own wait early, but only so that repair may begin.
-bool is_overdue(const Draft& draft, const Member& member, Duration wait) {
-  if (member.up) return false;
-  const bool will_return =
-      member.shunned ? is_within_reach(draft, member) : draft.running(member.id) != nullptr;
+// A node that has returned during an outage of etcd needs a moment to register after it.
+bool is_overdue(const Draft& draft, Member& member) {
+  if (member.up) {
+    member.singles_wait = member.rejoin_wait;
+    return false;
+  }
+  if (member.shunned ? is_within_reach(draft, member) : draft.running(member.id) != nullptr)
+    return false;
   // In this order, so that the timer runs while the member is awaited.
-  return !will_return && time_gone(draft, member) >= wait && !member.awaited();
+  if (time_gone(draft, member) < member.singles_wait || member.awaited() ||
+      draft.timers.time_in_touch() < kReregisterTime || !allows_fresh_copies(draft.map))
+    return false;
+  if (!member.shunned) member.singles_wait = 0s;
+  return true;
 }
 
-// Members may vouch for each other's old map without the editor, which then fences nobody. No chain
-// would refuse this one's writes. But only one member is ever left out of that.
 bool has_stopped_serving(const Draft& draft, const Member& member) {
   const auto knows = [&](const Member& other) {
     return other.up && draft.has_adopted(other, member.changed);
   };
-  return std::ranges::count_if(draft.map.members, knows) >=
-         std::min<int64_t>(
-             2, static_cast<int64_t>(count_up(draft.map) + count_away_with_data(draft.map)) - 1);
+  return std::cmp_greater_equal(std::ranges::count_if(draft.map.members, knows),
+                                fewest_to_fence_one_copy(draft.map));
 }
 
 std::optional<MemberIndex> emptiest_receiver(const Draft& draft, const Ledger& ledger,
@@ -94,22 +99,23 @@ void add_singles_if_wanted(Draft& draft) {
   add_singles(map, std::ranges::max(map.partitions, {}, &Partition::term).term);
 }
 
-void give_up_singles(Draft& draft) {
+void end_waits_of_singles(Draft& draft) {
   PartitionMap& map = draft.map;
-  if (!map.has_singles() || count_up(map) == map.members.size() || !allows_fresh_copies(map))
-    return;
-  Duration wait{0};
-  for (const auto& [id, node] : draft.newest) wait = std::max(wait, node->rejoin_wait);
-  for (size_t member = 0; member < map.members.size(); ++member) {
-    if (!is_overdue(draft, map.members[member], wait) ||
-        !has_stopped_serving(draft, map.members[member]))
-      continue;
-    for (PartitionId id = kPartitions; id < kAllPartitions; ++id) {
-      const Partition& partition = map.partitions[id];
-      if (!has_data(partition, member) || holds(partition.chain, member)) continue;
-      LH_PROBE("single.member_overdue");
-      write_off(draft, id, member, /*keeps_data=*/false);
-    }
+  if (!map.has_singles()) return;
+  std::vector<bool> overdue;
+  for (Member& member : map.members)
+    overdue.push_back(is_overdue(draft, member) && has_stopped_serving(draft, member));
+  if (std::ranges::count(overdue, true) == 0) return;
+  for (PartitionId id = kPartitions; id < kAllPartitions; ++id) {
+    if (!map.partitions[id].dormant.empty())
+      go_on_without(draft, id, [&](MemberIndex member) -> bool { return overdue[member]; });
+  }
+}
+
+void count_singles_given_up(Draft& draft) {
+  for (PartitionId id = kPartitions; id < draft.old.partition_count(); ++id) {
+    if (draft.map.partitions[id].given_up_in() > draft.old.partitions[id].given_up_in())
+      ++draft.map.lost_singles;
   }
 }
 

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "control/fake/ideal_cluster.h"
+#include "control/fake/map_rules.h"
 #include "control/planner/draft.h"
 
 namespace leasehold::control {
@@ -37,6 +38,36 @@ class Singles : public testing::Test {
     cluster_.stored_map().members[*cluster_.map().find(1)].slow.times = kMaxDoublings;
     cluster_.node(1).reconnected = cluster_.member(1).changed;
     return held;
+  }
+
+  // Keeps the first of five members down for its whole wait. Returns how many it held.
+  int outwait_one() {
+    start({1, 1, 1, 1, 1}, kWait);
+    const int held = held_by(1);
+    cluster_.kill(1);
+    cluster_.settle();
+    pass(kWait);
+    EXPECT_EQ(cluster_.map().lost_singles, held);
+    return held;
+  }
+
+  // Stops the node, and starts one at its address on another machine.
+  NodeId take_address_of(NodeId id) {
+    cluster_.kill(id);
+    const NodeId stranger = cluster_.add();
+    cluster_.node(stranger).member.address = cluster_.node(id).member.address;
+    cluster_.settle();
+    return stranger;
+  }
+
+  int absent_on(NodeId id) const {
+    return static_cast<int>(std::ranges::count_if(
+        cluster_.map().partitions, [id](const Partition& each) { return each.absent_on(id); }));
+  }
+
+  int count_lost() const {
+    return static_cast<int>(std::ranges::count_if(
+        cluster_.map().partitions, [](const Partition& each) { return each.lost_in != 0; }));
   }
 
   void pass(Duration time) {
@@ -116,6 +147,140 @@ TEST_F(Singles, ANewcomerDoesNotShortenTheWaitForTheirMember) {
   EXPECT_EQ(held_by(2) + held_by(3) + held_by(4), kPartitions);
   EXPECT_EQ(unpack_map(pack_map(cluster_.map()))->partitions, cluster_.map().partitions);
   EXPECT_EQ(unpack_map(pack_map(cluster_.map()))->lost_singles, held);
+}
+
+TEST_F(Singles, ANewcomerDoesNotReplaceAMembersOwnWaitWithThatOfTheOthers) {
+  start({1, 1, 1}, 5s);
+  cluster_.node(1).rejoin_wait = 10min;
+  cluster_.restart(1);
+  cluster_.settle();
+  cluster_.kill(1);
+  cluster_.settle();
+  cluster_.add();
+  cluster_.settle();
+  pass(9min);
+  EXPECT_EQ(cluster_.map().lost_singles, 0);
+}
+
+TEST_F(Singles, StillWaitForAMemberThatRegistersJustAfterAnOutageOfEtcd) {
+  start({1, 1, 1}, kWait);
+  cluster_.kill(1);
+  cluster_.settle();
+  cluster_.step(2 * kWait);
+  cluster_.step();
+  cluster_.restart(1);
+  cluster_.settle();
+  EXPECT_EQ(cluster_.map().lost_singles, 0);
+}
+
+TEST_F(Singles, HoldBackANewNodeAtTheirMembersAddressUntilTheWaitEnds) {
+  start({1, 1, 1}, kWait);
+  const NodeId stranger = take_address_of(1);
+  EXPECT_FALSE(cluster_.map().find(stranger));
+  EXPECT_EQ(cluster_.map().lost_singles, 0);
+  pass(kWait);
+  EXPECT_TRUE(cluster_.member(stranger).up);
+}
+
+TEST_F(Singles, TakeBackTheCopiesOfAMemberThatReturnsAfterTheWait) {
+  const int held = outwait_one();
+  EXPECT_EQ(absent_on(1), held);
+  EXPECT_EQ(unpack_map(pack_map(cluster_.map()))->partitions, cluster_.map().partitions);
+  EXPECT_EQ(unpack_map(pack_map(cluster_.map()))->members, cluster_.map().members);
+  cluster_.restart(1);
+  cluster_.settle();
+  EXPECT_EQ(absent_on(1), 0);
+  EXPECT_EQ(held_by(1), held);
+  EXPECT_EQ(count_lost(), 0);
+}
+
+TEST_F(Singles, TakeBackTheCopiesOfANodeThatHasLostItsAddressAndLeftTheList) {
+  const int held = outwait_one();
+  take_address_of(1);
+  ASSERT_FALSE(cluster_.map().find(1));
+  EXPECT_EQ(absent_on(1), held);
+  EXPECT_EQ(unpack_map(pack_map(cluster_.map()))->absentees, cluster_.map().absentees);
+  cluster_.node(1).member.address = "elsewhere:1";
+  cluster_.restart(1);
+  cluster_.settle();
+  EXPECT_EQ(absent_on(1), 0);
+  EXPECT_EQ(count_lost(), 0);
+  EXPECT_TRUE(cluster_.map().absentees.empty());
+}
+
+TEST_F(Singles, LoseTheCopiesOfAFormerMemberThatReturnsOnASnapshot) {
+  const int held = outwait_one();
+  take_address_of(1);
+  cluster_.node(1).member.address = "elsewhere:1";
+  cluster_.restart(1);
+  cluster_.node(1).ancestry = {};
+  cluster_.settle();
+  EXPECT_EQ(count_lost(), held);
+}
+
+TEST_F(Singles, EndAbsentCopiesWhenTheirNodeIsForgottenOrItsMachineReturnsEmpty) {
+  for (const bool forgets : {true, false}) {
+    cluster_ = IdealCluster(2);
+    const int held = outwait_one();
+    forgets ? cluster_.order(1, Verb::kForget) : void(cluster_.replace(1));
+    cluster_.settle();
+    EXPECT_EQ(absent_on(1), 0);
+    EXPECT_EQ(count_lost(), held);
+    EXPECT_EQ(cluster_.map().lost_singles, held);
+  }
+}
+
+TEST_F(Singles, KeepAnAbsentCopyUntilTheNodeWithItsRecordOfRemovalsIsBack) {
+  const int held = outwait_one();
+  cluster_.kill(2);
+  cluster_.settle();
+  pass(kWait);
+  cluster_.restart(1);
+  cluster_.settle();
+  EXPECT_GT(absent_on(1), 0);
+  EXPECT_LT(absent_on(1), held);
+  cluster_.restart(2);
+  cluster_.settle();
+  EXPECT_EQ(absent_on(1) + absent_on(2) + count_lost(), 0);
+}
+
+TEST_F(Singles, LoseAnAbsentCopyWithItsRecordOfRemovals) {
+  const int held = outwait_one();
+  const int before = held_by(2);
+  cluster_.replace(2);
+  cluster_.settle();
+  EXPECT_LT(absent_on(1), held);
+  EXPECT_EQ(count_lost(), before);
+}
+
+TEST_F(Singles, KeepBothSidesOfAMergeThatOneOfThemLeaves) {
+  for (const NodeId leaves : {1, 2}) {
+    cluster_ = IdealCluster(2);
+    outwait_one();
+    cluster_.overfull = {1};
+    cluster_.restart(1);
+    const auto merges = [](const Partition& each) { return each.fallback.merging != 0; };
+    while (!cluster_.map().partitions.any(merges)) cluster_.step();
+    cluster_.kill(leaves);
+    cluster_.step();
+    cluster_.overfull.clear();
+    cluster_.settle();
+    pass(kWait);
+    EXPECT_TRUE(is_whole(cluster_.map()));
+    cluster_.restart(leaves);
+    cluster_.settle();
+    EXPECT_EQ(absent_on(1) + absent_on(2) + count_lost(), 0);
+  }
+}
+
+TEST_F(Singles, GetAnotherStandInWhenTheFirstFails) {
+  start({1, 1, 1, 1, 1});
+  for (const NodeId id : {1, 2}) {
+    cluster_.kill(id);
+    cluster_.settle();
+  }
+  EXPECT_FALSE(cluster_.map().partitions.any(
+      [](const Partition& each) { return each.single && each.chain.empty(); }));
 }
 
 TEST_F(Singles, AreGivenUpOnlyOnceTwoMembersKnowThatTheirsIsDown) {

@@ -26,16 +26,9 @@ void put_absent_layer_first(Draft& draft, PartitionId id) {
   std::vector<Layer>& dormant = partition.dormant;
   const auto absent =
       std::ranges::find_if(dormant, [&](const Layer& layer) { return !draft.is_back(layer); });
-  if (absent == dormant.begin() || dormant[0][0].sparse) return;
+  if (absent == dormant.begin() || dormant[0][0].sparse || partition.single) return;
   std::rotate(dormant.begin(), absent, absent + 1);
   partition.fallback.merging = std::max(partition.fallback.merging, partition.chain[0].since);
-  draft.new_term(id);
-}
-
-void begin_giving_way(Draft& draft, PartitionId id) {
-  for (Copy& copy : draft.map.partitions[id].chain) {
-    if (!is_joining(copy)) copy.state = CopyState::kLeaving;
-  }
   draft.new_term(id);
 }
 
@@ -90,6 +83,13 @@ bool may_head_merge(const Draft& draft, PartitionId id, MemberIndex index) {
 
 }  // namespace
 
+void begin_giving_way(Draft& draft, PartitionId id) {
+  for (Copy& copy : draft.map.partitions[id].chain) {
+    if (!is_joining(copy)) copy.state = CopyState::kLeaving;
+  }
+  draft.new_term(id);
+}
+
 bool stood_in_unused(const PartitionMap& map, PartitionId id, MemberIndex member,
                      const Presence& node) {
   const Partition& partition = map.partitions[id];
@@ -109,7 +109,10 @@ bool can_revive_oldest_layer(const Draft& draft, const Partition& partition) {
 }
 
 bool must_give_way(const Draft& draft, const Partition& partition) {
-  return can_revive_oldest_layer(draft, partition) ||
+  // The head of a merge leaves with a layer that is overdue. See absent_copies.cc.
+  const bool leaves = partition.single && partition.fallback.merging != 0 &&
+                      is_giving_way(partition) && !partition.chain[0].sparse;
+  return leaves || can_revive_oldest_layer(draft, partition) ||
          (partition.fallback.merging != 0 &&
           (is_giving_way(partition) || merges_into_a_stand_in(partition)) &&
           draft.layers_are_back(partition));

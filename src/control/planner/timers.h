@@ -39,11 +39,15 @@ class Timers {
 
   void begin_round(Time now) {
     const Duration stall = std::max(now - std::exchange(now_, now) - kLongestRound, Duration{0});
+    if (stall > kLeaseTtl) in_touch_since_ = now;
     previous_ = std::exchange(current_, {});
     for (auto& [name, start] : previous_) {
       if (std::get<Kind>(name) == Kind::kAbsence) start += stall;
     }
   }
+
+  // For how long the editor has read etcd with no gap in which a registration could have ended.
+  Duration time_in_touch() const { return now_ - in_touch_since_; }
 
   bool is_running(Kind kind) const {
     const auto first = current_.lower_bound({kind, 0, 0});
@@ -72,6 +76,7 @@ class Timers {
   using Name = std::tuple<Kind, uint64_t, uint64_t>;
 
   Time now_{0};
+  Time in_touch_since_{0};
   std::map<Name, Time> previous_;
   std::map<Name, Time> current_;
 };

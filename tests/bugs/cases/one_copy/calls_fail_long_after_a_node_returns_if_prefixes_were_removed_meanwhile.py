@@ -5,8 +5,6 @@ The node returns on its segment, and the map has it as up. For much longer than 
 --control makes the removals before the kill.
 """
 
-# marks: open
-
 import threading
 import time
 import warnings

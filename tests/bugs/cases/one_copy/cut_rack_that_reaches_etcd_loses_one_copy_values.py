@@ -4,8 +4,6 @@ one copy stay, however long it is left out. They are given up. --control: the cu
 wait.
 """
 
-# marks: open
-
 import time
 
 from tests.bugs import rig

@@ -3,8 +3,6 @@ the entry, finds no entry left in any single partition, and so reports no damage
 value then misses, and no loss is counted. --control: the node has a second such value.
 """
 
-# marks: open
-
 from tests.bugs import rig
 
 from . import _held

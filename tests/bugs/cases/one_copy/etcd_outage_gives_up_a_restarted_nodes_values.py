@@ -4,8 +4,6 @@ The editor counts that time against the node, which could not register. When etc
 gives the node's values up, and the node erases them. --control: etcd is back within the wait.
 """
 
-# marks: open
-
 import time
 
 from tests.bugs import rig

@@ -3,8 +3,6 @@ new node then joins. The first one's values with one copy are given up after the
 long before its own is over. --control: no node joins.
 """
 
-# marks: open
-
 import time
 
 from tests.bugs import rig

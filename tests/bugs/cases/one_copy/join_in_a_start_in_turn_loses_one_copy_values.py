@@ -4,8 +4,6 @@ member that has yet to start, whose values with one copy are then timed from the
 and are given up. --control: there is no new node.
 """
 
-# marks: open
-
 import time
 
 from tests.bugs import rig

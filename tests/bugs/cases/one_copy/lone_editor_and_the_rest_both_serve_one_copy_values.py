@@ -5,8 +5,6 @@ one copy then has two heads: a put is confirmed on one side, and the old value i
 --control: no member is drained.
 """
 
-# marks: open
-
 import time
 
 import leasehold

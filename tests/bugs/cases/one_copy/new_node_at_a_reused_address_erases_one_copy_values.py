@@ -4,8 +4,6 @@ back on its intact segment within seconds, at another address, and erases its va
 --control: the new node gets an address that no member had.
 """
 
-# marks: open
-
 import time
 
 from tests.bugs import rig

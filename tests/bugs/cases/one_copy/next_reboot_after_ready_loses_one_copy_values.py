@@ -5,8 +5,6 @@ which has no such values, is then rebooted, and the first node's values are give
 reboot also waits until `partitions_repairing` is 0.
 """
 
-# marks: open
-
 import warnings
 from pathlib import Path
 

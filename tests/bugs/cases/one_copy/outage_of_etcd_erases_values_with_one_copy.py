@@ -5,8 +5,6 @@ with copies=1. It races with the node's registration, so up to four nodes are tr
 In the control etcd is back within the wait.
 """
 
-# marks: open
-
 import time
 
 from tests.bugs import rig

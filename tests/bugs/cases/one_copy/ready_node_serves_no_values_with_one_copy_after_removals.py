@@ -5,8 +5,6 @@ pace of a repair. Now and then `ready` is as late instead, and it passes. In the
 removed.
 """
 
-# marks: open
-
 import time
 import warnings
 from collections import Counter

@@ -2,8 +2,6 @@
 missed are merged. Looks for `remove_prefix` to fail. --control lets that merge end first.
 """
 
-# marks: open, racing
-
 import leasehold
 from tests.bugs import rig
 

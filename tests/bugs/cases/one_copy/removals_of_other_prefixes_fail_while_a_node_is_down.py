@@ -4,8 +4,6 @@ map shows that the prefix has no such values, and no checkpoint can clear those 
 fill their room, every `remove_prefix` fails. --control: no value with one copy was ever put.
 """
 
-# marks: open
-
 import time
 
 import leasehold

@@ -6,8 +6,6 @@ rounds of removes, so there are up to five tries.
 --control kills the node just before the call.
 """
 
-# marks: open
-
 import threading
 import time
 import warnings
