@@ -19,7 +19,7 @@ namespace leasehold::control {
 
 // Each is for that very process, and blocks for `timeout` at most. Several threads call at once.
 struct PeerCalls {
-  // Delivers `json` to Agent::handle.
+  // Delivers `json` to Agent::handle, and the next to Agent::handle_for_health.
   std::function<Result<std::string>(const Member&, std::string_view json, Duration timeout)> call;
   decltype(call) call_for_health;  // See Peers.
   std::function<Result<std::shared_ptr<Lifeline>>(const Member&, Duration timeout)> tie;
@@ -28,7 +28,7 @@ struct PeerCalls {
 class Agent {
  public:
   // Fails on bad options, but not because etcd is down. `data` must outlive the agent, which calls
-  // it from one thread of its own, possibly before this returns.
+  // it from threads of its own, possibly before this returns.
   static Result<std::unique_ptr<Agent>> start(const ClusterOptions& options, Member self,
                                               DataPlane& data, PeerCalls peers,
                                               Storage storage = {});
@@ -44,6 +44,9 @@ class Agent {
   // Answers an operator's order, which waits a few seconds at most for etcd (see OrderDesk), or a
   // peer's {"op": "vouch", ...}, which does not wait for it. It does not block.
   virtual void handle(std::string json, Callback<std::string> done) = 0;
+
+  // Answers a peer's ping, or a request for this node's word, however long `data` is held up.
+  virtual void handle_for_health(std::string json, Callback<std::string> done) = 0;
 
   // The "cluster" object of a node's statistics.
   virtual nlohmann::json status() const = 0;

@@ -27,10 +27,11 @@
 namespace leasehold::control {
 namespace {
 
-Result<std::string> ask(Agent& agent, std::string_view json) {
+Result<std::string> ask(Agent& agent, std::string_view json,
+                        decltype(&Agent::handle) handle = &Agent::handle) {
   const auto promise = std::make_shared<std::promise<Result<std::string>>>();
   auto answer = promise->get_future();
-  send_confirming(std::bind_front(&Agent::handle, &agent), std::string(json),
+  send_confirming(std::bind_front(handle, &agent), std::string(json),
                   [promise](Result<std::string> each) { promise->set_value(std::move(each)); });
   if (answer.wait_for(2 * kOrderTimeout) == std::future_status::ready) return answer.get();
   return fail(Errc::kUnavailable, "no answer");
@@ -114,13 +115,20 @@ class InstantDataPlane final : public DataPlane {
   void serve_until(Time deadline) override { deadline_ = deadline; }
   Version last_version(PartitionId /*partition*/) override { return 0; }
   Report report() override {
-    hung_.wait(true);
+    if (hung_) {
+      is_waiting_ = true;
+      hung_.wait(true);
+      is_waiting_ = false;
+    }
     const Lock lock(mutex_);
     return report_;
   }
 
-  // Stops the agent's thread, as if the process had been paused.
-  void hang() { hung_ = true; }
+  // Holds up the agent's thread, as a lock would.
+  void hang() {
+    hung_ = true;
+    EXPECT_TRUE(eventually([this] { return is_waiting_.load(); }));
+  }
   void resume() {
     hung_ = false;
     hung_.notify_all();
@@ -136,6 +144,7 @@ class InstantDataPlane final : public DataPlane {
   NodeId id_;
   std::atomic<Time> deadline_{};
   std::atomic<bool> hung_ = false;
+  std::atomic<bool> is_waiting_ = false;
   Mutex mutex_;
   Report report_;
   std::shared_ptr<const PartitionMap> map_ = std::make_shared<PartitionMap>();
@@ -180,16 +189,16 @@ class AgentTest : public testing::Test {
   }
 
   void start(NodeId id) {
-    const auto call = [this](const Member& member, std::string_view json, Duration) {
+    const auto call = [this](auto handle, const Member& member, std::string_view json, Duration) {
       Node& peer = *nodes_.at(member.id);
       const std::shared_lock lock(peer.calls);
-      return peer.agent ? ask(*peer.agent, json) : fail(Errc::kUnavailable, "refused");
+      return peer.agent ? ask(*peer.agent, json, handle) : fail(Errc::kUnavailable, "refused");
     };
     const auto tie = [](const Member&, Duration) { return std::shared_ptr<Lifeline>(); };
     ++starts_;
-    Result<std::unique_ptr<Agent>> agent =
-        Agent::start(options_, {id, starts_, starts_, std::to_string(id), "", 1}, nodes_[id]->data,
-                     {call, call, tie});
+    Result<std::unique_ptr<Agent>> agent = Agent::start(
+        options_, {id, starts_, starts_, std::to_string(id), "", 1}, nodes_[id]->data,
+        {std::bind_front(call, &Agent::handle), std::bind_front(call, health_handler_), tie});
     ASSERT_TRUE(agent.ok()) << agent.error().message;
     const std::unique_lock lock(nodes_[id]->calls);
     nodes_[id]->agent = *std::move(agent);
@@ -256,6 +265,8 @@ class AgentTest : public testing::Test {
   std::array<Port, 3> client_ports_;
   std::array<Port, 3> peer_ports_;
   ClusterOptions options_;
+  // With this one, a node whose data plane hangs is silent, as if its process had been paused.
+  decltype(&Agent::handle) health_handler_ = &Agent::handle;
   std::vector<std::unique_ptr<Process>> etcd_;
   std::vector<std::unique_ptr<Node>> nodes_;
   uint64_t starts_ = 0;
@@ -419,6 +430,40 @@ TEST_F(AgentTest, ASilentNodeIsMarkedDownThoughEtcdGrantsLongLeases) {
     return nodes_[id]->data.resume();
   }
   FAIL() << "no node edits the map";
+}
+
+TEST_F(AgentTest, ANodeShowsThatItIsAliveWhileItsDataPlaneIsHeldUp) {
+  health_handler_ = &Agent::handle_for_health;
+  start_etcd(1);
+  start_cluster();
+  start(4);
+  ASSERT_TRUE(settles_on({1, 2, 3, 4}));
+  InstantDataPlane& data = nodes_[4]->data;
+  EXPECT_TRUE(eventually([&] {
+    data.hang();
+    EXPECT_TRUE(ask(agent(4), R"({"op": "ping"})", health_handler_).ok());
+    const Time before = std::max(data.deadline(), boot_time());
+    std::this_thread::sleep_for(1s);
+    const bool has_had_more_time = data.deadline() > before;
+    data.resume();
+    return has_had_more_time;
+  }));
+}
+
+// An editor that is short of time is always at work too.
+TEST_F(AgentTest, ANodeNoticesStallsThatItsMembershipThreadDoesNotSleepThrough) {
+  start_etcd(1);
+  start_cluster();
+  std::ofstream(directory_ + "/stall.sh") << fmt::format(
+      "for i in 1 2 3 4 5; do kill -STOP {0}; sleep 0.5; kill -CONT {0}; sleep 0.06; done",
+      getpid());
+  EXPECT_TRUE(eventually([&] {
+    nodes_[1]->data.hang();
+    EXPECT_TRUE(run("sh stall.sh"));
+    nodes_[1]->data.resume();
+    std::this_thread::sleep_for(200ms);
+    return agent(1).status()["stalling"] == true;
+  }));
 }
 
 TEST_F(AgentTest, NodesGoOnReadingAFullEtcd) {

@@ -96,6 +96,18 @@ void Controller::tick(Duration overslept) {
   publish();
 }
 
+void Controller::pulse(Duration overslept) {
+  if (!active()) return;
+  freshness_.ask_sponsors();
+  wards_.tick();
+  note_pace(overslept);
+  if (!has_long_lapsed()) registration_.renew(is_calm());
+}
+
+bool Controller::has_long_lapsed() {
+  return context_.now() - std::max(last_read_, freshness_.serve_until()) > kLongestLapse;
+}
+
 void Controller::report() {
   if (!active() || context_.now() < next_report_) return;
   gather_report();
@@ -337,10 +349,10 @@ void Controller::adopt(PartitionMap map) {
         "this node waits to join: too few members are up to remember it. Start those that are "
         "down, or `leasehold forget` each that is gone");
   }
-  context_.map = std::move(next);
   context_.adopted_at = context_.now();
-  resume_at_ = is_handing_over(*context_.map) ? context_.now() + kLongestQuiet : kNever;
-  data_.adopt(context_.map);
+  resume_at_ = is_handing_over(*next) ? context_.now() + kLongestQuiet : kNever;
+  data_.adopt(next);
+  context_.map = std::move(next);  // No sooner, or a pulse could serve the old map on its strength.
   note_last_versions();
   room_.note_map();
   wards_.note_map();
@@ -450,8 +462,7 @@ void Controller::watch() {
 // where reads are too slow to be of use, so one that cannot serve must stop them to be replaced.
 void Controller::publish() {
   if (!contact_.may_join()) return;
-  if (!may_register_ || !active() || succession_.may_be_a_clone() ||
-      context_.now() - std::max(last_read_, freshness_.serve_until()) > kLongestLapse ||
+  if (!may_register_ || !active() || succession_.may_be_a_clone() || has_long_lapsed() ||
       !survives(saved_.enlist()))
     return;
   presence_.cluster = recovery_.cluster();
@@ -493,22 +504,41 @@ void Controller::note_failure(const Error& error) {
   spdlog::warn("etcd: {}", error.message);
 }
 
+Result<nlohmann::json> Controller::accept(std::string_view json) const {
+  auto request = nlohmann::json::parse(json, nullptr, false);
+  if (!request.is_object()) return fail(Errc::kInvalidArgument, "expected a JSON object");
+  if (!active()) return fail(Errc::kUnavailable, "this node is stopping");
+  return request;
+}
+
+std::string Controller::answer_ping(const nlohmann::json& request, uint64_t kept_bytes) {
+  contact_.note_call(request.contains("own"));
+  if (request.contains("survey")) survey_.take_request();
+  const std::optional<Comparison> asked = comparison_in(request);
+  return pong_text(kept_bytes, context_.map->lineage, departure_.has_value(), is_hung_(),
+                   asked ? std::optional(lags_.answer(*asked)) : std::nullopt,
+                   asked && asked->is_large);
+}
+
+Result<std::string> Controller::answer_for_health(std::string_view json) {
+  const Result<nlohmann::json> request = accept(json);
+  LH_TRY(request);
+  const nlohmann::json op = request->value("op", nlohmann::json());
+  if (op == "sponsor") return wards_.answer(*request, presence_.evidence.departing);
+  if (op == "ping") return answer_ping(*request, presence_.report.kept_bytes);
+  return fail(Errc::kInvalidArgument, "expected a health check");
+}
+
 void Controller::handle(std::string_view json, Callback<std::string> done) {
-  const auto request = nlohmann::json::parse(json, nullptr, false);
-  if (!request.is_object()) return done(fail(Errc::kInvalidArgument, "expected a JSON object"));
-  if (!active()) return done(fail(Errc::kUnavailable, "this node is stopping"));
+  const Result<nlohmann::json> accepted = accept(json);
+  if (!accepted.ok()) return done(accepted.error());
+  const nlohmann::json& request = *accepted;
   const nlohmann::json op = request.value("op", nlohmann::json());
-  if (op == "ping" || op == "vouch") contact_.note_call(request.contains("own"));
-  if (op == "ping" && request.contains("survey")) survey_.take_request();
+  if (op == "vouch") contact_.note_call(request.contains("own"));
   if (op == "call_back") return done(contact_.call_back(request));
   if (op == "vouch") return done(freshness_.answer(request));
-  if (op == "sponsor") return done(wards_.answer(request, presence_.evidence.departing));
-  if (op == "ping") {
-    const std::optional<Comparison> asked = comparison_in(request);
-    return done(pong_text(data_.report().kept_bytes, context_.map->lineage, departure_.has_value(),
-                          is_hung_(), asked ? std::optional(lags_.answer(*asked)) : std::nullopt,
-                          asked && asked->is_large));
-  }
+  if (op == "sponsor") return done(answer_for_health(json));
+  if (op == "ping") return done(answer_ping(request, data_.report().kept_bytes));
   if (op == "unreached") return done(reach_.take_complaint(request));
   if (op == "map") return done(freshness_.share_map());
   if (op == "placement") return done(describe_placement(*context_.map).dump());

@@ -42,6 +42,11 @@ class Controller {
   Duration time_to_report() { return active() ? next_report_ - context_.now() : kTick; }
   // See Agent::handle. A peer's request is answered before this returns.
   void handle(std::string_view json, Callback<std::string> done);
+  // These two keep the node a member while another call waits for the data plane or the Storage.
+  // They may be made in the middle of that call, and wait for neither. The first stands in for
+  // tick(). After a few seconds the node lapses all the same, since it reads nothing of etcd's.
+  void pulse(Duration overslept);
+  Result<std::string> answer_for_health(std::string_view json);
   // See Departure. Call `stop` after `done`.
   void depart(const std::function<void()>& done);
   // Stops serving for good, and tells the editor. `done` follows even if that fails.
@@ -52,8 +57,11 @@ class Controller {
   enum class PeerCheck : uint8_t { kDue, kUnderWay, kPassed };
 
   bool active() const { return !stopped_ && health_.ok(); }
+  Result<nlohmann::json> accept(std::string_view json) const;
+  std::string answer_ping(const nlohmann::json& request, uint64_t kept_bytes);
   bool has_trouble() const;
   bool is_calm();
+  bool has_long_lapsed();
   void consider_stop();
   void note_pace(Duration overslept);
   std::shared_ptr<const PartitionMap> newest_known() const;

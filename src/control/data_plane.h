@@ -75,7 +75,8 @@ class DataPlane {
   // the node erases each partition in whose chain, layers and old copies it does not appear.
   virtual void adopt(std::shared_ptr<const PartitionMap> map) = 0;
 
-  // The node answers clients only while its clock reads less than `deadline`.
+  // The node answers clients only while its clock reads less than `deadline`. This takes no
+  // lock of the data, and may be called while any other method is running.
   virtual void serve_until(Time deadline) = 0;
 
   // From now on it answers nothing by itself. It still heads and passes on writes, since the rest

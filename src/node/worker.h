@@ -13,7 +13,8 @@ class Worker {
     wire::Credentials credentials;
     Duration stall_timeout{};
     std::function<void(wire::Type, std::string, cluster::Waiter)> delegate;
-    bool ticks = false;  // One worker runs the engine's timers and repair, and has no clients.
+    bool ticks = false;       // One worker runs the engine's timers and repair, and has no clients.
+    bool for_health = false;  // See Session::Ports.
   };
 
   Worker(cluster::Engine& engine, Options options);

@@ -451,14 +451,19 @@ bool Replica::has_room_for_lone_page(const Locked& at) const {
 }
 
 void Replica::serve_until(Time deadline) {
+  granted_for_ =
+      deadline == kNever ? kNever : std::min(deadline - clock_.now(), kLongestMembership);
   deadline_ = deadline.count();
-  for (uint32_t number = 0; number < store::kShards; ++number) {
-    store::Guard guard(store_);
-    const Time shard_now = guard.lock(number).now();
-    extras_[number].serve_until =
-        deadline == kNever ? kNever
-                           : shard_now + std::min(deadline - clock_.now(), kLongestMembership);
-  }
+  ++grants_;
+}
+
+// The shard read its clock before this does, so the result errs on the early side.
+void Replica::take_up_grant(const store::Shard& shard, ShardExtras& extras) const {
+  extras.grant = grants_;
+  const Time deadline(deadline_);
+  extras.serve_until = deadline == kNever
+                           ? kNever
+                           : shard.now() + std::min(deadline - clock_.now(), granted_for_.load());
 }
 
 void Replica::depart() {

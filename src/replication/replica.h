@@ -19,6 +19,7 @@
 namespace leasehold::replication {
 
 struct ShardExtras {
+  uint64_t grant = 0;      // The call of Replica::serve_until() that the next is of.
   Time serve_until{0};     // On the shard's clock.
   bool departing = false;  // See control::DataPlane::depart.
   PendingIndex pending;
@@ -67,7 +68,7 @@ struct Locked {
   }
 
   // The first is enough for an answer that the whole chain confirms. Any other needs the second.
-  bool is_member() const { return shard.now() < extras.serve_until; }
+  bool is_member() const;
   bool fresh() const { return is_member() && !extras.departing; }
   bool answers_reads() const { return partition.ready && partition.role.reads() && fresh(); }
   // An entry of an old copy says nothing of what the chain has done.
@@ -131,7 +132,12 @@ class Replica {
   }
 
   void adopt(const std::shared_ptr<const PartitionMap>& map);
+  // It takes no lock. Each shard takes the deadline up when it next needs it.
   void serve_until(Time deadline);
+  Time deadline_in(const store::Shard& shard, ShardExtras& extras) const {
+    if (extras.grant != grants_.load(std::memory_order_acquire)) take_up_grant(shard, extras);
+    return extras.serve_until;
+  }
   void depart();
   // Erases some of what the node must not hold, and gives how many entries it looked at.
   size_t sweep(const Locked& at);
@@ -220,6 +226,7 @@ class Replica {
  private:
   using Peers = std::vector<std::shared_ptr<Peer>>;
 
+  void take_up_grant(const store::Shard& shard, ShardExtras& extras) const;
   void replace_damaged_versions(const PartitionMap& map);
   Peers update_peers(const PartitionMap& map);
   void note_catching_up(const PartitionMap& map, uint16_t self);
@@ -250,6 +257,8 @@ class Replica {
   std::atomic<size_t> partitions_held_{0};
   std::atomic<uint64_t> links_{0};
   std::atomic<int64_t> deadline_{0};
+  std::atomic<Duration> granted_for_{};  // A clock that has stepped back gives no more.
+  std::atomic<uint64_t> grants_{0};
   std::atomic<bool> listed_up_{false};
   std::atomic<bool> departing_{false};
   std::atomic<bool> foreign_{false};
@@ -263,6 +272,7 @@ class Replica {
   std::shared_ptr<const wire::PublishedMap> published_map_ ABSL_GUARDED_BY(mutex_);
 };
 
+inline bool Locked::is_member() const { return shard.now() < replica.deadline_in(shard, extras); }
 inline store::PartitionState& Locked::state() const { return replica.store().state_of(id); }
 
 }  // namespace leasehold::replication

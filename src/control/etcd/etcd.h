@@ -89,6 +89,10 @@ class Peers {
   virtual void call_for_health(const Member& member, std::string json, Callback<std::string> done) {
     call(member, std::move(json), std::move(done));
   }
+  // The same, but `done` may run whenever Controller::pulse may.
+  virtual void call_sponsor(const Member& member, std::string json, Callback<std::string> done) {
+    call_for_health(member, std::move(json), std::move(done));
+  }
   // Gives null if the way to that member allows of no lifeline.
   virtual void tie(const Member& member, Callback<std::shared_ptr<Lifeline>> done) = 0;
 };

@@ -42,6 +42,7 @@ class Freshness {
   // Asks peers if etcd is late. A shunned node asks them too, and is called back, to see whether
   // calls pass both ways.
   void tick();
+  void ask_sponsors() { sponsorship_.tick(); }  // A part of tick().
   Result<std::string> answer(const nlohmann::json& request);
   std::string share_map() const;
 

@@ -7,13 +7,17 @@ namespace leasehold::control {
 void Registration::maintain(Presence presence, bool calm) {
   if (lease_ == 0 && granting_.start(context_.now())) grant();
   if (lease_ == 0) return;
-  if (context_.now() >= (calm ? kept_alive_at_ + kCalmKeepAlivePeriod : next_keep_alive_) &&
-      keep_alives_ < kMaxKeepAlives)
-    keep_alive();
+  renew(calm);
   const uint64_t progress = std::exchange(presence.progress, progress_);
   if (wire::encode(presence) == stored_ || !writing_.start(context_.now())) return;
   presence.progress = progress_ = progress;
   write(wire::encode(presence));
+}
+
+void Registration::renew(bool calm) {
+  if (lease_ != 0 && keep_alives_ < kMaxKeepAlives &&
+      context_.now() >= (calm ? kept_alive_at_ + kCalmKeepAlivePeriod : next_keep_alive_))
+    keep_alive();
 }
 
 // It goes by time, since etcd's revisions start again when it loses its data.

@@ -15,6 +15,7 @@ class Registration {
 
   // Keeps the lease alive, and writes `presence` if etcd does not have it yet.
   void maintain(Presence presence, bool calm);
+  void renew(bool calm);  // The first of those alone.
   // Takes note of what a read that was sent at `sent` found under the node's key.
   void observe(const Entry& stored, Time sent);
   // Tells the editor that the node has stopped for good. A member's lasts until an editor has read

@@ -56,16 +56,16 @@ void Sponsorship::ask(const std::shared_ptr<Sponsor>& sponsor) {
                                {"cluster", map_->cluster},
                                {"process", context_.self.incarnation},
                                {"up_since", up_since_}};
-  context_.peers.call_for_health(sponsor->member, request.dump(),
-                                 [this, sponsor, sent](const Result<std::string>& reply) {
-                                   sponsor->asking.finish(reply.ok() ? sent : sent + kRetryPeriod);
-                                   if (!reply.ok()) return;
-                                   auto fields = nlohmann::json::parse(*reply, nullptr, false);
-                                   if (!fields.is_object() || !fields["epoch"].is_number_unsigned())
-                                     return;
-                                   if (fields["given"] == true) sponsor->word = sent;
-                                   events_.answered(sponsor->member, fields["epoch"]);
-                                 });
+  context_.peers.call_sponsor(sponsor->member, request.dump(),
+                              [this, sponsor, sent](const Result<std::string>& reply) {
+                                sponsor->asking.finish(reply.ok() ? sent : sent + kRetryPeriod);
+                                if (!reply.ok()) return;
+                                auto fields = nlohmann::json::parse(*reply, nullptr, false);
+                                if (!fields.is_object() || !fields["epoch"].is_number_unsigned())
+                                  return;
+                                if (fields["given"] == true) sponsor->word = sent;
+                                events_.answered(sponsor->member, fields["epoch"]);
+                              });
 }
 
 std::optional<Time> Sponsorship::word() const {
