@@ -207,7 +207,9 @@ class Client {
   bool release_many(std::span<Lease* const> leases) const;
   // Verified reads of parts of leased objects. Little more than those bytes crosses the network.
   Result<> read_slices(std::span<const SliceItem> items) const;
-  // Sends any token, from any client, any number of times. A damaged one releases nothing.
+  // Sends any token, from any client, any number of times. A damaged one releases nothing. On the
+  // lease's own client it is Lease::release(). Any other gives false for a `reads` object, since it
+  // can neither count the read nor tell of it.
   bool release(std::string_view token) const;
 
   // These take no lease.

@@ -42,7 +42,7 @@ class View {
   // False if the bytes are a private copy: the node is remote, or the extents cannot be mapped.
   bool zero_copy() const;
   // Succeeds only if bytes() has been the stored value from the view's creation until now, under a
-  // lease that has been in force throughout. It asks a remote node.
+  // lease that has been in force throughout. It asks a remote node, and reads mapped bytes again.
   Result<> check() const;
   void forget_read() const;  // As Lease::forget_read.
 

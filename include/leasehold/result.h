@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <utility>
 #include <variant>
@@ -32,22 +33,30 @@ enum class Reason : uint8_t {
   kAnotherNode,          // The address now belongs to another node or process.
   kNeverSent,            // The time ran out before the request had left.
   kMalformedReply,
-  kBusy,            // The node answered, and did nothing.
-  kMoved,           // The node no longer serves the key's partition.
-  kNoCompleteCopy,  // Every complete copy of the key's partition is down.
-  kUnconfirmed,     // The write may be on too few copies.
-  kForgotten,       // The nodes can no longer tell whether the write happened.
-  kOnlyCopyDown,    // The value has `copies` of 1, and its node is down. It may come back.
-  kLost,            // It had, and its node has been given up. It will not come back.
+  kBusy,             // The node answered, and did nothing.
+  kMoved,            // The node no longer serves the key's partition.
+  kNoCompleteCopy,   // Every complete copy of the key's partition is down.
+  kUnconfirmed,      // The write may be on too few copies.
+  kForgotten,        // The nodes can no longer tell whether the write happened.
+  kOnlyCopyDown,     // The value has `copies` of 1, and its node is down. It may come back.
+  kLost,             // It had, and its node has been given up. It will not come back.
+  kReadUnconfirmed,  // The read of a `reads` object may have counted. Error::read has its value.
   // With kInvalidArgument:
   kDrainUndone = 64,
   kOtherReaders,  // Other nodes may have items with other readers. No program is given this.
+};
+
+// Verified bytes that the nodes may no longer have, and that another reader may have too.
+struct UnconfirmedRead {
+  uint64_t size = 0;
+  std::string value;  // Empty if the get has filled a buffer of the caller's.
 };
 
 struct Error {
   Errc code;
   std::string message;
   Reason reason = Reason::kOther;
+  std::shared_ptr<UnconfirmedRead> read{};  // Only with kReadUnconfirmed.
 };
 
 // A value or an Error. Asking for the one that is absent throws std::bad_variant_access.

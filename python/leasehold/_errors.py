@@ -11,6 +11,12 @@ class Error(Exception):
     reason: str | None = None
     """The cause, for programs, if the class does not say all. A batch has its first failure's."""
 
+    value: Any = None
+    """With the reason "read_unconfirmed", what the call would have returned for that key.
+
+    The nodes may no longer have it, and another reader may have it too.
+    """
+
     @property
     def results(self) -> list[Any] | None:
         """From a batch call: each item's result in order, with an `Error` for each that failed.

@@ -1,12 +1,25 @@
 """Makes a get again for a function under `aio.call` that has returned its value, which came too
 late to count. The key may have a newer value, or the get may have had more of its `wait` left."""
 
+import functools
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from leasehold._errors import Unavailable
-from leasehold._native import Client
+from leasehold._native import Client, _Getter
+
+_GETS = ("get", "get_many", "get_into", "get_many_into")
+
+
+def is_a_get(function: Callable[..., Any]) -> bool:
+    """Whether no code of the caller's runs between its get and its return."""
+    while isinstance(function, functools.partial):
+        function = function.func
+    method = getattr(function, "__func__", function)
+    return isinstance(method, _Getter) or any(
+        method is each for each in (LateGets.read, *(getattr(Client, name) for name in _GETS))
+    )
 
 
 class Get:
@@ -61,6 +74,15 @@ class LateGets(Exception):
         self._fill(iter(values))
         return self._result
 
+    def take_over(self, again: "LateGets") -> None:
+        """For what `read` has raised: some of its values came too late in their turn."""
+        places = list(self._places())
+        self._fill(iter(again._result))
+        self._by_get = {
+            get: [(key, index, places[place or 0]) for key, index, place in reads]
+            for get, reads in again._by_get.items()
+        }
+
     def result_at_once(self) -> Any:
         """For when other reads have counted, so that the result must reach the caller."""
         try:
@@ -76,9 +98,11 @@ class LateGets(Exception):
             keys, indices, _ = zip(*reads, strict=True)
             yield from get.again(list(keys), list(indices), may_wait)
 
+    def _places(self) -> Iterator[int | None]:
+        return (place for reads in self._by_get.values() for _, _, place in reads)
+
     def _fill(self, values: Iterator[Any]) -> None:
-        places = (place for reads in self._by_get.values() for _, _, place in reads)
-        for place, value in zip(places, values, strict=True):
+        for place, value in zip(self._places(), values, strict=True):
             if place is None:
                 self._result = value
             else:

@@ -64,15 +64,20 @@ async def _with_late_gets(
         return await _in_worker(function, settings, kind)
     except _late_gets.LateGets as raised:
         late = raised
-    result: _T = late.result_with(await _with_late_gets(late.read, settings, kind))
-    return result
+    while True:
+        try:
+            result: _T = late.result_with(await _in_worker(late.read, settings, kind))
+        except _late_gets.LateGets as again:
+            late.take_over(again)
+        else:
+            return result
 
 
 async def _in_worker(
     function: Callable[[], _T], settings: list[_torch_state.Setting], kind: _workers.Kind
 ) -> _T:
     """It is given the `settings`, since a task may begin after their `with` blocks have ended."""
-    scope = _CallScope(kind != "consumer")
+    scope = _CallScope(kind != "consumer", _late_gets.is_a_get(function))
     scope.begin()
     _wait_for.pass_cancellations_on()
     context = contextvars.copy_context()

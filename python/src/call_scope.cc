@@ -35,7 +35,7 @@ void CallScope::hold(nb::handle result, HeldReads reads) {
 
 HeldReads CallScope::take_reads_of(nb::handle returned) {
   HeldReads reads = held_.take_all();
-  std::exchange(given_, {}).locate(reads, returned);
+  std::exchange(given_, GivenValues(false)).locate(reads, returned);
   return reads;
 }
 

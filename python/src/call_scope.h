@@ -22,8 +22,8 @@ struct Discarded {
 
 class CallScope {
  public:
-  // Unless it `holds_reads`, each counts as the function gets it.
-  explicit CallScope(bool holds_reads) : holds_reads_(holds_reads) {}
+  // Unless it `holds_reads`, each counts as the function gets it. See GivenValues for `is_a_get`.
+  CallScope(bool holds_reads, bool is_a_get) : holds_reads_(holds_reads), given_(is_a_get) {}
   CallScope(const CallScope&) = delete;
   CallScope& operator=(const CallScope&) = delete;
 

@@ -10,6 +10,7 @@
 #include "client/core/call.h"
 #include "client/internals.h"
 #include "client/process.h"
+#include "client/reads/own_reads.h"
 #include "errors.h"
 #include "held_signals.h"
 #include "pending_call.h"
@@ -142,7 +143,15 @@ PyClient::PyClient(Client client, nb::tuple arguments)
   clients.insert(this);
 }
 
-PyClient::~PyClient() { clients.erase(this); }
+// It may owe counts, as in close().
+PyClient::~PyClient() {
+  clients.erase(this);
+  if (!client_) return;
+  client::around_awaiting_counts([&] {
+    engine_.reset();
+    client_.reset();
+  });
+}
 
 const Client& PyClient::open() const {
   if (!client_) raise({Errc::kInvalidArgument, "the client is closed"});

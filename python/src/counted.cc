@@ -1,29 +1,26 @@
 #include "counted.h"
 
-#include "base/error.h"
-#include "base/units.h"
 #include "errors.h"
 
 namespace leasehold::python {
 
-Error Uncounted::error() const {
-  if (is_late())
-    return fail(Errc::kLeaseInvalid, "the read of {} came too late to count", printable(key));
-  return fail(Errc::kUnavailable, "no node took the count of the read of {}", printable(key));
+nb::object Uncounted::exception(nb::handle value) const {
+  nb::object made = make_exception(error);
+  if (may_have_counted()) made.attr("value") = value;
+  return made;
 }
 
-void Counted::note(std::string_view key, ReadOutcome outcome, size_t place, Origin origin) {
-  if (outcome == ReadOutcome::kTooLate || outcome == ReadOutcome::kRefused) {
-    uncounted.push_back({std::string(key), outcome, place, std::move(origin)});
-  } else {
-    has_used_reads = true;
-  }
+void Counted::note(const client::Holding& lease, size_t place, Origin origin) {
+  const Result<> counted = lease.result_of_count();
+  if (!counted.ok()) uncounted.push_back({lease.key, counted.error(), place, std::move(origin)});
+  has_used_reads = has_used_reads || counted.ok() || uncounted.back().may_have_counted();
 }
 
 void Counted::take_values_out(nb::object& result) const {
   for (const Uncounted& read : uncounted) {
     if (read.place == kNowhere) continue;
-    nb::object instead = read.is_late() ? nb::none() : make_exception(read.error());
+    const nb::object value = read.place == kAlone ? result : result[read.place];
+    nb::object instead = read.is_late() ? nb::none() : read.exception(value);
     if (read.place == kAlone) {
       result = std::move(instead);
     } else {
@@ -33,7 +30,7 @@ void Counted::take_values_out(nb::object& result) const {
 }
 
 void Counted::raise_if_any_uncounted() const {
-  if (!uncounted.empty()) raise(uncounted[0].error());
+  if (!uncounted.empty()) raise(uncounted[0].error);
 }
 
 }  // namespace leasehold::python

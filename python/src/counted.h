@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "leasehold/lease.h"
+#include "client/reads/holding.h"
 
 namespace leasehold::python {
 
@@ -20,25 +20,27 @@ struct Origin {
   size_t index = 0;  // Of its key there.
 };
 
-// A read that will never count, so that its value is another reader's.
+// A read that is not known to have counted, so that its value may be another reader's.
 struct Uncounted {
-  bool is_late() const { return outcome == ReadOutcome::kTooLate; }
-  Error error() const;
+  bool is_late() const { return error.code == Errc::kLeaseInvalid; }
+  bool may_have_counted() const { return error.reason == Reason::kReadUnconfirmed; }
+  // It carries `value` if the read may have counted.
+  nanobind::object exception(nanobind::handle value) const;
 
   std::string key;
-  ReadOutcome outcome;
+  Error error;
   size_t place = kNowhere;
   Origin origin;
 };
 
 struct Counted {
-  void note(std::string_view key, ReadOutcome outcome, size_t place, Origin origin = {});
+  void note(const client::Holding& lease, size_t place, Origin origin = {});
   // Puts None in the place of each late value, and an error in that of each other uncounted one.
   void take_values_out(nanobind::object& result) const;
   void raise_if_any_uncounted() const;
 
   std::vector<Uncounted> uncounted;
-  bool has_used_reads = false;
+  bool has_used_reads = false;  // Or may have.
 };
 
 }  // namespace leasehold::python

@@ -52,6 +52,8 @@ const char* reason_name(Reason reason) {
       return "only_copy_down";
     case Reason::kLost:
       return "lost";
+    case Reason::kReadUnconfirmed:
+      return "read_unconfirmed";
     case Reason::kDrainUndone:
       return "drain_undone";
     case Reason::kSpilt:
@@ -62,11 +64,11 @@ const char* reason_name(Reason reason) {
   return nullptr;
 }
 
+}  // namespace
+
 nb::object error_class(const char* name) {
   return nb::module_::import_("leasehold._errors").attr(name);
 }
-
-}  // namespace
 
 void raise_object(nb::handle exception) {
   PyErr_SetObject(exception.type().ptr(), exception.ptr());
@@ -103,6 +105,8 @@ void BatchResults::raise(nb::handle returned_reads) const {
   const nb::object exception = first.type()(nb::str("{} of {} items failed, first item {}: {}")
                                                 .format(failures_, size_, first_failure_, first));
   exception.attr("reason") = nb::getattr(first, "reason", nb::none());
+  if (const nb::object value = nb::getattr(first, "value", nb::none()); !value.is_none())
+    exception.attr("value") = value;
   exception.attr("results") = list_;
   exception.attr("_returned_reads") = returned_reads;
   raise_object(exception);

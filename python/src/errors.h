@@ -12,6 +12,7 @@ namespace leasehold::python {
 
 namespace nb = nanobind;
 
+nb::object error_class(const char* name);
 nb::object make_exception(const Error& error);
 [[noreturn]] void raise(const Error& error);
 [[noreturn]] void raise_object(nb::handle exception);

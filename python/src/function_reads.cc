@@ -49,7 +49,7 @@ KeySet find_gone(const Leases& leases) {
 
 // If some reads have counted, the error carries the result, which would otherwise be lost.
 [[noreturn]] void raise_for(const Uncounted& read, nb::handle result, bool has_used_reads) {
-  const nb::object error = make_exception(read.error());
+  const nb::object error = read.exception(result);
   if (has_used_reads) error.attr("results") = nb::list(nb::make_tuple(result));
   raise_object(error);
 }
@@ -71,7 +71,8 @@ bool count_the_likely_late(nb::handle result, HeldReads& reads) {
     if (gone.contains(key)) return of_gone;
     return key == lowest ? of_lowest : reads;
   });
-  of_gone.count().raise_if_any_uncounted();
+  if (const Counted counted = of_gone.count(); !counted.uncounted.empty())
+    raise_for(counted.uncounted[0], result, counted.has_used_reads);
   const Counted counted = of_lowest.count();
   if (!counted.uncounted.empty()) raise_for(counted.uncounted[0], result, counted.has_used_reads);
   return counted.has_used_reads;
@@ -92,10 +93,12 @@ nb::object late_gets_of(nb::handle result, std::span<const Uncounted> reads) {
 nb::object count_for(nb::object result, HeldReads reads) {
   const bool has_used_reads = !reads.all_have_places() && count_the_likely_late(result, reads);
   const Counted counted = reads.count(reads.all_can_be_got_again());
+  const nb::object made = result;
   counted.take_values_out(result);
   for (const Uncounted& read : counted.uncounted) {
     if (read.is_late() && read.place != kNowhere && read.origin.get) continue;
-    raise_for(read, result, has_used_reads || counted.has_used_reads);
+    raise_for(read, read.may_have_counted() ? made : result,
+              has_used_reads || counted.has_used_reads);
   }
   if (counted.uncounted.empty()) return result;
   const nb::object late = late_gets_of(result, counted.uncounted);

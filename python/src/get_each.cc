@@ -44,6 +44,7 @@ class PyArrivals {
         if (arrival->lease.ok() && *arrival->lease) (*arrival->lease)->forget_read();
         arrivals->get_again(arrival->index);
       };
+      const HeldSignals held;  // No step can be repeated, whether it counts a read or not.
       nb::object item = item_of(*arrivals, *arrival);
       if (!item) continue;
       std::move(unless_given).Cancel();
@@ -78,11 +79,10 @@ class PyArrivals {
     HeldReads reads;
     reads.add(arrivals.client(), std::string(key), *std::exchange(*lease, std::nullopt), kNowhere);
     if (leave_to_function(item, reads)) return item;
-    const HeldSignals held;
     const Counted counted = reads.count();
     if (counted.uncounted.empty()) return item;
     if (counted.uncounted[0].is_late()) return {};
-    return nb::make_tuple(arrival.index, make_exception(counted.uncounted[0].error()));
+    return nb::make_tuple(arrival.index, counted.uncounted[0].exception(item[1]));
   }
 
   std::shared_ptr<Arrivals> arrivals_;  // Null once closed.

@@ -65,6 +65,7 @@ HeldReads Outcomes::held_reads() {
 
 void Outcomes::count(std::optional<HeldSignals>& signals, bool is_awaited) {
   HeldReads reads = held_reads();
+  reads.join_twins();
   late_.clear();
   late_keys_.clear();
   if (reads.empty() || leave_to_function(result_, reads)) return;

@@ -9,6 +9,15 @@ namespace leasehold::python {
 
 namespace nb = nanobind;
 
+namespace {
+
+// A number is not, since it may be the size of a buffer that the function has worked on.
+bool is_immutable(nb::handle value) {
+  return PyBytes_CheckExact(value.ptr()) || PyUnicode_CheckExact(value.ptr());
+}
+
+}  // namespace
+
 void GivenValues::add(nb::handle result, HeldReads& reads) {
   const size_t first = given_.size();
   reads.for_each_place([&](const client::Holding& lease, size_t place) {
@@ -66,8 +75,10 @@ void GivenValues::locate(HeldReads& reads, nb::handle returned) const {
   if (is_list) items = {PySequence_Fast_ITEMS(alone), nb::len(returned)};
   const std::vector<size_t> places = places_among(items);
   absl::flat_hash_map<const client::Holding*, size_t> place_of;
-  for (size_t i = 0; i < given_.size(); ++i)
-    place_of[given_[i].lease] = is_list || places[i] == kNowhere ? places[i] : kAlone;
+  for (size_t i = 0; i < given_.size(); ++i) {
+    if (places[i] != kNowhere && (is_a_get_ || is_immutable(given_[i].value)))
+      place_of[given_[i].lease] = is_list ? places[i] : kAlone;
+  }
   reads.for_each_place([&](const client::Holding& lease, size_t& place) {
     const auto found = place_of.find(&lease);
     place = found == place_of.end() ? kNowhere : found->second;

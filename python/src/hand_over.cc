@@ -155,7 +155,7 @@ void bind_hand_over(nb::module_& module) {
       .def("__enter__", [](Block& self) { self.steps.emplace(); })
       .def("__exit__", [](Block& self, const nb::args& /*raised*/) { self.steps.reset(); });
   nb::class_<CallScope>(module, "_CallScope")
-      .def(nb::init<bool>())
+      .def(nb::init<bool, bool>())
       .def("begin",
            [](CallScope& self) {
              if (worker_scope != nullptr) self.begin_under(*worker_scope);

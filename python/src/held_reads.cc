@@ -1,7 +1,5 @@
 #include "held_reads.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 
 #include "client/internals.h"
@@ -41,6 +39,13 @@ void HeldReads::add(const Client& client, std::string key, Lease lease, size_t p
 
 void HeldReads::add(HeldReads others) {
   others.deal_out([&](const std::string&, const Lease&) -> HeldReads& { return *this; });
+}
+
+void HeldReads::join_twins() {
+  std::vector<client::Holding*> holdings;
+  holdings.reserve(got_.size());
+  for (const Got& each : got_) holdings.push_back(&client::Internals::holding(each.lease));
+  client::join_twins(holdings);
 }
 
 void HeldReads::add_under(nb::handle lease, uint64_t offset, size_t item) {
@@ -111,30 +116,14 @@ void HeldReads::release_gets() {
   client_->release_many(std::span<Lease* const>(leases));
 }
 
-// A caller that has asked for one key twice has its value, if either read has counted.
-std::vector<HeldReads::Got> HeldReads::without_late_repeats(std::vector<Got> released) {
-  const auto is_late = [](const Got& each) {
-    return each.lease.outcome() == ReadOutcome::kTooLate;
-  };
-  if (std::ranges::none_of(released, is_late)) return released;
-  const auto object_of = [](const Got& each) { return std::pair(each.key, each.lease.version()); };
-  absl::flat_hash_set<std::pair<std::string, Version>> had;
-  for (const Got& each : released) {
-    if (each.lease.outcome() == ReadOutcome::kCounted) had.insert(object_of(each));
-  }
-  std::erase_if(released,
-                [&](const Got& each) { return is_late(each) && had.contains(object_of(each)); });
-  return released;
-}
-
 Counted HeldReads::count(bool on_a_loop) {
   Counted counted;
   {
     const client::WillGetAgain may_give_back(on_a_loop);
     release_gets();
   }
-  for (Got& each : without_late_repeats(std::exchange(got_, {})))
-    counted.note(each.key, each.lease.outcome(), each.place, std::move(each.origin));
+  for (Got& each : std::exchange(got_, {}))
+    counted.note(client::Internals::holding(each.lease), each.place, std::move(each.origin));
   std::vector<Under> under = std::exchange(read_under_, {});
   for (const Under& each : under) {
     if (each.holding().is_ending()) each.holding().counts_as_a_get = true;
@@ -142,8 +131,8 @@ Counted HeldReads::count(bool on_a_loop) {
   }
   for (Under& each : under) each.pin.reset();
   for (const Under& each : under) {
-    if (const ReadOutcome outcome = each.holding().outcome(); outcome != ReadOutcome::kNone)
-      counted.note(each.holder().key(), outcome, kNowhere);
+    if (each.holding().final_outcome() != ReadOutcome::kNone)
+      counted.note(each.holding(), kNowhere);
   }
   return counted;
 }

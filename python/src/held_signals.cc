@@ -4,8 +4,8 @@
 
 #include <array>
 #include <atomic>
+#include <bitset>
 #include <csignal>
-#include <optional>
 
 #include "errors.h"
 #include "gil.h"
@@ -19,7 +19,8 @@ std::atomic<bool> holding{false};
 std::array<std::atomic<bool>, NSIG> arrived{};
 
 // The GIL guards these.
-std::array<std::optional<struct sigaction>, NSIG> displaced;
+std::array<struct sigaction, NSIG> displaced;  // The last real handler of each.
+std::bitset<NSIG> is_displaced;
 int holders = 0;  // While there is none, the result is on its way to the interpreter.
 bool release_is_pending = false;
 bool handler_is_due = false;  // A signal has just been sent again.
@@ -33,6 +34,8 @@ void hold_signal(int number) {
 }
 
 // A mask would not do: another thread would take the signal, and Python would still handle it here.
+// system() ignores SIGINT while it runs, and then puts back what it found. So SIG_IGN is never
+// saved, since to restore it later would last for good.
 void displace_handlers() {
   struct sigaction hold = {};
   hold.sa_handler = hold_signal;
@@ -41,19 +44,22 @@ void displace_handlers() {
   for (int number = 1; number < NSIG; ++number) {
     const nb::object handler = own(PyObject_CallOneArg(handler_of.ptr(), nb::int_(number).ptr()));
     struct sigaction before = {};
-    if (PyCallable_Check(handler.ptr()) != 0 && sigaction(number, &hold, &before) == 0)
-      displaced[number] = before;
+    if (PyCallable_Check(handler.ptr()) == 0 || sigaction(number, nullptr, &before) != 0 ||
+        before.sa_handler == SIG_IGN)
+      continue;
+    if (before.sa_handler != hold_signal) displaced[number] = before;
+    is_displaced[number] = sigaction(number, &hold, nullptr) == 0;
   }
 }
 
 void restore_handlers() {
   for (int number = 1; number < NSIG; ++number) {
-    if (!displaced[number]) continue;
     struct sigaction found = {};
-    sigaction(number, &*displaced[number], &found);
-    if (found.sa_handler != hold_signal) sigaction(number, &found, nullptr);  // It is newer.
-    displaced[number].reset();
+    if (is_displaced[number] && sigaction(number, nullptr, &found) == 0 &&
+        found.sa_handler == hold_signal)  // Any other is newer.
+      sigaction(number, &displaced[number], nullptr);
   }
+  is_displaced.reset();
   holding = false;
 }
 

@@ -69,6 +69,34 @@ double remaining(PyLease& self) {
   return std::chrono::duration<double>(self.lease().remaining()).count();
 }
 
+nb::object outcome(PyLease& self) {
+  switch (self.lease().outcome()) {
+    case ReadOutcome::kCounted:
+      return nb::str("counted");
+    case ReadOutcome::kTooLate:
+      return nb::str("too_late");
+    case ReadOutcome::kRefused:
+      return nb::str("refused");
+    case ReadOutcome::kUnconfirmed:
+      return nb::str("unconfirmed");
+    case ReadOutcome::kNone:
+      break;
+  }
+  return nb::none();
+}
+
+// To end a pin may let go of the GIL, so no other thread must find it meanwhile.
+std::optional<client::Pin> take(std::optional<client::Pin>& pin) {
+  std::optional<client::Pin> taken = std::move(pin);
+  pin.reset();
+  return taken;
+}
+
+bool says_to_discard(nb::handle raised) {
+  return !raised.is_none() &&
+         PyErr_GivenExceptionMatches(raised.ptr(), error_class("LeaseInvalid").ptr()) != 0;
+}
+
 std::string describe(PyLease& self) {
   return fmt::format("<leasehold.Lease on {} bytes at {}, {:.1f} s left>", self.lease().size(),
                      self.lease().node(), remaining(self));
@@ -99,15 +127,39 @@ nb::object PyLease::view() {
   return view;
 }
 
+void PyLease::enter() {
+  entered_ = true;
+  client::Holding& holding = client::Internals::holding(lease_);
+  if (lease_.counted() && lease_.remaining() > 0s && holding.core.options.release && !renewed_)
+    renewed_.emplace(holding);
+}
+
 bool PyLease::release() {
+  absl::Cleanup let_go = [&] {
+    take(renewed_);
+    lease_.release();
+  };
   OwedCheck owed;
+  const bool is_due = lease_.will_count() && lease_.outcome() == ReadOutcome::kNone;
+  if (is_due) owed = owed_check_;
   for (const nb::object& each : views_) {
-    if (PyView& view = *nb::inst_ptr<PyView>(each); !view.is_in_use())
-      owed.take_over(view.owed_check);
+    PyView& view = *nb::inst_ptr<PyView>(each);
+    if (!view.is_in_use()) owed.take_over(view.owed_check);
+    if (is_due && view.owed_check) owed = view.owed_check;
   }
-  const bool confirmed = lease_.release();
-  owed.make();
-  return confirmed;
+  std::exchange(owed, {}).make();
+  std::move(let_go).Invoke();
+  return lease_.release();
+}
+
+void PyLease::release_unread() {
+  lease_.release_unread();
+  take(renewed_);
+}
+
+void PyLease::abandon() {
+  lease_.abandon();
+  take(renewed_);
 }
 
 // One check covers every view, since they share a lease.
@@ -116,17 +168,18 @@ void PyLease::leave(nb::handle raised) {
   const std::vector<nb::object> views = std::exchange(views_, {});
   absl::Cleanup let_go = [&] {
     for (const nb::object& view : views) nb::inst_ptr<PyView>(view)->close();
+    take(renewed_);
     lease_.release();
   };
   OwedCheck owed = std::exchange(owed_check_, {});
   for (const nb::object& view : views) owed.take_over(nb::inst_ptr<PyView>(view)->owed_check);
+  if (says_to_discard(raised)) lease_.forget_read();
   if (!is_checked_after(raised)) return;
-  owed.make();
-  client::Internals::holding(lease_).counts_as_a_get = raised.is_none();
+  std::exchange(owed, {}).make();
+  client::Holding& holding = client::Internals::holding(lease_);
+  holding.counts_as_a_get = raised.is_none();
   std::move(let_go).Invoke();
-  Counted counted;
-  counted.note(key_, lease_.outcome(), kNowhere);
-  if (raised.is_none()) counted.raise_if_any_uncounted();
+  if (raised.is_none()) unwrap(holding.result_of_count());
 }
 
 void bind_lease(nb::module_& module) {
@@ -144,13 +197,14 @@ void bind_lease(nb::module_& module) {
       .def("renew", renew, "Starts the TTL again, on the same version.")
       .def("release", &PyLease::release,
            "Ends the lease, and waits only for a read to count. False if it came too late, or "
-           "no node confirmed it.")
-      .def(
-          "release_unread", [](PyLease& self) { self.lease().release_unread(); },
-          "release(), but what was read does not count towards `reads`.")
-      .def(
-          "abandon", [](PyLease& self) { self.lease().abandon(); },
-          "Forgets the lease without releasing it, as a crashed reader would.")
+           "no node confirmed it. `outcome` says which.")
+      .def_prop_ro(
+          "outcome", outcome,
+          "'counted', 'too_late', 'refused' or 'unconfirmed', or None if no count was due.")
+      .def("release_unread", &PyLease::release_unread,
+           "release(), but what was read does not count towards `reads`.")
+      .def("abandon", &PyLease::abandon,
+           "Forgets the lease without releasing it, as a crashed reader would.")
       .def("__repr__", describe)
       .def("__enter__",
            [](PyLease& self) {

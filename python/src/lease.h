@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "leasehold/lease.h"
+#include "client/reads/holding.h"
 #include "view.h"
 
 namespace leasehold::python {
@@ -19,17 +19,22 @@ class PyLease {
   Lease& lease() { return lease_; }
   const std::string& key() const { return key_; }
   nanobind::object view();
-  // It first makes the check that is owed for views no longer in use, which would hold it up.
+  // It first makes the check that is owed for its views, since a read that fails it must not count.
   bool release();
-  void enter() { entered_ = true; }
+  void release_unread();
+  void abandon();
+  void enter();
   // Checks and closes the views made inside the `with` block, and releases. It raises if the read
-  // came too late.
+  // is not known to have counted.
   void leave(nanobind::handle raised);
 
  private:
   Lease lease_;
   std::string key_;
   bool entered_ = false;
+  // Within `with`, for a `reads` object. Its node can count a replaced value only under a live
+  // lease.
+  std::optional<client::Pin> renewed_;
   std::vector<nanobind::object> views_;
   OwedCheck owed_check_;  // For those that the caller has dropped.
 };

@@ -67,6 +67,7 @@ void ReturnedReads::count(const nb::list& results) {
       results[reads[i].place] = lease.ok() ? nb::none() : make_exception(lease.error());
     }
   }
+  held.join_twins();
   count_or_hold(results, std::move(held));
   std::move(keep_for_next_time).Cancel();
   client_.reset();

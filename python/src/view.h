@@ -20,6 +20,7 @@ class OwedCheck {
   void take_over(OwedCheck& other) {
     if (other.state_) state_ = std::move(other.state_);
   }
+  explicit operator bool() const { return state_ != nullptr; }
   void make() const;
 
  private:

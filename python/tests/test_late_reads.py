@@ -81,6 +81,12 @@ def test_a_batch_keeps_what_has_counted_if_a_newer_value_fails(client, rival, ge
     assert reads_left(client) == {"late": 1}
 
 
+def test_a_key_that_a_batch_has_twice_leaves_the_other_readers_read(client, get_many):
+    client.put("key", b"value", reads=2)
+    assert get_many(["key", "none", "key"]) == [b"value", None, b"value"]
+    assert reads_left(client) == {"key": 1}
+
+
 def test_a_key_that_a_batch_has_twice_is_read_once(client, get_many):
     client.put("key", b"x", reads=1)
     assert get_many(["key", "key"]) == [b"x", b"x"]
@@ -123,6 +129,14 @@ def test_a_late_lease_says_so(any_client, rival):
         pass
 
 
+def test_a_lease_tells_what_became_of_its_read(client):
+    client.put("key", b"value", reads=1)
+    first, second, unread = client.lease_many(["key"] * 3)
+    assert first.read() == second.read()
+    assert [each.release() for each in (first, second, unread)] == [True, False, True]
+    assert [each.outcome for each in (first, second, unread)] == ["counted", "too_late", None]
+
+
 def test_so_does_one_whose_view_outlives_its_with(client, rival):
     client.put("key", b"x", reads=1)
     with pytest.raises(leasehold.LeaseInvalid), client.lease("key") as lease:
@@ -149,10 +163,31 @@ def await_beside(rival, function, taken):
     return asyncio.run(aio.call(work))
 
 
-@pytest.mark.parametrize("name", ["get", "get_into", "tensors.get"])
-def test_a_function_that_returns_its_late_get_misses(client, rival, name):
+def test_a_function_that_returns_its_late_get_misses(client, rival):
+    client.put("key", b"value", reads=1)
+    assert await_beside(rival, lambda: client.get("key"), "key") is None
+
+
+@pytest.mark.parametrize("name", ["get_into", "tensors.get"])
+def test_one_that_may_have_changed_its_late_value_raises(client, rival, name):
     tensors.put(client, "key", ["value"], reads=1)
-    assert await_beside(rival, lambda: GETS[name](client, "key"), "key") is None
+    with pytest.raises(leasehold.LeaseInvalid):
+        await_beside(rival, lambda: GETS[name](client, "key"), "key")
+
+
+def test_a_get_that_is_the_function_gives_the_newer_values_of_any_type(client, rival):
+    def decode(value):
+        if value in (b"b0", b"c0", b"c1"):
+            key, newer = value[:1], value[:1] + b"%d" % (int(value[1:]) + 1)
+            with concurrent.futures.ThreadPoolExecutor() as pool:
+                assert pool.submit(rival.get, key).result() == value
+                pool.submit(rival.put, key, newer, reads=1).result()
+        return bytearray(value)
+
+    client.put("a", b"a0")
+    client.put_many({"b": b"b0", "c": b"c0"}, reads=1)
+    values = asyncio.run(aio.call(client.get_many, [*"abc"], decode=decode))
+    assert values == [b"a0", b"b1", b"c2"]
 
 
 def test_a_function_that_returns_its_batch_misses_the_late_keys(client, rival):

@@ -18,6 +18,7 @@ enum class Exit : int {
   kExists = 6,
   kChanged = 7,
   kLocal = 8,
+  kUnconfirmed = 9,
   kInterrupted = 130,
   kBrokenPipe = 141,
 };

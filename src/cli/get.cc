@@ -48,11 +48,13 @@ class Download {
   // Bytes that reached nobody must use up none of the object's `reads`.
   void undo() { lease_->forget_read(); }
 
-  ReadOutcome finish() {
+  bool will_count() const { return lease_->will_count(); }
+  Result<> finish() {
     renewer_.reset();
-    client::Internals::holding(*lease_).counts_as_a_get = true;
+    client::Holding& holding = client::Internals::holding(*lease_);
+    holding.counts_as_a_get = true;
     lease_->release();
-    return lease_->outcome();
+    return holding.result_of_count();
   }
 
  private:
@@ -81,24 +83,26 @@ class Download {
   std::optional<Ticker> renewer_;
 };
 
-bool is_the_callers(ReadOutcome outcome) {
-  return outcome != ReadOutcome::kTooLate && outcome != ReadOutcome::kRefused;
+bool may_be_the_callers(const Result<>& counted) {
+  return counted.ok() || counted.error().reason == Reason::kReadUnconfirmed;
 }
 
-ReadOutcome copy(Download& download, Output& output, Progress& progress) {
+Result<> copy(Download& download, Output& output, Progress& progress) {
   const auto buffer = std::make_unique_for_overwrite<std::byte[]>(kBufferSize);
   do {
     quit_if_stop_requested();
     const Bytes part = download.next({buffer.get(), kBufferSize});
     progress.set(format_size(download.done()) + " of " + format_size(download.total()));
     if (part.size() == download.total() && output.takes_at_once(part.size())) {
-      const ReadOutcome outcome = download.finish();
-      if (is_the_callers(outcome)) output.write(part);
-      return outcome;
+      Result<> counted = download.finish();
+      if (may_be_the_callers(counted)) output.write(part);
+      return counted;
     }
     try {
       output.write(part);
-      if (download.done() == download.total()) output.flush();
+      if (download.done() < download.total()) continue;
+      output.flush();
+      if (download.will_count()) output.secure();
     } catch (const Failure&) {
       download.undo();
       throw;
@@ -120,11 +124,14 @@ void get(const Session& session, const GetArgs& args) {
     const Duration wait = std::max<Duration>(args.wait - (boot_time() - began), 0s);
     if (wait == 0s) ++attempts_after_wait;
     Download download(session.client, args, wait);
-    const ReadOutcome outcome = copy(download, output, progress);
-    if (is_the_callers(outcome)) return output.commit(outcome != ReadOutcome::kNone);
+    const Result<> counted = copy(download, output, progress);
+    if (may_be_the_callers(counted)) {
+      output.commit(download.will_count());
+      if (counted.ok()) return;
+      quit(Exit::kUnconfirmed, "the value was written, but {}", counted.error().message);
+    }
     const bool is_clean = output.take_back();
-    if (outcome == ReadOutcome::kRefused)
-      quit(Exit::kUnavailable, "no node took the count of the read of '{}'", printable(args.key));
+    if (counted.error().code != Errc::kLeaseInvalid) quit(counted.error());
     if (!is_clean) break;
   }
   const Result<bool> has_another = session.client.contains(args.key);

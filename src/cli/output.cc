@@ -97,6 +97,10 @@ bool Output::take_back() {
 
 void Output::flush() { sync(file_, path_); }
 
+void Output::secure() {
+  if (partial_) partial_->secure();
+}
+
 void Output::commit(bool only_copy) {
   flush();
   if (!partial_) return;

@@ -19,7 +19,8 @@ class Output {
   ~Output() = default;
 
   void write(Bytes bytes);
-  void flush();  // A disk's failure shows here, before the caller uses up what it has written.
+  void flush();   // A disk's failure shows here, before the caller uses up what it has written.
+  void secure();  // The same for a file that cannot be named. See PartialFile::secure().
   // If the bytes are an `only_copy`, a failure leaves them in a file that its message names.
   void commit(bool only_copy = false);
   // Whether it is a terminal, or a pipe with a reader and with room for so much, so that a write is

@@ -10,7 +10,8 @@ namespace {
 // A lease of the same version, from a copy whose bytes have not failed their checksum.
 void turn_to_another_copy(client::Call& call, Sighting& sighting) {
   const std::string_view key = sighting.object.key;
-  call.core().part<client::DamagedCopies>().note(hash_key(key), sighting.holding->endpoint.id());
+  call.core().part<client::DamagedCopies>().note(hash_key(key), sighting.holding->grant.version,
+                                                 sighting.holding->endpoint.id());
   client::Found found;
   client::look_up(call, {&key, 1}, {&found, 1}, client::Want::kLease);
   if (found.holding && found.holding->grant.version == sighting.holding->grant.version)

@@ -34,7 +34,7 @@ def run_client(args: argparse.Namespace) -> int:
     stop = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop.set())
     print("ready", name, flush=True)
-    writer, reader = [Session(each, recorder, numbers, args.timeout) for each in (first, second)]
+    writer, reader = [Session(each, recorder, numbers) for each in (first, second)]
     load = Load(
         writer, reader, args.group, args.slot, args.rate, args.keep_bytes, args.lease_ttl, stop
     )

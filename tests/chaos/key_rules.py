@@ -220,13 +220,13 @@ class KeyCheck:
             self._fail("ttl", "a value outlived its ttl", last)
 
     def _check_readers(self, put: Op, sightings: list[Op]) -> None:
-        """At most k reads count, and no later lookup finds the value, under any fault.
-
-        A get cannot say that its count had no answer, but it has then taken its whole timeout.
-        """
+        """At most k reads count, and no later lookup finds the value, under any fault."""
         gets = [op for op in sightings if op.kind in ("get", "range") and op.size == put.size]
         version = self.version_of.get(put)
-        counted = [op for op in gets if not op.timed_out]
+        for op in gets:
+            if op.unconfirmed and not any(self.setting.during(op.start, op.end)):
+                self._fail("reads", "a read was unconfirmed with no fault", op)
+        counted = [op for op in gets if not op.unconfirmed]
         counted += [op for op in self.kinds["release"] if op.counted and op.version == version]
         counted.sort(key=lambda op: op.end)
         if len(counted) < put.reads:

@@ -61,7 +61,7 @@ class Op:
     first_granted: float = 0  # The end of the call that granted it, whatever renewed it since.
     released: bool = False
     counted: bool = False  # A release gave true for a lease that had surely been read whole.
-    timed_out: bool = False  # It took its client's whole timeout.
+    unconfirmed: bool = False  # The get failed, and its error had the value.
     spread: bool = False  # The call may need any partition, as a listing or a set of weights does.
     step: int = 0  # These three are of an item in a queue.
     stored_as: str = ""

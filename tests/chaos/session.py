@@ -1,7 +1,6 @@
 """A Leasehold client whose every call and result is recorded, with the bytes identified."""
 
 import itertools
-import math
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
@@ -30,6 +29,14 @@ _STATUSES: dict[type, str] = {
 
 def value_numbers(client_number: int) -> Iterator[int]:
     return itertools.count(client_number << 40)
+
+
+def _result(answer: Any, describe: Callable[[Any], Fields]) -> Fields:
+    if not isinstance(answer, Exception):
+        return describe(answer)
+    if isinstance(answer, leasehold.Error) and answer.reason == "read_unconfirmed":
+        return describe(answer.value) | {"unconfirmed": True}
+    return _failure(answer)
 
 
 def _failure(error: Exception) -> Fields:
@@ -85,9 +92,7 @@ class Session:
         client: leasehold.Client,
         recorder: Recorder,
         numbers: Iterator[int],
-        timeout: float = math.inf,
     ):
-        self._timeout = timeout
         self.client = client
         self._recorder = recorder
         self._numbers = numbers
@@ -105,16 +110,13 @@ class Session:
     ) -> Sequence[Any]:
         """Makes and records a call on the keys of `arguments`. Errors come back as values."""
         keys, given = [k for k, _ in arguments], [a | self._own for _, a in arguments]
-        began = time.time()
         number = self._recorder.begin(kind, keys, given)
         try:
             answers = call()
         except leasehold.Error as error:
             answers = [error] * len(arguments)
         ended = time.time()
-        results = [_failure(a) if isinstance(a, Exception) else describe(a) for a in answers]
-        if ended - began >= self._timeout:
-            results = [result | {"timed_out": True} for result in results]
+        results = [_result(answer, describe) for answer in answers]
         self._recorder.end(number, ended, results)
         return answers
 

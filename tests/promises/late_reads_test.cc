@@ -104,6 +104,24 @@ TEST_P(LateReads, ALateGetMissesAndTheRestOfItsBatchDoesNot) {
   EXPECT_FALSE(contains("free"));
 }
 
+TEST_P(LateReads, ABatchThatNamesAKeyTwiceUsesOneRead) {
+  start();
+  put("rollout", "value", {{.reads = 2}});
+  const std::array<std::string_view, 2> keys{"rollout", "rollout"};
+  for (const Maybe<std::string>& value : client_->get_many(keys)) EXPECT_EQ(must(value), "value");
+  EXPECT_EQ(must(connect().get("rollout")), "value");
+  EXPECT_FALSE(contains("rollout"));
+}
+
+TEST_P(LateReads, AnotherClientsReleaseDoesNotSayThatAReadHasCounted) {
+  start();
+  put("rollout", "value", {{.reads = 1}});
+  Lease held = read_whole("rollout");
+  EXPECT_FALSE(connect().release(held.token()));
+  EXPECT_TRUE(stat_becomes("leased_bytes", 0));
+  EXPECT_TRUE(held.release());
+}
+
 TEST_P(LateReads, ALateGetGoesOnToANewerVersion) {
   start();
   put("rollout", "old", {{.reads = 1}});

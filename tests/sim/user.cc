@@ -8,11 +8,9 @@ namespace {
 
 using Answer = Call::Answer;
 
-constexpr Duration kShortestDoubt = 10s;  // No get gives up on its count sooner.
-
 wire::TokenBytes token_of(const Lease& lease) {
   wire::TokenBytes token;
-  LH_CHECK(wire::decode(lease.token(), token));
+  LH_CHECK(wire::decode(lease.token().substr(0, sizeof token), token));
   return token;
 }
 
@@ -120,28 +118,26 @@ Answer User::get(std::span<const std::string> keys) {
   const std::vector<Call*> calls = begin_gets(keys);
   const std::vector<std::string_view> names(keys.begin(), keys.end());
   const Duration wait = world_.percent(3) ? world_.up_to(300ms) : 0s;
-  const Time began = boot_time();
   const bool is_each = world_.percent(10);
   const std::vector<Maybe<std::string>> values =
       is_each ? get_each(names, wait) : program_.client().get_many(names, wait);
-  const bool timed_out = boot_time() - began >= kShortestDoubt;
   std::set<std::pair<std::string, Version>> had;
   for (size_t i = 0; i < keys.size(); ++i) {
-    const Answer answer = answer_of(values[i]);
+    const UnconfirmedRead* const doubt = values[i].ok() ? nullptr : values[i].error().read.get();
+    const Answer answer = doubt != nullptr ? Answer::kYes : answer_of(values[i]);
     if (answer == Answer::kYes) {
-      const std::string& bytes = **values[i];
-      calls[i]->value = value_of(bytes);
-      calls[i]->version = fleet_.grants.version_of(calls[i]->value);
-      KeyHistory& key = fleet_.history.keys[keys[i]];
-      const bool is_unconfirmed =
-          witness_.could_not_tell(keys[i], calls[i]->version, calls[i]->began, timed_out);
-      // A batch is one reader, though each of its repeats of a key may count.
-      const bool is_repeat = !is_each && !had.emplace(keys[i], calls[i]->version).second;
-      (is_unconfirmed || is_repeat ? key.unconfirmed_reads : key.whole_reads)
-          .emplace(calls[i]->version, calls[i]->began);
-      key.had.emplace(calls[i]->version, calls[i]->began);
-      if (bytes != bytes_of(calls[i]->value, bytes.size()))
-        world_.violate("P1: a get gave the wrong bytes");
+      const std::string& bytes = doubt != nullptr ? doubt->value : **values[i];
+      const uint64_t value = value_of(bytes);
+      const Version version = fleet_.grants.version_of(value);
+      if (bytes != bytes_of(value, bytes.size())) world_.violate("P1: a get gave the wrong bytes");
+      calls[i]->value = value;
+      calls[i]->version = version;
+      if (is_each || had.emplace(keys[i], version).second) {  // A batch is one reader.
+        KeyHistory& key = fleet_.history.keys[keys[i]];
+        (doubt != nullptr ? key.unconfirmed_reads : key.whole_reads)
+            .emplace(version, calls[i]->began);
+        key.had.emplace(version, calls[i]->began);
+      }
     }
     end(keys[i], *calls[i], answer);
   }

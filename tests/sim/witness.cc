@@ -73,8 +73,7 @@ void Witness::sent(const Request& request) {
     awaited_removes_[request.as<wire::Remove>().id] = request.as<wire::Remove>().key;
   if (type == Type::kCount && request.as<wire::Count>().verified) {
     const auto count = request.as<wire::Count>();
-    reads_.try_emplace(count.id, Read{std::string(count.key), count.version, fleet_.world.now()})
-        .first->second.doubt.sent();
+    reads_.try_emplace(count.id, Read{std::string(count.key), count.version, fleet_.world.now()});
   }
   if (Write* write = write_of(request)) {
     write->doubt.sent();
@@ -135,41 +134,24 @@ void Witness::counted(const Request& request, Status status) {
   const auto count = request.as<wire::Count>();
   if (!count.verified) return;
   Read& read = reads_.at(count.id);
-  read.doubt.heard(status);
   fleet_.world.trace("count {:x} of {}, version {:x}: status {}", count.id, count.key,
                      count.version, static_cast<int>(status));
   const bool is_taken = status == Status::kOk || status == Status::kAbsent;
   if (!is_taken && status != Status::kTooLate && status != Status::kTooOld) return;
   if (status == Status::kTooOld && !fleet_.has_turned_a_log_over(Key(count.key).partition()))
     fleet_.world.violate("reads: a head could not tell of a count, though no log is full");
-  // An earlier answer may have been for a call that had ended, and been dropped.
+  // An unanswered attempt may have used a read on a node whose data has since been lost.
+  KeyHistory& key = fleet_.history.keys[read.key];
+  const bool met_a_loss = std::ranges::lower_bound(key.losses, read.first_sent) != key.losses.end();
+  if (!std::exchange(read.was_judged, true) && status == Status::kTooLate && met_a_loss &&
+      count.first_floor != 0)
+    key.unconfirmed_reads.emplace(read.version, read.first_sent);
   // A read that any answer has taken is one of the k, whatever its reader heard.
-  if (!read.answer || (status == Status::kTooOld && read.answer == Status::kTooLate))
-    read.answer = status;
   if (!count.keeps_lease) fleet_.grants.note_judged(count.token, request.incarnation);
   if (is_taken) {
-    fleet_.history.keys[read.key].acknowledged_reads.try_emplace(
-        count.id, AcknowledgedRead{count.version, fleet_.world.now()});
+    key.acknowledged_reads.try_emplace(count.id,
+                                       AcknowledgedRead{count.version, fleet_.world.now()});
   }
-}
-
-// Each count excuses one get at most. The earliest goes first, since a later get cannot use it.
-bool Witness::could_not_tell(const std::string& key, Version version, Time began, bool timed_out) {
-  Read* excuse = nullptr;
-  bool was_counted = false;
-  for (auto& [id, read] : reads_) {
-    if (read.key != key || read.version != version || read.first_sent < began) continue;
-    was_counted |= read.answer == Status::kOk || read.answer == Status::kAbsent;
-    if (read.answer ? read.answer != Status::kTooOld : !timed_out || !read.doubt.remains())
-      continue;
-    if (excuse == nullptr || read.first_sent < excuse->first_sent) excuse = &read;
-  }
-  // The client cannot tell a count that a broken connection held back from one that left.
-  if (excuse == nullptr) return timed_out && held_back_at_ >= began && !was_counted;
-  if (excuse->answer) LH_PROBE("sim.count_was_forgotten");
-  if (!excuse->answer) LH_PROBE("sim.count_was_never_answered");
-  excuse->version = 0;
-  return true;
 }
 
 void Witness::heard(const Request& request, const wire::Frame& reply) {

@@ -29,12 +29,8 @@ class Witness final : public Wiretap {
   // An answer rests on what had been heard of its key, however long the rest of its batch took.
   Time answered_at(const std::string& key, const Call& call) const;
 
-  // Whether nothing could tell a get, which began then and has just ended, if its count was taken.
-  bool could_not_tell(const std::string& key, Version version, Time began, bool timed_out);
-
   void sent(const Request& request) override;
   void heard(const Request& request, const wire::Frame& reply) override;
-  void held_back() override { held_back_at_ = fleet_.world.now(); }
 
   std::set<wire::TokenBytes> leases;  // That are the client's to release.
 
@@ -54,8 +50,7 @@ class Witness final : public Wiretap {
     std::string key;
     Version version = 0;
     Time first_sent{0};
-    Doubt doubt;
-    std::optional<wire::Status> answer;
+    bool was_judged = false;
   };
   struct PrefixRemoval {
     std::string prefix;
@@ -72,7 +67,6 @@ class Witness final : public Wiretap {
   void remove_unseen(PartitionId partition);
 
   Fleet& fleet_;
-  Time held_back_at_{0};
   std::map<uint64_t, Read> reads_;     // By their counts' ids.
   std::map<uint64_t, Write> putting_;  // By value.
   std::map<std::string, Write, std::less<>> removing_;

@@ -1,28 +1,14 @@
 #include "client/core/stopwatch.h"
 
-#include <absl/time/time.h>
 #include <fmt/core.h>
-#include <unistd.h>
 
 #include "base/units.h"
+#include "client/core/log_line.h"
 
 namespace leasehold::client {
 namespace {
 
 double in_seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
-
-// One fault makes thousands of calls slow together. Nothing means that a line is one too many for
-// this process in this second. Otherwise it gives how many have been left out.
-std::optional<uint64_t> admit_slow_line(Time now) {
-  constexpr uint64_t kLinesInASecond = 10;
-  static constinit std::atomic<int64_t> second{0};
-  static constinit std::atomic<uint64_t> lines{0};
-  static constinit std::atomic<uint64_t> left_out{0};
-  if (second.exchange(now / 1s) != now / 1s) lines = 0;
-  if (++lines <= kLinesInASecond) return left_out.exchange(0);
-  ++left_out;
-  return std::nullopt;
-}
 
 }  // namespace
 
@@ -57,20 +43,11 @@ std::string Stopwatch::describe() const {
   return text;
 }
 
-// One write keeps the lines of many processes apart, and takes no lock that a fork could inherit.
 void Stopwatch::stop() {
   call_.set_stopwatch(nullptr);
   switch_to(phase_);
   if (since_ - call_.started() < call_.core().options.log_slow || call_.core().inherited()) return;
-  const std::optional<uint64_t> left_out = admit_slow_line(since_);
-  if (!left_out) return;
-  const std::string line = fmt::format(
-      "{} leasehold[{}]: slow {}{}\n",
-      absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromChrono(std::chrono::system_clock::now()),
-                       absl::UTCTimeZone()),
-      getpid(), describe(),
-      *left_out == 0 ? "" : fmt::format(" ({} before it were not logged)", *left_out));
-  std::ignore = write(STDERR_FILENO, line.data(), line.size());
+  log_line("slow " + describe());
 }
 
 }  // namespace leasehold::client

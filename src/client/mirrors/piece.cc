@@ -104,7 +104,8 @@ Result<> Piece::gather(Call& call, MutableBytes bytes) const {
   }
   // Under a live lease, the node says so only of bytes that do not match their checksum.
   if (!body.ok() && body.error().code == Errc::kLeaseInvalid && origin_->check(boot_time()).ok())
-    call.core().part<DamagedCopies>().note(origin_->key_hash, origin_->endpoint.id());
+    call.core().part<DamagedCopies>().note(origin_->key_hash, origin_->grant.version,
+                                           origin_->endpoint.id());
   LH_TRY(body);
   wire::Gathered reply;
   if (!wire::decode(*body, reply) || reply.bytes.size() != bytes.size() ||

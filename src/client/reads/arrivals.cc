@@ -126,7 +126,7 @@ void Arrivals::start_getting(Indices indices, Pace pace) {
 }
 
 void Arrivals::deal_out() {
-  Call call(*core_);
+  Call call(*core_, rest_of_wait());
   const Result<std::shared_ptr<const Routes>> routes = core_->router.routes(call);
   std::map<uint64_t, Indices> by_chain;
   for (size_t i = 0; i < keys_.size(); ++i)
@@ -137,7 +137,7 @@ void Arrivals::deal_out() {
 }
 
 void Arrivals::get(Indices due, Pace pace) {
-  Call call(*core_, std::max<Duration>(until_ - boot_time(), 0s));
+  Call call(*core_, rest_of_wait());
   std::optional<KeyWait> key_wait;
   while (!due.empty()) {
     Indices missing;
@@ -178,7 +178,7 @@ bool Arrivals::get_window(Call& call, std::span<const size_t> window, Pace pace,
   };
   Call attempt = pace == Pace::kQuick
                      ? call.one_attempt(0s, core_->hedging.after(began) + kForASecondTry)
-                     : Call(*core_);
+                     : Call(*core_, rest_of_wait());
   std::vector<Maybe<Lease>> leases = get_uncounted(attempt, core_, keys, give_buffers);
   call.progressed(boot_time());
 
@@ -240,11 +240,12 @@ Result<> Client::get_each(Keys keys, const TakeValue& take, Duration wait) const
       value = next->lease.error();
     } else if (std::optional<Lease>& lease = *next->lease) {
       lease->release();
-      const Result<> counted = client::result_of_count(client::Internals::holding(*lease));
+      const Result<> counted = client::Internals::holding(*lease).result_of_count();
       if (!counted.ok() && counted.error().code == Errc::kLeaseInvalid) {
         arrivals.get_again(next->index);
         continue;
       }
+      if (!counted.ok() && counted.error().read) counted.error().read->value.swap(next->value);
       value = counted.ok() ? Maybe<std::string>(std::move(next->value)) : counted.error();
     }
     arrivals.note_given();

@@ -49,6 +49,7 @@ class Arrivals {
 
   Arrivals(const Client& client, Keys keys, Duration wait, Fd bell);
 
+  Duration rest_of_wait() const { return std::max<Duration>(until_ - boot_time(), 0s); }
   void start(std::function<void()> work);
   void start_getting(Indices indices, Pace pace);
   void deal_out();

@@ -2,7 +2,6 @@
 #include "client/reads/get.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <numeric>
 
@@ -29,6 +28,19 @@ constexpr Duration kSlowStep = 100ms;  // At finding buffers, or at counting.
 Duration bounded(Duration wait) { return std::clamp<Duration>(wait, 0s, wire::kMaxDuration); }
 
 using Indices = client::KeyWait::Indices;
+
+Indices all_of(Keys keys) {
+  Indices all(keys.size());
+  std::iota(all.begin(), all.end(), 0);
+  return all;
+}
+
+// A slow step earns the call its time again, but only once, or a read that always fails would be
+// retried for ever.
+void excuse_once(Call& call, Time since, bool& excused) {
+  if (const Time now = boot_time(); now - since > kSlowStep && !std::exchange(excused, true))
+    call.progressed(now);
+}
 
 // Hands those of the keys that are present to `use`, which leaves in its list the ones to look up
 // again. Errors go into `results`.
@@ -64,14 +76,12 @@ void settle_window(Call& call, Keys keys, std::span<const size_t> window, Want w
   for (const Found& item : todo) results[item.index] = going.error();
 }
 
-// Looks all the keys up, a window at a time, and then waits for those that are missing.
+// Looks the keys that are `due` up, a window at a time, and then waits for those that are missing.
 template <typename T, typename Use>
-void for_each_present(Call& call, Keys keys, Want want, Duration wait,
+void for_each_present(Call& call, Keys keys, Indices due, Want want, Duration wait,
                       std::vector<Result<T>>& results, Use use) {
   const Time until = call.started() + bounded(wait);
   std::unique_ptr<client::KeyWait> key_wait;
-  Indices due(keys.size());
-  std::iota(due.begin(), due.end(), 0);
   Result<> going = client::check_wait(wait);
   while (!due.empty() && going.ok()) {
     Indices missing;
@@ -112,43 +122,15 @@ void place(const BufferSource& buffers, Keys keys, const FoundList& present,
   }
 }
 
-// A call that names a key twice is one reader, and has the value if any of its counts was in time.
-class Twins {
- public:
-  explicit Twins(const FoundList& read) : read_(read) {}
-
-  bool have_counted(const client::Holding& late) {
-    if (!counted_) {
-      counted_.emplace();
-      for (const Found& item : read_) {
-        if (item.holding && item.holding->outcome() != ReadOutcome::kNone &&
-            result_of_count(*item.holding).ok())
-          counted_->emplace(item.holding->key, item.holding->grant.version);
-      }
-    }
-    return counted_->contains({late.key, late.grant.version});
-  }
-
- private:
-  const FoundList& read_;
-  std::optional<absl::flat_hash_set<std::pair<std::string_view, Version>>> counted_;
-};
-
-// `take` gives the result of a key whose read has passed its check. The leases that it leaves are
-// released. With an `owner`, those that it takes may outlive the client.
+// `take` gives the result of a key whose read has passed its check. It keeps the lease on any
+// `reads` object, and those that it leaves are released. With an `owner`, those that it takes may
+// outlive the client.
 template <typename T, typename Take>
-void get_all(Call& call, Keys keys, const BufferSource& buffers, Duration wait, Want want,
-             const std::shared_ptr<client::Core>& owner, std::vector<Maybe<T>>& results,
+void get_all(Call& call, Keys keys, Indices due, const BufferSource& buffers, Duration wait,
+             Want want, const std::shared_ptr<client::Core>& owner, std::vector<Maybe<T>>& results,
              Take take) {
-  client::Stopwatch watch(call, "get", keys);
-  // Each only once, or a read that always fails would be retried for ever.
   bool excused_buffers = false;
-  bool excused_counts = false;
-  const auto excuse = [&](Time since, bool& excused) {
-    if (const Time now = boot_time(); now - since > kSlowStep && !std::exchange(excused, true))
-      call.progressed(now);
-  };
-  for_each_present(call, keys, want, wait, results, [&](FoundList& present) {
+  for_each_present(call, keys, std::move(due), want, wait, results, [&](FoundList& present) {
     absl::InlinedVector<client::RangeRead, client::kFewKeys> reads(present.size());
     uint64_t bytes = 0;
     for (const Found& item : present) {
@@ -158,42 +140,71 @@ void get_all(Call& call, Keys keys, const BufferSource& buffers, Duration wait, 
     call.core().part<client::RecentSizes>().note(bytes, present.size());
     const Time asked = boot_time();
     place(buffers, keys, present, reads);
-    excuse(asked, excused_buffers);
+    excuse_once(call, asked, excused_buffers);
     client::read_for_caller(call, reads);
     absl::InlinedVector<client::Holding*, wire::kLongestRun> left;
-    bool all_are_final = true;
+    FoundList again;
     for (size_t i = 0; i < reads.size(); ++i) {
       Found& item = present[i];
-      all_are_final &= reads[i].result.ok() && !item.holding->grant.counted;
-      if (reads[i].result.ok())
-        results[item.index] = std::optional(take(item.holding, reads[i].buffer.size()));
+      if (const Result<>& result = reads[i].result; result.ok()) {
+        results[item.index] = std::optional(take(item, reads[i].buffer.size()));
+      } else if (result.error().code != Errc::kLeaseInvalid) {
+        results[item.index] = result.error();
+      } else {
+        call.note(result.error());
+        again.push_back({.index = item.index, .turn = item.next_turn()});
+      }
       if (!item.holding) continue;
       item.holding->grant.released ? void(item.holding->end()) : left.push_back(item.holding.get());
     }
     if (!left.empty()) client::release_all(call.core(), left);
-    if (all_are_final) return present.clear();
-    FoundList again;
-    Twins twins(present);
-    for (size_t i = 0; i < reads.size(); ++i) {
-      const Found& item = present[i];
-      Result<>& result = reads[i].result;
-      if (result.ok() && item.holding && item.holding->grant.counted) {
-        result = result_of_count(*item.holding);
-        if (!result.ok() && twins.have_counted(*item.holding)) result = {};
-        excuse(asked, excused_counts);
-      }
-      if (result.ok()) continue;
-      if (result.error().code != Errc::kLeaseInvalid) {
-        results[item.index] = result.error();
-        continue;
-      }
-      call.note(result.error());
-      results[item.index] = std::optional<T>();
-      again.push_back({.index = item.index, .turn = item.next_turn()});
-    }
-    present = std::move(again);
+    again.empty() ? present.clear() : void(present = std::move(again));
   });
 }
+
+// The reads of `reads` objects that a get has made. Those that it does not count are given back.
+class UncountedReads {
+ public:
+  UncountedReads() = default;
+  UncountedReads(const UncountedReads&) = delete;
+  UncountedReads& operator=(const UncountedReads&) = delete;
+  ~UncountedReads() {
+    for (const Found& read : reads_) read.holding->forget_read();
+  }
+
+  bool empty() const { return reads_.empty(); }
+  bool any_may_have_counted() const { return any_may_have_counted_; }
+  void add(Found& item) {
+    reads_.push_back({.index = item.index, .holding = std::move(item.holding)});
+  }
+
+  // Gives the keys that came too late. To look them up again finds a miss or a newer version.
+  Indices count(Call& call, std::vector<Maybe<uint64_t>>& sizes) {
+    const FoundList reads = std::exchange(reads_, {});
+    absl::InlinedVector<client::Holding*, client::kFewKeys> holdings;
+    for (const Found& read : reads) holdings.push_back(read.holding.get());
+    client::join_twins(holdings);
+    client::release_all(call.core(), holdings);
+    Indices late;
+    for (const Found& read : reads) {
+      const Result<> counted = read.holding->result_of_count();
+      any_may_have_counted_ |= counted.ok() || counted.error().read;
+      if (counted.ok()) continue;
+      if (counted.error().code != Errc::kLeaseInvalid) {
+        sizes[read.index] = counted.error();
+        continue;
+      }
+      call.note(counted.error());
+      sizes[read.index] = std::optional<uint64_t>();
+      late.push_back(read.index);
+    }
+    return late;
+  }
+
+ private:
+  FoundList reads_;
+  bool any_may_have_counted_ = false;
+};
 
 void hand_over(client::Core& core, std::span<const Maybe<Lease>> leases, HandOver when) {
   absl::InlinedVector<client::Holding*, 1> counted;
@@ -216,34 +227,42 @@ BufferSource source_of(std::span<const MutableBytes>& buffers, const uint64_t& o
 
 }  // namespace
 
-Result<> client::result_of_count(const Holding& holding) {
-  switch (holding.outcome()) {
-    case ReadOutcome::kTooLate:
-      return Error{Errc::kLeaseInvalid, "other readers had the object's reads first"};
-    case ReadOutcome::kRefused:
-      return Error{Errc::kUnavailable, "no node could count the read, so the object is still there",
-                   Reason::kBusy};
-    default:
-      return {};
-  }
-}
-
 std::vector<Maybe<Lease>> client::get_uncounted(Call& call, const std::shared_ptr<Core>& core,
                                                 Keys keys, const BufferSource& buffers) {
   std::vector<Maybe<Lease>> leases(keys.size());
-  get_all(call, keys, buffers, 0s, Want::kValue, core, leases,
-          [](std::shared_ptr<Holding>& holding, uint64_t /*size*/) {
+  Stopwatch watch(call, "get", keys);
+  get_all(call, keys, all_of(keys), buffers, 0s, Want::kValue, core, leases,
+          [](Found& item, uint64_t /*size*/) {
+            std::shared_ptr<Holding>& holding = item.holding;
             return Internals::lease(holding->grant.counted ? std::exchange(holding, {}) : holding);
           });
   return leases;
 }
 
+// No read counts until the last key has come, since a reader may die in its wait. Once some have,
+// it waits for no key that it has lost.
 std::vector<Maybe<uint64_t>> Client::get_many_with(Keys keys, const BufferSource& buffers,
                                                    Duration wait) const {
   std::vector<Maybe<uint64_t>> sizes(keys.size());
   Call call(*cores_->core(), bounded(wait));
-  get_all(call, keys, buffers, wait, Want::kValue, nullptr, sizes,
-          [](const auto& /*holding*/, uint64_t size) { return size; });
+  client::Stopwatch watch(call, "get", keys);
+  UncountedReads reads;
+  const auto take = [&](Found& item, uint64_t size) {
+    if (item.holding->grant.counted) reads.add(item);
+    return size;
+  };
+  bool excused_counts = false;
+  for (Indices due = all_of(keys); !due.empty();) {
+    get_all(call, keys, std::move(due), buffers, reads.any_may_have_counted() ? 0s : wait,
+            Want::kValue, nullptr, sizes, take);
+    if (reads.empty()) break;
+    const Time asked = boot_time();
+    due = reads.count(call, sizes);
+    excuse_once(call, asked, excused_counts);
+    if (const Result<> going = due.empty() ? Result<>() : call.pause(); !going.ok()) {
+      for (const size_t index : std::exchange(due, {})) sizes[index] = going.error();
+    }
+  }
   return sizes;
 }
 
@@ -251,7 +270,8 @@ std::vector<Maybe<Lease>> Client::get_leased(Keys keys, const BufferSource& buff
                                              Leases held, HandOver when) const {
   const std::shared_ptr<client::Core>& core = cores_->core();
   std::vector<client::Pin> renewed_while_waiting;
-  const auto take = [&](std::shared_ptr<client::Holding>& holding, uint64_t /*size*/) {
+  const auto take = [&](Found& item, uint64_t /*size*/) {
+    std::shared_ptr<client::Holding>& holding = item.holding;
     if (held == Leases::kCounted && !holding->grant.counted) return Lease(holding);  // To release.
     if (wait > 0s && keys.size() > 1 && !holding->grant.counted)
       renewed_while_waiting.emplace_back(*holding);
@@ -265,7 +285,8 @@ std::vector<Maybe<Lease>> Client::get_leased(Keys keys, const BufferSource& buff
     }
   };
   Call call(*core, bounded(wait));
-  get_all(call, keys, buffers, wait, want, core, leases, take);
+  client::Stopwatch watch(call, "get", keys);
+  get_all(call, keys, all_of(keys), buffers, wait, want, core, leases, take);
   std::move(if_buffers_throws).Cancel();
   hand_over(*core, leases, when);
   return leases;
@@ -304,6 +325,7 @@ std::vector<Maybe<std::string>> Client::get_many(Keys keys, Duration wait) const
   for (size_t i = 0; i < keys.size(); ++i) {
     if (!values[i].ok()) continue;
     if (!sizes[i].ok()) {
+      if (const auto& read = sizes[i].error().read) read->value = **std::move(values[i]);
       values[i] = sizes[i].error();
     } else if (!*sizes[i]) {
       values[i]->reset();
@@ -322,7 +344,7 @@ std::vector<Maybe<Lease>> Client::lease_many(Keys keys, Duration wait, HandOver 
   std::vector<client::Pin> renewed_while_waiting;
   Call call(*core, bounded(wait));
   client::Stopwatch watch(call, "lease", keys);
-  for_each_present(call, keys, Want::kLease, wait, leases, [&](FoundList& present) {
+  for_each_present(call, keys, all_of(keys), Want::kLease, wait, leases, [&](FoundList& present) {
     for (Found& item : present) {
       if (wait > 0s && present.size() < keys.size() && !item.holding->grant.counted)
         renewed_while_waiting.emplace_back(*item.holding);
@@ -343,7 +365,7 @@ std::vector<Result<bool>> Client::contains_many(Keys keys) const {
   std::vector<Result<bool>> results(keys.size());
   Call call(*cores_->core());
   client::Stopwatch watch(call, "contains", keys);
-  for_each_present(call, keys, Want::kPresence, 0s, results, [&](FoundList& present) {
+  for_each_present(call, keys, all_of(keys), Want::kPresence, 0s, results, [&](FoundList& present) {
     for (const Found& item : present) results[item.index] = true;
     present.clear();
   });

@@ -9,8 +9,4 @@ namespace leasehold::client {
 std::vector<Maybe<Lease>> get_uncounted(Call& call, const std::shared_ptr<Core>& core, Keys keys,
                                         const BufferSource& buffers);
 
-// A value is the caller's only if its count, if any, is in time. A late one gives kLeaseInvalid,
-// and is to be looked up again, which finds a miss or a newer version.
-Result<> result_of_count(const Holding& holding);
-
 }  // namespace leasehold::client

@@ -3,8 +3,10 @@
 #include "base/error.h"
 #include "base/key.h"
 #include "client/core/janitor.h"
+#include "client/core/log_line.h"
 #include "client/core/round.h"
 #include "client/reads/counts.h"
+#include "client/reads/damaged_copies.h"
 #include "client/reads/lease_renewer.h"
 #include "client/reads/own_reads.h"
 #include "client/reads/shown_tokens.h"
@@ -88,7 +90,9 @@ Holding::Holding(Core& core, Endpoint& endpoint, const Stream& stream, wire::Gra
 Holding::~Holding() {
   if (core.inherited()) return;
   release();
-  if (!shown_.empty()) core.part<ShownTokens>().retire(shown_, outcome_);
+  if (!shown_.empty()) core.part<ShownTokens>().retire(shown_, grant.counted, fate_);
+  if (const Result<> counted = was_dropped_ ? result_of_count() : Result<>(); !counted.ok())
+    log_line(fmt::format("a lease was dropped without release(): {}", counted.error().message));
   if (renewal_asked) core.part<LeaseRenewer>().forget(*this);
 }
 
@@ -146,12 +150,13 @@ void Holding::replace(const wire::TokenBytes& old, const wire::TokenBytes& fresh
 
 void Holding::count_under(std::string_view looked_up) {
   key = looked_up;
+  core.part<DamagedCopies>().note_grant(key_hash, grant.version);
   pin();
   on_its_way_ = true;
 }
 
 wire::TokenBytes Holding::show_token() {
-  if (!grant.counted || core.inherited()) return token();
+  if (core.inherited()) return token();
   wire::TokenBytes token;
   {
     const Lock lock(mutex_);
@@ -201,14 +206,15 @@ void Holding::take_back_if_due() {
 
 void Holding::queue_count(bool verified, Claim claim, uint32_t reads_left, bool keep_lease) {
   if (added_) core.part<Counts>().put_back({*added_});
-  if (verified) outcome_ = std::make_shared<std::atomic<ReadOutcome>>(ReadOutcome::kUnconfirmed);
+  if (verified) fate_ = std::make_shared<Counts::Fate>();
   added_ = core.part<Counts>().add({.granter = &endpoint,
                                     .hash = key_hash,
                                     .granted_at = granted_at_,
                                     .expires_at = expires_at_,
                                     .wants_heard = verified && grant.wants_heard,
                                     .is_with_caller = read_.is_with_caller() && !counts_as_a_get,
-                                    .outcome = verified ? outcome_ : nullptr},
+                                    .is_dropped = was_dropped_,
+                                    .fate = verified ? fate_ : nullptr},
                                    {.token = token_,
                                     .key = key,
                                     .version = grant.version,
@@ -332,13 +338,18 @@ std::optional<wire::Release> Holding::last_claim() {
   return std::nullopt;
 }
 
-void Holding::count_by(const wire::TokenBytes& shown) {
+bool Holding::release_by(const wire::TokenBytes& shown) {
+  bool is_outdated = false;
   {
     const Lock lock(mutex_);
     const auto renewed = std::span(shown_).first(shown_before_renewal_);
-    add_count(true, std::ranges::find(renewed, shown) != renewed.end());
+    is_outdated = std::ranges::find(renewed, shown) != renewed.end();
+    if (is_outdated || !core.options.release) add_count(true, is_outdated);
   }
-  send(std::nullopt);
+  const std::optional<wire::Release> release = is_outdated ? std::nullopt : end();
+  send(release);
+  const Lock lock(mutex_);
+  return fate_ || (release && release->claim == Claim::kNone) || (pins_ > 0 && !is_outdated);
 }
 
 std::optional<wire::Release> Holding::end_as(Stage stage) {
@@ -346,6 +357,7 @@ std::optional<wire::Release> Holding::end_as(Stage stage) {
   {
     const Lock lock(mutex_);
     stage_ = std::max(stage_, stage);
+    was_dropped_ = stage_ == Stage::kDropped;
     if (!on_its_way_) return take_release();
   }
   return arrive();
@@ -367,10 +379,46 @@ bool Holding::is_ending() const {
   return stage_ == Stage::kDropped || stage_ == Stage::kReleased;
 }
 
-ReadOutcome Holding::outcome() const {
-  if (!grant.counted || core.inherited()) return ReadOutcome::kNone;
+std::shared_ptr<const Counts::Fate> Holding::fate() const {
+  if (!grant.counted || core.inherited()) return nullptr;
+  if (twin) return twin->fate();
   const Lock lock(mutex_);
-  return outcome_ ? outcome_->load() : ReadOutcome::kNone;
+  return fate_;
+}
+
+ReadOutcome Holding::outcome() const {
+  const std::shared_ptr<const Counts::Fate> count = fate();
+  return count ? count->outcome.load() : ReadOutcome::kNone;
+}
+
+ReadOutcome Holding::final_outcome() const {
+  if (const std::shared_ptr<const Counts::Fate> count = fate()) await_fate(*count);
+  return outcome();
+}
+
+Result<> Holding::result_of_count() const {
+  switch (outcome()) {
+    case ReadOutcome::kNone:
+    case ReadOutcome::kCounted:
+      break;
+    case ReadOutcome::kTooLate:
+      return fail(Errc::kLeaseInvalid, "the read of {} came too late to count", printable(key));
+    case ReadOutcome::kRefused:
+      return Error{Errc::kUnavailable,
+                   fmt::format("no node took the count of the read of {}, so the object stays",
+                               printable(key)),
+                   Reason::kBusy};
+    case ReadOutcome::kUnconfirmed: {
+      const bool is_unauthorized = fate()->is_unauthorized;
+      return Error{is_unauthorized ? Errc::kUnauthorized : Errc::kUnavailable,
+                   fmt::format("the read of {} may have counted, or another reader may have it: {}",
+                               printable(key),
+                               is_unauthorized ? "the nodes now refuse this client's secret"
+                                               : "no node could tell in time"),
+                   Reason::kReadUnconfirmed, std::make_shared<UnconfirmedRead>(grant.size)};
+    }
+  }
+  return {};
 }
 
 void Holding::abandon() {
@@ -386,6 +434,19 @@ void Holding::abandon() {
   if (const auto count = core.options.release ? take_count() : std::nullopt)
     leave_counts_to_janitor(core, {*count});
   send(claim);
+}
+
+void join_twins(std::span<Holding* const> holdings) {
+  if (holdings.size() < 2) return;
+  absl::flat_hash_map<std::pair<std::string_view, Version>, const Holding*> firsts;
+  for (Holding* holding : holdings) {
+    if (!holding->whole_read()) continue;
+    const auto [first, is_new] =
+        firsts.try_emplace({holding->key, holding->grant.version}, holding);
+    if (is_new) continue;
+    holding->forget_read();
+    holding->twin = first->second->shared_from_this();
+  }
 }
 
 void release_all(Core& core, std::span<Holding* const> holdings) {

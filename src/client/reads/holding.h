@@ -70,9 +70,9 @@ class Holding : public std::enable_shared_from_this<Holding> {
   // Gives the release to send, if it is due now. A whole read adds a count instead, which waits
   // only for offers.
   std::optional<wire::Release> end();
-  // Adds the count of a lease that has been read whole, as the program releases a token that it was
-  // shown. The node ends the lease, unless it is pinned or the program has renewed it since.
-  void count_by(const wire::TokenBytes& shown);
+  // For a token that the program was shown. It counts a whole read, and ends the lease unless the
+  // program has renewed that since. False if the token is yet to be sent.
+  bool release_by(const wire::TokenBytes& shown);
   // Each count that one of the above has added is given once, to be awaited.
   std::optional<Counts::Ticket> take_count();
   // Sends what one of the above has given, and awaits what it has added.
@@ -81,6 +81,11 @@ class Holding : public std::enable_shared_from_this<Holding> {
   void drop();             // Like release(), but the count waits for the pins too.
   bool is_ending() const;  // It has been released or dropped, and waits for its pins.
   ReadOutcome outcome() const;
+  // The same, once any count that another thread is waiting for has had its answer.
+  ReadOutcome final_outcome() const;
+  // kLeaseInvalid if the read came too late. An error with kReadUnconfirmed has yet to be given its
+  // value.
+  Result<> result_of_count() const;
   void abandon();
 
   Core& core;
@@ -94,9 +99,11 @@ class Holding : public std::enable_shared_from_this<Holding> {
   // Its caller goes on as if the read had counted unless it hears otherwise, as that of a get does.
   std::atomic<bool> counts_as_a_get{false};
   std::atomic<bool> was_viewed{false};
+  std::atomic<bool> was_mapped{false};     // By a view, whose bytes are then the node's own.
   std::atomic<bool> renewal_asked{false};  // By the janitor, which then knows it until its end.
   uint64_t key_hash = 0;                   // Set if it came from a lookup.
   std::string key;                         // Set if the object has `reads`, or is worth mirroring.
+  std::shared_ptr<const Holding> twin;     // Whose count stands for this read too.
 
  private:
   enum class Stage : uint8_t {
@@ -116,6 +123,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   bool spend_if_due() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   std::optional<wire::Release> drop_pin();
   std::optional<wire::Release> arrive();
+  std::shared_ptr<const Counts::Fate> fate() const;
 
   const Time granted_at_;
   std::atomic<int64_t> deadline_;        // 0 once it has gone.
@@ -129,10 +137,14 @@ class Holding : public std::enable_shared_from_this<Holding> {
   int pins_ ABSL_GUARDED_BY(mutex_) = 0;
   CountedRead read_ ABSL_GUARDED_BY(mutex_);  // It stays unread unless the object has `reads`.
   std::optional<Counts::Ticket> added_ ABSL_GUARDED_BY(mutex_);
-  Counts::Outcome outcome_ ABSL_GUARDED_BY(mutex_);
+  bool was_dropped_ ABSL_GUARDED_BY(mutex_) = false;  // And never released.
+  std::shared_ptr<Counts::Fate> fate_ ABSL_GUARDED_BY(mutex_);
   std::mutex pinning_;  // Keeps the janitor's set in step with pins_.
 };
 
+// A call that names a key twice is one reader. This leaves one read of each version to count. The
+// holdings must be shared.
+void join_twins(std::span<Holding* const> holdings);
 // These send one message to each node.
 void release_all(Core& core, std::span<Holding* const> holdings);
 void hand_over_all(Core& core, std::span<Holding* const> holdings);

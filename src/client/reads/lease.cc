@@ -28,9 +28,35 @@ namespace {
 
 using client::Holding;
 
-bool is_in_time(const Holding* holding) {
-  const ReadOutcome outcome = holding->outcome();
+// It ends the token of a lease on a `reads` object, so that any client knows that a count is due.
+constexpr char kCountedMark = 'r';
+
+bool is_in_time(ReadOutcome outcome) {
   return outcome == ReadOutcome::kNone || outcome == ReadOutcome::kCounted;
+}
+
+// A forked child counts none of its parent's reads.
+bool owes_no_count(const Holding* holding) {
+  return !holding->grant.counted ||
+         (!holding->core.inherited() && is_in_time(holding->final_outcome()));
+}
+
+// A token begins with the incarnation that made it, which is how it finds its node.
+void send_to_its_node(client::Core& core, const wire::Release& release) {
+  uint64_t incarnation = 0;
+  wire::Decoder{as_text(std::as_bytes(std::span(release.token)))}(incarnation);
+  client::Call call(core);
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    const Result<std::shared_ptr<const client::Routes>> routes =
+        core.router.routes_of_any_cluster(call);
+    if (!routes.ok()) return;
+    const PartitionMap& map = (*routes)->map;
+    for (size_t i = 0; i < map.members.size(); ++i) {
+      if (map.cluster == 0 || map.members[i].incarnation == incarnation)
+        return core.release(*(*routes)->endpoints[i], {&release, 1});
+    }
+    core.router.refresh(call);
+  }
 }
 
 Result<uint64_t> read_one(client::RangeRead read) {
@@ -54,7 +80,7 @@ void map_in_place(client::ViewState& view) {
     start = view.joined.get() + extents[0].offset % kPageSize;
   }
   view.bytes = {const_cast<std::byte*>(start), holding.grant.size};
-  view.zero_copy = true;
+  view.zero_copy = view.holding->was_mapped = true;
   view.segment = rpc::keep_across_forks(segment);
 }
 
@@ -93,7 +119,9 @@ Lease::~Lease() {
 
 std::string Lease::token() const {
   const wire::TokenBytes token = holding_->show_token();
-  return {token.begin(), token.end()};
+  std::string shown(token.begin(), token.end());
+  if (counted()) shown += kCountedMark;
+  return shown;
 }
 
 std::string Lease::node() const { return holding_->endpoint.address(); }
@@ -143,7 +171,7 @@ Result<> Lease::renew() {
 bool Lease::release() {
   if (!holding_) return true;
   holding_->release();
-  return is_in_time(holding_.get());
+  return owes_no_count(holding_.get());
 }
 
 ReadOutcome Lease::outcome() const { return holding_ ? holding_->outcome() : ReadOutcome::kNone; }
@@ -201,32 +229,19 @@ bool Client::release_many(std::span<Lease* const> leases) const {
     if (lease != nullptr && lease->holding_) holdings.push_back(lease->holding_.get());
   }
   client::release_all(*cores_->core(), holdings);
-  return std::ranges::all_of(holdings, is_in_time);
+  return std::ranges::all_of(holdings, owes_no_count);
 }
 
-// A token begins with the incarnation that made it, which is how it finds its node.
+// Only the lease's own client can count its read, or tell whether that has counted.
 bool Client::release(std::string_view token) const {
   client::Core& core = *cores_->core();
   wire::Release release;
-  uint64_t incarnation = 0;
-  if (!wire::decode(token, release.token)) return true;
-  wire::Decoder{token}(incarnation);
-  const ReadOutcome outcome = core.part<client::ShownTokens>().count(release.token);
-  if (outcome != ReadOutcome::kNone) return outcome == ReadOutcome::kCounted;
-  client::Call call(core);
-  for (int attempt = 0; attempt < 2; ++attempt) {
-    const Result<std::shared_ptr<const client::Routes>> routes =
-        core.router.routes_of_any_cluster(call);
-    if (!routes.ok()) break;
-    const PartitionMap& map = (*routes)->map;
-    for (size_t i = 0; i < map.members.size(); ++i) {
-      if (map.cluster != 0 && map.members[i].incarnation != incarnation) continue;
-      core.release(*(*routes)->endpoints[i], {&release, 1});
-      return true;
-    }
-    core.router.refresh(call);
-  }
-  return true;
+  const bool is_counted = token.size() > sizeof release.token && token.back() == kCountedMark;
+  if (!wire::decode(token.substr(0, token.size() - (is_counted ? 1 : 0)), release.token))
+    return true;
+  const auto [outcome, is_done] = core.part<client::ShownTokens>().release(release.token);
+  if (!is_done) send_to_its_node(core, release);
+  return outcome ? is_in_time(*outcome) : !is_counted;
 }
 
 }  // namespace leasehold

@@ -27,7 +27,9 @@ class WillGetAgain {
 
 // For counts that have just been added.
 void await_counts(Core& core, const Counts::Tickets& tickets);
-// The same, for those that nobody waits for.
+// For one that another thread has added, and may still be waiting for.
+void await_fate(const Counts::Fate& fate);
+// For new ones that nobody waits for.
 void leave_counts_to_janitor(Core& core, const Counts::Tickets& tickets);
 // await_counts() may be called from any destructor. A binding sets this once, to let go of its
 // interpreter.

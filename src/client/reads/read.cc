@@ -38,7 +38,8 @@ Result<> result_of(Verdict verdict, const Holding& holding) {
     return fail(Errc::kLeaseInvalid, "the lease's node, {}, has stopped or restarted", node);
   if (verdict == Verdict::kReused)
     return fail(Errc::kLeaseInvalid, "the lease has ended, and its memory was freed");
-  holding.core.part<DamagedCopies>().note(holding.key_hash, holding.endpoint.id());
+  holding.core.part<DamagedCopies>().note(holding.key_hash, holding.grant.version,
+                                          holding.endpoint.id());
   return fail(Errc::kLeaseInvalid, "the bytes on {} do not match their checksum", node);
 }
 
@@ -283,6 +284,20 @@ void add_parts(RangeRead& read, Parts& parts) {
   add_stretches(read, half, size, true, parts);
 }
 
+// False if its node has gone, since to read a dead node's pages takes memory, or ends in SIGBUS.
+bool is_damaged_in_place(const Holding& holding) {
+  const auto segment = holding.segment.if_alive(holding.incarnation);
+  Chunker chunker;
+  for (const Extent& extent : holding.grant.extents) {
+    for (uint64_t done = 0; done < extent.length; done += kChunkSize) {
+      if (!segment || !segment->alive(holding.incarnation)) return false;
+      chunker.add(
+          {segment->base() + extent.offset + done, std::min(kChunkSize, extent.length - done)});
+    }
+  }
+  return !std::ranges::equal(chunker.checksums(), holding.grant.checksums);
+}
+
 Result<> prepare(RangeRead& read, Time now) {
   const uint64_t size = read.holding->grant.size;
   if (read.offset > size) {
@@ -337,13 +352,15 @@ void read_for_caller(Call& call, std::span<RangeRead> reads) {
   }
 }
 
-// A read of no bytes checks all but the checksums, which held when each view was made.
+// A read of no bytes checks all but the checksums. Those of a copy held when it was made.
 Result<> check_views(Holding& holding) {
   RangeRead read{.holding = &holding, .result = holding.check(Time(0))};
   if (read.result.ok()) {
     Call call(holding.core);
     Stopwatch watch(call, "read", "", 1);
+    const bool is_damaged = holding.was_mapped && is_damaged_in_place(holding);
     read_all(call, {&read, 1});
+    if (read.result.ok() && is_damaged) read.result = result_of(Verdict::kDamaged, holding);
   }
   holding.note_check(read.result.ok());
   return std::move(read.result);

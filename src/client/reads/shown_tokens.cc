@@ -9,29 +9,32 @@ void ShownTokens::add(const wire::TokenBytes& token, Holding& holding) {
   holdings_.emplace(token, &holding);
 }
 
-void ShownTokens::retire(std::span<const wire::TokenBytes> tokens, const Counts::Outcome& outcome) {
+void ShownTokens::retire(std::span<const wire::TokenBytes> tokens, bool is_counted,
+                         const std::shared_ptr<Counts::Fate>& fate) {
   const Lock lock(mutex_);
   for (const wire::TokenBytes& token : tokens) {
     holdings_.erase(token);
-    if (!outcome || *outcome == ReadOutcome::kCounted) continue;
-    if (uncounted_.emplace(token, outcome).second) oldest_first_.push_back(token);
+    if (is_counted && retired_.emplace(token, fate).second) oldest_first_.push_back(token);
   }
   for (; oldest_first_.size() > kRemembered; oldest_first_.pop_front())
-    uncounted_.erase(oldest_first_.front());
+    retired_.erase(oldest_first_.front());
 }
 
-ReadOutcome ShownTokens::count(const wire::TokenBytes& token) {
+ShownTokens::Released ShownTokens::release(const wire::TokenBytes& token) {
   std::shared_ptr<Holding> holding;
   {
     const Lock lock(mutex_);
-    if (const auto gone = uncounted_.find(token); gone != uncounted_.end()) return *gone->second;
+    if (const auto gone = retired_.find(token); gone != retired_.end()) {
+      if (!gone->second) return {ReadOutcome::kNone};
+      return {gone->second->outcome, true};
+    }
     const auto named = holdings_.find(token);
-    if (named == holdings_.end()) return ReadOutcome::kNone;
+    if (named == holdings_.end()) return {};
     holding = named->second->weak_from_this().lock();
-    if (!holding) return named->second->outcome();  // Its destructor has yet to retire it.
+    if (!holding) return {named->second->outcome()};  // Its destructor has yet to retire it.
   }
-  holding->count_by(token);
-  return holding->outcome();
+  const bool is_done = holding->release_by(token);
+  return {holding->final_outcome(), is_done};
 }
 
 }  // namespace leasehold::client

@@ -34,9 +34,9 @@ constexpr int kFailuresBeforePausing = 6;
 // A node that has answered is well, and is only in the midst of some change.
 bool met_silence(const Attempted& attempted) {
   if (attempted.result.ok()) return false;
-  const auto& [code, message, reason] = attempted.result.error();
-  return code == Errc::kUnavailable && reason != Reason::kBusy && reason != Reason::kMoved &&
-         reason != Reason::kNeverSent && reason != Reason::kForgotten;
+  const Reason reason = attempted.result.error().reason;
+  return attempted.result.error().code == Errc::kUnavailable && reason != Reason::kBusy &&
+         reason != Reason::kMoved && reason != Reason::kNeverSent && reason != Reason::kForgotten;
 }
 
 class PlacedPut {

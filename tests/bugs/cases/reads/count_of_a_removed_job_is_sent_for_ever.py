@@ -3,8 +3,6 @@ as Unauthorized, which the client takes for no answer. Every call should fail at
 error. In the control the job stays, and its keys are removed.
 """
 
-# marks: open
-
 import threading
 import time
 from collections import Counter

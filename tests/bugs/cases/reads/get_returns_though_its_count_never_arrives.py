@@ -5,8 +5,6 @@ the value, and so does another reader's once the lease has ended.
 that failed there would lose the object.
 """
 
-# marks: open
-
 import leasehold
 from tests.bugs import rig
 

@@ -3,8 +3,6 @@ lease lasts. The producer puts the next value meanwhile. Looks for the reader be
 what it read, which nobody else has had. --control: the work is short.
 """
 
-# marks: open
-
 import time
 
 import leasehold

@@ -3,8 +3,6 @@ Each release gives True, which says that the read has counted, and the value is 
 control, each reader's own client releases the token.
 """
 
-# marks: open
-
 import leasehold
 from tests.bugs import rig
 

@@ -2,8 +2,6 @@
 expired, does not wait for its own. --control leaves out the first.
 """
 
-# marks: open
-
 import time
 
 from tests.bugs import rig
