@@ -205,7 +205,7 @@ class AsyncQueue:
         return_exceptions: bool = False,
     ) -> list[Any]:
         items = _queue.encode_all(values, self._queue._pack)
-        return await self.client._queue_put(
+        outcomes = await self.client._queue_put(
             self._described,
             items,
             _queue.name_parts(len(items), item, part, parts, self._described),
@@ -214,6 +214,7 @@ class AsyncQueue:
             ttl=ttl,
             return_exceptions=return_exceptions,
         )
+        return _queue.note_outcomes(self.name, outcomes)
 
     async def reserve(
         self, item: Name, *, step: int | None = None, size: int = 0, wait: float = 0.0
@@ -267,6 +268,7 @@ class AsyncQueue:
 
     def share(self, share: _batch.ShareItems) -> AsyncShare:
         """The same share of this queue, with coroutines, as after it has been unpickled."""
+        share._note_used()
         leases = self.client.client._queue_share(self._described, share._leases.text())
         return AsyncShare(self.client, self._queue, leases, share._view, share, range(len(share)))
 

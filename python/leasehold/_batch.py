@@ -1,14 +1,16 @@
 """What a take gives, and the shares of it that other processes may fetch and finish."""
 
+import contextlib
 import functools
 import mmap
 import operator
 import os
 import sys
+import weakref
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
-from leasehold._errors import InvalidArgument
+from leasehold._errors import Error, InvalidArgument
 from leasehold._imports import load
 from leasehold._native import Client, View, _Batch, _QueueItems, _Share
 
@@ -219,8 +221,10 @@ class BatchItems(Items):
     def _note_read(self) -> None:
         self._leases.mark_read()
 
-    def _detach(self) -> Cut:
-        return self._queue, self._leases.detach(), self._view, self, range(len(self))
+    def _detach(self) -> tuple["Queue", _Share, bool, Items, Sequence[int], bool]:
+        data = sys.modules.get("torch.utils.data")
+        in_a_worker = data is not None and data.get_worker_info() is not None
+        return self._queue, self._leases.detach(), self._view, self, range(len(self)), in_a_worker
 
     def _has_failed(self, said: bool | None) -> bool:
         if said is not None:
@@ -239,10 +243,13 @@ class ShareItems(Items):
         view: bool,
         whole: Items | None = None,
         places: Sequence[int] = (),
+        is_for_a_loader: bool = False,
     ) -> None:
         super().__init__(queue, leases, None, view)
         self._whole = whole  # A batch that is dropped hands its items back.
         self._places = places
+        self._is_for_a_loader = is_for_a_loader
+        self._if_dropped: weakref.finalize[..., Any] | None = None
 
     def _buffers_as_put(self, chosen: Sequence[int]) -> Buffers | None:
         own = super()._buffers_as_put(chosen)
@@ -250,14 +257,30 @@ class ShareItems(Items):
             return own
         return self._whole._buffers_as_put([self._places[i] for i in chosen])
 
+    def _select(self, indices: Indices) -> Cut:
+        self._note_used()
+        return super()._select(indices)
+
+    def _to_end(self, indices: Iterable[int] | None, add: Add | None) -> tuple[list[int], Added]:
+        self._note_used()
+        return super()._to_end(indices, add)
+
+    def _note_used(self) -> None:
+        if self._if_dropped is not None:
+            self._if_dropped.detach()
+
     def __reduce__(self) -> Any:
-        client = self._queue.client.__reduce__()[1]
+        self._note_used()
+        client = self._queue.client
+        arguments: Any = client.__reduce__()[1]
+        seeds = ",".join(dict.fromkeys([*arguments[0].split(","), *client._some_members()]))
         return _load_share, (
-            client,
+            (seeds, *arguments[1:]),
             self._queue._described,
             self._leases.text(),
             self._view,
             self._queue._pack,
+            self._is_for_a_loader,
         )
 
 
@@ -342,9 +365,24 @@ def _client_of_shares(*arguments: Any) -> Client:
     return Client(*arguments)
 
 
+def _hand_back_dropped(leases: _Share, pid: int) -> None:
+    if pid == os.getpid():
+        with contextlib.suppress(Error):
+            leases.hand_back()
+
+
 def _load_share(
-    arguments: tuple[Any, ...], queue: "Described", text: bytes, view: bool, pack: str
+    arguments: tuple[Any, ...],
+    queue: "Described",
+    text: bytes,
+    view: bool,
+    pack: str,
+    is_from_a_worker: bool = False,
 ) -> Share:
     client = _client_of_shares(*arguments)
     handle = load("leasehold._queue").Queue(client, queue, pack)
-    return Share(handle, client._queue_share(queue, text), view)
+    share = Share(handle, client._queue_share(queue, text), view)
+    if is_from_a_worker:  # It has no other receiver, and a DataLoader drops what it has prefetched.
+        share._if_dropped = weakref.finalize(share, _hand_back_dropped, share._leases, os.getpid())
+        share._if_dropped.atexit = False
+    return share

@@ -3,6 +3,7 @@
 import array
 import contextlib
 import functools
+import logging
 import operator
 import sys
 from collections.abc import Callable, Iterable
@@ -21,7 +22,21 @@ Names = Name | Iterable[Name]  # One for all values, or one for each.
 # The name, the limit, max_deliveries, max_items, the readers and copies.
 Described = tuple[Name, int, int, int, tuple[str, ...] | None, int]
 
+_queues_put_to: set[Name] = set()
 _ONLY_PART = b"\0"  # As kOnlyPart in queue.h.
+
+
+def note_outcomes(queue: Name, outcomes: list[Any]) -> list[Any]:
+    """Logs it once if the first named puts of this process were repeats, as after a restart."""
+    if queue not in _queues_put_to and any(type(each) is bool for each in outcomes):
+        _queues_put_to.add(queue)
+        if not any(each is True for each in outcomes):
+            logging.getLogger("leasehold").warning(
+                "the first put to the queue %r stored nothing, since its item's name is taken. If "
+                "this job has restarted with the same names, clear() the queue first",
+                queue,
+            )
+    return outcomes
 
 
 def with_defaults(pickled: Any) -> Described:
@@ -159,6 +174,7 @@ class Queue:
         stored: list[bool | None] = self.client._queue_put(
             self._described, [encode(value, self._pack)], named, step, wait, ttl, False
         )
+        note_outcomes(self.name, stored)
         return stored[0]
 
     def put_many(
@@ -178,7 +194,7 @@ class Queue:
         `item`, `part` or both are lists, with a name for each value.
         """
         items = encode_all(values, self._pack)
-        return self.client._queue_put(
+        outcomes = self.client._queue_put(
             self._described,
             items,
             name_parts(len(items), item, part, parts, self._described),
@@ -187,6 +203,7 @@ class Queue:
             ttl,
             return_exceptions,
         )
+        return note_outcomes(self.name, outcomes)
 
     def reserve(
         self, item: Name, *, step: int | None = None, size: int = 0, wait: float = 0.0

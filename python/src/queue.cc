@@ -302,6 +302,20 @@ nb::object queue(nb::handle self, nb::handle name, std::optional<Strict<int64_t>
   return call_back(nb::module_::import_("leasehold._queue").attr("Queue"), self, described, pack);
 }
 
+// A few members that are up. The client's own addresses may all have left the cluster.
+nb::list some_members(const PyClient& self) {
+  constexpr size_t kMost = 3;
+  nb::list addresses;
+  if (self.is_closed()) return addresses;
+  const auto routes = client::Internals::core(self.open())->router.current();
+  if (routes == nullptr || routes->map.members.size() == 1) return addresses;
+  for (const Member& member : routes->map.members) {
+    if (member.up && !member.draining && addresses.size() < kMost)
+      addresses.append(key_text(member.address));
+  }
+  return addresses;
+}
+
 PyShare open_share(const PyClient& self, nb::handle queue, const nb::bytes& text) {
   const Queue opened = unwrap(QueueName(queue).open(self.open()));
   return PyShare(unwrap(opened.share({text.c_str(), text.size()})));
@@ -314,6 +328,7 @@ void bind_queue(nb::module_& module, ClientClass& client) {
   using std::optional;
   bind_batches(module, client);
   client.def("_queue_share", open_share);
+  client.def("_some_members", some_members);
   client.def("queue", queue, "name"_a.none(), nb::kw_only(), "limit"_a = nb::none(),
              "max_deliveries"_a = QueueOptions().max_deliveries, "max_items"_a = nb::none(),
              "pack"_a.none() = "ints", "readers"_a = nb::none(), "copies"_a = nb::none(),

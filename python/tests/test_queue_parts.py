@@ -1,6 +1,8 @@
 """Items made of parts, and ranks that take together."""
 
 import asyncio
+import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -305,3 +307,30 @@ def test_names_that_cannot_be_matched_with_their_values_are_refused(client):
     with pytest.raises(leasehold.InvalidArgument, match="an item's name was given twice"):
         queue.put_many([b"1", b"2"], item=["a", "a"])
     assert queue.stats()["ready"] == 0
+
+
+@pytest.mark.parametrize("readers", [None, ["train"]])
+@pytest.mark.parametrize("first", [None, 1])
+def test_writers_of_parts_may_not_disagree_about_copies(client, readers, first):
+    own, other = (
+        client.queue("q", readers=readers, copies=n) for n in (first, None if first else 1)
+    )
+    own.put(b"a", item="p", part="a", parts=2)
+    with pytest.raises(leasehold.InvalidArgument, match="copies=1"):
+        other.put(b"b", item="p", part="b", parts=2)
+    assert own.put(b"b", item="p", part="b", parts=2)
+    assert other.put(b"a", item="next", part="a", parts=2)
+    with pytest.raises(leasehold.InvalidArgument, match="copies=1"):
+        own.put(b"b", item="next", part="b", parts=2)
+
+
+def test_a_process_whose_first_put_is_a_repeat_is_warned_once(node, client):
+    client.queue("q").put_many([b"", b""], item=["a", "b"])
+    code = (
+        "import sys, leasehold\n"
+        "for name in sys.argv[2]: leasehold.Client(sys.argv[1]).queue('q').put(b'', item=name)"
+    )
+    for names, warnings in ("ab", 1), ("cab", 0):
+        command = [sys.executable, "-c", code, node.addresses, names]
+        said = subprocess.run(command, check=True, capture_output=True, text=True).stderr
+        assert said.count("name is taken") == warnings

@@ -15,6 +15,8 @@ from pathlib import Path
 import pytest
 import torch.distributed as dist
 
+import leasehold
+
 PAGE = Path(__file__).parents[2] / "docs/guides/recipes.md"
 RANKS = 4
 
@@ -61,6 +63,20 @@ def test_a_loader_that_stops_early_loses_nothing(recipes, client):
     assert queue.stats()["done"] == 40
     recipes.train_from_loader(queue, 8, trained.extend)
     assert sorted(trained) == [*range(200)]
+
+
+def test_a_turn_waits_for_room(recipes, client):
+    queue = client.queue("q", readers=["play", "train"], max_deliveries=1)
+    queue.put(b"prompt", item="episode", part="prompt")
+    with contextlib.suppress(leasehold.Full):
+        for number in itertools.count():
+            client.put(f"other/{number}", bytes(1 << 20), keep=True)
+    with ThreadPoolExecutor() as pool:
+        turn = pool.submit(recipes.play_one_turn, queue, lambda _: (bytes(2 << 20), 1.0))
+        time.sleep(0.5)  # By then, a turn that does not wait has failed.
+        client.remove_prefix("other/")
+        turn.result()
+    assert recipes.take_episodes(queue, 1).names == ["episode"]
 
 
 def test_epochs(recipes, client):

@@ -126,6 +126,8 @@ void Assemblies::count(AssemblyId id, const Assembly& assembly, bool in) {
   if (unsealed && assembly.names > 0 && (by_readers_[assembly.readers] += in ? 1 : -1) == 0)
     by_readers_.erase(assembly.readers);
   if (assembly.grows()) growing_bytes_ += in ? assembly.bytes : -assembly.bytes;
+  if (assembly.grows() || (assembly.is_open() && !assembly.is_written()))
+    open_[is_single(id.partition) ? 1 : 0] += in ? 1 : -1;
   if (assembly.has_readers()) return list_for_readers(id, assembly, in);
   const std::tuple entry(kNoReader, assembly.step, id);
   if (assembly.grows()) in ? void(unfinished_.insert(entry)) : void(unfinished_.erase(entry));

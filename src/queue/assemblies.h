@@ -135,6 +135,8 @@ class Assemblies {
   uint64_t growing_bytes() const { return growing_bytes_; }  // Of those that it heads.
   // Of the items that it heads: how many have each list of readers, which may be empty.
   const std::map<std::string, uint64_t, std::less<>>& by_readers() const { return by_readers_; }
+  // Of those: how many may get more parts, and have one copy or else the cluster's number.
+  uint64_t open_to_writers(bool single) const { return open_[single ? 1 : 0]; }
   const QueueStats& stats() const { return counts_; }
 
  private:
@@ -152,6 +154,7 @@ class Assemblies {
   absl::btree_set<AssemblyId> changed_;
   AssemblyId cursor_;
   uint64_t growing_bytes_ = 0;
+  std::array<uint64_t, 2> open_{};
   std::map<std::string, uint64_t, std::less<>> by_readers_;
   QueueStats counts_;
 };

@@ -12,7 +12,9 @@ void Briefings::adopt(const PartitionMap& map, NodeId self) {
     const Partition& partition = map.partitions[id];
     Standing& standing = standings_[id];
     if (!standing.needed) knows(id) ? void(standing.needed = 0) : need(id, partition.term);
-    if (std::ranges::any_of(partition.dormant, holds)) continue;
+    // Single partitions are added with no chain, and then have had no item.
+    const bool is_new = is_single(id) && partition.chain.empty() && partition.dormant.empty();
+    if (is_new || std::ranges::any_of(partition.dormant, holds)) continue;
     if (!holds(partition.chain) || !partition.dormant.empty()) {
       need(id, partition.term + 1);
       continue;

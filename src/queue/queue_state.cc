@@ -90,6 +90,13 @@ Result<> QueueState::check_readers(std::string_view readers) {
       readers, other == lists.end() ? "" : other->first);
 }
 
+Result<> QueueState::check_copies(bool single) const {
+  if (assemblies.open_to_writers(!single) == 0) return {};
+  return fail(Errc::kInvalidArgument,
+              "the queue has unfinished items that were put {} copies=1, unlike this handle's",
+              single ? "without" : "with");
+}
+
 void QueueState::note_dropped(std::string_view item) {
   if (dropped.size() < kMostDroppedNames) dropped.emplace_back(item);
 }

@@ -43,6 +43,8 @@ struct QueueState {
   uint64_t lowest_awaited_step(Time now, Duration lease);  // Of the stragglers.
   // Fails if this node heads items of the queue that have other readers.
   Result<> check_readers(std::string_view readers);
+  // The same for other `copies`. Their parts lie in other partitions, and would never meet.
+  Result<> check_copies(bool single) const;
   Result<> check_asker(std::string_view readers = "") {
     return root().check_readers(selection ? selection->name().readers : readers);
   }

@@ -369,6 +369,7 @@ Result<wire::Inspection> Registry::inspect(const wire::Inspect& request) {
   const Time now = read_clock();
   if (request.checks_readers) LH_TRY(queue.check_asker(request.readers));
   if (is_of_a_reader) queue.used_at = now;
+  if (request.checks_copies) LH_TRY(queue.check_copies(request.single));
   if (request.borrows) {
     queue.quota.lend();
     queue.used_at = now;

@@ -124,7 +124,7 @@ class Registry {
   void follow(const Heads::Change& change, const PartitionMap& map, Time leases_end, Time now)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(queues_, mutex_);
   void follow(const Heads::Change& change, std::string_view name, Queue& queue, Time leases_end,
-              Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(queues_, mutex_);
+              Time now, bool is_vouched) ABSL_EXCLUSIVE_LOCKS_REQUIRED(queues_, mutex_);
   void raise_counts(const wire::Resigned& word, Time now)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(queues_, mutex_);
   void brief_copies(PartitionId partition) ABSL_EXCLUSIVE_LOCKS_REQUIRED(queues_, mutex_);

@@ -71,9 +71,7 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
       const auto change =
           std::ranges::lower_bound(changes, partition, {}, &Heads::Change::partition);
       if (change != changes.end() && change->partition == partition) {
-        follow(*change, name, queue, leases_end, now);
-        if (change->now.self && !change->now.whole && vouched[partition])
-          queue.backlog.vouch(partition);
+        follow(*change, name, queue, leases_end, now, vouched[partition]);
       }
       if (new_copies[partition]) queue.backlog.retell(partition);
     }
@@ -117,7 +115,7 @@ void Registry::follow(const Heads::Change& change, const PartitionMap& map, Time
 }
 
 void Registry::follow(const Heads::Change& change, std::string_view name, Queue& queue,
-                      Time leases_end, Time now) {
+                      Time leases_end, Time now, bool is_vouched) {
   if (change.was.self) {
     std::vector<wire::Passed> passed =
         settled_.bound(queue.backlog.resign(change.partition, now, change.was.term));
@@ -130,10 +128,14 @@ void Registry::follow(const Heads::Change& change, std::string_view name, Queue&
   } else if (gathers_counts(change.now)) {
     outbox_.add(change.now.node, name, queue.backlog.counts_in(change.partition), now);
   }
-  if (change.now.self) {
-    queue.backlog.lead(change.partition, change.planned ? Time(0) : leases_end,
-                       !change.planned && !briefings_->knows(change.partition));
-  }
+  if (!change.now.self) return;
+  const bool vouches = is_vouched && !change.now.whole;
+  // No other node has had the items of a single partition's returning holder.
+  const bool is_sole = vouches && is_single(change.partition);
+  queue.backlog.lead(change.partition, change.planned ? Time(0) : leases_end,
+                     !change.planned && !is_sole && !briefings_->knows(change.partition));
+  if (vouches) queue.backlog.vouch(change.partition);
+  if (is_sole) queue.backlog.open(change.partition);
 }
 
 void Registry::tell_copies(std::string_view name, Queue& queue, Time now) {

@@ -124,7 +124,7 @@ void Service::attach(cluster::Engine& engine) {
 void Service::adopt(const PartitionMap& map) {
   registry_.note_settled(SettledVersions(engine_->replica.first_unsettled()));
   const Heads heads = registry_.adopt(map, engine_->replica.self(), lease_time());
-  standbys_.adopt(heads);
+  standbys_.adopt(heads, map.lost_partitions + map.lost_singles);
   receipts_.adopt(heads);
   send_briefings();
 }
@@ -216,6 +216,9 @@ bool Service::screen_readers(std::string_view queue, const cluster::Upload& put)
   Result<> agreed;
   if (!readers.empty() || registry_.has_seen_readers())
     registry_.with(queue, [&](Queue& its, Time /*now*/) { agreed = its.check_readers(readers); });
+  if (agreed.ok() && part && part->parts != 1 && engine_->replica.has_singles())
+    registry_.with(queue,
+                   [&](Queue& its, Time /*now*/) { agreed = its.check_copies(part->single); });
   if (agreed.ok() && announced_readers_.differ(queue, readers))
     agreed = Error{Errc::kInvalidArgument, "another handle of the queue has other readers",
                    Reason::kOtherReaders};

@@ -21,15 +21,17 @@ wire::ItemGroup group_of(std::string_view standby) {
 void Standbys::observe(ItemId id, store::Object object, bool live) {
   const Lock lock(mutex_);
   if (live) {
-    standbys_[id] = {std::string(object.key())};
+    const bool is_new = id.version >= first_version(heads_.of(id.partition).term);
+    standbys_[id] = {std::string(object.key()), is_new ? losses_ : 0};
   } else if (const auto gone = standbys_.extract(id)) {
     requests_.erase(gone.mapped().request);
   }
 }
 
-void Standbys::adopt(const Heads& heads) {
+void Standbys::adopt(const Heads& heads, uint64_t losses) {
   const Lock lock(mutex_);
   heads_ = heads;
+  losses_ = losses;
 }
 
 std::vector<Standbys::Step> Standbys::due_steps(const cluster::Replica& replica, Time now) {
@@ -84,8 +86,11 @@ void Standbys::on_reply(const wire::Header& header) {
   standby.request = 0;
   if (header.status == Status::kOk) {
     LH_PROBE("queue.standby_became_the_item");
-    registry_.with(wire::ItemKey::parse(standby.key)->queue,
-                   [&, id = id](Registry::Queue& queue, Time) { queue.backlog.promote(id); });
+    const wire::Passed mark{.lease = {id}, .seen = standby.losses != losses_};
+    registry_.with(wire::ItemKey::parse(standby.key)->queue, [&](Registry::Queue& queue, Time now) {
+      queue.backlog.inherit(mark, now);
+      queue.backlog.promote(mark.lease.item);
+    });
     standbys_.erase(entry);
     return;
   }

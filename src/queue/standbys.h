@@ -3,7 +3,8 @@
 // of the two counts.
 //
 // Invariant: a standby is delivered only once the item's key holds a receipt that names it, so that
-// no attempt can store the item there. It is removed only once that key holds anything else.
+// no attempt can store the item there. It is removed only once that key holds anything else. If
+// a loss may have emptied that key, the item may have been delivered, so the standby says so.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -19,7 +20,8 @@ class Standbys {
   explicit Standbys(Registry& registry) : registry_(registry) {}
 
   void observe(ItemId id, store::Object object, bool live);
-  void adopt(const Heads& heads);
+  // `losses` counts the times that a partition has lost its keys.
+  void adopt(const Heads& heads, uint64_t losses);
   void tick(cluster::Engine& engine, cluster::Context& context, Time now);
   void on_reply(const wire::Header& header);
 
@@ -28,6 +30,7 @@ class Standbys {
  private:
   struct Standby {
     std::string key;
+    uint64_t losses = 0;  // Before its put, or fewer.
     bool needless = false;
     uint32_t request = 0;  // That is in flight, or 0.
     Term term = 0;         // Of the item's partition, at the last request.
@@ -45,6 +48,7 @@ class Standbys {
   Registry& registry_;
   Mutex mutex_;
   Heads heads_ ABSL_GUARDED_BY(mutex_);
+  uint64_t losses_ ABSL_GUARDED_BY(mutex_) = 0;
   absl::btree_map<ItemId, Standby> standbys_ ABSL_GUARDED_BY(mutex_);
   absl::btree_map<uint32_t, ItemId> requests_ ABSL_GUARDED_BY(mutex_);
   uint32_t sent_ ABSL_GUARDED_BY(mutex_) = 0;

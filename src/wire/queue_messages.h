@@ -341,8 +341,10 @@ struct Inspect {
   bool checks_readers = false;     // It is refused, as a take is, if the items have other readers.
   std::string_view readers;        // The asker's, unless `queue` says them.
   bool announces_readers = false;  // Every node has passed them, so they replace those announced.
+  bool checks_copies = false;      // It is refused if unfinished items differ from `single`.
+  bool single = false;
   LH_FIELDS(m.queue, m.min_step, m.borrows, m.partitions, m.ready_steps, m.reserving,
-            m.checks_readers, m.readers, m.announces_readers)
+            m.checks_readers, m.readers, m.announces_readers, m.checks_copies, m.single)
 };
 
 struct Tended {

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "base/single_keys.h"
+#include "base/units.h"
 #include "wire/item_key.h"
 
 namespace leasehold::wire {

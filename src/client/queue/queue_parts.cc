@@ -297,6 +297,16 @@ Result<> check_items(std::span<const QueueParts> items, std::string_view queue,
   return {};
 }
 
+Result<> prepare_put(Call& call, std::string_view queue, const QueueOptions& bounds,
+                     std::string_view readers, std::span<const QueueParts> items) {
+  auto& agreements = call.core().part<Agreements>();
+  LH_TRY(agreements.check(call, queue, readers));
+  LH_TRY(prepare_copies(call, wire::queue_prefix(queue), bounds.copies));
+  const auto is_whole = [](const QueueParts& each) { return each.values.size() == each.parts; };
+  if (std::ranges::all_of(items, is_whole)) return {};
+  return agreements.check_copies(call, queue, bounds.copies == 1);
+}
+
 size_t values_in(std::span<const QueueParts> items) {
   size_t count = 0;
   for (const QueueParts& parts : items) count += parts.values.size();
@@ -360,10 +370,7 @@ std::vector<Result<bool>> put_parts(Core& core, std::string_view queue, const Qu
   }
   Call call(core, options.wait);
   Stopwatch watch(call, "queue put", queue, values);
-  if (const Result<> agreed = core.part<Agreements>().check(call, queue, readers); !agreed.ok())
-    return std::vector<Result<bool>>(values, agreed.error());
-  if (const Result<> ready = prepare_copies(call, wire::queue_prefix(queue), bounds.copies);
-      !ready.ok())
+  if (const Result<> ready = prepare_put(call, queue, bounds, readers, items); !ready.ok())
     return std::vector<Result<bool>>(values, ready.error());
   const PartsTask task{call,
                        queue,

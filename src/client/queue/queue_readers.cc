@@ -185,12 +185,24 @@ Result<> announce_readers(Call& call, std::string_view queue, std::string_view r
 
 Result<> Agreements::check(Call& call, std::string_view queue, std::string_view readers) {
   if (readers.empty()) return {};
-  std::pair<std::string, std::string> both(queue, readers);
-  if (const Lock lock(mutex_); checked_.contains(both)) return {};
-  LH_TRY(ask_all(call, {.queue = queue, .checks_readers = true, .readers = readers}));
+  return ask_once(call, {.queue = queue, .checks_readers = true, .readers = readers});
+}
+
+Result<> Agreements::check_copies(Call& call, std::string_view queue, bool single) {
+  const Result<std::shared_ptr<const Routes>> routes = call.core().router.routes(call);
+  LH_TRY(routes);
+  if (!(*routes)->has_singles() || !(*routes)->map.single_prefixes.admit(wire::queue_prefix(queue)))
+    return {};
+  return ask_once(call, {.queue = queue, .checks_copies = true, .single = single});
+}
+
+Result<> Agreements::ask_once(Call& call, const wire::Inspect& check) {
+  std::string request = wire::encode(check);
+  if (const Lock lock(mutex_); checked_.contains(request)) return {};
+  LH_TRY(ask_all(call, check));
   const Lock lock(mutex_);
   if (checked_.size() == kMostAgreements) checked_.clear();
-  checked_.insert(std::move(both));
+  checked_.insert(std::move(request));
   return {};
 }
 

@@ -14,10 +14,14 @@ namespace leasehold::client {
 class Agreements {
  public:
   Result<> check(Call& call, std::string_view queue, std::string_view readers);
+  // For a put of some of an item's parts. It asks only where the queue may have items of one copy.
+  Result<> check_copies(Call& call, std::string_view queue, bool single);
 
  private:
+  Result<> ask_once(Call& call, const wire::Inspect& check);
+
   Mutex mutex_;
-  absl::flat_hash_set<std::pair<std::string, std::string>> checked_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_set<std::string> checked_ ABSL_GUARDED_BY(mutex_);  // The requests.
 };
 
 // For a put that a node has refused with Reason::kOtherReaders. If this succeeds, it may go again.

@@ -4,8 +4,6 @@ trained, so the fourth take is empty, and the loop ends while the sampler waits 
 --control has no bound.
 """
 
-# marks: open
-
 import re
 from pathlib import Path
 

@@ -5,8 +5,6 @@ those items for ever: nobody trains them, and once they fill max_items the sampl
 stop. --control keeps one iterator through all the epochs.
 """
 
-# marks: open
-
 import itertools
 import threading
 import time

@@ -3,8 +3,6 @@ restarted as the runbook says. Looks for items that say `redelivered` at their f
 --control leaves the restart out.
 """
 
-# marks: open
-
 from tests.bugs import rig
 
 cluster = rig.Cluster(4, 64, lease_ttl="5s", **rig.FEW_THREADS)
