@@ -6,8 +6,8 @@
 
 **Cause.** A restarted head took up the renewal of a shared claim that its segment did not name.
 
-**Fix.** It takes one up only if that delivery is later than those that it has counted.
+**Fix.** A head that has heard of every lease refuses such a renewal. A first fix refused it on any head that had counted the delivery, and a model tester showed that live shares then lost their items in a double failure.
 
-**Tests.** `detached_batch_takes_back_what_its_share_handed_back`.
+**Tests.** `detached_batch_takes_back_what_its_share_handed_back` and `shared_lease_ends_in_restarts_and_a_failover`.
 
-**Cost.** A share loses its lease if a new head has its delivery's count but not its claim.
+**Cost.** None. A head that may have missed leases must still believe the renewal.

@@ -200,6 +200,9 @@ const Assembly* Assemblies::settle(AssemblyId id, IsPending pending) {
 
 void Assemblies::add(AssemblyId id, bool led, const wire::PartKey& key, Assembly::Part part,
                      uint64_t size) {
+  if (key.has_readers() && !key.addition && writers_names_.size() < wire::kMaxParts &&
+      !is_a_writers_name(key.name))
+    writers_names_.emplace(key.name);
   change(id, [&](Assembly& assembly) {
     const auto put = assembly.coming.find(key.has_readers() ? part.key : key.name);
     if (put != assembly.coming.end()) assembly.coming.erase(put);

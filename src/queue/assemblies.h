@@ -137,6 +137,8 @@ class Assemblies {
   const std::map<std::string, uint64_t, std::less<>>& by_readers() const { return by_readers_; }
   // Of those: how many may get more parts, and have one copy or else the cluster's number.
   uint64_t open_to_writers(bool single) const { return open_[single ? 1 : 0]; }
+  // Whether this node has seen a writer put a part of that name, in an item with readers.
+  bool is_a_writers_name(std::string_view part) const { return writers_names_.contains(part); }
   const QueueStats& stats() const { return counts_; }
 
  private:
@@ -156,6 +158,7 @@ class Assemblies {
   uint64_t growing_bytes_ = 0;
   std::array<uint64_t, 2> open_{};
   std::map<std::string, uint64_t, std::less<>> by_readers_;
+  absl::btree_set<std::string, std::less<>> writers_names_;
   QueueStats counts_;
 };
 

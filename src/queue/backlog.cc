@@ -287,9 +287,7 @@ void Backlog::hold(const wire::Held& held, Time now) {
   item->seen |= held.why == Return::kDeclined;
   if (held.shared && item->standing_of(held.claim) == wire::Standing::kEnded) return;
   if (item->claim.id != held.claim) {
-    // A share may have handed back a delivery that is in the count, without its taker's knowledge.
-    const bool is_later = item->closed() && held.deliveries > item->deliveries;
-    if (!is_later && (item->claimed() || (held.shared && held.time > 0s))) return;
+    if (item->claimed() && !(item->closed() && held.deliveries > item->deliveries)) return;
     take_up(held.item, *item, held);
   }
   if (item->claim.lease == Lease::kReturned) return;

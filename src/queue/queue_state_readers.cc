@@ -110,8 +110,8 @@ bool QueueState::has_counted(ItemId ticket, Time now) {
   });
 }
 
-// It may if another reader can work on it, or if it has a reservation. That counts only while no
-// reader has given the item up, since the missing part may be that reader's.
+// It may if another reader can work on it, or if it has a reservation. Once a reader has given
+// the item up, the missing part may be that reader's, unless writers are known to put its name.
 // One that waits for the limit may need the room that only a take can make.
 bool QueueState::may_get_its_parts(ItemId ticket) {
   QueueState& queue = root();
@@ -137,7 +137,13 @@ bool QueueState::may_get_its_parts(ItemId ticket) {
              return each->selected().is_fit({id.partition, others->version});
            });
   }
-  return may || (!is_given_up && queue.reservations.has_live(id, 0));
+  const auto is_a_writers_to_put = [&](const wire::ReaderName::Need& need) {
+    return !Progress::of(*item).parts.contains(need.part) &&
+           queue.assemblies.is_a_writers_name(need.part);
+  };
+  return may ||
+         (queue.reservations.has_live(id, 0) &&
+          (!is_given_up || std::ranges::any_of(selection->name().needs, is_a_writers_to_put)));
 }
 
 uint8_t QueueState::reader_number() const {

@@ -235,6 +235,17 @@ void Registry::save(std::string_view queue, ItemId id, const store::Shard& shard
     save_record(shard.holder_of(item->slot, item->stamp), *item, shard.now());
 }
 
+// A share may hand its items back without their taker's knowledge, and a restart forgets the claim.
+// But a head that has heard of every lease would still have a live one's.
+bool Registry::renews_a_returned_share(Queue& queue, const wire::Held& held) {
+  const Item* const item = held.shared && held.time > 0s ? queue.backlog.find(held.item) : nullptr;
+  if (item == nullptr || item->claim.id == held.claim || held.deliveries > item->deliveries)
+    return false;
+  const Lock lock(mutex_);
+  return item->custody == Custody::kVouched ||
+         (heads_.of(held.item.partition).whole && briefings_->knows(held.item.partition));
+}
+
 bool Registry::hold(const wire::Hold& request, Duration lease_time) {
   const Directory::One own(queues_, request.queue, Add::kIfFew);
   const Time now = read_clock();
@@ -242,7 +253,7 @@ bool Registry::hold(const wire::Hold& request, Duration lease_time) {
   if (Queue* queue = own.get()) {
     for (wire::Held held : request.items) {
       held.time = std::min(held.time, lease_time);
-      queue->backlog.hold(held, now);
+      if (!renews_a_returned_share(*queue, held)) queue->backlog.hold(held, now);
       if (held.time <= 0s || held.item.partition >= kAllPartitions) continue;
       const Heads::Head& head = heads_.of(held.item.partition);
       if (!head.self || head.whole || queue->backlog.find(held.item) != nullptr) continue;

@@ -108,6 +108,8 @@ class Registry {
       ABSL_LOCKS_EXCLUDED(mutex_);
   void dispatch(Queue& queue, Time now) ABSL_SHARED_LOCKS_REQUIRED(queues_)
       ABSL_LOCKS_EXCLUDED(mutex_);
+  bool renews_a_returned_share(Queue& queue, const wire::Held& held)
+      ABSL_SHARED_LOCKS_REQUIRED(queues_) ABSL_LOCKS_EXCLUDED(mutex_);
   void collect_due(std::string_view name, Queue& queue, Time now)
       ABSL_SHARED_LOCKS_REQUIRED(queues_) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void take_back(Handout& handout, Queue* known, Time now) ABSL_SHARED_LOCKS_REQUIRED(queues_)

@@ -352,7 +352,7 @@ void Service::on(Context& context, const wire::Take& request, Waiter& waiter) {
       holder = queue.holder().name;
       queue.quota.gathering() = {};
       if (request.by_step)
-        queue.holder().taker_links.note_granted(request.claim, waiter, now, lease_time());
+        queue.holder().taker_links.note(request.claim, waiter, now, lease_time());
     }
     if (!picks.stale.empty()) delivery.dropped = queue.backlog.stats(now).dropped;
     delivery.leads = std::move(plan.leads);
@@ -457,8 +457,9 @@ void Service::on(Context& context, const wire::Hold& request, Waiter& waiter) {
     const bool heads_all = registry_.hold(request, lease_time());
     for (const wire::Held& held : request.items) save(context, request.queue, held.item);
     registry_.with(request.queue, [&](Queue& queue, Time now) {
-      for (const wire::Held& held : request.items)
-        queue.taker_links.note_renewed(held.claim, waiter, now, lease_time());
+      for (const wire::Held& held : request.items) {
+        if (held.time > 0s) queue.taker_links.note(held.claim, waiter, now, lease_time());
+      }
     });
     if (!heads_all) return waiter.reply(Status::kWrongNode);
   }

@@ -86,7 +86,7 @@ void Standbys::on_reply(const wire::Header& header) {
   standby.request = 0;
   if (header.status == Status::kOk) {
     LH_PROBE("queue.standby_became_the_item");
-    const wire::Passed mark{.lease = {id}, .seen = standby.losses != losses_};
+    const wire::Passed mark{.lease = {id}, .seen = standby.losses != losses_, .from = id.version};
     registry_.with(wire::ItemKey::parse(standby.key)->queue, [&](Registry::Queue& queue, Time now) {
       queue.backlog.inherit(mark, now);
       queue.backlog.promote(mark.lease.item);

@@ -10,15 +10,12 @@ namespace leasehold::queue {
 
 class TakerLinks {
  public:
-  void note_granted(uint64_t claim, const cluster::Waiter& taker, Time now, Duration lease) {
+  void note(uint64_t claim, const cluster::Waiter& taker, Time now, Duration lease) {
     if (links_.size() >= sweep_at_) {
       absl::erase_if(links_, [&](const auto& each) { return each.second.until < now; });
       sweep_at_ = kFirstSweepAt + 2 * links_.size();
     }
     links_[claim] = {taker.outlet, now + lease};
-  }
-  void note_renewed(uint64_t claim, const cluster::Waiter& taker, Time now, Duration lease) {
-    if (links_.contains(claim)) note_granted(claim, taker, now, lease);
   }
   bool has_closed(uint64_t claim) const {
     const auto link = links_.find(claim);
