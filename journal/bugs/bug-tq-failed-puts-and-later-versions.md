@@ -10,6 +10,8 @@
 | With a `ttl`, a checkpoint left out lost samples and succeeded | Any `ttl` excused every missing row | A put's id has its time, and only rows that are old enough are excused | `tq_save_with_a_ttl_leaves_out_lost_samples` |
 | With eager tasks, every put raised `CancelledError` | The sender ran before its message had a call | It yields once first | `tq_calls_are_cancelled_on_a_loop_with_eager_tasks` |
 
+The first form of the third fix also withdrew the keys of a `BatchMeta` that the caller had made. A second tester found that such a put could not be repeated, and that it took away another put's fields. Now only `kv_put`, `kv_batch_put` and a put with no `BatchMeta` withdraw anything.
+
 **Left.** If a reader asks for a new key while its first put waits, that key's empty sample stays after the put fails. Rows of an earlier release have no time, so a `ttl` still excuses them.
 
 **Cost.** A row's key has nine more bytes, and a message to the ledger waits for one more turn of the event loop.

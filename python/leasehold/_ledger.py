@@ -290,14 +290,14 @@ class Ledger:
         self._count("CLEAR_META", len(samples))
         return self._namespace, removals
 
-    def withdraw(self, samples: list[Named], were_inserted: bool) -> tuple[str | None, Removals]:
+    def withdraw(self, samples: list[Named]) -> tuple[str | None, Removals]:
         """Clears the samples that were made only for a put which has failed."""
         unwanted = []
         for index, partition, stamp in samples:
             if _UNWRITTEN not in (record := self._find(index, partition, stamp) or {}):
                 continue
             has_key = index in self._controller.partitions[partition].revert_keys_mapping
-            if were_inserted or (has_key and _count_writers(record, -1) <= 0):
+            if not has_key or _count_writers(record, -1) <= 0:
                 unwanted.append((index, partition, stamp))
         return self.clear(unwanted) if unwanted else (self._namespace, {})
 

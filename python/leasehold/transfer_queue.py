@@ -8,7 +8,7 @@ import contextlib
 import contextvars
 import functools
 import os
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -74,7 +74,8 @@ class _Importer:
 _started: set[tuple[str, int]] = set()
 # The client's put sends its tags after its fields. The ledger has recorded both by then.
 _is_in_put = contextvars.ContextVar("leasehold_is_in_put", default=False)
-_inserts = contextvars.ContextVar("leasehold_inserts", default=False)  # It makes its own samples.
+# The put has made its own BatchMeta, so nobody can repeat it with that one.
+_owns_meta = contextvars.ContextVar("leasehold_owns_meta", default=False)
 _their_put = AsyncTransferQueueClient.async_put
 _their_kv_clear = interface.async_kv_clear
 
@@ -148,8 +149,9 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
         try:
             return await self._put_data(data, metadata, data_parser)
         except Exception:
-            with contextlib.suppress(Exception):  # The put's own error says more.
-                await self._samples.clear("withdraw", samples_of(metadata), _inserts.get())
+            if _owns_meta.get():
+                with contextlib.suppress(Exception):  # The put's own error says more.
+                    await self._samples.clear("withdraw", samples_of(metadata))
             raise
 
     async def _put_data(
@@ -264,13 +266,36 @@ def _redirect(name: str, ours: Callable[..., Awaitable[Any]]) -> None:
     setattr(AsyncTransferQueueClient, name, method)
 
 
+@contextlib.contextmanager
+def _owning_meta() -> Iterator[None]:
+    outside = _owns_meta.set(True)
+    try:
+        yield
+    finally:
+        _owns_meta.reset(outside)
+
+
+def _let_own_its_meta(name: str) -> None:
+    """For a put by key, in both of its forms."""
+    blocking, awaited = getattr(interface, name), getattr(interface, f"async_{name}")
+
+    @functools.wraps(awaited)
+    async def put(*arguments: Any, **options: Any) -> Any:
+        with _owning_meta():
+            return await awaited(*arguments, **options)
+
+    for module in interface, transfer_queue:
+        setattr(module, name, _owning_meta()(blocking))
+        setattr(module, f"async_{name}", put)
+
+
 @functools.wraps(_their_put)
 async def _put(self: Any, data: Any, metadata: Any = None, *more: Any, **options: Any) -> Any:
-    outside, inserted = _is_in_put.set(True), _inserts.set(metadata is None)
+    outside = _is_in_put.set(True)
     try:
-        return await _their_put(self, data, metadata, *more, **options)
+        with _owning_meta() if metadata is None else contextlib.nullcontext():
+            return await _their_put(self, data, metadata, *more, **options)
     finally:
-        _inserts.reset(inserted)
         _is_in_put.reset(outside)
         _shortcuts.described.set(None)
 
@@ -352,6 +377,8 @@ StorageManagerFactory.register(_BACKEND)(LeaseholdStorageManager)
 AsyncTransferQueueClient.async_put = _put
 if not hasattr(AsyncTransferQueueClient, "async_kv_clear_keys"):  # Later versions clear by key.
     interface.async_kv_clear = transfer_queue.async_kv_clear = _kv_clear
+_let_own_its_meta("kv_put")
+_let_own_its_meta("kv_batch_put")
 _redirect("async_clear_samples", LeaseholdStorageManager.clear_data)
 _redirect("async_clear_partition", LeaseholdStorageManager._clear_partition)
 _redirect("async_kv_clear_keys", LeaseholdStorageManager._clear_keys)
