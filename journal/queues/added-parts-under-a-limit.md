@@ -50,7 +50,7 @@ It was never released. A model tester found these in its first ten minutes, with
 | `stale="wait"` passed over a straggler that was within its reserved size | It was held back from its scorer |
 | The queue still reached 6 times its limit while a trainer waited for a straggler, and 19 times beside an idle taker of other parts | Each node guessed what takers wanted from its own items |
 
-The first is the design and not a slip: no node can tell that the whole queue is over its limit. A stalled job is worse than the old bug, which only uses memory and has two exact remedies, `max_items` and `reserve(size=)`. So the pacing is gone, with its four tests, and the bug is open again as in 0.4.0.
+The first is the design and not a slip: no node can tell that the whole queue is over its limit. A stalled job is worse than the old bug, which only uses memory and has two exact remedies, `max_items` and `reserve(size=)`. So the pacing is gone, with three tests of it, and the bug is open again as in 0.4.0.
 A fix needs a census of the whole queue that a node keeps for all of its takers.
 
 `queue/reader_is_held_back_in_a_queue_under_its_limit`, `queue/taker_with_no_limit_is_held_back` and `queue/straggler_within_its_size_is_passed_over` guard against a second try's stalls.

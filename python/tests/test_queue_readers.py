@@ -192,6 +192,21 @@ def test_the_limit_holds_when_small_parts_come_first(spread, parts, stale):
         assert all(put.result() for put in puts)
 
 
+def test_readers_that_wait_for_whole_batches_do_not_hold_each_other_back(client):
+    queue = client.queue("q", readers=["a", "b"], limit=1 << 20)
+    fill(queue, 96, step=1)
+    first, second = take(queue, 16, "a"), take(queue, 8, "a")
+    second.done(add={"a": [bytes(100_000)] * 8})
+    take(queue, 8, "b").done(add={"b": [bytes(100_000)] * 8})
+    first.hand_back()
+
+    def finish(reader):
+        return sum(sum(take(queue, 11, reader, stale="wait").done()) for _ in range(8))
+
+    with ThreadPoolExecutor() as pool:
+        assert list(pool.map(finish, "ab", timeout=40)) == [88, 88]
+
+
 def test_a_full_queue_holds_back_no_reader_that_adds_little(client):
     queue = client.queue("q", readers=READERS, limit=1 << 20)
     stored = queue.put_many([bytes(10_000)] * 200, return_exceptions=True).count(None)

@@ -51,11 +51,11 @@ class PageConnection {
       : socket_(address), secret_(std::move(secret)) {
     Fields challenge = receive(1);
     const std::string before = '\0' + challenge.rest;  // The medium is TCP.
-    EXPECT_EQ(challenge.number(32), 6U);
+    EXPECT_EQ(challenge.number(32), 7U);
     const std::string zeros(32, '\0');
     const std::string route = route_to(address);
     const auto hello_with = [&](const std::string& proof) {
-      return pack(uint32_t{6}, role) + std::string(32, 'n') + proof + str("page") + str(route) +
+      return pack(uint32_t{7}, role) + std::string(32, 'n') + proof + str("page") + str(route) +
              pack(uint8_t{0}, uint64_t{0}, uint64_t{0}, uint32_t{0});
     };
     const std::string hello = hello_with(hmac('\0' + before + hello_with(zeros)));
@@ -131,9 +131,10 @@ uint32_t term_in(Fields map) {
   map.list(2 + 1 + 4 + 1);
   map.list(0);
   map.bytes(1 + 1);
-  // Keys are grouped, and no prefix or expected member is listed. Each partition picks that kind,
-  // and none is numbered.
-  EXPECT_EQ(map.rest, pack(uint8_t{1}, 0, 0, 4096) + std::string(2 * 4096, '\0') + pack(0));
+  // Keys are grouped, and no prefix, loss or expected member is listed. Each partition picks that
+  // kind, and none is numbered.
+  EXPECT_EQ(map.rest,
+            pack(uint8_t{1}, 0, uint64_t{0}, 0, 4096) + std::string(2 * 4096, '\0') + pack(0));
   return term;
 }
 
@@ -144,7 +145,8 @@ TEST_F(ProtocolPage, AMapLeavesOutWhatTheClientHas) {
   const PageConnection control(node_->address(), 0, "");
   Fields changes = control.map_since(1);
   skip_members(changes);
-  EXPECT_EQ(changes.rest, pack(0, uint8_t{1}, 0, 0, 0, 0));  // Each of its other lists is empty.
+  // Each of its other lists is empty.
+  EXPECT_EQ(changes.rest, pack(0, uint8_t{1}, 0, uint64_t{0}, 0, 0, 0));
 }
 
 TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {
