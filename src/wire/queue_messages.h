@@ -56,10 +56,9 @@ struct Take {
   bool has_swept = false;     // This call has asked every node what it has.
   bool by_step = false;       // It wants the lowest steps first, and none above `max_step`.
   uint64_t max_step = kNoStep;
-  uint64_t share = 0;  // For a reader: this node's part of the limit, or 0 if there is none.
   LH_FIELDS(m.queue, m.via, m.home, m.taker, m.claim, m.count, m.min_step, m.max_deliveries,
             m.set_aside, m.wait, m.waited, m.least_age, m.keeps_limits, m.has_swept, m.by_step,
-            m.max_step, m.share)
+            m.max_step)
 };
 
 struct DeliveredPart {
@@ -343,7 +342,8 @@ struct Inspect {
   bool announces_readers = false;  // Every node has passed them, so they replace those announced.
   bool checks_copies = false;      // It is refused if unfinished items differ from `single`.
   bool single = false;
-  LH_FIELDS(m.queue, m.min_step, m.borrows, m.partitions, m.ready_steps, m.reserving,
+  bool lacks_items = false;  // The take's last census found fewer than `ready_steps` in all.
+  LH_FIELDS(m.queue, m.min_step, m.borrows, m.partitions, m.ready_steps, m.lacks_items, m.reserving,
             m.checks_readers, m.readers, m.announces_readers, m.checks_copies, m.single)
 };
 

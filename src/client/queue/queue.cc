@@ -15,6 +15,7 @@
 #include "client/queue/queue_views.h"
 #include "client/queue/queue_writes.h"
 #include "client/reads/lookup.h"
+#include "client/writes/task_writes.h"
 
 namespace leasehold {
 
@@ -93,6 +94,18 @@ std::vector<size_t> put_with_new_names(client::Core& core, std::string_view queu
   return misnamed;
 }
 
+// A clear waits for an interrupted put to end, which could otherwise send its items again.
+class ListedPut {
+ public:
+  ListedPut(client::Core& core, std::string_view queue)
+      : prefix_(wire::queue_prefix(queue)), listed_(core.part<client::TaskWrites>(), {&key_, 1}) {}
+
+ private:
+  std::string prefix_;
+  std::string_view key_ = prefix_;
+  client::TaskWrites::Listed listed_;
+};
+
 }  // namespace
 
 Result<Queue> Client::queue(std::string_view name, const QueueOptions& options) const {
@@ -107,6 +120,7 @@ std::vector<Result<>> Queue::put_many(std::span<const QueueItem> items,
                                       const QueuePutOptions& options) const {
   constexpr int kMostNamings = 4;
   client::Core& core = *cores_->core();
+  const ListedPut listed(core, name_);
   if (options_.readers.empty()) return client::put_items(core, name_, options_, items, options);
   std::vector<Result<>> results(items.size());
   std::vector<size_t> due = client::all_indices(items.size());
@@ -122,7 +136,9 @@ std::vector<Result<bool>> Queue::put_parts(const QueueParts& parts,
 
 std::vector<Result<bool>> Queue::put_parts_of_many(std::span<const QueueParts> items,
                                                    const QueuePutOptions& options) const {
-  return client::put_parts(*cores_->core(), name_, options_, items, options);
+  client::Core& core = *cores_->core();
+  const ListedPut listed(core, name_);
+  return client::put_parts(core, name_, options_, items, options);
 }
 
 Result<> Queue::put(const QueueItem& item, const QueuePutOptions& options) const {

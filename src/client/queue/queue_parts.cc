@@ -133,7 +133,7 @@ class PartsPut {
         Endpoint* head = routes.head_of(routes.map.partition_of(hash_key(part.key)));
         if (head != nullptr && std::ranges::count(heads, head) == 0) heads.push_back(head);
       }
-      store(routes);
+      store();
       for (Endpoint* head : heads) send_confirm(call_, *head, confirm);
       if (std::exchange(must_announce_, false))
         LH_TRY(announce_readers(call_, task_.queue, task_.readers));
@@ -226,28 +226,17 @@ class PartsPut {
     return !admitted->outdated;
   }
 
-  // A part that may be renamed must not wait for its node, nor hold up the others if it has to.
-  void store(const Routes& routes) {
+  // A part that may be renamed does not wait for its node, unless that may have stored it.
+  void store() {
     const PutOptions options{{.keep = true, .ttl = task_.options.ttl}, true, task_.options.wait};
-    std::vector<Part> tried;
-    tried.reserve(left_.size());
-    for (Part& part : std::exchange(left_, {})) {
-      const bool waits = task_.may_rename && !check_holder_is_up(routes, part.partition).ok();
-      if (waits) call_.note({Errc::kUnavailable, "the item's node has failed during its put"});
-      (waits ? left_ : tried).push_back(std::move(part));
-    }
     std::vector<PutItem> puts;
-    puts.reserve(tried.size());
-    for (const Part& part : tried) puts.push_back(put_of(*part.value, part.key, options));
-    const std::vector<Attempted> attempts = attempt(puts);
+    puts.reserve(left_.size());
+    for (const Part& part : left_) puts.push_back(put_of(*part.value, part.key, options));
+    Writer writer;
+    if (task_.may_rename) writer.may_begin = check_holder_is_up;
+    const std::vector<Attempted> attempts = put_once(call_, puts, false, kNever, false, {}, writer);
+    std::vector<Part> tried = std::exchange(left_, {});
     for (size_t n = 0; n < tried.size(); ++n) settle(std::move(tried[n]), attempts[n]);
-  }
-
-  std::vector<Attempted> attempt(std::span<const PutItem> puts) {
-    if (puts.empty()) return {};
-    if (!task_.may_rename) return put_once(call_, puts, false);
-    Call once = call_.one_attempt(std::max<Duration>(wait_left(), 0s), kNever);
-    return put_once(once, puts, false);
   }
 
   // A write keeps its id through a failover, so the head tells its retry from another's repeat.

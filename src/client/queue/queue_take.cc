@@ -5,7 +5,6 @@
 #include "client/internals.h"
 #include "client/placement/placement.h"
 #include "client/queue/queue_items.h"
-#include "client/queue/queue_limit.h"
 #include "client/queue/queue_renewer.h"
 #include "client/queue/queue_stragglers.h"
 #include "client/reads/read.h"
@@ -28,7 +27,6 @@ Taking::Taking(const Client& client, std::string_view queue, const QueueOptions&
     : client_(client),
       core_(*Internals::core(client)),
       count_(count),
-      bounds_(bounds),
       options_(options),
       call_(core_, options.wait),
       taker_(core_.part<Placement>().begin_take(queue, call_.started())),
@@ -215,11 +213,6 @@ void Taking::add_request(const Routes& routes, uint16_t member, Via via, size_t 
   take.via = via;
   take.has_swept = swept_;
   take.least_age = least_age;
-  if (bounds_.limit != 0 && !options_.reader.empty()) {
-    const auto& duties = routes.duties[member];
-    const int headed = bounds_.copies == 1 ? duties.single_heads : duties.heads;
-    take.share = std::max<uint64_t>(share_of(bounds_.limit, headed, routes), 1);
-  }
   take.waited = now() - taker_.waiting_since;
   take.claim = core_.next_write_id();
   take.count = std::min({count, room, size_t{wire::kMaxTake}});
@@ -244,6 +237,7 @@ Census Taking::ask_every_node(const Routes& routes) {
   const bool is_first = !std::exchange(swept_, true);
   wire::Inspect question{.queue = take_.queue, .min_step = take_.min_step, .checks_readers = true};
   if (take_.by_step) question.ready_steps = std::min<size_t>(missing(), wire::kMostReadySteps);
+  question.lacks_items = lacks_items_;
   Census census = take_census(call_, routes, question, kSweepTimeout);
   const auto answered = [](const Census::Node& node) { return node.stats.ok(); };
   if (std::ranges::none_of(census.nodes, answered))
@@ -272,6 +266,9 @@ void Taking::sweep_by_step(const Routes& routes) {
   const Census census = ask_every_node(routes);
   const size_t most = std::min<size_t>(missing(), wire::kMostReadySteps);
   const size_t least = may_wait ? std::min(options_.at_least - had, most) : 0;
+  size_t ready = 0;
+  for (const Census::Node& node : census.nodes) ready += node.ready_steps.size();
+  lacks_items_ = ready < most;
   const LowestSteps chosen = choose_lowest_steps(census, options_.min_step, least, most);
   // The wait may have ended during the census, and a short batch be due.
   heard_.passed_over |= may_wait && boot_time() >= call_.started() + options_.wait;

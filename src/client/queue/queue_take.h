@@ -86,7 +86,6 @@ class Taking final : private Conversation {
   const Client& client_;
   Core& core_;
   size_t count_;
-  const QueueOptions& bounds_;
   const TakeOptions& options_;
   Call call_;
   Placement::Taker taker_;
@@ -95,6 +94,7 @@ class Taking final : private Conversation {
   Next next_;
   int idle_sweeps_ = 0;  // While it waits for stragglers.
   bool swept_ = false;
+  bool lacks_items_ = false;  // See wire::Inspect.
   bool asked_ = false;
   bool offered_ = false;  // In its home's last answer.
   Time asked_at_{0};

@@ -27,6 +27,7 @@ void WriteWindow::run(const Writer& writer) {
     if (writer.may_send) going = writer.may_send();
     if (!going.ok()) break;
     const Result<std::shared_ptr<const Routes>> routes = call_.core().router.routes(call_);
+    if (routes.ok() && writer.may_begin) end_those_that_may_not_begin(**routes, writer);
     if (routes.ok()) attempt(**routes);
     going = !routes.ok()                  ? Result<>(routes.error())
             : attempt_.stuck && left_ > 0 ? call_.pause()
@@ -38,6 +39,14 @@ void WriteWindow::run(const Writer& writer) {
     going = Error{Errc::kUnavailable, going.error().message, Reason::kNeverSent};
   for (size_t i = 0; i < keys_.size() && left_ > 0; ++i) {
     if (!writes_[i].done) settle(i, going.error());
+  }
+}
+
+void WriteWindow::end_those_that_may_not_begin(const Routes& routes, const Writer& writer) {
+  for (size_t i = 0; i < keys_.size(); ++i) {
+    if (writes_[i].done || writes_[i].floors.in_doubt()) continue;
+    const Result<> may = writer.may_begin(routes, routes.map.partition_of(writes_[i].hash));
+    if (!may.ok()) settle(i, may.error());
   }
 }
 

@@ -69,6 +69,7 @@ class WriteWindow : public Conversation {
   Attempt attempt_;
 
  private:
+  void end_those_that_may_not_begin(const Routes& routes, const Writer& writer);
   void attempt(const Routes& routes);
   void on_reply(size_t i, const Reply& reply) final;
   rpc::Effect effect() const final { return rpc::Effect::kLasting; }

@@ -110,11 +110,12 @@ Versions write_puts(Core& core, std::span<const PutItem> items, const Writer& wr
 
 // The keys of a brief call are its own, and are never written again.
 std::vector<Attempted> put_once(Call& call, std::span<const PutItem> items, bool keys_are_new,
-                                Time send_by, bool tentative, const Spill& spill) {
+                                Time send_by, bool tentative, const Spill& spill,
+                                const Writer& writer) {
   const KeyViews keys = keys_in(items);
   absl::InlinedVector<Maybe<Version>, 1> results(items.size());
   PutWindow window(call, keys, items, results, {keys_are_new, tentative, send_by, spill});
-  window.run({});
+  window.run(writer);
   if (!call.brief()) window.note_abandoned();
   std::vector<Attempted> attempts;
   attempts.reserve(items.size());

@@ -11,10 +11,12 @@
 
 namespace leasehold::client {
 
-// For a caller that writes under a lock, as a load does. Either may be empty.
+// For a caller with rules of its own, as a load has for its lock. Each may be empty.
 struct Writer {
   std::function<uint64_t()> new_id;
   std::function<Result<>()> may_send;  // It is asked before each attempt.
+  // It is asked before each attempt of a write that cannot have happened yet. An error ends that.
+  std::function<Result<>(const Routes&, PartitionId)> may_begin;
 };
 
 // Which reading of a head's ticks gives a write its floor.
@@ -44,7 +46,7 @@ struct Attempted {
 // Reason::kSpilt.
 std::vector<Attempted> put_once(Call& call, std::span<const PutItem> items, bool keys_are_new,
                                 Time send_by = kNever, bool tentative = false,
-                                const Spill& spill = {});
+                                const Spill& spill = {}, const Writer& writer = {});
 
 // wire::Remove explains these.
 struct RemoveItem {
