@@ -58,8 +58,11 @@ class NewHead : public testing::Test, public cluster::Links {
     for (uint16_t i = 0; i < 3; ++i)
       map->members.push_back({.id = i, .incarnation = i, .up = i != 1 || term == 1});
     map->epoch = engine_.replica.epoch() + 1;
+    map->lost_partitions = lost_partitions_;
     map->partitions.resize(kPartitions);
+    map->partitions[neighbour()] = {term, {{2, CopyState::kInSync, 1}}};
     map->partitions[item_.partition] = {term, std::move(chain)};
+    map->partitions[item_.partition].fallback.margin = 1;
     engine_.adopt(map);
     for (int tick = 0; tick < 200; ++tick) {  // The old head's leases end meanwhile.
       engine_.serve_until(kNever);
@@ -102,10 +105,12 @@ class NewHead : public testing::Test, public cluster::Links {
     cluster::Context here = context();
     return engine_.reads.contains(here, {seal_}).status;
   }
+  PartitionId neighbour() const { return (item_.partition + 1) % kPartitions; }  // Of member 2.
   uint64_t objects() const { return store_->counters()[store::kObjects]; }
 
   const wire::AssemblyId item_ = wire::AssemblyId::of("q", "item");
   const std::string seal_ = wire::seal_key("q", item_);
+  uint64_t lost_partitions_ = 0;
   ManualClock clock_;
   Service service_{clock_};
   segment::PrivateMemory memory_{segment::Geometry::for_memory(kMiB, 0)};
@@ -155,6 +160,29 @@ TEST_F(NewHeadOfAnEmptyItem, AdmitsNoRivalOfAPartThatIsStillOnItsWay) {
   cluster::Context here = context();
   EXPECT_FALSE(service_.screen(engine_.replica.lock(here, item_.partition), put));
   EXPECT_EQ(answer->status, wire::Status::kBusy);
+}
+
+class NewHeadOfAStandby : public NewHeadOfAnEmptyItem {
+ protected:
+  NewHeadOfAStandby() {
+    const std::string item = wire::ItemKey{"q"}.in(neighbour(), Hashing::kByGroup);
+    copy(wire::standby_key(item, item_.partition, Hashing::kByGroup), {.keep = true});
+  }
+};
+
+TEST_F(NewHeadOfAStandby, DeliversItAsNew) {
+  take_over();
+  const wire::Delivery taken = take();
+  ASSERT_EQ(taken.items.size(), 1U);
+  EXPECT_FALSE(taken.items[0].redelivered);
+}
+
+TEST_F(NewHeadOfAStandby, SaysRedeliveredIfItsItemMayHaveBeenLost) {
+  lost_partitions_ = 1;
+  take_over();
+  const wire::Delivery taken = take();
+  ASSERT_EQ(taken.items.size(), 1U);
+  EXPECT_TRUE(taken.items[0].redelivered);
 }
 
 TEST_F(NewHead, FinishesARemovalThatTheOldOneBegan) {

@@ -2,8 +2,6 @@
 #include <future>
 #include <set>
 
-#include "client/internals.h"
-#include "client/writes/write.h"
 #include "cluster.h"
 #include "support/queues.h"
 #include "support/raw.h"
@@ -66,14 +64,9 @@ class QueueAcrossNodes : public ClusterTest {
     }));
     while (count-- > 0) {
       const wire::ItemKey key{.queue = "rollouts", .id = ++items_};
-      put_item(key.in(partition - map.partitions.begin(), map.hashing), "item");
+      put_under_a_queues_key(*client_, key.in(partition - map.partitions.begin(), map.hashing),
+                             "item");
     }
-  }
-
-  // A plain put would refuse its key.
-  void put_item(std::string_view key, std::string_view value) const {
-    const PutItem item{key, as_bytes(value), {{.keep = true}}};
-    must(client::write_puts(*client::Internals::core(*client_), {&item, 1})[0]);
   }
 
   // Whether this done is the one that succeeds.
@@ -212,7 +205,7 @@ TEST_F(QueueAcrossNodes, ARetryOfADoneFromBeforeAMergeGetsAFinalAnswer) {
   ASSERT_EQ(get(neighbour), std::nullopt);  // The client needs the map before its only seed dies.
   for (const size_t node : chain) nodes_[node]->pause();
   for (const size_t node : chain) nodes_[node]->kill();
-  put_item(neighbour, "on fresh copies");
+  put_under_a_queues_key(*client_, neighbour, "on fresh copies");
   for (const size_t node : chain) nodes_[node]->launch();
   ASSERT_TRUE(eventually([&] { return settled(); }));
   wire::Status status{};

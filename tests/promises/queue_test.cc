@@ -8,8 +8,6 @@
 #include <thread>
 
 #include "base/mutex.h"
-#include "client/internals.h"
-#include "client/writes/write.h"
 #include "support/proxy.h"
 #include "support/queues.h"
 #include "support/raw.h"
@@ -63,9 +61,7 @@ TEST_P(WorkQueue, AnItemThatAnEarlierReleaseBeganIsFinishedAtTheLimitAndStaysDon
     const QueueItem item{as_bytes(value)};
     return must(limited.put_parts({"p", 2, {&part, 1}, {&item, 1}})[0]);
   };
-  const std::string first = key_of("a");
-  const PutItem begun{first, as_bytes(value), {{.keep = true}}};
-  must(client::write_puts(*client::Internals::core(*client_), {&begun, 1})[0]);
+  put_under_a_queues_key(*client_, key_of("a"), value);
   EXPECT_TRUE(put("b"));
   EXPECT_TRUE(must(client_->contains(key_of("b"))));
 
@@ -314,7 +310,7 @@ TEST_F(LateWrites, ARetryOfADoneDoesNotSucceedBesideAnothersReceipt) {
     return raw_->call(wire::Finish{.id = 7, .floor = first, .key = key_}).header.status ==
            wire::Status::kOk;
   }));
-  put(key_, "x", {{.keep = true}});
+  put_under_a_queues_key(*client_, key_, "x");
   Batch batch = take_exactly(*queue_, 1);
   ASSERT_EQ(finish(batch).size(), 1);
   const wire::Finish retry{.id = 7, .floor = floor_now(), .first_floor = first, .key = key_};

@@ -1,5 +1,7 @@
 #include "queue_history.h"
 
+#include "wire/item_key.h"
+
 namespace leasehold::sim {
 namespace {
 
@@ -7,6 +9,18 @@ namespace {
 bool met_a_loss(const ItemHistory& item, const History& keys) {
   return std::any_of(item.keys.begin(), item.keys.end(),
                      [&](const std::string& key) { return !keys.keys.at(key).losses.empty(); });
+}
+
+bool has_a_silent_standby(const ItemHistory& item) {
+  const auto is_standby = [](const Handout& each) {
+    return wire::ItemKey::parse(each.key)->standby;
+  };
+  return std::ranges::any_of(item.handouts, [&](const Handout& later) {
+    return is_standby(later) && !later.redelivered &&
+           std::ranges::any_of(item.handouts, [&](const Handout& earlier) {
+             return !is_standby(earlier) && !earlier.unread && earlier.got < later.asked;
+           });
+  });
 }
 
 const char* broken_by(const Handout& earlier, const Handout& later, const History& keys) {
@@ -23,6 +37,7 @@ const char* broken_by(const Handout& earlier, const Handout& later, const Histor
 const char* broken_by(const ItemHistory& item, const History& keys) {
   if (item.put == Call::Answer::kRefused && !item.handouts.empty())
     return "was refused, and yet delivered";
+  if (has_a_silent_standby(item)) return "was delivered again as a standby, which did not say so";
   if (met_a_loss(item, keys)) return nullptr;
   if (item.dones.size() > 1) return "was done twice";
   if (item.put == Call::Answer::kYes && item.dones.empty() && !item.done_in_doubt && !item.stale &&

@@ -1,6 +1,8 @@
 // Shorthand for tests of work queues.
 #pragma once
 
+#include "client/internals.h"
+#include "client/writes/write.h"
 #include "support/fixture.h"
 
 namespace leasehold::support {
@@ -44,6 +46,13 @@ inline Batch take_exactly(const Queue& queue, size_t count) {
 inline Texts sorted(Texts texts) {
   std::sort(texts.begin(), texts.end());
   return texts;
+}
+
+// A plain put would refuse it.
+inline void put_under_a_queues_key(const Client& client, std::string_view key,
+                                   std::string_view value) {
+  const PutItem item{key, as_bytes(value), {{.keep = true}}};
+  must(client::write_puts(*client::Internals::core(client), {&item, 1})[0]);
 }
 
 }  // namespace leasehold::support
