@@ -9,13 +9,13 @@ from leasehold._errors import Error
 def describe(error: BaseException, context: str, *, otherwise: type[Error]) -> list[str]:
     """An error that is not the package's own is raised as `otherwise`."""
     text = f"{context}: {str(error) or type(error).__name__}"
-    if isinstance(error, Error):
-        return [type(error).__name__, text, error.reason or ""]
-    return [otherwise.__name__, text, ""]
+    if not isinstance(error, Error):
+        return [otherwise.__name__, text]
+    return [type(error).__name__, text, *filter(None, [error.reason])]
 
 
 def rebuild(description: Sequence[str]) -> Error:
-    kind, text, reason = description
+    kind, text, *reason = description
     error: Error = getattr(_errors, kind)(text)
-    error.reason = reason or None
+    error.reason = reason[0] if reason else None
     return error

@@ -27,7 +27,7 @@ _CPP_BUILDS = {
     "tsan": ("build/tsan", ("release-only", "no-threads"), 2),
 }
 # Tests that would come near the limit of 600 s, and into how many jobs each is split.
-_CPP_PARTS = {"cpp/control_simulation": 2, "tsan/cluster": 3, "tsan/store": 3}
+_CPP_PARTS = {"cpp/control_simulation": 2, "tsan/cluster": 3, "tsan/control": 3, "tsan/store": 3}
 # A test with one of these labels computes on one thread, and reads no real clock.
 _ONE_CORE_LABELS = {"no-threads", "one-core"}
 _CHAOS = {
