@@ -6,16 +6,16 @@ from leasehold import _errors
 from leasehold._errors import Error
 
 
-def describe(error: BaseException, context: str, *, otherwise: type[Error]) -> list[str]:
+def describe(error: BaseException, *, otherwise: type[Error], context: str = "") -> list[str]:
     """An error that is not the package's own is raised as `otherwise`."""
-    text = f"{context}: {str(error) or type(error).__name__}"
+    text = context + (str(error) or type(error).__name__)
     if not isinstance(error, Error):
         return [otherwise.__name__, text]
     return [type(error).__name__, text, *filter(None, [error.reason])]
 
 
-def rebuild(description: Sequence[str]) -> Error:
+def rebuild(description: Sequence[str], context: str = "") -> Error:
     kind, text, *reason = description
-    error: Error = getattr(_errors, kind)(text)
+    error: Error = getattr(_errors, kind)(context + text)
     error.reason = reason[0] if reason else None
     return error

@@ -25,8 +25,7 @@ def errors_shared(all_gather: AllGather) -> Iterator[None]:
     try:
         yield
     except Exception as error:
-        context = "another rank's fetch failed"
-        all_gather(_shared_errors.describe(error, context, otherwise=InvalidArgument))
+        all_gather(_shared_errors.describe(error, otherwise=InvalidArgument))
         raise
 
 
@@ -107,7 +106,7 @@ class Fetch:
     def _agree(self, vote: object) -> set[object]:
         votes = self._all_gather(vote)
         for failure in (each for each in votes if isinstance(each, list | tuple)):
-            raise _shared_errors.rebuild(failure)
+            raise _shared_errors.rebuild(failure, "another rank's fetch failed: ")
         return set(votes)
 
     def _choose(self, sizes: list[int], index: bytes) -> list[Runs] | str:

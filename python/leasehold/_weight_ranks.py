@@ -88,7 +88,9 @@ class _Rank:
         self._sent, self._sent_at = values, time.monotonic()
 
     def _put_error(self, keys: Sequence[str], error: BaseException) -> None:
-        failure = _shared_errors.describe(error, f"rank {self._seat.rank}", otherwise=Unavailable)
+        failure = _shared_errors.describe(
+            error, otherwise=Unavailable, context=f"rank {self._seat.rank}: "
+        )
         with own_steps(Error):
             self._put(dict.fromkeys(keys, {"error": failure}))  # noqa: RUF024
 
