@@ -65,7 +65,7 @@ HeldReads Outcomes::held_reads() {
 
 void Outcomes::count(std::optional<HeldSignals>& signals, bool is_awaited) {
   HeldReads reads = held_reads();
-  reads.join_twins();
+  reads.join_twins(read_so_far_);
   late_.clear();
   late_keys_.clear();
   if (reads.empty() || leave_to_function(result_, reads)) return;
@@ -79,6 +79,7 @@ void Outcomes::count(std::optional<HeldSignals>& signals, bool is_awaited) {
     late_.push_back(read.place == kAlone ? 0 : read.place);
     late_keys_.push_back(keys_[late_.back()]);
   }
+  if (!has_used_reads_) read_so_far_.clear();
   if (late_.empty()) return;
   const Time now = boot_time();
   late_since_ = std::min(late_since_, now);

@@ -53,6 +53,7 @@ class Outcomes {
   std::vector<std::string_view> late_keys_;
   std::vector<Maybe<Lease>> leases_;  // Of this run.
   std::optional<Client> client_;      // Set once there have been reads to count.
+  std::vector<std::shared_ptr<client::Holding>> read_so_far_;
   Time late_since_ = kNever;
   bool has_used_reads_ = false;
   bool has_failed_ = false;

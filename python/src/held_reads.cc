@@ -41,11 +41,10 @@ void HeldReads::add(HeldReads others) {
   others.deal_out([&](const std::string&, const Lease&) -> HeldReads& { return *this; });
 }
 
-void HeldReads::join_twins() {
-  std::vector<client::Holding*> holdings;
-  holdings.reserve(got_.size());
-  for (const Got& each : got_) holdings.push_back(&client::Internals::holding(each.lease));
-  client::join_twins(holdings);
+void HeldReads::join_twins(std::vector<std::shared_ptr<client::Holding>>& earlier) {
+  for (const Got& each : got_)
+    earlier.push_back(client::Internals::holding(each.lease).shared_from_this());
+  client::join_twins(earlier);
 }
 
 void HeldReads::add_under(nb::handle lease, uint64_t offset, size_t item) {

@@ -25,7 +25,8 @@ class HeldReads {
   // The read of a get, whose lease ends either way. See kAlone for `place`.
   void add(const Client& client, std::string key, Lease lease, size_t place, Origin origin = {});
   void add(HeldReads others);
-  void join_twins();  // Among the reads of one call. See client::join_twins().
+  // Adds its leases to those of the call's `earlier` reads. See client::join_twins().
+  void join_twins(std::vector<std::shared_ptr<client::Holding>>& earlier);
   // A read that is about to be made under a leasehold.Lease. Its release waits for the outcome.
   // `item` is its place in the call.
   void add_under(nanobind::handle lease, uint64_t offset, size_t item = 0);

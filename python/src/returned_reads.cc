@@ -67,7 +67,8 @@ void ReturnedReads::count(const nb::list& results) {
       results[reads[i].place] = lease.ok() ? nb::none() : make_exception(lease.error());
     }
   }
-  held.join_twins();
+  std::vector<std::shared_ptr<client::Holding>> earlier;
+  held.join_twins(earlier);
   count_or_hold(results, std::move(held));
   std::move(keep_for_next_time).Cancel();
   client_.reset();

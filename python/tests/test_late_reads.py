@@ -87,6 +87,20 @@ def test_a_key_that_a_batch_has_twice_leaves_the_other_readers_read(client, get_
     assert reads_left(client) == {"key": 1}
 
 
+def test_a_repeat_that_came_too_late_shares_the_read_of_the_newer_value(client, rival):
+    def allocate(size):
+        if size == len(b"old"):
+            assert rival.get("key") == b"old"
+            rival.put("key", b"newer", reads=2)
+        return bytearray(size)
+
+    client.put("key", b"old", reads=1)
+    keys = ["key", *["none"] * 2000, "key"]  # A batch is looked up a part at a time.
+    values = client.get_many(keys, allocate=allocate)
+    assert values[0] == values[-1] == b"newer"
+    assert reads_left(client) == {"key": 1}
+
+
 def test_a_key_that_a_batch_has_twice_is_read_once(client, get_many):
     client.put("key", b"x", reads=1)
     assert get_many(["key", "key"]) == [b"x", b"x"]

@@ -125,6 +125,12 @@ class ReadCounts : public OneNode {
         ->status;
   }
 
+  void note_a_read() {
+    adopt(with_old_copy(2, {in_sync(2), joining(0, 2)}), 1);
+    const AddedCount read{8 | AddedCount::kUnheard, first_version(2) + 8};
+    EXPECT_EQ(hear_count(8, {1, 1, 1, 0, 1, 0, {read}}), Status::kOk);
+  }
+
   std::shared_ptr<Answer> take_page(wire::Consumptions page) {
     page.partition = key_.partition();
     page.term = term_;
@@ -793,9 +799,51 @@ TEST_F(ReadCounts, ALastReadFreesThatVersionAndNoOther) {
   EXPECT_EQ(look_up(), Status::kOk);
 }
 
-TEST_F(ReadCounts, AStandInThatLacksTheValueAsksForIt) {
+TEST_F(ReadCounts, AStandInThatLacksTheValueAddsItsReadsToAFillThatTheyPassed) {
+  note_a_read();
+  write({.origin = Origin::kFill, .retention = {.reads = 3}, .version = kVersion});
+  EXPECT_EQ(tally(), (Tally{1, 1, 1}));
+}
+
+TEST_F(ReadCounts, SoDoesOneThatHeadsTheMergeOfAnOldCopy) {
+  note_a_read();
+  adopt(merging(3, {in_sync(0, 2), in_sync(3, 3)}));
+  write({.origin = Origin::kRestore, .retention = {.reads = 3}, .version = kVersion});
+  EXPECT_EQ(numbers_of(sent_.tally), (Tally{1, 1, 1}));
+}
+
+TEST_F(ReadCounts, AStandInAsksForTheValueOfATallyThatNotesCannotStandFor) {
   adopt(with_old_copy(2, {in_sync(2), joining(0, 2)}), 1);
-  EXPECT_EQ(hear_count(8, {1, 1, 1}), Status::kNoCopy);
+  EXPECT_EQ(hear_count(8, {.ended = 1, .spent = 1}), Status::kNoCopy);
+}
+
+TEST_F(ReadCounts, CountsPassTheFillOfTheirValueAndOtherWritesDoNot) {
+  store_as_head({.reads = 2});
+  adopt(with_old_copy(3, {in_sync(0), joining(2, 3)}), 1);
+  ASSERT_EQ(sent_.origin, Origin::kFill);
+  const auto put = write({.id = 2});
+  for (const Kind kind : {Kind::kCount, Kind::kRemove}) {
+    const auto answer = begin(count_of(lease()));
+    EXPECT_EQ(sent_.kind, kind);
+    next_copy_answers(Status::kOk);
+    EXPECT_EQ(answer->status, Status::kOk);
+  }
+  EXPECT_EQ(sent_.kind, Kind::kRemove);
+  EXPECT_EQ(put->status, std::nullopt);
+}
+
+TEST_F(ReadCounts, ARepeatCostsAWriteOnlyIfTheCountWasNeverAcknowledged) {
+  store_as_head({.reads = 9});
+  const wire::Count count = count_of(lease());
+  begin(count);
+  next_copy_answers(Status::kFull);
+  const auto repeat = begin(again(count));
+  EXPECT_EQ(repeat->status, std::nullopt);
+  next_copy_answers(Status::kOk);
+  const wire::Count next = count_of(lease());
+  EXPECT_EQ(complete(next), Status::kOk);
+  EXPECT_EQ(begin(again(next))->status, Status::kOk);
+  EXPECT_EQ(tally(), (Tally{2, 2, 2}));
 }
 
 TEST_F(ReadCounts, ACountIsNotAcknowledgedUntilTheStandInHasTheValue) {

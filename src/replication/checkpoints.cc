@@ -170,7 +170,7 @@ bool replaces(const CheckpointPage& page, const CheckpointPage& earlier) {
 void drop_tombstones(const Locked& at, const CheckpointPage& page, std::string_view text) {
   std::vector<std::string>& marks = at.partition.checkpoint.marks;
   for (const Object entry : entries_under(at, page, false)) {
-    if (entry.key() == text) continue;
+    if (entry.key() == text || is_note_key(entry.key())) continue;
     if (entry.kind() == KeyKind::kMark) {
       marks.emplace_back(entry.key());
     } else if (const auto earlier = CheckpointPage::in(entry.key());

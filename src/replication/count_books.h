@@ -61,6 +61,10 @@ struct CountBooks {
 
   std::vector<OwedCount> owed;
   Time told_at{0};
+
+  // A count up to that version may be in this head's tally, and not in the other copies'. So may
+  // any that an earlier process took.
+  absl::flat_hash_map<PartitionId, Version> newest_in_doubt;
 };
 
 }  // namespace leasehold::replication

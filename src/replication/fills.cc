@@ -8,6 +8,7 @@
 #include "replication/owed_counts.h"
 #include "replication/range_tombstones.h"
 #include "replication/read_counts.h"
+#include "replication/read_notes.h"
 #include "replication/stuck_merges.h"
 
 namespace leasehold::replication {
@@ -31,7 +32,8 @@ bool is_superseded(const Locked& at, const Operation& op, Object entry) {
 bool removes_nothing(const Locked& at, const Pending& remove) {
   return remove.op.kind == Kind::kRemove && at.role().layers.count == 1 &&
          at.role().given_up_in() == 0 && remove.op.term == at.role().term &&
-         !at.shard.find(remove.key()) && !is_page_key(remove.op.key) && !is_mark_key(remove.op.key);
+         !at.shard.find(remove.key()) && !is_page_key(remove.op.key) &&
+         !is_note_key(remove.op.key) && !is_mark_key(remove.op.key);
 }
 
 // Answers come in the order of the fills, by when their values have left the cache.
@@ -57,7 +59,9 @@ bool holds_already(const Locked& at, const Operation& op, const Key& key) {
 Verdict begin_fill(const Locked& at, Pending& pending) {
   const Object entry = at.shard.find(pending.key());
   if (!entry || at.role().voids(entry.version())) return Status::kOk;
-  if (entry.state() == store::State::kTombstone && is_note_key(entry.key())) return Status::kOk;
+  if (entry.state() == store::State::kTombstone && is_note_key(entry.key()) &&
+      !ReadNote::in(entry.key()))
+    return Status::kOk;
   Operation& op = pending.op;
   op.version = entry.version();
   if (!at.shard.readable(entry) || at.is_void(entry)) {
@@ -133,6 +137,7 @@ Verdict screen_fill(const Locked& at, Pending& pending) {
     if (removes_nothing(at, pending)) return Status::kOk;
     if (const Verdict verdict = apply_range_tombstones(at, pending)) return verdict;
   }
+  if (op.kind == Kind::kPut && op.retention.reads > 0) add_noted_reads(at, pending);
   if (is_superseded(at, op, at.shard.find(pending.key()))) {
     LH_PROBE("chain.repair_superseded");
     return merge_tally(at, pending);

@@ -36,7 +36,7 @@ void tell_head(const Locked& at, OwedCount& count) {
 }
 
 // It follows kNoteTag, in the key of a tombstone.
-struct ReadNote {
+struct OldNote {
   uint64_t hash = 0;
   Version version = 0;
   uint32_t lease = 0;
@@ -98,7 +98,7 @@ void recover_read_notes(const store::Shard& shard, CountBooks& books) {
   for (uint32_t id = 0; id < shard.table().slots_used(); ++id) {
     const store::Object entry = shard.table().at(id);
     if (entry.state() != store::State::kTombstone || !is_note_key(entry.key())) continue;
-    ReadNote note;
+    OldNote note;
     if (wire::decode(entry.key().substr(kNoteTag.size()), note) && note.verified &&
         hash_key(note.key) == note.hash)
       found_left[{std::string(note.key), note.version}].push_back(note.reads_left);

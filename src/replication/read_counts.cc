@@ -4,6 +4,7 @@
 #include "replication/claims.h"
 #include "replication/gone_values.h"
 #include "replication/owed_counts.h"
+#include "replication/read_notes.h"
 #include "replication/rival_reads.h"
 #include "replication/tallies.h"
 
@@ -103,12 +104,26 @@ bool store_over_dead_readers(const Locked& at, Object object, Tally tally, const
   return store_tally(at, object, stored, {}) && store_tally(at, object, tally, count.counting.hold);
 }
 
+Version& newest_in_doubt(const Locked& at) {
+  return at.extras.counts.newest_in_doubt.try_emplace(at.id, at.state().last_version).first->second;
+}
+
+// Whether it was added in this term, and every copy has said that it has the count.
+bool was_acknowledged(const Locked& at, const Operation& count, const Tally& tally) {
+  const Version sure_above = std::max(newest_in_doubt(at), first_version(at.role().term));
+  const auto listed =
+      std::ranges::find_if(tally.latest, [&](AddedCount each) { return each.is(count.id); });
+  if (count.id == 0 || count.counting.heard || listed == tally.latest.end()) return false;
+  return listed->version > sure_above;
+}
+
 Verdict count_at_head(const Locked& at, Pending& pending, Object object) {
   Operation& op = pending.op;
   const Counting& counting = op.counting;
   const uint32_t reads = object.terms().reads;
   Tally tally = tally_of(at, object);
   tally.known = std::max(tally.known, reads - std::min(reads, counting.most_left));
+  if (was_acknowledged(at, op, tally)) return Status::kOk;
   const Standing standing = standing_of(op, tally, reads);
   if (standing == Standing::kUnknown) return Status::kTooOld;
   if (standing == Standing::kNeedsFloor) {
@@ -145,7 +160,8 @@ Verdict count_at_follower(const Locked& at, Pending& pending) {
     at.shard.note_remote_lease(object);
     return adopt_tally(at, object, op.tally, op.counting.hold) ? Verdict{} : Status::kFull;
   }
-  if (at.role().joining() && at.role().may_fall_back) pending.result = Status::kNoCopy;
+  if (at.role().joining() && at.role().may_fall_back && !note_reads(at, pending))
+    pending.result = Status::kNoCopy;
   return std::nullopt;
 }
 
@@ -181,10 +197,18 @@ Verdict apply_count(const Locked& at, Pending& pending) {
   return verdict;
 }
 
+void note_answer_to_count(const Locked& at, const Pending& pending, Status status) {
+  if (pending.origin == Origin::kClient && pending.op.counting.of != 0 && pending.op.version != 0 &&
+      status != Status::kOk && status != Status::kAbsent)
+    newest_in_doubt(at) = at.state().last_version;
+}
+
 bool bring_value_along(const Locked& at, Pending& pending) {
   Operation& op = pending.op;
   const Object object = counted_version(at, at.find(pending.key()), op.counting.of);
-  if (!object || pending.origin != Origin::kClient || !at.role().next) return false;
+  if (!object || pending.origin != Origin::kClient || !at.role().next ||
+      pending.passed_fill != nullptr)
+    return false;
   LH_PROBE("counts.value_brought_along");
   op.kind = Kind::kPut;
   op.id = 0;

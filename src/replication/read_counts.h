@@ -20,7 +20,9 @@ bool takes_counts(const Locked& at);
 
 // It may turn the operation into a remove, which is then still to be applied.
 Verdict apply_count(const Locked& at, Pending& pending);
-// For a count that a joiner has no value for. Says whether it has turned it into a put of that.
+void note_answer_to_count(const Locked& at, const Pending& pending, Status status);
+// For a count that a joiner has no value for, and could not note. Says whether it has turned it
+// into a put of that.
 bool bring_value_along(const Locked& at, Pending& pending);
 
 // For a value that is here already, and that the copy before has sent word of. False if it has no

@@ -11,6 +11,7 @@
 #include "replication/misses.h"
 #include "replication/range_tombstones.h"
 #include "replication/read_counts.h"
+#include "replication/read_notes.h"
 #include "replication/removal_record.h"
 #include "replication/retries.h"
 #include "replication/rival_reads.h"
@@ -197,6 +198,7 @@ Verdict apply_remove(const Locked& at, Pending& pending) {
     pending.result = Status::kOk;
   }
   if (op.consumes) log_reads(at, op);
+  add_late_read(at, pending);
   if (!op.consumes && at.role().merging != 0) {
     if (const Object value = at.shard.find(pending.key());
         at.shard.readable(value) && value.counted())

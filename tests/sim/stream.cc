@@ -66,14 +66,12 @@ size_t Stream::share_of(size_t size) {
 }
 
 ssize_t Stream::send(std::span<const iovec> parts, bool corked) {
-  if (ended_ || !socket_ || full_) host_.wiretap.held_back();
   if (ended_) return failure(EPIPE);
   if (!socket_ || full_) return failure(EAGAIN);
   const size_t before = unsent_.size();
   for (const iovec& part : parts) unsent_.append(static_cast<char*>(part.iov_base), part.iov_len);
   const size_t taken = share_of(unsent_.size() - before);
   full_ = before + taken < unsent_.size();
-  if (full_) host_.wiretap.held_back();
   if (full_) after(host_.fleet.network.delay(), &Stream::drain);
   unsent_.resize(before + taken);
   corked_ = corked;

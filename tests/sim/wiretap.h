@@ -29,8 +29,6 @@ class Wiretap {
   virtual ~Wiretap() = default;
   virtual void sent(const Request& request) = 0;
   virtual void heard(const Request& request, const wire::Frame& reply) = 0;
-  // A connection has not taken all that it was given, so the rest may never be seen to leave.
-  virtual void held_back() {}
   virtual void dialled() {}
 };
 

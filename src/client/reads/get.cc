@@ -182,8 +182,8 @@ class UncountedReads {
   Indices count(Call& call, std::vector<Maybe<uint64_t>>& sizes) {
     const FoundList reads = std::exchange(reads_, {});
     absl::InlinedVector<client::Holding*, client::kFewKeys> holdings;
-    for (const Found& read : reads) holdings.push_back(read.holding.get());
-    client::join_twins(holdings);
+    for (const Found& read : reads) holdings.push_back(all_.emplace_back(read.holding).get());
+    client::join_twins(all_);
     client::release_all(call.core(), holdings);
     Indices late;
     for (const Found& read : reads) {
@@ -198,11 +198,14 @@ class UncountedReads {
       sizes[read.index] = std::optional<uint64_t>();
       late.push_back(read.index);
     }
+    if (!any_may_have_counted_) all_.clear();
     return late;
   }
 
  private:
   FoundList reads_;
+  absl::InlinedVector<std::shared_ptr<client::Holding>, 1>
+      all_;  // Those that have been counted too.
   bool any_may_have_counted_ = false;
 };
 

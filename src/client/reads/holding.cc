@@ -436,16 +436,15 @@ void Holding::abandon() {
   send(claim);
 }
 
-void join_twins(std::span<Holding* const> holdings) {
-  if (holdings.size() < 2) return;
+void join_twins(std::span<const std::shared_ptr<Holding>> reads) {
+  if (reads.size() < 2) return;
   absl::flat_hash_map<std::pair<std::string_view, Version>, const Holding*> firsts;
-  for (Holding* holding : holdings) {
-    if (!holding->whole_read()) continue;
-    const auto [first, is_new] =
-        firsts.try_emplace({holding->key, holding->grant.version}, holding);
+  for (const std::shared_ptr<Holding>& read : reads) {
+    if (!read->whole_read() || read->outcome() == ReadOutcome::kTooLate) continue;
+    const auto [first, is_new] = firsts.try_emplace({read->key, read->grant.version}, read.get());
     if (is_new) continue;
-    holding->forget_read();
-    holding->twin = first->second->shared_from_this();
+    read->forget_read();
+    read->twin = first->second->shared_from_this();
   }
 }
 

@@ -142,9 +142,9 @@ class Holding : public std::enable_shared_from_this<Holding> {
   std::mutex pinning_;  // Keeps the janitor's set in step with pins_.
 };
 
-// A call that names a key twice is one reader. This leaves one read of each version to count. The
-// holdings must be shared.
-void join_twins(std::span<Holding* const> holdings);
+// A call that names a key twice is one reader. This leaves one read of each version to count,
+// among all that the call has made so far.
+void join_twins(std::span<const std::shared_ptr<Holding>> reads);
 // These send one message to each node.
 void release_all(Core& core, std::span<Holding* const> holdings);
 void hand_over_all(Core& core, std::span<Holding* const> holdings);

@@ -1,5 +1,7 @@
 #include "client/reads/lease_renewer.h"
 
+#include "base/units.h"
+#include "client/core/log_line.h"
 #include "client/core/round.h"
 #include "client/reads/holding.h"
 
@@ -17,6 +19,15 @@ Time renewal_time(const Holding& holding) {
 
 Duration retry_gap(const Holding& holding) {
   return std::clamp<Duration>(holding.grant.ttl / 32, 5ms, kLookEvery);
+}
+
+// The program may be using those bytes, and make no further call that could fail.
+void report_lapse(const Holding& holding) {
+  if (!holding.was_mapped) return;
+  log_line(
+      fmt::format("the lease of a view of {} on {} could not be renewed, so the view may show "
+                  "other bytes from now on",
+                  format_size(holding.grant.size), holding.endpoint.address()));
 }
 
 // Views come first, since their bytes are in use. The order owes nothing to addresses, so that a
@@ -78,8 +89,11 @@ class LeaseRenewer::Renewals final : public Conversation {
     Holding* const holding = due_[i].holding;
     if (renewer_.asked_for_.contains(holding) && holding->grant.token == due_[i].first_token) {
       if (granted) holding->replace(due_[i].token, fresh, asked_at_, to_tell_);
-      if (const auto entry = renewer_.renewed_.find(holding); entry != renewer_.renewed_.end())
-        entry->second = holding->token() == due_[i].token ? kNever : renewal_time(*holding);
+      if (const auto entry = renewer_.renewed_.find(holding); entry != renewer_.renewed_.end()) {
+        const bool has_lapsed = holding->token() == due_[i].token;
+        if (has_lapsed && entry->second != kNever) report_lapse(*holding);
+        entry->second = has_lapsed ? kNever : renewal_time(*holding);
+      }
     } else if (granted && renewer_.core_.options.release) {
       to_tell_.push_back({fresh});
     }
@@ -126,6 +140,7 @@ Time LeaseRenewer::renew_due(rpc::Executor& executor) {
   for (auto& [holding, when] : renewed_) {
     if (now >= when) {
       when = holding->check(now).ok() ? now + retry_gap(*holding) : kNever;
+      if (when == kNever) report_lapse(*holding);
       if (when != kNever && !renewing_.contains(&holding->endpoint))
         due[&holding->endpoint].push_back(holding);
     }

@@ -4,8 +4,6 @@ the read and never confirms it, so the release gives False and the trainer disca
 reads those again, and so uses the evaluator's reads. In the control the nodes are half full.
 """
 
-# marks: open
-
 import time
 
 from tests.bugs import rig
