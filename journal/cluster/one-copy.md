@@ -62,5 +62,6 @@ Reads are the limit. A batch of 64 keys now meets about 39 nodes, where it met 2
 
 ## What is left
 
+- The end of the wait [no longer destroys the values](absent-copies.md).
 - A node that was down made every listing partial and refused every save. The map [now lists the prefixes](../testing/one-copy-as-a-user.md) that have such values, so only those wait.
 - A named item's node follows from its name, so it crosses the network, and cannot go round a node that is down.

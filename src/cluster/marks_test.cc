@@ -50,6 +50,28 @@ TEST_F(Marks, AChainAboveALayerRestoresNoValueThatItsMarkCovers) {
   EXPECT_FALSE(entry() && entry().state() == store::State::kLive);
 }
 
+TEST_F(Marks, AboveALayerManyShareATombstoneAndEachStillCovers) {
+  adopt({2, {in_sync(1, 2), in_sync(0, 2)}, {{in_sync(2)}}});
+  write_mark("ke", 2, Origin::kChain);
+  EXPECT_EQ(marks_until_refused(5000), 5001);
+  EXPECT_LT(store::Guard(*store_).lock(store::shard_of(key_.partition())).tombstones(), 100);
+  adopt(merging(4, {in_sync(0, 2)}));
+  write({.origin = Origin::kRestore, .version = first_version(1) + 1});
+  EXPECT_NE(entry().state(), store::State::kLive);
+}
+
+TEST_F(Marks, OneSearchOfThePartitionServesAllThatAMergeBrings) {
+  adopt({1, {in_sync(1), in_sync(0)}});
+  for (int i = 0; i < 5000; ++i) ASSERT_EQ(put_another_key(), Status::kOk);
+  adopt(merging(4, {in_sync(0)}));
+  int rounds = 0;
+  for (bool busy = true; std::exchange(busy, false); ++rounds) {
+    for (int i = 0; i < 20; ++i)
+      busy |= write_mark("other" + std::to_string(i), 2, Origin::kRestore)->status == Status::kBusy;
+  }
+  EXPECT_LE(rounds, 3);  // A search takes five steps.
+}
+
 TEST_F(Marks, AMergeTakesAMarkOnlyOnceTheWholeChainHasDroppedWhatItCovers) {
   adopt(merging(4, {in_sync(0), in_sync(1)}));
   write({.origin = Origin::kRestore, .version = first_version(1) + 1});

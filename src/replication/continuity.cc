@@ -142,8 +142,8 @@ void account_for(const Locked& at, const Pending& write) {
         filler != filler_of(at.role()))
       filler.reset();
     is_own_page(at, write) ? note_page(at, key.text) : break_continuity(at);
-  } else if (const auto mark = wire::PrefixMark::in(key.text)) {
-    note(at, *mark);
+  } else if (is_mark_key(key.text)) {
+    for (const wire::PrefixMark& mark : marks_in(key.text)) note(at, mark);
   } else if (!at.role().missed_writes() || !at.shard.find(key)) {
     note(at, key);
   }

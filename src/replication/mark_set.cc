@@ -41,6 +41,8 @@ std::vector<PrefixMark> marks_in(std::string_view key) {
 std::optional<PrefixMark> mark_of_item(std::string_view key, Term term) {
   if (const auto part = wire::PartKey::parse(key))
     return item_mark(part->queue, part->assembly().hash, term);
+  if (const auto reservation = wire::ReservationKey::parse(key))
+    return item_mark(reservation->queue, reservation->assembly().hash, term);
   if (const auto item = wire::ItemKey::parse(key); item && item->seal)
     return item_mark(item->queue, item->id, term);
   return std::nullopt;

@@ -15,7 +15,7 @@ namespace leasehold::replication {
 std::vector<wire::PrefixMark> marks_in(std::string_view key);
 
 // Covers every key of the named item that this key belongs to, from before the term. Nothing if the
-// key is not a part, a seal or a ticket.
+// key is not a part, a reservation, a seal or a ticket.
 std::optional<wire::PrefixMark> mark_of_item(std::string_view key, Term term);
 
 class MarkSet {

@@ -23,6 +23,7 @@ constexpr double kCrowdedHeap = 0.75;
 // merge indexes them all in one step.
 constexpr uint64_t kShortRecord = 8;
 constexpr uint64_t kLongestRecord = 16384;
+constexpr double kShareOfRecords = 0.25;  // Of a shard's slots and heap, for all its partitions.
 constexpr Duration kLongestMembership = 5s;
 
 uint64_t spare_slots(const Locked& at) {
@@ -440,7 +441,8 @@ bool Replica::has_room_for_mark(const Locked& at) const {
 bool Replica::has_room_on_record(const Locked& at) const {
   const uint64_t size = at.shard.tombstones(at.id);
   if (size < kShortRecord || at.partition.sweep_cursor != kEndPosition) return true;
-  return heap_in_use(at) < kHeapForRecords &&
+  return heap_share(at, at.shard.single_tombstone_bytes()) < kShareOfRecords &&
+         at.shard.table().share_of(at.shard.single_tombstones()) < kShareOfRecords &&
          (at.role().incomplete() || size < std::min(affordable_tombstones(at) / 4, kLongestRecord));
 }
 

@@ -77,6 +77,8 @@ struct Locked {
   }
   // Whether a loss has left no telling if the entry's key has changed since.
   bool is_void(store::Object entry) const { return role().voids(entry.version()); }
+  // Whether a single partition may have gone on without a value of that key.
+  bool may_be_lost(std::string_view key) const;
   // The key's entry, unless a layer that is still to be merged, or was lost, may have a newer one.
   store::Object find(const Key& key) const {
     const store::Object entry = shard.find(key);
@@ -273,6 +275,12 @@ class Replica {
 };
 
 inline bool Locked::is_member() const { return shard.now() < replica.deadline_in(shard, extras); }
+
+inline bool Locked::may_be_lost(std::string_view key) const {
+  const Term term = role().given_up_in();
+  return term != 0 && may_predate(key, {replica.store().state().cluster, term});
+}
+
 inline store::PartitionState& Locked::state() const { return replica.store().state_of(id); }
 
 }  // namespace leasehold::replication

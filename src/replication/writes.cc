@@ -178,6 +178,7 @@ bool has_found_it_before(const Locked& at, const Operation& remove) {
 // A copy logs a remove under its id once it knows that some copy has found the key, since a retry
 // that finds the id says so. One that found nothing anywhere has done nothing, and may run again.
 Verdict apply_remove(const Locked& at, Pending& pending) {
+  if (!record_name(at, pending)) return Status::kBusy;
   Operation& op = pending.op;
   const Object entry = at.find(pending.key());
   const bool existed = at.shard.readable(entry) && !at.is_old(entry);
@@ -205,7 +206,7 @@ Verdict apply_remove(const Locked& at, Pending& pending) {
       overrule_consumption(at, value.version(), value.terms().reads, value.tally());
   }
   const bool is_stored = at.shard.remove(pending.key(), op.version, op.unfound() ? 0 : op.id);
-  review_record(at, is_stored);
+  review_record(at);
   if (!is_stored) {
     if (!entry && may_pass_over(at, pending)) return Status::kNoCopy;
     // A merge moves to another node only if its restorer hears that this one is full.
@@ -293,8 +294,9 @@ Verdict apply_write(const Locked& at, Upload& upload, Pending& pending) {
   if (pending.op.kind == Kind::kCount) return std::nullopt;
   if (pending.op.kind == Kind::kPut) return apply_put(at, upload, pending);
   if (is_for_the_list(at, pending)) {
+    pending.result = Status::kAbsent;
     if (add_to_list(at, pending)) return std::nullopt;
-    return pending.origin == Origin::kClient ? Status::kFull : Status::kBusy;
+    return pending.origin == Origin::kClient || !is_single(at.id) ? Status::kFull : Status::kBusy;
   }
   return admit_mark(at, pending) ? apply_remove(at, pending) : Status::kFull;
 }

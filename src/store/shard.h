@@ -103,7 +103,9 @@ class alignas(kCacheLine) Shard {
   bool empty(PartitionId partition) const { return indexes_[partition / kShards].size() == 0; }
   // The pages of checkpoints are stored as tombstones, but counted apart.
   uint64_t tombstones() const { return all_tombstones_; }
-  uint64_t single_tombstones() const { return single_tombstones_; }  // Of those partitions.
+  // Those of the single partitions, and the size of their keys.
+  uint64_t single_tombstones() const { return single_tombstones_; }
+  uint64_t single_tombstone_bytes() const { return single_tombstone_bytes_; }
   uint64_t tombstones(PartitionId partition) const {
     return tombstone_counts_[partition / kShards];
   }
@@ -275,6 +277,7 @@ class alignas(kCacheLine) Shard {
   std::bitset<kOwnPartitions + 1> spared_;
   uint64_t all_tombstones_ = 0;
   uint64_t single_tombstones_ = 0;
+  uint64_t single_tombstone_bytes_ = 0;
   uint64_t pages_ = 0;
   std::shared_ptr<const Owners> owners_;  // Null if there is no job.
   // For a while after a search has found no run, these say whether another would.

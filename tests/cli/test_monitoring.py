@@ -282,6 +282,8 @@ TROUBLE = {
     "LeaseholdRepairHasNoRoom": {"leasehold_cluster_partitions_no_room": "7x30"},
     "LeaseholdPartitionsUnavailable": {"leasehold_cluster_partitions_unavailable": "7x30"},
     "LeaseholdDataLost": {"leasehold_cluster_lost_partitions_total": "0x25 7x5"},
+    "LeaseholdOnlyCopiesDown": {"leasehold_cluster_single_partitions_absent": "7x30"},
+    "LeaseholdOnlyCopiesLost": {"leasehold_cluster_lost_single_partitions_total": "0x25 7x5"},
     "LeaseholdSlowCopies": {'leasehold_put_seconds_bucket{phase="copy",le="+Inf"}': "9+60x30"},
     "LeaseholdQueueItemsSetAside": {'leasehold_queue_set_aside{queue="q"}': "2x30"},
     "LeaseholdQueueItemsWait": {'leasehold_queue_oldest_seconds{queue="q"}': "0+60x30"},

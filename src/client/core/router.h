@@ -35,6 +35,7 @@ struct Routes {
   };
 
   PartitionMap map;
+  Time adopted_at = boot_time();
   std::vector<Endpoint*> endpoints;  // One for each member.
   std::vector<bool> on_this_host;
   std::vector<Way> ways;

@@ -55,6 +55,11 @@ class Removal {
     return removed_;
   }
 
+  Result<> end_absent_keys() {
+    only_marks_ = true;
+    return walk_all();
+  }
+
   bool partial() const { return partial_; }
 
  private:
@@ -135,7 +140,9 @@ class Removal {
   }
 
   Result<> walk(std::span<const PartitionId> partitions) {
-    for (const PartitionId id : partitions) due_.push_back({id});
+    for (const PartitionId id : partitions) {
+      if (!only_marks_ || is_single(id)) due_.push_back({id});
+    }
     while (!due_.empty()) {
       while (!due_.empty()) LH_TRY(take_pages());
       if (!to_mark_.empty()) LH_TRY(write_marks());
@@ -166,7 +173,7 @@ class Removal {
       pages.push_back({due_[i].partition, due_[i].from});
     LH_TRY(surveyor_.fetch(pages));
     if (is_for_a_load()) LH_TRY(lock_.check());
-    LH_TRY(remove_keys_of(pages));
+    if (!only_marks_) LH_TRY(remove_keys_of(pages));
     for (const client::Page& page : pages) {
       PrefixWalk walk = due_.front();
       due_.pop_front();
@@ -177,6 +184,8 @@ class Removal {
         continue;
       }
       partial_ |= page.survey.partial;
+      // A mark would also cover the keys that are here.
+      if (only_marks_ && !page.survey.listing.objects.empty()) continue;
       walk.advance(page.survey);
       if (walk.step != Step::kMark) call_.progressed(boot_time());
       if (walk.step != Step::kDone) (walk.step == Step::kMark ? to_mark_ : due_).push_back(walk);
@@ -308,7 +317,7 @@ class Removal {
   Result<> write_marks() {
     std::map<Term, std::set<PartitionId>> by_term;
     for (const PrefixWalk& walk : to_mark_) by_term[walk.mark_term].insert(walk.partition);
-    LH_TRY(outlast_marks());
+    if (!only_marks_) LH_TRY(outlast_marks());
     std::map<PartitionId, std::string> marks;
     for (auto& [term, partitions] : by_term)
       marks.merge(wire::PrefixMark::of(prefix_, term).keys_in(std::move(partitions)));
@@ -376,6 +385,7 @@ class Removal {
   Time merge_ends_by_ = kNever;
   uint32_t loads_met_ = 0;
   uint64_t removed_ = 0;
+  bool only_marks_ = false;
   bool partial_ = false;
 };
 
@@ -409,6 +419,11 @@ Result<uint64_t> client::remove_prefix_but(Core& core, std::string_view prefix,
                                            std::string_view spared, PrefixLock& lock,
                                            Markers& markers) {
   return Removal(core, prefix, lock, markers, spared).run();
+}
+
+Result<> client::end_absent_keys(Core& core, std::string_view prefix, PrefixLock& lock) {
+  Markers markers(prefix, lock);
+  return Removal(core, prefix, lock, markers).end_absent_keys();
 }
 
 Result<uint64_t> Client::remove_prefix(std::string_view prefix, bool* partial) const {

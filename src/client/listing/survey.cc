@@ -113,11 +113,11 @@ Result<> Surveyor::fetch(std::span<Page> pages) {
   return judge_gaps(pages);
 }
 
-// Whatever its state, a single partition has no key of a prefix that has never had one copy.
+// A single partition has no key of a prefix that has never had one copy. Only its head's reply
+// shows that the map which says so is new enough, so a page that got none still fails.
 Result<> Surveyor::judge_gaps(std::span<Page> pages) {
   const auto is_single_gap = [](const Page& page) {
-    return is_single(page.partition) && (page.survey.partial || page.survey.holders_outside ||
-                                         (page.error && page.error->code == Errc::kUnavailable));
+    return is_single(page.partition) && (page.survey.partial || page.survey.holders_outside);
   };
   Result<bool> singles_count = true;
   if (std::ranges::any_of(pages, is_single_gap))
@@ -176,6 +176,7 @@ void Surveyor::on_reply(size_t i, const Reply& reply) {
   wire::Survey one;
   if (reply.status != wire::Status::kOk || !wire::decode(reply.body, one)) {
     pages_[i].error = reply.error();
+    all.partial |= is_single(pages_[i].partition) && reply.status == wire::Status::kUnknown;
     return;
   }
   if (one.term != all.term) {

@@ -24,6 +24,8 @@ constexpr Duration kTimeout = 1s;
 constexpr Duration kLastTimeout = 4s;  // Every copy has failed of late, so all may just be busy.
 constexpr Duration kSlowAnswer = 20ms;
 constexpr Duration kLastLook = 200ms;  // Outlasts a pause between two attempts.
+// The editor ends Member::expected a little sooner, unless etcd is down.
+constexpr Duration kLongestExpectation = 2500ms;
 
 uint32_t bit(size_t place) { return 1U << place; }
 
@@ -115,7 +117,9 @@ class Lookups final : public Contest {
         !call_.core().router.was_confirmed_since(call_.started()) ||
         call_.core().router.current().get() != &routes)
       return false;
-    if (expects_its_holder(routes.map, partition) && call_.remaining() > kLastLook) return false;
+    if (expects_its_holder(routes.map, partition) && call_.remaining() > kLastLook &&
+        boot_time() - routes.adopted_at < kLongestExpectation)
+      return false;
     LH_PROBE("single.only_copy_down");
     item.error = {Errc::kUnavailable, "the node with the value's only copy is down",
                   Reason::kOnlyCopyDown};

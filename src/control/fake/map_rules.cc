@@ -1,6 +1,5 @@
 #include "control/fake/map_rules.h"
 
-#include <ranges>
 #include <set>
 
 #include "base/error.h"
@@ -192,10 +191,10 @@ const char* fault_in_only_copies(const PartitionMap& from, const PartitionMap& t
   for (const AbsentCopy& copy : partition.absent) {
     if (!after.emplace(copy.node, copy.since).second) return "an absent copy's node has another";
   }
-  const auto is_lost = [&](NodeId node) { return may_have_lost_its_data(from, to, node); };
-  if (std::ranges::any_of(before | std::views::keys, is_lost) ||
-      (old.no_room && old.dormant.empty()))
-    return nullptr;
+  const auto is_lost = [&](const auto& holder) {
+    return may_have_lost_its_data(from, to, holder.first);
+  };
+  if (std::ranges::any_of(before, is_lost) || (old.no_room && old.dormant.empty())) return nullptr;
   if (partition.lost_in != old.lost_in) return "values were lost, though every holder has its data";
   const auto stays = [&](NodeId node) {
     return after.contains(node) && after.at(node) == before.at(node);

@@ -57,21 +57,48 @@ bool has_stopped_serving(const Draft& draft, const Member& member) {
                                 fewest_to_fence_one_copy(draft.map));
 }
 
-std::optional<MemberIndex> emptiest_receiver(const Draft& draft, const Ledger& ledger,
-                                             PartitionId id, MemberIndex donor, Ledger::Fit fit) {
+// Each value here is an only copy, and a node that is short of room evicts for what it receives. So
+// only the members that have most room receive any: half of their memory, or else some.
+std::vector<bool> find_receivers(const Draft& draft, const Ledger& ledger) {
+  const std::vector<Member>& members = draft.map.members;
+  std::vector<int> room(members.size(), -1);
+  for (size_t i = 0; i < members.size(); ++i) {
+    const Presence* node = draft.presence(members[i]);
+    if (!ledger.takes_copies(i) || members[i].full || node == nullptr) continue;
+    room[i] = ledger.is_roomy(i) ? 2 : node->room.evicts_for_copies ? 0 : 1;
+  }
+  const int most = std::ranges::max(room);
+  std::vector<bool> receives;
+  receives.reserve(room.size());
+  for (const int own : room) receives.push_back(own == most);
+  return receives;
+}
+
+std::optional<MemberIndex> emptiest_receiver(const Ledger& ledger,
+                                             const std::vector<bool>& receives, PartitionId id,
+                                             MemberIndex donor, Ledger::Fit fit) {
   std::optional<MemberIndex> emptiest;
-  for (size_t i = 0; i < draft.map.members.size(); ++i) {
-    if ((!emptiest || ledger.excess(i) < ledger.excess(*emptiest)) && ledger.can_receive(i) &&
-        ledger.fits(id, i, fit, donor))
+  for (size_t i = 0; i < receives.size(); ++i) {
+    if (receives[i] && (!emptiest || ledger.excess(i) < ledger.excess(*emptiest)) &&
+        ledger.can_receive(i) && ledger.fits(id, i, fit, donor))
       emptiest = i;
   }
   return emptiest;
 }
 
-double least_excess(const Draft& draft, const Ledger& ledger) {
+// If one does, it only has its hands full in this round.
+bool any_fits(const Ledger& ledger, const std::vector<bool>& receives, PartitionId id,
+              MemberIndex donor) {
+  for (size_t i = 0; i < receives.size(); ++i) {
+    if (receives[i] && ledger.fits(id, i, Ledger::Fit::kGood, donor)) return true;
+  }
+  return false;
+}
+
+double least_excess(const Ledger& ledger, const std::vector<bool>& receives) {
   double least = INFINITY;
-  for (size_t i = 0; i < draft.map.members.size(); ++i) {
-    if (ledger.takes_copies(i) && ledger.can_receive(i) && !draft.map.members[i].full)
+  for (size_t i = 0; i < receives.size(); ++i) {
+    if (receives[i] && ledger.takes_copies(i) && ledger.can_receive(i))
       least = std::min(least, ledger.excess(i));
   }
   return least;
@@ -122,7 +149,9 @@ void count_singles_given_up(Draft& draft) {
 void start_single_moves(Draft& draft, Ledger& ledger) {
   using Fit = Ledger::Fit;
   if (!is_between_rounds(draft, ledger.first())) return;
-  double least = least_excess(draft, ledger);
+  const std::vector<bool> receives = find_receivers(draft, ledger);
+  const std::vector<bool> everyone(receives.size(), true);
+  double least = least_excess(ledger, receives);
   for (PartitionId id = ledger.first(); id < ledger.end(); ++id) {
     if (!is_quiet(draft, id)) continue;
     const MemberIndex donor = draft.map.partitions[id].chain[0].member;
@@ -132,14 +161,14 @@ void start_single_moves(Draft& draft, Ledger& ledger) {
              draft.map.partitions[id].dormant.empty();
     };
     if (!ledger.can_give(donor) || !(must_go || leads(least))) continue;
-    auto receiver = emptiest_receiver(draft, ledger, id, donor, Fit::kGood);
+    auto receiver = emptiest_receiver(ledger, receives, id, donor, Fit::kGood);
     // A drain that is stuck for room is started all the same, so that the statistics say why.
-    if (!receiver && must_go)
-      receiver = emptiest_receiver(draft, ledger, id, donor, Fit::kEvenIfFull);
+    if (!receiver && must_go && !any_fits(ledger, receives, id, donor))
+      receiver = emptiest_receiver(ledger, everyone, id, donor, Fit::kEvenIfFull);
     if (!receiver || !(must_go || leads(ledger.excess(*receiver)))) continue;
     LH_PROBE("single.moved");
     ledger.move(id, donor, *receiver);
-    least = least_excess(draft, ledger);
+    least = least_excess(ledger, receives);
   }
 }
 

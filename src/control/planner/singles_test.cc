@@ -253,6 +253,27 @@ TEST_F(Singles, LoseAnAbsentCopyWithItsRecordOfRemovals) {
   EXPECT_EQ(count_lost(), before);
 }
 
+TEST_F(Singles, LoseAnAbsentCopyWhoseRecordIsFull) {
+  const int held = outwait_one();
+  const PartitionMap& map = cluster_.map();
+  const PartitionId id =
+      map.partitions.where([](const Partition& each) { return each.absent_on(1); })[0];
+  cluster_.stored_map().partitions[id].no_room = true;
+  cluster_.settle();
+  EXPECT_EQ(absent_on(1), held - 1);
+  EXPECT_EQ(count_lost(), 1);
+}
+
+TEST_F(Singles, GoToMembersWithRoomWhileThereAreAny) {
+  start({1, 1, 1, 1});
+  cluster_.node(3).report.roomy = cluster_.node(4).report.roomy = true;
+  const int before = held_by(2);
+  cluster_.order(1, Verb::kDrain);
+  cluster_.settle();
+  EXPECT_EQ(held_by(1), 0);
+  EXPECT_EQ(held_by(2), before);
+}
+
 TEST_F(Singles, KeepBothSidesOfAMergeThatOneOfThemLeaves) {
   for (const NodeId leaves : {1, 2}) {
     cluster_ = IdealCluster(2);
