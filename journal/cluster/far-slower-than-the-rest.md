@@ -71,6 +71,8 @@ A node goes out only while fewer than two others, or one in 100, are over a quar
 
 ## The exact rules in 0.4.0
 
+[One judge](one-judge.md) has since raised the floor to 0.1 s, and leaves a node out only for waits of 2 s.
+
 A node whose writes wait over 25 ms for the next copy times a ping of 20 KB to five other nodes, and then to that copy. It names the copy to the editor once all of these have held for 0.7 s:
 
 | Condition | It rules out |

@@ -1,6 +1,7 @@
 # A cluster that is late all over
 
 We built a longer wait for silent nodes in such a cluster, and [then removed it](#the-wait-was-removed). The other changes here remain.
+[One judge](one-judge.md) has since brought back a shorter wait.
 
 ## The problem
 

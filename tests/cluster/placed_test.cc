@@ -197,7 +197,7 @@ TEST_F(Placed, ANamedPutWhoseRetryIsRefusedStaysInDoubt) {
 }
 
 TEST_F(Placed, AnInterruptedPutIsRemovedThoughItLandsLater) {
-  start(2);
+  start(2, {"--suspect-after", "1m"});
   std::atomic<bool> stop = false;
   client_ = connect({.interrupted = [&] { return stop.load(); }});
   for (int i = 0; i < 20; ++i) put_many(1, "value");

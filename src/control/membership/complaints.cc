@@ -27,7 +27,7 @@ std::vector<NodeId> Complaints::screen(const std::vector<NodeId>& unanswering) {
 void Complaints::ask(NodeId peer, const std::shared_ptr<Complaint>& complaint) {
   const auto index = context_.map->find(peer);
   if (!index || !complaint->asking.start(context_.now())) return;
-  const auto take = [this, complaint, sent = context_.now()](const Pong& pong) {
+  const auto take = [complaint, sent = context_.now()](const Pong& pong) {
     complaint->asking.finish(sent + kPeerTimeout);
     if (pong.kind != Pong::Kind::kRunning) return;
     if (!pong.hung) LH_PROBE("control.peer_only_busy");

@@ -118,12 +118,13 @@ TEST_F(ControllerTest, AHungNodeGoesThoughItAnswersItsHealthChecks) {
   EXPECT_EQ(members_down(), 1);
 }
 
-TEST_F(ControllerTest, OfManyNodesThatSeemHungAtOnceOnlyAFewGo) {
+TEST_F(ControllerTest, OfManyNodesThatSeemHungAtOnceOnlyAFewGoAtFirst) {
   SimCluster& sim = form(kStormNodes, 2, 1, 1min, kStormRacks);
   for (size_t node = 0; node < kStormNodes; node += 3)
     sim.set_threads(node, SimCluster::Threads::kHung);
   EXPECT_FALSE(sim.run_until([&] { return members_down() > 0; }, 5s));
   EXPECT_FALSE(sim.run_until([&] { return members_down() > 1; }, 10s));
+  EXPECT_TRUE(sim.run_until([&] { return members_down() > 3; }, 15s));
 }
 
 TEST_F(ControllerTest, ASilentMachineIsReplacedInTimeThoughManyHaveJustBeenLate) {

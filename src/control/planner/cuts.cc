@@ -13,7 +13,7 @@
 // only from those that stay. Chains go round the cut links that are left: see detours.cc.
 //
 // While the cluster is overloaded, late answers look like cuts. A member then goes only once writes
-// have waited as long as the Judge asks, and only a few go that their sponsors still hear.
+// have waited as long as the Judge asks, and at first only a few go that may merely be busy.
 #include <set>
 
 #include "control/planner/judge.h"
@@ -21,6 +21,8 @@
 
 namespace leasehold::control {
 namespace {
+
+constexpr Duration kLongestForTheBusy = 4 * kLongestPatience;
 
 enum class Urgency : uint8_t { kPingsFail, kWritesWait, kOverdue };
 enum class LastCopy : uint8_t { kNone, kAsItsPartnerIsOut, kOnly };
@@ -59,7 +61,7 @@ class Cuts {
     }
     choose_the_rest();
     for (const auto& [member, urgency] : chosen_) {
-      if (urgency != Urgency::kPingsFail) judge_.note(member, all_[member].waited);
+      if (urgency != Urgency::kPingsFail && may_be_busy(member)) judge_.note(member, all_[member].waited);
     }
     for (const auto& [member, urgency] : chosen_) {
       if (!map_.members[member].up || is_excused(member)) continue;
@@ -278,10 +280,16 @@ class Cuts {
     });
   }
 
+  // A busy member's own pings are answered.
+  bool may_be_busy(MemberIndex member) const {
+    return all_[member].suspects == 0 && !is_unheard(draft_, map_.members[member]);
+  }
+
   bool is_excused(MemberIndex member) const {
     if (!judge_.is_overloaded()) return false;
-    return !judge_.counts_against(std::max(all_[member].waited, judge_.lateness_of(member))) ||
-           (!may_shun_another(draft_) && !is_unheard(draft_, map_.members[member]));
+    const Duration waited = all_[member].waited;
+    return !judge_.counts_against(std::max(waited, judge_.lateness_of(member))) ||
+           (may_be_busy(member) && !may_shun_another(draft_) && waited < kLongestForTheBusy);
   }
 
   bool has_been_in_the_way(MemberIndex member) const {
